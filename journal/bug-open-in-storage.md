@@ -14,9 +14,9 @@ Nothing then tells which file is the pack's. See [the rejected remedies](bug-que
 
 Reading the code showed it. After a loss of both the state and `.pollen`, the disk has what a copy from a USB disk leaves, so the downloads count as the member's own. Once one is withdrawn, a takedown only names it. Deleting it would [delete real imports too](bug-copied-download-escapes-takedown.md). Test: `TestKnownIssueDownloadWithoutAnyRecordOutlastsItsTakedown`.
 
-## A corrected queued pack with data that no known table identifies
+## A corrected queued pack with pieces
 
-[Its fix](bug-corrected-queued-pack-blocks-confirmation.md) covers neither a version from before a recovery or without digests, nor a file that the member added or changed. Only the new table shows what those are, and a queued pack fetches none unless an origin has a patch. Test: `TestKnownIssueCorrectedPackWithholdsTheConfirmationAfterARecovery`.
+[Its fix](bug-corrected-queued-pack-blocks-confirmation.md) covers only a pack without any. Only the new table shows which earlier files are still published, and a queued pack fetches none. Relying on earlier tables [confirmed too early](bug-queued-pack-confirms-beside-earlier-cut.md). Test: `TestKnownIssueCorrectedPackWithPiecesWithholdsTheConfirmation`.
 
 ## A stalled copy over a finished file
 

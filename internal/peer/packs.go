@@ -31,8 +31,7 @@ type memberPack struct {
 	purgedState *takedownState // of the last purgeClosedPack that succeeded
 	lastPurge   time.Time
 
-	audience        atomic.Pointer[func(identity.MemberID) bool]
-	minKnownVersion atomic.Uint64 // catalog.Catalog.MinPackVersion
+	audience atomic.Pointer[func(identity.MemberID) bool]
 
 	packState // guarded by peer.mutex
 }
@@ -67,7 +66,6 @@ func (p *Peer) setCatalog(next *catalog.Catalog) {
 			pack = p.packs[index]
 		}
 		pack.audience.Store(new(func(member identity.MemberID) bool { return next.IsInAudience(published, member) }))
-		pack.minKnownVersion.Store(next.MinPackVersion)
 		pack.setPublishedLocked(published)
 		packs = append(packs, pack)
 	}

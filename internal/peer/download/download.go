@@ -53,7 +53,6 @@ type Config struct {
 	Order           []string // see store.Config
 	EmbargoKeys     []embargo.Key
 	FindOwedPieces  store.OwedPieceFinder
-	IsKnownVersion  func(version uint64) bool
 	Cache           *store.Cache
 	// IsInAudience, unless nil, reports whether a member may have the pack. It must not block.
 	IsInAudience func(identity.MemberID) bool
@@ -98,7 +97,6 @@ func Open(config Config) (*Download, error) {
 		Order:           config.Order,
 		EmbargoKeys:     config.EmbargoKeys,
 		FindOwedPieces:  config.FindOwedPieces,
-		IsKnownVersion:  config.IsKnownVersion,
 		Cache:           config.Cache,
 		OnSelection:     s.applySelection,
 		OnHeld:          s.markHeld,

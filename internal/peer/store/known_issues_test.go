@@ -34,10 +34,9 @@ func TestKnownIssueDownloadWithoutAnyRecordOutlastsItsTakedown(t *testing.T) {
 }
 
 // It passes only while its bug exists (journal/bug-open-in-storage.md).
-func TestKnownIssueCorrectedPackWithholdsTheConfirmationAfterARecovery(t *testing.T) {
+func TestKnownIssueCorrectedPackWithPiecesWithholdsTheConfirmation(t *testing.T) {
 	original := publishDefaultPack(t)
 	m := newCompleteMember(t, disktest.New(), original)
-	m.settings.IsKnownVersion = func(version uint64) bool { return version > original.header.Version }
 	m.switchVersion(original.publishChange(t, "new.srt", []byte("text")))
 	m.takeDown(original.getDigest(filmPath))
 	requireSuccess(t, m.Flush())

@@ -213,7 +213,6 @@ func (s *Store) purgeWithoutPack() {
 	copyPaths := append(s.copies.listCopies(excludeNoPath), s.version.listTakenDownLeftovers(takedowns)...)
 	isMigrating := slices.ContainsFunc(s.superseded, func(older *version) bool { return !older.isRetired() })
 	isUnknown := isMigrating && inputs.hasTable || s.settledID != takedowns.ID && s.hasOutdatedFiles() || !inputs.hasTable && s.mayHaveUnlistedFiles()
-	isUnknown = isUnknown && (inputs.hasTable || !s.hasOnlyIdentifiedData())
 	if s.version.findOutput() != nil {
 		return
 	}
@@ -239,46 +238,12 @@ func (s *Store) runPurge(takedowns Takedowns, inputs purgeInputs) (isFinished bo
 		s.lastFailedPurge = time.Now()
 		return false
 	}
-	s.purgedInputs, s.identifiedFiles = inputs, readIdentifiedFiles(s.superseded)
+	s.purgedInputs = inputs
 	return true
 }
 
 // mayHaveUnlistedFiles reports whether a store without a file table may have contents of the pack.
 func (s *Store) mayHaveUnlistedFiles() bool {
-	return s.mayHaveDataOutside(nil) || slices.ContainsFunc(s.superseded, s.mayHaveSupersededData)
-}
-
-// hasOnlyIdentifiedData reports whether all data of a store without a file table belongs to earlier tables
-// whose digests the operator has. A takedown then lists all of it that it covers, so a purge leaves none of that.
-func (s *Store) hasOnlyIdentifiedData() bool {
-	mayBeLost := func(older *version) bool {
-		return s.config.IsKnownVersion == nil || !s.config.IsKnownVersion(older.header.Version)
-	}
-	return s.identifiedFiles != nil && !slices.ContainsFunc(s.superseded, mayBeLost) && !s.mayHaveDataOutside(s.identifiedFiles)
-}
-
-// readIdentifiedFiles returns the metadata of the finished files of versions by path, or nil if a table is unreadable or has no digests.
-func readIdentifiedFiles(versions []*version) map[string]verifiedMetadata {
-	layouts, err := readLayouts(versions)
-	if err != nil {
-		return nil
-	}
-	verified := map[string]verifiedMetadata{}
-	for _, older := range layouts {
-		for index, metadata := range older.readMetadata() {
-			if older.table.Files[index].Digest == 0 {
-				return nil
-			}
-			if metadata.wasFinished() {
-				verified[older.getFinalPath(index)] = metadata
-			}
-		}
-	}
-	return verified
-}
-
-// mayHaveDataOutside reports whether the current version has data, or the pack's directory has a file that is not as in verified.
-func (s *Store) mayHaveDataOutside(verified map[string]verifiedMetadata) bool {
 	v := s.version
 	names, err := v.ListDirectory(v.getOutputPath(v.packName))
 	if packs, _ := v.listPacks(); v.packName == "" {
@@ -286,19 +251,19 @@ func (s *Store) mayHaveDataOutside(verified map[string]verifiedMetadata) bool {
 			return name == DefaultStateName || slices.ContainsFunc(packs, func(pack location) bool { return pack.packName == name })
 		})
 	}
-	mayHaveFile := func(name string) bool {
-		return v.mayHaveFileAt(filepath.Join(v.getOutputPath(v.packName), name), verified)
-	}
-	return ignoreNotExist(err) != nil || slices.ContainsFunc(names, mayHaveFile) || len(v.listEntryPaths(v.partialDirectory)) > 0 || v.hasDataPiece(s.Held())
+	held := s.Held()
+	mayHaveFile := func(name string) bool { return v.mayHaveFileAt(filepath.Join(v.getOutputPath(v.packName), name)) }
+	return ignoreNotExist(err) != nil || slices.ContainsFunc(names, mayHaveFile) || len(v.listEntryPaths(v.partialDirectory)) > 0 ||
+		v.hasDataPiece(held) || slices.ContainsFunc(s.superseded, s.mayHaveSupersededData)
 }
 
-// mayHaveFileAt is false only if path and all that it contains are directories, empty files or files with their metadata in verified.
-func (l location) mayHaveFileAt(path string, verified map[string]verifiedMetadata) bool {
+// mayHaveFileAt is false only if path and all that it contains are directories or empty files.
+func (l location) mayHaveFileAt(path string) bool {
 	if info, err := l.Lstat(path); err != nil || !info.Type.IsDir() {
-		return err != nil || !info.Type.IsRegular() || info.Size > 0 && !verified[path].matchesInfo(info)
+		return err != nil || !info.Type.IsRegular() || info.Size > 0
 	}
 	names, err := l.ListDirectory(path)
-	return err != nil || slices.ContainsFunc(names, func(name string) bool { return l.mayHaveFileAt(filepath.Join(path, name), verified) })
+	return err != nil || slices.ContainsFunc(names, func(name string) bool { return l.mayHaveFileAt(filepath.Join(path, name)) })
 }
 
 // hasDataPiece reports whether pieces has any beyond those of the file table.

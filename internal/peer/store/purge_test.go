@@ -384,30 +384,12 @@ func TestPurgeKeepsASharedPieceAfterATransientReadError(t *testing.T) {
 	}
 }
 
-func TestCorrectedPackConfirmsBeforeItsFileTableIfEarlierTablesIdentifyItsData(t *testing.T) {
-	original := publishDefaultPack(t)
-	correction := original.publishChange(t, "new.srt", []byte("text"))
-	for _, unidentified := range []string{"nothing", "a table without digests", "a file", "an edit", "a piece"} {
-		first := original
-		if unidentified == "a table without digests" {
-			first = original.removeDigests(t)
-		}
-		m := newCompleteMember(t, disktest.New(), first)
-		m.settings.IsKnownVersion = func(uint64) bool { return true }
-		switch m.switchVersion(correction); unidentified {
-		case "a file":
-			m.saveFile("new.srt", correction.files["new.srt"])
-		case "an edit":
-			m.overwriteFile(m.getPath("z.mp4"), 0, []byte("edit"))
-		case "a piece":
-			requireSuccess(t, m.deliverPieces(6))
-		}
-		m.takeDown(original.getDigest(filmPath))
-		requireSuccess(t, m.Flush())
-		if unidentified == "nothing" {
-			m.expectTakedown(true, true)
-		} else if actual := m.Status().TakedownsID; actual != 0 {
-			t.Errorf("TakedownsID beside %s: actual %d, expected 0", unidentified, actual)
-		}
+func TestCorrectedPackWithholdsTheConfirmationBesideAnEarlierCut(t *testing.T) {
+	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
+	m.switchVersion(m.source.publishChange(t, filmPath, nil).publishChange(t, "final.mkv", []byte("new cut")))
+	m.takeDown(m.source.getDigest("final.mkv"))
+	requireSuccess(t, m.Flush())
+	if _, err := m.readOutput(filmPath); err == nil && m.Status().TakedownsID != 0 {
+		t.Errorf("TakedownsID beside %s: actual %d, expected 0", filmPath, m.Status().TakedownsID)
 	}
 }

@@ -70,8 +70,6 @@ type Config struct {
 	// EmbargoKeys are the keys that the operator has released.
 	EmbargoKeys    []embargo.Key
 	FindOwedPieces OwedPieceFinder
-	// IsKnownVersion reports whether no recovery of the operator can have lost a version. nil means false.
-	IsKnownVersion func(version uint64) bool
 	Cache          *Cache
 
 	// CommitInterval is the least time between two commits, except for the
@@ -160,11 +158,10 @@ type Store struct {
 	patchContents          map[int][]byte // during ApplyPatch
 	takedownsID            uint64         // see Status
 	copies                 CopyFinder
-	copyPaths              []string                    // see Status.TakenDownCopies
-	searchedSelection      *Selection                  // the one whose takedowns copies has
-	purgedInputs           purgeInputs                 // of the last runPurge that succeeded
-	identifiedFiles        map[string]verifiedMetadata // likewise
-	tracedRemovals         map[int]bool                // the pieces of traceRemoval since the last load
+	copyPaths              []string     // see Status.TakenDownCopies
+	searchedSelection      *Selection   // the one whose takedowns copies has
+	purgedInputs           purgeInputs  // of the last runPurge that succeeded
+	tracedRemovals         map[int]bool // the pieces of traceRemoval since the last load
 	lastFailedPurge        time.Time
 	isRemovalDue           bool       // after a scan or a change of the selection
 	superseded             []*version // oldest first
