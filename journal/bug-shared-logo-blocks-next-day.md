@@ -3,7 +3,6 @@
 - **Found by** a model that tested the operator's tools and wrote none of the code.
 - **Symptom.** Each day's pack had the same logo and its own `programme.pdf`. With one day under `*`, `publish` refused the next day's programme as a possible escape.
 - **Cause.** [The check for a mistyped name](bug-mistyped-pack-opens-only-secret-film.md) took any repeated file for resemblance.
-- **Fix.** It takes over a twentieth of the other pack's bytes. Its name, its source directory and most of its files still count.
-- **Cost.** A wrong letter in the name goes unnoticed if only a few small files repeat and the source directory differs.
-- **Unchanged.** With `*` on both days the logo itself needs `--outside-embargo`: either key would open it, and a small file can be the secret.
-- **Test.** `TestSharedLogoIsNoEvidenceOfAMistypedPack`
+- **Failed attempt.** Requiring a twentieth of the other pack's bytes published a new cut in the clear when only its subtitles repeated and `--pack` was mistyped or omitted. A model that tested recovery and wrote none of the code found that, and the change was undone.
+- **Still open.** Both inputs have one small repeated file and other contents at a path of the embargo. `--outside-embargo` confirms the programme.
+- **Test.** `TestKnownIssueSharedLogoBlocksTheNextPack`, `TestNewCutBesideItsHeldSubtitlesIsAnEscape`

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -52,6 +53,9 @@ func recoverDirectory(command *cobra.Command, directory *operator.Directory) err
 		return err
 	}
 	printList(command, `Servers that do not answer; run "pollen recover" again if one returns and is outdated`, silent, catalogsync.Server.String)
+	if slices.ContainsFunc(known, operator.HasOmittedExclusions) {
+		fmt.Fprintln(command.OutOrStdout(), `The catalog was too large to keep the exclude patterns. Restore "exclude" in pollen.toml before you publish.`)
+	}
 	for _, change := range directory.ListRecoveryChanges(known) {
 		fmt.Fprintf(command.OutOrStdout(), "Changed: %s.\n", change)
 	}

@@ -46,7 +46,8 @@ func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.P
 		var fileUnknownNumber int
 		isNamed := needsOwnEscape(own, mayRepeatLostVersion)
 		for _, other := range p.embargoes {
-			mayBeLost := mayEscapeLostRecord(file, own, isBelowOwn, report)
+			// An embargo that precedes other had the file in a lost version too, unless it is new.
+			mayBeLost := !isBelowOwn || own.isNew
 			switch {
 			case other == own:
 				isBelowOwn = !own.hasEnded
@@ -83,12 +84,6 @@ func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.P
 	}
 	slices.SortFunc(escapes, func(left, right manifest.PathProblem) int { return strings.Compare(left.Path, right.Path) })
 	return escapes
-}
-
-// mayEscapeLostRecord reports whether it matters that a lost record may list file under another embargo than own, which may be nil.
-// If own precedes that one, it had the file in the lost version too, unless it is new. Only the operator's release opens a held file.
-func mayEscapeLostRecord(file manifest.File, own *plannedEmbargo, precedesOther bool, report *manifest.Report) bool {
-	return (!precedesOther || own.isNew) && (report.IsPreviousUnknown || !own.holdsFile(file))
 }
 
 // needsOwnEscape reports whether a file that a lost record may list is an escape by its own path. own may be nil.

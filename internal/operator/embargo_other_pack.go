@@ -8,9 +8,6 @@ import (
 	"pollen/internal/protocol/manifest"
 )
 
-// A version resembles a pack if it repeats over 1/repeatedSizeDivisor of its bytes. A shared logo is far below that.
-const repeatedSizeDivisor = 20
-
 // embargoedPack is the pack of an embargo, which the operator may have meant if the published name is mistyped.
 type embargoedPack struct {
 	source  *manifest.Source
@@ -25,22 +22,15 @@ type embargoedPack struct {
 
 // compareSource takes the files of the new version. A path alone is no evidence, since every pack may have a programme.pdf.
 func (e *embargoedPack) compareSource(planned *plannedEmbargo, sourceDirectory string, files []manifest.File) {
-	table, repeatedCount, hasDigest := e.source.Table(), 0, map[manifest.Digest]bool{}
+	table, repeatedCount := e.source.Table(), 0
 	for _, file := range files {
-		hasDigest[file.Digest] = true
 		if file.Size > 0 && file.HasSameDigest(findFileAt(table, file.Path)) {
 			repeatedCount++
 		}
 	}
 	e.isRepeated, e.encryptedPaths = 2*repeatedCount > len(table.Files) || isSameDirectory(e.source.Directory(), sourceDirectory), map[string]bool{}
-	var repeatedSize, totalSize int64
 	for _, file := range table.Files {
-		if totalSize += file.Size; hasDigest[file.Digest] {
-			repeatedSize += file.Size
-		}
-	}
-	for _, file := range table.Files {
-		if planned.encrypts(file) && (e.isRepeated || e.hasSimilarName || repeatedSize > totalSize/repeatedSizeDivisor) {
+		if planned.encrypts(file) && (e.isRepeated || e.hasSimilarName || repeatedCount > 0 || planned.isUsed) {
 			e.encryptedPaths[manifest.FoldPath(file.Path)] = true
 		}
 	}

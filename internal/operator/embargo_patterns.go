@@ -38,11 +38,6 @@ type plannedEmbargo struct {
 
 func (e *plannedEmbargo) matches(file manifest.File) bool { return matchesPattern(file, e.pattern) }
 
-// holdsFile reports whether e, which may be nil, selects file and has no release time.
-func (e *plannedEmbargo) holdsFile(file manifest.File) bool {
-	return e != nil && e.Time == 0 && !e.hasEnded && e.matches(file)
-}
-
 func matchesPattern(file manifest.File, pattern string) bool {
 	return pattern != "" && manifest.RankFiles([]manifest.File{file}, []string{pattern})[0] == 0
 }
@@ -170,6 +165,5 @@ func (d *Directory) setFirstReleaseTime(next *catalog.Catalog, planned *plannedE
 			planned.number, planned.pattern, describeReleaseTime(planned.Time))
 	}
 	setReleaseTime(next, planned.number-1, at)
-	planned.Time = at.Unix()
 	return nil
 }

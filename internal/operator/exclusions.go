@@ -10,6 +10,20 @@ import (
 	"pollen/internal/protocol/identity"
 )
 
+// omittedExclusions replaces catalog.Catalog.SealedExclusions in a catalog that would exceed catalog.MaxSize.
+const omittedExclusions = "\x00"
+
+func omitExclusions(next *catalog.Catalog) {
+	if next.SealedExclusions != nil {
+		next.SealedExclusions = []byte(omittedExclusions)
+	}
+}
+
+// HasOmittedExclusions reports whether the last publication of signed had exclude patterns that a recovery cannot restore.
+func HasOmittedExclusions(signed *catalog.Catalog) bool {
+	return string(signed.SealedExclusions) == omittedExclusions
+}
+
 // sealExclusions returns the value of catalog.Catalog.SealedExclusions. A pattern may name a secret, and every member reads the catalog.
 func sealExclusions(authority *identity.Authority, patterns []string) []byte {
 	if len(patterns) == 0 {
@@ -22,7 +36,7 @@ func sealExclusions(authority *identity.Authority, patterns []string) []byte {
 func (d *Directory) listLostExclusions(authority *identity.Authority, known []*catalog.Catalog) (lost []string, err error) {
 	own := d.stored.Load()
 	for _, other := range known {
-		if other.SealedExclusions == nil || own.IsSame(other) || own.Supersedes(other) {
+		if other.SealedExclusions == nil || HasOmittedExclusions(other) || own.IsSame(other) || own.Supersedes(other) {
 			continue
 		}
 		padded, err := embargo.Key(authority.DeriveExclusionKey()).Open(other.SealedExclusions)

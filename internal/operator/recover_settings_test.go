@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pollen/internal/operator/config"
+	"pollen/internal/protocol/catalog"
 )
 
 func TestRecoveryPrintsLostExclusionsAndKeepsLimitsInCopies(t *testing.T) {
@@ -36,4 +37,15 @@ func TestRecoveryPrintsLostExclusionsAndKeepsLimitsInCopies(t *testing.T) {
 	requireNoError(t, backup.Recover(time.Now()))
 	backup.Config.Exclude = nil // The operator may then remove a pattern.
 	requireNoError(t, backup.Recover(time.Now()))
+}
+
+func TestFullCatalogRecordsThatItOmitsExclusions(t *testing.T) {
+	original := initDirectory(t)
+	backup := copyDirectory(t, original)
+	original.Config.Exclude = []string{strings.Repeat("x", catalog.MaxSize)}
+	publishFiles(t, original, PackOptions{}, sourceFiles{"film": "A"})
+	if !HasOmittedExclusions(original.Catalog()) || HasOmittedExclusions(backup.Catalog()) {
+		t.Error("expected omitted patterns in the full catalog only")
+	}
+	recoverFrom(t, backup, original)
 }

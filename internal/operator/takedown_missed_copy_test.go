@@ -52,3 +52,23 @@ func TestKnownIssueMissedCopyWithoutItsOriginalCountsAsRenamed(t *testing.T) {
 	runTakedownStep(t, recovered, "publish one winner=A x=B")
 	expectDeleted(t, recovered, recovered.Catalog().NewestVersion(), "winner")
 }
+
+func TestImmediateTakedownOfADirectoryKeepsACopyThatAMissedVersionAdded(t *testing.T) {
+	for _, isCopyMissed := range []bool{false, true} {
+		original, options := initDirectory(t), PackOptions{Name: "one"}
+		publishFiles(t, original, options, sourceFiles{"day/film": "A", "day/short": "B"})
+		files := sourceFiles{"day/film": "A", "winner": "A", "x": "C"}
+		if !isCopyMissed {
+			publishFiles(t, original, options, files)
+		}
+		recovered := recoverCopy(t, original, 0)
+		if isCopyMissed {
+			publishFiles(t, original, options, files)
+		}
+		takeDown(t, recovered, "one/day", time.Time{})
+		recoverFrom(t, recovered, original)
+		files["x"] = "D"
+		publishFiles(t, recovered, options, files)
+		expectDeleted(t, recovered, recovered.Catalog().NewestVersion())
+	}
+}

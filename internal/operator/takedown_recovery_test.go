@@ -278,7 +278,11 @@ func TestTakedownIsUnconfirmedIfMissedVersionsMayHaveRenamedACut(t *testing.T) {
 	for _, at := range []time.Time{{}, time.Now().Add(time.Hour)} {
 		for lastStep, mayLackFiles := range map[string]bool{"publish one renamed=C x=B": true, "publish one x=B": false, "publish one film=A x=B y=C": false} {
 			recovered := mergeMissedVersions(t, at, "publish one film=C x=B", lastStep)
-			runTakedownSteps(t, recovered, lastStep, "publish two z=D")
+			runTakedownStep(t, recovered, lastStep)
+			if mayLackFiles {
+				expectDeleted(t, recovered, recovered.Catalog().NewestVersion())
+			}
+			runTakedownStep(t, recovered, "publish two z=D")
 			expectDeleted(t, recovered, 1, "film")
 			expectMayLackFiles(t, recovered, mayLackFiles)
 		}

@@ -125,7 +125,7 @@ func (d *Directory) signCatalog(authority *identity.Authority, next catalog.Cata
 	}
 	if errors.Is(err, catalog.ErrTooLarge) {
 		removeSealedTargets(&next)
-		next.SealedExclusions = nil
+		omitExclusions(&next)
 		return catalog.Sign(authority, next)
 	}
 	return signed, err

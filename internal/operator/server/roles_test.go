@@ -174,12 +174,24 @@ func TestServeYieldsAnAssumedEntryWhenItsMovedOriginAnswers(t *testing.T) {
 	}
 }
 
-func TestServeWithACopiedStateYieldsTheEntryOfItsMovedOrigin(t *testing.T) {
-	f := newFixture(t, 1)
+// moveOriginAndCopyState is moveOriginFromServe, and then replaces the state of serve's origin with a copy.
+func (f *fixture) moveOriginAndCopyState() (movedPath string) {
 	stateDirectory, movedPath := f.moveOriginFromServe()
-	original := filepath.Join(t.TempDir(), "original")
+	original := filepath.Join(f.TempDir(), "original")
 	f.checkError(os.Rename(stateDirectory, original))
 	f.checkError(os.CopyFS(stateDirectory, os.DirFS(original)))
+	return movedPath
+}
+
+func TestKnownIssueServeWithACopiedStateTakesTheEntryOfItsMovedOrigin(t *testing.T) {
+	f := newFixture(t, 1)
+	f.moveOriginAndCopyState()
+	f.expectEntryAtStart(f.second)
+}
+
+func TestServeWithACopiedStateYieldsTheEntryOfItsMovedOrigin(t *testing.T) {
+	f := newFixture(t, 1)
+	movedPath := f.moveOriginAndCopyState()
 	first, _ := f.startCoordinator(&OriginConfig{ListenAddress: f.first})
 	f.startOrigin(movedPath, OriginConfig{})
 	waittest.Until(t, "serve has its former entry", func() bool { return first.Status().OriginAddress == f.first })
