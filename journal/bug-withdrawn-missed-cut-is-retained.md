@@ -8,4 +8,4 @@ A model that tested the last fixes and wrote none of the code found it on the re
 
 **Second fix.** The repetition still counted as confirmed beside the cut: it had the same digests, and `PrepareTakedowns` recorded the pack versions only for a new digest. It now does so for each new takedown ID, and a member confirms a takedown only once every pack has applied its ID. A repetition therefore ends the retention of all withdrawn downloads, as any other takedown does. The IDs that a member first stores after an upgrade do not count as new.
 
-**Tests.** `TestRepeatedTakedownDeletesACutThatWasWithdrawnSinceTheFirst`, `TestTakedownIsAppliedOnlyWhenEveryPackHasDeletedItsDigests`.
+**Tests.** `TestRepeatedTakedownIsConfirmedWithoutAWithdrawnMissedCut`, `TestRepeatedTakedownDeletesACutThatWasWithdrawnSinceTheFirst`, `TestTakedownIsAppliedOnlyWhenEveryPackHasDeletedItsDigests`.
