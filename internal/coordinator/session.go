@@ -162,12 +162,17 @@ func (c *Coordinator) waitForRegistration(ctx context.Context, conn *transport.C
 }
 
 func (c *Coordinator) receiveMemberMessages(ctx context.Context, session *session) error {
+	extendDeadline := func() error { return session.conn.SetReadDeadline(time.Now().Add(session.computeSilenceTimeout())) }
 	receiver := timedReceiver{
-		receive:       func() (wire.Message, error) { return receiveWithin(session.conn, session.computeSilenceTimeout()) },
-		requestUptime: func() { session.outbox.Enqueue(&wire.UptimeRequest{}) },
-		delay:         &session.reportDelay,
+		receive: session.conn.Receive, // It may run concurrently with handleMemberMessage.
+		requestUptime: func() {
+			_ = extendDeadline() // It fails only on a closed connection, which Receive reports.
+			session.outbox.Enqueue(&wire.UptimeRequest{})
+		},
+		delay: &session.reportDelay,
 	}
 	for {
+		_ = extendDeadline() // The queued messages of a closed connection still count.
 		message, err := receiver.receiveMessage()
 		if err != nil {
 			return err

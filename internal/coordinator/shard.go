@@ -160,9 +160,11 @@ func (c *Coordinator) handleShardMessage(link *shardLink, message wire.Message) 
 			target.EnqueueRelayed(message)
 		}
 	case *wire.StatusBatch:
-		delay := time.Since(link.statusDelay.sendTime)
-		for index := range message.Rows {
-			message.Rows[index].Report.Age += delay
+		if message.UptimeMilli != 0 { // The Observer recognizes the rows of an earlier release by an Age of 0.
+			delay := time.Since(link.statusDelay.sendTime)
+			for index := range message.Rows {
+				message.Rows[index].Report.Age += delay
+			}
 		}
 		if c.config.Observer != nil {
 			c.config.Observer.ApplyPage(link.address, message)

@@ -81,7 +81,7 @@ func TestReplacedLinkMarksNobodyOffline(t *testing.T) {
 }
 
 // sendDelayedReports calls send twice with the same uptime, as if the second message had waited, and checks the age of its row.
-func sendDelayedReports(t *testing.T, observer *lastRowObserver, sender client, send func(report wire.Report)) {
+func sendDelayedReports(t *testing.T, observer *lastRowObserver, sender client, sendsUptime bool, send func(report wire.Report)) {
 	t.Helper()
 	send(wire.Report{UptimeMilli: 1})
 	observer.waitForRow(t, false, func(wire.StatusRow) bool { return true })
@@ -90,7 +90,9 @@ func sendDelayedReports(t *testing.T, observer *lastRowObserver, sender client, 
 	minAge := time.Since(firstTime) - 2*time.Millisecond
 	send(wire.Report{UptimeMilli: 1, State: wire.StateComplete})
 	receiveNext[*wire.UptimeRequest](sender)
-	sender.sendMessages(&wire.Uptime{Milli: time.Hour.Milliseconds()})
+	if sendsUptime {
+		sender.sendMessages(&wire.Uptime{Milli: time.Hour.Milliseconds()})
+	}
 	observer.waitForRow(t, false, func(row wire.StatusRow) bool {
 		if row.Report.State == wire.StateComplete && row.Report.Age < minAge {
 			t.Errorf("actual age %s, expected at least %s", row.Report.Age, minAge)
@@ -101,14 +103,26 @@ func sendDelayedReports(t *testing.T, observer *lastRowObserver, sender client, 
 
 func TestAgeIncludesTheDelayOfAReport(t *testing.T) {
 	t.Parallel()
+	t.Run("answer", func(t *testing.T) { checkReportDelay(t, true) })
+	t.Run("no answer", func(t *testing.T) { checkReportDelay(t, false) })
+}
+
+func checkReportDelay(t *testing.T, sendsUptime bool) {
+	t.Parallel()
 	cluster, observer := coordinatortest.NewCluster(t, 1), new(lastRowObserver)
 	cluster.Start(0, observer)
 	member := dialCoordinator(t, cluster, 0, 1)
 	member.sendMessages(&wire.Register{Report: wire.Report{UptimeMilli: 1}})
-	sendDelayedReports(t, observer, member, func(report wire.Report) { member.sendMessages(&report) })
+	sendDelayedReports(t, observer, member, sendsUptime, func(report wire.Report) { member.sendMessages(&report) })
 }
 
 func TestAgeIncludesTheDelayOfABatch(t *testing.T) {
+	t.Parallel()
+	t.Run("answer", func(t *testing.T) { checkBatchDelay(t, true) })
+	t.Run("no answer", func(t *testing.T) { checkBatchDelay(t, false) })
+}
+
+func checkBatchDelay(t *testing.T, sendsUptime bool) {
 	t.Parallel()
 	cluster, observer := coordinatortest.NewCluster(t, 1), new(lastRowObserver)
 	cluster.Start(0, observer)
@@ -120,7 +134,7 @@ func TestAgeIncludesTheDelayOfABatch(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	sendDelayedReports(t, observer, client{t, conn}, func(report wire.Report) {
+	sendDelayedReports(t, observer, client{t, conn}, sendsUptime, func(report wire.Report) {
 		if err := conn.Send(&wire.StatusBatch{Rows: []wire.StatusRow{{Member: 1, Report: report}}, UptimeMilli: report.UptimeMilli}); err != nil {
 			t.Fatal(err)
 		}
@@ -129,4 +143,11 @@ func TestAgeIncludesTheDelayOfABatch(t *testing.T) {
 	if actual := receiveNext[*wire.Uptime](client{t, conn}).Milli; actual <= 0 {
 		t.Errorf("actual uptime %d of the coordinator, expected a positive one", actual)
 	}
+	client{t, conn}.sendMessages(&wire.StatusBatch{Rows: []wire.StatusRow{{Member: 2}}})
+	observer.waitForRow(t, false, func(row wire.StatusRow) bool {
+		if row.Member == 2 && row.Report.Age != 0 {
+			t.Errorf("actual age %s in a batch without UptimeMilli, expected 0", row.Report.Age)
+		}
+		return row.Member == 2
+	})
 }

@@ -11,6 +11,8 @@ const (
 	minVerifiedDelay = time.Second
 	// maxQueuedMessageCount limits the messages that await that answer. So many show that the delay is real.
 	maxQueuedMessageCount = 16
+	// uptimeTimeout limits the wait for that answer.
+	uptimeTimeout = 5 * time.Second
 )
 
 // timedReceiver finds when the messages of one connection were sent. A pause of every clock of the sender, as in a
@@ -25,6 +27,13 @@ type timedReceiver struct {
 	queue       []wire.Message
 	err         error
 	isRequested bool
+	// pendingResult is non-nil while the result of a concurrent call of receive has yet to be taken.
+	pendingResult chan receiveResult
+}
+
+type receiveResult struct {
+	message wire.Message
+	err     error
 }
 
 // receiveMessage returns the next message. If that states an uptime, r.delay.sendTime is then the latest time at which it was sent.
@@ -56,6 +65,10 @@ func (r *timedReceiver) takeMessage() (wire.Message, error) {
 		return message, nil
 	case r.err != nil:
 		return nil, r.err
+	case r.pendingResult != nil:
+		result := <-r.pendingResult
+		r.pendingResult = nil
+		return result.message, result.err
 	default:
 		return r.receive()
 	}
@@ -63,11 +76,23 @@ func (r *timedReceiver) takeMessage() (wire.Message, error) {
 
 // verifyDelay limits the delay of the last message to the time that has since passed for the sender. Without an answer it changes nothing.
 func (r *timedReceiver) verifyDelay() {
-	arrivalTime := time.Now()
+	arrivalTime, timeout := time.Now(), time.After(uptimeTimeout)
 	r.requestUptime()
 	for r.isRequested = true; len(r.queue) < maxQueuedMessageCount; {
 		var message wire.Message
-		if message, r.err = r.receive(); r.err != nil {
+		results := make(chan receiveResult, 1)
+		go func() { // It ends with the connection at the latest.
+			next, err := r.receive()
+			results <- receiveResult{next, err}
+		}()
+		select {
+		case result := <-results:
+			message, r.err = result.message, result.err
+		case <-timeout:
+			r.pendingResult = results
+			return
+		}
+		if r.err != nil {
 			return
 		}
 		if answer, isAnswer := message.(*wire.Uptime); isAnswer {
