@@ -21,6 +21,11 @@ func (d *Directory) loadSuccessors() (successorMap, error) {
 	return d.readMemberMap(successorsFileName, successorsHeader)
 }
 
+// LoadReplacements returns, for each member that ReplaceMembers has revoked, the member that it added.
+func (d *Directory) LoadReplacements() (map[identity.MemberID]identity.MemberID, error) {
+	return d.loadSuccessors()
+}
+
 func (d *Directory) writeSuccessors(successors successorMap) error {
 	return d.writeMemberMap(successorsFileName, successorsHeader, successors)
 }

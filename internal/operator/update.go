@@ -113,6 +113,9 @@ func (d *Directory) signCatalog(authority *identity.Authority, next catalog.Cata
 	if current := d.Catalog(); current != nil && current.EgressLimit > 0 && next.Budget > current.Budget {
 		next.BudgetRaiseTime = time.Now().Unix()
 	}
+	if current := d.Catalog(); current != nil && hasMemberChange(current, &next) {
+		next.MemberChangeTime = time.Now().Unix()
+	}
 	next.RecordShareChange(d.Catalog())
 	if d.AreServersSilent && d.Catalog().NewestVersion() == 0 { // No origin runs, or has a piece to send at its former share.
 		next.ConfirmShareChanges(func(string) bool { return true })

@@ -1,10 +1,13 @@
 package dashboard
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 )
 
 func TestChangeOfMembersAfterTheDeadlineKeepsTheVerdict(t *testing.T) {
@@ -52,7 +55,58 @@ func TestKnownIssueOutageHidesAChangeOfMembersBeforeTheDeadline(t *testing.T) {
 	f.applyReport(firstSource, 1, true, completeReport)
 	f.restartDashboard(t)
 	f.advanceTo(600)
-	f.job.Catalog, f.config.InitialCatalogTime = &catalog.Catalog{MemberCount: 3}, f.job.Deadline.Add(time.Minute)
+	f.job.Catalog, f.config.InitialCatalogTime = &catalog.Catalog{MemberCount: 3, MemberChangeTime: f.job.Deadline.Unix() + 60}, f.job.Deadline.Add(time.Minute)
 	f.Dashboard = New(f.config)
 	f.expectVerdict(t, VerdictMet)
+}
+
+// The catalog is from a recovery, or from a command that followed the deadline during an outage.
+func TestLateCatalogSuppliesTheMembersOfTheDeadline(t *testing.T) {
+	for offset, expected := range map[int64]Verdict{-60: VerdictMissed, 60: VerdictMet} {
+		f := newFixture(t, 1)
+		f.applyReport(firstSource, 1, true, completeReport)
+		f.advanceTo(600)
+		f.expectVerdict(t, VerdictMet)
+		f.job.Catalog = &catalog.Catalog{MemberCount: 10, MemberChangeTime: f.job.Deadline.Unix() + offset}
+		f.expectVerdict(t, expected)
+	}
+}
+
+// Member 4 replaces 3 after the deadline, and the reporting member 1 replaces 4.
+func TestLateReplacementReportsTheCompletionOfItsPredecessor(t *testing.T) {
+	for completionTime, expected := range map[int64]Verdict{-80: VerdictMet, 5: VerdictMissed} {
+		f := newFixture(t, 0)
+		f.job.Pack.Group, f.job.Catalog = "jury", &catalog.Catalog{MemberCount: 4, Groups: map[string]catalog.MemberSet{"jury": {3}}}
+		f.config.LoadReplacements = func() (map[identity.MemberID]identity.MemberID, error) {
+			return map[identity.MemberID]identity.MemberID{3: 4, 4: 1}, nil
+		}
+		f.advanceTo(600)
+		f.expectVerdict(t, VerdictMissed)
+		f.job.Catalog = &catalog.Catalog{MemberCount: 4, Revoked: catalog.MemberSet{3, 4}, Groups: map[string]catalog.MemberSet{"jury": {1}}}
+		f.applyStatement(testContent, completeReport, wire.PackDetail{CompletionTime: completionTime})
+		f.expectVerdict(t, expected)
+	}
+}
+
+// expectHolderCount starts the first dashboard at the deadline. Of two members, only one reports, with completionTime.
+func expectHolderCount(t *testing.T, completionTime int64, expected int) {
+	t.Helper()
+	f, _ := newTakedownFixture(t, 2)
+	f.advanceTo(0)
+	f.openDashboard(t, filepath.Join(t.TempDir(), "dashboard"))
+	f.advanceTo(600)
+	f.restartDashboard(t)
+	f.applyStatement(testContent, completeReport, wire.PackDetail{CompletionTime: completionTime})
+	if actual := f.Summarize().Takedowns[0].MemberCount; actual != expected {
+		t.Errorf("actual %d possible holders, expected %d", actual, expected)
+	}
+}
+
+func TestCompletionBeforeTheFirstStartShowsLostReports(t *testing.T) {
+	expectHolderCount(t, -60, 2)
+}
+
+// This is an expected failure. A copy of the directory has served member 2, which stays offline.
+func TestKnownIssueOriginalOfAServedCopyOmitsOfflineMembers(t *testing.T) {
+	expectHolderCount(t, 60, 1)
 }

@@ -272,6 +272,7 @@ func TestLossByAnOutdatedTakedownBeginsWithTheDeletion(t *testing.T) {
 		f.advanceTo(-80)
 		f.applyStatement(testContent, completeReport, wire.PackDetail{CompletionTime: -80})
 		f.advanceTo(600)
+		f.expectVerdict(t, VerdictMet)
 		f.applyStatement(testContent, takenDownReport, wire.PackDetail{CompletionTime: -80, HasTakedown: true, Takedowns: 1, TakedownTime: takedownTime})
 		f.expectVerdict(t, expected)
 	}

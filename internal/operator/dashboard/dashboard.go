@@ -38,6 +38,8 @@ type Config struct {
 	MayHaveServed bool
 	// InitialCatalogTime is a time at which the first result of GetJob had its catalog, or zero.
 	InitialCatalogTime time.Time
+	// LoadReplacements returns the replacement of each replaced member. It may be nil.
+	LoadReplacements func() (map[identity.MemberID]identity.MemberID, error)
 	// GetJob describes the pack called packName or, with nil, the one that is due next.
 	GetJob func(packName *string) Job
 	// FindDeadlineContent returns the last version of the job's pack that was published before its deadline, or 0 if that is unknown.
@@ -78,6 +80,8 @@ type Dashboard struct {
 	clock          clockMonitor
 	// hasLostReports is set for good once the state file was unreadable, lost or a copy.
 	hasLostReports bool
+	// firstStartTime is the Unix time from which members has every report, or 0 if that is unknown.
+	firstStartTime int64
 }
 
 // New returns a Dashboard with the state that an earlier process saved, if any.

@@ -34,6 +34,7 @@ func Open(directory *operator.Directory, process *server.Process, logger *slog.L
 		GetJob:             func(packName *string) Job { return describeJob(directory, prices, process.Status(), packName) },
 		AdoptEgressCount:   process.AdoptEgressCount,
 		LoadPeople:         (&peopleCache{directory: directory}).loadPeople,
+		LoadReplacements:   directory.LoadReplacements,
 		Now:                time.Now,
 		Logger:             logger,
 		FindFirstPublished: func(job *Job) time.Time { return directory.FindFirstPublished(job.Version, job.Published) },

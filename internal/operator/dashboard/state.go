@@ -39,8 +39,9 @@ type savedState struct {
 	Audiences       map[uint32]deadlineAudience             `cbor:"17,keyasint,omitempty"`
 	UndatedTimes    map[identity.MemberID]int64             `cbor:"18,keyasint,omitempty"`
 	// FileID is the file's own disk.ReadFileID. A copy may lack members that joined after it was made.
-	FileID       string       `cbor:"19,keyasint,omitempty"`
-	Observations observations `cbor:"20,keyasint,omitempty"`
+	FileID         string       `cbor:"19,keyasint,omitempty"`
+	Observations   observations `cbor:"20,keyasint,omitempty"`
+	FirstStartTime int64        `cbor:"21,keyasint,omitempty"`
 }
 
 // Save durably replaces the state file. Calls must not overlap with Run.
@@ -57,7 +58,7 @@ func (d *Dashboard) Save() error {
 		FormatVersion: stateFormatVersion, Members: d.members, EgressCurve: d.egressCurve, Releases: d.releases, HasLostReports: d.hasLostReports,
 		OtherEgress: d.egress, Outcomes: d.outcomes, Clock: d.clock, Successors: d.successors, ConclusiveTimes: map[identity.MemberID]int64{},
 		Absences: map[identity.MemberID]timeRange{}, NamedCompletions: map[identity.MemberID]map[uint32]packCompletion{},
-		Audiences: d.audiences, UndatedTimes: map[identity.MemberID]int64{}, FileID: fileID, Observations: d.observations,
+		Audiences: d.audiences, UndatedTimes: map[identity.MemberID]int64{}, FileID: fileID, Observations: d.observations, FirstStartTime: d.firstStartTime,
 		ReportTimes: map[identity.MemberID]int64{}, LossTimes: map[identity.MemberID]map[uint32]int64{},
 	}
 	for member, record := range d.members {
@@ -90,7 +91,7 @@ func (d *Dashboard) loadState() error {
 		data, err = os.ReadFile(d.config.FormerStatePath)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
-		d.hasLostReports = d.config.MayHaveServed
+		d.hasLostReports, d.firstStartTime = d.config.MayHaveServed, d.config.Now().Unix()
 		return nil
 	}
 	if err == nil {
@@ -134,6 +135,7 @@ func (d *Dashboard) restoreState(data []byte) error {
 			d.locationMembers[record.Report.LocationID] = member
 		}
 	}
+	d.firstStartTime = state.FirstStartTime
 	maps.Copy(d.audiences, state.Audiences)
 	maps.Copy(d.releases, state.Releases)
 	maps.Copy(d.outcomes, state.Outcomes)

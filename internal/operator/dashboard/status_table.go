@@ -156,6 +156,9 @@ func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
 		record, reportedMilli := d.members[row.Member], now.Add(-row.Report.Age).UnixMilli()
 		record.reportedMilli = min(record.reportedMilli, now.UnixMilli()) // The clock may have been set back.
 		if row.Report.Age != wire.UnknownAge && !record.isNewerThan(source, row, reportedMilli) {
+			if record.conclusiveTime == 0 && d.hasCompletionBeforeFirstStart(&row.Report, reportedMilli/1000) {
+				d.hasLostReports = true
+			}
 			fillListChecksums(&row.Report, job.Catalog)
 			d.outcomes.selectLosses(record, &row.Report, reportedMilli/1000)
 			record.omitOutdatedRepairs(&row.Report, job.Catalog.Takedowns)
@@ -171,6 +174,14 @@ func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
 			d.outcomes.recordMember(row.Member, before, record)
 		}
 	}
+}
+
+// hasCompletionBeforeFirstStart detects that another server, such as one with a copy of the directory, has had members.
+func (d *Dashboard) hasCompletionBeforeFirstStart(report *wire.Report, reportTime int64) bool {
+	const truncationSeconds = 1
+	return report.Time != 0 && slices.ContainsFunc(report.Details, func(detail wire.PackDetail) bool {
+		return detail.CompletionTime != 0 && detail.CompletionTime-report.Time+reportTime+truncationSeconds < d.firstStartTime
+	})
 }
 
 // DropSource implements coordinator.Observer.

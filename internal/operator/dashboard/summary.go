@@ -87,10 +87,11 @@ func (d *Dashboard) summarizePack(packName *string) *Summary {
 	summary.StatusCounts = map[Status]int{StatusRevoked: revokedCount}
 	var knownTimes []int64
 	sessionCounts, future := map[string]int{}, newEstimator(&summary.Job, memberCount, summary.Now)
+	replacements := d.loadReplacements(&summary.Job, summary.Now)
 
 	d.mutex.Lock()
 	d.recordAudienceLocked(&summary.Job, summary.Now)
-	deadlineMemberCount, onTimeCount, isCorrected := d.countDeadlineAudienceLocked(&summary.Job)
+	deadlineMemberCount, onTimeCount, isCorrected := d.countDeadlineAudienceLocked(&summary.Job, replacements)
 	summary.EgressCurve = append([]Point{}, d.egressCurve...)
 	summary.Embargoes = d.summarizeEmbargoesLocked(summary.Catalog)
 	summary.Takedowns = d.summarizeTakedownsLocked(summary.Catalog, time.Unix(summary.Now, 0))

@@ -56,6 +56,7 @@ func (c *Catalog) mergeMembers(catalogs []*Catalog) {
 	var ranges []MemberRange
 	for _, other := range catalogs {
 		c.Revoked = append(c.Revoked, other.Revoked...)
+		c.MemberChangeTime = max(c.MemberChangeTime, other.MemberChangeTime)
 		c.RevokedKeys = slices.Concat(c.RevokedKeys, slices.DeleteFunc(slices.Clone(other.RevokedKeys), c.IsKeyRevoked))
 	}
 	// An empty range stays, because a lost catalog may have issued its numbers.
