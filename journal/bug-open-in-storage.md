@@ -21,3 +21,7 @@ Reading the code showed it. After a loss of both the state and `.pollen`, the di
 ## A stalled copy over a finished file
 
 [The fix](bug-copy-over-finished-film-duplicates-it.md) takes a short file for an edit once its modification time is 8 s from the clock's. A longer timeout would delay every repair of a shortened file. Test: `TestKnownIssueStalledCopyOverAFinishedFileBecomesAnEdit`.
+
+## An own copy that looks like a download
+
+A model that tested the last fixes found it on the real programs. A takedown deletes a member's withdrawn copy that replaced a lost drive, or came with the directory of a revoked member. Downloads can leave the same disk. [The fix that causes it](bug-copied-download-escapes-takedown.md) stays, because a download that outlasts its takedown is worse, and this copy has exactly the taken-down bytes. Test: `TestKnownIssueTakedownDeletesAnUncertainOwnCopy`.

@@ -142,6 +142,9 @@ func (m *memberPack) openDownload(ctx context.Context, current *catalog.Catalog,
 // isStorageFaultTransient reports whether a store that failed to open is to pause. At a first start,
 // most faults instead mean that the output directory was badly chosen.
 func (m *memberPack) isStorageFaultTransient(err error) bool {
+	if disk.IsMediumError(err) { // It can also hide the progress from EstimateProgress.
+		return true
+	}
 	config := m.peer.config
 	isRenameError := errors.As(err, new(*os.LinkError))
 	if _, state := m.getState(); store.EstimateProgress(config.Host.FS(), config.StateDirectory, m.name, state.published.Manifest).HeldBytes == 0 {

@@ -15,7 +15,10 @@ import (
 const maxDeferredSize = 4 * hashBatchSize
 
 // mismatchError reports that a finalized file does not have the bytes of a verified piece.
-type mismatchError struct{ fileIndex int }
+type mismatchError struct {
+	fileIndex int
+	readErr   error // errMediumFailure if the bytes were unreadable, otherwise nil
+}
 
 func (e *mismatchError) Error() string {
 	return fmt.Sprintf("file %d differs from a verified piece", e.fileIndex)
@@ -42,7 +45,7 @@ func (p *pack) compareExtent(extent manifest.Extent, expected []byte) error {
 		if p.isGrowing(extent.FileIndex, info) {
 			return errGrowing
 		}
-		return &mismatchError{extent.FileIndex}
+		return &mismatchError{extent.FileIndex, filterMediumError(err)}
 	}
 	return err
 }
@@ -88,7 +91,7 @@ func (p *pack) displaceAndWrite(pieceIndex int, data []byte) error {
 		if !isMismatch {
 			return err
 		}
-		if err := p.displaceFile(mismatch.fileIndex); err != nil {
+		if err := p.displaceFile(mismatch.fileIndex, mismatch.readErr); err != nil {
 			return err
 		}
 	}
@@ -96,8 +99,9 @@ func (p *pack) displaceAndWrite(pieceIndex int, data []byte) error {
 
 // displaceFile vacates the final path of a finalized file whose own bytes are wrong. The
 // file is kept, and a copy of it becomes the partial file, so its right pieces stay held.
-func (p *pack) displaceFile(fileIndex int) error {
-	move, err := p.prepareDisplacement(fileIndex)
+// readErr is mismatchError.readErr.
+func (p *pack) displaceFile(fileIndex int, readErr error) error {
+	move, err := p.prepareDisplacement(fileIndex, readErr)
 	if err != nil {
 		return err
 	}
@@ -108,7 +112,7 @@ func (p *pack) displaceFile(fileIndex int) error {
 }
 
 // prepareDisplacement copies the file without renameLock, and returns the renames that need it.
-func (p *pack) prepareDisplacement(fileIndex int) (moveFunc, error) {
+func (p *pack) prepareDisplacement(fileIndex int, readErr error) (moveFunc, error) {
 	exists, err := p.isFileAtFinalPath(fileIndex)
 	if !exists {
 		return skipMove, err
@@ -121,10 +125,13 @@ func (p *pack) prepareDisplacement(fileIndex int) (moveFunc, error) {
 		return nil, &ConflictError{p.getFinalPath(fileIndex), info}
 	}
 	outdated, err := p.findOutdatedFile(fileIndex)
-	if err != nil {
+	if errors.Is(err, errMediumFailure) {
+		readErr = err
+	} else if err != nil {
 		return nil, err
 	}
-	if outdated != nil && p.checkFreeSpace(info.Size) != nil { // no space to retain it
+	isOnlyUnreadable := readErr != nil && p.files[fileIndex].metadata.matchesInfo(info) && p.checkUnlocked(p.getFinalPath(fileIndex)) == nil
+	if isOnlyUnreadable || outdated != nil && p.checkFreeSpace(info.Size) != nil { // no edit to keep, or no space to retain it
 		return func(_, finalPath string) error {
 			return errors.Join(p.moveToPartial(finalPath, fileIndex), p.SyncDirectory(p.partialDirectory))
 		}, nil
@@ -133,6 +140,9 @@ func (p *pack) prepareDisplacement(fileIndex int) (moveFunc, error) {
 	return func(partialPath, _ string) error {
 		if err := errors.Join(p.Rename(copyPath, partialPath), p.SyncDirectory(p.partialDirectory)); err != nil {
 			return err
+		}
+		if outdated == nil && readErr != nil {
+			return p.finishVacating(fileIndex, readErr)
 		}
 		return p.vacateFinalPath(fileIndex, outdated)
 	}, err
@@ -156,7 +166,7 @@ func (p *pack) finishDisplacement(fileIndex int) error {
 	}
 	outdated, err := p.findOutdatedFile(fileIndex)
 	if err != nil {
-		return err
+		return p.finishVacating(fileIndex, err)
 	}
 	return p.vacateFinalPath(fileIndex, outdated)
 }
@@ -182,11 +192,13 @@ func (p *pack) findSupersededFile(tablePath string) (*tableFile, error) {
 		}
 		p.detector = newEditDetector(layouts, p.layout)
 	}
-	return p.detector.findDeliveredFile(tablePath), nil
+	return p.detector.findDeliveredFile(tablePath)
 }
 
-func (p *pack) hasCurrentContents(tablePath string) bool {
-	return !newEditDetector([]*layout{p.layout}, p.layout).isEdited(tablePath)
+// hasCurrentContents fails only with errMediumFailure.
+func (p *pack) hasCurrentContents(tablePath string) (bool, error) {
+	file, err := newEditDetector([]*layout{p.layout}, p.layout).findDeliveredFile(tablePath)
+	return file != nil, err
 }
 
 func (p *pack) vacateFinalPath(fileIndex int, outdated *tableFile) error {

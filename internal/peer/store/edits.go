@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -24,6 +26,9 @@ const (
 )
 
 var errNoEditedName = errors.New("the file has reached its limit of edited copies")
+
+// errMediumFailure makes a file count as locked while an I/O error hides whether it is an edit.
+var errMediumFailure = fmt.Errorf("an I/O error prevents reading the file: %w", fs.ErrPermission)
 
 // editDetector tells a file that a superseded version delivered from a member's edit of it.
 type editDetector struct {
@@ -43,24 +48,42 @@ func newEditDetector(superseded []*layout, current *layout) *editDetector {
 
 // findDeliveredFile returns the newest file of a superseded version that is at tablePath, or
 // nil if the file there may be an edit. It reads that file unless verifiedMetadata proves it unchanged.
-func (d *editDetector) findDeliveredFile(tablePath string) *tableFile {
+// Its only error is errMediumFailure.
+func (d *editDetector) findDeliveredFile(tablePath string) (*tableFile, error) {
 	info, err := d.current.Lstat(d.current.getOutputPath(tablePath))
 	if err != nil {
-		return nil
+		return nil, filterMediumError(err)
 	}
 	candidates := slices.DeleteFunc(d.listFiles(tablePath), func(file tableFile) bool { return file.Size != info.Size })
 	hasMetadata := func(file tableFile) bool {
 		return info.HasChangeTime() && d.metadata[file.layout][file.index].matchesInfo(info)
 	}
-	for _, isMatch := range []func(tableFile) bool{hasMetadata, d.hasContents} {
-		if index := slices.IndexFunc(candidates, isMatch); index >= 0 {
-			return &candidates[index]
+	if index := slices.IndexFunc(candidates, hasMetadata); index >= 0 {
+		return &candidates[index], nil
+	}
+	for _, file := range candidates {
+		isEqual, readErr := d.compareContents(file)
+		if isEqual {
+			return &file, nil
 		}
+		err = cmp.Or(err, readErr)
+	}
+	return nil, err
+}
+
+// filterMediumError returns errMediumFailure if err is an I/O error, and otherwise nil.
+func filterMediumError(err error) error {
+	if disk.IsMediumError(err) {
+		return errMediumFailure
 	}
 	return nil
 }
 
-func (d *editDetector) isEdited(tablePath string) bool { return d.findDeliveredFile(tablePath) == nil }
+// isEdited is also true for an unreadable file.
+func (d *editDetector) isEdited(tablePath string) bool {
+	file, _ := d.findDeliveredFile(tablePath)
+	return file == nil
+}
 
 // listFiles returns the files of the superseded versions at tablePath, newest first.
 func (d *editDetector) listFiles(tablePath string) (files []tableFile) {
@@ -74,9 +97,15 @@ func (d *editDetector) listFiles(tablePath string) (files []tableFile) {
 
 // hasContents reports whether the bytes at the final path of file are right for it.
 func (d *editDetector) hasContents(file tableFile) bool {
+	isEqual, _ := d.compareContents(file)
+	return isEqual
+}
+
+// compareContents is hasContents, and also returns errMediumFailure if the result is unknown.
+func (d *editDetector) compareContents(file tableFile) (isEqual bool, err error) {
 	if file.Digest != 0 {
 		actual, err := file.layout.computeDigest(file.layout.getFinalPath(file.index), file.Size)
-		return err == nil && actual == file.Digest
+		return err == nil && actual == file.Digest, filterMediumError(err)
 	}
 	if d.finders[file.layout] == nil {
 		d.finders[file.layout] = file.layout.newFinder(append(slices.Clone(d.superseded), d.current))
@@ -85,13 +114,18 @@ func (d *editDetector) hasContents(file tableFile) bool {
 	reader.paths = map[int][]string{file.index: {reader.getFinalPath(file.index)}}
 	checksum, err := file.computeEdgeChecksum()
 	hasEdges := err == nil && checksum == d.metadata[file.layout][file.index].EdgeChecksum
-	return !file.hasPiece(func(piece int) bool {
+	isEqual = !file.hasPiece(func(piece int) bool {
 		if hasEdges && file.isEdge(piece) {
 			return false
 		}
-		_, err := reader.readPiece(piece, buffer[:reader.header.PieceLength(piece)])
-		return err != nil
+		_, readErr := reader.readPiece(piece, buffer[:reader.header.PieceLength(piece)])
+		err = cmp.Or(err, readErr)
+		return readErr != nil
 	})
+	if isEqual {
+		return true, nil
+	}
+	return false, filterMediumError(err)
 }
 
 // computeEditLimit returns the number of edited copies that repairs may make of a file with size bytes.

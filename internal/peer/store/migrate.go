@@ -197,14 +197,21 @@ func (m *migration) keepEdits(detector *editDetector) error {
 		staying := m.findStayingFiles(from)
 		// All are checked first, because the check of one file can read its neighbours.
 		var edited []int
+		readErrors := map[int]error{}
 		for index, state := range from.states {
-			if state.isFinalized() && !staying[index] && detector.isEdited(from.table.Files[index].Path) {
-				edited = append(edited, index)
+			if !state.isFinalized() || staying[index] {
+				continue
+			}
+			if delivered, err := detector.findDeliveredFile(from.table.Files[index].Path); delivered == nil {
+				edited, readErrors[index] = append(edited, index), err
 			}
 		}
 		for _, index := range edited {
-			tablePath := from.table.Files[index].Path
-			if err := m.occupants.addIfLocked(tablePath, m.keepEdit(tablePath, math.MaxInt)); err != nil {
+			tablePath, err := from.table.Files[index].Path, readErrors[index]
+			if err == nil {
+				err = m.keepEdit(tablePath, math.MaxInt)
+			}
+			if err := m.occupants.addIfLocked(tablePath, err); err != nil {
 				return err
 			}
 			from.applyEvent(index, eventKeptAsEdit)

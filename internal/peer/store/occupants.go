@@ -158,10 +158,14 @@ func (p *pack) moveOccupant(tablePath string) error {
 		return err
 	}
 	outdated, err := p.findSupersededFile(tablePath)
+	isCurrent := false
+	if outdated == nil && err == nil {
+		isCurrent, err = p.hasCurrentContents(tablePath)
+	}
 	switch {
 	case err != nil:
 		return err
-	case outdated == nil && p.hasCurrentContents(tablePath):
+	case isCurrent:
 		return p.Remove(outputPath) // The member has undone the edit, and the partial file replaces it.
 	}
 	return p.moveDisplacedFile(tablePath, outdated)

@@ -1,6 +1,10 @@
 package store
 
-import "pollen/internal/platform/disk"
+import (
+	"errors"
+
+	"pollen/internal/platform/disk"
+)
 
 // ownership tells the files that a version has delivered from the member's own files at the same paths.
 type ownership struct {
@@ -33,5 +37,9 @@ func (o ownership) hasDeliveredFile(fileIndex int) (bool, error) {
 	if exists, err := o.isFileAtFinalPath(fileIndex); !exists {
 		return false, err
 	}
-	return disk.IsInaccessible(o.checkReadable(o.getFinalPath(fileIndex))) || o.detector.hasContents(o.getFile(fileIndex)), nil
+	if disk.IsInaccessible(o.checkReadable(o.getFinalPath(fileIndex))) {
+		return true, nil
+	}
+	isEqual, err := o.detector.compareContents(o.getFile(fileIndex))
+	return isEqual || errors.Is(err, errMediumFailure), nil
 }

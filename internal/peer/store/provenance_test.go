@@ -222,15 +222,20 @@ func TestFileDownloadedAfterTheLossOfAnImportIsNotKept(t *testing.T) {
 	m.expectWithdrawal(filmPath, false)
 }
 
+// newMemberWithReplacedDrive has its own copies in an output directory whose path is the lost one plus suffix.
+func newMemberWithReplacedDrive(t *testing.T, suffix string) *member {
+	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+	m.closeStore()
+	copied, target := m.copyOutput(), m.settings.OutputDirectory+suffix
+	requireSuccess(t, errors.Join(os.RemoveAll(filepath.Join(copied, DefaultStateName)), os.Chtimes(filepath.Join(copied, filmPath), time.Time{}, time.Now().Add(-time.Hour))))
+	requireSuccess(t, errors.Join(os.RemoveAll(m.settings.OutputDirectory), os.Rename(copied, target), m.moveOutput(target)))
+	m.completeVersion(m.source)
+	return m
+}
+
 func TestOwnCopiesThatReplaceALostDriveAreKept(t *testing.T) {
 	for _, suffix := range []string{"", "-new"} {
-		m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
-		m.closeStore()
-		copied, target := m.copyOutput(), m.settings.OutputDirectory+suffix
-		requireSuccess(t, errors.Join(os.RemoveAll(filepath.Join(copied, DefaultStateName)), os.Chtimes(filepath.Join(copied, filmPath), time.Time{}, time.Now().Add(-time.Hour))))
-		requireSuccess(t, errors.Join(os.RemoveAll(m.settings.OutputDirectory), os.Rename(copied, target), m.moveOutput(target)))
-		m.completeVersion(m.source)
-		m.expectWithdrawal(filmPath, true)
+		newMemberWithReplacedDrive(t, suffix).expectWithdrawal(filmPath, true)
 	}
 }
 

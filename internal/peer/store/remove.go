@@ -184,10 +184,12 @@ func (p *pack) isAsDelivered(fileIndex int) bool {
 		return info.HasChangeTime() || p.confirmContents(fileIndex, info)
 	case !file.getState().isIdle():
 		return false
-	case disk.IsInaccessible(p.checkReadable(p.getFinalPath(fileIndex))):
+	}
+	switch isCurrent, err := p.hasCurrentContents(p.table.Files[fileIndex].Path); {
+	case err != nil || disk.IsInaccessible(p.checkReadable(p.getFinalPath(fileIndex))):
 		p.blockFile(fileIndex)
 		return false
-	case p.hasCurrentContents(p.table.Files[fileIndex].Path):
+	case isCurrent:
 		return true
 	}
 	outdated, err := p.findOutdatedFile(fileIndex)
@@ -203,7 +205,11 @@ func (p *pack) confirmContents(fileIndex int, info disk.Info) bool {
 		p.blockFile(fileIndex)
 		return false
 	}
-	if p.hasCurrentContents(p.table.Files[fileIndex].Path) {
+	switch isCurrent, err := p.hasCurrentContents(p.table.Files[fileIndex].Path); {
+	case err != nil:
+		p.blockFile(fileIndex)
+		return false
+	case isCurrent:
 		return true
 	}
 	p.files[fileIndex].editInfo = info

@@ -119,7 +119,7 @@ func (p *pack) prepareFile(fileIndex int) (err error) {
 		if p.isGrowing(fileIndex, file.info) {
 			return errGrowing
 		}
-		if err := p.displaceFile(fileIndex); err != nil {
+		if err := p.displaceFile(fileIndex, nil); err != nil {
 			return err
 		}
 	}
