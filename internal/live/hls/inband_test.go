@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -64,7 +65,7 @@ func fetchAs(v *testViewer, userAgent, name string) []byte {
 	request.Header.Set("User-Agent", userAgent)
 	NewPlayer(v.Window, v).ServeHTTP(response, request)
 	if response.Code == http.StatusFound {
-		return fetchAs(v, userAgent, response.Header().Get("Location"))
+		return fetchAs(v, userAgent, path.Join(path.Dir(name), response.Header().Get("Location")))
 	}
 	return response.Body.Bytes()
 }

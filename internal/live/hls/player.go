@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"net/url"
 	"path"
 	"slices"
 	"strconv"
@@ -171,8 +172,9 @@ func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Reque
 	isBuffered := name == BufferedPlaylistName
 	// The page names its first segment, so that it loads none whose playing time has ended.
 	firstNumber, _ := strconv.ParseUint(request.FormValue("from"), 10, 64)
+	trackQuery := url.Values{}
 	if firstNumber != 0 {
-		name += "?from=" + strconv.FormatUint(firstNumber, 10)
+		trackQuery.Set("from", strconv.FormatUint(firstNumber, 10))
 	}
 	if sequence, err := strconv.ParseUint(request.FormValue("_HLS_msn"), 10, 64); err == nil {
 		p.window.waitForSequence(ctx, sequence)
@@ -194,7 +196,10 @@ func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Reque
 		}
 		if playlist != "" {
 			if len(newest.Tracks) > 0 && request.PathValue("track") == "" {
-				playlist = newest.formatMultivariantPlaylist(name)
+				if isFFmpeg(request) { // It keeps a redirect only for the URL that it opened.
+					trackQuery.Set(containerParameter, container)
+				}
+				playlist = newest.formatMultivariantPlaylist((&url.URL{Path: name, RawQuery: trackQuery.Encode()}).String())
 			} else if isFFmpeg(request) && container != "" && openedContainer == "" {
 				redirectToContainer(response, request, container)
 				return

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -201,4 +202,28 @@ func TestFFmpegStopsAtAChangeOfContainerAndCanBeReopened(t *testing.T) {
 			t.Errorf("isReopened %v: decoded %d frames, expected 10; fetched the MPEG-TS segment: %v", isReopened, count, isFetched.Load())
 		}
 	}
+}
+
+func TestFFmpegIsRefusedEachTrackAfterAChangeOfContainer(t *testing.T) {
+	const userAgent = "Lavf/59.27.100"
+	v := newTestViewer()
+	segment := Segment{Media: []byte("video"), Duration: time.Second, Tracks: []Track{{Media: []byte("audio"), Duration: time.Second}}}
+	v.Add(1, segment, 0)
+	checkPlaylists := func(multivariantPlaylist []byte, expected string) {
+		t.Helper()
+		names := regexp.MustCompile(`tracks/[^"\n]+`).FindAllString(string(multivariantPlaylist), -1)
+		if len(names) != 2 {
+			t.Fatalf("expected 2 media playlists in %q", multivariantPlaylist)
+		}
+		for _, name := range names {
+			if body := string(fetchAs(v, userAgent, name)); !strings.Contains(body, expected) {
+				t.Errorf("%s returned %q, expected %q in it", name, body, expected)
+			}
+		}
+	}
+	opened := fetchAs(v, userAgent, PlaylistName)
+	segment.InitSection, segment.Tracks = []byte("init"), []Track{{InitSection: []byte("init"), Media: []byte("audio"), Duration: time.Second}}
+	v.Add(2, segment, 0)
+	checkPlaylists(opened, "has changed its container")
+	checkPlaylists(fetchAs(v, userAgent, PlaylistName), "segments/2.m4s")
 }
