@@ -133,16 +133,31 @@ func Run(ctx context.Context, config Config) error {
 }
 
 // runPrimary stands by if it is replaced in its pre-roll, which only shows that another encoder was started first.
+// That may have been a trial, so it returns to its pre-roll when the other stream ends.
 func (f *feed) runPrimary(ctx context.Context, cancelled <-chan struct{}) error {
-	if !f.surveyOrigins(ctx) {
-		return nil
+	for f.surveyOrigins(ctx) {
+		f.config.IsStandby = false
+		if err := f.broadcastStream(ctx); !errors.Is(err, ErrSuperseded) || f.hasPublishedSegment {
+			return err
+		}
+		f.config.Logger.Warn("another broadcaster has taken over the stream before this one's first segment; check the encoder")
+		f.config.IsStandby = true
+		if err := f.runStandby(ctx, cancelled); err != nil || f.hasPublishedSegment {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-cancelled:
+			return nil
+		case <-time.After(f.config.ChunkDuration): // The other broadcaster is delivering its last chunk.
+		}
+		if f.backlog.isSourceEnded() {
+			return nil
+		}
+		f.config.Logger.Warn("the other broadcaster's stream has ended before this one's first segment; starting a new stream")
 	}
-	if err := f.broadcastStream(ctx); !errors.Is(err, ErrSuperseded) || f.hasPublishedSegment {
-		return err
-	}
-	f.config.Logger.Warn("another broadcaster has taken over the stream before this one's first segment; check the encoder")
-	f.config.IsStandby = true
-	return f.runStandby(ctx, cancelled)
+	return nil
 }
 
 // broadcastStream starts one run, and another if that one's numbers prove too low.

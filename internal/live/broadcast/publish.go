@@ -80,7 +80,7 @@ func (p *publisher) takeSegment() queuedSegment {
 			p.position = p.getHistory().position
 			if gap, p.hasResumed = p.position.findGap(segment, seen); !p.hasResumed {
 				if p.config.IsStandby && !p.position.isRunning() && segment.hadMedia && segment.writtenAt > p.owedSince {
-					p.missedCount++ // The replaced broadcaster was still in its pre-roll.
+					p.missedCount += 1 + segment.SkippedCount // The replaced broadcaster was still in its pre-roll.
 				}
 				continue
 			}

@@ -101,7 +101,7 @@ func (f *feed) surveyOrigins(ctx context.Context) bool {
 		monitor.follow(observed.signedAt, observed.checkpoint)
 		isOnAir := observed.isMeasured && f.config.Host.LocalTime()-observed.signedAt <= monitor.getSilenceTimeout()
 		if isOnAir && observed.checkpoint.Stream.Epoch != f.history.ownEpoch && f.history.position.isRunning() {
-			return f.waitForEncoder(ctx, observations, monitor)
+			return f.waitForEncoder(ctx, observations)
 		}
 	case <-time.After(surveyTimeout):
 	case <-ctx.Done():
@@ -109,9 +109,9 @@ func (f *feed) surveyOrigins(ctx context.Context) bool {
 	return true
 }
 
-// waitForEncoder leaves the stream to the broadcaster of monitor, whose segments nobody would count, until
-// that one fails or this one's encoder works. It returns false if ctx is cancelled or the source ends first.
-func (f *feed) waitForEncoder(ctx context.Context, observations <-chan observation, monitor primaryMonitor) bool {
+// waitForEncoder leaves the stream to the other broadcaster, which may recover from an outage, until that stream ends
+// or expires, or this one's encoder works. It returns false if ctx is cancelled or the source ends first.
+func (f *feed) waitForEncoder(ctx context.Context, observations <-chan observation) bool {
 	f.config.Logger.Info("another broadcaster is on air; this one replaces it once its encoder delivers a segment")
 	for {
 		changed, isSourceEnded := f.backlog.changed.Changed(), f.backlog.isSourceEnded()
@@ -129,7 +129,7 @@ func (f *feed) waitForEncoder(ctx context.Context, observations <-chan observati
 		case <-changed:
 		case observed := <-observations:
 			f.history = f.history.mergeObservation(observed)
-			if monitor.addObservation(f.config.Host.LocalTime(), observed, nil) != "" || !f.history.position.isRunning() {
+			if !f.history.position.isRunning() || f.config.Host.LocalTime()-f.history.activeAt > live.FeedTimeout {
 				return true
 			}
 		}
@@ -186,7 +186,7 @@ func (f *feed) waitForTakeover(ctx context.Context, cancelled <-chan struct{}) b
 			}
 			if canTakeOver {
 				f.config.Logger.Warn("taking over the broadcast", "cause", cause)
-				f.owedSince = monitor.segmentAt
+				f.owedSince = monitor.owedSince
 				// The random part keeps two standbys from choosing one epoch.
 				f.history.nextSequence = max(f.history.nextSequence, monitor.latest.Stream.NextSequence+takeoverMargin) + f.config.Host.NewRandom().Uint64N(takeoverMargin)
 				return true
@@ -222,12 +222,14 @@ type primaryMonitor struct {
 	observedAt, publishedAt, completedAt time.Duration
 	// segmentAt is when the other broadcaster last published a segment or started.
 	segmentAt time.Duration
+	// owedSince is like segmentAt, but no restart or outage that the stream survives resets it.
+	owedSince time.Duration
 }
 
 // follow starts with the broadcaster of checkpoint, which has just replaced this standby.
 func (m *primaryMonitor) follow(now time.Duration, checkpoint live.Announcement) {
 	m.latest, m.hasObservation, m.hasSeenProgress = checkpoint, true, true
-	m.observedAt, m.publishedAt, m.completedAt, m.segmentAt = now, now, now, now
+	m.observedAt, m.publishedAt, m.completedAt, m.segmentAt, m.owedSince = now, now, now, now, now
 }
 
 // getSilenceTimeout exceeds the time after which the other broadcaster sends padding.
@@ -254,6 +256,9 @@ func (m *primaryMonitor) lacksSegments(now time.Duration, segments []queuedSegme
 
 // addObservation returns the reason to take over, if there is one. segments are the standby's own.
 func (m *primaryMonitor) addObservation(now time.Duration, observed observation, segments []queuedSegment) (cause string) {
+	if !m.hasObservation || now-m.observedAt > live.FeedTimeout {
+		m.owedSince = now
+	}
 	// After an outage of the standby or of the origin, the other broadcaster needs time to reconnect.
 	if outage := now - m.observedAt; !m.hasObservation || outage > m.chunkDuration {
 		m.publishedAt, m.completedAt, m.segmentAt = now-m.chunkDuration, now-m.chunkDuration, now
@@ -262,10 +267,13 @@ func (m *primaryMonitor) addObservation(now time.Duration, observed observation,
 	}
 	if checkpoint := observed.checkpoint; checkpoint.Version() > m.latest.Version() {
 		if fingerprints := checkpoint.Position.Fingerprints; len(fingerprints) > 0 && !slices.Equal(fingerprints, m.latest.Position.Fingerprints) {
-			m.segmentAt = now
+			m.segmentAt, m.owedSince = now, now
 		}
 		if checkpoint.Stream.Epoch != m.latest.Stream.Epoch {
 			m.completedAt, m.segmentAt = now, now
+			if !m.hasSeenProgress {
+				m.owedSince = now
+			}
 		}
 		m.hasSeenProgress = m.hasSeenProgress || m.hasObservation && !checkpoint.Stream.IsEnded && observed.idleTime < takeoverChunks*m.chunkDuration
 		m.latest, m.publishedAt, m.hasExcusedOutage = checkpoint, now, false

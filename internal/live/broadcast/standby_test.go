@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -179,22 +180,83 @@ func TestHandbackWaitsForTheNewEncoder(t *testing.T) {
 	}
 }
 
-func TestPrimaryThatWaitsForItsEncoderGoesOnAirOnlyIfTheOtherFails(t *testing.T) {
-	for _, isStandbyKilled := range []bool{false, true} {
-		runVenue(t, ceremonyRate/10, func(v *venue) {
-			absent := v.newPattern(1)
-			absent.Start = absent.Start.Add(time.Hour)
-			primary, standby := v.startHandback(absent)
-			epoch := v.readCheckpoint().Stream.Epoch
-			if isStandbyKilled {
-				standby.kill()
-			}
-			time.Sleep(2 * venueChunkDuration)
-			primary.cancel()
-			v.waitForExit(primary)
-			if stream := v.readCheckpoint().Stream; stream.IsEnded != isStandbyKilled || (stream.Epoch != epoch) != isStandbyKilled {
-				v.Errorf("isStandbyKilled is %t, but the stream of epoch %d is now %+v", isStandbyKilled, epoch, stream)
-			}
+func TestPrimaryWithoutAnEncoderGoesOnAirOnlyAfterTheOtherStreamEnds(t *testing.T) {
+	for fault, isOnAirExpected := range map[string]bool{"none": false, "killed": false, "expired": true, "ended": true} {
+		t.Run(fault, func(t *testing.T) {
+			runVenue(t, ceremonyRate/10, func(v *venue) {
+				absent := v.newPattern(1)
+				absent.Start = absent.Start.Add(time.Hour)
+				primary, standby := v.startHandback(absent)
+				epoch := v.readCheckpoint().Stream.Epoch
+				time.Sleep(venueChunkDuration)
+				switch fault {
+				case "killed":
+					standby.kill()
+				case "expired":
+					standby.kill()
+					time.Sleep(live.FeedTimeout)
+				case "ended":
+					standby.cancel()
+				}
+				time.Sleep(3 * venueChunkDuration)
+				primary.cancel()
+				v.waitForExit(primary)
+				if stream := v.readCheckpoint().Stream; stream.IsEnded != isOnAirExpected || (stream.Epoch != epoch) != isOnAirExpected {
+					v.Errorf("isOnAirExpected is %t, but the stream of epoch %d is now %+v", isOnAirExpected, epoch, stream)
+				}
+			})
+		})
+	}
+}
+
+func TestPrimaryReplacedInItsPreRollOutlivesTheStandbysStream(t *testing.T) {
+	// The standby is stopped after 8.5 segment durations.
+	for delayCount, expectedCount := range map[int]int{5: 4, 8: 8, 14: 8} {
+		t.Run(fmt.Sprint(delayCount), func(t *testing.T) {
+			runVenue(t, ceremonyRate/10, func(v *venue) {
+				late := v.newPattern(8)
+				late.Start, late.SizeSpread = late.Start.Add(time.Duration(delayCount)*venueChunkDuration), 0.5
+				primary, standby := v.startPair(late, v.newPattern(100))
+				time.Sleep(4 * venueChunkDuration)
+				v.checkTakeoverCount(1)
+				standby.cancel()
+				v.waitForExit(standby)
+				v.waitForExit(primary)
+				indexes := v.listPlayedIndexes(late)
+				for index := late.SegmentCount - expectedCount; index < late.SegmentCount; index++ {
+					if !slices.Contains(indexes, index) {
+						v.Errorf("the primary's segment %d is not among %v", index, indexes)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestRestartBeforeATakeoverInThePreRollHidesNoMiss(t *testing.T) {
+	// With a downtime of zero the primary restarts. The longest one overflows the backlog.
+	for originDowntime, duration := range map[time.Duration]time.Duration{0: venueChunkDuration, 5 * time.Second: venueChunkDuration, 70 * time.Second: time.Second} {
+		t.Run(fmt.Sprint(originDowntime), func(t *testing.T) {
+			runVenue(t, ceremonyRate/10, func(v *venue) {
+				pattern, absent := v.newPattern(int((time.Minute+originDowntime)/duration)), v.newPattern(1)
+				pattern.SegmentDuration, absent.Start = duration, absent.Start.Add(time.Hour)
+				setDuration := func(config *Config) { config.ChunkDuration, config.Deadline = duration, 3*duration }
+				primary := v.startBroadcaster(v.addMachine(simnet.Link{}), openLate(*absent, 0), false, setDuration)
+				standby := v.startBroadcaster(v.addMachine(simnet.Link{}), pattern, true, setDuration)
+				time.Sleep(time.Until(pattern.Start) + duration*5/4)
+				if originDowntime == 0 {
+					primary.kill()
+					v.startBroadcaster(v.addMachine(simnet.Link{}), absent, false)
+				} else {
+					v.origin.kill()
+					time.Sleep(originDowntime)
+					v.startOrigin()
+				}
+				v.waitForExit(standby)
+				if count := v.countSegmentsBelow(live.MaxSequence); count != pattern.SegmentCount {
+					v.Errorf("viewers count %d segments, expected %d", count, pattern.SegmentCount)
+				}
+			})
 		})
 	}
 }
