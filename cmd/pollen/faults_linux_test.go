@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"pollen/internal/operator"
+	"pollen/internal/platform/trace"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/localswarm"
 )
@@ -23,6 +24,12 @@ func startTradingPair(t *testing.T) (swarm *testSwarm, first, second *localswarm
 	swarm.startMembers(swarm.Members, "--upload-limit", "200kB/s")
 	swarm.waitUntil("the members trade", func() bool { return first.ReadStatus().ReceivedBytes > 0 })
 	swarm.applyBudget(testBudget)
+	hasOpenSwaps := func(member *localswarm.Member) bool {
+		return swarm.countEvents(member, trace.SwapAgreed)-swarm.countEvents(member, trace.PieceReceived) >= 3
+	}
+	swarm.waitUntil("both have 3 open swaps, or one can agree to no more", func() bool {
+		return hasOpenSwaps(first) && hasOpenSwaps(second) || first.ReadStatus().IsComplete() || second.ReadStatus().IsComplete()
+	})
 	return swarm, first, second
 }
 

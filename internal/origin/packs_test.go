@@ -63,7 +63,7 @@ func TestPacksShareTheAssistLimit(t *testing.T) {
 	f := newFixture(t, smallPackSize, "100MB/s", 1)
 	f.directory.Config.AssistLimit = config.Volume{Bytes: smallPackSize * 3 / 2}
 	other := f.addPack(operator.PackOptions{Name: "Day 2"})
-	server, _ := f.startOrigin(Config{})
+	server, _ := f.startOrigin(Config{Host: unsyncedHost})
 	f.waitUntil("the first pack's assist is complete", f.startLateMember().isComplete)
 	other.waitForAssistDecision(server, other.startLateMember())
 	if actual := server.Status().GrantedBytes[superseed.GrantAssist]; actual != smallPackSize {

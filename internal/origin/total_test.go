@@ -11,9 +11,14 @@ import (
 	"pollen/internal/origin/superseed"
 	"pollen/internal/peer/demand"
 	"pollen/internal/peer/originclient"
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/platform/host"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
 )
+
+// unsyncedHost skips the sync of each assisted piece, which on a busy disk could outlast the stall timeout.
+var unsyncedHost = host.Host{FileSystem: disktest.UnsyncedOS{}}
 
 func TestAssistStartsOnlyIfTheTotalCoversTheShortfall(t *testing.T) {
 	f := newFixture(t, smallPackSize, "100MB/s", 1)
@@ -28,7 +33,7 @@ func TestAssistStartsOnlyIfTheTotalCoversTheShortfall(t *testing.T) {
 	})
 	f.startTask(limiter.Run)
 	f.startTask(account.Run)
-	server, _ := f.startOrigin(Config{Limiter: limiter, Account: account})
+	server, _ := f.startOrigin(Config{Limiter: limiter, Account: account, Host: unsyncedHost})
 	f.waitForAssistDecision(server, f.startLateMember())
 	if actual := server.Status().GrantedBytes[superseed.GrantAssist]; actual != 0 {
 		t.Errorf("assist bytes: actual %d, expected 0, because one copy is kept for rescue", actual)
@@ -59,7 +64,7 @@ func (f *fixture) startLateMember() *memoryConsumer {
 
 func TestAssistGivesANamedMemberItsWholeShortfall(t *testing.T) {
 	f := newFixture(t, smallPackSize, "100MB/s", 1)
-	server, _ := f.startOrigin(Config{})
+	server, _ := f.startOrigin(Config{Host: unsyncedHost})
 	f.waitUntil("the named member is complete", f.startLateMember().isComplete)
 	if actual := server.Status().GrantedBytes[superseed.GrantAssist]; actual != smallPackSize {
 		t.Errorf("assist bytes: actual %d, expected %d", actual, smallPackSize)

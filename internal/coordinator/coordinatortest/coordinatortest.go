@@ -22,6 +22,7 @@ import (
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/testbed/freeport"
 	"pollen/internal/testbed/simnet"
 	"pollen/internal/transport"
 )
@@ -49,9 +50,13 @@ type Cluster struct {
 func NewCluster(t testing.TB, count int) *Cluster {
 	t.Helper()
 	c := &Cluster{Authority: identitytest.NewAuthority(t), t: t, catalogs: make([]*catalog.Holder, count), stops: make([]func(), count)}
-	for range count {
+	addresses, err := freeport.FindLoopbackAddresses(count) // Another socket could take an ephemeral port during a restart.
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, address := range addresses {
 		c.StateDirectories = append(c.StateDirectories, t.TempDir())
-		endpoint := Listen(t, identitytest.NewServer(t, c.Authority, identity.RoleCoordinator), "127.0.0.1:0")
+		endpoint := Listen(t, identitytest.NewServer(t, c.Authority, identity.RoleCoordinator), address)
 		c.endpoints, c.Addresses = append(c.endpoints, endpoint), append(c.Addresses, endpoint.Address().String())
 	}
 	return c
