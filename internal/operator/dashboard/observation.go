@@ -7,28 +7,45 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
+// maxRebootDuration is the longest outage across which the reversal of a clock step is recognized.
+const maxRebootDuration = 15 * time.Minute
+
 // observationTime is a reading of the server's clock that follows later steps of that clock.
 type observationTime struct {
 	_ struct{} `cbor:",toarray"`
 	// Milli and BootMilli, the wall time less the uptime, are in Unix milliseconds.
 	Milli, BootMilli int64
 	BootID           string
+	// OriginalMilli is Milli before any step, and ConversionMilli is the clock's reading at the last convertTo.
+	OriginalMilli, ConversionMilli int64
 }
 
 func (d *Dashboard) readObservationTime() observationTime {
 	uptime, now := d.config.GetUptime(), d.config.Now() // In this order, a delay between the calls predates nothing.
-	return observationTime{Milli: now.UnixMilli(), BootMilli: now.Add(-uptime).UnixMilli(), BootID: d.config.BootID}
+	milli := now.UnixMilli()
+	return observationTime{Milli: milli, BootMilli: now.Add(-uptime).UnixMilli(), BootID: d.config.BootID, OriginalMilli: milli, ConversionMilli: milli}
 }
 
-// convertTo returns t by the clock of now. After a reboot, only a time in the future shows a step.
+// convertTo returns t by the clock of now. After a reboot, only isStepReverted or a time in the future shows a step.
 func (t observationTime) convertTo(now observationTime) observationTime {
-	if t.BootID == now.BootID {
+	switch {
+	case t.BootID == now.BootID:
 		t.Milli, t.BootMilli = t.Milli+now.BootMilli-t.BootMilli, now.BootMilli
+	case t.isStepReverted(now):
+		t.Milli = t.OriginalMilli
 	}
 	if t.Milli > now.Milli {
-		return now
+		t.Milli, t.BootMilli, t.BootID = now.Milli, now.BootMilli, now.BootID
 	}
+	t.ConversionMilli = now.Milli
 	return t
+}
+
+// isStepReverted reports whether the clock was still before OriginalMilli at the last conversion,
+// and has since advanced by its backward step plus at most maxRebootDuration.
+func (t observationTime) isStepReverted(now observationTime) bool {
+	outageMilli := now.Milli - t.ConversionMilli - (t.OriginalMilli - t.Milli)
+	return t.ConversionMilli < t.OriginalMilli && outageMilli >= 0 && outageMilli <= maxRebootDuration.Milliseconds()
 }
 
 type observedVersion struct {

@@ -68,6 +68,49 @@ func TestWrongClockAtBootDoesNotPredateALateCorrection(t *testing.T) {
 	}
 }
 
+// rebootAfter stops the dashboard, and starts it under another boot ID with a clock that has advanced by gap.
+func (f *fixture) rebootAfter(t *testing.T, gap time.Duration) {
+	t.Helper()
+	f.Summarize()
+	f.rebootWithClockOffset(t, gap)
+	f.now = f.now.Add(gap)
+}
+
+// newSlowClockFixture meets the target, publishes a late correction, and then sets the clock back by an hour.
+func newSlowClockFixture(t *testing.T) *fixture {
+	t.Helper()
+	f := newFixture(t, 1)
+	f.completeCurrentVersion()
+	f.advanceTo(60)
+	f.publishWithClockOffset(0)
+	f.now = f.now.Add(-time.Hour)
+	return f
+}
+
+func TestRebootThatCorrectsASlowClockKeepsTheVerdict(t *testing.T) {
+	f := newSlowClockFixture(t)
+	f.rebootAfter(t, time.Hour+time.Minute)
+	f.expectVerdict(t, VerdictMet)
+}
+
+func TestRebootKeepsTheCorrectionOfAFastClock(t *testing.T) {
+	for _, outage := range []time.Duration{time.Hour, 72 * time.Hour} {
+		f := newFixture(t, 1)
+		f.publishWithClockOffset(48 * time.Hour)
+		f.advanceTo(-60)
+		f.completeCurrentVersion()
+		f.rebootAfter(t, outage)
+		f.expectVerdict(t, VerdictMet)
+	}
+}
+
+// This is an expected failure: it passes only while the known issue of the README shows.
+func TestKnownIssueSlowClockBeforeALongOutageChangesTheVerdict(t *testing.T) {
+	f := newSlowClockFixture(t)
+	f.rebootAfter(t, 2*time.Hour)
+	f.expectVerdict(t, VerdictMissed)
+}
+
 func TestNobodyConfirmsATakedownThatOmittedFilesBeforeItsTime(t *testing.T) {
 	for _, isEarly := range []bool{true, false} {
 		f, confirmation := newTakedownFixture(t, 1)
@@ -109,5 +152,15 @@ func TestKnownIssueCompletionUnderAFastServerClockIsLateUntilTheNextReport(t *te
 	f.completeCurrentVersion()
 	f.now = f.now.Add(-48 * time.Hour)
 	f.advanceTo(60)
+	f.expectVerdict(t, VerdictMissed)
+}
+
+// This is an expected failure: it passes only while the known issue of the README shows.
+func TestKnownIssueOutageAsLongAsAClockStepUndoesItsCorrection(t *testing.T) {
+	f := newFixture(t, 1)
+	f.publishWithClockOffset(48 * time.Hour)
+	f.advanceTo(-60)
+	f.completeCurrentVersion()
+	f.rebootAfter(t, 48*time.Hour+time.Minute)
 	f.expectVerdict(t, VerdictMissed)
 }
