@@ -6,5 +6,5 @@
 - **Fix.** After a recovery, `revoke` and `replace` by address record the address. `invite` revokes a restored member of it, which a lost catalog issued before that command. `revoke` and `group --remove` say how many valid members have no name.
 - **Fix without the CSV.** The catalog has the number, the device number and a hash of the address of each replacement and added device, sealed because every member reads it. `recover` restores the labels whose address the roster has. A link to the predecessor's number was rejected: after a change of address it would give the invitation to the former owner.
 - **Cost.** Up to about 8 KiB of the catalog, which a full one omits first. `address` signs a catalog if it removes such a record.
-- **Still open** without the CSV: all but the last 500 such invitations, those of an earlier release or of a catalog that no server has, and those whose address has changed since the backup. Revoking every unlabelled member would exclude people who were merely invited since the backup.
+- **Still open** without the CSV: all but the last 500 such invitations, those of an earlier release or of a catalog that no server has, and those whose address is new or has changed since the backup. Revoking every unlabelled member would exclude people who were merely invited since the backup.
 - **Tests.** `TestRevokedAddressLosesAReplacementThatIsRestoredLater`, `TestAddressSelectsInvitationsIssuedSinceTheBackup`, `TestSecondRecoveryRevokesTheReplacementOfARevokedAddress`, `TestRecoveryGivesNoReplacementToAFormerAddress`, `TestKnownIssueAddressMissesAReplacementBeyondTheRecordLimit`

@@ -68,6 +68,13 @@ func (d *Directory) restoreLabels(next *catalog.Catalog, roster Roster, list *Me
 			}
 		}
 	}
+	if len(restored) > 0 { // Recover has skipped the records of addresses that the roster lacked.
+		records, err := openLabelRecords(authority, next)
+		if err != nil {
+			return err
+		}
+		d.applyLabelRecords(records, known, roster, restored)
+	}
 	return cmp.Or(list.joinBadRows(badRows), d.includeMembers(next, slices.Concat(mailedMembers...)), d.revokeRestoredMembers(known, restored))
 }
 

@@ -107,12 +107,21 @@ func (d *Directory) restoreSealedLabels(authority *identity.Authority, sources [
 	if err != nil {
 		return err
 	}
+	known, restored := newMemberIndex(merged, roster), map[identity.MemberID]string{}
+	d.applyLabelRecords(records, known, roster, restored)
+	if err := d.revokeRestoredMembers(known, restored); err != nil || len(restored) == 0 {
+		return err
+	}
+	return d.writeRoster(roster)
+}
+
+// applyLabelRecords labels each member of records whose address roster has, and adds it to restored. known is the index of roster.
+func (d *Directory) applyLabelRecords(records []labelRecord, known *memberIndex, roster Roster, restored map[identity.MemberID]string) {
 	addresses := make(map[uint64]string, len(roster))
 	for _, label := range roster {
 		address, _ := splitLabel(label)
 		addresses[hashAddress(address)] = address
 	}
-	known, restored := newMemberIndex(merged, roster), map[identity.MemberID]string{}
 	for _, record := range records {
 		member, address := record.Member, addresses[record.AddressHash]
 		if address == "" || roster[member] != "" && d.stored.Load().HasMember(member) {
@@ -120,14 +129,10 @@ func (d *Directory) restoreSealedLabels(authority *identity.Authority, sources [
 		}
 		if restored[member] = address; roster[member] == "" {
 			label := formatDeviceLabel(address, record.DeviceNumber)
-			if !merged.IsRevoked(member) && known.findUnrevoked(known.findByLabel(label)) != 0 {
+			if !known.catalog.IsRevoked(member) && known.findUnrevoked(known.findByLabel(label)) != 0 {
 				label = known.chooseDeviceLabel(address)
 			}
 			known.setLabel(member, label)
 		}
 	}
-	if err := d.revokeRestoredMembers(known, restored); err != nil || len(restored) == 0 {
-		return err
-	}
-	return d.writeRoster(roster)
 }

@@ -19,6 +19,18 @@ func TestAddressSelectsInvitationsIssuedSinceTheBackup(t *testing.T) {
 	expectMembers(t, 1, 4, 3, 5)(backup.RevokeMembers(address))
 }
 
+func TestInviteRestoresTheReplacementOfAnAddressThatTheBackupLacks(t *testing.T) {
+	const address = Reference("c@example.org")
+	original := initWithTwoMembers(t)
+	backup := copyDirectory(t, original)
+	requireNoError(t, tryInvite(t, original, string(address)))
+	mailed := writeMailMerge(t, original, string(address), original.FindMembers)
+	expectMembers(t, 4)(original.ReplaceMembers(address, false))
+	recoverFrom(t, backup, original)
+	requireNoError(t, tryInvite(t, backup, mailed))
+	expectMembers(t, 3, 4)(backup.RevokeMembers(address))
+}
+
 func TestSecondRecoveryRevokesTheReplacementOfARevokedAddress(t *testing.T) {
 	original := initWithTwoMembers(t)
 	backup := copyDirectory(t, original)
