@@ -95,6 +95,9 @@ func (d *Directory) Recover(now time.Time, silentServers ...catalogsync.Server) 
 		}
 		offset := d.ClockOffsets.EstimateOffset()
 		serverTime, laterTime := now.Add(offset), now.Add(max(offset, 0)) // Either clock may be the wrong one.
+		if len(d.ClockOffsets) == 0 {
+			serverTime = time.Time{} // No server confirms that a release is overdue.
+		}
 		for index, entry := range merged.Embargoes {
 			if (entry.IsDue(laterTime) || len(silentServers) > 0) && !d.Catalogs.ReleasedKeys().Contains(entry.ID) {
 				merged.Embargoes[index] = holdRecoveredEmbargo(entry, serverTime, laterTime)

@@ -111,3 +111,18 @@ func TestCorrectedClockClearsAReleaseThatOnlyItFoundOverdue(t *testing.T) {
 		}
 	}
 }
+
+func TestCorrectedClockClearsAReleaseThatWasRecoveredWithoutAServer(t *testing.T) {
+	for releaseDelay, expected := range map[time.Duration]bool{5 * time.Hour: false, -time.Hour: true} {
+		directory, now := initDirectory(t), time.Now()
+		target := PackOptions{Embargoes: []string{"film"}, ReleaseTime: now.Add(releaseDelay)}
+		_, err := directory.PublishPack(t.Context(), target, filepath.Dir(writeTemporaryFile(t, "film", "A")), manifest.BuildOptions{Published: now.Add(-48 * time.Hour)})
+		requireNoError(t, err)
+		requireNoError(t, directory.Recover(now.Add(24*time.Hour)))
+		directory.ClockOffsets = ClockOffsets{0}
+		requireNoError(t, directory.Apply())
+		if actual := directory.Catalog().Embargoes[0].MayBeReleased; actual != expected {
+			t.Errorf("releaseDelay %v: actual MayBeReleased %v, expected %v", releaseDelay, actual, expected)
+		}
+	}
+}
