@@ -98,3 +98,18 @@ func TestTakedownListNamesADisagreementOfTheClocks(t *testing.T) {
 		assertContains(t, output, "unclear whether takedown 1 applies")
 	}
 }
+
+// This is an expected failure: it passes only while the known issue of the README shows.
+func TestKnownIssueSlowServerClockPredatesALateCorrection(t *testing.T) {
+	t.Parallel()
+	clock := new(offsetClock)
+	clock.offset.Store(int64(-48 * time.Hour)) // The default deadline has passed by this machine's clock.
+	path := startServerWithClock(t, clock)
+	runCommand(t, exitSuccess, "publish", path, writeSource(t, map[string]string{"Moth": "film"}))
+	runCommand(t, exitSuccess, "publish", path, writeSource(t, map[string]string{"Moth": "film", "trailer": "trailer"}))
+	directory, err := operator.Open(path)
+	requireNoError(t, err)
+	if header := directory.Catalog().Manifest; header.Deadline.After(time.Now()) || header.Published.After(header.Deadline) {
+		t.Errorf("actual Published %v and Deadline %v, expected Published before a past Deadline", header.Published, header.Deadline)
+	}
+}
