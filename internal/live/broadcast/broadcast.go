@@ -133,7 +133,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 // runPrimary stands by if it is replaced in its pre-roll, which only shows that another encoder was started first.
-// That may have been a trial, so it returns to its pre-roll when the other stream ends.
+// That may have been a trial, so it starts a new stream if its first segment follows the end of the other.
 func (f *feed) runPrimary(ctx context.Context, cancelled <-chan struct{}) error {
 	for f.surveyOrigins(ctx) {
 		f.config.IsStandby = false
@@ -145,6 +145,10 @@ func (f *feed) runPrimary(ctx context.Context, cancelled <-chan struct{}) error 
 		if err := f.runStandby(ctx, cancelled); err != nil || f.hasPublishedSegment {
 			return err
 		}
+		// An encoder that ran during the other stream belongs to that broadcast, which has ended.
+		if f.hasReceivedMedia() {
+			return nil
+		}
 		select {
 		case <-ctx.Done():
 			return nil
@@ -152,12 +156,36 @@ func (f *feed) runPrimary(ctx context.Context, cancelled <-chan struct{}) error 
 			return nil
 		case <-time.After(f.config.ChunkDuration): // The other broadcaster is delivering its last chunk.
 		}
-		if f.backlog.isSourceEnded() {
+		if !f.waitForMedia(ctx, cancelled) {
 			return nil
 		}
 		f.config.Logger.Warn("the other broadcaster's stream has ended before this one's first segment; starting a new stream")
 	}
 	return nil
+}
+
+func (f *feed) hasReceivedMedia() bool {
+	return slices.ContainsFunc(f.backlog.listSegments(f.config.Host.LocalTime()), func(segment queuedSegment) bool { return segment.hadMedia })
+}
+
+// waitForMedia returns false if ctx is cancelled, cancelled is closed or the source ends before it delivers a segment.
+func (f *feed) waitForMedia(ctx context.Context, cancelled <-chan struct{}) bool {
+	for {
+		changed := f.backlog.changed.Changed()
+		if f.backlog.isSourceEnded() {
+			return false
+		}
+		if f.hasReceivedMedia() {
+			return true
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-cancelled:
+			return false
+		case <-changed:
+		}
+	}
 }
 
 // broadcastStream starts one run, and another if that one's numbers prove too low.

@@ -210,8 +210,8 @@ func TestPrimaryWithoutAnEncoderGoesOnAirOnlyAfterTheOtherStreamEnds(t *testing.
 }
 
 func TestPrimaryReplacedInItsPreRollOutlivesTheStandbysStream(t *testing.T) {
-	// The standby is stopped after 8.5 segment durations.
-	for delayCount, expectedCount := range map[int]int{5: 4, 8: 8, 14: 8} {
+	// The standby is stopped after 8.5 segment durations. An encoder that has delivered by then belongs to the ended stream.
+	for delayCount, expectedCount := range map[int]int{5: 0, 8: 8, 14: 8} {
 		t.Run(fmt.Sprint(delayCount), func(t *testing.T) {
 			runVenue(t, ceremonyRate/10, func(v *venue) {
 				late := v.newPattern(8)
@@ -223,6 +223,9 @@ func TestPrimaryReplacedInItsPreRollOutlivesTheStandbysStream(t *testing.T) {
 				v.waitForExit(standby)
 				v.waitForExit(primary)
 				indexes := v.listPlayedIndexes(late)
+				if expectedCount == 0 && slices.Contains(indexes, late.SegmentCount-1) {
+					v.Errorf("the ended stream started again: the primary's segments %v played", indexes)
+				}
 				for index := late.SegmentCount - expectedCount; index < late.SegmentCount; index++ {
 					if !slices.Contains(indexes, index) {
 						v.Errorf("the primary's segment %d is not among %v", index, indexes)
