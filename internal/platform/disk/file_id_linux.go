@@ -56,25 +56,35 @@ func readFileID(path string) (id fileID, fileSystemType int64, err error) {
 	if err := statVolume(path, &fileSystem); err != nil {
 		return id, 0, &fs.PathError{Op: "statfs", Path: path, Err: err}
 	}
-	var extended unix.Statx_t
-	err = retryInterrupted(func() error { return unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &extended) })
-	if err != nil || extended.Mask&unix.STATX_BTIME == 0 {
+	extended, hasBirthTime := readExtendedStatus(path, unix.STATX_BTIME)
+	if !hasBirthTime {
 		extended.Btime = unix.StatxTimestamp{}
 	}
 	id.inode = fmt.Sprint(info.Sys().(*syscall.Stat_t).Ino)
 	id.birthTime = fmt.Sprintf("%d.%09d", extended.Btime.Sec, extended.Btime.Nsec)
-	if handle, _, err := unix.NameToHandleAt(unix.AT_FDCWD, path, atHandleFID); err == nil {
+	var handle unix.FileHandle
+	err = retryInterrupted(func() (err error) {
+		handle, _, err = unix.NameToHandleAt(unix.AT_FDCWD, path, atHandleFID)
+		return err
+	})
+	if err == nil {
 		id.handle = fmt.Sprintf("%x", handle.Bytes())
 	}
 	return id, fileSystem.Type, nil
 }
 
+// readExtendedStatus calls statx(2), and reports whether the result has the field that mask selects.
+func readExtendedStatus(path string, mask uint32) (extended unix.Statx_t, hasField bool) {
+	err := retryInterrupted(func() error { return unix.Statx(unix.AT_FDCWD, path, 0, int(mask), &extended) })
+	return extended, err == nil && extended.Mask&mask != 0
+}
+
 // ReadMountedFileID returns a value that no other file has during this boot, even on an image of
 // the same disk. It changes at each mount. It is empty after an error, and before Linux 6.8.
 func ReadMountedFileID(path string) string {
-	var extended unix.Statx_t
 	id, err := ReadFileID(path)
-	if err != nil || unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_MNT_ID_UNIQUE, &extended) != nil || extended.Mask&unix.STATX_MNT_ID_UNIQUE == 0 {
+	extended, hasMountID := readExtendedStatus(path, unix.STATX_MNT_ID_UNIQUE)
+	if err != nil || !hasMountID {
 		return ""
 	}
 	return fmt.Sprintf("%d/%d:%d/%s", extended.Mnt_id, extended.Dev_major, extended.Dev_minor, id) // A Btrfs snapshot differs only in the device.
