@@ -52,11 +52,14 @@ func TestInboundSocketsLeaveDescriptorsToFiles(t *testing.T) {
 	if actual := target.config.Limits.PendingSockets; actual != descriptorLimit/8 {
 		t.Errorf("PendingSockets = %d with %d descriptors, expected an eighth", actual, descriptorLimit)
 	}
-	for range 224 {
+	for range 222 {
 		descriptor, err := syscall.Dup(syscall.Stderr)
 		requireNoError(t, err)
 		defer syscall.Close(descriptor)
 	}
+	// accept(2) reserves a descriptor even if it fails, so the endpoint's first call can leave
+	// a gap among the duplicates. The two ends of this connection fill it.
+	openRawSocket(t, target, nil)
 	if !waitForClose(openRawSocket(t, target, nil)) {
 		t.Error("an inbound socket kept one of the last 32 descriptors")
 	}
