@@ -79,11 +79,6 @@ func (p *Peer) storeTakedowns(current *catalog.Catalog, state *takedownState) er
 	for _, pack := range current.ListPacks() {
 		versions[pack.Name] = pack.Manifest.Version
 	}
-	if p.takedowns.Load() == nil { // No store is open yet.
-		if err := store.RecordRevokedLists(fileSystem, p.config.StateDirectory, p.config.OutputDirectory, current.IsRevoked); err != nil {
-			p.config.Logger.Warn("the downloads of a replaced invitation count as the member's own files", "error", err)
-		}
-	}
 	_, digests := catalog.FindDueTakedowns(current.Takedowns, p.config.Host.WallTime())
 	takedowns, err := store.PrepareTakedowns(fileSystem, p.config.StateDirectory, digests, versions, listDueIDs(current.Takedowns, p.config.Host.WallTime())...)
 	if err != nil {

@@ -80,10 +80,10 @@ func (f *CopyFinder) setCandidates(layouts []*layout, takedowns Takedowns) {
 	}
 }
 
-// setUntrackedFiles selects the taken-down files that pack has downloaded and none of layouts has, and the uncertain kept ones.
+// setUntrackedFiles selects the taken-down files that pack has downloaded and none of layouts has.
 func (f *CopyFinder) setUntrackedFiles(pack location, layouts []*layout, takedowns Takedowns) {
 	f.pack, f.untracked = pack, nil
-	for _, entry := range mergeEntries(pack.listUntrackedFiles(layouts...), pack.listUncertainKeptFiles()) {
+	for _, entry := range pack.listUntrackedFiles(layouts...) {
 		if entry.isTakenDown(takedowns) {
 			f.untracked = append(f.untracked, entry)
 		}

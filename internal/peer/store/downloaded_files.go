@@ -162,7 +162,7 @@ func (l location) deleteDownloadedFiles(entries []fileEntry) (err error) {
 	}
 	list := l.readFileList(l.getDownloadedListPath()) // A later file at such a path is the member's own.
 	list.Files = slices.DeleteFunc(list.Files, func(entry fileEntry) bool { return isDeleted[entry] })
-	_ = errors.Join(l.writeFileList(downloadedListPrefix, list), l.clearUncertainDigests(entries)) // A full disk must not stop the takedown.
+	_ = l.writeFileList(downloadedListPrefix, list) // A full disk must not stop the takedown.
 	return nil
 }
 
@@ -210,7 +210,7 @@ func (l location) recordEarlierOutput() {
 		return
 	}
 	if layouts, err := l.listLayouts(); err == nil && len(layouts) == 0 {
-		// After an error the files count as the member's own.
+		// After an error searchLostPacks omits that release's files.
 		_ = l.writeJSON(filepath.Join(l.stateDirectory, earlierOutputFileName), earlierOutput{fileListFormat, info.Modified})
 	}
 }
@@ -221,14 +221,4 @@ func (l location) readEarlierOutput() (earlier earlierOutput, recordTime int64, 
 	info, err := l.Lstat(recordPath)
 	exists = err == nil && l.readJSON(recordPath, maxFileListSize, &earlier) && earlier.Format == fileListFormat
 	return earlier, info.Modified, exists
-}
-
-// mayBeFromEarlierRelease reports whether the file at path was written while an earlier release, whose state is lost, used the output directory.
-func (l location) mayBeFromEarlierRelease(path string) bool {
-	earlier, recordTime, exists := l.readEarlierOutput()
-	if !exists {
-		return false
-	}
-	info, err := l.Lstat(path)
-	return err == nil && earlier.MarkerTime <= info.Modified && max(info.Modified, info.Changed) <= recordTime
 }

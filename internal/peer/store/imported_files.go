@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/bitmap"
@@ -31,8 +30,6 @@ const (
 type importedFiles struct {
 	Format  int               `json:"format"`
 	Digests []manifest.Digest `json:"digests"` // ascending
-	// Uncertain has those of Digests whose files may be downloads, ascending.
-	Uncertain []manifest.Digest `json:"uncertain,omitempty"`
 	// Kept has each path that a kept file has had, since it is written before a rename.
 	Kept []fileEntry `json:"kept"`
 	// TargetPaths has the absolute paths of the files that the target of an unfinished move already had, ascending.
@@ -41,13 +38,13 @@ type importedFiles struct {
 	TargetDigests map[string][]manifest.Digest `json:"target_digests,omitempty"`
 }
 
-// addOwn adds the digests of files that are known to be the member's own.
+// addOwn adds the digests of files that count as the member's own.
 func (f *importedFiles) addOwn(digests []manifest.Digest) {
-	f.Digests, f.Uncertain = sortUnique(append(f.Digests, digests...)), subtractDigests(f.Uncertain, digests)
+	f.Digests = sortUnique(append(f.Digests, digests...))
 }
 
 func (f *importedFiles) removeDigests(digests []manifest.Digest) {
-	f.Digests, f.Uncertain = subtractDigests(f.Digests, digests), subtractDigests(f.Uncertain, digests)
+	f.Digests = subtractDigests(f.Digests, digests)
 }
 
 func hasDigest(ascending []manifest.Digest, digest manifest.Digest) bool {
@@ -90,8 +87,7 @@ func (l location) readAllKeptFiles() (entries []fileEntry) {
 // recordImports durably adds the digests of those of duplicates that were not downloaded, and removes
 // those of the files in written that are new copies. It must precede the save of their record.owned.
 func (p *pack) recordImports(duplicates, written []int) error {
-	var own, uncertain []manifest.Digest
-	wasUncertain := sync.OnceValue(func() []manifest.Digest { return p.readImportedFiles().Uncertain })
+	var own []manifest.Digest
 	for _, index := range duplicates {
 		if p.table.Files[index].Size == 0 || p.wasDownloaded(index) {
 			continue
@@ -100,20 +96,15 @@ func (p *pack) recordImports(duplicates, written []int) error {
 		if err != nil {
 			return err
 		}
-		if p.files[index].metadata.Size != removedSize && (hasDigest(wasUncertain(), entry.Digest) || p.mayBeFromEarlierRelease(p.getFinalPath(index))) {
-			uncertain = append(uncertain, entry.Digest)
-		} else {
-			own = append(own, entry.Digest)
-		}
+		own = append(own, entry.Digest)
 	}
 	ended := p.listEndedImports(written)
-	if len(own)+len(uncertain)+len(ended) == 0 {
+	if len(own)+len(ended) == 0 {
 		return nil
 	}
 	p.hasImports = true
 	return p.updateImportedFiles(func(imported *importedFiles) {
 		imported.removeDigests(ended)
-		imported.addUncertain(uncertain)
 		imported.addOwn(own)
 	})
 }

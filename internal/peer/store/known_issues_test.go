@@ -42,10 +42,3 @@ func TestKnownIssueCorrectedPackWithPiecesWithholdsTheConfirmation(t *testing.T)
 	requireSuccess(t, m.Flush())
 	m.expectTakedown(true, false)
 }
-
-// It passes only while its bug exists (journal/bug-open-in-storage.md).
-func TestKnownIssueTakedownDeletesAnUncertainOwnCopy(t *testing.T) {
-	m := newMemberWithReplacedDrive(t, "-new")
-	m.expectWithdrawal(filmPath, true)
-	m.expectKeptFilmAfterTakedown(false)
-}

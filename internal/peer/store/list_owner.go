@@ -1,13 +1,10 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 
-	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/identity"
-	"pollen/internal/protocol/manifest"
 )
 
 // An output directory can have the file lists of another operator's download, or copies of another member's.
@@ -47,26 +44,4 @@ func (l location) disownForeignList(member identity.MemberID) error {
 		return err
 	}
 	return l.removeFiles(l.getReservedPath("."), []string{l.getDownloadedListPath()})
-}
-
-// RecordRevokedLists makes uncertain imports of the files that a revoked member has listed. After a loss of
-// the state, nothing else shows that its invitation was this member's. It must precede Open and SetTakedowns.
-func RecordRevokedLists(fileSystem disk.FS, stateDirectory, outputDirectory string, isRevoked func(identity.MemberID) bool) error {
-	root, err := newLocation(fileSystem, stateDirectory, outputDirectory)
-	if err != nil || root.findOtherState() != "" {
-		return err
-	}
-	for _, name := range sortUnique(root.listHiddenPackNames()) {
-		pack := root.selectPack(name)
-		list := pack.readFileList(pack.getDownloadedListPath())
-		if name != "" && manifest.CheckPackName(name) != nil || !pack.isForeignMember(list.Member, 0) || !isRevoked(list.Member) {
-			continue
-		}
-		var digests []manifest.Digest
-		for _, entry := range list.Files {
-			digests = append(digests, entry.Digest)
-		}
-		err = errors.Join(err, disk.MakeDirectories(root, pack.getPackDirectory(), 0o700), pack.addUncertainDigests(digests))
-	}
-	return err
 }

@@ -190,12 +190,13 @@ func newReinstalledMember(t *testing.T, filmAge, markerDelay, filmDelay time.Dur
 }
 
 // The newer film has the timestamps of a download, and also those of a copy whose permissions were changed.
-func TestTakedownDeletesOnlyFilesNewerThanTheMarkerOfAnEarlierRelease(t *testing.T) {
-	for filmAge, isKept := range map[time.Duration]bool{time.Hour: false, 3 * time.Hour: true} {
+func TestFilesOfAnEarlierReleaseWithoutItsStateOutlastTheirTakedown(t *testing.T) {
+	t.Parallel()
+	for _, filmAge := range []time.Duration{time.Hour, 3 * time.Hour} {
 		m := newReinstalledMember(t, filmAge, 0, time.Second)
 		m.completeVersion(m.source)
 		m.expectWithdrawal(filmPath, true)
-		m.expectKeptFilmAfterTakedown(isKept)
+		m.expectKeptFilmAfterTakedown(true)
 	}
 }
 

@@ -11,46 +11,17 @@ import (
 	"pollen/internal/protocol/manifest"
 )
 
-// An import is uncertain if this member's peer may have written it. A correction keeps it like any
-// import. A takedown that lists its contents deletes it even then, as it would have while the pack had it.
+// A file is uncertain if a download and the member's own copy would leave the same disk. It counts as
+// an import, so once it is withdrawn a takedown names it, withholds the confirmation and does not delete it.
 
 // fatTimeResolution is the unit to which FAT rounds a modification time.
 const fatTimeResolution = 2 * time.Second
-
-// addUncertain adds those of digests that are not yet known to be the member's own.
-func (f *importedFiles) addUncertain(digests []manifest.Digest) {
-	known := slices.Clone(f.Digests)
-	for _, entry := range f.Kept {
-		known = append(known, entry.Digest)
-	}
-	f.Uncertain = sortUnique(append(f.Uncertain, subtractDigests(digests, known)...))
-	f.Digests = sortUnique(append(f.Digests, digests...))
-}
 
 func (l location) addUncertainDigests(digests []manifest.Digest) error {
 	if len(digests) == 0 {
 		return nil
 	}
-	return l.updateImportedFiles(func(imported *importedFiles) { imported.addUncertain(digests) })
-}
-
-func (l location) listUncertainKeptFiles() []fileEntry {
-	uncertain := l.readImportedFiles().Uncertain
-	return slices.DeleteFunc(l.readKeptFiles(), func(entry fileEntry) bool { return !hasDigest(uncertain, entry.Digest) })
-}
-
-// clearUncertainDigests follows the deletion of entries, so that a later copy is the member's own.
-func (l location) clearUncertainDigests(entries []fileEntry) error {
-	var digests []manifest.Digest
-	for _, entry := range entries {
-		digests = append(digests, entry.Digest)
-	}
-	uncertain := l.readImportedFiles().Uncertain
-	remaining := subtractDigests(uncertain, digests)
-	if len(remaining) == len(uncertain) {
-		return nil
-	}
-	return l.updateImportedFiles(func(imported *importedFiles) { imported.Uncertain = remaining })
+	return l.updateImportedFiles(func(imported *importedFiles) { imported.addOwn(digests) })
 }
 
 // recordReplacedFiles durably records each finished file that has another modification time and is not in the

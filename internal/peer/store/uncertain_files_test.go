@@ -11,7 +11,6 @@ import (
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
-	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/manifest"
 )
@@ -28,7 +27,41 @@ func (m *member) expectKeptFilmAfterTakedown(isKept bool) {
 	}
 }
 
-func TestDownloadWithNewTimestampsIsKeptUntilItsTakedown(t *testing.T) {
+func TestOwnCopyThatReplacesALostDriveOutlastsItsTakedown(t *testing.T) {
+	t.Parallel()
+	m := newMemberWithReplacedDrive(t, "-new")
+	m.expectWithdrawal(filmPath, true)
+	m.expectKeptFilmAfterTakedown(true)
+	if actual := m.Status().TakenDownCopies; !slices.Equal(actual, []string{filmPath}) {
+		t.Errorf("copies: actual %q, expected %q", actual, filmPath)
+	}
+	requireSuccess(t, errors.Join(os.Remove(m.getPath(filmPath)), m.Flush()))
+	m.expectTakedown(true, true)
+}
+
+func TestTakedownDeletesAWithdrawnDownloadAfterAnUpgradeOrAMove(t *testing.T) {
+	t.Parallel()
+	members := []*member{newUpgradedMember(t, publishDefaultPack(t), time.Minute, false)}
+	for _, hasHiddenFiles := range []bool{true, false} { // as by "cp -r" of the directory, and "mv" of its visible files
+		m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+		m.closeStore()
+		info, err := os.Stat(m.getPath(filmPath))
+		requireSuccess(t, err)
+		copied, modified := m.copyOutput(), time.Now().Add(time.Hour)
+		if !hasHiddenFiles {
+			modified, err = info.ModTime(), os.RemoveAll(filepath.Join(copied, DefaultStateName))
+		}
+		requireSuccess(t, errors.Join(err, os.Chtimes(filepath.Join(copied, filmPath), time.Time{}, modified), os.RemoveAll(m.settings.OutputDirectory), m.moveOutput(copied)))
+		members = append(members, m)
+	}
+	for _, m := range members {
+		m.completeVersion(m.source)
+		m.expectWithdrawal(filmPath, false)
+		m.expectKeptFilmAfterTakedown(false)
+	}
+}
+
+func TestUnlistedFileWithNewTimestampsOutlastsItsTakedown(t *testing.T) {
 	moved := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
 	moved.closeStore()
 	copied := moved.copyOutput()
@@ -38,8 +71,6 @@ func TestDownloadWithNewTimestampsIsKeptUntilItsTakedown(t *testing.T) {
 	for _, m := range []*member{moved, reinstalled} {
 		m.completeVersion(m.source)
 		m.expectWithdrawal(filmPath, true)
-		m.expectKeptFilmAfterTakedown(false)
-		m.saveFile(filmPath, generateFiles()[filmPath])
 		m.expectKeptFilmAfterTakedown(true)
 	}
 }
@@ -129,24 +160,21 @@ func TestImportWithoutADigestIsKept(t *testing.T) {
 	}
 }
 
-func TestTakedownDeletesTheDownloadsOfARevokedInvitationAfterALostState(t *testing.T) {
+func TestFilesInTheListOfAnotherMemberOutlastTheirTakedown(t *testing.T) {
+	t.Parallel()
 	original, authority := publishDefaultPack(t), identitytest.NewAuthority(t)
 	withdrawal := original.publishChange(t, filmPath, nil)
 	for _, first := range []*testPack{original, withdrawal} {
-		for _, revoked := range []identity.MemberID{1, 3} {
-			m := newMember(t, disktest.New(), original)
-			m.saveIdentity(authority, 1)
-			m.reopenStore()
-			m.loseState()
-			m.saveIdentity(authority, 2)
-			requireSuccess(t, m.version.Remove(filepath.Join(m.version.stateDirectory, outputFileName)))
-			isRevoked := func(member identity.MemberID) bool { return member == revoked }
-			requireSuccess(t, RecordRevokedLists(m.settings.FS(), m.settings.StateDirectory, m.settings.OutputDirectory, isRevoked))
-			m.completeVersion(first)
-			m.completeVersion(withdrawal)
-			m.expectOutput(original.files)
-			m.expectKeptFilmAfterTakedown(revoked != 1)
-		}
+		m := newMember(t, disktest.New(), original)
+		m.saveIdentity(authority, 1)
+		m.reopenStore()
+		m.loseState()
+		m.saveIdentity(authority, 2)
+		requireSuccess(t, m.version.Remove(filepath.Join(m.version.stateDirectory, outputFileName)))
+		m.completeVersion(first)
+		m.completeVersion(withdrawal)
+		m.expectOutput(original.files)
+		m.expectKeptFilmAfterTakedown(true)
 	}
 }
 
