@@ -134,12 +134,13 @@ func New(config Config) (*Peer, error) {
 	return p, nil
 }
 
-// NewWithRetry is New, but waits while the disk is full. Meanwhile ReadStatus reports
+// NewWithRetry is New, but waits while the disk is full or has an I/O error. Meanwhile ReadStatus reports
 // the member as paused.
 func NewWithRetry(ctx context.Context, config Config) (*Peer, error) {
 	config.applyDefaults()
+	isTransient := func(err error) bool { return errors.Is(err, store.ErrNoSpace) || disk.IsMediumError(err) }
 	p, err := New(config)
-	if !errors.Is(err, store.ErrNoSpace) {
+	if !isTransient(err) {
 		return p, err
 	}
 	if isStatusFileLocked(config.StateDirectory) {
@@ -148,7 +149,7 @@ func NewWithRetry(ctx context.Context, config Config) (*Peer, error) {
 	config.Logger.Warn("paused", "cause", err)
 	waiting := &Peer{config: config}
 	defer waiting.lockStatusFile().Close()
-	for errors.Is(err, store.ErrNoSpace) {
+	for isTransient(err) {
 		waiting.writeStatusFile(Status{Time: config.Host.WallTime(), State: wire.StatePaused.String(), Cause: err.Error()}, replaceStatusFile)
 		if !wait.Sleep(ctx, openRetryInterval) {
 			break
