@@ -80,6 +80,13 @@ func (s *Store) loadSuperseded() (err error) {
 		previous, _ := s.version.readActiveLayout() // nil before the first file table
 		s.listedLayout.Store(previous)
 		s.inherited = previous.estimateProgress(s.config.Header)
+		return nil
+	}
+	for _, previous := range slices.Backward(s.superseded) { // A restart may have interrupted the import.
+		if stored, _, err := previous.decodeRecordFile(); err == nil {
+			s.inherited.HeldBytes = min(previous.header.PieceOffset(stored.held.Count()), previous.getMaxCarriedBytes(s.config.Header))
+			break
+		}
 	}
 	return nil
 }

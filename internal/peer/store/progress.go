@@ -27,10 +27,7 @@ func (l *layout) estimateProgress(header manifest.Header) (estimate Progress) {
 	if l == nil {
 		return estimate
 	}
-	maxBytes := header.TotalSize
-	if l.header.ContentID() != header.ContentID() {
-		maxBytes -= header.TableSize
-	}
+	maxBytes := l.getMaxCarriedBytes(header)
 	stored, _, _ := l.decodeRecordFile() // empty after an error, like files
 	files, _ := l.readFileProgress()
 	for _, file := range files {
@@ -43,6 +40,14 @@ func (l *layout) estimateProgress(header manifest.Header) (estimate Progress) {
 	estimate.SkippedBytes = min(estimate.SkippedBytes, maxBytes-estimate.HeldBytes)
 	estimate.SkippedFileCount = min(estimate.SkippedFileCount, header.FileCount-estimate.FinishedFileCount)
 	return estimate
+}
+
+// getMaxCarriedBytes returns the most bytes that v can contribute to header's pack.
+func (v *version) getMaxCarriedBytes(header manifest.Header) int64 {
+	if v.header.ContentID() == header.ContentID() {
+		return header.TotalSize
+	}
+	return header.TotalSize - header.TableSize
 }
 
 // estimateCarriedBytes returns Status.CarriedBytes, which is less than the pack's size.
