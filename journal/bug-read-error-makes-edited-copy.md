@@ -6,6 +6,6 @@ A model that tested the core under load and wrote none of the code saw both whil
 
 **Fix.** A file whose contents an I/O error hides counts as locked until it can be read. If its timestamps show that nobody wrote it, a repair reuses it as the partial file, so a bad sector is still repaired. An I/O error while a pack opens always pauses that pack.
 
-**Cost.** A file with both a bad sector and new timestamps is named as unreadable, and its replacement waits until the member deletes it. A member that cannot read its identity at the start still exits, and names the error.
+**Cost.** A file with both a bad sector and new timestamps [waits for 5 minutes](bug-bad-sector-blocks-replacement.md).
 
-**Tests.** `TestReadErrorDuringACorrectionMakesNoEditedCopy`, `TestReadErrorDuringARepairMakesNoEditedCopy` and `TestReadErrorPausesAPackWithoutReadableProgress`.
+**Tests.** `TestReadErrorDuringACorrectionMakesNoEditedCopy`, `TestReadErrorDuringARepairMakesNoEditedCopy`, `TestReadErrorOnlyDelaysATakedown`, `TestCorrectionReplacesAFileThatAReadErrorHidesAfterALostOwnership` and `TestReadErrorPausesAPackWithoutReadableProgress`.

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"path"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/manifest"
@@ -18,6 +20,8 @@ const (
 	occupantsFileName    = "occupants.json"
 	occupantsFormat      = 1
 	maxOccupantsFileSize = 64 << 20
+	// badSectorTimeout is how long I/O errors must hide the contents of an occupant before it is kept as an edit.
+	badSectorTimeout = 5 * time.Minute
 )
 
 // occupantList maps the table path of each occupant to the zero value if it is locked, and
@@ -117,6 +121,7 @@ func (s *Store) releaseOccupants() (isChanged bool, err error) {
 			return false, err
 		}
 	}
+	maps.DeleteFunc(p.readFailureTimes, func(tablePath string, _ time.Time) bool { return !remaining.isLocked(tablePath) })
 	if maps.Equal(remaining, p.occupants) {
 		return false, nil
 	}
@@ -162,6 +167,9 @@ func (p *pack) moveOccupant(tablePath string) error {
 	if outdated == nil && err == nil {
 		isCurrent, err = p.hasCurrentContents(tablePath)
 	}
+	if errors.Is(err, errMediumFailure) {
+		return p.keepUnreadableOccupant(tablePath)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -169,4 +177,17 @@ func (p *pack) moveOccupant(tablePath string) error {
 		return p.Remove(outputPath) // The member has undone the edit, and the partial file replaces it.
 	}
 	return p.moveDisplacedFile(tablePath, outdated)
+}
+
+// keepUnreadableOccupant fails with errMediumFailure until badSectorTimeout after its first call for
+// tablePath. It uses only the first edited name, because a takedown examines no other.
+func (p *pack) keepUnreadableOccupant(tablePath string) error {
+	p.readFailureTimes[tablePath] = cmp.Or(p.readFailureTimes[tablePath], time.Now())
+	if time.Since(p.readFailureTimes[tablePath]) < badSectorTimeout {
+		return errMediumFailure
+	}
+	if err := p.keepEdit(tablePath, 1); !errors.Is(err, errNoEditedName) && !disk.IsMediumError(err) {
+		return err
+	}
+	return errMediumFailure
 }

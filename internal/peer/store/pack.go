@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"pollen/internal/peer/blocktag"
 	"pollen/internal/platform/disk"
@@ -50,6 +51,7 @@ type pack struct {
 	complete       bool
 
 	deferredConflict error
+	readFailureTimes map[string]time.Time // of the first errMediumFailure of each occupant
 
 	downloadedDigests     map[manifest.Digest]bool // loaded on demand
 	isDownloadedListStale bool
@@ -75,6 +77,7 @@ func openPack(layout *layout, renameLock sync.Locker, workerCount int) (*pack, e
 		encryptedFiles: layout.listEncryptedFiles(),
 		hashBuffers:    make([][]byte, workerCount),
 	}
+	p.readFailureTimes = map[string]time.Time{}
 	p.isDownloadedListStale, p.hasImports = true, len(p.readImportedFiles().Digests) > 0
 	if p.recordFile, err = p.OpenFile(p.getStatePath(recordFileName), os.O_WRONLY, 0); err != nil {
 		return nil, err

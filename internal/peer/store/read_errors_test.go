@@ -1,12 +1,15 @@
 package store
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
@@ -86,5 +89,74 @@ func TestReadErrorDuringARepairMakesNoEditedCopy(t *testing.T) {
 		requireSuccess(t, m.Flush())
 		m.completeDownload()
 		m.expectOutput(m.source.files)
+	}
+}
+
+func TestReadErrorOnlyDelaysATakedown(t *testing.T) {
+	t.Parallel()
+	for name, volume := range map[string]disk.FS{"new timestamps": disktest.New(), "no change time": fixedTimesDisk{disktest.New()}} {
+		t.Run(name, func(t *testing.T) {
+			fileSystem := &failingReadDisk{FS: volume}
+			m := newCompleteMember(t, fileSystem, publishDefaultPack(t))
+			if name == "new timestamps" { // A file that lacks a piece is not hashed again.
+				fileIndex, _ := m.pack.findFile(filmPath)
+				m.overwriteFile(m.getPath(filmPath), 0, m.source.files[filmPath])
+				requireSuccess(t, m.withdrawPieces(m.pack.appendPieces(nil, fileIndex)[1:2]))
+			}
+			fileSystem.paths = []string{m.getPath(filmPath)}
+			m.takeDown(m.source.getDigest(filmPath))
+			requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
+			if status := m.Status(); status.TakedownsID != 0 || !slices.Equal(status.LockedFiles, []string{filmPath}) {
+				t.Errorf("TakedownsID and LockedFiles: actual %d and %q, expected 0 and the film", status.TakedownsID, status.LockedFiles)
+			}
+			fileSystem.paths = nil
+			requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
+			m.expectTakedown(true, true)
+		})
+	}
+}
+
+func TestCorrectionReplacesAFileThatAReadErrorHidesAfterALostOwnership(t *testing.T) {
+	t.Parallel()
+	fileSystem := &failingReadDisk{FS: disktest.New()}
+	m := newCompleteMember(t, fileSystem, publishDefaultPack(t))
+	m.closeStore()
+	requireSuccess(t, m.version.restrictOwnership(func(*layout) ([]int, error) { return nil, nil }))
+	fileSystem.paths = []string{m.getPath("z.mp4")}
+	m.switchVersion(m.source.publishChange(t, "z.mp4", []byte("new cut")))
+	m.fetchSelection()
+	fileSystem.paths = nil
+	requireSuccess(t, m.Flush())
+	m.completeDownload()
+	m.expectOutput(m.source.files)
+}
+
+func TestFileWithABadSectorAndNewTimestampsIsReplaced(t *testing.T) {
+	t.Parallel()
+	original := publishDefaultPack(t)
+	for _, next := range []*testPack{original, original.publishChange(t, filmPath, []byte("new cut"))} {
+		synctest.Test(t, func(t *testing.T) {
+			fileSystem := &failingReadDisk{FS: disktest.New()}
+			m, editedPath := newCompleteMember(t, fileSystem, original), getEditedPath(filmPath, 1)
+			m.overwriteFile(m.getPath(filmPath), 0, original.files[filmPath])
+			fileSystem.paths = []string{m.getPath(filmPath), m.getPath(editedPath)}
+			m.switchVersion(next)
+			m.fetchSelection()
+			requireSuccess(t, m.Flush())
+			time.Sleep(badSectorTimeout - time.Second)
+			requireSuccess(t, m.Flush())
+			m.expectState(Verifying)
+			time.Sleep(time.Second)
+			requireSuccess(t, m.scanOutput())
+			_, err := fileSystem.Lstat(m.getPath(editedPath))
+			requireSuccess(t, err)
+			fileSystem.paths = fileSystem.paths[1:]
+			m.completeDownload()
+			m.takeDown(original.getDigest(filmPath))
+			requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
+			if status := m.Status(); status.TakedownsID != 0 || !slices.Equal(status.TakenDownCopies, []string{editedPath}) {
+				t.Errorf("TakedownsID and TakenDownCopies: actual %d and %q, expected 0 and %q", status.TakedownsID, status.TakenDownCopies, editedPath)
+			}
+		})
 	}
 }
