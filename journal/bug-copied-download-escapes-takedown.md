@@ -17,6 +17,4 @@ Reading the code showed two more cases, which the same rule covers:
 - A copy of an earlier release's directory counted as downloaded if its attributes had changed. After the loss of that release's state, no file counts as downloaded any more.
 - A member that lost its state and got a replacement invitation took its own list for another member's. The files in a revoked member's list are now uncertain.
 
-**Cost.** A takedown deletes a member's own withdrawn copy if that looks like a download. An uncertain download stays visible after a withdrawal, and as an edit after a replacement.
-
-**Tests.** `TestDownloadWithNewTimestampsIsKeptUntilItsTakedown`, `TestTakedownDeletesOnlyFilesNewerThanTheMarkerOfAnEarlierRelease` and `TestTakedownDeletesTheDownloadsOfARevokedInvitationAfterALostState`.
+**Partly undone.** The takedown also deleted members' own copies, so it [now only names an uncertain file](bug-takedown-deletes-uncertain-own-copy.md).

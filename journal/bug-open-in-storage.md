@@ -12,7 +12,7 @@ Nothing then tells which file is the pack's. See [the rejected remedies](bug-que
 
 ## A download without any record
 
-Reading the code showed it. After a loss of both the state and `.pollen`, the disk has what a copy from a USB disk leaves, so the downloads count as the member's own. Once one is withdrawn, a takedown only names it. Deleting it would [delete real imports too](bug-copied-download-escapes-takedown.md). Test: `TestKnownIssueDownloadWithoutAnyRecordOutlastsItsTakedown`.
+Reading the code showed it. After a loss of both the state and `.pollen`, the disk has what a copy from a USB disk leaves, so the downloads count as the member's own. Once one is withdrawn, a takedown only names it. [Three more histories](bug-takedown-deletes-uncertain-own-copy.md) end in the same way. No fix exists: each leaves the same disk as a history in which the file is the member's, and a release that deleted such files deleted those too. Test: `TestKnownIssueDownloadWithoutAnyRecordOutlastsItsTakedown`.
 
 ## A corrected queued pack with pieces
 
@@ -21,7 +21,3 @@ Reading the code showed it. After a loss of both the state and `.pollen`, the di
 ## A stalled copy over a finished file
 
 [The fix](bug-copy-over-finished-film-duplicates-it.md) takes a short file for an edit once its modification time is 8 s from the clock's. A longer timeout would delay every repair of a shortened file. Test: `TestKnownIssueStalledCopyOverAFinishedFileBecomesAnEdit`.
-
-## An own copy that looks like a download
-
-A model that tested the last fixes found it on the real programs. A takedown deletes a member's withdrawn copy that replaced a lost drive, or came with the directory of a revoked member. Downloads can leave the same disk. [The fix that causes it](bug-copied-download-escapes-takedown.md) stays, because a download that outlasts its takedown is worse, and this copy has exactly the taken-down bytes. Test: `TestKnownIssueTakedownDeletesAnUncertainOwnCopy`.
