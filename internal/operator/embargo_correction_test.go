@@ -111,7 +111,7 @@ func TestNewCutUnderAMistypedPackNameIsAnEscape(t *testing.T) {
 		expected []string
 	}{
 		"Day3":  {sourceFiles{"Moth": "new cut", "Dune": "other film", "notes": "1"}, []string{"Moth"}},
-		"Day 4": {sourceFiles{"Moth": "unrelated"}, nil},
+		"Day 4": {sourceFiles{"Tide": "unrelated"}, nil},
 	} {
 		report, err := publishEmbargoed(t, directory, PackOptions{Name: name}, test.files)
 		if requireNoError(t, err); !slices.Equal(listEscapePaths(report), test.expected) {

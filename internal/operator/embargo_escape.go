@@ -31,7 +31,7 @@ func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.P
 	}
 	for _, other := range p.embargoes {
 		if other.otherPack != nil {
-			other.otherPack.compareSource(other, p.sourceDirectory, p.files)
+			other.otherPack.compareSource(other, p)
 		}
 	}
 	mayRepeatLostVersion, unknownNumber := report.IsPreviousUnknown && report.Header.MayDifferOnlyInPadding(report.Previous, p.files), 0

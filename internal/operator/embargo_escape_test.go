@@ -191,9 +191,9 @@ func TestKnownIssueRenamedNewCutAfterAWithdrawalIsClear(t *testing.T) {
 
 func TestMistypedPackIsRecognizedByItsName(t *testing.T) {
 	directory := initDirectory(t)
-	publishFiles(t, directory, PackOptions{Name: "Day 5", Embargoes: []string{"*"}}, sourceFiles{"Film": "film"})
-	expectEscapes(t, directory, PackOptions{Name: "day-5"}, sourceFiles{"Film": "new cut"}, "Film")
-	expectEscapes(t, directory, PackOptions{Name: "Day 6"}, sourceFiles{"Film": "another film"})
+	publishFiles(t, directory, PackOptions{Name: "Day 5", Embargoes: []string{"*"}}, sourceFiles{"Feature": generateContents(1, 1000), "Short": "film"})
+	expectEscapes(t, directory, PackOptions{Name: "day-5"}, sourceFiles{"Short": "new cut"}, "Short")
+	expectEscapes(t, directory, PackOptions{Name: "Day 6"}, sourceFiles{"Short": "another film"})
 }
 
 func TestNewCutBesideItsHeldSubtitlesIsAnEscape(t *testing.T) {
@@ -224,11 +224,54 @@ func TestKnownIssueLostRecordBlocksAnUnrelatedHeldPack(t *testing.T) {
 	expectEscapes(t, recoverWithoutRecord(t), PackOptions{Name: "Day 2", Embargoes: []string{"*"}}, sourceFiles{"Moth": "B"}, "Moth")
 }
 
-func TestKnownIssueSharedLogoBlocksTheNextPack(t *testing.T) {
-	for logo, expectedEscapes := range map[string][]string{"logo": {"programme"}, "another logo": nil} {
-		directory := initDirectory(t)
-		publishFiles(t, directory, PackOptions{Name: "Day 3", Embargoes: []string{"*"}}, sourceFiles{"Tide": generateContents(1, 1000), "programme": "3", "logo": "logo"})
-		files := sourceFiles{"Moth": generateContents(2, 1000), "programme": "5", "logo": logo}
-		expectEscapes(t, directory, PackOptions{Name: "Day 5", Embargoes: []string{"Moth*"}}, files, expectedEscapes...)
+func TestSharedLogoMakesNoProgrammeAnEscape(t *testing.T) {
+	tide, moth := generateContents(1, 1000), generateContents(2, 1000)
+	for name, test := range map[string]struct {
+		pattern, pack string
+		files         sourceFiles
+		expected      []string
+	}{
+		"next pack":       {"*", "Day 5", sourceFiles{"Moth": moth, "programme": "5"}, nil},
+		"only documents":  {"*", "", sourceFiles{"programme": "5"}, nil},
+		"similar name":    {"*", "Day3", sourceFiles{"Moth": moth, "programme": "5"}, []string{"programme"}},
+		"named programme": {"{Tide,programme}", "Day 5", sourceFiles{"Moth": moth, "programme": "5"}, []string{"programme"}},
+		"renamed film":    {"*", "Day 5", sourceFiles{"Low Tide": tide, "programme": "5"}, []string{"programme"}},
+		"large file":      {"*", "Day 5", sourceFiles{"programme": moth}, []string{"programme"}},
+		"new cut":         {"*", "Day 5", sourceFiles{"Tide": moth}, []string{"Tide"}},
+		"short film":      {"*", "Day 5", sourceFiles{"Moth": moth, "Short.MKV": "new cut"}, []string{"Short.MKV"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := initDirectory(t)
+			publishFiles(t, directory, PackOptions{Name: "Day 3", Embargoes: []string{test.pattern}}, sourceFiles{"Tide": tide, "Short.MKV": "film", "programme": "3", "logo": "logo"})
+			test.files["logo"] = "logo"
+			expectEscapes(t, directory, PackOptions{Name: test.pack}, test.files, test.expected...)
+		})
 	}
+}
+
+func TestClearFileAtThePathOfAnotherPacksFilmIsAnEscape(t *testing.T) {
+	directory := initDirectory(t)
+	publishFiles(t, directory, PackOptions{Name: "Day 5", Embargoes: []string{"*"}}, sourceFiles{"Film.mkv": generateContents(1, 1000), "intro.mp4": "5"})
+	for _, name := range []string{"Dat 5", "Day 6", ""} {
+		expectEscapes(t, directory, PackOptions{Name: name}, sourceFiles{"film.mkv": "new cut " + name}, "film.mkv")
+	}
+	expectEscapes(t, directory, PackOptions{Name: "Day 7"}, sourceFiles{"Dune.mkv": "another film", "intro.mp4": "7"})
+	expectEscapes(t, directory, PackOptions{Name: "Day 8", Embargoes: []string{"Film*"}}, sourceFiles{"Film.mkv": "another premiere", "intro.mp4": "8"})
+}
+
+func TestCorrectionFromItsOwnDirectoryMayShareAPathWithAnEmbargo(t *testing.T) {
+	directory, film := initDirectory(t), writeTemporaryFile(t, "Film.mkv", "public film")
+	publishPublicFilm := func() {
+		_, err := directory.PublishPack(t.Context(), PackOptions{Name: "Day 4"}, filepath.Dir(film), manifest.BuildOptions{Review: func(report *manifest.Report) error {
+			if len(report.Escapes) > 0 {
+				t.Errorf("actual escapes %v, expected none", report.Escapes)
+			}
+			return nil
+		}})
+		requireNoError(t, err)
+	}
+	publishPublicFilm()
+	publishFiles(t, directory, PackOptions{Name: "Day 5", Embargoes: []string{"*"}}, sourceFiles{"Film.mkv": "premiere"})
+	requireNoError(t, os.WriteFile(film, []byte("corrected public film"), 0o600))
+	publishPublicFilm()
 }

@@ -2,6 +2,8 @@ package operator
 
 import (
 	"os"
+	"path"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -12,33 +14,65 @@ import (
 type embargoedPack struct {
 	source  *manifest.Source
 	pattern string
-	// encryptedPaths has the embargo's files, from manifest.FoldPath. It is empty unless the new version resembles the pack.
-	encryptedPaths map[string]bool
+	// encryptedFiles has the embargo's files by manifest.FoldPath, and largestSize the size of the largest.
+	encryptedFiles map[string]manifest.File
+	largestSize    int64
 	// isRepeated means that the new version has the pack's source directory, or most of its files.
 	isRepeated bool
 	// hasSimilarName is isSimilarName of this pack and the published one.
 	hasSimilarName bool
+	// isSimilar means isRepeated, hasSimilarName, or that the new version has the path or the contents of one of the embargo's large files.
+	isSimilar bool
+	// hasSharedFile means that the new version repeats any file of the pack.
+	hasSharedFile bool
 }
 
-// compareSource takes the files of the new version. A path alone is no evidence, since every pack may have a programme.pdf.
-func (e *embargoedPack) compareSource(planned *plannedEmbargo, sourceDirectory string, files []manifest.File) {
-	table, repeatedCount := e.source.Table(), 0
-	for _, file := range files {
+// compareSource takes the plan of the new version.
+func (e *embargoedPack) compareSource(planned *plannedEmbargo, plan *embargoPlan) {
+	table, repeatedCount, hasLargeFile := e.source.Table(), 0, false
+	e.largestSize, e.encryptedFiles = 0, map[string]manifest.File{}
+	for _, file := range planned.selectFiles(table) {
+		e.largestSize, e.encryptedFiles[manifest.FoldPath(file.Path)] = max(e.largestSize, file.Size), file
+	}
+	isLargeDigest := map[manifest.Digest]bool{}
+	for _, file := range e.encryptedFiles {
+		isLargeDigest[file.Digest] = isComparableSize(file.Size, e.largestSize)
+	}
+	for _, file := range plan.files {
 		if file.Size > 0 && file.HasSameDigest(findFileAt(table, file.Path)) {
 			repeatedCount++
 		}
+		// A path is no evidence of a mistyped name if its file is encrypted, or corrects one from the same source directory.
+		own, isNew := plan.newFiles[file]
+		isSuspect := isNew && own == nil && (!plan.hasPreviousDirectory || plan.findFormer(file).Path == "")
+		hasLargeFile = hasLargeFile || isLargeDigest[file.Digest] || isSuspect && isLargeDigest[e.encryptedFiles[manifest.FoldPath(file.Path)].Digest]
 	}
-	e.isRepeated, e.encryptedPaths = 2*repeatedCount > len(table.Files) || isSameDirectory(e.source.Directory(), sourceDirectory), map[string]bool{}
-	for _, file := range table.Files {
-		if planned.encrypts(file) && (e.isRepeated || e.hasSimilarName || repeatedCount > 0 || planned.isUsed) {
-			e.encryptedPaths[manifest.FoldPath(file.Path)] = true
-		}
-	}
+	e.isRepeated = 2*repeatedCount > len(table.Files) || isSameDirectory(e.source.Directory(), plan.sourceDirectory)
+	e.isSimilar, e.hasSharedFile = e.isRepeated || e.hasSimilarName || hasLargeFile, repeatedCount > 0 || planned.isUsed
 }
 
 // mayInclude reports whether file may have been meant for the embargo. It follows compareSource, and e may be nil.
 func (e *embargoedPack) mayInclude(file manifest.File) bool {
-	return e != nil && (e.encryptedPaths[manifest.FoldPath(file.Path)] || e.isRepeated && matchesPattern(file, e.pattern))
+	if e == nil {
+		return false
+	}
+	encrypted, hasPath := e.encryptedFiles[manifest.FoldPath(file.Path)]
+	if !hasPath {
+		return e.isRepeated && matchesPattern(file, e.pattern)
+	}
+	// Every pack may have the same logo and its own programme.pdf, which the pattern "*" selects without naming them.
+	isAuxiliary := e.pattern == "*" && !hasMediaExtension(file.Path) && !isComparableSize(max(file.Size, encrypted.Size), e.largestSize)
+	return e.isSimilar || e.hasSharedFile && !isAuxiliary
+}
+
+// isComparableSize reports whether size is positive and at least a quarter of referenceSize, as that of another cut or encoding is.
+func isComparableSize(size, referenceSize int64) bool { return size > 0 && 4*size >= referenceSize }
+
+// hasMediaExtension reports whether filePath names video, audio, subtitles, or an archive that may have them.
+func hasMediaExtension(filePath string) bool {
+	const extensions = ".3gp .avi .flv .m2ts .m4v .mkv .mov .mp4 .mpeg .mpg .mts .mxf .ogv .ts .vob .webm .wmv " +
+		".aac .ac3 .flac .m4a .mka .mp3 .ogg .opus .wav .ass .srt .ssa .stl .sub .ttml .vtt .7z .iso .rar .tar .zip"
+	return slices.Contains(strings.Fields(extensions), strings.ToLower(path.Ext(filePath)))
 }
 
 // isSimilarName reports whether two names have the same letters and digits, in any letter case.

@@ -47,6 +47,16 @@ func (e *plannedEmbargo) encrypts(file manifest.File) bool {
 	return file.Encryption != nil && file.Encryption.Embargo == e.ID
 }
 
+// selectFiles returns the files of table that are published under e.
+func (e *plannedEmbargo) selectFiles(table *manifest.Table) (files []manifest.File) {
+	for _, file := range table.Files {
+		if e.encrypts(file) {
+			files = append(files, file)
+		}
+	}
+	return files
+}
+
 // embargoList is descending by precedence: a file belongs to the first whose pattern selects it.
 type embargoList []*plannedEmbargo
 

@@ -26,6 +26,8 @@ type embargoPlan struct {
 	previous        *manifest.Table // empty for a new pack
 	earlier         []*manifest.Source
 	sourceDirectory string
+	// hasPreviousDirectory means that previous was published from sourceDirectory.
+	hasPreviousDirectory bool
 	// lastFiles has, by manifest.FoldPath, the last file that a stored version of the pack had at each path.
 	lastFiles map[string]manifest.File
 	// hasSizeWithoutDigest has the sizes in the pack's stored tables of format 1.
@@ -95,7 +97,7 @@ func (d *Directory) planEmbargoes(embargoes embargoList, sourceDirectory string,
 	}
 	addDigests(plan.isPublished, options.Earlier...)
 	if options.Previous != nil {
-		plan.previous = options.Previous.Table()
+		plan.previous, plan.hasPreviousDirectory = options.Previous.Table(), isSameDirectory(options.Previous.Directory(), sourceDirectory)
 		addDigests(plan.isPublished, options.Previous)
 		addVersion(options.Previous, true)
 	}
