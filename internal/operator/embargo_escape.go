@@ -23,7 +23,8 @@ func ListUnnamedEscapes(escapes []manifest.PathProblem, paths []string) []manife
 // listEscapes returns the new files that may belong to an unreleased embargo other than the one that they get.
 // A suspicion that is the same for every file, and that no record may ever remove, is one escape with the path ".".
 func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.PathProblem) {
-	isStored, leftPaths, isUnchanged := maps.Clone(p.isInAnyPack), p.findLeftPaths(), p.findUnchangedFiles(report)
+	leftFiles, newCuts := map[*plannedEmbargo][]manifest.File{}, map[*plannedEmbargo]map[string]string{}
+	isStored, isUnchanged := maps.Clone(p.isInAnyPack), p.findUnchangedFiles(report)
 	for file, own := range p.newFiles {
 		if own != nil {
 			isStored[file.Digest.Conceal(own.key)] = file.Size > 0
@@ -32,6 +33,12 @@ func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.P
 	for _, other := range p.embargoes {
 		if other.otherPack != nil {
 			other.otherPack.compareSource(other, p)
+		}
+		if leftFiles[other] = listAbsentFiles(other.selectFiles(p.previous), p.files); !other.hasEnded {
+			newCuts[other] = p.findPossibleNewCuts(other)
+		}
+		for _, digest := range other.Digests {
+			isStored[digest] = true
 		}
 	}
 	mayRepeatLostVersion, unknownNumber := report.IsPreviousUnknown && report.Header.MayDifferOnlyInPadding(report.Previous, p.files), 0
@@ -63,8 +70,12 @@ func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.P
 				reason = fmt.Sprintf("may be a file of pack %q, which this pack resembles, and which is under", other.Pack)
 			case own == nil && p.hiddenDirectories[hiddenDirectory] == other:
 				reason = fmt.Sprintf("is in the directory %q, whose name and files are under", hiddenDirectory)
-			case leftPaths[other] != "":
-				reason = fmt.Sprintf("may be %q, which leaves", leftPaths[other])
+			case len(leftFiles[other]) > 0:
+				reason = fmt.Sprintf("may be %q, which leaves", leftFiles[other][0].Path)
+			case newCuts[other][file.Path] != "":
+				reason = fmt.Sprintf("may be a new cut of %q, which was withdrawn without a successor from", newCuts[other][file.Path])
+			case own != nil && !own.hasEnded && other.pattern == "" && !report.IsPreviousUnknown && other.Digests != nil:
+				// Only its contents could link this file to another pack, and Digests has those of the lost records too.
 			case other.hasUnknownFiles && mayBeLost && isNamed:
 				reason = "may be a file, which only a lost pack record lists, of"
 			case (other.hasUnknownFiles || other.mayHaveUnknownFiles) && mayBeLost:
@@ -103,19 +114,4 @@ func (p *embargoPlan) findUnchangedFiles(report *manifest.Report) map[string]boo
 		}
 	}
 	return isUnchanged
-}
-
-// findLeftPaths returns, for each embargo, a file of the previous version of which the new one has neither the path nor the contents.
-func (p *embargoPlan) findLeftPaths() map[*plannedEmbargo]string {
-	hasPath, hasDigest := map[string]bool{}, map[manifest.Digest]bool{}
-	for _, file := range p.files {
-		hasPath[file.Path], hasDigest[file.Digest] = true, true
-	}
-	leftPaths := map[*plannedEmbargo]string{}
-	for _, former := range p.previous.Files {
-		if former.Encryption != nil && former.Size > 0 && !hasPath[former.Path] && !hasDigest[former.Digest] {
-			leftPaths[p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return e.encrypts(former) })] = former.Path
-		}
-	}
-	return leftPaths
 }

@@ -35,7 +35,8 @@ func TestLostRecordOfAnyPackMayHaveFilesOfAnEmbargo(t *testing.T) {
 	}{
 		"same path":  {"Screeners", sourceFiles{"Moth": "new cut", "x": "1"}, nil},
 		"other path": {"Screeners", sourceFiles{"Feature": "new cut", "x": "1"}, []string{"Feature"}},
-		"third pack": {"Day 6", sourceFiles{"Feature": "new cut"}, []string{"."}},
+		"third pack": {"Day 6", sourceFiles{"Feature": "new cut"}, []string{"Feature"}},
+		"third cut":  {"Day 6", sourceFiles{"Feature": "third cut"}, []string{"."}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			original, screeners := initDirectory(t), PackOptions{Name: "Screeners"}
@@ -113,7 +114,7 @@ func TestLostCorrectionNeedsOneConfirmation(t *testing.T) {
 		expected []string
 	}{
 		"unchanged": {sourceFiles{"Moth 2": secret, "Other": feature}, []string{"."}},
-		"exchanged": {sourceFiles{"Moth 2": feature, "Other": secret}, []string{"."}},
+		"exchanged": {sourceFiles{"Moth 2": feature, "Other": secret}, []string{"Other"}},
 		"renamed":   {sourceFiles{"Near 2": secret, "Other": feature}, []string{"Near 2", "Other"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -179,16 +180,6 @@ func TestEmbargoAcceptsAnEmptyFileAfterATakedownOfAnother(t *testing.T) {
 	expectEmbargoes(t, directory, PackOptions{Name: "Day 2", Embargoes: []string{"*"}}, sourceFiles{"marker": "", "x": "B"}, "Day 2/marker Day 2/x")
 }
 
-// This is an expected failure: it passes only while the known issue of the README shows.
-func TestKnownIssueRenamedNewCutAfterAWithdrawalIsClear(t *testing.T) {
-	directory := initDirectory(t)
-	publishFiles(t, directory, PackOptions{Embargoes: []string{"Moth*"}}, sourceFiles{"Moth": "film", "x": "1"})
-	publishFiles(t, directory, PackOptions{}, sourceFiles{"x": "1"})
-	if report := expectEmbargoes(t, directory, PackOptions{}, sourceFiles{"Closing": "new cut", "x": "1"}, ""); len(report.Escapes) > 0 {
-		t.Errorf("actual escapes %v, expected none", report.Escapes)
-	}
-}
-
 func TestMistypedPackIsRecognizedByItsName(t *testing.T) {
 	directory := initDirectory(t)
 	publishFiles(t, directory, PackOptions{Name: "Day 5", Embargoes: []string{"*"}}, sourceFiles{"Feature": generateContents(1, 1000), "Short": "film"})
@@ -216,12 +207,8 @@ func recoverWithoutRecord(t *testing.T) *Directory {
 
 func TestFileUnderANewEmbargoIsAnEscapeFromALostRecord(t *testing.T) {
 	expectEscapes(t, recoverWithoutRecord(t), PackOptions{Name: "Day 2", Embargoes: []string{"*"}}, sourceFiles{"copy": "A"}, "copy")
-	expectEscapes(t, recoverWithoutRecord(t), PackOptions{Name: "Day 3", Embargoes: []string{"*"}, ReleaseTime: distantTime}, sourceFiles{"scheduled": "E"}, "scheduled")
+	expectEscapes(t, recoverWithoutRecord(t), PackOptions{Name: "Day 3", Embargoes: []string{"*"}, ReleaseTime: distantTime}, sourceFiles{"scheduled": "A"}, "scheduled")
 	expectEscapes(t, recoverWithoutRecord(t), PackOptions{Name: "Day 1", Embargoes: []string{"*"}}, sourceFiles{"Dune": "new cut"}, "Dune")
-}
-
-func TestKnownIssueLostRecordBlocksAnUnrelatedHeldPack(t *testing.T) {
-	expectEscapes(t, recoverWithoutRecord(t), PackOptions{Name: "Day 2", Embargoes: []string{"*"}}, sourceFiles{"Moth": "B"}, "Moth")
 }
 
 func TestSharedLogoMakesNoProgrammeAnEscape(t *testing.T) {

@@ -30,13 +30,10 @@ type embargoedPack struct {
 // compareSource takes the plan of the new version.
 func (e *embargoedPack) compareSource(planned *plannedEmbargo, plan *embargoPlan) {
 	table, repeatedCount, hasLargeFile := e.source.Table(), 0, false
-	e.largestSize, e.encryptedFiles = 0, map[string]manifest.File{}
-	for _, file := range planned.selectFiles(table) {
-		e.largestSize, e.encryptedFiles[manifest.FoldPath(file.Path)] = max(e.largestSize, file.Size), file
-	}
-	isLargeDigest := map[manifest.Digest]bool{}
-	for _, file := range e.encryptedFiles {
-		isLargeDigest[file.Digest] = isComparableSize(file.Size, e.largestSize)
+	encrypted, isLargeDigest := planned.selectFiles(table), map[manifest.Digest]bool{}
+	e.largestSize, e.encryptedFiles = findLargestSize(encrypted), map[string]manifest.File{}
+	for _, file := range encrypted {
+		e.encryptedFiles[manifest.FoldPath(file.Path)], isLargeDigest[file.Digest] = file, isComparableSize(file.Size, e.largestSize)
 	}
 	for _, file := range plan.files {
 		if file.Size > 0 && file.HasSameDigest(findFileAt(table, file.Path)) {
@@ -63,6 +60,13 @@ func (e *embargoedPack) mayInclude(file manifest.File) bool {
 	// Every pack may have the same logo and its own programme.pdf, which the pattern "*" selects without naming them.
 	isAuxiliary := e.pattern == "*" && !hasMediaExtension(file.Path) && !isComparableSize(max(file.Size, encrypted.Size), e.largestSize)
 	return e.isSimilar || e.hasSharedFile && !isAuxiliary
+}
+
+func findLargestSize(files []manifest.File) (size int64) {
+	for _, file := range files {
+		size = max(size, file.Size)
+	}
+	return size
 }
 
 // isComparableSize reports whether size is positive and at least a quarter of referenceSize, as that of another cut or encoding is.

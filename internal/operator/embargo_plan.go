@@ -28,6 +28,10 @@ type embargoPlan struct {
 	sourceDirectory string
 	// hasPreviousDirectory means that previous was published from sourceDirectory.
 	hasPreviousDirectory bool
+	// storedTables has the tables of the pack's stored versions, oldest first.
+	storedTables []*manifest.Table
+	// isInOtherPack has the unconcealed digests in the current versions of the other packs.
+	isInOtherPack map[manifest.Digest]bool
 	// lastFiles has, by manifest.FoldPath, the last file that a stored version of the pack had at each path.
 	lastFiles map[string]manifest.File
 	// hasSizeWithoutDigest has the sizes in the pack's stored tables of format 1.
@@ -64,7 +68,7 @@ func (d *Directory) buildVersion(ctx context.Context, embargoes embargoList, sou
 func (d *Directory) planEmbargoes(embargoes embargoList, sourceDirectory string, options manifest.BuildOptions) *embargoPlan {
 	plan := &embargoPlan{
 		embargoes: embargoes, previous: new(manifest.Table), earlier: options.Earlier, sourceDirectory: sourceDirectory,
-		lastFiles: map[string]manifest.File{}, hasSizeWithoutDigest: map[int64]bool{},
+		lastFiles: map[string]manifest.File{}, hasSizeWithoutDigest: map[int64]bool{}, isInOtherPack: map[manifest.Digest]bool{},
 		isPublished: map[manifest.Digest]bool{}, isInAnyPack: map[manifest.Digest]bool{}, isReadable: map[manifest.Digest]bool{},
 		hiddenDirectories: map[string]*plannedEmbargo{}, newFiles: map[manifest.File]*plannedEmbargo{}, isConcealed: map[manifest.Digest]bool{},
 	}
@@ -73,7 +77,14 @@ func (d *Directory) planEmbargoes(embargoes embargoList, sourceDirectory string,
 	addVersion := func(source *manifest.Source, isOwnPack bool) {
 		addDigests(plan.isInAnyPack, source)
 		isKnownContent[source.Header().ContentID()] = true
+		if isOwnPack {
+			plan.storedTables = append(plan.storedTables, source.Table())
+		}
+		_, isCurrent := d.Catalog().FindContent(source.Header().ContentID())
 		for _, file := range source.Table().Files {
+			if isCurrent && !isOwnPack {
+				plan.isInOtherPack[file.Digest] = true
+			}
 			if file.Encryption != nil {
 				hasKnownFile[file.Encryption.Embargo] = true
 			}

@@ -64,6 +64,7 @@ func (d *Directory) checkRevocationRoom(next catalog.Catalog) error {
 		return err
 	}
 	next.Revoked, next.SealedLabels = nil, nil
+	omitEmbargoDigests(&next)
 	reservedSize := int(float64(min(next.MemberCount, maxRevocableCount)) * revocationBytesPerMember)
 	signed, err := catalog.Sign(authority, d.applyConfig(next))
 	if err == nil && len(signed.Signed())+reservedSize > catalog.MaxSize {

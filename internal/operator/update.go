@@ -122,6 +122,10 @@ func (d *Directory) signCatalog(authority *identity.Authority, next catalog.Cata
 	}
 	next.RecordChanges(d.Catalog())
 	signed, err := catalog.Sign(authority, next)
+	if errors.Is(err, catalog.ErrTooLarge) {
+		omitEmbargoDigests(&next)
+		signed, err = catalog.Sign(authority, next)
+	}
 	if errors.Is(err, catalog.ErrTooLarge) && next.SealedLabels != nil {
 		next.SealedLabels = nil
 		signed, err = catalog.Sign(authority, next)

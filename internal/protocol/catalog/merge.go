@@ -8,6 +8,7 @@ import (
 
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
 )
 
 // Merge returns a catalog that supersedes all of catalogs once it is signed with a higher Sequence. Until
@@ -172,6 +173,7 @@ func (c *Catalog) mergeEmbargoes(catalogs []*Catalog) {
 	for index, entry := range c.Embargoes {
 		if !entry.IsRetired {
 			c.Embargoes[index].Time = mergeReleaseTime(catalogs, entry)
+			c.Embargoes[index].Digests = mergeEmbargoDigests(catalogs, entry.ID)
 			c.Embargoes[index].MayBeReleased = slices.ContainsFunc(catalogs, func(other *Catalog) bool {
 				own, _ := other.findEmbargo(entry.ID)
 				return own.MayBeReleased
@@ -183,6 +185,18 @@ func (c *Catalog) mergeEmbargoes(catalogs []*Catalog) {
 			}
 		}
 	}
+}
+
+// mergeEmbargoDigests returns nil if any of catalogs has the embargo with id, but not its digests.
+func mergeEmbargoDigests(catalogs []*Catalog, id embargo.ID) (digests []manifest.Digest) {
+	for _, other := range catalogs {
+		own, exists := other.findEmbargo(id)
+		if exists && own.Digests == nil {
+			return nil
+		}
+		digests = uniteDigests(digests, own.Digests)
+	}
+	return digests
 }
 
 // mergeReleaseTime returns zero if any candidate holds entry, and otherwise the latest time.

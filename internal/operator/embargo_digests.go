@@ -1,0 +1,38 @@
+package operator
+
+import (
+	"slices"
+
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
+)
+
+// maxEmbargoDigestCount limits catalog.Embargo.Digests of all embargoes together to about 4.5 KiB.
+const maxEmbargoDigestCount = 512
+
+// recordEmbargoDigests adds the encrypted files of table to their embargoes in next. An embargo whose
+// list is unknown gets none, and one loses it if it is released or would exceed maxEmbargoDigestCount.
+func recordEmbargoDigests(next *catalog.Catalog, embargoes embargoList, table *manifest.Table) {
+	next.Embargoes = slices.Clone(next.Embargoes)
+	remainingCount := maxEmbargoDigestCount
+	for _, planned := range slices.Backward(embargoes) {
+		digests := slices.Clone(planned.Digests)
+		for _, file := range planned.selectFiles(table) {
+			digests = append(digests, file.PublicDigest())
+		}
+		digests = slices.Compact(slices.Sorted(slices.Values(digests)))
+		if planned.isReleased || planned.Digests == nil && !planned.isNew || len(digests) > remainingCount {
+			digests = nil
+		}
+		next.Embargoes[planned.number-1].Digests = digests
+		remainingCount -= len(digests)
+	}
+}
+
+// omitEmbargoDigests makes room in a catalog that would exceed catalog.MaxSize.
+func omitEmbargoDigests(next *catalog.Catalog) {
+	next.Embargoes = slices.Clone(next.Embargoes)
+	for index := range next.Embargoes {
+		next.Embargoes[index].Digests = nil
+	}
+}
