@@ -137,3 +137,14 @@ func TestContentsOfAnOverdueEmbargoDoNotMoveToAnother(t *testing.T) {
 		expectEmbargoes(t, directory, PackOptions{}, exchanged, "A", "B")
 	}
 }
+
+func TestContentsMoveToAnotherEmbargoOnlyIfAServerAnswers(t *testing.T) {
+	directory, moved := initDirectory(t), sourceFiles{"B": "second film", "B2": "first film"}
+	directory.AreServersSilent = true
+	publishFiles(t, directory, PackOptions{Embargoes: []string{"A*", "B*"}}, sourceFiles{"A": "first film", "B": "second film"})
+	expectEmbargoes(t, directory, PackOptions{}, sourceFiles{"B": "second film", "C": "first film"}, "C", "B")
+	_, err := publishEmbargoed(t, directory, PackOptions{}, moved)
+	assertErrorContains(t, err, "start a server")
+	directory.AreServersSilent = false
+	expectEmbargoes(t, directory, PackOptions{}, moved, "", "B B2")
+}

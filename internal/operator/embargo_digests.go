@@ -10,14 +10,17 @@ import (
 // maxEmbargoDigestCount limits catalog.Embargo.Digests of all embargoes together to about 4.5 KiB.
 const maxEmbargoDigestCount = 512
 
-// recordEmbargoDigests adds the encrypted files of table to their embargoes in next. An embargo whose
+// recordEmbargoDigests adds the encrypted files of source to their embargoes, unless next already has that version. An embargo whose
 // list is unknown gets none, and one loses it if it is released or would exceed maxEmbargoDigestCount.
-func recordEmbargoDigests(next *catalog.Catalog, embargoes embargoList, table *manifest.Table) {
+func recordEmbargoDigests(next *catalog.Catalog, embargoes embargoList, source *manifest.Source) {
+	if _, isUnchanged := next.FindContent(source.Header().ContentID()); isUnchanged {
+		return
+	}
 	next.Embargoes = slices.Clone(next.Embargoes)
 	remainingCount := maxEmbargoDigestCount
 	for _, planned := range slices.Backward(embargoes) {
 		digests := slices.Clone(planned.Digests)
-		for _, file := range planned.selectFiles(table) {
+		for _, file := range planned.selectFiles(source.Table()) {
 			digests = append(digests, file.PublicDigest())
 		}
 		digests = slices.Compact(slices.Sorted(slices.Values(digests)))

@@ -24,21 +24,13 @@ func ListUnnamedEscapes(escapes []manifest.PathProblem, paths []string) []manife
 // A suspicion that is the same for every file, and that no record may ever remove, is one escape with the path ".".
 func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.PathProblem) {
 	leftFiles, newCuts := map[*plannedEmbargo][]manifest.File{}, map[*plannedEmbargo]map[string]string{}
-	isStored, isUnchanged := maps.Clone(p.isInAnyPack), p.findUnchangedFiles(report)
-	for file, own := range p.newFiles {
-		if own != nil {
-			isStored[file.Digest.Conceal(own.key)] = file.Size > 0
-		}
-	}
+	isStored, isUnchanged := p.collectPublicDigests(), p.findUnchangedFiles(report)
 	for _, other := range p.embargoes {
 		if other.otherPack != nil {
 			other.otherPack.compareSource(other, p)
 		}
 		if leftFiles[other] = listAbsentFiles(other.selectFiles(p.previous), p.files); !other.hasEnded {
 			newCuts[other] = p.findPossibleNewCuts(other)
-		}
-		for _, digest := range other.Digests {
-			isStored[digest] = true
 		}
 	}
 	mayRepeatLostVersion, unknownNumber := report.IsPreviousUnknown && report.Header.MayDifferOnlyInPadding(report.Previous, p.files), 0
@@ -95,6 +87,22 @@ func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.P
 	}
 	slices.SortFunc(escapes, func(left, right manifest.PathProblem) int { return strings.Compare(left.Path, right.Path) })
 	return escapes
+}
+
+// collectPublicDigests returns those of the stored versions, of the catalog's embargoes and of the new encrypted files.
+func (p *embargoPlan) collectPublicDigests() map[manifest.Digest]bool {
+	digests := maps.Clone(p.isInAnyPack)
+	for _, planned := range p.embargoes {
+		for _, digest := range planned.Digests {
+			digests[digest] = true
+		}
+	}
+	for file, own := range p.newFiles {
+		if own != nil {
+			digests[file.Digest.Conceal(own.key)] = file.Size > 0
+		}
+	}
+	return digests
 }
 
 // needsOwnEscape reports whether a file that a lost record may list is an escape by its own path. own may be nil.

@@ -24,7 +24,7 @@ type plannedEmbargo struct {
 	// hasEnded without isReleased means that it is overdue, and no server has said whether the key is out.
 	hasEnded, isReleased bool
 	isNew, isUsed        bool
-	// mayHavePublicKey means that it is overdue, or was at a recovery, so that members may get its key before this publication.
+	// mayHavePublicKey means that it is overdue, or was at a recovery, or that no server answers, so that members may get its key before this publication.
 	mayHavePublicKey bool
 	// argumentNumber is the position from 1 of its pattern in PackOptions.Embargoes, or 0.
 	argumentNumber int
@@ -89,7 +89,7 @@ func (d *Directory) listEmbargoes(authority *identity.Authority, current *catalo
 		}
 		planned := &plannedEmbargo{Embargo: entry, number: index + 1, key: authority.DeriveEmbargoKey(entry.Salt)}
 		planned.hasEnded, planned.isReleased = d.HasEmbargoEnded(entry, time.Now()), d.Catalogs.ReleasedKeys().Contains(entry.ID)
-		planned.mayHavePublicKey = entry.IsDue(time.Now()) || entry.MayBeReleased
+		planned.mayHavePublicKey = entry.IsDue(time.Now()) || entry.MayBeReleased || d.AreServersSilent
 		padded, err := planned.key.Open(entry.SealedPattern)
 		if err != nil {
 			return nil, fmt.Errorf("decrypt the pattern of an embargo: %w", err)

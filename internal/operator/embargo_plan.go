@@ -78,7 +78,7 @@ func (d *Directory) planEmbargoes(embargoes embargoList, sourceDirectory string,
 		addDigests(plan.isInAnyPack, source)
 		isKnownContent[source.Header().ContentID()] = true
 		if isOwnPack {
-			plan.storedTables = append(plan.storedTables, source.Table())
+			plan.addStoredTable(source.Table())
 		}
 		_, isCurrent := d.Catalog().FindContent(source.Header().ContentID())
 		for _, file := range source.Table().Files {
@@ -87,12 +87,6 @@ func (d *Directory) planEmbargoes(embargoes embargoList, sourceDirectory string,
 			}
 			if file.Encryption != nil {
 				hasKnownFile[file.Encryption.Embargo] = true
-			}
-			if isOwnPack {
-				plan.lastFiles[manifest.FoldPath(file.Path)] = file
-			}
-			if isOwnPack && file.Digest == 0 && file.Encryption == nil {
-				plan.hasSizeWithoutDigest[file.Size] = true
 			}
 		}
 	}
@@ -124,6 +118,17 @@ func (d *Directory) planEmbargoes(embargoes embargoList, sourceDirectory string,
 	}
 	plan.findHiddenDirectories()
 	return plan
+}
+
+// addStoredTable takes the tables of the published pack, oldest first.
+func (p *embargoPlan) addStoredTable(table *manifest.Table) {
+	p.storedTables = append(p.storedTables, table)
+	for _, file := range table.Files {
+		p.lastFiles[manifest.FoldPath(file.Path)] = file
+		if file.Digest == 0 && file.Encryption == nil {
+			p.hasSizeWithoutDigest[file.Size] = true
+		}
+	}
 }
 
 func addDigests(set map[manifest.Digest]bool, sources ...*manifest.Source) {
@@ -218,7 +223,7 @@ func (p *embargoPlan) applyTo(options manifest.BuildOptions) manifest.BuildOptio
 	return options
 }
 
-// checkOverdueContents refuses to move contents from an overdue embargo to another. Members may have read
+// checkOverdueContents refuses to move contents from an embargo with mayHavePublicKey to another. Members may have read
 // them, and their choices cannot follow the contents to a digest that another key conceals.
 func (p *embargoPlan) checkOverdueContents() error {
 	for _, file := range p.files {
@@ -231,8 +236,9 @@ func (p *embargoPlan) checkOverdueContents() error {
 			return e.mayHavePublicKey && p.isPublished[concealed] && !p.isConcealed[concealed]
 		})
 		if overdue != nil {
-			return fmt.Errorf("%q %w if a server has released embargo %d, which had its contents and has been overdue; "+
-				"give the file a name outside embargo %d, or omit it", file.Path, ErrAlreadyPublic, overdue.number, own.number)
+			return fmt.Errorf("%q %w if a server has released embargo %d, which had its contents; "+
+				"give the file a name outside embargo %d, omit it or, if that release has never been overdue, start a server and repeat the command",
+				file.Path, ErrAlreadyPublic, overdue.number, own.number)
 		}
 	}
 	return nil

@@ -91,9 +91,7 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 		if record.Header.Version != pack.Manifest.Version && record.Header.Published.After(options.Published) {
 			record.FirstPublished = options.Published.Unix()
 		}
-		if record.Header.Version != pack.Manifest.Version {
-			recordEmbargoDigests(next, embargoes, source.Table())
-		}
+		recordEmbargoDigests(next, embargoes, source)
 		pack.Manifest = source.Header()
 		next.SetPack(pack)
 		next.SealedExclusions = sealExclusions(authority, options.Exclude)
