@@ -262,3 +262,10 @@ func TestCorrectionFromItsOwnDirectoryMayShareAPathWithAnEmbargo(t *testing.T) {
 	requireNoError(t, os.WriteFile(film, []byte("corrected public film"), 0o600))
 	publishPublicFilm()
 }
+
+func TestProgrammeIsNoFilmIfItIsTheLargestFileOfAnEmbargo(t *testing.T) {
+	directory := initDirectory(t)
+	publishFiles(t, directory, PackOptions{Name: "Day 3", Embargoes: []string{"*", "Tide"}}, sourceFiles{"Tide": generateFilm(1), "programme": "3", "logo": "logo"})
+	publishFiles(t, directory, PackOptions{Name: "Day 4", Embargoes: []string{"*"}}, sourceFiles{"programme": "4"})
+	expectEscapes(t, directory, PackOptions{Name: "Day 5"}, sourceFiles{"Moth": generateFilm(2), "programme": "5", "logo": "logo"})
+}

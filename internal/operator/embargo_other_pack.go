@@ -14,7 +14,7 @@ import (
 type embargoedPack struct {
 	source  *manifest.Source
 	pattern string
-	// encryptedFiles has the embargo's files by manifest.FoldPath, and largestSize the size of the largest.
+	// encryptedFiles has the embargo's files by manifest.FoldPath, and largestSize the size of the largest, or with the pattern "*" of the pack's largest.
 	encryptedFiles map[string]manifest.File
 	largestSize    int64
 	// isRepeated means that the new version has the pack's source directory, or most of its files.
@@ -32,16 +32,20 @@ func (e *embargoedPack) compareSource(planned *plannedEmbargo, plan *embargoPlan
 	table, repeatedCount, hasLargeFile := e.source.Table(), 0, false
 	encrypted, isLargeDigest := planned.selectFiles(table), map[manifest.Digest]bool{}
 	e.largestSize, e.encryptedFiles = findLargestSize(encrypted), map[string]manifest.File{}
+	if e.pattern == "*" { // The films may have patterns of their own.
+		e.largestSize = findLargestSize(table.Files)
+	}
 	for _, file := range encrypted {
 		e.encryptedFiles[manifest.FoldPath(file.Path)], isLargeDigest[file.Digest] = file, isComparableSize(file.Size, e.largestSize)
 	}
+	largestNewSize := findLargestSize(plan.files)
 	for _, file := range plan.files {
 		if file.Size > 0 && file.HasSameDigest(findFileAt(table, file.Path)) {
 			repeatedCount++
 		}
-		// A path is no evidence of a mistyped name if its file is encrypted, or corrects one from the same source directory.
+		// A path is no evidence of a mistyped name if its file is encrypted, corrects one from the same source directory, or is a small document.
 		own, isNew := plan.newFiles[file]
-		isSuspect := isNew && own == nil && (!plan.hasPreviousDirectory || plan.findFormer(file).Path == "")
+		isSuspect := isNew && own == nil && (!plan.hasPreviousDirectory || plan.findFormer(file).Path == "") && mayBeFilm(file, largestNewSize)
 		hasLargeFile = hasLargeFile || isLargeDigest[file.Digest] || isSuspect && isLargeDigest[e.encryptedFiles[manifest.FoldPath(file.Path)].Digest]
 	}
 	e.isRepeated = 2*repeatedCount > len(table.Files) || isSameDirectory(e.source.Directory(), plan.sourceDirectory)
@@ -58,7 +62,7 @@ func (e *embargoedPack) mayInclude(file manifest.File) bool {
 		return e.isRepeated && matchesPattern(file, e.pattern)
 	}
 	// Every pack may have the same logo and its own programme.pdf, which the pattern "*" selects without naming them.
-	isAuxiliary := e.pattern == "*" && !hasMediaExtension(file.Path) && !isComparableSize(max(file.Size, encrypted.Size), e.largestSize)
+	isAuxiliary := e.pattern == "*" && !mayBeFilm(file, e.largestSize) && !mayBeFilm(encrypted, e.largestSize)
 	return e.isSimilar || e.hasSharedFile && !isAuxiliary
 }
 
@@ -72,11 +76,11 @@ func findLargestSize(files []manifest.File) (size int64) {
 // isComparableSize reports whether size is positive and at least a quarter of referenceSize, as that of another cut or encoding is.
 func isComparableSize(size, referenceSize int64) bool { return size > 0 && 4*size >= referenceSize }
 
-// hasMediaExtension reports whether filePath names video, audio, subtitles, or an archive that may have them.
-func hasMediaExtension(filePath string) bool {
+// mayBeFilm reports whether file is comparable to largestSize, or has the extension of video, audio, subtitles or an archive.
+func mayBeFilm(file manifest.File, largestSize int64) bool {
 	const extensions = ".3gp .avi .flv .m2ts .m4v .mkv .mov .mp4 .mpeg .mpg .mts .mxf .ogv .ts .vob .webm .wmv " +
 		".aac .ac3 .flac .m4a .mka .mp3 .ogg .opus .wav .ass .srt .ssa .stl .sub .ttml .vtt .7z .iso .rar .tar .zip"
-	return slices.Contains(strings.Fields(extensions), strings.ToLower(path.Ext(filePath)))
+	return isComparableSize(file.Size, largestSize) || slices.Contains(strings.Fields(extensions), strings.ToLower(path.Ext(file.Path)))
 }
 
 // isSimilarName reports whether two names have the same letters and digits, in any letter case.
