@@ -6,4 +6,6 @@
 - **Fix.** Any repeated file makes the embargo's paths suspect. The other pack's source directory, or most of its files, also make its pattern suspect. The source directory of a group's pack needs `--group` under any other name.
 - **Test.** `TestMistypedPackIsRecognizedByItsClearFiles`, `TestMistypedPackIsRecognizedByItsSourceDirectory`
 - **Later fix.** A name that differs only in spaces, punctuation or letter case also makes the embargo's paths suspect: `TestMistypedPackIsRecognizedByItsName`.
-- **Still open** if a letter or digit is wrong, the new cut comes from another directory and [no file repeats](bug-shared-logo-blocks-next-day.md). That input equals a public `Film.mkv` in "Day 6" or "Hall B" beside a secret one in "Day 5" or "Hall A", so any rule that refuses it refuses plain use. `scripts/known_issues/unrecognized_new_cut_is_clear.py` shows it.
+- **Third fix.** With a wrong letter or digit, another directory and no repeated file, the new cut was still public. Now a clear film at the path of one of the embargo's large files is a possible escape, unless it corrects the published pack's own file from the same directory: `TestClearFileAtThePathOfAnotherPacksFilmIsAnEscape`, `TestCorrectionFromItsOwnDirectoryMayShareAPathWithAnEmbargo`.
+- **Cost.** A public `Film.mkv` in "Day 6" beside a secret one in "Day 5" is the same input, and needs `--outside-embargo` once. Two tests had asserted that it needs none.
+- **Limit.** The path of a file with under a quarter of the largest size is no evidence alone, since every pack may have an `intro.mp4`.

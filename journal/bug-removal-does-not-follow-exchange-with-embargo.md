@@ -14,9 +14,9 @@ under embargo, but counted only the releases that it knew of.
 
 **Failed attempt.** The check and the manual were first changed to allow either choice. That fixed nothing, and is undone.
 
-**Still open.** A key can be released from another directory before its time, or after a correction is signed and before it arrives. With no server answering,
-`publish` cannot tell that from a correction before any release, which must stay possible. Matching the choices again at the release would delete a preloaded
-file at its premiere, which the store [avoids on purpose](../docs/manual/embargo.md#corrections-choices-and-takedowns).
-The expected failure is `removal_is_lost_after_an_unknown_release.py`.
+**Second fix.** A key can be released from another directory before its time. So `publish` also refuses the move while no server answers, and says to start one.
 
-**Test.** `TestContentsOfAnOverdueEmbargoDoNotMoveToAnother`, and the history with the original check.
+**Limit.** A key can still be released after the correction is signed and before it arrives, or by a server that is cut off from those that answer. Matching the choices again at the release would delete a preloaded
+file at its premiere, which the store [avoids on purpose](../docs/manual/embargo.md#corrections-choices-and-takedowns).
+
+**Test.** `TestContentsOfAnOverdueEmbargoDoNotMoveToAnother`, `TestContentsMoveToAnotherEmbargoOnlyIfAServerAnswers`, and the history with the original check.

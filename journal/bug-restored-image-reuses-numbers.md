@@ -4,4 +4,6 @@ The documents admitted it. A directory that does not know that it is a copy sign
 
 **Fixed:** a backup without the checkpoint now counts as a copy, and each signature empties the replaced checkpoint, which invalidates a backup of hard links. Tests: `TestBackupWithoutACheckpointRefusesToSign`, `TestBackupOfHardLinksRefusesToSign`.
 
-**Open:** a disk image or a snapshot restores every file with its ID, so nothing on the machine tells it from a restart. Only numbers that no copy repeats would help. A random range for every invitation, or after every restart, was considered and not built: ranges are 2,000,000 apart, so there are at most 1,000, and members would no longer be numbered from 1. `TestKnownIssueRestoredDiskImageReusesAMemberNumber` shows the reuse.
+**Open:** a disk image or a snapshot restores every file with its ID, so nothing on the machine tells it from a restart. Only numbers that no copy repeats would help.
+
+**Failed attempt:** a random range for each call of `AddMembers`. It ended the reuse, but the 724th call failed with "no member numbers are left", the catalog had grown to 12 kB, and the first member was not number 1. A range after each reboot would miss a snapshot, which needs none. `TestKnownIssueRestoredDiskImageReusesAMemberNumber` shows the reuse.

@@ -60,3 +60,12 @@ func TestCancelledPremiereNeedsOneConfirmation(t *testing.T) {
 	files["Public 2"] = generateFilm(4)
 	expectEscapes(t, directory, PackOptions{}, files)
 }
+
+// This is an expected failure: journal/bug-new-cut-after-withdrawal-is-clear.md.
+func TestKnownIssueRenamedNewCutBesideTheFormerIsClear(t *testing.T) {
+	directory := initDirectory(t)
+	publishFiles(t, directory, PackOptions{Embargoes: []string{"Moth*"}}, sourceFiles{"Moth": "film"})
+	if report := expectEmbargoes(t, directory, PackOptions{}, sourceFiles{"Closing": "new cut", "Moth": "film"}, "Moth"); len(report.Escapes) > 0 {
+		t.Errorf("actual escapes %v, expected none", report.Escapes)
+	}
+}
