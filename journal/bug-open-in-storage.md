@@ -8,7 +8,7 @@ Nothing then tells which file is the pack's. See [the rejected remedies](bug-que
 
 ## An earlier release's import with the timestamps of a download
 
-[The fix](bug-earlier-import-is-deleted.md) misses a file that was written after the member joined, if it was then renamed, had its attributes set or is on FAT or exFAT. The disk then has what a download leaves. Test: `TestKnownIssueEarlierImportWithTheTimestampsOfADownloadIsRetained`.
+[The fix](bug-earlier-import-is-deleted.md) misses a file that was written after the member joined, if it was then renamed, got other permissions or is on FAT or exFAT, or was copied with its timestamps on macOS. No fix exists: that release also wrote each download elsewhere and renamed it, and stored the same record for both. Keeping both would leave every withdrawn film of an upgraded member in place, with its takedown unconfirmed. Test: `TestKnownIssueEarlierImportWithTheTimestampsOfADownloadIsRetained`.
 
 ## A download without any record
 
@@ -20,4 +20,4 @@ Reading the code showed it. After a loss of both the state and `.pollen`, the di
 
 ## A stalled copy over a finished file
 
-[The fix](bug-copy-over-finished-film-duplicates-it.md) takes a short file for an edit once its modification time is 8 s from the clock's. A longer timeout would delay every repair of a shortened file. Test: `TestKnownIssueStalledCopyOverAFinishedFileBecomesAnEdit`.
+[The fix](bug-copy-over-finished-film-duplicates-it.md) takes a short file for an edit once its modification time is 8 s from the clock's. A longer timeout would delay every repair of a shortened file. [Asking for the writer](bug-stalled-copy-becomes-edit.md) works only on some volumes of Linux. Test: `TestKnownIssueStalledCopyOverAFinishedFileBecomesAnEdit`.

@@ -14,8 +14,11 @@ const DefaultGrowthTimeout = 8 * time.Second
 // errGrowing makes a file count as locked, as it is on Windows during a copy.
 var errGrowing = fmt.Errorf("another program is writing the file: %w", fs.ErrPermission)
 
-// isGrowing reports whether a finalized file with info is too short and was just written, as while
+// isGrowing reports whether a finalized file with info is too short and is being written, as while
 // the member copies the same contents over it. The writer would follow it to an edited name.
 func (l *layout) isGrowing(fileIndex int, info disk.Info) bool {
-	return info.Type.IsRegular() && info.Size < l.table.Files[fileIndex].Size && time.Since(time.Unix(0, info.Modified)).Abs() < l.growthTimeout
+	if !info.Type.IsRegular() || info.Size >= l.table.Files[fileIndex].Size {
+		return false
+	}
+	return time.Since(time.Unix(0, info.Modified)).Abs() < l.growthTimeout || disk.HasWriter(l.FS, l.getFinalPath(fileIndex))
 }

@@ -44,7 +44,7 @@ func TestShortenedFileIsRepairedAfterTheGrowthTimeout(t *testing.T) {
 	m.expectOutput(changeFile(m.source.files, getEditedPath(filmPath, 1), m.source.files[filmPath][:halfSize]))
 }
 
-// It passes only while its bug exists (journal/bug-open-in-storage.md).
+// It passes only while its bug exists (journal/bug-open-in-storage.md). No writer is visible, as on macOS.
 func TestKnownIssueStalledCopyOverAFinishedFileBecomesAnEdit(t *testing.T) {
 	m, _ := newMemberWithShortenedFilm(t)
 	requireSuccess(t, os.Chtimes(m.getPath(filmPath), time.Time{}, time.Now().Add(-2*time.Hour)))

@@ -81,7 +81,8 @@ func (l *layout) listCopiedDigests() (digests []manifest.Digest, err error) {
 		if statErr != nil || file.Size == 0 || isListed[newFileEntry(file)] {
 			continue
 		}
-		if info.Modified >= stateTime-int64(fatTimeResolution) && (info.Modified >= stateTime && !info.HasTimesOfCopy() || mayBeFAT()) {
+		hasTimesOfDownload := info.Modified >= stateTime-int64(fatTimeResolution) && (info.Modified >= stateTime && !info.HasTimesOfCopy() || mayBeFAT())
+		if hasTimesOfDownload && !l.isCopiedWithAttributes(l.getFinalPath(index), info.Modified) {
 			continue
 		}
 		entry, readErr := l.identifyFile(file, l.getFinalPath(index))
@@ -92,6 +93,17 @@ func (l *layout) listCopiedDigests() (digests []manifest.Digest, err error) {
 		}
 	}
 	return digests, err
+}
+
+// isCopiedWithAttributes reports whether the file at path was created after its modification time, modified,
+// beside an original marker. A move to another volume creates the files before the marker, or copies that too.
+func (l location) isCopiedWithAttributes(path string, modified int64) bool {
+	birthTime, markerPath := disk.ReadBirthTime(l.FS, path), l.getReservedPath(markerFileName)
+	if birthTime <= modified {
+		return false
+	}
+	markerInfo, err := l.Lstat(markerPath)
+	return err == nil && disk.ReadBirthTime(l.FS, markerPath) <= min(markerInfo.Modified, birthTime)
 }
 
 // readStateCreationTime returns the earliest disk.Info.Modified in the state directory.
