@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -22,6 +23,7 @@ type CopyFinder struct {
 	pending    pendingDigest         // of searchLostPacks
 
 	hasUnidentifiedFile bool
+	listErr             error // a read error that may hide some of candidates or untracked
 }
 
 // HasUnidentifiedFile reports whether the last FindInactiveCopies has hashed a file that no
@@ -48,8 +50,8 @@ type fileDigest struct {
 func (f *CopyFinder) FindInactiveCopies(fileSystem disk.FS, stateDirectory string, keys ...embargo.Key) ([]string, error) {
 	f.hasUnidentifiedFile = false
 	root, err := readLocation(fileSystem, stateDirectory)
-	takedowns := root.readTakedowns()
-	if err != nil || len(takedowns.Digests) == 0 {
+	takedowns, takedownsErr := root.loadTakedowns()
+	if err := cmp.Or(takedownsErr, err); err != nil || len(takedowns.Digests) == 0 {
 		return nil, ignoreNotExist(err)
 	}
 	versions, listErr := root.listAllVersions()
@@ -59,13 +61,13 @@ func (f *CopyFinder) FindInactiveCopies(fileSystem disk.FS, stateDirectory strin
 		return paths, err
 	}
 	f.setCandidates(layouts, takedowns)
-	return slices.Concat(paths, f.listCopies(excludeNoPath), root.listTakenDownLeftovers(takedowns)), root.findOutput()
+	return slices.Concat(paths, f.listCopies(excludeNoPath), root.listTakenDownLeftovers(takedowns)), errors.Join(f.listErr, root.findOutput())
 }
 
 func excludeNoPath(string) bool { return false }
 
 func (f *CopyFinder) setCandidates(layouts []*layout, takedowns Takedowns) {
-	f.candidates = nil
+	f.candidates, f.listErr = nil, nil
 	for position, stored := range layouts {
 		if position == 0 || layouts[position-1].packName != stored.packName {
 			f.addKeptCandidates(stored.version, layouts, takedowns)
@@ -82,8 +84,9 @@ func (f *CopyFinder) setCandidates(layouts []*layout, takedowns Takedowns) {
 
 // setUntrackedFiles selects the taken-down files that pack has downloaded and none of layouts has.
 func (f *CopyFinder) setUntrackedFiles(pack location, layouts []*layout, takedowns Takedowns) {
-	f.pack, f.untracked = pack, nil
-	for _, entry := range pack.listUntrackedFiles(layouts...) {
+	list := pack.readFileList(downloadedListPrefix)
+	f.pack, f.untracked, f.listErr = pack, nil, cmp.Or(f.listErr, list.readErr)
+	for _, entry := range list.selectUntracked(layouts) {
 		if entry.isTakenDown(takedowns) {
 			f.untracked = append(f.untracked, entry)
 		}
@@ -102,7 +105,9 @@ func (f *CopyFinder) addKeptCandidates(stored *version, layouts []*layout, taked
 		}
 		return paths
 	})
-	for _, entry := range stored.readKeptFiles() {
+	kept, err := stored.loadKeptFiles()
+	f.listErr = cmp.Or(f.listErr, err)
+	for _, entry := range kept {
 		if entry.isTakenDown(takedowns) || entry.PublicDigest == 0 && findTakenDownPaths()[entry.Path] {
 			file := manifest.File{Path: entry.Path, Size: entry.Size, Digest: entry.Digest}
 			f.candidates = append(f.candidates, copyCandidate{File: file, version: stored, hasEditedPath: true})

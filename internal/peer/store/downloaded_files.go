@@ -69,37 +69,47 @@ type fileList struct {
 	Format int               `json:"format"`
 	Member identity.MemberID `json:"member,omitempty"` // that has downloaded Files; 0 if unknown
 	Files  []fileEntry       `json:"files"`
+
+	readErr error // of loadJSON; the other fields are then unknown
 }
 
-func (l location) getListPath(prefix string) string {
-	prefix += l.readOperatorSuffix()
-	if l.packName == "" {
-		return l.getReservedPath(prefix + ".json")
+// readListPath fails like readOperatorSuffix.
+func (l location) readListPath(prefix string) (string, error) {
+	suffix, err := l.readOperatorSuffix()
+	if l.packName != "" {
+		suffix += "-" + l.packName
 	}
-	return l.getReservedPath(prefix + "-" + l.packName + ".json")
+	return l.getReservedPath(prefix + suffix + ".json"), err
 }
 
-func (l location) getDownloadedListPath() string { return l.getListPath(downloadedListPrefix) }
+func (l location) getDownloadedListPath() string {
+	path, _ := l.readListPath(downloadedListPrefix) // that of no file after an error
+	return path
+}
 
 // listFileLists returns the paths of the lists of all of the operator's packs, and of their temporary files.
 func (l location) listFileLists() []string {
-	suffix := l.readOperatorSuffix()
+	suffix, err := l.readOperatorSuffix()
+	if err != nil {
+		return nil
+	}
 	return slices.DeleteFunc(l.listEntryPaths(l.getReservedPath(".")), func(path string) bool {
 		return !strings.HasPrefix(filepath.Base(path), downloadedListPrefix+suffix) && !strings.HasPrefix(filepath.Base(path), keptListPrefix+suffix)
 	})
 }
 
-// readFileList returns an empty list if the file at listPath is absent or damaged.
-func (l location) readFileList(listPath string) (list fileList) {
-	if !l.readJSON(listPath, maxFileListSize, &list) || list.Format != fileListFormat {
-		return fileList{Format: fileListFormat}
+// readFileList returns an empty list if its file is absent or damaged.
+func (l location) readFileList(prefix string) (list fileList) {
+	path, pathErr := l.readListPath(prefix)
+	if isIntact, err := l.loadJSON(path, maxFileListSize, &list); pathErr != nil || !isIntact || list.Format != fileListFormat {
+		return fileList{Format: fileListFormat, readErr: cmp.Or(pathErr, err)}
 	}
 	list.Files = slices.DeleteFunc(list.Files, func(entry fileEntry) bool { return !filepath.IsLocal(entry.Path) })
 	return list
 }
 
 func (l location) readDownloadedFiles() []fileEntry {
-	return l.readFileList(l.getDownloadedListPath()).Files
+	return l.readFileList(downloadedListPrefix).Files
 }
 
 func (l location) readDownloadedSet() map[fileEntry]bool {
@@ -111,11 +121,12 @@ func (l location) readDownloadedSet() map[fileEntry]bool {
 }
 
 func (l location) writeFileList(prefix string, list fileList) error {
+	path, pathErr := l.readListPath(prefix)
 	data, err := json.Marshal(list)
-	if err != nil {
+	if err := cmp.Or(list.readErr, pathErr, err); err != nil {
 		return err
 	}
-	return disk.ReplaceFile(l, l.getListPath(prefix), data, 0o666)
+	return disk.ReplaceFile(l, path, data, 0o666)
 }
 
 // extendFileList durably adds added.Files. It omits them on a full disk, which must not stop a correction or a move.
@@ -123,7 +134,7 @@ func (l location) extendFileList(prefix string, added fileList) error {
 	if len(added.Files) == 0 {
 		return nil
 	}
-	list := l.readFileList(l.getListPath(prefix))
+	list := l.readFileList(prefix)
 	list.Member, list.Files = cmp.Or(added.Member, list.Member), mergeEntries(list.Files, added.Files)
 	if err := l.writeFileList(prefix, list); !disk.IsFull(err) {
 		return err
@@ -138,7 +149,11 @@ func (l *layout) hasEntry(entry fileEntry) bool {
 
 // listUntrackedFiles returns the downloaded files that none of layouts has, as after a loss of the state.
 func (l location) listUntrackedFiles(layouts ...*layout) []fileEntry {
-	return slices.DeleteFunc(l.readDownloadedFiles(), func(entry fileEntry) bool {
+	return l.readFileList(downloadedListPrefix).selectUntracked(layouts)
+}
+
+func (f fileList) selectUntracked(layouts []*layout) []fileEntry {
+	return slices.DeleteFunc(f.Files, func(entry fileEntry) bool {
 		return slices.ContainsFunc(layouts, func(stored *layout) bool { return stored.hasEntry(entry) })
 	})
 }
@@ -160,7 +175,7 @@ func (l location) deleteDownloadedFiles(entries []fileEntry) (err error) {
 	if err := l.findOutput(); err != nil { // The files of an unplugged drive are missing, but not deleted.
 		return err
 	}
-	list := l.readFileList(l.getDownloadedListPath()) // A later file at such a path is the member's own.
+	list := l.readFileList(downloadedListPrefix) // A later file at such a path is the member's own.
 	list.Files = slices.DeleteFunc(list.Files, func(entry fileEntry) bool { return isDeleted[entry] })
 	_ = l.writeFileList(downloadedListPrefix, list) // A full disk must not stop the takedown.
 	return nil
@@ -171,7 +186,10 @@ func (p *pack) saveDownloadedFiles() {
 	if !p.isDownloadedListStale {
 		return
 	}
-	stored, imported := p.readFileList(p.getDownloadedListPath()), p.readImportedFiles()
+	stored, imported := p.readFileList(downloadedListPrefix), p.readImportedFiles()
+	if stored.readErr != nil || imported.readErr != nil {
+		return
+	}
 	listed, files := p.finished.Clone(), make([]fileEntry, 0, p.finished.Count())
 	for _, entry := range stored.Files {
 		switch index, exists := p.findFile(entry.Path); {
@@ -189,7 +207,7 @@ func (p *pack) saveDownloadedFiles() {
 			files = append(files, newFileEntry(file))
 		}
 	}
-	list := fileList{fileListFormat, cmp.Or(p.member, stored.Member), files}
+	list := fileList{Format: fileListFormat, Member: cmp.Or(p.member, stored.Member), Files: files}
 	isChanged := !slices.Equal(files, stored.Files) || len(files) > 0 && list.Member != stored.Member
 	p.isDownloadedListStale = isChanged && p.writeFileList(downloadedListPrefix, list) != nil
 }

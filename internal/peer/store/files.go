@@ -133,10 +133,24 @@ func (l location) listEntryPaths(directory string) []string {
 	return paths
 }
 
-// readJSON decodes the file at path into value, and reports whether it is present and intact.
+// readJSON decodes the file at path into value, and reports whether it is present, readable and intact.
 func (l location) readJSON(path string, maxSize int64, value any) bool {
-	data, _ := disk.ReadFile(l, path, maxSize) // none after an error
-	return json.Unmarshal(data, value) == nil
+	isIntact, _ := l.loadJSON(path, maxSize, value)
+	return isIntact
+}
+
+// loadJSON is readJSON, and also returns the error of filterTransientError.
+func (l location) loadJSON(path string, maxSize int64, value any) (isIntact bool, err error) {
+	data, err := disk.ReadFile(l, path, maxSize)
+	return err == nil && json.Unmarshal(data, value) == nil, filterTransientError(err)
+}
+
+// filterTransientError returns err if a later read may succeed, and otherwise nil.
+func filterTransientError(err error) error {
+	if disk.IsMediumError(err) || disk.IsOutOfDescriptors(err) {
+		return err
+	}
+	return nil
 }
 
 // writeJSON durably replaces the file at path, also on a full disk.

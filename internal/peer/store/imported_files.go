@@ -36,6 +36,8 @@ type importedFiles struct {
 	TargetPaths []string `json:"target_paths,omitempty"`
 	// TargetDigests has, by target directory, those of Digests that are imports only if the move ends there.
 	TargetDigests map[string][]manifest.Digest `json:"target_digests,omitempty"`
+
+	readErr error // of loadJSON; the other fields are then unknown
 }
 
 // addOwn adds the digests of files that count as the member's own.
@@ -64,15 +66,22 @@ func (l location) getImportedPath() string {
 
 // readImportedFiles returns none if the file is absent or damaged.
 func (l location) readImportedFiles() (imported importedFiles) {
-	if !l.readJSON(l.getImportedPath(), maxFileListSize, &imported) || imported.Format != fileListFormat {
-		return importedFiles{Format: fileListFormat}
+	if isIntact, err := l.loadJSON(l.getImportedPath(), maxFileListSize, &imported); !isIntact || imported.Format != fileListFormat {
+		return importedFiles{Format: fileListFormat, readErr: err}
 	}
 	return imported
 }
 
 // readKeptFiles returns the pack's kept files, including those that only the output directory lists.
 func (l location) readKeptFiles() []fileEntry {
-	return mergeEntries(l.readFileList(l.getListPath(keptListPrefix)).Files, l.readImportedFiles().Kept)
+	entries, _ := l.loadKeptFiles()
+	return entries
+}
+
+// loadKeptFiles is readKeptFiles, and fails if a read error may hide one.
+func (l location) loadKeptFiles() ([]fileEntry, error) {
+	list, imported := l.readFileList(keptListPrefix), l.readImportedFiles()
+	return mergeEntries(list.Files, imported.Kept), cmp.Or(list.readErr, imported.readErr)
 }
 
 // readAllKeptFiles is readKeptFiles for every pack, since a directory can pass from one to another.
@@ -147,6 +156,9 @@ func (p *pack) listEndedImports(written []int) []manifest.Digest {
 
 func (l location) updateImportedFiles(update func(*importedFiles)) error {
 	imported := l.readImportedFiles()
+	if imported.readErr != nil {
+		return imported.readErr
+	}
 	update(&imported)
 	return l.writeJSON(l.getImportedPath(), imported)
 }
@@ -169,9 +181,7 @@ func (l location) addKeptFiles(entries ...fileEntry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	imported := l.readImportedFiles()
-	imported.Kept = mergeEntries(imported.Kept, entries)
-	if err := l.writeJSON(l.getImportedPath(), imported); err != nil {
+	if err := l.updateImportedFiles(func(imported *importedFiles) { imported.Kept = mergeEntries(imported.Kept, entries) }); err != nil {
 		return err
 	}
 	return l.extendFileList(keptListPrefix, fileList{Files: entries})
@@ -215,10 +225,12 @@ type importIndex struct {
 	location
 	digests   []manifest.Digest // ascending
 	takedowns Takedowns
+	readErr   error // see importedFiles
 }
 
 func (l location) readImportIndex() importIndex {
-	return importIndex{l, l.readImportedFiles().Digests, l.readTakedowns()}
+	imported := l.readImportedFiles()
+	return importIndex{l, imported.Digests, l.readTakedowns(), imported.readErr}
 }
 
 func (i importIndex) contains(entry fileEntry) bool {
@@ -228,7 +240,7 @@ func (i importIndex) contains(entry fileEntry) bool {
 // findEntry is identifyFile and contains. It reads nothing in a pack without imports.
 func (i importIndex) findEntry(file manifest.File, path string) (entry fileEntry, isImported bool, err error) {
 	if len(i.digests) == 0 {
-		return entry, false, nil
+		return entry, false, i.readErr
 	}
 	entry, err = i.identifyFile(file, path)
 	return entry, err == nil && i.contains(entry), err

@@ -12,12 +12,13 @@ import (
 func (l location) getIdentityPath() string { return filepath.Join(l.stateDirectory, identity.FileName) }
 
 // readOperatorSuffix returns the part of a list's name that identifies the operator, or "" without an identity.
-func (l location) readOperatorSuffix() string {
+// Its error is that of filterTransientError.
+func (l location) readOperatorSuffix() (string, error) {
 	key, err := identity.ReadOperatorKey(l, l.getIdentityPath())
 	if err != nil {
-		return ""
+		return "", filterTransientError(err)
 	}
-	return fmt.Sprintf(".%.8x", []byte(key))
+	return fmt.Sprintf(".%.8x", []byte(key)), nil
 }
 
 // isForeignMember reports whether listed is neither the stored identity's number nor that of a
@@ -36,7 +37,7 @@ func (l location) isForeignMember(listed, member identity.MemberID) bool {
 // disownForeignList makes kept files of those that another member has listed, as in a copy of its directory.
 // member is that of isForeignMember.
 func (l location) disownForeignList(member identity.MemberID) error {
-	list := l.readFileList(l.getDownloadedListPath())
+	list := l.readFileList(downloadedListPrefix)
 	if !l.isForeignMember(list.Member, member) {
 		return nil
 	}

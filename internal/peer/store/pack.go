@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -60,8 +61,9 @@ type pack struct {
 
 // openPack locates the files and moves the pieces of the spool into them.
 func openPack(layout *layout, renameLock sync.Locker, workerCount int) (*pack, error) {
+	_, keptErr := layout.loadKeptFiles()
 	record, err := layout.loadRecord()
-	if err != nil {
+	if err := cmp.Or(err, keptErr, layout.readFileList(downloadedListPrefix).readErr); err != nil { // The lists tell downloads from imports.
 		return nil, err
 	}
 	p := &pack{

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"path/filepath"
 	"slices"
@@ -46,8 +47,8 @@ func PurgePack(fileSystem disk.FS, stateDirectory, packName string, findOwed Owe
 
 func purgeClosedPacks(fileSystem disk.FS, stateDirectory string, isSelected func(pack location) bool, findOwed OwedPieceFinder, recorder *trace.Recorder) error {
 	root, err := readLocation(fileSystem, stateDirectory)
-	takedowns := root.readTakedowns()
-	if err != nil || len(takedowns.Digests) == 0 {
+	takedowns, takedownsErr := root.loadTakedowns()
+	if err := cmp.Or(takedownsErr, err); err != nil || len(takedowns.Digests) == 0 {
 		return ignoreNotExist(err)
 	}
 	if isMoving, err := root.isRegularFile(root.getMoveFilePath()); isMoving || err != nil {
@@ -102,7 +103,7 @@ func (p purge) deleteFiles() error {
 	}
 	p.copies.setCandidates(layouts, p.takedowns)
 	p.copies.setUntrackedFiles(pack, layouts, p.takedowns)
-	err = errors.Join(p.copies.deleteCopies(excludeNoPath), pack.removeOrphanedFiles())
+	err = errors.Join(p.copies.listErr, p.copies.deleteCopies(excludeNoPath), pack.removeOrphanedFiles())
 	for _, stored := range layouts {
 		err = errors.Join(err, p.trimPartialFiles(stored, selected[stored]), stored.disownDeletedFiles(selected[stored]))
 	}

@@ -13,6 +13,7 @@ import (
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/identity/identitytest"
 )
 
 // failingReadDisk fails every read of the files at paths with a medium error.
@@ -158,5 +159,66 @@ func TestFileWithABadSectorAndNewTimestampsIsReplaced(t *testing.T) {
 				t.Errorf("TakedownsID and TakenDownCopies: actual %d and %q, expected 0 and %q", status.TakedownsID, status.TakenDownCopies, editedPath)
 			}
 		})
+	}
+}
+
+// runDuringReadError opens the store with source and does what it can while reads of path fail.
+func (m *member) runDuringReadError(path string, source *testPack) (status Status) {
+	fileSystem := m.settings.FileSystem.(*failingReadDisk)
+	m.closeStore()
+	m.source, fileSystem.paths = source, []string{path}
+	if m.openStore() == nil && m.deliverPieces(source.shufflePieces(1)...) == nil && m.Flush() == nil {
+		status = m.Status()
+	}
+	fileSystem.paths = nil
+	return status
+}
+
+func TestReadErrorOfTheImportsLosesNoOwnCopy(t *testing.T) {
+	t.Parallel()
+	m := newImportingMember(t, &failingReadDisk{FS: disktest.New()}, publishDefaultPack(t))
+	expected := m.source.files
+	m.runDuringReadError(m.version.getImportedPath(), m.source.publishChange(t, filmPath, nil))
+	m.completeVersion(m.source)
+	m.expectOutput(expected)
+}
+
+func TestReadErrorOfTheDownloadedListConfirmsNoTakedown(t *testing.T) {
+	t.Parallel()
+	original := publishDefaultPack(t)
+	for _, getPath := range []func(location) string{location.getDownloadedListPath, location.getIdentityPath} {
+		fileSystem := &failingReadDisk{FS: disktest.New()}
+		m, authority := newMember(t, fileSystem, original), identitytest.NewAuthority(t)
+		m.saveIdentity(authority, 1)
+		m.reopenStore()
+		m.loseState()
+		m.saveIdentity(authority, 1)
+		m.completeVersion(original.publishChange(t, filmPath, nil))
+		path := getPath(m.version.location)
+		fileSystem.paths = []string{path}
+		m.takeDown(original.getDigest(filmPath))
+		if err := m.Flush(); !disk.IsMediumError(err) || m.Status().TakedownsID != 0 || m.runDuringReadError(path, m.source).TakedownsID != 0 {
+			t.Errorf("Flush returned %v while %s is unreadable, expected that error and no confirmation", err, path)
+		}
+		m.completeVersion(m.source)
+		m.expectTakedown(true, true)
+	}
+}
+
+func TestReadErrorOfTheTakedownsEndsNone(t *testing.T) {
+	t.Parallel()
+	fileSystem := &failingReadDisk{FS: disktest.New()}
+	m := newCompleteMember(t, fileSystem, publishDefaultPack(t))
+	m.takeDown(m.source.getDigest(filmPath))
+	requireSuccess(t, m.Flush())
+	path, takedowns := m.version.getTakedownsPath(), m.version.readTakedowns()
+	m.runDuringReadError(path, m.source)
+	if _, err := m.readOutput(filmPath); err == nil {
+		t.Error("the film has returned")
+	}
+	fileSystem.paths = []string{path}
+	_, searchErr := new(CopyFinder).FindInactiveCopies(fileSystem, m.settings.StateDirectory)
+	if err := SetTakedowns(fileSystem, m.settings.StateDirectory, takedowns, nil); !disk.IsMediumError(err) || !disk.IsMediumError(searchErr) {
+		t.Errorf("SetTakedowns and FindInactiveCopies returned %v and %v, expected the read error", err, searchErr)
 	}
 }

@@ -207,7 +207,8 @@ func (l *layout) readRules() ([]rule, error) {
 	if slices.ContainsFunc(rules, func(entry rule) bool { return entry.Preference == PreferSkip }) {
 		rules = append(rules, newRuleSet(rules).markDeliveredFiles(l.table.Files, l.findReturningFiles().All())...)
 	}
-	return l.appendTakedownRules(rules, l.readTakedowns()), err
+	takedowns, takedownsErr := l.loadTakedowns()
+	return l.appendTakedownRules(rules, takedowns), cmp.Or(err, takedownsErr)
 }
 
 // readPreferences returns the preference of each file. It ignores unreadable rules, which a load reports.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -108,9 +109,9 @@ func (s *Store) loadSelection() error {
 	if s.pack == nil {
 		return nil
 	}
-	takedowns := s.pack.readTakedowns() // first, so that the rules are at least as new
+	takedowns, takedownsErr := s.pack.loadTakedowns() // first, so that the rules are at least as new
 	rules, err := s.pack.readRules()
-	if err != nil {
+	if err := cmp.Or(takedownsErr, err); err != nil {
 		return err
 	}
 	selection := s.pack.buildSelection(*s.selectionInputs.order, rules)

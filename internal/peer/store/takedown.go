@@ -60,11 +60,17 @@ func (l location) getTakedownsPath() string {
 
 // readTakedowns returns none if the file is absent or damaged. SetTakedowns then writes it again.
 func (l location) readTakedowns() Takedowns {
+	takedowns, _ := l.loadTakedowns()
+	return takedowns
+}
+
+// loadTakedowns is readTakedowns, and also returns the error of loadJSON.
+func (l location) loadTakedowns() (Takedowns, error) {
 	var file takedownsFile
-	if !l.readJSON(l.getTakedownsPath(), maxTakedownsFileSize, &file) || file.Format != takedownsFormat {
-		return Takedowns{}
+	if isIntact, err := l.loadJSON(l.getTakedownsPath(), maxTakedownsFileSize, &file); !isIntact || file.Format != takedownsFormat {
+		return Takedowns{}, err
 	}
-	return file.Takedowns
+	return file.Takedowns, nil
 }
 
 // PrepareTakedowns returns the argument of SetTakedowns for digests and catalogIDs. Its ID is new unless those are
@@ -72,7 +78,10 @@ func (l location) readTakedowns() Takedowns {
 // each pack by name, so that selectTakenDownFiles applies to the earlier ones.
 func PrepareTakedowns(fileSystem disk.FS, stateDirectory string, digests []manifest.Digest, packVersions map[string]uint64, catalogIDs ...uint32) (Takedowns, error) {
 	root := location{FS: fileSystem, stateDirectory: stateDirectory}
-	stored := root.readTakedowns()
+	stored, err := root.loadTakedowns()
+	if err != nil { // An ID must not be used again.
+		return stored, err
+	}
 	next := Takedowns{stored.ID + 1, sortUnique(slices.Clone(digests)), catalogIDs}
 	hasNewID := stored.CatalogIDs != nil && slices.ContainsFunc(catalogIDs, func(id uint32) bool { return !slices.Contains(stored.CatalogIDs, id) })
 	if len(digests) > 0 && (hasNewID || !stored.Covers(digests) || root.readTakedownVersions() == nil) {
@@ -197,6 +206,9 @@ func (s *Store) deleteUnownedCopies(selection *Selection) (isFinished bool, err 
 		layouts = append(layouts, s.pack.layout)
 		s.copies.setCandidates(layouts, selection.takedowns)
 		s.copies.setUntrackedFiles(s.version.location, layouts, selection.takedowns)
+		if s.copies.listErr != nil {
+			return false, s.copies.listErr
+		}
 		s.searchedSelection = selection
 	}
 	return s.copies.deleteCopies(s.pack.isFinalizedAt) == nil, nil // confirmTakedowns names a copy that remains.

@@ -48,7 +48,7 @@ func (t *transfer) recordImports(sources []location) error {
 	packs, err := t.listPacks()
 	for _, pack := range packs {
 		for _, source := range sources {
-			err = errors.Join(err, pack.disownForeignList(t.readFileList(source.selectPack(pack.packName).getDownloadedListPath()).Member))
+			err = errors.Join(err, pack.disownForeignList(source.selectPack(pack.packName).readFileList(downloadedListPrefix).Member))
 		}
 		downloaded := map[string]manifest.Digest{} // by absolute path
 		for _, entry := range pack.readDownloadedFiles() {
@@ -146,7 +146,7 @@ func (t *transfer) copyFileLists(sources []location) error {
 		for _, source := range sources {
 			from := source.selectPack(pack.packName)
 			isStaying := func(entry fileEntry) bool { return !t.sourcePaths[from.getOutputPath(entry.Path)] }
-			downloaded := from.readFileList(from.getDownloadedListPath())
+			downloaded := from.readFileList(downloadedListPrefix)
 			downloaded.Files = slices.DeleteFunc(downloaded.Files, func(entry fileEntry) bool {
 				_, isImported := slices.BinarySearch(imported, entry.Digest)
 				return isImported || isStaying(entry)
