@@ -135,7 +135,7 @@ func Run(ctx context.Context, config Config) error {
 // runPrimary stands by if it is replaced in its pre-roll, which only shows that another encoder was started first.
 // That may have been a trial, so it starts a new stream if its first segment follows the end of the other.
 func (f *feed) runPrimary(ctx context.Context, cancelled <-chan struct{}) error {
-	for f.surveyOrigins(ctx) {
+	for f.surveyOrigins(ctx, 0) {
 		f.config.IsStandby = false
 		if err := f.broadcastStream(ctx); !errors.Is(err, ErrSuperseded) || f.hasPublishedSegment {
 			return err
@@ -192,7 +192,8 @@ func (f *feed) waitForMedia(ctx context.Context, cancelled <-chan struct{}) bool
 func (f *feed) broadcastStream(ctx context.Context) error {
 	mayReplaceEarlierRun := !f.config.IsStandby
 	for {
-		err := newBroadcaster(f).run(ctx, mayReplaceEarlierRun)
+		b := newBroadcaster(f)
+		err := b.run(ctx, mayReplaceEarlierRun)
 		switch {
 		case errors.Is(err, errOutdated):
 			f.hasRenumbered = true
@@ -202,6 +203,10 @@ func (f *feed) broadcastStream(ctx context.Context) error {
 			return err
 		}
 		f.config.Logger.Warn("restarting the stream", "cause", err)
+		// The higher numbers may be those of a working standby, which the first survey did not show.
+		if !f.config.IsStandby && !f.hasReceivedMedia() && !f.surveyOrigins(ctx, max(b.higherVersion, f.successor.Version())) {
+			return nil
+		}
 	}
 }
 

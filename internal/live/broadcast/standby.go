@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// surveyTimeout is how long a starting broadcaster waits for any origin's checkpoint.
-	surveyTimeout = 2 * time.Second
 	// observationsPerChunk is the rate at which a standby probes each origin.
 	observationsPerChunk = 16
 	// takeoverChunks segments of its own may pass before a standby replaces a broadcaster that sends only padding.
@@ -26,6 +24,8 @@ const (
 
 // observation is one origin's view of the broadcaster that is on air.
 type observation struct {
+	// address is that of the origin, if it answered a probe.
+	address    string
 	checkpoint live.Announcement
 	idleTime   time.Duration
 	// signedAt is the local time of the checkpoint. It depends on wall clocks unless isMeasured is set.
@@ -39,7 +39,7 @@ func (f *feed) verifyObservation(status *wire.LiveStatus) (observation, error) {
 	if age <= 0 {
 		age = measureWallAge(f.config.Host, checkpoint.IssuedAt.Add(time.Second/2)) // IssuedAt is rounded down.
 	}
-	return observation{checkpoint, status.FeedIdleTime, f.config.Host.LocalTime() - age, status.AnnouncementAge > 0}, err
+	return observation{checkpoint: checkpoint, idleTime: status.FeedIdleTime, signedAt: f.config.Host.LocalTime() - age, isMeasured: status.AnnouncementAge > 0}, err
 }
 
 // verifyCheckpoint returns the zero value if document is nil.
@@ -62,7 +62,7 @@ func (f *feed) observeOrigins(ctx context.Context) (observations <-chan observat
 	observers.Go(func() {
 		f.serveOrigins(ctx, ctx.Done(), func(ctx context.Context, address string) {
 			wait.Retry(ctx, wait.Backoff{Initial: redialDelay, Maximum: redialDelay}.DrawDelay, func(int) wait.Outcome {
-				err := f.connectToOrigin(ctx, address, func(conn *transport.Conn) error { return f.probeOrigin(ctx, conn, results) })
+				err := f.connectToOrigin(ctx, address, func(conn *transport.Conn) error { return f.probeOrigin(ctx, conn, address, results) })
 				f.config.Logger.Debug("cannot observe an origin", "origin", address, "cause", err)
 				return wait.Failed
 			})
@@ -71,7 +71,7 @@ func (f *feed) observeOrigins(ctx context.Context) (observations <-chan observat
 	return results, func() { cancel(); observers.Wait() }
 }
 
-func (f *feed) probeOrigin(ctx context.Context, conn *transport.Conn, results chan<- observation) error {
+func (f *feed) probeOrigin(ctx context.Context, conn *transport.Conn, address string, results chan<- observation) error {
 	for ; ctx.Err() == nil; wait.Sleep(ctx, f.config.ChunkDuration/observationsPerChunk) {
 		status, err := exchangeMessages[*wire.LiveStatus](conn, &wire.LiveProbe{}, f.config.Deadline)
 		if err != nil {
@@ -81,59 +81,13 @@ func (f *feed) probeOrigin(ctx context.Context, conn *transport.Conn, results ch
 		if err != nil {
 			return err
 		}
+		observed.address = address
 		select {
 		case results <- observed:
 		case <-ctx.Done():
 		}
 	}
 	return ctx.Err()
-}
-
-// surveyOrigins learns of the runs on other machines from the first origin that answers. If one of
-// them is on air with a running stream, it returns the result of waitForEncoder, and otherwise true.
-func (f *feed) surveyOrigins(ctx context.Context) bool {
-	observations, stop := f.observeOrigins(ctx)
-	defer stop()
-	select {
-	case observed := <-observations:
-		f.history = f.history.mergeObservation(observed)
-		monitor := primaryMonitor{chunkDuration: f.config.ChunkDuration}
-		monitor.follow(observed.signedAt, observed.checkpoint)
-		isOnAir := observed.isMeasured && f.config.Host.LocalTime()-observed.signedAt <= monitor.getSilenceTimeout()
-		if isOnAir && observed.checkpoint.Stream.Epoch != f.history.ownEpoch && f.history.position.isRunning() {
-			return f.waitForEncoder(ctx, observations)
-		}
-	case <-time.After(surveyTimeout):
-	case <-ctx.Done():
-	}
-	return true
-}
-
-// waitForEncoder leaves the stream to the other broadcaster, which may recover from an outage, until that stream ends
-// or expires, or this one's encoder works. It returns false if ctx is cancelled or the source ends first.
-func (f *feed) waitForEncoder(ctx context.Context, observations <-chan observation) bool {
-	f.config.Logger.Info("another broadcaster is on air; this one replaces it once its encoder delivers a segment")
-	for {
-		changed, isSourceEnded := f.backlog.changed.Changed(), f.backlog.isSourceEnded()
-		segments := f.backlog.listSegments(f.config.Host.LocalTime())
-		// With the same encoder, the position accounts for every segment.
-		if slices.ContainsFunc(segments, func(segment queuedSegment) bool { return segment.hadMedia || f.history.position.hasPublished(segment) }) {
-			return true
-		}
-		if isSourceEnded {
-			return false
-		}
-		select {
-		case <-ctx.Done():
-			return false
-		case <-changed:
-		case observed := <-observations:
-			f.history = f.history.mergeObservation(observed)
-			if !f.history.position.isRunning() || f.config.Host.LocalTime()-f.history.activeAt > live.FeedTimeout {
-				return true
-			}
-		}
-	}
 }
 
 // runStandby broadcasts whenever the broadcaster on air has failed, until the stream ends or cancelled is closed.
@@ -232,10 +186,10 @@ func (m *primaryMonitor) follow(now time.Duration, checkpoint live.Announcement)
 	m.observedAt, m.publishedAt, m.completedAt, m.segmentAt, m.owedSince = now, now, now, now, now
 }
 
-// getSilenceTimeout exceeds the time after which the other broadcaster sends padding.
-func (m *primaryMonitor) getSilenceTimeout() time.Duration {
-	chunkDuration := m.latest.Stream.ChunkDuration
-	return min(max(m.latest.Position.Duration, chunkDuration), 2*chunkDuration) + chunkDuration/2
+// getSilenceTimeout exceeds the time after which the broadcaster of checkpoint sends padding.
+func getSilenceTimeout(checkpoint live.Announcement) time.Duration {
+	chunkDuration := checkpoint.Stream.ChunkDuration
+	return min(max(checkpoint.Position.Duration, chunkDuration), 2*chunkDuration) + chunkDuration/2
 }
 
 // lacksSegments reports whether the standby has had three segments since the other broadcaster's last.
@@ -247,11 +201,11 @@ func (m *primaryMonitor) lacksSegments(now time.Duration, segments []queuedSegme
 	// The other broadcaster may have shared a pause of the source, and must finish its padding first.
 	workingSince := segments[first].receivedAt
 	for index := first; index < first+takeoverChunks; index++ {
-		if resumedAt := segments[index+1].receivedAt; resumedAt-segments[index].receivedAt > m.getSilenceTimeout() {
+		if resumedAt := segments[index+1].receivedAt; resumedAt-segments[index].receivedAt > getSilenceTimeout(m.latest) {
 			workingSince = resumedAt
 		}
 	}
-	return now-workingSince > m.getSilenceTimeout()
+	return now-workingSince > getSilenceTimeout(m.latest)
 }
 
 // addObservation returns the reason to take over, if there is one. segments are the standby's own.
@@ -284,9 +238,9 @@ func (m *primaryMonitor) addObservation(now time.Duration, observed observation,
 		return ""
 	case stream.Epoch < m.ownEpoch: // The origins have lost this standby's checkpoint.
 		return "viewers may refuse the other broadcaster's lower numbers"
-	case now-m.publishedAt > m.getSilenceTimeout():
+	case now-m.publishedAt > getSilenceTimeout(m.latest):
 		return "the origins have lost the other broadcaster"
-	case now-m.completedAt > m.getSilenceTimeout()+m.chunkDuration/2:
+	case now-m.completedAt > getSilenceTimeout(m.latest)+m.chunkDuration/2:
 		return "no chunk reaches the origins"
 	case m.lacksSegments(now, segments):
 		return "the other broadcaster has no segments"

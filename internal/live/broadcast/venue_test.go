@@ -117,9 +117,11 @@ func (v *venue) waitForExit(process *venueProcess) {
 	}
 }
 
-func (v *venue) startOrigin() {
-	v.origin = v.startProcess(v.originHost, func(ctx context.Context, machine host.Host) error {
-		machine.FileSystem = v.originDisk
+func (v *venue) startOrigin() { v.origin = v.startOriginOnHost(v.originHost, v.originDisk) }
+
+func (v *venue) startOriginOnHost(originHost *simnet.Host, originDisk *disktest.FS) *venueProcess {
+	return v.startProcess(originHost, func(ctx context.Context, machine host.Host) error {
+		machine.FileSystem = originDisk
 		endpoint := requireValue(transport.Listen(transport.Config{Identity: identitytest.NewServer(v, v.authority, identity.RoleOrigin), Host: machine, Address: ":7400"}))
 		defer endpoint.Close()
 		seeder := liveseed.New(liveseed.Config{
