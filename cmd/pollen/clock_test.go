@@ -99,17 +99,18 @@ func TestTakedownListNamesADisagreementOfTheClocks(t *testing.T) {
 	}
 }
 
-// This is an expected failure: it passes only while the known issue of the README shows.
-func TestKnownIssueSlowServerClockPredatesALateCorrection(t *testing.T) {
+func TestCorrectionIsRefusedWhileTheClocksDisagreeOnItsDeadline(t *testing.T) {
 	t.Parallel()
-	clock := new(offsetClock)
-	clock.offset.Store(int64(-48 * time.Hour)) // The default deadline has passed by this machine's clock.
-	path := startServerWithClock(t, clock)
-	runCommand(t, exitSuccess, "publish", path, writeSource(t, map[string]string{"Moth": "film"}))
-	runCommand(t, exitSuccess, "publish", path, writeSource(t, map[string]string{"Moth": "film", "trailer": "trailer"}))
-	directory, err := operator.Open(path)
-	requireNoError(t, err)
-	if header := directory.Catalog().Manifest; header.Deadline.After(time.Now()) || header.Published.After(header.Deadline) {
-		t.Errorf("actual Published %v and Deadline %v, expected Published before a past Deadline", header.Published, header.Deadline)
+	for _, offsets := range [][2]time.Duration{{-48 * time.Hour, -48 * time.Hour}, {0, 48 * time.Hour}} {
+		clock := new(offsetClock)
+		clock.offset.Store(int64(offsets[0]))
+		path, correction := startServerWithClock(t, clock), writeSource(t, map[string]string{"Moth": "film", "trailer": "trailer"})
+		runCommand(t, exitSuccess, "publish", path, writeSource(t, map[string]string{"Moth": "film"}))
+		clock.offset.Store(int64(offsets[1])) // The default deadline has passed by exactly one clock.
+		assertContains(t, runCommand(t, exitFailure, "publish", path, correction), "set the clocks")
+		clock.offset.Store(int64(offsets[1] / 48))
+		runCommand(t, exitSuccess, "publish", path, correction)
+		clock.offset.Store(int64(offsets[1]))
+		runCommand(t, exitSuccess, "publish", path, correction, "--deadline", "1h")
 	}
 }

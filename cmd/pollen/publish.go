@@ -76,6 +76,11 @@ and contents only at "pollen release" or at --release-at. Corrections keep an em
 			if previous.Manifest.Version > 0 && deadline.IsZero() {
 				options.Deadline = previous.Manifest.Deadline
 			}
+			if options.Deadline.Equal(previous.Manifest.Deadline) {
+				if err := directory.ClockOffsets.CheckDeadline(options.Deadline); err != nil {
+					return err
+				}
+			}
 			options.SettleTime = settleTime
 			options.Now = func() time.Time { return time.Now().Add(clockOffset) }
 			options.Review = func(report *manifest.Report) error {

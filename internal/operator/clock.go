@@ -40,6 +40,15 @@ func (o ClockOffsets) CheckTime(at time.Time, isRelative bool) error {
 	return nil
 }
 
+// CheckDeadline returns an error if only the servers' clocks, or only this machine's, have passed deadline.
+// A correction counts for the verdict of that deadline only if it precedes it.
+func (o ClockOffsets) CheckDeadline(deadline time.Time) error {
+	if now, offset := time.Now(), o.EstimateOffset(); now.After(deadline) != now.Add(offset).After(deadline) {
+		return fmt.Errorf("it is unclear whether the pack's deadline has passed, because %s; set the clocks, or give a new --deadline", describeClockOffset(offset))
+	}
+	return nil
+}
+
 // CheckTakedownClock returns an error if only the servers' clocks, or only this machine's, have reached the time of
 // a takedown. Until then it takes in what is published at its paths, and afterwards it must not.
 func (d *Directory) CheckTakedownClock() error {
