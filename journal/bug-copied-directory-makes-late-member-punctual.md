@@ -1,8 +1,12 @@
-# A copied output directory makes a late member punctual
+# A copied output directory made a late member punctual
 
 - **Found by** a model that tested the dashboard's fixes on the real programs and wrote none of the code.
 - **Symptom.** After the deadline, a member copied a friend's output directory with `.pollen`, and joined with its own invitation. It showed the friend's finish time,
   and "target missed" became "target met". 9608cf5, whose members state no times, is right.
-- **Cause.** `completions.json` names no member and no directory, so `openCompletionLog` adopts a copy.
-- **State.** Open, and no fix has been tried. The file could name its member and keep its times only for that member or its replacement.
-  `TestKnownIssueCopiedCompletionLogKeepsItsTimes` shows it.
+- **Cause.** `completions.json` named no member and no directory, so `openCompletionLog` adopted a copy.
+- **Fix.** The file names its member and its own file ID, and another member discards a copy. In the original, as on a lent drive, each time keeps the member that recorded it.
+  The dashboard counts such a time only if that member is revoked, as by `replace`. The member cannot decide that, since its first report can precede the catalog.
+  A file without a member belongs to an inactive identity of its directory, if there is one.
+- **Cost.** Up to 12 bytes for each pack in the reports of such a member. A replacement that starts from a copy counts from that start.
+- **Limit.** Whoever takes over the original directory of a revoked member counts as its replacement, because the catalog does not link the two in the clear.
+- **Tests.** `TestCopiedCompletionLogKeepsItsTimesOnlyForItsMember`, `TestInheritedCompletionNamesTheMemberThatRecordedIt`, `TestCompletionLogWithoutAMemberBelongsToAnInactiveOne`, `TestInheritedCompletionCountsOnlyIfItsMemberIsRevoked`

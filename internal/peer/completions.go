@@ -15,6 +15,7 @@ import (
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
@@ -39,6 +40,11 @@ type completionsFile struct {
 	// BootTime is the wall time less the uptime, by the clock of the other times. During the boot with BootID, only a step changes it.
 	BootTime time.Time `json:"boot_time,omitzero"`
 	BootID   string    `json:"boot_id,omitempty"`
+	// Member wrote the file, whose own disk.ReadFileID is FileID. An earlier release wrote neither.
+	Member identity.MemberID `json:"member,omitempty"`
+	FileID string            `json:"file_id,omitempty"`
+	// FormerMembers has, by content ID, the member that recorded an entry of Times, unless that is Member.
+	FormerMembers map[uint64]identity.MemberID `json:"former_members,omitempty"`
 }
 
 // completionLog keeps when the member had all of each pack. Its reports state that, so that the
@@ -98,9 +104,17 @@ func (l *completionLog) getContents() *completionsFile {
 	return file
 }
 
+// copyHeader returns a copy of f with empty Times and Deadlines.
+func (f *completionsFile) copyHeader() *completionsFile {
+	next := *f
+	next.Format, next.Times, next.Deadlines = completionsFileVersion, map[uint64]int64{}, map[uint32]deadlineRecord{}
+	return &next
+}
+
 func (f *completionsFile) shiftTimes(step time.Duration) *completionsFile {
 	seconds := int64(step / time.Second)
-	next := &completionsFile{completionsFileVersion, map[uint64]int64{}, map[uint32]deadlineRecord{}, f.ClockStepTotal + seconds, f.BootTime.Add(step), f.BootID}
+	next := f.copyHeader()
+	next.ClockStepTotal, next.BootTime = f.ClockStepTotal+seconds, f.BootTime.Add(step)
 	for content, completionTime := range f.Times {
 		next.Times[content] = completionTime + seconds
 	}
@@ -138,7 +152,7 @@ func (l *completionLog) describePack(pack catalog.Pack) wire.PackDetail {
 	file, content := l.getContents(), pack.Manifest.ContentID()
 	record := file.findRecord(pack)
 	detail := wire.PackDetail{
-		CompletionTime: file.Times[content], LossTime: record.LossTime, RepairTime: record.RepairTime,
+		CompletionTime: file.Times[content], CompletionMember: file.FormerMembers[content], LossTime: record.LossTime, RepairTime: record.RepairTime,
 		LateLossTime: record.LateLossTime, LateRepairTime: record.LateRepairTime,
 		EarlierLossTime: record.EarlierLossTime, EarlierRepairTime: record.EarlierRepairTime,
 		LaterLossTime: record.LaterLossTime, LaterRepairTime: record.LaterRepairTime,
@@ -146,6 +160,7 @@ func (l *completionLog) describePack(pack catalog.Pack) wire.PackDetail {
 	}
 	if record.Content != content {
 		detail.FormerContent, detail.FormerCompletionTime = wire.ContentID(record.Content), file.Times[record.Content]
+		detail.FormerCompletionMember = file.FormerMembers[record.Content]
 	}
 	return detail
 }
@@ -164,7 +179,7 @@ func (f *completionsFile) findRecord(pack catalog.Pack) deadlineRecord {
 
 // applyProgress returns the contents after an observation of packs, which are all of the member's.
 func (f *completionsFile) applyProgress(now time.Time, packs []packProgress, takedowns []catalog.Takedown) *completionsFile {
-	next := &completionsFile{completionsFileVersion, map[uint64]int64{}, map[uint32]deadlineRecord{}, f.ClockStepTotal, f.BootTime, f.BootID}
+	next := f.copyHeader()
 	for _, pack := range packs {
 		content, record := pack.Manifest.ContentID(), f.findRecord(pack.Pack)
 		hasCompleted := f.Times[content] != 0 || pack.isFinished() || pack.WasComplete && pack.hasSelectedFiles()
@@ -184,6 +199,8 @@ func (f *completionsFile) applyProgress(now time.Time, packs []packProgress, tak
 			next.Deadlines[pack.Key()], next.Times[record.Content] = record, cmp.Or(f.Times[record.Content], now.Unix())
 		}
 	}
+	next.FormerMembers = maps.Clone(f.FormerMembers)
+	maps.DeleteFunc(next.FormerMembers, func(content uint64, _ identity.MemberID) bool { return next.Times[content] == 0 })
 	return next
 }
 
@@ -199,12 +216,21 @@ func (l *completionLog) recordPacks(now time.Time, packs []packProgress, takedow
 	if !l.isUnsaved {
 		return isChanged
 	}
-	data, err := json.Marshal(l.contents.Load())
-	if err == nil {
-		err = disk.ReplaceFile(l.host.FS(), l.path, data, 0o600)
-	}
+	err := l.saveContents()
 	if l.isUnsaved = err != nil; l.isUnsaved {
 		l.logger.Debug("could not save the times at which packs were completed", "error", err)
 	}
 	return isChanged
+}
+
+func (l *completionLog) saveContents() (err error) {
+	file := *l.contents.Load()
+	if file.FileID, err = disk.ReadReplacementID(l.host.FS(), l.path, 0o600); err != nil {
+		return err
+	}
+	data, err := json.Marshal(file)
+	if err != nil {
+		return err
+	}
+	return disk.ReplaceFile(l.host.FS(), l.path, data, 0o600)
 }

@@ -3,21 +3,51 @@ package peer
 import (
 	"log/slog"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"pollen/internal/peer/download"
 	"pollen/internal/platform/host"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
 
-// This is an expected failure: it passes only while the known issue of the README shows.
-func TestKnownIssueCopiedCompletionLogKeepsItsTimes(t *testing.T) {
-	original, copied, logger := t.TempDir(), t.TempDir(), slog.New(slog.DiscardHandler)
-	pack := recordStatus(openCompletionLog(host.Host{}, original, logger), 10, download.Status{State: wire.StateComplete})
-	if err := os.CopyFS(copied, os.DirFS(original)); err != nil {
-		t.Fatal(err)
+// completeAsMember starts member in stateDirectory, and finds the pack complete at the Unix time now.
+func completeAsMember(member identity.MemberID, stateDirectory string, now int64) *completionLog {
+	log := openCompletionLog(host.Host{}, stateDirectory, slog.New(slog.DiscardHandler))
+	log.assignMember(member)
+	recordStatus(log, now, download.Status{State: wire.StateComplete})
+	return log
+}
+
+func TestCopiedCompletionLogKeepsItsTimesOnlyForItsMember(t *testing.T) {
+	for member, expected := range map[identity.MemberID]int64{1: 10, 2: 200} {
+		original, copied := t.TempDir(), t.TempDir()
+		completeAsMember(1, original, 10)
+		if err := os.CopyFS(copied, os.DirFS(original)); err != nil {
+			t.Fatal(err)
+		}
+		expectDetail(t, completeAsMember(member, copied, 200), wire.PackDetail{CompletionTime: expected})
+		expectDetail(t, completeAsMember(3, copied, 300), wire.PackDetail{CompletionTime: expected, CompletionMember: member})
 	}
-	if actual := openCompletionLog(host.Host{}, copied, logger).describePack(pack.Pack).CompletionTime; actual == 0 {
-		t.Error("the copy has no CompletionTime, expected the known adoption of the original's")
+}
+
+func TestInheritedCompletionNamesTheMemberThatRecordedIt(t *testing.T) {
+	directory := t.TempDir()
+	completeAsMember(1, directory, 10)
+	for _, member := range []identity.MemberID{2, 2, 3} {
+		expectDetail(t, completeAsMember(member, directory, 200), wire.PackDetail{CompletionTime: 10, CompletionMember: 1})
+	}
+	expectDetail(t, completeAsMember(1, directory, 200), wire.PackDetail{CompletionTime: 10})
+}
+
+func TestCompletionLogWithoutAMemberBelongsToAnInactiveOne(t *testing.T) {
+	for name, expected := range map[string]identity.MemberID{identityFileName: 0, getInactivePath(identityFileName, 1): 1} {
+		directory := t.TempDir()
+		completeAsMember(0, directory, 10)
+		if err := os.WriteFile(filepath.Join(directory, name), nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		expectDetail(t, completeAsMember(2, directory, 200), wire.PackDetail{CompletionTime: 10, CompletionMember: expected})
 	}
 }

@@ -198,6 +198,7 @@ func (p *Peer) openResources() (err error) {
 func (p *Peer) createServices() (err error) {
 	config := p.config
 	p.completions = openCompletionLog(config.Host, config.StateDirectory, config.Logger)
+	p.completions.assignMember(p.identity.Member())
 	p.discovery = discovery.New(discovery.Config{
 		Endpoint:       p.endpoint,
 		Identity:       p.identity,

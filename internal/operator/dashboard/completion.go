@@ -2,7 +2,9 @@ package dashboard
 
 import (
 	"cmp"
+	"slices"
 
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/wire"
 )
 
@@ -53,6 +55,20 @@ func (r *memberRecord) convertTimes(report *wire.Report, pack wire.PackReport, r
 	}
 	step := r.findClockStep(report, reportTime)
 	return packTimes{reportTime, convertTime(detail.CompletionTime, max(step, 0)), convertTime(detail.LossTime, min(step, 0)), convertTime(detail.RepairTime, max(step, 0))}
+}
+
+// omitForeignCompletions clears each completion time that another member recorded, unless current
+// revokes that member, as a replacement does.
+func omitForeignCompletions(report *wire.Report, current *catalog.Catalog) {
+	report.Details = slices.Clone(report.Details)
+	for index, detail := range report.Details {
+		if detail.CompletionMember != 0 && !current.IsRevoked(detail.CompletionMember) {
+			report.Details[index].CompletionTime = 0
+		}
+		if detail.FormerCompletionMember != 0 && !current.IsRevoked(detail.FormerCompletionMember) {
+			report.Details[index].FormerCompletionTime = 0
+		}
+	}
 }
 
 // isInconclusive reports whether the member has yet to find out if it has pack.

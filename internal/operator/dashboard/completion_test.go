@@ -285,3 +285,22 @@ func TestKnownIssueMergedLossesMakeAMemberLate(t *testing.T) {
 	f.applyStatement(testContent, completeReport, wire.PackDetail{CompletionTime: -80, EarlierLossTime: -70, EarlierRepairTime: 10, LossTime: 20, RepairTime: 30})
 	f.expectVerdict(t, VerdictMissed)
 }
+
+// Member 1 takes over the directory of member 2 after the deadline.
+func TestInheritedCompletionCountsOnlyIfItsMemberIsRevoked(t *testing.T) {
+	for expected, revoked := range map[Verdict]catalog.MemberSet{VerdictMet: {2}, VerdictMissed: nil} {
+		for _, detail := range []wire.PackDetail{
+			{CompletionTime: -80, CompletionMember: 2},
+			{FormerContent: testContent, FormerCompletionTime: -80, FormerCompletionMember: 2},
+		} {
+			f := newFixture(t, 1)
+			f.Summarize()
+			if f.advanceTo(600); detail.FormerContent != 0 {
+				f.publishCorrection(testContent + 1)
+			}
+			f.job.Catalog.Revoked = revoked
+			f.applyStatement(f.job.Content, completeReport, detail)
+			f.expectVerdict(t, expected)
+		}
+	}
+}

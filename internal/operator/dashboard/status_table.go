@@ -160,6 +160,7 @@ func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
 				d.hasLostReports = true
 			}
 			fillListChecksums(&row.Report, job.Catalog)
+			omitForeignCompletions(&row.Report, job.Catalog)
 			d.outcomes.selectLosses(record, &row.Report, reportedMilli/1000)
 			record.omitOutdatedRepairs(&row.Report, job.Catalog.Takedowns)
 			d.outcomes.recordFormerVersions(row.Member, record, &row.Report, reportedMilli/1000)

@@ -49,7 +49,7 @@ const (
 
 	maxDocumentBytes = 64 << 10
 	maxContactBytes  = 128
-	maxReportBytes   = 590 + (24+162)*maxOtherPackCount
+	maxReportBytes   = 602 + (24+174)*maxOtherPackCount
 	maxDeviceBytes   = 96
 )
 

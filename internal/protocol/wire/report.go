@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"pollen/internal/protocol/identity"
 )
 
 // MemberState is the phase of a member's download.
@@ -166,6 +168,10 @@ type PackDetail struct {
 	LaterRepairTime   int64 `cbor:"15,keyasint,omitempty"`
 	// TakedownTime is since when the completed version lacks taken-down files, or 0 if that is unknown.
 	TakedownTime int64 `cbor:"16,keyasint,omitempty"`
+	// CompletionMember and FormerCompletionMember are set if another member recorded CompletionTime or
+	// FormerCompletionTime, before this one took over its state directory.
+	CompletionMember       identity.MemberID `cbor:"19,keyasint,omitempty"`
+	FormerCompletionMember identity.MemberID `cbor:"20,keyasint,omitempty"`
 }
 
 // FindDetail returns the zero value if the pack with key has none.
