@@ -4,4 +4,5 @@
 - **Symptom.** A correction followed the deadline under 9608cf5. The upgrade turned "target met" into "not recorded".
 - **Cause.** 9608cf5 keeps one completion for each member and pack, which that of the correction replaces. Its verdict then counted the members that had the correction at any time.
 - **No fix is possible.** A punctual and a late member leave the same state, so keeping that verdict would report a missed target as met.
+  Both histories were run on 9608cf5, with a correction that replaced every file. The verdicts were "target met" and "target missed" before it. Afterwards both were "target met", with the finish time of the correction.
 - **Test.** `TestKnownIssueUpgradeAfterALateCorrectionHasNoVerdict`

@@ -23,3 +23,17 @@ func TestOnlyAChangeOfMembersSetsMemberChangeTime(t *testing.T) {
 		}
 	}
 }
+
+func TestChangeOfMembersUnderASlowClockFollowsTheDeadline(t *testing.T) {
+	directory := initWithTwoMembers(t)
+	publishFiles(t, directory, PackOptions{}, sourceFiles{"film": "A"})
+	header, deadline := *directory.Catalog().Manifest, time.Now().Add(time.Hour).Truncate(time.Second)
+	header.Deadline = deadline
+	requireNoError(t, directory.updateCatalog(func(next *catalog.Catalog) error { next.Manifest = &header; return nil }))
+	directory.ClockOffsets = ClockOffsets{time.Until(deadline) + time.Hour}
+	expectMembers(t, 3)(directory.AddDevices(Reference("#1")))
+	expectMembers(t, 2)(directory.RevokeMembers(Reference("#2")))
+	if actual, _ := directory.Catalog().FindDeadlineAudience(0, deadline.Unix()); actual.MemberCount != 2 || len(actual.Revoked) > 0 {
+		t.Errorf("actual audience %+v, expected the two members from before the deadline", actual)
+	}
+}

@@ -25,6 +25,9 @@ func (o ClockOffsets) EstimateOffset() time.Duration {
 	return slices.Sorted(slices.Values(o))[len(o)/2]
 }
 
+// readLaterTime returns the later of this machine's time and the servers', so that one slow clock dates no change before a deadline.
+func (o ClockOffsets) readLaterTime() time.Time { return time.Now().Add(max(o.EstimateOffset(), 0)) }
+
 // CheckTime refuses a time for a release or a takedown that a server would reach at another moment than
 // the operator expects. isRelative means that it was computed from this machine's clock. at may be zero.
 func (o ClockOffsets) CheckTime(at time.Time, isRelative bool) error {

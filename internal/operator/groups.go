@@ -63,7 +63,7 @@ func (d *Directory) checkRevocationRoom(next catalog.Catalog) error {
 	if err != nil {
 		return err
 	}
-	next.Revoked, next.SealedLabels = nil, nil
+	next.Revoked, next.SealedLabels, next.DeadlineAudiences = nil, nil, nil
 	omitEmbargoDigests(&next)
 	reservedSize := int(float64(min(next.MemberCount, maxRevocableCount)) * revocationBytesPerMember)
 	signed, err := catalog.Sign(authority, d.applyConfig(next))

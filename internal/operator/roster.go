@@ -130,7 +130,7 @@ func (d *Directory) checkLimits(next *catalog.Catalog) error {
 		return err
 	}
 	required := d.applyConfig(*next)
-	required.SealedLabels = nil // signCatalog omits them and the digests from a full catalog.
+	required.SealedLabels, required.DeadlineAudiences = nil, nil // signCatalog omits them and the digests from a full catalog.
 	omitEmbargoDigests(&required)
 	if _, err := catalog.Sign(authority, required); err != nil {
 		return fmt.Errorf("cannot sign a catalog with %d revocations, so nothing was changed; removing members from groups and cancelling takedowns makes room: %w", len(next.Revoked), err)

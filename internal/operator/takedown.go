@@ -124,9 +124,24 @@ func (d *Directory) AddTakedown(plan TakedownPlan, at time.Time) error {
 		if takedown.Time != 0 {
 			takedown.SealedTarget = sealTarget(authority, plan.target, next.Takedowns)
 		}
+		d.recordRepetitions(next.Takedowns, targets, takedown)
 		next.Takedowns = append(next.Takedowns, takedown)
 		return d.writePrivateTable(takedownsFileName, takedownsHeader, records)
 	})
+}
+
+// recordRepetitions links to added each cancelled one of takedowns whose files are all in added.
+func (d *Directory) recordRepetitions(takedowns []catalog.Takedown, targets takedownTargets, added catalog.Takedown) {
+	now := d.ClockOffsets.readLaterTime()
+	catalog.RecordRepetition(takedowns, added, now)
+	for _, cancelled := range takedowns {
+		if paths := targets[cancelled.ID].paths; paths != nil && cancelled.DigestChecksum != 0 && cancelled.RepetitionTime == 0 {
+			plan, _ := d.PlanTakedown(paths) // DigestChecksum verifies the result.
+			part := added
+			part.Digests = slices.DeleteFunc(plan.appendDigests(nil), func(digest manifest.Digest) bool { return !slices.Contains(added.Digests, digest) })
+			catalog.RecordRepetition(takedowns, part, now)
+		}
+	}
 }
 
 // isRepetition reports whether takedown adds nothing to other, which has the same paths. A time
@@ -167,7 +182,7 @@ func (d *Directory) CancelTakedown(number int) error {
 			return nil
 		}
 		_, dueDigests := catalog.FindDueTakedowns(next.Takedowns, now)
-		next.Takedowns[number-1] = catalog.Takedown{ID: cancelled.ID, CancellationTime: max(cancelled.Time, now.Unix())}
+		next.Takedowns[number-1] = catalog.Takedown{ID: cancelled.ID, CancellationTime: max(cancelled.Time, now.Unix()), DigestChecksum: cancelled.ComputeDigestChecksum()}
 		err := d.restoreSharedContents(next, cancelled)
 		if catalog.FindCoveringMask(next.Takedowns, dueDigests, now) != 0 {
 			next.Takedowns[number-1].CoveringMask = catalog.FindCoveringMask(next.Takedowns, cancelled.Digests, now)

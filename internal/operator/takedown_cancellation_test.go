@@ -57,3 +57,29 @@ func TestReplannedTakedownRestoresNoFile(t *testing.T) {
 	requireNoError(t, recovered.Recover(time.Now().Add(2*time.Hour)))
 	expectRestored(t, recovered, false)
 }
+
+func TestOnlyAnImmediateTakedownOfTheSameFilesRepeatsACancelledOne(t *testing.T) {
+	directory := initDirectory(t)
+	publishFiles(t, directory, PackOptions{}, sourceFiles{"film": "A", "x": "B", "y": "C"})
+	takeDown(t, directory, "film", time.Time{})
+	requireNoError(t, directory.CancelTakedown(1))
+	takeDown(t, directory, "x", time.Time{})
+	takeDown(t, directory, "film", distantTime)
+	takeDown(t, directory, "film", time.Time{})
+	if takedowns := directory.Catalog().Takedowns; takedowns[0].RepetitionID != takedowns[3].ID || takedowns[0].RepetitionTime == 0 {
+		t.Errorf("actual takedowns %+v, expected the fourth to repeat the first", takedowns)
+	}
+}
+
+func TestTakedownOfADirectoryRepeatsThatOfItsFile(t *testing.T) {
+	directory := initDirectory(t)
+	publishFiles(t, directory, PackOptions{}, sourceFiles{"moth/film": "A", "moth/poster": "B", "x": "C"})
+	takeDown(t, directory, "moth/film", time.Time{})
+	requireNoError(t, directory.CancelTakedown(1))
+	takeDown(t, directory, "moth", time.Time{})
+	requireNoError(t, directory.CancelTakedown(2))
+	takeDown(t, directory, "moth/film", time.Time{})
+	if takedowns := directory.Catalog().Takedowns; takedowns[0].RepetitionID != takedowns[1].ID || takedowns[1].RepetitionTime != 0 {
+		t.Errorf("actual takedowns %+v, expected only the second to repeat the first", takedowns)
+	}
+}

@@ -114,7 +114,7 @@ func (d *Directory) signCatalog(authority *identity.Authority, next catalog.Cata
 		next.BudgetRaiseTime = time.Now().Unix()
 	}
 	if current := d.Catalog(); current != nil && hasMemberChange(current, &next) {
-		next.MemberChangeTime = time.Now().Unix()
+		next.RecordMemberChange(current, d.ClockOffsets.readLaterTime())
 	}
 	next.RecordShareChange(d.Catalog())
 	if d.AreServersSilent && d.Catalog().NewestVersion() == 0 { // No origin runs, or has a piece to send at its former share.
@@ -122,6 +122,10 @@ func (d *Directory) signCatalog(authority *identity.Authority, next catalog.Cata
 	}
 	next.RecordChanges(d.Catalog())
 	signed, err := catalog.Sign(authority, next)
+	if errors.Is(err, catalog.ErrTooLarge) && next.DeadlineAudiences != nil {
+		next.DeadlineAudiences = nil
+		signed, err = catalog.Sign(authority, next)
+	}
 	if errors.Is(err, catalog.ErrTooLarge) {
 		omitEmbargoDigests(&next)
 		signed, err = catalog.Sign(authority, next)

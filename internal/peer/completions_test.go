@@ -152,3 +152,12 @@ func TestFastClockHidesNoSecondLoss(t *testing.T) {
 	recordStatus(log, 130, download.Status{State: wire.StateDownloading})
 	expectDetail(t, log, wire.PackDetail{CompletionTime: 10, LateLossTime: 110, LateRepairTime: 120, LastLossTime: 130})
 }
+
+func TestCancellationIsNoLossIfTheTakedownIsRepeatedByTheDeadline(t *testing.T) {
+	for repetitionTime, expected := range map[int64]wire.PackDetail{60: {CompletionTime: 10}, 105: {CompletionTime: 10, LossTime: 10, RepairTime: 110}} {
+		log := newCompletionLog(nil)
+		recordStatus(log, 10, takenDownStatus, activeTakedown)
+		recordStatus(log, 110, takenDownStatus, catalog.Takedown{ID: 1, CancellationTime: 50, RepetitionID: activeTakedown.ID, RepetitionTime: repetitionTime}, activeTakedown)
+		expectDetail(t, log, expected)
+	}
+}

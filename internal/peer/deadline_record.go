@@ -104,7 +104,7 @@ func (r deadlineRecord) applyProgress(now int64, pack packProgress, takedowns []
 		r = r.replayLateLosses(deadline)
 	}
 	// cancellationTime is of the operator's clock, so it is compared only with the deadline.
-	cancellationTime, isCancelled := catalog.FindCancellationTime(takedowns, r.Takedowns)
+	cancellationTime, isCancelled := catalog.FindEffectiveCancellationTime(takedowns, r.Takedowns, deadline)
 	if cancellationTime != 0 && cancellationTime <= deadline && (r.LossTime == 0 || r.RepairTime != 0) {
 		r = r.addLoss(max(r.TakedownTime, r.RepairTime, 1), deadline)
 	}

@@ -45,6 +45,10 @@ type verdictModel struct {
 	peer                   *Peer
 	dashboard              *dashboard.Dashboard
 	history                []string
+	// linksRepetitions makes the catalog record repeated takedowns, which may then also occur while the member is down.
+	linksRepetitions bool
+	// appliedIndexes has the files that were taken down when the member was last up.
+	appliedIndexes []int
 }
 
 func (m *verdictModel) WallTime() time.Time      { return m.now.Add(m.clockOffset) }
@@ -109,12 +113,16 @@ func (m *verdictModel) applyEvent(random *rand.Rand) string {
 	case kind == 1:
 		m.isMemberUp = !m.isMemberUp
 		return fmt.Sprint("member up ", m.isMemberUp)
-	case kind == 2 && index < 2 && (m.isMemberUp || m.isComplete()): // Only a report can make a member complete.
-		m.setTakedowns(append(takedowns, catalog.Takedown{Digests: []manifest.Digest{manifest.Digest(index + 1)}}))
+	case kind == 2 && index < 2 && (m.isMemberUp || m.isComplete() || m.linksRepetitions && slices.Contains(m.appliedIndexes, index)): // Only a report can make a member complete.
+		added := catalog.Takedown{ID: uint32(len(takedowns) + 1), Digests: []manifest.Digest{manifest.Digest(index + 1)}}
+		if m.linksRepetitions {
+			catalog.RecordRepetition(takedowns, added, m.now)
+		}
+		m.setTakedowns(append(takedowns, added))
 		return fmt.Sprint("take down file ", index)
 	case (kind == 3 || kind == 4) && index < len(takedowns) && takedowns[index].IsDue(m.now):
 		digests := takedowns[index].Digests
-		takedowns[index] = catalog.Takedown{CancellationTime: m.now.Unix()}
+		takedowns[index] = catalog.Takedown{ID: takedowns[index].ID, CancellationTime: m.now.Unix(), DigestChecksum: takedowns[index].ComputeDigestChecksum()}
 		takedowns[index].CoveringMask = catalog.FindCoveringMask(takedowns, digests, m.now)
 		m.setTakedowns(takedowns)
 		return fmt.Sprint("cancel takedown ", index)
@@ -178,6 +186,7 @@ func (m *verdictModel) applyCatalog() download.Status {
 		status.State, m.hasCompletedMarker = wire.StateComplete, true
 	}
 	status.HeldBytes, status.TakenDownCount = int64(status.FinishedFileCount), len(status.TakenDownFiles)
+	m.appliedIndexes = status.FileIndexes.TakenDown
 	status.WasComplete = m.hasCompletedMarker && status.SkippedFileCount > 0
 	return status
 }
@@ -197,13 +206,16 @@ func (m *verdictModel) exchangeReport() {
 }
 
 // runHistory returns the true verdict and that of the dashboard, once both processes are up again.
-func runHistory(statePath string, seed uint64, clockOffset time.Duration, hasOutages bool) (expected, actual dashboard.Verdict, history string) {
+func runHistory(statePath string, seed uint64, clockOffset time.Duration, hasOutages bool, options ...func(*verdictModel)) (expected, actual dashboard.Verdict, history string) {
 	random, deadlineStep, extensionStep := rand.New(rand.NewPCG(seed, 0)), modelDeadlineStep, 0
 	if seed%3 == 0 {
 		deadlineStep, extensionStep = random.IntN(modelStepCount), 1+random.IntN(modelDeadlineStep)
 	}
 	m := newVerdictModel(statePath, clockOffset, deadlineStep)
 	m.hasOutages = hasOutages
+	for _, applyOption := range options {
+		applyOption(m)
+	}
 	m.exchangeReport()
 	for step := 1; step <= modelStepCount; step++ {
 		m.now = m.now.Add(modelStepInterval)
@@ -233,6 +245,15 @@ func TestVerdictMatchesTheTrueStateInRandomHistories(t *testing.T) {
 			if expected, actual, history := runHistory(statePath, seed, clockOffset, clockOffset == 0); actual != expected {
 				t.Fatalf("seed %d, clock offset %v: actual %q, expected %q after %s", seed, clockOffset, actual, expected, history)
 			}
+		}
+	}
+}
+
+func TestVerdictMatchesTheTrueStateWithRepeatedTakedowns(t *testing.T) {
+	statePath := filepath.Join(t.TempDir(), "dashboard")
+	for seed := range uint64(1000) {
+		if expected, actual, history := runHistory(statePath, seed, 0, true, func(m *verdictModel) { m.linksRepetitions = true }); actual != expected {
+			t.Fatalf("seed %d: actual %q, expected %q after %s", seed, actual, expected, history)
 		}
 	}
 }

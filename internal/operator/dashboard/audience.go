@@ -1,6 +1,9 @@
 package dashboard
 
 import (
+	"cmp"
+	"math"
+
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 )
@@ -11,25 +14,48 @@ type deadlineAudience struct {
 	Group    string `cbor:"2,keyasint,omitempty"`
 	// Members has only the fields that describe members.
 	Members catalog.Catalog `cbor:"3,keyasint"`
+	// SeenTime is a time at which Members existed. It is nil if only their signer has dated them.
+	SeenTime *observationTime `cbor:"4,keyasint,omitempty"`
 }
 
-// recordAudienceLocked keeps the first audience that it sees after the deadline, if it has none from before.
-// A catalog whose members last changed before the deadline replaces either. catalogTime is a Unix time at which job.Catalog existed.
-func (d *Dashboard) recordAudienceLocked(job *Job, catalogTime int64) {
-	deadline, current := job.Deadline.Unix(), job.Catalog
-	if current.MemberChangeTime != 0 {
-		catalogTime = min(catalogTime, current.MemberChangeTime)
+func newDeadlineAudience(deadline int64, signed catalog.DeadlineAudience, seenTime *observationTime) deadlineAudience {
+	members := catalog.Catalog{MemberCount: signed.MemberCount, Revoked: signed.Revoked, LaterRanges: signed.LaterRanges, MemberChangeTime: signed.MemberChangeTime}
+	if signed.Group != "" {
+		members.Groups = map[string]catalog.MemberSet{signed.Group: signed.GroupMembers}
 	}
-	if known := d.audiences[job.Pack.Key]; catalogTime > deadline && known.Deadline == deadline {
-		if memberCount, _ := known.applyTo(*job).countAudience(); memberCount > 0 {
-			return
+	return deadlineAudience{deadline, signed.Group, members, seenTime}
+}
+
+// findChangeTime returns the Unix time since which a has its members, or 0 if that is unknown. The signer's clock may have been ahead.
+func (a deadlineAudience) findChangeTime() int64 {
+	if a.SeenTime == nil {
+		return a.Members.MemberChangeTime
+	}
+	return min(cmp.Or(a.Members.MemberChangeTime, math.MaxInt64), a.SeenTime.Milli/1000)
+}
+
+func (a deadlineAudience) hasMembers() bool {
+	memberCount, _ := a.applyTo(Job{}).countAudience()
+	return memberCount > 0
+}
+
+// recordAudienceLocked keeps the last audience from before the deadline that it has seen or that job.Catalog records,
+// or else the first that it sees after the deadline. catalogTime is a Unix time at which job.Catalog existed.
+func (d *Dashboard) recordAudienceLocked(job *Job, catalogTime int64) {
+	deadline, known, seenTime := job.Deadline.Unix(), d.audiences[job.Pack.Key], d.readObservationTime()
+	seenTime.Milli, seenTime.OriginalMilli = catalogTime*1000, catalogTime*1000
+	if signed, exists := job.Catalog.FindDeadlineAudience(job.Pack.Key, deadline); exists {
+		recorded, knownTime := newDeadlineAudience(deadline, signed, nil), known.findChangeTime()
+		// After a recovery, the catalog may lack a change that known has.
+		if recorded.hasMembers() && (known.Deadline != deadline || knownTime > deadline || knownTime < signed.MemberChangeTime) {
+			known = recorded
 		}
 	}
-	members := catalog.Catalog{MemberCount: current.MemberCount, Revoked: current.Revoked, LaterRanges: current.LaterRanges}
-	if group := job.Pack.Group; group != "" {
-		members.Groups = map[string]catalog.MemberSet{group: current.Groups[group]}
+	current := newDeadlineAudience(deadline, job.Catalog.DescribeAudience(job.Pack.Group), &seenTime)
+	if current.findChangeTime() <= deadline || known.Deadline != deadline || !known.hasMembers() {
+		known = current
 	}
-	d.audiences[job.Pack.Key] = deadlineAudience{deadline, job.Pack.Group, members}
+	d.audiences[job.Pack.Key] = known
 }
 
 func (a deadlineAudience) applyTo(job Job) *Job {

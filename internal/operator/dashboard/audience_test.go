@@ -7,6 +7,7 @@ import (
 
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
 
@@ -49,15 +50,66 @@ func TestInvitationDuringAnOutageCountsIfItPrecedesTheDeadline(t *testing.T) {
 	}
 }
 
-// This is an expected failure. During one outage, member 2 is invited before the deadline and member 3 after it.
-func TestKnownIssueOutageHidesAChangeOfMembersBeforeTheDeadline(t *testing.T) {
+// inviteMember signs one more member, by a clock that reads offsetSeconds after the deadline.
+func (f *fixture) inviteMember(offsetSeconds int64) {
+	previous := *f.job.Catalog
+	previous.Manifest = &manifest.Header{Version: 1, Deadline: f.job.Deadline}
+	f.job.Catalog = &catalog.Catalog{MemberCount: previous.MemberCount + 1}
+	f.job.Catalog.RecordMemberChange(&previous, time.Unix(f.job.Deadline.Unix()+offsetSeconds, 0))
+}
+
+func TestVerdictAfterAnOutageCountsTheMembersOfTheDeadline(t *testing.T) {
 	f := newFixture(t, 1)
 	f.applyReport(firstSource, 1, true, completeReport)
 	f.restartDashboard(t)
 	f.advanceTo(600)
-	f.job.Catalog, f.config.InitialCatalogTime = &catalog.Catalog{MemberCount: 3, MemberChangeTime: f.job.Deadline.Unix() + 60}, f.job.Deadline.Add(time.Minute)
+	for _, offsetSeconds := range []int64{-60, 60, 120} {
+		f.inviteMember(offsetSeconds)
+	}
 	f.Dashboard = New(f.config)
-	f.expectVerdict(t, VerdictMet)
+	if actual := f.Summarize().VerdictMemberCount; actual != 2 {
+		t.Errorf("actual VerdictMemberCount %d, expected 2", actual)
+	}
+}
+
+func TestChangeOfMembersIsDatedDespiteOneWrongClock(t *testing.T) {
+	for serverClockStep, expected := range map[time.Duration]Verdict{0: VerdictMissed, time.Hour: VerdictMet} {
+		f := newFixture(t, 0)
+		f.inviteMember(-90)
+		f.applyReport(firstSource, 1, true, completeReport)
+		f.advanceTo(-60)
+		f.inviteMember(3540)
+		f.Summarize()
+		f.now = f.now.Add(serverClockStep)
+		f.advanceTo(7200)
+		f.restartDashboard(t)
+		f.expectVerdict(t, expected)
+	}
+}
+
+func TestAudienceOfARestoredBackupDoesNotReplaceALaterOne(t *testing.T) {
+	f := newFixture(t, 0)
+	f.inviteMember(-90)
+	backup := f.job.Catalog
+	f.advanceTo(-60)
+	f.inviteMember(-60)
+	f.applyReport(firstSource, 1, true, completeReport)
+	f.advanceTo(60)
+	f.job.Catalog = backup
+	f.inviteMember(60)
+	f.expectVerdict(t, VerdictMissed)
+}
+
+func TestFirstStartUnderAFastClockShowsNoLostReports(t *testing.T) {
+	f := newFixture(t, 2)
+	f.now = f.now.Add(48 * time.Hour)
+	f.openDashboard(t, filepath.Join(t.TempDir(), "dashboard"))
+	f.restartDashboard(t)
+	f.now = f.now.Add(-48 * time.Hour)
+	f.advanceTo(600)
+	if f.applyStatement(testContent, completeReport, wire.PackDetail{CompletionTime: -60}); f.hasLostReports {
+		t.Error("hasLostReports is set by a completion that followed the first start")
+	}
 }
 
 // The catalog is from a recovery, or from a command that followed the deadline during an outage.
@@ -109,4 +161,15 @@ func TestCompletionBeforeTheFirstStartShowsLostReports(t *testing.T) {
 // This is an expected failure. A copy of the directory has served member 2, which stays offline.
 func TestKnownIssueOriginalOfAServedCopyOmitsOfflineMembers(t *testing.T) {
 	expectHolderCount(t, 60, 1)
+}
+
+// This is an expected failure. Member 2 is invited after the deadline, during an outage, by a clock that is 11 minutes behind.
+func TestKnownIssueSlowClockWithoutAServerPredatesAChangeOfMembers(t *testing.T) {
+	f := newFixture(t, 1)
+	f.applyReport(firstSource, 1, true, completeReport)
+	f.restartDashboard(t)
+	f.advanceTo(600)
+	f.inviteMember(-60)
+	f.Dashboard = New(f.config)
+	f.expectVerdict(t, VerdictMissed)
 }

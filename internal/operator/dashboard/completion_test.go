@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -254,14 +255,39 @@ func TestCancellationWithdrawsTheCompletionOfAnEarlierRelease(t *testing.T) {
 	f.expectVerdict(t, VerdictMissed)
 }
 
-// This is an expected failure. The member is offline while a takedown is cancelled and repeated before the deadline.
-func TestKnownIssueRepeatedTakedownLeavesAnOfflineMemberIncomplete(t *testing.T) {
-	f, active := newFixture(t, 1), catalog.Takedown{Digests: []manifest.Digest{1}}
-	f.job.Catalog.Takedowns = []catalog.Takedown{active}
-	f.applyReport(firstSource, 1, false, takenDownReport)
-	f.job.Catalog = &catalog.Catalog{MemberCount: 1, Takedowns: []catalog.Takedown{{CancellationTime: f.now.Unix()}, active}}
-	f.advanceTo(600)
-	f.expectVerdict(t, VerdictMissed)
+// The member is offline while its takedown is cancelled, repeated and perhaps cancelled again. Times are in seconds after the deadline.
+func TestRepeatedTakedownRestoresACompletionUntilTheDeadline(t *testing.T) {
+	for _, test := range []struct {
+		repetitionTime, secondCancellationTime int64
+		expected                               Verdict
+	}{{-40, 0, VerdictMet}, {40, 0, VerdictMissed}, {-40, -20, VerdictMissed}, {-40, 20, VerdictMet}} {
+		for seenMask := range 4 {
+			f, digests := newFixture(t, 1), []manifest.Digest{1}
+			takedowns := []catalog.Takedown{{ID: 1, Digests: digests}}
+			signCatalog := func(isSeen bool) {
+				if f.job.Catalog = (&catalog.Catalog{MemberCount: 1, Takedowns: slices.Clone(takedowns)}); isSeen {
+					f.Summarize()
+					f.restartDashboard(t)
+				}
+			}
+			signCatalog(true)
+			f.applyReport(firstSource, 1, false, takenDownReport)
+			f.advanceTo(-60)
+			takedowns[0] = catalog.Takedown{ID: 1, CancellationTime: f.now.Unix()}
+			signCatalog(seenMask&1 != 0)
+			f.advanceTo(test.repetitionTime)
+			takedowns[0].RepetitionID, takedowns[0].RepetitionTime = 2, f.now.Unix()
+			takedowns = append(takedowns, catalog.Takedown{ID: 2, Digests: digests})
+			signCatalog(seenMask&2 != 0)
+			if test.secondCancellationTime != 0 {
+				f.advanceTo(test.secondCancellationTime)
+				takedowns[1] = catalog.Takedown{ID: 2, CancellationTime: f.now.Unix()}
+				signCatalog(false)
+			}
+			f.advanceTo(600)
+			f.expectVerdict(t, test.expected)
+		}
+	}
 }
 
 // The member deletes the film at takedownTime, by a catalog that lacks the cancellation.
@@ -303,4 +329,16 @@ func TestInheritedCompletionCountsOnlyIfItsMemberIsRevoked(t *testing.T) {
 			f.expectVerdict(t, expected)
 		}
 	}
+}
+
+// This is an expected failure. The member is offline while its takedown is cancelled, and scheduled again for a time before the deadline.
+func TestKnownIssueScheduledRepetitionLeavesAnOfflineMemberIncomplete(t *testing.T) {
+	f, first := newFixture(t, 1), catalog.Takedown{ID: 1, Digests: []manifest.Digest{1}}
+	f.job.Catalog.Takedowns = []catalog.Takedown{first}
+	f.applyReport(firstSource, 1, false, takenDownReport)
+	takedowns := []catalog.Takedown{{ID: 1, CancellationTime: f.now.Unix(), DigestChecksum: first.ComputeDigestChecksum()}, {ID: 2, Digests: first.Digests, Time: f.now.Unix() + 1}}
+	catalog.RecordRepetition(takedowns, takedowns[1], f.now)
+	f.job.Catalog = &catalog.Catalog{MemberCount: 1, Takedowns: takedowns}
+	f.advanceTo(600)
+	f.expectVerdict(t, VerdictMissed)
 }

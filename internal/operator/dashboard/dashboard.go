@@ -80,8 +80,8 @@ type Dashboard struct {
 	clock          clockMonitor
 	// hasLostReports is set for good once the state file was unreadable, lost or a copy.
 	hasLostReports bool
-	// firstStartTime is the Unix time from which members has every report, or 0 if that is unknown.
-	firstStartTime int64
+	// firstStartTime is the time from which members has every report. Its OriginalMilli is 0 if that is unknown.
+	firstStartTime observationTime
 }
 
 // New returns a Dashboard with the state that an earlier process saved, if any.

@@ -145,14 +145,18 @@ func TestKnownIssueLateCorrectionUnderASlowClockChangesTheVerdict(t *testing.T) 
 	f.expectVerdict(t, VerdictMissed)
 }
 
-// This is an expected failure: it passes only while the known issue of the README shows.
-func TestKnownIssueCompletionUnderAFastServerClockIsLateUntilTheNextReport(t *testing.T) {
-	f := newFixture(t, 1)
-	f.now = f.now.Add(48 * time.Hour)
-	f.completeCurrentVersion()
-	f.now = f.now.Add(-48 * time.Hour)
-	f.advanceTo(60)
-	f.expectVerdict(t, VerdictMissed)
+// The server's clock is set back by two days after the member's only report.
+func TestCompletionFollowsAClockStepOnlyIfTheMembersClockConfirmsIt(t *testing.T) {
+	for memberClockOffset, expected := range map[time.Duration]Verdict{-48 * time.Hour: VerdictMet, 0: VerdictMissed} {
+		f, report := newFixture(t, 1), completeReport
+		f.now = f.now.Add(48 * time.Hour)
+		report.Content, report.Time = testContent, f.now.Add(memberClockOffset).Unix()
+		report.Details = []wire.PackDetail{{CompletionTime: report.Time}}
+		f.ApplyPage(firstSource, &wire.StatusBatch{Rows: []wire.StatusRow{{Member: 1, Report: report}}})
+		f.now = f.now.Add(-48 * time.Hour)
+		f.advanceTo(60)
+		f.expectVerdict(t, expected)
+	}
 }
 
 // This is an expected failure: it passes only while the known issue of the README shows.
@@ -162,5 +166,15 @@ func TestKnownIssueOutageAsLongAsAClockStepUndoesItsCorrection(t *testing.T) {
 	f.advanceTo(-60)
 	f.completeCurrentVersion()
 	f.rebootAfter(t, 48*time.Hour+time.Minute)
+	f.expectVerdict(t, VerdictMissed)
+}
+
+// This is an expected failure. The report states no time.
+func TestKnownIssueCompletionUnderAFastServerClockIsLateWithoutTheMembersClock(t *testing.T) {
+	f := newFixture(t, 1)
+	f.now = f.now.Add(48 * time.Hour)
+	f.completeCurrentVersion()
+	f.now = f.now.Add(-48 * time.Hour)
+	f.advanceTo(60)
 	f.expectVerdict(t, VerdictMissed)
 }

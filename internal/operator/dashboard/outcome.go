@@ -29,7 +29,7 @@ type deadlineOutcomes map[uint32]deadlineOutcome
 // followCatalogLocked must run before the first report on a new catalog is applied. job is any of that catalog.
 func (d *Dashboard) followCatalogLocked(job *Job, now int64) {
 	observed := d.readObservationTime()
-	d.observations.convertTimes(observed)
+	d.followClockLocked(observed)
 	if d.outcomeCatalog == job.Catalog {
 		return
 	}
@@ -49,7 +49,7 @@ func (d *Dashboard) followCatalogLocked(job *Job, now int64) {
 		d.observations.recordVersion(&job, observed)
 	}
 	for member, record := range d.members {
-		record.withdrawCancelledTakedowns(job.Catalog, now)
+		record.withdrawCancelledTakedowns(job.Catalog, d.outcomes, now)
 		d.outcomes.recordMember(member, record, record)
 	}
 }
@@ -159,17 +159,32 @@ func (o deadlineOutcomes) countOnTime(job *Job) (count int64, isCorrected bool) 
 	return count, outcome.OnTime != nil && outcome.Deadline == job.Deadline.Unix()
 }
 
-// withdrawCancelledTakedowns ends the completions that rest on a takedown which current has cancelled.
+// withdrawCancelledTakedowns ends the completions that rest on a takedown which current has cancelled, and
+// restores them if it was repeated by the deadline.
 // If the report does not name the takedowns of a pack, those are all that the member has applied.
-func (r *memberRecord) withdrawCancelledTakedowns(current *catalog.Catalog, now int64) {
+func (r *memberRecord) withdrawCancelledTakedowns(current *catalog.Catalog, outcomes deadlineOutcomes, now int64) {
 	if _, isCancelled := catalog.FindCancellationTime(current.Takedowns, math.MaxUint64); !isCancelled {
 		return
 	}
 	withdraw := func(pack wire.PackReport) wire.PackReport {
 		detail := r.Report.FindDetail(pack.Pack)
-		cancellationTime, isCancelled := catalog.FindCancellationTime(current.Takedowns, cmp.Or(detail.Takedowns, r.Report.Takedowns))
+		mask := cmp.Or(detail.Takedowns, r.Report.Takedowns)
+		cancellationTime, isCancelled := catalog.FindEffectiveCancellationTime(current.Takedowns, mask, outcomes[pack.Pack].Deadline)
+		if reported, isWithdrawn := r.withdrawnPacks[pack.Pack]; isWithdrawn {
+			if firstTime, _ := catalog.FindCancellationTime(current.Takedowns, mask); firstTime != cancellationTime {
+				pack = reported
+				delete(r.withdrawnPacks, pack.Pack)
+				delete(r.lossTimes, pack.Pack)
+			}
+		}
 		mayHaveTakedown := detail.HasTakedown || r.Report.Time == 0 // An earlier release states neither.
 		if isCancelled && (r.lacksOnlyTakedowns(pack) || pack.WasComplete && mayHaveTakedown) {
+			if r.withdrawnPacks == nil {
+				r.withdrawnPacks = map[uint32]wire.PackReport{}
+			}
+			if r.lossTimes[pack.Pack] == 0 {
+				r.withdrawnPacks[pack.Pack] = pack
+			}
 			pack.WasComplete, pack.State = false, wire.StateDownloading
 			if detail.TakedownTime != 0 && cancellationTime != 0 { // It had the files until then, even if the cancellation was earlier.
 				cancellationTime = max(cancellationTime, r.reportedMilli/1000-(r.Report.Time-detail.TakedownTime))

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -39,9 +40,12 @@ type savedState struct {
 	Audiences       map[uint32]deadlineAudience             `cbor:"17,keyasint,omitempty"`
 	UndatedTimes    map[identity.MemberID]int64             `cbor:"18,keyasint,omitempty"`
 	// FileID is the file's own disk.ReadFileID. A copy may lack members that joined after it was made.
-	FileID         string       `cbor:"19,keyasint,omitempty"`
-	Observations   observations `cbor:"20,keyasint,omitempty"`
-	FirstStartTime int64        `cbor:"21,keyasint,omitempty"`
+	FileID       string       `cbor:"19,keyasint,omitempty"`
+	Observations observations `cbor:"20,keyasint,omitempty"`
+	// FirstStartTime, in Unix seconds, is only in a file without FirstStart.
+	FirstStartTime int64                                            `cbor:"21,keyasint,omitempty"`
+	FirstStart     observationTime                                  `cbor:"22,keyasint"`
+	WithdrawnPacks map[identity.MemberID]map[uint32]wire.PackReport `cbor:"23,keyasint,omitempty"`
 }
 
 // Save durably replaces the state file. Calls must not overlap with Run.
@@ -58,8 +62,9 @@ func (d *Dashboard) Save() error {
 		FormatVersion: stateFormatVersion, Members: d.members, EgressCurve: d.egressCurve, Releases: d.releases, HasLostReports: d.hasLostReports,
 		OtherEgress: d.egress, Outcomes: d.outcomes, Clock: d.clock, Successors: d.successors, ConclusiveTimes: map[identity.MemberID]int64{},
 		Absences: map[identity.MemberID]timeRange{}, NamedCompletions: map[identity.MemberID]map[uint32]packCompletion{},
-		Audiences: d.audiences, UndatedTimes: map[identity.MemberID]int64{}, FileID: fileID, Observations: d.observations, FirstStartTime: d.firstStartTime,
-		ReportTimes: map[identity.MemberID]int64{}, LossTimes: map[identity.MemberID]map[uint32]int64{},
+		Audiences: d.audiences, UndatedTimes: map[identity.MemberID]int64{}, FileID: fileID, Observations: d.observations, FirstStart: d.firstStartTime,
+		WithdrawnPacks: map[identity.MemberID]map[uint32]wire.PackReport{},
+		ReportTimes:    map[identity.MemberID]int64{}, LossTimes: map[identity.MemberID]map[uint32]int64{},
 	}
 	for member, record := range d.members {
 		state.ReportTimes[member], state.ConclusiveTimes[member] = record.reportedMilli, record.conclusiveTime
@@ -71,6 +76,9 @@ func (d *Dashboard) Save() error {
 		}
 		if record.undatedTime != 0 {
 			state.UndatedTimes[member] = record.undatedTime
+		}
+		if len(record.withdrawnPacks) > 0 {
+			state.WithdrawnPacks[member] = record.withdrawnPacks
 		}
 		if len(record.lossTimes) > 0 {
 			state.LossTimes[member] = record.lossTimes
@@ -91,7 +99,7 @@ func (d *Dashboard) loadState() error {
 		data, err = os.ReadFile(d.config.FormerStatePath)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
-		d.hasLostReports, d.firstStartTime = d.config.MayHaveServed, d.config.Now().Unix()
+		d.hasLostReports, d.firstStartTime = d.config.MayHaveServed, d.readObservationTime()
 		return nil
 	}
 	if err == nil {
@@ -122,7 +130,7 @@ func (d *Dashboard) restoreState(data []byte) error {
 			return fmt.Errorf("the record of member %d is invalid", member)
 		}
 		record.namedCompletions, record.lossTimes, record.reportedMilli = state.NamedCompletions[member], state.LossTimes[member], state.ReportTimes[member]
-		record.conclusiveTime, record.undatedTime = state.ConclusiveTimes[member], state.UndatedTimes[member]
+		record.conclusiveTime, record.undatedTime, record.withdrawnPacks = state.ConclusiveTimes[member], state.UndatedTimes[member], state.WithdrawnPacks[member]
 		if state.ReportTimes == nil {
 			record.migrateReport(current)
 		}
@@ -135,7 +143,8 @@ func (d *Dashboard) restoreState(data []byte) error {
 			d.locationMembers[record.Report.LocationID] = member
 		}
 	}
-	d.firstStartTime = state.FirstStartTime
+	firstStartMilli := state.FirstStartTime * 1000
+	d.firstStartTime = cmp.Or(state.FirstStart, observationTime{Milli: firstStartMilli, OriginalMilli: firstStartMilli})
 	maps.Copy(d.audiences, state.Audiences)
 	maps.Copy(d.releases, state.Releases)
 	maps.Copy(d.outcomes, state.Outcomes)

@@ -25,6 +25,8 @@ type memberRecord struct {
 	namedCompletions map[uint32]packCompletion
 	// lossTimes has, for each pack that the member has completed and now lacks, since when it does.
 	lossTimes map[uint32]int64
+	// withdrawnPacks has what Report said of each pack until a cancelled takedown became its only loss.
+	withdrawnPacks map[uint32]wire.PackReport
 	// reportedMilli is when the member sent Report, in Unix milliseconds.
 	reportedMilli int64
 	// conclusiveTime is that of the last report in which every pack was conclusive.
@@ -116,7 +118,7 @@ func (r *memberRecord) applyRow(source string, row wire.StatusRow, now, reported
 	if !isInconclusive(describeCurrentPack(&report)) && !slices.ContainsFunc(report.OtherPacks, isInconclusive) {
 		r.conclusiveTime, r.pendingClockStep = reportedMilli/1000, 0
 	}
-	report.Age = 0
+	report.Age, r.withdrawnPacks = 0, nil
 	r.Report, r.Reachability, r.source, r.LastSeen, r.reportedMilli = report, row.Reachability, "", seenTime, reportedMilli
 	r.statedSchedule = buildStatedSchedule(&report, now)
 	if row.Online {
@@ -141,10 +143,9 @@ func fillListChecksums(report *wire.Report, current *catalog.Catalog) {
 
 // ApplyPage implements coordinator.Observer.
 func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
-	now, uptime, job := d.config.Now(), d.config.GetUptime(), d.config.GetJob(nil)
+	now, job := d.config.Now(), d.config.GetJob(nil)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.clock.recordReading(now, uptime)
 	d.followCatalogLocked(&job, now.Unix())
 	for _, row := range page.Rows {
 		if row.Report.Validate() != nil {
@@ -171,7 +172,7 @@ func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
 				record.undatedTime = reportedMilli / 1000
 			}
 			d.recordLocationLocked(row.Member, before.Report.LocationID)
-			record.withdrawCancelledTakedowns(job.Catalog, now.Unix())
+			record.withdrawCancelledTakedowns(job.Catalog, d.outcomes, now.Unix())
 			d.outcomes.recordMember(row.Member, before, record)
 		}
 	}
@@ -180,8 +181,9 @@ func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
 // hasCompletionBeforeFirstStart detects that another server, such as one with a copy of the directory, has had members.
 func (d *Dashboard) hasCompletionBeforeFirstStart(report *wire.Report, reportTime int64) bool {
 	const truncationSeconds = 1
+	firstStartTime := min(d.firstStartTime.Milli, d.firstStartTime.OriginalMilli) / 1000 // Without a BootID, a reboot looks like a forward step.
 	return report.Time != 0 && slices.ContainsFunc(report.Details, func(detail wire.PackDetail) bool {
-		return detail.CompletionTime != 0 && detail.CompletionTime-report.Time+reportTime+truncationSeconds < d.firstStartTime
+		return detail.CompletionTime != 0 && detail.CompletionTime-report.Time+reportTime+truncationSeconds < firstStartTime
 	})
 }
 

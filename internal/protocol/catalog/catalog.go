@@ -53,6 +53,8 @@ type Catalog struct {
 	LaterRanges []MemberRange `cbor:"10,keyasint,omitempty"`
 	// MemberChangeTime, in Unix seconds, is when the members, a group or a pack's group last changed, or 0 if that is unknown.
 	MemberChangeTime int64 `cbor:"26,keyasint,omitempty"`
+	// DeadlineAudiences has an entry for each recent deadline that precedes MemberChangeTime. It may lack some.
+	DeadlineAudiences []DeadlineAudience `cbor:"27,keyasint,omitempty"`
 	// MinPackVersion is above every version that may have been used before a recovery.
 	MinPackVersion uint64 `cbor:"11,keyasint,omitempty"`
 	// Order lists patterns of the files that members fetch first, for manifest.RankFiles.

@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -37,6 +39,12 @@ type Takedown struct {
 	// OmitsLaterFiles marks a scheduled takedown if other contents were published at its paths while it was due by the signer's clock.
 	// If it is found before Time, that clock was ahead, and Digests is incomplete.
 	OmitsLaterFiles bool `cbor:"9,keyasint,omitempty"`
+	// DigestChecksum is the ComputeDigestChecksum from before the cancellation, or zero.
+	DigestChecksum uint64 `cbor:"10,keyasint,omitempty"`
+	// RepetitionID is the ID of the first takedown that took the files of a cancelled one down again.
+	// It did so at RepetitionTime, in Unix seconds, which is zero if none has.
+	RepetitionID   uint32 `cbor:"11,keyasint,omitempty"`
+	RepetitionTime int64  `cbor:"12,keyasint,omitempty"`
 }
 
 // CountFiles omits the digest 0, which keeps a takedown without files from being a cancelled one.
@@ -45,6 +53,16 @@ func (t Takedown) CountFiles() int {
 		return len(t.Digests) - 1
 	}
 	return len(t.Digests)
+}
+
+// ComputeDigestChecksum identifies the set of t.Digests.
+func (t Takedown) ComputeDigestChecksum() uint64 {
+	var data []byte
+	for _, digest := range uniteDigests(t.Digests, nil) {
+		data = binary.BigEndian.AppendUint64(data, uint64(digest))
+	}
+	checksum := sha256.Sum256(data)
+	return binary.BigEndian.Uint64(checksum[:])
 }
 
 // IsDue reports whether t applies at now.
@@ -83,6 +101,34 @@ func FindListingMask[T any](takedowns []Takedown, items []T, now time.Time, isLi
 		mask |= itemMask
 	}
 	return mask
+}
+
+// RecordRepetition links to added each of takedowns whose cancellation restored the files that added takes down at once.
+func RecordRepetition(takedowns []Takedown, added Takedown, now time.Time) {
+	checksum := added.ComputeDigestChecksum()
+	for index, other := range takedowns {
+		if added.Time == 0 && other.DigestChecksum == checksum && other.CoveringMask == 0 && other.RepetitionTime == 0 {
+			takedowns[index].RepetitionID, takedowns[index].RepetitionTime = added.ID, now.Unix()
+		}
+	}
+}
+
+// FindEffectiveCancellationTime is FindCancellationTime without the repeated takedowns, if the files were all down again at the Unix time deadline.
+func FindEffectiveCancellationTime(takedowns []Takedown, mask uint64, deadline int64) (earliest int64, isCancelled bool) {
+	covered := takedowns
+	for index, cancelled := range takedowns {
+		if cancelled.RepetitionTime == 0 || cancelled.RepetitionTime > deadline {
+			continue
+		}
+		if repetitionIndex := slices.IndexFunc(takedowns, func(other Takedown) bool { return other.ID == cancelled.RepetitionID }); repetitionIndex >= 0 {
+			covered = slices.Clone(covered)
+			covered[index].CoveringMask = 1 << repetitionIndex
+		}
+	}
+	if earliest, isCancelled = FindCancellationTime(covered, mask); !isCancelled || earliest > deadline {
+		return earliest, isCancelled
+	}
+	return FindCancellationTime(takedowns, mask)
 }
 
 // FindCancellationTime reports whether a cancellation has restored files of the takedowns whose index has a bit in mask.
