@@ -19,6 +19,9 @@ import (
 // deferralTime is how long a pack that nobody can supply leaves its turn to the later ones.
 const deferralTime = 2 * time.Minute
 
+// tableTurnTimeout ends the turn of claimTableTurnLocked if it passes without a new piece of the file table.
+const tableTurnTimeout = 15 * time.Second
+
 // memberPack is one pack that the member gets. All are open at once, but only the current one
 // agrees swaps and asks the origins. The others maintain their files and settle open swaps.
 type memberPack struct {
@@ -43,6 +46,13 @@ type packState struct {
 	isCurrent  bool
 	// deferredUntil is set by deferTurn.
 	deferredUntil time.Time
+	tableTurn     tableTurn
+}
+
+// tableTurn is the state of claimTableTurnLocked.
+type tableTurn struct {
+	end       time.Time
+	heldCount int // of the file table's pieces when end was set
 }
 
 func (s packState) hasVersion(header *manifest.Header) bool {
@@ -80,7 +90,7 @@ func (m *memberPack) setPublishedLocked(next catalog.Pack) {
 		// The old version must not be reported complete again. Its progress stands
 		// in until the store has counted what the correction keeps.
 		progress := m.readProgress((*download.Download).Status)
-		m.deferredUntil = time.Time{}
+		m.deferredUntil, m.tableTurn = time.Time{}, tableTurn{}
 		m.download, m.openStatus = nil, download.Status{
 			State:             wire.StateStarting,
 			NeedsPieces:       true,
@@ -209,13 +219,31 @@ func computeDeferral(now time.Time) time.Duration {
 	return now.Truncate(deferralTime).Add(deferralTime).Sub(now)
 }
 
-// selectCurrentPack chooses the earliest pack that needs pieces, preferably one that is not deferred, and pauses the others.
+// claimTableTurnLocked reports whether the pack goes first because a takedown awaits its file table.
+// Each version gets one such turn, since it delays the earlier packs and nobody may be trading this one.
+func (m *memberPack) claimTableTurnLocked() bool {
+	if m.download == nil || !m.download.Store().Status().TakedownsAwaitTable {
+		return false
+	}
+	now, heldCount := time.Now(), m.download.CloneHeld().CountRange(0, m.published.Manifest.TablePieceCount())
+	if m.tableTurn.end.IsZero() || !now.Before(m.tableTurn.end) && heldCount > m.tableTurn.heldCount {
+		m.tableTurn = tableTurn{now.Add(tableTurnTimeout), heldCount}
+		time.AfterFunc(tableTurnTimeout, m.peer.packsChanged.Notify)
+	}
+	return now.Before(m.tableTurn.end)
+}
+
+// selectCurrentPack chooses a pack of claimTableTurnLocked, or else the earliest one that needs
+// pieces, preferably one that is not deferred. It pauses the others.
 func (p *Peer) selectCurrentPack() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	isPaused := p.isPausedByMember.Load() || p.getNoticeLocked().IsOutdated
 	needsPieces := func(pack *memberPack) bool { return pack.readProgress((*download.Download).Status).NeedsPieces }
-	currentIndex := slices.IndexFunc(p.packs, func(pack *memberPack) bool { return !time.Now().Before(pack.deferredUntil) && needsPieces(pack) })
+	currentIndex := slices.IndexFunc(p.packs, func(pack *memberPack) bool { return !isPaused && pack.claimTableTurnLocked() })
+	if currentIndex < 0 {
+		currentIndex = slices.IndexFunc(p.packs, func(pack *memberPack) bool { return !time.Now().Before(pack.deferredUntil) && needsPieces(pack) })
+	}
 	if currentIndex < 0 {
 		currentIndex = slices.IndexFunc(p.packs, needsPieces)
 	}

@@ -8,17 +8,6 @@ import (
 )
 
 // It passes only while its bug exists (journal/bug-open-in-storage.md).
-func TestKnownIssueTakedownAfterALostStateWaitsForTheFileTable(t *testing.T) {
-	m := newMember(t, disktest.New(), publishDefaultPack(t))
-	m.reopenStore()
-	m.loseStateAndHiddenFiles()
-	m.reopenStore()
-	m.takeDown(m.source.getDigest(filmPath))
-	requireSuccess(t, m.Flush())
-	m.expectTakedown(false, false)
-}
-
-// It passes only while its bug exists (journal/bug-open-in-storage.md).
 func TestKnownIssueEarlierImportWithTheTimestampsOfADownloadIsRetained(t *testing.T) {
 	m := newUpgradedMember(t, publishDefaultPack(t), time.Hour, false) // as after "cp" and "mv"
 	m.expectWithdrawal(filmPath, false)
@@ -31,14 +20,4 @@ func TestKnownIssueDownloadWithoutAnyRecordOutlastsItsTakedown(t *testing.T) {
 	m.completeVersion(m.source)
 	m.expectWithdrawal(filmPath, true)
 	m.expectKeptFilmAfterTakedown(true)
-}
-
-// It passes only while its bug exists (journal/bug-open-in-storage.md).
-func TestKnownIssueCorrectedPackWithPiecesWithholdsTheConfirmation(t *testing.T) {
-	original := publishDefaultPack(t)
-	m := newCompleteMember(t, disktest.New(), original)
-	m.switchVersion(original.publishChange(t, "new.srt", []byte("text")))
-	m.takeDown(original.getDigest(filmPath))
-	requireSuccess(t, m.Flush())
-	m.expectTakedown(true, false)
 }

@@ -203,7 +203,7 @@ func (l *layout) disownDeletedFiles(files []int) error {
 func (s *Store) purgeWithoutPack() {
 	takedowns := s.version.readTakedowns()
 	if len(takedowns.Digests) == 0 {
-		s.copyPaths = nil
+		s.copyPaths, s.takedownsAwaitTable = nil, false
 		return
 	}
 	_, err := s.version.readLayout()
@@ -217,6 +217,7 @@ func (s *Store) purgeWithoutPack() {
 	if s.version.findOutput() != nil {
 		return
 	}
+	s.takedownsAwaitTable = isUnknown && !inputs.hasTable
 	if s.takedownsID, s.copyPaths = takedowns.ID, copyPaths; isUnknown || len(copyPaths) > 0 {
 		s.takedownsID = 0
 	}

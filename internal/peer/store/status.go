@@ -60,6 +60,8 @@ type Status struct {
 	// that of the last Takedowns whose files are all deleted, or zero.
 	TakenDownCount int
 	TakedownsID    uint64
+	// TakedownsAwaitTable means that no takedown can be confirmed until the file table is whole.
+	TakedownsAwaitTable bool
 	// TakenDownFiles are those of TakenDownCount. The caller must not modify them.
 	TakenDownFiles []manifest.File
 	FileIndexes    FileIndexes
@@ -93,6 +95,7 @@ func (s *Store) computeStatus(cause error) Status {
 	status.State, status.Cause = Downloading, cause
 	status.Fingerprint, status.layout = "", nil
 	status.TakedownsID, status.TakenDownCopies = s.takedownsID, s.copyPaths[:min(len(s.copyPaths), maxRecentFiles)]
+	status.TakedownsAwaitTable = s.takedownsAwaitTable && s.pack == nil && cause == nil
 	switch {
 	case cause != nil:
 		status.State = Paused
@@ -127,7 +130,8 @@ func (s *Store) computeStatus(cause error) Status {
 // publishStatus updates Status; a non-nil cause makes it Paused.
 func (s *Store) publishStatus(cause error) {
 	status := s.computeStatus(cause)
-	changed := status.State != s.status.State || status.IsImporting != s.status.IsImporting || status.TakedownsID != s.status.TakedownsID
+	changed := status.State != s.status.State || status.IsImporting != s.status.IsImporting || status.TakedownsID != s.status.TakedownsID ||
+		status.TakedownsAwaitTable != s.status.TakedownsAwaitTable
 	if status.State == Complete && s.status.State != Complete {
 		s.recordEvent(trace.Event{Kind: trace.Complete})
 	}

@@ -90,7 +90,7 @@ type Config struct {
 	OnRestored func(pieces []int)
 	// OnWithdrawn receives held or written pieces that must be fetched again.
 	OnWithdrawn func(pieces []int)
-	// OnStateChange is called when Status.State, IsImporting or TakedownsID has changed.
+	// OnStateChange is called when Status.State, IsImporting, TakedownsID or TakedownsAwaitTable has changed.
 	OnStateChange func(Status)
 	// OnSelection receives, through ApplyChange, each Selection that follows the one of Open.
 	OnSelection func(*Selection)
@@ -157,6 +157,7 @@ type Store struct {
 	inherited              Progress       // of the previous version
 	patchContents          map[int][]byte // during ApplyPatch
 	takedownsID            uint64         // see Status
+	takedownsAwaitTable    bool           // likewise
 	copies                 CopyFinder
 	copyPaths              []string     // see Status.TakenDownCopies
 	searchedSelection      *Selection   // the one whose takedowns copies has

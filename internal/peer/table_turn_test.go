@@ -1,0 +1,99 @@
+package peer
+
+import (
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pollen/internal/peer/download"
+	"pollen/internal/peer/store"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/manifest"
+)
+
+// idleEnvironment is the engine, uplink and topology of a download without partners.
+type idleEnvironment struct {
+	download.Topology
+	mutex sync.Mutex
+}
+
+func (e *idleEnvironment) Submit(event func()) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	event()
+}
+
+func (*idleEnvironment) Wake()                {}
+func (*idleEnvironment) IsOverloaded() bool   { return false }
+func (*idleEnvironment) IsSymmetric() bool    { return false }
+func (*idleEnvironment) Rate() float64        { return 0 }
+func (*idleEnvironment) Utilization() float64 { return 0 }
+
+// runTableTurn takes down the film of a queued pack whose state is lost, and checks that this pack gets
+// one turn. It delivers the file table in that turn if isTableAvailable.
+func runTableTurn(t *testing.T, isTableAvailable bool) (isDeleted, isConfirmed bool) {
+	stateDirectory, outputDirectory := t.TempDir(), t.TempDir()
+	filmPath := filepath.Join(outputDirectory, "film")
+	writeErr := os.WriteFile(filmPath, []byte("contents"), 0o600)
+	source, err := manifest.Build(t.Context(), outputDirectory, manifest.BuildOptions{})
+	if err := errors.Join(writeErr, err); err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		p, environment := &Peer{packsChanged: wait.NewSignal(), statusChanged: wait.NewSignal()}, new(idleEnvironment)
+		earlier, queued := &memberPack{peer: p, changed: wait.NewSignal()}, &memberPack{peer: p, changed: wait.NewSignal()}
+		p.packs, earlier.openStatus.NeedsPieces, queued.published.Manifest = []*memberPack{earlier, queued}, true, source.Header()
+		queued.download, err = download.Open(download.Config{
+			Header: source.Header(), StateDirectory: stateDirectory, OutputDirectory: outputDirectory, BudgetRate: 1e6,
+			Uplink: environment, Topology: environment, Engine: environment, Random: rand.New(rand.NewPCG(1, 2)), OnStatusChange: p.notifyProgress,
+		})
+		takedowns := store.Takedowns{ID: 1, Digests: []manifest.Digest{source.Table().Files[0].Digest}}
+		if err := errors.Join(err, store.SetTakedowns(p.config.Host.FS(), stateDirectory, takedowns, nil)); err != nil {
+			t.Fatal(err)
+		}
+		defer queued.download.Close()
+		defer wait.StartTask(t.Context(), queued.download.Run)()
+		expectTurnAfter := func(delay time.Duration, isQueuedCurrent bool) {
+			t.Helper()
+			for end := time.Now().Add(delay); time.Now().Before(end); {
+				select {
+				case <-p.packsChanged:
+					p.selectCurrentPack()
+				case <-time.After(time.Until(end)):
+				}
+			}
+			if queued.isCurrent != isQueuedCurrent || earlier.isCurrent == isQueuedCurrent {
+				t.Fatalf("the queued pack is current: actual %v, expected %v", queued.isCurrent, isQueuedCurrent)
+			}
+		}
+		if expectTurnAfter(tableTurnTimeout/3, true); isTableAvailable {
+			proof, data, err := source.ReadPiece(0, nil)
+			if err := errors.Join(err, queued.download.WritePiece(0, proof, data)); err != nil {
+				t.Fatal(err)
+			}
+			expectTurnAfter(tableTurnTimeout/3, false)
+		}
+		expectTurnAfter(tableTurnTimeout, false)
+		isConfirmed = queued.download.Status().TakedownsID == takedowns.ID
+	})
+	_, err = os.Lstat(filmPath)
+	return err != nil, isConfirmed
+}
+
+func TestQueuedPackFetchesItsFileTableForATakedown(t *testing.T) {
+	if isDeleted, isConfirmed := runTableTurn(t, true); !isDeleted || !isConfirmed {
+		t.Errorf("deleted and confirmed: actual %v and %v, expected both", isDeleted, isConfirmed)
+	}
+}
+
+// It passes only while its bug exists (journal/bug-open-in-storage.md).
+func TestKnownIssueTakedownWaitsForAnUnavailableFileTable(t *testing.T) {
+	if isDeleted, isConfirmed := runTableTurn(t, false); isDeleted || isConfirmed {
+		t.Errorf("deleted and confirmed: actual %v and %v, expected neither", isDeleted, isConfirmed)
+	}
+}
