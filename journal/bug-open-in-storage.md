@@ -1,10 +1,8 @@
 # The open bugs of a member's storage
 
-## A queued pack without its state
+## A queued pack whose file table nobody supplies
 
-A model that tested takedowns found it. After a loss of both the state and `.pollen`, a queued pack keeps a taken-down film until its turn. It confirms nothing meanwhile.
-
-Nothing then tells which file is the pack's. See [the rejected remedies](bug-queued-pack-ignores-takedown.md). Test: `TestKnownIssueTakedownAfterALostStateWaitsForTheFileTable`.
+[Its turn for the table](bug-takedown-waits-for-queued-table.md) fails if the origin has already assigned those pieces of an unfinished first copy, and their holders have returned to an earlier pack. The takedown then waits for the pack's own turn. An origin that grants a table's pieces during the first copy has not been tried. Test: `TestKnownIssueTakedownWaitsForAnUnavailableFileTable`.
 
 ## An earlier release's import with the timestamps of a download
 
@@ -13,10 +11,6 @@ Nothing then tells which file is the pack's. See [the rejected remedies](bug-que
 ## A download without any record
 
 Reading the code showed it. After a loss of both the state and `.pollen`, the disk has what a copy from a USB disk leaves, so the downloads count as the member's own. Once one is withdrawn, a takedown only names it. [Three more histories](bug-takedown-deletes-uncertain-own-copy.md) end in the same way. No fix exists: each leaves the same disk as a history in which the file is the member's, and a release that deleted such files deleted those too. Test: `TestKnownIssueDownloadWithoutAnyRecordOutlastsItsTakedown`.
-
-## A corrected queued pack with pieces
-
-[Its fix](bug-corrected-queued-pack-blocks-confirmation.md) covers only a pack without any. Only the new table shows which earlier files are still published, and a queued pack fetches none. Relying on earlier tables [confirmed too early](bug-queued-pack-confirms-beside-earlier-cut.md). Test: `TestKnownIssueCorrectedPackWithPiecesWithholdsTheConfirmation`.
 
 ## A stalled copy over a finished file
 

@@ -6,6 +6,6 @@ A model that tested the last fixes and wrote none of the code found it on the re
 
 **Fix.** That rule is undone.
 
-**Cost.** Such a pack again [confirms nothing until its turn](bug-open-in-storage.md).
+**Cost.** Such a pack again confirms nothing [until it has its table](bug-takedown-waits-for-queued-table.md).
 
 **Test.** `TestCorrectedPackWithholdsTheConfirmationBesideAnEarlierCut`.
