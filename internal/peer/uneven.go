@@ -6,6 +6,8 @@ import (
 
 	"pollen/internal/peer/demand"
 	"pollen/internal/peer/download"
+	"pollen/internal/peer/swap"
+	"pollen/internal/peer/trade"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
@@ -33,27 +35,26 @@ func (p *Peer) startUnevenSwaps(ctx context.Context, header *manifest.Header, ac
 	})
 }
 
-// computeCapBytes includes the caps of the member's earlier packs, because the ledger has one sum for all.
-func (t unevenTrader) computeCapBytes() (capBytes int64) {
+// computeCap returns the zero cap unless t.header is the current version of one of the member's packs.
+func (t unevenTrader) computeCap() trade.DonationCap {
 	current := t.peer.getCatalog()
 	for _, pack := range current.ListPacksOf(t.peer.identity.Member()) {
-		capBytes += uneven.ComputeDonationCap(&pack.Manifest, int(current.DonorPercent))
 		if pack.Manifest.Version == t.header.Version {
-			return capBytes
+			return trade.DonationCap{Pack: swap.NewPackKey(pack.Key()), MaxBytes: uneven.ComputeDonationCap(&pack.Manifest, int(current.DonorPercent))}
 		}
 	}
-	return 0
+	return trade.DonationCap{}
 }
 
 // ComputeTerms leaves the uplink and the router's entries of a viewer to its stream.
 func (t unevenTrader) ComputeTerms() wire.UnevenTerms {
 	var report wire.Report
 	t.peer.viewer.FillReport(&report)
-	capBytes := t.computeCapBytes()
-	if capBytes == 0 || report.Stream != 0 {
+	limit := t.computeCap()
+	if limit.MaxBytes == 0 || report.Stream != 0 {
 		return wire.UnevenTerms{}
 	}
-	donor := demand.Donor{DonatedBytes: t.peer.engine.Totals().DonatedBytes, RoomBytes: t.peer.engine.DonationRoom(capBytes)}
+	donor := demand.Donor{DonatedBytes: t.peer.engine.Totals().DonatedBytes, RoomBytes: t.peer.engine.DonationRoom(limit)}
 	for _, pack := range t.peer.getCatalog().ListPacksOf(t.peer.identity.Member()) {
 		if pack.Manifest.Version != t.header.Version && !pack.Manifest.Deadline.Before(t.header.Deadline) {
 			donor.LaterPacks = append(donor.LaterPacks, pack.Manifest)
@@ -63,7 +64,7 @@ func (t unevenTrader) ComputeTerms() wire.UnevenTerms {
 }
 
 func (t unevenTrader) CanDonate(recipient identity.MemberID) bool {
-	return t.peer.engine.CanDonate(recipient, t.content, t.computeCapBytes())
+	return t.peer.engine.CanDonate(recipient, t.content, t.computeCap())
 }
 
 func (t unevenTrader) Donate(ctx context.Context, conn *transport.Conn) error {
@@ -71,5 +72,5 @@ func (t unevenTrader) Donate(ctx context.Context, conn *transport.Conn) error {
 	if !isAdmitted {
 		return nil
 	}
-	return t.peer.engine.Donate(ctx, recipient, t.content, t.computeCapBytes())
+	return t.peer.engine.Donate(ctx, recipient, t.content, t.computeCap())
 }

@@ -22,6 +22,7 @@
 package swap
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 
@@ -41,8 +42,11 @@ const (
 
 	// recordVersion 1 ends after the log, and 2 after the partner's tag.
 	recordVersion = 3
-	maxCounter    = 1 << 56
-	maxPieceSize  = 1 << 30
+	// donorRecordVersion is followed by the key of a pack and a record of recordVersion. It is never sent.
+	donorRecordVersion = 4
+
+	maxCounter   = 1 << 56
+	maxPieceSize = 1 << 30
 )
 
 // The bits of a record's flags field.
@@ -76,6 +80,7 @@ type Account struct {
 	deliveredBytes int64
 	// The extra pieces of the pair's uneven swap, in either direction.
 	donatedBytes, receivedDonationBytes int64
+	donationPack                        PackKey // of donatedBytes
 
 	// What each side sent in swaps that can no longer be settled, or as extra pieces.
 	lostPieces        uint64
@@ -169,7 +174,7 @@ func (a *Account) pruneLog() {
 	a.pruned = pruned
 }
 
-// Encode returns the record that the ledger stores and a Handshake carries.
+// Encode returns the record that the ledger stores.
 func (a *Account) Encode() []byte {
 	var flags uint64
 	if a.banned {
@@ -178,7 +183,11 @@ func (a *Account) Encode() []byte {
 	if a.abandoned {
 		flags |= flagAbandoned
 	}
-	record := wire.AppendUvarints(make([]byte, 0, 64+20*len(a.log)),
+	record := make([]byte, 0, 64+20*len(a.log))
+	if a.DonationPack() != UnknownPack {
+		record = wire.AppendUvarints(record, donorRecordVersion, uint64(a.donationPack))
+	}
+	record = wire.AppendUvarints(record,
 		recordVersion, a.agreed, a.received, a.acknowledged, a.started, uint64(a.deliveredBytes),
 		a.lostPieces, uint64(a.lostBytes), a.partnerLostPieces, flags, uint64(len(a.log)))
 	for _, entry := range a.log {
@@ -189,12 +198,23 @@ func (a *Account) Encode() []byte {
 		uint64(a.donatedBytes), uint64(a.receivedDonationBytes))
 }
 
+// SplitRecord divides a stored record into its DonationPack and the part that a Handshake carries.
+func SplitRecord(record []byte) (donationPack PackKey, stated []byte) {
+	if len(record) > 0 && record[0] == donorRecordVersion {
+		if key, size := binary.Uvarint(record[1:]); size > 0 {
+			return PackKey(key), record[1+size:]
+		}
+	}
+	return UnknownPack, record
+}
+
 // DecodeAccount parses and validates a record. An empty one is a new peer's.
 func DecodeAccount(record []byte) (Account, error) {
 	var a Account
 	if len(record) == 0 {
 		return a, nil
 	}
+	a.donationPack, record = SplitRecord(record)
 	cursor := wire.NewCursor(record)
 	version := cursor.ReadUvarint(math.MaxUint64)
 	if version < 1 || version > recordVersion {

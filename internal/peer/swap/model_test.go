@@ -115,7 +115,7 @@ func (m *modelPair) drawProposal() Swap {
 func (m *modelPair) requestUnevenSwap(peer *modelPeer) {
 	switch {
 	case peer == m.donor && peer.CanDonate():
-		peer.RequestUnevenSwap(m.drawProposal())
+		peer.RequestUnevenSwap(m.drawProposal(), NewPackKey(0))
 	case peer.HasUnevenOffer() && m.random.IntN(4) == 0:
 		peer.RejectOffers()
 	case peer.HasUnevenOffer():

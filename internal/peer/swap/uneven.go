@@ -17,6 +17,23 @@ const (
 	NoPiece wire.PieceID = math.MaxUint64
 )
 
+// PackKey identifies a pack across its versions.
+type PackKey uint64
+
+// UnknownPack is the pack of a donation in a record of version 3.
+const UnknownPack PackKey = 0
+
+// NewPackKey converts a result of catalog.Pack.Key.
+func NewPackKey(catalogKey uint32) PackKey { return PackKey(catalogKey) + 1 }
+
+// DonationPack returns the pack of DonatedBytes, or UnknownPack if those are zero.
+func (a *Account) DonationPack() PackKey {
+	if a.donatedBytes == 0 {
+		return UnknownPack
+	}
+	return a.donationPack
+}
+
 // DonatedBytes returns the nominal size of the extra pieces that the partner may get or has got.
 func (a *Account) DonatedBytes() int64 { return a.donatedBytes }
 
@@ -35,9 +52,10 @@ func (a *Account) CanDonate() bool {
 	return len(a.log) == 0 && !a.HasWriteOff() && !a.banned && a.donatedBytes == 0
 }
 
-// RequestUnevenSwap asks for proposal.DownloadPiece in return for 1+ExtraPieceCount pieces.
+// RequestUnevenSwap asks for proposal.DownloadPiece in return for 1+ExtraPieceCount pieces of pack.
 // It requires CanDonate, CanRequest and no Offer.
-func (s *Session) RequestUnevenSwap(proposal Swap) Agreement {
+func (s *Session) RequestUnevenSwap(proposal Swap, pack PackKey) Agreement {
+	s.donationPack = pack
 	requested := s.appendRequest(proposal, true)
 	proposal.DownloadPiece = NoPiece
 	for range ExtraPieceCount {

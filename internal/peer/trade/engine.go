@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"pollen/internal/peer/blocklist"
+	"pollen/internal/peer/swap"
 	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
@@ -109,6 +110,7 @@ type Engine struct {
 	isRevoked    func(identity.MemberID) bool
 	roundTime    time.Time // of the last round
 	totals       Totals
+	donatedBytes map[swap.PackKey]int64
 	verification verification
 	// unsettledMembers are those whose record in the ledger has open swaps.
 	unsettledMembers map[identity.MemberID]struct{}
@@ -151,6 +153,7 @@ func NewEngine(config Config) *Engine {
 		sessions:       map[identity.MemberID]*session{},
 		backoffs:       map[identity.MemberID]backoff{},
 
+		donatedBytes:     map[swap.PackKey]int64{},
 		unsettledMembers: map[identity.MemberID]struct{}{},
 	}
 	e.loadAccounts()

@@ -108,7 +108,7 @@ func (p *scriptedPartner) runStep(operation, first, second byte, fuzzedAccount [
 		p.node.AddSwarm(p.swarm)
 	case acceptDonation:
 		p.closeSession()
-		p.conn = p.node.runConn(2, func(conn Conn) { _ = p.node.Donate(p.node.ctx, conn, fuzzInfo.Content, math.MaxInt64) })
+		p.conn = p.node.runConn(2, func(conn Conn) { _ = p.node.Donate(p.node.ctx, conn, fuzzInfo.Content, newTestCap(math.MaxInt64)) })
 		p.sendMessage(&wire.Handshake{Content: fuzzInfo.Content, Account: p.mirrorAccount(uint64(first), uint64(first))})
 	case offerDonation:
 		p.closeSession()

@@ -100,8 +100,10 @@ func (s *session) prepareHandshakeLocked(swarm *swarmState) (*wire.Handshake, er
 		return nil, err
 	}
 	ledger := s.engine.config.Ledger
+	s.initialRecord = ledger.Get(s.member)
+	_, stated := swap.SplitRecord(s.initialRecord)
 	return &wire.Handshake{
-		Content: swarm.info.Content, Account: ledger.Get(s.member), History: ledger.History(),
+		Content: swarm.info.Content, Account: stated, History: ledger.History(),
 		IsUnverified: s.engine.isLedgerUnverifiedLocked(time.Now()), IsUneven: s.isUneven,
 	}, nil
 }
@@ -202,7 +204,7 @@ func (s *session) resumeOpenSwapsLocked() {
 }
 
 func (s *session) reconcileAccountsLocked(local, remote *wire.Handshake) (*swap.Session, error) {
-	own, err := swap.DecodeAccount(local.Account)
+	own, err := swap.DecodeAccount(s.initialRecord)
 	if err != nil {
 		return nil, fmt.Errorf("read the ledger: %w", err)
 	}

@@ -38,8 +38,8 @@ type session struct {
 	finished chan struct{} // closed when run returns
 
 	// These are set before the session is registered.
-	isUneven    bool  // the session is for one uneven swap
-	donationCap int64 // in bytes
+	isUneven    bool // the session is for one uneven swap
+	donationCap DonationCap
 
 	// Guarded by engine.mutex.
 	swarm             *swarmState
@@ -48,7 +48,8 @@ type session struct {
 	stats             PartnerStats   // the handshake sets the first three fields, which then never change
 	lossCount         uint32         // the ledger's losses that the handshake allowed for
 	reserved          []wire.PieceID // reservations in swarm that this session owns
-	countedDonations  Donations      // the pair's part of Engine.totals
+	initialRecord     []byte         // the ledger's record at the handshake
+	countedDonations  pairDonations  // the pair's part of Engine.totals
 	recordedBytes     int64          // the part of stats.ReceivedBytes that swarm.deliveries has had
 	outbox            []wire.Message
 	closeSent         bool

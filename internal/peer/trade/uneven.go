@@ -21,10 +21,16 @@ type UnevenPolicy interface {
 	AddUnevenPartner(now time.Time, stats *PartnerStats) Partner
 }
 
-// Donate offers the member at conn one uneven swap of content, unless Totals.DonatedBytes would
-// then exceed capBytes. It returns, having closed conn, when the session ends or ctx is done.
+// DonationCap limits the extra bytes that a donor gives of all versions of Pack.
+type DonationCap struct {
+	Pack     swap.PackKey
+	MaxBytes int64
+}
+
+// Donate offers the member at conn one uneven swap of content, unless that would
+// exceed limit. It returns, having closed conn, when the session ends or ctx is done.
 // The error is nil after an orderly end, also if the two found nothing to swap.
-func (e *Engine) Donate(ctx context.Context, conn Conn, content wire.ContentID, capBytes int64) error {
+func (e *Engine) Donate(ctx context.Context, conn Conn, content wire.ContentID, limit DonationCap) error {
 	e.mutex.Lock()
 	swarm, err := e.findSwarmLocked(content)
 	e.mutex.Unlock()
@@ -32,7 +38,7 @@ func (e *Engine) Donate(ctx context.Context, conn Conn, content wire.ContentID, 
 		return errors.Join(err, conn.Close())
 	}
 	s := e.newSession(conn)
-	s.isUneven, s.donationCap = true, capBytes
+	s.isUneven, s.donationCap = true, limit
 	s.run(ctx, func() error { return s.initiateHandshake(swarm) })
 	if errors.Is(s.cause, errFinished) {
 		return nil
@@ -41,31 +47,32 @@ func (e *Engine) Donate(ctx context.Context, conn Conn, content wire.ContentID, 
 }
 
 // CanDonate reports whether the ledger and the sessions allow Donate to make a swap with member.
-func (e *Engine) CanDonate(member identity.MemberID, content wire.ContentID, capBytes int64) bool {
+func (e *Engine) CanDonate(member identity.MemberID, content wire.ContentID, limit DonationCap) bool {
 	account, err := swap.DecodeAccount(e.config.Ledger.Get(member))
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	swarm := e.swarms[content]
 	return err == nil && account.CanDonate() && e.sessions[member] == nil && !e.isRevoked(member) &&
-		swarm != nil && e.hasDonationRoomLocked(swarm, capBytes)
+		swarm != nil && e.hasDonationRoomLocked(swarm, limit)
 }
 
-// DonationRoom returns the unused part of capBytes. That is zero while the ledger may lack donations.
-func (e *Engine) DonationRoom(capBytes int64) int64 {
+// DonationRoom returns the unused part of limit. That is zero while the ledger may lack donations.
+// Donations of swap.UnknownPack count against every pack.
+func (e *Engine) DonationRoom(limit DonationCap) int64 {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.computeDonationRoomLocked(capBytes)
+	return e.computeDonationRoomLocked(limit)
 }
 
-func (e *Engine) computeDonationRoomLocked(capBytes int64) int64 {
+func (e *Engine) computeDonationRoomLocked(limit DonationCap) int64 {
 	if e.isLedgerUnverifiedLocked(time.Now()) || e.config.Ledger.LossCount() > 0 {
 		return 0
 	}
-	return max(0, capBytes-e.totals.DonatedBytes)
+	return max(0, limit.MaxBytes-e.donatedBytes[limit.Pack]-e.donatedBytes[swap.UnknownPack])
 }
 
-func (e *Engine) hasDonationRoomLocked(swarm *swarmState, capBytes int64) bool {
-	return e.computeDonationRoomLocked(capBytes) >= swap.ExtraPieceCount*int64(swarm.info.PieceSize)
+func (e *Engine) hasDonationRoomLocked(swarm *swarmState, limit DonationCap) bool {
+	return e.computeDonationRoomLocked(limit) >= swap.ExtraPieceCount*int64(swarm.info.PieceSize)
 }
 
 // Donations counts the extra pieces of uneven swaps, over all content.
@@ -75,19 +82,31 @@ type Donations struct {
 	DonationReceivedBytes int64
 }
 
-func getDonations(account *swap.Account) Donations {
-	return Donations{account.DonatedBytes(), account.ReceivedDonationBytes()}
+// pairDonations is one account's term in the engine's sums.
+type pairDonations struct {
+	Donations
+	pack swap.PackKey
 }
 
-func (d *Donations) replaceTerm(previous, current Donations) {
-	d.DonatedBytes += current.DonatedBytes - previous.DonatedBytes
-	d.DonationReceivedBytes += current.DonationReceivedBytes - previous.DonationReceivedBytes
+func getDonations(account *swap.Account) pairDonations {
+	return pairDonations{Donations{account.DonatedBytes(), account.ReceivedDonationBytes()}, account.DonationPack()}
 }
 
-// countDonationsLocked brings the engine's totals up to date with the session's account.
+func (e *Engine) replaceDonationsLocked(previous, current pairDonations) {
+	e.donatedBytes[previous.pack] -= previous.DonatedBytes
+	e.donatedBytes[current.pack] += current.DonatedBytes
+	e.totals.DonatedBytes += current.DonatedBytes - previous.DonatedBytes
+	e.totals.DonationReceivedBytes += current.DonationReceivedBytes - previous.DonationReceivedBytes
+}
+
+// countDonationsLocked brings the engine's sums up to date with the session's account. It skips a
+// provisional account, because the next session starts from the ledger's record again.
 func (s *session) countDonationsLocked() {
+	if s.swaps.IsProvisional() {
+		return
+	}
 	current := getDonations(&s.swaps.Account)
-	s.engine.totals.replaceTerm(s.countedDonations, current)
+	s.engine.replaceDonationsLocked(s.countedDonations, current)
 	s.countedDonations = current
 }
 
@@ -98,7 +117,7 @@ func (s *session) offerUnevenSwapLocked(now time.Time) {
 		return
 	}
 	if piece, ok := s.partner.Pick(now, false); ok {
-		s.recordRequestLocked(s.swaps.RequestUnevenSwap(s.buildProposal(piece)), false)
+		s.recordRequestLocked(s.swaps.RequestUnevenSwap(s.buildProposal(piece), s.donationCap.Pack), false)
 		s.countDonationsLocked()
 		s.startDrainLocked()
 	}

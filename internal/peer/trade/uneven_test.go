@@ -1,10 +1,12 @@
 package trade
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"pollen/internal/peer/swap"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
@@ -16,9 +18,11 @@ func (m *memorySwarm) AddUnevenPartner(now time.Time, stats *PartnerStats) Partn
 	return m.AddPartner(now, stats)
 }
 
+func newTestCap(maxBytes int64) DonationCap { return DonationCap{swap.NewPackKey(0), maxBytes} }
+
 func (n *testNode) donateTo(recipient *testNode, capBytes int64) {
 	conn := recipient.acceptConn(n.member)
-	n.goroutines.Go(func() { _ = n.Donate(n.ctx, conn, packInfo.Content, capBytes) })
+	n.goroutines.Go(func() { _ = n.Donate(n.ctx, conn, packInfo.Content, newTestCap(capBytes)) })
 }
 
 func TestPairMakesOneUnevenSwapAndThenTradesOneForOne(t *testing.T) {
@@ -33,7 +37,7 @@ func TestPairMakesOneUnevenSwapAndThenTradesOneForOne(t *testing.T) {
 			expectEqual(t, "sessions", donor.countSessions()+recipient.countSessions(), 0)
 			expectEqual(t, "donor's totals", donor.Totals().Donations, Donations{DonatedBytes: extraBytes})
 			expectEqual(t, "recipient's totals", recipient.Totals().Donations, Donations{DonationReceivedBytes: extraBytes})
-			expectEqual(t, "CanDonate", donor.CanDonate(recipient.member, packInfo.Content, 10*extraBytes), false)
+			expectEqual(t, "CanDonate", donor.CanDonate(recipient.member, packInfo.Content, newTestCap(10*extraBytes)), false)
 			donor.restartAfter(func() {})
 			recipient.restartAfter(func() {})
 		}
@@ -59,11 +63,54 @@ func TestCapHoldsAcrossConcurrentSessionsAndRestarts(t *testing.T) {
 	})
 }
 
+func TestDonationCountsAgainstItsOwnPackUnlessThatIsUnknown(t *testing.T) {
+	runPair(t, 30, func(t *testing.T, donor, recipient *testNode) {
+		otherCap := DonationCap{swap.NewPackKey(7), extraBytes}
+		donor.donateTo(recipient, extraBytes)
+		time.Sleep(time.Minute)
+		for range 2 {
+			expectEqual(t, "room of the same pack", donor.DonationRoom(newTestCap(extraBytes)), 0)
+			expectEqual(t, "room of another pack", donor.DonationRoom(otherCap), extraBytes)
+			donor.restartAfter(func() {})
+		}
+		conn := donor.runConn(recipient.member, func(conn Conn) { _ = donor.Donate(donor.ctx, conn, packInfo.Content, otherCap) })
+		message, err := conn.Receive()
+		handshake, isHandshake := message.(*wire.Handshake)
+		if !isHandshake || handshake.Account[0] != 3 {
+			t.Fatalf("actual message %+v with error %v, expected a Handshake with a record of version 3", message, err)
+		}
+		donor.restartAfter(func() {
+			donor.ledger.Put(recipient.member, handshake.Account)
+			expectEqual(t, "error of Sync", donor.ledger.Sync(), nil)
+		})
+		expectEqual(t, "room with a record of version 3", donor.DonationRoom(newTestCap(extraBytes))+donor.DonationRoom(otherCap), 0)
+	})
+}
+
+func TestUnconfirmedSessionsFreeNoDonationRoom(t *testing.T) {
+	runPair(t, 30, func(t *testing.T, donor, recipient *testNode) {
+		donor.restartAfter(func() {
+			unanswered := new(swap.Session)
+			unanswered.RequestUnevenSwap(swap.Swap{Content: packInfo.Content, PieceSize: testPieceSize, DownloadPiece: 100}, swap.NewPackKey(0))
+			donor.ledger.Put(recipient.member, unanswered.Encode())
+			expectEqual(t, "error of Sync", donor.ledger.Sync(), nil)
+		})
+		for range 3 {
+			conn := donor.acceptConn(recipient.member)
+			expectEqual(t, "error of Send", conn.Send(&wire.Handshake{Content: packInfo.Content, History: recipient.ledger.History()}), nil)
+			_, err := conn.Receive()
+			expectEqual(t, "error", errors.Join(err, conn.Close()), nil)
+			time.Sleep(time.Minute)
+		}
+		expectEqual(t, "room", donor.DonationRoom(newTestCap(extraBytes)), 0)
+	})
+}
+
 func TestDonorThatMayHaveLostRecordsHasNoRoom(t *testing.T) {
 	runPair(t, 1, func(t *testing.T, unverified, wiped *testNode) {
 		unverified.isUnverified = true
 		wiped.ledger.recordLoss()
-		expectEqual(t, "room", unverified.DonationRoom(extraBytes)+wiped.DonationRoom(extraBytes), 0)
+		expectEqual(t, "room", unverified.DonationRoom(newTestCap(extraBytes))+wiped.DonationRoom(newTestCap(extraBytes)), 0)
 	})
 }
 
@@ -73,7 +120,7 @@ func TestRejectedUnevenSwapUsesNoRoomAndReservesNothing(t *testing.T) {
 		time.Sleep(time.Minute)
 		expectEqual(t, "bytes sent", donor.Totals().SentBytes+recipient.Totals().SentBytes, 0)
 		expectEqual(t, "reservations", donor.pack.countReserved()+recipient.pack.countReserved(), 0)
-		expectEqual(t, "CanDonate", donor.CanDonate(recipient.member, packInfo.Content, extraBytes), true)
+		expectEqual(t, "CanDonate", donor.CanDonate(recipient.member, packInfo.Content, newTestCap(extraBytes)), true)
 	})
 }
 

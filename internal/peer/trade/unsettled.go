@@ -52,7 +52,7 @@ func (e *Engine) FindOpenSwaps(content wire.ContentID) (open OpenSwaps) {
 func (e *Engine) loadAccounts() {
 	for _, member := range e.config.Ledger.Members() {
 		account, _ := swap.DecodeAccount(e.config.Ledger.Get(member)) // A handshake reports the error.
-		e.totals.replaceTerm(Donations{}, getDonations(&account))
+		e.replaceDonationsLocked(pairDonations{}, getDonations(&account))
 		e.markUnsettledLocked(member, &account)
 	}
 }

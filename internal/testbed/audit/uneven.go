@@ -82,20 +82,19 @@ func (h *history) countExtraPiece(transfer transferKey) {
 
 // checkDonorCap compares the extra pieces with Run.UnevenSwapsPercent of the largest version of each pack.
 func (h *history) checkDonorCap() {
-	var packBytes, extraBytes int64
-	for _, pack := range h.packStates {
-		var largestBytes int64
-		for _, content := range pack.contents {
-			largestBytes = max(largestBytes, int64(h.packs[content])*h.donor.pieceSizes[content])
-		}
-		packBytes += largestBytes
-	}
+	bytesByPack := map[*packState]int64{}
 	for _, given := range h.donor.extraPieces {
-		extraBytes += h.donor.pieceSizes[given.content]
+		bytesByPack[h.getPackState(given.content)] += h.donor.pieceSizes[given.content]
 	}
-	h.result.MaxDonorShare = max(h.result.MaxDonorShare, float64(extraBytes)/float64(max(packBytes, 1)))
-	if 100*extraBytes > int64(h.run.UnevenSwapsPercent)*packBytes {
-		h.addViolation(DonorCap, "gave %d extra bytes, expected at most %d%% of %d", extraBytes, h.run.UnevenSwapsPercent, packBytes)
+	for pack, extraBytes := range bytesByPack {
+		var packBytes int64
+		for _, content := range pack.contents {
+			packBytes = max(packBytes, int64(h.packs[content])*h.donor.pieceSizes[content])
+		}
+		h.result.MaxDonorShare = max(h.result.MaxDonorShare, float64(extraBytes)/float64(max(packBytes, 1)))
+		if 100*extraBytes > int64(h.run.UnevenSwapsPercent)*packBytes {
+			h.addViolation(DonorCap, "gave %d extra bytes, expected at most %d%% of %d", extraBytes, h.run.UnevenSwapsPercent, packBytes)
+		}
 	}
 }
 
