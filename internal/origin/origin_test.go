@@ -140,13 +140,22 @@ func TestMembersBeyondTheSessionLimitReturnForTheirFirstPiece(t *testing.T) {
 
 func TestPiecesReservedByStalledSwapsAreRescued(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, smallPackSize, "100MB/s", 1)
-	member := f.startMember(1, nil, originclient.Demand{PartnerCount: 8})
-	for piece := range 10 {
-		member.Reserve(piece)
+	for name, state := range map[string]originclient.Demand{
+		"connected partners":                {PartnerCount: 8},
+		"sessions too short to be observed": {},
+		"draining sessions":                 {IsStarved: true, HasOpenSwaps: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, smallPackSize, "100MB/s", 1)
+			member := f.startMember(1, nil, state)
+			for piece := range 10 {
+				member.Reserve(piece)
+			}
+			f.startOrigin(Config{})
+			f.waitUntil("the member is complete", member.isComplete)
+		})
 	}
-	f.startOrigin(Config{})
-	f.waitUntil("the member is complete", member.isComplete)
 }
 
 func TestAssistServesANarrowMissOnly(t *testing.T) {

@@ -27,6 +27,8 @@ type Progress struct {
 	// for one has not helped.
 	IsStarved    bool
 	PartnerCount int
+	// HasOpenSwaps reports that a piece is reserved for a swap.
+	HasOpenSwaps bool
 	// UploadRate is in bytes per second, zero if unknown.
 	UploadRate int64
 	// ProjectedFinish is when the pack would be complete at the current rate, zero if unknown.

@@ -128,3 +128,13 @@ func TestFirstPieceThatAPartnerNeedsIsAnnouncedAtOnce(t *testing.T) {
 		t.Error("the only piece that the partner needs was not announced")
 	}
 }
+
+func TestOnlyASwapsReservationCountsAsAnOpenSwap(t *testing.T) {
+	download := openHolding(t, 0, 2)
+	download.grantedPieces[2] = download.picker.Reserve(2)
+	afterGrant := download.computeDemand().HasOpenSwaps
+	download.Reserve(3)
+	if afterSwap := download.computeDemand().HasOpenSwaps; afterGrant || !afterSwap {
+		t.Errorf("HasOpenSwaps: actual %t after a grant and %t after a swap, expected false and true", afterGrant, afterSwap)
+	}
+}

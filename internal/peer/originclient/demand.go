@@ -29,7 +29,7 @@ func (l *link) observeProgress(state Demand) {
 	}
 	l.isStalled.Store(l.stallDetector.DetectStall(time.Now(), partners.TradeState{
 		PieceCount: l.header.PieceCount(), HeldCount: state.HeldCount, PartnerCount: state.PartnerCount,
-		GrantedCount: int(l.storedCount.Load()), Timers: parameters.Timers(),
+		GrantedCount: int(l.storedCount.Load()), HasOpenSwaps: state.HasOpenSwaps, IsStarved: state.IsStarved, Timers: parameters.Timers(),
 	}) || demand.AreSwapsOverdue(time.Now(), &l.header, state))
 }
 

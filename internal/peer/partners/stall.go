@@ -23,6 +23,9 @@ type TradeState struct {
 	PieceCount, HeldCount, PartnerCount int
 	// GrantedCount must include a grant before HeldCount does, so that it never looks like a swap.
 	GrantedCount int
+	// HasOpenSwaps reports that a swap reserves a piece. Its session may be draining, and so not count as a partner.
+	HasOpenSwaps bool
+	IsStarved    bool
 	Timers       Timers
 }
 
@@ -49,7 +52,9 @@ func (d *StallDetector) DetectStall(now time.Time, state TradeState) bool {
 	if !IsInEndgame(state.HeldCount, state.PieceCount) {
 		timeout += max(state.Timers.Stall, swapTime)
 	}
-	return state.PartnerCount > 0 && now.Sub(d.lastProgress) > timeout
+	// Each short session postpones starvation, even if no observation sees it.
+	mayAwaitPartner := state.PartnerCount > 0 || state.HasOpenSwaps || !state.IsStarved
+	return mayAwaitPartner && now.Sub(d.lastProgress) > timeout
 }
 
 // LastProgress returns when a swap last completed, or the member was last unable to trade.

@@ -36,7 +36,7 @@ func (s *swarm) observeProgress(m *member, now time.Duration) {
 	}
 	client.isStalled = allowsRescue && !m.held.IsFull() && (client.stallDetector.DetectStall(toTime(now), partners.TradeState{
 		PieceCount: s.pieceCount, HeldCount: m.held.Count(), PartnerCount: len(m.links),
-		GrantedCount: m.grantedCount, Timers: m.partners.Timers(),
+		GrantedCount: m.grantedCount, IsStarved: client.progress.IsStarved, Timers: m.partners.Timers(),
 	}) || demand.AreSwapsOverdue(toTime(now+m.clockOffset), &s.header, client.progress))
 }
 
