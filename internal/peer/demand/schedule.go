@@ -13,6 +13,9 @@ const (
 	// member that still appears starved asks for another.
 	minTradeDelay          = 100 * time.Millisecond
 	maxTradeDelayDoublings = 5
+	// The delay does not double for the last maxTailPieceCount pieces, and at most 1/tailDivisor of
+	// the pack. An origin with that many active members grants them one for each demand.
+	maxTailPieceCount, tailDivisor = 16, 16
 	// minDemandInterval keeps changes of demand under the origin's rate limit.
 	minDemandInterval = 25 * time.Millisecond
 	// An unanswered demand is repeated with fresh candidates, at doubling intervals:
@@ -25,8 +28,8 @@ const (
 
 // Schedule decides when a member sends a demand on one connection to an origin.
 type Schedule struct {
-	pieceSize int
-	status    wire.PackStatus
+	pieceSize, tailPieceCount int
+	status                    wire.PackStatus
 
 	sent           wire.PackDemand
 	sentTime       time.Time
@@ -39,7 +42,9 @@ type Schedule struct {
 }
 
 // NewSchedule returns the schedule of a new connection.
-func NewSchedule(pieceSize int) Schedule { return Schedule{pieceSize: pieceSize} }
+func NewSchedule(pieceSize, pieceCount int) Schedule {
+	return Schedule{pieceSize: pieceSize, tailPieceCount: min(maxTailPieceCount, pieceCount/tailDivisor)}
+}
 
 // IsOpen reports whether the last demand asked for pieces and still awaits grants.
 func (s *Schedule) IsOpen() bool { return s.isOpen }
@@ -104,12 +109,12 @@ func (s *Schedule) IsDue(now time.Time, demand *wire.PackDemand, hasPartners boo
 
 // ComputeTradeDelay returns the least time from a grant to the next demand. In an
 // active swarm it covers one swap at uploadRate, and doubles with every batch that
-// led to no swap with a partner.
+// led to no swap with a partner, except for the last pieces.
 func (s *Schedule) ComputeTradeDelay(uploadRate int64, hasPartners bool) time.Duration {
 	if !s.status.IsSeeding && grants.IsSwarmActive(s.grantCount, len(s.sent.Candidates), s.sent.MissingCount) {
 		swapTime := 2 * time.Duration(s.pieceSize) * time.Second / time.Duration(cmp.Or(uploadRate, wire.AssumedUploadRate))
-		if !hasPartners {
-			// It may be the last member: an origin counts released members that have completed.
+		if !hasPartners || s.sent.MissingCount <= s.tailPieceCount {
+			// One without partners may be the last member: an origin counts released members that have completed.
 			return max(swapTime, minTradeDelay)
 		}
 		return max(swapTime, minTradeDelay) << min(s.untradedBatchCount, maxTradeDelayDoublings)

@@ -11,7 +11,7 @@ func TestTradeDelayDoublesOnlyForAMemberWithPartners(t *testing.T) {
 	// A swap takes 2 s, and the origin ends each batch of 2 pieces after the first.
 	starved := &wire.PackDemand{IsStarved: true, UploadRate: 1000, MissingCount: 100, Candidates: make([]int, 8)}
 	for hasPartners, expectedSeconds := range map[bool][]int{true: {2, 4, 8}, false: {2, 2, 2}} {
-		schedule, now := NewSchedule(1000), time.Unix(1, 0)
+		schedule, now := NewSchedule(1000, 1000), time.Unix(1, 0)
 		for batchIndex, seconds := range expectedSeconds {
 			schedule.RecordDemand(now, starved)
 			schedule.RecordGrant(now, true, time.Unix(0, 0))
@@ -23,9 +23,25 @@ func TestTradeDelayDoublesOnlyForAMemberWithPartners(t *testing.T) {
 	}
 }
 
+func TestTradeDelayDoesNotDoubleForTheLastPieces(t *testing.T) {
+	for _, test := range []struct {
+		pieceCount, missingCount int
+		expected                 time.Duration
+	}{{1000, 16, 2 * time.Second}, {1000, 17, 8 * time.Second}, {64, 4, 2 * time.Second}, {64, 5, 8 * time.Second}} {
+		schedule := NewSchedule(1000, test.pieceCount)
+		for range 3 {
+			schedule.RecordDemand(time.Unix(1, 0), &wire.PackDemand{IsStarved: true, MissingCount: test.missingCount, Candidates: make([]int, test.missingCount)})
+			schedule.RecordGrant(time.Unix(1, 0), true, time.Unix(0, 0))
+		}
+		if actual := schedule.ComputeTradeDelay(1000, true); actual != test.expected {
+			t.Errorf("%d of %d pieces missing: actual delay %v, expected %v", test.missingCount, test.pieceCount, actual, test.expected)
+		}
+	}
+}
+
 func TestOnlyAClaimOfStarvationExpiresWithInitialSeeding(t *testing.T) {
 	for _, sent := range []wire.PackDemand{{IsStarved: true}, {IsEmpty: true}} {
-		schedule := NewSchedule(1000)
+		schedule := NewSchedule(1000, 1000)
 		schedule.RecordStatus(wire.PackStatus{IsSeeding: true})
 		schedule.RecordDemand(time.Unix(1, 0), &sent)
 		schedule.RecordStatus(wire.PackStatus{})

@@ -70,7 +70,7 @@ type session struct {
 
 func (l *link) newSession(conn *transport.Conn) *session {
 	return &session{
-		link: l, conn: conn, events: make(chan wire.Message, 2*maxVerifierCount), schedule: demand.NewSchedule(l.header.PieceSize),
+		link: l, conn: conn, events: make(chan wire.Message, 2*maxVerifierCount), schedule: demand.NewSchedule(l.header.PieceSize, l.header.PieceCount()),
 		demandLock: semaphore.NewWeighted(1), receiptSlots: semaphore.NewWeighted(maxVerifierCount),
 	}
 }

@@ -122,7 +122,7 @@ func (o *origin) openSession(m *member) {
 	o.connected = append(o.connected, m)
 	o.sessionLimit.RecordConnection(m.plan.ID())
 	o.controlBytes += superseed.ReconnectBytes
-	session.schedule = demand.NewSchedule(o.swarm.parameters.PieceSize)
+	session.schedule = demand.NewSchedule(o.swarm.parameters.PieceSize, o.swarm.pieceCount)
 }
 
 // closeSession does nothing if m is not connected. A need that was open is sent again.
