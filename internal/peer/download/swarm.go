@@ -26,6 +26,9 @@ const (
 	latencyBoundRound   = 20 * time.Millisecond
 )
 
+// deferralTimeout bounds how long a file waits for the piece of an interrupted swap, whose partner may never return.
+const deferralTimeout = time.Minute
+
 // swarm is the trading state of a Download. Only the engine's calls and events may use it.
 type swarm struct {
 	*Download
@@ -68,6 +71,7 @@ func (s *swarm) WritePiece(piece wire.PieceID, proof, data []byte) error {
 
 // PlanRound implements trade.Policy.
 func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
+	s.picker.ExpireDeferrals(now)
 	s.raiseGuessedRate(now)
 	s.partnerSet.SetParameters(s.buildParameters())
 	s.updateQuota(now)
@@ -148,6 +152,11 @@ func (s *swarm) Release(piece wire.PieceID) {
 	s.picker.Release(piece.PackIndex())
 	delete(s.grantedPieces, piece.PackIndex())
 	s.config.Engine.Wake()
+}
+
+// DeferPiece implements trade.DeferringPolicy.
+func (s *swarm) DeferPiece(now time.Time, piece wire.PieceID) {
+	s.picker.DeferPiece(piece.PackIndex(), now.Add(deferralTimeout))
 }
 
 func (s *swarm) buildParameters() partners.Parameters {

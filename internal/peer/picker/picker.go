@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"pollen/internal/protocol/bitmap"
 )
@@ -18,14 +19,16 @@ const RescueHolderCount = 16
 // Every per-piece operation is O(partners), and memory is one bitmap per partner. Piece indexes may
 // come from the network: an index outside the pack is ignored.
 type Picker struct {
-	held            *bitmap.Bitmap
-	heldOrReserved  *bitmap.Bitmap
-	skipped         *bitmap.Bitmap
-	heldOrSkipped   *bitmap.Bitmap
-	excluded        *bitmap.Bitmap // from picking: held, reserved or skipped
-	order           *FileOrder
-	tablePieceCount int
-	random          *rand.Rand
+	held               *bitmap.Bitmap
+	heldOrReserved     *bitmap.Bitmap
+	skipped            *bitmap.Bitmap
+	heldOrSkipped      *bitmap.Bitmap
+	excluded           *bitmap.Bitmap // from picking: held, reserved or skipped
+	excludedOrDeferred *bitmap.Bitmap
+	deferralEnds       map[int]time.Time // by piece
+	order              *FileOrder
+	tablePieceCount    int
+	random             *rand.Rand
 
 	partners      []*Holdings
 	holders       [][]uint64 // holders[i] is partners[i].pieces.Words()
@@ -66,6 +69,7 @@ func New(held *bitmap.Bitmap, tablePieceCount int, random *rand.Rand) *Picker {
 	return &Picker{
 		held: held.Clone(), heldOrReserved: held.Clone(), skipped: bitmap.New(held.Len()),
 		heldOrSkipped: held.Clone(), excluded: held.Clone(), tablePieceCount: tablePieceCount, random: random,
+		excludedOrDeferred: held.Clone(), deferralEnds: map[int]time.Time{},
 	}
 }
 
@@ -164,14 +168,13 @@ func (p *Picker) RemovePartnerPiece(partner *Holdings, piece int) {
 // Pick reserves and returns the piece to request from partner: a file table piece if possible, or
 // else usually one of the earliest file in the order that partner can supply. Among those it is the
 // rarest among the current partners, ties at random. ok is false if partner.PickableCount() is 0.
+// A deferred piece comes after all others, unless the member waits for a preferred range.
 func (p *Picker) Pick(partner *Holdings) (piece int, ok bool) {
 	p.sampleTable(partner)
-	if p.sample.CandidateCount() == 0 && partner.pickableCount > 0 && p.order.CountOrderedPicks(1, partner.pickableCount, partner.neededCount, p.random) > 0 {
-		p.sample.AddEarliestFiles(1, p.order, p.buildChoice(partner.pieces))
+	if first, end := p.FindPreferredRange(); first == end {
+		p.fillEmptySample(partner, p.excludedOrDeferred)
 	}
-	if p.sample.CandidateCount() == 0 && partner.pickableCount > 0 {
-		p.samplePack(partner)
-	}
+	p.fillEmptySample(partner, p.excluded)
 	p.selection = p.sample.SelectRarest(p.selection[:0], 1, p.holders, p.random)
 	for piece := range IteratePieces(p.selection) {
 		return piece, p.Reserve(piece)
@@ -184,7 +187,7 @@ func (p *Picker) Pick(partner *Holdings) (piece int, ok bool) {
 // Without a partner, it considers only FindPreferredRange while that has a missing piece.
 func (p *Picker) RarestMissing(pieceCount int) []int {
 	if first, end := p.FindPreferredRange(); len(p.partners) == 0 && p.excluded.CountRange(first, end) < end-first {
-		p.sample.AddEarliestFiles(pieceCount, p.order, p.buildChoice(bitmap.NewFull(p.held.Len())))
+		p.sample.AddEarliestFiles(pieceCount, p.order, p.buildChoice(bitmap.NewFull(p.held.Len()), p.excluded))
 		return slices.Collect(IteratePieces(p.sample.SelectRarest(nil, pieceCount, p.formerHolders, p.random)))
 	}
 	formerCount := min(len(p.formerHolders), max(0, RescueHolderCount-len(p.holders)))
@@ -221,6 +224,24 @@ func (p *Picker) Release(piece int) {
 	}
 }
 
+// DeferPiece makes Pick prefer other pieces until ExpireDeferrals reaches end. No count changes.
+func (p *Picker) DeferPiece(piece int, end time.Time) {
+	if p.isValid(piece) && !p.held.Has(piece) {
+		p.deferralEnds[piece] = end
+		p.updateExclusion(piece)
+	}
+}
+
+// ExpireDeferrals removes the deferrals that end by now.
+func (p *Picker) ExpireDeferrals(now time.Time) {
+	for piece, end := range p.deferralEnds {
+		if !end.After(now) {
+			delete(p.deferralEnds, piece)
+			p.updateExclusion(piece)
+		}
+	}
+}
+
 // MarkHeld records that piece, reserved or not, is verified and durable.
 func (p *Picker) MarkHeld(piece int) {
 	if p.isValid(piece) && p.held.Set(piece) {
@@ -247,6 +268,11 @@ func (p *Picker) updateExclusion(piece int) {
 		p.order.Rewind()
 	}
 	isExcluded := isSkipped || p.heldOrReserved.Has(piece)
+	if _, isDeferred := p.deferralEnds[piece]; isExcluded || isDeferred {
+		p.excludedOrDeferred.Set(piece)
+	} else {
+		p.excludedOrDeferred.Clear(piece)
+	}
 	if isExcluded && p.excluded.Set(piece) {
 		p.countMissingChange(piece, -1)
 	} else if !isExcluded && p.excluded.Clear(piece) {
@@ -254,8 +280,8 @@ func (p *Picker) updateExclusion(piece int) {
 	}
 }
 
-func (p *Picker) buildChoice(offered *bitmap.Bitmap) Choice {
-	return Choice{Held: p.heldOrSkipped, Excluded: p.excluded, Offered: offered, Random: p.random}
+func (p *Picker) buildChoice(offered, excluded *bitmap.Bitmap) Choice {
+	return Choice{Held: p.heldOrSkipped, Excluded: excluded, Offered: offered, Random: p.random}
 }
 
 func (p *Picker) isValid(piece int) bool { return piece >= 0 && piece < p.held.Len() }
@@ -273,11 +299,26 @@ func (p *Picker) sampleTable(partner *Holdings) {
 	}
 }
 
-func (p *Picker) samplePack(partner *Holdings) {
+// fillEmptySample adds candidates outside excluded, which must contain p.excluded.
+func (p *Picker) fillEmptySample(partner *Holdings, excluded *bitmap.Bitmap) {
+	if p.sample.CandidateCount() > 0 || partner.pickableCount == 0 {
+		return
+	}
+	if p.order.CountOrderedPicks(1, partner.pickableCount, partner.neededCount, p.random) > 0 {
+		p.sample.AddEarliestFiles(1, p.order, p.buildChoice(partner.pieces, excluded))
+	}
+	if p.sample.CandidateCount() == 0 {
+		p.samplePack(partner, excluded)
+	}
+}
+
+func (p *Picker) samplePack(partner *Holdings, excluded *bitmap.Bitmap) {
 	wordIndex := p.random.IntN(partner.pickableWords.Len())
 	for range partner.pickableWords.Count() {
 		wordIndex = partner.pickableWords.FindNext(wordIndex)
-		p.sample.Add(wordIndex, p.getPickableWord(partner, wordIndex))
+		if candidates := partner.pieces.Words()[wordIndex] &^ excluded.Words()[wordIndex]; candidates != 0 {
+			p.sample.Add(wordIndex, candidates)
+		}
 		if p.sample.IsSufficient(1) {
 			return
 		}

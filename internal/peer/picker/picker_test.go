@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"pollen/internal/protocol/bitmap"
 )
@@ -164,6 +165,23 @@ func TestRarestPieceIsFoundAtEveryHolderCount(t *testing.T) {
 		picker.AddPartnerPiece(picker.AddPartner(bitmap.New(2)), 1)
 		if actual := picker.RarestMissing(1); !slices.Equal(actual, []int{0}) {
 			t.Errorf("with %d and %d holders: actual %v, expected [0]", rareCount, rareCount+1, actual)
+		}
+	}
+}
+
+func TestDeferredPieceIsPickedLastUntilItsDeferralEnds(t *testing.T) {
+	end := time.Unix(60, 0)
+	for now, expected := range map[time.Time][]int{end.Add(-1): {1, 0}, end: {0, 1}} {
+		picker, common := New(bitmap.New(2), 0, rand.New(rand.NewPCG(1, 1))), bitmap.New(2)
+		common.Set(1)
+		picker.AddPartner(common)
+		partner := picker.AddPartner(bitmap.NewFull(2))
+		picker.DeferPiece(0, end)
+		picker.ExpireDeferrals(now)
+		for index, piece := range expected {
+			if actual, ok := picker.Pick(partner); !ok || actual != piece {
+				t.Errorf("pick %d at %v: actual piece %d (ok %t), expected %d", index, now, actual, ok, piece)
+			}
 		}
 	}
 }

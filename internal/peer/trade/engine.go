@@ -165,6 +165,11 @@ func (e *Engine) AddSwarm(swarm Swarm) {
 	state := &swarmState{Swarm: swarm, info: swarm.Info()}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	for member := range e.unsettledMembers {
+		if account, err := swap.DecodeAccount(e.config.Ledger.Get(member)); err == nil {
+			state.deferOutstandingLocked(&account)
+		}
+	}
 	state.config = swarm.PlanRound(time.Now())
 	e.swarms[state.info.Content] = state
 	e.swarmAdded.Notify()

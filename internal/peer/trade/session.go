@@ -145,6 +145,7 @@ func (s *session) stopLocked(cause error) {
 	for _, piece := range s.reserved {
 		s.swarm.Release(piece)
 	}
+	s.swarm.deferOutstandingLocked(&s.swaps.Account)
 	if errors.Is(cause, errInvalidData) {
 		s.swaps.BanPartner()
 		e.needsSync = true

@@ -73,6 +73,13 @@ type Policy interface {
 	Release(piece wire.PieceID)
 }
 
+// DeferringPolicy is a Policy that avoids requesting a piece which an absent partner owes.
+type DeferringPolicy interface {
+	// DeferPiece reports a piece of an interrupted swap. If the pair meets again, it
+	// is transferred and paid for even if this peer holds it by then.
+	DeferPiece(now time.Time, piece wire.PieceID)
+}
+
 // RoundConfig is what a swarm asks of the engine until the next round.
 type RoundConfig struct {
 	// FreeSlots is the number of additional partners to connect to.

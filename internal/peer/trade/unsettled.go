@@ -3,6 +3,7 @@ package trade
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"pollen/internal/peer/swap"
 	"pollen/internal/protocol/identity"
@@ -46,6 +47,16 @@ func (e *Engine) FindOpenSwaps(content wire.ContentID) (open OpenSwaps) {
 		}
 	}
 	return open
+}
+
+// deferOutstandingLocked reports the pieces that the partner of account has yet to deliver.
+func (s *swarmState) deferOutstandingLocked(account *swap.Account) {
+	policy, isDeferring := s.Swarm.(DeferringPolicy)
+	for _, entry := range account.Outstanding() {
+		if isDeferring && entry.Content == s.info.Content && entry.DownloadPiece != swap.NoPiece {
+			policy.DeferPiece(time.Now(), entry.DownloadPiece)
+		}
+	}
 }
 
 // loadAccounts derives the engine's summaries of its ledger.
