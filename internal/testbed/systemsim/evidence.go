@@ -14,7 +14,7 @@ import (
 
 // evidence collects what is observed from outside the nodes. It is safe for concurrent use.
 type evidence struct {
-	refusedPairs sync.Map // The keys are the pairs that were refused permanently.
+	refusedPairs sync.Map // The keys are the pairs that have logged swap.ErrExhausted or swap.ErrHistoryLost.
 
 	mutex      sync.Mutex
 	observed   audit.Result

@@ -219,20 +219,23 @@ func (s *swarm) awaitSteadyPlayback() time.Duration {
 // lacksPartners also holds if more viewers depend on the partners of m alone than there are such
 // partners. A viewer swaps only for pieces that it lacks, so it supplies one stream in all.
 func (s *swarm) lacksPartners(m *member) bool {
-	partners, dependentCount := s.listUsablePartners(m), 0
+	ledgers := s.copyLedgers()
+	partners, dependentCount := s.listUsablePartners(m, ledgers), 0
 	isOutside := func(other *member) bool { return !slices.Contains(partners, other) }
 	for _, other := range s.members {
-		if usable := s.listUsablePartners(other); len(usable) > 0 && !other.isRevoked() && !slices.ContainsFunc(usable, isOutside) {
+		if usable := s.listUsablePartners(other, ledgers); len(usable) > 0 && !other.isRevoked() && !slices.ContainsFunc(usable, isOutside) {
 			dependentCount++
 		}
 	}
 	return len(partners) < max(minUsablePairCount, dependentCount)
 }
 
-func (s *swarm) listUsablePartners(m *member) []*member {
+// listUsablePartners does not rely on a logged refusal alone. That may concern an outdated Handshake,
+// a second device, the larger pieces of a pack, or a ledger that has been replaced since.
+func (s *swarm) listUsablePartners(m *member, ledgers ledgerCopies) []*member {
 	return slices.DeleteFunc(slices.Clone(s.members), func(other *member) bool {
 		_, isRefused := s.evidence.refusedPairs.Load(pair{m.name, other.invitation.Member})
-		return other == m || isRefused || other.isRevoked()
+		return other == m || isRefused && ledgers.forbidsLiveSwaps(m, other) || other.isRevoked()
 	})
 }
 
@@ -243,7 +246,7 @@ func (s *swarm) awaitPlayers(description string, timeout time.Duration, conditio
 	}
 	for _, m := range waiting {
 		s.evidence.addViolation(Liveness, "%s did not reach %s in the %v before %v, with %d usable pairs: %+v",
-			m.name, description, timeout, time.Since(s.start), len(s.listUsablePartners(m)), m.player.readStatus())
+			m.name, description, timeout, time.Since(s.start), len(s.listUsablePartners(m, s.copyLedgers())), m.player.readStatus())
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/live"
 	"pollen/internal/peer/store"
 	"pollen/internal/peer/swap"
 	"pollen/internal/peer/trade"
@@ -72,6 +73,35 @@ func (s *swarm) getMember(id identity.MemberID) *member { return s.members[id-1]
 
 func (m *member) openLedgerCopy() (*ledger.Ledger, error) {
 	return ledger.Open(m.disk.Clone(), path.Join(m.getStateDirectory(), "ledger"))
+}
+
+// ledgerCopies has the current ledger of each member that has one.
+type ledgerCopies map[*member]*ledger.Ledger
+
+func (s *swarm) copyLedgers() ledgerCopies {
+	copies := ledgerCopies{}
+	for _, m := range s.members {
+		if records, err := m.openLedgerCopy(); err == nil {
+			copies[m] = records
+		}
+	}
+	return copies
+}
+
+// forbidsLiveSwaps reports whether the pair's records allow neither side to send the first live piece.
+func (c ledgerCopies) forbidsLiveSwaps(m, partner *member) bool {
+	if c[m] == nil || c[partner] == nil {
+		return false
+	}
+	buildStatement := func(owner, other *member) swap.Statement {
+		account, _ := swap.DecodeAccount(c[owner].Get(other.invitation.Member)) // checkWriteOffs reports the error.
+		return swap.Statement{Account: account, History: c[owner].History()}
+	}
+	session, err := swap.Open(buildStatement(m, partner), buildStatement(partner, m))
+	if err == nil {
+		err = session.CheckLimits(live.MaxPieceSize)
+	}
+	return isPairError(err)
 }
 
 func (s *swarm) isForced(logged pairError) bool {
