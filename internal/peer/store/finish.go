@@ -67,6 +67,7 @@ func (p *pack) acquireFinalPaths(files []int) error {
 			err = p.syncIdenticalFile(p.getFinalPath(index), info, p.getPartialPath(index), func(int64) error { return nil })
 		}
 		if err == nil {
+			p.files[index].duplicateInfo = info
 			if p.applyEvent(index, eventDuplicateFound); !p.record.owned.Has(index) {
 				duplicates = append(duplicates, index)
 			}
@@ -106,6 +107,11 @@ func (p *pack) finalizeFile(fileIndex int) error {
 		p.applyEvent(fileIndex, eventModified)
 		return nil
 	}
+	verifiedInfo, isModified := file.info, false
+	if file.getState() == stateDuplicate {
+		info, _ := p.Lstat(p.getFinalPath(fileIndex)) // zero after an error
+		verifiedInfo, isModified = file.duplicateInfo, info != file.duplicateInfo
+	}
 	err := p.moveFile(fileIndex, eventFinalized, func(partialPath, finalPath string) error {
 		if file.getState() != stateDuplicate {
 			return p.RenameExclusive(partialPath, finalPath)
@@ -120,6 +126,10 @@ func (p *pack) finalizeFile(fileIndex int) error {
 	}
 	if err := p.readFileInfo(fileIndex); err != nil { // a rename sets the change time
 		return err
+	}
+	if isModified || file.info.Size != verifiedInfo.Size || file.info.Modified != verifiedInfo.Modified {
+		p.applyEvent(fileIndex, eventModified)
+		return nil
 	}
 	return p.recordFinishedFile(fileIndex)
 }

@@ -21,6 +21,7 @@ type packFile struct {
 	info          disk.Info        // from before it was hashed
 	dataVersion   disk.DataVersion // as of info
 	importInfo    disk.Info        // of the final path, when an import from it was last planned
+	duplicateInfo disk.Info        // of the final path, before it was compared with the partial file
 	editInfo      disk.Info        // of the final path, when a removal last found it edited
 }
 
