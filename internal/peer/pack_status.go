@@ -7,6 +7,8 @@ import (
 
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/ledger"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/identity"
@@ -59,8 +61,19 @@ func (p *Peer) readProgress(getStatus func(*download.Download) download.Status) 
 	currentIndex := max(0, slices.IndexFunc(states, func(state packState) bool { return state.isCurrent }))
 	for index, state := range states {
 		packs = append(packs, packProgress{Pack: state.published, Status: state.readProgress(getStatus), isCurrent: index == currentIndex})
+		packs[index].applyLedgerError(p.ledger.GetSyncError())
 	}
 	return current, packs
+}
+
+// applyLedgerError pauses a downloading pack unless err is nil, because every swap needs a sync of the ledger.
+func (p *packProgress) applyLedgerError(err *ledger.SyncError) {
+	if err != nil && p.State == wire.StateDownloading {
+		p.State, p.Stall, p.StorageError = wire.StatePaused, wire.StallStorageUnavailable, err
+		if disk.IsFull(err) {
+			p.Stall = wire.StallDiskFull
+		}
+	}
 }
 
 // sumProgress returns the progress on all of packs, which is complete only if each is.

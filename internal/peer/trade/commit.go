@@ -79,7 +79,7 @@ func (e *Engine) prepareCommit() (pending commit) {
 }
 
 func (e *Engine) syncCommit(pending commit) error {
-	if !pending.needsSync {
+	if !pending.needsSync && e.config.Ledger.GetSyncError() == nil {
 		return nil
 	}
 	return e.config.Ledger.Sync()
@@ -94,7 +94,6 @@ func (e *Engine) finishCommit(pending commit, startTime time.Time, syncErr error
 	for _, s := range e.sessions {
 		s.discountLocalDelayLocked(now, startTime)
 	}
-	e.needsSync = e.needsSync || syncErr != nil
 	for index, s := range pending.sessions {
 		if syncErr != nil {
 			s.stopLocked(fmt.Errorf("sync the ledger: %w", syncErr))

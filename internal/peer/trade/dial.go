@@ -9,6 +9,7 @@ import (
 
 	"pollen/internal/peer/partners"
 	"pollen/internal/peer/swap"
+	"pollen/internal/platform/ledger"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/transport"
 )
@@ -100,7 +101,7 @@ func (e *Engine) recordBackoffLocked(now time.Time, s *session, cause error) {
 		return
 	}
 	next := backoff{isUrgent: s.swarm.info.IsUrgent}
-	if len(s.reserved) > 0 && s.stats.ReceivedBytes == 0 && !next.isUrgent {
+	if len(s.reserved) > 0 && s.stats.ReceivedBytes == 0 && !next.isUrgent && !errors.As(cause, new(*ledger.SyncError)) {
 		next.abortCount = previous.abortCount + 1
 	}
 	next.refuseInbound = next.abortCount >= maxAbortCount || errors.Is(cause, errStalled) && !s.hasSlowPartner && s.stats.ReceivedBytes < int64(s.swarm.info.PieceSize)

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/ledger"
 	"pollen/internal/protocol/wire"
 )
 
@@ -27,6 +29,18 @@ func TestPartnerThatKeepsLeavingWithoutABlockIsRefusedForAWhile(t *testing.T) {
 		sendMessages(t, conn, &wire.Handshake{Content: packInfo.Content})
 		receiveAnswer[*wire.Close](t, conn)
 		time.Sleep(10 * time.Minute)
+		openScriptedSession(t, node, partner)
+	})
+}
+
+func TestFailedSyncsOfTheOwnLedgerRefuseNoPartner(t *testing.T) {
+	runPair(t, 30, func(t *testing.T, node, partner *testNode) {
+		ended := &session{engine: node.Engine, member: partner.member, swarm: node.swarms[packInfo.Content], reserved: []wire.PieceID{100}}
+		node.Engine.mutex.Lock()
+		for range maxAbortCount {
+			node.recordBackoffLocked(time.Now(), ended, &ledger.SyncError{Err: disk.ErrFull})
+		}
+		node.Engine.mutex.Unlock()
 		openScriptedSession(t, node, partner)
 	})
 }

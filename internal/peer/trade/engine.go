@@ -27,6 +27,7 @@ import (
 
 	"pollen/internal/peer/blocklist"
 	"pollen/internal/peer/swap"
+	"pollen/internal/platform/ledger"
 	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
@@ -40,6 +41,8 @@ type Ledger interface {
 	Put(member identity.MemberID, record []byte)
 	Members() []identity.MemberID
 	Sync() error
+	// GetSyncError returns the error of the latest Sync, which each round then repeats.
+	GetSyncError() *ledger.SyncError
 	History() wire.LedgerHistory
 	// VerifyTag reports whether History once returned tag with position.
 	VerifyTag(position wire.LedgerPosition, tag uint64) bool

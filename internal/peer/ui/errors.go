@@ -6,10 +6,12 @@ import (
 	"io/fs"
 	"net"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/ledger"
 	"pollen/internal/platform/units"
 )
 
@@ -27,6 +29,9 @@ func describeError(err error) string {
 // describeStorageError returns the fault and its remedy.
 func describeStorageError(err error) string {
 	fault := describeStorageFault(err)
+	if failure, ok := errors.AsType[*ledger.SyncError](err); ok {
+		return fmt.Sprintf("Pollen cannot record its swaps in %s, because %s; check that drive and its free space", filepath.Dir(failure.Path), fault)
+	}
 	switch {
 	case errors.Is(store.ExplainNoSpace(err), store.ErrNoSpace):
 		return fault + "; free some space, skip or remove files, or choose another location"

@@ -15,6 +15,7 @@ import (
 	"pollen/internal/peer"
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/ledger"
 	"pollen/internal/platform/page"
 	"pollen/internal/platform/page/pagetest"
 )
@@ -90,6 +91,7 @@ func listOutlookCases() (cases []outlookCase) {
 	addFault("storage-fault", "3 GB is needed and 1 GB is free", &store.SpaceError{RequiredBytes: 3e9, AvailableBytes: 1e9})
 	addFault("storage-fault", "disk space; free some space, skip", wrap(disk.ErrFull))
 	addFault("storage-fault", "/films/a already exists", &store.ConflictError{Path: "/films/a"})
+	addFault("storage-fault", "swaps in profile, because there is not enough disk space", &ledger.SyncError{Path: "profile/ledger", Err: wrap(disk.ErrFull)})
 	addFault("storage-fault", "FAT32", &store.FileSizeError{Path: "a", Size: 5e9, Limit: 1 << 32})
 	addFault("storage-fault", "check the drive", wrap(fs.ErrInvalid))
 	add("complete", "every one has been checked", func(in *input) { in.State = "complete" })

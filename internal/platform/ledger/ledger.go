@@ -25,6 +25,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
@@ -49,6 +50,7 @@ type Ledger struct {
 	run        uint64
 	witness    *witness // nil unless the ledger is a member's
 	synced     wait.Signal
+	syncError  atomic.Pointer[SyncError]
 
 	mutex             sync.Mutex
 	records           map[identity.MemberID][]byte
@@ -166,8 +168,11 @@ func (l *Ledger) Sync() error {
 	if err := l.writeBatch(); err != nil {
 		// After a failed sync the kernel may have dropped the dirty pages, so
 		// nothing more is appended to this file.
-		return fmt.Errorf("sync ledger %s: %w", l.path, errors.Join(err, l.closeFile()))
+		syncError := &SyncError{l.path, errors.Join(err, l.closeFile())}
+		l.syncError.Store(syncError)
+		return syncError
 	}
+	l.syncError.Store(nil)
 	return nil
 }
 
