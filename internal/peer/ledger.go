@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"pollen/internal/live/viewer"
 	"pollen/internal/peer/discovery"
 	"pollen/internal/platform/ledger"
 	"pollen/internal/platform/trace"
@@ -21,6 +22,11 @@ func (p *Peer) openMembership() (err error) {
 	owner, err := p.describeLedgerOwner()
 	if err != nil {
 		return err
+	}
+	if !hadIdentity { // A later start must not wait for space, because it may have a takedown to apply.
+		if err := viewer.ReserveCounts(config.Host, config.StateDirectory); err != nil {
+			return err
+		}
 	}
 	var foundLoss bool
 	if p.ledger, foundLoss, err = ledger.OpenMember(config.Host, filepath.Join(config.StateDirectory, ledgerFileName), owner, hadIdentity); err != nil {

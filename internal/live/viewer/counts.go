@@ -15,6 +15,7 @@ import (
 	"pollen/internal/live"
 	"pollen/internal/live/hls"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/host"
 	"pollen/internal/protocol/wire"
 )
 
@@ -153,8 +154,7 @@ func (s *session) restoreExpiredCountsLocked(stream live.Stream) {
 // outdated record is safe: the next process reports the later segments as missed.
 func (v *Viewer) saveCounts(ctx context.Context, saved playbackCounts) {
 	// A missing or empty file is written at once. That reserves the space, in case the disk fills up.
-	info, err := v.config.Host.FS().Lstat(filepath.Join(v.config.StateDirectory, countsFileName))
-	hasRecord := err == nil && info.Size > 0
+	hasRecord := hasCountsRecord(v.config.Host.FS(), v.config.StateDirectory)
 	var retryTimer <-chan time.Time
 	var savedTimeline hls.Timeline
 	if !hasRecord {
@@ -172,7 +172,7 @@ func (v *Viewer) saveCounts(ctx context.Context, saved playbackCounts) {
 		if hasRecord && counts == saved && (!counts.isWaiting() || !isRunning) { // The record's time dates a waiting period.
 			continue
 		}
-		if err := v.writeCounts(counts, !hasRecord || saved.NextSegment == 0); err != nil {
+		if err := writeCounts(v.config.Host, v.config.StateDirectory, counts, !hasRecord || saved.NextSegment == 0); err != nil {
 			v.config.Logger.Debug("could not save the counts of live segments", "error", err)
 			retryTimer = time.After(saveRetryInterval)
 			continue
@@ -189,13 +189,26 @@ func (v *Viewer) computeFinalCounts() playbackCounts {
 	return v.counts.recountAsMissed(v.window.CountUnserved())
 }
 
-func (v *Viewer) writeCounts(counts playbackCounts, mayCreateFile bool) error {
-	fileSystem, directory := v.config.Host.FS(), v.config.StateDirectory
+// ReserveCounts creates the record of the counts unless stateDirectory has one. A full disk then lets a Viewer overwrite it.
+func ReserveCounts(machine host.Host, stateDirectory string) error {
+	if hasCountsRecord(machine.FS(), stateDirectory) {
+		return nil
+	}
+	return writeCounts(machine, stateDirectory, playbackCounts{}, true)
+}
+
+func hasCountsRecord(fileSystem disk.FS, directory string) bool {
+	info, err := fileSystem.Lstat(filepath.Join(directory, countsFileName))
+	return err == nil && info.Size > 0
+}
+
+func writeCounts(machine host.Host, directory string, counts playbackCounts, mayCreateFile bool) error {
+	fileSystem := machine.FS()
 	file, err := fileSystem.OpenFile(filepath.Join(directory, countsFileName), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	err = errors.Join(disk.WriteAndSync(file, encodeCounts(counts, v.config.Host.WallTime()), 0), file.Close())
+	err = errors.Join(disk.WriteAndSync(file, encodeCounts(counts, machine.WallTime()), 0), file.Close())
 	if err != nil || !mayCreateFile {
 		return err
 	}
