@@ -17,6 +17,8 @@
 - **Open** if the encoder restarts too. After a reboot, a step of an hour and a real downtime of an hour give the feed the same files, clocks and playlist, and the second owes nothing.
   Without a reboot the same holds for a step of a minute and a pause of the machine, where the feed counts the longer time. No rule in the feed is right for both.
   A viewer or a coordinator that kept running could measure the time, but no message carries that to the feed.
+- **Attempt at the open case, dropped.** After a reboot the feed counted the new encoder's earlier segments, up to two minutes, and without one it trusted the uptime. That fixed the step of a minute. But the step of an hour
+  then counted 26 too many, a killed rehearsal gave 8 false misses, and `TestPauseOfTheMachineDuringARestartHidesNoMiss` failed.
 - **Tests.** `TestWallClockStepDuringARestartWithoutARebootChangesNoCount`, `TestPauseOfTheMachineDuringARestartHidesNoMiss`, `TestOriginShowsThatTheStreamEndedDuringAPauseOfTheMachine`,
   `TestWallClockStepDuringARebootChangesNoCount`, `TestWallClockStepDuringARebootHidesNoMissOfASourceWithoutAClock`, `TestWallClockStepWithoutABootIDHidesNoMissOfALocalEncoder`,
   `TestWallClockStepDuringTwoRestartsCountsNoFalseMiss`, `TestEncoderWhoseNumbersFollowAKilledRehearsalCountsNoMiss`. `TestKnownIssueWallClockStepMiscountsIfTheEncoderRestartsToo` is an expected failure.

@@ -6,4 +6,4 @@ The gains now add up until they are reported, less 0.1% of the time for a slewed
 
 Tests: `TestShortPausesAddUpButSlewDoesNot`, and that history as a fixed seed.
 
-**Still open**, with no fix, on a machine whose every clock stops. Take the viewer's last check before a release, be it a clock or a reply from an origin. A run that is frozen just after it and a run that is not have the same state and the same input, so they release alike. A probe before each release would shorten that interval but not remove it, and would cost the origins 15,000 replies a second for 60,000 viewers. Once a sample shows a pause of 1.5 s or more, the segment is withdrawn. `TestKnownIssueReleaseIsLateIfEveryClockStops` shows it.
+**Still open**, with no fix, on a machine whose every clock stops. Take the viewer's last check before a release, be it a clock or a reply from an origin. A run that is frozen just after it and a run that is not have the same state and the same input, so they release alike. A probe before each release was built, run against the viewer's test fixture and dropped. It caught a freeze before the probe, but still released on a reply that was sent before the freeze, and it missed a complete, timely segment whenever the origin did not answer. It would also cost the origins 15,000 replies a second for 60,000 viewers. Once a sample shows a pause of 1.5 s or more, the segment is withdrawn. `TestKnownIssueReleaseIsLateIfEveryClockStops` shows it.
