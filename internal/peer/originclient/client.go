@@ -41,7 +41,7 @@ type Config struct {
 	// OnBudget, if not nil, is called with the budget of all origins in bytes per
 	// second whenever an origin states its own, which may differ from Catalog's.
 	OnBudget func(bytesPerSecond float64)
-	// OnUnserved, if not nil, is called periodically while the origins cannot read, or withhold, what the member lacks, and nothing arrives.
+	// OnUnserved, if not nil, is called periodically while nothing arrives, and each origin is unreachable, or cannot read or withholds what the member lacks.
 	OnUnserved func()
 	// GetRegistrationTime, if not nil, returns when the member's session with a coordinator began, or last announced an origin's restart.
 	GetRegistrationTime func() time.Time
@@ -125,6 +125,7 @@ func (l *link) isPrimary() bool {
 
 func (l *link) setFailing(isFailing bool) {
 	if l.isFailing.Swap(isFailing) != isFailing {
+		l.faultChanged.Notify()
 		l.wakeLinks()
 	}
 }

@@ -20,11 +20,7 @@ const (
 	sourceAbsent
 )
 
-func (l *link) setSourceFault(fault sourceFault) {
-	if l.fault.Swap(int32(fault)) != int32(fault) {
-		l.faultChanged.Notify()
-	}
-}
+func (l *link) setSourceFault(fault sourceFault) { l.fault.Store(int32(fault)) }
 
 func (c *client) hasSourceFault(fault sourceFault) bool {
 	return slices.ContainsFunc(c.links, func(l *link) bool { return l.fault.Load() == int32(fault) })
@@ -33,7 +29,7 @@ func (c *client) hasSourceFault(fault sourceFault) bool {
 // watchSupply calls OnUnserved while neither an origin nor a partner can supply the pack, until ctx is done.
 func (c *client) watchSupply(ctx context.Context) {
 	for ctx.Err() == nil {
-		if !c.hasSourceFault(sourceDamaged) && !c.hasSourceFault(sourceAbsent) {
+		if c.hasWorkingOrigin() {
 			select {
 			case <-ctx.Done():
 			case <-c.faultChanged:
@@ -44,10 +40,18 @@ func (c *client) watchSupply(ctx context.Context) {
 		if !wait.Sleep(ctx, unservedTimeout) {
 			return
 		}
-		state, hasOrigin := c.Consumer.Demand(), slices.ContainsFunc(c.links, func(l *link) bool { return !l.isFailing.Load() })
-		// A member that is not starved may be in a damaged origin's queue for its first piece.
-		if !hasOrigin && state.HeldCount == heldCount && c.canReceive(state) && (state.IsStarved || !c.hasSourceFault(sourceDamaged)) {
+		if state := c.Consumer.Demand(); !c.hasWorkingOrigin() && state.HeldCount == heldCount && c.canReceive(state) && !c.mayAwaitPiece(state) {
 			c.OnUnserved()
 		}
 	}
+}
+
+func (c *client) hasWorkingOrigin() bool {
+	return slices.ContainsFunc(c.links, func(l *link) bool { return !l.isFailing.Load() })
+}
+
+// mayAwaitPiece reports whether a member without a working origin may be in a damaged origin's
+// queue for its first piece, or may still find partners during an outage.
+func (c *client) mayAwaitPiece(state Demand) bool {
+	return !state.IsStarved && (c.hasSourceFault(sourceDamaged) || !c.hasSourceFault(sourceAbsent) && state.HeldCount > 0)
 }
