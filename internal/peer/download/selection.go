@@ -10,13 +10,18 @@ import (
 	"pollen/internal/peer/trade"
 )
 
-// applySelection orders the picks, and stops or resumes offering the pieces of removed files.
-// The store keeps those readable until no open swap needs them.
+// applySelection orders the picks, and stops or resumes offering the pieces of removed and
+// unreadable files. The store keeps the former readable until no open swap needs them.
 func (s *swarm) applySelection(selection *store.Selection) {
 	s.removed = selection.Removed
-	offered := s.store.Held().Difference(s.removed)
+	offered, skipped := s.store.Held().Difference(s.removed), selection.Skipped
+	if s.unreadableBytes = 0; s.storeStatus.UnreadablePieces != nil {
+		readable := offered.Difference(s.storeStatus.UnreadablePieces)
+		unreadable := offered.Difference(readable)
+		offered, skipped, s.unreadableBytes = readable, skipped.Union(unreadable), s.config.Header.SumPieceLengths(unreadable)
+	}
 	s.picker.ApplyBatch(func() {
-		s.picker.SetSkipped(selection.Skipped)
+		s.picker.SetSkipped(skipped)
 		s.offerPieces(slices.Collect(offered.Difference(s.picker.Held()).All()))
 		s.withdrawPieces(slices.Collect(s.picker.Held().Difference(offered).All()))
 	})

@@ -152,7 +152,7 @@ type progress struct {
 // publishProgress replaces the snapshot, and reports a change of the state or the guessed rate.
 func (s *swarm) publishProgress() {
 	header := &s.config.Header
-	s.heldBytes, s.missingBytes = header.SumPieceLengths(s.picker.Held()), header.TotalSize-header.SumPieceLengths(s.picker.HeldOrSkipped())
+	s.heldBytes, s.missingBytes = header.SumPieceLengths(s.picker.Held())+s.unreadableBytes, header.TotalSize-header.SumPieceLengths(s.picker.HeldOrSkipped())
 	s.rateWindow, s.partnerCount = s.partnerSet.Timers().Rotation, len(s.partners)
 	s.swapRate = 0
 	if measured := s.swapMeter.ReadRate(time.Now(), header); s.partnerCount > 0 && measured.MeasuredTime >= s.rateWindow {

@@ -33,13 +33,14 @@ const deferralTimeout = time.Minute
 type swarm struct {
 	*Download
 	progress
-	picker         *picker.Picker
-	removed        *bitmap.Bitmap // store.Selection.Removed, or nil
-	partnerSet     *partners.Set
-	partners       []*partner // in order of admission
-	unevenPartners []*unevenPartner
-	withdrawnCount int // pieces, since Open
-	budgetRate     float64
+	picker          *picker.Picker
+	removed         *bitmap.Bitmap // store.Selection.Removed, or nil
+	partnerSet      *partners.Set
+	partners        []*partner // in order of admission
+	unevenPartners  []*unevenPartner
+	withdrawnCount  int   // pieces, since Open
+	unreadableBytes int64 // that the store holds, and that picker counts as skipped
+	budgetRate      float64
 	// The limits on the sum of the partners' UnsentCount, for a request and for an answer.
 	backlogLimit, answerBacklogLimit int
 
@@ -203,7 +204,10 @@ func (s *swarm) withdrawPieces(pieces []int) {
 }
 
 func (s *swarm) setStoreStatus(status store.Status) {
-	s.storeStatus = status
+	previous := s.storeStatus
+	if s.storeStatus = status; status.UnreadablePieces != previous.UnreadablePieces {
+		s.applySelection(s.store.Selection())
+	}
 	s.publishProgress()
 	s.notifyStatusChange()
 }

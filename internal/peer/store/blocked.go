@@ -29,6 +29,7 @@ func (p *pack) blockFile(fileIndex int) {
 // blockFilesOfPiece blocks the files that await the hash of a piece which one of them keeps
 // from being read.
 func (p *pack) blockFilesOfPiece(piece, lockedIndex int) {
+	p.markUnreadable(lockedIndex)
 	for _, index := range p.listFiles([]int{piece}) {
 		if p.hashing.Has(index) {
 			p.blockFile(index)
@@ -38,6 +39,7 @@ func (p *pack) blockFilesOfPiece(piece, lockedIndex int) {
 }
 
 func (p *pack) retryBlockedFiles() {
+	p.recheckUnreadableFiles()
 	for index := range p.blocked {
 		switch state := p.files[index].getState(); {
 		case state.awaitsCommit():
@@ -54,7 +56,8 @@ func (p *pack) retryBlockedFiles() {
 
 // listBlockingFiles returns Status.LockedFiles and Status.EditedFiles.
 func (p *pack) listBlockingFiles(leftoverPaths []string) (locked, edited []string) {
-	for _, path := range sortUnique(slices.AppendSeq(append(p.occupants.listLockedPaths(), leftoverPaths...), maps.Values(p.blocked))) {
+	paths := slices.AppendSeq(append(p.occupants.listLockedPaths(), leftoverPaths...), maps.Values(p.unreadableFiles))
+	for _, path := range sortUnique(slices.AppendSeq(paths, maps.Values(p.blocked))) {
 		if p.occupants.isEdit(path) {
 			edited = append(edited, path)
 		} else {

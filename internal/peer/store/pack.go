@@ -51,6 +51,8 @@ type pack struct {
 	isSynced       bool     // covers the names of the finished files
 	complete       bool
 
+	unreadableFiles  map[int]string // the path by file index
+	unreadablePieces *bitmap.Bitmap // a cache of getUnreadablePieces
 	deferredConflict error
 	readFailureTimes map[string]time.Time // of the first errMediumFailure of each occupant
 
@@ -79,7 +81,7 @@ func openPack(layout *layout, renameLock sync.Locker, workerCount int) (*pack, e
 		encryptedFiles: layout.listEncryptedFiles(),
 		hashBuffers:    make([][]byte, workerCount),
 	}
-	p.readFailureTimes = map[string]time.Time{}
+	p.readFailureTimes, p.unreadableFiles = map[string]time.Time{}, map[int]string{}
 	p.isDownloadedListStale, p.hasImports = true, len(p.readImportedFiles().Digests) > 0
 	if p.recordFile, err = p.OpenFile(p.getStatePath(recordFileName), os.O_WRONLY, 0); err != nil {
 		return nil, err
@@ -97,6 +99,7 @@ func openPack(layout *layout, renameLock sync.Locker, workerCount int) (*pack, e
 	if err := p.loadSpool(); err != nil {
 		return nil, errors.Join(err, p.close())
 	}
+	p.findUnreadableFiles()
 	p.renameLock = renameLock
 	return p, nil
 }

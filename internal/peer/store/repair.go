@@ -101,6 +101,10 @@ func (p *pack) isAlreadyHashed(fileIndex int) bool {
 // prepareFile corrects what piece hashes do not cover: a file's size, and the
 // existence of an empty file. It then notes the file's metadata.
 func (p *pack) prepareFile(fileIndex int) (err error) {
+	if p.files[fileIndex].getState() == stateModified && p.table.Files[fileIndex].Size > 0 && p.isUnreadable(fileIndex) {
+		p.markUnreadable(fileIndex)
+		return fs.ErrPermission // An open handle can still finish the agreed swaps.
+	}
 	if err := p.closeFile(fileIndex); err != nil {
 		return err
 	}
@@ -174,7 +178,7 @@ func (p *pack) scanIntactFiles() (err error) {
 	for index := range p.intact.Union(p.embargoed).All() {
 		switch {
 		case p.isUnchanged(index):
-		case p.finished.Has(index) && p.acceptAttributeChange(index):
+		case p.finished.Has(index) && p.acceptAttributeChange(index) && !p.isUnreadable(index):
 			err = errors.Join(err, p.recordFinishedFile(index))
 		default:
 			if p.embargoed.Has(index) {

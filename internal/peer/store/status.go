@@ -7,6 +7,7 @@ import (
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -73,6 +74,8 @@ type Status struct {
 	// LockedFiles are the first paths that another program or their permissions keep from
 	// being hashed, finalized, replaced or removed.
 	LockedFiles []string
+	// UnreadablePieces has the pieces of the files that cannot be opened, or is nil. It is replaced and never modified.
+	UnreadablePieces *bitmap.Bitmap
 	// EditedFiles are the first paths that keep an edit, because they have reached their limit of edited copies.
 	EditedFiles []string
 	// Fingerprint is that of the files as they were hashed, for State Complete.
@@ -105,6 +108,7 @@ func (s *Store) computeStatus(cause error) Status {
 	default:
 		status.RecentFiles, status.CarriedSkippedBytes, status.Correction = s.pack.recentFiles, 0, s.pack.changes.Correction
 		status.LockedFiles, status.EditedFiles = s.pack.listBlockingFiles(s.leftoverPaths)
+		status.UnreadablePieces = s.pack.getUnreadablePieces()
 		status.TakenDownFiles = s.Selection().takenDownFiles
 		status.TakenDownCount = len(status.TakenDownFiles)
 		status.EmbargoedFileCount, status.UnlockingFileCount = s.pack.countEncryptedFiles()
@@ -131,7 +135,7 @@ func (s *Store) computeStatus(cause error) Status {
 func (s *Store) publishStatus(cause error) {
 	status := s.computeStatus(cause)
 	changed := status.State != s.status.State || status.IsImporting != s.status.IsImporting || status.TakedownsID != s.status.TakedownsID ||
-		status.TakedownsAwaitTable != s.status.TakedownsAwaitTable
+		status.TakedownsAwaitTable != s.status.TakedownsAwaitTable || status.UnreadablePieces != s.status.UnreadablePieces
 	if status.State == Complete && s.status.State != Complete {
 		s.recordEvent(trace.Event{Kind: trace.Complete})
 	}

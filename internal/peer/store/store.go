@@ -90,7 +90,7 @@ type Config struct {
 	OnRestored func(pieces []int)
 	// OnWithdrawn receives held or written pieces that must be fetched again.
 	OnWithdrawn func(pieces []int)
-	// OnStateChange is called when Status.State, IsImporting, TakedownsID or TakedownsAwaitTable has changed.
+	// OnStateChange is called when Status.State, IsImporting, TakedownsID, TakedownsAwaitTable or UnreadablePieces has changed.
 	OnStateChange func(Status)
 	// OnSelection receives, through ApplyChange, each Selection that follows the one of Open.
 	OnSelection func(*Selection)
