@@ -85,7 +85,7 @@ func isDiskFull(directory string) bool {
 // readMemberState calls read with the state directory, given either that or the output directory.
 func readMemberState[T any](directory string, read func(stateDirectory string) (T, error)) (T, error) {
 	isAbsent := func(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, store.ErrNoPack) }
-	value, err := read(filepath.Join(directory, store.DefaultStateName))
+	value, err := read(store.FindStateDirectory(disk.OS{}, directory))
 	if isAbsent(err) {
 		return read(cmp.Or(ui.FindStateDirectoryOf(directory), directory))
 	}

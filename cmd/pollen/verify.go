@@ -71,7 +71,7 @@ func explainReport(report store.Report) error {
 	case report.SkippedCount+report.EmbargoedCount == len(report.Problems):
 		return fmt.Errorf("%d of %d files are under embargo until the organizer releases them, and everything stored is right", report.EmbargoedCount, report.FileCount)
 	}
-	return fmt.Errorf(`%d of %d files failed verification; run "pollen join" to fetch what is missing or damaged`, len(report.Problems)-report.EmbargoedCount, report.FileCount)
+	return fmt.Errorf(`%d of %d files failed verification; start Pollen as before, by its page or with "pollen join", to fetch what is missing or damaged`, len(report.Problems)-report.EmbargoedCount, report.FileCount)
 }
 
 func printVerification(output io.Writer, report store.Report) {

@@ -57,7 +57,7 @@ func findPlayer(directory string) (string, error) {
 		err = fmt.Errorf("the member in %s has no player; it is %s", directory, describeMember(status))
 	}
 	if status.State == peer.StateStopped {
-		err = fmt.Errorf(`the member in %s is not running; start it with "pollen join"`, directory)
+		err = fmt.Errorf(`the member in %s is not running; start it as before, by its page or with "pollen join"`, directory)
 	}
 	return status.Live.PlayerURL, err
 }

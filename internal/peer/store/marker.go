@@ -46,6 +46,12 @@ func CheckOutputIsFree(fileSystem disk.FS, stateDirectory, outputDirectory strin
 	return nil
 }
 
+// FindStateDirectory returns the state directory that uses outputDirectory, or else the default one.
+func FindStateDirectory(fileSystem disk.FS, outputDirectory string) string {
+	l := location{FS: fileSystem, stateDirectory: filepath.Join(outputDirectory, DefaultStateName), outputDirectory: outputDirectory}
+	return cmp.Or(l.findOtherState(), l.stateDirectory)
+}
+
 // checkOutputIsFree is CheckOutputIsFree, and also fails while a peer runs with the other state directory.
 func (l location) checkOutputIsFree() error {
 	other := l.findOtherState()
