@@ -5,7 +5,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -112,13 +114,23 @@ func (a *api) findStateDirectoryFor(invitation *identity.Invitation) string {
 	return filepath.Join(a.config.ProfileDirectory, a.chooseStateName(current.StateName, invitation))
 }
 
-// chooseStateName keeps currentName for a replacement invitation from the same operator,
-// which then continues the download, unless the invitation has a state of its own.
+// chooseStateName returns the state that has the invitation's name or identity. Without one, a replacement
+// invitation continues a download from the same operator, preferably that of currentName.
 func (a *api) chooseStateName(currentName string, invitation *identity.Invitation) string {
 	operatorPrefix := fmt.Sprintf("member-%x-", invitation.OperatorKey[:8])
 	ownName := fmt.Sprintf("%s%d", operatorPrefix, invitation.Member)
-	if strings.HasPrefix(currentName, operatorPrefix) && !isDirectory(filepath.Join(a.config.ProfileDirectory, ownName)) {
+	if isDirectory(filepath.Join(a.config.ProfileDirectory, ownName)) {
+		return ownName
+	}
+	chosenName := ownName
+	names, _ := fs.Glob(os.DirFS(a.config.ProfileDirectory), operatorPrefix+"*") // The pattern is valid.
+	for _, chosenName = range names {
+		if device, err := identity.Load(disk.OS{}, filepath.Join(a.config.ProfileDirectory, chosenName, identity.FileName)); err == nil && device.MatchesInvitation(invitation) {
+			return chosenName
+		}
+	}
+	if strings.HasPrefix(currentName, operatorPrefix) {
 		return currentName
 	}
-	return ownName
+	return chosenName
 }

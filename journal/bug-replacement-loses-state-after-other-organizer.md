@@ -1,0 +1,7 @@
+# The page refused a member's own download after another organizer's
+
+- **Found by** a model that tested the member's programs and wrote none of the code. 9608cf5 has it too.
+- **Symptom.** A member with a replacement invitation used another organizer's, and returned. The page said that another invitation was using the location.
+- **Cause.** A state keeps the name of its first member. The page considered only the current state and the name of the replacement.
+- **Fix.** It searches the organizer's states for the invitation's identity, and otherwise continues one of them. That costs nothing.
+- **Test.** `TestReplacementInvitationFindsItsStateAfterAnotherOrganizer`
