@@ -140,10 +140,10 @@ func (l *layout) findProblems(ctx context.Context) ([]string, error) {
 		}
 	}
 	isFinal := func(fileIndex int) bool {
-		return reasons[fileIndex] != reasonSkipped && reasons[fileIndex] != reasonEmbargoed
+		return reasons[fileIndex] != reasonSkipped && reasons[fileIndex] != reasonEmbargoed && reasons[fileIndex] != reasonMissing
 	}
 	damaged, err := l.hashStoredPieces(ctx, sortUnique(pieces), isFinal, func(fileIndex int) (disk.File, error) {
-		if !isFinal(fileIndex) { // A skipped file keeps its part of the pieces that it shares.
+		if !isFinal(fileIndex) { // A skipped or unfinished file has its part of the pieces that it shares.
 			return l.OpenFile(l.getPartialPath(fileIndex), os.O_RDONLY, 0)
 		}
 		if reasons[fileIndex] != "" {

@@ -41,3 +41,19 @@ func TestDeletedEmptyDirectoryIsReportedAndRestored(t *testing.T) {
 		t.Errorf("after a scan: actual problems %v, expected none", problems)
 	}
 }
+
+func TestVerifyPassesTheFinishedFilesOfAnUnfinishedDownload(t *testing.T) {
+	runOnBothDisks(t, func(t *testing.T, m *member) {
+		for piece := range m.Held().Missing() {
+			requireSuccess(t, m.deliverPieces(piece))
+			if piece < m.source.Header().TablePieceCount() {
+				continue
+			}
+			for _, problem := range m.verifyOutput() {
+				if problem.Reason != reasonMissing {
+					t.Fatalf("after piece %d: actual problem %v, expected only missing files", piece, problem)
+				}
+			}
+		}
+	})
+}
