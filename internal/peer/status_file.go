@@ -70,7 +70,11 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 			timer.Reset(wait.UntilTick(statusInterval))
 			isRefreshDue = true
 		case <-ctx.Done():
-			p.writeStatusFile(markStopped(p.CachedStatus()), replaceStatusFile)
+			status = markStopped(p.CachedStatus())
+			if failure := context.Cause(ctx); !errors.Is(failure, context.Canceled) {
+				status.Cause, _, _ = strings.Cut(failure.Error(), "\n") // the first of joined errors
+			}
+			p.writeStatusFile(status, replaceStatusFile)
 			return
 		}
 	}
@@ -148,6 +152,8 @@ func ReadStatus(stateDirectory string) (Status, error) {
 	switch {
 	case err != nil:
 		return Status{}, err
+	case file.State == StateStopped:
+		return file.Status, nil
 	case !isRunning || time.Since(file.Time).Abs() > statusLifetime:
 		return markStopped(file.Status), nil
 	case file.Fingerprint != "" && !file.Fingerprint.Matches(disk.OS{}, stateDirectory):

@@ -6,6 +6,9 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"pollen/internal/coordinator/coordinatortest"
+	"pollen/internal/protocol/catalog"
 )
 
 func TestReadStatusFollowsAPeerThatCannotReplaceItsStatusFile(t *testing.T) {
@@ -26,4 +29,20 @@ func TestReadStatusFollowsAPeerThatCannotReplaceItsStatusFile(t *testing.T) {
 		t.Fatal(err)
 	}
 	expectState(StateStopped)
+}
+
+func TestStatusOfAStoppedPeerNamesItsFailure(t *testing.T) {
+	cluster, stateDirectory := coordinatortest.StartCluster(t, 1), t.TempDir()
+	expectCause := func(expected string) {
+		t.Helper()
+		if actual, err := ReadStatus(stateDirectory); err != nil || actual.State != StateStopped || actual.Cause != expected {
+			t.Errorf("actual state %q, cause %q and error %v, expected a stop with cause %q", actual.State, actual.Cause, err, expected)
+		}
+	}
+	startRegisteredDevice(t, cluster, stateDirectory).stop()
+	expectCause("")
+	device := startRegisteredDevice(t, cluster, stateDirectory)
+	cluster.PublishCatalog(0, catalog.Catalog{Sequence: 2, MemberCount: 1, Revoked: catalog.MemberSet{1}})
+	_ = device.awaitExit()
+	expectCause(ErrRevoked.Error())
 }
