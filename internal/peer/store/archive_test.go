@@ -92,6 +92,7 @@ func TestArchiveOfAnEarlierReleaseIsRead(t *testing.T) {
 }
 
 func TestCorrectionOfAFilmKeepsThePiecesOfBothVersionsWithACrashAtEveryWrite(t *testing.T) {
+	t.Parallel()
 	skipIfShort(t)
 	original := publishDefaultPack(t)
 	correction := original.publishChange(t, filmPath, slices.Concat([]byte("edit"), original.files[filmPath][4:]))

@@ -12,6 +12,7 @@ import (
 
 // Both films end in a piece that the next file needs, which a removal moves to the spool.
 func TestSpooledPiecesSurviveAPowerLossAtEveryWrite(t *testing.T) {
+	t.Parallel()
 	skipIfShort(t)
 	files := map[string][]byte{}
 	for path, size := range map[string]int{"a.mp4": 10_500, "a.srt": 100, "b.mp4": 10_500, "b.srt": 100} {

@@ -155,6 +155,7 @@ func TestEditIsNotOverwrittenWithoutSpaceForACopy(t *testing.T) {
 }
 
 func TestEditsSurviveACrashAtEveryWrite(t *testing.T) {
+	t.Parallel()
 	skipIfShort(t)
 	original := publishDefaultPack(t)
 	edits := map[string][]byte{

@@ -104,6 +104,7 @@ func TestKeysThatArriveDuringTheDownloadKeepEveryPiece(t *testing.T) {
 }
 
 func TestCrashAtEveryWriteOfADecryptionLosesNoPiece(t *testing.T) {
+	t.Parallel()
 	source, preloaded := publishEncrypted(t, generateFiles(), nil), disktest.New()
 	correction := publishEncrypted(t, changeFile(source.files, "zz.srt", []byte("added")), source.Source)
 	newPreloadedMember(t, preloaded, source).closeStore()

@@ -39,6 +39,7 @@ func TestCorrectionBeforeTheFilesAreHashedAgainFindsThem(t *testing.T) {
 
 // The third version restores a file of which the first retains a copy.
 func TestKillAndPowerLossAtEveryWriteOfAMigrationKeepTheFilesOwned(t *testing.T) {
+	t.Parallel()
 	skipIfShort(t)
 	first := publishDefaultPack(t)
 	second := first.publishChange(t, "stills/d", generateBytes("second", 2048))

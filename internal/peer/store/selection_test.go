@@ -354,6 +354,7 @@ func TestTrimmedRetainedFileSuppliesOnlyItsRemainingPieces(t *testing.T) {
 }
 
 func TestRandomPreferencesDeliveriesRestartsAndCorrections(t *testing.T) {
+	t.Parallel()
 	skipIfShort(t)
 	original := publishDefaultPack(t)
 	versions := []*testPack{original, publishCorrection(t, original), original.republish(3)}
