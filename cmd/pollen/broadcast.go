@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os/signal"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -46,7 +48,8 @@ and subtitles. A viewer plays the highest of them that its uplink sustains.
 
 Start it some minutes before the programme: until the first segment it sends a
 pre-roll, during which viewers connect. The encoder may be restarted at any time.
-The stream ends with the playlist (EXT-X-ENDLIST) or on Ctrl-C.
+The stream ends with the playlist (EXT-X-ENDLIST) or on Ctrl-C. SIGTERM leaves it
+to a standby or a restart.
 
 With --standby, on a second machine, it takes over if the broadcaster on air fails.`,
 		Args: func(command *cobra.Command, arguments []string) error {
@@ -75,6 +78,8 @@ With --standby, on a second machine, it takes over if the broadcaster on air fai
 }
 
 func runBroadcast(command *cobra.Command, arguments []string, options broadcastOptions) error {
+	// A shutdown of the machine must not end the stream. Every number is durable before it is used, so nothing needs saving.
+	signal.Reset(syscall.SIGTERM)
 	directory, err := operator.Open(arguments[0])
 	if err != nil {
 		return err
