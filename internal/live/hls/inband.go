@@ -105,16 +105,36 @@ func (s *Segment) describeDemuxing() []byte {
 		fields = append(fields, findBoxes(selected.InitSection, "moov", "mvex", "trex")...)
 		for _, track := range findBoxes(selected.InitSection, "moov", "trak") {
 			fields = append(fields, findBox(track, 0, "mdia", "mdhd"), findBox(track, 0, "edts"))
-			if audio := findBox(findSampleEntries(track), 0, "mp4a"); len(audio) > audioSampleEntrySize {
-				const aacStreamType, bitratesSize = "\x40\x15", 11 // ISO/IEC 14496-1, DecoderConfigDescriptor
-				before, after, _ := bytes.Cut(findBox(audio[audioSampleEntrySize:], 0, "esds"), []byte(aacStreamType))
-				fields = append(fields, audio[:audioSampleEntrySize], before, after[min(bitratesSize, len(after)):])
+			if audio := describeAACFormat(track); audio != nil {
+				fields = append(fields, audio)
 			} else if readParameterSets(track) == nil {
 				fields = append(fields, findSampleEntries(track))
 			}
 		}
 	}
 	return slices.Concat(fields...)
+}
+
+// describeAACFormat returns the mp4a sample entry of track without its bitrates, or nil.
+func describeAACFormat(track []byte) []byte {
+	const aacStreamType, bitratesSize = "\x40\x15", 11 // ISO/IEC 14496-1, DecoderConfigDescriptor
+	audio := findBox(findSampleEntries(track), 0, "mp4a")
+	if len(audio) <= audioSampleEntrySize {
+		return nil
+	}
+	before, after, _ := bytes.Cut(findBox(audio[audioSampleEntrySize:], 0, "esds"), []byte(aacStreamType))
+	return slices.Concat(audio[:audioSampleEntrySize], before, after[min(bitratesSize, len(after)):])
+}
+
+// describeAudioFormats returns the AAC formats in the segment's initialization sections.
+func (s *Segment) describeAudioFormats() (formats []byte) {
+	for index := range len(s.Tracks) + 1 {
+		selected, _ := s.selectTrack(index)
+		for _, track := range findBoxes(selected.InitSection, "moov", "trak") {
+			formats = append(formats, describeAACFormat(track)...)
+		}
+	}
+	return formats
 }
 
 // insertParameterSets returns a copy of s.Media whose first video sample starts with the

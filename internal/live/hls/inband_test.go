@@ -151,3 +151,21 @@ func FuzzParameterSetsNeverModifyTheSegment(f *testing.F) {
 		}
 	})
 }
+
+func TestFFmpegMustBeReopenedAfterAChangeOfTheAudioFormat(t *testing.T) {
+	const userAgent = "Lavf/59.27.100"
+	first := encodeRendition(t, "-s 64x36 -ar 48000")[0]
+	for options, isRefused := range map[string]bool{"-s 128x72 -ar 48000 -b:a 32k": false, "-s 64x36 -ar 44100": true, "-s 64x36 -ar 48000 -ac 2": true} {
+		v := newTestViewer()
+		v.Add(1, first, 0)
+		v.Add(2, encodeRendition(t, options)[1], 0)
+		reloaded := string(fetchAs(v, userAgent, PlaylistName+"?"+containerParameter+"="+first.getContainerName()))
+		if strings.Contains(reloaded, "open it again") != isRefused {
+			t.Errorf("%s: isRefused is %t, but the reload returned %q", options, isRefused, reloaded)
+		}
+		reopened := string(fetchAs(v, userAgent, PlaylistName))
+		if strings.Contains(reopened, "segments/1.m4s") == isRefused || !strings.Contains(reopened, "segments/2.m4s") {
+			t.Errorf("%s: isRefused is %t, but a new player gets %q", options, isRefused, reopened)
+		}
+	}
+}

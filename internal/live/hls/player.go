@@ -6,6 +6,8 @@ import (
 	"embed"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"net/http"
 	"net/url"
 	"path"
@@ -30,7 +32,8 @@ const (
 	// pausedHeader is "true" in each request of a page that the member has paused.
 	pausedHeader = "Pollen-Paused"
 	// containerParameter names the container with which ffmpeg opened a playlist. It keeps that
-	// demuxer, so it would fetch the segments of another container and decode nothing.
+	// demuxer, so it would fetch the segments of another container and decode nothing. It also keeps
+	// the audio format of its first fMP4 segment, so the name includes a checksum of that.
 	containerParameter = "container"
 
 	// playlistTimeout bounds the wait for a first segment. Most players treat an
@@ -183,7 +186,11 @@ func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Reque
 	}
 	for {
 		p.recordRequest(request)
-		playlist, changed := p.window.formatPlaylist(parseTrack(request), firstNumber, isBuffered, isVLC(request))
+		firstListed := firstNumber
+		if isFFmpeg(request) {
+			firstListed = max(firstListed, p.window.findContainerChange())
+		}
+		playlist, changed := p.window.formatPlaylist(parseTrack(request), firstListed, isBuffered, isVLC(request))
 		if firstNumber != 0 && p.window.hasFormatChangedAfter(firstNumber) {
 			http.Error(response, "the playlist has started again", http.StatusGone)
 			return
@@ -191,7 +198,7 @@ func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Reque
 		newest := p.window.findNewest()
 		container, openedContainer := newest.getContainerName(), request.FormValue(containerParameter)
 		if container != "" && openedContainer != "" && container != openedContainer {
-			http.Error(response, "the stream has changed its container; open it again", http.StatusGone)
+			http.Error(response, "the stream has changed its container or audio format; open it again", http.StatusGone)
 			return
 		}
 		if playlist != "" {
@@ -226,7 +233,11 @@ func (s *Segment) getContainerName() string {
 		return ""
 	}
 	extension, _ := s.describeContainer()
-	return strings.TrimPrefix(extension, ".")
+	name := strings.TrimPrefix(extension, ".")
+	if formats := s.describeAudioFormats(); formats != nil {
+		return fmt.Sprintf("%s-%08x", name, crc32.ChecksumIEEE(formats))
+	}
+	return name
 }
 
 // redirectToContainer makes ffmpeg reload the playlist with containerParameter. The location

@@ -40,6 +40,18 @@ func waitForChange(ctx context.Context, changed <-chan struct{}, timeout time.Du
 	}
 }
 
+// findContainerChange returns the number of the last segment whose getContainerName differs from its predecessor's, or zero.
+func (w *Window) findContainerChange() uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for index := len(w.entries) - 1; index > 0; index-- {
+		if w.entries[index].getContainerName() != w.entries[index-1].getContainerName() {
+			return w.entries[index].number
+		}
+	}
+	return 0
+}
+
 // formatPlaylist returns the media playlist of track, and a channel that is closed when it next grows or
 // ends. The playlist is "" if it is empty, or if it is not buffered and mustBeBuffered is set.
 // It omits the segments below firstNumber.
