@@ -6,5 +6,6 @@
 - **Cause.** The ledger had one sum of donations, so the cap included those of all earlier packs. The audit checked only that sum.
 - **Fix.** A donor's record names the pack, and both the cap and the audit apply to each pack. A `Handshake` omits that field, so older partners still read it.
 - **A second cause,** found by reading. An unconfirmed inbound session subtracted a withdrawn offer from the sum while the ledger kept it, so each such connection freed two more pieces.
+- **Result.** Nine real donors gave 32,768 to 131,072 bytes of the later pack before the fix, and at most 32,768 with it.
 - **Cost.** Donations of an earlier release name no pack, and count against all. An earlier release cannot read a donor's record.
 - **Tests.** `TestEachPackHasItsOwnDonationCap`, `TestDonationCountsAgainstItsOwnPackUnlessThatIsUnknown`, `TestUnconfirmedSessionsFreeNoDonationRoom`

@@ -12,6 +12,8 @@
 | First fix | 2 | 30 | 91 | 1.21-1.22 | 3.52-3.57 | 0.27-0.29 |
 | Both | 4 | 30 | 81-89 | 1.20-1.22 | 3.33-3.72 | 0.24-0.27 |
 
+Two later runs also completed 30, the last member at 92 s, and at 98 s with seed 9301. The 27th had finished by 80 s in all six with both fixes, and at 79-92 s before.
+
 - **Cost.** A file can wait a minute longer for one piece, unless the member has moved it to the front. The simulator models only the second fix and
   [that of stall detection](bug-reconnecting-partner-prevents-rescue.md). Over 12 seeds with 200 members, origin copies went from 2.93 to 3.00 in `misbehaving-200`,
   and from 5.72 to 5.81 in `rehearsal-pack`. A free rider's share went from 0.058 to 0.059.
