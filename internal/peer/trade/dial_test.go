@@ -36,11 +36,11 @@ func TestPartnerThatKeepsLeavingWithoutABlockIsRefusedForAWhile(t *testing.T) {
 func TestFailedSyncsOfTheOwnLedgerRefuseNoPartner(t *testing.T) {
 	runPair(t, 30, func(t *testing.T, node, partner *testNode) {
 		ended := &session{engine: node.Engine, member: partner.member, swarm: node.swarms[packInfo.Content], reserved: []wire.PieceID{100}}
-		node.Engine.mutex.Lock()
+		node.mutex.Lock()
 		for range maxAbortCount {
 			node.recordBackoffLocked(time.Now(), ended, &ledger.SyncError{Err: disk.ErrFull})
 		}
-		node.Engine.mutex.Unlock()
+		node.mutex.Unlock()
 		openScriptedSession(t, node, partner)
 	})
 }
