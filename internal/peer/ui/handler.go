@@ -33,6 +33,7 @@ func newHandler(a *api, token string) http.Handler {
 	routes := page.NewRoutes(assets, "index.html")
 	routes.Handle("POST /api/", requireToken(token, methods))
 	routes.HandleFunc("GET /", a.member.servePlayer)
+	routes.HandleFunc("POST /", a.member.servePlayer)
 	return page.Guard{}.Protect(routes)
 }
 

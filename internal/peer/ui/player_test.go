@@ -60,6 +60,11 @@ func TestPlayerNeedsItsTokenAndKeepsItsAddressAcrossRestarts(t *testing.T) {
 	checkPlayer := func(t *testing.T) {
 		checkResponse(t, playerURL, http.StatusOK, "<video")
 		checkResponse(t, playerURL[:len(playerURL)-2]+"/status.json", http.StatusNotFound, "")
+		response, err := (&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}).Post(playerURL+"skipped?first=0&last=0", "", nil)
+		requireSuccess(t, err)
+		if response.Body.Close(); response.StatusCode/100 != 2 {
+			t.Errorf("POST skipped: actual %s, expected success", response.Status)
+		}
 	}
 	t.Run("first start", func(t *testing.T) {
 		playerURL = startPlayer(t, config)
