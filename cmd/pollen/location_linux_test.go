@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"pollen/internal/peer"
+	"pollen/internal/peer/autostart"
 	"pollen/internal/peer/ui"
 	"pollen/internal/platform/page/pagetest"
 )
@@ -49,6 +50,15 @@ func TestInvitationOfAnotherOrganizerKeepsTheUnfinishedDownload(t *testing.T) {
 	stateDirectory, err := ui.FindStateDirectory()
 	requireNoError(t, err)
 	expected := first.waitForStatus(stateDirectory, func(status peer.Status) bool { return status.HeldBytes > 500_000 }).HeldBytes
+
+	first.waitUntil("start at login is on", autostart.IsEnabled)
+	requireNoError(t, autostart.Disable())
+	browser.WaitUntil(`!document.querySelector("#autostart").checked`)
+	defer func() {
+		if autostart.IsEnabled() {
+			t.Error("a change of the invitation enabled start at login")
+		}
+	}()
 
 	t.Log("the page suggests another location, and refuses the current one")
 	browser.Click("#change")

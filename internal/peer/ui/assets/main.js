@@ -32,6 +32,9 @@ async function refreshStatus() {
   if (isChanged("no_port_search")) getElement("port-search").checked = !settings.no_port_search;
   if (isChanged("output_directory")) getElement("directory").value = settings.output_directory;
   getElement("cancel").hidden = false;
+  // Only the first invitation sets start at login. It is a setting from then on.
+  getElement("setup-option").hidden = true;
+  getElement("setup-autostart").checked = false;
   renderProgress(status);
   showView("progress");
   const { state, version, held_bytes, finished_files, skipped_files, taken_down_files, embargo, packs } = status.peer;
