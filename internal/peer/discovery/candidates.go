@@ -22,6 +22,8 @@ const (
 	candidatePollInterval = 250 * time.Millisecond
 	// lateAnswerDelay is the wait for a coordinator after which the address book is used meanwhile.
 	lateAnswerDelay = time.Second
+	// unlimitedAge is the result of requestIntroductions while no coordinator answers.
+	unlimitedAge time.Duration = math.MaxInt64
 )
 
 // candidateQueue holds the introduced members of one content that have not been tried.
@@ -121,7 +123,8 @@ func (s *Service) takeFromQueue(queue *candidateQueue, selection selection) (wir
 }
 
 // takeFromAddressBook selects from the members in the address book that were
-// seen within maximumAge, the recent ones first.
+// seen within maximumAge, the recent ones first. In an outage nobody tells who has gone
+// on to a new pack, version or stream, so the members of other contents follow.
 func (s *Service) takeFromAddressBook(selection selection, maximumAge time.Duration) (wire.Contact, bool) {
 	requester, now := selection.self, time.Now()
 	if selection.content == selection.report.Stream {
@@ -129,12 +132,17 @@ func (s *Service) takeFromAddressBook(selection selection, maximumAge time.Durat
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, ageLimit := range []time.Duration{match.ComputeCandidateLifetime(now.Sub(s.started)), maximumAge} {
+	isRecent := func(ageLimit time.Duration) func(*bookEntry) bool {
+		return func(entry *bookEntry) bool {
+			return now.Sub(entry.lastSeen) <= ageLimit && entry.tradesContent(selection.content)
+		}
+	}
+	isInOutage := func(*bookEntry) bool { return maximumAge == unlimitedAge }
+	for _, isAccepted := range []func(*bookEntry) bool{isRecent(match.ComputeCandidateLifetime(now.Sub(s.started))), isRecent(maximumAge), isInOutage} {
 		candidate, found := s.book.matcher.PickCandidate(requester, func(member identity.MemberID) bool {
 			entry := s.book.entries[member]
 			needsSignal := entry.contact.Route.Reachability != wire.Public && !requester.Route.SharesRouter(entry.contact.Route)
-			return now.Sub(entry.lastSeen) > ageLimit || !selection.isEligible(member) || !entry.tradesContent(selection.content) ||
-				(needsSignal && len(s.listSignalPathsLocked(member)) == 0)
+			return !isAccepted(entry) || !selection.isEligible(member) || (needsSignal && len(s.listSignalPathsLocked(member)) == 0)
 		})
 		if found {
 			return beginAttempt(s.book.entries[candidate.Member]), true
@@ -162,7 +170,7 @@ func (s *Service) requestIntroductions(queue *candidateQueue, selection selectio
 	}
 	switch isPending := !queue.requested.IsZero(); {
 	case session == nil || (isPending && time.Since(queue.requested) >= lateAnswerDelay):
-		maximumAge = math.MaxInt64
+		maximumAge = unlimitedAge
 	case !isPending && queue.limiter.Limit() < rate.Every(lateAnswerDelay):
 		maximumAge = match.ComputeCandidateLifetime(time.Since(s.started))
 	}

@@ -117,6 +117,21 @@ func TestOutageBeforeTheFirstIntroduction(t *testing.T) {
 	member.expectConnection(1)
 }
 
+func TestNewContentFindsFormerPartnersDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	cluster := coordinatortest.StartCluster(t, 1)
+	member := startMembers(t, cluster, 2)[0]
+	member.expectConnection(2)
+	cluster.Stop(0)
+	ctx, cancel := context.WithTimeout(t.Context(), coordinatortest.Timeout)
+	defer cancel()
+	conn, err := member.Connect(ctx, packContent+1, func(identity.MemberID) bool { return false })
+	if err != nil {
+		t.Fatalf("Connect = %v, expected a connection to the partner of the former content", err)
+	}
+	conn.Close()
+}
+
 func TestRestartDuringAnOutageUsesTheSavedState(t *testing.T) {
 	t.Parallel()
 	cluster := coordinatortest.StartCluster(t, 1)
