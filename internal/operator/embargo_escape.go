@@ -29,9 +29,7 @@ func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.P
 		if other.otherPack != nil {
 			other.otherPack.compareSource(other, p)
 		}
-		if leftFiles[other] = listAbsentFiles(other.selectFiles(p.previous), p.files); !other.hasEnded {
-			newCuts[other] = p.findPossibleNewCuts(other)
-		}
+		leftFiles[other], newCuts[other] = listAbsentFiles(other.selectFiles(p.previous), p.files), p.findPossibleNewCuts(other)
 	}
 	mayRepeatLostVersion, unknownNumber := report.IsPreviousUnknown && report.Header.MayDifferOnlyInPadding(report.Previous, p.files), 0
 	for file, own := range p.newFiles {
@@ -58,7 +56,7 @@ func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.P
 			case other.hasEnded && !isBelowOwn && other.matches(file):
 				reason = "may be unreleased, as no server answers, and has the pattern of"
 			case isIdentified:
-			case own == nil && other.otherPack.mayInclude(file):
+			case own == nil && other.otherPack.mayInclude(file), own.mayOpenBefore(other) && other.otherPack.mayIncludeEncrypted(file):
 				reason = fmt.Sprintf("may be a file of pack %q, which this pack resembles, and which is under", other.Pack)
 			case own == nil && p.hiddenDirectories[hiddenDirectory] == other:
 				reason = fmt.Sprintf("is in the directory %q, whose name and files are under", hiddenDirectory)
@@ -66,7 +64,7 @@ func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.P
 				reason = fmt.Sprintf("may be %q, which leaves", leftFiles[other][0].Path)
 			case newCuts[other][file.Path] != "":
 				reason = fmt.Sprintf("may be a new cut of %q, which was withdrawn without a successor from", newCuts[other][file.Path])
-			case own != nil && !own.hasEnded && other.pattern == "" && !report.IsPreviousUnknown && other.Digests != nil:
+			case own != nil && !own.hasEnded && !own.mayOpenBefore(other) && other.pattern == "" && !report.IsPreviousUnknown && other.Digests != nil:
 				// Only its contents could link this file to another pack, and Digests has those of the lost records too.
 			case other.hasUnknownFiles && mayBeLost && isNamed:
 				reason = "may be a file, which only a lost pack record lists, of"

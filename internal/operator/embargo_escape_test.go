@@ -208,6 +208,7 @@ func recoverWithoutRecord(t *testing.T) *Directory {
 func TestFileUnderANewEmbargoIsAnEscapeFromALostRecord(t *testing.T) {
 	expectEscapes(t, recoverWithoutRecord(t), PackOptions{Name: "Day 2", Embargoes: []string{"*"}}, sourceFiles{"copy": "A"}, "copy")
 	expectEscapes(t, recoverWithoutRecord(t), PackOptions{Name: "Day 3", Embargoes: []string{"*"}, ReleaseTime: distantTime}, sourceFiles{"scheduled": "A"}, "scheduled")
+	expectEscapes(t, recoverWithoutRecord(t), PackOptions{Name: "Day 3", Embargoes: []string{"*"}, ReleaseTime: distantTime}, sourceFiles{"scheduled": "E"}, "scheduled")
 	expectEscapes(t, recoverWithoutRecord(t), PackOptions{Name: "Day 1", Embargoes: []string{"*"}}, sourceFiles{"Dune": "new cut"}, "Dune")
 }
 
@@ -268,4 +269,53 @@ func TestProgrammeIsNoFilmIfItIsTheLargestFileOfAnEmbargo(t *testing.T) {
 	publishFiles(t, directory, PackOptions{Name: "Day 3", Embargoes: []string{"*", "Tide"}}, sourceFiles{"Tide": generateFilm(1), "programme": "3", "logo": "logo"})
 	publishFiles(t, directory, PackOptions{Name: "Day 4", Embargoes: []string{"*"}}, sourceFiles{"programme": "4"})
 	expectEscapes(t, directory, PackOptions{Name: "Day 5"}, sourceFiles{"Moth": generateFilm(2), "programme": "5", "logo": "logo"})
+}
+
+func TestFilmWithItsOwnPatternIdentifiesAMistypedPack(t *testing.T) {
+	for seed, expected := range map[byte][]string{1: {"winners"}, 2: {"Tide", "winners"}} {
+		directory := initDirectory(t)
+		publishFiles(t, directory, PackOptions{Name: "Day 3", Embargoes: []string{"*", "Tide"}}, sourceFiles{"Tide": generateFilm(1), "winners": "1"})
+		expectEscapes(t, directory, PackOptions{Name: "Dat 3"}, sourceFiles{"Tide": generateFilm(seed), "winners": "2"}, expected...)
+	}
+}
+
+func newScheduledPack(name string, releaseTime time.Time) PackOptions {
+	return PackOptions{Name: name, Embargoes: []string{"*"}, ReleaseTime: releaseTime}
+}
+
+func TestEarlierReleaseOfAMistypedPackIsAnEscape(t *testing.T) {
+	for name, test := range map[string]struct {
+		target   PackOptions
+		filmPath string
+		expected []string
+	}{
+		"similar name":     {newScheduledPack("Day5", distantTime), "Moth", []string{"Moth", "programme"}},
+		"same directory":   {newScheduledPack("Dat 5", distantTime), "Moth", []string{"Moth"}},
+		"reused directory": {newScheduledPack("Day 3", distantTime), "Tide", nil},
+		"later release":    {newScheduledPack("Day 6", distantTime.Add(2*time.Hour)), "Moth", nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory, source := initDirectory(t), t.TempDir()
+			publishFilm := func(target PackOptions, filmPath string, seed byte) (escapes []string) {
+				requireNoError(t, os.WriteFile(filepath.Join(source, filmPath), []byte(generateFilm(seed)), 0o600))
+				requireNoError(t, os.WriteFile(filepath.Join(source, "programme"), []byte{seed}, 0o600))
+				_, err := directory.PublishPack(t.Context(), target, source, manifest.BuildOptions{Review: func(report *manifest.Report) error {
+					escapes = listEscapePaths(report)
+					return nil
+				}})
+				requireNoError(t, err)
+				requireNoError(t, os.Remove(filepath.Join(source, filmPath)))
+				return escapes
+			}
+			publishFilm(newScheduledPack("Day 5", distantTime.Add(time.Hour)), "Moth", 1)
+			if actual := publishFilm(test.target, test.filmPath, 2); !slices.Equal(actual, test.expected) {
+				t.Errorf("actual escapes %q, expected %q", actual, test.expected)
+			}
+		})
+	}
+}
+
+// This is an expected failure: journal/bug-lost-record-blocks-new-hold.md.
+func TestKnownIssueLostRecordBlocksAnUnrelatedScheduledPack(t *testing.T) {
+	expectEscapes(t, recoverWithoutRecord(t), newScheduledPack("Day 2", distantTime), sourceFiles{"Moth": "B"}, "Moth")
 }

@@ -30,13 +30,19 @@ type embargoedPack struct {
 // compareSource takes the plan of the new version.
 func (e *embargoedPack) compareSource(planned *plannedEmbargo, plan *embargoPlan) {
 	table, repeatedCount, hasLargeFile := e.source.Table(), 0, false
-	encrypted, isLargeDigest := planned.selectFiles(table), map[manifest.Digest]bool{}
+	encrypted, isLargeDigest, isLargePath := planned.selectFiles(table), map[manifest.Digest]bool{}, map[string]bool{}
 	e.largestSize, e.encryptedFiles = findLargestSize(encrypted), map[string]manifest.File{}
+	for _, file := range encrypted {
+		e.encryptedFiles[manifest.FoldPath(file.Path)] = file
+	}
 	if e.pattern == "*" { // The films may have patterns of their own.
 		e.largestSize = findLargestSize(table.Files)
+		encrypted = slices.DeleteFunc(slices.Clone(table.Files), func(file manifest.File) bool { return file.Encryption == nil })
 	}
 	for _, file := range encrypted {
-		e.encryptedFiles[manifest.FoldPath(file.Path)], isLargeDigest[file.Digest] = file, isComparableSize(file.Size, e.largestSize)
+		if isComparableSize(file.Size, e.largestSize) {
+			isLargeDigest[file.Digest], isLargePath[manifest.FoldPath(file.Path)] = true, true
+		}
 	}
 	largestNewSize := findLargestSize(plan.files)
 	for _, file := range plan.files {
@@ -46,7 +52,7 @@ func (e *embargoedPack) compareSource(planned *plannedEmbargo, plan *embargoPlan
 		// A path is no evidence of a mistyped name if its file is encrypted, corrects one from the same source directory, or is a small document.
 		own, isNew := plan.newFiles[file]
 		isSuspect := isNew && own == nil && (!plan.hasPreviousDirectory || plan.findFormer(file).Path == "") && mayBeFilm(file, largestNewSize)
-		hasLargeFile = hasLargeFile || isLargeDigest[file.Digest] || isSuspect && isLargeDigest[e.encryptedFiles[manifest.FoldPath(file.Path)].Digest]
+		hasLargeFile = hasLargeFile || isLargeDigest[file.Digest] || isSuspect && isLargePath[manifest.FoldPath(file.Path)]
 	}
 	e.isRepeated = 2*repeatedCount > len(table.Files) || isSameDirectory(e.source.Directory(), plan.sourceDirectory)
 	e.isSimilar, e.hasSharedFile = e.isRepeated || e.hasSimilarName || hasLargeFile, repeatedCount > 0 || planned.isUsed
@@ -66,6 +72,11 @@ func (e *embargoedPack) mayInclude(file manifest.File) bool {
 	return e.isSimilar || e.hasSharedFile && !isAuxiliary
 }
 
+// mayIncludeEncrypted is mayInclude for a file under another embargo. A source directory that is reused for other films is no evidence.
+func (e *embargoedPack) mayIncludeEncrypted(file manifest.File) bool {
+	return e.mayInclude(file) && (e.hasSimilarName || e.isRepeated && isComparableSize(e.encryptedFiles[manifest.FoldPath(file.Path)].Size, e.largestSize))
+}
+
 func findLargestSize(files []manifest.File) (size int64) {
 	for _, file := range files {
 		size = max(size, file.Size)
@@ -79,8 +90,17 @@ func isComparableSize(size, referenceSize int64) bool { return size > 0 && 4*siz
 // mayBeFilm reports whether file is comparable to largestSize, or has the extension of video, audio, subtitles or an archive.
 func mayBeFilm(file manifest.File, largestSize int64) bool {
 	const extensions = ".3gp .avi .flv .m2ts .m4v .mkv .mov .mp4 .mpeg .mpg .mts .mxf .ogv .ts .vob .webm .wmv " +
-		".aac .ac3 .flac .m4a .mka .mp3 .ogg .opus .wav .ass .srt .ssa .stl .sub .ttml .vtt .7z .iso .rar .tar .zip"
-	return isComparableSize(file.Size, largestSize) || slices.Contains(strings.Fields(extensions), strings.ToLower(path.Ext(file.Path)))
+		".aac .ac3 .flac .m4a .mka .mp3 .ogg .opus .wav .7z .iso .rar .tar .zip"
+	return isComparableSize(file.Size, largestSize) || hasExtension(file, extensions) || isSubtitleFile(file)
+}
+
+func isSubtitleFile(file manifest.File) bool {
+	return hasExtension(file, ".ass .srt .ssa .stl .sub .ttml .vtt")
+}
+
+// hasExtension takes space-separated extensions in lower case.
+func hasExtension(file manifest.File, extensions string) bool {
+	return slices.Contains(strings.Fields(extensions), strings.ToLower(path.Ext(file.Path)))
 }
 
 // isSimilarName reports whether two names have the same letters and digits, in any letter case.

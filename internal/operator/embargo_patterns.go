@@ -42,6 +42,11 @@ func matchesPattern(file manifest.File, pattern string) bool {
 	return pattern != "" && manifest.RankFiles([]manifest.File{file}, []string{pattern})[0] == 0
 }
 
+// mayOpenBefore reports whether e, which may be nil, has a release time, and other has no earlier one.
+func (e *plannedEmbargo) mayOpenBefore(other *plannedEmbargo) bool {
+	return e != nil && e.Time != 0 && (other.Time == 0 || e.Time <= other.Time)
+}
+
 // encrypts reports whether file is published under e.
 func (e *plannedEmbargo) encrypts(file manifest.File) bool {
 	return file.Encryption != nil && file.Encryption.Embargo == e.ID
@@ -175,5 +180,6 @@ func (d *Directory) setFirstReleaseTime(next *catalog.Catalog, planned *plannedE
 			planned.number, planned.pattern, describeReleaseTime(planned.Time))
 	}
 	setReleaseTime(next, planned.number-1, at)
+	planned.Time = next.Embargoes[planned.number-1].Time
 	return nil
 }
