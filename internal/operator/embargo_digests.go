@@ -11,20 +11,28 @@ import (
 const maxEmbargoDigestCount = 512
 
 // recordEmbargoDigests adds the encrypted files of source to their embargoes, unless next already has that version. An embargo whose
-// list is unknown gets none, and one loses it if it is released or would exceed maxEmbargoDigestCount.
+// list is unknown gets none, and one loses it if it would exceed maxEmbargoDigestCount. Unreleased embargoes take precedence.
 func recordEmbargoDigests(next *catalog.Catalog, embargoes embargoList, source *manifest.Source) {
 	if _, isUnchanged := next.FindContent(source.Header().ContentID()); isUnchanged {
 		return
 	}
 	next.Embargoes = slices.Clone(next.Embargoes)
 	remainingCount := maxEmbargoDigestCount
+	var unreleased, released embargoList
 	for _, planned := range slices.Backward(embargoes) {
+		if planned.isReleased {
+			released = append(released, planned)
+		} else {
+			unreleased = append(unreleased, planned)
+		}
+	}
+	for _, planned := range slices.Concat(unreleased, released) {
 		digests := slices.Clone(planned.Digests)
 		for _, file := range planned.selectFiles(source.Table()) {
 			digests = append(digests, file.PublicDigest())
 		}
 		digests = slices.Compact(slices.Sorted(slices.Values(digests)))
-		if planned.isReleased || planned.Digests == nil && !planned.isNew || len(digests) > remainingCount {
+		if planned.Digests == nil && !planned.isNew || len(digests) > remainingCount {
 			digests = nil
 		}
 		next.Embargoes[planned.number-1].Digests = digests

@@ -23,10 +23,7 @@ func TestMergeUnitesTheDigestsOfAnEmbargo(t *testing.T) {
 		recovered := recoverCopy(t, original, 0)
 		if areOmitted { // An earlier release signs without them too.
 			expected = []string{"Moth", "copy"}
-			requireNoError(t, original.updateCatalog(func(next *catalog.Catalog) error {
-				omitEmbargoDigests(next)
-				return nil
-			}))
+			signWithoutDigests(t, original)
 		}
 		publishFiles(t, original, PackOptions{Name: "Day 1"}, sourceFiles{"Dune": "second cut"})
 		publishFiles(t, original, PackOptions{Name: "Day 1"}, sourceFiles{"Dune": "third cut"})
@@ -47,9 +44,58 @@ func TestEmbargoHasAllOfItsDigestsOrNone(t *testing.T) {
 		files[strconv.Itoa(index)] = strconv.Itoa(index)
 	}
 	publishFiles(t, directory, newHeldPack("Stills"), files)
-	for index, expectedCount := range []int{0, 1, 0} {
-		if count := len(directory.Catalog().Embargoes[index].Digests); count != expectedCount {
-			t.Errorf("embargo %d has %d digests, expected %d", index+1, count, expectedCount)
+	expectCounts := func(expectedCounts ...int) {
+		t.Helper()
+		for index, expectedCount := range expectedCounts {
+			if count := len(directory.Catalog().Embargoes[index].Digests); count != expectedCount {
+				t.Errorf("embargo %d has %d digests, expected %d", index+1, count, expectedCount)
+			}
 		}
 	}
+	expectCounts(1, 1, 0)
+	delete(files, "0")
+	publishFiles(t, directory, newHeldPack("Posters"), files)
+	expectCounts(0, 1, 0, maxEmbargoDigestCount-1)
+}
+
+func TestReleasedFilmKeepsItsKeyAfterALostCorrection(t *testing.T) {
+	film := generateContents(1, 3_000_001)
+	for name, test := range map[string]struct {
+		areDigestsOmitted, isReleasedFirst bool
+		expectedPaths                      string
+	}{
+		"before the release": {expectedPaths: "Day 3/A.srt Day 3/Tide"},
+		"without digests":    {areDigestsOmitted: true, expectedPaths: "Day 3/A.srt Day 3/Tide"},
+		"after the release":  {isReleasedFirst: true, expectedPaths: "Day 3/Tide"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			original, target, files := initDirectory(t), PackOptions{Name: "Day 3"}, sourceFiles{"A.srt": "corrected text", "Tide": film}
+			backup := copyDirectory(t, original)
+			publishFiles(t, original, newHeldPack("Day 3"), sourceFiles{"A.srt": "text", "Tide": film})
+			publishFiles(t, original, newHeldPack("Day 5"), sourceFiles{"Moth": "film"})
+			if test.isReleasedFirst {
+				requireNoError(t, original.ReleaseEmbargo(1))
+			}
+			publishFiles(t, original, target, files)
+			requireNoError(t, original.ReleaseEmbargo(1))
+			if test.areDigestsOmitted {
+				signWithoutDigests(t, original)
+			}
+			recoverFrom(t, backup, original)
+			report, err := publishEmbargoed(t, backup, target, files)
+			requireNoError(t, err)
+			if unnamed := ListUnnamedEscapes(report.Escapes, []string{"."}); len(unnamed) > 0 {
+				t.Errorf("actual unnamed escapes %v, expected none", unnamed)
+			}
+			expectEmbargoes(t, backup, PackOptions{Name: "Day 5"}, sourceFiles{"Moth": "film"}, test.expectedPaths, "Day 5/Moth")
+		})
+	}
+}
+
+func signWithoutDigests(t *testing.T, directory *Directory) {
+	t.Helper()
+	requireNoError(t, directory.updateCatalog(func(next *catalog.Catalog) error {
+		omitEmbargoDigests(next)
+		return nil
+	}))
 }

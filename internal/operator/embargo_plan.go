@@ -50,6 +50,8 @@ type embargoPlan struct {
 	// newFiles has the embargo, or nil, of each file that is added or changed.
 	newFiles  map[manifest.File]*plannedEmbargo
 	takenDown []manifest.Digest
+	// rebuiltTable is empty, or may differ only in padding from the previous version, whose record is lost.
+	rebuiltTable *manifest.Table
 }
 
 // buildVersion is manifest.Build with each file under its embargo. options has the pack's stored versions.
@@ -59,15 +61,21 @@ func (d *Directory) buildVersion(ctx context.Context, embargoes embargoList, sou
 	}
 	plan := d.planEmbargoes(embargoes, sourceDirectory, options)
 	if options.Previous == nil && options.PreviousHeader != nil {
-		options.Previous = plan.rebuildPrevious(ctx, options)
-		plan = d.planEmbargoes(embargoes, sourceDirectory, options)
+		switch rebuilt := plan.rebuildPrevious(ctx, options); {
+		case rebuilt == nil:
+		case rebuilt.Header().Root == options.PreviousHeader.Root:
+			options.Previous = rebuilt
+			plan = d.planEmbargoes(embargoes, sourceDirectory, options)
+		case rebuilt.Header().MayDifferOnlyInPadding(*options.PreviousHeader, rebuilt.Table().Files):
+			plan.rebuiltTable = rebuilt.Table()
+		}
 	}
 	return manifest.Build(ctx, sourceDirectory, plan.applyTo(options))
 }
 
 func (d *Directory) planEmbargoes(embargoes embargoList, sourceDirectory string, options manifest.BuildOptions) *embargoPlan {
 	plan := &embargoPlan{
-		embargoes: embargoes, previous: new(manifest.Table), earlier: options.Earlier, sourceDirectory: sourceDirectory,
+		embargoes: embargoes, previous: new(manifest.Table), rebuiltTable: new(manifest.Table), earlier: options.Earlier, sourceDirectory: sourceDirectory,
 		lastFiles: map[string]manifest.File{}, hasSizeWithoutDigest: map[int64]bool{}, isInOtherPack: map[manifest.Digest]bool{},
 		isPublished: map[manifest.Digest]bool{}, isInAnyPack: map[manifest.Digest]bool{}, isReadable: map[manifest.Digest]bool{},
 		hiddenDirectories: map[string]*plannedEmbargo{}, newFiles: map[manifest.File]*plannedEmbargo{}, isConcealed: map[manifest.Digest]bool{},
@@ -105,6 +113,8 @@ func (d *Directory) planEmbargoes(embargoes embargoList, sourceDirectory string,
 		plan.previous, plan.hasPreviousDirectory = options.Previous.Table(), isSameDirectory(options.Previous.Directory(), sourceDirectory)
 		addDigests(plan.isPublished, options.Previous)
 		addVersion(options.Previous, true)
+	} else {
+		plan.addReleasedDigests()
 	}
 	isLost := map[string]bool{}
 	for _, pack := range d.Catalog().ListPacks() {
@@ -118,6 +128,25 @@ func (d *Directory) planEmbargoes(embargoes embargoList, sourceDirectory string,
 	}
 	plan.findHiddenDirectories()
 	return plan
+}
+
+// addReleasedDigests counts the contents of the pack's released embargoes as published, in place of its lost record.
+func (p *embargoPlan) addReleasedDigests() {
+	for _, planned := range p.embargoes {
+		if planned.isReleased && planned.pattern != "" {
+			for _, digest := range planned.Digests {
+				p.isPublished[digest] = true
+			}
+		}
+	}
+}
+
+// findRebuiltEmbargo returns the released embargo without Digests that file has in rebuiltTable, or nil. Its key keeps the pieces that members have.
+func (p *embargoPlan) findRebuiltEmbargo(file manifest.File) *plannedEmbargo {
+	rebuilt := findFileAt(p.rebuiltTable, file.Path)
+	return p.embargoes.findEmbargo(func(e *plannedEmbargo) bool {
+		return e.isReleased && e.Digests == nil && e.encrypts(rebuilt) && !p.evadesTakedown(file.Digest, e)
+	})
 }
 
 // addStoredTable takes the tables of the published pack, oldest first.
@@ -165,7 +194,7 @@ func (p *embargoPlan) findHiddenDirectory(entryPath string) string {
 	return ""
 }
 
-// rebuildPrevious returns the version whose record is lost if sourceDirectory still has its files, or nil. It is
+// rebuildPrevious returns sourceDirectory under the embargoes of the version whose record is lost, or nil. It is
 // needed only if the embargoes in force are no longer those of that version, since Build would otherwise give its root.
 func (p *embargoPlan) rebuildPrevious(ctx context.Context, options manifest.BuildOptions) *manifest.Source {
 	if p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return e.isNew || e.hasEnded && e.pattern != "" }) == nil {
@@ -183,7 +212,7 @@ func (p *embargoPlan) rebuildPrevious(ctx context.Context, options manifest.Buil
 		return &selected.key, nil
 	}
 	source, err := manifest.Build(ctx, p.sourceDirectory, options)
-	if err != nil || source.Header().Root != options.PreviousHeader.Root { // The next build reports a lasting error.
+	if err != nil { // The next build reports a lasting error.
 		return nil
 	}
 	return source
@@ -298,6 +327,7 @@ func (p *embargoPlan) selectKey(file manifest.File) (*embargo.Key, error) {
 			return nil, err
 		}
 		p.newFiles[file] = selected
+		selected = cmp.Or(selected, p.findRebuiltEmbargo(file)) // For listEscapes, the file stays clear.
 	} else if matched != nil && matched.isNew {
 		if selected != nil && !selected.hasEnded {
 			return nil, fmt.Errorf("members have %q under another embargo, whose key opens it; postpone that release, or narrow the pattern", file.Path)
