@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"strconv"
 	"strings"
 	"time"
@@ -42,7 +43,7 @@ the embargoes.`,
 				return err
 			}
 			if len(arguments) == 1 {
-				return printEmbargoes(command, directory, func(catalog.Embargo) bool { return true })
+				return printAllEmbargoes(command, directory)
 			}
 			number, err := strconv.Atoi(strings.TrimSpace(arguments[1]))
 			if err != nil {
@@ -115,6 +116,15 @@ func deliverToServers(command *cobra.Command, directory *operator.Directory, doc
 		}
 	}
 	return silent, len(results), err
+}
+
+func printAllEmbargoes(command *cobra.Command, directory *operator.Directory) error {
+	err := printEmbargoes(command, directory, func(catalog.Embargo) bool { return true })
+	if errors.Is(err, fs.ErrNotExist) {
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: the files of a pack whose record is lost are not listed until you publish it again: %v\n", err)
+		return nil
+	}
+	return err
 }
 
 func printEmbargo(command *cobra.Command, directory *operator.Directory, id embargo.ID) {

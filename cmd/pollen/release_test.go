@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/demo"
 	"pollen/internal/testbed/localswarm"
@@ -93,4 +95,57 @@ func TestReleaseSucceedsIfItsTimePassesWhileItRuns(t *testing.T) {
 	})()
 	requireNoError(t, scheduleRelease(command, directory, 1, time.Now().Add(-2*time.Second)))
 	swarm.waitUntil("the member is complete", func() bool { return member.ReadStatus().IsComplete() })
+}
+
+func TestReleaseListsEmbargoesWithoutAPackRecord(t *testing.T) {
+	t.Parallel()
+	path := startTestSwarm(t, 1e5, 1).Operator.Path
+	for _, name := range []string{"Day 3", "Day 5"} {
+		source := t.TempDir()
+		requireNoError(t, os.WriteFile(filepath.Join(source, "film.mp4"), []byte(name), 0o644))
+		runCommand(t, exitSuccess, "publish", path, source, "--pack", name, "--embargo", "*")
+	}
+	requireNoError(t, os.Remove(filepath.Join(path, "packs", "2.pack")))
+	output := runCommand(t, exitSuccess, "release", path)
+	for _, expected := range []string{"Embargo 1: held", "Day 5/film.mp4", "record is lost"} {
+		assertContains(t, output, expected)
+	}
+}
+
+// This is an expected failure: journal/bug-removal-does-not-follow-exchange-with-embargo.md.
+func TestKnownIssueReleaseDuringAMoveBetweenEmbargoesUndoesARemoval(t *testing.T) {
+	t.Parallel()
+	swarm, source := startTestSwarm(t, 1e5, 1), t.TempDir()
+	path, member := swarm.Operator.Path, swarm.Members[0]
+	waitForFile := func(name string, isExpected bool) {
+		swarm.waitUntil(fmt.Sprintf("the existence of %q is %t", name, isExpected), func() bool {
+			_, err := os.Stat(filepath.Join(member.OutputDirectory, "Day 3", name))
+			return (err == nil) == isExpected
+		})
+	}
+	for _, name := range []string{"A", "B"} {
+		requireNoError(t, os.WriteFile(filepath.Join(source, name), []byte("film "+name), 0o644))
+	}
+	runCommand(t, exitSuccess, "publish", path, source, "--pack", "Day 3", "--embargo", "A*", "--embargo", "B*")
+	swarm.startMembers(swarm.Members)
+	swarm.waitUntil("the member is preloaded", func() bool { return member.ReadStatus().IsPreloaded() })
+	requireNoError(t, os.Rename(filepath.Join(source, "A"), filepath.Join(source, "B2")))
+	directory, err := operator.OpenLocked(t.Context(), path)
+	requireNoError(t, err)
+	releaseAndRemove := func(*manifest.Report) error {
+		runCommand(t, exitSuccess, "release", path, "1", "--yes")
+		waitForFile("A", true)
+		runCommand(t, exitSuccess, "files", "remove", member.OutputDirectory, "Day 3/A")
+		waitForFile("A", false)
+		return nil
+	}
+	options := manifest.BuildOptions{Published: time.Now(), Deadline: time.Now().Add(time.Hour), Review: releaseAndRemove}
+	_, err = directory.PublishPack(t.Context(), operator.PackOptions{Name: "Day 3"}, source, options)
+	requireNoError(t, errors.Join(err, directory.Close()))
+	swarm.waitUntil("the member has preloaded the correction", func() bool {
+		status := member.ReadStatus()
+		return status.Version == directory.Catalog().NewestVersion() && status.IsPreloaded()
+	})
+	runCommand(t, exitSuccess, "release", path, "2", "--yes")
+	waitForFile("B2", true)
 }
