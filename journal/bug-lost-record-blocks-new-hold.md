@@ -6,4 +6,5 @@
 - **Failed attempt.** Exempting files under a held embargo let a copy of the lost pack's film through, and the release of the new hold opened it early. A model that tested recovery and wrote none of the code found that, and the change was undone.
 - **Fix.** The catalog has the concealed digest of everything that an embargo has had, and a merge unites these lists. An encrypted file of another pack is then judged by its contents, as it is with the record. A copy of a lost version's file is now named, where `--outside-embargo .` confirmed it before.
 - **Cost.** 9 bytes of the catalog for each, up to 512. An embargo without a list is refused as before: one beyond that limit, of a full catalog, or of a catalog that an earlier release has signed. Publishing the lost pack's unchanged files then restores the record.
-- **Test.** `TestLostRecordBlocksNoUnrelatedHeldPack`, `TestMergeUnitesTheDigestsOfAnEmbargo`, `TestEmbargoHasAllOfItsDigestsOrNone`, `TestFileUnderANewEmbargoIsAnEscapeFromALostRecord`
+- **Still open** for a pack that is scheduled no later than the lost one. Its files cannot be told from [new cuts under a mistyped name](bug-mistyped-pack-gets-earlier-release.md), and that leak is worse than the refusal.
+- **Test.** `TestKnownIssueLostRecordBlocksAnUnrelatedScheduledPack`, `TestLostRecordBlocksNoUnrelatedHeldPack`, `TestMergeUnitesTheDigestsOfAnEmbargo`, `TestEmbargoHasAllOfItsDigestsOrNone`, `TestFileUnderANewEmbargoIsAnEscapeFromALostRecord`

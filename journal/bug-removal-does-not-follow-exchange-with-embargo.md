@@ -19,4 +19,4 @@ under embargo, but counted only the releases that it knew of.
 **Limit.** A key can still be released after the correction is signed and before it arrives, or by a server that is cut off from those that answer. Matching the choices again at the release would delete a preloaded
 file at its premiere, which the store [avoids on purpose](../docs/manual/embargo.md#corrections-choices-and-takedowns).
 
-**Test.** `TestContentsOfAnOverdueEmbargoDoNotMoveToAnother`, `TestContentsMoveToAnotherEmbargoOnlyIfAServerAnswers`, and the history with the original check.
+**Test.** `TestContentsOfAnOverdueEmbargoDoNotMoveToAnother`, `TestContentsMoveToAnotherEmbargoOnlyIfAServerAnswers`, and the history with the original check. `TestKnownIssueReleaseDuringAMoveBetweenEmbargoesUndoesARemoval` shows the limit.
