@@ -5,4 +5,5 @@
 - **Cause.** [The earlier fix](bug-released-film-after-recovery.md) kept the keys only if they gave the signed root, and a correction has other padding.
 - **Fix.** The catalog keeps a released embargo's digests while there is room, and they decide which files keep its key. Without them, as in an earlier release's catalog, the pattern decides if the result may differ from the lost version only in padding.
 - **Cost.** 9 bytes of the catalog for each released file, within the same limit of 512. Without digests, a pack that was corrected after its release can still be fetched again.
-- **Test.** `TestReleasedFilmKeepsItsKeyAfterALostCorrection`
+- **Still open.** The command now works and the films stay in place, but the origin still sent four complete members 81.7 MB of an 80 MB pack. With a clear pack of 8 MB it sent 8.6 MB. The new version has no patch, so members probably trade until its file table arrives. No fix for that has been tried.
+- **Test.** `TestKnownIssueLostCorrectionIsRepublishedWithoutAPatch`, `TestReleasedFilmKeepsItsKeyAfterALostCorrection`
