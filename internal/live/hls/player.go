@@ -211,7 +211,7 @@ func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Reque
 				redirectToContainer(response, request, container)
 				return
 			}
-			serveBytes(response, request, "application/vnd.apple.mpegurl", []byte(playlist))
+			p.writePlaylist(response, request, playlist)
 			return
 		}
 		select {
@@ -225,6 +225,13 @@ func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Reque
 		http.Error(response, "no live segment is available yet", http.StatusServiceUnavailable)
 		return
 	}
+}
+
+func (p *Player) writePlaylist(response http.ResponseWriter, request *http.Request, playlist string) {
+	if isFFmpeg(request) && strings.HasSuffix(playlist, "#EXT-X-ENDLIST\n") {
+		p.window.recordFFmpegEnd()
+	}
+	serveBytes(response, request, "application/vnd.apple.mpegurl", []byte(playlist))
 }
 
 // getContainerName returns the value for containerParameter, or "" for a segment without media.

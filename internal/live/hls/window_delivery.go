@@ -41,8 +41,8 @@ type playerActivity struct {
 	hasFetched bool
 	// lastServed is the highest number that a player has fetched.
 	lastServed uint64
-	// isFFmpegReloading reports that ffmpeg's last playlist request used a persistent connection.
-	isFFmpegReloading bool
+	// canDetectNewFFmpeg reports that ffmpeg's last playlist request used a persistent connection, or got the end.
+	canDetectNewFFmpeg bool
 }
 
 func (w *Window) isPlayerOpenLocked() bool {
@@ -65,10 +65,17 @@ func (w *Window) recordRequest() {
 func (w *Window) recordFFmpegPlaylistRequest(isPersistent bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.player.isFFmpegReloading && !isPersistent {
+	if w.player.canDetectNewFFmpeg && !isPersistent {
 		w.player.hasFetched = false
 	}
-	w.player.isFFmpegReloading = isPersistent
+	w.player.canDetectNewFFmpeg = isPersistent
+}
+
+// recordFFmpegEnd records that ffmpeg got an ended playlist, which it never reloads.
+func (w *Window) recordFFmpegEnd() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.player.canDetectNewFFmpeg = true
 }
 
 // addWaitingRequests keeps a player open while its request waits for a segment.

@@ -79,6 +79,24 @@ func TestReopenedFFmpegLosesNoSegmentBeforeItsFirst(t *testing.T) {
 	}
 }
 
+func TestFFmpegReopenedAfterAnEndedPlaylistLosesNoSegmentBeforeItsFirst(t *testing.T) {
+	v := releaseThreeSegments(t)
+	openFFmpeg := func() {
+		request := httptest.NewRequest(http.MethodGet, "http://localhost/live.m3u8?container=ts", nil)
+		request.Close = true
+		request.Header.Set("User-Agent", "Lavf/59.27.100")
+		v.player.ServeHTTP(httptest.NewRecorder(), request)
+	}
+	v.window.End()
+	openFFmpeg()
+	v.deliverSegment(103, 9*time.Second)
+	v.checkCounts(4, 0)
+	openFFmpeg()
+	v.checkSegmentRequest(103, http.StatusOK)
+	v.runFor(8 * time.Second)
+	v.checkCounts(4, 0)
+}
+
 func TestSkipReportCountsEachSegmentOnce(t *testing.T) {
 	v := releaseThreeSegments(t)
 	for _, test := range []struct {
