@@ -42,8 +42,9 @@ const (
 
 	// recordVersion 1 ends after the log, and 2 after the partner's tag.
 	recordVersion = 3
-	// donorRecordVersion is followed by the key of a pack and a record of recordVersion. It is never sent.
+	// donorRecordVersion appends a PackKey of packKeySize bytes. It is never sent.
 	donorRecordVersion = 4
+	packKeySize        = 8
 
 	maxCounter   = 1 << 56
 	maxPieceSize = 1 << 30
@@ -183,27 +184,26 @@ func (a *Account) Encode() []byte {
 	if a.abandoned {
 		flags |= flagAbandoned
 	}
-	record := make([]byte, 0, 64+20*len(a.log))
-	if a.DonationPack() != UnknownPack {
-		record = wire.AppendUvarints(record, donorRecordVersion, uint64(a.donationPack))
-	}
-	record = wire.AppendUvarints(record,
+	record := wire.AppendUvarints(make([]byte, 0, 64+20*len(a.log)),
 		recordVersion, a.agreed, a.received, a.acknowledged, a.started, uint64(a.deliveredBytes),
 		a.lostPieces, uint64(a.lostBytes), a.partnerLostPieces, flags, uint64(len(a.log)))
 	for _, entry := range a.log {
 		record = wire.AppendUvarints(record,
 			uint64(entry.Content), uint64(entry.PieceSize), uint64(entry.DownloadPiece), uint64(entry.UploadPiece))
 	}
-	return wire.AppendUvarints(record, uint64(a.lossCount), a.partnerPosition.Run, a.partnerPosition.Sequence, a.partnerTag,
+	record = wire.AppendUvarints(record, uint64(a.lossCount), a.partnerPosition.Run, a.partnerPosition.Sequence, a.partnerTag,
 		uint64(a.donatedBytes), uint64(a.receivedDonationBytes))
+	if a.DonationPack() != UnknownPack {
+		record[0] = donorRecordVersion
+		record = binary.LittleEndian.AppendUint64(record, uint64(a.donationPack))
+	}
+	return record
 }
 
 // SplitRecord divides a stored record into its DonationPack and the part that a Handshake carries.
 func SplitRecord(record []byte) (donationPack PackKey, stated []byte) {
-	if len(record) > 0 && record[0] == donorRecordVersion {
-		if key, size := binary.Uvarint(record[1:]); size > 0 {
-			return PackKey(key), record[1+size:]
-		}
+	if end := len(record) - packKeySize; end > 0 && record[0] == donorRecordVersion {
+		return PackKey(binary.LittleEndian.Uint64(record[end:])), append([]byte{recordVersion}, record[1:end]...)
 	}
 	return UnknownPack, record
 }
