@@ -152,8 +152,6 @@ func ReadStatus(stateDirectory string) (Status, error) {
 	switch {
 	case err != nil:
 		return Status{}, err
-	case file.State == StateStopped:
-		return file.Status, nil
 	case !isRunning || time.Since(file.Time).Abs() > statusLifetime:
 		return markStopped(file.Status), nil
 	case file.Fingerprint != "" && !file.Fingerprint.Matches(disk.OS{}, stateDirectory):
@@ -190,6 +188,9 @@ func readStatusFile(stateDirectory string) (file statusFile, err error) {
 }
 
 func markStopped(status Status) Status {
+	if status.State == StateStopped {
+		return status // Its Cause is that of the stop.
+	}
 	status.State, status.Cause, status.Output = StateStopped, "", OutputStatus{}
 	for index := range status.Packs {
 		status.Packs[index].State = StateStopped
