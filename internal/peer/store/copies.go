@@ -93,6 +93,15 @@ func (f *CopyFinder) setUntrackedFiles(pack location, layouts []*layout, takedow
 	}
 }
 
+// syncEarlierDeletions is syncDeletions for the candidates and the untracked files. It must follow setUntrackedFiles.
+func (f *CopyFinder) syncEarlierDeletions() error {
+	paths := listTablePaths(f.untracked)
+	for _, candidate := range f.candidates {
+		paths = append(paths, candidate.Path)
+	}
+	return f.pack.syncDeletions(paths...)
+}
+
 // addKeptCandidates also adds an earlier cut of a taken-down file of layouts, if its table had no digest by which to list it.
 func (f *CopyFinder) addKeptCandidates(stored *version, layouts []*layout, takedowns Takedowns) {
 	findTakenDownPaths := sync.OnceValue(func() map[string]bool {

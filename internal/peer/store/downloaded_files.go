@@ -39,6 +39,13 @@ func (e fileEntry) isTakenDown(takedowns Takedowns) bool {
 	return hasDigest(takedowns.Digests, e.Digest) || e.PublicDigest != 0 && hasDigest(takedowns.Digests, e.PublicDigest)
 }
 
+func listTablePaths(entries []fileEntry) (paths []string) {
+	for _, entry := range entries {
+		paths = append(paths, entry.Path)
+	}
+	return paths
+}
+
 // hasSizeOf reports whether a regular file of entry.Size is at entry.Path.
 func (l location) hasSizeOf(entry fileEntry) bool {
 	exists, _ := l.isFileAt(entry.Path) // false after an error
@@ -191,6 +198,7 @@ func (p *pack) saveDownloadedFiles() {
 		return
 	}
 	listed, files := p.finished.Clone(), make([]fileEntry, 0, p.finished.Count())
+	var absentPaths []string
 	for _, entry := range stored.Files {
 		switch index, exists := p.findFile(entry.Path); {
 		case exists && p.finished.Has(index):
@@ -200,7 +208,12 @@ func (p *pack) saveDownloadedFiles() {
 			}
 		case p.hasSizeOf(entry):
 			files = append(files, entry)
+		default:
+			absentPaths = append(absentPaths, entry.Path)
 		}
+	}
+	if p.syncDeletions(absentPaths...) != nil {
+		return
 	}
 	for index := range listed.All() {
 		if file := p.table.Files[index]; file.Digest != 0 && !file.IsListedIn(imported.Digests) {

@@ -141,6 +141,24 @@ func (l location) syncDirectories(directories []string, workerCount int) error {
 	})
 }
 
+// syncDeletions makes it durable that files have left tablePaths, since a killed process may have deleted or renamed
+// them without syncing. It skips the directories that are absent, or that no process of this user can have changed.
+func (l location) syncDeletions(tablePaths ...string) error {
+	var directories []string
+	for _, tablePath := range tablePaths {
+		directories = append(append(directories, "."), addAncestors([]string{path.Dir(tablePath)})...)
+	}
+	for _, directory := range sortUnique(directories) {
+		if directory != "." && l.checkDirectory(directory) != nil { // The output directory may be a symbolic link.
+			continue
+		}
+		if err := l.SyncDirectory(l.getOutputPath(directory)); ignoreNotExist(err) != nil && !disk.IsInaccessible(err) && !disk.IsReadOnly(err) {
+			return err
+		}
+	}
+	return nil
+}
+
 // assemblePiece reads a piece into data, verifies it and returns its proof.
 func (l *layout) assemblePiece(pieceIndex int, data []byte, readExtent extentReader) ([]byte, error) {
 	if err := l.table.AssemblePiece(l.header, pieceIndex, data, readExtent); err != nil {

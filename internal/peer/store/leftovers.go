@@ -1,12 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -66,8 +68,9 @@ func (l location) adoptLeftovers(isSelected func(path string) bool) error {
 
 func selectAnyPath(string) bool { return true }
 
-// removeLeftovers returns the paths of those that still cannot be deleted. Several stores may call it at once.
-func (l location) removeLeftovers() (locked []string) {
+// removeLeftovers returns the paths of those that still cannot be deleted. delaysCompletion means that one is locked or
+// in the output directory. A read-only or failing former drive delays nothing. Several stores may call it at once.
+func (l location) removeLeftovers() (locked []string, delaysCompletion bool) {
 	remaining := slices.DeleteFunc(l.readLeftovers(), func(file leftover) bool {
 		if l.isClaimedByOtherState(file) {
 			return false
@@ -75,11 +78,13 @@ func (l location) removeLeftovers() (locked []string) {
 		isAbsent, err := l.removeLeftover(file)
 		if err != nil {
 			locked = append(locked, file.Path)
+			exists, _ := l.isRegularFile(file.Path) // false after an error
+			delaysCompletion = delaysCompletion || exists && disk.IsInaccessible(err) || l.isInOutput(file.Path)
 		}
 		return err == nil && (!isAbsent || time.Since(time.Unix(file.Time, 0)) > RetentionPeriod)
 	})
 	_ = l.writeLeftovers(remaining) // The next call repeats it.
-	return locked
+	return locked, delaysCompletion
 }
 
 // isClaimedByOtherState reports whether file exists in the output directory of another download, which may have imported it.
@@ -99,14 +104,20 @@ func (l location) removeLeftover(file leftover) (isAbsent bool, err error) {
 	info, err := l.Lstat(file.Path)
 	if err == nil && !isCopy && !isAlias && info.Size == file.Size && info.Modified == file.Modified {
 		err = errors.Join(l.Remove(file.Path), l.SyncDirectory(filepath.Dir(file.Path)))
+	} else if errors.Is(err, fs.ErrNotExist) && former.hasOutputMarker() {
+		err = cmp.Or(former.syncDeletions(filepath.ToSlash(file.getRelativePath())), err)
 	}
 	return errors.Is(err, fs.ErrNotExist) && !former.hasOutputMarker(), ignoreNotExist(err)
 }
 
+func (f leftover) getRelativePath() string {
+	relativePath, _ := filepath.Rel(f.Directory, f.Path) // Both are absolute.
+	return relativePath
+}
+
 // relocateLeftover returns the path of file in the output directory.
 func (l location) relocateLeftover(file leftover) string {
-	relativePath, _ := filepath.Rel(file.Directory, file.Path) // Both are absolute.
-	return filepath.Join(l.outputDirectory, relativePath)
+	return filepath.Join(l.outputDirectory, file.getRelativePath())
 }
 
 // listTakenDownLeftovers calls removeLeftovers, and returns the paths of the remaining ones that takedowns may cover.

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/disk/disktest"
 )
 
 // readOnlySourceDisk can rename and delete nothing below directory.
@@ -117,4 +118,41 @@ func (d readOnlyMarkerDisk) OpenFile(path string, flag int, permissions fs.FileM
 		return nil, fs.ErrPermission
 	}
 	return d.OS.OpenFile(path, flag, permissions)
+}
+
+// failingRemoveDisk fails with err to remove path.
+type failingRemoveDisk struct {
+	disk.FS
+	path string
+	err  error
+}
+
+func (d failingRemoveDisk) Remove(path string) error {
+	if path == d.path {
+		return d.err
+	}
+	return d.FS.Remove(path)
+}
+
+func TestOnlyALockedLeftoverDelaysCompletion(t *testing.T) {
+	fileSystem := disktest.New()
+	m := newCompleteMember(t, fileSystem, publishDefaultPack(t))
+	m.closeStore()
+	lockedPath := m.getPath(filmPath)
+	fileSystem.OpenElsewhere(lockedPath, false)
+	requireSuccess(t, m.moveOutput(m.settings.OutputDirectory+"-new"))
+	m.settings.FileSystem = failingRemoveDisk{fileSystem, lockedPath, errors.New("the volume is read-only")}
+	m.reopenStore()
+	requireSuccess(t, m.Flush())
+	m.expectState(Complete)
+
+	m.settings.FileSystem = fileSystem
+	m.reopenStore()
+	requireSuccess(t, m.Flush())
+	m.expectState(Verifying)
+	fileSystem.OpenElsewhere("", false)
+	requireSuccess(t, m.Flush())
+	m.expectState(Complete)
+	_, err := fileSystem.Lstat(lockedPath)
+	expectError(t, err, fs.ErrNotExist)
 }

@@ -53,7 +53,7 @@ func (s *Store) loadInitialState() (err error) {
 	if err := s.loadSelection(); err != nil {
 		return err
 	}
-	s.leftoverPaths = location.removeLeftovers()
+	s.leftoverPaths, s.awaitsLeftover = location.removeLeftovers()
 	// A download in progress pauses instead of failing, at the first step of Run.
 	s.failure = s.checkOutput()
 	if s.failure != nil && held.Count() == 0 {

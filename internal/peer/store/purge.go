@@ -103,7 +103,7 @@ func (p purge) deleteFiles() error {
 	}
 	p.copies.setCandidates(layouts, p.takedowns)
 	p.copies.setUntrackedFiles(pack, layouts, p.takedowns)
-	err = errors.Join(p.copies.listErr, p.copies.deleteCopies(excludeNoPath), pack.removeOrphanedFiles())
+	err = errors.Join(p.copies.listErr, p.copies.syncEarlierDeletions(), p.copies.deleteCopies(excludeNoPath), pack.removeOrphanedFiles())
 	for _, stored := range layouts {
 		err = errors.Join(err, p.trimPartialFiles(stored, selected[stored]), stored.disownDeletedFiles(selected[stored]))
 	}

@@ -94,7 +94,7 @@ func (s *Store) scanOutput() error {
 		s.purgeWithoutPack()
 		return nil
 	}
-	s.leftoverPaths = s.version.removeLeftovers()
+	s.leftoverPaths, s.awaitsLeftover = s.version.removeLeftovers()
 	isChanged, err := s.releaseOccupants()
 	if err == nil && s.isSelectionStale() {
 		isChanged, err = true, s.reloadSelection()

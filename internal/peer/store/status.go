@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"pollen/internal/platform/disk"
@@ -112,7 +111,7 @@ func (s *Store) computeStatus(cause error) Status {
 		status.TakenDownFiles = s.Selection().takenDownFiles
 		status.TakenDownCount = len(status.TakenDownFiles)
 		status.EmbargoedFileCount, status.UnlockingFileCount = s.pack.countEncryptedFiles()
-		if s.pack.complete && status.TakenDownCount == 0 && !slices.ContainsFunc(s.leftoverPaths, s.version.isInOutput) {
+		if s.pack.complete && status.TakenDownCount == 0 && !s.awaitsLeftover {
 			status.State, status.layout, status.SkippedFileCount = Complete, s.pack.layout, 0
 			status.Fingerprint = s.pack.computeFingerprint(func(fileIndex int) disk.Info { return s.pack.files[fileIndex].info })
 		} else {

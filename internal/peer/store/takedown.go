@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -206,8 +207,8 @@ func (s *Store) deleteUnownedCopies(selection *Selection) (isFinished bool, err 
 		layouts = append(layouts, s.pack.layout)
 		s.copies.setCandidates(layouts, selection.takedowns)
 		s.copies.setUntrackedFiles(s.version.location, layouts, selection.takedowns)
-		if s.copies.listErr != nil {
-			return false, s.copies.listErr
+		if err := cmp.Or(s.copies.listErr, s.copies.syncEarlierDeletions()); err != nil {
+			return false, err
 		}
 		s.searchedSelection = selection
 	}

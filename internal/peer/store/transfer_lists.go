@@ -20,6 +20,7 @@ func (t *transfer) addListedFiles(source location, ownsLists bool) error {
 		if ownsLists {
 			entries = append(entries, from.readDownloadedFiles()...)
 		}
+		t.addListedDirectories(from, entries)
 		for _, entry := range entries {
 			if t.sourcePaths[from.getOutputPath(entry.Path)] {
 				continue
@@ -30,6 +31,21 @@ func (t *transfer) addListedFiles(source location, ownsLists bool) error {
 		}
 	}
 	return err
+}
+
+// addListedDirectories also adds the directories of absent files, which a killed process may have moved without syncing.
+func (t *transfer) addListedDirectories(from location, entries []fileEntry) {
+	var parents []string
+	for _, entry := range entries {
+		parents = append(parents, path.Dir(entry.Path))
+	}
+	for _, directory := range sortUnique(parents) {
+		for _, side := range []location{from, t.location} {
+			if side.checkDirectory(directory) == nil {
+				t.directories = append(t.directories, side.getOutputPath(directory))
+			}
+		}
+	}
 }
 
 func (t *transfer) addListedFile(from location, entry fileEntry) error {
