@@ -66,6 +66,27 @@ func (l location) adoptLeftovers(isSelected func(path string) bool) error {
 	}))
 }
 
+// findMovedLeftovers returns new entries for the leftovers that the member has moved or copied to l with the
+// bound output directory, and the other entries. That directory has leftovers after a move back to it.
+func (l location) findMovedLeftovers() (moved, unmoved []leftover) {
+	isMoved, writtenIn := l.hasMarkerOfBoundOutput(), l.readMarker().outputDirectory
+	for _, file := range l.readLeftovers() {
+		path := l.relocateLeftover(file)
+		info, err := l.Lstat(path)
+		isSame := isMoved && file.Directory == writtenIn && err == nil && info.Type.IsRegular() && info.Size == file.Size
+		if isSame && info.Modified != file.Modified {
+			digest, err := l.computeDigest(path, file.Size)
+			isSame = err == nil && digest == file.Digests[0]
+		}
+		if isSame {
+			moved = append(moved, leftover{l.outputDirectory, path, file.Size, info.Modified, file.Digests, file.Time, writtenIn})
+		} else {
+			unmoved = append(unmoved, file)
+		}
+	}
+	return moved, unmoved
+}
+
 func selectAnyPath(string) bool { return true }
 
 // removeLeftovers returns the paths of those that still cannot be deleted. delaysCompletion means that one is locked or

@@ -156,3 +156,26 @@ func TestOnlyALockedLeftoverDelaysCompletion(t *testing.T) {
 	_, err := fileSystem.Lstat(lockedPath)
 	expectError(t, err, fs.ErrNotExist)
 }
+
+func TestLeftoverInTheOutputFollowsAMoveByHand(t *testing.T) {
+	for _, isEdited := range []bool{false, true} {
+		m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+		m.closeStore()
+		original, digest := m.settings.OutputDirectory, m.source.getDigest(filmPath)
+		m.settings.FileSystem = undeletableDisk{disk.OS{}, m.getPath(filmPath)}
+		requireSuccess(t, m.moveOutput(t.TempDir()))
+		m.switchVersion(m.source.publishChange(t, filmPath, nil))
+		m.fetchSelection()
+		m.closeStore()
+		requireSuccess(t, m.moveOutput(original))
+		if m.moveByCopying(); isEdited {
+			m.overwriteFile(m.getPath(filmPath), 0, []byte("edit"))
+		}
+		m.takeDown(digest)
+		m.completeVersion(m.source)
+		requireSuccess(t, m.Flush())
+		if _, err := os.Lstat(m.getPath(filmPath)); (err == nil) != isEdited || !isEdited && m.Status().TakedownsID == 0 {
+			t.Errorf("isEdited %v: Lstat = %v with TakedownsID %d, expected that only an edit remains", isEdited, err, m.Status().TakedownsID)
+		}
+	}
+}

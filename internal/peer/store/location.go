@@ -102,7 +102,15 @@ func (l location) bindDirectories() error {
 	if err := errors.Join(l.adoptLeftovers(selectAnyPath), l.reconcilePartialFiles(nil), l.evictOutdatedFiles()); err != nil {
 		return err
 	}
-	return l.writeOutputFile()
+	// The former entries stay until the directory is bound, since a repetition adopts the new ones.
+	moved, unmoved := l.findMovedLeftovers()
+	if err := l.writeLeftovers(append(l.readLeftovers(), moved...)); err != nil {
+		return err
+	}
+	if err := l.writeOutputFile(); err != nil {
+		return err
+	}
+	return l.writeLeftovers(append(unmoved, moved...))
 }
 
 func (l location) writeOutputFile() error {

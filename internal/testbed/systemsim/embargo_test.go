@@ -36,7 +36,7 @@ func TestEmbargoHistories(t *testing.T) {
 		if checkHistory(t, DrawEmbargoPlan(seed)).EvidenceCounts[audit.EmbargoedFiles] == 0 {
 			t.Error("no disk was searched before a release")
 		}
-	}, 8100252)
+	}, 8100252, 8101226)
 }
 
 // Every member is preloaded, so none has a partner, and runs only the discovery service. The

@@ -34,7 +34,7 @@ func TestUnevenHistories(t *testing.T) {
 }
 
 func TestStorageHistories(t *testing.T) {
-	runSeeds(t, choiceSeedCount, shortSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawStoragePlan(seed)) }, 8100602, 8100642)
+	runSeeds(t, choiceSeedCount, shortSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawStoragePlan(seed)) }, 8100602, 8100642, 8101099)
 }
 
 func TestChoiceHistories(t *testing.T) {
