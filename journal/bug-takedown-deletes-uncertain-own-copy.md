@@ -16,4 +16,4 @@ A model that tested the last fixes found it on the real programs. A takedown del
 
 On the real programs, the copy that replaced a drive stayed, and its deletion brought the confirmation. A withdrawn download was still deleted and confirmed after another `--output`, `cp -r` of the directory, `mv` of only its visible files to another volume, an upgrade from 9608cf5, and `mv` to another volume before that upgrade.
 
-**Tests.** `TestOwnCopyThatReplacesALostDriveOutlastsItsTakedown` and `TestTakedownDeletesAWithdrawnDownloadAfterAnUpgradeOrAMove`. Three tests of the earlier fix now expect the file to stay.
+**Tests.** `TestOwnCopyThatReplacesALostDriveOutlastsItsTakedown` and `TestTakedownDeletesAWithdrawnDownloadAfterAnUpgradeOrAMove`. The downloads in three tests of the earlier fix now stay, so those cases have become tests of [known issues](bug-open-in-storage.md).

@@ -189,14 +189,22 @@ func newReinstalledMember(t *testing.T, filmAge, markerDelay, filmDelay time.Dur
 	return m
 }
 
-// The newer film has the timestamps of a download, and also those of a copy whose permissions were changed.
-func TestFilesOfAnEarlierReleaseWithoutItsStateOutlastTheirTakedown(t *testing.T) {
+func TestFilesOfAnEarlierReleaseWithoutItsStateAtATakedown(t *testing.T) {
 	t.Parallel()
-	for _, filmAge := range []time.Duration{time.Hour, 3 * time.Hour} {
-		m := newReinstalledMember(t, filmAge, 0, time.Second)
+	published := newReinstalledMember(t, time.Hour, 0, time.Second) // a download that the pack still has
+	published.completeVersion(published.source)
+	published.takeDown(published.source.getDigest(filmPath))
+	requireSuccess(t, errors.Join(published.Flush(), published.Flush()))
+	published.expectTakedown(true, true)
+
+	for _, isOwnCopy := range []bool{true, false} {
+		m := newReinstalledMember(t, 3*time.Hour, 0, time.Second) // The film is older than the marker.
+		if !isOwnCopy {
+			requireSuccess(t, os.Remove(m.getPath(filmPath)))
+		}
 		m.completeVersion(m.source)
-		m.expectWithdrawal(filmPath, true)
-		m.expectKeptFilmAfterTakedown(true)
+		m.expectWithdrawal(filmPath, isOwnCopy)
+		m.expectKeptFilmAfterTakedown(isOwnCopy)
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
-	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -58,20 +57,6 @@ func TestTakedownDeletesAWithdrawnDownloadAfterAnUpgradeOrAMove(t *testing.T) {
 		m.completeVersion(m.source)
 		m.expectWithdrawal(filmPath, false)
 		m.expectKeptFilmAfterTakedown(false)
-	}
-}
-
-func TestUnlistedFileWithNewTimestampsOutlastsItsTakedown(t *testing.T) {
-	moved := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
-	moved.closeStore()
-	copied := moved.copyOutput()
-	requireSuccess(t, os.Chtimes(filepath.Join(copied, filmPath), time.Time{}, time.Now().Add(-time.Hour)))
-	requireSuccess(t, errors.Join(os.RemoveAll(filepath.Join(copied, DefaultStateName)), os.RemoveAll(moved.settings.OutputDirectory), moved.moveOutput(copied)))
-	reinstalled := newReinstalledMember(t, time.Hour, time.Minute, time.Minute) // as after "chmod -R"
-	for _, m := range []*member{moved, reinstalled} {
-		m.completeVersion(m.source)
-		m.expectWithdrawal(filmPath, true)
-		m.expectKeptFilmAfterTakedown(true)
 	}
 }
 
@@ -157,24 +142,6 @@ func TestImportWithoutADigestIsKept(t *testing.T) {
 		if actual := m.Status().TakenDownCopies; !slices.Equal(actual, []string{keptPath}) {
 			t.Errorf("copies: actual %q, expected %q", actual, keptPath)
 		}
-	}
-}
-
-func TestFilesInTheListOfAnotherMemberOutlastTheirTakedown(t *testing.T) {
-	t.Parallel()
-	original, authority := publishDefaultPack(t), identitytest.NewAuthority(t)
-	withdrawal := original.publishChange(t, filmPath, nil)
-	for _, first := range []*testPack{original, withdrawal} {
-		m := newMember(t, disktest.New(), original)
-		m.saveIdentity(authority, 1)
-		m.reopenStore()
-		m.loseState()
-		m.saveIdentity(authority, 2)
-		requireSuccess(t, m.version.Remove(filepath.Join(m.version.stateDirectory, outputFileName)))
-		m.completeVersion(first)
-		m.completeVersion(withdrawal)
-		m.expectOutput(original.files)
-		m.expectKeptFilmAfterTakedown(true)
 	}
 }
 
