@@ -108,7 +108,7 @@ func TestIdleMemberCostsNoBytesUntilRevoked(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, smallPackSize, "100MB/s", 2)
 	server, _ := f.startOrigin(Config{})
-	member := f.startMember(1, nil, originclient.Demand{})
+	member := f.startMember(1, nil, originclient.Demand{UploadRate: 1}) // too slow to stall during the test
 	f.waitUntil("this origin's half has arrived", func() bool { return 2*member.Demand().HeldCount >= f.source.Header().PieceCount() })
 	f.waitUntil("a connected member costs no byte for 2 s", func() bool {
 		before := server.Status().WireBytes
