@@ -27,6 +27,8 @@ type bookEntry struct {
 	lastSeen     time.Time
 	retryAt      time.Time
 	failureCount int
+
+	lastStreamAttempt time.Time
 }
 
 func (e *bookEntry) tradesContent(content wire.ContentID) bool {

@@ -22,6 +22,8 @@ const (
 	candidatePollInterval = 250 * time.Millisecond
 	// lateAnswerDelay is the wait for a coordinator after which the address book is used meanwhile.
 	lateAnswerDelay = time.Second
+	// streamRetryInterval spaces the attempts at a member that is not known to watch, since each ends its session of a pack.
+	streamRetryInterval = 2 * time.Minute
 	// unlimitedAge is the result of requestIntroductions while no coordinator answers.
 	unlimitedAge time.Duration = math.MaxInt64
 )
@@ -127,7 +129,8 @@ func (s *Service) takeFromQueue(queue *candidateQueue, selection selection) (wir
 // on to a new pack, version or stream, so the members of other contents follow.
 func (s *Service) takeFromAddressBook(selection selection, maximumAge time.Duration) (wire.Contact, bool) {
 	requester, now := selection.self, time.Now()
-	if selection.content == selection.report.Stream {
+	isStream := selection.content == selection.report.Stream
+	if isStream {
 		requester.UploadRate = 0 // An unknown rate is matched randomly, as a stream requires.
 	}
 	s.mutex.Lock()
@@ -137,7 +140,11 @@ func (s *Service) takeFromAddressBook(selection selection, maximumAge time.Durat
 			return now.Sub(entry.lastSeen) <= ageLimit && entry.tradesContent(selection.content)
 		}
 	}
-	isInOutage := func(*bookEntry) bool { return maximumAge == unlimitedAge }
+	// A viewer with a partner learns of others from that one.
+	hasPartner := slices.ContainsFunc(slices.Collect(maps.Values(s.links)), func(link *Link) bool { return link.content == selection.content })
+	isInOutage := func(entry *bookEntry) bool {
+		return maximumAge == unlimitedAge && (!isStream || !hasPartner && now.Sub(entry.lastStreamAttempt) >= streamRetryInterval)
+	}
 	for _, isAccepted := range []func(*bookEntry) bool{isRecent(match.ComputeCandidateLifetime(now.Sub(s.started))), isRecent(maximumAge), isInOutage} {
 		candidate, found := s.book.matcher.PickCandidate(requester, func(member identity.MemberID) bool {
 			entry := s.book.entries[member]
@@ -145,7 +152,11 @@ func (s *Service) takeFromAddressBook(selection selection, maximumAge time.Durat
 			return !isAccepted(entry) || !selection.isEligible(member) || (needsSignal && len(s.listSignalPathsLocked(member)) == 0)
 		})
 		if found {
-			return beginAttempt(s.book.entries[candidate.Member]), true
+			entry := s.book.entries[candidate.Member]
+			if isStream {
+				entry.lastStreamAttempt = now
+			}
+			return beginAttempt(entry), true
 		}
 	}
 	return wire.Contact{}, false

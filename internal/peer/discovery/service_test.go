@@ -132,6 +132,24 @@ func TestNewContentFindsFormerPartnersDuringAnOutage(t *testing.T) {
 	conn.Close()
 }
 
+func TestOnlyAViewerWithoutPartnersTriesMembersOfAnotherContentOnce(t *testing.T) {
+	t.Parallel()
+	stream := packContent + 1
+	members := startMembers(t, coordinatortest.StartCluster(t, 1), 2)
+	viewer := members[0]
+	_, contact := members[1].describeSelf()
+	partner := viewer.addLink(3, stream, func(wire.Message) {})
+	for _, expected := range []bool{false, true, false} {
+		viewer.updateSources(func() { viewer.book.addContact(contact, packContent, time.Now()).retryAt = time.Time{} })
+		selection := viewer.prepareSelection(stream, func(identity.MemberID) bool { return false })
+		selection.report.Stream = stream
+		if _, actual := viewer.takeFromAddressBook(selection, unlimitedAge); actual != expected {
+			t.Errorf("the member is selected: actual %t, expected %t", actual, expected)
+		}
+		partner.Close()
+	}
+}
+
 func TestRestartDuringAnOutageUsesTheSavedState(t *testing.T) {
 	t.Parallel()
 	cluster := coordinatortest.StartCluster(t, 1)
