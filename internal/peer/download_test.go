@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"pollen/internal/platform/wait"
 )
 
 func TestShutdownShortensADrainThatHasBegun(t *testing.T) {
@@ -32,5 +34,23 @@ func TestDeferredPacksReturnAtTheSameTimeOnEveryMember(t *testing.T) {
 		if delay := computeDeferral(now); delay <= 0 || delay > deferralTime || now.Add(delay).Sub(start)%deferralTime != 0 {
 			t.Errorf("at %s: actual deferral %s, expected one until the next multiple of %s", now, delay, deferralTime)
 		}
+	}
+}
+
+func TestAnswerOfAnOriginEndsOnlyTheDeferralOfAnOutage(t *testing.T) {
+	for _, isOutage := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			p := &Peer{packsChanged: wait.NewSignal(), statusChanged: wait.NewSignal()}
+			earlier, later := &memberPack{peer: p, changed: wait.NewSignal()}, &memberPack{peer: p, changed: wait.NewSignal()}
+			p.packs, earlier.openStatus.NeedsPieces, later.openStatus.NeedsPieces = []*memberPack{earlier, later}, true, true
+			earlier.deferTurn(isOutage)
+			if p.selectCurrentPack(); earlier.isCurrent {
+				t.Error("the deferred pack is current")
+			}
+			p.endOutageDeferrals()
+			if p.selectCurrentPack(); earlier.isCurrent != isOutage {
+				t.Errorf("the earlier pack is current after the answer: actual %t, expected %t", earlier.isCurrent, isOutage)
+			}
+		})
 	}
 }

@@ -44,9 +44,10 @@ type packState struct {
 	download   *download.Download // of published, or nil
 	openStatus download.Status    // reported while download is nil
 	isCurrent  bool
-	// deferredUntil is set by deferTurn.
-	deferredUntil time.Time
-	tableTurn     tableTurn
+	// deferredUntil and isDeferredByOutage are set by deferTurn.
+	deferredUntil      time.Time
+	isDeferredByOutage bool
+	tableTurn          tableTurn
 }
 
 // tableTurn is the state of claimTableTurnLocked.
@@ -205,13 +206,25 @@ func (p *Peer) markActivePacks(packs []*memberPack) []manifest.Header {
 }
 
 // deferTurn lets the later packs go first for up to deferralTime.
-func (m *memberPack) deferTurn() {
+func (m *memberPack) deferTurn(isOutage bool) {
 	m.peer.mutex.Lock()
 	defer m.peer.mutex.Unlock()
 	delay := computeDeferral(m.peer.config.Host.WallTime())
-	m.deferredUntil = time.Now().Add(delay)
+	m.deferredUntil, m.isDeferredByOutage = time.Now().Add(delay), isOutage
 	m.peer.packsChanged.Notify()
 	time.AfterFunc(delay, m.peer.packsChanged.Notify)
+}
+
+// endOutageDeferrals is called when an origin answers. The outage may have been that of the member's own link.
+func (p *Peer) endOutageDeferrals() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, pack := range p.packs {
+		if pack.isDeferredByOutage {
+			pack.deferredUntil, pack.isDeferredByOutage = time.Time{}, false
+			p.packsChanged.Notify()
+		}
+	}
 }
 
 // computeDeferral ends at a multiple of deferralTime on the wall clock, so that members which can supply each other return together.

@@ -42,7 +42,10 @@ type Config struct {
 	// second whenever an origin states its own, which may differ from Catalog's.
 	OnBudget func(bytesPerSecond float64)
 	// OnUnserved, if not nil, is called periodically while nothing arrives, and each origin is unreachable, or cannot read or withholds what the member lacks.
-	OnUnserved func()
+	// isOutage means that all are unreachable.
+	OnUnserved func(isOutage bool)
+	// OnStatus, if not nil, is called for each PackStatus, which shows that an origin is reachable.
+	OnStatus func()
 	// GetRegistrationTime, if not nil, returns when the member's session with a coordinator began, or last announced an origin's restart.
 	GetRegistrationTime func() time.Time
 	// Trace and Logger may be nil.

@@ -155,6 +155,9 @@ func (s *session) applyStatus(status *wire.PackStatus) {
 	// The member would wait for pieces that the origin withholds, until its own clock reaches the takedown.
 	status.IsDamaged = status.IsDamaged || time.Unix(status.TakedownTime, 0).Sub(s.Host.WallTime()) > unservedTimeout
 	s.setFailing(status.IsDamaged)
+	if s.OnStatus != nil {
+		s.OnStatus()
+	}
 	if status.IsDamaged {
 		s.setSourceFault(sourceDamaged)
 	} else {

@@ -41,7 +41,7 @@ func (c *client) watchSupply(ctx context.Context) {
 			return
 		}
 		if state := c.Consumer.Demand(); !c.hasWorkingOrigin() && state.HeldCount == heldCount && c.canReceive(state) && !c.mayAwaitPiece(state) {
-			c.OnUnserved()
+			c.OnUnserved(!c.hasSourceFault(sourceDamaged) && !c.hasSourceFault(sourceAbsent))
 		}
 	}
 }

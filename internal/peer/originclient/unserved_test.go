@@ -31,7 +31,7 @@ func TestPackIsUnservedWhileEveryOriginIsUnreachable(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			actual := false
 			c := &client{
-				Config: Config{Consumer: constantConsumer{demand: test.demand}, OnUnserved: func() { actual = true }},
+				Config: Config{Consumer: constantConsumer{demand: test.demand}, OnUnserved: func(isOutage bool) { actual = isOutage }},
 				header: manifest.Header{PieceSize: 1024, TableSize: 1, TotalSize: 1 << 20}, faultChanged: wait.NewSignal(),
 			}
 			c.links = []*link{{client: c, wake: wait.NewSignal()}, {client: c, wake: wait.NewSignal()}}
