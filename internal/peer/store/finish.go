@@ -6,6 +6,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"pollen/internal/platform/disk"
 )
@@ -13,7 +14,7 @@ import (
 // inspectOutput creates the pack's directories. It reports a final path that is
 // unusable, or taken by something that cannot be the pack's file.
 func (p *pack) inspectOutput() error {
-	if err := p.makeFreeDirectories(p.listDirectories()); err != nil {
+	if err := p.makeUsableDirectories(); err != nil {
 		return err
 	}
 	for index := range p.files {
@@ -25,6 +26,37 @@ func (p *pack) inspectOutput() error {
 		}
 	}
 	return nil
+}
+
+// makeUsableDirectories creates the pack's directories. It accepts one that permissions forbid, which later
+// blocks only its own files, and a regular file at the path of one that has only omitted files.
+func (p *pack) makeUsableDirectories() error {
+	if p.makeFreeDirectories(p.listDirectories()) == nil {
+		return nil
+	}
+	isAbsent := map[string]bool{}
+	for _, directory := range p.listDirectories() { // parents first
+		if isAbsent[directory] = isAbsent[path.Dir(directory)]; isAbsent[directory] {
+			continue
+		}
+		err := p.makeFreeDirectories([]string{directory})
+		if isAbsent[directory] = err != nil; err == nil || disk.IsInaccessible(err) {
+			continue
+		}
+		if isFile, _ := p.isFileAt(directory); !isFile || p.needsDirectory(directory) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pack) needsDirectory(directory string) bool {
+	for index, file := range p.table.Files {
+		if !p.files[index].isOmitted() && strings.HasPrefix(file.Path, directory+"/") {
+			return true
+		}
+	}
+	return false
 }
 
 // makeFreeDirectories is makeDirectories without the occupied ones.
@@ -53,7 +85,7 @@ func (l *layout) inspectFinalPath(fileIndex int) (disk.Info, error) {
 // a loss of the state directory, already has the right bytes.
 func (p *pack) acquireFinalPaths(files []int) error {
 	directoryErr := p.makeParents(files...)
-	if err := p.deferConflict(directoryErr); err != nil {
+	if err := p.deferConflict(directoryErr); err != nil && !disk.IsInaccessible(err) {
 		return err
 	}
 	var duplicates, written []int

@@ -117,7 +117,9 @@ func (s *Store) releaseOccupants() (isChanged bool, err error) {
 		return false, nil
 	}
 	for _, tablePath := range slices.Backward(slices.Sorted(maps.Keys(p.occupants))) { // children first
-		if err := p.addOccupantAfter(p.vacateOccupiedPath(tablePath), tablePath, remaining); err != nil {
+		if p.isSkippedEdit(tablePath) {
+			remaining[tablePath] = p.occupants[tablePath]
+		} else if err := p.addOccupantAfter(p.vacateOccupiedPath(tablePath), tablePath, remaining); err != nil {
 			return false, err
 		}
 	}
@@ -127,6 +129,13 @@ func (s *Store) releaseOccupants() (isChanged bool, err error) {
 	}
 	s.trimmedSelection = nil // A removed file may now be retained.
 	return true, p.setOccupants(remaining)
+}
+
+// isSkippedEdit reports whether an edit has the path of a file with PreferSkip. It stays there, because
+// the partial file would not replace it.
+func (p *pack) isSkippedEdit(tablePath string) bool {
+	index, exists := p.findFile(tablePath)
+	return exists && p.occupants.isEdit(tablePath) && p.files[index].preference == PreferSkip
 }
 
 // addOccupantAfter adds tablePath to occupants if err, from vacating it, makes it one. Otherwise it returns err.

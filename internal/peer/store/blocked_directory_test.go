@@ -1,0 +1,109 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/manifest"
+)
+
+// restrictedDirectoryDisk refuses MakeDirectory below directory and, if isUnsearchable, also Lstat.
+type restrictedDirectoryDisk struct {
+	disk.FS
+	directory      string
+	isUnsearchable bool
+}
+
+func (d restrictedDirectoryDisk) containsPath(path string) bool {
+	return strings.HasPrefix(path, d.directory+string(filepath.Separator))
+}
+
+func (d restrictedDirectoryDisk) MakeDirectory(path string, permissions fs.FileMode) error {
+	if d.containsPath(path) {
+		return &fs.PathError{Op: "mkdir", Path: path, Err: fs.ErrPermission}
+	}
+	return d.FS.MakeDirectory(path, permissions)
+}
+
+func (d restrictedDirectoryDisk) Lstat(path string) (disk.Info, error) {
+	if d.isUnsearchable && d.containsPath(path) {
+		return disk.Info{}, &fs.PathError{Op: "lstat", Path: path, Err: fs.ErrPermission}
+	}
+	return d.FS.Lstat(path)
+}
+
+func TestReadOnlyDirectoryDelaysOnlyItsNewSubdirectory(t *testing.T) {
+	const blockedPath = "films/new/clip"
+	fileSystem := disktest.New()
+	m := newCompleteMember(t, fileSystem, publishDefaultPack(t))
+	m.settings.FileSystem = restrictedDirectoryDisk{fileSystem, m.getPath("films"), false}
+	m.switchVersion(m.source.publishChange(t, blockedPath, []byte("clip")).publishChange(t, "other/added", []byte("added")))
+	m.fetchSelection()
+	m.expectOutput(changeFile(m.source.files, blockedPath, nil))
+	if actual := m.Status().LockedFiles; !slices.Equal(actual, []string{blockedPath}) {
+		t.Errorf("locked files: actual %q, expected %q", actual, blockedPath)
+	}
+	m.settings.FileSystem = fileSystem
+	m.reopenStore()
+	m.expectFetchedCount(0)
+}
+
+func TestOwnFileAtThePathOfARemovedDirectoryDelaysNothing(t *testing.T) {
+	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+	m.applyPreference(PreferRemove, "stills")
+	requireSuccess(t, errors.Join(os.RemoveAll(m.getPath("stills")), os.WriteFile(m.getPath("stills"), []byte("own"), 0o600)))
+	m.switchVersion(m.source.publishChange(t, "added", []byte("added")))
+	m.fetchSelection()
+	m.expectOutput(changeFile(changeFile(m.source.files, "stills/d", nil), "stills", []byte("own")))
+}
+
+func TestKnownIssueUnsearchableDirectoryPausesThePack(t *testing.T) {
+	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
+	m.closeStore()
+	m.settings.FileSystem = restrictedDirectoryDisk{m.settings.FileSystem, m.getPath("films"), true}
+	expectError(t, m.openStore(), fs.ErrPermission)
+}
+
+func TestSkippedFileThatIsRestoredAtItsEditLimitIsKept(t *testing.T) {
+	film := generateBytes("film", editedCopiesSize/2)
+	source := publishPack(t, map[string][]byte{"film": film}, manifest.BuildOptions{PieceSize: manifest.MaxPieceSize})
+	addTag := func(number int) []byte { return slices.Concat(fmt.Append(nil, "tag", number), film[4:]) }
+	for _, isTakenDown := range []bool{false, true} {
+		m := newCompleteMember(t, disktest.New(), source)
+		for number := range 3 {
+			m.saveFile("film", addTag(number))
+			m.fetchSelection()
+		}
+		m.applyPreference(PreferSkip, "film")
+		m.saveFile("film", film)
+		m.fetchSelection()
+		expected := map[string][]byte{"film (edited)": addTag(0), "film (edited 2)": addTag(1), "film": film}
+		m.expectOutput(expected)
+		if isTakenDown {
+			m.takeDown(source.getDigest("film"))
+			m.fetchSelection()
+			delete(expected, "film")
+		} else {
+			m.applyPreference(PreferNormal, "film")
+			m.expectFetchedCount(0)
+		}
+		m.expectOutput(expected)
+	}
+}
+
+func TestKnownIssueReplacedEmbargoedFileCountsAsAddedAndWithdrawn(t *testing.T) {
+	m := newPreloadedMember(t, disktest.New(), publishEncrypted(t, generateFiles(), nil))
+	m.switchVersion(publishEncrypted(t, changeFile(generateFiles(), premierePath, []byte("new cut")), m.source.Source))
+	m.fetchSelection()
+	if actual, expected := m.Status().Correction, (Correction{AddedCount: 1, WithdrawnCount: 1}); actual != expected {
+		t.Errorf("correction: actual %+v, expected the known issue's %+v", actual, expected)
+	}
+}
