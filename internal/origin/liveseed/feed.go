@@ -105,7 +105,7 @@ func (s *Seeder) applyFeedReplyLocked(receivedAt time.Duration, reply *wire.Live
 	s.health.repliedAt = receivedAt
 	if effect.IsNewEpoch {
 		s.policy, s.chunks = policy.NewSeeder(policy.NewParameters(stream), s.config.Host.NewRandom()), nil
-		s.health = feedHealth{repliedAt: receivedAt, completedAt: receivedAt}
+		s.health = feedHealth{repliedAt: receivedAt, completedAt: receivedAt, firstReplyTime: reply.Time}
 		// The feed may have paused unnoticed before this origin's first sample.
 		s.follower.LastJumpTime = reply.Time
 	}

@@ -21,6 +21,8 @@ const (
 type feedHealth struct {
 	// The last reply and the last complete chunk. Both start as the time of the Seeder's start.
 	repliedAt, completedAt time.Duration
+	// firstReplyTime is the stream time of the epoch's first reply. An earlier chunk may be late only because this origin was down.
+	firstReplyTime time.Duration
 	// lateUntil ends the alert about a chunk that was late or incomplete.
 	lateUntil time.Duration
 	// isEncoderStalled reports that a whole chunk of padding has followed a segment.
@@ -47,8 +49,10 @@ func (s *Seeder) describeIdleTimeLocked(latest live.Stream) time.Duration {
 func (s *Seeder) describeAlertLocked() string {
 	announcement, _ := s.checkpoint.getLatest()
 	now, stream := s.config.Host.LocalTime(), announcement.Stream
+	// Until a feed connects, only the wall clocks tell the age of the checkpoint on the disk.
+	isCheckpointExpired := s.follower.Stream.Epoch == 0 && s.config.Host.WallTime().Sub(announcement.IssuedAt) > live.AnnouncementLifetime
 	switch maxIdleTime := stream.ChunkDuration * 7 / 4; {
-	case stream.Epoch == 0 || stream.IsEnded || s.follower.Stream.Epoch == 0 || now-s.health.repliedAt > live.AnnouncementLifetime:
+	case stream.Epoch == 0 || stream.IsEnded || isCheckpointExpired || now-s.health.repliedAt > live.AnnouncementLifetime:
 		return ""
 	case now-s.health.completedAt > maxIdleTime && (now >= s.health.lateUntil || now-s.health.repliedAt > maxIdleTime):
 		return fmt.Sprintf("No live chunk has arrived for over %v. Check the broadcaster and its connection.", maxIdleTime)

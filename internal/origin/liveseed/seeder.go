@@ -148,7 +148,7 @@ func (s *Seeder) assignPieces() bool {
 	defer s.mutex.Unlock()
 	now, stream := s.config.Host.LocalTime(), s.follower.Stream
 	for _, chunk := range s.chunks {
-		if !chunk.isComplete && s.getAgeLocked(now, chunk.Header) > stream.MaxUploadTime() {
+		if !chunk.isComplete && chunk.Published >= s.health.firstReplyTime && s.getAgeLocked(now, chunk.Header) > stream.MaxUploadTime() {
 			s.health.lateUntil = now + lateAlertDuration
 		}
 	}
