@@ -65,6 +65,9 @@ member applies the change within seconds, and a stopped one when it starts.`,
 		Args: cobra.MinimumNArgs(2),
 		RunE: func(_ *cobra.Command, arguments []string) error {
 			_, err := readMemberState(arguments[0], func(stateDirectory string) (any, error) {
+				if err := disk.CheckOwner(stateDirectory); err != nil {
+					return nil, err
+				}
 				return nil, store.SetPreference(disk.OS{}, stateDirectory, preference, arguments[1:]...)
 			})
 			return err

@@ -28,7 +28,7 @@ func OpenLocked(ctx context.Context, path string) (*Directory, error) {
 	if _, err := os.Stat(filepath.Join(privatePath, authorityFileName)); errors.Is(err, fs.ErrNotExist) {
 		return Open(path) // It cannot sign, and LoadAuthority says why.
 	}
-	if err := checkOwner(privatePath); err != nil {
+	if err := disk.CheckOwner(privatePath); err != nil {
 		return nil, err
 	}
 	lock, err := waitForLock(ctx, func() (io.Closer, error) { return disk.LockDirectory(disk.OS{}, privatePath) })

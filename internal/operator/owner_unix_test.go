@@ -5,6 +5,8 @@ package operator
 import (
 	"os"
 	"testing"
+
+	"pollen/internal/platform/disk"
 )
 
 func TestOnlyTheOwnerOpensForSigning(t *testing.T) {
@@ -16,7 +18,7 @@ func TestOnlyTheOwnerOpensForSigning(t *testing.T) {
 	if os.Chown(directory.getPath(PrivateDirectoryName), os.Geteuid()+1, -1) == nil {
 		_, err = OpenLocked(t.Context(), directory.Path)
 	} else if os.Geteuid() != 0 {
-		err = checkOwner("/")
+		err = disk.CheckOwner("/")
 	} else {
 		t.Skip("this user namespace has only one user")
 	}

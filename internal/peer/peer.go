@@ -249,6 +249,9 @@ func (p *Peer) Run(ctx context.Context) error {
 	services.Go(func() { p.publishStatus(serviceContext, stopDownload) })
 
 	err := p.followCatalog(downloadContext)
+	if errors.Is(err, ErrRevoked) {
+		p.purgeStoppedPacks()
+	}
 	if cause := context.Cause(downloadContext); ctx.Err() == nil && !errors.Is(cause, errComplete) {
 		err = errors.Join(err, cause)
 	}

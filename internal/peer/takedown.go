@@ -187,3 +187,19 @@ func (m *memberPack) purgeClosedPack() {
 		m.purgedState = state
 	}
 }
+
+// purgeStoppedPacks applies the due takedowns of the catalog that has revoked the member. No store may be open.
+func (p *Peer) purgeStoppedPacks() {
+	current := p.getCatalog()
+	if len(listDueIDs(current.Takedowns, p.config.Host.WallTime())) == 0 {
+		return
+	}
+	timer := time.NewTimer(takedownInterval)
+	defer timer.Stop()
+	p.saveTakedowns(current, timer)
+	for _, pack := range current.ListPacks() {
+		if err := store.PurgePack(p.config.Host.FS(), p.config.StateDirectory, pack.Name, p.findOwedPieces, p.trace); err != nil {
+			p.config.Logger.Warn("could not apply the takedowns", "pack", pack.Name, "error", err)
+		}
+	}
+}

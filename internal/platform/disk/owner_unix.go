@@ -1,6 +1,6 @@
 //go:build unix
 
-package operator
+package disk
 
 import (
 	"errors"
@@ -12,8 +12,8 @@ import (
 	"syscall"
 )
 
-// checkOwner refuses a user, such as root, whose new files in directory its owner could not read.
-func checkOwner(directory string) error {
+// CheckOwner refuses a user, such as root, whose new files in directory its owner could not read.
+func CheckOwner(directory string) error {
 	info, err := os.Stat(directory)
 	if err != nil {
 		return err
@@ -33,7 +33,7 @@ func checkOwner(directory string) error {
 	if account, err := user.LookupId(strconv.Itoa(owner)); err == nil {
 		name = account.Username
 	}
-	return fmt.Errorf("%s belongs to user %s, whose servers and commands could not read what another user writes; run this command with \"sudo -u '%s'\"", directory, name, name)
+	return fmt.Errorf("%s belongs to user %s, whose processes could not read what another user writes; run this command with \"sudo -u '%s'\"", directory, name, name)
 }
 
 func getOwner(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).Uid) }
