@@ -82,18 +82,19 @@ func sumProgress(packs []packProgress) download.Status {
 		return download.Status{State: wire.StateStarting}
 	}
 	leading := slices.MinFunc(packs, func(a, b packProgress) int { return a.rankState() - b.rankState() })
-	sum, fingerprints, correctedVersion := leading.Status, []store.Fingerprint{}, uint64(0)
+	sum, fingerprints := leading.Status, []store.Fingerprint{}
 	if leading.isQueued() { // It is about to become the current one.
 		sum.State, sum.Stall = wire.StateDownloading, wire.StallNone
 	}
 	for _, pack := range packs {
 		fingerprints = append(fingerprints, pack.Fingerprint)
-		if pack.Correction != (store.Correction{}) && pack.Manifest.Version > correctedVersion {
-			sum.Correction, correctedVersion = pack.Correction, pack.Manifest.Version
-		}
 		if pack.Name == leading.Name {
 			continue
 		}
+		sum.Correction.AddedCount += pack.Correction.AddedCount
+		sum.Correction.ReplacedCount += pack.Correction.ReplacedCount
+		sum.Correction.RenamedCount += pack.Correction.RenamedCount
+		sum.Correction.WithdrawnCount += pack.Correction.WithdrawnCount
 		sum.HeldBytes += pack.HeldBytes
 		sum.FinishedFileCount += pack.FinishedFileCount
 		sum.SkippedBytes += pack.SkippedBytes

@@ -52,3 +52,13 @@ func TestStatusHasTheDeadlineOfAPackThatIsLate(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusCountsTheCorrectionsOfAllPacks(t *testing.T) {
+	packs := make([]packProgress, 2)
+	for index, name := range []string{"Day 1", "Day 2"} {
+		packs[index].Name, packs[index].Manifest.Version, packs[index].Correction.ReplacedCount = name, uint64(index+1), 1
+	}
+	if actual := sumProgress(packs).Correction.ReplacedCount; actual != 2 {
+		t.Errorf("replaced files: actual %d, expected 2", actual)
+	}
+}

@@ -43,6 +43,7 @@ func (a *api) getStatus(context.Context, struct{}) (any, error) {
 	} else if failure != nil {
 		status.Cause = failure.Error()
 	}
+	status.SentBytes = a.member.sumSentBytes(member, status.SentBytes)
 	return statusResponse{current, status, status.IsLate(), status.RequiredRate(), buildOutlook(status, current.preferences, failure)}, nil
 }
 

@@ -24,6 +24,8 @@ type directoryResponse struct {
 	Links     []directoryLink `json:"links"`
 	// OutputDirectory is the directory that choosing Path stands for.
 	OutputDirectory string `json:"output_directory"`
+	// MissingParent is the absent directory for which the requested path would be refused, if any.
+	MissingParent string `json:"missing_parent"`
 }
 
 type directoryLink struct {
@@ -58,11 +60,20 @@ func (a *api) describeDirectory(_ context.Context, text string) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	missingParent := findMissingParent(path)
 	for !isDirectory(path) && path != filepath.Dir(path) {
 		path = filepath.Dir(path)
 	}
 	freeBytes, err := disk.OS{}.FreeSpace(path)
-	return directoryResponse{path, freeBytes, listLinks(path), a.chooseOutputDirectory(path)}, err
+	return directoryResponse{path, freeBytes, listLinks(path), a.chooseOutputDirectory(path), missingParent}, err
+}
+
+// findMissingParent returns the parent of path if that is absent and is not created with it, and otherwise "".
+func findMissingParent(path string) string {
+	if parent := filepath.Dir(path); !isDirectory(parent) && path != suggestOutputDirectory() {
+		return parent
+	}
+	return ""
 }
 
 // chooseOutputDirectory returns the output directory that path is or is inside, so that
@@ -116,7 +127,7 @@ func (a *api) createOutputDirectory(text, stateDirectory string) (string, error)
 		}
 		return path, nil
 	}
-	if parent := filepath.Dir(path); !isDirectory(parent) && path != suggestOutputDirectory() {
+	if parent := findMissingParent(path); parent != "" {
 		return "", fmt.Errorf("there is no directory %s; check its spelling and that its drive is connected", parent)
 	}
 	isNew := !isDirectory(path)

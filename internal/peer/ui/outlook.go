@@ -42,7 +42,7 @@ type outlook struct {
 
 // buildOutlook takes the error that stopped the peer, if there is one.
 func buildOutlook(status peer.Status, chosen preferences, failure error) outlook {
-	result := outlook{verdict: judgeStatus(status, chosen, failure), Share: computeShare(status), Correction: describeCorrection(status.Correction)}
+	result := outlook{verdict: judgeStatus(status, chosen, failure), Share: computeShare(status), Correction: describeCorrection(status.Correction, len(status.Packs))}
 	if len(status.LockedFiles) > 0 {
 		result.LockedFiles = fmt.Sprintf("Pollen cannot use %s. Close any program that has it open, or check its permissions. The other files continue.",
 			strings.Join(status.LockedFiles, ", "))
@@ -185,7 +185,7 @@ func describeEmbargo(status peer.Status) string {
 	return strings.Join(sentences, " ")
 }
 
-func describeCorrection(correction store.Correction) string {
+func describeCorrection(correction store.Correction, packCount int) string {
 	var parts []string
 	counts := []int{correction.ReplacedCount, correction.AddedCount, correction.RenamedCount, correction.WithdrawnCount}
 	for index, verb := range []string{"replaced", "added", "renamed", "withdrew"} {
@@ -195,6 +195,9 @@ func describeCorrection(correction store.Correction) string {
 	}
 	if len(parts) == 0 {
 		return ""
+	}
+	if packCount > 1 {
+		return "The organizer's last corrections of your packs " + strings.Join(parts, ", ") + "."
 	}
 	return "The organizer's last correction " + strings.Join(parts, ", ") + "."
 }

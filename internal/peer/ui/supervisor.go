@@ -31,6 +31,8 @@ type supervisor struct {
 	peer       *peer.Peer           // nil while none is running
 	failure    error                // why the last one ended
 	restart    context.CancelFunc
+	// sentBytes is the latest Status.SentBytes of the current peer, and formerSentBytes the sum of those before it.
+	sentBytes, formerSentBytes int64
 }
 
 func newSupervisor(config Config) (*supervisor, error) {
@@ -84,7 +86,22 @@ func (s *supervisor) runPeer(ctx context.Context, current settings, invitation *
 	}
 	s.setPeer(member, nil)
 	defer wait.StartTask(ctx, member.TuneRuntime)()
-	return member.Run(ctx)
+	err = member.Run(ctx)
+	sentBytes := member.CachedStatus().SentBytes
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.peer, s.failure, s.sentBytes, s.formerSentBytes = nil, err, 0, s.formerSentBytes+sentBytes
+	return err
+}
+
+// sumSentBytes returns what all peers of this process have sent. It takes a count of member, which may be nil or replaced.
+func (s *supervisor) sumSentBytes(member *peer.Peer, sentBytes int64) int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if member == s.peer {
+		s.sentBytes = max(s.sentBytes, sentBytes)
+	}
+	return s.formerSentBytes + s.sentBytes
 }
 
 func (s *supervisor) servePlayer(response http.ResponseWriter, request *http.Request) {

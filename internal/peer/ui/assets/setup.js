@@ -21,7 +21,11 @@ export function showLocationView() {
 
 async function showFreeSpace() {
   const directory = getElement("directory").value;
-  const { free_bytes } = await callMethod("directory", directory);
+  const { free_bytes, missing_parent } = await callMethod("directory", directory);
+  if (missing_parent) {
+    getElement("free-space").className = "notice error";
+    return setTexts({ "free-space": `There is no directory ${missing_parent}.` });
+  }
   const shortage = directory === continuedDirectory ? 0 : packSize - free_bytes;
   const advice = shortage > 0 ? ` Free another ${formatSize(shortage)}, or choose another drive, or start and then skip files.` : "";
   setTexts({ "free-space": `${formatSize(free_bytes)} is free there.${advice}` });
