@@ -258,7 +258,7 @@ It ended on commit 2c229af, with 16 to 40 members in each run.
 
 | Finding | Outcome |
 |---|---|
-| The dashboard kept "complete" for a member that lost files while paused or on a full disk | Fixed: `TestPausedMemberIsCompleteOnlyWithEveryPiece` |
+| The dashboard kept "complete" for a member that lost files while paused or on a full disk | Fixed: `TestMemberIsCompleteOnlyIfItsLatestReportHasEveryFile` |
 | One damaged byte in a ledger batch silently discarded every later batch | Fixed, later also for the length field ([ledger-loss.md](ledger-loss.md)): `TestDamagedByteLosesNoRecord` |
 | A member restarted on a full disk exited instead of pausing (5 exits in one run, then 0) | Fixed: `TestOpenSucceedsOnAFullDiskAndSyncFails` |
 | On a full disk `pollen status` said "stopped", without the cause | Fixed: `TestStatusIsUpdatedWhenNoFileCanBeCreated` |
@@ -327,7 +327,7 @@ recovers complete. It ended about 40 of 368 pieces short.
 | Long paths | `TestLongNamesAndExecutablesArrive`, on Linux only |
 | No peers after sleep | `TestMemberKeepsItsSwapLogsAfterASuspendAndAnAddressChange`\* |
 | A clock step | `TestBucketGainsNothingFromRestartOrClockStep`, `TestChunkThatWasReadyBeforeASuspendIsMissed`. A viewer's deadlines use no wall clock, so none is stepped |
-| A patched source | `TestCorruptPieceIsWithdrawnInsteadOfServed`, `TestDamagedSourceIsReportedAndNeverSent`, `TestCorruptBlockBansItsSender` |
+| A patched source | `TestCorruptPieceIsWithdrawnInsteadOfServed`, `TestDamagedSourceIsReportedAndNeverSent`, `TestCorruptBlockBansItsSenderDurably` |
 | An overloaded home router | `TestUtilizationAndDelayInVirtualTime`, `TestLimitsRefuseTheThirdConnection`, `TestLimitCoversAllTraffic`. A real queue is only in `BenchmarkHomeRouter`, and no test counts NAT entries |
 | An encoder restart | `TestEncoderRestartReusesFileNames` |
 | Stalls at discontinuities | `TestSequenceNumbersAreStableAsTheWindowSlides` |

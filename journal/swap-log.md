@@ -62,7 +62,7 @@ be kept.
 |---|---|
 | Write off at once | A crashed side must assume that it started every agreed half, and the survivor has sent up to its limit. With two open swaps that is 2 and 2 |
 | Sync live pieces in every round | Complete, but it puts a sync of each active chunk file before every agreement of every viewer, for a rare event |
-| Receive the partner's halves, then write off, and trade on while one side is below 2 | Built. Alone, it left the pair in `TestPairStillTradesAfterRepeatedLossOfUnacknowledgedPieces` exhausted after the third loss, instead of the first |
+| Receive the partner's halves, then write off, and trade on while one side is below 2 | Built. Alone, it left the pair in `TestPairStillTradesAfterRepeatedPowerLossInMidSwap` exhausted after the third loss, instead of the first |
 | Also sync in every round, but only while a pair with a write-off is connected | Built. The pair survives all five losses of that test |
 | Keep a superseded version until its swaps settle | A partner that never returns would delay the correction or double the disk use |
 | Archive only the owed pieces of that version | Built. They settle with no write-off, unless the partner's answers were lost in transit |

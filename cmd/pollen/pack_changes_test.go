@@ -1,0 +1,42 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestKnownIssueFilmThatMovesToANamedPackIsFetchedAgain(t *testing.T) {
+	t.Parallel()
+	s := startTestSwarm(t, 1e6, 1)
+	s.startMembers(s.Members)
+	s.waitForVersion(1)
+	member, source := s.Members[0], filepath.Join(t.TempDir(), "Low Tide")
+	requireNoError(t, os.Rename(filepath.Join(s.sourceDirectory, "Low Tide"), source))
+	runCommand(t, exitSuccess, "publish", s.Operator.Path, s.sourceDirectory, "--yes")
+	s.waitForVersion(2)
+	earlierCount := s.countFetchedPieces(member)
+	runCommand(t, exitSuccess, "publish", s.Operator.Path, source, "--pack", "Low Tide", "--yes")
+	s.waitUntil("the film has returned", func() bool { return !isAbsent(member.OutputDirectory, "Low Tide", "film.mp4") })
+	film, err := os.Stat(filepath.Join(source, "film.mp4"))
+	requireNoError(t, err)
+	if actual, expected := s.countFetchedPieces(member)-earlierCount, int(film.Size())*earlierCount/1e6; actual < expected {
+		t.Errorf("fetched pieces: actual %d, expected the known issue's %d of the whole film", actual, expected)
+	}
+}
+
+func TestKnownIssueDeletedSourceOfAnExpiredPackCountsAsDamaged(t *testing.T) {
+	t.Parallel()
+	s := startTestSwarm(t, 1e6, 1)
+	runCommand(t, exitSuccess, "takedown", s.Operator.Path, ".", "--yes")
+	s.Server.Stop()
+	requireNoError(t, os.RemoveAll(s.sourceDirectory))
+	requireNoError(t, os.Mkdir(s.sourceDirectory, 0o755))
+	assertContains(t, runCommand(t, exitFailure, "publish", s.Operator.Path, s.sourceDirectory, "--yes"), "has no files")
+	requireNoError(t, s.StartServer(t.Context()))
+	s.waitForLog(s.Server, "the source differs from the pack")
+	s.waitForDashboard("/healthz", "ok")
+	if actual := s.fetchDashboard("/readyz", ""); actual == "ok\n" {
+		t.Errorf("/readyz is %q, expected the known issue's failure", actual)
+	}
+}
