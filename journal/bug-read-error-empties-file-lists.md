@@ -6,6 +6,6 @@ Reading the code showed it. On the real programs, with `strace` failing the read
 
 **Fix.** An I/O error or a lack of descriptors now leaves the contents unknown. Such a list is not written, a correction moves no file, no takedown is confirmed, and the pack pauses with that error. An absent or damaged file still counts as empty.
 
-**Cost.** A bad sector in one of these files pauses the pack until the member deletes the file that the status names.
+**Cost.** A bad sector in one of these files pauses the pack until the member deletes the file that the status names. A running member [rewrites its takedowns](bug-read-error-hides-new-takedown.md).
 
 **Tests.** `TestReadErrorOfTheImportsLosesNoOwnCopy`, `TestReadErrorOfTheDownloadedListConfirmsNoTakedown` and `TestReadErrorOfTheTakedownsEndsNone`.

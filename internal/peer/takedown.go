@@ -80,6 +80,11 @@ func (p *Peer) storeTakedowns(current *catalog.Catalog, state *takedownState) er
 		versions[pack.Name] = pack.Manifest.Version
 	}
 	_, digests := catalog.FindDueTakedowns(current.Takedowns, p.config.Host.WallTime())
+	if len(state.saved) > 0 {
+		if err := store.RepairTakedowns(fileSystem, p.config.StateDirectory, state.saved[len(state.saved)-1]); err != nil {
+			return err
+		}
+	}
 	takedowns, err := store.PrepareTakedowns(fileSystem, p.config.StateDirectory, digests, versions, listDueIDs(current.Takedowns, p.config.Host.WallTime())...)
 	if err != nil {
 		return err

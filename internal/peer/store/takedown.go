@@ -74,6 +74,19 @@ func (l location) loadTakedowns() (Takedowns, error) {
 	return file.Takedowns, nil
 }
 
+func (l location) writeTakedowns(takedowns Takedowns) error {
+	return l.writeJSON(l.getTakedownsPath(), takedownsFile{takedownsFormat, takedowns})
+}
+
+// RepairTakedowns stores previous, the last argument of SetTakedowns, again if reading it fails with a medium error.
+func RepairTakedowns(fileSystem disk.FS, stateDirectory string, previous Takedowns) error {
+	root := location{FS: fileSystem, stateDirectory: stateDirectory}
+	if _, err := root.loadTakedowns(); !disk.IsMediumError(err) {
+		return nil
+	}
+	return root.writeTakedowns(previous)
+}
+
 // PrepareTakedowns returns the argument of SetTakedowns for digests and catalogIDs. Its ID is new unless those are
 // the stored ones. If any of them is new, it first stores packVersions, the published version of
 // each pack by name, so that selectTakenDownFiles applies to the earlier ones.
@@ -109,7 +122,7 @@ func SetTakedowns(fileSystem disk.FS, stateDirectory string, takedowns Takedowns
 	root := location{FS: fileSystem, stateDirectory: stateDirectory}
 	takedowns.Digests = sortUnique(slices.Clone(takedowns.Digests))
 	if stored := root.readTakedowns(); stored.ID != takedowns.ID || !stored.hasSameEntries(takedowns) {
-		if err := root.writeJSON(root.getTakedownsPath(), takedownsFile{takedownsFormat, takedowns}); err != nil {
+		if err := root.writeTakedowns(takedowns); err != nil {
 			return fmt.Errorf("save the takedowns: %w", err)
 		}
 	}
