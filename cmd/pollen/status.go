@@ -62,7 +62,7 @@ func readMemberStatus(directory string) (value any, text string, err error) {
 	}
 	for _, pack := range status.Packs {
 		text += fmt.Sprintf("\n  %s: %s, %s of %s, %d of %d files, due %s", cmp.Or(pack.Name, "default pack"), pack.State,
-			config.Size(pack.HeldBytes), config.Size(pack.TotalBytes), pack.FinishedFileCount, pack.FileCount, pack.Deadline.Local().Format(deadlineLayout))
+			config.Size(pack.HeldBytes+pack.CarriedBytes), config.Size(pack.TotalBytes), pack.FinishedFileCount, pack.FileCount, pack.Deadline.Local().Format(deadlineLayout))
 	}
 	if status.Notice.Message != "" {
 		text += "\nMessage from the organizer: " + status.Notice.Message
@@ -106,7 +106,7 @@ func describeMember(status peer.Status) string {
 	}
 	if status.TotalBytes > 0 {
 		text += fmt.Sprintf(": %s of %s, %d of %d files",
-			config.Size(status.HeldBytes), config.Size(status.TotalBytes), status.FinishedFileCount, status.FileCount)
+			config.Size(status.CountProgressBytes()), config.Size(status.TotalBytes), status.FinishedFileCount, status.FileCount)
 	}
 	if count := status.SkippedFileCount - status.TakenDownCount; count > 0 {
 		text += fmt.Sprintf(", %d skipped or removed", count)

@@ -90,10 +90,10 @@ func (m *memberPack) setOpenError(err error, header manifest.Header) {
 	if errors.Is(err, store.ErrNoSpace) {
 		paused.Stall = wire.StallDiskFull
 	}
-	paused.HeldBytes, paused.FinishedFileCount = progress.HeldBytes, progress.FinishedFileCount
+	paused.HeldBytes, paused.CarriedBytes, paused.FinishedFileCount = progress.HeldBytes, progress.CountCarriedBytes(), progress.FinishedFileCount
 	if paused.HeldBytes == 0 {
 		estimate := store.EstimateProgress(p.config.Host.FS(), p.config.StateDirectory, m.name, header)
-		paused.HeldBytes, paused.FinishedFileCount = estimate.HeldBytes, estimate.FinishedFileCount
+		paused.HeldBytes, paused.CarriedBytes, paused.FinishedFileCount = estimate.HeldBytes, estimate.CarriedBytes, estimate.FinishedFileCount
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

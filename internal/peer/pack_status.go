@@ -27,6 +27,7 @@ type PackStatus struct {
 	Deadline          time.Time `json:"deadline"`
 	TotalBytes        int64     `json:"total_bytes"`
 	HeldBytes         int64     `json:"held_bytes"`
+	CarriedBytes      int64     `json:"carried_bytes"`
 	SkippedBytes      int64     `json:"skipped_bytes"`
 	FileCount         int       `json:"files"`
 	FinishedFileCount int       `json:"finished_files"`
@@ -83,6 +84,7 @@ func sumProgress(packs []packProgress) download.Status {
 	}
 	leading := slices.MinFunc(packs, func(a, b packProgress) int { return a.rankState() - b.rankState() })
 	sum, fingerprints := leading.Status, []store.Fingerprint{}
+	sum.CarriedBytes = leading.CountCarriedBytes()
 	if leading.isQueued() { // It is about to become the current one.
 		sum.State, sum.Stall = wire.StateDownloading, wire.StallNone
 	}
@@ -96,6 +98,7 @@ func sumProgress(packs []packProgress) download.Status {
 		sum.Correction.RenamedCount += pack.Correction.RenamedCount
 		sum.Correction.WithdrawnCount += pack.Correction.WithdrawnCount
 		sum.HeldBytes += pack.HeldBytes
+		sum.CarriedBytes += pack.CountCarriedBytes()
 		sum.FinishedFileCount += pack.FinishedFileCount
 		sum.SkippedBytes += pack.SkippedBytes
 		sum.SkippedFileCount += pack.SkippedFileCount
@@ -135,8 +138,8 @@ func (s *Status) addPacks(packs []packProgress, isConfirmed bool, hours completi
 		}
 		if len(packs) > 1 || pack.Name != "" {
 			s.Packs = append(s.Packs, PackStatus{
-				pack.Name, state, header.Version, header.Deadline, header.TotalSize, pack.HeldBytes, pack.SkippedBytes, header.FileCount, pack.FinishedFileCount,
-				pack.Fingerprint,
+				pack.Name, state, header.Version, header.Deadline, header.TotalSize, pack.HeldBytes - pack.CountCarriedBytes(), pack.CountCarriedBytes(),
+				pack.SkippedBytes, header.FileCount, pack.FinishedFileCount, pack.Fingerprint,
 			})
 		}
 	}

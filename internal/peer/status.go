@@ -47,6 +47,8 @@ type Status struct {
 	HeldBytes         int64 `json:"held_bytes"`
 	FileCount         int   `json:"files"`
 	FinishedFileCount int   `json:"finished_files"`
+	// CarriedBytes estimates what a correction will add to HeldBytes from the previous version. It may keep less.
+	CarriedBytes int64 `json:"carried_bytes"`
 	// SkippedBytes and SkippedFileCount are what the member lacks because it skips or has removed it.
 	SkippedBytes     int64 `json:"skipped_bytes"`
 	SkippedFileCount int   `json:"skipped_files"`
@@ -98,8 +100,13 @@ type Status struct {
 	fingerprint store.Fingerprint // if IsComplete
 }
 
-// Progress returns the share of the pack that is held, from 0 to 1.
-func (s Status) Progress() float64 { return float64(s.HeldBytes) / float64(max(s.TotalBytes, 1)) }
+// CountProgressBytes returns the bytes that are shown as progress.
+func (s Status) CountProgressBytes() int64 { return s.HeldBytes + s.CarriedBytes }
+
+// Progress returns the share of the pack that is held or carried, from 0 to 1.
+func (s Status) Progress() float64 {
+	return float64(s.CountProgressBytes()) / float64(max(s.TotalBytes, 1))
+}
 
 // IsComplete reports whether every file of every pack is in place and verified.
 func (s Status) IsComplete() bool { return s.State == wire.StateComplete.String() }
@@ -136,7 +143,7 @@ func (s Status) IsOfflineUntilDeadline() bool {
 }
 
 func (s Status) countDueBytes() int64 {
-	return max(s.TotalBytes-s.SkippedBytes-s.HeldBytes-s.LaterBytes, 0)
+	return max(s.TotalBytes-s.SkippedBytes-s.CountProgressBytes()-s.LaterBytes, 0)
 }
 
 // Status returns the current state. It is complete only if every file is unchanged
@@ -157,7 +164,8 @@ func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Statu
 		Member:                p.identity.Member(),
 		State:                 progress.State.String(),
 		Cause:                 describeWait(current, len(packs), progress),
-		HeldBytes:             progress.HeldBytes,
+		HeldBytes:             progress.HeldBytes - progress.CarriedBytes,
+		CarriedBytes:          progress.CarriedBytes,
 		FinishedFileCount:     progress.FinishedFileCount,
 		SkippedBytes:          progress.SkippedBytes,
 		SkippedFileCount:      progress.SkippedFileCount,

@@ -34,6 +34,8 @@ type Status struct {
 	FinishedFileCount     int
 	RecentFiles           []string
 	PartnerCount          int
+	// CarriedBytes is the part of HeldBytes that is estimated from the previous version; see CountCarriedBytes.
+	CarriedBytes int64
 	// What the member lacks by its own choice; see store.Status.
 	SkippedBytes     int64
 	SkippedFileCount int
@@ -63,6 +65,14 @@ type Status struct {
 	Fingerprint store.Fingerprint
 }
 
+// CountCarriedBytes returns the part of HeldBytes that a correction may not keep, which is all until its store opens.
+func (s Status) CountCarriedBytes() int64 {
+	if s.State == wire.StateStarting {
+		return s.HeldBytes
+	}
+	return s.CarriedBytes
+}
+
 // Status returns the current progress.
 func (d *Download) Status() Status {
 	stored, snapshot, now := d.store.Status(), d.snapshot.Load(), time.Now()
@@ -72,6 +82,7 @@ func (d *Download) Status() Status {
 		NeedsPieces:       snapshot.canStorePieces(),
 		IsPaused:          d.isUserPaused.Load(),
 		HeldBytes:         max(snapshot.heldBytes, stored.CarriedBytes),
+		CarriedBytes:      max(stored.CarriedBytes-snapshot.heldBytes, 0),
 		SkippedBytes:      max(d.config.Header.TotalSize-snapshot.heldBytes-snapshot.missingBytes, stored.CarriedSkippedBytes),
 		SkippedFileCount:  stored.SkippedFileCount,
 		WasComplete:       stored.WasComplete,

@@ -8,6 +8,7 @@ import (
 // Progress is an estimate of what a member has of a pack whose files it has not examined.
 type Progress struct {
 	HeldBytes         int64
+	CarriedBytes      int64 // HeldBytes if they are another version's, and otherwise zero
 	FinishedFileCount int
 	// What the member lacks because it skips or has removed it.
 	SkippedBytes     int64
@@ -37,6 +38,9 @@ func (l *layout) estimateProgress(header manifest.Header) (estimate Progress) {
 		}
 	}
 	estimate.HeldBytes, estimate.FinishedFileCount = min(l.header.PieceOffset(stored.held.Count()), maxBytes), min(stored.owned.Count(), header.FileCount)
+	if l.header.ContentID() != header.ContentID() {
+		estimate.CarriedBytes = estimate.HeldBytes
+	}
 	estimate.SkippedBytes = min(estimate.SkippedBytes, maxBytes-estimate.HeldBytes)
 	estimate.SkippedFileCount = min(estimate.SkippedFileCount, header.FileCount-estimate.FinishedFileCount)
 	return estimate

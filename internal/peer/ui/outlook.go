@@ -74,7 +74,7 @@ func computeShare(status peer.Status) *float64 {
 	case status.IsPartial() || status.IsPreloaded():
 		return new(1.0)
 	}
-	return new(min(float64(status.HeldBytes)/float64(max(status.TotalBytes-status.SkippedBytes, 1)), 1))
+	return new(min(float64(status.CountProgressBytes())/float64(max(status.TotalBytes-status.SkippedBytes, 1)), 1))
 }
 
 func judgeStatus(status peer.Status, chosen preferences, failure error) verdict {

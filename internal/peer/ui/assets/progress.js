@@ -5,9 +5,9 @@ import { createElement, getElement, setTexts } from "./page.js";
 
 const FINISHED_STATES = ["complete", "partial", "preloaded"];
 
-function createPackRow({ name, state, deadline, held_bytes, total_bytes, skipped_bytes }) {
+function createPackRow({ name, state, deadline, held_bytes, carried_bytes, total_bytes, skipped_bytes }) {
   const isFinished = FINISHED_STATES.includes(state);
-  const amount = `${formatSize(held_bytes)} of ${formatSize(total_bytes - skipped_bytes)}`;
+  const amount = `${formatSize(held_bytes + carried_bytes)} of ${formatSize(total_bytes - skipped_bytes)}`;
   const row = createElement("li", { className: "row" });
   row.append(
     createElement("strong", { className: "grow", textContent: name || "Main pack" }),
@@ -28,7 +28,7 @@ export function renderProgress(status) {
     title: peer.name ?? "Your download",
     percent: share === null ? "–" : `${Math.floor(100 * share)}%`,
     state: moving ? "moving" : peer.state,
-    amount: isAmountKnown ? `${formatSize(peer.held_bytes)} of ${formatSize(peer.total_bytes - peer.skipped_bytes)}${skipped}` : "",
+    amount: isAmountKnown ? `${formatSize(peer.held_bytes + peer.carried_bytes)} of ${formatSize(peer.total_bytes - peer.skipped_bytes)}${skipped}` : "",
     outlook: outlook.message,
     embargo: outlook.embargo,
     takedown: outlook.takedown,
