@@ -5,3 +5,4 @@
 - **Cause.** The check for a repeated group's pack skipped a pack whose record was lost.
 - **Fix.** While that record is lost, a new pack needs an explicit `--group`.
 - **Test.** `TestLostGroupPackNeedsTheAudienceOfANewPack`
+- **Cost.** A public pack also needs `--group` until the lost record is restored.

@@ -5,3 +5,4 @@
 - **Cause.** Without the lost version the film looked like another file, so replanning removed its digest.
 - **Fix.** Each pack record names the version before it, which shows a gap. After a gap, a file whose digest the takedown already has stays selected.
 - **Test.** `TestScheduledTakedownSurvivesALostVersion`
+- **Cost.** One more field in each pack record.

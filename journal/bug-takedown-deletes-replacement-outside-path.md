@@ -5,3 +5,4 @@
 - **Cause.** A file that an earlier takedown had selected protected no contents, even after it was replaced.
 - **Fix.** An applied takedown selects only the contents that the file had before it applied.
 - **Test.** `TestTakedownSparesAFileThatReplacedATakenDownOne`
+- **Cost.** None is known; none was measured.

@@ -5,3 +5,4 @@
 - **Cause.** A row without actions had `null` for them, the script threw, and the page hid every error of a refresh.
 - **Fix.** The list is empty instead. The page ignores only a failed request, and shows any other error.
 - **Test.** `TestPageListsTheFilesAfterATakedown`
+- **Cost.** None is known; none was measured.

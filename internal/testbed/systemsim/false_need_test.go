@@ -42,5 +42,5 @@ func TestFalseNeedHistories(t *testing.T) {
 				t.Errorf("member %d got %d extra pieces by stating false hours, expected none", 1+index, actual)
 			}
 		}
-	})
+	}, 801739, 804599)
 }

@@ -38,5 +38,5 @@ func TestStorageHistories(t *testing.T) {
 }
 
 func TestChoiceHistories(t *testing.T) {
-	runSeeds(t, choiceSeedCount, shortSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawChoicePlan(seed)) })
+	runSeeds(t, choiceSeedCount, shortSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawChoicePlan(seed)) }, 800401, 805627)
 }
