@@ -41,7 +41,7 @@ const (
 	// minUsableBytes is the remainder at which a server stops.
 	minUsableBytes = 16 << 10
 	// The last 1/headroomDivisor of the total, and at least minHeadroomBytes, is left for the
-	// packets that the kernel sends without a write. Limiter.ClosingBytes is left in addition.
+	// packets that the kernel sends without a write. computeClosingBytes is left in addition.
 	headroomDivisor  = 100
 	minHeadroomBytes = 256 << 10
 	// storeInterval is the longest time between two writes of the file.
@@ -274,6 +274,8 @@ func (a *Account) reserveLocked() {
 	status, ceiling := a.assessLocked(current, sentBytes)
 	size := min(int64(limiter.Limits().RefillRate*reservationTime.Seconds()), cmp.Or(current.EgressLimit, budget.Unlimited)/headroomDivisor)
 	size = min(max(min(size, limiter.SpentBytes()/reservationDivisor), minReservationBytes), ceiling-sentBytes)
+	// Each byte of the reservation may be sent twice.
+	size = min(size, max((ceiling-sentBytes)/2+max(a.computeUnusedHeadroom(current), 0)/2, minUsableBytes))
 	allowance, renewalThreshold := sentBytes+size-a.countOffset, sentBytes+size/2-a.countOffset
 	if size < minUsableBytes {
 		allowance, renewalThreshold = 0, budget.Unlimited
@@ -299,7 +301,7 @@ func (a *Account) reserveLocked() {
 // assessLocked returns the count up to which this server may send, and the Status for a Limiter at zero.
 func (a *Account) assessLocked(current *catalog.Catalog, sentBytes int64) (status Status, ceiling int64) {
 	status = Status{Account: a.state.ID, SentBytes: a.countOffset, RecordedCounts: a.listRecordedCountsLocked(current)}
-	closingBytes := a.config.Limiter.ClosingBytes()
+	closingBytes := a.computeClosingBytes(current)
 	switch held := a.state.Held; {
 	case current.EgressLimit == 0:
 		status.RemainingBytes, ceiling = budget.Unlimited, budget.Unlimited
@@ -327,6 +329,18 @@ func (a *Account) assessLocked(current *catalog.Catalog, sentBytes int64) (statu
 		}
 	}
 	return status, ceiling
+}
+
+// computeClosingBytes returns what the kernel may still send after this server has stopped, beyond the headroom.
+func (a *Account) computeClosingBytes(current *catalog.Catalog) int64 {
+	return a.config.Limiter.ClosingBytes() + max(-a.computeUnusedHeadroom(current), 0)
+}
+
+// computeUnusedHeadroom returns this server's share of half of the headroom, less one
+// retransmission of its unacknowledged data. The result may be negative.
+func (a *Account) computeUnusedHeadroom(current *catalog.Catalog) int64 {
+	headroomBytes := current.EgressLimit - computeUsableBytes(current.EgressLimit)
+	return int64(float64(headroomBytes/2)*catalog.FindShare(current.Origins, a.getAddress())) - a.config.Limiter.CountUnacknowledgedBytes()
 }
 
 func computeUsableBytes(limit int64) int64 {

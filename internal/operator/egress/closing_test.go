@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"errors"
 	"net"
 	"testing"
 	"testing/synctest"
@@ -15,6 +16,7 @@ type idleSocket struct{ budget.MeasuredSocket }
 func (idleSocket) RemoteAddr() net.Addr                         { return nil }
 func (idleSocket) SetKeepAliveConfig(net.KeepAliveConfig) error { return nil }
 func (idleSocket) SetLinger(int) error                          { return nil }
+func (idleSocket) SetWriteDeadline(time.Time) error             { return nil }
 func (idleSocket) SetDeadline(time.Time) error                  { return nil }
 func (idleSocket) LimitUnsentBytes(int) error                   { return nil }
 func (idleSocket) ReadCounters(int) budget.SocketCounters       { return budget.SocketCounters{} }
@@ -38,6 +40,50 @@ func TestTotalCoversTheCloseOfEveryConnection(t *testing.T) {
 		}
 		if actual := limiter.SpentBytes(); actual > testLimit || actual < 0.95*testLimit {
 			t.Errorf("actual %d bytes, expected 95%% to 100%% of %d", actual, testLimit)
+		}
+	})
+}
+
+// lossySocket gets no acknowledgement.
+type lossySocket struct {
+	idleSocket
+	counters budget.SocketCounters
+}
+
+func (s *lossySocket) ReadCounters(int) budget.SocketCounters { return s.counters }
+
+func (s *lossySocket) Write(data []byte) (int, error) {
+	s.counters.WireBytes += int64(len(data))
+	s.counters.HasUnacknowledged = true
+	return len(data), nil
+}
+
+func TestTotalCoversRetransmissionOfUnacknowledgedData(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		servers := f.startServers()
+		sockets, conns := make([]lossySocket, len(servers)), make([]net.Conn, len(servers))
+		for index, server := range servers {
+			conns[index] = server.config.Limiter.WrapTCP(&sockets[index])
+		}
+		for range 200 {
+			for index, server := range servers {
+				if index > 0 {
+					_ = f.exchangeLease(servers[0], server) // ErrSpent is expected.
+				}
+				server.reserveLocked()
+				f.checkError(conns[index].SetWriteDeadline(time.Now().Add(10 * time.Millisecond)))
+				for err := error(nil); err == nil; {
+					_, err = conns[index].Write(make([]byte, 10_000))
+				}
+			}
+		}
+		var sentBytes int64
+		for index, server := range servers {
+			sentBytes += server.config.Limiter.SpentBytes() + sockets[index].counters.WireBytes
+		}
+		if cause := servers[0].Status().StopCause; !errors.Is(cause, ErrSpent) || sentBytes > testLimit || sentBytes < 0.9*testLimit {
+			t.Errorf("actual %d bytes with one retransmission and cause %v, expected 90%% to 100%% of %d and ErrSpent", sentBytes, cause, testLimit)
 		}
 	})
 }

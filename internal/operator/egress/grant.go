@@ -64,7 +64,7 @@ func (a *Account) grantLease(request *wire.LeaseRequest) (*wire.LeaseResponse, e
 	}
 	limit := min(current.EgressLimit, request.Limit)
 	sentBytes, leasedBytes := a.sumGrantedLocked()
-	ownBytes := max(a.state.Count, a.countSentLocked()) + a.config.Limiter.ClosingBytes()
+	ownBytes := max(a.state.Count, a.countSentLocked()) + a.computeClosingBytes(current)
 	availableBytes := max(computeUsableBytes(limit)-ownBytes-sentBytes-leasedBytes+previous.Ceiling-request.SentBytes, 0)
 	var size int64
 	if request.Fraction > 0 {

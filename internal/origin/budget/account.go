@@ -64,6 +64,20 @@ func (l *Limiter) applyCounters(conn *meteredConn, counters SocketCounters, isWr
 	}
 }
 
+// CountUnacknowledgedBytes returns the wire size of the written data that the kernel may have to retransmit.
+func (l *Limiter) CountUnacknowledgedBytes() (byteCount int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for conn := range l.active {
+		byteCount += int64(conn.account.writingBytes)
+		if counters := conn.account.counters; counters.HasUnacknowledged || counters.QueuedBytes > 0 {
+			payloadBytes := max(conn.writtenBytes.Load()-counters.AcknowledgedBytes, 0)
+			byteCount += payloadBytes + int64(divideRoundingUp(int(payloadBytes), int(conn.segmentSize.Load()))*conn.headerBytes)
+		}
+	}
+	return byteCount
+}
+
 // recordActivity has conn polled, because the kernel acknowledges what it received.
 func (l *Limiter) recordActivity(conn *meteredConn) {
 	l.mutex.Lock()

@@ -51,6 +51,7 @@ type meteredConn struct {
 	headerBytes                   int
 	priority                      atomic.Uint32
 	segmentSize, congestionWindow atomic.Int64 // from the latest SocketCounters
+	writtenBytes                  atomic.Int64
 	account                       socketAccount
 
 	writeDeadline   atomic.Pointer[time.Time]
@@ -132,7 +133,9 @@ func (c *meteredConn) writePart(data []byte) (int, error) {
 	}
 	defer c.reconcileCounters(true)
 	payloadBytes := paidBytes - divideRoundingUp(paidBytes, packetSize)*c.headerBytes
-	return c.Conn.Write(data[:min(len(data), payloadBytes)])
+	writtenBytes, err := c.Conn.Write(data[:min(len(data), payloadBytes)])
+	c.writtenBytes.Add(int64(writtenBytes))
+	return writtenBytes, err
 }
 
 // waitForTokens blocks until up to byteCount bytes are paid for, and returns how many.
