@@ -135,6 +135,27 @@ func TestRemovalLeavesOnlyOwedPiecesInASupersededSpool(t *testing.T) {
 	expectError(t, m.checkSupersededPieces(original, []int{8}), ErrNotHeld)
 }
 
+// The answer to an open request may name a piece of the file table, which no removal needs to delete.
+func TestTakedownKeepsTheTablePiecesOfASupersededSpool(t *testing.T) {
+	files := map[string][]byte{filmPath: bytes.Repeat([]byte("film"), testPieceSize)}
+	for index := range testPieceSize / 16 {
+		files[fmt.Sprint("notes", index)] = fmt.Append(nil, index)
+	}
+	original := publishPack(t, files, manifest.BuildOptions{PieceSize: testPieceSize})
+	dataPiece := original.Header().TablePieceCount() + 1
+	m := newMember(t, disktest.New(), original)
+	m.reopenStore()
+	requireSuccess(t, m.deliverPieces(0, dataPiece))
+	m.switchVersion(original.publishChange(t, "zz", []byte("added")))
+	m.takeDown(original.getDigest(filmPath))
+	for range 2 { // without the table of the correction, and with it
+		requireSuccess(t, m.Flush())
+		requireSuccess(t, m.checkSupersededPieces(original, []int{0}))
+		expectError(t, m.checkSupersededPieces(original, []int{dataPiece}), ErrNotHeld)
+		m.fetchSelection()
+	}
+}
+
 func TestRemovalKeepsAnOwedPieceThatANewerVersionHasTakenOver(t *testing.T) {
 	original := publishDefaultPack(t)
 	m := newMember(t, sparseFS{disktest.New()}, original)

@@ -250,10 +250,10 @@ func (s *Store) trimSupersededSpool(older *version, owed *bitmap.Bitmap) error {
 	return errors.Join(s.archive.unload(), older.trimSpool(owed))
 }
 
-// trimSpool durably reduces a spool that is not open to the pieces in kept.
+// trimSpool durably reduces a spool that is not open to the pieces in kept and those of the file table.
 func (v *version) trimSpool(kept *bitmap.Bitmap) error {
 	return v.useSpool(func(spool *spool) error {
-		deleted := subtractPieces(spool.held, kept)
+		deleted := slices.DeleteFunc(subtractPieces(spool.held, kept), func(piece int) bool { return piece < v.header.TablePieceCount() })
 		if err := v.clearHeldPieces(deleted); err != nil {
 			return err
 		}
