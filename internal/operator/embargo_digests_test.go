@@ -63,9 +63,10 @@ func TestReleasedFilmKeepsItsKeyAfterALostCorrection(t *testing.T) {
 	for name, test := range map[string]struct {
 		areDigestsOmitted, isReleasedFirst bool
 		expectedPaths                      string
+		expectedUnnamedCount               int
 	}{
 		"before the release": {expectedPaths: "Day 3/A.srt Day 3/Tide"},
-		"without digests":    {areDigestsOmitted: true, expectedPaths: "Day 3/A.srt Day 3/Tide"},
+		"without digests":    {areDigestsOmitted: true, expectedPaths: "Day 3/A.srt Day 3/Tide", expectedUnnamedCount: 2},
 		"after the release":  {isReleasedFirst: true, expectedPaths: "Day 3/Tide"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -84,10 +85,33 @@ func TestReleasedFilmKeepsItsKeyAfterALostCorrection(t *testing.T) {
 			recoverFrom(t, backup, original)
 			report, err := publishEmbargoed(t, backup, target, files)
 			requireNoError(t, err)
-			if unnamed := ListUnnamedEscapes(report.Escapes, []string{"."}); len(unnamed) > 0 {
-				t.Errorf("actual unnamed escapes %v, expected none", unnamed)
+			if unnamed := ListUnnamedEscapes(report.Escapes, []string{"."}); len(unnamed) != test.expectedUnnamedCount {
+				t.Errorf("actual unnamed escapes %v, expected %d", unnamed, test.expectedUnnamedCount)
 			}
 			expectEmbargoes(t, backup, PackOptions{Name: "Day 5"}, sourceFiles{"Moth": "film"}, test.expectedPaths, "Day 5/Moth")
+		})
+	}
+}
+
+func TestReleasedPatternDoesNotOpenARenamedHeldFilm(t *testing.T) {
+	for name, isNewCut := range map[string]bool{"no embargo has digests": false, "new cut of a film with a digest": true} {
+		t.Run(name, func(t *testing.T) {
+			original, film := initDirectory(t), generateContents(1, 3_000_001)
+			backup := copyDirectory(t, original)
+			publishFiles(t, original, PackOptions{Embargoes: []string{"*"}}, sourceFiles{"A.srt": "text"})
+			signWithoutDigests(t, original)
+			publishFiles(t, original, PackOptions{Embargoes: []string{"Tide"}}, sourceFiles{"A.srt": "text", "Tide": film})
+			publishFiles(t, original, PackOptions{}, sourceFiles{"A.srt": "corrected text", "Tide": film})
+			requireNoError(t, original.ReleaseEmbargo(1))
+			files := sourceFiles{"A.srt": "corrected text", "The Tide": film}
+			publishFiles(t, original, PackOptions{}, files)
+			if isNewCut {
+				files["The Tide"] = generateContents(2, len(film))
+			} else {
+				signWithoutDigests(t, original)
+			}
+			recoverFrom(t, backup, original)
+			expectEscapes(t, backup, PackOptions{}, files, "A.srt", "The Tide")
 		})
 	}
 }

@@ -41,7 +41,8 @@ func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.P
 		isBelowOwn, hiddenDirectory, replaced := false, p.findHiddenDirectory(file.Path), p.findReplaced(file)
 		var reason string
 		var fileUnknownNumber int
-		isNamed := needsOwnEscape(own, mayRepeatLostVersion)
+		// The size of the lost table does not show which key a file had, so a released pattern may select a held film.
+		isNamed := needsOwnEscape(own, mayRepeatLostVersion) || own == nil && p.findRebuiltEmbargo(file) != nil
 		for _, other := range p.embargoes {
 			// An embargo that precedes other had the file in a lost version too, unless it is new.
 			mayBeLost := !isBelowOwn || own.isNew

@@ -160,7 +160,7 @@ func (t *Table) assignOffsets(tables []*Table, pieceSize int, isolatesLargeFiles
 }
 
 // MayDifferOnlyInPadding reports whether a version whose table is lost may have files, which are those of h, at
-// other offsets. An entry of the table has another size once it is encrypted, so a file that has left an embargo shows.
+// other offsets. An entry of the table has another size once it is encrypted, so a file that has become clear shows. One under another key does not.
 func (h Header) MayDifferOnlyInPadding(lost Header, files []File) bool {
 	const maxGapGrowth = 2 // bytes, of the varint in an entry
 	countDataPieces := func(header Header) int { return header.PieceCount() - header.TablePieceCount() }
