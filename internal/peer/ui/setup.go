@@ -124,9 +124,14 @@ func (a *api) chooseStateName(currentName string, invitation *identity.Invitatio
 	}
 	chosenName := ownName
 	names, _ := fs.Glob(os.DirFS(a.config.ProfileDirectory), operatorPrefix+"*") // The pattern is valid.
-	for _, chosenName = range names {
-		if device, err := identity.Load(disk.OS{}, filepath.Join(a.config.ProfileDirectory, chosenName, identity.FileName)); err == nil && device.MatchesInvitation(invitation) {
-			return chosenName
+	for _, name := range names {
+		directory := filepath.Join(a.config.ProfileDirectory, name)
+		if device, err := identity.Load(disk.OS{}, filepath.Join(directory, identity.FileName)); err == nil && device.MatchesInvitation(invitation) {
+			return name
+		}
+		// A deleted download, or one whose location another has taken, cannot continue.
+		if store.FindStateDirectory(disk.OS{}, store.ReadOutputDirectory(disk.OS{}, directory)) == directory {
+			chosenName = name
 		}
 	}
 	if strings.HasPrefix(currentName, operatorPrefix) {

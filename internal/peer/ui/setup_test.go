@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"pollen/internal/platform/disk"
@@ -35,7 +36,7 @@ func TestReplacementInvitationFindsItsStateAfterAnotherOrganizer(t *testing.T) {
 	}
 	first := createState(1, 2)
 	expectName(2, first)
-	expectName(5, first)
+	expectName(5, strings.TrimSuffix(first, "1")+"5") // The first has no output directory.
 	second := createState(3, 4)
 	expectName(2, first)
 	expectName(4, second)
