@@ -1,8 +1,9 @@
-# A member was complete before its move had deleted a locked file
+# A member exited before its move had deleted a locked file
 
 - **Found by** the simulated histories Embargo 8100252 and 8101226.
-- **Symptom.** A player had a film open during a move. The member reported `complete`, and with `--exit-on-complete` it exited and left the film in the former directory.
-- **Cause.** Only a leftover inside the output directory delayed completion, unlike every other locked file that must leave its path.
-- **Fix.** The state is `verifying`, and names the file, while a lock or a permission prevents the deletion. A read-only, failing or absent former drive delays nothing, since that may never end. On the real programs, a file that was a mount point delayed the exit until it was unmounted, and a read-only volume did not delay `complete`.
-- **Cost.** Leftovers belong to no pack, so all of the member's packs wait. `partial` and `preloaded` do not wait.
-- **Tests.** `TestOnlyALockedLeftoverDelaysCompletion`. Two older tests expected `complete` during the lock, and now expect `verifying`.
+- **Symptom.** A player had a film open during a move. With `--exit-on-complete` the member exited and left the film in the former directory.
+- **Cause.** Only a leftover inside the output directory delayed the exit.
+- **Fix.** The status is `verifying` and names the file, so the exit waits, while a lock or a permission prevents the deletion. A read-only, failing or absent former drive delays nothing, since that may never end.
+- **Failed attempt.** Withholding `complete` from the reports too. A model that tested it found that a punctual member counted as late if the lock spanned the deadline.
+- **Cost.** That wait.
+- **Tests.** `TestOnlyALockedLeftoverIsAwaited`, and the two seeds in `TestEmbargoHistories`.

@@ -202,6 +202,9 @@ func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Statu
 	if status.Cause == "" && len(status.TakenDownCopies) > 0 {
 		status.Cause = fmt.Sprintf("the organizer has taken down the contents of %q; delete it or move it away", status.TakenDownCopies[0])
 	}
+	if status.IsComplete() && progress.AwaitsLeftover { // The reports stay complete, since the member has every file.
+		status.State = wire.StateVerifying.String()
+	}
 	if status.IsComplete() && !p.discovery.IsConfirmed(current) {
 		status.State, status.Cause = StateUnconfirmed, "no server has confirmed that this is the newest version"
 	}

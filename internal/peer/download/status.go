@@ -42,6 +42,7 @@ type Status struct {
 	WasComplete      bool
 	Correction       store.Correction
 	LockedFiles      []string
+	AwaitsLeftover   bool
 	EditedFiles      []string
 	TakenDownCount   int
 	TakenDownFiles   []manifest.File
@@ -90,6 +91,7 @@ func (d *Download) Status() Status {
 		RecentFiles:       stored.RecentFiles,
 		Correction:        stored.Correction,
 		LockedFiles:       stored.LockedFiles,
+		AwaitsLeftover:    stored.AwaitsLeftover,
 		EditedFiles:       stored.EditedFiles,
 		TakenDownCount:    stored.TakenDownCount,
 		TakenDownFiles:    stored.TakenDownFiles,

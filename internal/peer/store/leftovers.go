@@ -89,9 +89,9 @@ func (l location) findMovedLeftovers() (moved, unmoved []leftover) {
 
 func selectAnyPath(string) bool { return true }
 
-// removeLeftovers returns the paths of those that still cannot be deleted. delaysCompletion means that one is locked or
+// removeLeftovers returns the paths of those that still cannot be deleted. delaysExit means that one is locked or
 // in the output directory. A read-only or failing former drive delays nothing. Several stores may call it at once.
-func (l location) removeLeftovers() (locked []string, delaysCompletion bool) {
+func (l location) removeLeftovers() (locked []string, delaysExit bool) {
 	remaining := slices.DeleteFunc(l.readLeftovers(), func(file leftover) bool {
 		if l.isClaimedByOtherState(file) {
 			return false
@@ -100,12 +100,12 @@ func (l location) removeLeftovers() (locked []string, delaysCompletion bool) {
 		if err != nil {
 			locked = append(locked, file.Path)
 			exists, _ := l.isRegularFile(file.Path) // false after an error
-			delaysCompletion = delaysCompletion || exists && disk.IsInaccessible(err) || l.isInOutput(file.Path)
+			delaysExit = delaysExit || exists && disk.IsInaccessible(err) || l.isInOutput(file.Path)
 		}
 		return err == nil && (!isAbsent || time.Since(time.Unix(file.Time, 0)) > RetentionPeriod)
 	})
 	_ = l.writeLeftovers(remaining) // The next call repeats it.
-	return locked, delaysCompletion
+	return locked, delaysExit
 }
 
 // isClaimedByOtherState reports whether file exists in the output directory of another download, which may have imported it.

@@ -134,9 +134,15 @@ func (d failingRemoveDisk) Remove(path string) error {
 	return d.FS.Remove(path)
 }
 
-func TestOnlyALockedLeftoverDelaysCompletion(t *testing.T) {
+func TestOnlyALockedLeftoverIsAwaited(t *testing.T) {
 	fileSystem := disktest.New()
 	m := newCompleteMember(t, fileSystem, publishDefaultPack(t))
+	expectAwaited := func(expected bool) {
+		t.Helper()
+		if m.expectState(Complete); m.Status().AwaitsLeftover != expected {
+			t.Errorf("AwaitsLeftover: actual %t, expected %t", !expected, expected)
+		}
+	}
 	m.closeStore()
 	lockedPath := m.getPath(filmPath)
 	fileSystem.OpenElsewhere(lockedPath, false)
@@ -144,15 +150,15 @@ func TestOnlyALockedLeftoverDelaysCompletion(t *testing.T) {
 	m.settings.FileSystem = failingRemoveDisk{fileSystem, lockedPath, errors.New("the volume is read-only")}
 	m.reopenStore()
 	requireSuccess(t, m.Flush())
-	m.expectState(Complete)
+	expectAwaited(false)
 
 	m.settings.FileSystem = fileSystem
 	m.reopenStore()
 	requireSuccess(t, m.Flush())
-	m.expectState(Verifying)
+	expectAwaited(true)
 	fileSystem.OpenElsewhere("", false)
 	requireSuccess(t, m.Flush())
-	m.expectState(Complete)
+	expectAwaited(false)
 	_, err := fileSystem.Lstat(lockedPath)
 	expectError(t, err, fs.ErrNotExist)
 }

@@ -188,12 +188,7 @@ func TestLockedFileIsCopiedByAMoveAndDeletedLater(t *testing.T) {
 		original, lockedPath := m.settings.OutputDirectory, m.getPath("z.mp4")
 		fileSystem.OpenElsewhere(lockedPath, false)
 		requireSuccess(t, m.moveOutput(original+"-new"))
-		m.reopenStore()
-		requireSuccess(t, errors.Join(m.checkHeldPieces(), m.Flush()))
-		m.expectState(Verifying)
-		if m.expectOutput(m.source.files); !m.Held().IsFull() {
-			t.Errorf("%d pieces are held, expected all", m.Held().Count())
-		}
+		m.expectProgress(m.Held())
 		if actual := m.Status().LockedFiles; !slices.Equal(actual, []string{lockedPath}) {
 			t.Errorf("locked files: actual %q, expected %q", actual, lockedPath)
 		}
@@ -217,9 +212,7 @@ func TestOutdatedLeftoverIsDeletedAfterAMoveBack(t *testing.T) {
 		fileSystem.OpenElsewhere(m.getPath("z.mp4"), false)
 		requireSuccess(t, m.moveOutput(original+"-new"))
 		m.switchVersion(m.source.publishChange(t, "z.mp4", map[bool][]byte{false: []byte("replaced")}[isLockedOnReturn]))
-		requireSuccess(t, m.deliverPieces(m.source.shufflePieces(0)...))
-		m.expectState(Verifying)
-		m.expectOutput(m.source.files)
+		m.completeDownload()
 		if m.closeStore(); !isLockedOnReturn {
 			fileSystem.OpenElsewhere("", false)
 		}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"pollen/internal/platform/disk"
@@ -73,6 +74,8 @@ type Status struct {
 	// LockedFiles are the first paths that another program or their permissions keep from
 	// being hashed, finalized, replaced or removed.
 	LockedFiles []string
+	// AwaitsLeftover means that a lock keeps a moved file in the former output directory.
+	AwaitsLeftover bool
 	// UnreadablePieces has the pieces of the files that cannot be opened, or is nil. It is replaced and never modified.
 	UnreadablePieces *bitmap.Bitmap
 	// EditedFiles are the first paths that keep an edit, because they have reached their limit of edited copies.
@@ -111,7 +114,8 @@ func (s *Store) computeStatus(cause error) Status {
 		status.TakenDownFiles = s.Selection().takenDownFiles
 		status.TakenDownCount = len(status.TakenDownFiles)
 		status.EmbargoedFileCount, status.UnlockingFileCount = s.pack.countEncryptedFiles()
-		if s.pack.complete && status.TakenDownCount == 0 && !s.awaitsLeftover {
+		status.AwaitsLeftover = s.awaitsLeftover
+		if s.pack.complete && status.TakenDownCount == 0 && !slices.ContainsFunc(s.leftoverPaths, s.version.isInOutput) {
 			status.State, status.layout, status.SkippedFileCount = Complete, s.pack.layout, 0
 			status.Fingerprint = s.pack.computeFingerprint(func(fileIndex int) disk.Info { return s.pack.files[fileIndex].info })
 		} else {

@@ -176,7 +176,7 @@ type Store struct {
 	isTrimDeferred         bool       // trimmedSelection was applied without findSettledLayout
 	settledID              uint64     // of the last takedowns that the loaded pack has applied in full
 	leftoverPaths          []string   // of the last removeLeftovers
-	awaitsLeftover         bool       // its delaysCompletion
+	awaitsLeftover         bool       // its delaysExit
 	scrubIndex             int        // of the next piece
 }
 
