@@ -45,8 +45,9 @@ func reviewPublication(command *cobra.Command, report *manifest.Report, isConfir
 	printReport(command, report)
 	if unnamed := operator.ListUnnamedEscapes(report.Escapes, outsidePaths); len(unnamed) > 0 {
 		printList(command, escapesTitle, unnamed, formatProblem)
-		return fmt.Errorf("nothing was published; %s, but is outside it, so members could read it early.\n"+
-			"Put each listed file under its embargo or, if it is no secret, name it or its directory with --outside-embargo", formatProblem(unnamed[0]))
+		return fmt.Errorf("nothing was published; %s, but does not get that embargo, so members could read it early.\n"+
+			"Check --pack, and put each listed file under the embargo that it belongs to. If that is not the listed one, "+
+			"name the file or its directory with --outside-embargo: it is then public, unless another unreleased embargo encrypts it", formatProblem(unnamed[0]))
 	}
 	printList(command, "Confirmed by --outside-embargo", report.Escapes, formatProblem)
 	risks := listRisks(report)

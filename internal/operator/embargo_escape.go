@@ -39,10 +39,11 @@ func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.P
 		// Contents that its own embargo already had are not those of an unidentified file.
 		isIdentified := own != nil && p.isInAnyPack[file.Digest.Conceal(own.key)]
 		isBelowOwn, hiddenDirectory, replaced := false, p.findHiddenDirectory(file.Path), p.findReplaced(file)
+		// A source directory that the packs share is no evidence against a correction that stays under its embargo.
+		isCorrection := own != nil && p.hasPreviousDirectory && own.encrypts(replaced)
 		var reason string
 		var fileUnknownNumber int
-		// The size of the lost table does not show which key a file had, so a released pattern may select a held film.
-		isNamed := needsOwnEscape(own, mayRepeatLostVersion) || own == nil && p.findRebuiltEmbargo(file) != nil
+		isNamed := p.needsOwnEscape(file, mayRepeatLostVersion)
 		for _, other := range p.embargoes {
 			// An embargo that precedes other had the file in a lost version too, unless it is new.
 			mayBeLost := !isBelowOwn || own.isNew
@@ -57,7 +58,7 @@ func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.P
 			case other.hasEnded && !isBelowOwn && other.matches(file):
 				reason = "may be unreleased, as no server answers, and has the pattern of"
 			case isIdentified:
-			case own == nil && other.otherPack.mayInclude(file), own.mayOpenBefore(other) && other.otherPack.mayIncludeEncrypted(file):
+			case own == nil && other.otherPack.mayInclude(file), !isCorrection && own.mayOpenBefore(other) && other.otherPack.mayIncludeEncrypted(file):
 				reason = fmt.Sprintf("may be a file of pack %q, which this pack resembles, and which is under", other.Pack)
 			case own == nil && p.hiddenDirectories[hiddenDirectory] == other:
 				reason = fmt.Sprintf("is in the directory %q, whose name and files are under", hiddenDirectory)
@@ -104,9 +105,11 @@ func (p *embargoPlan) collectPublicDigests() map[manifest.Digest]bool {
 	return digests
 }
 
-// needsOwnEscape reports whether a file that a lost record may list is an escape by its own path. own may be nil.
-func needsOwnEscape(own *plannedEmbargo, mayRepeatLostVersion bool) bool {
-	return !mayRepeatLostVersion || own != nil && own.isNew
+// needsOwnEscape reports whether a file that a lost record may list is an escape by its own path.
+// The size of the lost table does not show which key a file had, so a released pattern may select a held film.
+func (p *embargoPlan) needsOwnEscape(file manifest.File, mayRepeatLostVersion bool) bool {
+	own := p.newFiles[file]
+	return !mayRepeatLostVersion || own != nil && own.isNew || own == nil && p.findRebuiltEmbargo(file) != nil
 }
 
 // findUnchangedFiles returns the paths that have the same pieces as in a previous table of format 1.

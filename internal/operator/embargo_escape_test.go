@@ -296,22 +296,48 @@ func TestEarlierReleaseOfAMistypedPackIsAnEscape(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory, source := initDirectory(t), t.TempDir()
-			publishFilm := func(target PackOptions, filmPath string, seed byte) (escapes []string) {
-				requireNoError(t, os.WriteFile(filepath.Join(source, filmPath), []byte(generateFilm(seed)), 0o600))
-				requireNoError(t, os.WriteFile(filepath.Join(source, "programme"), []byte{seed}, 0o600))
-				_, err := directory.PublishPack(t.Context(), target, source, manifest.BuildOptions{Review: func(report *manifest.Report) error {
-					escapes = listEscapePaths(report)
-					return nil
-				}})
-				requireNoError(t, err)
-				requireNoError(t, os.Remove(filepath.Join(source, filmPath)))
-				return escapes
-			}
-			publishFilm(newScheduledPack("Day 5", distantTime.Add(time.Hour)), "Moth", 1)
-			if actual := publishFilm(test.target, test.filmPath, 2); !slices.Equal(actual, test.expected) {
-				t.Errorf("actual escapes %q, expected %q", actual, test.expected)
-			}
+			expectFilmEscapes(t, directory, newScheduledPack("Day 5", distantTime.Add(time.Hour)), filepath.Join(source, "Moth"), 1)
+			expectFilmEscapes(t, directory, test.target, filepath.Join(source, test.filmPath), 2, test.expected...)
 		})
+	}
+}
+
+// expectFilmEscapes publishes the directory of filmPath with a film and a programme that depend on seed, and then removes the film.
+func expectFilmEscapes(t *testing.T, directory *Directory, target PackOptions, filmPath string, seed byte, expected ...string) {
+	t.Helper()
+	source := filepath.Dir(filmPath)
+	requireNoError(t, os.WriteFile(filmPath, []byte(generateFilm(seed)), 0o600))
+	requireNoError(t, os.WriteFile(filepath.Join(source, "programme"), []byte{seed}, 0o600))
+	var actual []string
+	_, err := directory.PublishPack(t.Context(), target, source, manifest.BuildOptions{Review: func(report *manifest.Report) error {
+		actual = listEscapePaths(report)
+		return nil
+	}})
+	if requireNoError(t, err); !slices.Equal(actual, expected) {
+		t.Errorf("pack %q: actual escapes %q, expected %q", target.Name, actual, expected)
+	}
+	requireNoError(t, os.Remove(filmPath))
+}
+
+func TestCorrectedFilmIsAnEscapeOnlyFromAnotherPacksDirectory(t *testing.T) {
+	for _, isDirectoryShared := range []bool{true, false} {
+		directory, firstPath := initDirectory(t), filepath.Join(t.TempDir(), "film")
+		secondPath, expected := firstPath, []string(nil)
+		if !isDirectoryShared {
+			secondPath, expected = filepath.Join(t.TempDir(), "film"), []string{"film"}
+		}
+		expectFilmEscapes(t, directory, newScheduledPack("Day 1", distantTime), firstPath, 1)
+		expectFilmEscapes(t, directory, newScheduledPack("Day 2", distantTime.Add(time.Hour)), secondPath, 2)
+		expectFilmEscapes(t, directory, PackOptions{Name: "Day 1"}, secondPath, 3, expected...)
+	}
+}
+
+// This is an expected failure: journal/bug-shared-source-directory-is-refused.md.
+func TestKnownIssueSharedSourceDirectoryBlocksANewScheduledPack(t *testing.T) {
+	for name, releaseTime := range map[string]time.Time{"Day 3": distantTime.Add(-time.Hour), "Day 4 HD": distantTime} {
+		directory, filmPath := initDirectory(t), filepath.Join(t.TempDir(), "film")
+		expectFilmEscapes(t, directory, newScheduledPack("Day 4", distantTime), filmPath, 1)
+		expectFilmEscapes(t, directory, newScheduledPack(name, releaseTime), filmPath, 2, "film")
 	}
 }
 
