@@ -24,7 +24,11 @@ pollen_member and pollen_invitation appended, ready for mail merge. A member who
 was invited before gets the same invitation again.`,
 		Example: "  pollen invite festival members.csv > invitations.csv",
 		Args: func(command *cobra.Command, arguments []string) error {
-			if hasCount := command.Flags().Changed("count"); (hasCount && len(arguments) == 1) || (!hasCount && len(arguments) == 2) {
+			hasCount := command.Flags().Changed("count")
+			if hasCount && count < 1 {
+				return fmt.Errorf("--count is %d, expected at least 1", count)
+			}
+			if (hasCount && len(arguments) == 1) || (!hasCount && len(arguments) == 2) {
 				return nil
 			}
 			return errors.New("expected DIR and either --count or a CSV file")

@@ -49,7 +49,12 @@ the earlier files again.
 
 With --embargo, members receive the selected files encrypted, and learn their names
 and contents only at "pollen release" or at --release-at. Corrections keep an embargo.`,
-		Args: cobra.ExactArgs(2),
+		Args: cobra.MatchAll(cobra.ExactArgs(2), func(*cobra.Command, []string) error {
+			if pieceSize == 0 {
+				return nil
+			}
+			return manifest.ValidatePieceSize(int(pieceSize))
+		}),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			for _, name := range []string{"pack", "group"} { // An unset shell variable must not publish to everybody.
 				if flag := command.Flag(name); flag.Changed && strings.TrimSpace(flag.Value.String()) == "" {

@@ -162,7 +162,7 @@ func TestRefusedCommandChangesNoFile(t *testing.T) {
 		"publish DIR @other --pack Day --embargo none", "publish DIR @correction --embargo Moth --release-at 1h",
 		"release DIR 1", "release DIR 2 --yes", "release DIR 2 --hold",
 		"takedown DIR Moth", "takedown DIR none --yes", "takedown DIR --cancel 2",
-		"invite DIR --count 0", "invite DIR @bad.csv", "invite DIR @longer.csv --key-column name",
+		"invite DIR --count 99999999", "invite DIR @bad.csv", "invite DIR @longer.csv --key-column name",
 		"lookup DIR c@example.org", "add-device DIR --file @unknown.csv", "replace DIR --file @unknown.csv", "revoke DIR --file @unknown.csv",
 		"address DIR a@example.org b@example.org", "group DIR a@example.org --name none --remove", "assist DIR --file @unknown.csv",
 		"key issue DIR Third DIR/third", "key revoke DIR third",

@@ -33,6 +33,12 @@ func (o *standaloneOptions) newCommand(use, short string) *cobra.Command {
 func addRoleFlags(command *cobra.Command, index *int, listenAddress *string) {
 	command.Flags().IntVar(index, "index", 0, "which of the "+command.Name()+"s in pollen.toml this is, from 0")
 	command.Flags().StringVar(listenAddress, "listen", "", "listen on `HOST:PORT` (default: the port in pollen.toml)")
+	command.Args = cobra.MatchAll(command.Args, func(*cobra.Command, []string) error {
+		if *index < 0 {
+			return fmt.Errorf("--index is %d, expected at least 0", *index)
+		}
+		return nil
+	})
 }
 
 func (o *standaloneOptions) runProcess(ctx context.Context, process *server.Process) error {

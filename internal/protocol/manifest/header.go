@@ -123,9 +123,17 @@ func ChoosePieceSize(packSize int64, memberCount int) int {
 	return pieceSize
 }
 
-func validateSizes(packSize int64, pieceSize int) error {
+// ValidatePieceSize returns an error unless pieceSize is a power of two from MinPieceSize to MaxPieceSize.
+func ValidatePieceSize(pieceSize int) error {
 	if pieceSize < MinPieceSize || pieceSize > MaxPieceSize || bits.OnesCount(uint(pieceSize)) != 1 {
 		return fmt.Errorf("piece size %d is not a power of two from 1KiB to 1MiB", pieceSize)
+	}
+	return nil
+}
+
+func validateSizes(packSize int64, pieceSize int) error {
+	if err := ValidatePieceSize(pieceSize); err != nil {
+		return err
 	}
 	if limit := MaxPieceCount * int64(pieceSize); packSize > limit {
 		return fmt.Errorf("pack size %d exceeds the limit of %d bytes for piece size %d", packSize, limit, pieceSize)
