@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -154,6 +156,32 @@ func TestTakedownKeepsTheTablePiecesOfASupersededSpool(t *testing.T) {
 		expectError(t, m.checkSupersededPieces(original, []int{dataPiece}), ErrNotHeld)
 		m.fetchSelection()
 	}
+}
+
+func TestTakedownWaitsForAnswersBeforeTrimmingASupersededSpool(t *testing.T) {
+	original := publishDefaultPack(t)
+	correction := original.publishChange(t, "zz", []byte("added"))
+	synctest.Test(t, func(t *testing.T) {
+		m := newMember(t, disktest.New(), original)
+		m.settings.FindOwedPieces = func(header manifest.Header) (*bitmap.Bitmap, bool) {
+			return bitmap.New(header.PieceCount()), header.Root == original.header.Root
+		}
+		m.reopenStore()
+		requireSuccess(t, m.deliverPieces(7))
+		m.switchVersion(correction)
+		m.completeDownload()
+		m.takeDown(original.getDigest(filmPath))
+		requireSuccess(t, m.Flush())
+		requireSuccess(t, m.checkSupersededPieces(original, []int{7}))
+		if m.takedownsID != 0 {
+			t.Error("the takedown is confirmed while piece 7 is in the spool")
+		}
+		time.Sleep(answerTimeout)
+		m.isRemovalDue = true // as after a scan
+		requireSuccess(t, m.Flush())
+		expectError(t, m.checkSupersededPieces(original, []int{7}), ErrNotHeld)
+		m.expectTakedown(true, true)
+	})
 }
 
 func TestRemovalKeepsAnOwedPieceThatANewerVersionHasTakenOver(t *testing.T) {

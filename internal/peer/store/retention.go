@@ -171,9 +171,12 @@ func (s *Store) trimRetainedFiles(selection *Selection) error {
 		settled = nil
 	}
 	newer, preferences := s.pack.layout, selection.preferences
+	hasUntrimmedSpool := false
 	for _, version := range slices.Backward(s.superseded) {
-		owed, _ := s.findOwedPieces(version.header)
-		if err := s.trimSupersededSpool(version, owed); err != nil {
+		owed, awaitsAnswer := s.findOwedPieces(version.header)
+		if awaitsAnswer && s.trimmedSelection != selection && s.hasDeletableSpoolPiece(version, owed) {
+			hasUntrimmedSpool = true
+		} else if err := s.trimSupersededSpool(version, owed); err != nil {
 			return err
 		}
 		older, err := version.readLayout()
@@ -190,6 +193,9 @@ func (s *Store) trimRetainedFiles(selection *Selection) error {
 			return err
 		}
 		newer, preferences = older, olderPreferences
+	}
+	if hasUntrimmedSpool {
+		return nil // This withholds the confirmation, and the next scan repeats it.
 	}
 	s.trimmedSelection, s.isTrimDeferred = selection, settled == nil
 	if !needsImport {
@@ -241,6 +247,17 @@ func (s *Store) countRetainedOwedPieces() (count int) {
 		count += owed.Count()
 	}
 	return count
+}
+
+// hasDeletableSpoolPiece reports whether trimSupersededSpool would delete a piece. An error recurs there.
+func (s *Store) hasDeletableSpoolPiece(older *version, owed *bitmap.Bitmap) (isFound bool) {
+	s.ioMutex.Lock() // keeps the archive from opening the spool again
+	defer s.ioMutex.Unlock()
+	err := errors.Join(s.archive.unload(), older.useSpool(func(opened *spool) error {
+		isFound = older.hasDataPiece(opened.held.Difference(owed))
+		return nil
+	}))
+	return isFound && err == nil
 }
 
 // trimSupersededSpool reduces the spool of older to the owed pieces, since any other may belong to a removed file.
