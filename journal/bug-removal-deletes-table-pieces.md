@@ -11,7 +11,10 @@ request then named piece 0.
 
 **Test.** `TestTakedownKeepsTheTablePiecesOfASupersededSpool`.
 
-**Not changed.** Uneven 8100976 and 8101157 lose a data piece in the same way, which may belong to the film. That is a
-[listed cause](../docs/testing/histories.md#write-offs) of a write-off, but the check misses it if the answer arrives in an earlier session
-than the one that logs the loss. A wait for answers, as the current version has, was not built: it would delay a takedown's confirmation by a
-minute after every start while a partner stays absent.
+## Data pieces
+
+Uneven 8100976 and 8101157 lost a data piece in the same way, about 4 s before the answer. Only the current version waited for answers.
+A superseded spool that has a piece to delete now waits too, which can delay a takedown's confirmation by a minute.
+Retained files and the purge of a pack that is not loaded still do not wait.
+
+**Test.** `TestTakedownWaitsForAnswersBeforeTrimmingASupersededSpool`.
