@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -60,6 +61,23 @@ func TestOutputOfAFinishedDownloadIsRefusedOnlyWhileItsPeerRuns(t *testing.T) {
 	m.reopenStore()
 	m.expectFetchedCount(0)
 	other.expectProgress(other.Held())
+}
+
+func TestMoveLeavesTheFileOfAnotherDownloadAtAFormerPath(t *testing.T) {
+	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+	requireSuccess(t, errors.Join(m.Close(), os.Remove(m.getPath("z.mp4"))))
+	expected := generateBytes("other", len(m.source.files["z.mp4"]))
+	other := newMember(t, disk.OS{}, publishPack(t, map[string][]byte{"z.mp4": expected}, manifest.BuildOptions{PieceSize: testPieceSize}))
+	other.settings.OutputDirectory = m.settings.OutputDirectory
+	other.reopenStore()
+	requireSuccess(t, errors.Join(other.deliverPieces(other.source.shufflePieces(0)...), other.Close()))
+
+	requireSuccess(t, m.moveOutput(t.TempDir()))
+	if actual, err := os.ReadFile(other.getPath("z.mp4")); !bytes.Equal(actual, expected) {
+		t.Errorf("the other download has lost its file (read error: %v)", err)
+	}
+	m.reopenStore()
+	m.completeDownload()
 }
 
 func TestRenamedStateDirectoryKeepsItsOutput(t *testing.T) {

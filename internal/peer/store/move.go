@@ -93,12 +93,12 @@ func (l location) findMoveSources() ([]location, error) {
 }
 
 // checkSourcePresent is checkOutputPresent, except that finished files can also leave a directory
-// that another state directory has claimed.
+// that another state directory has claimed. That one keeps its claim.
 func (l location) checkSourcePresent() error {
-	if err := l.checkOutputPresent(); !errors.As(err, new(*OutputInUseError)) {
-		return err
+	if l.findOtherState() != "" {
+		return nil
 	}
-	return nil
+	return l.checkOutputPresent()
 }
 
 // isMovedFrom reports whether the member has moved or copied the directory of previous to l. A
@@ -256,12 +256,16 @@ func checkAllPresent(directories []location) (err error) {
 }
 
 // listFilesIn returns the files that are at their final or partial path in one of directories.
+// In the directory of another download, a file with other contents belongs to that one.
 func (l *layout) listFilesIn(directories []location) (files []int) {
 	for _, directory := range directories {
-		moved := l.relocate(directory)
+		moved, isForeign := l.relocate(directory), func(string) bool { return false }
+		if directory.findOtherState() != "" {
+			isForeign = newEditDetector([]*layout{moved}, moved).isEdited
+		}
 		for index, file := range l.table.Files {
 			isPartial, _ := l.isRegularFile(moved.getPartialPath(index)) // false after an error
-			if isFinalized, _ := l.isRegularFile(moved.getOutputPath(file.Path)); isPartial || isFinalized {
+			if isFinalized, _ := l.isRegularFile(moved.getOutputPath(file.Path)); isPartial || isFinalized && !isForeign(file.Path) {
 				files = append(files, index)
 			}
 		}
