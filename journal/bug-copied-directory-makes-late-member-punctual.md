@@ -10,3 +10,7 @@
 - **Cost.** Up to 12 bytes for each pack in the reports of such a member. A replacement that starts from a copy counts from that start.
 - **Limit.** Whoever takes over the original directory of a revoked member counts as its replacement, because the catalog does not link the two in the clear.
 - **Tests.** `TestCopiedCompletionLogKeepsItsTimesOnlyForItsMember`, `TestInheritedCompletionNamesTheMemberThatRecordedIt`, `TestCompletionLogWithoutAMemberBelongsToAnInactiveOne`, `TestInheritedCompletionCountsOnlyIfItsMemberIsRevoked`
+- **Open, with no fix tried.** `TestKnownIssueAnyMemberInheritsARevokedMembersCompletionTime` shows the limit. A model that tested this fix on the real programs found that it causes two false "target missed":
+  - A replacement that moves its directory to another volume discards its times as a copy's (`TestKnownIssueReplacementOnAnotherVolumeLosesItsCompletionTime`).
+    A copy could keep them if the dashboard accepted them only along `LoadReplacements`, which would also remove the limit.
+  - A member that inherits an unrevoked member's time never records its own (`TestKnownIssueInheritedCompletionTimeHidesTheMembersOwn`). It could report both.

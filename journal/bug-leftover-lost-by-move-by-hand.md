@@ -6,3 +6,4 @@
 - **Fix.** When the marker shows that the directory was moved by hand, its leftovers get their new paths, if they have the same size and either the same modification time or the same digest.
 - **Cost.** Such a file is hashed once.
 - **Test.** `TestLeftoverInTheOutputFollowsAMoveByHand`
+- **Open, with no fix tried.** `ResetOutput` forgets every leftover in the directory that it adopts, also a withdrawn one. `TestKnownIssueResetOutputForgetsAWithdrawnLeftover` shows it.

@@ -11,3 +11,4 @@ In one run each, with and without a restart, the member kept its 7 partners and 
 **Cost.** A start during a download opens each finished file of more than one piece. A film whose permissions were taken away is hashed again afterwards. If no handle was open, a partner whose request came before the detection still waits until the file is readable.
 
 **Test.** `TestPiecesOfAnUnreadableFileAreNeitherOfferedNorFetched`.
+- **Expected failure.** `TestKnownIssueLockedFileIsOfferedUntilAReadFails` shows the time before the first failed read.

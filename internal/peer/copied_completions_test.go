@@ -51,3 +51,20 @@ func TestCompletionLogWithoutAMemberBelongsToAnInactiveOne(t *testing.T) {
 		expectDetail(t, completeAsMember(2, directory, 200), wire.PackDetail{CompletionTime: 10, CompletionMember: expected})
 	}
 }
+
+// Member 2 replaces member 1, and should state its CompletionTime of 10.
+func TestKnownIssueReplacementOnAnotherVolumeLosesItsCompletionTime(t *testing.T) {
+	original, moved := t.TempDir(), t.TempDir()
+	completeAsMember(1, original, 10)
+	if err := os.CopyFS(moved, os.DirFS(original)); err != nil {
+		t.Fatal(err)
+	}
+	expectDetail(t, completeAsMember(2, moved, 200), wire.PackDetail{CompletionTime: 200})
+}
+
+// Member 2 should also state its own time of 20, since the dashboard ignores that of an unrevoked member.
+func TestKnownIssueInheritedCompletionTimeHidesTheMembersOwn(t *testing.T) {
+	directory := t.TempDir()
+	completeAsMember(1, directory, 10)
+	expectDetail(t, completeAsMember(2, directory, 20), wire.PackDetail{CompletionTime: 10, CompletionMember: 1})
+}

@@ -342,3 +342,13 @@ func TestKnownIssueScheduledRepetitionLeavesAnOfflineMemberIncomplete(t *testing
 	f.advanceTo(600)
 	f.expectVerdict(t, VerdictMissed)
 }
+
+// Member 1 has not replaced member 2, and takes over its directory after the deadline.
+func TestKnownIssueAnyMemberInheritsARevokedMembersCompletionTime(t *testing.T) {
+	f := newFixture(t, 1)
+	f.Summarize()
+	f.advanceTo(600)
+	f.job.Catalog.Revoked = catalog.MemberSet{2}
+	f.applyStatement(f.job.Content, completeReport, wire.PackDetail{CompletionTime: -80, CompletionMember: 2})
+	f.expectVerdict(t, VerdictMet)
+}
