@@ -116,6 +116,33 @@ func TestReleasedPatternDoesNotOpenARenamedHeldFilm(t *testing.T) {
 	}
 }
 
+func TestReencryptedSubtitleDoesNotHideAClearHeldFilm(t *testing.T) {
+	original, released, held := initDirectory(t), generateContents(1, 3_000_001), generateContents(2, 3_200_001)
+	backup := copyDirectory(t, original)
+	publishFiles(t, original, PackOptions{Embargoes: []string{"Dune*", "Tide*"}}, sourceFiles{"Dune.de.srt": "text", "Dune.mkv": released, "Tide.mkv": held})
+	requireNoError(t, original.ReleaseEmbargo(1))
+	files := sourceFiles{"Dune.de.srt": "corrected text", "Dune.mkv": released, "The Tide.mkv": held}
+	_, err := publishEmbargoed(t, original, PackOptions{}, files)
+	requireNoError(t, err)
+	signWithoutDigests(t, original)
+	recoverFrom(t, backup, original)
+	expectEscapes(t, backup, PackOptions{}, files, "Dune.de.srt", "Dune.mkv", "The Tide.mkv")
+}
+
+// This is an expected failure: journal/bug-released-pattern-opens-held-film.md.
+func TestKnownIssueRenamedCutJoinsAnotherEmbargoAfterALostCorrection(t *testing.T) {
+	original, film := initDirectory(t), generateContents(1, 3_000_001)
+	backup := copyDirectory(t, original)
+	publishFiles(t, original, PackOptions{Embargoes: []string{"*", "Tide*"}}, sourceFiles{"A.srt": "text", "Tide": film})
+	publishFiles(t, original, PackOptions{}, sourceFiles{"A.srt": "corrected text", "Tide": film})
+	recoverFrom(t, backup, original)
+	report, err := publishEmbargoed(t, backup, PackOptions{}, sourceFiles{"A.srt": "corrected text", "Wave": generateContents(2, len(film))})
+	requireNoError(t, err)
+	if unnamed := ListUnnamedEscapes(report.Escapes, []string{"."}); len(unnamed) > 0 {
+		t.Errorf("actual unnamed escapes %v, expected the known lack of one for the new cut; remove this issue from the README", unnamed)
+	}
+}
+
 func signWithoutDigests(t *testing.T, directory *Directory) {
 	t.Helper()
 	requireNoError(t, directory.updateCatalog(func(next *catalog.Catalog) error {

@@ -32,6 +32,7 @@ func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.P
 		leftFiles[other], newCuts[other] = listAbsentFiles(other.selectFiles(p.previous), p.files), p.findPossibleNewCuts(other)
 	}
 	mayRepeatLostVersion, unknownNumber := report.IsPreviousUnknown && report.Header.MayDifferOnlyInPadding(report.Previous, p.files), 0
+	mayRepeatLostVersion = mayRepeatLostVersion && !slices.ContainsFunc(p.files, func(file manifest.File) bool { return p.findRebuiltEmbargo(file) != nil })
 	for file, own := range p.newFiles {
 		if file.Size == 0 || p.wasReadable(file.Digest) || isUnchanged[file.Path] {
 			continue

@@ -341,6 +341,14 @@ func TestKnownIssueSharedSourceDirectoryBlocksANewScheduledPack(t *testing.T) {
 	}
 }
 
+// This is an expected failure: journal/bug-shared-source-directory-is-refused.md.
+func TestKnownIssueSharedSourceDirectoryHidesAWrongExistingPack(t *testing.T) {
+	directory, filmPath := initDirectory(t), filepath.Join(t.TempDir(), "film")
+	expectFilmEscapes(t, directory, newScheduledPack("Day 1", distantTime), filmPath, 1)
+	expectFilmEscapes(t, directory, PackOptions{Name: "Day 2", Embargoes: []string{"*"}}, filmPath, 2)
+	expectFilmEscapes(t, directory, PackOptions{Name: "Day 1"}, filmPath, 3) // The new cut of Day 2 should be an escape.
+}
+
 // This is an expected failure: journal/bug-lost-record-blocks-new-hold.md.
 func TestKnownIssueLostRecordBlocksAnUnrelatedScheduledPack(t *testing.T) {
 	expectEscapes(t, recoverWithoutRecord(t), newScheduledPack("Day 2", distantTime), sourceFiles{"Moth": "B"}, "Moth")
