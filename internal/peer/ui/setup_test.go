@@ -8,9 +8,11 @@ import (
 	"strings"
 	"testing"
 
+	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/manifest"
 )
 
 func TestReplacementInvitationFindsItsStateAfterAnotherOrganizer(t *testing.T) {
@@ -37,6 +39,13 @@ func TestReplacementInvitationFindsItsStateAfterAnotherOrganizer(t *testing.T) {
 	first := createState(1, 2)
 	expectName(2, first)
 	expectName(5, strings.TrimSuffix(first, "1")+"5") // The first has no output directory.
+	opened, err := store.Open(store.Config{
+		Header:         manifest.Header{Version: 1, PieceSize: 1024, TableSize: 1, TotalSize: 4096},
+		StateDirectory: filepath.Join(a.config.ProfileDirectory, first), OutputDirectory: t.TempDir(),
+	})
+	requireSuccess(t, err)
+	requireSuccess(t, opened.Close())
+	expectName(5, first)
 	second := createState(3, 4)
 	expectName(2, first)
 	expectName(4, second)
