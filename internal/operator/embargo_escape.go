@@ -31,8 +31,7 @@ func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.P
 		}
 		leftFiles[other], newCuts[other] = listAbsentFiles(other.selectFiles(p.previous), p.files), p.findPossibleNewCuts(other)
 	}
-	mayRepeatLostVersion, unknownNumber := report.IsPreviousUnknown && report.Header.MayDifferOnlyInPadding(report.Previous, p.files), 0
-	mayRepeatLostVersion = mayRepeatLostVersion && !slices.ContainsFunc(p.files, func(file manifest.File) bool { return p.findRebuiltEmbargo(file) != nil })
+	mayRepeatLostVersion, unknownNumber := p.mayRepeatLostVersion(report), 0
 	for file, own := range p.newFiles {
 		if file.Size == 0 || p.wasReadable(file.Digest) || isUnchanged[file.Path] {
 			continue
@@ -106,11 +105,17 @@ func (p *embargoPlan) collectPublicDigests() map[manifest.Digest]bool {
 	return digests
 }
 
+// mayRepeatLostVersion reports whether the size of a lost table shows that no file has left an embargo.
+// It does not if a released pattern encrypts a file, which may be a held film or make up for one that became clear.
+func (p *embargoPlan) mayRepeatLostVersion(report *manifest.Report) bool {
+	return report.IsPreviousUnknown && report.Header.MayDifferOnlyInPadding(report.Previous, p.files) &&
+		!slices.ContainsFunc(p.files, func(file manifest.File) bool { return p.findRebuiltEmbargo(file) != nil })
+}
+
 // needsOwnEscape reports whether a file that a lost record may list is an escape by its own path.
-// The size of the lost table does not show which key a file had, so a released pattern may select a held film.
 func (p *embargoPlan) needsOwnEscape(file manifest.File, mayRepeatLostVersion bool) bool {
 	own := p.newFiles[file]
-	return !mayRepeatLostVersion || own != nil && own.isNew || own == nil && p.findRebuiltEmbargo(file) != nil
+	return !mayRepeatLostVersion || own != nil && own.isNew
 }
 
 // findUnchangedFiles returns the paths that have the same pieces as in a previous table of format 1.
