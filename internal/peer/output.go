@@ -46,6 +46,13 @@ func (p *Peer) describeOutput(storageError error) OutputStatus {
 // reclaimSpaceAfter applies the member's removals if err means that the disk is too full to start.
 func (p *Peer) reclaimSpaceAfter(err error) {
 	if errors.Is(store.ExplainNoSpace(err), store.ErrNoSpace) {
-		store.ReclaimSpace(p.config.Host.FS(), p.config.StateDirectory, p.trace)
+		var openPackNames []string
+		_, states := p.getPackStates()
+		for _, state := range states {
+			if state.download != nil {
+				openPackNames = append(openPackNames, state.published.Name)
+			}
+		}
+		store.ReclaimSpace(p.config.Host.FS(), p.config.StateDirectory, p.trace, openPackNames...)
 	}
 }

@@ -56,12 +56,15 @@ func (l location) halveReserveFile() bool {
 }
 
 // ReclaimSpace frees removed, retained and reserved space when a full disk keeps a store from
-// opening. The caller must have locked stateDirectory. recorder may be nil.
-func ReclaimSpace(fileSystem disk.FS, stateDirectory string, recorder *trace.Recorder) {
+// opening. The caller must have locked stateDirectory. recorder may be nil. The stores
+// of openPackNames delete their own removed files, and keep the pieces that they owe.
+func ReclaimSpace(fileSystem disk.FS, stateDirectory string, recorder *trace.Recorder, openPackNames ...string) {
 	if location, err := readLocation(fileSystem, stateDirectory); err == nil && location.findOtherState() == "" {
 		packs, _ := location.listPacks()
 		for _, pack := range packs {
-			pack.deleteRemovedFiles(newRemovalTracer(recorder))
+			if !slices.Contains(openPackNames, pack.packName) {
+				pack.deleteRemovedFiles(newRemovalTracer(recorder))
+			}
 		}
 		location.halveReserveFile()
 		_ = location.reclaimSpace(minSpaceReserve) // Open repeats it.

@@ -89,6 +89,14 @@ func TestRemovalWorksWhenAFullDiskRefusesACorrection(t *testing.T) {
 	m.expectAllFilesExcept("film")
 }
 
+func TestReclaimSpaceLeavesThePiecesOfAnOpenPack(t *testing.T) {
+	m := newCompleteMember(t, disk.OS{}, publishLargePieces(t))
+	m.setPreference(PreferRemove, "film")
+	ReclaimSpace(m.settings.FS(), m.settings.StateDirectory, nil, m.settings.PackName)
+	requireSuccess(t, errors.Join(m.checkHeldPieces(), m.Flush()))
+	m.expectAllFilesExcept("film")
+}
+
 func TestRemovalOfAHardLinkedFileCopiesOnlySharedPieces(t *testing.T) {
 	m, link := newCompleteMember(t, disk.OS{}, publishDefaultPack(t)), "../link"
 	requireSuccess(t, os.Link(m.getPath(filmPath), m.getPath(link)))
