@@ -91,10 +91,12 @@ func TestRemovalWorksWhenAFullDiskRefusesACorrection(t *testing.T) {
 
 func TestReclaimSpaceLeavesThePiecesOfAnOpenPack(t *testing.T) {
 	m := newCompleteMember(t, disk.OS{}, publishLargePieces(t))
-	m.setPreference(PreferRemove, "film")
+	m.closeStore() // Its own removal would race with the comparison.
+	requireSuccess(t, SetPreference(m.settings.FS(), m.settings.StateDirectory, PreferRemove, "film"))
 	ReclaimSpace(m.settings.FS(), m.settings.StateDirectory, nil, m.settings.PackName)
-	requireSuccess(t, errors.Join(m.checkHeldPieces(), m.Flush()))
-	m.expectAllFilesExcept("film")
+	requireSuccess(t, m.compareOutput())
+	ReclaimSpace(m.settings.FS(), m.settings.StateDirectory, nil, "another pack")
+	expectError(t, m.compareOutput(), fs.ErrNotExist)
 }
 
 func TestRemovalOfAHardLinkedFileCopiesOnlySharedPieces(t *testing.T) {
