@@ -42,7 +42,7 @@ func parseDeviceNumber(suffix string) int {
 // AddDevices returns one more member for the address of each entry of selection.
 func (d *Directory) AddDevices(selection Selection) (members []identity.MemberID, err error) {
 	err = d.updateMembers(func(next *catalog.Catalog, roster Roster) error {
-		known, predecessors := newMemberIndex(next, roster), make(map[identity.MemberID][]identity.MemberID)
+		known, predecessors := d.newSelectionIndex(next, roster), make(map[identity.MemberID][]identity.MemberID)
 		err := selection.visitEntries(known, func(matches []identity.MemberID) error {
 			address, _ := splitLabel(roster[matches[0]])
 			if address == "" {
@@ -77,7 +77,7 @@ func (d *Directory) AddDevices(selection Selection) (members []identity.MemberID
 func (d *Directory) ChangeAddress(reference Reference, newAddress string) (oldAddress string, err error) {
 	newAddress = extractAddress(newAddress)
 	err = d.updateMembers(func(next *catalog.Catalog, roster Roster) error {
-		known := newMemberIndex(next, roster)
+		known := d.newSelectionIndex(next, roster)
 		return reference.visitEntries(known, func(matches []identity.MemberID) error {
 			oldAddress, _ = splitLabel(roster[matches[0]])
 			if err := checkNewAddress(known, oldAddress, newAddress); err != nil {

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 const (
@@ -28,6 +29,12 @@ func (d *Directory) loadFormerAddresses() (records [][]string, hashAddress func(
 		hash.Write([]byte(NormalizeLabel(address)))
 		return hex.EncodeToString(hash.Sum(nil))
 	}, nil
+}
+
+// mayHaveFormerAddresses is also true if they cannot be read. Erasing a member without a label records the empty address.
+func (d *Directory) mayHaveFormerAddresses() bool {
+	records, hashAddress, err := d.loadFormerAddresses()
+	return err != nil || slices.ContainsFunc(records, func(record []string) bool { return record[0] != hashAddress("") })
 }
 
 func (d *Directory) recordFormerAddressLocked(address string) error {

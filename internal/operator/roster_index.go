@@ -20,10 +20,12 @@ type memberIndex struct {
 	byLabel map[string][]identity.MemberID
 	// laterDevices has the labels with a deviceSuffix, by normalized address.
 	laterDevices map[string][]string
+	// acceptsBareNumbers is set by newSelectionIndex.
+	acceptsBareNumbers bool
 }
 
 func newMemberIndex(current *catalog.Catalog, roster Roster) *memberIndex {
-	m := &memberIndex{current, roster, make(map[string][]identity.MemberID, len(roster)), make(map[string][]string)}
+	m := &memberIndex{current, roster, make(map[string][]identity.MemberID, len(roster)), make(map[string][]string), false}
 	for _, member := range slices.Sorted(maps.Keys(roster)) {
 		key := NormalizeLabel(roster[member])
 		if key == "" || !mayBeIssued(current, member) {
@@ -36,6 +38,13 @@ func newMemberIndex(current *catalog.Catalog, roster Roster) *memberIndex {
 		m.byLabel[key] = append(m.byLabel[key], member)
 	}
 	return m
+}
+
+// newSelectionIndex is newMemberIndex for the methods of a Selection.
+func (d *Directory) newSelectionIndex(current *catalog.Catalog, roster Roster) *memberIndex {
+	known := newMemberIndex(current, roster)
+	known.acceptsBareNumbers = len(roster) == 0 && !d.mayHaveFormerAddresses()
+	return known
 }
 
 // listDeviceLabels returns address, followed by the labels of its other devices.
@@ -118,8 +127,8 @@ type Selection interface {
 	listTypedLabels() []string
 }
 
-// Reference is a label, or a member number after "#". The "#" is optional only while no
-// member has a label, because a festival with a member list has numbers of its own.
+// Reference is a label, or a member number after "#". The "#" is optional only if no member
+// has ever had a label, because a festival with a member list has numbers of its own.
 type Reference string
 
 func (r Reference) visitEntries(known *memberIndex, visit func([]identity.MemberID) error) error {
@@ -130,7 +139,7 @@ func (r Reference) visitEntries(known *memberIndex, visit func([]identity.Member
 		return fmt.Errorf(`no member matches %q; give an invited address, or "#" and the %s number of one of the %d members`, r, memberColumn, known.catalog.MemberCount)
 	case numbered == nil || slices.Contains(labelled, numbered[0]):
 		return visit(labelled)
-	case labelled == nil && (hasPrefix || len(known.roster) == 0):
+	case labelled == nil && (hasPrefix || known.acceptsBareNumbers):
 		return visit(numbered)
 	case labelled == nil:
 		return fmt.Errorf(`%q may be a number of your own; give the address, or write "#%d" if you mean %s`, r, numbered[0], known.roster.DescribeMember(numbered[0]))

@@ -21,7 +21,7 @@ func (d *Directory) FindMembers(selection Selection) ([]identity.MemberID, error
 		return nil, err
 	}
 	var members []identity.MemberID
-	known := newMemberIndex(d.Catalog(), roster)
+	known := d.newSelectionIndex(d.Catalog(), roster)
 	err = selection.visitDevices(known, func(matches []identity.MemberID) error {
 		if member := known.findUnrevoked(matches); member != 0 {
 			members = append(members, member)
@@ -56,7 +56,7 @@ func (d *Directory) updateSelected(selection Selection, change func(*memberIndex
 		if err != nil {
 			return err
 		}
-		known := newMemberIndex(next, roster)
+		known := d.newSelectionIndex(next, roster)
 		err = selection.visitDevices(known, func(matches []identity.MemberID) error {
 			members = append(members, matches...)
 			return successors.checkNotReplaced(known, matches)
@@ -80,7 +80,7 @@ func (d *Directory) ReplaceMembers(selection Selection, mayReadmit bool) ([]iden
 		if recorded, err = d.loadSuccessors(); err != nil {
 			return err
 		}
-		known, predecessors := newMemberIndex(next, roster), make(map[identity.MemberID][]identity.MemberID)
+		known, predecessors := d.newSelectionIndex(next, roster), make(map[identity.MemberID][]identity.MemberID)
 		err = selection.visitDevices(known, func(matches []identity.MemberID) error {
 			label := roster[matches[0]]
 			labelled := known.findByLabel(label)
