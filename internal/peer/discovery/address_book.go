@@ -1,7 +1,9 @@
 package discovery
 
 import (
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"pollen/internal/platform/wait"
@@ -12,8 +14,10 @@ import (
 
 const (
 	addressBookCapacity = wire.MaxExcludedCount
-	firstRetryDelay     = time.Second
-	maximumRetryDelay   = 5 * time.Minute
+	// maxGossipedCount is how many entries may rest on the word of one partner.
+	maxGossipedCount  = 2 * wire.MaxCandidateCount
+	firstRetryDelay   = time.Second
+	maximumRetryDelay = 5 * time.Minute
 	// redialDelay stops Connect from returning a member again before its caller
 	// has recorded the first connection, and spaces attempts at one that refuses.
 	redialDelay = time.Second
@@ -27,6 +31,8 @@ type bookEntry struct {
 	lastSeen     time.Time
 	retryAt      time.Time
 	failureCount int
+	// source is the partner that added the entry, or zero once a coordinator or the member itself has stated it.
+	source identity.MemberID
 
 	lastStreamAttempt time.Time
 }
@@ -50,7 +56,7 @@ func (b *addressBook) addContact(contact wire.Contact, content wire.ContentID, n
 	entry := b.entries[contact.Member]
 	if entry == nil {
 		if len(b.entries) >= addressBookCapacity {
-			b.evictOldest()
+			b.evictOldest(slices.Collect(maps.Values(b.entries)))
 		}
 		entry = &bookEntry{}
 		b.entries[contact.Member] = entry
@@ -61,18 +67,32 @@ func (b *addressBook) addContact(contact wire.Contact, content wire.ContentID, n
 	if content != 0 && !entry.tradesContent(content) {
 		entry.contents = [2]wire.ContentID{content, entry.contents[0]}
 	}
-	entry.contact, entry.lastSeen = contact, now
+	entry.contact, entry.lastSeen, entry.source = contact, now, 0
 	b.matcher.Put(contact)
 	return entry
 }
 
-func (b *addressBook) evictOldest() {
-	var oldest *bookEntry
-	for _, entry := range b.entries {
-		if oldest == nil || entry.lastSeen.Before(oldest.lastSeen) {
-			oldest = entry
+// addGossipedContact adds a contact that partner has named. One partner can neither
+// evict the other entries nor replace a route that may work from localRoute.
+func (b *addressBook) addGossipedContact(partner identity.MemberID, localRoute wire.Route, contact wire.Contact, content wire.ContentID, now time.Time) {
+	entry := b.entries[contact.Member]
+	if entry == nil {
+		gossiped := slices.DeleteFunc(slices.Collect(maps.Values(b.entries)), func(other *bookEntry) bool { return other.source != partner })
+		if len(gossiped) >= maxGossipedCount {
+			b.evictOldest(gossiped)
 		}
+		b.addContact(contact, content, now).source = partner
+		return
 	}
+	source := entry.source
+	if source == 0 && entry.failureCount == 0 && localRoute.CanConnect(entry.contact.Route) {
+		contact.Route = entry.contact.Route
+	}
+	b.addContact(contact, content, now).source = source
+}
+
+func (b *addressBook) evictOldest(entries []*bookEntry) {
+	oldest := slices.MinFunc(entries, func(left, right *bookEntry) int { return left.lastSeen.Compare(right.lastSeen) })
 	delete(b.entries, oldest.contact.Member)
 	b.matcher.Remove(oldest.contact.Member)
 }

@@ -1,6 +1,7 @@
 package discovery
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -9,15 +10,34 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
-func TestKnownIssueOnePartnerReplacesTheAddressBook(t *testing.T) {
+func newPublicContact(member identity.MemberID, port uint16) wire.Contact {
+	address := netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), port)
+	return wire.Contact{Member: member, Route: wire.Route{Reachability: wire.Public, Public: address}}
+}
+
+func TestOnePartnerCannotReplaceTheAddressBook(t *testing.T) {
 	m := newOfflineService(identitytest.NewMember(t, identitytest.NewAuthority(t), 1))
-	m.book.addContact(wire.Contact{Member: 3}, packContent, time.Now().Add(-time.Second))
-	m.book.recordAttempt(3, true, time.Now())
-	link := m.addLink(2, packContent, func(wire.Message) {})
-	for index := range identity.MemberID(addressBookCapacity) {
-		link.handlePartners(&wire.Candidates{Content: packContent, Contacts: []wire.Contact{{Member: 4 + index}}})
+	known, gossiped := newPublicContact(4, 7400), newPublicContact(5, 7400)
+	m.book.addContact(known, packContent, time.Now().Add(-time.Second))
+	m.addLink(2, packContent, func(wire.Message) {}).handlePartners(&wire.Candidates{Content: packContent, Contacts: []wire.Contact{gossiped}})
+	link := m.addLink(3, packContent, func(wire.Message) {})
+	for index := range identity.MemberID(2 * addressBookCapacity) {
+		link.handlePartners(&wire.Candidates{Content: packContent, Contacts: []wire.Contact{newPublicContact(6+index, 1), newPublicContact(4, 1)}})
 	}
-	if m.book.entries[3] != nil {
-		t.Error("the book has kept member 3, expected the known issue's eviction")
+	for _, expected := range []wire.Contact{known, gossiped} {
+		if entry := m.book.entries[expected.Member]; entry == nil || entry.contact != expected {
+			t.Errorf("the entry of member %d is %+v, expected %+v", expected.Member, entry, expected)
+		}
+	}
+}
+
+func TestPartnerCorrectsARouteThatHasFailed(t *testing.T) {
+	m := newOfflineService(identitytest.NewMember(t, identitytest.NewAuthority(t), 1))
+	m.book.addContact(newPublicContact(3, 7400), packContent, time.Now())
+	m.book.recordAttempt(3, false, time.Now())
+	moved := newPublicContact(3, 7401)
+	m.addLink(2, packContent, func(wire.Message) {}).handlePartners(&wire.Candidates{Content: packContent, Contacts: []wire.Contact{moved}})
+	if entry := m.book.entries[3]; entry.contact != moved || !entry.retryAt.IsZero() {
+		t.Errorf("the entry is %+v, expected %+v without a retry delay", entry, moved)
 	}
 }

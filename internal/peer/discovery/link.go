@@ -115,7 +115,7 @@ func (l *Link) handlePartners(partners *wire.Candidates) {
 		for _, contact := range partners.Contacts[:min(len(partners.Contacts), wire.MaxCandidateCount)] {
 			// Unreachable members would evict the reachable ones from the address book.
 			if self := l.discovery.self; contact.Member != self.Member && self.Route.CanConnect(contact.Route) {
-				l.discovery.book.addContact(contact, partners.Content, time.Now())
+				l.discovery.book.addGossipedContact(l.partner, self.Route, contact, partners.Content, time.Now())
 				l.partners = append(l.partners, contact.Member)
 			}
 		}
