@@ -61,6 +61,20 @@ func (r *Route) listAddresses() []*netip.AddrPort {
 	return []*netip.AddrPort{&r.Public, &r.UDP, &r.Local, &r.IPv6}
 }
 
+// RemoveLoopback returns r as the member at local may use it, and whether that leaves its Public address.
+// A member that the coordinator sees on another machine must not be directed to its own.
+func (r Route) RemoveLoopback(local Route) (Route, bool) {
+	public := r.Public
+	if local.Public.IsValid() && !local.Public.Addr().IsLoopback() {
+		for _, address := range r.listAddresses() {
+			if ip := address.Addr().Unmap(); ip.IsLoopback() || ip.IsUnspecified() {
+				*address = netip.AddrPort{}
+			}
+		}
+	}
+	return r, r.Public == public
+}
+
 // MarshalBinary encodes the reachability and each address with its length.
 // IPv6 zones are dropped, because they mean nothing on another host.
 func (r Route) MarshalBinary() ([]byte, error) {
