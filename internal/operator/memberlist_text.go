@@ -1,8 +1,10 @@
 package operator
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
+	"os"
 	"unicode/utf8"
 
 	"pollen/internal/operator/config"
@@ -15,6 +17,9 @@ const (
 	maxLineSize       = 64 << 10
 	maxLineCount      = MaxMemberCount + maxTitleRowCount + 1 // and as many empty ones
 	maxSeparatorCount = 20_000_000
+	// A mail merge has two more cells in each row. 1 GiB fits those of MaxMemberCount invitations with 170 bytes of coordinator addresses.
+	maxMailMergeSize           = maxMemberListSize + 1<<30
+	maxMailMergeSeparatorCount = maxSeparatorCount + 2*maxLineCount
 )
 
 // listSeparators are the characters that may separate cells.
@@ -22,12 +27,29 @@ const listSeparators = ",;\t|"
 
 // readListText returns the text of a member list, with "\n" as its only line ending.
 func readListText(path string) ([]byte, error) {
-	text, err := config.ReadTextFile(path, maxMemberListSize)
+	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
+	defer file.Close()
+	reader := bufio.NewReaderSize(file, maxLineSize)
+	sizeLimit, separatorLimit := int64(maxMemberListSize), maxSeparatorCount
+	if isMailMerge(reader) {
+		sizeLimit, separatorLimit = maxMailMergeSize, maxMailMergeSeparatorCount
+	}
+	text, err := config.ReadText(reader, sizeLimit)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	text = normalizeLineEndings(text)
-	return text, validateText(path, text)
+	return text, validateText(path, text, separatorLimit)
+}
+
+// isMailMerge looks for invitationColumn without consuming input. Reading the whole text repeats any error.
+func isMailMerge(reader *bufio.Reader) bool {
+	prefix, _ := reader.Peek(maxLineSize)
+	text, _ := config.ReadText(bytes.NewReader(prefix), maxMemberListSize)
+	return bytes.Contains(text, []byte(invitationColumn))
 }
 
 // normalizeLineEndings overwrites text, because a copy would double the memory.
@@ -44,7 +66,7 @@ func normalizeLineEndings(text []byte) []byte {
 	return normalized
 }
 
-func validateText(path string, text []byte) error {
+func validateText(path string, text []byte, separatorLimit int) error {
 	var lineNumber, lineCount int
 	for line := range bytes.Lines(text) {
 		lineNumber++
@@ -61,7 +83,7 @@ func validateText(path string, text []byte) error {
 		}
 	}
 	for _, separator := range []byte(listSeparators) {
-		if bytes.Count(text, []byte{separator}) > maxSeparatorCount {
+		if bytes.Count(text, []byte{separator}) > separatorLimit {
 			return newCellLimitError(path)
 		}
 	}
