@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -25,18 +26,18 @@ func TestKnownIssueFilmThatMovesToANamedPackIsFetchedAgain(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDeletedSourceOfAnExpiredPackCountsAsDamaged(t *testing.T) {
+func TestServerIsReadyWithoutTheSourceOfAnExpiredPack(t *testing.T) {
 	t.Parallel()
 	s := startTestSwarm(t, 1e6, 1)
 	runCommand(t, exitSuccess, "takedown", s.Operator.Path, ".", "--yes")
 	s.Server.Stop()
 	requireNoError(t, os.RemoveAll(s.sourceDirectory))
-	requireNoError(t, os.Mkdir(s.sourceDirectory, 0o755))
-	assertContains(t, runCommand(t, exitFailure, "publish", s.Operator.Path, s.sourceDirectory, "--yes"), "has no files")
 	requireNoError(t, s.StartServer(t.Context()))
-	s.waitForLog(s.Server, "the source differs from the pack")
-	s.waitForDashboard("/healthz", "ok")
-	if actual := s.fetchDashboard("/readyz", ""); actual == "ok\n" {
-		t.Errorf("/readyz is %q, expected the known issue's failure", actual)
+	runCommand(t, exitSuccess, "publish", s.Operator.Path, writeSource(t, map[string]string{"film": "next"}), "--pack", "Next")
+	s.startMembers(s.Members)
+	s.waitUntil("the next pack has arrived", func() bool { return !isAbsent(s.Members[0].OutputDirectory, "Next", "film") })
+	s.waitForDashboard("/readyz", "ok\n")
+	if actual := s.Server.ReadLog(); strings.Contains(actual, "the source") {
+		t.Errorf("actual log %q, expected no alert about the source", actual)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"pollen/internal/origin/budget"
 	"pollen/internal/origin/superseed"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
@@ -61,6 +62,7 @@ type distribution struct {
 	readErrors                          map[int]error // by piece
 	scanError                           error         // of the latest scan of the source
 	takedowns                           []catalog.Takedown
+	withdrawn                           *bitmap.Bitmap // by appliedTakedowns; replaced, never modified
 	appliedTakedowns                    uint64
 	takedownTime, announcedTakedownTime int64 // see wire.PackStatus
 	isInAudience                        func(identity.MemberID) bool
@@ -69,7 +71,8 @@ type distribution struct {
 }
 
 // startDistribution starts goroutines that run until close.
-func startDistribution(o *Origin, log *deliveryLog, source *manifest.Source, policy superseed.Config) *distribution {
+func startDistribution(o *Origin, current *catalog.Catalog, pack catalog.Pack, source *manifest.Source, policy superseed.Config) *distribution {
+	log := o.getLog(pack)
 	past, isFirst := log.startVersion(source)
 	if isFirst {
 		o.counters.loggedAssistBytes.Add(past.sumAssistedBytes())
@@ -83,7 +86,7 @@ func startDistribution(o *Origin, log *deliveryLog, source *manifest.Source, pol
 		buffers:  sync.Pool{New: func() any { return new(make([]byte, policy.PieceSize)) }},
 		errorLog: rate.Sometimes{Interval: errorLogInterval}, wake: wait.NewSignal(), cancel: cancel,
 		superSeeder: superseed.NewSeeder(policy, o.config.Host.NewRandom()),
-		sessions:    make(map[identity.MemberID]*session), readErrors: make(map[int]error),
+		sessions:    make(map[identity.MemberID]*session), readErrors: make(map[int]error), withdrawn: bitmap.New(policy.PieceCount),
 		sessionLimit: superseed.NewSessionLimit(o.config.MaxSessions, policy.PieceSize),
 	}
 	d.sessionLimit.RestoreAbsences(policy.StartTime, past.absenceExpiries)
@@ -92,6 +95,7 @@ func startDistribution(o *Origin, log *deliveryLog, source *manifest.Source, pol
 	d.setLimits(policy)
 	d.logger.Info("serving the pack", "version", d.header.Version, "pieces", policy.PieceCount,
 		"unassigned_pieces", d.superSeeder.UnassignedCount(), "budget_bytes_per_second", policy.Rate)
+	d.restrictAccess(current, pack)
 	d.goroutines.Go(func() { d.assignPieces(ctx) })
 	d.goroutines.Go(func() { d.maintainSessions(ctx) })
 	d.goroutines.Go(func() { d.monitorSource(ctx) })
@@ -116,7 +120,7 @@ func (d *distribution) setLimits(policy superseed.Config) {
 }
 
 // restrictAccess adopts the takedowns of current, and disconnects the members outside the
-// audience of pack. It must precede the first session.
+// audience of pack.
 func (d *distribution) restrictAccess(current *catalog.Catalog, pack catalog.Pack) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -29,7 +29,11 @@ func (d *distribution) monitorSource(ctx context.Context) {
 	monitor := manifest.NewMonitor(d.source)
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 		start := time.Now()
-		d.setScanError(monitor.ScanFiles(ctx, maxScanBytes))
+		var err error
+		if !d.isPackWithdrawn() {
+			err = monitor.ScanFiles(ctx, maxScanBytes)
+		}
+		d.setScanError(err)
 		pause = max(scanPauseFactor*time.Since(start), minScanInterval)
 	}
 }
@@ -67,18 +71,26 @@ func (d *distribution) readPiece(piece int, buffer []byte) (proof, data []byte, 
 		d.errorLog.Do(func() { d.logger.Error("raise the limit on open files (ulimit -n, LimitNOFILE)", "error", err) })
 		return nil, nil, err
 	}
-	if err != nil {
+	if d.recordReadResult(piece, err) {
 		d.errorLog.Do(func() { d.logger.Error("the source is damaged; restore the file or publish again", "error", err) })
 	}
+	return proof, data, err
+}
+
+// recordReadResult ignores a withdrawn piece, which no member gets.
+func (d *distribution) recordReadResult(piece int, err error) (isDamaged bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if d.withdrawn.Has(piece) {
+		return false
+	}
 	if _, wasDamaged := d.readErrors[piece]; wasDamaged != (err != nil) {
 		d.wake.Notify()
 	}
 	if delete(d.readErrors, piece); err != nil {
 		d.readErrors[piece] = err
 	}
-	return proof, data, err
+	return err != nil
 }
 
 func (d *distribution) hasSourceError() bool {

@@ -80,8 +80,7 @@ func (o *Origin) applyPack(current *catalog.Catalog, pack catalog.Pack) error {
 	files := source.Table().Files
 	policy.PieceRanks = source.Header().RankPieces(files, manifest.RankFiles(files, pack.Order))
 	policy.GetPieceHash = func(piece int) uint64 { return getHashPrefix(source, piece) }
-	started := startDistribution(o, o.getLog(pack), source, policy)
-	started.restrictAccess(current, pack)
+	started := startDistribution(o, current, pack, source, policy)
 	o.setDistributions(append(o.listDistributions(), started))
 	return nil
 }

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -13,10 +14,27 @@ import (
 func (d *distribution) applyTakedownsLocked(now time.Time) {
 	if dueMask, digests := catalog.FindDueTakedowns(d.takedowns, now); dueMask != d.appliedTakedowns {
 		d.appliedTakedowns = dueMask
-		d.superSeeder.SetWithdrawn(findWithdrawnPieces(d.source, digests))
+		d.withdrawn = findWithdrawnPieces(d.source, digests)
+		d.superSeeder.SetWithdrawn(d.withdrawn.Clone())
+		maps.DeleteFunc(d.readErrors, func(piece int, _ error) bool { return d.withdrawn.Has(piece) })
 		d.takedownTime = findTakedownTime(d.source, d.takedowns, now)
 		d.wake.Notify()
 	}
+}
+
+// isPackWithdrawn reports whether takedowns cover every piece of every file, so that no source file is needed.
+func (d *distribution) isPackWithdrawn() bool {
+	d.mutex.Lock()
+	withdrawn := d.withdrawn
+	d.mutex.Unlock()
+	for _, file := range d.source.Table().Files {
+		for piece, end := d.header.PieceRange(file); piece < end; piece++ {
+			if !withdrawn.Has(piece) {
+				return false
+			}
+		}
+	}
+	return withdrawn.Count() > 0
 }
 
 // findTakedownTime returns wire.PackStatus.TakedownTime.

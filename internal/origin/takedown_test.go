@@ -1,7 +1,9 @@
 package origin
 
 import (
+	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,19 +14,20 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
+func (f *fixture) signTakedown(digests ...manifest.Digest) {
+	authority, err := f.directory.LoadAuthority()
+	f.checkError(err)
+	next := *f.directory.Catalog()
+	next.Sequence, next.Takedowns = next.Sequence+1, []catalog.Takedown{{Digests: digests}}
+	signed, err := catalog.Sign(authority, next)
+	f.checkError(err)
+	f.directory.Catalogs.Add(signed)
+}
+
 func TestTakenDownFileIsNotGrantedUntilThatIsCancelled(t *testing.T) {
 	f := newFixture(t, smallPackSize+4000, "100MB/s", 1)
-	signTakedown := func(digests ...manifest.Digest) {
-		authority, err := f.directory.LoadAuthority()
-		f.checkError(err)
-		next := *f.directory.Catalog()
-		next.Sequence, next.Takedowns = next.Sequence+1, []catalog.Takedown{{Digests: digests}}
-		signed, err := catalog.Sign(authority, next)
-		f.checkError(err)
-		f.directory.Catalogs.Add(signed)
-	}
 	file := f.source.Table().Files[1]
-	signTakedown(file.Digest)
+	f.signTakedown(file.Digest)
 	f.startOrigin(Config{})
 	member := f.startMember(1, nil, originclient.Demand{IsStarved: true})
 	first, end := f.source.Header().PieceRange(file)
@@ -39,8 +42,32 @@ func TestTakenDownFileIsNotGrantedUntilThatIsCancelled(t *testing.T) {
 	if !hasOtherFiles(member)() {
 		t.Error("the member was granted a piece of the file")
 	}
-	signTakedown()
+	f.signTakedown()
 	f.waitUntil("the member is complete", member.isComplete)
+}
+
+func TestPackThatIsTakenDownNeedsNoSource(t *testing.T) {
+	f := newFixture(t, smallPackSize+4000, "100MB/s", 1)
+	server, _ := f.startOrigin(Config{})
+	f.waitUntil("the pack is served", func() bool { return len(server.listDistributions()) == 1 })
+	f.checkError(os.RemoveAll(f.sourcePath))
+	d := server.listDistributions()[0]
+	hasBothErrors := func() bool {
+		return len(d.listDamagedPieces()) > 0 && strings.Contains(server.Status().SourceError, "changed or became unreadable")
+	}
+	f.waitUntil("the scan and the scrub have failed", hasBothErrors)
+	var digests []manifest.Digest
+	for _, file := range f.source.Table().Files {
+		digests = append(digests, file.Digest)
+	}
+	slices.Sort(digests)
+	f.signTakedown(slices.Compact(digests)...)
+	f.waitUntil("the origin reports no source error", func() bool { return server.Status().SourceError == "" })
+	if d.scrubPiece(d.header.PieceCount() - 1); d.hasSourceError() {
+		t.Errorf("after a scrub: %s", server.Status().SourceError)
+	}
+	f.signTakedown()
+	f.waitUntil("the cancellation needs the source again", hasBothErrors)
 }
 
 func TestOnlyThePublicDigestWithdrawsAnEncryptedFile(t *testing.T) {
