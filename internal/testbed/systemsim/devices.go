@@ -22,6 +22,8 @@ const (
 	minSleepDuration, longSleepDuration = 3 * time.Second, 130 * time.Second
 	// maxPlayerLag is the longest time between a suspend and the requests of the player before and after it.
 	maxPlayerLag = 3 * time.Second
+	// secondDeviceSuffix follows the member's name in the logs of its idle second device.
+	secondDeviceSuffix = "-second"
 )
 
 // suspendableClock shows no time passing during a suspend, and all of it at the resume.
@@ -128,7 +130,7 @@ func (m *member) runIdleDevice(duration time.Duration) {
 	sockets := m.swarm.network.AddHost(simnet.HostConfig{Link: m.plan.Link, NAT: m.plan.NAT}).NewProcess()
 	defer sockets.Crash()
 	node, err := peer.New(peer.Config{
-		Invitation: m.invitation, OutputDirectory: m.getOutputDirectory(), Logger: m.swarm.newLogger(m.name + "-second"),
+		Invitation: m.invitation, OutputDirectory: m.getOutputDirectory(), Logger: m.swarm.newLogger(m.name + secondDeviceSuffix),
 		Host: host.Host{FileSystem: disktest.New(), VolatileFileSystem: disktest.New(), Network: sockets, Clock: &hosttest.SteppedClock{}, Entropy: &m.entropy},
 	})
 	if err == nil {

@@ -122,8 +122,17 @@ func (s *swarm) isForced(logged pairError) bool {
 	case errors.Is(logged.err, swap.ErrHistoryLost):
 		return m.mayLackRecords(logged.time) && (partner.mayLackRecords(logged.time) || s.mayBeAbandonedHandshake(m, partner, logged))
 	default:
-		return m.mayWriteOff(partner, logged.time) || s.mayBeAbandonedHandshake(m, partner, logged)
+		return m.mayWriteOff(partner, logged.time) || s.mayBeAbandonedHandshake(m, partner, logged) || s.isRefusalOfSecondDevice(m, partner, logged)
 	}
+}
+
+// isRefusalOfSecondDevice reports whether the other side of the session was an idle second device of partner, whose
+// empty ledger lacks the pair's earlier swaps. That explains the refusal, but no write-off in a ledger.
+func (s *swarm) isRefusalOfSecondDevice(m, partner *member, logged pairError) bool {
+	return m.hasRequestedBefore(partner, logged.sessionStart) && slices.ContainsFunc(s.evidence.pairErrors, func(other pairError) bool {
+		isConcurrent := !other.sessionStart.After(logged.time) && !logged.sessionStart.After(other.time)
+		return other.pair == pair{partner.name + secondDeviceSuffix, m.invitation.Member} && errors.Is(other.err, swap.ErrExhausted) && isConcurrent
+	})
 }
 
 // mayBeAbandonedHandshake reports whether m may have refused an outdated Handshake, which looks like a
