@@ -2,6 +2,7 @@ package viewer
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -21,7 +22,7 @@ import (
 
 const (
 	countsFileName = "playback"
-	countsVersion  = 2
+	countsVersion  = 3
 	// maxDowntime separates a restart from a later visit, which counts from zero.
 	maxDowntime = time.Hour
 	// saveRetryInterval is the time after which a failed write of the counts is repeated.
@@ -85,13 +86,32 @@ type countsRecord struct {
 	Version                  uint32
 	NextSegment              uint64
 	OnTimeCount, MissedCount uint32
-	SavedAt                  int64  // Unix time in seconds
-	Checksum                 uint32 // CRC-32 of the record with this field zero
-	FirstSegment             uint64 // absent in version 1
+	SavedAt                  int64      // Unix time in seconds
+	Checksum                 uint32     // CRC-32 of the record with this field zero
+	FirstSegment             uint64     // absent in version 1
+	Uptime                   bootUptime // absent before version 3
+}
+
+// bootUptime is a local time, and the boot in which it was read.
+type bootUptime struct {
+	BootHash  uint64 // zero if the system has no boot ID
+	LocalTime time.Duration
+}
+
+func readBootUptime(machine host.Host) bootUptime {
+	bootID := machine.ReadBootID()
+	if bootID == "" {
+		return bootUptime{}
+	}
+	hash := sha256.Sum256([]byte(bootID))
+	return bootUptime{binary.LittleEndian.Uint64(hash[:]), machine.LocalTime()}
 }
 
 func (r countsRecord) encodeFields() []byte {
 	data, _ := binary.Append(nil, binary.LittleEndian, r) // It accepts every fixed-size value.
+	if r.Version < 3 {
+		data = data[:len(data)-binary.Size(r.Uptime)]
+	}
 	if r.Version == 1 {
 		return data[:len(data)-binary.Size(r.FirstSegment)]
 	}
@@ -103,23 +123,30 @@ func (r countsRecord) computeChecksum() uint32 {
 	return crc32.ChecksumIEEE(r.encodeFields())
 }
 
-func encodeCounts(counts playbackCounts, now time.Time) []byte {
-	record := countsRecord{countsVersion, counts.NextSegment, uint32(counts.OnTimeCount), uint32(counts.MissedCount), now.Unix(), 0, counts.FirstSegment}
+func encodeCounts(counts playbackCounts, machine host.Host) []byte {
+	record := countsRecord{
+		countsVersion, counts.NextSegment, uint32(counts.OnTimeCount), uint32(counts.MissedCount),
+		machine.WallTime().Unix(), 0, counts.FirstSegment, readBootUptime(machine),
+	}
 	record.Checksum = record.computeChecksum()
 	return record.encodeFields()
 }
 
-// decodeCounts also returns the age of the record by the wall clock.
-func decodeCounts(data []byte, now time.Time) (counts playbackCounts, age time.Duration, err error) {
+// decodeCounts also returns the age of the record: by the uptime within one boot, and otherwise by the wall clock.
+func decodeCounts(data []byte, machine host.Host) (counts playbackCounts, age time.Duration, err error) {
 	var record countsRecord
-	_, err = binary.Decode(slices.Concat(data, make([]byte, binary.Size(record.FirstSegment))), binary.LittleEndian, &record)
+	_, err = binary.Decode(slices.Concat(data, make([]byte, binary.Size(record))), binary.LittleEndian, &record)
 	switch {
 	case err != nil || len(data) != len(record.encodeFields()) || record.Checksum != record.computeChecksum() || record.NextSegment > live.MaxSequence:
 		return counts, 0, errors.New("the record is damaged")
 	case record.Version > countsVersion:
 		return counts, 0, fmt.Errorf("the record has version %d, expected at most %d", record.Version, countsVersion)
 	}
-	return playbackCounts{record.NextSegment, int(record.OnTimeCount), int(record.MissedCount), record.FirstSegment}, now.Sub(time.Unix(record.SavedAt, 0)), nil
+	age = machine.WallTime().Sub(time.Unix(record.SavedAt, 0))
+	if saved, now := record.Uptime, readBootUptime(machine); saved.BootHash != 0 && saved.BootHash == now.BootHash && saved.LocalTime <= now.LocalTime {
+		age = now.LocalTime - saved.LocalTime
+	}
+	return playbackCounts{record.NextSegment, int(record.OnTimeCount), int(record.MissedCount), record.FirstSegment}, age, nil
 }
 
 // loadCounts restores the counts of the previous process, if any, as recent or as expired.
@@ -129,7 +156,7 @@ func (v *Viewer) loadCounts() {
 	data, err := disk.ReadFile(v.config.Host.FS(), path, sizeLimit)
 	if err == nil {
 		var age time.Duration
-		v.counts, age, err = decodeCounts(data, v.config.Host.WallTime())
+		v.counts, age, err = decodeCounts(data, v.config.Host)
 		v.countsSavedAt = v.config.Host.LocalTime() - max(0, age)
 		if age > maxDowntime {
 			v.counts, v.expiredCounts = playbackCounts{}, v.counts
@@ -208,7 +235,7 @@ func writeCounts(machine host.Host, directory string, counts playbackCounts, may
 	if err != nil {
 		return err
 	}
-	err = errors.Join(disk.WriteAndSync(file, encodeCounts(counts, machine.WallTime()), 0), file.Close())
+	err = errors.Join(disk.WriteAndSync(file, encodeCounts(counts, machine), 0), file.Close())
 	if err != nil || !mayCreateFile {
 		return err
 	}

@@ -12,8 +12,13 @@ import (
 	"pollen/internal/live"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/platform/host"
 	"pollen/internal/protocol/wire"
 )
+
+func newHostAt(wallTime time.Time) host.Host {
+	return host.Host{Clock: &testViewer{wallTime: wallTime}}
+}
 
 func (v *testViewer) saveFinalCounts() {
 	ctx, cancel := context.WithCancel(v.t.Context())
@@ -106,7 +111,7 @@ func TestClosedPlayerMissesNothing(t *testing.T) {
 func TestStreamDecidesWhetherCountsWithAnOldTimestampAreResumed(t *testing.T) {
 	for nextSegment, expected := range map[uint64]playbackCounts{106: {OnTimeCount: 1, MissedCount: 4}, 2000: {}} {
 		v := playFirstSegment(t)
-		path, record := filepath.Join(v.config.StateDirectory, countsFileName), encodeCounts(v.counts, time.Now().Add(-2*maxDowntime))
+		path, record := filepath.Join(v.config.StateDirectory, countsFileName), encodeCounts(v.counts, newHostAt(time.Now().Add(-2*maxDowntime)))
 		if err := disk.ReplaceFile(v.config.Host.FS(), path, record, 0o600); err != nil {
 			t.Fatal(err)
 		}
@@ -121,17 +126,17 @@ func TestStreamDecidesWhetherCountsWithAnOldTimestampAreResumed(t *testing.T) {
 
 func TestDamagedOrOldCountsAreNotResumed(t *testing.T) {
 	now, expected := time.Now(), playbackCounts{NextSegment: 107, OnTimeCount: 5, MissedCount: 2}
-	data := encodeCounts(expected, now)
-	if actual, age, err := decodeCounts(data, now); actual != expected || age > time.Second {
+	data := encodeCounts(expected, newHostAt(now))
+	if actual, age, err := decodeCounts(data, newHostAt(now)); actual != expected || age > time.Second {
 		t.Errorf("actual %+v with error %v, expected %+v", actual, err, expected)
 	}
-	if _, age, err := decodeCounts(data, now.Add(2*maxDowntime)); age < 2*maxDowntime || err != nil {
+	if _, age, err := decodeCounts(data, newHostAt(now.Add(2*maxDowntime))); age < 2*maxDowntime || err != nil {
 		t.Errorf("an old record gave age %v and error %v, expected %v and nil", age, err, 2*maxDowntime)
 	}
 	for offset := range data {
 		data[offset] ^= 1
 		for _, damaged := range [][]byte{data, data[:offset]} {
-			if _, _, err := decodeCounts(damaged, now); err == nil {
+			if _, _, err := decodeCounts(damaged, newHostAt(now)); err == nil {
 				t.Errorf("accepted the damaged record %x", damaged)
 			}
 		}
@@ -196,7 +201,35 @@ func TestCountsAreSavedOnceAFullDiskHasSpace(t *testing.T) {
 func TestCountsOfVersion1AreRead(t *testing.T) {
 	data, _ := hex.DecodeString("010000006b00000000000000050000000200000000d2496b000000003dcce1fb")
 	expected := playbackCounts{NextSegment: 107, OnTimeCount: 5, MissedCount: 2}
-	if actual, age, err := decodeCounts(data, time.Unix(1_800_000_000, 0)); actual != expected || age != 0 {
+	if actual, age, err := decodeCounts(data, newHostAt(time.Unix(1_800_000_000, 0))); actual != expected || age != 0 {
+		t.Errorf("actual %+v with error %v, expected %+v", actual, err, expected)
+	}
+}
+
+// restartAcrossTakeover returns a viewer that played segment 100 under the boot ID "first", and restarted under bootID after
+// downtime and a clock step of a day. The three segments that followed are overdue, and a standby has the stream.
+func restartAcrossTakeover(t *testing.T, bootID string, downtime time.Duration) *testViewer {
+	t.Helper()
+	v := playFirstSegment(t)
+	v.config.Host.BootID = "first"
+	v.saveFinalCounts()
+	v.config.Host.BootID, v.now, v.wallTime = bootID, v.now+downtime, v.wallTime.Add(24*time.Hour)
+	v.openViewer(v.config)
+	v.stream.Epoch, v.stream.NextSequence, v.stream.NextSegment = 70_000, 70_000, 70_000
+	v.SetAnnouncement(live.Announcement{Stream: v.stream, EarlierEpochs: []wire.SegmentRange{{Epoch: 100, NextSegment: 104}}}.Encode())
+	v.joinStream(t)
+	return v
+}
+
+func TestUptimeDecidesWhetherCountsAreResumedAfterATakeover(t *testing.T) {
+	restartAcrossTakeover(t, "first", time.Minute).checkCounts(1, 3)
+	restartAcrossTakeover(t, "first", 2*maxDowntime).checkCounts(0, 0)
+}
+
+func TestCountsOfVersion2AreRead(t *testing.T) {
+	data, _ := hex.DecodeString("020000006b00000000000000050000000200000000d2496b0000000098dbb6ec6400000000000000")
+	expected := playbackCounts{NextSegment: 107, OnTimeCount: 5, MissedCount: 2, FirstSegment: 100}
+	if actual, age, err := decodeCounts(data, newHostAt(time.Unix(1_800_000_000, 0))); actual != expected || age != 0 {
 		t.Errorf("actual %+v with error %v, expected %+v", actual, err, expected)
 	}
 }

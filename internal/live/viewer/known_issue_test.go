@@ -52,3 +52,7 @@ func TestKnownIssueJoinDuringAnOutageCountsItsEarlierSegments(t *testing.T) {
 	v.resumeFeed(200, 213, time.Second)
 	v.checkCounts(0, 3+10) // Only 3 follow the join.
 }
+
+func TestKnownIssueCountsAreLostInARebootWithAClockStepAndATakeover(t *testing.T) {
+	restartAcrossTakeover(t, "second", time.Minute).checkCounts(0, 0)
+}
