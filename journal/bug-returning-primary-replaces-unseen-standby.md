@@ -8,6 +8,6 @@
   It asks again before it restarts above higher numbers, and then waits for an origin that has that run, or for all.
 - **Cost.** After another machine's broadcaster was killed, the pre-roll starts up to 110 s later, and stopping the new one before that does not end the stream. With an origin down, a start can take 2 s longer.
   If the members also know a killed run that no reachable origin has, there is no pre-roll until the encoder works.
-- **Not covered.** The standby's origin does not answer in those 2 s, and the primary's epoch, taken from its wall clock, exceeds the standby's. By that clock the replaced run must have started over 18 hours ago.
+- **Later fixes.** [A stream of over 18 hours](bug-returning-primary-replaces-standby-of-long-stream.md), and [the wait for a stopped origin](bug-broadcaster-waits-for-stopped-origin.md).
 - **Tests.** `TestHandbackWaitsForTheNewEncoderIfNoOriginShowsTheStandbyAtOnce`, `TestPrimaryWithoutAnEncoderKeepsTheStreamOfAKilledStandbyFromExpiring`, `TestPreRollStartsAlthoughAnOriginIsDown`.
   On the real programs the first case now plays every segment.

@@ -124,8 +124,10 @@ func measureWallAge(clock host.Clock, past time.Time) time.Duration {
 // guarantees that whatever the wall clock says; the wall clock does so for a
 // feed that has moved to another machine and reaches no origin.
 func (h feedHistory) chooseEpoch(now time.Time) uint64 {
-	return max(h.nextSequence, uint64(max(1, now.Unix()-epochOrigin)))
+	return max(h.nextSequence, convertToEpoch(now))
 }
+
+func convertToEpoch(wallTime time.Time) uint64 { return uint64(max(1, wallTime.Unix()-epochOrigin)) }
 
 // mergeObservation returns h with the numbers and the segments that observed shows to be used.
 func (h feedHistory) mergeObservation(observed observation) feedHistory {

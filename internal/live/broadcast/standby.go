@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"pollen/internal/live"
@@ -54,8 +55,8 @@ func verifyCheckpoint(feed *identity.Identity, document *wire.Document) (live.An
 	return live.DecodeAnnouncement(documents.Snapshot().Stream)
 }
 
-// observeOrigins probes every origin until stop is called.
-func (f *feed) observeOrigins(ctx context.Context) (observations <-chan observation, stop func()) {
+// observeOrigins probes every origin until stop is called. refusals, unless nil, receives the address of each that refuses a connection.
+func (f *feed) observeOrigins(ctx context.Context, refusals chan<- string) (observations <-chan observation, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	results := make(chan observation)
 	var observers sync.WaitGroup
@@ -64,6 +65,12 @@ func (f *feed) observeOrigins(ctx context.Context) (observations <-chan observat
 			wait.Retry(ctx, wait.Backoff{Initial: redialDelay, Maximum: redialDelay}.DrawDelay, func(int) wait.Outcome {
 				err := f.connectToOrigin(ctx, address, func(conn *transport.Conn) error { return f.probeOrigin(ctx, conn, address, results) })
 				f.config.Logger.Debug("cannot observe an origin", "origin", address, "cause", err)
+				if refusals != nil && errors.Is(err, syscall.ECONNREFUSED) {
+					select {
+					case refusals <- address:
+					case <-ctx.Done():
+					}
+				}
 				return wait.Failed
 			})
 		})
@@ -105,7 +112,7 @@ func (f *feed) runStandby(ctx context.Context, cancelled <-chan struct{}) error 
 // works. It returns false once the source or the observed stream has ended.
 func (f *feed) waitForTakeover(ctx context.Context, cancelled <-chan struct{}) bool {
 	f.config.Logger.Info("standing by; this broadcaster takes over if the one on air fails")
-	observations, stop := f.observeOrigins(ctx)
+	observations, stop := f.observeOrigins(ctx, nil)
 	defer stop()
 	monitor := primaryMonitor{chunkDuration: f.config.ChunkDuration, ownEpoch: f.history.ownEpoch}
 	if f.successor.Stream.Epoch != 0 {

@@ -1,24 +1,31 @@
 package broadcast
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"pollen/internal/live"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/platform/host/hosttest"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/testbed/simnet"
 )
 
 // startSecondOrigin returns a change of Config that lists an origin without a checkpoint.
 func (v *venue) startSecondOrigin() func(*Config) {
-	originDisk := disktest.New()
-	if err := disk.MakeDirectories(originDisk, v.stateDirectory, 0o700); err != nil {
+	v.startOriginOnHost(v.network.AddHost(simnet.HostConfig{Name: "second.test"}), v.createStateDisk())
+	return listSecondOrigin
+}
+
+// createStateDisk returns a disk with an empty state directory.
+func (v *venue) createStateDisk() *disktest.FS {
+	stateDisk := disktest.New()
+	if err := disk.MakeDirectories(stateDisk, v.stateDirectory, 0o700); err != nil {
 		v.Fatal(err)
 	}
-	v.startOriginOnHost(v.network.AddHost(simnet.HostConfig{Name: "second.test"}), originDisk)
-	return listSecondOrigin
+	return stateDisk
 }
 
 func listSecondOrigin(config *Config) {
@@ -90,6 +97,120 @@ func TestPreRollStartsAlthoughAnOriginIsDown(t *testing.T) {
 		time.Sleep(2 * surveyTimeout)
 		if stream := v.readCheckpoint().Stream; stream.NextSequence == stream.Epoch {
 			v.Errorf("the stream %+v has no chunk", stream)
+		}
+	})
+}
+
+func TestStartDoesNotWaitForAnOriginThatRefusesConnections(t *testing.T) {
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		v.network.AddHost(simnet.HostConfig{Name: "second.test"})
+		v.startBroadcaster(v.addMachine(simnet.Link{}), v.newPattern(1), false, listSecondOrigin)
+		time.Sleep(surveyTimeout * 3 / 4)
+		if log, _ := v.getResults(); !strings.Contains(log, "live stream changed") {
+			v.Errorf("the origin has no stream before surveyTimeout; log:\n%s", log)
+		}
+	})
+}
+
+// handback is a stream whose standby has replaced a killed primary.
+type handback struct {
+	*venue
+	primaryHost, standbyHost *simnet.Host
+	primaryDisk              *disktest.FS
+	primaryClock             hosttest.SteppedClock
+	// restarted is the primary's next encoder, which starts after handbackSegmentCount segments.
+	restarted *TestPattern
+	// shared is the encoder of the standby.
+	shared *TestPattern
+}
+
+const handbackSegmentCount = 14
+
+func (v *venue) prepareHandback() *handback {
+	h := &handback{venue: v, primaryHost: v.addMachine(simnet.Link{}), standbyHost: v.addMachine(simnet.Link{}), primaryDisk: v.createStateDisk(), restarted: v.newPattern(4)}
+	h.shared = v.newPattern(handbackSegmentCount + 8)
+	h.restarted.Start = h.restarted.Start.Add(handbackSegmentCount*venueChunkDuration - time.Second/2)
+	primary := v.startBroadcaster(h.primaryHost, v.newPattern(100), false, h.configurePrimary)
+	v.startBroadcaster(h.standbyHost, v.newPattern(100), true)
+	time.Sleep(4*venueChunkDuration + time.Second)
+	h.primaryDisk = h.primaryDisk.Clone() // The killed process would record the end of the stream.
+	primary.kill()
+	return h
+}
+
+func (h *handback) configurePrimary(config *Config) {
+	config.Host.FileSystem, config.Host.Clock = h.primaryDisk, &h.primaryClock
+}
+
+// checkCountError requires that the stream has expectedError more numbers than segments once primary has exited.
+func (h *handback) checkCountError(primary *venueProcess, expectedError int) {
+	h.Helper()
+	h.waitForExit(primary)
+	if actual, expected := h.countSegmentsBelow(live.MaxSequence), handbackSegmentCount+h.restarted.SegmentCount+expectedError; actual != expected {
+		log, _ := h.getResults()
+		h.Errorf("viewers count %d segments, expected %d; log:\n%s", actual, expected, log)
+	}
+}
+
+// startPrimaryTwoDaysLater starts it before its encoder, while only an origin without a checkpoint answers.
+func (h *handback) startPrimaryTwoDaysLater() *venueProcess {
+	listOrigin := h.startSecondOrigin()
+	time.Sleep(time.Until(h.restarted.Start) - 2*venueChunkDuration)
+	h.primaryClock.StepWallTime(time.Until(time.Unix(epochOrigin, 0)) + 48*time.Hour) // The first epoch is 1.
+	h.originHost.SetOffline(true)
+	time.AfterFunc(surveyTimeout+time.Second/2, func() { h.originHost.SetOffline(false) })
+	return h.startBroadcaster(h.primaryHost, h.restarted, false, h.configurePrimary, listOrigin)
+}
+
+func TestHandbackLateInAStreamWaitsForTheOriginOfTheStandby(t *testing.T) {
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		h := v.prepareHandback()
+		h.checkCountError(h.startPrimaryTwoDaysLater(), 0)
+	})
+}
+
+func TestKnownIssuePrimaryWithoutAnyRecordReplacesTheStandbyOfALongStream(t *testing.T) {
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		h := v.prepareHandback()
+		h.primaryDisk = v.createStateDisk()
+		h.checkCountError(h.startPrimaryTwoDaysLater(), -1)
+	})
+}
+
+// countRenumberedSegments wipes the origin just before the handback, and disconnects the standby for standbyOutage.
+// It returns the number of segments that a viewer of the standby counts twice.
+func (h *handback) countRenumberedSegments(standbyOutage time.Duration) int {
+	time.Sleep(time.Until(h.restarted.Start) + venueChunkDuration/2)
+	played := h.readCheckpoint().ListEpochs()
+	h.origin.Crash()
+	h.origin.cancel()
+	h.waitForExit(h.origin)
+	time.Sleep(redialDelay / 2)
+	h.standbyHost.SetOffline(true)
+	time.AfterFunc(standbyOutage, func() { h.standbyHost.SetOffline(false) })
+	h.originDisk = h.createStateDisk()
+	h.startOrigin()
+	h.waitForExit(h.startBroadcaster(h.primaryHost, h.shared, false, h.configurePrimary))
+	count := -h.shared.SegmentCount
+	for _, segments := range live.MergeEpochs(played, h.readCheckpoint().ListEpochs()...) {
+		count += int(segments.NextSegment - segments.Epoch)
+	}
+	return count
+}
+
+func TestHandbackWaitsForTheStandbyToReachAWipedOrigin(t *testing.T) {
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		if count := v.prepareHandback().countRenumberedSegments(time.Second / 2); count != 0 {
+			log, _ := v.getResults()
+			v.Errorf("%d segments have two numbers, expected 0; log:\n%s", count, log)
+		}
+	})
+}
+
+func TestKnownIssueHandbackRenumbersSegmentsThatNoReachableOriginKnows(t *testing.T) {
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		if count := v.prepareHandback().countRenumberedSegments(time.Hour); count <= 0 {
+			v.Errorf("%d segments have two numbers, expected those of the standby", count)
 		}
 	})
 }
