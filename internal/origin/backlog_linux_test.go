@@ -3,9 +3,11 @@ package origin
 import (
 	"crypto/tls"
 	"net"
+	"sync/atomic"
 	"testing"
 
 	"pollen/internal/origin/budget"
+	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
@@ -42,4 +44,43 @@ func TestConnectionsInTheBacklogAreCharged(t *testing.T) {
 	waittest.Until(t, "each connection's opening is charged and its close reserved", func() bool {
 		return min(limiter.SpentBytes(), limiter.ClosingBytes()) >= connectionCount*2*segmentBytes
 	})
+}
+
+type backlogCounter struct {
+	*budget.Limiter
+	acceptedCount, pollCount atomic.Int64
+}
+
+func (c *backlogCounter) WrapTCP(socket host.TCPSocket) net.Conn {
+	c.acceptedCount.Add(1)
+	return c.Limiter.WrapTCP(socket)
+}
+
+func (c *backlogCounter) IsOverdrawn() bool {
+	c.pollCount.Add(1)
+	return c.Limiter.IsOverdrawn()
+}
+
+func TestOverdrawnBudgetDelaysAccepts(t *testing.T) {
+	meter := &backlogCounter{Limiter: budget.NewLimiter(10e3, nil)}
+	meter.ChargeBytes(100e6)
+	endpoint, err := transport.Listen(transport.Config{
+		Identity: identitytest.NewServer(t, identitytest.NewAuthority(t), identity.RoleOrigin), Address: "127.0.0.1:0", Meter: meter,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer endpoint.Close()
+	conn, err := net.Dial("tcp", endpoint.Address().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	meter.pollCount.Store(0)
+	waittest.Until(t, "the endpoint has seen the connection", func() bool { return meter.pollCount.Load() > 2 || meter.acceptedCount.Load() > 0 })
+	if meter.acceptedCount.Load() > 0 {
+		t.Fatal("a connection was accepted under a debt of 100 MB")
+	}
+	meter.SetRate(1e9)
+	waittest.Until(t, "the connection is accepted", func() bool { return meter.acceptedCount.Load() == 1 })
 }

@@ -16,6 +16,8 @@ type BacklogMeter interface {
 	AddBacklog(count int)
 	// DropBacklog charges the reset of count of them, which will never be accepted.
 	DropBacklog(count int)
+	// IsOverdrawn reports that the charges have exceeded the budget by so much that no connection may be accepted.
+	IsOverdrawn() bool
 }
 
 // backlog follows the accept queue of a listener. Only the goroutine that accepts uses it.
@@ -35,14 +37,20 @@ func newBacklog(listener net.Listener, meter Meter) *backlog {
 	return b
 }
 
-// acquireSlot is slots.acquire that charges the connections which arrive meanwhile.
+// acquireSlot is slots.acquire that charges the connections which arrive meanwhile. It also waits while
+// the meter is overdrawn, because each accept lets the kernel answer another connection.
 func (b *backlog) acquireSlot(ctx context.Context, slots semaphore) error {
 	if b.meter == nil {
 		return slots.acquire(ctx)
 	}
 	for {
 		waitContext, cancel := context.WithTimeout(ctx, backlogInterval)
-		err := slots.acquire(waitContext)
+		err := context.DeadlineExceeded
+		if b.meter.IsOverdrawn() {
+			<-waitContext.Done()
+		} else {
+			err = slots.acquire(waitContext)
+		}
 		cancel()
 		if addedCount := readBacklogLength(b.listener) - b.chargedCount; addedCount > 0 {
 			b.chargedCount += addedCount

@@ -16,6 +16,9 @@ const (
 	// congestedStallTimeout while queued bytes are about to block other sockets.
 	stallTimeout          = 15 * time.Second
 	congestedStallTimeout = time.Second
+	// An overdraft ends at 1/overdraftHysteresis of the debt that starts it. Each time that the
+	// backlog fills, the kernel has answered attempts that no longer fit, which cannot be charged.
+	overdraftHysteresis = 8
 )
 
 // SocketCounters is the kernel's view of one TCP connection.
@@ -111,6 +114,18 @@ func (l *Limiter) AddBacklog(count int) {
 func (l *Limiter) DropBacklog(count int) {
 	l.takeBacklog(count)
 	l.ChargeBytes(count * ipv6HeaderBytes)
+}
+
+// IsOverdrawn implements transport.BacklogMeter. A saturated Limiter often has a smaller debt than its slack.
+func (l *Limiter) IsOverdrawn() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	maxDebtBytes := l.bucket.limits.Slack
+	if l.isOverdrawn {
+		maxDebtBytes /= overdraftHysteresis
+	}
+	l.isOverdrawn = l.bucket.ComputeDelay(time.Now(), -maxDebtBytes) > 0
+	return l.isOverdrawn
 }
 
 // takeBacklog uses up to count advance payments, and returns how many.

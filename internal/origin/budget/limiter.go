@@ -47,6 +47,7 @@ type Limiter struct {
 	closingBytes int64
 	// backlogCount is the number of connections that AddBacklog has charged and WrapTCP has not seen.
 	backlogCount int
+	isOverdrawn  bool // the last result of IsOverdrawn
 	// allowance is the value of spentBytes up to which writes are admitted.
 	allowance, renewalThreshold int64
 	isStopped                   bool // Run has ended
