@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -99,11 +100,31 @@ func TestSkippedFileThatIsRestoredAtItsEditLimitIsKept(t *testing.T) {
 	}
 }
 
-func TestKnownIssueReplacedEmbargoedFileCountsAsAddedAndWithdrawn(t *testing.T) {
-	m := newPreloadedMember(t, disktest.New(), publishEncrypted(t, generateFiles(), nil))
-	m.switchVersion(publishEncrypted(t, changeFile(generateFiles(), premierePath, []byte("new cut")), m.source.Source))
-	m.fetchSelection()
-	if actual, expected := m.Status().Correction, (Correction{AddedCount: 1, WithdrawnCount: 1}); actual != expected {
-		t.Errorf("correction: actual %+v, expected the known issue's %+v", actual, expected)
+func TestCorrectionCountsEmbargoedFilesByEmbargo(t *testing.T) {
+	const filmPath = "films/new" // It is under another embargo than premierePath.
+	for name, test := range map[string]struct {
+		contents        map[string]string // An empty text withdraws the file.
+		expected        Correction
+		expectedChanges []Change
+	}{
+		"replaced":           {map[string]string{premierePath: "new cut"}, Correction{ReplacedCount: 1}, []Change{ChangeReplaced}},
+		"added":              {map[string]string{"other": "other"}, Correction{AddedCount: 1}, []Change{ChangeAdded}},
+		"two embargoes":      {map[string]string{premierePath: "", "other": "other"}, Correction{AddedCount: 1, WithdrawnCount: 1}, []Change{ChangeAdded}},
+		"replaced and added": {map[string]string{filmPath: "new cut", "other": "other"}, Correction{AddedCount: 1, ReplacedCount: 1}, []Change{"changed", "changed"}},
+	} {
+		files := changeFile(generateFiles(), filmPath, []byte("the first cut"))
+		m := newPreloadedMember(t, disktest.New(), publishEncrypted(t, files, nil))
+		files = maps.Clone(files)
+		for path, text := range test.contents {
+			if files[path] = []byte(text); text == "" {
+				delete(files, path)
+			}
+		}
+		m.switchVersion(publishEncrypted(t, files, m.source.Source))
+		m.fetchSelection()
+		actual, changes := m.Status().Correction, slices.Collect(maps.Values(m.pack.changes.Files))
+		if actual != test.expected || !slices.Equal(changes, test.expectedChanges) {
+			t.Errorf("%s: actual %+v and %q, expected %+v and %q", name, actual, changes, test.expected, test.expectedChanges)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/embargo"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	ChangeAdded    Change = "added"
 	ChangeReplaced Change = "replaced"
 	ChangeRenamed  Change = "renamed"
+	// ChangeAmbiguous is added or replaced: an embargo hid the path that tells which.
+	ChangeAmbiguous Change = "changed"
 )
 
 // Correction counts the files that differ from the version that the member had before.
@@ -121,8 +124,37 @@ func (g *lineage) listChanges() (files map[int]Change, counts Correction) {
 			counts.RenamedCount++
 		}
 	}
+	replacedCount := g.markEmbargoedReplacements(files)
+	counts.AddedCount, counts.ReplacedCount = counts.AddedCount-replacedCount, counts.ReplacedCount+replacedCount
 	counts.WithdrawnCount = len(g.previous.table.Files) - len(g.current.table.Files) + counts.AddedCount
 	return files, counts
+}
+
+// markEmbargoedReplacements updates files, and returns how many new files of an embargo take the
+// place of one that has left it. Their paths are hidden, so they have no predecessors.
+func (g *lineage) markEmbargoedReplacements(files map[int]Change) (replacedCount int) {
+	withdrawnCounts, addedFiles := map[embargo.ID]int{}, map[embargo.ID][]int{}
+	for oldIndex, file := range g.previous.table.Files {
+		if file.IsEmbargoed() && !g.hasSuccessor[oldIndex] {
+			withdrawnCounts[file.Encryption.Embargo]++
+		}
+	}
+	for index, file := range g.current.table.Files {
+		if g.predecessors[index] < 0 && file.Encryption != nil && withdrawnCounts[file.Encryption.Embargo] > 0 {
+			addedFiles[file.Encryption.Embargo] = append(addedFiles[file.Encryption.Embargo], index)
+		}
+	}
+	for id, indexes := range addedFiles {
+		change := ChangeReplaced
+		if len(indexes) > withdrawnCounts[id] {
+			change = ChangeAmbiguous
+		}
+		for _, index := range indexes {
+			files[index] = change
+		}
+		replacedCount += min(len(indexes), withdrawnCounts[id])
+	}
+	return replacedCount
 }
 
 // hadLackedFiles reports whether each file that the member lacks by choice was in a complete version.
