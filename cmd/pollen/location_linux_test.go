@@ -10,12 +10,18 @@ import (
 	"pollen/internal/peer/autostart"
 	"pollen/internal/peer/ui"
 	"pollen/internal/platform/page/pagetest"
+	"pollen/internal/testbed/localswarm"
 )
 
 // enterInvitation pastes the invitation of the first member of swarm, and waits for the suggested location.
 func enterInvitation(t *testing.T, browser *pagetest.Browser, swarm *testSwarm) (suggestion string) {
 	t.Helper()
-	invitation, err := os.ReadFile(swarm.Members[0].InvitationPath)
+	return enterMembersInvitation(t, browser, swarm.Members[0])
+}
+
+func enterMembersInvitation(t *testing.T, browser *pagetest.Browser, member *localswarm.Member) (suggestion string) {
+	t.Helper()
+	invitation, err := os.ReadFile(member.InvitationPath)
 	requireNoError(t, err)
 	setInputValue(browser, "#invitation", string(invitation))
 	browser.Click("#continue")
@@ -71,7 +77,10 @@ func TestInvitationOfAnotherOrganizerKeepsTheUnfinishedDownload(t *testing.T) {
 	browser.WaitForText("#error", "another invitation is using that location")
 	setInputValue(browser, "#directory", secondOutput)
 	startInLocation(browser, secondOutput)
-	browser.WaitForText("#state", "complete")
+	browser.CheckAcrossReload(func() {
+		browser.WaitForText("#state", "complete")
+		browser.WaitUntil(`document.querySelector("#program-version").textContent && !document.querySelector("#autostart").checked`)
+	})
 
 	t.Log("the first invitation continues in its own location")
 	browser.Click("#change")

@@ -40,7 +40,7 @@ func newStartCommand() *cobra.Command {
 			options.OpenDirectory = openPath
 			options.OnReady = func(url string) {
 				fmt.Fprintf(command.OutOrStdout(), "Pollen is running. Its page is %s\n", url)
-				if !noBrowser && launchViewer(browser.OpenURL, url) != nil {
+				if !noBrowser && launchViewer(browser.OpenURL, ui.RequestLaunchURL(command.Context(), url)) != nil {
 					fmt.Fprintln(command.OutOrStdout(), `Open that address in a browser, or see "pollen --help" for the commands.`)
 				}
 			}

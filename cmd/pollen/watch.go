@@ -37,7 +37,7 @@ Without DIR it uses the member that joined through the page of "pollen".`,
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Player page: %s\nPlaylist:    %s\n", playerURL, playerURL+hls.BufferedPlaylistName)
-			if !skipsBrowser && browser.OpenURL(playerURL) != nil {
+			if !skipsBrowser && browser.OpenURL(ui.RequestLaunchURL(command.Context(), playerURL)) != nil {
 				fmt.Fprintln(command.ErrOrStderr(), "No browser could be started; open the player page yourself.")
 			}
 			return nil

@@ -30,6 +30,19 @@ func PrepareMove(fileSystem disk.FS, stateDirectory, outputDirectory string) err
 	return WriteWithReserve(fileSystem, stateDirectory, func() error { return target.prepareTarget(func() error { return nil }) })
 }
 
+// HasDownload reports whether directory is one that stateDirectory uses, or one to which the
+// member has moved such a directory's files. It writes nothing, and can run beside a peer.
+func HasDownload(fileSystem disk.FS, stateDirectory, directory string) bool {
+	l := location{FS: fileSystem, stateDirectory: stateDirectory, outputDirectory: directory}
+	previous, err := readLocation(fileSystem, stateDirectory)
+	if err != nil || l.findOutput() != nil {
+		return false
+	}
+	original := location{FS: fileSystem, stateDirectory: stateDirectory, outputDirectory: l.readMarker().outputDirectory}
+	isInMove := l.isInMoveFile() || original.isInMoveFile() || original.isInTargetFile() && previous.findOutput() == nil
+	return isInMove || l.IsSameFile(previous.outputDirectory, directory) || l.isMovedFrom(previous)
+}
+
 func (l location) getTargetFilePath() string { return filepath.Join(l.stateDirectory, targetFileName) }
 
 func (l location) isInTargetFile() bool {

@@ -12,6 +12,7 @@ import (
 
 	"pollen/internal/peer"
 	"pollen/internal/peer/store"
+	"pollen/internal/platform/disk"
 	"pollen/internal/platform/units"
 )
 
@@ -66,6 +67,20 @@ func (a *api) setLocation(_ context.Context, text string) (any, error) {
 		return nil, err
 	}
 	return nil, a.member.updateSettings(nil, func(current *settings) { current.OutputDirectory = outputDirectory })
+}
+
+// locateFiles is setLocation for a directory that already has the files. Any other would become
+// the target of a move when the files' drive returns.
+func (a *api) locateFiles(ctx context.Context, text string) (any, error) {
+	path, err := parseDirectoryPath(text)
+	if err != nil {
+		return nil, err
+	}
+	if current, _, _ := a.member.getState(); path != current.OutputDirectory && !store.HasDownload(disk.OS{}, a.getStateDirectory(), path) {
+		return nil, fmt.Errorf("%s does not have all that you have downloaded; choose the directory that does. "+
+			"If files are lost, choose Back, Change location and then Download everything again", path)
+	}
+	return a.setLocation(ctx, text)
 }
 
 func (a *api) downloadAgain(context.Context, struct{}) (any, error) {

@@ -22,6 +22,7 @@ func newHandler(a *api, token string) http.Handler {
 	methods.Handle("/api/directory", adaptMethod(a.describeDirectory))
 	methods.Handle("/api/join", adaptMethod(a.joinSwarm))
 	methods.Handle("/api/location", a.requireMembership(adaptMethod(a.setLocation)))
+	methods.Handle("/api/locate", a.requireMembership(adaptMethod(a.locateFiles)))
 	methods.Handle("/api/download-again", adaptMethod(a.downloadAgain))
 	methods.Handle("/api/preferences", adaptMethod(a.setPreferences))
 	methods.Handle("/api/library", adaptMethod(a.listLibrary))
@@ -30,7 +31,11 @@ func newHandler(a *api, token string) http.Handler {
 	methods.Handle("/api/open", adaptMethod(a.openOutput))
 	methods.Handle("/api/quit", adaptMethod(a.quitProgram))
 
+	launches := &launcher{baseURL: "http://" + a.member.host + pageLaunchPrefix, targetURL: "/#" + token}
+	methods.HandleFunc("/api/"+launchMethod, launches.serveNewURL)
+
 	routes := page.NewRoutes(assets, "index.html")
+	routes.HandleFunc("GET "+pageLaunchPrefix, launches.redeemCode)
 	routes.Handle("POST /api/", requireToken(token, methods))
 	routes.HandleFunc("GET /", a.member.servePlayer)
 	routes.HandleFunc("POST /", a.member.servePlayer)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"path"
 	"path/filepath"
 	"strings"
 	"time"
@@ -58,9 +59,9 @@ func readPageURL(profileDirectory string) *url.URL {
 	return parsed
 }
 
-// callRunningProcess calls a method of the page's API. The status code is zero without a valid response.
+// callRunningProcess calls a method of the page's or the player's API. The status code is zero without a valid response.
 func callRunningProcess(ctx context.Context, pageURL *url.URL, method string, output any) (statusCode int) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+pageURL.Host+"/api/"+method, strings.NewReader("{}"))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+pageURL.Host+path.Join("/", pageURL.Path, "api", method), strings.NewReader("{}"))
 	if err != nil {
 		return 0
 	}

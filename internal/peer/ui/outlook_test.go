@@ -124,7 +124,9 @@ func TestPageShowsEachCondition(t *testing.T) {
 	for _, test := range cases {
 		current.Store(&test.response)
 		pagetest.Evaluate[bool](browser, `document.dispatchEvent(new Event("visibilitychange"))`)
-		browser.WaitUntil(fmt.Sprintf(`[%q, %q].every((text) => document.body.innerText.includes(text))`, test.expectedText, test.response.Outlook.Message))
+		browser.CheckAcrossReload(func() {
+			browser.WaitUntil(fmt.Sprintf(`[%q, %q].every((text) => document.body.innerText.includes(text))`, test.expectedText, test.response.Outlook.Message))
+		})
 		if text := pagetest.Evaluate[string](browser, "document.body.innerText"); regexp.MustCompile(`undefined|NaN|null|Invalid Date`).MatchString(text) {
 			t.Errorf("%s: the page has a missing value:\n%s", test.condition, text)
 		}

@@ -69,12 +69,18 @@ func mountPlayer(member *peer.Peer, host string, logger *slog.Logger) http.Handl
 	member.SetPlayerURL(location.String())
 	prefix := strings.TrimSuffix(location.Path, "/")
 	player := http.StripPrefix(prefix, member.Player())
+	launches := &launcher{baseURL: "http://" + host + playerLaunchPrefix, targetURL: location.Path}
 	return func(response http.ResponseWriter, request *http.Request) {
-		if path := request.URL.Path; !page.MatchesSecret(path[:min(len(path), len(prefix))], prefix) {
+		switch path := request.URL.Path; {
+		case strings.HasPrefix(path, playerLaunchPrefix):
+			launches.redeemCode(response, request)
+		case !page.MatchesSecret(path[:min(len(path), len(prefix))], prefix):
 			http.NotFound(response, request)
-			return
+		case path == prefix+"/api/"+launchMethod:
+			launches.serveNewURL(response, request)
+		default:
+			player.ServeHTTP(response, request)
 		}
-		player.ServeHTTP(response, request)
 	}
 }
 

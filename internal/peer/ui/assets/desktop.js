@@ -1,6 +1,6 @@
 // The program's own switches, and the organizer's notices.
 
-import { callMethod, getElement, handleEvent, setTexts } from "./page.js";
+import { callMethod, getElement, handleEvent, ignoreRequestError, setTexts } from "./page.js";
 
 const refreshMilliseconds = 3000;
 
@@ -10,7 +10,7 @@ function renderLink(id, text, url) {
 }
 
 async function refreshDesktop() {
-  const desktop = await callMethod("desktop").catch(() => null);
+  const desktop = await callMethod("desktop").catch(ignoreRequestError);
   if (!desktop) return;
   const { message = "", support = "", download_url = "", min_version = "", outdated, ended } = desktop.notice;
   getElement("autostart").checked = desktop.starts_at_login;

@@ -16,7 +16,7 @@ let nextRefreshTime = 0;
 let listedProgress;
 
 async function refreshStatus() {
-  const status = await callMethod("status").catch((error) => error);
+  const status = await callMethod("status").catch((error) => ignoreRequestError(error) ?? error);
   if (status instanceof RequestError) {
     setTexts({ "stopped-title": status.status === forbiddenStatus ? "This page is from an earlier start of Pollen" : "Pollen is not running" });
     return showView("stopped");
@@ -64,12 +64,12 @@ handleEvent("hours-form", "submit", async () => {
 handleEvent("port-search", "change", ({ target }) => changePreferences({ no_port_search: !target.checked }));
 handleEvent("open", "click", () => callMethod("open"));
 handleEvent("change", "click", () => showView("invitation"));
-handleEvent("move", "click", showLocationView);
-handleEvent("locate", "click", showLocationView);
+handleEvent("move", "click", () => showLocationView("location"));
+handleEvent("locate", "click", () => showLocationView("locate"));
 handleEvent("download-again", "click", () => getElement("reset").showModal());
 handleEvent("confirm-reset", "click", () => callMethod("download-again"));
 // The program may exit before it answers.
-handleEvent("quit", "click", () => callMethod("quit").catch(() => {}).then(refreshStatus));
+handleEvent("quit", "click", () => callMethod("quit").catch(ignoreRequestError).then(refreshStatus));
 
 setInterval(() => document.hidden || performance.now() < nextRefreshTime || refreshStatus(), refreshMilliseconds);
 document.addEventListener("visibilitychange", refreshStatus);

@@ -63,7 +63,8 @@ export function handleEvent(id, type, action) {
     } catch (error) {
       setTexts({ error: error.message });
       getElement("error").scrollIntoView({ block: "nearest" });
-      if (error instanceof TypeError || error instanceof ReferenceError) reportError(error);
+      // A refusal or a wrong input has the plain name.
+      if (error.name !== "Error") reportError(error);
     }
     element.inert = false;
   });

@@ -2,18 +2,19 @@
 // The second also changes the location later.
 
 import { formatCount, formatRate, formatSize, formatTime } from "./format.js";
-import { callMethod, createElement, getElement, handleEvent, setTexts, showView } from "./page.js";
+import { callMethod, createElement, getElement, handleEvent, ignoreRequestError, setTexts, showView } from "./page.js";
 
 let packSize = 0;
 // The directory of the download that the invitation continues, if any. The peer checks the space for the rest of it.
 let continuedDirectory;
-let isChangingLocation = false;
+// The method that takes the directory, or undefined for an invitation.
+let locationMethod;
 
 // showLocationView asks only for the directory. Leaving the view reloads the page.
-export function showLocationView() {
-  isChangingLocation = true;
+export function showLocationView(method) {
+  locationMethod = method;
   for (const id of ["costs", "unpublished", "upload-notice", "setup-option"]) getElement(id).hidden = true;
-  getElement("move-notice").hidden = false;
+  getElement(method === "locate" ? "locate-notice" : "move-notice").hidden = false;
   setTexts({ start: "Use this location" });
   showView("setup");
   return showFreeSpace();
@@ -29,7 +30,7 @@ async function showFreeSpace() {
   const shortage = directory === continuedDirectory ? 0 : packSize - free_bytes;
   const advice = shortage > 0 ? ` Free another ${formatSize(shortage)}, or choose another drive, or start and then skip files.` : "";
   setTexts({ "free-space": `${formatSize(free_bytes)} is free there.${advice}` });
-  if (!isChangingLocation) setTexts({ start: shortage > 0 ? "Start and choose files" : "Start download" });
+  if (!locationMethod) setTexts({ start: shortage > 0 ? "Start and choose files" : "Start download" });
   getElement("free-space").className = shortage > 0 ? "notice error" : "muted";
 }
 
@@ -68,14 +69,14 @@ async function joinSwarm() {
 }
 
 handleEvent("setup-view", "submit", async () => {
-  await (isChangingLocation ? callMethod("location", getElement("directory").value) : joinSwarm());
+  await (locationMethod ? callMethod(locationMethod, getElement("directory").value) : joinSwarm());
   location.reload();
 });
 
 handleEvent("back", "click", () => location.reload());
 handleEvent("cancel", "click", () => location.reload());
 handleEvent("directory", "change", showFreeSpace);
-handleEvent("browse", "click", () => showChooser(getElement("directory").value).catch(() => showChooser("~")));
+handleEvent("browse", "click", () => showChooser(getElement("directory").value).catch((error) => ignoreRequestError(error) ?? showChooser("~")));
 handleEvent("chooser-links", "click", ({ target }) => target.value && showChooser(target.value));
 handleEvent("choose", "click", ({ target }) => {
   getElement("directory").value = target.value;

@@ -111,6 +111,14 @@ func (b *Browser) WaitForText(selector, text string) {
 	b.WaitUntil(fmt.Sprintf("document.querySelector(%q)?.textContent.includes(%q)", selector, text))
 }
 
+// CheckAcrossReload calls check, reloads the page, and calls it again.
+func (b *Browser) CheckAcrossReload(check func()) {
+	b.t.Helper()
+	check()
+	Run(b, chromedp.Reload())
+	check()
+}
+
 // Click clicks the element that selector matches.
 func (b *Browser) Click(selector string) {
 	b.t.Helper()
