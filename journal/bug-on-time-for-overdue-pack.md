@@ -4,4 +4,4 @@
 - **Symptom.** A later pack hid a missed deadline, and also the need for more hours.
 - **Cause.** The status had the deadline with the highest required rate. That was zero for an overdue pack, and ignored the stated hours.
 - **Fix.** It has the first missed deadline, or else the highest rate within the hours.
-- **Test.** `TestStatusHasTheDeadlineOfAPackThatIsLate`
+- **Test.** `TestStatusHasTheDeadlineOfAPackThatIsLate`, `TestPageReportsAnOverduePackBesideALaterOne`, `TestPageAsksForMoreHoursBesideALaterPack`

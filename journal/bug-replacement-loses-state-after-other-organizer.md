@@ -5,4 +5,4 @@
 - **Cause.** A state keeps the name of its first member. The page considered only the current state and the name of the replacement.
 - **Fix.** It searches the organizer's states for the invitation's identity, and otherwise continues one that still has its output directory. That costs nothing.
 - **Failed attempt.** Continuing any of them. A model that tested this found that a new invitation then waited for a deleted download.
-- **Test.** `TestReplacementInvitationFindsItsStateAfterAnotherOrganizer`
+- **Test.** `TestReplacementInvitationFindsItsStateAfterAnotherOrganizer`, `TestNewInvitationDownloadsADeletedDirectoryAgain`

@@ -4,4 +4,4 @@
 - **Symptom.** It said "Saved in" an empty directory, and a Remove took effect only with a replacement invitation.
 - **Cause.** It stored requests that no running peer would carry out.
 - **Fix.** It refuses them, and names the file manager.
-- **Test.** `TestPageKeepsPartialFilesForAReplacementInvitation`
+- **Test.** `TestPageKeepsPartialFilesForAReplacementInvitation`, `TestRevokedPageRefusesAMoveAndARemoval`

@@ -6,9 +6,4 @@ A model that tested the page in Chromium and wrote none of the code found them. 
 |---|---|---|---|
 | "83 GB is free there", of a location that does not exist | It measured the nearest ancestor | It names the missing directory | `TestChangeOfLocationNamesAMissingDirectoryAndKeepsTheUploadCount` |
 | Nothing uploaded "since Pollen started", after Change location | A move replaces the peer | It adds up the peers of the process | The same |
-| "Replaced 1 file" above a list of two | It counted one pack and listed all | It counts all | `TestStatusCountsTheCorrectionsOfAllPacks` |
-
-Two are open, and no fix was tried:
-
-- A file that is replaced under embargo is "added" and "withdrawn", because the member knows neither name. `TestKnownIssueReplacedEmbargoedFileCountsAsAddedAndWithdrawn`
-- Find the files is the same request as Change location, so the files move to a wrong directory once their drive returns. `TestKnownIssueFilesMoveToAWrongDirectoryOfFindTheFiles`
+| "Replaced 1 file" above a list of two | It counted one pack and listed all | It counts all | `TestStatusCountsTheCorrectionsOfAllPacks`, `TestPageFollowsEmbargoedFilesAndCorrectionsOfTwoPacks` |
