@@ -102,7 +102,7 @@ func hashFiles(ctx context.Context, directory string, table *Table, options Buil
 	previous, history := options.getPreviousHeader(), rankVersions(table, options.Previous, options.Earlier)
 	pieceSize := cmp.Or(options.PieceSize, history.choosePieceSize(options.Previous), previous.PieceSize,
 		ChooseDefaultPieceSize(table.sumSizes(), options.MemberCount, options.HasUnevenSwaps))
-	if err := validateSizes(table.sumSizes(), pieceSize); err != nil {
+	if err := validateDataSize(table.sumSizes(), pieceSize); err != nil {
 		return nil, err
 	}
 	reportProgress := options.newProgressReporter(table.sumSizes())
@@ -122,6 +122,9 @@ func hashFiles(ctx context.Context, directory string, table *Table, options Buil
 		Published: options.Published.Truncate(time.Second),
 		Deadline:  options.Deadline.Truncate(time.Second),
 	}}
+	if err := validateDataSize(data.header.TotalSize, pieceSize); err != nil { // The padding depends on the digests.
+		return nil, err
+	}
 	hashes := make([]merkle.Hash, data.header.PieceCount())
 	err = data.visitPieces(ctx, func(index int, buffer []byte) error {
 		piece, err := data.readData(index, buffer)
@@ -142,6 +145,17 @@ func hashFiles(ctx context.Context, directory string, table *Table, options Buil
 		return nil, err
 	}
 	return source.keepVersion(previous)
+}
+
+// validateDataSize is validateSizes for dataSize bytes of files and the piece hashes that they add to the table.
+func validateDataSize(dataSize int64, pieceSize int) error {
+	if err := validateSizes(dataSize, pieceSize); err != nil {
+		return err
+	}
+	if err := validateSizes(dataSize+int64(countPieces(dataSize, pieceSize))*merkle.HashSize, pieceSize); err != nil {
+		return fmt.Errorf("with the file table, %w", err)
+	}
+	return nil
 }
 
 // visitPieces calls visit for every piece, on all cores, with a buffer of one piece.

@@ -192,3 +192,10 @@ func TestBuildOmitsFileManagerMetadata(t *testing.T) {
 		t.Errorf("actual %+v and directories %q, expected .hidden and stills", table.Files, table.Directories)
 	}
 }
+
+func TestPieceLimitCountsTheTableBeforeHashing(t *testing.T) {
+	// The file does not exist, so hashing it returns another error.
+	table := &Table{Files: []File{{Path: "film", Size: MaxPieceCount * MinPieceSize * 98 / 100}}}
+	_, err := hashFiles(t.Context(), t.TempDir(), table, BuildOptions{PieceSize: MinPieceSize})
+	assertErrorContains(t, err, "exceeds the limit")
+}
