@@ -129,18 +129,46 @@ func TestReencryptedSubtitleDoesNotHideAClearHeldFilm(t *testing.T) {
 	expectEscapes(t, backup, PackOptions{}, files, "Dune.de.srt", "Dune.mkv", "The Tide.mkv")
 }
 
-// This is an expected failure: journal/bug-released-pattern-opens-held-film.md.
-func TestKnownIssueRenamedCutJoinsAnotherEmbargoAfterALostCorrection(t *testing.T) {
-	original, film := initDirectory(t), generateContents(1, 3_000_001)
-	backup := copyDirectory(t, original)
-	publishFiles(t, original, PackOptions{Embargoes: []string{"*", "Tide*"}}, sourceFiles{"A.srt": "text", "Tide": film})
-	publishFiles(t, original, PackOptions{}, sourceFiles{"A.srt": "corrected text", "Tide": film})
-	recoverFrom(t, backup, original)
-	report, err := publishEmbargoed(t, backup, PackOptions{}, sourceFiles{"A.srt": "corrected text", "Wave": generateContents(2, len(film))})
-	requireNoError(t, err)
-	if unnamed := ListUnnamedEscapes(report.Escapes, []string{"."}); len(unnamed) > 0 {
-		t.Errorf("actual unnamed escapes %v, expected the known lack of one for the new cut; remove this issue from the README", unnamed)
+func TestRenamedCutUnderAnotherEmbargoIsAnEscapeAfterALostCorrection(t *testing.T) {
+	film, newCut := generateContents(1, 3_000_001), generateContents(2, 3_000_001)
+	for name, test := range map[string]struct {
+		filmPath, contents string
+		areDigestsOmitted  bool
+		expected           []string
+	}{
+		"unchanged":               {"Tide", film, false, []string{"."}},
+		"new cut":                 {"Wave", newCut, false, []string{".", "Wave"}},
+		"new cut without digests": {"Wave", newCut, true, []string{"A.srt", "Wave"}},
+	} {
+		for _, subtitlePath := range []string{"A.srt", "Tide.srt"} { // The second keeps the film's embargo in use.
+			t.Run(name+" with "+subtitlePath, func(t *testing.T) {
+				original, files := initDirectory(t), sourceFiles{"A.srt": "text", "Tide": film}
+				backup := copyDirectory(t, original)
+				files[subtitlePath] = "subtitles"
+				publishFiles(t, original, PackOptions{Embargoes: []string{"*", "Tide*"}}, files)
+				files["A.srt"] = "corrected text"
+				if publishFiles(t, original, PackOptions{}, files); test.areDigestsOmitted {
+					signWithoutDigests(t, original)
+				}
+				recoverFrom(t, backup, original)
+				delete(files, "Tide")
+				files[test.filmPath] = test.contents
+				expectEscapes(t, backup, PackOptions{}, files, test.expected...)
+			})
+		}
 	}
+}
+
+func TestLostCorrectionOfOneEmbargoWithoutDigestsNeedsOneConfirmation(t *testing.T) {
+	original, files := initDirectory(t), sourceFiles{"A.srt": "text", "Tide": generateContents(1, 3_000_001)}
+	backup := copyDirectory(t, original)
+	publishFiles(t, original, newHeldPack("Day 3"), files)
+	publishFiles(t, original, newHeldPack("Day 5"), sourceFiles{"Moth": "film"})
+	files["A.srt"] = "corrected text"
+	publishFiles(t, original, newHeldPack("Day 3"), files)
+	signWithoutDigests(t, original)
+	recoverFrom(t, backup, original)
+	expectEscapes(t, backup, PackOptions{Name: "Day 3"}, files, ".")
 }
 
 func signWithoutDigests(t *testing.T, directory *Directory) {

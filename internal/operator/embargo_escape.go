@@ -39,11 +39,9 @@ func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.P
 		// Contents that its own embargo already had are not those of an unidentified file.
 		isIdentified := own != nil && p.isInAnyPack[file.Digest.Conceal(own.key)]
 		isBelowOwn, hiddenDirectory, replaced := false, p.findHiddenDirectory(file.Path), p.findReplaced(file)
-		// A source directory that the packs share is no evidence against a correction that stays under its embargo.
 		isCorrection := own != nil && p.hasPreviousDirectory && own.encrypts(replaced)
 		var reason string
 		var fileUnknownNumber int
-		isNamed := p.needsOwnEscape(file, mayRepeatLostVersion)
 		for _, other := range p.embargoes {
 			// An embargo that precedes other had the file in a lost version too, unless it is new.
 			mayBeLost := !isBelowOwn || own.isNew
@@ -58,7 +56,7 @@ func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.P
 			case other.hasEnded && !isBelowOwn && other.matches(file):
 				reason = "may be unreleased, as no server answers, and has the pattern of"
 			case isIdentified:
-			case own == nil && other.otherPack.mayInclude(file), !isCorrection && own.mayOpenBefore(other) && other.otherPack.mayIncludeEncrypted(file):
+			case own == nil && other.otherPack.mayInclude(file), own.mayOpenBefore(other) && other.otherPack.mayIncludeEncrypted(file, isCorrection):
 				reason = fmt.Sprintf("may be a file of pack %q, which this pack resembles, and which is under", other.Pack)
 			case own == nil && p.hiddenDirectories[hiddenDirectory] == other:
 				reason = fmt.Sprintf("is in the directory %q, whose name and files are under", hiddenDirectory)
@@ -68,7 +66,7 @@ func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.P
 				reason = fmt.Sprintf("may be a new cut of %q, which was withdrawn without a successor from", newCuts[other][file.Path])
 			case own != nil && !own.hasEnded && !own.mayOpenBefore(other) && other.pattern == "" && !report.IsPreviousUnknown && other.Digests != nil:
 				// Only its contents could link this file to another pack, and Digests has those of the lost records too.
-			case other.hasUnknownFiles && mayBeLost && isNamed:
+			case other.hasUnknownFiles && mayBeLost && p.needsOwnEscape(file, other, mayRepeatLostVersion):
 				reason = "may be a file, which only a lost pack record lists, of"
 			case (other.hasUnknownFiles || other.mayHaveUnknownFiles) && mayBeLost:
 				fileUnknownNumber = max(fileUnknownNumber, other.number)
@@ -112,10 +110,19 @@ func (p *embargoPlan) mayRepeatLostVersion(report *manifest.Report) bool {
 		!slices.ContainsFunc(p.files, func(file manifest.File) bool { return p.findRebuiltEmbargo(file) != nil })
 }
 
-// needsOwnEscape reports whether a file that a lost record may list is an escape by its own path.
-func (p *embargoPlan) needsOwnEscape(file manifest.File, mayRepeatLostVersion bool) bool {
-	own := p.newFiles[file]
-	return !mayRepeatLostVersion || own != nil && own.isNew
+// needsOwnEscape reports whether a file that a lost record may list under other is an escape by its own path.
+// The size of a table is the same under any key, so only Digests show that an encrypted file had its embargo.
+func (p *embargoPlan) needsOwnEscape(file manifest.File, other *plannedEmbargo, mayRepeatLostVersion bool) bool {
+	switch own := p.newFiles[file]; {
+	case !mayRepeatLostVersion:
+		return true
+	case own == nil:
+		return false
+	case own.Digests == nil:
+		return own.isNew || other.pattern != ""
+	default:
+		return !slices.Contains(own.Digests, file.Digest.Conceal(own.key))
+	}
 }
 
 // findUnchangedFiles returns the paths that have the same pieces as in a previous table of format 1.

@@ -332,6 +332,31 @@ func TestCorrectedFilmIsAnEscapeOnlyFromAnotherPacksDirectory(t *testing.T) {
 	}
 }
 
+func TestUnchangedFilesIdentifyAWrongPackInASharedSourceDirectory(t *testing.T) {
+	for name, test := range map[string]struct {
+		poster, logo string
+		expected     []string
+	}{
+		"poster of the other pack":   {"second poster", "second logo", []string{"film"}},
+		"own poster and logo":        {"first poster", "first logo", nil},
+		"own poster with newer logo": {"first poster", "second logo", nil},
+		"new poster and logo":        {"third poster", "third logo", nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory, source := initDirectory(t), t.TempDir()
+			publishFilm := func(target PackOptions, seed byte, poster, logo string, expected ...string) {
+				for path, contents := range (sourceFiles{"poster": poster, "logo": logo, "licence": "text"}) {
+					requireNoError(t, os.WriteFile(filepath.Join(source, path), []byte(contents), 0o600))
+				}
+				expectFilmEscapes(t, directory, target, filepath.Join(source, "film"), seed, expected...)
+			}
+			publishFilm(PackOptions{Name: "Day 1", Embargoes: []string{"film"}, ReleaseTime: distantTime}, 1, "first poster", "first logo")
+			publishFilm(PackOptions{Name: "Day 2", Embargoes: []string{"film"}}, 2, "second poster", "second logo")
+			publishFilm(PackOptions{Name: "Day 1"}, 3, test.poster, test.logo, test.expected...)
+		})
+	}
+}
+
 // This is an expected failure: journal/bug-shared-source-directory-is-refused.md.
 func TestKnownIssueSharedSourceDirectoryBlocksANewScheduledPack(t *testing.T) {
 	for name, releaseTime := range map[string]time.Time{"Day 3": distantTime.Add(-time.Hour), "Day 4 HD": distantTime} {

@@ -25,11 +25,13 @@ type embargoedPack struct {
 	isSimilar bool
 	// hasSharedFile means that the new version repeats any file of the pack.
 	hasSharedFile bool
+	// isCloserThanPrevious means that the new version repeats more files of the pack than of its own previous version.
+	isCloserThanPrevious bool
 }
 
 // compareSource takes the plan of the new version.
 func (e *embargoedPack) compareSource(planned *plannedEmbargo, plan *embargoPlan) {
-	table, repeatedCount, hasLargeFile := e.source.Table(), 0, false
+	table, hasLargeFile := e.source.Table(), false
 	encrypted, isLargeDigest, isLargePath := planned.selectFiles(table), map[manifest.Digest]bool{}, map[string]bool{}
 	e.largestSize, e.encryptedFiles = findLargestSize(encrypted), map[string]manifest.File{}
 	for _, file := range encrypted {
@@ -46,16 +48,25 @@ func (e *embargoedPack) compareSource(planned *plannedEmbargo, plan *embargoPlan
 	}
 	largestNewSize := findLargestSize(plan.files)
 	for _, file := range plan.files {
-		if file.Size > 0 && file.HasSameDigest(findFileAt(table, file.Path)) {
-			repeatedCount++
-		}
 		// A path is no evidence of a mistyped name if its file is encrypted, corrects one from the same source directory, or is a small document.
 		own, isNew := plan.newFiles[file]
 		isSuspect := isNew && own == nil && (!plan.hasPreviousDirectory || plan.findFormer(file).Path == "") && mayBeFilm(file, largestNewSize)
 		hasLargeFile = hasLargeFile || isLargeDigest[file.Digest] || isSuspect && isLargePath[manifest.FoldPath(file.Path)]
 	}
+	repeatedCount := countRepeatedFiles(plan.files, table)
+	e.isCloserThanPrevious = repeatedCount > countRepeatedFiles(plan.files, plan.previous)
 	e.isRepeated = 2*repeatedCount > len(table.Files) || isSameDirectory(e.source.Directory(), plan.sourceDirectory)
 	e.isSimilar, e.hasSharedFile = e.isRepeated || e.hasSimilarName || hasLargeFile, repeatedCount > 0 || planned.isUsed
+}
+
+// countRepeatedFiles counts those of files that are not empty, and that table has with the same path and contents.
+func countRepeatedFiles(files []manifest.File, table *manifest.Table) (count int) {
+	for _, file := range files {
+		if file.Size > 0 && file.HasSameDigest(findFileAt(table, file.Path)) {
+			count++
+		}
+	}
+	return count
 }
 
 // mayInclude reports whether file may have been meant for the embargo. It follows compareSource, and e may be nil.
@@ -73,8 +84,10 @@ func (e *embargoedPack) mayInclude(file manifest.File) bool {
 }
 
 // mayIncludeEncrypted is mayInclude for a file under another embargo. A source directory that is reused for other films is no evidence.
-func (e *embargoedPack) mayIncludeEncrypted(file manifest.File) bool {
-	return e.mayInclude(file) && (e.hasSimilarName || e.isRepeated && isComparableSize(e.encryptedFiles[manifest.FoldPath(file.Path)].Size, e.largestSize))
+// isCorrection means that file replaces one of its embargo, from its own pack's source directory, which the packs may share.
+func (e *embargoedPack) mayIncludeEncrypted(file manifest.File, isCorrection bool) bool {
+	return e.mayInclude(file) && (!isCorrection || e.isCloserThanPrevious) &&
+		(e.hasSimilarName || e.isRepeated && isComparableSize(e.encryptedFiles[manifest.FoldPath(file.Path)].Size, e.largestSize))
 }
 
 func findLargestSize(files []manifest.File) (size int64) {
@@ -89,9 +102,13 @@ func isComparableSize(size, referenceSize int64) bool { return size > 0 && 4*siz
 
 // mayBeFilm reports whether file is comparable to largestSize, or has the extension of video, audio, subtitles or an archive.
 func mayBeFilm(file manifest.File, largestSize int64) bool {
+	return isComparableSize(file.Size, largestSize) || hasFilmExtension(file) || isSubtitleFile(file)
+}
+
+func hasFilmExtension(file manifest.File) bool {
 	const extensions = ".3gp .avi .flv .m2ts .m4v .mkv .mov .mp4 .mpeg .mpg .mts .mxf .ogv .ts .vob .webm .wmv " +
 		".aac .ac3 .flac .m4a .mka .mp3 .ogg .opus .wav .7z .iso .rar .tar .zip"
-	return isComparableSize(file.Size, largestSize) || hasExtension(file, extensions) || isSubtitleFile(file)
+	return hasExtension(file, extensions)
 }
 
 func isSubtitleFile(file manifest.File) bool {
