@@ -1,22 +1,9 @@
 package main
 
 import (
-	"path/filepath"
 	"strings"
 	"testing"
 )
-
-// This is an expected failure: journal/bug-embargo-of-public-contents.md.
-func TestKnownIssueEmbargoOfPublicContentsIsAccepted(t *testing.T) {
-	t.Parallel()
-	directory, film := filepath.Join(t.TempDir(), "festival"), strings.Repeat("film", 1000)
-	runCommand(t, exitSuccess, "init", directory, "--address", findServerAddresses(t)[0])
-	runCommand(t, exitSuccess, "publish", directory, writeSource(t, map[string]string{"Preview": film}), "--pack", "Screeners")
-	output := runCommand(t, exitSuccess, "publish", directory, writeSource(t, map[string]string{"Moth": film}), "--pack", "Premiere", "--embargo", "Moth")
-	if strings.Contains(output, "Screeners") || strings.Contains(output, "Preview") {
-		t.Errorf("actual output %q names the clear copy, expected the known issue's omission", output)
-	}
-}
 
 // This is an expected failure: journal/bug-revoked-member-is-not-told.md.
 func TestKnownIssueOriginDoesNotNotifyARevokedMember(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -89,7 +90,8 @@ and contents only at "pollen release" or at --release-at. Corrections keep an em
 			options.SettleTime = settleTime
 			options.Now = func() time.Time { return time.Now().Add(clockOffset) }
 			options.Review = func(report *manifest.Report) error {
-				return reviewPublication(command, report, isConfirmed, outsidePaths)
+				err := reviewPublication(command, report, isConfirmed, outsidePaths)
+				return cmp.Or(err, checkNewTimes(directory.Catalog(), previous, options.Deadline, releaseTime.Time, options.Now()))
 			}
 			if isDryRun {
 				options.Review = func(report *manifest.Report) error { return printPrice(command, report) }
@@ -110,6 +112,24 @@ and contents only at "pollen release" or at --release-at. Corrections keep an em
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "confirm a large withdrawal or replacement, or a file that looks unfinished")
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "list the changes and what they cost, and publish nothing")
 	return command
+}
+
+// checkNewTimes refuses a deadline or a releaseTime that has passed by now, unless previous already has it. releaseTime may be zero.
+func checkNewTimes(current *catalog.Catalog, previous catalog.Pack, deadline, releaseTime, now time.Time) error {
+	newError := func(flag string, passed time.Time) error {
+		return fmt.Errorf("nothing was published; the time of %s, %s, passed before the version could be signed; repeat the command with a later one",
+			flag, passed.Local().Format(deadlineLayout))
+	}
+	isScheduled := slices.ContainsFunc(current.Embargoes, func(entry catalog.Embargo) bool {
+		return entry.Pack == previous.Name && entry.Time == releaseTime.Unix()
+	})
+	if !releaseTime.IsZero() && !isScheduled && !releaseTime.After(now) {
+		return newError("--release-at", releaseTime)
+	}
+	if deadline.Unix() != previous.Manifest.Deadline.Unix() && !deadline.After(now) {
+		return newError("--deadline", deadline)
+	}
+	return nil
 }
 
 func publishPack(command *cobra.Command, directory *operator.Directory, target operator.PackOptions, sourceDirectory string, options manifest.BuildOptions) error {

@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 )
@@ -41,6 +42,30 @@ func TestOnlyItsNameConfirmsAnEscapeFromAnEmbargo(t *testing.T) {
 			assertContains(t, runCommand(t, exitFailure, arguments...), `nothing was published; "`+test.escapingPath)
 			runCommand(t, exitFailure, append(arguments, "--outside-embargo", ".")...)
 			assertContains(t, runCommand(t, exitSuccess, append(arguments, "--outside-embargo", test.escapingPath)...), "Confirmed by --outside-embargo")
+		})
+	}
+}
+
+func TestEmbargoOfPublicContentsNamesTheClearCopy(t *testing.T) {
+	t.Parallel()
+	directory, film := filepath.Join(t.TempDir(), "festival"), strings.Repeat("film", 1000)
+	runCommand(t, exitSuccess, "init", directory, "--address", findServerAddresses(t)[0])
+	runCommand(t, exitSuccess, "publish", directory, writeSource(t, map[string]string{"Preview": film}), "--pack", "Screeners")
+	source := writeSource(t, map[string]string{"Moth": film, "Tide": "premiere"})
+	assertContains(t, runCommand(t, exitFailure, "publish", directory, source, "--pack", "Premiere", "--embargo", "Moth", "--yes"), "Screeners/Preview")
+	assertContains(t, runCommand(t, exitSuccess, "publish", directory, source, "--pack", "Premiere", "--embargo", "*"), "Screeners/Preview")
+}
+
+func TestPublishRefusesATimeThatPassesDuringTheBuild(t *testing.T) {
+	t.Parallel()
+	for _, flag := range []string{"--deadline", "--release-at"} {
+		t.Run(flag, func(t *testing.T) {
+			t.Parallel()
+			directory, source := filepath.Join(t.TempDir(), "festival"), t.TempDir()
+			runCommand(t, exitSuccess, "init", directory, "--address", findServerAddresses(t)[0])
+			requireNoError(t, os.WriteFile(filepath.Join(source, "Moth"), []byte("film"), 0o644)) // The build waits for settleTime.
+			assertContains(t, runCommand(t, exitFailure, "publish", directory, source, "--embargo", "*", "--yes", flag, "1ms"), "the time of "+flag)
+			assertContains(t, runCommand(t, exitSuccess, "publish", directory, source, "--embargo", "*", flag, "1h"), "Published version 1")
 		})
 	}
 }

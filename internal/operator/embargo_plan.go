@@ -32,6 +32,8 @@ type embargoPlan struct {
 	storedTables []*manifest.Table
 	// isInOtherPack has the unconcealed digests in the current versions of the other packs.
 	isInOtherPack map[manifest.Digest]bool
+	// publicCopies has the readable files of the other packs, by digest.
+	publicCopies map[manifest.Digest]publicCopy
 	// lastFiles has, by manifest.FoldPath, the last file that a stored version of the pack had at each path.
 	lastFiles map[string]manifest.File
 	// hasSizeWithoutDigest has the sizes in the pack's stored tables of format 1.
@@ -54,18 +56,18 @@ type embargoPlan struct {
 	rebuiltTable *manifest.Table
 }
 
-// buildVersion is manifest.Build with each file under its embargo. options has the pack's stored versions.
-func (d *Directory) buildVersion(ctx context.Context, embargoes embargoList, sourceDirectory string, options manifest.BuildOptions) (*manifest.Source, error) {
+// buildVersion is manifest.Build with each file under its embargo. options has the pack's stored versions, and group is its audience.
+func (d *Directory) buildVersion(ctx context.Context, embargoes embargoList, group, sourceDirectory string, options manifest.BuildOptions) (*manifest.Source, error) {
 	if len(embargoes) == 0 {
 		return manifest.Build(ctx, sourceDirectory, options)
 	}
-	plan := d.planEmbargoes(embargoes, sourceDirectory, options)
+	plan := d.planEmbargoes(embargoes, group, sourceDirectory, options)
 	if options.Previous == nil && options.PreviousHeader != nil {
 		switch rebuilt := plan.rebuildPrevious(ctx, options); {
 		case rebuilt == nil:
 		case rebuilt.Header().Root == options.PreviousHeader.Root:
 			options.Previous = rebuilt
-			plan = d.planEmbargoes(embargoes, sourceDirectory, options)
+			plan = d.planEmbargoes(embargoes, group, sourceDirectory, options)
 		case rebuilt.Header().MayDifferOnlyInPadding(*options.PreviousHeader, rebuilt.Table().Files):
 			plan.rebuiltTable = rebuilt.Table()
 		}
@@ -73,22 +75,25 @@ func (d *Directory) buildVersion(ctx context.Context, embargoes embargoList, sou
 	return manifest.Build(ctx, sourceDirectory, plan.applyTo(options))
 }
 
-func (d *Directory) planEmbargoes(embargoes embargoList, sourceDirectory string, options manifest.BuildOptions) *embargoPlan {
+func (d *Directory) planEmbargoes(embargoes embargoList, group, sourceDirectory string, options manifest.BuildOptions) *embargoPlan {
 	plan := &embargoPlan{
 		embargoes: embargoes, previous: new(manifest.Table), rebuiltTable: new(manifest.Table), earlier: options.Earlier, sourceDirectory: sourceDirectory,
 		lastFiles: map[string]manifest.File{}, hasSizeWithoutDigest: map[int64]bool{}, isInOtherPack: map[manifest.Digest]bool{},
-		isPublished: map[manifest.Digest]bool{}, isInAnyPack: map[manifest.Digest]bool{}, isReadable: map[manifest.Digest]bool{},
+		isPublished: map[manifest.Digest]bool{}, isInAnyPack: map[manifest.Digest]bool{}, isReadable: map[manifest.Digest]bool{}, publicCopies: map[manifest.Digest]publicCopy{},
 		hiddenDirectories: map[string]*plannedEmbargo{}, newFiles: map[manifest.File]*plannedEmbargo{}, isConcealed: map[manifest.Digest]bool{},
 	}
 	_, plan.takenDown = catalog.FindDueTakedowns(d.Catalog().Takedowns, time.Now())
 	isKnownContent, hasKnownFile := map[uint64]bool{}, map[embargo.ID]bool{}
-	addVersion := func(source *manifest.Source, isOwnPack bool) {
+	addVersion := func(source *manifest.Source, packName string) {
 		addDigests(plan.isInAnyPack, source)
 		isKnownContent[source.Header().ContentID()] = true
+		pack, isCurrent := d.Catalog().FindContent(source.Header().ContentID())
+		isOwnPack := packName == options.PackName
 		if isOwnPack {
 			plan.addStoredTable(source.Table())
+		} else {
+			plan.addPublicCopies(packName, source.Table(), isCurrent && cmp.Or(pack.Group, group) == group)
 		}
-		_, isCurrent := d.Catalog().FindContent(source.Header().ContentID())
 		for _, file := range source.Table().Files {
 			if isCurrent && !isOwnPack {
 				plan.isInOtherPack[file.Digest] = true
@@ -105,14 +110,14 @@ func (d *Directory) planEmbargoes(embargoes embargoList, sourceDirectory string,
 	for _, version := range d.listStoredVersions() {
 		record, _ := d.readPackRecord(version) // A damaged record must not block another pack.
 		if source, err := manifest.OpenSource("", record.Header, record.Table, keys...); err == nil && version <= d.Catalog().NewestVersion() {
-			addVersion(source, record.PackName == options.PackName)
+			addVersion(source, record.PackName)
 		}
 	}
 	addDigests(plan.isPublished, options.Earlier...)
 	if options.Previous != nil {
 		plan.previous, plan.hasPreviousDirectory = options.Previous.Table(), isSameDirectory(options.Previous.Directory(), sourceDirectory)
 		addDigests(plan.isPublished, options.Previous)
-		addVersion(options.Previous, true)
+		addVersion(options.Previous, options.PackName)
 	} else {
 		plan.addReleasedDigests()
 	}
@@ -231,11 +236,11 @@ func (p *embargoPlan) applyTo(options manifest.BuildOptions) manifest.BuildOptio
 				return fmt.Errorf("%q %w under another name", file.Path, ErrAlreadyPublic)
 			}
 		}
-		if err := cmp.Or(p.checkOverdueContents(), p.checkFilesWithoutDigests(report)); err != nil {
+		if err := cmp.Or(p.checkOverdueContents(), p.checkFilesWithoutDigests(report), p.checkPublicCopies()); err != nil {
 			return err
 		}
 		if report.Header.Root != report.Previous.Root {
-			report.Escapes = p.listEscapes(report)
+			report.Escapes, report.PublicCopies = p.listEscapes(report), p.listPublicCopies()
 			for file, planned := range p.newFiles {
 				if planned != nil && planned.MayBeReleased && !planned.isReleased && !p.isInAnyPack[file.Digest.Conceal(planned.key)] {
 					return fmt.Errorf(`%q would join embargo %d, which was overdue at a recovery, so members may have its key; `+

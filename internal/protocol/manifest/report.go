@@ -55,6 +55,8 @@ type Report struct {
 	Escapes []PathProblem
 	// MayUseReleasedKey, which the caller also sets, means that a new file joins an embargo that may have ended.
 	MayUseReleasedKey bool
+	// PublicCopies, which the caller also sets, lists the new files under embargo whose contents another pack has made readable.
+	PublicCopies []PathProblem
 }
 
 // reviewSource passes the report on source to options.Review.
