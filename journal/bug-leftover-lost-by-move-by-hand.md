@@ -7,3 +7,4 @@
 - **Cost.** Such a file is hashed once.
 - **Test.** `TestLeftoverInTheOutputFollowsAMoveByHand`
 - **Open, with no fix tried.** `ResetOutput` forgets every leftover in the directory that it adopts, also a withdrawn one. `TestKnownIssueResetOutputForgetsAWithdrawnLeftover` shows it.
+  Keeping the entry would delete the file, and the entry does not say whether it is the member's own copy, whose only other copy has just been lost.

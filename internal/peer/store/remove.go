@@ -182,7 +182,7 @@ func (p *pack) isAsDelivered(fileIndex int) bool {
 		return false
 	case file.metadata.matchesInfo(info):
 		return info.HasChangeTime() || p.confirmContents(fileIndex, info)
-	case !file.getState().isIdle():
+	case !file.getState().isIdle() && !p.isBlockedByNeighbour(fileIndex):
 		return false
 	}
 	switch isCurrent, err := p.hasCurrentContents(p.table.Files[fileIndex].Path); {
@@ -297,4 +297,9 @@ func (p *pack) readDistantPieces(fileIndex int) (distant []distantPiece) {
 		}
 	}
 	return distant
+}
+
+func (p *pack) isBlockedByNeighbour(fileIndex int) bool {
+	lockedPath, isBlocked := p.blocked[fileIndex]
+	return isBlocked && lockedPath != p.table.Files[fileIndex].Path
 }
