@@ -78,6 +78,8 @@ type feed struct {
 	// hasRenumbered keeps two broadcasters that reach different origins from outbidding each other.
 	hasRenumbered       bool
 	hasPublishedSegment bool
+	// replacesWorkingBroadcaster reports that another was publishing segments at the end of the last survey.
+	replacesWorkingBroadcaster bool
 	// owedSince is the local time after which a standby's segments belong to the stream that it took over.
 	owedSince time.Duration
 	// successor is the checkpoint that stopped the last run.

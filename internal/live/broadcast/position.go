@@ -26,6 +26,8 @@ type position struct {
 	writtenAt time.Duration
 	// isMeasured is false if writtenAt depends on a wall clock, or on the uptime across a restart.
 	isMeasured bool
+	// isEncoderRunning reports that its encoder has kept writing, so that all time since then is owed.
+	isEncoderRunning bool
 }
 
 // estimatePosition returns the position of a release that recorded only its epochs, and published
@@ -96,8 +98,7 @@ func (p position) findGap(segment queuedSegment, seen []queuedSegment) (missedCo
 				timeGap = gap
 			}
 		}
-		// An encoder that has just started has no earlier segments, and repeats none by number.
-		missedCount, canContinue = int(min(math.Ceil(timeGap-alignmentTolerance), float64(segment.Sequence))), timeGap >= -alignmentTolerance
+		missedCount, canContinue = p.countMissedSegments(timeGap, segment), timeGap >= -alignmentTolerance
 		if matchesSequence(timeGap) {
 			missedCount, canContinue = max(missedCount, int(sequenceGap)), canContinue && sequenceGap >= 0
 			if !p.isMeasured { // The difference may be a step of the wall clock.
@@ -112,6 +113,15 @@ func (p position) findGap(segment queuedSegment, seen []queuedSegment) (missedCo
 		missedCount = max(missedCount, int(sequenceGap))
 	}
 	return missedCount, canContinue
+}
+
+// countMissedSegments returns how many segments either encoder wrote during timeGap. One that has just started has no earlier segments.
+func (p position) countMissedSegments(timeGap float64, segment queuedSegment) int {
+	count := math.Ceil(timeGap - alignmentTolerance)
+	if p.isEncoderRunning {
+		return int(count)
+	}
+	return int(min(count, float64(segment.Sequence)))
 }
 
 // mayHideGap reports whether only a wall clock dates p, while the encoder shows an outage of at most

@@ -78,6 +78,7 @@ func (p *publisher) takeSegment() queuedSegment {
 		if !p.hasResumed {
 			seen := p.backlog.listSegments(now)
 			p.position = p.getHistory().position
+			p.position.isEncoderRunning = p.replacesWorkingBroadcaster && !p.config.IsStandby
 			if gap, p.hasResumed = p.position.findGap(segment, seen); !p.hasResumed {
 				if p.config.IsStandby && !p.position.isRunning() && segment.hadMedia && segment.writtenAt > p.owedSince {
 					p.missedCount += 1 + segment.SkippedCount // The replaced broadcaster was still in its pre-roll.

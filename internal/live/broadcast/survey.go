@@ -28,6 +28,8 @@ type originSurvey struct {
 	hasCurrentAnswer bool
 	// hasRestartedOrigin reports that an origin had just started, without a checkpoint of this broadcaster's last run.
 	hasRestartedOrigin bool
+	// workingUntil, unless zero, is the local time until which latest shows a broadcaster that publishes segments.
+	workingUntil time.Duration
 }
 
 func (s *originSurvey) addObservation(now time.Duration, observed observation, ownEpoch uint64) {
@@ -35,8 +37,20 @@ func (s *originSurvey) addObservation(now time.Duration, observed observation, o
 	s.hasRestartedOrigin = s.hasRestartedOrigin || !observed.isMeasured && observed.idleTime < surveyTimeout && observed.checkpoint.Stream.Epoch != ownEpoch
 	s.hasCurrentAnswer = s.hasCurrentAnswer || observed.isMeasured && now-observed.signedAt <= getSilenceTimeout(observed.checkpoint)
 	if observed.checkpoint.Version() > s.latest.Version() {
+		if s.workingUntil = 0; observed.isMeasured && observed.checkpoint.Stream.Epoch != ownEpoch && mayFollowSegment(observed.checkpoint, s.latest) {
+			s.workingUntil = observed.signedAt + getSilenceTimeout(observed.checkpoint)
+		}
 		s.latest, s.latestSeenAt = observed.checkpoint, now
 	}
+}
+
+// mayFollowSegment returns false if checkpoint follows padding. Unless previous is of the same run, only the position's age shows that.
+func mayFollowSegment(checkpoint, previous live.Announcement) bool {
+	stream := checkpoint.Stream
+	if stream.Epoch == previous.Stream.Epoch {
+		return stream.NextSegment > previous.Stream.NextSegment
+	}
+	return stream.NextSegment > stream.Epoch && checkpoint.Position.Age <= getMaxSegmentAge(stream)+stream.ChunkDuration
 }
 
 // isComplete reports whether none of origins is expected to know a later run or position. One that
@@ -100,6 +114,7 @@ func (f *feed) surveyOrigins(ctx context.Context, knownVersion uint64) bool {
 		if origins := f.getCatalog().Origins; timeout == nil || survey.isComplete(origins, f.history.position) {
 			switch cause := f.findWaitCause(&survey, origins, knownVersion); {
 			case f.hasEncoderOutput():
+				f.replacesWorkingBroadcaster = survey.workingUntil != 0 && f.config.Host.LocalTime() <= survey.workingUntil
 				return true
 			case cause != "":
 				logOnce.Do(func() { f.config.Logger.Info(cause) })

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pollen/internal/live"
+	"pollen/internal/live/hls"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/platform/host/hosttest"
@@ -213,4 +214,61 @@ func TestKnownIssueHandbackRenumbersSegmentsThatNoReachableOriginKnows(t *testin
 			v.Errorf("%d segments have two numbers, expected those of the standby", count)
 		}
 	})
+}
+
+// countBacklogError replaces a broadcaster that is over a segment behind its encoder with one whose
+// encoder starts at segment firstIndex. It returns the stream's count of numbers less that of segments.
+func (v *venue) countBacklogError(isKilled bool) int {
+	const firstIndex, backlogDuration = 4, venueChunkDuration * 11 / 8
+	first, restarted := v.newPattern(100), v.newPattern(4)
+	restarted.Start = restarted.Start.Add(firstIndex * venueChunkDuration)
+	replaced := v.startBroadcaster(v.addMachine(simnet.Link{}), filteredSource{first, func(segment *hls.SourceSegment) error {
+		time.Sleep(backlogDuration - segment.Age)
+		segment.Age = backlogDuration
+		return nil
+	}}, false)
+	time.Sleep(time.Until(restarted.Start) - time.Second)
+	if isKilled {
+		replaced.kill()
+		restarted.Start = restarted.Start.Add(4 * venueChunkDuration)
+	}
+	v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), restarted, false))
+	return v.countSegmentsBelow(live.MaxSequence) - firstIndex - restarted.SegmentCount
+}
+
+func TestHandbackToANewEncoderCountsTheBacklogOfTheReplacedBroadcaster(t *testing.T) {
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		if actual := v.countBacklogError(false); actual != 0 {
+			v.Errorf("the count of segments is off by %d, expected 0", actual)
+		}
+	})
+}
+
+func TestKnownIssueBacklogIsUncountedIfTheBroadcasterAndItsEncoderAreKilled(t *testing.T) {
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		if actual := v.countBacklogError(true); actual != -2 {
+			v.Errorf("the count of segments is off by %d, expected -2", actual)
+		}
+	})
+}
+
+func TestHandbackCountsNothingForAStoppedEncoder(t *testing.T) {
+	for _, test := range []struct{ outageCount, surveyCount int }{{2, 2}, {6, 0}} {
+		runVenue(t, ceremonyRate/10, func(v *venue) {
+			const writtenCount = 4
+			first, restarted := v.newPattern(100), v.newPattern(4)
+			restarted.Start = restarted.Start.Add(time.Duration(writtenCount+test.outageCount) * venueChunkDuration)
+			v.startBroadcaster(v.addMachine(simnet.Link{}), filteredSource{first, func(segment *hls.SourceSegment) error {
+				if segment.Sequence == writtenCount-1 {
+					first.Start = first.Start.Add(time.Hour)
+				}
+				return nil
+			}}, false)
+			time.Sleep(time.Until(restarted.Start) - time.Duration(test.surveyCount)*venueChunkDuration)
+			v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), restarted, false))
+			if actual, expected := v.countSegmentsBelow(live.MaxSequence), writtenCount+restarted.SegmentCount; actual != expected {
+				v.Errorf("after an outage of %d segments, viewers count %d, expected %d", test.outageCount, actual, expected)
+			}
+		})
+	}
 }
