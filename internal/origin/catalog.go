@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,9 @@ import (
 	"pollen/internal/operator/config"
 	"pollen/internal/origin/budget"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )
 
@@ -160,6 +163,15 @@ func (o *Origin) registerConnection(conn *transport.Conn) error {
 		return fmt.Errorf("member %d is revoked", member)
 	}
 	return nil
+}
+
+// sendRevocation answers a revoked member's exchange with only the catalog that revokes it. A status would confirm its version.
+func (o *Origin) sendRevocation(conn *transport.Conn) {
+	first, _ := receiveFirstMessage(conn) // It is nil after an error.
+	offer, isExchange := first.(*wire.Document)
+	if current := o.config.Directory.Catalog(); isExchange && current.IsRevoked(conn.Remote().Member) && !bytes.Equal(offer.Data, current.Signed()) {
+		_ = conn.Send(catalogsync.NewDocument(current)) // The member repeats the exchange.
+	}
 }
 
 func (o *Origin) unregisterConnection(conn *transport.Conn) {

@@ -188,6 +188,7 @@ func (o *Origin) serveConnection(ctx context.Context, conn *transport.Conn) erro
 	defer context.AfterFunc(ctx, func() { closeConnection(conn) })()
 	defer o.unregisterConnection(conn)
 	if err := o.registerConnection(conn); err != nil {
+		o.sendRevocation(conn)
 		return err
 	}
 	first, err := receiveFirstMessage(conn)

@@ -1,12 +1,8 @@
 package main
 
-import (
-	"strings"
-	"testing"
-)
+import "testing"
 
-// This is an expected failure: journal/bug-revoked-member-is-not-told.md.
-func TestKnownIssueOriginDoesNotNotifyARevokedMember(t *testing.T) {
+func TestOriginNotifiesARevokedMember(t *testing.T) {
 	t.Parallel()
 	s := startTestSwarm(t, 1e5, 2)
 	s.completeMembers(s.Members)
@@ -18,8 +14,6 @@ func TestKnownIssueOriginDoesNotNotifyARevokedMember(t *testing.T) {
 	s.completeMembers(s.Members[1:]) // The origin alone confirms the version of a valid member.
 
 	s.startMembers(s.Members[:1], "--exit-on-complete")
-	s.waitUntil("the member redials after a refusal, or exits", func() bool {
-		return strings.Count(s.Server.ReadLog(), "member 1 is revoked") > 2 || s.Members[0].Process.HasExited()
-	})
-	s.waitUntilUnconfirmed(s.Members[0])
+	s.waitUntil("the revoked member exits", s.Members[0].Process.HasExited)
+	assertContains(t, s.Members[0].Process.ReadLog(), "the operator has revoked this invitation")
 }
