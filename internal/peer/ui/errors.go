@@ -70,9 +70,20 @@ func describeStorageFault(err error) string {
 	case disk.IsReadOnly(err):
 		return "the drive is read-only"
 	case disk.IsInaccessible(err):
-		return "it is protected, or open in another program"
+		return "it " + inaccessibleFault
 	}
 	return "the drive reports a fault"
+}
+
+const inaccessibleFault = "is protected, or open in another program"
+
+// describeMoveFault names an inaccessible file, which can be in the source or the target.
+func describeMoveFault(err error) string {
+	fault, path := describeStorageFault(err), findErrorPath(err)
+	if path != "" && fault == "it "+inaccessibleFault {
+		return path + " " + inaccessibleFault
+	}
+	return fault
 }
 
 // findErrorPath returns the path that a failed file operation names, or "".

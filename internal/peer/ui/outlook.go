@@ -91,7 +91,7 @@ func judgeStatus(status peer.Status, chosen preferences, failure error) verdict 
 			"Nothing is downloaded again unless you choose that."}
 	case isMoveFailed:
 		return verdict{"move-failed", toneError, fmt.Sprintf("Your files cannot be moved to %s, because %s. Those not yet moved are still in %s. Correct that, or choose Change location.",
-			moveError.Target, describeStorageFault(moveError.Err), moveError.Source)}
+			moveError.Target, describeMoveFault(moveError.Err), moveError.Source)}
 	case status.StorageError != nil:
 		return verdict{"storage-fault", toneError, fmt.Sprintf("Paused: %s. Pollen then continues by itself.", describeStorageError(status.StorageError))}
 	case status.State == peer.StateUnconfirmed && !status.Notice.HasEnded:

@@ -88,6 +88,7 @@ func listOutlookCases() (cases []outlookCase) {
 	add("stopped", "revoked", func(in *input) { in.failure = peer.ErrRevoked })
 	add("stopped", "cannot use /films, because it is protected", func(in *input) { in.failure = wrap(fs.ErrPermission) })
 	addFault("move-failed", "still in /old", &store.MoveError{Source: "/old", Target: "/new", Err: wrap(disk.ErrFull)})
+	addFault("move-failed", "moved to /new, because /films is protected", &store.MoveError{Source: "/old", Target: "/new", Err: wrap(fs.ErrPermission)})
 	addFault("storage-fault", "3 GB is needed and 1 GB is free", &store.SpaceError{RequiredBytes: 3e9, AvailableBytes: 1e9})
 	addFault("storage-fault", "disk space; free some space, skip", wrap(disk.ErrFull))
 	addFault("storage-fault", "/films/a already exists", &store.ConflictError{Path: "/films/a"})
