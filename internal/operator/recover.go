@@ -189,10 +189,11 @@ func (d *Directory) checkSettingsKept(authority *identity.Authority, known []*ca
 	if err != nil {
 		return err
 	}
-	isKept := len(lostExclusions) == 0
+	isKept, packSizes := len(lostExclusions) == 0, map[string]int64{}
 	for _, setting := range catalog.ListSettings() {
 		source := setting.FindLastChange(known)
 		setting.Copy(&merged, source)
+		packSizes[setting.Name] = source.TotalPackSize()
 		isKept = isKept && (source.IsSame(d.stored.Load()) || setting.IsEqual(source, new(d.applyConfig(*source))))
 	}
 	if isKept {
@@ -200,7 +201,7 @@ func (d *Directory) checkSettingsKept(authority *identity.Authority, known []*ca
 	}
 	local := d.Config
 	local.Exclude = slices.Concat(local.Exclude, lostExclusions)
-	return fmt.Errorf("signing would undo newer settings; first put them in %s:\n%s", d.getPath(ConfigFileName), formatSettings(&merged, local))
+	return fmt.Errorf("signing would undo newer settings; first put them in %s:\n%s", d.getPath(ConfigFileName), formatSettings(&merged, packSizes, local))
 }
 
 // drawRangeStart returns a number from which MaxMemberCount members overlap

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strconv"
@@ -39,10 +40,14 @@ func (d *Directory) applyConfig(next catalog.Catalog) catalog.Catalog {
 
 // formatSettings is the inverse of applyConfig: it returns the settings of signed as a pollen.toml.
 // It takes the exclude patterns from local, and each limit in copies that gives the signed value.
-func formatSettings(signed *catalog.Catalog, local config.Config) string {
-	packSize := signed.TotalPackSize()
+// packSizes has, by catalog.Setting.Name, the packs' size for which each setting was signed.
+func formatSettings(signed *catalog.Catalog, packSizes map[string]int64, local config.Config) string {
 	text := fmt.Appendf(nil, "name = %q\n", signed.Name)
-	if signed.Budget > 0 { // A budget in copies is zero without a pack, as the default is.
+	for _, key := range listObsoleteKeys(signed, local) {
+		text = fmt.Appendf(text, "# Remove %s.\n", key)
+	}
+	if signed.Budget > 0 || local.Budget.CopiesPerSecond > 0 { // A budget in copies is zero without a pack.
+		packSize := packSizes["budget"]
 		isLocal := int64(local.Budget.Rate(packSize)) == signed.Budget
 		text = fmt.Appendf(text, "budget = %s\n", formatScaledLimit(signed.Budget, packSize, local.Budget.CopiesPerSecond, isLocal, "/s"))
 	}
@@ -59,6 +64,7 @@ func formatSettings(signed *catalog.Catalog, local config.Config) string {
 	if signed.Notice.End != 0 {
 		text = fmt.Appendf(text, "release_end = %v\n", config.Instant(signed.Notice.End))
 	}
+	packSize := packSizes["assist_limit"]
 	isLocal := int64(local.AssistLimit.Size(packSize)) == signed.AssistLimit
 	assistLimit := formatScaledLimit(signed.AssistLimit, packSize, local.AssistLimit.Copies, isLocal, "")
 	text = fmt.Appendf(text, "assist_limit = %s\nuneven_swaps_percent = %d\norder = [%s]\ncoordinators = [%s]\n",
@@ -70,6 +76,22 @@ func formatSettings(signed *catalog.Catalog, local config.Config) string {
 		text = fmt.Appendf(text, "\n[packs.%q]\norder = [%s]\n", pack.Name, formatStrings(pack.Order))
 	}
 	return string(text)
+}
+
+// listObsoleteKeys returns the keys of local that contradict signed, and for which formatSettings has no value.
+func listObsoleteKeys(signed *catalog.Catalog, local config.Config) []string {
+	lacksNotice, costOnly := signed.Notice == catalog.Notice{}, local
+	costOnly.EgressLimit = nil
+	isObsolete := map[string]bool{
+		"egress_limit":        local.EgressLimit != nil && signed.EgressLimit == 0,
+		"cost_limit":          local.CostLimit != nil && (signed.EgressLimit == 0 || int64(costOnly.ComputeEgressLimit()) < signed.EgressLimit),
+		"message":             local.Message != "" && lacksNotice,
+		"support":             local.Support != "" && lacksNotice,
+		"min_client_version":  local.MinClientVersion != "" && lacksNotice,
+		"client_download_url": local.ClientDownloadURL != "" && lacksNotice,
+		"release_end":         local.ReleaseEnd != 0 && signed.Notice.End == 0,
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(isObsolete)), func(key string) bool { return !isObsolete[key] })
 }
 
 // formatScaledLimit returns a TOML value. The catalog has only bytes, so unless localCopies gives byteCount, a comment has the copies.

@@ -46,7 +46,7 @@ func TestFormatSettingsRestoresEverySignedSetting(t *testing.T) {
 	}
 	for _, original := range []*Directory{{Config: parseConfig(everySetting)}, initDirectory(t)} {
 		expected := original.applyConfig(catalog.Catalog{Packs: []catalog.Pack{{Name: "Day 1"}}})
-		restored := Directory{Config: parseConfig(formatSettings(&expected, config.Config{}))}
+		restored := Directory{Config: parseConfig(formatSettings(&expected, nil, config.Config{}))}
 		if !restored.matchesConfig(&expected) {
 			t.Errorf("actual %+v, expected %+v", restored.applyConfig(expected), expected)
 		}

@@ -24,9 +24,9 @@ func Merge(catalogs []*Catalog) Catalog {
 	merged := *catalogs[0]
 	merged.parts, merged.History = catalogs, mergeHistories(catalogs)
 	merged.mergeMembers(catalogs)
-	merged.mergeLimits(catalogs)
 	merged.mergeGroups(catalogs)
 	merged.mergePacks(catalogs)
+	merged.mergeLimits(catalogs)
 	merged.mergeEmbargoes(catalogs)
 	merged.mergeTakedowns(catalogs)
 	merged.PriorityMembers = findLastChange(catalogs, priorityKey).PriorityMembers
@@ -86,6 +86,13 @@ func (c *Catalog) mergeLimits(catalogs []*Catalog) {
 	}
 	for _, other := range listCandidates(catalogs, assistLimitKey) {
 		c.AssistLimit = min(c.AssistLimit, other.AssistLimit)
+	}
+	for _, setting := range ListSettings() { // A limit in copies falls with the packs' size, which leaves no revision.
+		for _, other := range catalogs {
+			if other.TotalPackSize() == c.TotalPackSize() && setting.followsPackSize(other, catalogs[0]) && setting.isLowerLimit(other, c) {
+				setting.Copy(c, other)
+			}
+		}
 	}
 	for _, other := range listCandidates(catalogs, egressLimitKey) {
 		c.EgressLimit = selectLower(c.EgressLimit, other.EgressLimit)
