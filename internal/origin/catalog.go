@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"pollen/internal/operator"
 	"pollen/internal/operator/config"
 	"pollen/internal/origin/budget"
 	"pollen/internal/protocol/catalog"
@@ -21,6 +22,10 @@ import (
 
 // catalogRetryInterval is the wait after a catalog arrived before its pack's index.
 const catalogRetryInterval = 2 * time.Second
+
+// controlRate, in bytes per second, limits the process while it awaits a pack. It has to
+// accept members then, because they may have the only catalog that a restored backup lacks.
+const controlRate = 1_000_000
 
 // followCatalog applies each new catalog until ctx is done. While a pack cannot be opened or its source
 // is damaged, it repeats that, because the operator's remedy need not change the catalog.
@@ -93,7 +98,16 @@ func (o *Origin) applyCatalog(current *catalog.Catalog) error {
 func (o *Origin) applyRate() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.limiter.SetRate(o.computeRate(o.config.Directory.Catalog()))
+	if current := o.config.Directory.Catalog(); o.config.isAwaitingPack(current) {
+		o.limiter.SetRate(controlRate)
+	} else {
+		o.limiter.SetRate(o.computeRate(current))
+	}
+}
+
+// isAwaitingPack reports whether the budget is in copies, and current has no pack to give it a size.
+func (c *Config) isAwaitingPack(current *catalog.Catalog) bool {
+	return c.computeBudget(current) == 0 && len(current.ListPacks()) == 0
 }
 
 // computeRate returns this origin's budget in bytes per second. It is zero if
@@ -118,8 +132,11 @@ func (c *Config) computeListedRate(current *catalog.Catalog) int64 {
 }
 
 func (c *Config) checkRate(current *catalog.Catalog) error {
+	if c.isAwaitingPack(current) {
+		return fmt.Errorf("%w, or for a live stream alone state the budget in bytes, such as 72GB/h", operator.ErrNoPack)
+	}
 	if listedRate := c.computeListedRate(current); listedRate < budget.MinRate {
-		return fmt.Errorf("this origin's budget is %d bytes per second and must be at least %d; publish a pack or state the budget in bytes, such as 72GB/h", listedRate, budget.MinRate)
+		return fmt.Errorf("this origin's budget is %d bytes per second and must be at least %d; state a higher budget in bytes, such as 72GB/h", listedRate, budget.MinRate)
 	}
 	return nil
 }

@@ -115,7 +115,7 @@ func New(config Config) (*Origin, error) {
 	config.StateDirectory = cmp.Or(config.StateDirectory, config.Directory.IndexedStateDirectory(identity.RoleOrigin, config.Index))
 	config.MaxSessions = cmp.Or(config.MaxSessions, superseed.DefaultMaxSessions)
 	o := &Origin{config: config, logs: map[string]*deliveryLog{}, connections: make(map[identity.MemberID][]*transport.Conn), reapply: wait.NewSignal()}
-	if err := config.checkRate(current); err != nil && !config.IsResumed {
+	if err := config.checkRate(current); err != nil && !config.IsResumed && !config.isAwaitingPack(current) {
 		return nil, err
 	}
 	o.limiter = cmp.Or(config.Limiter, budget.NewLimiter(0, nil))
