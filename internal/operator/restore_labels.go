@@ -61,8 +61,7 @@ func (d *Directory) restoreLabels(next *catalog.Catalog, roster Roster, list *Me
 				known.setLabel(member, label)
 				restored[member] = address
 			} else if NormalizeLabel(owner) != NormalizeLabel(address) && !isCopiedRow && !areNewRowsConfirmed {
-				err := fmt.Errorf(`%q has the invitation of %s; if that is the same person, run "pollen address" or correct the row, and otherwise empty its %s`,
-					address, roster.DescribeMember(member), invitationColumn)
+				err := list.newOtherOwnerError(list.rows[index], owner, roster.DescribeMember(member))
 				badRows = append(badRows, badRow{list.lines[index], list.rows[index], err})
 				break
 			}
@@ -76,6 +75,15 @@ func (d *Directory) restoreLabels(next *catalog.Catalog, roster Roster, list *Me
 		d.applyLabelRecords(records, known, roster, restored)
 	}
 	return cmp.Or(list.joinBadRows(badRows), d.includeMembers(next, slices.Concat(mailedMembers...)), d.revokeRestoredMembers(known, restored))
+}
+
+// newOtherOwnerError describes a row that has the invitation of the member whose key is owner.
+func (l *MemberList) newOtherOwnerError(row []string, owner, memberDescription string) error {
+	advice := `if that is the same person, run "pollen address" or correct the row, and otherwise empty its ` + invitationColumn
+	if column := slices.IndexFunc(row, func(cell string) bool { return NormalizeLabel(cell) == NormalizeLabel(owner) }); column >= 0 && column < len(l.header) {
+		advice = fmt.Sprintf("add --key-column %q if you invited by that column; if not, and %s", l.header[column], advice)
+	}
+	return fmt.Errorf("%q has the invitation of %s; %s", row[l.keyColumn], memberDescription, advice)
 }
 
 // chooseDeviceLabel returns the label for a valid member of address that the catalog has issued. If
