@@ -139,6 +139,7 @@ func printEmbargoes(command *cobra.Command, directory *operator.Directory, isLis
 		return nil
 	}
 	files, err := directory.ListEncryptedFiles()
+	exposedPaths := directory.ListExposedFiles()
 	for index, entry := range embargoes {
 		if entry.IsRetired || !isListed(entry) {
 			continue
@@ -151,6 +152,7 @@ func printEmbargoes(command *cobra.Command, directory *operator.Directory, isLis
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Embargo %d: %s.\n", index+1, state)
 		printList(command, "Its files", files[entry.ID], formatFile)
+		printList(command, "Not hidden, because they were published outside it", exposedPaths[entry.ID], strconv.Quote)
 	}
 	return err
 }

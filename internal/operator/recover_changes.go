@@ -16,9 +16,9 @@ import (
 const IncompleteTakedownNotice = `may lack files that were published without knowledge of it, so no member counts as confirmed; if that remains once each lost version is published, repeat it with its paths, any new names of its files and any time that is still ahead, and then cancel it`
 
 // ListRecoveryChanges returns a sentence for each number, release time, cancellation, audience and group in
-// which the catalog that Recover has signed differs from one of known, and for each pending takedown whose paths are lost.
+// which the catalog that Recover has signed differs from one of known, for each missed embargo with exposed files, and for each pending takedown whose paths are lost.
 func (d *Directory) ListRecoveryChanges(known []*catalog.Catalog) (changes []string) {
-	current := d.Catalog()
+	current, changes := d.Catalog(), d.listEmbargoExposures(known)
 	for _, former := range known {
 		changes = slices.Concat(changes, d.listEmbargoChanges(former), listTakedownChanges(current, former), listAudienceChanges(current, former))
 	}
@@ -47,6 +47,21 @@ func (d *Directory) listEmbargoChanges(former *catalog.Catalog) (changes []strin
 		}
 		if formerTime := former.Embargoes[formerIndex].Time; formerTime != entry.Time && !d.Catalogs.ReleasedKeys().Contains(entry.ID) {
 			changes = append(changes, fmt.Sprintf(`embargo %d is %s, and was %s; "pollen release" changes that`, index+1, describeReleaseTime(entry.Time), describeReleaseTime(formerTime)))
+		}
+	}
+	return changes
+}
+
+// listEmbargoExposures describes ListExposedFiles of each embargo that one of known lacks.
+func (d *Directory) listEmbargoExposures(known []*catalog.Catalog) (changes []string) {
+	exposedPaths := d.ListExposedFiles()
+	for index, entry := range d.Catalog().Embargoes {
+		lacksEmbargo := func(former *catalog.Catalog) bool {
+			return !slices.ContainsFunc(former.Embargoes, func(other catalog.Embargo) bool { return other.ID == entry.ID })
+		}
+		if paths := exposedPaths[entry.ID]; len(paths) > 0 && slices.ContainsFunc(known, lacksEmbargo) {
+			changes = append(changes, fmt.Sprintf(`embargo %d does not hide %d files that were published outside it, such as %q; "pollen release" lists them, and "pollen takedown" deletes them`,
+				index+1, len(paths), paths[0]))
 		}
 	}
 	return changes
