@@ -58,32 +58,76 @@ func (s *lossySocket) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// sendUnacknowledged writes until the total is spent, and returns the egress if all data is sent retransmissionCount more times.
+func (f *fixture) sendUnacknowledged(servers []*testServer, retransmissionCount int64) (sentBytes int64) {
+	sockets, conns := make([]lossySocket, len(servers)), make([]net.Conn, len(servers))
+	for index, server := range servers {
+		conns[index] = server.config.Limiter.WrapTCP(&sockets[index])
+	}
+	for range 200 {
+		for index, server := range servers {
+			if index > 0 {
+				_ = f.exchangeLease(servers[0], server) // ErrSpent is expected.
+			}
+			server.reserveLocked()
+			f.checkError(conns[index].SetWriteDeadline(time.Now().Add(10 * time.Millisecond)))
+			for err := error(nil); err == nil; {
+				_, err = conns[index].Write(make([]byte, 10_000))
+			}
+		}
+	}
+	for index, server := range servers {
+		sentBytes += server.config.Limiter.SpentBytes() + retransmissionCount*sockets[index].counters.WireBytes
+	}
+	return sentBytes
+}
+
 func TestTotalCoversRetransmissionOfUnacknowledgedData(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		servers := f.startServers()
-		sockets, conns := make([]lossySocket, len(servers)), make([]net.Conn, len(servers))
-		for index, server := range servers {
-			conns[index] = server.config.Limiter.WrapTCP(&sockets[index])
-		}
-		for range 200 {
-			for index, server := range servers {
-				if index > 0 {
-					_ = f.exchangeLease(servers[0], server) // ErrSpent is expected.
-				}
-				server.reserveLocked()
-				f.checkError(conns[index].SetWriteDeadline(time.Now().Add(10 * time.Millisecond)))
-				for err := error(nil); err == nil; {
-					_, err = conns[index].Write(make([]byte, 10_000))
-				}
-			}
-		}
-		var sentBytes int64
-		for index, server := range servers {
-			sentBytes += server.config.Limiter.SpentBytes() + sockets[index].counters.WireBytes
-		}
+		sentBytes := f.sendUnacknowledged(servers, 1)
 		if cause := servers[0].Status().StopCause; !errors.Is(cause, ErrSpent) || sentBytes > testLimit || sentBytes < 0.9*testLimit {
 			t.Errorf("actual %d bytes with one retransmission and cause %v, expected 90%% to 100%% of %d and ErrSpent", sentBytes, cause, testLimit)
+		}
+	})
+}
+
+func TestKnownIssueRepeatedRetransmissionsExceedTheTotal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		if sentBytes := f.sendUnacknowledged(f.startServers(), 2); sentBytes <= testLimit {
+			t.Errorf("actual %d bytes with two retransmissions, expected the known excess over %d", sentBytes, testLimit)
+		}
+	})
+}
+
+// discardSocket sends all data at once, and reports constant counters.
+type discardSocket struct{ lossySocket }
+
+func (*discardSocket) Write(data []byte) (int, error) { return len(data), nil }
+
+func TestKnownIssueRetransmissionsExceedTheBudget(t *testing.T) {
+	const bytesPerSecond, unacknowledgedBytes = 2_000_000, 400_000
+	synctest.Test(t, func(t *testing.T) {
+		limiter := budget.NewLimiter(bytesPerSecond, nil)
+		go limiter.Run(t.Context())
+		window := limiter.Limits().Window
+		offline := limiter.WrapTCP(&discardSocket{lossySocket{counters: budget.SocketCounters{HasUnacknowledged: true}}})
+		online := limiter.WrapTCP(&discardSocket{})
+		_ = offline.SetWriteDeadline(time.Now().Add(window)) // idleSocket returns no error.
+		if _, err := offline.Write(make([]byte, unacknowledgedBytes)); err != nil {
+			t.Fatalf("actual %v, expected no limit on unacknowledged bytes", err)
+		}
+		time.Sleep(time.Second)
+		initialBytes := limiter.SpentBytes()
+		for err := online.SetWriteDeadline(time.Now().Add(window)); err == nil; {
+			_, err = online.Write(make([]byte, 10_000))
+		}
+		// The kernel retransmits the data of offline at the end of the window.
+		sentBytes, limitBytes := limiter.SpentBytes()-initialBytes+unacknowledgedBytes, int64(bytesPerSecond*window.Seconds())
+		if sentBytes <= limitBytes {
+			t.Errorf("actual %d bytes in %v, expected the known excess over %d", sentBytes, window, limitBytes)
 		}
 	})
 }
