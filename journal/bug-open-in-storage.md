@@ -15,7 +15,7 @@ Reading the code showed it. After a loss of both the state and `.pollen`, the di
 A model that tested a member's files and wrote none of the code showed the following on the real programs. f3c03718 deleted the film in each.
 
 - **9608cf5 moves a download to another volume before the upgrade.** On tmpfs that leaves the timestamps of a copy. Birth times would identify the move, but it copies the member's own files too: in a run with one own copy and two downloads, all three were born within 12 ms of the marker, each with equal change and modification times. By reading, neither a `cp -r` nor an `mv` to another volume and back leaves anything that the member's own copy would lack. Test, of the first two: `TestKnownIssueEarlierDownloadOutlastsItsTakedown`.
-- **The state is lost and the invitation replaced.** The marker names this directory and a lost state, but so does that of a revoked friend's drive that is mounted at the same path. Only the operator knows which invitation replaced which. A signed link to the former number in the replacement invitation would be sound evidence; it changes the invitation's format and has not been tried. Test: `TestKnownIssueDownloadOfAReplacedInvitationOutlastsItsTakedown`.
+- **The state is lost and the invitation replaced.** The marker names this directory and a lost state, but so does that of a revoked friend's drive that is mounted at the same path. Only the operator knows which invitation replaced which. A signed link to the former number in the replacement invitation would be sound evidence; it changes the invitation's format and has not been tried. A link in the catalog let the takedown delete the file on the real programs, but was part of [an attempt that was not merged](bug-copied-directory-makes-late-member-punctual.md). Test: `TestKnownIssueDownloadOfAReplacedInvitationOutlastsItsTakedown`.
 
 ## A stalled copy over a finished file
 
