@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -69,6 +70,8 @@ type pageTest struct {
 	*testViewer
 	browser       *pagetest.Browser
 	filmDirectory string
+	// encodeSegment, unless nil, replaces the film. Each of its segments follows a discontinuity.
+	encodeSegment func(index int) live.Payload
 	// requestGate delays every request of the page while it is locked.
 	requestGate sync.RWMutex
 	epochStart  time.Duration
@@ -140,7 +143,11 @@ func (p *pageTest) publishSegment() *live.Chunk {
 		Epoch: p.stream.Epoch, Sequence: p.stream.NextSequence, Segment: p.stream.NextSegment,
 		Published: p.nextPublication - p.epochStart, Duration: filmSegmentDuration,
 	}
-	chunk, err := live.SignChunk(identitytest.NewServer(p.t, p.authority, identity.RoleFeed), p.stream, header, live.Payload{Media: media})
+	payload := live.Payload{Media: media}
+	if p.encodeSegment != nil {
+		payload, header.IsDiscontinuity = p.encodeSegment(p.publishedCount), true
+	}
+	chunk, err := live.SignChunk(identitytest.NewServer(p.t, p.authority, identity.RoleFeed), p.stream, header, payload)
 	if err != nil {
 		p.t.Fatal(err)
 	}
@@ -358,4 +365,27 @@ func TestPageCountsASegmentThatAStoppedPlayerStillAppended(t *testing.T) {
 		};
 	}; globalThis.isPlayerStopped = false; null`)
 	p.deliverAcrossStop()
+}
+
+// Each segment is the second of a new encoder. Its audio starts after its keyframe, and ends early as after SIGINT.
+func TestPageShowsTheFMP4SegmentAfterADiscontinuity(t *testing.T) {
+	p := startPageTest(t)
+	p.encodeSegment = func(index int) live.Payload {
+		arguments := strings.NewReplacer("2*T", fmt.Sprintf("2*(T+%d)", 2*index-2), "-i sine -t 120", "-i sine=duration=3.92 -t 4").Replace(filmArguments)
+		encoder := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(arguments+" -hls_segment_type fmp4 film.m3u8")...)
+		encoder.Dir = t.TempDir()
+		output, err := encoder.CombinedOutput()
+		initSection, initErr := os.ReadFile(filepath.Join(encoder.Dir, "init.mp4"))
+		media, mediaErr := os.ReadFile(filepath.Join(encoder.Dir, "film1.m4s"))
+		if err = errors.Join(err, initErr, mediaErr); err != nil {
+			t.Fatalf("ffmpeg: %v\n%s", err, output)
+		}
+		return live.Payload{InitSection: initSection, Media: media}
+	}
+	for !pagetest.Evaluate[bool](p.browser, "[...certainIndexes].some((index) => certainIndexes.has(index - 1) && certainIndexes.has(index - 2))") {
+		if p.publishedCount == 18 {
+			t.Fatalf("the picture moved in the segments %v, expected three consecutive ones", pagetest.Evaluate[[]int](p.browser, "[...certainIndexes]"))
+		}
+		p.deliverSegments(1)
+	}
 }

@@ -23,6 +23,38 @@ const CODEC_ERRORS = [
 
 const parseNumber = (fragment) => Number(/segments\/(\d+)/.exec(fragment.relurl)?.[1]);
 
+// Where the audio of fMP4 has a gap at a discontinuity, Chromium detects that only after the video's keyframe,
+// and drops the video up to the next keyframe. abort() starts a new group of frames before the keyframe.
+function resetParserAtDiscontinuities(player) {
+  let lastSequence, isResetDue = false;
+  player.on(Hls.Events.BUFFER_CREATED, (_, { tracks }) => {
+    const buffer = tracks.audiovideo?.buffer;
+    if (!buffer) {
+      return;
+    }
+    // hls.js queues its operations, so the buffer is known to be idle only at the append itself.
+    buffer.appendBuffer = function (data) {
+      if (isResetDue) {
+        isResetDue = false;
+        try {
+          this.abort();
+        } catch (error) {
+          if (error.name !== "InvalidStateError") {
+            throw error; // InvalidStateError means that the MediaSource has ended, and the append reopens it.
+          }
+        }
+      }
+      SourceBuffer.prototype.appendBuffer.call(this, data);
+    };
+  });
+  player.on(Hls.Events.FRAG_LOADING, (_, { frag }) => {
+    if (frag.type === "main" && frag.sn !== "initSegment") {
+      isResetDue ||= lastSequence !== undefined && frag.cc !== lastSequence;
+      lastSequence = frag.cc;
+    }
+  });
+}
+
 export class Playback {
   #video;
   #schedule;
@@ -168,6 +200,7 @@ export class Playback {
       Object.entries(this.requestHeaders).forEach(([name, value]) => request.setRequestHeader(name, value));
     };
     [this.#player, this.#attachTime, this.#lastLoadable, this.#buffered] = [new Hls({ ...PLAYER_CONFIG, xhrSetup }), performance.now(), Infinity, []];
+    resetParserAtDiscontinuities(this.#player);
     this.#player.on(Hls.Events.ERROR, (_, { fatal, details, error }) => {
       if (fatal || [Hls.ErrorDetails.PLAYLIST_UNCHANGED_ERROR, Hls.ErrorDetails.LEVEL_PARSING_ERROR].includes(details)) {
         this.#lastLoadable = 0; // What is buffered plays on.
