@@ -41,3 +41,18 @@ func TestRestartedOriginRaisesAnAlertOnlyForARecentlyLostFeed(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownIssueOriginThatMissedTheEndRaisesAnAlert(t *testing.T) {
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		feed := v.startBroadcaster(v.addMachine(simnet.Link{}), v.newPattern(6), false)
+		time.Sleep(4 * venueChunkDuration)
+		v.origin.kill()
+		v.waitForExit(v.origin)
+		v.waitForExit(feed)
+		v.startOrigin()
+		time.Sleep(3 * venueChunkDuration)
+		if alert := v.seeder.Totals().Alert; !strings.Contains(alert, "No live chunk") {
+			v.Errorf("alert %q, expected the false alert of the known issue", alert)
+		}
+	})
+}
