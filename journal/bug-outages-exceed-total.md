@@ -8,4 +8,8 @@ without the outages, 98.87%.
 **Cause**, read from the code. `computeUnusedHeadroom` reserves [one retransmission](bug-total-exceeded-by-retransmissions.md), and the kernel may
 send unacknowledged data more often, also after the server has stopped.
 
+**Failed attempt.** Reserving three retransmissions gave 98.1-98.4% in three runs. But `TestTotalCoversRetransmissionOfUnacknowledgedData`, whose
+sockets acknowledge nothing, then stops at 49% of the total, and requires 90%. No constant factor bounds the retransmissions.
+Not tried: resetting sockets with unacknowledged data once retransmissions have used the reserve.
+
 **Test.** `TestKnownIssueRepeatedRetransmissionsExceedTheTotal`, which models the kernel's retransmissions.

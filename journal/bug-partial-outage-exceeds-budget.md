@@ -7,4 +7,7 @@ budget over 11 s; without the outage, 99.1%. 9608cf5 sent 101.2%. One run at 20 
 
 **Cause**, read from the code. `updateQueuedLocked` counts only unsent bytes against the slack. Retransmissions are charged after they have left.
 
+**Failed attempt.** Counting unacknowledged bytes against the slack gave 96.5% in one run of that case. It also limits the origin to one slack
+for each round trip: at 300 ms and without an outage, the peak fell from 98.6% of the budget to 46.8%.
+
 **Test.** `TestKnownIssueRetransmissionsExceedTheBudget`, which models the kernel's retransmission.
