@@ -138,3 +138,10 @@ Each median of 9541374 is within the range of 9608cf5. Its third run probably su
 |---|---|---|---|---|
 | 9608cf5 | 2.40, 2.38, 2.39 | 0.033, 0.033, 0.033 | 57.7, 55.1, 54.8 | 3, 6, 5 |
 | e9a6f30 | 2.38, 2.38, 2.39 | **0.035, 0.035, 0.035** | 56.3, 57.3, **63.0** | 4, 12, 99 |
+
+`lab-200` ran once more in the same way, against f396e1d9. Only these figures were kept. No run had a violation.
+
+| Run | Duration, s | CPU time of the machine, s | Wait for the host's CPU, s |
+|---|---|---|---|
+| 9608cf5 | 173, 177, 174 | 820, 767, 790 | 7, 20, 5 |
+| f396e1d9 | 173, 176, 172 | 741, **818**, 764 | 12, 32, 4 |

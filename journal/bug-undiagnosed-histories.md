@@ -1,0 +1,13 @@
+# Eight simulated histories fail (open)
+
+- **Found by** 13,200 new histories. None was diagnosed or tried on the real programs, so each may be a fault of the product or of its check.
+- **Expected failure.** `scripts/known_issues/failing_histories.py`
+
+| History | Symptom |
+|---|---|
+| Uneven 8401056 | A pair's balance reaches 4 after both members were wiped, and the audit does not count it as the protocol's exception |
+| Pack 8400893, Embargo 8400893 | A member loses 3-4 pieces in a restart, after changes of its group, corrections and a power loss |
+| Live 8400077 | Two viewers play one segment twice |
+| Live 8400165, Live 8300147 | Viewers count 62 of 63 segments, and 86 of 88 |
+| Embargo 8400076 | A member lacks one file of 82 bytes after choices of files and reorganizations |
+| NAT 8400036 | Five of 36 members do not finish, with 93% of a total spent |
