@@ -1,6 +1,7 @@
 # Eight simulated histories fail (open)
 
 - **Found by** 13,200 new histories. None was diagnosed or tried on the real programs, so each may be a fault of the product or of its check.
+- **Earlier build.** Each fails in both of two replays. All but Uneven 8401056 also fail on beb8ac8f.
 - **Expected failure.** `scripts/known_issues/failing_histories.py`
 
 | History | Symptom |
