@@ -1,0 +1,113 @@
+package changelog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"pollen/internal/platform/wait"
+)
+
+// A write with an unknown outcome is repeated up to maxCreateCount times in all, createRetryInterval apart.
+const (
+	maxCreateCount      = 5
+	createRetryInterval = 500 * time.Millisecond
+)
+
+// ErrConflict reports that another writer has created the entry first. Load the chain again, and repeat the command on it.
+var ErrConflict = errors.New("another writer has extended the change log")
+
+// Append signs draft, whose parent is the chain in storage, and stores it. After any error but
+// ErrUnknownOutcome, the entry is not in the log. After a snapshot it tries DeleteOldSnapshots.
+func Append(ctx context.Context, storage Storage, keys *Keys, draft *Draft) (*Chain, error) {
+	chain, err := draft.Sign(keys)
+	if err != nil {
+		return nil, err
+	}
+	if err := storeEntry(ctx, storage, chain, chain.getHeadEntry()); err != nil {
+		return nil, err
+	}
+	return chain, nil
+}
+
+// FastForward stores the entries by which longer continues stored, the chain in storage. It reports false, and
+// stores nothing, if longer lacks some of those or is of another branch: Draft.Merge then takes it in.
+func FastForward(ctx context.Context, storage Storage, stored, longer *Chain) (bool, error) {
+	sharedCount := longer.countSharedEntries(stored)
+	if first := longer.entries[0]; sharedCount == 0 {
+		isStart := stored == nil && first.Header.Position.Index == 0
+		if !isStart && (stored == nil || stored.getHeadEntry().checkSuccessor(first) != nil) {
+			return false, nil
+		}
+	}
+	for _, added := range longer.entries[sharedCount:] {
+		if err := storeEntry(ctx, storage, longer, added); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// storeEntry stores added, one of the entries of chain.
+func storeEntry(ctx context.Context, storage Storage, chain *Chain, added *entry) error {
+	if added.Snapshot != nil {
+		if err := createObject(ctx, storage, formatSnapshotName(added), chain.snapshot.encoded); err != nil {
+			//nolint:errorlint // Without its entry the snapshot has no effect, so the outcome is known.
+			return fmt.Errorf("store the snapshot of entry %v, so nothing was changed: %v", added.Header.Position, err)
+		}
+	}
+	err := createObject(ctx, storage, formatEntryName(added.Header.Position.Index), added.encoded)
+	if added.Snapshot != nil && err == nil {
+		_ = DeleteOldSnapshots(ctx, storage, chain) // The next snapshot repeats it.
+	} else if added.Snapshot != nil && errors.Is(err, ErrConflict) {
+		_ = storage.Delete(ctx, formatSnapshotName(added)) // So does it for this one.
+	}
+	if err != nil {
+		return fmt.Errorf("store entry %v: %w", added.Header.Position, err)
+	}
+	return nil
+}
+
+// createObject returns nil if name has data, and ErrConflict if it has other data. An absent name
+// does not resolve a write without an answer, which may still arrive, so that write is repeated until the name exists.
+func createObject(ctx context.Context, storage Storage, name string, data []byte) error {
+	isUnknown := false
+	for attemptCount := 1; ; attemptCount++ {
+		err := storage.Create(ctx, name, data)
+		if errors.Is(err, fs.ErrExist) {
+			var existing []byte
+			if existing, err = storage.Read(ctx, name, MaxSnapshotSize); err == nil && !bytes.Equal(existing, data) {
+				return ErrConflict
+			}
+		}
+		isUnknown = isUnknown || errors.Is(err, ErrUnknownOutcome)
+		if err == nil || !isUnknown {
+			return err
+		}
+		if attemptCount == maxCreateCount || !wait.Sleep(ctx, createRetryInterval) {
+			if errors.Is(err, ErrUnknownOutcome) {
+				return err
+			}
+			return fmt.Errorf("%w: %w", ErrUnknownOutcome, err)
+		}
+	}
+}
+
+// DeleteOldSnapshots deletes the snapshots that precede that of chain, which is in storage. Once it
+// has returned nil, storage has no personal data from before that snapshot.
+func DeleteOldSnapshots(ctx context.Context, storage Storage, chain *Chain) error {
+	names, err := storage.List(ctx, snapshotDirectory)
+	owner := chain.entries[0]
+	for _, name := range names {
+		if index, isSnapshot := parseSnapshotName(name); isSnapshot && index <= owner.Header.Position.Index && name != formatSnapshotName(owner) {
+			err = errors.Join(err, storage.Delete(ctx, name))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("delete the snapshots before entry %v: %w", owner.Header.Position, err)
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package changelog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// ErrUnknownOutcome reports a write that may have taken effect, or still may.
+var ErrUnknownOutcome = errors.New("the outcome of the write is unknown")
+
+// Storage holds immutable objects, named by slash-separated paths. Its methods are safe for
+// concurrent use, also by several processes, and each sees every write that has returned.
+type Storage interface {
+	// Create durably stores data if name is absent, and otherwise returns fs.ErrExist. After any
+	// other error but ErrUnknownOutcome, it has stored nothing.
+	Create(ctx context.Context, name string, data []byte) error
+	// Read returns fs.ErrNotExist if name is absent, and fails if it has more than sizeLimit bytes.
+	Read(ctx context.Context, name string, sizeLimit int64) ([]byte, error)
+	// List returns the sorted names, with their directory, of the objects directly in directory.
+	List(ctx context.Context, directory string) ([]string, error)
+	// Delete durably removes name, if it exists. Only snapshots are deleted.
+	Delete(ctx context.Context, name string) error
+}
+
+const (
+	snapshotDirectory = "snapshots"
+	// entriesPerDirectory stays below FAT's limit of names in a directory.
+	entriesPerDirectory = 10_000
+)
+
+func formatEntryName(index uint32) string {
+	return fmt.Sprintf("entries/%06d/%04d", index/entriesPerDirectory, index%entriesPerDirectory)
+}
+
+// formatSnapshotName includes the hash, because competing writers each store a snapshot before one of them creates the entry.
+func formatSnapshotName(owner *entry) string {
+	return fmt.Sprintf("%s/%010d-%x", snapshotDirectory, owner.Header.Position.Index, owner.Snapshot[:16])
+}
+
+// parseSnapshotName returns the index of the snapshot's entry.
+func parseSnapshotName(name string) (index uint32, isSnapshot bool) {
+	digits, _, hasHash := strings.Cut(strings.TrimPrefix(name, snapshotDirectory+"/"), "-")
+	parsed, err := strconv.ParseUint(digits, 10, 32)
+	return uint32(parsed), hasHash && err == nil
+}
