@@ -158,7 +158,7 @@ func (p *pack) applyDecryptionLog(log decryptionLog) error {
 	if err := p.syncFiles(sortUnique(files)); err != nil {
 		return err
 	}
-	return p.Remove(p.getStatePath(decryptionLogName))
+	return p.removeFile(p.getStatePath(decryptionLogName))
 }
 
 // decryptInPlace takes two buffers of the extent's length. It locks out piece I/O, which would read both forms.

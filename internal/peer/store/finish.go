@@ -117,14 +117,20 @@ func (p *pack) acquireFinalPaths(files []int) error {
 
 // finalizeVerifiedFiles renames the files that the last commit marked as owned to their final paths.
 func (p *pack) finalizeVerifiedFiles() error {
-	isRecordStale := false
+	isRecordStale, hasDuplicate := false, false
 	for index := range p.verified.Clone().All() {
+		hasDuplicate = hasDuplicate || p.files[index].getState() == stateDuplicate
 		if err := p.blockIfInaccessible(index, p.finalizeFile(index)); err != nil {
 			return err
 		}
 		if !p.files[index].isFinalized() {
 			p.record.owned.Clear(index)
 			isRecordStale = true
+		}
+	}
+	if hasDuplicate { // Its partial file has been deleted.
+		if err := p.SyncDirectory(p.partialDirectory); err != nil {
+			return err
 		}
 	}
 	if isRecordStale {

@@ -33,24 +33,28 @@ type inheritance struct {
 	delivered       *bitmap.Bitmap // by file index in previous
 }
 
+// followRenames gives each directory and file the rule of its predecessor, and removes that rule from the former path.
 func (i *inheritance) followRenames() {
-	paths := i.current.indexFoldedPaths()
-	moveRule := func(former, current string) {
-		if former == "" {
-			return
-		}
-		if paths[manifest.FoldPath(former)] != former {
-			delete(i.rules, former)
-		}
-		i.rules.setRule(current, i.oldRules.findRule(former))
-	}
+	type rename struct{ former, current string }
+	var renames []rename
 	for _, directory := range i.current.listDirectories() {
-		moveRule(i.directories[directory], directory)
+		former := i.directories[directory]
+		if oldIndex, isFile := i.previous.findFile(former); former != "" && (!isFile || !i.hasSuccessor[oldIndex]) {
+			renames = append(renames, rename{former, directory})
+		}
 	}
 	for index, file := range i.current.table.Files {
 		if oldIndex := i.predecessors[index]; oldIndex >= 0 {
-			moveRule(i.previous.table.Files[oldIndex].Path, file.Path)
+			renames = append(renames, rename{i.previous.table.Files[oldIndex].Path, file.Path})
 		}
+	}
+	for _, moved := range renames {
+		if moved.former != moved.current {
+			delete(i.rules, moved.former)
+		}
+	}
+	for _, moved := range renames {
+		i.rules.setRule(moved.current, i.oldRules.findRule(moved.former))
 	}
 }
 

@@ -41,14 +41,16 @@ func TestPreferencesFollowContents(t *testing.T) {
 		versions   []contents
 		absent     []string
 	}{
-		"renames reverse the order": {PreferRemove, "audio/German", []contents{{"audio/de": "de", "audio/en": "en"}}, []string{"audio/de"}},
-		"names are exchanged":       {PreferRemove, "audio/German", []contents{{"audio/English": "de", "audio/German": "en"}}, []string{"audio/English"}},
-		"kept file takes the name":  {PreferRemove, "audio/German", []contents{{"audio/German": "en"}}, nil},
-		"unrelated file is added":   {PreferRemove, "audio/German", []contents{{"audio/English": "en", "audio/French": "fr"}}, nil},
-		"former name is reused":     {PreferRemove, "film", []contents{{"old": "film"}, {"old": "film", "film": "new"}}, []string{"old"}},
-		"file is replaced":          {PreferRemove, "film", []contents{{"film": "new", "notes": "notes"}}, []string{"film"}},
-		"file returns renamed":      {PreferRemove, "film", []contents{{"notes": "notes"}, {"feature": "film", "notes": "notes"}}, []string{"feature"}},
-		"kept file enters":          {PreferRemove, "extras", []contents{{"extras/film": "film", "extras/interview": "interview"}}, []string{"extras/interview"}},
+		"renames reverse the order":                 {PreferRemove, "audio/German", []contents{{"audio/de": "de", "audio/en": "en"}}, []string{"audio/de"}},
+		"names are exchanged":                       {PreferRemove, "audio/German", []contents{{"audio/English": "de", "audio/German": "en"}}, []string{"audio/English"}},
+		"kept file takes the name":                  {PreferRemove, "audio/German", []contents{{"audio/German": "en"}}, nil},
+		"unrelated file is added":                   {PreferRemove, "audio/German", []contents{{"audio/English": "en", "audio/French": "fr"}}, nil},
+		"former name is reused":                     {PreferRemove, "film", []contents{{"old": "film"}, {"old": "film", "film": "new"}}, []string{"old"}},
+		"former name is reused in the same version": {PreferRemove, "film", []contents{{"old": "film", "film": "new"}}, []string{"old"}},
+		"directory takes the former name":           {PreferRemove, "film", []contents{{"old": "film", "film/notes": "new"}}, []string{"old"}},
+		"file is replaced":                          {PreferRemove, "film", []contents{{"film": "new", "notes": "notes"}}, []string{"film"}},
+		"file returns renamed":                      {PreferRemove, "film", []contents{{"notes": "notes"}, {"feature": "film", "notes": "notes"}}, []string{"feature"}},
+		"kept file enters":                          {PreferRemove, "extras", []contents{{"extras/film": "film", "extras/interview": "interview"}}, []string{"extras/interview"}},
 		"directory later gains a file": {
 			PreferRemove, "extras", []contents{{"new/bonus/talk": "interview"}, {"new/bonus/panel": "panel", "new/bonus/talk": "interview", "new/x": "x"}},
 			[]string{"new/bonus/panel", "new/bonus/talk"},

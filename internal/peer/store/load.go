@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -36,10 +37,8 @@ func (s *Store) loadInitialState() (err error) {
 	for _, stored := range append(slices.Clone(s.superseded), s.version) {
 		directories = append(directories, stored.getStatePath(recordFileName))
 	}
-	if err := location.syncParents(directories...); err != nil {
-		return err
-	}
-	if err := ignoreNotExist(location.Remove(s.version.getInactiveMarkerPath())); err != nil {
+	// A marker that returned after a power loss would let a takedown purge the pieces that arrive from now on.
+	if err := cmp.Or(location.removeFile(s.version.getInactiveMarkerPath()), location.syncParents(directories...)); err != nil {
 		return err
 	}
 	names, _ := location.ListDirectory(location.getOutputPath(s.config.PackName)) // none until it is created

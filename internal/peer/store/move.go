@@ -318,6 +318,8 @@ func (l location) removeEmptyDirectories() {
 	for _, name := range []string{incomingFileName, markerFileName, "."} {
 		_ = l.Remove(l.getReservedPath(name))
 	}
+	_ = l.syncParents(l.getReservedPath("."))
+	_ = l.syncParents(l.getReservedPath(markerFileName))
 }
 
 func (l location) getMoveFilePath() string { return filepath.Join(l.stateDirectory, moveFileName) }

@@ -109,10 +109,23 @@ func (p purge) deleteFiles() error {
 	}
 	for _, stored := range p.versions { // Without a table, any piece may be taken down.
 		if !slices.ContainsFunc(layouts, func(other *layout) bool { return other.version == stored }) {
-			err = errors.Join(err, stored.trimSpool(p.owed[stored]), stored.removeFiles(stored.partialDirectory, stored.listEntryPaths(stored.partialDirectory)))
+			err = errors.Join(err, p.releaseUnidentifiedPieces(stored), stored.removeFiles(stored.partialDirectory, stored.listEntryPaths(stored.partialDirectory)))
 		}
 	}
 	return errors.Join(err, pack.findOutput())
+}
+
+// releaseUnidentifiedPieces durably reduces the spool of a version without a file table to the table's and the owed pieces.
+func (p purge) releaseUnidentifiedPieces(v *version) error {
+	err := v.useSpool(func(opened *spool) error {
+		for _, piece := range subtractPieces(opened.held, p.owed[v]) {
+			if piece >= v.header.TablePieceCount() && v == p.versions[len(p.versions)-1] && v.isInactive() { // No other is opened again.
+				p.traceRemoval(v, piece)
+			}
+		}
+		return nil
+	})
+	return errors.Join(err, v.trimSpool(p.owed[v]))
 }
 
 // releasePieces durably withdraws the pieces of files, except the shared and owed ones. It spools

@@ -43,6 +43,11 @@ func (l location) removeFiles(directory string, paths []string) (err error) {
 	return errors.Join(err, ignoreNotExist(l.SyncDirectory(directory)))
 }
 
+// removeFile is removeFiles for one path.
+func (l location) removeFile(path string) error {
+	return l.removeFiles(filepath.Dir(path), []string{path})
+}
+
 func collectRetainedFiles(versions []*version) (paths []string) {
 	for _, stored := range versions {
 		paths = append(paths, stored.listRetainedFiles()...)
@@ -90,7 +95,7 @@ func (l location) removeUntilFree(requiredBytes int64, listFiles func() []string
 		return err
 	}
 	for _, path := range listFiles() {
-		if err := l.Remove(path); ignoreNotExist(err) != nil && !disk.IsInaccessible(err) {
+		if err := l.removeFile(path); ignoreNotExist(err) != nil && !disk.IsInaccessible(err) {
 			return err
 		}
 		if err := l.checkFreeSpace(requiredBytes); !errors.Is(err, ErrNoSpace) {

@@ -100,7 +100,7 @@ func (s *Store) deletePieces(pieces, files, unwritable []int) error {
 	if err := errors.Join(s.pack.commitRemoval(unwritable), s.pack.compactSpool()); err != nil {
 		return err
 	}
-	return s.version.Remove(s.version.getStatePath(trimmingMarkerName))
+	return s.version.removeFile(s.version.getStatePath(trimmingMarkerName))
 }
 
 // releaseRemovedFiles durably moves the removed files to their partial paths, if they are as

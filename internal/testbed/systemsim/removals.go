@@ -7,6 +7,7 @@ import (
 
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/trace"
+	"pollen/internal/testbed/audit"
 )
 
 // checkRemovals requires that each piece which m reports as removed overlaps a file that it
@@ -18,6 +19,9 @@ func (m *member) checkRemovals() {
 				return
 			}
 			instant := time.Unix(0, event.Time)
+			if m.isPurgedWithoutTable(source, instant) {
+				return
+			}
 			for extent := range source.Table().Extents(source.Header(), int(event.Piece)) {
 				name := path.Join(source.packName, source.Table().Files[extent.FileIndex].Path)
 				if m.mayRemoveFile(name, m.swarm.versions[index][name], instant) {
@@ -28,6 +32,28 @@ func (m *member) checkRemovals() {
 				m.name, instant.Sub(m.swarm.start), event.Piece, index+1)
 		})
 	}
+}
+
+// isPurgedWithoutTable reports whether a takedown had to delete the spool of source at instant, because m could not
+// map its pieces to files and will get no more: it lacked a table piece, and had not opened source since it left the group.
+func (m *member) isPurgedWithoutTable(source publication, instant time.Time) bool {
+	header, tablePieces := source.Header(), map[uint64]bool{}
+	var openTime time.Time
+	m.visitEvents(func(event trace.Event) {
+		if event.Content != header.ContentID() || event.Time > instant.UnixNano() {
+			return
+		}
+		if event.Kind == trace.StoreOpened {
+			openTime = time.Unix(0, event.Time)
+		} else if event.Kind == trace.PieceHeld && int(event.Piece) < header.TablePieceCount() {
+			tablePieces[event.Piece] = true
+		}
+	})
+	hasLeftGroup := slices.ContainsFunc(m.juryAbsences, func(absence audit.GroupAbsence) bool {
+		hasReopened := !absence.End.IsZero() && !openTime.Before(absence.End)
+		return absence.Pack == source.packName && absence.Start.Before(instant) && !hasReopened
+	})
+	return hasLeftGroup && len(m.swarm.takedowns) > 0 && len(tablePieces) < header.TablePieceCount()
 }
 
 func (m *member) mayRemoveFile(name string, data []byte, instant time.Time) bool {
