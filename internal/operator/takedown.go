@@ -164,6 +164,8 @@ func (d *Directory) updateTakedowns(change func(next *catalog.Catalog) error) er
 		if err := d.replanTakedowns(authority, next, time.Now()); err != nil {
 			return err
 		}
+		histories, _, _ := d.loadFileHistories(authority, next) // The sizes of a damaged version are unknown.
+		recordTakedownSizes(next.Takedowns, histories)
 		return d.writeCatalog(authority, *next)
 	})
 }

@@ -65,6 +65,7 @@ func (d *Directory) replanTakedowns(authority *identity.Authority, next *catalog
 		next.Takedowns[index].OmitsLaterFiles = takedown.OmitsLaterFiles && len(lostVersions) > 0
 		next.Takedowns[index].Digests = filterDigests(digests, func(digest manifest.Digest) bool { return isNeeded[digest] })
 	}
+	recordTakedownSizes(next.Takedowns, histories)
 	return checkTakedownLimits(next.Takedowns)
 }
 

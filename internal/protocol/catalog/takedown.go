@@ -45,6 +45,9 @@ type Takedown struct {
 	// It did so at RepetitionTime, in Unix seconds, which is zero if none has.
 	RepetitionID   uint32 `cbor:"11,keyasint,omitempty"`
 	RepetitionTime int64  `cbor:"12,keyasint,omitempty"`
+	// Sizes has the size in bytes of each of Digests, so that a member finds copies without a file table.
+	// With another length than Digests the sizes are unknown, and a member hashes files of every size.
+	Sizes []int64 `cbor:"80,keyasint,omitempty"`
 }
 
 // CountFiles omits the digest 0, which keeps a takedown without files from being a cancelled one.
@@ -79,6 +82,20 @@ func FindDueTakedowns(takedowns []Takedown, now time.Time) (mask uint64, digests
 	}
 	slices.Sort(digests)
 	return mask, digests
+}
+
+// FindDueSizes returns the distinct ascending sizes of the files of the due takedowns, or nil if any is unknown.
+func FindDueSizes(takedowns []Takedown, now time.Time) (sizes []int64) {
+	for _, takedown := range takedowns {
+		if !takedown.IsDue(now) {
+			continue
+		}
+		if len(takedown.Sizes) != len(takedown.Digests) {
+			return nil
+		}
+		sizes = append(sizes, takedown.Sizes...)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(sizes)))
 }
 
 // FindCoveringMask returns a bit for each takedown that is due at now and has one of digests, or zero if a digest is in none.
