@@ -13,6 +13,6 @@
 | Embargo 8400076 | A member lacks one file of 82 bytes after choices of files and reorganizations |
 | NAT 8400036 | Five of 36 members do not finish, with 93% of a total spent |
 
-In Uneven 8401056, one member learns of its loss 0.3 s after a handshake with the other, which already knew of its own. That session ends, but their next one trades.
+Uneven 8401056 is [fixed](bug-stale-mark-cleared-too-early.md).
 
 The cluster load on the real programs (seed 74004) also showed a count that is too high: each of 13 viewers counted one segment more than the broadcaster had published. It has no expected failure.

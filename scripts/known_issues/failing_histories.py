@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 import harness
 
 HISTORIES = [
-    ("Uneven", 8401056, "pair_bound"),
     ("Pack", 8400893, "integrity"),
     ("Embargo", 8400893, "integrity"),
     ("Live", 8400077, "live_order"),

@@ -93,9 +93,10 @@ type Account struct {
 	// side has lost the piece of an unacknowledged upload.
 	abandoned bool
 
-	// What the two ledgers stated in the last session: this one's count of losses,
-	// and the partner's position with its tag.
-	lossCount       uint32
+	// lossCount is this ledger's count of losses when the partner last agreed and delivered a piece in one
+	// session. Nothing less brings a stale record up to date: a partner can detect its own loss at any earlier step.
+	lossCount uint32
+	// The position that the partner stated in the last session, with its tag.
 	partnerPosition wire.LedgerPosition
 	partnerTag      uint64
 	// stale is set during Open if the record may lack swaps. It is not stored.

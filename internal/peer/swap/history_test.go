@@ -8,28 +8,31 @@ import (
 )
 
 // The partner has lost its ledger too, and learns of that only after the first session.
-func TestRecordStaysStaleUntilASwapIsAgreed(t *testing.T) {
-	for isAnswered, expected := range map[bool]error{false: ErrHistoryLost, true: nil} {
-		afterLoss := wire.LedgerHistory{LossCount: 1}
-		session, err := Open(Statement{History: afterLoss}, Statement{})
-		if err == nil && isAnswered {
-			_, _, err = session.HandleRequest(&wire.Request{Sequence: 1, Piece: 2})
-		}
+func TestRecordStaysStaleUntilThePartnerDeliversAPiece(t *testing.T) {
+	afterLoss := wire.LedgerHistory{LossCount: 1}
+	wiped, wipedErr := Open(Statement{History: afterLoss}, Statement{})
+	partner, partnerErr := Open(Statement{}, Statement{History: afterLoss})
+	if err := errors.Join(wipedErr, partnerErr); err != nil {
+		t.Fatal(err)
+	}
+	checkRecord := func(step string, record []byte, expected error) {
+		t.Helper()
+		stored, err := DecodeAccount(record)
 		if err != nil {
 			t.Fatal(err)
 		}
-		session.RequestPiece(Swap{PieceSize: wire.BlockSize, DownloadPiece: 1})
-		checkpoint, _ := session.TakeCheckpoint()
-		for name, record := range map[string][]byte{"checkpoint": checkpoint.Record, "final record": session.Encode()} {
-			stored, err := DecodeAccount(record)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if _, err := Open(Statement{Account: stored, History: afterLoss}, Statement{History: afterLoss}); !errors.Is(err, expected) {
-				t.Errorf("%s, isAnswered %t: actual error %v, expected %v", name, isAnswered, err, expected)
-			}
+		if _, err := Open(Statement{Account: stored, History: afterLoss}, Statement{History: afterLoss}); !errors.Is(err, expected) {
+			t.Errorf("%s: actual error %v, expected %v", step, err, expected)
 		}
 	}
+	checkRecord("handshake", wiped.Encode(), ErrHistoryLost)
+	checkpoint, _ := agreeSwaps(t, wiped, partner, 1)
+	checkRecord("checkpoint of the agreement", checkpoint, ErrHistoryLost)
+	checkRecord("confirmed agreement", wiped.Encode(), ErrHistoryLost)
+	finishSwaps(t, wiped, partner)
+	checkRecord("delivery", wiped.Encode(), nil)
+	wiped.QueueClose()
+	checkRecord("checkpoint after the delivery", deliverControl(t, wiped, partner), nil)
 }
 
 func TestWipedMemberMaySendFirstAfterOneOpenSwap(t *testing.T) {

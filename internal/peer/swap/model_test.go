@@ -25,7 +25,9 @@ type modelPeer struct {
 	ledger  *modelLedger
 	backups []*modelLedger
 	run     uint64
-	inbox   []wire.Message
+	// hasUndetectedLoss is set from a loss until detectLoss.
+	hasUndetectedLoss bool
+	inbox             []wire.Message
 
 	given, taken map[wire.PieceID]bool
 	lostUpTo     wire.PieceID // this piece and all earlier ones cannot be read
@@ -69,12 +71,24 @@ func (p *modelPeer) syncRecord(record []byte) {
 
 // restartWith starts a new process on ledger. If isDetected, a coordinator knows the previous process's last position.
 func (p *modelPeer) restartWith(ledger modelLedger, isDetected bool) {
-	if isDetected && ledger.history.Lacks(p.ledger.history.LastPosition()) {
-		ledger.history.LossCount++
-	}
+	isLoss := ledger.history.Lacks(p.ledger.history.LastPosition())
+	p.hasUndetectedLoss = p.hasUndetectedLoss || isLoss
 	p.ledger = &ledger
 	p.run++
-	p.syncRecord(ledger.record)
+	if isDetected && isLoss {
+		p.detectLoss()
+	} else {
+		p.syncRecord(ledger.record)
+	}
+}
+
+// detectLoss durably counts the losses that were undetected so far.
+func (p *modelPeer) detectLoss() {
+	if p.hasUndetectedLoss {
+		p.syncRecord(p.ledger.record)
+		p.ledger.history.LossCount++
+		p.hasUndetectedLoss = false
+	}
 }
 
 func (l *modelLedger) decodeStatement(t *testing.T) Statement {

@@ -38,7 +38,7 @@ func Open(ownStatement, partnerStatement Statement) (*Session, error) {
 		own, partner = own.writeOff(&partner), partner.writeOff(&own)
 	}
 	session := &Session{
-		Account: own, partnerCredit: partner.availableCredit(), statedLossCount: ownStatement.Account.lossCount,
+		Account: own, partnerCredit: partner.availableCredit(), ledgerLossCount: ownStatement.History.LossCount,
 		confirmed: ownStatement.Account.agreed, partnerConfirmed: partnerStatement.Account.agreed,
 		sent: own.acknowledged, resumed: own.agreed, dirty: !own.Settled(),
 		partnerDueBytes: partner.sumDueDonationBytes(),

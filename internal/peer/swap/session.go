@@ -34,7 +34,7 @@ type Session struct {
 
 	partnerCredit   int64  // the partner's availableCredit when the session opened
 	partnerDueBytes int64  // the partner's sumDueDonationBytes at that time
-	statedLossCount uint32 // the lossCount of the record before this session
+	ledgerLossCount uint32 // the LossCount that this side stated
 
 	hasDiscardedSwaps, isProvisional bool // see AwaitConfirmation
 	closeQueued, closeReceived       bool
@@ -174,19 +174,6 @@ func (s *Session) handleAcknowledgement(sequence uint64) error {
 // BanPartner records that the partner sent invalid data.
 func (s *Session) BanPartner() { s.banned, s.isProvisional = true, false }
 
-// Encode returns the record to store when the session ends.
-func (s *Session) Encode() []byte { return s.getStoredAccount().Encode() }
-
-// getStoredAccount returns a copy of the account for the ledger. A stale record stays so
-// until a swap is agreed, because the partner may yet learn of a loss.
-func (s *Session) getStoredAccount() *Account {
-	account := s.Account
-	if s.agreed == s.resumed {
-		account.lossCount = s.statedLossCount
-	}
-	return &account
-}
-
 // Checkpoint is a session's output that waits for a ledger sync.
 type Checkpoint struct {
 	// Record must be durable before CommitCheckpoint. It is nil if the ledger already has
@@ -205,7 +192,7 @@ func (s *Session) TakeCheckpoint() (Checkpoint, bool) {
 	checkpoint := Checkpoint{messages: s.uncommitted, agreed: s.agreed}
 	if s.dirty {
 		// Any agreed transfer may start before the next record is written.
-		worstCase := s.getStoredAccount()
+		worstCase := s.Account
 		worstCase.started = s.agreed
 		checkpoint.Record = worstCase.Encode()
 	}

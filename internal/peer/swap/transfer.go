@@ -95,6 +95,9 @@ func (s *Session) MarkReceived(length int, lastOfPiece bool) {
 	s.receiveOffset += length
 	if lastOfPiece {
 		s.received++
+		if s.received > s.resumed {
+			s.lossCount = s.ledgerLossCount
+		}
 		// A receipt normally reaches the ledger with the next request. A resumed
 		// backlog prevents requests, so every further crash would repeat all of it.
 		s.dirty = s.dirty || s.received <= s.resumed
