@@ -22,7 +22,7 @@ type Draft struct {
 	IsSnapshot bool
 
 	parent    *Chain
-	merged    []*Chain
+	mergedIDs []ID
 	delegates []ed25519.PublicKey
 }
 
@@ -48,14 +48,23 @@ func (d *Draft) Merge(branch *Chain) {
 	if d.parent.Includes(branch) {
 		return
 	}
-	if delegates := branch.Head().Delegates; len(d.merged) == 0 && branch.Includes(d.parent) {
+	if delegates := branch.Head().Delegates; len(d.mergedIDs) == 0 && branch.Includes(d.parent) {
 		d.delegates = delegates
 	} else {
 		d.delegates = slices.DeleteFunc(slices.Clone(d.delegates), func(key ed25519.PublicKey) bool { return !containsKey(delegates, key) })
 	}
-	d.IsSnapshot, d.merged = true, append(d.merged, branch)
-	d.StartEpoch(branch.Head().Position.Epoch + 1)
+	d.mergedIDs = branch.appendIDs(d.mergedIDs)
+	d.Include(Stamp{branch.Head().Position, branch.Head().ID})
 }
+
+// Include is Merge for a branch of which only a document with stamp is left.
+func (d *Draft) Include(stamp Stamp) {
+	d.IsSnapshot, d.mergedIDs = true, append(d.mergedIDs, stamp.ID)
+	d.StartEpoch(stamp.Position.Epoch + 1)
+}
+
+// Stamp returns the name of d. Call it after StartEpoch, Merge, Include and SetDelegates.
+func (d *Draft) Stamp() Stamp { return Stamp{d.Position, d.ID} }
 
 // SetDelegates replaces the keys that may sign changes. A removal starts an epoch, so that no branch of the removed key can be higher.
 func (d *Draft) SetDelegates(keys []ed25519.PublicKey) {
@@ -67,7 +76,7 @@ func (d *Draft) SetDelegates(keys []ed25519.PublicKey) {
 
 // Sign returns the parent followed by d, and stores nothing.
 func (d *Draft) Sign(keys *Keys) (*Chain, error) {
-	if !d.IsSnapshot && (d.parent == nil || len(d.merged) > 0) {
+	if !d.IsSnapshot && (d.parent == nil || len(d.mergedIDs) > 0) {
 		return nil, errors.New("the first entry of a log and a merge must be snapshots")
 	}
 	if d.Position.Epoch == math.MaxUint32 {
@@ -114,10 +123,7 @@ func (d *Draft) encodeSnapshot(keys *Keys) (encoded []byte, err error) {
 	if body.Sealed, err = keys.sealPayload(d.Payload, body.Salt, d.ID); err != nil {
 		return nil, err
 	}
-	ids := d.parent.appendIDs(nil)
-	for _, branch := range d.merged {
-		ids = branch.appendIDs(ids)
-	}
+	ids := d.parent.appendIDs(slices.Clone(d.mergedIDs))
 	slices.Sort(ids)
 	for _, id := range slices.Compact(ids) {
 		body.Ancestors = binary.BigEndian.AppendUint64(body.Ancestors, uint64(id))

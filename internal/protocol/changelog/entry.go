@@ -52,13 +52,19 @@ type Position struct {
 	Index uint32 `cbor:"2,keyasint"`
 }
 
-// Sequence returns a number with the order of (epoch, index). It is above every Unix time in seconds before 2106.
+// Sequence returns a number with the order of (epoch, index).
 func (p Position) Sequence() uint64 { return uint64(p.Epoch)<<32 | uint64(p.Index) }
 
 func (p Position) String() string { return fmt.Sprintf("%d.%d", p.Epoch, p.Index) }
 
 // ID identifies an entry across branches. It is random, so a payload can name its own entry.
 type ID uint64
+
+// Stamp names an entry, in a document that the entry carries.
+type Stamp struct {
+	Position Position `cbor:"1,keyasint"`
+	ID       ID       `cbor:"2,keyasint"`
+}
 
 // Hash is the SHA-256 of an encoded entry or snapshot.
 type Hash [sha256.Size]byte
