@@ -6,4 +6,5 @@
 - **Fix.** A list that names `pollen_invitation` in its first 64 KiB may have 1 GiB and two columns more. After a recovery, the real program read its 605 MB for 1,999,999 members with 1.9 GB of memory, and printed the same file.
 - **Limit.** For 2,000,000 members and a list of 256 MiB, that fits 170 bytes of coordinator addresses in each invitation.
 - **Tests.** `TestOnlyAMailMergeMayExceedTheLimitsOfAMemberList`, `TestMailMergeLimitAdmitsEveryMember`
-- **Open.** The limit of 20 million cells still counts the columns that `invite` adds, so it refused its own CSV of 200,000 rows and 100 columns. A model that tested this fix found that. It has no expected failure.
+- **A second fault.** The limit on rows times columns still counted the added columns, so `invite` refused its own CSV of 200,000 rows and 100 columns. It is now
+  checked after their removal. The separators that fill a row up, and a line that the invitation takes past 64 KiB, have room too: `TestMailMergeOfAListAtTheLimitsCanBeRead`.

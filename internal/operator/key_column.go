@@ -3,7 +3,9 @@ package operator
 import (
 	"errors"
 	"fmt"
-	"strings"
+	"maps"
+	"regexp"
+	"slices"
 
 	"pollen/internal/protocol/catalog"
 )
@@ -11,27 +13,30 @@ import (
 // ErrOtherKeyColumn reports a list whose new rows may be members that were invited by another column.
 var ErrOtherKeyColumn = errors.New("nobody was invited, because earlier lists seem to have had another key column")
 
-// checkKeyColumn returns an error that wraps ErrOtherKeyColumn if inviting list could give
-// a known person, even a revoked one, a second invitation.
+// checkKeyColumn returns an error if inviting list could give an invitation to a row that is no
+// person, or a second one to a known person, even a revoked one.
 func checkKeyColumn(current *catalog.Catalog, roster Roster, list *MemberList) error {
 	known := newMemberIndex(current, roster)
-	if len(known.byLabel) == 0 { // The roster of an interrupted command has members that were never issued.
-		return nil
-	}
-	isAddress := func(label string) bool { return strings.Contains(label, "@") }
-	hasKind := make(map[bool]bool)
-	for label := range known.byLabel {
-		hasKind[isAddress(label)] = true
-	}
+	earlierKeys := slices.Sorted(maps.Keys(known.byLabel))
 	// A member that has a row of its own is not also the person in a new row.
 	var newRows []int
-	for index, label := range list.Labels() {
-		if key := NormalizeLabel(label); known.byLabel[key] == nil {
+	keys := list.Labels()
+	for index, label := range keys {
+		if keys[index] = NormalizeLabel(label); known.byLabel[keys[index]] == nil {
 			newRows = append(newRows, index)
 		} else {
-			delete(known.byLabel, key)
+			delete(known.byLabel, keys[index])
 		}
 	}
+	for _, index := range newRows {
+		if list.mayBeFooter(keys, index) {
+			return fmt.Errorf("nobody was invited, because %s seems to be a total or a footer; delete the row, or add --new-people if it is a member", list.describeKey(index))
+		}
+	}
+	if len(newRows) == 0 || len(earlierKeys) == 0 { // The roster of an interrupted command has members that were never issued.
+		return nil
+	}
+	earlier := newKeyIndex(earlierKeys, func(key string) bool { return known.byLabel[key] == nil })
 	for _, index := range newRows {
 		for column, cell := range list.rows[index] {
 			if members := known.findByLabel(cell); members != nil {
@@ -39,10 +44,42 @@ func checkKeyColumn(current *catalog.Catalog, roster Roster, list *MemberList) e
 					ErrOtherKeyColumn, list.path, list.lines[index], list.header[list.keyColumn], list.header[column], roster.DescribeMember(members[0]))
 			}
 		}
-		if label := list.rows[index][list.keyColumn]; !hasKind[isAddress(label)] {
-			return fmt.Errorf("%w: of %q at %s:%d and the earlier keys, one is an email address and the other is not",
-				ErrOtherKeyColumn, label, list.path, list.lines[index])
+		if !earlier.hasKind(keys[index]) {
+			return fmt.Errorf("%w: of %s and the earlier keys, one is an email address and the other is not", ErrOtherKeyColumn, list.describeKey(index))
+		}
+		if original := earlier.findOriginal(keys[index]); original != "" {
+			return fmt.Errorf("nobody was invited, because %s may be an earlier key, such as %q, that a spreadsheet has reformatted; "+
+				"open the original list with column %q as text, or add --new-people if nobody in the new rows was invited before",
+				list.describeKey(index), original, list.header[list.keyColumn])
 		}
 	}
 	return nil
+}
+
+func (l *MemberList) describeKey(index int) string {
+	return fmt.Sprintf("%q at %s:%d", l.rows[index][l.keyColumn], l.path, l.lines[index])
+}
+
+// maxFooterRowCount is the number of last rows whose keys' formats may be those of a footer.
+const maxFooterRowCount = 3
+
+var totalKey = regexp.MustCompile(`(^| )(sub)?totals?($|[ :])`)
+
+// mayBeFooter reports whether the row at index names a total, or is the last one and unlike the
+// others. keys has the normalized key of each row.
+func (l *MemberList) mayBeFooter(keys []string, index int) bool {
+	if isAddressKey(keys[index]) {
+		return false
+	}
+	if totalKey.MatchString(keys[index]) {
+		return true
+	}
+	const minBodyRowCount = 2
+	if index != len(keys)-1 || index < minBodyRowCount {
+		return false
+	}
+	bodyRowCount, format := max(len(keys)-maxFooterRowCount, minBodyRowCount), getKeyFormat(keys[index])
+	hasSameFormat := func(key string) bool { return getKeyFormat(key) == format }
+	hasOnlyKey := func(row []string) bool { return countFilledCells(row) == 1 }
+	return !slices.ContainsFunc(keys[:bodyRowCount], hasSameFormat) || slices.IndexFunc(l.rows, hasOnlyKey) == index
 }

@@ -61,10 +61,10 @@ func LoadMemberList(path, keyColumn string) (*MemberList, error) {
 	if len(list.rows) == 0 {
 		return nil, fmt.Errorf("%s has no rows below its header", path)
 	}
+	list.removeGeneratedColumns()
 	if len(list.rows)*(len(list.header)-1) > maxSeparatorCount { // A mail merge fills every row up.
 		return nil, newCellLimitError(path)
 	}
-	list.removeGeneratedColumns()
 	return list, nil
 }
 

@@ -18,8 +18,10 @@ const (
 	maxLineCount      = MaxMemberCount + maxTitleRowCount + 1 // and as many empty ones
 	maxSeparatorCount = 20_000_000
 	// A mail merge has two more cells in each row. 1 GiB fits those of MaxMemberCount invitations with 170 bytes of coordinator addresses.
-	maxMailMergeSize           = maxMemberListSize + 1<<30
-	maxMailMergeSeparatorCount = maxSeparatorCount + 2*maxLineCount
+	maxMailMergeSize = maxMemberListSize + 1<<30
+	// It also fills every row up with separators, beside the quoted ones, and escapes formulas.
+	maxMailMergeSeparatorCount = 2*maxSeparatorCount + 2*maxLineCount
+	maxMailMergeLineSize       = 4 * maxLineSize
 )
 
 // listSeparators are the characters that may separate cells.
@@ -33,16 +35,16 @@ func readListText(path string) ([]byte, error) {
 	}
 	defer file.Close()
 	reader := bufio.NewReaderSize(file, maxLineSize)
-	sizeLimit, separatorLimit := int64(maxMemberListSize), maxSeparatorCount
+	sizeLimit, lineLimit, separatorLimit := int64(maxMemberListSize), maxLineSize, maxSeparatorCount
 	if isMailMerge(reader) {
-		sizeLimit, separatorLimit = maxMailMergeSize, maxMailMergeSeparatorCount
+		sizeLimit, lineLimit, separatorLimit = maxMailMergeSize, maxMailMergeLineSize, maxMailMergeSeparatorCount
 	}
 	text, err := config.ReadText(reader, sizeLimit)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	text = normalizeLineEndings(text)
-	return text, validateText(path, text, separatorLimit)
+	return text, validateText(path, text, lineLimit, separatorLimit)
 }
 
 // isMailMerge looks for invitationColumn without consuming input. Reading the whole text repeats any error.
@@ -66,7 +68,7 @@ func normalizeLineEndings(text []byte) []byte {
 	return normalized
 }
 
-func validateText(path string, text []byte, separatorLimit int) error {
+func validateText(path string, text []byte, lineLimit, separatorLimit int) error {
 	var lineNumber, lineCount int
 	for line := range bytes.Lines(text) {
 		lineNumber++
@@ -76,8 +78,8 @@ func validateText(path string, text []byte, separatorLimit int) error {
 		switch {
 		case !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0:
 			return fmt.Errorf(`%s:%d: not UTF-8 text; save the spreadsheet as "CSV UTF-8"`, path, lineNumber)
-		case len(line) > maxLineSize:
-			return fmt.Errorf("%s:%d: the line exceeds the limit of %d bytes", path, lineNumber, maxLineSize)
+		case len(line) > lineLimit:
+			return fmt.Errorf("%s:%d: the line exceeds the limit of %d bytes", path, lineNumber, lineLimit)
 		case lineCount > maxLineCount || lineNumber-lineCount > maxLineCount:
 			return fmt.Errorf("%s exceeds the limit of %d lines", path, MaxMemberCount)
 		}
