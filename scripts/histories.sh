@@ -36,16 +36,27 @@ add_edit "$go_source/runtime/rand.go" \
 	's/^var readRandomFailed bool/&; var bubbleState uint64/'
 add_edit "$go_source/runtime/select.go" 's/cheaprandn(/randn(/'
 add_edit "$go_source/runtime/time.go" 's/t.rand = cheaprand()/t.rand = rand32()/'
-# No preemption and no mutex handoff by real time.
-add_edit "$go_source/runtime/proc.go" 's/^func retake(now int64) uint32 {/& return 0;/'
+# No preemption and no mutex handoff by real time. The global run queue waits until the local one is empty,
+# because the tick that normally polls it also counts goroutines outside the bubble.
+add_edit "$go_source/runtime/proc.go" 's/^func retake(now int64) uint32 {/& return 0;/' 's/pp.schedtick%61 == 0/false/'
 add_edit "$go_source/internal/sync/mutex.go" 's/starvationThresholdNs = 1e6/starvationThresholdNs = 1e18/'
 # The clock advances while a goroutine waits for a mutex, so that syncs can take time.
 add_edit "$go_source/runtime/runtime2.go" \
 	's/^var isIdleInSynctest = .*{/& waitReasonSyncMutexLock: true, waitReasonSyncRWMutexLock: true, waitReasonSyncRWMutexRLock: true,/'
+# A map's order must not depend on addresses, which vary between runs. All keys that are addresses
+# therefore collide, which limits their map to seven eighths of one table: 28,672 entries.
+maps_source=$go_source/internal/runtime/maps
+readonly replace_hasher='s/\([a-z.]*typ\)\.Hasher(/hashWithoutAddress(\1, /'
+for name in map runtime runtime_fast64; do
+	add_edit "$maps_source/$name.go" "$replace_hasher"
+done
+add_edit "$maps_source/table.go" "$replace_hasher" 's/^const maxTableCapacity = 1024/const maxTableCapacity = 32768/' \
+	'$a func hashWithoutAddress(typ *abi.MapType, key unsafe.Pointer, seed uintptr) uintptr { switch typ.Key.Kind() { case abi.Pointer, abi.Chan, abi.Interface: return 0 }; return typ.Hasher(key, seed) }'
 add_edit "$PWD/internal/testbed/systemsim/machine.go" 's/isRuntimeSeeded = false/isRuntimeSeeded = true/'
 
 (IFS=, && echo "{\"Replace\": {${replacements[*]}}}") >"$scratch_directory/overlay.json"
 go test -c -vet=off -overlay "$scratch_directory/overlay.json" -o bin/histories ./internal/testbed/systemsim
+report=$(GOMAXPROCS=1 GOGC=off bin/histories -test.run ^TestSeededRuntime) || { echo "$report" >&2 && exit 1; }
 
 # One process for each seed, on one core and without garbage collection below the memory limit.
 seq -f %.0f "$first_seed" "$last_seed" | GOMAXPROCS=1 GOGC=off GOMEMLIMIT=2GiB \
