@@ -27,6 +27,7 @@ const (
 	typeLedgerPosition
 	typeDeviceRecord
 	typeDevicePage
+	typeReceipts
 	typeUptimeRequest
 	typeUptime
 )
@@ -49,7 +50,7 @@ const (
 
 	maxDocumentBytes = 64 << 10
 	maxContactBytes  = 128
-	maxReportBytes   = 602 + (24+174)*maxOtherPackCount
+	maxReportBytes   = 602 + (24+174)*maxOtherPackCount + maxReportPeriodCount*maxPeriodBytes
 	maxDeviceBytes   = 96
 )
 
@@ -226,6 +227,11 @@ type StatusBatch struct {
 	Rows []StatusRow `cbor:"1,keyasint,omitempty"`
 	// UptimeMilli is a reading of the sender's monotonic clock, or 0 if unknown.
 	UptimeMilli int64 `cbor:"2,keyasint,omitempty"`
+	// Time is the sender's clock in Unix seconds. No later row has a receipt of the sender from before it.
+	Time int64 `cbor:"40,keyasint,omitempty"`
+	// IsFirst marks the first batch of a link or a process, and IsPartial one that further batches of the same Time follow.
+	IsFirst   bool `cbor:"41,keyasint,omitempty"`
+	IsPartial bool `cbor:"42,keyasint,omitempty"`
 }
 
 // UptimeRequest asks the sender of a Report or StatusBatch that seems delayed for an Uptime.

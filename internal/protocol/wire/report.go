@@ -52,11 +52,13 @@ const (
 	StallStorageUnavailable
 	// StallNameConflict means that a file of the member has a path of the pack.
 	StallNameConflict
+	// StallOutdatedProgram means that the member has paused because its program is older than the operator requires.
+	StallOutdatedProgram
 )
 
 // String returns the cause as a short lower-case phrase, empty for StallNone.
 func (c StallCause) String() string {
-	return lookUpName(c, "", "no partners", "waiting for origin", "paused by user", "disk full", "storage unavailable", "own file in the way")
+	return lookUpName(c, "", "no partners", "waiting for origin", "paused by user", "disk full", "storage unavailable", "own file in the way", "outdated program")
 }
 
 // IsStorageFault reports whether the cause lies in the member's disk or files.
@@ -130,6 +132,10 @@ type Report struct {
 	ClockStepTotal int64 `cbor:"33,keyasint,omitempty"`
 	// LocationID identifies the member's state and output directories while they stay mounted, or is 0. No copy or disk image shares it.
 	LocationID uint64 `cbor:"34,keyasint,omitempty"`
+	// Periods has the last periods of each pack. Those of one pack are consecutive and in order.
+	Periods []Period `cbor:"40,keyasint,omitempty"`
+	// HasExited is set by a coordinator in a StatusRow if the member's process has closed the session, which had not timed out.
+	HasExited bool `cbor:"41,keyasint,omitempty"`
 }
 
 // UnknownAge marks the empty report of a member of which a coordinator knows only that it has joined.
@@ -199,6 +205,9 @@ func (r *Report) Validate() error {
 	if r.Progress > FullProgress || len(r.OtherPacks) > maxOtherPackCount || len(r.Details) > 1+maxOtherPackCount || slices.ContainsFunc(r.OtherPacks, isOutOfRange) ||
 		min(r.UploadRate, r.DownloadRate, r.SwapRate, int64(r.Age), r.UptimeMilli) < 0 || len(r.OnlineHours) > maxOnlineHoursBytes || len(r.ClientVersion) > MaxClientVersionBytes {
 		return fmt.Errorf("%w: report %+v has a field out of range", ErrMalformed, *r)
+	}
+	if len(r.Periods) > maxReportPeriodCount || slices.ContainsFunc(r.Periods, Period.isOutOfRange) {
+		return fmt.Errorf("%w: the report has %d periods, of which the limit is %d, or one with a field out of range", ErrMalformed, len(r.Periods), maxReportPeriodCount)
 	}
 	return nil
 }

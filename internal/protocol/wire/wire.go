@@ -19,9 +19,9 @@ import (
 
 const (
 	// Version numbers the wire format. Nodes of different versions exchange no frames.
-	Version = 3
+	Version = 4
 	// Protocol is the ALPN name of Version.
-	Protocol = "pollen/3"
+	Protocol = "pollen/4"
 )
 
 // ContentID identifies one version of a pack or one live stream.

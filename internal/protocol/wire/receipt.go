@@ -1,0 +1,98 @@
+package wire
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+
+	"pollen/internal/protocol/identity"
+)
+
+const (
+	// MaxPeriodCount is the most periods that a Report has for one pack.
+	MaxPeriodCount = 4
+
+	maxReportPeriodCount = MaxPeriodCount * (1 + maxOtherPackCount)
+	maxTakedownIDCount   = 64
+	maxReceiptProofBytes = 200
+	maxReceiptBytes      = 32 + maxReceiptProofBytes
+	maxPeriodBytes       = 48 + 5*maxTakedownIDCount + maxReceiptBytes
+	receiptDomain        = "receipt/1"
+)
+
+func init() {
+	register[Receipts](32 + maxReportPeriodCount*(5+maxReceiptBytes))
+}
+
+// Period is a time throughout which a member had one version of a pack, or lacked it. No time in it is of the
+// member's wall clock. The period began no later than Receipt.Time, and ended no earlier than LastTime.
+type Period struct {
+	// ID is random.
+	ID uint32 `cbor:"1,keyasint"`
+	// Pack is the catalog.Pack.Key.
+	Pack    uint32 `cbor:"2,keyasint,omitempty"`
+	Version uint64 `cbor:"3,keyasint,omitempty"`
+	// Content is that of Version if the member had it, and 0 if it lacked it.
+	Content ContentID `cbor:"4,keyasint,omitempty"`
+	// TakedownIDs names the takedowns whose files the member lacked, although it had Content.
+	TakedownIDs []uint32 `cbor:"5,keyasint,omitempty"`
+	// Receipt is zero until a coordinator has read a report with this period.
+	Receipt Receipt `cbor:"6,keyasint,omitzero"`
+	// LastTime is a Receipts.TimeMilli plus the member's uptime since then, in Unix seconds, or 0.
+	LastTime int64 `cbor:"7,keyasint,omitempty"`
+}
+
+// Receipt states when a coordinator first read a Period.
+type Receipt struct {
+	// Time is the coordinator's clock in Unix seconds, and CatalogSequence is that of its catalog then.
+	Time            int64  `cbor:"1,keyasint,omitempty"`
+	CatalogSequence uint64 `cbor:"2,keyasint,omitempty"`
+	// Proof is the coordinator's signature. Only a period with Content has one.
+	Proof []byte `cbor:"3,keyasint,omitempty"`
+}
+
+// Receipts precedes RegisterResponse, answers a Report that has periods without a receipt, and
+// from time to time repeats the coordinator's clock.
+type Receipts struct {
+	// TimeMilli is in Unix milliseconds.
+	TimeMilli int64 `cbor:"1,keyasint"`
+	// ByPeriod is by Period.ID.
+	ByPeriod map[uint32]Receipt `cbor:"2,keyasint,omitempty"`
+}
+
+// Type implements Message.
+func (*Receipts) Type() Type { return typeReceipts }
+
+// LacksReceipt reports whether p awaits its Receipt.
+func (p Period) LacksReceipt() bool { return p.Receipt.Time == 0 }
+
+// IssueReceipt returns the receipt of member for p at the Unix time now.
+func (p Period) IssueReceipt(coordinator *identity.Identity, member identity.MemberID, now int64, catalogSequence uint64) Receipt {
+	if p.Receipt = (Receipt{Time: now, CatalogSequence: catalogSequence}); p.Content != 0 {
+		p.Receipt.Proof = coordinator.Sign(receiptDomain, p.computeDigest(member))
+	}
+	return p.Receipt
+}
+
+// VerifyReceipt returns an error unless a coordinator of the operator has signed p.Receipt for member and p.
+func (p Period) VerifyReceipt(operatorKey ed25519.PublicKey, member identity.MemberID) error {
+	digest, err := identity.VerifyRole(operatorKey, identity.RoleCoordinator, receiptDomain, p.Receipt.Proof)
+	if err == nil && !bytes.Equal(digest, p.computeDigest(member)) {
+		return fmt.Errorf("%w: the receipt is not that of member %d for content %d at time %d", ErrMalformed, member, p.Content, p.Receipt.Time)
+	}
+	return err
+}
+
+func (p Period) computeDigest(member identity.MemberID) []byte {
+	data := AppendUvarints(nil, uint64(member), uint64(p.Pack), p.Version, uint64(p.Content), uint64(p.Receipt.Time), p.Receipt.CatalogSequence)
+	for _, id := range p.TakedownIDs {
+		data = AppendUvarints(data, uint64(id))
+	}
+	digest := sha256.Sum256(data)
+	return digest[:]
+}
+
+func (p Period) isOutOfRange() bool {
+	return len(p.TakedownIDs) > maxTakedownIDCount || len(p.Receipt.Proof) > maxReceiptProofBytes || min(p.Receipt.Time, p.LastTime) < 0
+}
