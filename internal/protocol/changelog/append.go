@@ -13,7 +13,7 @@ import (
 
 // A write with an unknown outcome is repeated up to maxCreateCount times in all, createRetryInterval apart.
 const (
-	maxCreateCount      = 5
+	maxCreateCount      = 3
 	createRetryInterval = 500 * time.Millisecond
 )
 
@@ -77,13 +77,16 @@ func createObject(ctx context.Context, storage Storage, name string, data []byte
 	isUnknown := false
 	for attemptCount := 1; ; attemptCount++ {
 		err := storage.Create(ctx, name, data)
-		if errors.Is(err, fs.ErrExist) {
-			var existing []byte
-			if existing, err = storage.Read(ctx, name, MaxSnapshotSize); err == nil && !bytes.Equal(existing, data) {
+		isUnknown = isUnknown || errors.Is(err, ErrUnknownOutcome)
+		if exists := errors.Is(err, fs.ErrExist); exists || err != nil && isUnknown {
+			existing, readErr := storage.Read(ctx, name, MaxSnapshotSize)
+			if readErr == nil && !bytes.Equal(existing, data) {
 				return ErrConflict
 			}
+			if exists { // Only then is it known to be durable.
+				err = readErr
+			}
 		}
-		isUnknown = isUnknown || errors.Is(err, ErrUnknownOutcome)
 		if err == nil || !isUnknown {
 			return err
 		}

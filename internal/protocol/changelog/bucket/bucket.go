@@ -1,0 +1,199 @@
+// Package bucket is the changelog.Storage in an S3-compatible bucket, which orders writers by
+// conditional PUT. It uses static credentials and the stated endpoint only: no proxy, no
+// redirect, no shared configuration file and no instance metadata.
+package bucket
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"pollen/internal/protocol/changelog"
+)
+
+const (
+	// A request may take requestTimeout, plus the time of its body at minTransferRate bytes per second.
+	requestTimeout  = 10 * time.Second
+	minTransferRate = 50e3
+	maxIdleCount    = 32
+)
+
+// ErrUnconditional reports a bucket on which two writers could both create one entry.
+var ErrUnconditional = errors.New("the bucket ignores If-None-Match, so it cannot hold the change log")
+
+// Storage implements changelog.Storage.
+type Storage struct {
+	location
+	client    *s3.Client
+	isChecked atomic.Bool
+}
+
+// New checks config, and sends no request.
+func New(config Config) (*Storage, error) {
+	location, err := config.parseURL()
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := config.findCredentials()
+	if err != nil {
+		return nil, err
+	}
+	return &Storage{location: location, client: s3.New(s3.Options{
+		BaseEndpoint: &location.endpoint, UsePathStyle: true, Region: cmp.Or(config.Region, defaultRegion),
+		Credentials:                 aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return credentials, nil }),
+		DisableS3ExpressSessionAuth: new(true),
+		Retryer:                     aws.NopRetryer{}, // A hidden repetition of a PUT would hide that its outcome is unknown.
+		HTTPClient: &http.Client{
+			Transport:     &http.Transport{MaxIdleConnsPerHost: maxIdleCount, IdleConnTimeout: requestTimeout, DisableCompression: true},
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		},
+	})}, nil
+}
+
+func (s *Storage) String() string {
+	return strings.TrimSuffix(s.endpoint+"/"+s.bucket+"/"+s.prefix, "/")
+}
+
+func computeTimeout(byteCount int64) time.Duration {
+	return requestTimeout + time.Duration(byteCount/minTransferRate)*time.Second
+}
+
+// Create implements changelog.Storage. The first call refuses a bucket with ErrUnconditional.
+func (s *Storage) Create(ctx context.Context, name string, data []byte) error {
+	if err := s.checkConditionalWrites(ctx); err != nil {
+		return err
+	}
+	err := s.putIfAbsent(ctx, name, data)
+	if err != nil && !isRefused(err) {
+		return fmt.Errorf("%w: %w", changelog.ErrUnknownOutcome, err)
+	}
+	return err
+}
+
+// checkConditionalWrites creates an object twice. Its name is random, because some servers are slow on a contended one.
+func (s *Storage) checkConditionalWrites(ctx context.Context) error {
+	if s.isChecked.Load() {
+		return nil
+	}
+	probeName := "probes/" + rand.Text()
+	var err error
+	for attemptCount := 0; attemptCount < 2 && err == nil; attemptCount++ {
+		err = s.putIfAbsent(ctx, probeName, fmt.Appendf(nil, "probe %d\n", attemptCount))
+	}
+	if err == nil || errors.Is(err, fs.ErrExist) {
+		_ = s.Delete(ctx, probeName) // A leftover is harmless.
+	}
+	switch {
+	case err == nil || getStatusCode(err) == http.StatusNotImplemented:
+		return fmt.Errorf("%v: %w", s, ErrUnconditional)
+	case !errors.Is(err, fs.ErrExist):
+		return err
+	}
+	s.isChecked.Store(true)
+	return nil
+}
+
+func (s *Storage) putIfAbsent(ctx context.Context, name string, data []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, computeTimeout(int64(len(data))))
+	defer cancel()
+	_, err := s.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &s.bucket, Key: new(s.prefix + name), Body: bytes.NewReader(data), IfNoneMatch: new("*")})
+	if getStatusCode(err) == http.StatusPreconditionFailed {
+		err = fs.ErrExist
+	}
+	return s.wrapError("create", name, err)
+}
+
+// isRefused reports whether a PUT that failed with err has certainly stored nothing. Status 409 asks for a repetition.
+func isRefused(err error) bool {
+	if network, isNetwork := errors.AsType[*net.OpError](err); isNetwork && network.Op == "dial" {
+		return true
+	}
+	code := getStatusCode(err)
+	isRejected := code >= http.StatusMultipleChoices && code < http.StatusInternalServerError && code != http.StatusConflict
+	return isRejected || errors.Is(err, fs.ErrExist)
+}
+
+// getStatusCode returns 0 unless err has an HTTP response.
+func getStatusCode(err error) int {
+	if response, hasResponse := errors.AsType[*smithyhttp.ResponseError](err); hasResponse {
+		return response.HTTPStatusCode()
+	}
+	return 0
+}
+
+func (s *Storage) wrapError(operation, name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s %v/%s: %w", operation, s, name, err)
+}
+
+// Read implements changelog.Storage. A missing bucket is not fs.ErrNotExist, so it never passes for an empty log.
+func (s *Storage) Read(ctx context.Context, name string, sizeLimit int64) ([]byte, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(requestTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
+	object, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: new(s.prefix + name)})
+	if _, isAbsent := errors.AsType[*types.NoSuchKey](err); isAbsent {
+		err = fs.ErrNotExist
+	} else if err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	if err != nil {
+		return nil, s.wrapError("read", name, err)
+	}
+	defer object.Body.Close()
+	timer.Reset(computeTimeout(min(aws.ToInt64(object.ContentLength), sizeLimit)))
+	data, err := io.ReadAll(io.LimitReader(object.Body, sizeLimit+1))
+	if int64(len(data)) > sizeLimit {
+		return nil, s.wrapError("read", name, fmt.Errorf("it has more than the limit of %d bytes", sizeLimit))
+	}
+	return data, s.wrapError("read", name, err)
+}
+
+// List implements changelog.Storage.
+func (s *Storage) List(ctx context.Context, directory string) (names []string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	pages := s3.NewListObjectsV2Paginator(s.client, &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: new(s.prefix + directory + "/"), Delimiter: new("/")})
+	for pages.HasMorePages() {
+		page, err := pages.NextPage(ctx)
+		if err != nil {
+			return nil, s.wrapError("list", directory, err)
+		}
+		for _, object := range page.Contents {
+			names = append(names, strings.TrimPrefix(aws.ToString(object.Key), s.prefix))
+		}
+	}
+	return names, nil
+}
+
+// Delete implements changelog.Storage. It names the object's only version, which a bucket with versioning would otherwise keep.
+func (s *Storage) Delete(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	object, err := s.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &s.bucket, Key: new(s.prefix + name)})
+	if err == nil {
+		_, err = s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.bucket, Key: new(s.prefix + name), VersionId: object.VersionId})
+	}
+	if getStatusCode(err) == http.StatusNotFound {
+		return nil
+	}
+	return s.wrapError("delete", name, err)
+}

@@ -1,0 +1,62 @@
+package bucket
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+)
+
+// defaultRegion is what servers without regions expect in a signature.
+const defaultRegion = "us-east-1"
+
+// Config locates a log in a bucket.
+type Config struct {
+	// URL is https://HOST[:PORT]/BUCKET[/PREFIX]. No request goes to another host.
+	URL    string `toml:"url"`
+	Region string `toml:"region,omitempty"`
+	// Without AccessKeyID and SecretAccessKey, the environment must have AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
+	AccessKeyID     string `toml:"access_key_id,omitempty"`
+	SecretAccessKey string `toml:"secret_access_key,omitempty"`
+}
+
+// location is a parsed Config.URL.
+type location struct {
+	endpoint, bucket string
+	prefix           string // empty, or ends with a slash
+}
+
+func (c Config) parseURL() (location, error) {
+	const expected = "expected https://HOST/BUCKET or https://HOST/BUCKET/PREFIX"
+	parsed, err := url.Parse(strings.TrimSpace(c.URL))
+	if err != nil || parsed.User != nil || parsed.RawQuery != "" { // The text may have a secret.
+		return location{}, errors.New("the bucket's URL is malformed or has a user name or a query, " + expected)
+	}
+	bucket, prefix, _ := strings.Cut(strings.Trim(parsed.Path, "/"), "/")
+	isHTTP := parsed.Scheme == "https" || parsed.Scheme == "http"
+	if !isHTTP || parsed.Hostname() == "" || bucket == "" {
+		return location{}, fmt.Errorf("the bucket's URL is %q, %s", c.URL, expected)
+	}
+	if prefix != "" {
+		prefix += "/"
+	}
+	return location{parsed.Scheme + "://" + parsed.Host, bucket, prefix}, nil
+}
+
+func (c Config) findCredentials() (aws.Credentials, error) {
+	credentials := aws.Credentials{AccessKeyID: c.AccessKeyID, SecretAccessKey: c.SecretAccessKey}
+	if cmp.Or(c.AccessKeyID, c.SecretAccessKey) == "" {
+		credentials = aws.Credentials{
+			AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
+		}
+	}
+	credentials.AccessKeyID, credentials.SecretAccessKey = strings.TrimSpace(credentials.AccessKeyID), strings.TrimSpace(credentials.SecretAccessKey)
+	if !credentials.HasKeys() {
+		return credentials, errors.New("the bucket needs both access_key_id and secret_access_key, or AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment")
+	}
+	return credentials, nil
+}
