@@ -75,7 +75,22 @@ func (c *Chain) Contains(id ID) bool {
 }
 
 // Includes reports whether c has every entry of other. If neither of two chains includes the other, they are a fork.
-func (c *Chain) Includes(other *Chain) bool { return other == nil || c.Contains(other.Head().ID) }
+func (c *Chain) Includes(other *Chain) bool {
+	return other == nil || c.IncludesEntry(other.Head().Stamp())
+}
+
+// IncludesEntry is Contains for the entry with stamp. It also checks the position, because a revoked delegate could repeat an ID.
+func (c *Chain) IncludesEntry(stamp Stamp) bool {
+	return c.Head().Position.Sequence() >= stamp.Position.Sequence() && c.Contains(stamp.ID)
+}
+
+// CoversDocument reports whether c has the entry with stamp, or has taken in a document of that epoch, and
+// at least that index, by Draft.Include.
+func (c *Chain) CoversDocument(stamp Stamp) bool {
+	return c != nil && (c.IncludesEntry(stamp) || slices.ContainsFunc(c.snapshot.Covered, func(covered Position) bool {
+		return covered.Epoch == stamp.Position.Epoch && covered.Index >= stamp.Position.Index
+	}))
+}
 
 // Compare orders chains that are not empty by the (epoch, index) of their heads, and then by hash. The highest wins a fork.
 func (c *Chain) Compare(other *Chain) int { return c.getHeadEntry().compare(other.getHeadEntry()) }

@@ -1,13 +1,13 @@
 package changelog
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
@@ -23,6 +23,7 @@ type Draft struct {
 
 	parent    *Chain
 	mergedIDs []ID
+	covered   []Position
 	delegates []ed25519.PublicKey
 }
 
@@ -54,12 +55,14 @@ func (d *Draft) Merge(branch *Chain) {
 		d.delegates = slices.DeleteFunc(slices.Clone(d.delegates), func(key ed25519.PublicKey) bool { return !containsKey(delegates, key) })
 	}
 	d.mergedIDs = branch.appendIDs(d.mergedIDs)
-	d.Include(Stamp{branch.Head().Position, branch.Head().ID})
+	d.IsSnapshot, d.covered = true, append(d.covered, branch.snapshot.Covered...)
+	d.StartEpoch(branch.Head().Position.Epoch + 1)
 }
 
-// Include is Merge for a branch of which only a document with stamp is left.
+// Include is Merge for a branch of which only a document with stamp is known. It affects CoversDocument but not
+// Includes, so the branch is still merged if it turns up.
 func (d *Draft) Include(stamp Stamp) {
-	d.IsSnapshot, d.mergedIDs = true, append(d.mergedIDs, stamp.ID)
+	d.IsSnapshot, d.covered = true, append(d.covered, stamp.Position)
 	d.StartEpoch(stamp.Position.Epoch + 1)
 }
 
@@ -76,11 +79,8 @@ func (d *Draft) SetDelegates(keys []ed25519.PublicKey) {
 
 // Sign returns the parent followed by d, and stores nothing.
 func (d *Draft) Sign(keys *Keys) (*Chain, error) {
-	if !d.IsSnapshot && (d.parent == nil || len(d.mergedIDs) > 0) {
+	if !d.IsSnapshot && (d.parent == nil || len(d.mergedIDs)+len(d.covered) > 0) {
 		return nil, errors.New("the first entry of a log and a merge must be snapshots")
-	}
-	if d.Position.Epoch == math.MaxUint32 {
-		return nil, fmt.Errorf("epoch is %d, expected less", d.Position.Epoch)
 	}
 	body := entryBody{Header: Header{Position: d.Position, ID: d.ID, Delegate: keys.delegate, Delegates: d.delegates}}
 	var encodedSnapshot []byte
@@ -123,6 +123,11 @@ func (d *Draft) encodeSnapshot(keys *Keys) (encoded []byte, err error) {
 	if body.Sealed, err = keys.sealPayload(d.Payload, body.Salt, d.ID); err != nil {
 		return nil, err
 	}
+	if body.Covered = slices.Clone(d.covered); d.parent != nil {
+		body.Covered = append(body.Covered, d.parent.snapshot.Covered...)
+	}
+	slices.SortFunc(body.Covered, func(left, right Position) int { return cmp.Compare(right.Sequence(), left.Sequence()) })
+	body.Covered = slices.CompactFunc(body.Covered, func(left, right Position) bool { return left.Epoch == right.Epoch })
 	ids := d.parent.appendIDs(slices.Clone(d.mergedIDs))
 	slices.Sort(ids)
 	for _, id := range slices.Compact(ids) {

@@ -41,6 +41,9 @@ const (
 const (
 	formatVersion   = 1
 	signatureDomain = "changelog/1"
+	// firstSequence is above every Unix time in milliseconds, which numbered the catalogs from before the log.
+	firstSequence = 1 << 48
+	maxEpoch      = 1<<32 - 1 - firstSequence>>32
 )
 
 // ErrInvalid reports an entry or a snapshot that is damaged, has a bad signature or does not continue its chain.
@@ -52,8 +55,13 @@ type Position struct {
 	Index uint32 `cbor:"2,keyasint"`
 }
 
-// Sequence returns a number with the order of (epoch, index).
-func (p Position) Sequence() uint64 { return uint64(p.Epoch)<<32 | uint64(p.Index) }
+// Sequence returns a number with the order of (epoch, index), or 0 for the zero value.
+func (p Position) Sequence() uint64 {
+	if p.Epoch == 0 {
+		return 0
+	}
+	return firstSequence + uint64(p.Epoch)<<32 + uint64(p.Index)
+}
 
 func (p Position) String() string { return fmt.Sprintf("%d.%d", p.Epoch, p.Index) }
 
@@ -91,6 +99,9 @@ type Header struct {
 	Delegates []ed25519.PublicKey `cbor:"4,keyasint,omitempty"`
 }
 
+// Stamp returns the name of the entry.
+func (h Header) Stamp() Stamp { return Stamp{h.Position, h.ID} }
+
 // entryBody is what is signed. An encoded entry is formatVersion, the signature and the body.
 type entryBody struct {
 	Header   Header  `cbor:"1,keyasint"`
@@ -125,8 +136,8 @@ func decodeEntry(operatorKey ed25519.PublicKey, encoded []byte) (*entry, error) 
 		return nil, fmt.Errorf("%w: entry %v is damaged or of another operator: %w", ErrInvalid, header.Position, err)
 	}
 	switch {
-	case header.Position.Epoch == 0:
-		return nil, fmt.Errorf("%w: entry %v has epoch 0", ErrInvalid, header.Position)
+	case header.Position.Epoch == 0 || header.Position.Epoch > maxEpoch:
+		return nil, fmt.Errorf("%w: entry %v has an epoch outside 1 to %d", ErrInvalid, header.Position, uint32(maxEpoch))
 	case len(header.Delegates) > MaxDelegateCount:
 		return nil, fmt.Errorf("%w: entry %v has %d delegates, more than the limit of %d", ErrInvalid, header.Position, len(header.Delegates), MaxDelegateCount)
 	case header.Delegate != nil && decoded.Snapshot != nil:

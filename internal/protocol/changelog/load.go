@@ -12,17 +12,18 @@ import (
 )
 
 // maxReadCount limits the entries that are read at once.
-const maxReadCount = 32
+const maxReadCount = 16
 
 // Load returns the chain in storage, or nil if it has none. The result has every entry whose Append returned
 // before the call. known, which may be nil, is an earlier result for storage, and is not read again.
 func Load(ctx context.Context, storage Storage, operatorKey ed25519.PublicKey, known *Chain) (*Chain, error) {
 	reader := storageReader{storage, operatorKey}
-	for chain := known; ; {
+	// A poll of known takes one read. After a snapshot, more at once also show a gap.
+	for chain, readCount := known, 1; ; readCount = maxReadCount {
 		var err error
 		if chain != nil {
 			var isComplete bool
-			if chain, isComplete, err = reader.readChanges(ctx, chain); err != nil || isComplete {
+			if chain, isComplete, err = reader.readChanges(ctx, chain, readCount); err != nil || isComplete {
 				return chain, err
 			}
 		}
@@ -61,9 +62,9 @@ func (r storageReader) readEntry(ctx context.Context, index uint32) (*entry, err
 	return decoded, nil
 }
 
-// readChanges extends chain up to the last entry or, if isComplete is false, up to the next snapshot.
-func (r storageReader) readChanges(ctx context.Context, chain *Chain) (_ *Chain, isComplete bool, err error) {
-	for readCount := 1; ; readCount = min(4*readCount, maxReadCount) {
+// readChanges extends chain up to the last entry or, if isComplete is false, up to the next snapshot. It first reads readCount entries at once.
+func (r storageReader) readChanges(ctx context.Context, chain *Chain, readCount int) (_ *Chain, isComplete bool, err error) {
+	for ; ; readCount = min(4*readCount, maxReadCount) {
 		entries, first := make([]*entry, readCount), chain.Head().Position.Index+1
 		err := parallel.Run(readCount, readCount, func(_, offset int) (err error) {
 			if entries[offset], err = r.readEntry(ctx, first+uint32(offset)); errors.Is(err, fs.ErrNotExist) {
@@ -81,8 +82,15 @@ func (r storageReader) readChanges(ctx context.Context, chain *Chain) (_ *Chain,
 		if chain, err = chain.extend(entries[:end]...); err != nil {
 			return nil, false, fmt.Errorf("read %v: %w", r.storage, err)
 		}
-		if end < readCount {
+		if end == readCount {
+			continue
+		}
+		if entries[end] != nil || !slices.ContainsFunc(entries[end:], func(read *entry) bool { return read != nil }) {
 			return chain, entries[end] == nil, nil
+		}
+		// A later entry exists, so this one was created during the reads, or is lost.
+		if _, err := r.readEntry(ctx, first+uint32(end)); errors.Is(err, fs.ErrNotExist) {
+			return nil, false, fmt.Errorf("%w: %s is missing from %v", ErrInvalid, formatEntryName(first+uint32(end)), r.storage)
 		}
 	}
 }

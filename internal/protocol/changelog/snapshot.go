@@ -20,6 +20,8 @@ type snapshotBody struct {
 	// Ancestors has the ID of every earlier entry, merged branches included: big-endian and ascending.
 	Ancestors []byte  `cbor:"2,keyasint,omitempty"`
 	Sealed    Payload `cbor:"3,keyasint"`
+	// Covered has the highest argument of Draft.Include in each epoch.
+	Covered []Position `cbor:"4,keyasint,omitempty"`
 }
 
 type snapshot struct {

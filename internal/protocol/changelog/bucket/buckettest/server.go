@@ -36,13 +36,13 @@ const (
 
 // Server is one SeaweedFS process with one bucket. Kill, Pause, Resume and Restart must not overlap.
 type Server struct {
-	t          testing.TB
-	program    string
-	directory  string
-	arguments  []string
-	endpoint   string
-	process    *exec.Cmd
-	logCount atomic.Int64
+	t         testing.TB
+	program   string
+	directory string
+	arguments []string
+	endpoint  string
+	process   *exec.Cmd
+	logCount  atomic.Int64
 }
 
 // Start returns a server that accepts writes, and kills it when t ends. It skips t with -short, and if weed is not installed.
