@@ -113,6 +113,9 @@ func (p *Peer) writeStatusFile(status Status, write func(fileSystem disk.FS, pat
 	if err == nil {
 		err = write(p.config.Host.FS(), path, data)
 	}
+	if disk.IsFull(err) && errors.Is(status.StorageError, store.ErrNoSpace) {
+		err = emptyStatusFile(p.config.Host.FS(), path)
+	}
 	if err != nil {
 		p.config.Logger.Debug("could not write the status file", "error", err)
 	}
@@ -140,6 +143,15 @@ func overwriteStatusFile(fileSystem disk.FS, path string, data []byte) error {
 		_, err = file.WriteAt(append(data, strings.Repeat(" ", max(0, int(info.Size)-len(data)))...), 0)
 	}
 	return errors.Join(err, file.Close())
+}
+
+// emptyStatusFile states a full disk where even an overwrite needs space, as on a copy-on-write volume.
+func emptyStatusFile(fileSystem disk.FS, path string) error {
+	file, err := fileSystem.OpenFile(path, os.O_WRONLY|os.O_TRUNC, 0)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }
 
 // ReadStatus returns the status of the peer that uses stateDirectory, from

@@ -4,8 +4,12 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
+
+	"pollen/internal/peer/store"
+	"pollen/internal/platform/disk"
 )
 
 func TestStatusIsUpdatedWhenNoFileCanBeCreated(t *testing.T) {
@@ -27,5 +31,14 @@ func TestShorterStatusOverwritesTheWholeFile(t *testing.T) {
 	p.writeStatusFile(Status{Time: time.Now(), State: "paused"}, overwriteStatusFile)
 	if actual, err := readStatusFile(p.config.StateDirectory); err != nil || actual.Cause != "" {
 		t.Errorf("Cause = %q, %v, expected none", actual.Cause, err)
+	}
+}
+
+func TestStatusNamesAFullDiskThatRefusesOverwrites(t *testing.T) {
+	p := &Peer{config: Config{StateDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}}
+	p.writeStatusFile(Status{Time: time.Now(), State: "downloading"}, replaceStatusFile)
+	p.writeStatusFile(Status{Time: time.Now(), State: "paused", StorageError: store.ErrNoSpace}, func(disk.FS, string, []byte) error { return disk.ErrFull })
+	if actual, err := readStatusFile(p.config.StateDirectory); err != nil || actual.State != "paused" || !strings.Contains(actual.Cause, "disk space") {
+		t.Errorf("actual %s (%s) and error %v, expected a pause for disk space", actual.State, actual.Cause, err)
 	}
 }

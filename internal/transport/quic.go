@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// quicIdleTimeout matches the time in which TCP keepalives detect a dead partner.
-	quicIdleTimeout = 25 * time.Second
 	// maxPendingStreams bounds the accepted connections whose stream has not started.
 	maxPendingStreams = 32
 )
@@ -25,7 +23,7 @@ const (
 func (e *Endpoint) newQUICConfig() *quic.Config {
 	return &quic.Config{
 		Versions:              []quic.Version{quic.Version1},
-		MaxIdleTimeout:        quicIdleTimeout,
+		MaxIdleTimeout:        partnerTimeout,
 		KeepAlivePeriod:       keepAliveInterval / 2,
 		MaxIncomingStreams:    1,
 		MaxIncomingUniStreams: -1,

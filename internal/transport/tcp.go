@@ -20,6 +20,8 @@ const (
 	handshakeTimeout = 20 * time.Second
 	// keepAliveInterval keeps the NAT mappings between members open.
 	keepAliveInterval = 10 * time.Second
+	// partnerTimeout ends a connection to a member whose packets have ceased for that long.
+	partnerTimeout = 25 * time.Second
 	// registrationIPv6Delay outlasts one lost SYN, so that a coordinator observes the
 	// IPv4 address, which every other member can reach.
 	registrationIPv6Delay = 1500 * time.Millisecond
@@ -142,6 +144,8 @@ func (e *Endpoint) authenticateTCP(ctx context.Context, stream *tcpStream, hands
 	if err == nil && conn.isBetweenMembers() {
 		// Servers get no probes, because the ACKs would use their budget. The next Receive reports a failure.
 		_ = stream.socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveInterval, Interval: keepAliveInterval / 2, Count: 3})
+		// No probe is sent while output is unacknowledged, and Linux retransmits that for 15 minutes.
+		setRetransmissionLimit(stream.socket, partnerTimeout)
 	}
 	return conn, err
 }

@@ -2,8 +2,6 @@ package store
 
 import (
 	"errors"
-	"io"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,10 +30,7 @@ func (v *version) createReserveFile() {
 	if freeBytes, _ := v.FreeSpace(v.stateDirectory); freeBytes < minSpaceReserve+size {
 		return
 	}
-	_ = v.useFileAt(path, os.O_WRONLY|os.O_CREATE, 0o600, func(file disk.File) error {
-		_, err := io.CopyN(io.NewOffsetWriter(file, 0), rand.NewChaCha8([32]byte{}), size) // Zeros could be compressed.
-		return err
-	})
+	_ = v.useFileAt(path, os.O_WRONLY|os.O_CREATE, 0o600, func(file disk.File) error { return writeIncompressible(file, size) })
 }
 
 // WriteWithReserve calls write. While the disk is full, it frees half of the space that a store

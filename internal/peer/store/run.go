@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 )
@@ -292,6 +293,9 @@ func (s *Store) tryResume(cause error) error {
 		if info, err := s.version.Lstat(conflict.Path); err == nil && info == conflict.info {
 			return cause
 		}
+	}
+	if disk.IsFull(cause) && !s.recoverQuota(cause) {
+		return cause
 	}
 	if errors.Is(cause, ErrNoSpace) {
 		if err := s.recoverSpace(cause); err != nil {

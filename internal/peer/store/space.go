@@ -80,7 +80,7 @@ func (s *Store) measureRequiredSpace() (int64, error) {
 	}
 	occupied, err := s.measureOccupiedSpace()
 	removedCount := s.held.Count() - s.held.Difference(s.Selection().Removed).Count() // about to be deleted
-	return header.TotalSize - max(occupied, header.PieceOffset(s.held.Count())) - header.PieceOffset(removedCount), err
+	return header.TotalSize - max(occupied, header.PieceOffset(s.held.Count())) - header.PieceOffset(removedCount) + s.pack.measureClusterWaste(), err
 }
 
 // measureOccupiedSpace can exceed the size of the held pieces: a volume without
@@ -98,6 +98,21 @@ func (s *Store) measureOccupiedSpace() (total int64, err error) {
 		total -= max(0, s.pack.table.Files[index].Size-size)
 	}
 	return total, nil
+}
+
+// measureClusterWaste returns the space beyond their sizes that the unfinished files have yet to
+// take, because the volume allocates whole clusters.
+func (p *pack) measureClusterWaste() (total int64) {
+	unit := p.AllocationUnit(p.getReservedPath(markerFileName))
+	for index, file := range p.table.Files {
+		if state := &p.files[index]; file.Size%unit == 0 || state.isFinalized() || state.isImportable() || state.isOmitted() {
+			continue
+		}
+		if allocated, _ := p.AllocatedSize(p.getCurrentPath(index)); allocated < file.Size { // zero for an absent file
+			total += unit - file.Size%unit
+		}
+	}
+	return total
 }
 
 // recoverSpace frees the space whose lack was cause, if reclaimable files have enough.

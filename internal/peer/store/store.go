@@ -167,7 +167,8 @@ type Store struct {
 	isRemovalDue           bool       // after a scan or a change of the selection
 	superseded             []*version // oldest first
 	lastCommit             time.Time
-	requiredSpace          int64      // bytes, as of the last checkRequiredSpace
+	requiredSpace          int64 // bytes, as of the last checkRequiredSpace
+	nextQuotaProbe         time.Time
 	shortage               error      // set while requiredSpace is not available
 	removedSelection       *Selection // the last one whose removed files were all trimmed
 	trimmedOwedCount       int        // pieces of retained files that were owed at trimmedSelection

@@ -20,7 +20,7 @@ const maxListedDirectories = 500
 // chooser.
 type directoryResponse struct {
 	Path      string          `json:"path"`
-	FreeBytes int64           `json:"free_bytes"`
+	FreeBytes *int64          `json:"free_bytes"` // nil if unknown
 	Links     []directoryLink `json:"links"`
 	// OutputDirectory is the directory that choosing Path stands for.
 	OutputDirectory string `json:"output_directory"`
@@ -65,7 +65,11 @@ func (a *api) describeDirectory(_ context.Context, text string) (any, error) {
 		path = filepath.Dir(path)
 	}
 	freeBytes, err := disk.OS{}.FreeSpace(path)
-	return directoryResponse{path, freeBytes, listLinks(path), a.chooseOutputDirectory(path), missingParent}, err
+	response := directoryResponse{path, &freeBytes, listLinks(path), a.chooseOutputDirectory(path), missingParent}
+	if freeBytes == disk.UnknownSpace {
+		response.FreeBytes = nil
+	}
+	return response, err
 }
 
 // findMissingParent returns the parent of path if that is absent and is not created with it, and otherwise "".

@@ -16,6 +16,10 @@ import (
 	"runtime"
 )
 
+// UnknownSpace is the free space of a volume that reports no capacity. It exceeds every
+// requirement, so only a failed write shows that such a volume is full.
+const UnknownSpace int64 = 1 << 60
+
 // FS is a file system. Its methods are safe for concurrent use, and their
 // errors match fs.ErrNotExist and fs.ErrExist like those of package os.
 type FS interface {
@@ -45,8 +49,12 @@ type FS interface {
 	AllocatedSize(path string) (int64, error)
 	// CountLinks returns the number of hard links to a readable file.
 	CountLinks(path string) (int, error)
-	// FreeSpace returns the bytes this user may still write to path's volume.
+	// FreeSpace returns the bytes this user may still write to path's volume, or UnknownSpace.
+	// A quota can be lower.
 	FreeSpace(path string) (int64, error)
+	// AllocationUnit returns the multiple to which a volume rounds up the space of a file, or 1 if that is
+	// unknown. It measures smallFilePath, which must have fewer bytes than a unit.
+	AllocationUnit(smallFilePath string) int64
 	// MaxFileSize returns the largest size of a file in directory, or math.MaxInt64 if no limit is known.
 	MaxFileSize(directory string) int64
 	// LockFile creates path if necessary and takes its exclusive lock, which lasts until

@@ -13,3 +13,9 @@ func TestFreeSpaceCountsFragments(t *testing.T) {
 		}
 	}
 }
+
+func TestVolumeWithoutCapacityIsNotFull(t *testing.T) {
+	if actual, err := (OS{}).FreeSpace("/proc"); err != nil || actual < 1<<50 {
+		t.Errorf("actual %d bytes and error %v, expected UnknownSpace", actual, err)
+	}
+}

@@ -138,6 +138,9 @@ func (OS) FreeSpace(path string) (int64, error) {
 	return byteCount, nil
 }
 
+// AllocationUnit implements FS.
+func (OS) AllocationUnit(smallFilePath string) int64 { return max(getAllocationUnit(smallFilePath), 1) }
+
 // MaxFileSize implements FS.
 func (OS) MaxFileSize(directory string) int64 {
 	if isFAT(directory) {

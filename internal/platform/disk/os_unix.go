@@ -12,12 +12,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// O_NONBLOCK has no effect on regular files and directories. Without it,
+// O_NONBLOCK has no effect on directories and on regular files without a lease. Without it,
 // package os spends four fcntl calls on setting and clearing it at each open.
 const directorySyncFlag = os.O_RDONLY | unix.O_NONBLOCK
 
 func openFile(path string, flag int, permissions fs.FileMode) (*os.File, error) {
-	return os.OpenFile(path, flag|unix.O_NONBLOCK, permissions)
+	file, err := os.OpenFile(path, flag|unix.O_NONBLOCK, permissions)
+	if errors.Is(err, unix.EWOULDBLOCK) { // The kernel ends another process's lease within its lease-break-time.
+		return os.OpenFile(path, flag, permissions)
+	}
+	return file, err
 }
 
 // retryInterrupted repeats call while it fails with EINTR. Network and FUSE volumes
@@ -62,7 +66,19 @@ func countLinks(file *os.File) (int, error) {
 func getFreeSpace(path string) (int64, error) {
 	var volume unix.Statfs_t
 	err := statVolume(path, &volume)
+	if volume.Blocks == 0 && volume.Bavail == 0 {
+		return UnknownSpace, err
+	}
 	return int64(volume.Bavail) * getBlockUnit(&volume), err
+}
+
+// getAllocationUnit takes the lesser of two upper bounds. NFS and ZFS count their volumes in
+// larger blocks than they allocate, and Samba can round the sizes of files up.
+func getAllocationUnit(smallFilePath string) int64 {
+	var volume unix.Statfs_t
+	allocatedBytes, _ := OS{}.AllocatedSize(smallFilePath) // Both are zero after an error.
+	_ = statVolume(smallFilePath, &volume)
+	return min(allocatedBytes, getBlockUnit(&volume))
 }
 
 // ErrFull is the error of a write to a full volume.

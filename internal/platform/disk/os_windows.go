@@ -88,9 +88,23 @@ func getFreeSpace(path string) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	var available uint64
-	err = windows.GetDiskFreeSpaceEx(name, &available, nil, nil)
+	var available, total uint64
+	if err = windows.GetDiskFreeSpaceEx(name, &available, &total, nil); total == 0 && available == 0 {
+		return UnknownSpace, err
+	}
 	return int64(available), err
+}
+
+// getAllocationUnit reads the file's FILE_STANDARD_INFO, which begins with its allocation size.
+func getAllocationUnit(smallFilePath string) int64 {
+	file, err := openFile(smallFilePath, os.O_RDONLY, 0)
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	var info [3]int64 // zero after an error
+	_ = windows.GetFileInformationByHandleEx(windows.Handle(file.Fd()), windows.FileStandardInfo, (*byte)(unsafe.Pointer(&info)), uint32(unsafe.Sizeof(info)))
+	return info[0]
 }
 
 func getChangeTime(info fs.FileInfo) int64 {

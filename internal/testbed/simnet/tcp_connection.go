@@ -56,6 +56,7 @@ type tcpSocket struct {
 	resetsOnClose    bool
 
 	keepAlive           net.KeepAliveConfig
+	retransmissionLimit time.Duration // zero for none
 	keepAliveTimer      event
 	keepAliveProbeCount int // since lastReceiveTime
 	lastReceiveTime     time.Duration
@@ -153,6 +154,8 @@ func (s *tcpSocket) handleKeepAliveTimeout() {
 	remaining := s.lastReceiveTime + s.keepAlive.Idle - s.network.readClock()
 	switch {
 	case !s.keepAlive.Enable || s.state == stateTerminated:
+	case s.hasOutput() && s.retransmissionLimit > 0 && len(s.unacknowledged) > 0 && s.network.readClock()-s.lastReceiveTime >= s.retransmissionLimit:
+		s.terminate(syscall.ETIMEDOUT)
 	case s.hasOutput():
 		s.network.scheduleEvent(&s.keepAliveTimer, s.keepAlive.Idle)
 	case remaining > 0:

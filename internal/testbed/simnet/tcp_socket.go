@@ -140,6 +140,11 @@ func (s *tcpSocket) SetLinger(seconds int) error {
 	return s.controlSocket(func() { s.resetsOnClose = seconds == 0 })
 }
 
+// SetRetransmissionLimit acts like Linux's TCP_USER_TIMEOUT on a silent remote end.
+func (s *tcpSocket) SetRetransmissionLimit(limit time.Duration) {
+	_ = s.controlSocket(func() { s.retransmissionLimit = limit }) // It fails only on a closed socket.
+}
+
 // SetKeepAliveConfig has no defaults for the fields of config.
 func (s *tcpSocket) SetKeepAliveConfig(config net.KeepAliveConfig) error {
 	return s.controlSocket(func() {

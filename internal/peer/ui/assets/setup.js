@@ -27,16 +27,16 @@ async function showFreeSpace() {
     getElement("free-space").className = "notice error";
     return setTexts({ "free-space": `There is no directory ${missing_parent}.` });
   }
-  const shortage = directory === continuedDirectory ? 0 : packSize - free_bytes;
+  const shortage = directory === continuedDirectory || free_bytes === null ? 0 : packSize - free_bytes;
   const advice = shortage > 0 ? ` Free another ${formatSize(shortage)}, or choose another drive, or start and then skip files.` : "";
-  setTexts({ "free-space": `${formatSize(free_bytes)} is free there.${advice}` });
+  setTexts({ "free-space": free_bytes === null ? "That drive does not say how much space is free." : `${formatSize(free_bytes)} is free there.${advice}` });
   if (!locationMethod) setTexts({ start: shortage > 0 ? "Start and choose files" : "Start download" });
   getElement("free-space").className = shortage > 0 ? "notice error" : "muted";
 }
 
 async function showChooser(path) {
   const directory = await callMethod("directory", path);
-  setTexts({ "chooser-path": directory.path, "chooser-space": `${formatSize(directory.free_bytes)} free` });
+  setTexts({ "chooser-path": directory.path, "chooser-space": directory.free_bytes === null ? "" : `${formatSize(directory.free_bytes)} free` });
   const createLink = ({ name, path }) =>
     createElement("button", { type: "button", value: path, textContent: name === ".." ? "↑ Up" : name });
   getElement("chooser-links").replaceChildren(...directory.links.map(createLink));

@@ -193,5 +193,8 @@ func (f *FS) FreeSpace(path string) (byteCount int64, err error) {
 	return byteCount, err
 }
 
+// AllocationUnit implements disk.FS.
+func (*FS) AllocationUnit(string) int64 { return 1 }
+
 // MaxFileSize implements disk.FS.
 func (*FS) MaxFileSize(string) int64 { return math.MaxInt64 }
