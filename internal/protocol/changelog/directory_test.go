@@ -8,9 +8,11 @@ import (
 	"pollen/internal/protocol/changelog/storagetest"
 )
 
-func TestDirectoryKeepsContract(t *testing.T) {
-	storagetest.RunContract(t, func(t *testing.T) func() changelog.Storage {
-		path := t.TempDir()
-		return func() changelog.Storage { return changelog.Directory{FS: disk.OS{}, Path: path} }
-	})
+func newLocation(t testing.TB) func() changelog.Storage {
+	path := t.TempDir()
+	return func() changelog.Storage { return changelog.Directory{FS: disk.OS{}, Path: path} }
 }
+
+func TestDirectoryKeepsContract(t *testing.T) { storagetest.RunContract(t, newLocation) }
+
+func BenchmarkDirectory(b *testing.B) { storagetest.RunBenchmarks(b, newLocation) }

@@ -10,7 +10,7 @@ const (
 )
 
 // MaxLogPartSize limits LogPart.Data, in bytes.
-const MaxLogPartSize = 16 << 10
+const MaxLogPartSize = 4 << 10
 
 func init() {
 	register[LogPull](16)

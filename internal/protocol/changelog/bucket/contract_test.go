@@ -15,13 +15,21 @@ import (
 	"pollen/internal/protocol/changelog/storagetest"
 )
 
+func newLocations(server *buckettest.Server) func(testing.TB) func() changelog.Storage {
+	return func(t testing.TB) func() changelog.Storage {
+		config := server.NewConfig()
+		return func() changelog.Storage { return newStorage(t, config) }
+	}
+}
+
+func BenchmarkSeaweedFS(b *testing.B) {
+	storagetest.RunBenchmarks(b, newLocations(buckettest.Start(b)))
+}
+
 func TestSeaweedFS(t *testing.T) {
 	t.Parallel()
 	server := buckettest.Start(t)
-	storagetest.RunContract(t, func(t *testing.T) func() changelog.Storage {
-		config := server.NewConfig()
-		return func() changelog.Storage { return newStorage(t, config) }
-	})
+	storagetest.RunContract(t, newLocations(server))
 	t.Run("WrongSecretIsRefused", func(t *testing.T) {
 		config := server.NewConfig()
 		config.SecretAccessKey = "wrong"

@@ -18,7 +18,7 @@ import (
 const writerCount = 8
 
 // RunContract tests a kind of storage. newLocation returns a function that opens a new client of one empty location.
-func RunContract(t *testing.T, newLocation func(*testing.T) func() changelog.Storage) {
+func RunContract(t *testing.T, newLocation func(testing.TB) func() changelog.Storage) {
 	t.Helper()
 	t.Run("Objects", func(t *testing.T) { testObjects(t, newLocation(t)()) })
 	t.Run("OneCreatorWins", func(t *testing.T) { testOneCreatorWins(t, newLocation(t)) })
