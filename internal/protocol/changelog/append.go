@@ -3,6 +3,7 @@ package changelog
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -49,6 +50,33 @@ func FastForward(ctx context.Context, storage Storage, stored, longer *Chain) (b
 		}
 	}
 	return true, nil
+}
+
+// Transfer stores the log of source in target, which must be empty or hold an interrupted Transfer. No other writer may use either.
+func Transfer(ctx context.Context, source, target Storage, operatorKey ed25519.PublicKey) error {
+	chain, err := Load(ctx, source, operatorKey, nil)
+	if err != nil || chain == nil {
+		return err
+	}
+	stored, err := Load(ctx, target, operatorKey, nil)
+	if err != nil {
+		return err
+	}
+	sharedCount := chain.countSharedEntries(stored)
+	if stored != nil && sharedCount == 0 {
+		return fmt.Errorf("%v already has another change log, which ends with entry %v", target, stored.Head().Position)
+	}
+	for _, added := range chain.entries[sharedCount:] {
+		if err := storeEntry(ctx, target, chain, added); err != nil {
+			return err
+		}
+	}
+	// Entry 0 tells a log that has lost its snapshot from an empty one.
+	first, err := source.Read(ctx, formatEntryName(0), MaxEntrySize)
+	if err != nil {
+		return err
+	}
+	return createObject(ctx, target, formatEntryName(0), first)
 }
 
 // storeEntry stores added, one of the entries of chain.

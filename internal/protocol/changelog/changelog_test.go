@@ -127,3 +127,20 @@ func TestMergeIncludesBothBranches(t *testing.T) {
 		}
 	}
 }
+
+func TestTransferContinuesAndRefusesAnotherLog(t *testing.T) {
+	source, target, occupied, keys := newDirectory(t), newDirectory(t), newDirectory(t), newKeys(t)
+	chain := appendText(t, source, keys, appendText(t, source, keys, nil, "0"), "1", setSnapshot)
+	for _, text := range []string{"2", "3"} {
+		chain = appendText(t, source, keys, chain, text)
+		if err := Transfer(t.Context(), source, target, keys.operatorKey); err != nil {
+			t.Fatal(err)
+		}
+	}
+	checkTexts(t, loadChain(t, target, keys, nil), keys, nil, "1", "2", "3")
+	appendText(t, occupied, keys, nil, "other")
+	if err := Transfer(t.Context(), source, occupied, keys.operatorKey); err == nil {
+		t.Error("Transfer has written to a storage with another log")
+	}
+	checkTexts(t, loadChain(t, occupied, keys, nil), keys, nil, "other")
+}

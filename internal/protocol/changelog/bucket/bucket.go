@@ -41,6 +41,7 @@ type Storage struct {
 	location
 	client    *s3.Client
 	isChecked atomic.Bool
+	transport *http.Transport
 }
 
 // New checks config, and sends no request.
@@ -53,17 +54,26 @@ func New(config Config) (*Storage, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Storage{location: location, client: s3.New(s3.Options{
+	transport := &http.Transport{MaxIdleConnsPerHost: maxIdleCount, IdleConnTimeout: requestTimeout, DisableCompression: true}
+	return &Storage{location: location, transport: transport, client: s3.New(s3.Options{
 		BaseEndpoint: &location.endpoint, UsePathStyle: true, Region: cmp.Or(config.Region, defaultRegion),
 		Credentials:                 aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return credentials, nil }),
 		DisableS3ExpressSessionAuth: new(true),
 		Retryer:                     aws.NopRetryer{}, // A hidden repetition of a PUT would hide that its outcome is unknown.
 		HTTPClient: &http.Client{
-			Transport:     &http.Transport{MaxIdleConnsPerHost: maxIdleCount, IdleConnTimeout: requestTimeout, DisableCompression: true},
+			Transport:     transport,
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
 	})}, nil
 }
+
+// SetDialer makes dial open every connection, so that a server can charge them to its budget. Call it before the first request.
+func (s *Storage) SetDialer(dial func(ctx context.Context, network, address string) (net.Conn, error)) {
+	s.transport.DialContext = dial
+}
+
+// CloseIdleConnections closes the connections that are kept for later requests.
+func (s *Storage) CloseIdleConnections() { s.transport.CloseIdleConnections() }
 
 func (s *Storage) String() string {
 	return strings.TrimSuffix(s.endpoint+"/"+s.bucket+"/"+s.prefix, "/")
