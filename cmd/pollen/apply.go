@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
 )
 
 func newApplyCommand() *cobra.Command {
@@ -31,11 +32,11 @@ func newApplyCommand() *cobra.Command {
 			}
 			current := directory.Catalog()
 			fmt.Fprintf(command.OutOrStdout(), "Catalog %d: name %q, budget %v, assist limit %v\n", current.Sequence, current.Name, directory.Config.Budget, directory.Config.AssistLimit)
-			for _, address := range current.Coordinators {
-				fmt.Fprintf(command.OutOrStdout(), "  coordinator %s\n", address)
+			for _, entry := range current.ListServerEntries(identity.RoleCoordinator) {
+				fmt.Fprintf(command.OutOrStdout(), "  coordinator %v\n", entry)
 			}
-			for _, origin := range current.Origins {
-				fmt.Fprintf(command.OutOrStdout(), "  origin %s, %.4g%% of the budget\n", origin.Address, 100*origin.Share)
+			for index, entry := range current.ListServerEntries(identity.RoleOrigin) {
+				fmt.Fprintf(command.OutOrStdout(), "  origin %v, %.4g%% of the budget\n", entry, 100*current.Origins[index].Share)
 			}
 			fmt.Fprintln(command.OutOrStdout(), directory.DescribeTotal())
 			printNotice(command.OutOrStdout(), current.Notice)

@@ -6,6 +6,6 @@ func newCoordinatorCommand() *cobra.Command {
 	var options standaloneOptions
 	command := options.newCommand("coordinator DIR", "Introduce members to each other")
 	coordinator := options.addCoordinator(command)
-	addRoleFlags(command, &coordinator.Index, &coordinator.ListenAddress)
+	addRoleFlags(command, &coordinator.Name, &coordinator.Index, &coordinator.ListenAddress)
 	return command
 }

@@ -46,9 +46,9 @@ func newServeCommand() *cobra.Command {
 		},
 	}
 	options.addStateFlag(command)
-	options.addOrigin(command)
-	options.addCoordinator(command)
 	flags := command.Flags()
+	flags.StringVar(&options.addOrigin(command).Name, "origin-name", "", "the `NAME` of the origin in pollen.toml (default: that of the last start, or the first)")
+	flags.StringVar(&options.addCoordinator(command).Name, "coordinator-name", "", "the `NAME` of the coordinator, with the same default")
 	flags.StringVar(&options.listenAddress, "listen", "", "listen on `HOST[:PORT]`, with the origin on the next port (default: the ports in pollen.toml)")
 	flags.StringVar(&options.dashboardAddress, "dashboard", "", "serve the dashboard on `HOST:PORT`, or \"off\" (default "+defaultDashboardAddress+")")
 	flags.StringVar(&options.passwordPath, "dashboard-password-file", "", "require the password in `FILE`; needed for any address but loopback")

@@ -30,12 +30,16 @@ func (o *standaloneOptions) newCommand(use, short string) *cobra.Command {
 	return command
 }
 
-func addRoleFlags(command *cobra.Command, index *int, listenAddress *string) {
-	command.Flags().IntVar(index, "index", 0, "which of the "+command.Name()+"s in pollen.toml this is, from 0")
+func addRoleFlags(command *cobra.Command, name *string, index *int, listenAddress *string) {
+	command.Flags().StringVar(name, "name", "", "the `NAME` of this "+command.Name()+" in pollen.toml, which defaults to its address")
+	command.Flags().IntVar(index, "index", 0, "which of the "+command.Name()+"s in pollen.toml this is at its first start, from 0")
 	command.Flags().StringVar(listenAddress, "listen", "", "listen on `HOST:PORT` (default: the port in pollen.toml)")
 	command.Args = cobra.MatchAll(command.Args, func(*cobra.Command, []string) error {
 		if *index < 0 {
 			return fmt.Errorf("--index is %d, expected at least 0", *index)
+		}
+		if *name != "" && !command.Flags().Changed("index") {
+			*index = server.NoIndex
 		}
 		return nil
 	})

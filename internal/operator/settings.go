@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
+	"strings"
 
 	"pollen/internal/operator/config"
 	"pollen/internal/protocol/catalog"
@@ -28,9 +29,9 @@ func (d *Directory) applyConfig(next catalog.Catalog) catalog.Catalog {
 	for index, pack := range next.Packs {
 		next.Packs[index].Order = append([]string(nil), d.Config.FindPack(pack.Name).Order...)
 	}
-	next.Coordinators, next.Origins = nil, nil
-	for _, address := range d.Config.Coordinators {
-		next.Coordinators = append(next.Coordinators, string(address))
+	next.Coordinators, next.Origins, next.ServerNames = nil, nil, d.Config.BuildServerNames()
+	for _, coordinator := range d.Config.Coordinators {
+		next.Coordinators = append(next.Coordinators, string(coordinator.Address))
 	}
 	for _, origin := range d.Config.Origins {
 		next.Origins = append(next.Origins, catalog.Origin{Address: string(origin.Address), Share: origin.Share})
@@ -68,14 +69,25 @@ func formatSettings(signed *catalog.Catalog, packSizes map[string]int64, local c
 	isLocal := int64(local.AssistLimit.Size(packSize)) == signed.AssistLimit
 	assistLimit := formatScaledLimit(signed.AssistLimit, packSize, local.AssistLimit.Copies, isLocal, "")
 	text = fmt.Appendf(text, "assist_limit = %s\nuneven_swaps_percent = %d\norder = [%s]\ncoordinators = [%s]\n",
-		assistLimit, signed.DonorPercent, formatStrings(signed.Order), formatStrings(signed.Coordinators))
+		assistLimit, signed.DonorPercent, formatStrings(signed.Order), formatCoordinators(signed))
 	for _, origin := range signed.Origins {
 		text = fmt.Appendf(text, originTemplate, origin.Address, origin.Share)
+		if name := signed.ServerNames[origin.Address]; name != "" {
+			text = fmt.Appendf(text, "name = %q\n", name)
+		}
 	}
 	for _, pack := range signed.Packs {
 		text = fmt.Appendf(text, "\n[packs.%q]\norder = [%s]\n", pack.Name, formatStrings(pack.Order))
 	}
 	return string(text)
+}
+
+func formatCoordinators(signed *catalog.Catalog) string {
+	var entries []string
+	for _, address := range signed.Coordinators {
+		entries = append(entries, strings.TrimPrefix(signed.ServerNames[address]+"="+address, "="))
+	}
+	return formatStrings(entries)
 }
 
 // listObsoleteKeys returns the keys of local that contradict signed, and for which formatSettings has no value.

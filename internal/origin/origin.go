@@ -76,8 +76,6 @@ type Config struct {
 	Limiter *budget.Limiter
 	// Account limits Limiter to the operator's total. With nil there is no total.
 	Account *egress.Account
-	// HandleAddressClaim, if not nil, receives the claims of other origins.
-	HandleAddressClaim func(context.Context, *wire.AddressClaim)
 	// DescribeServer, if not nil, returns what other servers are told about the process.
 	DescribeServer func() wire.ServerStatus
 	Host           host.Host
@@ -136,9 +134,6 @@ func New(config Config) (*Origin, error) {
 	}
 	return o, nil
 }
-
-// GetAddress returns the entry in the catalog.
-func (o *Origin) GetAddress() string { return o.config.Address }
 
 // Endpoint returns the endpoint on which the origin listens.
 func (o *Origin) Endpoint() *transport.Endpoint { return o.endpoint }
@@ -200,10 +195,6 @@ func (o *Origin) serveConnection(ctx context.Context, conn *transport.Conn) erro
 	}
 	if _, isLease := first.(*wire.LeaseRequest); isLease && o.config.Account != nil {
 		return o.config.Account.ServeLeases(conn, first)
-	}
-	if claim, isClaim := first.(*wire.AddressClaim); isClaim && o.config.HandleAddressClaim != nil && conn.Remote().Role == identity.RoleOrigin {
-		o.config.HandleAddressClaim(ctx, claim)
-		return nil
 	}
 	if request, isPatch := first.(*wire.PatchRequest); isPatch {
 		return o.patches.serveRequest(o.config, conn, request)

@@ -26,6 +26,10 @@ const (
 
 	maxCurrencySize = 16 // bytes
 
+	// A server's name may be any address, because it defaults to one.
+	maxServerNameSize    = 261
+	serverNameCharacters = "abcdefghijklmnopqrstuvwxyz0123456789.-_:[]"
+
 	minEgressLimit Size = 1e6
 )
 
@@ -61,8 +65,8 @@ type Config struct {
 	ClientDownloadURL string  `toml:"client_download_url"`
 	ReleaseEnd        Instant `toml:"release_end"`
 
-	Coordinators []Address `toml:"coordinators"`
-	Origins      []Origin  `toml:"origins"`
+	Coordinators []Coordinator `toml:"coordinators"`
+	Origins      []Origin      `toml:"origins"`
 	// Packs has the settings of named packs.
 	Packs map[string]Pack `toml:"packs"`
 }
@@ -88,8 +92,41 @@ func (c Config) FindPack(name string) Pack {
 
 // Origin is one origin server and its fraction of the budget.
 type Origin struct {
+	// Name identifies the server, and defaults to Address.
+	Name    string  `toml:"name"`
 	Address Address `toml:"address"`
 	Share   float64 `toml:"share"`
+}
+
+// Coordinator is written as "HOST:PORT" or "NAME=HOST:PORT".
+type Coordinator struct {
+	Name    string
+	Address Address
+}
+
+// UnmarshalTOML parses a raw TOML value.
+func (c *Coordinator) UnmarshalTOML(raw []byte) error {
+	return setFromTOML(func(text string) error {
+		if name, address, hasName := strings.Cut(text, "="); hasName {
+			c.Name, text = strings.TrimSpace(name), address
+		}
+		return c.Address.set(text)
+	}, raw)
+}
+
+// BuildServerNames returns catalog.Catalog.ServerNames, which is nil if no server has a name.
+func (c Config) BuildServerNames() map[string]string {
+	names := map[string]string{}
+	for _, coordinator := range c.Coordinators {
+		names[string(coordinator.Address)] = coordinator.Name
+	}
+	for _, origin := range c.Origins {
+		names[string(origin.Address)] = origin.Name
+	}
+	if maps.DeleteFunc(names, func(address, name string) bool { return name == "" || name == address }); len(names) == 0 {
+		return nil
+	}
+	return names
 }
 
 // Load reads and validates the pollen.toml at path.
@@ -182,14 +219,25 @@ func (c Config) validateServers(document *Document) {
 		document.Require(key, !isListed[address], "address %q is listed twice; give each coordinator and origin its own port", address)
 		isListed[address] = address != ""
 	}
-	for _, address := range c.Coordinators {
-		requireUnique("coordinators", address)
+	isNamed := make(map[string]bool)
+	requireName := func(key, name string, address Address) {
+		document.Require(key, len(name) <= maxServerNameSize && strings.Trim(name, serverNameCharacters) == "",
+			"name %.80q is not a server's name; write up to %d lower-case letters, digits and characters of %q", name, maxServerNameSize, ".-_:[]")
+		name = cmp.Or(name, string(address))
+		document.Require(key, !isNamed[name] || isListed[address], "name %q is used twice; give each origin, and each coordinator, its own", name)
+		isNamed[name] = name != ""
 	}
+	for _, coordinator := range c.Coordinators {
+		requireName("coordinators", coordinator.Name, coordinator.Address)
+		requireUnique("coordinators", coordinator.Address)
+	}
+	clear(isNamed)
 	totalShare := 0.0
 	for index, origin := range c.Origins {
 		key := fmt.Sprintf("origins[%d]", index)
 		document.Require(key, origin.Address != "", "this [[origins]] section needs an address")
 		document.Require(key+".share", origin.Share > 0, "this [[origins]] section needs a share above 0")
+		requireName(key+".name", origin.Name, origin.Address)
 		requireUnique(key+".address", origin.Address)
 		totalShare += origin.Share
 	}

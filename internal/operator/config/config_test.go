@@ -30,7 +30,7 @@ func loadText(t *testing.T, text string) (Config, error) {
 func TestLoadAsEditorsSave(t *testing.T) {
 	expected := Config{
 		Name: "Ciné", Budget: Budget{BytesPerSecond: 20e6}, AssistLimit: Volume{Copies: 1},
-		Coordinators: []Address{"pollen.example.org:7400"}, Origins: []Origin{{"[::1]:7401", 1}},
+		Coordinators: []Coordinator{{Address: "pollen.example.org:7400"}}, Origins: []Origin{{Address: "[::1]:7401", Share: 1}},
 	}
 	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(validConfig)
 	for _, text := range []string{validConfig, utf16, "\uFEFF" + strings.ReplaceAll(validConfig, "\n", " \r\n\r\n")} {
@@ -55,6 +55,9 @@ func TestLoadNamesTheCause(t *testing.T) {
 		{"[::1]:7401", "pollen.example.org:7400", `pollen.toml:5: address "pollen.example.org:7400" is listed twice`},
 		{"share = 1", "share = '1'", "pollen.toml:6: expected a number"},
 		{`["Pollen.example.org:7400"]`, "'a:1'", "pollen.toml:3: expected a list"},
+		{"share = 1", "share = 1\nname = 'Main server'", `pollen.toml:7: name "Main server" is not a server's name`},
+		{"share = 1", "share = 0.5\n[[origins]]\nname = '[::1]:7401'\naddress = 'b:1'\nshare = 0.5", `pollen.toml:8: name "[::1]:7401" is used twice`},
+		{`"Pollen.example.org:7400"`, `"a=a:1", "a=b:1"`, `pollen.toml:3: name "a" is used twice`},
 		{"share = 1", "share = nan", "pollen.toml:6: this [[origins]] section needs a share above 0"},
 		{"share = 1", "", "pollen.toml:4: this [[origins]] section needs a share above 0"},
 		{"budget", "egress_limit = '0'\nbudget", "pollen.toml:2: egress_limit is below"},
@@ -69,6 +72,14 @@ func TestLoadNamesTheCause(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%.40q: actual %v, expected %q", test.replacement, err, test.expected)
 		}
+	}
+}
+
+func TestServersOfBothRolesMayShareAName(t *testing.T) {
+	text := strings.Replace(validConfig, `"Pollen.example.org:7400"`, `"a:1", "main = B:1"`, 1) + `name = "main"`
+	loaded, err := loadText(t, text)
+	if actual, expected := loaded.BuildServerNames(), map[string]string{"b:1": "main", "[::1]:7401": "main"}; !reflect.DeepEqual(actual, expected) || err != nil {
+		t.Errorf("actual %v, %v, expected %v", actual, err, expected)
 	}
 }
 

@@ -63,8 +63,8 @@ type Config struct {
 	// Identity and Address, the entry in the catalog, are those of the process's origin, or else of its coordinator.
 	Identity *identity.Identity
 	Address  string
-	// CoordinatorAddress is the entry of a coordinator beside the origin.
-	CoordinatorAddress string
+	// GetCoordinatorAddress, if not nil, returns the entry of the process's coordinator.
+	GetCoordinatorAddress func() string
 	// Budget replaces the catalog's unless it is zero.
 	Budget config.Budget
 	// StateDirectory is locked by the caller.
@@ -98,8 +98,6 @@ type Account struct {
 	status   atomic.Pointer[Status]
 	changed  wait.Broadcast
 	leaseDue wait.Signal
-	// grantorAddress holds the string that GetGrantorAddress returns.
-	grantorAddress atomic.Value
 	// loadError is why the file could not be read. It is then never replaced.
 	loadError error
 	isNew     bool
@@ -170,7 +168,7 @@ func getTotalID(current *catalog.Catalog) string {
 
 func (a *Account) getAddress() string { return *a.address.Load() }
 
-// SetAddress replaces Config.Address after the operator has renamed this server.
+// SetAddress replaces Config.Address after the server's entry has changed. It is empty for one that is not listed.
 func (a *Account) SetAddress(address string) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

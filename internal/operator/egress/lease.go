@@ -1,7 +1,6 @@
 package egress
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,18 +72,9 @@ func (a *Account) renewLease(ctx context.Context, timeout time.Duration) (err er
 		err = a.requestLeases(ctx, timeout, fraction, fraction)
 		stopReleases()
 		stopTimer()
-		if err == nil {
-			a.grantorAddress.Store(current.Origins[0].Address)
-		}
 	}
 	a.recordLeaseOutcome(err)
 	return err
-}
-
-// GetGrantorAddress returns the origin that last granted this process a lease, if any has.
-func (a *Account) GetGrantorAddress() (address string, ok bool) {
-	address, ok = a.grantorAddress.Load().(string)
-	return address, ok
 }
 
 func (a *Account) recordLeaseOutcome(err error) {
@@ -119,7 +109,7 @@ func (a *Account) computeFraction(current *catalog.Catalog) float64 {
 	switch share := catalog.FindShare(current.Origins, a.getAddress()); {
 	case a.config.Identity.Role() == identity.RoleOrigin && share > 0:
 		return originFraction * share
-	case slices.Contains(current.Coordinators, cmp.Or(a.config.CoordinatorAddress, a.getAddress())):
+	case slices.Contains(current.Coordinators, a.getAddress()), a.config.GetCoordinatorAddress != nil && slices.Contains(current.Coordinators, a.config.GetCoordinatorAddress()):
 		return coordinatorFraction
 	default:
 		return 0

@@ -19,14 +19,12 @@ import (
 
 const (
 	assistCountsFileName = "assist"
-	// movedKeyPrefix and an address are the key of the part of its count that a renamed origin now reports under another.
-	movedKeyPrefix = "moved "
 	// countInterval is shorter than the time between two polls.
 	countInterval = time.Second
 )
 
-// assistCounts has the highest wire.ServerStatus.AssistBytes of each origin, by address. That of
-// this origin's address may include a predecessor's.
+// assistCounts has the highest wire.ServerStatus.AssistBytes of each origin, by name. That of
+// this origin's name may include a predecessor's.
 type assistCounts struct {
 	mutex      sync.Mutex
 	byteCounts map[string]int64 // replaced, never modified
@@ -42,9 +40,21 @@ func (p *Process) getAssistCountsPath() string {
 	return filepath.Join(p.roles[0].stateDirectory, assistCountsFileName)
 }
 
+// loadAssistCounts converts the keys "moved ADDRESS" of bf0ac614, which have the part of that count that continues under another.
+func (p *Process) loadAssistCounts() map[string]int64 {
+	byteCounts := loadRecord[map[string]int64](p.config.Host.FS(), p.getAssistCountsPath())
+	for key, byteCount := range byteCounts {
+		if address, isMoved := strings.CutPrefix(key, "moved "); isMoved {
+			if delete(byteCounts, key); catalog.FindShare(p.config.Directory.Catalog().Origins, address) == 0 {
+				byteCounts[address] -= byteCount
+			}
+		}
+	}
+	return byteCounts
+}
+
 // followOtherServers records what the other servers report, until ctx is done or checkOwnEntry fails.
 func (p *Process) followOtherServers(ctx context.Context) (err error) {
-	defer p.recordGrantor()
 	processIDs := map[string]uint64{}
 	for p.detectOriginRestarts(processIDs); err == nil && wait.Sleep(ctx, countInterval); p.detectOriginRestarts(processIDs) {
 		if err = p.checkOwnEntry(ctx); err == nil {
@@ -70,15 +80,7 @@ func (p *Process) detectOriginRestarts(processIDs map[string]uint64) {
 	}
 }
 
-// recordGrantor covers an origin that has granted a lease before its first poll.
-func (p *Process) recordGrantor() {
-	if address, ok := p.account.GetGrantorAddress(); ok {
-		p.recordOtherOrigin(address)
-	}
-}
-
 func (p *Process) recordPolledCounts() {
-	p.recordGrantor()
 	for _, result := range p.replica.ListResults() {
 		p.recordCounts(result.Server, result.Status)
 	}
@@ -89,9 +91,6 @@ func (p *Process) recordCounts(server catalogsync.Server, status *wire.ServerSta
 	if status == nil || status.ProcessID == p.id {
 		return
 	}
-	if server.Role == identity.RoleOrigin {
-		p.recordOtherOrigin(server.Address)
-	}
 	if p.config.Origin != nil {
 		p.account.RecordOtherCount(status.Account, status.SentBytes)
 		for account, sentBytes := range status.OtherSentBytes {
@@ -99,30 +98,26 @@ func (p *Process) recordCounts(server catalogsync.Server, status *wire.ServerSta
 		}
 	}
 	reported := maps.Collect(maps.All(status.OtherAssistBytes)) // A coordinator has those of the origin beside it.
-	if address := cmp.Or(status.OriginAddress, server.Address); server.Role == identity.RoleOrigin {
-		reported[address] = max(reported[address], status.AssistBytes)
+	if name := cmp.Or(status.OriginName, server.Address); server.Role == identity.RoleOrigin {
+		reported[name] = max(reported[name], status.AssistBytes)
 	}
 	p.raiseAssistCounts(reported)
 }
 
 func (p *Process) recordOwnAssist(running *origin.Origin) {
-	p.raiseAssistCounts(map[string]int64{running.GetAddress(): running.Status().AssistBytes})
-}
-
-// moveAssistCount records that the count of running includes that of its former address.
-func (p *Process) moveAssistCount(running *origin.Origin, former string) {
-	byteCount := max(running.Status().AssistBytes, p.assistCounts.getByteCounts()[former])
-	p.raiseAssistCounts(map[string]int64{running.GetAddress(): byteCount, movedKeyPrefix + former: byteCount})
+	p.raiseAssistCounts(map[string]int64{p.roles[0].getName(): running.Status().AssistBytes})
 }
 
 func (p *Process) raiseAssistCounts(reported map[string]int64) {
 	counts := &p.assistCounts
 	counts.mutex.Lock()
 	defer counts.mutex.Unlock()
-	byteCounts := maps.Collect(maps.All(counts.byteCounts)) // It may be nil.
-	for key, byteCount := range reported {
-		if byteCount > byteCounts[key] {
-			byteCounts[key] = byteCount
+	byteCounts, current := map[string]int64{}, p.config.Directory.Catalog()
+	for _, source := range []map[string]int64{counts.byteCounts, reported} {
+		for name, byteCount := range source {
+			if entry, _ := current.FindServerEntry(identity.RoleOrigin, name); byteCount > byteCounts[entry.Name] { // The entry may have been given a name.
+				byteCounts[entry.Name] = byteCount
+			}
 		}
 	}
 	if maps.Equal(byteCounts, counts.byteCounts) {
@@ -137,7 +132,7 @@ func (p *Process) raiseAssistCounts(reported map[string]int64) {
 
 func (p *Process) applyAssistCounts(byteCounts map[string]int64) {
 	if running := p.origin.Load(); running != nil {
-		running.RaiseAssistCount(byteCounts[p.roles[0].getAddress()])
+		running.RaiseAssistCount(byteCounts[p.roles[0].getName()])
 		running.ReapplyCatalog()
 	}
 }
@@ -148,13 +143,9 @@ func (p *Process) computeAssistExcess(current *catalog.Catalog) (excessBytes int
 	for _, listed := range current.Origins {
 		shareSum += listed.Share
 	}
-	byteCounts := p.assistCounts.getByteCounts()
-	for address, byteCount := range byteCounts {
-		if catalog.FindShare(current.Origins, address) == 0 {
-			byteCount -= byteCounts[movedKeyPrefix+address]
-		}
-		if address != p.roles[0].getAddress() && !strings.HasPrefix(address, movedKeyPrefix) {
-			excessBytes += max(byteCount-int64(float64(current.AssistLimit)*catalog.FindShare(current.Origins, address)/shareSum), 0)
+	for name, byteCount := range p.assistCounts.getByteCounts() {
+		if entry, _ := current.FindServerEntry(identity.RoleOrigin, name); entry.Name != p.roles[0].getName() {
+			excessBytes += max(byteCount-int64(float64(current.AssistLimit)*catalog.FindShare(current.Origins, entry.Address)/shareSum), 0)
 		}
 	}
 	return excessBytes

@@ -129,7 +129,6 @@ func TestMovedOriginLearnsTheAssistFromTheCoordinatorOfServe(t *testing.T) {
 	first.origin.Load().RaiseAssistCount(5000)
 	f.applyOrigins(newOrigin(buildAlias(f.second), 1))
 	f.waitForCoordinatorOnly(first)
-	first.recordOtherOrigin(buildAlias(f.second)) // Otherwise the restart takes the entry for a rename.
 	stop()
 	path := f.copyDirectory()
 	f.checkError(os.RemoveAll(filepath.Join(path, "state")))
@@ -147,7 +146,7 @@ func TestAssistOfARenamedOriginIsKeptAndCountsOnce(t *testing.T) {
 	first.recordCounts(catalogsync.Server{Role: identity.RoleOrigin, Address: f.second}, &wire.ServerStatus{OtherAssistBytes: map[string]int64{f.first: 2000}})
 	first.origin.Load().RaiseAssistCount(3000) // Neither its delivery log nor another origin has this sum.
 	stop()
-	f.applyOrigins(newOrigin(buildAlias(f.first), 0.5), newOrigin(f.second, 0.5))
+	f.applyOrigins(newNamedOrigin(f.first, buildAlias(f.first), 0.5), newOrigin(f.second, 0.5))
 	for index, expected := range []int64{3000, 0} {
 		process, _ := f.startOrigin(f.directory.Path, OriginConfig{Index: index})
 		f.waitForRate(process, testBudget/2)

@@ -61,6 +61,10 @@ func newOrigin(address string, share float64) config.Origin {
 	return config.Origin{Address: config.Address(address), Share: share}
 }
 
+func newNamedOrigin(name, address string, share float64) config.Origin {
+	return config.Origin{Name: name, Address: config.Address(address), Share: share}
+}
+
 func (f *fixture) applyOrigins(origins ...config.Origin) {
 	f.directory.Config.Origins = origins
 	f.checkError(f.directory.Apply())

@@ -17,6 +17,23 @@ import (
 	"pollen/internal/transport"
 )
 
+// runUntilMoved waits until the process may send, and calls runRoles. It ends both when a role gets a new address.
+func (p *Process) runUntilMoved(ctx context.Context, observer coordinator.Observer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer wait.StartTask(ctx, func(ctx context.Context) {
+		select {
+		case <-ctx.Done():
+		case <-p.moved:
+			cancel()
+		}
+	})()
+	if !p.waitUntilAllowed(ctx) {
+		return nil
+	}
+	return p.runRoles(ctx, observer)
+}
+
 // runRoles serves until ctx is done, the process has a cause to stop or a role fails.
 func (p *Process) runRoles(ctx context.Context, observer coordinator.Observer) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -71,24 +88,22 @@ func (p *Process) waitForShare(ctx context.Context, served *role) {
 
 // openOrigin returns nil and no error if the origin has no share.
 func (p *Process) openOrigin(served *role) (running *origin.Origin, err error) {
-	if share, _ := p.findUsableShare(p.config.Directory.Catalog()); share == 0 {
+	address := served.getAddress()
+	if share, _ := p.findUsableShare(p.config.Directory.Catalog()); share == 0 || address == "" {
 		return running, nil
 	}
 	if err := budget.CheckCongestionControl(); err != nil && p.config.Host.Network == nil {
 		p.config.Logger.Warn("packet loss will slow this origin's transfers", "error", err)
 	}
 	running, err = origin.New(origin.Config{
-		Directory: p.config.Directory, Address: served.getAddress(), ListenAddress: served.listenAddress, StateDirectory: served.stateDirectory,
+		Directory: p.config.Directory, Address: address, ListenAddress: served.getListenAddress(), StateDirectory: served.stateDirectory,
 		Budget: p.config.Origin.Budget, Limiter: p.limiter, Account: p.account, DescribeServer: p.describeServer,
 		FindUsableShare:     func(current *catalog.Catalog) float64 { share, _ := p.findUsableShare(current); return share },
-		ComputeAssistExcess: p.computeAssistExcess, HandleAddressClaim: p.handleAddressClaim,
-		IsResumed: p.isResumed, Host: p.config.Host, Logger: p.config.Logger,
+		ComputeAssistExcess: p.computeAssistExcess,
+		IsResumed:           p.isResumed, Host: p.config.Host, Logger: p.config.Logger,
 	})
 	if err == nil {
-		if former := p.loadAddress(served.stateDirectory).Address; former != "" && former != served.getAddress() {
-			p.moveAssistCount(running, former)
-		}
-		p.storeAddress(served, served.getAddress())
+		p.storeName(served)
 	}
 	p.origin.Store(running)
 	p.applyAssistCounts(p.assistCounts.getByteCounts())
@@ -113,12 +128,12 @@ func (p *Process) runOrigin(ctx context.Context, running *origin.Origin) error {
 
 func (p *Process) runCoordinator(ctx context.Context, served *role, observer coordinator.Observer) error {
 	config := p.config
-	endpoint, err := transport.Listen(transport.Config{Identity: served.identity, Host: config.Host, Address: served.listenAddress, Meter: p.limiter})
+	endpoint, err := transport.Listen(transport.Config{Identity: served.identity, Host: config.Host, Address: served.getListenAddress(), Meter: p.limiter})
 	if err != nil {
 		return fmt.Errorf("start the coordinator: %w", err)
 	}
 	defer endpoint.Close()
-	p.storeAddress(served, served.getAddress())
+	p.storeName(served)
 	defer p.startRefusingKeys(ctx, endpoint)()
 	defer p.startPolling(ctx, endpoint)()
 	config.Logger.Info("coordinator listening", "address", endpoint.Address())

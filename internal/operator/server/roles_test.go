@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"pollen/internal/operator/config"
@@ -16,10 +17,16 @@ import (
 func (f *fixture) waitForCoordinatorOnly(process *Process) {
 	f.Helper()
 	waittest.Until(f, "the origin has stopped", func() bool { return process.origin.Load() == nil && errors.Is(process.CheckReady(), errNoShare) })
+	f.waitForAnswers(process, 1)
+}
+
+// waitForAnswers waits until the first serverCount listed servers, coordinators first, answer.
+func (f *fixture) waitForAnswers(process *Process, serverCount int) {
+	f.Helper()
 	replica := catalogsync.Replica{Catalogs: f.directory.Catalogs, Logger: slog.New(slog.DiscardHandler)}
-	waittest.Until(f, "the coordinator answers", func() bool {
+	waittest.Until(f, "the servers answer", func() bool {
 		f.checkError(replica.CatchUp(f.Context(), process.config.Directory.ServerKey(), nil))
-		return replica.ListResults()[0].Status != nil
+		return !slices.ContainsFunc(replica.ListResults()[:serverCount], func(result catalogsync.Result) bool { return result.Status == nil })
 	})
 }
 
@@ -60,7 +67,7 @@ func TestOriginThatIsRenamedInTwoStepsKeepsServing(t *testing.T) {
 			if isRestarted {
 				stop()
 			}
-			f.applyOrigins(newOrigin(buildAlias(f.first), 1))
+			f.applyOrigins(newNamedOrigin(f.first, buildAlias(f.first), 1))
 			if isRestarted {
 				first, _ = f.startServe()
 			}
@@ -75,8 +82,8 @@ func TestServeWithoutItsStateDoesNotTakeTheEntryOfTheRemainingOrigin(t *testing.
 	second, _ := f.startOrigin(f.copyDirectory(), OriginConfig{})
 	f.waitForRate(second, testBudget)
 	first, _ := f.startServe()
-	if actual := first.Status().OriginAddress; actual != f.first {
-		t.Fatalf("actual entry %s, expected %s", actual, f.first)
+	if actual := first.Status().OriginName; actual != "" {
+		t.Fatalf("actual entry %s, expected none", actual)
 	}
 	f.waitForCoordinatorOnly(first)
 }
@@ -96,24 +103,21 @@ func TestServeTakesTheNewHostAndPortOfItsOrigin(t *testing.T) {
 	first, stop := f.startServe()
 	f.waitForRate(first, testBudget)
 	stop()
-	f.applyOrigins(newOrigin(buildAlias(f.second), 1))
+	f.applyOrigins(newNamedOrigin(f.first, buildAlias(f.second), 1))
 	f.expectEntryAtStart(buildAlias(f.second))
 }
 
-// moveOriginFromServe moves the only origin to another process at f.second, and stops both. It returns the state directory of serve's origin,
-// and the operator directory of the other process.
-func (f *fixture) moveOriginFromServe() (stateDirectory, movedPath string) {
+// moveOriginFromServe moves the only origin to another process at f.second, and stops both. It returns the state directory of serve's origin.
+func (f *fixture) moveOriginFromServe() string {
 	first, stopFirst := f.startServe()
 	defer stopFirst()
 	f.waitForRate(first, testBudget)
 	f.applyOrigins(newOrigin(f.second, 1))
 	f.waitForCoordinatorOnly(first)
-	movedPath = f.copyDirectory()
-	_, stopSecond := f.startOrigin(movedPath, OriginConfig{})
+	_, stopSecond := f.startOrigin(f.copyDirectory(), OriginConfig{Name: f.second})
 	defer stopSecond()
 	waittest.Until(f, "the moved origin has answered serve", func() bool { return !first.replica.IsCutOff() })
-	first.recordPolledCounts()
-	return first.roles[0].stateDirectory, movedPath
+	return first.roles[0].stateDirectory
 }
 
 func TestServeThatStartsFirstLeavesTheEntryOfItsMovedOrigin(t *testing.T) {
@@ -127,18 +131,18 @@ func TestServeLeavesTheEntryOfTheOriginThatGrantedItsLease(t *testing.T) {
 	first, stopFirst := f.startServe()
 	f.waitForRate(first, testBudget)
 	f.applyOrigins(newOrigin(f.second, 1))
-	second, stopSecond := f.startOrigin(f.copyDirectory(), OriginConfig{})
+	second, stopSecond := f.startOrigin(f.copyDirectory(), OriginConfig{Name: f.second})
 	f.waitForRate(second, testBudget)
 	f.directory.FirstOriginAccount = second.Status().Egress.Account
 	f.applyTotal(1e9)
 	second.config.Directory.Catalogs.Add(f.directory.Catalog())
-	waittest.Until(t, "serve has a lease", func() bool { _, ok := first.account.GetGrantorAddress(); return ok })
+	waittest.Until(t, "serve has a lease", func() bool { return second.Status().Egress.LeasedBytes > 0 })
 	stopFirst()
 	stopSecond()
 	f.expectEntryAtStart(f.first)
 }
 
-func TestServeYieldsAnAssumedEntryWhenItsMovedOriginAnswers(t *testing.T) {
+func TestServeLeavesTheEntryOfItsMovedOriginWhileThatIsOff(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct{ isRestarted, hasTotal bool }{"first start": {}, "restart": {isRestarted: true}, "total": {hasTotal: true}} {
 		t.Run(name, func(t *testing.T) {
@@ -148,7 +152,7 @@ func TestServeYieldsAnAssumedEntryWhenItsMovedOriginAnswers(t *testing.T) {
 			stop()
 			f.applyOrigins(newOrigin(f.second, 1))
 			path := f.copyDirectory()
-			second, stop := f.startOrigin(path, OriginConfig{})
+			second, stop := f.startOrigin(path, OriginConfig{Name: f.second})
 			if test.hasTotal {
 				f.directory.FirstOriginAccount = second.Status().Egress.Account
 				f.applyTotal(1e10)
@@ -159,9 +163,11 @@ func TestServeYieldsAnAssumedEntryWhenItsMovedOriginAnswers(t *testing.T) {
 			otherMachine := OriginConfig{ListenAddress: f.first}
 			first, stop = f.startCoordinator(&otherMachine)
 			if test.isRestarted {
-				f.waitForRate(first, testBudget)
 				stop()
 				first, stop = f.startCoordinator(&otherMachine)
+			}
+			if err := first.checkShare(); !errors.Is(err, errNoShare) {
+				t.Errorf("actual %v, expected %v", err, errNoShare)
 			}
 			_, stopSecond := f.startOrigin(path, OriginConfig{})
 			waittest.Until(t, "serve has its former entry, and its coordinator may send", func() bool {
@@ -175,37 +181,27 @@ func TestServeYieldsAnAssumedEntryWhenItsMovedOriginAnswers(t *testing.T) {
 }
 
 // moveOriginAndCopyState is moveOriginFromServe, and then replaces the state of serve's origin with a copy.
-func (f *fixture) moveOriginAndCopyState() (movedPath string) {
-	stateDirectory, movedPath := f.moveOriginFromServe()
+func (f *fixture) moveOriginAndCopyState() {
+	stateDirectory := f.moveOriginFromServe()
 	original := filepath.Join(f.TempDir(), "original")
 	f.checkError(os.Rename(stateDirectory, original))
 	f.checkError(os.CopyFS(stateDirectory, os.DirFS(original)))
-	return movedPath
 }
 
-func TestKnownIssueServeWithACopiedStateTakesTheEntryOfItsMovedOrigin(t *testing.T) {
+func TestServeWithACopiedStateLeavesTheEntryOfItsMovedOrigin(t *testing.T) {
 	f := newFixture(t, 1)
 	f.moveOriginAndCopyState()
-	f.expectEntryAtStart(f.second)
+	f.expectEntryAtStart(f.first)
 }
 
-func TestServeWithACopiedStateYieldsTheEntryOfItsMovedOrigin(t *testing.T) {
-	f := newFixture(t, 1)
-	movedPath := f.moveOriginAndCopyState()
-	first, _ := f.startCoordinator(&OriginConfig{ListenAddress: f.first})
-	f.startOrigin(movedPath, OriginConfig{})
-	waittest.Until(t, "serve has its former entry", func() bool { return first.Status().OriginAddress == f.first })
-}
-
-// This is an expected failure: it passes only while the known issue of the README shows.
-func TestKnownIssueServeTakesTheEntryOfAMovedOriginThatItHasNeverReached(t *testing.T) {
+func TestServeLeavesTheEntryOfAMovedOriginThatItHasNeverReached(t *testing.T) {
 	f := newFixture(t, 1)
 	first, stop := f.startServe()
 	f.waitForRate(first, testBudget)
 	stop()
 	f.applyOrigins(newOrigin(f.second, 1))
-	second, stop := f.startOrigin(f.copyDirectory(), OriginConfig{})
+	second, stop := f.startOrigin(f.copyDirectory(), OriginConfig{Name: f.second})
 	f.waitForRate(second, testBudget)
 	stop()
-	f.expectEntryAtStart(f.second)
+	f.expectEntryAtStart(f.first)
 }

@@ -5,7 +5,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,16 +52,20 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// OriginConfig has the fields of the same names in origin.Config.
+// OriginConfig configures a process's origin.
 type OriginConfig struct {
-	Index         int
+	// Name is that of its entry. Without it, Index selects the entry at the first start, and stands for that name afterwards.
+	Name  string
+	Index int
+	// ListenAddress and Budget are those of origin.Config.
 	ListenAddress string
 	Budget        config.Budget
 }
 
 // CoordinatorConfig configures a process's coordinator.
 type CoordinatorConfig struct {
-	// Index is this coordinator's position in the catalog's list.
+	// Name and Index are as in OriginConfig.
+	Name  string
 	Index int
 	// ListenAddress has the default of origin.Config. Like the origin's, it may lack the port.
 	ListenAddress string
@@ -72,15 +75,32 @@ type CoordinatorConfig struct {
 // role is the origin or the coordinator of a process.
 type role struct {
 	identity *identity.Identity
-	// address is the entry in the catalog, by which the role finds itself in every later one.
-	address        atomic.Pointer[string]
+	// entry has no address while the catalog does not list its name. lastAddress holds the last one that it had.
+	entry          atomic.Pointer[catalog.ServerEntry]
+	lastAddress    atomic.Value
 	listenAddress  string
 	index          int
 	stateDirectory string
 	lock           io.Closer
+	// storeMutex orders the writes of the nameRecord.
+	storeMutex sync.Mutex
 }
 
-func (r *role) getAddress() string { return *r.address.Load() }
+func (r *role) getName() string { return r.entry.Load().Name }
+
+func (r *role) getAddress() string { return r.entry.Load().Address }
+
+// getListenAddress takes what listenAddress lacks from the address in the catalog. It returns "" if the role has never had one.
+func (r *role) getListenAddress() string {
+	listedAddress, _ := r.lastAddress.Load().(string)
+	if _, _, err := net.SplitHostPort(r.listenAddress); err == nil || listedAddress == "" {
+		return r.listenAddress
+	} else if r.listenAddress == "" {
+		return transport.DeriveListenAddress(listedAddress)
+	}
+	_, port, _ := net.SplitHostPort(listedAddress) // The configuration was validated.
+	return net.JoinHostPort(strings.Trim(r.listenAddress, "[]"), port)
+}
 
 // Process is one server. Its methods are safe for concurrent use.
 type Process struct {
@@ -93,18 +113,12 @@ type Process struct {
 	origin        atomic.Pointer[origin.Origin] // nil unless it listens
 	confirmations confirmations
 	assistCounts  assistCounts
-	renamed       wait.Signal // for maintainShare
-	// claimMutex orders the calls of checkRename and handleAddressClaim, and yieldedAddress is the last address that the latter has given up.
-	claimMutex     sync.Mutex
-	yieldedAddress atomic.Value
+	entryChanged  wait.Signal // for maintainShare
+	moved         wait.Signal // A role has a new address.
 	// isResumed is set once the process has been stopped. Run and superviseOrigin use it in turn.
 	isResumed bool
-	// addressMutex serializes the writes of an addressRecord.
-	addressMutex sync.Mutex
 	// lastEntryCheck is owned by checkOwnEntry.
 	lastEntryCheck time.Time
-	// assumedRename is set only by Open.
-	assumedRename assumedRename
 	// originRestarted is for coordinator.Config.OriginRestarts.
 	originRestarted wait.Signal
 }
@@ -114,7 +128,8 @@ type Process struct {
 func Open(ctx context.Context, config Config) (*Process, error) {
 	directory := config.Directory
 	p := &Process{
-		config: config, id: rand.Uint64(), renamed: wait.NewSignal(), originRestarted: wait.NewSignal(), limiter: budget.NewLimiter(coordinatorRate, config.Trace),
+		config: config, id: rand.Uint64(), entryChanged: wait.NewSignal(), moved: wait.NewSignal(),
+		originRestarted: wait.NewSignal(), limiter: budget.NewLimiter(coordinatorRate, config.Trace),
 	}
 	p.replica = &catalogsync.Replica{Catalogs: directory.Catalogs, Host: config.Host, Logger: config.Logger}
 	configured := directory.Catalog()
@@ -125,10 +140,10 @@ func Open(ctx context.Context, config Config) (*Process, error) {
 	err := p.replica.CatchUp(ctx, directory.ServerKey(), recordDirectories)
 	if err == nil && config.Origin != nil {
 		p.limiter = budget.NewLimiter(0, config.Trace) // The origin sets the rate.
-		err = p.addRole(configured, identity.RoleOrigin, config.Origin.Index, config.Origin.ListenAddress)
+		err = p.addRole(configured, identity.RoleOrigin, config.Origin.Name, config.Origin.Index, config.Origin.ListenAddress)
 	}
 	if err == nil && config.Coordinator != nil {
-		err = p.addRole(configured, identity.RoleCoordinator, config.Coordinator.Index, config.Coordinator.ListenAddress)
+		err = p.addRole(configured, identity.RoleCoordinator, config.Coordinator.Name, config.Coordinator.Index, config.Coordinator.ListenAddress)
 	}
 	if err != nil {
 		return nil, errors.Join(err, p.unlockDirectories())
@@ -137,39 +152,43 @@ func Open(ctx context.Context, config Config) (*Process, error) {
 	p.limiter.ChargeBytes(p.replica.EstimateRoundBytes())
 	accountConfig := egress.Config{
 		Catalogs: directory.Catalogs, Limiter: p.limiter, Identity: first.identity, Address: first.getAddress(),
-		CoordinatorAddress: p.getCoordinatorAddress(), StateDirectory: first.stateDirectory,
+		GetCoordinatorAddress: p.getCoordinatorAddress, StateDirectory: first.stateDirectory,
 		PreparedDirectory: directory.IndexedStateDirectory(identity.RoleOrigin, 0), Host: config.Host,
 	}
 	if config.Origin != nil {
 		accountConfig.Budget = config.Origin.Budget
 	}
 	p.account = egress.Open(ctx, accountConfig)
-	p.assistCounts.byteCounts = loadRecord[map[string]int64](config.Host.FS(), p.getAssistCountsPath())
+	p.assistCounts.byteCounts = p.loadAssistCounts()
 	p.recordPolledCounts()
 	if config.Origin != nil {
-		p.confirmations.sequences = p.loadConfirmations()
+		p.confirmations.sequences = loadRecord[map[string]uint64](config.Host.FS(), p.getConfirmationsPath())
 		p.requestConfirmations(ctx, shortConfirmationTimeout)
 	}
 	return p, nil
 }
 
-func (p *Process) addRole(configured *catalog.Catalog, kind identity.Role, index int, listenAddress string) (err error) {
+func (p *Process) addRole(configured *catalog.Catalog, kind identity.Role, name string, index int, listenAddress string) (err error) {
 	directory := p.config.Directory
-	added := &role{index: index, stateDirectory: p.config.StateDirectory}
-	if added.stateDirectory == "" {
-		added.stateDirectory = p.findStateDirectory(kind, index, findListedAddress(configured, kind, index))
-	} else if len(p.roles) > 0 {
+	added := &role{index: index, listenAddress: listenAddress, stateDirectory: p.config.StateDirectory}
+	if added.stateDirectory != "" && len(p.roles) > 0 {
 		added.stateDirectory = filepath.Join(added.stateDirectory, kind.String())
 	}
-	address, err := p.selectAddress(configured, kind, index, added.stateDirectory)
-	if err != nil {
-		return err
-	}
-	added.address.Store(&address)
-	added.listenAddress = completeListenAddress(listenAddress, address)
 	if added.identity, err = directory.LoadIdentity(kind); err != nil {
 		return err
 	}
+	// Only serve has the dashboard, so it also starts after its origin has been removed.
+	isOptional := kind == identity.RoleOrigin && p.config.Coordinator != nil && name == ""
+	switch err := p.resolveEntry(added, configured, name); {
+	case isOptional && errors.Is(err, errEntryInUse):
+		added.entry.Store(&catalog.ServerEntry{})
+		fallthrough
+	case isOptional && errors.Is(err, errNotListed):
+		p.config.Logger.Warn("only the coordinator starts", "cause", err)
+	case err != nil:
+		return err
+	}
+	added.lastAddress.Store(added.getAddress())
 	if err := directory.CheckKey(added.identity); err != nil {
 		return err
 	}
@@ -177,17 +196,8 @@ func (p *Process) addRole(configured *catalog.Catalog, kind identity.Role, index
 		return fmt.Errorf("lock the %v's state directory: %w", kind, err)
 	}
 	p.roles = append(p.roles, added)
-	p.replica.LocalServers = append(p.replica.LocalServers, catalogsync.Server{Role: kind, Address: address})
+	p.replica.LocalServers = append(p.replica.LocalServers, catalogsync.Server{Role: kind, Address: added.getAddress()})
 	return nil
-}
-
-// completeListenAddress takes what listenAddress lacks from the address in the catalog.
-func completeListenAddress(listenAddress, listedAddress string) string {
-	if _, _, err := net.SplitHostPort(listenAddress); err == nil || listenAddress == "" {
-		return cmp.Or(listenAddress, transport.DeriveListenAddress(listedAddress))
-	}
-	_, port, _ := net.SplitHostPort(listedAddress) // The configuration was validated.
-	return net.JoinHostPort(strings.Trim(listenAddress, "[]"), port)
 }
 
 func (p *Process) unlockDirectories() (err error) {
@@ -222,26 +232,25 @@ func (p *Process) Run(ctx context.Context, observer coordinator.Observer) (err e
 	defer wait.StartTask(ctx, p.releaseKeys)()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer p.startFollowing(ctx, func(*catalog.Catalog) {
+	defer p.startFollowing(ctx, func(current *catalog.Catalog) {
+		p.followEntries(current)
 		for _, served := range p.roles {
 			if err := p.config.Directory.CheckKey(served.identity); err != nil {
 				cancel(err)
 			}
 		}
 	})()
-	stopShare, stopRenameCheck := func() {}, func() {}
+	stopShare := func() {}
 	if p.config.Origin != nil {
 		stopShare = wait.StartTask(ctx, p.maintainShare)
-		stopRenameCheck = wait.StartTask(ctx, p.verifyRename)
 	}
 	stopCounts := wait.StartTask(ctx, func(ctx context.Context) { cancel(p.followOtherServers(ctx)) })
-	for ; err == nil && p.waitUntilAllowed(ctx); p.isResumed = true {
-		err = p.runRoles(ctx, observer)
+	for ; err == nil && ctx.Err() == nil; p.isResumed = true {
+		err = p.runUntilMoved(ctx, observer)
 	}
 	stopShare()
-	stopRenameCheck()
 	stopCounts()
-	if cause := context.Cause(ctx); errors.Is(cause, operator.ErrKeyRevoked) || errors.Is(cause, errWrongEntry) {
+	if cause := context.Cause(ctx); errors.Is(cause, operator.ErrKeyRevoked) || errors.Is(cause, errEntryInUse) {
 		err = errors.Join(err, cause)
 	}
 	stopAccount()

@@ -52,22 +52,15 @@ func (p *Process) getConfirmationsPath() string {
 	return filepath.Join(p.roles[0].stateDirectory, confirmationsFileName)
 }
 
-// loadConfirmations leaves out those of removed origins if the state directory may be a copy of one of theirs.
-func (p *Process) loadConfirmations() map[string]uint64 {
-	sequences := loadRecord[map[string]uint64](p.config.Host.FS(), p.getConfirmationsPath())
-	if p.loadAddress(p.roles[0].stateDirectory).Address == "" {
-		maps.DeleteFunc(sequences, func(address string, _ uint64) bool {
-			return catalog.FindShare(p.config.Directory.Catalog().Origins, address) == 0
-		})
-	}
-	return sequences
-}
-
 // findUsableShare is catalog.Catalog.FindUsableShare for the origin of the process.
 func (p *Process) findUsableShare(current *catalog.Catalog) (share float64, awaited []string) {
 	p.confirmations.mutex.Lock()
 	defer p.confirmations.mutex.Unlock()
-	return current.FindUsableShare(p.roles[0].getAddress(), p.confirmations.sequences)
+	entry, _ := current.FindServerEntry(identity.RoleOrigin, p.roles[0].getName())
+	if entry.Address != p.roles[0].getAddress() { // followEntries has yet to apply current.
+		return 0, nil
+	}
+	return current.FindUsableShare(entry.Address, p.confirmations.sequences)
 }
 
 // checkShare returns why the origin of the process may send nothing, or nil.
@@ -79,7 +72,7 @@ func (p *Process) checkShare() error {
 	case share > 0:
 		return nil
 	case len(awaited) == 0:
-		return fmt.Errorf("%w, because %s no longer lists %s; if its address has changed, restart it", errNoShare, operator.ConfigFileName, p.roles[0].getAddress())
+		return fmt.Errorf(`%w, because %s does not list %q; if only its address has changed, give its section name = %[3]q`, errNoShare, operator.ConfigFileName, p.roles[0].getName())
 	default:
 		return fmt.Errorf("%w until origin %s confirms its lower share; start that origin or, if it is off for good, delete its section",
 			errNoShare, strings.Join(awaited, " and "))
@@ -109,7 +102,7 @@ func (p *Process) maintainShare(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-changed:
-		case <-p.renamed:
+		case <-p.entryChanged:
 		}
 		stop()
 	}
@@ -136,6 +129,35 @@ func (p *Process) requestConfirmations(ctx context.Context, timeout time.Duratio
 		})
 	}
 	exchanges.Wait()
+}
+
+// confirmRemoval takes the origin at the removed address to be off, unless another process answers there under this origin's name.
+func (p *Process) confirmRemoval(ctx context.Context, address string, offered *catalog.Catalog) {
+	status, err := p.offerCatalog(ctx, shortConfirmationTimeout, address, offered)
+	// A process that learns of the change from this offer applies it only afterwards.
+	if !isRefused(err) && !errors.Is(err, context.DeadlineExceeded) && wait.Sleep(ctx, minConfirmationDelay) {
+		status, _ = p.offerCatalog(ctx, shortConfirmationTimeout, address, offered)
+	}
+	if status != nil && status.ProcessID != p.id && status.OriginName == p.roles[0].getName() {
+		p.config.Logger.Warn("another process runs under this origin's name at its former address; stop one of the two", "address", address)
+	} else if ctx.Err() == nil {
+		p.recordConfirmation(address, offered.Sequence)
+	}
+}
+
+// checkOwnEntry returns errEntryInUse if this process has answered its own poll of another origin, and another process answers at its own address.
+func (p *Process) checkOwnEntry(ctx context.Context) error {
+	for _, result := range p.replica.ListResults() {
+		if result.Server.Role != identity.RoleOrigin || result.Status == nil || result.Status.ProcessID != p.id || time.Since(p.lastEntryCheck) < confirmationTimeout || p.checkShare() != nil {
+			continue
+		}
+		p.lastEntryCheck = time.Now()
+		own := *p.roles[0].entry.Load()
+		if status, _ := p.offerCatalog(ctx, confirmationTimeout, own.Address, p.config.Directory.Catalogs.List()[0]); status != nil && status.ProcessID != p.id && own == *p.roles[0].entry.Load() {
+			return fmt.Errorf("this is origin %q, but %w %s, and this one at %s; start it with the name of that entry", own.Name, errEntryInUse, own.Address, result.Server.Address)
+		}
+	}
+	return nil
 }
 
 // announceShare offers current to each listed origin that was lowered for this added one, until that answers. One that was

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net"
 	"strings"
 	"testing"
 	"time"
@@ -26,7 +25,7 @@ func TestOriginKeepsItsEntryWhenAnotherIsListedAbove(t *testing.T) {
 	copied := f.copyDirectory() // It includes the state directory.
 	first, _ = f.startOrigin(f.directory.Path, OriginConfig{})
 	f.waitForRate(first, testBudget/4)
-	second, _ := f.startOrigin(copied, OriginConfig{})
+	second, _ := f.startOrigin(copied, OriginConfig{Name: f.second})
 	f.waitForRate(second, 3*testBudget/4)
 }
 
@@ -128,7 +127,7 @@ func TestRenamedOriginKeepsServing(t *testing.T) {
 			}
 			first, _ := f.startOrigin(f.directory.Path, OriginConfig{})
 			f.waitForRate(first, testBudget)
-			f.applyOrigins(newOrigin(buildAlias(f.first), 0.5))
+			f.applyOrigins(newNamedOrigin(f.first, buildAlias(f.first), 0.5))
 			f.waitForRate(first, testBudget/2)
 			if actual := first.Status(); actual.Problem != nil || actual.Egress.OthersSentBytes != 0 || len(actual.Others) != 1 {
 				t.Errorf("actual %+v, expected a ready origin with only the coordinator as another server", actual)
@@ -141,18 +140,10 @@ func TestReplacedOriginDoesNotTakeTheEntryOfItsReplacement(t *testing.T) {
 	f := newFixture(t, 1)
 	first, _ := f.startOrigin(f.directory.Path, OriginConfig{})
 	f.waitForRate(first, testBudget)
-	socket, err := net.ListenPacket("udp", f.second)
-	f.checkError(err)
-	defer socket.Close()
 	f.applyOrigins(newOrigin(f.second, 1))
-	f.checkError(socket.SetReadDeadline(time.Now().Add(time.Minute)))
-	for range 2 {
-		_, _, err = socket.ReadFrom(make([]byte, 1<<10))
-		f.checkError(err)
-	}
-	if err := first.CheckReady(); !errors.Is(err, errNoShare) {
-		t.Errorf("actual %v after two probes, expected %v", err, errNoShare)
-	}
+	second, _ := f.startOrigin(f.copyDirectory(), OriginConfig{Name: f.second})
+	f.waitForRate(second, testBudget)
+	waittest.Until(t, "the replaced origin has stopped", func() bool { return first.origin.Load() == nil && errors.Is(first.CheckReady(), errNoShare) })
 }
 
 func TestBudgetFlagInCopiesFollowsThePack(t *testing.T) {
@@ -171,7 +162,7 @@ func TestCorrectedIndexReplacesTheRecordedAddress(t *testing.T) {
 	for index, expected := range []string{f.first, f.second} {
 		process, err := Open(t.Context(), Config{Directory: directory, StateDirectory: stateDirectory, Origin: &OriginConfig{Index: index}, Logger: slog.New(slog.DiscardHandler)})
 		f.checkError(err)
-		process.storeAddress(process.roles[0], process.roles[0].getAddress())
+		process.storeName(process.roles[0])
 		f.checkError(process.unlockDirectories())
 		if actual := process.roles[0].getAddress(); actual != expected {
 			t.Errorf("index %d: actual address %s, expected %s", index, actual, expected)
@@ -184,20 +175,28 @@ func TestOriginWithoutItsRecordDoesNotTakeTheEntryOfARunningOne(t *testing.T) {
 	restored := f.copyDirectory()
 	first, _ := f.startOrigin(f.directory.Path, OriginConfig{})
 	f.waitForRate(first, testBudget/4)
-	second, _ := f.startOrigin(restored, OriginConfig{})
+	if _, err := f.openProcess(restored, OriginConfig{}); !errors.Is(err, errEntryInUse) {
+		t.Fatalf("actual %v, expected %v", err, errEntryInUse)
+	}
+	second, _ := f.startOrigin(restored, OriginConfig{Name: f.second, Index: NoIndex})
 	f.waitForRate(second, 3*testBudget/4)
 }
 
-func TestOriginThatAnswersForAnotherEntryTakesItAtItsNextStart(t *testing.T) {
+func TestOriginThatAnswersForAnotherEntryExitsUntilItHasThatName(t *testing.T) {
 	f := newFixture(t, 0.75, 0.25)
-	config := OriginConfig{ListenAddress: f.second}
-	process, err := f.openProcess(f.directory.Path, config)
+	path, config := f.copyDirectory(), OriginConfig{ListenAddress: f.second}
+	process, err := f.openProcess(path, config)
 	f.checkError(err)
+	f.startOrigin(f.directory.Path, OriginConfig{})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if err := process.Run(ctx, nil); !errors.Is(err, errWrongEntry) {
-		t.Fatalf("actual %v, expected %v", err, errWrongEntry)
+	if err := process.Run(ctx, nil); !errors.Is(err, errEntryInUse) {
+		t.Fatalf("actual %v, expected %v", err, errEntryInUse)
 	}
-	process, _ = f.startOrigin(f.directory.Path, config)
+	if _, err := f.openProcess(path, config); !errors.Is(err, errEntryInUse) {
+		t.Fatalf("actual %v at the next start, expected %v", err, errEntryInUse)
+	}
+	config.Name = f.second
+	process, _ = f.startOrigin(path, config)
 	f.waitForRate(process, testBudget/4)
 }

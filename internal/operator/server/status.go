@@ -14,8 +14,8 @@ type Status struct {
 	// Problem is why the process cannot serve all of the current pack, or nil.
 	Problem error
 	Egress  egress.Status
-	// OriginAddress is the entry of the process's origin, which the catalog may no longer list.
-	OriginAddress string
+	// OriginName is that of the process's origin. OriginAddress is its address, or its name if the catalog does not list it.
+	OriginName, OriginAddress string
 	// Origin is zero unless an origin listens.
 	Origin origin.Status
 	// Others has the last answer of each server in another process.
@@ -26,7 +26,8 @@ type Status struct {
 func (p *Process) Status() Status {
 	status := Status{Egress: p.account.Status(), Others: p.replica.ListResults()}
 	if p.config.Origin != nil {
-		status.OriginAddress = p.roles[0].getAddress()
+		entry := p.roles[0].entry.Load()
+		status.OriginName, status.OriginAddress = entry.Name, cmp.Or(entry.Address, entry.Name)
 	}
 	status.Problem = cmp.Or(status.Egress.StopCause, p.checkShare(), p.config.Directory.CheckCurrent())
 	if running := p.origin.Load(); running != nil {
@@ -43,7 +44,7 @@ func (p *Process) describeServer() wire.ServerStatus {
 	described := wire.ServerStatus{
 		Account: status.Egress.Account, SentBytes: status.Egress.SentBytes, SessionCount: status.Origin.SessionCount, LiveAlert: status.Origin.Live.Alert,
 		AssistBytes: status.Origin.AssistBytes, Time: p.config.Host.WallTime().Unix(), ProcessID: p.id, UnassignedBytes: status.Origin.UnassignedBytes,
-		OtherAssistBytes: p.assistCounts.getByteCounts(), OtherSentBytes: status.Egress.RecordedCounts, OriginAddress: status.OriginAddress,
+		OtherAssistBytes: p.assistCounts.getByteCounts(), OtherSentBytes: status.Egress.RecordedCounts, OriginName: status.OriginName,
 		GrantedSentBytes: status.Egress.OthersSentBytes,
 	}
 	// The caller takes the answer as confirmation that a restart keeps the catalog that it has offered.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net"
 	"slices"
 
 	"pollen/internal/platform/host"
@@ -44,7 +45,10 @@ func (p *Process) waitUntilAllowed(ctx context.Context) bool {
 // holdPorts keeps the TCP and UDP port of stopped, and answers nothing there, until release is called.
 // At a closed port the kernel would answer every attempt of every member.
 func (p *Process) holdPorts(ctx context.Context, stopped *role) (release func()) {
-	address := stopped.listenAddress
+	address := stopped.getListenAddress()
+	if _, _, err := net.SplitHostPort(address); err != nil { // It has never been listed.
+		return func() {}
+	}
 	listener, udp, err := cmp.Or[host.Network](p.config.Host.Network, transport.SystemNetwork{}).Listen(address)
 	if err != nil {
 		p.config.Logger.Warn("the operating system still answers connection attempts", "address", address, "error", err)
@@ -55,10 +59,9 @@ func (p *Process) holdPorts(ctx context.Context, stopped *role) (release func())
 	} else if err := discardPackets(listener); err != nil {
 		p.config.Logger.Warn("the operating system still answers connection attempts", "address", address, "error", errors.Join(err, listener.Close()))
 	}
-	stopReceiving := wait.StartTask(ctx, func(ctx context.Context) {
+	stopReceiving := wait.StartTask(ctx, func(context.Context) {
 		if stopped.identity.Role() == identity.RoleOrigin {
-			defer wait.StartTask(ctx, func(ctx context.Context) { p.sendProbes(ctx, udp) })()
-			p.account.ReceiveReleases(probeReceiver{udp, p}, p.recordConfirmation)
+			p.account.ReceiveReleases(udp, p.recordConfirmation)
 		}
 	})
 	return func() {

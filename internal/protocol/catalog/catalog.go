@@ -87,6 +87,8 @@ type Catalog struct {
 	Groups map[string]MemberSet `cbor:"24,keyasint,omitempty"`
 	// RevokedKeys has the server keys that no node accepts any more.
 	RevokedKeys []identity.DeviceKey `cbor:"15,keyasint,omitempty"`
+	// ServerNames has, by address, the name of each origin and coordinator whose name is not its address.
+	ServerNames map[string]string `cbor:"100,keyasint,omitempty"`
 	// ShareChanges is ascending by FormerSequence.
 	ShareChanges []ShareChange `cbor:"16,keyasint,omitempty"`
 	History      History       `cbor:"32,keyasint,omitzero"`

@@ -30,6 +30,7 @@ func ListSettings() []Setting {
 		{"name", func(target, source *Catalog) { target.Name = source.Name }, nil},
 		{"origins", func(target, source *Catalog) { target.Origins = source.Origins }, nil},
 		{"coordinators", func(target, source *Catalog) { target.Coordinators = source.Coordinators }, nil},
+		{"server_names", func(target, source *Catalog) { target.ServerNames = source.ServerNames }, nil},
 		{"uneven_swaps_percent", func(target, source *Catalog) { target.DonorPercent = source.DonorPercent }, nil},
 		{"notice", func(target, source *Catalog) { target.Notice = source.Notice }, nil},
 		{"order", copyOrders, nil},

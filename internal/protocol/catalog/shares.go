@@ -92,14 +92,7 @@ func (c *Catalog) FindUsableShare(address string, confirmed map[string]uint64) (
 	return share, slices.Compact(awaited)
 }
 
-// HasListedTogether reports whether the two addresses are known to be those of different origins.
-func (c *Catalog) HasListedTogether(address, other string) bool {
-	hasBoth := func(origins []Origin) bool { return FindShare(origins, address) > 0 && FindShare(origins, other) > 0 }
-	return hasBoth(c.Origins) || slices.ContainsFunc(c.ShareChanges, func(change ShareChange) bool { return hasBoth(change.FormerOrigins) })
-}
-
 // ConfirmShareChanges ends every wait for the listed origins that isConfirmed accepts.
-// A removed origin stays recorded for HasListedTogether.
 func (c *Catalog) ConfirmShareChanges(isConfirmed func(address string) bool) {
 	var changes []ShareChange
 	for _, change := range c.ShareChanges {

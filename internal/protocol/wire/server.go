@@ -9,8 +9,6 @@ const (
 	typeLeaseResponse
 )
 
-const typeAddressClaim = typeLeaseRequest - 1
-
 // MaxOtherAccountCount is the most entries in OtherSentBytes.
 const MaxOtherAccountCount = 16
 
@@ -19,7 +17,6 @@ const typeOriginRestart = typeUnevenTerms - 1
 
 func init() {
 	register[OriginRestart](16)
-	register[AddressClaim](1024)
 	register[LeaseRequest](512)
 	register[LeaseResponse](64)
 }
@@ -39,15 +36,14 @@ type ServerStatus struct {
 	IsCatalogUnsaved bool `cbor:"9,keyasint,omitempty"`
 	// AssistBytes is what the process's origin has spent of the assist limit, across restarts.
 	AssistBytes int64 `cbor:"11,keyasint,omitempty"`
-	// OtherAssistBytes has, by address, the AssistBytes that the process has recorded of each origin, also of removed ones.
-	// Under "moved ADDRESS" it has the part that a renamed origin reports under its new address.
+	// OtherAssistBytes has, by name, the AssistBytes that the process has recorded of each origin, also of removed ones.
 	OtherAssistBytes map[string]int64 `cbor:"13,keyasint,omitempty"`
 	// OtherSentBytes has, by account, the SentBytes that the process has recorded of other servers before a total, also of removed ones.
 	OtherSentBytes map[string]int64 `cbor:"19,keyasint,omitempty"`
 	// GrantedSentBytes is what the first origin has counted against the total for other servers, also for removed ones.
 	GrantedSentBytes int64 `cbor:"24,keyasint,omitempty"`
-	// OriginAddress is the entry in the catalog that the process's origin uses.
-	OriginAddress string `cbor:"18,keyasint,omitempty"`
+	// OriginName is the name under which the process's origin runs.
+	OriginName string `cbor:"18,keyasint,omitempty"`
 	// ProcessID is random. By it a server recognizes its own answer.
 	ProcessID uint64 `cbor:"12,keyasint,omitempty"`
 	// UnassignedBytes is the part of each pack's first copy that the process's origin has yet to send.
@@ -61,16 +57,6 @@ type OriginRestart struct{}
 
 // Type implements Message.
 func (*OriginRestart) Type() Type { return typeOriginRestart }
-
-// AddressClaim is sent to a removed origin that uses the sender's entry. It has no answer.
-type AddressClaim struct {
-	// Address is the sender's entry, and RemovedAddress the one that it has dialed.
-	Address        string `cbor:"1,keyasint"`
-	RemovedAddress string `cbor:"2,keyasint"`
-}
-
-// Type implements Message.
-func (*AddressClaim) Type() Type { return typeAddressClaim }
 
 // LeaseRequest replaces the sender's lease with Fraction of what is left of the total.
 type LeaseRequest struct {
