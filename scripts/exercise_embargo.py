@@ -159,18 +159,18 @@ class Festival:
         for number, invitation in zip(MEMBERS, self.run_command("invite", "festival", f"--count={len(MEMBERS)}").split(), strict=True):
             Path(f"invitation{number}").write_text(invitation)
         self.publish_pack("Day 3", "--embargo=*", "--release-at=2h")
-        self.publish_pack("Day 5", f"--embargo={SECRET}*", "--deadline=4h")
+        self.publish_pack("Day 5", f"--embargo={SECRET}*", "--outside-embargo=*", "--deadline=4h")
         for process_name in list[int | str]([*SERVER_COMMANDS, *range(1, LATE)]):
             self.start_process(process_name)
         self.inject_faults(20)
         for number in JURY:
             self.run_operator_command("group", "--name=jury", str(number))
-        self.publish_pack("Screeners", "--group=jury", "--deadline=1h")
+        self.publish_pack("Screeners", "--group=jury", "--outside-embargo=*", "--deadline=1h")
         self.inject_faults(20)
         self.stop_process(ABSENT)
         self.write_source(SUBTITLE)
         Path("source", WITHDRAWN).unlink()
-        self.publish_pack("Day 3")
+        self.publish_pack("Day 3", "--into-embargo=1")
         self.take_down_file(CANCELLED)
         self.inject_faults(10)
         self.wait_for_members("member preloads", partial(self.has_files, state="preloaded", locked_secret=SECRET))

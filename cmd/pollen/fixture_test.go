@@ -43,7 +43,7 @@ func startTestSwarm(t *testing.T, packSize, memberCount int) *testSwarm {
 
 func (s *testSwarm) publishSource() {
 	s.t.Helper()
-	runCommand(s.t, exitSuccess, "publish", s.Operator.Path, s.sourceDirectory)
+	runCommand(s.t, exitSuccess, "publish", s.Operator.Path, s.sourceDirectory, "--outside-embargo", "*")
 }
 
 func (s *testSwarm) startMembers(members []*localswarm.Member, flags ...string) {

@@ -34,7 +34,7 @@ func newPublishCommand() *cobra.Command {
 	var pieceSize config.Size
 	var target operator.PackOptions
 	var isConfirmed, isDryRun bool
-	var outsidePaths []string
+	var joinedPaths []string
 	command := &cobra.Command{
 		Use:   "publish DIR SOURCE",
 		Short: "Check, hash and sign a directory as a pack, or as its next version",
@@ -49,7 +49,10 @@ confirmation for a large withdrawal or replacement. To undo a mistake, publish
 the earlier files again.
 
 With --embargo, members receive the selected files encrypted, and learn their names
-and contents only at "pollen release" or at --release-at. Corrections keep an embargo.`,
+and contents only at "pollen release" or at --release-at. Corrections keep an embargo.
+
+While an embargo is unreleased, and after a recovery, all contents that are new to the
+pack need --outside-embargo, --into-embargo or a new --embargo.`,
 		Args: cobra.MatchAll(cobra.ExactArgs(2), func(*cobra.Command, []string) error {
 			if pieceSize == 0 {
 				return nil
@@ -64,6 +67,13 @@ and contents only at "pollen release" or at --release-at. Corrections keep an em
 			}
 			if target.ReleaseTime = releaseTime.Time; !releaseTime.IsZero() && len(target.Embargoes) == 0 {
 				return errors.New(`--release-at needs --embargo; "pollen release --at" changes the time of an existing embargo`)
+			}
+			for _, text := range joinedPaths {
+				joined, err := parseEmbargoPath(text)
+				if err != nil {
+					return err
+				}
+				target.JoinedPaths = append(target.JoinedPaths, joined)
 			}
 			directory, err := openForSigning(command, arguments[0])
 			if err != nil {
@@ -90,7 +100,7 @@ and contents only at "pollen release" or at --release-at. Corrections keep an em
 			options.SettleTime = settleTime
 			options.Now = func() time.Time { return time.Now().Add(clockOffset) }
 			options.Review = func(report *manifest.Report) error {
-				err := reviewPublication(command, report, isConfirmed, outsidePaths)
+				err := reviewPublication(command, report, isConfirmed)
 				return cmp.Or(err, checkNewTimes(directory.Catalog(), previous, options.Deadline, releaseTime.Time, options.Now()))
 			}
 			if isDryRun {
@@ -107,11 +117,22 @@ and contents only at "pollen release" or at --release-at. Corrections keep an em
 	command.Flags().Var(&deadline, "deadline", `when members should have the pack: a time from now (default --release-at, or 36h), or a local "2030-05-01 18:00"`)
 	command.Flags().StringArrayVar(&target.Embargoes, "embargo", nil, "encrypt the files that `PATTERN` selects until their release; \"*\" is the whole pack; repeat it for separate releases")
 	command.Flags().Var(&releaseTime, "release-at", `when the servers end each new --embargo (default: at "pollen release")`)
-	command.Flags().StringArrayVar(&outsidePaths, "outside-embargo", nil, "confirm that the file or directory at `PATH` in SOURCE is not part of the embargo that publish suspects")
+	command.Flags().StringArrayVar(&joinedPaths, "into-embargo", nil, "add the new contents, or those at PATH in SOURCE, to this pack's embargo `NUMBER[:PATH]`")
+	command.Flags().StringArrayVar(&target.OutsidePaths, "outside-embargo", nil, "declare the new contents at `PATH` in SOURCE public, unless an embargo has them or their path; \"*\" is all of them")
 	command.Flags().Var(&pieceSize, "piece-size", "a power of two from 1KiB to 1MiB; 0 derives it from pack size and member count")
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "confirm a large withdrawal or replacement, or a file that looks unfinished")
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "list the changes and what they cost, and publish nothing")
 	return command
+}
+
+// parseEmbargoPath reads the value of --into-embargo.
+func parseEmbargoPath(text string) (operator.EmbargoPath, error) {
+	numberText, path, hasPath := strings.Cut(text, ":")
+	number, err := strconv.Atoi(strings.TrimSpace(numberText))
+	if err != nil || hasPath && path == "" {
+		return operator.EmbargoPath{}, fmt.Errorf(`--into-embargo is %q, expected a number that "pollen release" lists, such as 2 or "2:Low Tide.mkv"`, text)
+	}
+	return operator.EmbargoPath{Number: number, Path: cmp.Or(path, operator.AllPaths)}, nil
 }
 
 // checkNewTimes refuses a deadline or a releaseTime that has passed by now, unless previous already has it. releaseTime may be zero.
@@ -137,8 +158,8 @@ func publishPack(command *cobra.Command, directory *operator.Directory, target o
 	bar := progress.NewBar(command.ErrOrStderr())
 	var hashedSize atomic.Int64
 	options.OnProgress = func(byteCount int, totalSize int64) {
-		hashed := (hashedSize.Add(int64(byteCount))-1)%max(totalSize, 1) + 1 // A lost record can need a second pass.
-		bar.Update(float64(hashed)/float64(totalSize), fmt.Sprintf("hashed %v of %v", config.Size(hashed), config.Size(totalSize)))
+		hashed := hashedSize.Add(int64(byteCount))
+		bar.Update(float64(hashed)/float64(max(totalSize, 1)), fmt.Sprintf("hashed %v of %v", config.Size(hashed), config.Size(totalSize)))
 	}
 	source, err := directory.PublishPack(command.Context(), target, sourceDirectory, options)
 	bar.Close()

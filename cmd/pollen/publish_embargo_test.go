@@ -19,16 +19,16 @@ func writeSource(t *testing.T, files map[string]string) string {
 	return source
 }
 
-func TestOnlyItsNameConfirmsAnEscapeFromAnEmbargo(t *testing.T) {
+func TestOnlyADeclarationPublishesNewContentsUnderAnEmbargo(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		files        map[string]string
-		escapingPath string
-		isRecordLost bool
+		files          map[string]string
+		undeclaredPath string
+		isRecordLost   bool
 	}{
 		"renamed new cut":        {map[string]string{"Feature": "new cut", "Surprise": "placeholder"}, "Feature", false},
 		"cut over a placeholder": {map[string]string{"Surprise": "new cut"}, "Surprise", false},
-		"lost pack record":       {map[string]string{"Feature": "film"}, "Feature", true},
+		"lost pack record":       {map[string]string{"Feature": "new cut"}, "Feature", true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -39,9 +39,14 @@ func TestOnlyItsNameConfirmsAnEscapeFromAnEmbargo(t *testing.T) {
 				requireNoError(t, os.Remove(filepath.Join(path, "packs", "1.pack")))
 			}
 			arguments := []string{"publish", path, writeSource(t, test.files), "--yes"}
-			assertContains(t, runCommand(t, exitFailure, arguments...), `nothing was published; "`+test.escapingPath)
+			output := runCommand(t, exitFailure, arguments...)
+			for _, expected := range []string{"Undeclared (1)", `nothing was published; "` + test.undeclaredPath, "--into-embargo 1", "--outside-embargo"} {
+				assertContains(t, output, expected)
+			}
+			assertContains(t, runCommand(t, exitSuccess, append(arguments, "--dry-run")...), "Undeclared (1)")
+			assertContains(t, runCommand(t, exitFailure, append(arguments, "--into-embargo", test.undeclaredPath)...), "expected a number")
 			runCommand(t, exitFailure, append(arguments, "--outside-embargo", ".")...)
-			assertContains(t, runCommand(t, exitSuccess, append(arguments, "--outside-embargo", test.escapingPath)...), "Confirmed by --outside-embargo")
+			assertContains(t, runCommand(t, exitSuccess, append(arguments, "--into-embargo", "1:"+test.undeclaredPath)...), "Its files (1):\n  \""+test.undeclaredPath)
 		})
 	}
 }
@@ -51,7 +56,7 @@ func TestEmbargoOfPublicContentsNamesTheClearCopy(t *testing.T) {
 	directory, film := filepath.Join(t.TempDir(), "festival"), strings.Repeat("film", 1000)
 	runCommand(t, exitSuccess, "init", directory, "--address", findServerAddresses(t)[0])
 	runCommand(t, exitSuccess, "publish", directory, writeSource(t, map[string]string{"Preview": film}), "--pack", "Screeners")
-	source := writeSource(t, map[string]string{"Moth": film, "Tide": "premiere"})
+	source := writeSource(t, map[string]string{"Moth": film, "Tide": film + "premiere"})
 	assertContains(t, runCommand(t, exitFailure, "publish", directory, source, "--pack", "Premiere", "--embargo", "Moth", "--yes"), "Screeners/Preview")
 	assertContains(t, runCommand(t, exitSuccess, "publish", directory, source, "--pack", "Premiere", "--embargo", "*"), "Screeners/Preview")
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"pollen/internal/operator"
 	"pollen/internal/operator/config"
 	"pollen/internal/protocol/manifest"
 )
@@ -29,8 +28,6 @@ const (
 // maxListedPaths limits each list unless --verbose is set.
 const maxListedPaths = 20
 
-const escapesTitle = "Possible escapes from an embargo"
-
 var changeTitles = [manifest.ChangeKindCount]string{
 	manifest.Withdrawn:       "Withdrawn",
 	manifest.Changed:         "Changed",
@@ -40,16 +37,11 @@ var changeTitles = [manifest.ChangeKindCount]string{
 }
 
 // reviewPublication prints report, and returns an error if it needs a confirmation that is not given.
-// Only outsidePaths confirm an escape from an embargo: it cannot be undone, and scripts pass --yes for other reasons.
-func reviewPublication(command *cobra.Command, report *manifest.Report, isConfirmed bool, outsidePaths []string) error {
+func reviewPublication(command *cobra.Command, report *manifest.Report, isConfirmed bool) error {
 	printReport(command, report)
-	if unnamed := operator.ListUnnamedEscapes(report.Escapes, outsidePaths); len(unnamed) > 0 {
-		printList(command, escapesTitle, unnamed, formatProblem)
-		return fmt.Errorf("nothing was published; %s, but does not get that embargo, so members could read it early.\n"+
-			"Check --pack, and put each listed file under the embargo that it belongs to. If that is not the listed one, "+
-			"name the file or its directory with --outside-embargo: it is then public, unless another unreleased embargo encrypts it", formatProblem(unnamed[0]))
+	if len(report.Undeclared) > 0 { // PublishPack refuses them, so a question would be in vain.
+		return nil
 	}
-	printList(command, "Confirmed by --outside-embargo", report.Escapes, formatProblem)
 	risks := listRisks(report)
 	if len(risks) == 0 || isConfirmed {
 		printList(command, "Confirmed by --yes", risks, func(risk string) string { return risk })
@@ -132,6 +124,7 @@ func printReport(command *cobra.Command, report *manifest.Report) {
 			return formatFile(change.File)
 		})
 	}
+	printList(command, "Undeclared", report.Undeclared, formatProblem)
 }
 
 func printList[T any](command *cobra.Command, title string, items []T, formatItem func(T) string) {
@@ -155,7 +148,6 @@ var errDryRun = errors.New("dry run")
 // printPrice is the review of --dry-run. It returns errDryRun.
 func printPrice(command *cobra.Command, report *manifest.Report) error {
 	printReport(command, report)
-	printList(command, escapesTitle, report.Escapes, formatProblem)
 	printList(command, "Needs confirmation", listRisks(report), func(risk string) string { return risk })
 	// The origin sends one copy of what is traded, and each member its patch and a first piece to trade with.
 	memberSize := int64(report.PatchSize) + min(report.TradedSize, int64(report.Header.PieceSize))

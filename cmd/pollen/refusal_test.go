@@ -171,7 +171,7 @@ func TestRefusedCommandChangesNoFile(t *testing.T) {
 	}
 	// Each of these passes its own checks, and is refused when it comes to sign: in a copy, or for a setting.
 	for _, line := range []string{
-		"apply DIR", "publish DIR @correction", "publish DIR @other --pack Day --embargo *", "release DIR 1 --hold", "takedown DIR Moth --yes", "takedown DIR --cancel 1",
+		"apply DIR", "publish DIR @correction --into-embargo 1:Moth --outside-embargo trailer --yes", "publish DIR @other --pack Day --embargo *", "release DIR 1 --hold", "takedown DIR Moth --yes", "takedown DIR --cancel 1",
 		"invite DIR --count 1", "invite DIR @longer.csv", "add-device DIR a@example.org", "replace DIR a@example.org", "revoke DIR a@example.org",
 		"address DIR a@example.org new@example.org", "address DIR a@example.org --erase", "group DIR b@example.org --name jury", "assist DIR b@example.org",
 		"key revoke DIR second", "key revoke DIR",

@@ -15,6 +15,7 @@ import (
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/demo"
 	"pollen/internal/testbed/localswarm"
@@ -55,7 +56,7 @@ func TestMembersReadFilmsOnlyAfterTheirRelease(t *testing.T) {
 	waitForFilms(online, map[string]bool{"Low Tide/film.mp4": true, "Night Ferry": false})
 
 	requireNoError(t, os.WriteFile(filepath.Join(source, "Night Ferry", "en.srt"), []byte("corrected"), 0o644))
-	assertContains(t, publish(exitSuccess), `"Day 3/Night Ferry/en.srt"`)
+	assertContains(t, publish(exitSuccess, "--into-embargo", "2"), `"Day 3/Night Ferry/en.srt"`)
 	runCommand(t, exitSuccess, "release", path, "2", "--at", "3s")
 	for _, member := range swarm.Members {
 		if member == offline[0] {
@@ -112,8 +113,7 @@ func TestReleaseListsEmbargoesWithoutAPackRecord(t *testing.T) {
 	}
 }
 
-// This is an expected failure: journal/bug-removal-does-not-follow-exchange-with-embargo.md.
-func TestKnownIssueReleaseDuringAMoveBetweenEmbargoesUndoesARemoval(t *testing.T) {
+func TestReleaseDuringARenameKeepsARemoval(t *testing.T) {
 	t.Parallel()
 	swarm, source := startTestSwarm(t, 1e5, 1), t.TempDir()
 	path, member := swarm.Operator.Path, swarm.Members[0]
@@ -140,12 +140,14 @@ func TestKnownIssueReleaseDuringAMoveBetweenEmbargoesUndoesARemoval(t *testing.T
 		return nil
 	}
 	options := manifest.BuildOptions{Published: time.Now(), Deadline: time.Now().Add(time.Hour), Review: releaseAndRemove}
-	_, err = directory.PublishPack(t.Context(), operator.PackOptions{Name: "Day 3"}, source, options)
+	_, err = directory.PublishPack(t.Context(), operator.PackOptions{Name: "Day 3", OutsidePaths: []string{"B2"}}, source, options)
 	requireNoError(t, errors.Join(err, directory.Close()))
 	swarm.waitUntil("the member has preloaded the correction", func() bool {
 		status := member.ReadStatus()
 		return status.Version == directory.Catalog().NewestVersion() && status.IsPreloaded()
 	})
 	runCommand(t, exitSuccess, "release", path, "2", "--yes")
-	waitForFile("B2", true)
+	waitForFile("B", true)
+	swarm.waitUntil("the member has finished", func() bool { return member.ReadStatus().State == wire.StatePartial.String() })
+	waitForFile("B2", false)
 }

@@ -43,7 +43,7 @@ func writeTemporaryFile(t testing.TB, name, content string) (path string) {
 
 func publishText(t *testing.T, directory *Directory, content string) *manifest.Source {
 	t.Helper()
-	source, err := directory.Publish(t.Context(), filepath.Dir(writeTemporaryFile(t, "film", content)), manifest.BuildOptions{})
+	source, err := directory.PublishPack(t.Context(), PackOptions{OutsidePaths: []string{AllPaths}}, filepath.Dir(writeTemporaryFile(t, "film", content)), manifest.BuildOptions{})
 	requireNoError(t, err)
 	return source
 }

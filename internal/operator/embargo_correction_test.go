@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -36,9 +35,8 @@ func TestRepeatedPatternKeepsItsPrecedence(t *testing.T) {
 	files["Moth.srt"], files["Dune.srt"] = "1", "2"
 	expectEmbargoes(t, directory, PackOptions{Embargoes: []string{"*.srt", "Moth*"}}, files, "Moth.mkv Moth.srt", "Dune.srt")
 	files["Moth.de.srt"] = "3"
-	_, err := publishEmbargoed(t, directory, PackOptions{Embargoes: []string{"Moth*", "*.srt"}}, files)
-	assertErrorContains(t, err, "the other order")
-	expectEmbargoes(t, directory, PackOptions{}, files, "Moth.de.srt Moth.mkv Moth.srt", "Dune.srt")
+	expectUndeclared(t, directory, PackOptions{Embargoes: []string{"Moth*", "*.srt"}}, files, "Moth.de.srt")
+	expectEmbargoes(t, directory, newJoiningPack("", 1, "Moth.de.srt"), files, "Moth.de.srt Moth.mkv Moth.srt", "Dune.srt")
 }
 
 func TestClockAloneEndsNoEmbargo(t *testing.T) {
@@ -101,50 +99,4 @@ func TestLostGroupPackNeedsTheAudienceOfANewPack(t *testing.T) {
 	assertErrorContains(t, publishFile(t, backup, PackOptions{Name: "Screners"}, "a.mkv", 1), `only for group "jury"`)
 	requireNoError(t, publishFile(t, backup, PackOptions{Name: "Day 1", Group: Everybody}, "b.mkv", 1))
 	checkPacks(t, backup, 2, "Day 1")
-}
-
-func TestNewCutUnderAMistypedPackNameIsAnEscape(t *testing.T) {
-	directory := initWithTwoMembers(t)
-	publishFiles(t, directory, PackOptions{Name: "Day 3", Embargoes: []string{"*"}}, sourceFiles{"Moth": "film", "Dune": "other film"})
-	for name, test := range map[string]struct {
-		files    sourceFiles
-		expected []string
-	}{
-		"Day3":  {sourceFiles{"Moth": "new cut", "Dune": "other film", "notes": "1"}, []string{"Moth"}},
-		"Day 4": {sourceFiles{"Tide": "unrelated"}, nil},
-	} {
-		report, err := publishEmbargoed(t, directory, PackOptions{Name: name}, test.files)
-		if requireNoError(t, err); !slices.Equal(listEscapePaths(report), test.expected) {
-			t.Errorf("pack %q: actual escapes %v, expected %q", name, report.Escapes, test.expected)
-		}
-	}
-}
-
-func TestContentsOfAnOverdueEmbargoDoNotMoveToAnother(t *testing.T) {
-	for _, areServersSilent := range []bool{false, true} {
-		directory, exchanged := initDirectory(t), sourceFiles{"A": "second film", "B": "first film"}
-		publishFiles(t, directory, PackOptions{Embargoes: []string{"A*", "B*"}}, sourceFiles{"A": "first film", "A licence": "text", "B": "second film"})
-		requireNoError(t, directory.ScheduleRelease(1, time.Now().Add(-time.Hour)))
-		directory.AreServersSilent = areServersSilent
-		_, err := publishEmbargoed(t, directory, PackOptions{}, exchanged)
-		assertErrorContains(t, err, "if a server has released embargo 1")
-
-		renamedAndCopied := sourceFiles{"C": "first film", "A licence": "text", "B": "second film", "B licence": "text"}
-		expectEmbargoes(t, directory, PackOptions{}, renamedAndCopied, "A licence C", "B B licence")
-
-		directory.AreServersSilent = false
-		requireNoError(t, directory.ScheduleRelease(1, time.Time{}))
-		expectEmbargoes(t, directory, PackOptions{}, exchanged, "A", "B")
-	}
-}
-
-func TestContentsMoveToAnotherEmbargoOnlyIfAServerAnswers(t *testing.T) {
-	directory, moved := initDirectory(t), sourceFiles{"B": "second film", "B2": "first film"}
-	directory.AreServersSilent = true
-	publishFiles(t, directory, PackOptions{Embargoes: []string{"A*", "B*"}}, sourceFiles{"A": "first film", "B": "second film"})
-	expectEmbargoes(t, directory, PackOptions{}, sourceFiles{"B": "second film", "C": "first film"}, "C", "B")
-	_, err := publishEmbargoed(t, directory, PackOptions{}, moved)
-	assertErrorContains(t, err, "start a server")
-	directory.AreServersSilent = false
-	expectEmbargoes(t, directory, PackOptions{}, moved, "", "B B2")
 }

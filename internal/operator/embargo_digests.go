@@ -19,7 +19,7 @@ func recordEmbargoDigests(next *catalog.Catalog, embargoes embargoList, source *
 	next.Embargoes = slices.Clone(next.Embargoes)
 	remainingCount := maxEmbargoDigestCount
 	var unreleased, released embargoList
-	for _, planned := range slices.Backward(embargoes) {
+	for _, planned := range slices.SortedFunc(slices.Values(embargoes), func(left, right *plannedEmbargo) int { return left.number - right.number }) {
 		if planned.isReleased {
 			released = append(released, planned)
 		} else {
@@ -28,8 +28,10 @@ func recordEmbargoDigests(next *catalog.Catalog, embargoes embargoList, source *
 	}
 	for _, planned := range slices.Concat(unreleased, released) {
 		digests := slices.Clone(planned.Digests)
-		for _, file := range planned.selectFiles(source.Table()) {
-			digests = append(digests, file.PublicDigest())
+		for _, file := range source.Table().Files {
+			if planned.encrypts(file) {
+				digests = append(digests, file.PublicDigest())
+			}
 		}
 		digests = slices.Compact(slices.Sorted(slices.Values(digests)))
 		if planned.Digests == nil && !planned.isNew || len(digests) > remainingCount {

@@ -21,7 +21,7 @@ func TestEmbargoOfAPublicFilmIsRefusedUntilTheCopyIsWithdrawn(t *testing.T) {
 		directory, target := initDirectory(t), PackOptions{Name: "Premiere", Embargoes: []string{pattern}}
 		publishFiles(t, directory, PackOptions{Name: "Screeners"}, sourceFiles{"Preview": generateFilm(1), "x": "1"})
 		files := sourceFiles{"Moth.mkv": generateFilm(1), "Moth.srt": "text"}
-		if _, err := publishEmbargoed(t, directory, target, files); !errors.Is(err, ErrAlreadyPublic) || len(directory.Catalog().Embargoes) > 0 {
+		if _, _, err := publishDeclared(t, directory, target, files); !errors.Is(err, ErrAlreadyPublic) || len(directory.Catalog().Embargoes) > 0 {
 			t.Fatalf("pattern %q: actual error %v, expected ErrAlreadyPublic and no embargo", pattern, err)
 		}
 		publishFiles(t, directory, PackOptions{Name: "Screeners"}, sourceFiles{"x": "1"})
@@ -34,7 +34,7 @@ func TestEmbargoHidesAGroupsFilmOnlyFromOtherMembers(t *testing.T) {
 	expectMembers(t, 1)(directory.SetGroup("jury", Reference("#1"), true))
 	publishFiles(t, directory, PackOptions{Name: "Screeners", Group: "jury"}, files)
 	target := PackOptions{Name: "Premiere", Group: "jury", Embargoes: []string{"*"}}
-	_, err := publishEmbargoed(t, directory, target, files)
+	_, _, err := publishDeclared(t, directory, target, files)
 	assertErrorContains(t, err, "Screeners/Moth.mkv")
 	target.Group = Everybody
 	expectPublicCopy(t, directory, target, files, "Moth.mkv")

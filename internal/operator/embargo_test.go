@@ -2,7 +2,9 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,20 +17,33 @@ import (
 
 type sourceFiles = map[string]string
 
-// publishEmbargoed creates a directory for a path that ends in a slash.
-func publishEmbargoed(t *testing.T, directory *Directory, target PackOptions, files sourceFiles) (report *manifest.Report, err error) {
-	root := t.TempDir()
+// publishEmbargoed is publishDeclared that names every file in OutsidePaths, unless target has a path of its own.
+func publishEmbargoed(t *testing.T, directory *Directory, target PackOptions, files sourceFiles) (*manifest.Report, error) {
+	if target.OutsidePaths == nil && target.JoinedPaths == nil {
+		target.OutsidePaths = slices.Collect(maps.Keys(files))
+	}
+	_, report, err := publishDeclared(t, directory, target, files)
+	return report, err
+}
+
+// publishDeclared creates a directory for a path that ends in a slash.
+func publishDeclared(t *testing.T, directory *Directory, target PackOptions, files sourceFiles) (source *manifest.Source, report *manifest.Report, err error) {
+	source, err = directory.PublishPack(t.Context(), target, writeSourceFiles(t, files), manifest.BuildOptions{Review: func(reviewed *manifest.Report) error {
+		report = reviewed
+		return nil
+	}})
+	return source, report, err
+}
+
+func writeSourceFiles(t *testing.T, files sourceFiles) (root string) {
+	root = t.TempDir()
 	for path, contents := range files {
 		parent, name := filepath.Split(path)
 		if requireNoError(t, os.MkdirAll(filepath.Join(root, parent), 0o700)); name != "" {
 			requireNoError(t, os.WriteFile(filepath.Join(root, path), []byte(contents), 0o600))
 		}
 	}
-	_, err = directory.PublishPack(t.Context(), target, root, manifest.BuildOptions{Review: func(reviewed *manifest.Report) error {
-		report = reviewed
-		return nil
-	}})
-	return report, err
+	return root
 }
 
 // expectEmbargoes publishes files, and takes the space-separated paths of each embargo.
@@ -51,9 +66,9 @@ func expectEmbargoes(t *testing.T, directory *Directory, target PackOptions, fil
 	return report
 }
 
-func listEscapePaths(report *manifest.Report) (paths []string) {
-	for _, escape := range report.Escapes {
-		paths = append(paths, escape.Path)
+func listUndeclaredPaths(report *manifest.Report) (paths []string) {
+	for _, problem := range cmp.Or(report, new(manifest.Report)).Undeclared {
+		paths = append(paths, problem.Path)
 	}
 	return paths
 }
@@ -67,9 +82,8 @@ func TestCorrectionsKeepFilesUnderTheirEmbargo(t *testing.T) {
 	}
 	expectEmbargoes(t, directory, PackOptions{}, sourceFiles{"a": "clear", "M.mkv": "film", "Moth.srt": "added"}, "M.mkv Moth.srt")
 	expectEmbargoes(t, directory, PackOptions{}, sourceFiles{"a": "clear", "M.mkv": "new cut", "Moth.srt": "added"}, "M.mkv Moth.srt")
-	if report := expectEmbargoes(t, directory, PackOptions{}, sourceFiles{"a": "clear", "N.mkv": "third cut", "Moth.srt": "added"}, "Moth.srt"); !slices.Equal(listEscapePaths(report), []string{"N.mkv"}) {
-		t.Errorf("Escapes = %v, expected N.mkv", report.Escapes)
-	}
+	expectUndeclared(t, directory, PackOptions{}, sourceFiles{"a": "clear", "N.mkv": "third cut", "Moth.srt": "added"}, "N.mkv")
+	expectEmbargoes(t, directory, PackOptions{}, sourceFiles{"a": "clear", "Moth.srt": "added"}, "Moth.srt")
 	expectEmbargoes(t, directory, PackOptions{Name: "Mistyped"}, sourceFiles{"b": "added"}, "Moth.srt Mistyped/b")
 	expectEmbargoes(t, directory, PackOptions{Name: "Mistyped"}, sourceFiles{"b": "film"}, "Moth.srt Mistyped/b") // withdrawn contents
 
@@ -81,17 +95,14 @@ func TestCorrectionsKeepFilesUnderTheirEmbargo(t *testing.T) {
 	expectEmbargoes(t, directory, moth, sourceFiles{"Moth 2.mkv": "sequel"}, "Mistyped/b", "Moth 2.mkv")
 }
 
-func TestCopyOutsideAnEmbargoIsReported(t *testing.T) {
-	directory, files := initWithTwoMembers(t), sourceFiles{"Moth": "film", "Moth.srt": "text", "a": "short", "clear copy": "film"}
-	first := expectEmbargoes(t, directory, PackOptions{Embargoes: []string{"a*", "Moth*"}}, files, "a", "Moth Moth.srt")
-	files["a copy"], files["public copy"] = "text", "film"
-	directory.AreServersSilent = true
-	second := expectEmbargoes(t, directory, PackOptions{Embargoes: []string{"a*"}}, files, "a a copy", "Moth Moth.srt public copy")
-	if first.MayUseReleasedKey || !second.MayUseReleasedKey {
-		t.Errorf("MayUseReleasedKey = %t and %t, expected it only without an answer of a server", first.MayUseReleasedKey, second.MayUseReleasedKey)
-	}
-	if actual, expected := slices.Concat(listEscapePaths(first), listEscapePaths(second)), []string{"clear copy", "a copy"}; !slices.Equal(actual, expected) {
-		t.Errorf("Escapes = %q, expected %q", actual, expected)
+func TestJoiningAnEmbargoNeedsConfirmationIfNoServerAnswers(t *testing.T) {
+	directory := initDirectory(t)
+	publishFiles(t, directory, PackOptions{Embargoes: []string{"Moth*"}}, sourceFiles{"Moth": "film"})
+	for seed, areServersSilent := range []bool{false, true} {
+		directory.AreServersSilent = areServersSilent
+		if report := expectEmbargoes(t, directory, newJoiningPack("", 1, AllPaths), sourceFiles{"Moth": generateFilm(byte(seed))}, "Moth"); report.MayUseReleasedKey != areServersSilent {
+			t.Errorf("actual MayUseReleasedKey %t, expected %t", report.MayUseReleasedKey, areServersSilent)
+		}
 	}
 }
 

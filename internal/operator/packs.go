@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
@@ -26,6 +27,11 @@ type PackOptions struct {
 	Embargoes []string
 	// ReleaseTime, unless it is zero, is when the servers end Embargoes. One that is in force must already have that time.
 	ReleaseTime time.Time
+	// OutsidePaths declare new contents public, unless they or their path belong to an unreleased embargo. Each is
+	// a file or a directory, relative to the source directory, or AllPaths.
+	OutsidePaths []string
+	// JoinedPaths add new contents to existing embargoes of the pack.
+	JoinedPaths []EmbargoPath
 }
 
 // SelectPack returns the pack that target names in any letter case, with target's audience.
@@ -109,4 +115,10 @@ func (d *Directory) checkAudienceImplied(published catalog.Pack, previous, sourc
 		}
 	}
 	return nil
+}
+
+func isSameDirectory(left, right string) bool {
+	leftInfo, leftErr := os.Stat(left)
+	rightInfo, rightErr := os.Stat(right)
+	return leftErr == nil && rightErr == nil && os.SameFile(leftInfo, rightInfo)
 }

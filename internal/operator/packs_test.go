@@ -12,6 +12,7 @@ import (
 
 func publishFile(t *testing.T, directory *Directory, target PackOptions, fileName string, deadlineDay int) error {
 	options := manifest.BuildOptions{Published: time.Unix(0, 0), Deadline: time.Unix(0, 0).AddDate(0, 0, deadlineDay)}
+	target.OutsidePaths = []string{AllPaths}
 	_, err := directory.PublishPack(t.Context(), target, filepath.Dir(writeTemporaryFile(t, fileName, "film")), options)
 	return err
 }

@@ -79,7 +79,7 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 		if err != nil {
 			return err
 		}
-		if source, err = d.buildVersion(ctx, embargoes, pack.Group, sourceDirectory, options); err != nil {
+		if source, err = d.buildVersion(ctx, embargoes, target, pack.Group, sourceDirectory, options); err != nil {
 			return err
 		}
 		if target.Group == "" {

@@ -21,7 +21,7 @@ func runTakedownStep(t *testing.T, directory *Directory, step string) {
 			name, contents, _ := strings.Cut(file, "=")
 			requireNoError(t, os.WriteFile(filepath.Join(source, name), []byte(contents), 0o644))
 		}
-		_, err := directory.PublishPack(t.Context(), PackOptions{Name: words[1]}, source, manifest.BuildOptions{Published: time.Now()})
+		_, err := directory.PublishPack(t.Context(), PackOptions{Name: words[1], OutsidePaths: []string{AllPaths}}, source, manifest.BuildOptions{Published: time.Now()})
 		requireNoError(t, err)
 	case "cancel":
 		requireNoError(t, directory.CancelTakedown(1))

@@ -18,7 +18,7 @@ import (
 func TestRemovedOriginReleasesNoKey(t *testing.T) {
 	f := newFixture(t, 0.5, 0.5)
 	releaseTime := time.Now().Add(time.Hour)
-	_, err := f.directory.PublishPack(t.Context(), operator.PackOptions{Name: "day", Embargoes: []string{"*"}, ReleaseTime: releaseTime}, f.sourcePath, manifest.BuildOptions{
+	_, err := f.directory.PublishPack(t.Context(), operator.PackOptions{Name: "day", Embargoes: []string{"*"}, ReleaseTime: releaseTime, OutsidePaths: []string{"film"}}, f.sourcePath, manifest.BuildOptions{
 		Review: func(*manifest.Report) error { return nil },
 	})
 	f.checkError(err)

@@ -22,8 +22,6 @@ type Embargo struct {
 	Time int64 `cbor:"5,keyasint,omitempty"`
 	// IsRetired marks an index that conflicting catalogs gave to different embargoes. No other field is set.
 	IsRetired bool `cbor:"6,keyasint,omitempty"`
-	// Precedes, unless it is zero, is an older embargo whose pattern the operator listed after this one.
-	Precedes embargo.ID `cbor:"7,keyasint,omitempty"`
 	// MayBeReleased means that it was overdue at a recovery, so that a member may have a key that no server knows of.
 	MayBeReleased bool `cbor:"8,keyasint,omitempty"`
 	// DisputedTime is the former Time if only the operator's clock had reached it at that recovery, or else zero.

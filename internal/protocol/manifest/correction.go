@@ -4,16 +4,11 @@ import (
 	"cmp"
 	"path"
 	"slices"
-
-	"pollen/internal/protocol/merkle"
 )
 
 // minAlignedRunPieces is the shortest run of unchanged files that is worth up
 // to one piece of padding. It bounds that padding to an eighth of a pack's size.
 const minAlignedRunPieces = 8
-
-// maxEntriesDifference is less than a third of what encryption adds to an entry of the table, in bytes.
-const maxEntriesDifference = 24
 
 // MatchFiles returns, for each file of t, the index of the file in previous
 // that probably holds the same bytes, or -1: a file with the same digest, or else
@@ -157,19 +152,6 @@ func (t *Table) assignOffsets(tables []*Table, pieceSize int, isolatesLargeFiles
 		start = end
 	}
 	return offset
-}
-
-// MayDifferOnlyInPadding reports whether a version whose table is lost may have files, which are those of h, at
-// other offsets. An entry of the table has another size once it is encrypted, so a file that has become clear shows. One under another key does not.
-func (h Header) MayDifferOnlyInPadding(lost Header, files []File) bool {
-	const maxGapGrowth = 2 // bytes, of the varint in an entry
-	countDataPieces := func(header Header) int { return header.PieceCount() - header.TablePieceCount() }
-	getEntriesSize := func(header Header) int64 { return header.TableSize - int64(countDataPieces(header)*merkle.HashSize) }
-	maxGapCount, fileSize := int64(min(len(files), countDataPieces(lost)/minAlignedRunPieces)), (&Table{Files: files}).sumSizes()
-	lostSize, growth := lost.TotalSize-lost.DataOffset(), getEntriesSize(lost)-getEntriesSize(h)
-	return h.FileCount == lost.FileCount && h.TotalSize != lost.TotalSize && // With equal padding, equal files give an equal root.
-		lostSize >= fileSize && lostSize <= h.TotalSize-h.DataOffset()+maxGapCount*int64(lost.PieceSize) &&
-		max(growth, -growth) <= min(maxGapGrowth*maxGapCount, maxEntriesDifference)
 }
 
 // findRun returns the end index and byte size of the longest run of files from

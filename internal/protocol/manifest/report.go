@@ -51,8 +51,8 @@ type Report struct {
 	// BlankPaths those that both start and end with zeros.
 	Incomplete []PathProblem
 	BlankPaths []string
-	// Escapes lists the new files that may belong to an embargo which does not cover them. The caller sets it.
-	Escapes []PathProblem
+	// Undeclared lists the files that an embargo keeps from being published without a declaration. The caller sets it.
+	Undeclared []PathProblem
 	// MayUseReleasedKey, which the caller also sets, means that a new file joins an embargo that may have ended.
 	MayUseReleasedKey bool
 	// PublicCopies, which the caller also sets, lists the new files under embargo whose contents another pack has made readable.

@@ -81,6 +81,8 @@ func (s *swarm) planEmbargo(target *operator.PackOptions, files fileSet) (_ file
 
 func formatTitle(embargoIndex int) string { return fmt.Sprint("premiere", embargoIndex) }
 
+func hasTitle(filePath string) bool { return strings.Contains(filePath, "premiere") }
+
 // startEmbargo searches the members' disks until release, and then runs "pollen release" unless the newest embargo is scheduled.
 func (s *swarm) startEmbargo(release time.Time) {
 	index := len(s.embargoes.releaseTimes)

@@ -69,7 +69,7 @@ func checkKeyDelivery(t *testing.T, closeSockets func(*simnet.Process), leadTime
 	release := s.start.Add(releaseOffset)
 	numbers, inviteErr := s.operator.AddMembers(*keyMemberCount)
 	authority, authorityErr := s.operator.LoadAuthority()
-	target := operator.PackOptions{Name: publicPack, Embargoes: []string{"*"}, ReleaseTime: release}
+	target := operator.PackOptions{Name: publicPack, Embargoes: []string{"*"}, ReleaseTime: release, OutsidePaths: s.versions[0].listPaths()}
 	_, err = s.operator.PublishPack(t.Context(), target, s.publications[0].Directory(), manifest.BuildOptions{Deadline: release})
 	if err := errors.Join(inviteErr, authorityErr, err); err != nil {
 		t.Fatal(err)

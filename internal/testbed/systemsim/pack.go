@@ -81,10 +81,10 @@ func (s *swarm) publishVersion(packName string, files fileSet) {
 	if earlier := s.packVersions[packName]; len(earlier) > 0 && maps.EqualFunc(files, earlier[len(earlier)-1], bytes.Equal) {
 		return
 	}
-	target := operator.PackOptions{Name: packName}
+	target := operator.PackOptions{Name: packName, OutsidePaths: append(slices.DeleteFunc(files.listPaths(), hasTitle), operator.AllPaths)}
 	files, release := s.planEmbargo(&target, files)
 	source, err := s.publishFiles(target, files)
-	if errors.Is(err, operator.ErrTakenDown) || errors.Is(err, operator.ErrAlreadyPublic) {
+	if errors.Is(err, operator.ErrTakenDown) || errors.Is(err, operator.ErrAlreadyPublic) || errors.Is(err, operator.ErrUndeclared) {
 		return
 	} else if err != nil {
 		s.evidence.addViolation(Liveness, "publish version %d: %v", len(s.versions)+1, err)
