@@ -119,7 +119,7 @@ func describeMember(status peer.Status) string {
 	}
 	text += describeEmbargo(status.Embargo)
 	if remaining := status.RemainingTime(); remaining > 0 {
-		text += fmt.Sprintf(", %s, %s left", config.Rate(status.DownloadRate), remaining.Round(time.Second))
+		text += fmt.Sprintf(", %s, %s left", config.Rate(status.DownloadRate), max(remaining, time.Duration(status.TotalRemainingSeconds*float64(time.Second))).Round(time.Second))
 	}
 	if required := status.RequiredRate(); required > 0 && status.IsOfflineUntilDeadline() {
 		text += "; none of the online hours is before the deadline"

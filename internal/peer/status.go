@@ -54,6 +54,8 @@ type Status struct {
 	SkippedFileCount int   `json:"skipped_files"`
 	// TakenDownCount counts those of the skipped files that the operator has taken down.
 	TakenDownCount int `json:"taken_down_files,omitempty"`
+	// TakenDownBytes is their part of SkippedBytes.
+	TakenDownBytes int64 `json:"taken_down_bytes,omitempty"`
 	// AppliedTakedowns has a bit for each of the catalog's takedowns whose files are deleted.
 	AppliedTakedowns uint64 `json:"applied_takedowns,omitempty"`
 	// TakenDownCopies are some of the files that keep the takedowns from being confirmed, as the member's own copies do.
@@ -69,6 +71,8 @@ type Status struct {
 	RecentFiles []string `json:"recent_files"`
 	// RemainingSeconds covers what is due by Deadline. It is zero if there is no estimate.
 	RemainingSeconds float64 `json:"remaining_seconds"`
+	// TotalRemainingSeconds also covers LaterBytes. It is zero without them, or without an estimate.
+	TotalRemainingSeconds float64 `json:"total_remaining_seconds,omitzero"`
 
 	// IsImporting means that files on disk are being searched for missing pieces.
 	IsImporting bool `json:"importing,omitempty"`
@@ -224,8 +228,25 @@ func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Statu
 	if remaining := p.estimateDuration(status.countDueBytes(), status.DownloadRate); remaining < download.MaxEstimate {
 		status.RemainingSeconds = remaining.Seconds()
 	}
+	if remaining := p.estimateDuration(status.countDueBytes()+status.LaterBytes, status.DownloadRate); status.LaterBytes > 0 {
+		status.TotalRemainingSeconds = min(remaining, download.MaxEstimate).Seconds()
+	}
+	for _, pack := range packs {
+		status.TakenDownBytes += pack.countTakenDownBytes()
+	}
 	status.DonorCapBytes = status.TotalBytes * int64(current.DonorPercent) / 100
 	return status
+}
+
+// countTakenDownBytes gives the takedowns all skipped pieces unless the member skips files too.
+func (p packProgress) countTakenDownBytes() (total int64) {
+	if p.TakenDownCount > 0 && p.TakenDownCount == p.SkippedFileCount {
+		return p.SkippedBytes
+	}
+	for _, file := range p.TakenDownFiles {
+		total += file.Size
+	}
+	return min(total, p.SkippedBytes)
 }
 
 func describeWait(current *catalog.Catalog, packCount int, progress download.Status) string {

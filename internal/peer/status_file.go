@@ -208,7 +208,7 @@ func markStopped(status Status) Status {
 		status.Packs[index].State = StateStopped
 	}
 	status.Live = viewer.Status{OnTimeCount: status.Live.OnTimeCount, MissedCount: status.Live.MissedCount}
-	status.PartnerCount, status.DownloadRate, status.RemainingSeconds = 0, 0, 0
+	status.PartnerCount, status.DownloadRate, status.RemainingSeconds, status.TotalRemainingSeconds = 0, 0, 0, 0
 	status.IsImporting, status.IsReceiving, status.IsRegistered = false, false, false
 	return status
 }

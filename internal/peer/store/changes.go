@@ -41,6 +41,8 @@ type changeList struct {
 	Format int `json:"format"`
 	Correction
 	Files map[int]Change `json:"files"` // by file index
+	// WithdrawnPaths omits the files whose paths an embargo hid.
+	WithdrawnPaths []string `json:"withdrawn_paths,omitempty"`
 	// Completed has the ascending indexes of the files whose contents were in a complete version.
 	Completed []int `json:"completed"`
 	// Delivered has the indexes of the files whose contents had a final path, and are still stored.
@@ -67,6 +69,7 @@ func (m *migration) writeChanges() error {
 		traced, earlier, wasComplete := m.traceLineage(from.layout), from.readChanges(), from.hasMarker(completedMarkerName)
 		if position == 0 {
 			changes.Files, changes.Correction = traced.listChanges()
+			changes.WithdrawnPaths = traced.listWithdrawnPaths()
 		}
 		delivered := from.findDeliveredFiles(m.occupants)
 		for index, oldIndex := range traced.predecessors {
@@ -128,6 +131,23 @@ func (g *lineage) listChanges() (files map[int]Change, counts Correction) {
 	counts.AddedCount, counts.ReplacedCount = counts.AddedCount-replacedCount, counts.ReplacedCount+replacedCount
 	counts.WithdrawnCount = len(g.previous.table.Files) - len(g.current.table.Files) + counts.AddedCount
 	return files, counts
+}
+
+func (g *lineage) listWithdrawnPaths() (paths []string) {
+	for oldIndex, file := range g.previous.table.Files {
+		if !g.hasSuccessor[oldIndex] && !file.IsEmbargoed() {
+			paths = append(paths, file.Path)
+		}
+	}
+	return paths
+}
+
+// ListWithdrawnFiles returns the paths that the member had before the version that ListFiles lists, and that this lacks.
+func (s *Store) ListWithdrawnFiles() []string {
+	if layout := s.listedLayout.Load(); layout != nil {
+		return layout.readChanges().WithdrawnPaths
+	}
+	return nil
 }
 
 // markEmbargoedReplacements updates files, and returns how many new files of an embargo take the

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"sync"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/bitmap"
 )
 
 // FileProgress is the durable state of one file.
@@ -55,11 +57,15 @@ func (l *layout) readFileProgress() ([]FileProgress, error) {
 	}
 	matched, changes, takedowns := newRuleSet(rules), l.readChanges(), l.readTakedowns()
 	partialNames, _ := l.ListDirectory(l.partialDirectory) // absent for a complete pack
+	readMetadata := sync.OnceValue(l.readMetadata)
 	list := make([]FileProgress, len(l.table.Files))
 	for index, file := range l.table.Files {
 		heldBytes := file.Size
 		if first, end := l.header.PieceRange(file); first < end {
 			heldBytes = int64(float64(file.Size) * (float64(stored.held.CountRange(first, end)) / float64(end-first)))
+		}
+		if heldBytes < file.Size && stored.owned.Has(index) && l.lacksOnlyOthersBytes(index, stored.held, readMetadata()[index]) {
+			heldBytes = file.Size
 		}
 		isReady, chosen := stored.owned.Has(index) && heldBytes == file.Size, matched.findRule(file.Path)
 		if _, isPartial := slices.BinarySearch(partialNames, strconv.Itoa(index)); isPartial {
@@ -74,4 +80,16 @@ func (l *layout) readFileProgress() ([]FileProgress, error) {
 		list[index] = FileProgress{file.Path, file.Size, heldBytes, isReady, chosen.Preference, changes.Files[index], takedowns.contains(file), file.IsEmbargoed()}
 	}
 	return list, nil
+}
+
+// lacksOnlyOthersBytes reports whether a file is as it was when it was verified, and every piece of it
+// that held lacks is shared with another file, as when that one has been deleted.
+func (l *layout) lacksOnlyOthersBytes(fileIndex int, held *bitmap.Bitmap, metadata verifiedMetadata) bool {
+	first, end := l.header.PieceRange(l.table.Files[fileIndex])
+	for piece := first; piece < end; piece++ {
+		if !held.Has(piece) && len(l.listFiles([]int{piece})) == 1 {
+			return false
+		}
+	}
+	return l.isUnmodified(fileIndex, metadata) && l.hasVerifiedEdges(fileIndex, metadata)
 }

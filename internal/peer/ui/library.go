@@ -41,6 +41,8 @@ type libraryPage struct {
 	Entries   []*libraryEntry `json:"entries"`
 	Page      int             `json:"page"`
 	PageCount int             `json:"pages"`
+	// HasUnlistedFiles means that a pack's file table or an embargo's key has yet to arrive.
+	HasUnlistedFiles bool `json:"unlisted"`
 }
 
 // libraryEntry is a file, or the sum of all files below a directory.
@@ -64,7 +66,13 @@ type libraryEntry struct {
 
 func (a *api) listLibrary(_ context.Context, query libraryQuery) (any, error) {
 	files, err := a.listFiles()
-	return buildLibraryPage(files, query), err
+	_, member, _ := a.member.getState()
+	if member == nil {
+		return buildLibraryPage(files, query), err
+	}
+	result := buildLibraryPage(files, query, member.ListWithdrawnFiles()...)
+	result.HasUnlistedFiles = len(store.OmitEmbargoed(files)) < member.CachedStatus().FileCount
+	return result, err
 }
 
 // listFiles also works without a peer, which a full disk can keep from starting.
@@ -101,10 +109,15 @@ func (a *api) setFilePreference(_ context.Context, request preferenceRequest) (a
 	return nil, store.SetPreference(disk.OS{}, a.getStateDirectory(), preference, paths...)
 }
 
-func buildLibraryPage(files []store.FileProgress, query libraryQuery) libraryPage {
-	entries := collectEntries(store.OmitEmbargoed(files), query.newFilter())
+// buildLibraryPage lists withdrawnPaths only among the changes and in a search.
+func buildLibraryPage(files []store.FileProgress, query libraryQuery, withdrawnPaths ...string) libraryPage {
+	isListed := query.newFilter()
+	entries := collectEntries(store.OmitEmbargoed(files), isListed)
 	if query.IsChangesOnly {
 		entries = slices.DeleteFunc(entries, func(entry *libraryEntry) bool { return entry.IsDirectory || entry.Change == "" })
+	}
+	if query.IsChangesOnly || strings.TrimSpace(query.Search) != "" {
+		entries = appendWithdrawnEntries(entries, files, withdrawnPaths, isListed)
 	}
 	sortEntries(entries)
 	pageCount := (len(entries) + libraryPageSize - 1) / libraryPageSize
@@ -113,7 +126,24 @@ func buildLibraryPage(files []store.FileProgress, query libraryQuery) libraryPag
 	for _, entry := range entries {
 		entry.deriveState()
 	}
-	return libraryPage{entries, page, pageCount}
+	return libraryPage{Entries: entries, Page: page, PageCount: pageCount}
+}
+
+// appendWithdrawnEntries adds an entry without files for each listed one of paths that no pack has.
+func appendWithdrawnEntries(entries []*libraryEntry, files []store.FileProgress, paths []string, isListed func(path string) bool) []*libraryEntry {
+	isUsed := map[string]bool{}
+	for _, file := range files {
+		isUsed[file.Path] = true
+	}
+	for _, entry := range entries {
+		isUsed[entry.Path] = true
+	}
+	for _, path := range paths {
+		if !isUsed[path] && isListed(path) {
+			entries, isUsed[path] = append(entries, newLibraryEntry(path, false)), true
+		}
+	}
+	return entries
 }
 
 func (q libraryQuery) newFilter() (isListed func(path string) bool) {
@@ -200,6 +230,8 @@ func (e *libraryEntry) deriveState() {
 	firstCount, removedCount := e.unreadyCounts[store.PreferFirst], e.unreadyCounts[store.PreferRemove]
 	pendingCount, skippedCount := firstCount+e.unreadyCounts[store.PreferNormal], removedCount+e.unreadyCounts[store.PreferSkip]
 	switch {
+	case e.FileCount == 0:
+		e.State = "withdrawn"
 	case e.ReadyCount == e.FileCount:
 		e.State = "ready"
 	case e.takenDownCount == e.FileCount:

@@ -18,7 +18,9 @@ const timePattern = `(\d\d?)(?:[:.h]([0-5]\d)|h)?(?:([ap])\.?m\.?)?`
 
 var (
 	rangePattern = regexp.MustCompile(`^(?:from)?` + timePattern + `(?:[-–—]|to|until)` + timePattern + `$`)
-	// exactRangePattern is certainly on the 24-hour clock.
+	// fullDayPattern matches a text that is certainly on the 24-hour clock.
+	fullDayPattern = regexp.MustCompile(`(^|[^\d:.])(0|1[3-9]|2\d)|\dh`)
+	// exactRangePattern is on it even if it passes midnight.
 	exactRangePattern = regexp.MustCompile(`^\d\d:\d\d\D+\d\d:\d\d$`)
 	wordReplacer      = strings.NewReplacer("noon", "12pm", "midnight", "12am")
 )
@@ -45,32 +47,49 @@ func (h *Hours) Set(text string) error {
 		text = "0-24"
 	}
 	for field := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' || r == ';' }) {
-		parsed, ok := parseRange(field)
-		if !ok {
+		readings := listReadings(field, fullDayPattern.MatchString(text))
+		if len(readings) == 0 {
 			return fmt.Errorf(`%.40q is not a clear range of hours; write two different times on the 24-hour clock, like "09:00-17:30", or like "9am-5:30pm"`, field)
+		}
+		if len(readings) > 1 {
+			return fmt.Errorf("does %q mean %s or %s? Write it so, on the 24-hour clock", field, Hours{readings[:1]}, Hours{readings[1:]})
 		}
 		if len(ranges) == maxRangeCount {
 			return fmt.Errorf("the online hours have more than %d ranges", maxRangeCount)
 		}
-		ranges = append(ranges, parsed)
+		ranges = append(ranges, readings[0])
 	}
 	h.ranges = ranges
 	return nil
 }
 
-// parseRange refuses "9-5" and "6-11pm", which have two readings.
-func parseRange(text string) (parsed minuteRange, ok bool) {
+// listReadings returns no range for an invalid text, and two for one like "6-11". If only the end has "am"
+// or "pm", the range is the shorter one, as in "6-11pm" and "9-5pm". isOn24HourClock says what other ranges show.
+func listReadings(text string, isOn24HourClock bool) []minuteRange {
+	const halfDay = minutesPerDay / 2
 	match := rangePattern.FindStringSubmatch(text)
 	if match == nil {
-		return parsed, false
+		return nil
 	}
 	start, isStartClear := parseTime(match[1], match[2], match[3])
 	end, isEndClear := parseTime(match[4], match[5], match[6])
-	isClear := isStartClear && isEndClear
-	if match[3]+match[6] == "" {
-		isClear = isStartClear || isEndClear || start < end || exactRangePattern.MatchString(text)
+	length, hasHalf := (end-start+minutesPerDay)%halfDay, match[3]+match[6] != ""
+	switch {
+	case start >= minutesPerDay || end > minutesPerDay || start == end:
+		return nil
+	case isStartClear && isEndClear:
+	case !hasHalf && (isStartClear || isEndClear || isOn24HourClock && start < end || exactRangePattern.MatchString(text)):
+	case length == 0:
+		return nil
+	case isStartClear:
+		return []minuteRange{{start, (start + length) % minutesPerDay}, {start, (start + halfDay + length) % minutesPerDay}}
+	case isEndClear:
+		start = (end - length + minutesPerDay) % minutesPerDay
+	default:
+		start %= halfDay
+		return []minuteRange{{start, start + length}, {start + halfDay, (start + halfDay + length) % minutesPerDay}}
 	}
-	return minuteRange{start, end}, isClear && start < minutesPerDay && end <= minutesPerDay && start != end
+	return []minuteRange{{start, end}}
 }
 
 // parseTime returns the minutes after midnight, which exceed minutesPerDay for an invalid time,

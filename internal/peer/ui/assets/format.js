@@ -25,7 +25,22 @@ export function formatDuration(seconds) {
 }
 
 // parseDecimal takes a point or a comma as the separator, and an empty text as zero.
-export function parseDecimal(text) {
-  if (!/^(\d*([.,]\d{1,2})?|0[.,]\d+)$/.test(text.trim())) throw new Error(`"${text}" is not a number such as 20 or 1.5, with at most two decimals`);
+function parseDecimal(text) {
+  if (!/^(\d*([.,]\d{1,2})?|0[.,]\d+)$/.test(text)) throw new Error(`"${text}" is not a number such as 20 or 1.5, with at most two decimals`);
   return Number(text.replace(",", "."));
+}
+
+const megabitsByPrefix = { k: 1e-3, m: 1, g: 1e3 };
+
+// parseRate returns Mbit/s, which is also the default unit, or zero for no limit.
+export function parseRate(text) {
+  if (/^\s*(no limit|none|unlimited)\s*$/i.test(text)) return 0;
+  const match = /^([\d.,]+)\s*([kmg])(b|bits?|bytes?)\s*(ps|\/\s*s(?:ec)?)?$/i.exec(text.trim());
+  if (!match) return parseDecimal(text.trim());
+  const [, number, prefix, unit, suffix = ""] = match;
+  const isBits = /^bit/i.test(unit) || unit + suffix === "bps" || prefix + unit === "Mb";
+  const isBytes = /^byte/i.test(unit) || (unit === "B" && !/ps/i.test(suffix));
+  const symbol = prefix.toUpperCase().replace("K", "k");
+  if (!isBits && !isBytes) throw new Error(`do you mean ${number} ${symbol}bit/s or ${number} ${symbol}B/s, which is 8 times as much?`);
+  return Number((parseDecimal(number) * megabitsByPrefix[prefix.toLowerCase()] * (isBytes ? 8 : 1)).toPrecision(12));
 }

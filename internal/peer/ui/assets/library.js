@@ -26,7 +26,7 @@ function updateRow(row, entry) {
   row.dataset.path = entry.path;
   setProperties(".directory-name", { textContent: `${name}/`, hidden: !entry.directory });
   setProperties(".file-name", { textContent: name, hidden: entry.directory });
-  setProperties(".muted", { textContent: counts + formatSize(entry.bytes) });
+  setProperties(".muted", { textContent: entry.files ? counts + formatSize(entry.bytes) : "" });
   setProperties(".change", { textContent: entry.change ?? "" });
   setProperties(".tag", { textContent: { unfinished: percentage, first: `first, ${percentage}` }[entry.state] ?? entry.state, className: `tag ${tone}` });
   setProperties("progress", { value: share, className: entry.state === "ready" ? tone : "", ariaLabel: `Progress of ${name}` });
@@ -43,13 +43,13 @@ function createRow() {
   return row;
 }
 
-function describeEmptyList() {
-  if (query.search.trim() !== "") return "No file or directory has that name.";
+function describeEmptyList(hasUnlistedFiles) {
+  if (query.search.trim() !== "") return `No file or directory ${hasUnlistedFiles ? "listed so far " : ""}has that name.`;
   if (query.changes) return "The last correction changed none of the files that remain.";
   return query.directory ? "The organizer has renamed or withdrawn this directory." : "No files are listed here yet.";
 }
 
-function renderLibrary({ entries, page, pages }) {
+function renderLibrary({ entries, page, pages, unlisted }) {
   const list = getElement("library");
   rowsByPath = new Map(entries.map((entry) => [entry.path, updateRow(rowsByPath.get(entry.path) ?? createRow(), entry)]));
   const rows = [...rowsByPath.values()];
@@ -58,10 +58,11 @@ function renderLibrary({ entries, page, pages }) {
   setTexts({
     "library-path": query.directory,
     "library-page": `Page ${page + 1} of ${pages}`,
-    "library-empty": describeEmptyList(),
+    "library-empty": describeEmptyList(unlisted),
   });
   getElement("library-location").hidden = isFiltered() || !query.directory;
   getElement("first-hint").hidden = !entries.some((entry) => entry.state === "first");
+  getElement("unlisted-hint").hidden = !unlisted;
   getElement("library-empty").hidden = rows.length > 0;
   getElement("library-pages").hidden = pages < 2;
   getElement("library-previous").disabled = page === 0;

@@ -1,5 +1,5 @@
 import "./desktop.js";
-import { parseDecimal } from "./format.js";
+import { parseRate } from "./format.js";
 import { refreshLibrary } from "./library.js";
 import { callMethod, getElement, handleEvent, ignoreRequestError, isViewShown, RequestError, setTexts, showView } from "./page.js";
 import { renderProgress } from "./progress.js";
@@ -52,7 +52,7 @@ async function changePreferences(change) {
 handleEvent("pause", "click", () => changePreferences({ paused: !settings.paused }));
 handleEvent("settings", "submit", async () => {
   setTexts({ "limit-saved": "" });
-  const limit = parseDecimal(getElement("limit").value);
+  const limit = parseRate(getElement("limit").value);
   await changePreferences({ upload_limit: limit * bytesPerMegabit });
   setTexts({ "limit-saved": limit ? `Saved: ${limit} Mbit/s` : "Saved: no limit" });
 });

@@ -23,7 +23,10 @@ export function renderProgress(status) {
   const { moving, unavailable } = peer.output;
   const isAmountKnown = peer.total_bytes > 0 && !moving && !unavailable;
   const { share, tone } = outlook;
-  const skipped = peer.skipped_bytes ? `, ${formatSize(peer.skipped_bytes)} skipped` : "";
+  const { taken_down_bytes = 0, remaining_seconds, total_remaining_seconds = remaining_seconds } = peer;
+  const describeOmission = (byteCount, reason) => (byteCount ? `, ${formatSize(byteCount)} ${reason}` : "");
+  const skipped = describeOmission(peer.skipped_bytes - taken_down_bytes, "skipped") + describeOmission(taken_down_bytes, "taken down");
+  const due = `due ${formatTime(peer.deadline)}`;
   setTexts({
     title: peer.name ?? "Your download",
     percent: share === null ? "–" : `${Math.floor(100 * share)}%`,
@@ -37,8 +40,8 @@ export function renderProgress(status) {
     donations: outlook.donations,
     "correction-message": outlook.correction,
     pause: settings.paused ? "Resume" : "Pause",
-    remaining: peer.remaining_seconds ? formatDuration(peer.remaining_seconds) : "–",
-    deadline: `due ${formatTime(peer.deadline)}`,
+    remaining: total_remaining_seconds ? formatDuration(total_remaining_seconds) : "–",
+    deadline: remaining_seconds && total_remaining_seconds > remaining_seconds ? `for all packs; ${formatDuration(remaining_seconds)} for what is ${due}` : due,
     rate: formatRate(peer.download_rate),
     partners: `trading with ${formatCount(peer.partners, "member")}`,
     sent: formatSize(peer.sent_bytes),
