@@ -30,7 +30,7 @@ The other 25 were not traced. Maps with pointer keys are the suspect, since thei
 failing seeds that were rerun failed again, with logging turned on.
 
 Two causes were later removed. Pointer, channel and interface keys now all have one hash, so such a map keeps the order of its insertions. That would
-make a table split for ever at 896 entries, so the overlay also enlarges the tables. And the scheduler polled its global queue at every 61st tick, counting goroutines outside the
+make a table split for ever at 896 entries, so the overlay also enlarges the tables: to 8,192 slots, after 32,768 had overflowed a counter in 2 of 62 live histories. And the scheduler polled its global queue at every 61st tick, counting goroutines outside the
 bubble. Each of `TestSeededRuntime*` fails without its edit. Of Pack 1001-1024, run twice on a loaded machine, 21 repeated before and 23 afterwards, and 15 of 16 plans of other kinds.
 
 A third cause remains. Pack 1020 has exactly two outcomes, about 2 to 1, which part at 15 s; with `-logs` it had one in 28 runs. The guesses that it is a collision of temporary

@@ -44,13 +44,13 @@ add_edit "$go_source/internal/sync/mutex.go" 's/starvationThresholdNs = 1e6/star
 add_edit "$go_source/runtime/runtime2.go" \
 	's/^var isIdleInSynctest = .*{/& waitReasonSyncMutexLock: true, waitReasonSyncRWMutexLock: true, waitReasonSyncRWMutexRLock: true,/'
 # A map's order must not depend on addresses, which vary between runs. All keys that are addresses
-# therefore collide, which limits their map to seven eighths of one table: 28,672 entries.
+# therefore collide, which limits their map to seven eighths of one table: 7,168 entries. A larger table overflows its counters.
 maps_source=$go_source/internal/runtime/maps
 readonly replace_hasher='s/\([a-z.]*typ\)\.Hasher(/hashWithoutAddress(\1, /'
 for name in map runtime runtime_fast64; do
 	add_edit "$maps_source/$name.go" "$replace_hasher"
 done
-add_edit "$maps_source/table.go" "$replace_hasher" 's/^const maxTableCapacity = 1024/const maxTableCapacity = 32768/' \
+add_edit "$maps_source/table.go" "$replace_hasher" 's/^const maxTableCapacity = 1024/const maxTableCapacity = 8192/' \
 	'$a func hashWithoutAddress(typ *abi.MapType, key unsafe.Pointer, seed uintptr) uintptr { switch typ.Key.Kind() { case abi.Pointer, abi.Chan, abi.Interface: return 0 }; return typ.Hasher(key, seed) }'
 add_edit "$PWD/internal/testbed/systemsim/machine.go" 's/isRuntimeSeeded = false/isRuntimeSeeded = true/'
 

@@ -32,6 +32,18 @@ func TestSeededRuntimeOrdersMapsWithoutAddresses(t *testing.T) {
 	}
 }
 
+func TestSeededRuntimeSplitsLargeMaps(t *testing.T) {
+	requireSeededRuntime(t)
+	const entryCount = 100_000
+	entries := make(map[int]bool)
+	for index := range entryCount {
+		entries[index] = true
+	}
+	if len(entries) != entryCount {
+		t.Errorf("actual %d entries, expected %d", len(entries), entryCount)
+	}
+}
+
 func TestSeededRuntimeResumesAYieldAfterAllRunnableGoroutines(t *testing.T) {
 	requireSeededRuntime(t)
 	const goroutineCount = 200 // fewer than a local run queue holds
