@@ -15,6 +15,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 )
@@ -48,8 +49,8 @@ type Catalog struct {
 	// MemberCount counts the issued member numbers; it includes revoked members.
 	MemberCount int       `cbor:"8,keyasint,omitempty"`
 	Revoked     MemberSet `cbor:"9,keyasint,omitzero"`
-	// LaterRanges holds the member numbers issued after each recovery of the
-	// operator directory. The other members are numbered from 1.
+	// LaterRanges holds the member numbers issued since the log may have lost
+	// entries, as at a recovery. The other members are numbered from 1.
 	LaterRanges []MemberRange `cbor:"10,keyasint,omitempty"`
 	// MemberChangeTime, in Unix seconds, is when the members, a group or a pack's group last changed, or 0 if that is unknown.
 	MemberChangeTime int64 `cbor:"26,keyasint,omitempty"`
@@ -92,6 +93,8 @@ type Catalog struct {
 	// ShareChanges is ascending by FormerSequence.
 	ShareChanges []ShareChange `cbor:"16,keyasint,omitempty"`
 	History      History       `cbor:"32,keyasint,omitzero"`
+	// Entry is the entry of the change log that carries the catalog. It is zero in a catalog from before the log.
+	Entry changelog.Stamp `cbor:"70,keyasint,omitzero"`
 
 	signed []byte
 	parts  []*Catalog // the arguments of Merge, last signed first; nil once it is signed
