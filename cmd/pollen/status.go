@@ -127,8 +127,8 @@ func describeMember(status peer.Status) string {
 		text += fmt.Sprintf("; the deadline needs %s of upload", config.Rate(required))
 	}
 	if live := status.Live; live.IsOnAir {
-		text += fmt.Sprintf(`; live now ("pollen watch"): %s, %d chunks on time, %d missed. %s`,
-			live.State, live.OnTimeCount, live.MissedCount, live.Message)
+		text += fmt.Sprintf(`; live now ("pollen watch"): %s, %d chunks on time, %d missed, %d interruptions. %s`,
+			live.State, live.OnTimeCount, live.MissedCount, live.InterruptionCount, live.Message)
 	}
 	return strings.TrimSpace(text)
 }

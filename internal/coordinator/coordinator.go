@@ -157,8 +157,10 @@ func (c *Coordinator) answerDocument(conn *transport.Conn, document *wire.Docume
 	if document.Kind != wire.StreamDocument {
 		return catalogsync.Answer(conn, c.config.Catalogs, document, c.config.DescribeServer)
 	}
-	if err := c.documents.Accept(document); err != nil {
-		return err
+	if len(document.Data) > 0 { // An empty one only asks for the version.
+		if err := c.documents.Accept(document); err != nil {
+			return err
+		}
 	}
 	return conn.Send(&wire.RegisterResponse{Versions: c.documents.Snapshot().Versions})
 }

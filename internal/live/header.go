@@ -50,8 +50,12 @@ type Header struct {
 	RenditionCount int
 	// Segment numbers the chunks that carry media. A padding chunk states the
 	// number of the next one.
-	Segment   uint64
-	Published time.Duration
+	Segment uint64
+	// Range ends with the latest numbered segment, and so states the identity of Segment. Fingerprint is
+	// that of the segment's media at the encoder.
+	Range       wire.SegmentRange
+	Fingerprint uint32
+	Published   time.Duration
 	// Duration is the playing time of the media.
 	Duration time.Duration
 	// TargetDuration is the limit on Duration that playlists state, or zero if unknown.
@@ -86,7 +90,8 @@ func (h *Header) encodePayload() []byte {
 	payload := append(wire.AppendUvarints(nil, h.Epoch, h.Sequence, h.Segment, uint64(h.Published), uint64(h.Duration),
 		uint64(h.InitSize), uint64(h.MediaSize), encodeFlag(h.IsDiscontinuity), encodeFlag(h.IsLast),
 		uint64(h.PieceSize), uint64(h.DataPieceCount)), h.Root[:]...)
-	return wire.AppendUvarints(payload, uint64(h.TargetDuration/time.Second), uint64(h.RenditionCount), uint64(h.TracksSize), uint64(h.PieceCount-h.DataPieceCount))
+	payload = wire.AppendUvarints(payload, uint64(h.TargetDuration/time.Second), uint64(h.RenditionCount), uint64(h.TracksSize), uint64(h.PieceCount-h.DataPieceCount))
+	return appendRanges(wire.AppendUvarints(payload, uint64(h.Fingerprint)), h.Range)
 }
 
 func decodeHeader(payload []byte) (*Header, error) {
@@ -106,12 +111,18 @@ func decodeHeader(payload []byte) (*Header, error) {
 	}
 	h.PieceCount = 2 * h.DataPieceCount
 	copy(h.Root[:], cursor.ReadBytes(merkle.HashSize))
-	if cursor.Len() > 0 { // A spool may hold headers that end here, or after the next field.
+	if cursor.Len() > 0 { // A spool may hold headers that end here, or before one of the next two groups.
 		h.TargetDuration = time.Duration(cursor.ReadUvarint(math.MaxUint16)) * time.Second
 	}
 	if cursor.Len() > 0 {
 		h.RenditionCount, h.TracksSize = int(cursor.ReadUvarint(MaxRenditionCount)), int(cursor.ReadUvarint(wire.MaxLiveChunkSize))
 		h.PieceCount = h.DataPieceCount + int(cursor.ReadUvarint(uint64(h.DataPieceCount)))
+	}
+	if cursor.Len() > 0 {
+		h.Fingerprint = uint32(cursor.ReadUvarint(math.MaxUint32))
+		if ranges := readRanges(cursor); len(ranges) > 0 {
+			h.Range = ranges[0]
+		}
 	}
 	if err := cursor.Finish(); err != nil {
 		return nil, fmt.Errorf("chunk header: %w", err)

@@ -64,14 +64,14 @@ func (p *Playout) Join(stream Stream, now time.Duration) {
 // SetRendition states the highest rendition that the viewer trades.
 func (p *Playout) SetRendition(rendition int) { p.rendition = rendition }
 
-// ExpectEpochs records that the segments of epochs, which is ascending, were published.
+// ExpectRanges records that the segments of ranges, which is ascending, were published.
 // Those not yet known are due by deadline. It does nothing before the viewer's first Join.
-func (p *Playout) ExpectEpochs(epochs []wire.SegmentRange, deadline time.Duration) {
+func (p *Playout) ExpectRanges(ranges []wire.SegmentRange, deadline time.Duration) {
 	if p.firstDue == 0 {
 		return
 	}
-	for _, segments := range epochs {
-		p.nextSegment = max(p.nextSegment, segments.Epoch)
+	for _, segments := range ranges {
+		p.nextSegment = max(p.nextSegment, segments.FirstSegment)
 		p.appendPending(segments.NextSegment, deadline)
 	}
 }

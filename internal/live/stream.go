@@ -4,10 +4,11 @@
 // A chunk has k data pieces and up to k parity pieces, of which any k restore it. Each
 // piece's proof contains the signed header, so a piece is verifiable by itself,
 // however old. A Playout releases a chunk only in order and by its deadline, and
-// reports every other one as missed.
+// reports every other one as missed. A Tally counts those outcomes by the identity that
+// the encoder gave each segment.
 //
 // Header and Chunk are immutable. Verifier and Spool are safe for concurrent use;
-// Clock and Playout are not.
+// Clock, Playout and Tally are not.
 package live
 
 import (
@@ -37,13 +38,16 @@ const (
 	minDeadlineChunks = 1.5
 	maxDeadlineChunks = 12
 
-	// streamFormatVersion 1, which a state directory may hold, has no HigherRates.
-	streamFormatVersion = 2
+	// streamFormatVersion 1, which a state directory may hold, has no HigherRates, and version 2 no ID.
+	streamFormatVersion = 3
 )
 
 // Stream describes one run of the broadcaster. Its sizes and rates are those of the base
 // rendition; SelectRendition gives those of another.
 type Stream struct {
+	// ID is shared by all runs up to a signed end. It is the first epoch after the previous end, and so
+	// exceeds the segment numbers of every earlier stream. It is zero if the feed knows of no end.
+	ID uint64
 	// Epoch identifies the run and its clock. It is the run's first chunk sequence
 	// number and first segment number, and exceeds those of every earlier run.
 	Epoch uint64
@@ -130,25 +134,25 @@ func (s Stream) Encode() []byte {
 	for _, rate := range s.HigherRates {
 		data = wire.AppendUvarints(data, uint64(rate))
 	}
-	return data
+	return wire.AppendUvarints(data, s.ID)
 }
 
 // DecodeStream parses and validates an encoded Stream.
 func DecodeStream(data []byte) (Stream, error) {
 	cursor := wire.NewCursor(data)
-	stream, err := readStream(cursor)
+	stream, _, err := readStream(cursor)
 	if err := errors.Join(err, cursor.Finish()); err != nil {
 		return Stream{}, fmt.Errorf("decode stream description: %w", err)
 	}
 	return stream, nil
 }
 
-func readStream(cursor *wire.Cursor) (Stream, error) {
-	version := cursor.ReadUvarint(MaxSequence)
+func readStream(cursor *wire.Cursor) (stream Stream, version uint64, err error) {
+	version = cursor.ReadUvarint(MaxSequence)
 	if version < 1 || version > streamFormatVersion {
-		return Stream{}, fmt.Errorf("stream description has version %d, expected 1 to %d", version, streamFormatVersion)
+		return Stream{}, 0, fmt.Errorf("stream description has version %d, expected 1 to %d", version, streamFormatVersion)
 	}
-	stream := Stream{
+	stream = Stream{
 		Epoch:         cursor.ReadUvarint(MaxSequence),
 		Rate:          int64(cursor.ReadUvarint(maxRate)),
 		ChunkDuration: time.Duration(cursor.ReadUvarint(uint64(maxDeadline))),
@@ -160,7 +164,10 @@ func readStream(cursor *wire.Cursor) (Stream, error) {
 	for index := 0; version > 1 && index < len(stream.HigherRates); index++ {
 		stream.HigherRates[index] = int64(cursor.ReadUvarint(maxRate))
 	}
-	return stream, stream.Validate()
+	if version > 2 {
+		stream.ID = cursor.ReadUvarint(stream.Epoch)
+	}
+	return stream, version, stream.Validate()
 }
 
 func encodeFlag(isSet bool) uint64 {

@@ -123,7 +123,7 @@ func New(config Config) (*Origin, error) {
 	}
 	o.live = liveseed.New(liveseed.Config{
 		OperatorKey: self.OperatorKey(), Limiter: o.limiter, Share: o.getShare, StateDirectory: config.StateDirectory,
-		Catalog: config.Directory.Catalog(), Announce: o.announceDocument, Host: config.Host, Logger: config.Logger,
+		Catalog: config.Directory.Catalog(), Announce: o.announceDocument, FetchVersion: o.fetchStreamVersion, Host: config.Host, Logger: config.Logger,
 	})
 	_ = disk.MakeDirectories(config.Host.FS(), config.StateDirectory, 0o700) // The writes report a failure.
 	o.catalogError = o.applyCatalog(current)                                 // The other packs and the live stream are served without a pack that fails.
@@ -157,6 +157,10 @@ func (o *Origin) Run(ctx context.Context) error {
 
 func (o *Origin) announceDocument(ctx context.Context, document *wire.Document) error {
 	return metadata.Announce(ctx, o.endpoint, o.config.Directory.Catalog().Coordinators, document)
+}
+
+func (o *Origin) fetchStreamVersion(ctx context.Context) (uint64, error) {
+	return metadata.FetchStreamVersion(ctx, o.endpoint, o.config.Directory.Catalog().Coordinators)
 }
 
 func (o *Origin) acceptConnections(ctx context.Context, group *errgroup.Group) error {

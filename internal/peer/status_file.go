@@ -13,7 +13,6 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"pollen/internal/live/viewer"
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
@@ -207,7 +206,7 @@ func markStopped(status Status) Status {
 	for index := range status.Packs {
 		status.Packs[index].State = StateStopped
 	}
-	status.Live = viewer.Status{OnTimeCount: status.Live.OnTimeCount, MissedCount: status.Live.MissedCount}
+	status.Live = status.Live.KeepOnlyCounts()
 	status.PartnerCount, status.DownloadRate, status.RemainingSeconds, status.TotalRemainingSeconds = 0, 0, 0, 0
 	status.IsImporting, status.IsReceiving, status.IsRegistered = false, false, false
 	return status

@@ -12,9 +12,6 @@ import harness
 HISTORIES = [
     ("Pack", 8400893, "integrity"),
     ("Embargo", 8400893, "integrity"),
-    ("Live", 8400077, "live_order"),
-    ("Live", 8400165, "live_order"),
-    ("Live", 8300147, "live_order"),
     ("Embargo", 8400076, "completion"),
     ("NAT", 8400036, "completion"),
 ]

@@ -42,17 +42,42 @@ func TestRestartedOriginRaisesAnAlertOnlyForARecentlyLostFeed(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOriginThatMissedTheEndRaisesAnAlert(t *testing.T) {
+func TestOriginThatMissedTheEndRaisesNoAlert(t *testing.T) {
 	runVenue(t, ceremonyRate/10, func(v *venue) {
-		feed := v.startBroadcaster(v.addMachine(simnet.Link{}), v.newPattern(6), false)
+		_, useCoordinator := v.startCoordinator()
+		feed := v.startBroadcaster(v.addMachine(simnet.Link{}), v.newPattern(6), false, useCoordinator)
 		time.Sleep(4 * venueChunkDuration)
 		v.origin.kill()
 		v.waitForExit(v.origin)
 		v.waitForExit(feed)
 		v.startOrigin()
-		time.Sleep(3 * venueChunkDuration)
-		if alert := v.seeder.Totals().Alert; !strings.Contains(alert, "No live chunk") {
-			v.Errorf("alert %q, expected the false alert of the known issue", alert)
+		time.Sleep(time.Minute)
+		if log, _ := v.getResults(); v.seeder.Totals().Alert != "" || strings.Contains(log, "disrupted") {
+			v.Errorf("alert %q, expected none in the log:\n%s", v.seeder.Totals().Alert, log)
 		}
 	})
+}
+
+func TestRestartOfTheBroadcasterAlertsOnlyIfTheEncoderHasStopped(t *testing.T) {
+	for _, isStalled := range []bool{true, false} {
+		runVenue(t, ceremonyRate/10, func(v *venue) {
+			pattern := *v.newPattern(100)
+			fileSystem, useDisk := v.newDisk()
+			source := &stallingSource{Source: openLate(pattern, 0)}
+			feed := v.startBroadcaster(v.addMachine(simnet.Link{}), source, false, useDisk)
+			time.Sleep(4 * venueChunkDuration)
+			source.isStalled.Store(isStalled)
+			time.Sleep(4*venueChunkDuration + time.Second/2)
+			useDisk = v.copyState(fileSystem)
+			feed.kill()
+			source = &stallingSource{Source: openLate(pattern, 5)}
+			source.isStalled.Store(isStalled)
+			v.startBroadcaster(v.addMachine(simnet.Link{}), source, false, useDisk)
+			for range 30 {
+				if time.Sleep(time.Second); strings.Contains(v.seeder.Totals().Alert, "encoder has stopped") != isStalled {
+					v.Fatalf("alert %q, expected one about the encoder: %t", v.seeder.Totals().Alert, isStalled)
+				}
+			}
+		})
+	}
 }

@@ -39,6 +39,8 @@ type backlog struct {
 	isClosed   bool
 	// addedAt is the local time at which the last segment was added.
 	addedAt time.Duration
+	// owedSince is the local time up to which another broadcaster has covered the stream, or zero.
+	owedSince time.Duration
 }
 
 // getMaxSegmentAge allows for a segment that waits behind a whole chunk of padding, or for a takeover.
@@ -56,17 +58,41 @@ func (b *backlog) addSegment(now time.Duration, segment hls.SourceSegment) {
 	b.addedAt = now
 	for index := len(b.segments) - 2; index >= b.takenCount; index-- {
 		earlier, later := &b.segments[index], b.segments[index+1]
-		earlier.writtenAt = min(earlier.writtenAt, later.writtenAt-time.Duration(1+later.SkippedCount)*later.Duration)
+		distance := uint64(1)
+		if later.Run == earlier.Run {
+			distance = later.Sequence - earlier.Sequence
+		}
+		earlier.writtenAt = min(earlier.writtenAt, later.writtenAt-time.Duration(distance)*later.Duration)
 		if b.isStale(now-b.maxAge, *earlier) { // No publisher tolerates that age.
 			earlier.Renditions = nil
 		}
 	}
 	if len(b.segments) > maxBacklogLength {
-		if b.takenCount == 0 {
-			b.segments[1].SkippedCount += 1 + b.segments[0].SkippedCount
+		index := 0
+		if b.takenCount == 0 && b.isOwedLocked(b.segments[0]) { // The gap after it stands for the removed ones.
+			index = 1
 		}
-		b.segments, b.takenCount = slices.Delete(b.segments, 0, 1), max(0, b.takenCount-1)
+		b.segments, b.takenCount = slices.Delete(b.segments, index, index+1), max(0, b.takenCount-1)
 	}
+}
+
+func (b *backlog) raiseOwedSince(localTime time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.owedSince == 0 || localTime > b.owedSince {
+		b.owedSince = localTime
+	}
+}
+
+// isOwed reports whether the stream can start with segment, or continue with it after another encoder.
+func (b *backlog) isOwed(segment queuedSegment) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.isOwedLocked(segment)
+}
+
+func (b *backlog) isOwedLocked(segment queuedSegment) bool {
+	return segment.hadMedia && (b.owedSince == 0 || segment.writtenAt > b.owedSince)
 }
 
 // measureBurstDelay returns the burstDelay of a segment that arrives at now. A source that relays longer

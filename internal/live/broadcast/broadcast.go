@@ -6,9 +6,9 @@
 // sequence number is durably used up before the chunk is signed, so no number is
 // ever signed twice. Each run is a new epoch with a clock of its own.
 //
-// Every segment of the encoder gets one segment number. One that is lost or stale uses up its
-// number without a chunk, so viewers count it as missed. A run continues after the position
-// at which the previous one stopped.
+// Every segment of the encoder gets a segment number, and keeps its identity: encoder run and media sequence. One
+// that is lost or stale uses up its number without a chunk, so viewers count it as missed. A run continues
+// after the position at which the previous one stopped, if fingerprints show that it reads the same encoder run.
 package broadcast
 
 import (
@@ -43,6 +43,8 @@ var ErrEndUnconfirmed = errors.New("no server has confirmed the end of the strea
 type Source interface {
 	// ReadSegment waits for the next segment. It returns false after the last one.
 	ReadSegment(ctx context.Context) (hls.SourceSegment, bool, error)
+	// FindFingerprint returns that of an earlier segment of run, or zero. It is called concurrently with ReadSegment.
+	FindFingerprint(ctx context.Context, run int, sequence uint64) uint32
 }
 
 // Config describes one broadcast. Only ReloadCatalog, IsStandby, ListenAddress, Host and
@@ -78,10 +80,8 @@ type feed struct {
 	// hasRenumbered keeps two broadcasters that reach different origins from outbidding each other.
 	hasRenumbered       bool
 	hasPublishedSegment bool
-	// replacesWorkingBroadcaster reports that another was publishing segments at the end of the last survey.
-	replacesWorkingBroadcaster bool
-	// owedSince is the local time after which a standby's segments belong to the stream that it took over.
-	owedSince time.Duration
+	// encoder is used only by the goroutine of Run.
+	encoder encoderIdentity
 	// successor is the checkpoint that stopped the last run.
 	successor live.Announcement
 	backlog   backlog
@@ -201,6 +201,7 @@ func (f *feed) broadcastStream(ctx context.Context) error {
 			f.hasRenumbered = true
 		case errors.Is(err, errEarlierRun):
 			mayReplaceEarlierRun = false
+		case errors.Is(err, errPaddingRefused):
 		default:
 			return err
 		}

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/live"
 	"pollen/internal/live/hls"
 	"pollen/internal/live/viewer"
 	"pollen/internal/platform/host"
@@ -108,7 +107,7 @@ func TestBitrateBeyondTheBudgetIsRefused(t *testing.T) {
 func TestWallClockStepNeverReusesASequenceNumber(t *testing.T) {
 	directory, now := t.TempDir(), time.Date(2027, 1, 1, 20, 0, 0, 0, time.UTC)
 	nextSequence := requireValue(loadHistory(host.Host{}, directory)).chooseEpoch(now) + 10
-	if err := (feedHistory{}).saveWithStream(host.Host{}, directory, live.Stream{NextSequence: nextSequence}); err != nil {
+	if err := (feedHistory{}).saveWithStream(host.Host{}, directory, newTestStream(nextSequence-5)); err != nil {
 		t.Fatal(err)
 	}
 	for _, step := range []time.Duration{-time.Hour, time.Hour} {

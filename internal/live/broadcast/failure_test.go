@@ -77,6 +77,9 @@ func TestFullDiskAnnouncesNoEnd(t *testing.T) {
 // startCoordinator starts one that only stores announcements, and returns the change of Config that uses it.
 func (v *venue) startCoordinator() (*metadata.Cache, func(*Config)) {
 	documents := metadata.NewCache(v.authority.PublicKey())
+	v.mutex.Lock()
+	v.coordinatorDocuments = documents
+	v.mutex.Unlock()
 	v.startProcess(v.network.AddHost(simnet.HostConfig{Name: "coordinator.test"}), func(ctx context.Context, machine host.Host) error {
 		endpoint := requireValue(transport.Listen(transport.Config{Identity: identitytest.NewServer(v, v.authority, identity.RoleCoordinator), Host: machine, Address: ":7401"}))
 		defer endpoint.Close()
@@ -84,7 +87,7 @@ func (v *venue) startCoordinator() (*metadata.Cache, func(*Config)) {
 			v.tasks.Go(func() {
 				defer conn.Close()
 				message, _ := conn.Receive()
-				if document, ok := message.(*wire.Document); ok && documents.Accept(document) == nil && conn.Send(&wire.RegisterResponse{Versions: documents.Snapshot().Versions}) == nil {
+				if document, ok := message.(*wire.Document); ok && (len(document.Data) == 0 || documents.Accept(document) == nil) && conn.Send(&wire.RegisterResponse{Versions: documents.Snapshot().Versions}) == nil {
 					_, _ = conn.Receive() // It waits for the client to close.
 				}
 			})
@@ -134,7 +137,7 @@ func TestStandbyTakesOverAgainFromAPrimaryThatFailsAtOnce(t *testing.T) {
 		primary.kill()
 		time.Sleep(4 * venueChunkDuration)
 		primary = v.startBroadcaster(v.addMachine(simnet.Link{}), openLate(pattern, 4), false)
-		time.Sleep(1200 * time.Millisecond)
+		time.Sleep(venueChunkDuration/2 + 1200*time.Millisecond) // It goes on air with the next segment.
 		primary.kill()
 		v.waitForExit(standby)
 		v.checkTakeoverCount(2)

@@ -74,7 +74,8 @@ func (b *broadcaster) deliverToOrigin(ctx context.Context, address string) {
 
 // deliverStream runs the control connection conn, and the upload that depends on it.
 func (b *broadcaster) deliverStream(ctx context.Context, conn *transport.Conn, address string) error {
-	offer, _ := b.describeStatus(false)
+	offer, stream := b.describeStatus(false)
+	offer.IsPaddingOnly, offer.PreviousEpoch = stream.NextSegment == stream.Epoch && !b.hasReceivedMedia(), b.previousEpoch
 	greeting, err := exchangeMessages[*wire.LiveStatus](conn, offer, b.config.Deadline)
 	if err == nil {
 		err = b.mergeCheckpoint(greeting)
@@ -84,7 +85,7 @@ func (b *broadcaster) deliverStream(ctx context.Context, conn *transport.Conn, a
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	stream, err := b.answerProbe(conn)
+	stream, err = b.answerProbe(conn)
 	if err != nil {
 		return err
 	}
@@ -155,7 +156,7 @@ func (b *broadcaster) describeStatus(isReply bool) (*wire.LiveStatus, live.Strea
 }
 
 // mergeCheckpoint takes over what an origin knows of other runs. It stops this run if
-// another has higher numbers.
+// another has higher numbers, or has segments while this one has only padding.
 func (b *broadcaster) mergeCheckpoint(greeting *wire.LiveStatus) error {
 	observed, err := b.verifyObservation(greeting)
 	if err != nil {
@@ -163,7 +164,15 @@ func (b *broadcaster) mergeCheckpoint(greeting *wire.LiveStatus) error {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.history = b.history.mergeObservation(observed).expirePosition(b.stream.Epoch, b.startedAt)
+	b.mergeObservation(observed)
+	if b.stream.NextSegment == b.stream.Epoch && observed.checkpoint.Stream.Epoch < b.stream.Epoch {
+		b.stream.ID = max(b.stream.ID, b.history.chooseStreamID(b.stream.Epoch))
+	}
+	if greeting.IsPaddingRefused {
+		b.successor = observed.checkpoint
+		b.abort(errPaddingRefused)
+		return errPaddingRefused
+	}
 	if !observed.checkpoint.Stream.Supersedes(b.stream) {
 		return nil
 	}

@@ -63,7 +63,7 @@ func TestOriginStatesTheEndOfThePreviousEpoch(t *testing.T) {
 	if err := conn.Send(&wire.LiveProbe{}); err != nil {
 		t.Fatal(err)
 	}
-	if reply, ok := requireValue(conn.Receive()).(*wire.LiveStatus); !ok || len(reply.Epochs) != 2 || reply.Epochs[0].NextSegment != reply.Epochs[0].Epoch+2 {
+	if reply, ok := requireValue(conn.Receive()).(*wire.LiveStatus); !ok || len(reply.Ranges) != 2 || reply.Ranges[0].NextSegment != reply.Ranges[0].FirstSegment+2 {
 		t.Errorf("actual reply %+v, expected a previous epoch of 2 segments", reply)
 	}
 }

@@ -48,13 +48,25 @@ func (t *TestPattern) ReadSegment(ctx context.Context) (hls.SourceSegment, bool,
 	}
 	segment := hls.SourceSegment{Renditions: t.BuildSegment(t.nextIndex), Duration: t.SegmentDuration, Sequence: uint64(t.nextIndex)}
 	readyAt := t.Start.Add(time.Duration(t.nextIndex) * t.SegmentDuration)
-	segment.Fingerprint = hls.ComputeFingerprint(segment.Sequence, readyAt, sha256.Sum256(segment.Renditions[0].Media))
+	segment.Fingerprint = t.computeFingerprint(segment.Sequence, segment.Renditions)
 	if !wait.Sleep(ctx, time.Until(readyAt)) {
 		return hls.SourceSegment{}, false, ctx.Err()
 	}
 	t.nextIndex++
-	segment.ModifiedAt, segment.Age = readyAt, time.Since(readyAt)
+	segment.Age = time.Since(readyAt)
 	return segment, true, nil
+}
+
+// FindFingerprint implements Source.
+func (t *TestPattern) FindFingerprint(_ context.Context, _ int, sequence uint64) uint32 {
+	if sequence >= uint64(t.SegmentCount) {
+		return 0
+	}
+	return t.computeFingerprint(sequence, t.BuildSegment(int(sequence)))
+}
+
+func (t *TestPattern) computeFingerprint(sequence uint64, renditions []hls.Segment) uint32 {
+	return hls.ComputeFingerprint(sequence, t.Start.Add(time.Duration(sequence)*t.SegmentDuration), sha256.Sum256(renditions[0].Media))
 }
 
 // BuildSegment returns segment index in each rendition. It is the same at every call.

@@ -1,185 +1,118 @@
 package broadcast
 
 import (
-	"cmp"
+	"context"
 	"math"
 	"slices"
 	"time"
 
 	"pollen/internal/live"
-	"pollen/internal/protocol/wire"
 )
 
-const (
-	// alignmentTolerance is the overlap or gap between two encoders, in segments, that is taken for jitter.
-	alignmentTolerance = 0.25
-	// maxEncoderOffset is the delay in segments up to which two encoders may number the same segments alike.
-	// An encoder that was started that much later looks the same, so it is also what a takeover can lose.
-	maxEncoderOffset = 2 + alignmentTolerance
-	// unknownSequence is a media sequence that no encoder's numbers follow.
-	unknownSequence = math.MaxInt64
-)
-
-// position is a live.SourcePosition on the local clock, which replaces its Age and IsAgeEstimated.
+// position is a live.SourcePosition on the local clock, which replaces its Age.
 type position struct {
 	live.SourcePosition
+	// writtenAt is valid only if isDated is set.
 	writtenAt time.Duration
-	// isMeasured is false if writtenAt depends on a wall clock, or on the uptime across a restart.
-	isMeasured bool
-	// isEncoderRunning reports that its encoder has kept writing, so that all time since then is owed.
-	isEncoderRunning bool
-}
-
-// estimatePosition returns the position of a release that recorded only its epochs, and published
-// its last chunk at local time publishedAt.
-func estimatePosition(epochs []wire.SegmentRange, publishedAt time.Duration) position {
-	if len(epochs) == 0 {
-		return position{}
-	}
-	return position{SourcePosition: live.SourcePosition{NextSegment: epochs[len(epochs)-1].NextSegment, Sequence: unknownSequence}, writtenAt: publishedAt}
+	isDated   bool
 }
 
 // describe returns the position with its age at now.
 func (p position) describe(now time.Duration) live.SourcePosition {
-	if p.NextSegment != 0 {
-		p.Age, p.IsAgeEstimated = now-p.writtenAt, !p.isMeasured
+	if p.Age = 0; p.isDated {
+		p.Age = max(1, now-p.writtenAt)
 	}
 	return p.SourcePosition
 }
 
 // merge returns the later of two positions.
 func (p position) merge(other position) position {
-	if other.NextSegment == p.NextSegment {
-		p.IsEnded, p.IsExpired = p.IsEnded || other.IsEnded, p.IsExpired || other.IsExpired
-		other.IsEnded, other.IsExpired = p.IsEnded, p.IsExpired
-	}
-	if other.NextSegment > p.NextSegment || other.NextSegment == p.NextSegment && other.isMeasured && !p.isMeasured {
+	if other.NextSegment > p.NextSegment || other.NextSegment == p.NextSegment && !p.isDated {
 		return other
 	}
 	return p
 }
 
-// isRunning reports whether the stream has had a segment, and owes the viewers those that follow.
-func (p position) isRunning() bool { return p.NextSegment != 0 && !p.IsEnded && !p.IsExpired }
-
-func (p position) hasPublished(segment queuedSegment) bool {
+func (p position) hasFingerprintOf(segment queuedSegment) bool {
 	return slices.Contains(p.Fingerprints, segment.Fingerprint)
 }
 
-// isFromEncoderRun reports whether seen shows that p belongs to the given run of this feed's encoder.
-func (p position) isFromEncoderRun(run int, seen []queuedSegment) bool {
-	return slices.ContainsFunc(seen, func(segment queuedSegment) bool { return segment.Run == run && p.hasPublished(segment) })
+// advance returns the position after segment of encoderRun, which got the number before nextSegment.
+func (p position) advance(segment queuedSegment, encoderRun uint32, nextSegment uint64) position {
+	if p.EncoderRun != encoderRun {
+		p = position{}
+	}
+	if segment.Fingerprint != 0 {
+		kept := p.Fingerprints[max(0, len(p.Fingerprints)+1-live.MaxFingerprintCount):]
+		p.Fingerprints, p.FingerprintSequence = append(slices.Clone(kept), segment.Fingerprint), segment.Sequence
+	}
+	p.NextSegment, p.EncoderRun, p.MediaSequence, p.Duration = nextSegment, encoderRun, segment.Sequence, segment.Duration
+	p.writtenAt, p.isDated = segment.writtenAt, true
+	return p
 }
 
-// findGap reports whether the stream can continue from p with segment, and how many segments
-// between the two are then missed. seen has the segments that this feed has read.
-//
-// With the same encoder that is exact. Another encoder may be delayed or may cut elsewhere, so a
-// segment follows p only if neither its time nor its number shows a repetition, and the larger
-// of the two gaps counts.
-func (p position) findGap(segment queuedSegment, seen []queuedSegment) (missedCount int, canContinue bool) {
-	isPlayable, sequenceGap := len(segment.Renditions) > 0, int64(segment.Sequence-p.Sequence-1)
-	switch {
-	case p.NextSegment == 0:
-		return 0, isPlayable
-	case p.isFromEncoderRun(segment.Run, seen):
-		missedCount, canContinue = int(sequenceGap), sequenceGap >= 0 && (isPlayable || p.isRunning())
-	case isPlayable:
-		timeGap, stepped := p.measureTimeGap(segment), p
-		stepped.writtenAt += p.PossibleClockStep
-		matchesSequence := func(gap float64) bool {
-			return segment.Sequence > 0 && math.Abs(float64(sequenceGap)-gap) <= maxEncoderOffset
-		}
-		if gap := stepped.measureTimeGap(segment); !matchesSequence(timeGap) && matchesSequence(gap) {
-			timeGap = gap
-		}
-		if interval, isKnown := p.measureSourceInterval(segment); isKnown && p.IsAgeUnverified && !matchesSequence(timeGap) {
-			if gap := p.convertToGap(interval, segment); matchesSequence(gap) {
-				timeGap = gap
-			}
-		}
-		missedCount, canContinue = p.countMissedSegments(timeGap, segment), timeGap >= -alignmentTolerance
-		if matchesSequence(timeGap) {
-			missedCount, canContinue = max(missedCount, int(sequenceGap)), canContinue && sequenceGap >= 0
-			if !p.isMeasured { // The difference may be a step of the wall clock.
-				missedCount = int(sequenceGap)
-			}
+// encoderIdentity links the Run of this feed's source to the encoder run that viewers know.
+type encoderIdentity struct {
+	sourceRun  int
+	encoderRun uint32
+	isKnown    bool
+}
+
+// isSourceOf reports whether segment is known to be of the encoder run of last.
+func (e encoderIdentity) isSourceOf(last position, segment queuedSegment) bool {
+	return e.isKnown && e.sourceRun == segment.Run && e.encoderRun == last.EncoderRun
+}
+
+// recognizeEncoder identifies the source's run if this feed has read a segment that last lists.
+func (f *feed) recognizeEncoder(last position) {
+	for _, segment := range f.backlog.listSegments(f.config.Host.LocalTime()) {
+		if segment.Run >= f.encoder.sourceRun && last.hasFingerprintOf(segment) {
+			f.encoder = encoderIdentity{segment.Run, last.EncoderRun, true}
 		}
 	}
-	if !canContinue || !p.isRunning() {
-		missedCount = 0
+}
+
+// searchPlaylist identifies the run of segment if its playlist still has the segment of last.
+func (f *feed) searchPlaylist(ctx context.Context, last position, segment queuedSegment) {
+	if f.encoder.isSourceOf(last, segment) || len(last.Fingerprints) == 0 {
+		return
 	}
-	if canContinue && isPlayable && p.mayHideGap(segment, sequenceGap) {
-		missedCount = max(missedCount, int(sequenceGap))
+	ctx, cancel := context.WithTimeout(ctx, f.config.ChunkDuration/4)
+	defer cancel()
+	if f.config.Source.FindFingerprint(ctx, segment.Run, last.FingerprintSequence) == last.Fingerprints[len(last.Fingerprints)-1] {
+		f.encoder = encoderIdentity{segment.Run, last.EncoderRun, true}
 	}
-	return missedCount, canContinue
 }
 
-// countMissedSegments returns how many segments either encoder wrote during timeGap. One that has just started has no earlier segments.
-func (p position) countMissedSegments(timeGap float64, segment queuedSegment) int {
-	count := math.Ceil(timeGap - alignmentTolerance)
-	if p.isEncoderRunning {
-		return int(count)
+// identifyEncoder returns the encoder run of segment, and draws one for a run that has none.
+func (f *feed) identifyEncoder(segment queuedSegment) uint32 {
+	if f.encoder.encoderRun == 0 || f.encoder.sourceRun != segment.Run {
+		f.encoder = encoderIdentity{segment.Run, 1 + f.config.Host.NewRandom().Uint32N(math.MaxUint32), true}
 	}
-	return int(min(count, float64(segment.Sequence)))
+	return f.encoder.encoderRun
 }
 
-// mayHideGap reports whether only a wall clock dates p, while the encoder shows an outage of at most
-// live.FeedTimeout. The source's clock excludes an encoder whose numbers follow those of an old stream by chance.
-func (p position) mayHideGap(segment queuedSegment, sequenceGap int64) bool {
-	interval, _ := p.measureSourceInterval(segment)
-	maxInterval := live.FeedTimeout + 2*segment.Duration // An outage starts and ends between two segments.
-	isShortOutage := interval <= maxInterval && sequenceGap > 0 && float64(sequenceGap) <= p.convertToGap(maxInterval, segment)
-	return (p.IsAgeUnverified || p.IsExpired) && !p.IsEnded && isShortOutage
-}
-
-// measureSourceInterval returns the time from the end of p to the end of segment on the source's clock, or zero if unknown.
-func (p position) measureSourceInterval(segment queuedSegment) (interval time.Duration, isKnown bool) {
-	if p.SourceTime == 0 || segment.ModifiedAt.IsZero() {
-		return 0, false
+// canFollow reports whether segment comes after last. Within one encoder run that is exact.
+func (f *feed) canFollow(last position, segment queuedSegment) bool {
+	if f.encoder.isSourceOf(last, segment) {
+		return segment.Sequence > last.MediaSequence
 	}
-	return segment.ModifiedAt.Sub(time.UnixMilli(p.SourceTime)), true
+	return segment.Run >= f.encoder.sourceRun && f.backlog.isOwed(segment)
 }
 
-// measureTimeGap returns the time from the end of p to the start of segment, in segment durations.
-func (p position) measureTimeGap(segment queuedSegment) float64 {
-	return p.convertToGap(segment.writtenAt-p.writtenAt, segment)
-}
-
-// convertToGap returns the number of segments between p and segment, whose ends are interval apart.
-func (p position) convertToGap(interval time.Duration, segment queuedSegment) float64 {
-	return float64(interval-segment.Duration) / float64(cmp.Or(max(segment.Duration, p.Duration), time.Second))
-}
-
-// hasWorkingEncoder reports whether seen has a segment to publish, or shows another encoder that has
-// run since p. The wait for that one's next number needs padding, or the viewers run out of pieces to swap.
-func (p position) hasWorkingEncoder(seen []queuedSegment) bool {
-	return p.hasSegmentToPublish(seen) || slices.ContainsFunc(seen, func(segment queuedSegment) bool {
-		return len(segment.Renditions) > 0 && !p.isFromEncoderRun(segment.Run, seen) && p.measureTimeGap(segment) >= -alignmentTolerance
+// hasSegmentToPublish reports whether the backlog has a live segment that can follow the known position.
+func (f *feed) hasSegmentToPublish() bool {
+	return slices.ContainsFunc(f.backlog.listSegments(f.config.Host.LocalTime()), func(segment queuedSegment) bool {
+		return len(segment.Renditions) > 0 && f.canFollow(f.history.position, segment)
 	})
 }
 
-// hasSegmentToPublish reports whether one of seen is playable and can continue p.
-func (p position) hasSegmentToPublish(seen []queuedSegment) bool {
-	return slices.ContainsFunc(seen, func(segment queuedSegment) bool {
-		if len(segment.Renditions) == 0 {
-			return false
-		}
-		_, canContinue := p.findGap(segment, seen)
-		return canContinue
-	})
-}
-
-// advance returns the position after segment, which got the number before nextSegment.
-func (p position) advance(segment queuedSegment, nextSegment uint64, isSameRun bool) position {
-	var fingerprints []uint32
-	if isSameRun {
-		fingerprints = slices.Clone(p.Fingerprints)
+// mergeObservation adds observed to the history. Another broadcaster's new segment covers the time up to its end, so
+// a segment of a different encoder follows it only if at most a sixth of it is earlier. No count depends on that.
+func (f *feed) mergeObservation(observed observation) {
+	previous := f.history.position
+	f.history = f.history.mergeObservation(observed)
+	if last := f.history.position; last.NextSegment > previous.NextSegment && (last.isDated || f.config.IsStandby) {
+		f.backlog.raiseOwedSince(last.writtenAt + last.Duration*5/6)
 	}
-	if len(segment.Renditions) > 0 && segment.Fingerprint != 0 {
-		fingerprints = append(fingerprints[max(0, len(fingerprints)+1-live.MaxFingerprintCount):], segment.Fingerprint)
-	}
-	source := live.SourcePosition{NextSegment: nextSegment, Sequence: segment.Sequence, Duration: segment.Duration, Fingerprints: fingerprints}
-	source.SourceTime = max(0, segment.ModifiedAt.UnixMilli())
-	return position{SourcePosition: source, writtenAt: segment.writtenAt, isMeasured: true}
 }

@@ -37,6 +37,17 @@ func (s filteredSource) ReadSegment(ctx context.Context) (hls.SourceSegment, boo
 	return segment, ok && err == nil, err
 }
 
+// unrelatedSource is another encoder than Source, although it may have the same input.
+type unrelatedSource struct{ Source }
+
+func (s unrelatedSource) ReadSegment(ctx context.Context) (hls.SourceSegment, bool, error) {
+	segment, ok, err := s.Source.ReadSegment(ctx)
+	segment.Fingerprint++
+	return segment, ok, err
+}
+
+func (unrelatedSource) FindFingerprint(context.Context, int, uint64) uint32 { return 0 }
+
 // delaySegments delivers the segments of pattern late, without stating their age.
 func delaySegments(pattern *TestPattern, getDelay func(sequence uint64) time.Duration) Source {
 	return filteredSource{pattern, func(segment *hls.SourceSegment) error {
@@ -83,10 +94,37 @@ func (v *venue) readCheckpoint() live.Announcement {
 
 // countSegmentsBelow returns the number of segments below end that a viewer plays or counts as missed.
 func (v *venue) countSegmentsBelow(end uint64) (count int) {
-	for _, segments := range v.readCheckpoint().ListEpochs() {
-		count += int(max(segments.Epoch, min(end, segments.NextSegment)) - segments.Epoch)
+	for _, segments := range v.readCheckpoint().Ranges {
+		count += int(max(segments.FirstSegment, min(end, segments.NextSegment)) - segments.FirstSegment)
 	}
 	return count
+}
+
+// countOutcomes returns the counts of a viewer that knows earlier and the origin's checkpoint, and has played nothing.
+func (v *venue) countOutcomes(earlier ...wire.SegmentRange) live.Counts {
+	var tally live.Tally
+	tally.Advance(1)
+	tally.AddRanges(append(earlier, v.readCheckpoint().Ranges...)...)
+	tally.Advance(live.MaxSequence)
+	return tally.Counts()
+}
+
+func (v *venue) checkOutcomes(segmentCount, interruptionCount int) {
+	v.Helper()
+	if actual := v.countOutcomes(); actual.MissedCount != segmentCount || actual.InterruptionCount != interruptionCount {
+		log, _ := v.getResults()
+		v.Errorf("viewers count %d segments and %d interruptions, expected %d and %d; ranges %+v, log:\n%s",
+			actual.MissedCount, actual.InterruptionCount, segmentCount, interruptionCount, v.readCheckpoint().Ranges, log)
+	}
+}
+
+// checkInterruptedOutcomes requires that a stream of pattern and then of another encoder counts only segments that arrived,
+// and one interruption. It returns the indexes of those.
+func (v *venue) checkInterruptedOutcomes(pattern *TestPattern) []int {
+	v.Helper()
+	indexes := v.listPlayedIndexes(pattern)
+	v.checkOutcomes(len(indexes), 1)
+	return indexes
 }
 
 // listPlayedIndexes identifies the segments of pattern that arrived by their sizes.
@@ -108,7 +146,11 @@ func (v *venue) checkEachSegmentHasItsNumber(pattern *TestPattern) {
 	v.Helper()
 	log, arrivals := v.getResults()
 	var ordinals []int
+	v.checkOutcomes(pattern.SegmentCount, 0)
 	for _, arrived := range arrivals {
+		if sequence, ordinal := arrived.Range.MediaSequence(arrived.Segment), v.countSegmentsBelow(arrived.Segment); int(sequence) != ordinal {
+			v.Errorf("the header of segment %d states the media sequence %d", ordinal, sequence)
+		}
 		ordinals = append(ordinals, v.countSegmentsBelow(arrived.Segment))
 	}
 	indexes, count := v.listPlayedIndexes(pattern), v.countSegmentsBelow(live.MaxSequence)
@@ -153,21 +195,25 @@ const resumedSequence = 8
 // restartWithClockStep broadcasts a pattern of 12 segments. For four of them the feed is down, the
 // origin loses its state, and the feed's wall clock is stepped. The first run has the boot ID "first", and the second nextBootID.
 // If isKilledAgain is set, the second run only passes its estimate on to the origin, and a third continues.
-// changes apply to every segment that a run reads.
+// With changes, which apply to every segment, the second run reads another encoder.
 func (v *venue) restartWithClockStep(step time.Duration, nextBootID string, isKilledAgain bool, changes ...func(*hls.SourceSegment)) *TestPattern {
 	pattern, clock := v.newPattern(12), &hosttest.SteppedClock{}
 	openSource := func(firstSequence int) Source {
-		return filteredSource{openLate(*pattern, firstSequence), func(segment *hls.SourceSegment) error {
+		if len(changes) == 0 || firstSequence == 0 {
+			return openLate(*pattern, firstSequence)
+		}
+		return unrelatedSource{filteredSource{openLate(*pattern, firstSequence), func(segment *hls.SourceSegment) error {
 			for _, change := range changes {
 				change(segment)
 			}
 			return nil
-		}}
+		}}}
 	}
 	fileSystem, useDisk := v.newDisk()
 	useBootID := func(bootID string) func(*Config) {
 		return func(config *Config) { config.Host.Clock, config.Host.BootID = clock, bootID }
 	}
+	v.connectViewer(v.recordArrivals)
 	first := v.startBroadcaster(v.addMachine(simnet.Link{}), openSource(0), false, useDisk, useBootID("first"))
 	time.Sleep(5*venueChunkDuration + 2*time.Second)
 	useDisk = v.copyState(fileSystem)
@@ -209,52 +255,20 @@ func TestWallClockStepDuringARebootChangesNoCount(t *testing.T) {
 	}
 }
 
-func clearSourceTime(segment *hls.SourceSegment) { segment.ModifiedAt = time.Time{} }
-
-func TestWallClockStepDuringARebootHidesNoMissOfASourceWithoutAClock(t *testing.T) {
-	for _, step := range []time.Duration{-time.Hour, time.Hour} {
-		runVenue(t, ceremonyRate/10, func(v *venue) {
-			v.checkEachSegmentHasItsNumber(v.restartWithClockStep(step, "second", true, clearSourceTime))
-		})
-	}
-}
-
-func TestWallClockStepDuringTwoRestartsCountsNoFalseMiss(t *testing.T) {
-	runVenue(t, ceremonyRate/10, func(v *venue) {
-		v.checkEachSegmentHasItsNumber(v.restartWithClockStep(time.Minute, "first", true, clearSourceTime))
-	})
-}
-
-func TestEncoderWhoseNumbersFollowAKilledRehearsalCountsNoMiss(t *testing.T) {
-	runVenue(t, ceremonyRate/10, func(v *venue) {
-		pattern := v.restartWithClockStep(time.Hour, "second", false, func(segment *hls.SourceSegment) {
-			if segment.Sequence >= resumedSequence {
-				segment.ModifiedAt = segment.ModifiedAt.Add(time.Hour)
-			}
-		})
-		if actual, expected := v.countSegmentsBelow(live.MaxSequence), pattern.SegmentCount-4; actual != expected {
-			v.Errorf("the two streams have %d segments, expected %d", actual, expected)
-		}
-	})
-}
-
-// This is an expected failure: journal/bug-clock-step-during-restart-hides-misses.md. The first case is the control.
-func TestKnownIssueWallClockStepMiscountsIfTheEncoderRestartsToo(t *testing.T) {
-	for _, test := range []struct {
-		step        time.Duration
-		nextBootID  string
-		knownExcess int
-	}{{0, "second", 0}, {time.Hour, "second", -4}, {time.Minute, "first", 15}} {
-		runVenue(t, ceremonyRate/10, func(v *venue) {
-			pattern := v.restartWithClockStep(test.step, test.nextBootID, false, func(segment *hls.SourceSegment) {
-				if segment.Sequence >= resumedSequence {
-					segment.Sequence, segment.ModifiedAt = segment.Sequence+1000, segment.ModifiedAt.Add(test.step)
+func TestEncoderThatRestartsWithTheFeedIsAnInterruptionWhateverTheClocksSay(t *testing.T) {
+	for _, step := range []time.Duration{0, time.Minute, time.Hour, -time.Hour} {
+		for bootID, sequenceOffset := range map[string]uint64{"first": 1000, "second": 0} { // The numbers may continue by chance.
+			runVenue(t, ceremonyRate/10, func(v *venue) {
+				pattern := v.restartWithClockStep(step, bootID, false, func(segment *hls.SourceSegment) {
+					if segment.Sequence >= resumedSequence {
+						segment.Sequence += sequenceOffset
+					}
+				})
+				if indexes, expected := v.checkInterruptedOutcomes(pattern), []int{0, 1, 2, 3, 8, 9, 10, 11}; !slices.Equal(indexes, expected) {
+					v.Errorf("with a step of %v segments %v arrived, expected %v", step, indexes, expected)
 				}
 			})
-			if excess := v.countSegmentsBelow(live.MaxSequence) - pattern.SegmentCount; excess != test.knownExcess {
-				v.Errorf("%+v: the segment count is off by %d; if that is 0, remove the known issue", test, excess)
-			}
-		})
+		}
 	}
 }
 
@@ -296,10 +310,13 @@ func TestNewStreamOwesNothingForTheTimeSinceTheEnd(t *testing.T) {
 		if actual, expected := v.countSegmentsBelow(live.MaxSequence), 4; actual != expected {
 			v.Errorf("the two streams have %d segments, expected %d", actual, expected)
 		}
+		if stream := v.readCheckpoint().Stream; stream.ID != stream.Epoch {
+			v.Errorf("the new stream %+v lacks an ID of its own", stream)
+		}
 	})
 }
 
-func TestNewStreamOwesNothingOnceTheOriginHasEndedALostOne(t *testing.T) {
+func TestStreamWithoutASignedEndOwesItsDowntimeHoweverLong(t *testing.T) {
 	for _, startsBeforeOrigin := range []bool{false, true} {
 		runVenue(t, ceremonyRate/10, func(v *venue) {
 			pattern, clock := v.newPattern(40), &hosttest.SteppedClock{}
@@ -313,9 +330,7 @@ func TestNewStreamOwesNothingOnceTheOriginHasEndedALostOne(t *testing.T) {
 			machine.SetOffline(startsBeforeOrigin)
 			time.AfterFunc(surveyTimeout+time.Second/4, func() { machine.SetOffline(false) })
 			v.waitForExit(v.startBroadcaster(machine, openLate(*pattern, 37), false, useClock))
-			if actual, expected := v.countSegmentsBelow(live.MaxSequence), 2+3; actual != expected {
-				v.Errorf("the two streams have %d segments, expected %d", actual, expected)
-			}
+			v.checkOutcomes(pattern.SegmentCount, 0)
 		})
 	}
 }
@@ -394,15 +409,16 @@ func TestSlowFirstSegmentIsNotLostBehindThePreRoll(t *testing.T) {
 
 func TestBurstShowsThatItsFirstSegmentsAreStale(t *testing.T) {
 	const burstLength = 2 * maxBacklogLength
-	queue, lostCount, freshCount := backlog{maxAge: 6 * time.Second}, 0, 0
-	for range burstLength {
-		queue.addSegment(0, hls.SourceSegment{Renditions: make([]hls.Segment, 1), Duration: 4 * time.Second})
+	queue, freshCount := backlog{maxAge: 6 * time.Second}, 0
+	for sequence := range uint64(burstLength) {
+		queue.addSegment(0, hls.SourceSegment{Sequence: sequence, Renditions: make([]hls.Segment, 1), Duration: 4 * time.Second})
 	}
+	var sequences []uint64
 	for segment, isFound := queue.takeSegment(0); isFound; segment, isFound = queue.takeSegment(0) {
-		lostCount, freshCount = lostCount+segment.SkippedCount+1-len(segment.Renditions), freshCount+len(segment.Renditions)
+		sequences, freshCount = append(sequences, segment.Sequence), freshCount+len(segment.Renditions)
 	}
-	if freshCount != 2 || lostCount != burstLength-2 {
-		t.Errorf("%d segments are fresh and %d lost, expected 2 and %d", freshCount, lostCount, burstLength-2)
+	if freshCount != 2 || sequences[0] != 0 || sequences[len(sequences)-1] != burstLength-1 {
+		t.Errorf("%d of the segments %v are fresh, expected 2 of those from 0 to %d", freshCount, sequences, burstLength-1)
 	}
 }
 
@@ -421,7 +437,7 @@ func TestTakeoverContinuesAfterThePrimarysLastSegment(t *testing.T) {
 	}
 }
 
-func TestTakeoverByAnotherEncoderRepeatsNothingAndHidesNoLoss(t *testing.T) {
+func TestTakeoverByAnotherEncoderIsAnInterruptionWithoutFalseMisses(t *testing.T) {
 	const segmentCount = 12
 	for offset := -7 * time.Second; offset <= 9*time.Second; offset += 2 * time.Second {
 		t.Run(fmt.Sprint(offset), func(t *testing.T) {
@@ -436,10 +452,9 @@ func TestTakeoverByAnotherEncoderRepeatsNothingAndHidesNoLoss(t *testing.T) {
 				time.Sleep(8*venueChunkDuration + 2*time.Second)
 				primary.kill()
 				v.waitForExit(standby)
-				indexes, count := v.listPlayedIndexes(pattern), v.countSegmentsBelow(live.MaxSequence)
-				isAscending := slices.IsSorted(indexes) && len(slices.Compact(slices.Clone(indexes))) == len(indexes)
-				if !isAscending || len(indexes) < segmentCount-2 || count < segmentCount || count > segmentCount+2 {
-					v.Errorf("segments %v of %d arrived, and viewers count %d", indexes, segmentCount, count)
+				indexes := v.checkInterruptedOutcomes(pattern)
+				if excess, maxExcess := (len(indexes) - segmentCount), int(offset.Abs()/venueChunkDuration)+1; max(excess, -excess) > maxExcess {
+					v.Errorf("segments %v of %d arrived, expected a difference of at most the encoders' delay", indexes, segmentCount)
 				}
 			})
 		})
@@ -467,46 +482,36 @@ func TestStandbyWithALaterEncoderKeepsChunksFlowing(t *testing.T) {
 	}
 }
 
-// This is an expected failure: it passes only while the takeover has the fault that
-// journal/bug-takeover-with-unrelated-numbers-skips-uncounted.md describes.
-func TestKnownIssueTakeoverByAnUnrelatedEncoderIsOffByItsDelay(t *testing.T) {
-	for delay, knownExcess := range map[time.Duration]int{-3500 * time.Millisecond: -1, 0: 0, 3500 * time.Millisecond: 1} {
+// Independent encoders share no clock and no bytes, so a delayed one cannot be told from one that started later.
+func TestLimitTakeoverByAnUnrelatedEncoderIsOffByItsDelay(t *testing.T) {
+	for delay, expectedExcess := range map[time.Duration]int{-4 * time.Second: -1, 0: 0, 3 * time.Second: 0, 4 * time.Second: 1} {
 		runVenue(t, ceremonyRate/10, func(v *venue) {
 			pattern := v.newPattern(10)
 			other := *pattern
 			other.Start = other.Start.Add(delay)
-			primary, standby := v.startPair(pattern, filteredSource{&other, func(segment *hls.SourceSegment) error {
-				segment.Sequence += 10
-				segment.Fingerprint++
-				return nil
-			}})
+			primary, standby := v.startPair(pattern, unrelatedSource{&other})
 			primary.kill()
 			v.waitForExit(standby)
-			if excess := v.countSegmentsBelow(live.MaxSequence) - pattern.SegmentCount; excess != knownExcess {
-				v.Errorf("with delay %v the segment count is off by %d, expected the known %d; if it is 0, remove the known issue", delay, excess, knownExcess)
+			if indexes := v.checkInterruptedOutcomes(pattern); len(indexes) != pattern.SegmentCount+expectedExcess {
+				v.Errorf("with delay %v segments %v arrived, expected %d", delay, indexes, pattern.SegmentCount+expectedExcess)
 			}
 		})
 	}
 }
 
-// This is an expected failure: it passes only while the takeover has the fault that
-// journal/bug-takeover-with-close-numbers-counts-false-misses.md describes.
-func TestKnownIssueTakeoverByAnEncoderWithCloseNumbersCountsFalseMisses(t *testing.T) {
-	for sequenceOffset, knownExcess := range []int{0, 1, 2, 0} {
+func TestTakeoverByAnEncoderWithCloseNumbersCountsNoMiss(t *testing.T) {
+	for sequenceOffset := range uint64(4) {
 		runVenue(t, ceremonyRate/10, func(v *venue) {
 			pattern := v.newPattern(10)
 			other := *pattern
-			primary, standby := v.startPair(pattern, filteredSource{&other, func(segment *hls.SourceSegment) error {
-				segment.Sequence += uint64(sequenceOffset)
-				segment.Fingerprint++
+			primary, standby := v.startPair(pattern, unrelatedSource{filteredSource{&other, func(segment *hls.SourceSegment) error {
+				segment.Sequence += sequenceOffset
 				return nil
-			}})
+			}}})
 			primary.kill()
 			v.waitForExit(standby)
-			_, arrivals := v.getResults()
-			if excess := v.countSegmentsBelow(live.MaxSequence) - pattern.SegmentCount; excess != knownExcess || len(arrivals) != pattern.SegmentCount {
-				v.Errorf("with sequence offset %d, %d of %d segments arrived and the count is off by %d, expected the known %d; if it is 0, remove the known issue",
-					sequenceOffset, len(arrivals), pattern.SegmentCount, excess, knownExcess)
+			if indexes := v.checkInterruptedOutcomes(pattern); len(indexes) != pattern.SegmentCount {
+				v.Errorf("with sequence offset %d segments %v arrived, expected all %d", sequenceOffset, indexes, pattern.SegmentCount)
 			}
 		})
 	}
@@ -519,11 +524,13 @@ func TestLargestCheckpointFitsItsMessage(t *testing.T) {
 			Epoch: number, NextSequence: number, NextSegment: number, Rate: 1 << 19, HigherRates: [3]int64{1 << 19, 1 << 19, 1 << 19}, ChunkDuration: 10 * time.Second, Deadline: 2 * time.Minute,
 		}
 		checkpoint := live.Announcement{Stream: stream, IssuedAt: time.Now(), IsCheckpoint: true, StreamTime: 1000 * time.Hour, Position: live.SourcePosition{
-			NextSegment: number, Sequence: 1 << 63, Age: 1000 * time.Hour, Duration: time.Minute, Fingerprints: make([]uint32, live.MaxFingerprintCount),
-			SourceTime: 1 << 62, PossibleClockStep: 1000 * time.Hour, IsAgeUnverified: true, IsExpired: true,
+			NextSegment: number, EncoderRun: 1 << 31, MediaSequence: 1 << 63, FingerprintSequence: 1 << 63, Age: 1000 * time.Hour, Duration: time.Minute,
+			Fingerprints: slices.Repeat([]uint32{1 << 31}, live.MaxFingerprintCount),
 		}}
-		for index := range uint64(live.MaxEpochCount) {
-			checkpoint.EarlierEpochs = append(checkpoint.EarlierEpochs, wire.SegmentRange{Epoch: number - 2*index - 2, NextSegment: number - 2*index - 1})
+		for index := range uint64(live.MaxRangeCount) {
+			checkpoint.Ranges = append(checkpoint.Ranges, wire.SegmentRange{
+				FirstSegment: number/2 + index<<24, NextSegment: number/2 + (index+1)<<24, EncoderRun: 1 << 31, FirstMediaSequence: 1 << 63, LostCount: 1 << 23,
+			})
 		}
 		signer := identitytest.NewServer(v, v.authority, identity.RoleFeed)
 		offer := &wire.LiveStatus{Stream: stream.Encode(), Time: time.Hour, LastJumpTime: time.Hour, Announcement: metadata.SignStream(signer, checkpoint.Version(), checkpoint.Encode())}

@@ -31,9 +31,9 @@ type publisher struct {
 
 	// hasResumed is false until a segment has continued the position of the previous run.
 	hasResumed bool
-	// Once hasResumed is set, position is that of the last segment taken, and encoderRun its Run.
-	position   position
-	encoderRun int
+	// Once hasResumed is set, position is that of the last segment taken, and ranges has this run's latest numbers.
+	position position
+	ranges   []wire.SegmentRange
 	// missedCount is the number of segments taken since the last chunk that will get none.
 	missedCount int
 }
@@ -49,7 +49,7 @@ func (b *broadcaster) publishStream(ctx context.Context) (err error) {
 	p := &publisher{broadcaster: b, isDiscontinuous: true}
 	for err == nil && ctx.Err() == nil && !p.getStream().IsEnded {
 		changed, isSourceEnded := p.backlog.changed.Changed(), p.backlog.isSourceEnded()
-		if segment := p.takeSegment(); len(segment.Renditions) > 0 || isSourceEnded || p.readStreamTime() >= p.paddingDue {
+		if segment := p.takeSegment(ctx); len(segment.Renditions) > 0 || isSourceEnded || p.readStreamTime() >= p.paddingDue {
 			err = p.publishChunks(ctx, segment, isSourceEnded && len(segment.Renditions) == 0)
 			continue
 		}
@@ -67,33 +67,53 @@ func (b *broadcaster) publishStream(ctx context.Context) (err error) {
 
 // takeSegment returns the next segment to publish, or else one without renditions. It counts
 // those before it as missed, except for what an earlier run has accounted for.
-func (p *publisher) takeSegment() queuedSegment {
+func (p *publisher) takeSegment(ctx context.Context) queuedSegment {
 	for {
-		now := p.config.Host.LocalTime()
-		segment, isFound := p.backlog.takeSegment(max(now, p.startedAt+p.earliest) - p.ageTolerance)
+		segment, isFound := p.backlog.takeSegment(max(p.config.Host.LocalTime(), p.startedAt+p.earliest) - p.ageTolerance)
 		if !isFound {
 			return queuedSegment{}
 		}
-		gap, isSameRun := segment.SkippedCount, segment.Run == p.encoderRun
+		isSameRun := p.encoder.isSourceOf(p.position, segment)
 		if !p.hasResumed {
-			seen := p.backlog.listSegments(now)
-			p.position = p.getHistory().position
-			p.position.isEncoderRunning = p.replacesWorkingBroadcaster && !p.config.IsStandby
-			if gap, p.hasResumed = p.position.findGap(segment, seen); !p.hasResumed {
-				if p.config.IsStandby && !p.position.isRunning() && segment.hadMedia && segment.writtenAt > p.owedSince {
-					p.missedCount += 1 + segment.SkippedCount // The replaced broadcaster was still in its pre-roll.
-				}
+			history := p.getHistory()
+			p.position = history.position
+			p.recognizeEncoder(p.position)
+			p.searchPlaylist(ctx, p.position, segment)
+			isSameRun = p.encoder.isSourceOf(p.position, segment) && p.position.NextSegment > p.getStream().ID
+			if p.hasResumed = p.canFollow(p.position, segment) && (isSameRun || segment.hadMedia); !p.hasResumed {
 				continue
 			}
-			isSameRun = p.position.isFromEncoderRun(segment.Run, seen)
 		}
-		p.missedCount, p.encoderRun = p.missedCount+gap, segment.Run
-		p.position = p.position.advance(segment, p.getStream().NextSegment+uint64(p.missedCount)+1, isSameRun)
-		if len(segment.Renditions) > 0 {
+		encoderRun := p.identifyEncoder(segment)
+		if first := p.position.MediaSequence + 1; isSameRun && first < segment.Sequence {
+			p.numberSegments(encoderRun, first, segment.Sequence-first, true)
+		}
+		nextSegment := p.numberSegments(encoderRun, segment.Sequence, 1, len(segment.Renditions) == 0)
+		if p.position = p.position.advance(segment, encoderRun, nextSegment); len(segment.Renditions) > 0 {
 			return segment
 		}
-		p.missedCount++
 	}
+}
+
+// numberSegments gives count segments from mediaSequence on the next numbers, and returns the one after those.
+func (p *publisher) numberSegments(encoderRun uint32, mediaSequence, count uint64, areLost bool) uint64 {
+	number, last := p.getStream().NextSegment+uint64(p.missedCount), p.getLastRange()
+	isContinuous := last.EncoderRun == encoderRun && last.MediaSequence(number) == mediaSequence
+	if !isContinuous || areLost && last.FirstSegment+last.LostCount < number {
+		last = wire.SegmentRange{FirstSegment: number, EncoderRun: encoderRun, FirstMediaSequence: mediaSequence}
+	}
+	if last.NextSegment = number + count; areLost {
+		last.LostCount, p.missedCount = last.LostCount+count, p.missedCount+int(count)
+	}
+	p.ranges = live.MergeRanges(p.ranges, last)
+	return last.NextSegment
+}
+
+func (p *publisher) getLastRange() wire.SegmentRange {
+	if len(p.ranges) == 0 {
+		return wire.SegmentRange{}
+	}
+	return p.ranges[len(p.ranges)-1]
 }
 
 // checkSegment empties each of renditions that is too large for a chunk.
@@ -135,9 +155,10 @@ func (p *publisher) publishChunks(ctx context.Context, segment queuedSegment, is
 	stream, previous := p.getStream(), p.getHistory()
 	advanced, history := reserveNumbers(stream, p.missedCount+min(1, len(segment.Renditions))), previous
 	if p.hasResumed {
-		history.position = p.position
+		history.position, history.ranges = p.position, live.MergeRanges(history.ranges, p.ranges...)
 	}
-	advanced.IsEnded, history.position.IsEnded = isLast, history.position.IsEnded || isLast
+	advanced.IsEnded = isLast
+	p.traceNumbers(trace.SegmentNumbered, stream)
 	if err := history.saveWithStream(p.config.Host, p.config.StateDirectory, advanced); err != nil {
 		return err
 	}
@@ -159,17 +180,13 @@ func (p *publisher) publishChunks(ctx context.Context, segment queuedSegment, is
 		base.Duration = stream.MinChunkSpacing()
 	}
 	header := live.Header{
-		Epoch: stream.Epoch, Segment: stream.NextSegment + uint64(p.missedCount), Published: published,
+		Epoch: stream.Epoch, Segment: stream.NextSegment + uint64(p.missedCount), Range: p.getLastRange(), Fingerprint: segment.Fingerprint, Published: published,
 		Duration: base.Duration, IsDiscontinuity: hasMedia && (base.IsDiscontinuity || p.isDiscontinuous || p.missedCount > 0), IsLast: isLast,
 		TargetDuration: min(max(base.TargetDuration, stream.ChunkDuration), getMaxSegmentDuration(stream)).Round(time.Second),
 	}
 	p.planNextChunk(stream, header, hasMedia)
 	p.ageTolerance = p.computeAgeTolerance(segment, published, history.position)
-	for number := stream.NextSegment; number < advanced.NextSegment; number++ {
-		p.config.Trace.Record(trace.Event{
-			Kind: trace.ChunkPublished, Content: uint64(wire.LiveContent), Sequence: number, Piece: header.Epoch, Length: uint32(stream.Deadline.Milliseconds()),
-		})
-	}
+	p.traceNumbers(trace.ChunkPublished, stream)
 	if p.missedCount > 0 {
 		p.config.Logger.Warn("segments of the encoder were lost or are too old; viewers count them as missed", "index", stream.NextSegment-stream.Epoch, "count", p.missedCount)
 	}
@@ -185,8 +202,20 @@ func (p *publisher) publishChunks(ctx context.Context, segment queuedSegment, is
 			return err
 		}
 	}
-	p.addChunks(chunks, advanced, history.position)
+	p.addChunks(chunks, advanced, history)
 	return nil
+}
+
+// traceNumbers records the numbers that follow those of stream.
+func (p *publisher) traceNumbers(kind trace.Kind, stream live.Stream) {
+	for _, segments := range p.ranges {
+		for number := max(segments.FirstSegment, stream.NextSegment); number < segments.NextSegment; number++ {
+			p.config.Trace.Record(trace.Event{
+				Kind: kind, Content: uint64(wire.LiveContent), Sequence: number, Piece: stream.Epoch, Length: uint32(stream.Deadline.Milliseconds()),
+				Offset: segments.EncoderRun, OtherPiece: segments.MediaSequence(number),
+			})
+		}
+	}
 }
 
 // planNextChunk lets a backlog of segments drain only slightly faster than real
@@ -214,13 +243,14 @@ func (p *publisher) computeAgeTolerance(segment queuedSegment, published time.Du
 	}
 }
 
-func (b *broadcaster) addChunks(chunks []*live.Chunk, advanced live.Stream, reached position) {
+func (b *broadcaster) addChunks(chunks []*live.Chunk, advanced live.Stream, reached feedHistory) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for len(b.recent) > 0 && chunks[0].Published-b.recent[0].Published > b.stream.Deadline {
 		b.recent = b.recent[1:]
 	}
-	b.recent, b.stream, b.history.position = append(b.recent, chunks...), advanced, b.history.position.merge(reached)
-	b.history.activeAt = b.config.Host.LocalTime()
+	advanced.ID = b.stream.ID
+	b.recent, b.stream = append(b.recent, chunks...), advanced
+	b.history.position, b.history.ranges = b.history.position.merge(reached.position), live.MergeRanges(b.history.ranges, reached.ranges...)
 	b.published.Notify()
 }

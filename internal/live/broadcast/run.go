@@ -22,6 +22,9 @@ const (
 // errEarlierRun ends a run that started after another one, but could not learn of its higher numbers.
 var errEarlierRun = errors.New("an origin knows an earlier broadcast with higher numbers")
 
+// errPaddingRefused ends a run without encoder output that would replace one with segments.
+var errPaddingRefused = errors.New("another broadcaster is publishing segments")
+
 // errOutdated ends a run that an origin follows although the members know a higher epoch.
 // That origin has lost its checkpoint.
 var errOutdated = errors.New("the members know a broadcast with higher numbers")
@@ -41,6 +44,8 @@ type broadcaster struct {
 	markEndDelivered func()
 	// mayReplaceEarlierRun allows errEarlierRun.
 	mayReplaceEarlierRun bool
+	// previousEpoch is that of the last run with this state directory.
+	previousEpoch uint64
 
 	mutex         sync.Mutex // also guards feed.history and feed.successor
 	stream        live.Stream
@@ -61,8 +66,7 @@ func newBroadcaster(f *feed) *broadcaster {
 	b.stream.Epoch, b.stream.NextSequence, b.stream.NextSegment = epoch, epoch, epoch
 	b.markSampled = sync.OnceFunc(func() { close(b.sampled) })
 	b.markEndDelivered = sync.OnceFunc(func() { close(b.endDelivered) })
-	f.history = f.history.expirePosition(epoch, b.startedAt)
-	f.history.ownEpoch = epoch
+	b.stream.ID, b.previousEpoch, f.history.ownEpoch = f.history.chooseStreamID(epoch), f.history.ownEpoch, epoch
 	b.pauseDetector.MeasurePause(clock) // A pause may precede the first probe.
 	return b
 }
@@ -98,9 +102,11 @@ func (b *broadcaster) run(ctx context.Context, mayReplaceEarlierRun bool) error 
 	case errors.Is(cause, errOutdated):
 		b.history.nextSequence = max(b.stream.NextSequence, live.EstimateSequence(b.higherVersion)) + takeoverMargin
 	case !errors.Is(cause, errEarlierRun):
-		b.history.nextSequence = b.stream.NextSequence
+		b.history.nextSequence = max(b.history.nextSequence, b.stream.NextSequence, b.stream.Epoch+1)
 	}
-	b.history.epochs = b.describeAnnouncement().ListEpochs()
+	if isClosed(b.sampled) {
+		b.history = b.history.mergeRun(b.stream)
+	}
 	if cause := context.Cause(ctx); !errors.Is(cause, context.Canceled) {
 		return cause
 	}
@@ -197,7 +203,7 @@ func (b *broadcaster) describeAnnouncement() live.Announcement {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return live.Announcement{
-		Stream: b.stream, IssuedAt: b.config.Host.WallTime(), EarlierEpochs: b.history.epochs,
+		Stream: b.stream, IssuedAt: b.config.Host.WallTime(), Ranges: b.history.ranges,
 		StreamTime: b.readStreamTime(), Position: b.history.position.describe(b.config.Host.LocalTime()),
 	}
 }

@@ -122,7 +122,7 @@ func (f *feed) waitForTakeover(ctx context.Context, cancelled <-chan struct{}) b
 	defer silence.Stop()
 	for {
 		changed, isSourceEnded := f.backlog.changed.Changed(), f.backlog.isSourceEnded()
-		if isSourceEnded && !f.history.position.hasSegmentToPublish(f.backlog.listSegments(f.config.Host.LocalTime())) && !isClosed(cancelled) {
+		if isSourceEnded && !f.hasSegmentToPublish() && !isClosed(cancelled) {
 			f.config.Logger.Warn("the encoder's playlist has ended, so this standby exits")
 			return false
 		}
@@ -136,18 +136,20 @@ func (f *feed) waitForTakeover(ctx context.Context, cancelled <-chan struct{}) b
 			f.config.Logger.Warn("no origin answers, so this standby cannot take over")
 		case observed := <-observations:
 			silence.Reset(f.config.Deadline)
-			f.history = f.history.mergeObservation(observed)
+			f.mergeObservation(observed)
+			f.recognizeEncoder(f.history.position)
 			now := f.config.Host.LocalTime()
-			segments := f.backlog.listSegments(now)
-			cause := monitor.addObservation(now, observed, segments)
-			canTakeOver := cause != "" && f.history.position.hasWorkingEncoder(segments)
+			if !monitor.hasSeenProgress {
+				f.backlog.raiseOwedSince(now - f.config.ChunkDuration)
+			}
+			cause := monitor.addObservation(now, observed, f.backlog.listSegments(now))
+			canTakeOver := cause != "" && f.hasSegmentToPublish()
 			if monitor.hasSeenProgress && monitor.latest.Stream.IsEnded || canTakeOver && f.isEndAnnounced(ctx, monitor.latest) {
 				f.config.Logger.Info("the stream has ended")
 				return false
 			}
 			if canTakeOver {
 				f.config.Logger.Warn("taking over the broadcast", "cause", cause)
-				f.owedSince = monitor.owedSince
 				// The random part keeps two standbys from choosing one epoch.
 				f.history.nextSequence = max(f.history.nextSequence, monitor.latest.Stream.NextSequence+takeoverMargin) + f.config.Host.NewRandom().Uint64N(takeoverMargin)
 				return true
@@ -162,11 +164,16 @@ func (f *feed) waitForTakeover(ctx context.Context, cancelled <-chan struct{}) b
 
 // isEndAnnounced asks the coordinators whether the run of checkpoint has ended while no origin could hear of it.
 func (f *feed) isEndAnnounced(ctx context.Context, checkpoint live.Announcement) bool {
+	version := f.fetchAnnouncedVersion(ctx)
+	return live.IsEndVersion(version) && version > checkpoint.Version() && version < checkpoint.Version()+takeoverMargin
+}
+
+// fetchAnnouncedVersion returns that of the newest announcement on any coordinator, or zero without an answer.
+func (f *feed) fetchAnnouncedVersion(ctx context.Context) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, f.config.ChunkDuration/4)
 	defer cancel()
-	// A document of version zero replaces none. Without an answer the version is zero.
-	version, _ := metadata.ExchangeVersion(ctx, f.endpoint, f.getCatalog().Coordinators, metadata.SignStream(f.config.Feed, 0, nil))
-	return live.IsEndVersion(version) && version > checkpoint.Version() && version < checkpoint.Version()+takeoverMargin
+	version, _ := metadata.FetchStreamVersion(ctx, f.endpoint, f.getCatalog().Coordinators)
+	return version
 }
 
 // primaryMonitor decides when the broadcaster on air has failed. It performs no I/O.
@@ -183,14 +190,12 @@ type primaryMonitor struct {
 	observedAt, publishedAt, completedAt time.Duration
 	// segmentAt is when the other broadcaster last published a segment or started.
 	segmentAt time.Duration
-	// owedSince is like segmentAt, but no restart or outage that the stream survives resets it.
-	owedSince time.Duration
 }
 
 // follow starts with the broadcaster of checkpoint, which has just replaced this standby.
 func (m *primaryMonitor) follow(now time.Duration, checkpoint live.Announcement) {
 	m.latest, m.hasObservation, m.hasSeenProgress = checkpoint, true, true
-	m.observedAt, m.publishedAt, m.completedAt, m.segmentAt, m.owedSince = now, now, now, now, now
+	m.observedAt, m.publishedAt, m.completedAt, m.segmentAt = now, now, now, now
 }
 
 // getSilenceTimeout exceeds the time after which the broadcaster of checkpoint sends padding.
@@ -217,9 +222,6 @@ func (m *primaryMonitor) lacksSegments(now time.Duration, segments []queuedSegme
 
 // addObservation returns the reason to take over, if there is one. segments are the standby's own.
 func (m *primaryMonitor) addObservation(now time.Duration, observed observation, segments []queuedSegment) (cause string) {
-	if !m.hasObservation || now-m.observedAt > live.FeedTimeout {
-		m.owedSince = now
-	}
 	// After an outage of the standby or of the origin, the other broadcaster needs time to reconnect.
 	if outage := now - m.observedAt; !m.hasObservation || outage > m.chunkDuration {
 		m.publishedAt, m.completedAt, m.segmentAt = now-m.chunkDuration, now-m.chunkDuration, now
@@ -228,13 +230,10 @@ func (m *primaryMonitor) addObservation(now time.Duration, observed observation,
 	}
 	if checkpoint := observed.checkpoint; checkpoint.Version() > m.latest.Version() {
 		if fingerprints := checkpoint.Position.Fingerprints; len(fingerprints) > 0 && !slices.Equal(fingerprints, m.latest.Position.Fingerprints) {
-			m.segmentAt, m.owedSince = now, now
+			m.segmentAt = now
 		}
 		if checkpoint.Stream.Epoch != m.latest.Stream.Epoch {
 			m.completedAt, m.segmentAt = now, now
-			if !m.hasSeenProgress {
-				m.owedSince = now
-			}
 		}
 		m.hasSeenProgress = m.hasSeenProgress || m.hasObservation && !checkpoint.Stream.IsEnded && observed.idleTime < takeoverChunks*m.chunkDuration
 		m.latest, m.publishedAt, m.hasExcusedOutage = checkpoint, now, false

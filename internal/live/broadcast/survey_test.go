@@ -78,7 +78,7 @@ func TestHandbackWaitsForTheNewEncoderIfNoOriginShowsTheStandbyAtOnce(t *testing
 	}
 }
 
-func TestPrimaryWithoutAnEncoderKeepsTheStreamOfAKilledStandbyFromExpiring(t *testing.T) {
+func TestPrimaryWithoutAnEncoderKeepsTheStreamOfAKilledStandbyOnAir(t *testing.T) {
 	runVenue(t, ceremonyRate/10, func(v *venue) {
 		absent := v.newPattern(1)
 		absent.Start = absent.Start.Add(time.Hour)
@@ -86,7 +86,7 @@ func TestPrimaryWithoutAnEncoderKeepsTheStreamOfAKilledStandbyFromExpiring(t *te
 		epoch := v.readCheckpoint().Stream.Epoch
 		standby.kill()
 		time.Sleep(live.FeedTimeout - venueChunkDuration)
-		if checkpoint := v.readCheckpoint(); checkpoint.Stream.Epoch == epoch || checkpoint.Position.IsExpired {
+		if checkpoint := v.readCheckpoint(); checkpoint.Stream.Epoch == epoch {
 			v.Errorf("expected a run that continues epoch %d, but the checkpoint is %+v", epoch, checkpoint)
 		}
 	})
@@ -170,11 +170,11 @@ func TestHandbackLateInAStreamWaitsForTheOriginOfTheStandby(t *testing.T) {
 	})
 }
 
-func TestKnownIssuePrimaryWithoutAnyRecordReplacesTheStandbyOfALongStream(t *testing.T) {
+func TestPrimaryWithoutAnyRecordLeavesTheStandbyOfALongStreamOnAir(t *testing.T) {
 	runVenue(t, ceremonyRate/10, func(v *venue) {
 		h := v.prepareHandback()
 		h.primaryDisk = v.createStateDisk()
-		h.checkCountError(h.startPrimaryTwoDaysLater(), -1)
+		h.checkCountError(h.startPrimaryTwoDaysLater(), 0)
 	})
 }
 
@@ -182,7 +182,7 @@ func TestKnownIssuePrimaryWithoutAnyRecordReplacesTheStandbyOfALongStream(t *tes
 // It returns the number of segments that a viewer of the standby counts twice.
 func (h *handback) countRenumberedSegments(standbyOutage time.Duration) int {
 	time.Sleep(time.Until(h.restarted.Start) + venueChunkDuration/2)
-	played := h.readCheckpoint().ListEpochs()
+	played := h.readCheckpoint().Ranges
 	h.origin.Crash()
 	h.origin.cancel()
 	h.waitForExit(h.origin)
@@ -192,36 +192,33 @@ func (h *handback) countRenumberedSegments(standbyOutage time.Duration) int {
 	h.originDisk = h.createStateDisk()
 	h.startOrigin()
 	h.waitForExit(h.startBroadcaster(h.primaryHost, h.shared, false, h.configurePrimary))
-	count := -h.shared.SegmentCount
-	for _, segments := range live.MergeEpochs(played, h.readCheckpoint().ListEpochs()...) {
-		count += int(segments.NextSegment - segments.Epoch)
-	}
-	return count
+	return h.countOutcomes(played...).MissedCount - h.shared.SegmentCount
 }
 
 func TestHandbackWaitsForTheStandbyToReachAWipedOrigin(t *testing.T) {
 	runVenue(t, ceremonyRate/10, func(v *venue) {
 		if count := v.prepareHandback().countRenumberedSegments(time.Second / 2); count != 0 {
 			log, _ := v.getResults()
-			v.Errorf("%d segments have two numbers, expected 0; log:\n%s", count, log)
+			v.Errorf("%d segments are counted twice, expected 0; log:\n%s", count, log)
 		}
 	})
 }
 
-func TestKnownIssueHandbackRenumbersSegmentsThatNoReachableOriginKnows(t *testing.T) {
+func TestSegmentsThatAHandbackRenumbersAreCountedOnce(t *testing.T) {
 	runVenue(t, ceremonyRate/10, func(v *venue) {
-		if count := v.prepareHandback().countRenumberedSegments(time.Hour); count <= 0 {
-			v.Errorf("%d segments have two numbers, expected those of the standby", count)
+		if count := v.prepareHandback().countRenumberedSegments(time.Hour); count != 0 {
+			v.Errorf("%d segments are counted twice, expected 0", count)
 		}
 	})
 }
 
-// countBacklogError replaces a broadcaster that is over a segment behind its encoder with one whose
-// encoder starts at segment firstIndex. It returns the stream's count of numbers less that of segments.
-func (v *venue) countBacklogError(isKilled bool) int {
+// checkLostBacklog replaces a broadcaster that is over a segment behind its encoder with one whose
+// encoder starts at segment firstIndex. The unsent backlog is part of the interruption.
+func (v *venue) checkLostBacklog(isKilled bool) {
 	const firstIndex, backlogDuration = 4, venueChunkDuration * 11 / 8
 	first, restarted := v.newPattern(100), v.newPattern(4)
 	restarted.Start = restarted.Start.Add(firstIndex * venueChunkDuration)
+	v.connectViewer(v.recordArrivals)
 	replaced := v.startBroadcaster(v.addMachine(simnet.Link{}), filteredSource{first, func(segment *hls.SourceSegment) error {
 		time.Sleep(backlogDuration - segment.Age)
 		segment.Age = backlogDuration
@@ -233,23 +230,13 @@ func (v *venue) countBacklogError(isKilled bool) int {
 		restarted.Start = restarted.Start.Add(4 * venueChunkDuration)
 	}
 	v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), restarted, false))
-	return v.countSegmentsBelow(live.MaxSequence) - firstIndex - restarted.SegmentCount
+	v.checkInterruptedOutcomes(first)
 }
 
-func TestHandbackToANewEncoderCountsTheBacklogOfTheReplacedBroadcaster(t *testing.T) {
-	runVenue(t, ceremonyRate/10, func(v *venue) {
-		if actual := v.countBacklogError(false); actual != 0 {
-			v.Errorf("the count of segments is off by %d, expected 0", actual)
-		}
-	})
-}
-
-func TestKnownIssueBacklogIsUncountedIfTheBroadcasterAndItsEncoderAreKilled(t *testing.T) {
-	runVenue(t, ceremonyRate/10, func(v *venue) {
-		if actual := v.countBacklogError(true); actual != -2 {
-			v.Errorf("the count of segments is off by %d, expected -2", actual)
-		}
-	})
+func TestBacklogOfAReplacedBroadcasterAndEncoderIsAnInterruption(t *testing.T) {
+	for _, isKilled := range []bool{false, true} {
+		runVenue(t, ceremonyRate/10, func(v *venue) { v.checkLostBacklog(isKilled) })
+	}
 }
 
 func TestHandbackCountsNothingForAStoppedEncoder(t *testing.T) {

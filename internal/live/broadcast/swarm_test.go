@@ -186,7 +186,12 @@ func (s *swarm) recordStreams(viewers ...*testViewer) [][][]byte {
 func (s *swarm) playTwoEpochs(v *testViewer) {
 	for _, expectedCount := range []int{2, 4} {
 		stopFeed := s.startFeed(newTestPattern(2))
-		s.waitUntil("both segments have played", func() bool { return v.Status().Live.OnTimeCount == expectedCount })
+		s.waitUntil("both segments have played", func() bool {
+			return strings.Count(string(v.fetchResource(hls.PlaylistName)), "#EXTINF") == expectedCount
+		})
 		stopFeed()
+		if status := v.Status().Live; status.OnTimeCount != 2 || status.InterruptionCount != 0 {
+			s.Errorf("status %+v, expected the 2 segments of the latest stream", status)
+		}
 	}
 }

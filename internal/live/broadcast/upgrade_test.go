@@ -1,67 +1,46 @@
 package broadcast
 
 import (
+	"encoding/hex"
 	"path/filepath"
-	"regexp"
 	"testing"
 	"time"
 
 	"pollen/internal/live"
-	"pollen/internal/live/hls"
 	"pollen/internal/platform/disk"
-	"pollen/internal/protocol/wire"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/metadata"
 	"pollen/internal/testbed/simnet"
 )
 
-// datedFS gives every file one modification time.
-type datedFS struct {
-	disk.FS
-	modifiedAt time.Time
-}
+// The last release with position version 2 stored these after the first four segments of venue.newPattern.
+const (
+	legacySequenceFile = "pollen feed 4\nnext 7\n" +
+		"epoch 1 saved 946684820000 position 0205030080d0acf30e0000042673c1b054e1ae6cc3d8c4b101fd4f22a0f4bfd6c61b000000\n" +
+		"boot \"\" uptime 946684820000000000\nsegments 1 5\n"
+	legacyCheckpoint = "0201fca40280d0acf30e80f085da2c0705000000009487b5c3030100808cb0e149" +
+		"02050380c2d72f80d0acf30e0000042673c1b054e1ae6cc3d8c4b101fd4f22a0f4bfd6c61b000000"
+)
 
-func (f datedFS) Lstat(path string) (disk.Info, error) {
-	info, err := f.FS.Lstat(path)
-	info.Modified = f.modifiedAt.UnixNano()
-	return info, err
-}
-
-func TestUpgradeDuringAStreamCountsTheSegmentsOfItsDowntime(t *testing.T) {
-	header := regexp.MustCompile(`pollen feed \d+\n(next .*\n)epoch .*\nboot .*\n`)
-	runVenue(t, ceremonyRate/10, func(v *venue) {
-		pattern, path := v.newPattern(12), filepath.Join(v.stateDirectory, sequenceFileName)
-		fileSystem, useDisk := v.newDisk()
-		first := v.startBroadcaster(v.addMachine(simnet.Link{}), openLate(*pattern, 0), false, useDisk)
-		time.Sleep(5*venueChunkDuration + 2*time.Second)
-		text := header.ReplaceAll(requireValue(disk.ReadFile(fileSystem, path, maxSequenceFileBytes)), []byte("pollen feed 2\n$1"))
-		if err := disk.ReplaceFile(fileSystem, path, text, 0o600); err != nil {
-			v.Fatal(err)
-		}
-		useDisk = v.copyState(fileSystem)
-		useSaveTime := func(config *Config) {
-			config.Host.FileSystem = datedFS{config.Host.FileSystem, pattern.Start.Add(3 * venueChunkDuration)}
-		}
-		first.kill()
-		v.replaceOrigin()
-		v.connectViewer(v.recordArrivals)
-		time.Sleep(4 * venueChunkDuration)
-		v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), openLate(*pattern, 8), false, useDisk, useSaveTime))
-		v.checkEachSegmentHasItsNumber(pattern)
-	})
-}
-
-func TestCheckpointOfAnEarlierReleaseShowsWhetherSegmentsAreOwed(t *testing.T) {
-	epochs := []wire.SegmentRange{{Epoch: 60, NextSegment: 65}}
-	segment := queuedSegment{SourceSegment: hls.SourceSegment{Sequence: 50, Duration: 4 * time.Second, Renditions: make([]hls.Segment, 1)}, writtenAt: 16 * time.Second}
-	for stream, expected := range map[live.Stream]int{
-		{Epoch: 60, NextSegment: 65}:                3,
-		{Epoch: 60, NextSegment: 65, IsEnded: true}: 0,
-		{Epoch: 70, NextSegment: 70}:                0, // the pre-roll of a later stream
-	} {
-		for _, history := range []feedHistory{{}, {position: estimatePosition(epochs, 0)}} {
-			merged := history.mergeObservation(observation{checkpoint: live.Announcement{Stream: stream, EarlierEpochs: epochs}})
-			if actual, _ := merged.position.findGap(segment, nil); actual != expected {
-				t.Errorf("stream %+v and history %+v: missedCount is %d, expected %d", stream, history, actual, expected)
+func TestUpgradeDuringAStreamReportsItsDowntime(t *testing.T) {
+	// No earlier version names the encoder run, so each upgrade is an interruption. Fingerprints also give its length.
+	for text, segmentCount := range map[string]int{legacySequenceFile: 12, "": 12, "pollen feed 2\nnext 7\nsegments 1 5\n": 8} {
+		runVenue(t, ceremonyRate/10, func(v *venue) {
+			pattern, feedDisk := v.newPattern(12), v.createStateDisk()
+			fileSystem, name, data := feedDisk, sequenceFileName, []byte(text)
+			if text == "" { // Only the origin knows the stream.
+				payload := requireValue(hex.DecodeString(legacyCheckpoint))
+				version := requireValue(live.DecodeAnnouncement(payload)).Version()
+				fileSystem, name, data = v.originDisk, "stream", metadata.SignStream(identitytest.NewServer(v, v.authority, identity.RoleFeed), version, payload).Data
 			}
-		}
+			if err := disk.ReplaceFile(fileSystem, filepath.Join(v.stateDirectory, name), data, 0o600); err != nil {
+				v.Fatal(err)
+			}
+			v.restartOrigin(time.Second)
+			time.Sleep(time.Until(pattern.Start.Add(7*venueChunkDuration + 2*time.Second)))
+			v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), openLate(*pattern, 8), false, func(config *Config) { config.Host.FileSystem = feedDisk }))
+			v.checkOutcomes(segmentCount, 1)
+		})
 	}
 }

@@ -105,11 +105,11 @@ func TestRestartedOriginStatesTheSegmentsOfAKilledFeed(t *testing.T) {
 		v.originDisk.LosePower(nil)
 		v.startOrigin()
 		checkEpochs := func(epochs []wire.SegmentRange) {
-			if len(epochs) != 1 || epochs[0].NextSegment-epochs[0].Epoch != publishedCount {
+			if len(epochs) != 1 || epochs[0].NextSegment-epochs[0].FirstSegment != publishedCount {
 				v.Errorf("actual epochs %v, expected one of %d segments", epochs, publishedCount)
 			}
 		}
-		v.waitForExit(v.connectViewer(func(_ *transport.Conn, reply *wire.LiveStatus) error { checkEpochs(reply.Epochs); return nil }))
+		v.waitForExit(v.connectViewer(func(_ *transport.Conn, reply *wire.LiveStatus) error { checkEpochs(reply.Ranges); return nil }))
 
 		time.Sleep(10 * time.Minute)
 		v.mutex.Lock()
@@ -117,7 +117,7 @@ func TestRestartedOriginStatesTheSegmentsOfAKilledFeed(t *testing.T) {
 		if len(v.announced) != 1 {
 			v.Fatalf("the coordinators got %d announcements, expected 1", len(v.announced))
 		}
-		checkEpochs(requireValue(verifyCheckpoint(identitytest.NewServer(v, v.authority, identity.RoleFeed), v.announced[0])).ListEpochs())
+		checkEpochs(requireValue(verifyCheckpoint(identitytest.NewServer(v, v.authority, identity.RoleFeed), v.announced[0])).Ranges)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/simnet"
 	"pollen/internal/transport"
@@ -48,6 +50,8 @@ type venue struct {
 	log       strings.Builder
 	arrivals  []arrival
 	announced []*wire.Document
+	// coordinatorDocuments is nil without a coordinator.
+	coordinatorDocuments *metadata.Cache
 }
 
 // arrival is a segment of which the viewer has k pieces.
@@ -126,7 +130,7 @@ func (v *venue) startOriginOnHost(originHost *simnet.Host, originDisk *disktest.
 		defer endpoint.Close()
 		seeder := liveseed.New(liveseed.Config{
 			OperatorKey: v.authority.PublicKey(), Limiter: budget.NewLimiter(20e6, nil), Share: func() float64 { return 1 },
-			StateDirectory: v.stateDirectory, Announce: v.recordAnnouncement, Host: machine, Logger: slog.New(slog.NewTextHandler(v, nil)),
+			StateDirectory: v.stateDirectory, Announce: v.recordAnnouncement, FetchVersion: v.fetchVersion, Host: machine, Logger: slog.New(slog.NewTextHandler(v, nil)),
 		})
 		v.seeder = seeder
 		v.tasks.Go(func() {
@@ -148,6 +152,15 @@ func (v *venue) recordAnnouncement(_ context.Context, document *wire.Document) e
 	defer v.mutex.Unlock()
 	v.announced = append(v.announced, document)
 	return nil
+}
+
+func (v *venue) fetchVersion(context.Context) (uint64, error) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.coordinatorDocuments == nil {
+		return 0, syscall.ECONNREFUSED
+	}
+	return v.coordinatorDocuments.Snapshot().Versions[wire.StreamDocument], nil
 }
 
 // connectViewer passes serve the origin's reply to a first probe.

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"pollen/internal/platform/wait"
@@ -74,12 +75,13 @@ type Ingest struct {
 	// isSlow reports that reading the last segment took over half of its duration. Only the newest
 	// is then read, and only once, because all would be stale after a wait for another download.
 	isSlow bool
-	// run and skippedCount are those of the next SourceSegment.
-	run, skippedCount int
-	isDiscontinuous   bool
-	hasStarted        bool // a segment has been returned with its media
-	lastFormat        format
-	lastFailure       string
+	// run is that of the next SourceSegment.
+	run             int
+	listed          atomic.Pointer[listedRun]
+	isDiscontinuous bool
+	hasStarted      bool // a segment has been returned with its media
+	lastFormat      format
+	lastFailure     string
 }
 
 type lastSegment struct {
@@ -206,8 +208,9 @@ func (i *Ingest) consumeEntry(version segmentVersion) SourceSegment {
 	}
 	segment := SourceSegment{
 		Duration: i.playlist.entries[i.nextIndex].duration, Run: i.run, Sequence: i.playlist.firstSequence + uint64(i.nextIndex),
-		ModifiedAt: version.modifiedAt, Age: time.Since(writtenAt), SkippedCount: i.skippedCount,
+		Age: time.Since(writtenAt),
 	}
+	i.listed.Store(&listedRun{i.playlist, i.run})
 	if before := i.beforeOutage; isOlderBy(before.modifiedAt, version.modifiedAt, 0) {
 		// The encoder may have stopped during the outage. Last-Modified has whole seconds.
 		segment.Age = max(segment.Age, measureElapsed(before.writtenAt)-version.modifiedAt.Sub(before.modifiedAt)-time.Second)
@@ -216,7 +219,7 @@ func (i *Ingest) consumeEntry(version segmentVersion) SourceSegment {
 		segment.Fingerprint, i.lastModifiedAt = ComputeFingerprint(segment.Sequence, version.modifiedAt, version.hash), version.modifiedAt
 		i.knownVersions = append(i.knownVersions[max(0, len(i.knownVersions)+1-maxKnownCount):], version)
 	}
-	i.nextIndex, i.skippedCount, i.last = i.nextIndex+1, 0, lastSegment{version, writtenAt, i.playlist.source}
+	i.nextIndex, i.last = i.nextIndex+1, lastSegment{version, writtenAt, i.playlist.source}
 	return segment
 }
 

@@ -22,6 +22,7 @@ const playlistHeader = "#EXTM3U\n#EXT-X-TARGETDURATION:4\n"
 // testEncoder writes segments and a playlist of the last three, as ffmpeg does.
 type testEncoder struct {
 	*testing.T
+	lastRead     *SourceSegment
 	directory    string
 	segmentCount int
 	ingest       *Ingest
@@ -99,13 +100,24 @@ func (e *testEncoder) readSegment() (Segment, bool, error) {
 	return append(segment.Renditions, Segment{})[0], ok, err
 }
 
-// readMedia returns the next segment that has renditions. Its SkippedCount includes those without.
-func (e *testEncoder) readMedia(ctx context.Context) (SourceSegment, bool, error) {
+// mediaRead is a segment with renditions, and the number of segments without that precede it.
+type mediaRead struct {
+	SourceSegment
+	SkippedCount int
+}
+
+// readMedia returns the next segment that has renditions.
+func (e *testEncoder) readMedia(ctx context.Context) (mediaRead, bool, error) {
 	for skippedCount := 0; ; skippedCount++ {
 		segment, ok, err := e.ingest.ReadSegment(ctx)
-		if skippedCount += segment.SkippedCount; !ok || len(segment.Renditions) > 0 {
-			segment.SkippedCount = skippedCount
-			return segment, ok, err
+		if previous := e.lastRead; ok && previous != nil && previous.Run == segment.Run {
+			skippedCount += int(segment.Sequence - previous.Sequence - 1)
+		}
+		if ok {
+			e.lastRead = &segment
+		}
+		if !ok || len(segment.Renditions) > 0 {
+			return mediaRead{segment, skippedCount}, ok, err
 		}
 	}
 }

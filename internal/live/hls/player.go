@@ -29,8 +29,6 @@ const (
 	BufferedPlaylistName = "buffered.m3u8"
 
 	statusName = "status.json"
-	// pausedHeader is "true" in each request of a page that the member has paused.
-	pausedHeader = "Pollen-Paused"
 	// containerParameter names the container with which ffmpeg opened a playlist. It keeps that
 	// demuxer, so it would fetch the segments of another container and decode nothing. It also keeps
 	// the audio format of its first fMP4 segment, so the name includes a checksum of that.
@@ -50,6 +48,8 @@ var assets embed.FS
 type Viewer interface {
 	// KeepWatching is called before each answer to a player. It may change the Window.
 	KeepWatching()
+	// RecountAsMissed is called once for each released segment that the page did not show.
+	RecountAsMissed(segment uint64)
 	// DescribeStatus returns the value that the player page receives as JSON.
 	DescribeStatus() any
 	// TestUplink measures the upload speed, and returns the result or the failure as sentences.
@@ -67,9 +67,7 @@ type Player struct {
 	markClosed context.CancelCauseFunc
 	// pageRequestTime is the time of the last request for the status, or nil.
 	pageRequestTime atomic.Pointer[time.Time]
-	// isPagePaused is what a page's last request for the status stated.
-	isPagePaused atomic.Bool
-	causeServed  wait.Signal
+	causeServed     wait.Signal
 }
 
 // NewPlayer returns a Player that reports each request for the stream to viewer.
@@ -120,25 +118,8 @@ func (p *Player) Close(cause error) {
 	}
 }
 
-// recordRequest keeps the stream running for a paused page too, but that is no open player and is owed no segment.
-func (p *Player) recordRequest(request *http.Request) {
+func (p *Player) serveStatus(response http.ResponseWriter, _ *http.Request) {
 	p.viewer.KeepWatching()
-	if !p.isPaused(request) {
-		p.window.recordRequest()
-	}
-}
-
-// isPaused also holds for a monitor that reads the status while the page is paused.
-func (p *Player) isPaused(request *http.Request) bool {
-	value := request.Header.Get(pausedHeader)
-	return value == "true" || value == "" && path.Base(request.URL.Path) == statusName && p.isPagePaused.Load()
-}
-
-func (p *Player) serveStatus(response http.ResponseWriter, request *http.Request) {
-	if value := request.Header.Get(pausedHeader); value != "" {
-		p.isPagePaused.Store(value == "true")
-	}
-	p.recordRequest(request)
 	p.pageRequestTime.Store(new(time.Now()))
 	page.WriteJSON(response, p.viewer.DescribeStatus())
 }
@@ -151,8 +132,10 @@ func (p *Player) serveSkipReport(response http.ResponseWriter, request *http.Req
 		http.Error(response, "first and last must be segment numbers", http.StatusBadRequest)
 		return
 	}
-	p.window.recordSkip(first, last, request.FormValue("paused") == "true")
-	p.recordRequest(request)
+	p.viewer.KeepWatching()
+	for _, number := range p.window.recordSkip(first, last) {
+		p.viewer.RecountAsMissed(number)
+	}
 	response.WriteHeader(http.StatusNoContent)
 }
 
@@ -163,14 +146,7 @@ func (p *Player) serveUplinkTest(response http.ResponseWriter, request *http.Req
 func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Request) {
 	ctx, cancel := context.WithTimeout(request.Context(), playlistTimeout)
 	defer cancel()
-	p.recordRequest(request)
-	if isFFmpeg(request) {
-		p.window.recordFFmpegPlaylistRequest(!request.Close)
-	}
-	if !p.isPaused(request) {
-		p.window.addWaitingRequests(1)
-		defer p.window.addWaitingRequests(-1)
-	}
+	p.viewer.KeepWatching()
 	name := path.Base(request.URL.Path)
 	isBuffered := name == BufferedPlaylistName
 	// The page names its first segment, so that it loads none whose playing time has ended.
@@ -185,7 +161,7 @@ func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Reque
 		p.window.waitForImminentSegment(ctx)
 	}
 	for {
-		p.recordRequest(request)
+		p.viewer.KeepWatching()
 		firstListed := firstNumber
 		if isFFmpeg(request) {
 			firstListed = max(firstListed, p.window.findContainerChange())
@@ -211,7 +187,7 @@ func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Reque
 				redirectToContainer(response, request, container)
 				return
 			}
-			p.writePlaylist(response, request, playlist)
+			serveBytes(response, request, "application/vnd.apple.mpegurl", []byte(playlist))
 			return
 		}
 		select {
@@ -219,19 +195,9 @@ func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Reque
 			continue
 		case <-ctx.Done():
 		}
-		if !p.isPaused(request) {
-			p.window.recordRequest()
-		}
 		http.Error(response, "no live segment is available yet", http.StatusServiceUnavailable)
 		return
 	}
-}
-
-func (p *Player) writePlaylist(response http.ResponseWriter, request *http.Request, playlist string) {
-	if isFFmpeg(request) && strings.HasSuffix(playlist, "#EXT-X-ENDLIST\n") {
-		p.window.recordFFmpegEnd()
-	}
-	serveBytes(response, request, "application/vnd.apple.mpegurl", []byte(playlist))
 }
 
 // getContainerName returns the value for containerParameter, or "" for a segment without media.
@@ -258,7 +224,7 @@ func redirectToContainer(response http.ResponseWriter, request *http.Request, co
 
 func (p *Player) serveSegment(response http.ResponseWriter, request *http.Request) {
 	number, err := parseNumber(request)
-	p.recordRequest(request)
+	p.viewer.KeepWatching()
 	entry, isFound := p.window.takeSegment(number)
 	segment, hasTrack := entry.selectTrack(parseTrack(request))
 	if err != nil || !isFound || !hasTrack {

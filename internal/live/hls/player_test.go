@@ -27,9 +27,11 @@ type testViewer struct {
 
 func newTestViewer() *testViewer {
 	v := &testViewer{}
-	v.Window = NewWindow(func() time.Duration { return time.Duration(v.now.Load()) }, func() {})
+	v.Window = NewWindow(func() time.Duration { return time.Duration(v.now.Load()) })
 	return v
 }
+
+func (*testViewer) RecountAsMissed(uint64) {}
 
 func (v *testViewer) KeepWatching() { v.requestCount.Add(1) }
 

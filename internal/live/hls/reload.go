@@ -108,20 +108,15 @@ func (i *Ingest) adoptPlaylist(playlist *loadedPlaylist, nextIndex, skippedCount
 		age += playlist.entries[index].duration
 	}
 	if skippedCount += i.nextIndex - nextIndex; skippedCount > 0 {
-		i.config.Logger.Warn("skipped segments that could not be read in time; viewers count them as missed",
+		i.config.Logger.Warn("skipped segments that could not be read in time",
 			"count", skippedCount, "next_media_sequence", playlist.firstSequence+uint64(i.nextIndex))
-		i.skippedCount, i.isDiscontinuous = i.skippedCount+skippedCount, true
+		i.isDiscontinuous = true
 	}
 }
 
-// adoptNewRun follows a restarted encoder. Of its segments that are not taken, it counts
-// those that can have been written since the last one.
+// adoptNewRun follows a restarted encoder.
 func (i *Ingest) adoptNewRun(ctx context.Context, playlist *loadedPlaylist) {
 	nextIndex := max(0, len(playlist.entries)-maxBacklog)
-	skippedCount := uint64(max(0, i.countDueSegments(playlist)-maxBacklog))
-	if len(playlist.entries) < maxBacklog {
-		skippedCount = 0
-	}
 	// A renumbered playlist lists segments that have been read, and another one may cover their time.
 	// If the newest has been read too, the encoder is writing the same output again.
 	newest, _ := i.readVersion(ctx, playlist, len(playlist.entries)-1) // An unreadable segment is not known.
@@ -130,11 +125,11 @@ func (i *Ingest) adoptNewRun(ctx context.Context, playlist *loadedPlaylist) {
 		version, _ := i.readVersion(ctx, playlist, index)
 		isCovered := !i.last.isFrom(playlist) && isOlderBy(version.modifiedAt, i.lastModifiedAt, -i.config.SegmentDuration/2)
 		if known, isRead := i.findKnownVersion(version); isCovered || isRead && !isRepeating && known.modifiedAt.Equal(version.modifiedAt) {
-			nextIndex, skippedCount = index+1, 0
+			nextIndex = index + 1
 		}
 	}
 	i.run, i.isDiscontinuous = i.run+1, true
-	i.adoptPlaylist(playlist, nextIndex, int(min(skippedCount, playlist.firstSequence+uint64(nextIndex))))
+	i.adoptPlaylist(playlist, nextIndex, 0)
 }
 
 func (i *Ingest) loadFollowed(ctx context.Context) (*loadedPlaylist, error) {

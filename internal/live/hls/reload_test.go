@@ -58,7 +58,7 @@ func (s *timedServer) checkSegments(t *testing.T, expected string) {
 		}
 		var contents []string
 		for ok := true; ok && err == nil; {
-			var segment SourceSegment
+			var segment mediaRead
 			if segment, ok, err = e.readMedia(t.Context()); ok {
 				contents = append(contents, strings.Repeat("- ", segment.SkippedCount)+string(segment.Renditions[0].Media))
 			}

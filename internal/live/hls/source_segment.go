@@ -18,17 +18,13 @@ type SourceSegment struct {
 	Renditions []Segment
 	Duration   time.Duration
 	// Sequence is the media sequence number. It is comparable only within one Run, which
-	// grows with each restart of the encoder.
+	// grows with each restart of the encoder. A gap in it stands for segments that were never read.
 	Run      int
 	Sequence uint64
 	// Fingerprint is equal for all readers of one segment. It is zero if unknown.
 	Fingerprint uint32
-	// ModifiedAt is on the clock of the source. It is zero if unknown.
-	ModifiedAt time.Time
 	// Age is a lower bound on the time since the encoder wrote the segment.
 	Age time.Duration
-	// SkippedCount segments that were never read lie between the previous one and this one.
-	SkippedCount int
 }
 
 // ComputeFingerprint returns SourceSegment.Fingerprint. modifiedAt, which may be zero,
@@ -36,6 +32,26 @@ type SourceSegment struct {
 func ComputeFingerprint(sequence uint64, modifiedAt time.Time, hash [sha256.Size]byte) uint32 {
 	sum := sha256.Sum256(binary.AppendVarint(binary.AppendUvarint(hash[:], sequence), modifiedAt.Unix()))
 	return max(1, binary.BigEndian.Uint32(sum[:]))
+}
+
+// listedRun is the playlist from which a segment of run was last taken.
+type listedRun struct {
+	playlist *loadedPlaylist
+	run      int
+}
+
+// FindFingerprint returns that of a segment of run, or zero unless the playlist still lists it.
+// It may be called concurrently with ReadSegment.
+func (i *Ingest) FindFingerprint(ctx context.Context, run int, sequence uint64) uint32 {
+	listed := i.listed.Load()
+	if listed == nil || listed.run != run || sequence-listed.playlist.firstSequence >= uint64(len(listed.playlist.entries)) {
+		return 0
+	}
+	version, err := i.readVersion(ctx, listed.playlist, int(sequence-listed.playlist.firstSequence))
+	if err != nil {
+		return 0
+	}
+	return ComputeFingerprint(sequence, version.modifiedAt, version.hash)
 }
 
 // segmentFile is a segment of one media playlist.

@@ -3,6 +3,7 @@ package hls
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -168,13 +170,16 @@ func (s *timedSource) writeByteRanges(count int) {
 	}
 }
 
-func TestEncoderRestartWithTheSameByteRangesHidesNoLoss(t *testing.T) {
-	for isURL, expected := range map[bool]string{false: "a0 a1 a2 a3 a4 a5 a6", true: "- - - a3 a4 a5 a6"} {
+func TestEncoderRestartWithTheSameByteRangesStartsANewRun(t *testing.T) {
+	for isURL, expected := range map[bool]string{false: "a0 a1 a2 a3 a4 a5 a6", true: "a3 a4 a5 a6"} {
 		runTimedSource(t, func(s *timedSource) {
 			if s.openIngest(s.directory); isURL {
 				s.openURL("a.m3u8")
 			}
 			s.checkReads("a0 a1 a2 a3 a4 a5 a6 a7 "+expected, func() { s.writeByteRanges(8); s.writeByteRanges(7) })
+			if s.lastRead.Run != 1 {
+				s.Errorf("the last segment is of run %d, expected 1", s.lastRead.Run)
+			}
 		})
 	}
 }
@@ -412,4 +417,24 @@ func TestSilentHigherVariantIsNotBroadcast(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFingerprintOfAnyListedSegmentIsFound(t *testing.T) {
+	runTimedSource(t, func(s *timedSource) {
+		playlist := playlistHeader
+		for index := range 2 * maxBacklog {
+			s.writeTimedFile(strconv.Itoa(index), "media")
+			playlist += "#EXTINF:4,\n" + strconv.Itoa(index) + "\n"
+		}
+		s.writeTimedFile("a.m3u8", playlist)
+		writtenAt := time.Now()
+		s.openIngest(s.directory)
+		expected := ComputeFingerprint(1, writtenAt, sha256.Sum256([]byte("media")))
+		if actual := s.ingest.FindFingerprint(s.Context(), 0, 1); actual != expected {
+			s.Errorf("fingerprint %d, expected %d", actual, expected)
+		}
+		if s.ingest.FindFingerprint(s.Context(), 1, 1) != 0 || s.ingest.FindFingerprint(s.Context(), 0, 2*maxBacklog) != 0 {
+			s.Error("found the fingerprint of another run, or of a segment that is not listed")
+		}
+	})
 }

@@ -48,8 +48,7 @@ type Segment struct {
 
 // Window is a sliding media playlist and its segments.
 type Window struct {
-	now      func() time.Duration
-	onServed func()
+	now func() time.Duration
 
 	mutex   sync.Mutex
 	entries []windowEntry
@@ -66,10 +65,9 @@ type Window struct {
 	earlierSegmentCount uint64
 	earlierTimeline     Timeline
 
-	player   playerActivity
-	releases []release // ascending
-	// lostCount is the number of lost releases that TakeLostCount has not returned.
-	lostCount int
+	// lastServed is the highest number that a player has fetched.
+	lastServed uint64
+	releases   []release // ascending
 }
 
 type windowEntry struct {
@@ -91,10 +89,9 @@ type windowEntry struct {
 	decodeTimeSeconds, timeOffsetSeconds float64
 }
 
-// NewWindow returns an empty Window whose deadlines are on the clock now. It calls
-// onServed, which must not block, when a player fetches a segment.
-func NewWindow(now func() time.Duration, onServed func()) *Window {
-	return &Window{now: now, onServed: onServed, targetDuration: time.Second}
+// NewWindow returns an empty Window whose deadlines are on the clock now.
+func NewWindow(now func() time.Duration) *Window {
+	return &Window{now: now, targetDuration: time.Second}
 }
 
 // SetEarlierSegmentCount states how many segments were played or missed before the next one.
@@ -194,12 +191,12 @@ func (w *Window) End() {
 	w.changed.Notify()
 }
 
-// Clear forgets every segment, for a period of watching that counts from zero.
+// Clear forgets every segment, for a new period of watching.
 func (w *Window) Clear() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.entries, w.last, w.isEnded, w.hasPendingGap = nil, windowEntry{}, false, false
-	w.releases, w.lostCount, w.earlierTimeline = nil, 0, Timeline{}
+	w.releases, w.earlierTimeline = nil, Timeline{}
 }
 
 func (w *Window) isBufferedLocked() bool {
@@ -248,7 +245,7 @@ func (w *Window) takeSegment(number uint64) (windowEntry, bool) {
 	defer w.mutex.Unlock()
 	for _, entry := range w.selectAvailableLocked() {
 		if entry.number == number {
-			w.recordFetchLocked(number)
+			w.lastServed = max(w.lastServed, number)
 			return entry, true
 		}
 	}

@@ -76,7 +76,7 @@ func TestReloadWaitsOnlyForAnImminentSegment(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			start := time.Now()
-			window := NewWindow(func() time.Duration { return time.Since(start) }, func() {})
+			window := NewWindow(func() time.Duration { return time.Since(start) })
 			window.Add(100, Segment{Duration: 4 * second}, time.Hour)
 			defer time.AfterFunc(test.nextAt, func() { window.Add(101, Segment{}, time.Hour) }).Stop()
 			time.Sleep(test.reloadAt)

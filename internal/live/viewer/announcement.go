@@ -30,8 +30,8 @@ func (v *Viewer) SetAnnouncement(payload []byte) {
 }
 
 func (v *Viewer) isOnAirLocked() bool {
-	if s := v.session; s.hasJoinedLocked() && s.follower.Stream.Epoch >= v.announced.Stream.Epoch && (s.isEndedLocked() || s.trading.isActive) {
-		return !s.isEndedLocked()
+	if s := v.session; s.hasJoinedLocked() && s.follower.Stream.Epoch >= v.announced.Stream.Epoch && (s.isOffAirLocked() || s.trading.isActive) {
+		return !s.isOffAirLocked()
 	}
 	return v.isAnnouncedLocked()
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 
 	"pollen/internal/live"
 	"pollen/internal/platform/host/hosttest"
@@ -263,6 +264,39 @@ func TestReloadedPageShowsNoSegmentWhoseTimeIsOver(t *testing.T) {
 	}
 }
 
+// The buffer bridges a short restart of the encoder, so the page then plays ahead of the schedule.
+func TestPageThatIsReloadedAfterARestartOfTheEncoderRepeatsNothing(t *testing.T) {
+	p := startPageTest(t)
+	p.deliverUntilShown()
+	p.nextPublication += 2 * filmSegmentDuration
+	p.deliverUntilShown()
+	p.deliverSegments(1)
+	lastShown := pagetest.Evaluate[int](p.browser, "shownIndexes.at(-1)")
+	p.reloadPage()
+	p.deliverUntilShown()
+	if shown := p.checkRecording(); shown[0] < lastShown {
+		t.Errorf("the page showed %v after the reload, and segment %d before it", shown, lastShown)
+	}
+}
+
+func TestSeekKeysChangeNothing(t *testing.T) {
+	p := startPageTest(t)
+	p.deliverUntilShown()
+	pagetest.Evaluate[any](p.browser, "video.focus(); globalThis.seekCount = 0; video.addEventListener('seeking', () => seekCount++); null")
+	for _, key := range []string{kb.End, kb.Home} {
+		p.deliverSegments(1)
+		time.Sleep(filmSegmentDuration / 4) // The page loads that segment.
+		pagetest.Run(p.browser, chromedp.KeyEvent(key))
+	}
+	p.browser.WaitUntil("seekCount >= 2")
+	p.deliverUntilShown()
+	p.checkRecording()
+	p.browser.WaitUntil(fmt.Sprint("possibleIndexes.size == ", p.publishedCount))
+	if status := p.Status(); status.MissedCount != 0 {
+		t.Errorf("%d segments missed, expected none", status.MissedCount)
+	}
+}
+
 func TestPausedPageMissesNothingAndResumesLive(t *testing.T) {
 	const pausedCount = 8
 	p := startPageTest(t)
@@ -299,24 +333,12 @@ func TestPageThatTheBrowserBlocksCountsNoMiss(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := startPageTest(t)
-			pagetest.Evaluate[any](p.browser, test.script+`; globalThis.reportedLast = 0;
-				{
-					const fetchOriginal = fetch;
-					globalThis.fetch = async (url, request) => {
-						const response = await fetchOriginal(url, request);
-						if (url == "skipped") reportedLast = Number(request.body.get("last"));
-						return response;
-					};
-				}; null`)
+			pagetest.Evaluate[any](p.browser, test.script+"; null")
 			for test.expectedNotice != "" && !strings.Contains(pagetest.Evaluate[string](p.browser, "notice.textContent"), test.expectedNotice) {
 				p.deliverSegments(1)
 			}
-			for !pagetest.Evaluate[bool](p.browser, fmt.Sprint("reportedLast >= ", p.stream.Epoch)) {
-				p.deliverSegments(1)
-			}
-			p.mutex.Lock()
-			p.session.detectSuspendLocked()
-			p.mutex.Unlock()
+			p.deliverSegments(2)
+			p.waitForLastSegment()
 			if status := p.Status(); status.MissedCount != 0 {
 				t.Errorf("%d segments missed and %d on time, expected no miss", status.MissedCount, status.OnTimeCount)
 			}

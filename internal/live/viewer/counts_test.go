@@ -2,9 +2,11 @@ package viewer
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/hex"
 	"net/http"
 	"path/filepath"
+	"reflect"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,18 +14,13 @@ import (
 	"pollen/internal/live"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
-	"pollen/internal/platform/host"
 	"pollen/internal/protocol/wire"
 )
-
-func newHostAt(wallTime time.Time) host.Host {
-	return host.Host{Clock: &testViewer{wallTime: wallTime}}
-}
 
 func (v *testViewer) saveFinalCounts() {
 	ctx, cancel := context.WithCancel(v.t.Context())
 	cancel()
-	v.saveCounts(ctx, playbackCounts{})
+	v.saveCounts(ctx, nil)
 }
 
 // losePower restarts the viewer once its counts are saved.
@@ -70,7 +67,7 @@ func TestRestartedViewerCountsTheRestOfAnEndedStreamWithoutAnOrigin(t *testing.T
 	v := playFirstSegment(t)
 	v.losePower()
 	v.stream.NextSequence, v.stream.NextSegment, v.stream.IsEnded = 105, 104, true
-	v.SetAnnouncement(live.Announcement{Stream: v.stream}.Encode())
+	v.SetAnnouncement(live.Announcement{Stream: v.stream, Ranges: v.listRanges()}.Encode())
 	v.session.advancePlayoutLocked()
 	v.checkCounts(1, 3)
 }
@@ -80,19 +77,19 @@ func TestRestartedViewerCountsEveryEpochOfARestartedFeed(t *testing.T) {
 	v.losePower()
 	v.stream.Epoch, v.stream.NextSequence, v.stream.NextSegment = 200, 202, 202
 	v.session.setOutbox(nil)
-	if err := v.session.receiveStatus(&wire.LiveStatus{Stream: v.stream.Encode(), IsReply: true, Epochs: []wire.SegmentRange{{Epoch: 50, NextSegment: 60}, {Epoch: 100, NextSegment: 104}, {Epoch: 150, NextSegment: 152}}}); err != nil {
+	if err := v.session.receiveStatus(&wire.LiveStatus{Stream: v.stream.Encode(), IsReply: true, Ranges: []wire.SegmentRange{{FirstSegment: 50, NextSegment: 60}, {FirstSegment: 100, NextSegment: 104}, {FirstSegment: 150, NextSegment: 152}}}); err != nil {
 		t.Fatal(err)
 	}
 	v.now += v.stream.Deadline
 	v.checkCounts(1, 7)
 }
 
-func TestRestartCountsASegmentThatThePlayerNeverSawAsMissed(t *testing.T) {
+func TestPageReportsASegmentThatWasLostInARestart(t *testing.T) {
 	v := playFirstSegment(t)
-	v.checkSegmentRequest(100, http.StatusOK)
 	v.deliverSegment(101, 0)
 	v.checkCounts(2, 0)
 	v.losePower()
+	v.checkSkipReport("first=101&last=101", http.StatusNoContent)
 	v.checkCounts(1, 1)
 }
 
@@ -105,42 +102,36 @@ func TestClosedPlayerMissesNothing(t *testing.T) {
 	v.losePower()
 	v.stream.NextSequence, v.stream.NextSegment = 160, 160
 	v.sampleClock(v.now)
-	v.checkCounts(0, 0)
+	v.checkCounts(1, 0)
 }
 
-func TestStreamDecidesWhetherCountsWithAnOldTimestampAreResumed(t *testing.T) {
-	for nextSegment, expected := range map[uint64]playbackCounts{106: {OnTimeCount: 1, MissedCount: 4}, 2000: {}} {
+func TestStreamIDDecidesWhetherCountsAreResumed(t *testing.T) {
+	for streamID, expected := range map[uint64]live.Counts{0: {OnTimeCount: 1, MissedCount: 3 + 5}, 2000: {HasJoinedLate: true}} {
 		v := playFirstSegment(t)
-		path, record := filepath.Join(v.config.StateDirectory, countsFileName), encodeCounts(v.counts, newHostAt(time.Now().Add(-2*maxDowntime)))
-		if err := disk.ReplaceFile(v.config.Host.FS(), path, record, 0o600); err != nil {
-			t.Fatal(err)
-		}
-		v.openViewer(v.config)
-		v.KeepWatching()
-		v.checkCounts(0, 0)
-		v.stream.NextSequence, v.stream.NextSegment = nextSegment, nextSegment
-		v.sampleClock(20 * time.Second)
-		v.checkCounts(expected.OnTimeCount, expected.MissedCount)
+		v.now, v.wallTime = v.now+24*time.Hour, v.wallTime.Add(24*time.Hour)
+		v.losePower()
+		v.stream.ID, v.stream.Epoch, v.stream.NextSequence, v.stream.NextSegment = streamID, 2000, 2005, 2005
+		ranges := []wire.SegmentRange{{FirstSegment: 100, NextSegment: 104}, {FirstSegment: 2000, NextSegment: 2005}}
+		v.answerFirstProbe(wire.LiveStatus{Stream: v.stream.Encode(), Time: 20 * time.Second, Ranges: ranges})
+		v.now += v.stream.Deadline
+		v.checkAllCounts(expected)
 	}
 }
 
-func TestDamagedOrOldCountsAreNotResumed(t *testing.T) {
-	now, expected := time.Now(), playbackCounts{NextSegment: 107, OnTimeCount: 5, MissedCount: 2}
-	data := encodeCounts(expected, newHostAt(now))
-	if actual, age, err := decodeCounts(data, newHostAt(now)); actual != expected || age > time.Second {
+func TestDamagedCountsAreNotResumed(t *testing.T) {
+	expected := playFirstSegment(t).tally
+	data := encodeCounts(&expected)
+	if actual, err := decodeCounts(data); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("actual %+v with error %v, expected %+v", actual, err, expected)
 	}
-	if _, age, err := decodeCounts(data, newHostAt(now.Add(2*maxDowntime))); age < 2*maxDowntime || err != nil {
-		t.Errorf("an old record gave age %v and error %v, expected %v and nil", age, err, 2*maxDowntime)
-	}
-	for offset := range data {
-		data[offset] ^= 1
+	for offset := range binary.Size(countsHeader{}) + len(expected.Encode()) {
+		data[offset] ^= 4
 		for _, damaged := range [][]byte{data, data[:offset]} {
-			if _, _, err := decodeCounts(damaged, newHostAt(now)); err == nil {
+			if _, err := decodeCounts(damaged); err == nil {
 				t.Errorf("accepted the damaged record %x", damaged)
 			}
 		}
-		data[offset] ^= 1
+		data[offset] ^= 4
 	}
 }
 
@@ -154,8 +145,8 @@ func TestSegmentsThatAreRevealedAfterATakeoverAreMissedOnce(t *testing.T) {
 	v.stream.NextSequence, v.stream.NextSegment = 201, 201
 	for range 2 {
 		v.losePower()
-		earlier := []wire.SegmentRange{{Epoch: 50, NextSegment: 60}, {Epoch: 100, NextSegment: 103}, {Epoch: 150, NextSegment: 151}}
-		v.SetAnnouncement(live.Announcement{Stream: v.stream, EarlierEpochs: earlier}.Encode())
+		earlier := []wire.SegmentRange{{FirstSegment: 50, NextSegment: 60}, {FirstSegment: 100, NextSegment: 103}, {FirstSegment: 150, NextSegment: 151}, {FirstSegment: 200, NextSegment: 201}}
+		v.SetAnnouncement(live.Announcement{Stream: v.stream, Ranges: earlier}.Encode())
 		v.checkCounts(2, 3)
 	}
 }
@@ -176,60 +167,73 @@ func TestRestartWithoutAPlayerClosesTheCounts(t *testing.T) {
 		v.KeepWatching()
 		v.stream.NextSequence, v.stream.NextSegment = 106, 106
 		v.sampleClock(20 * time.Second)
-		v.checkCounts(min(1, missedCount), missedCount)
+		v.checkCounts(1, missedCount)
 	}
 }
 
 func TestCountsAreSavedOnceAFullDiskHasSpace(t *testing.T) {
 	v := playFirstSegment(t)
-	config, counts, fileSystem := v.config, v.counts, v.config.Host.FS().(*disktest.FS)
+	config, counts, fileSystem := v.config, v.tally, v.config.Host.FS().(*disktest.FS)
 	synctest.Test(t, func(t *testing.T) {
 		v.openViewer(config)
-		v.counts = counts
+		v.tally = counts
 		fileSystem.SetFull(true)
-		go v.saveCounts(t.Context(), playbackCounts{})
+		go v.saveCounts(t.Context(), nil)
 		v.countsChanged.Notify()
 		synctest.Wait()
 		fileSystem.SetFull(false)
 		time.Sleep(time.Second)
-		if restarted, err := Open(config); err != nil || restarted.counts != counts {
-			t.Errorf("restored %+v with error %v, expected %+v", restarted.counts, err, counts)
+		if restarted, err := Open(config); err != nil || restarted.tally.Counts() != counts.Counts() {
+			t.Errorf("restored %+v with error %v, expected %+v", restarted.tally, err, counts)
 		}
 	})
 }
 
-func TestCountsOfVersion1AreRead(t *testing.T) {
-	data, _ := hex.DecodeString("010000006b00000000000000050000000200000000d2496b000000003dcce1fb")
-	expected := playbackCounts{NextSegment: 107, OnTimeCount: 5, MissedCount: 2}
-	if actual, age, err := decodeCounts(data, newHostAt(time.Unix(1_800_000_000, 0))); actual != expected || age != 0 {
-		t.Errorf("actual %+v with error %v, expected %+v", actual, err, expected)
+// The released programs wrote these records.
+func TestCountsOfEarlierVersionsAreRead(t *testing.T) {
+	for _, record := range []string{
+		"010000006b00000000000000050000000200000000d2496b000000003dcce1fb",
+		"020000006b00000000000000050000000200000000d2496b0000000098dbb6ec6400000000000000",
+		"030000006b000000000000000500000002000000fbca426b000000002ce4daf664000000000000000c8c69b100568b3c2c96636197010000",
+	} {
+		v := newTestViewer(t)
+		data, _ := hex.DecodeString(record)
+		if err := disk.ReplaceFile(v.config.Host.FS(), filepath.Join(v.config.StateDirectory, countsFileName), data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		v.openViewer(v.config)
+		v.checkStatusCounts(5, 2)
+		v.stream.NextSequence, v.stream.NextSegment = 110, 110
+		v.joinStream(t)
+		v.deliverSegment(109, 0)
+		v.checkCounts(6, 4)
+		v.losePower()
+		v.checkCounts(6, 4)
 	}
 }
 
-// restartAcrossTakeover returns a viewer that played segment 100 under the boot ID "first", and restarted under bootID after
-// downtime and a clock step of a day. The three segments that followed are overdue, and a standby has the stream.
-func restartAcrossTakeover(t *testing.T, bootID string, downtime time.Duration) *testViewer {
-	t.Helper()
+func TestCountsSurviveARebootWithAClockStepAndATakeover(t *testing.T) {
 	v := playFirstSegment(t)
 	v.config.Host.BootID = "first"
 	v.saveFinalCounts()
-	v.config.Host.BootID, v.now, v.wallTime = bootID, v.now+downtime, v.wallTime.Add(24*time.Hour)
+	v.config.Host.BootID, v.now, v.wallTime = "second", v.now+time.Minute, v.wallTime.Add(24*time.Hour)
 	v.openViewer(v.config)
 	v.stream.Epoch, v.stream.NextSequence, v.stream.NextSegment = 70_000, 70_000, 70_000
-	v.SetAnnouncement(live.Announcement{Stream: v.stream, EarlierEpochs: []wire.SegmentRange{{Epoch: 100, NextSegment: 104}}}.Encode())
+	v.SetAnnouncement(live.Announcement{Stream: v.stream, Ranges: []wire.SegmentRange{{FirstSegment: 100, NextSegment: 104}}}.Encode())
 	v.joinStream(t)
-	return v
+	v.checkCounts(1, 3)
 }
 
-func TestUptimeDecidesWhetherCountsAreResumedAfterATakeover(t *testing.T) {
-	restartAcrossTakeover(t, "first", time.Minute).checkCounts(1, 3)
-	restartAcrossTakeover(t, "first", 2*maxDowntime).checkCounts(0, 0)
-}
-
-func TestCountsOfVersion2AreRead(t *testing.T) {
-	data, _ := hex.DecodeString("020000006b00000000000000050000000200000000d2496b0000000098dbb6ec6400000000000000")
-	expected := playbackCounts{NextSegment: 107, OnTimeCount: 5, MissedCount: 2, FirstSegment: 100}
-	if actual, age, err := decodeCounts(data, newHostAt(time.Unix(1_800_000_000, 0))); actual != expected || age != 0 {
-		t.Errorf("actual %+v with error %v, expected %+v", actual, err, expected)
+func TestViewerThatCouldNotStoreItsCountsSaysThatTheyAreIncomplete(t *testing.T) {
+	v := newTestViewer(t)
+	v.config.Host.FS().(*disktest.FS).SetFull(true)
+	v.joinStream(t)
+	v.stream.NextSequence, v.stream.NextSegment = 103, 103
+	reply := wire.LiveStatus{Stream: v.stream.Encode(), Time: time.Second, Ranges: []wire.SegmentRange{{FirstSegment: 100, NextSegment: 103, EncoderRun: 1}}}
+	for _, expected := range []live.Counts{{MissedCount: 3}, {HasJoinedLate: true}} {
+		v.answerFirstProbe(reply)
+		v.now += v.stream.Deadline
+		v.checkAllCounts(expected)
+		v.losePower()
 	}
 }

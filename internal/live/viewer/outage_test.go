@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/live"
 	"pollen/internal/protocol/wire"
 )
 
@@ -22,8 +23,8 @@ func joinDuringOutage(t *testing.T, idleTime time.Duration) *testViewer {
 func (v *testViewer) resumeFeed(epoch, nextSegment uint64, streamTime time.Duration) {
 	v.t.Helper()
 	v.stream.Epoch, v.stream.NextSequence, v.stream.NextSegment = epoch, nextSegment, nextSegment
-	epochs := []wire.SegmentRange{{Epoch: 100, NextSegment: 105}, {Epoch: epoch, NextSegment: nextSegment}}
-	v.answerFirstProbe(wire.LiveStatus{Stream: v.stream.Encode(), Time: streamTime, Epochs: epochs})
+	epochs := []wire.SegmentRange{{FirstSegment: 100, NextSegment: 105}, {FirstSegment: epoch, NextSegment: nextSegment}}
+	v.answerFirstProbe(wire.LiveStatus{Stream: v.stream.Encode(), Time: streamTime, Ranges: epochs})
 	v.now += v.stream.Deadline
 }
 
@@ -65,8 +66,19 @@ func TestViewerThatJoinsDuringAnOutageCountsAWholeLaterEpoch(t *testing.T) {
 	v := joinDuringOutage(t, 40*time.Second)
 	v.now += 8 * v.stream.ChunkDuration
 	v.stream.Epoch, v.stream.NextSequence, v.stream.NextSegment = 200, 200, 200
-	epochs := []wire.SegmentRange{{Epoch: 100, NextSegment: 105}, {Epoch: 150, NextSegment: 158}}
-	v.answerFirstProbe(wire.LiveStatus{Stream: v.stream.Encode(), Epochs: epochs})
+	epochs := []wire.SegmentRange{{FirstSegment: 100, NextSegment: 105}, {FirstSegment: 150, NextSegment: 158}}
+	v.answerFirstProbe(wire.LiveStatus{Stream: v.stream.Encode(), Ranges: epochs})
 	v.now += v.stream.Deadline
 	v.checkCounts(0, 8)
+}
+
+func TestViewerThatJoinsDuringAnOutageReportsItAsAnInterruption(t *testing.T) {
+	v := joinDuringOutage(t, 40*time.Second)
+	v.stream.Epoch, v.stream.NextSequence, v.stream.NextSegment = 200, 213, 213
+	v.answerFirstProbe(wire.LiveStatus{Stream: v.stream.Encode(), Time: time.Second, Ranges: []wire.SegmentRange{
+		{FirstSegment: 100, NextSegment: 105, EncoderRun: 1},
+		{FirstSegment: 200, NextSegment: 213, EncoderRun: 1, FirstMediaSequence: 5, LostCount: 12},
+	}})
+	v.now += v.stream.Deadline
+	v.checkAllCounts(live.Counts{MissedCount: 1, InterruptionCount: 1, HasJoinedLate: true})
 }

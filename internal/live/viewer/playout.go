@@ -1,7 +1,6 @@
 package viewer
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -49,8 +48,15 @@ func (s *session) supplyPlayoutLocked(arrival live.Holding) {
 	}
 	if header.Rendition() == 0 && header.Sequence > s.newest.Sequence {
 		s.newest, s.newestAt = *header, v.config.Host.LocalTime()
+		s.isFeedLost = false
 	}
-	s.arrivalPeriod.addPieces(v.config.Host.LocalTime(), stream.ChunkDuration, len(arrival.Indexes)*header.PieceSize)
+	if v.tally.AddHeader(header) {
+		v.countsChanged.Notify()
+	}
+	s.arrivalPeriod.addPieces(v.config.Host.LocalTime(), s.getMaxArrivalPauseLocked(), len(arrival.Indexes)*header.PieceSize)
+	if arrival.Chunk != nil && header.IsPadding() {
+		s.arrivalPeriod = arrivalPeriod{}
+	}
 	isNewest := s.follower.AddHeader(v.config.Host.LocalTime(), header)
 	isReady := arrival.Chunk != nil && !header.IsPadding()
 	if isReady {
@@ -65,33 +71,25 @@ func (s *session) supplyPlayoutLocked(arrival live.Holding) {
 // advancePlayoutLocked returns the time after which it must be called again.
 func (s *session) advancePlayoutLocked() time.Duration {
 	v := s.viewer
-	now, previousCounts := v.config.Host.LocalTime(), v.counts
+	now, previousNext := v.config.Host.LocalTime(), v.tally.NextSegment()
 	s.applyAnnouncementLocked(now)
 	if v.announced.Stream.Epoch > s.follower.Stream.Epoch && v.isOnAirLocked() {
 		s.follower.CheckConnection() // The origin should have reported this stream.
 	}
-	if v.counts.NextSegment == 0 {
-		v.counts.FirstSegment = cmp.Or(s.playout.NextOutcome(), s.waiting.firstUnknown)
+	if previousNext == 0 {
+		s.selectStreamLocked(s.playout.NextOutcome())
+		v.tally.Advance(s.playout.NextOutcome())
 	}
 	s.playout.SetRendition(s.trading.rendition)
 	for _, outcome := range s.playout.Advance(now, s.follower.IsDeadlineReliable) {
-		v.counts.FirstSegment = min(v.counts.FirstSegment, outcome.Segment)
-		s.hasOutcome, s.hasMissedLast = true, outcome.Chunk == nil || s.isRepetitionLocked(outcome) || !s.playSegmentLocked(outcome)
-		if s.hasMissedLast {
-			v.counts.MissedCount++
-			v.config.Trace.Record(newSegmentEvent(trace.ChunkMissed, outcome.Segment, 0))
-		} else {
-			v.counts.OnTimeCount++
-			s.arrivalPeriod = arrivalPeriod{}
-			s.playedRendition, s.playedEpoch, s.playedDeadline = outcome.Chunk.Rendition(), outcome.Chunk.Epoch, outcome.Deadline
-		}
+		s.selectStreamLocked(outcome.Segment)
+		s.recordOutcomeLocked(outcome)
 	}
-	v.counts.NextSegment = s.playout.NextOutcome()
-	v.counts = v.counts.addUnknownAsMissed(s.epochs)
-	if v.counts != previousCounts {
+	s.selectStreamLocked(s.playout.NextOutcome())
+	if v.tally.Advance(s.playout.NextOutcome()); v.tally.NextSegment() != previousNext {
 		v.countsChanged.Notify()
 	}
-	if s.isFinishedLocked() {
+	if s.isEndedLocked() && s.playout.IsIdle() {
 		v.window.End()
 	}
 	delay := wait.UntilTick(maxPlayoutInterval)
@@ -101,30 +99,48 @@ func (s *session) advancePlayoutLocked() time.Duration {
 	return delay
 }
 
+// selectStreamLocked starts the counts of a new stream, once the earlier one has no outcome below nextOutcome left.
+func (s *session) selectStreamLocked(nextOutcome uint64) {
+	if streamID := s.follower.Stream.ID; nextOutcome >= streamID {
+		s.viewer.tally.SelectStream(streamID, max(streamID, s.firstOwed))
+	}
+}
+
+func (s *session) recordOutcomeLocked(outcome live.Outcome) {
+	v, chunk := s.viewer, outcome.Chunk
+	v.countsChanged.Notify()
+	s.hasOutcome = true
+	if chunk == nil || v.tally.IsRepetition(chunk.Header) || !s.playSegmentLocked(outcome) {
+		missedCount := v.tally.Counts().MissedCount
+		v.tally.AddMissed(outcome.Segment)
+		s.hasMissedLast = s.hasMissedLast || v.tally.Counts().MissedCount > missedCount
+		v.config.Trace.Record(newSegmentEvent(trace.ChunkMissed, outcome.Segment, 0))
+		return
+	}
+	v.tally.AddPlayed(chunk.Header)
+	s.hasMissedLast, s.arrivalPeriod, s.playedRendition = false, arrivalPeriod{}, chunk.Rendition()
+}
+
 // applyAnnouncementLocked needs no origin, so it also serves a viewer that restarts after
 // the origins have been shut down.
 func (s *session) applyAnnouncementLocked(now time.Duration) {
 	announced := s.viewer.announced
-	s.expectEpochsLocked(now, announced.ListEpochs())
+	s.expectRangesLocked(now, announced.Ranges)
 	if announced.Stream.IsEnded {
 		s.endedEpoch = max(s.endedEpoch, announced.Stream.Epoch)
 	}
 }
 
-// expectEpochsLocked records segments that were published at some time before now.
-func (s *session) expectEpochsLocked(now time.Duration, epochs []wire.SegmentRange) {
+// expectRangesLocked records segments that were published at some time before now.
+func (s *session) expectRangesLocked(now time.Duration, ranges []wire.SegmentRange) {
 	deadline := now + s.follower.Stream.Deadline
 	if announced := s.viewer.announced.Stream; !announced.IsEnded {
 		deadline = max(deadline, now+announced.Deadline)
 	}
-	s.epochs = live.MergeEpochs(s.epochs, epochs...)
-	s.playout.ExpectEpochs(epochs, deadline)
-}
-
-// isRepetitionLocked reports whether the previous broadcaster has already supplied the time of outcome. Two
-// are on air at once while each reaches only origins that the other does not.
-func (s *session) isRepetitionLocked(outcome live.Outcome) bool {
-	return s.playedEpoch != 0 && outcome.Chunk.Epoch != s.playedEpoch && outcome.Deadline < s.playedDeadline+outcome.Chunk.Duration/2
+	if s.viewer.tally.AddRanges(ranges...) {
+		s.viewer.countsChanged.Notify()
+	}
+	s.playout.ExpectRanges(ranges, deadline)
 }
 
 // playSegmentLocked returns false if the deadline has passed since outcome was decided.
@@ -148,7 +164,7 @@ func (s *session) playSegmentLocked(outcome live.Outcome) bool {
 	event := newSegmentEvent(trace.ChunkPlayed, outcome.Segment, chunk.Epoch)
 	age := s.follower.Stream.Deadline - releaseMargin - (outcome.Deadline - v.config.Host.LocalTime())
 	event.Offset, event.Length = uint32(chunk.Rendition()), uint32(max(0, age.Milliseconds()))
-	v.window.SetEarlierSegmentCount(v.counts.OnTimeCount + v.counts.MissedCount)
+	v.window.SetEarlierSegmentCount(v.tally.PeriodCount())
 	event.Time = v.config.Trace.ReadTime() // The process may be descheduled after the release.
 	if !v.window.Add(outcome.Segment, segment, outcome.Deadline) {
 		return false

@@ -3,6 +3,7 @@ package viewer
 import (
 	"context"
 	"io/fs"
+	"net/http"
 	"sync"
 	"testing"
 	"time"
@@ -75,6 +76,11 @@ func (v *testViewer) checkCounts(onTimeCount, missedCount int) {
 	v.t.Helper()
 	v.now++
 	v.session.advancePlayoutLocked()
+	v.checkStatusCounts(onTimeCount, missedCount)
+}
+
+func (v *testViewer) checkStatusCounts(onTimeCount, missedCount int) {
+	v.t.Helper()
 	if status := v.Status(); status.OnTimeCount != onTimeCount || status.MissedCount != missedCount {
 		v.t.Errorf("at %v: %d segments on time and %d missed, expected %d and %d", v.now, status.OnTimeCount, status.MissedCount, onTimeCount, missedCount)
 	}
@@ -229,16 +235,17 @@ func TestChunkOfARevokedFeedKeyIsNotPlayed(t *testing.T) {
 	v.checkCounts(1, 0)
 }
 
-func TestOnlyAnotherBroadcastersSegmentOfAPlayedTimeIsARepetition(t *testing.T) {
-	s := &session{playedEpoch: 1, playedDeadline: 20 * time.Second}
-	for _, test := range []struct {
-		epoch    uint64
-		deadline time.Duration
-		expected bool
-	}{{2, 16 * time.Second, true}, {2, 21 * time.Second, true}, {2, 23 * time.Second, false}, {1, 21 * time.Second, false}} {
-		chunk := &live.Chunk{Header: &live.Header{Epoch: test.epoch, Duration: 4 * time.Second}}
-		if actual := s.isRepetitionLocked(live.Outcome{Chunk: chunk, Deadline: test.deadline}); actual != test.expected {
-			t.Errorf("%+v: actual %t", test, actual)
-		}
-	}
+func TestLimitReleaseIsLateIfEveryClockStops(t *testing.T) {
+	v := newTestViewer(t)
+	v.joinStream(t)
+	chunk := v.signSegment(100, 0)
+	v.deliverPieces(chunk, 0, chunk.DataPieceCount-1)
+	frozenTime := 2 * v.stream.Deadline // It passes here, on no clock of the viewer.
+	v.deliverPieces(chunk, chunk.DataPieceCount-1, chunk.DataPieceCount)
+	v.checkCounts(1, 0)
+	v.checkSegmentRequest(100, http.StatusOK)
+
+	v.session.follower.RequestSample()
+	v.sampleClock(frozenTime)
+	v.checkSegmentRequest(100, http.StatusNotFound)
 }

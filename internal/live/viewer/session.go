@@ -33,7 +33,10 @@ type session struct {
 	follower      live.Follower
 	playout       live.Playout
 	pauseDetector live.PauseDetector
-	waiting       waitingPeriod
+	// openedAt is the local time at which the player was opened.
+	openedAt time.Duration
+	// firstOwed is the first segment that was published after openedAt, or zero before the first join.
+	firstOwed uint64
 	// lastRunningAt is the local time of the last check for a suspend.
 	lastRunningAt time.Duration
 	// idleTime is the time since the player's last request. It omits any suspend, during
@@ -41,13 +44,13 @@ type session struct {
 	idleTime time.Duration
 	// unsyncedArrivals are stored pieces. Once synced they are arrivals, which the next round counts as held.
 	unsyncedArrivals, arrivals []live.Holding
-	// epochs has the segments that are known to have been published.
-	epochs []wire.SegmentRange
 	// endedEpoch is the last epoch whose end the feed has signed.
 	endedEpoch uint64
 	// newest is the highest chunk of which a piece has arrived, at local time newestAt.
 	newest   live.Header
 	newestAt time.Duration
+	// isFeedLost reports that the origin has had no chunk for live.FeedTimeout, and that none has arrived since.
+	isFeedLost bool
 	// outbox is nil while there is no connection to an origin.
 	outbox chan wire.Message
 
@@ -59,9 +62,6 @@ type session struct {
 	hasMissedLast bool
 	// playedRendition is that of the last segment that was ready in time.
 	playedRendition int
-	// playedEpoch and playedDeadline are those of the last segment that was played.
-	playedEpoch    uint64
-	playedDeadline time.Duration
 }
 
 // tradingSnapshot describes the picker as of the last round.
@@ -77,8 +77,8 @@ func newSession(v *Viewer) *session {
 		viewer:        v,
 		pieceStored:   wait.NewSignal(),
 		lastRunningAt: v.config.Host.LocalTime(),
-		waiting:       newWaitingPeriod(v),
-		playout:       live.ResumePlayout(v.counts.NextSegment),
+		openedAt:      v.config.Host.LocalTime(),
+		playout:       live.ResumePlayout(v.tally.NextSegment()),
 		picker:        policy.NewPicker(v.config.Random),
 		packLimiter:   rate.NewLimiter(rate.Inf, packBurst),
 	}
@@ -87,18 +87,19 @@ func newSession(v *Viewer) *session {
 // hasJoinedLocked reports whether s, which may be nil, knows a stream and its clock.
 func (s *session) hasJoinedLocked() bool { return s != nil && s.follower.Stream.Epoch != 0 }
 
-// isEndedLocked reports whether the origin or the feed has stated the end of the stream, or
-// a restarted origin has had no feed for live.FeedTimeout.
+// isEndedLocked reports whether the feed has signed the end of the stream.
 func (s *session) isEndedLocked() bool {
-	if !s.hasJoinedLocked() {
-		return false
-	}
-	isAbandoned := s.follower.LacksStream && s.viewer.config.Host.LocalTime()-s.newestAt > live.FeedTimeout
-	return s.follower.Stream.IsEnded || s.endedEpoch >= s.follower.Stream.Epoch || isAbandoned
+	return s.hasJoinedLocked() && (s.follower.Stream.IsEnded || s.endedEpoch >= s.follower.Stream.Epoch)
 }
 
-// isFinishedLocked reports whether, in addition, every segment has an outcome.
-func (s *session) isFinishedLocked() bool { return s.isEndedLocked() && s.playout.IsIdle() }
+// isOffAirLocked also holds while no origin has had a feed for live.FeedTimeout. That ends nothing.
+func (s *session) isOffAirLocked() bool {
+	isAbandoned := s.follower.LacksStream && s.viewer.config.Host.LocalTime()-s.newestAt > live.FeedTimeout
+	return s.isEndedLocked() || s.hasJoinedLocked() && (s.isFeedLost || isAbandoned)
+}
+
+// isFinishedLocked reports whether the stream is off air, and every segment has an outcome.
+func (s *session) isFinishedLocked() bool { return s.isOffAirLocked() && s.playout.IsIdle() }
 
 // isStarvedLocked reports whether the next chunk is overdue.
 func (s *session) isStarvedLocked() bool {
@@ -110,24 +111,19 @@ func (s *session) isStarvedLocked() bool {
 func (s *session) handleStatusLocked(now time.Duration, status *wire.LiveStatus) (bool, error) {
 	effect, err := s.follower.HandleStatus(now, status)
 	if !effect.IsUpdated {
-		s.expectEpochsLocked(now, status.Epochs)
-		if err == nil && status.IsReply && !s.hasJoinedLocked() {
-			s.confirmWaitingLocked(now)
-		}
+		s.expectRangesLocked(now, status.Ranges)
 		return false, err
 	}
 	stream := s.follower.Stream
 	s.playout.ShortenDeadlines(effect.LostTime)
 	s.withdrawStaleLocked(now, effect.LostTime)
 	s.viewer.window.ShortenDeadlines(effect.LostTime)
-	if effect.IsNewEpoch {
-		s.restoreExpiredCountsLocked(stream)
+	s.isFeedLost = status.FeedIdleTime > live.FeedTimeout
+	if s.firstOwed == 0 {
+		s.openStreamLocked(stream)
 	}
-	s.expectEpochsLocked(now, status.Epochs)
+	s.expectRangesLocked(now, status.Ranges)
 	if effect.IsNewEpoch {
-		if s.playout.NextOutcome() == 0 {
-			s.resumeFromWaitingLocked(now, stream)
-		}
 		s.submitLocked(func(picker *policy.Picker) {
 			s.parameters = policy.NewParameters(stream)
 			picker.Join(s.parameters, findFirstTraded(stream))
@@ -138,6 +134,17 @@ func (s *session) handleStatusLocked(now time.Duration, status *wire.LiveStatus)
 	s.playout.Expect(stream.NextSegment, now+stream.Deadline)
 	s.viewer.playoutChanged.Notify()
 	return effect.IsNewEpoch, nil
+}
+
+// openStreamLocked must precede the first join. A viewer that was asleep or cut off when the epoch
+// started owes all of it. Anything earlier may precede the opening of its player.
+func (s *session) openStreamLocked(stream live.Stream) {
+	if s.firstOwed = stream.NextSegment; s.follower.Clock.ToLocalTime(0) >= s.openedAt {
+		s.firstOwed = stream.Epoch
+	}
+	if s.playout.NextOutcome() == 0 && s.firstOwed < stream.NextSegment {
+		s.playout = live.ResumePlayout(s.firstOwed)
+	}
 }
 
 // findFirstTraded returns the chunk at which a viewer joins stream. Older chunks are too

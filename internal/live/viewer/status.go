@@ -29,18 +29,34 @@ type Status struct {
 	IsOnAir bool  `json:"on_air"`
 	State   State `json:"state"`
 	// Message explains State in a sentence. It is empty while all is well.
-	Message      string `json:"message"`
-	PlayerURL    string `json:"player_url"`
-	OnTimeCount  int    `json:"on_time_count"`
-	MissedCount  int    `json:"missed_count"`
-	PartnerCount int    `json:"partner_count"`
+	Message   string `json:"message"`
+	PlayerURL string `json:"player_url"`
+	// StreamID is that of the stream to which the counts belong.
+	StreamID    uint64 `json:"stream_id"`
+	OnTimeCount int    `json:"on_time_count"`
+	MissedCount int    `json:"missed_count"`
+	// InterruptionCount is the number of gaps of unknown length, such as a restart of the encoder.
+	InterruptionCount int `json:"interruption_count"`
+	// HasJoinedLate reports that the counts omit segments from before the player was opened.
+	HasJoinedLate bool `json:"joined_late"`
+	PartnerCount  int  `json:"partner_count"`
+}
+
+// KeepOnlyCounts returns the part of s that still holds once its process has stopped.
+func (s Status) KeepOnlyCounts() Status {
+	s.IsOnAir, s.State, s.Message, s.PlayerURL, s.PartnerCount = false, "", "", "", 0
+	return s
 }
 
 // Status returns the current status.
 func (v *Viewer) Status() Status {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	status := Status{State: StateIdle, PlayerURL: v.playerURL, OnTimeCount: v.counts.OnTimeCount, MissedCount: v.counts.MissedCount}
+	counts := v.tally.Counts()
+	status := Status{
+		State: StateIdle, PlayerURL: v.playerURL, StreamID: v.tally.StreamID(),
+		OnTimeCount: counts.OnTimeCount, MissedCount: counts.MissedCount, InterruptionCount: counts.InterruptionCount, HasJoinedLate: counts.HasJoinedLate,
+	}
 	if s := v.session; s != nil {
 		status.State, status.Message = s.describeStateLocked()
 		status.PartnerCount = s.trading.partnerCount
@@ -71,7 +87,8 @@ func (v *Viewer) DescribeStatus() any {
 func (v *Viewer) FillReport(report *wire.Report) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	report.OnTimeChunkCount, report.MissedChunkCount = uint32(v.counts.OnTimeCount), uint32(v.counts.MissedCount)
+	counts := v.tally.Counts()
+	report.OnTimeChunkCount, report.MissedChunkCount = uint32(counts.OnTimeCount), uint32(counts.MissedCount)
 	if v.session != nil && v.session.trading.isActive {
 		report.Stream = wire.LiveContent
 	}
@@ -80,16 +97,19 @@ func (v *Viewer) FillReport(report *wire.Report) {
 func (s *session) describeStateLocked() (State, string) {
 	stream, isStarved := s.follower.Stream, s.isStarvedLocked()
 	hasNothingToPlay := s.playout.IsIdle() && s.newest.IsPadding() && !isStarved
-	hasCounted := s.viewer.counts.OnTimeCount+s.viewer.counts.MissedCount > 0
+	counts := s.viewer.tally.Counts()
+	hasCounted := counts.OnTimeCount+counts.MissedCount > 0
 	downloadRate, isDownloadTooSlow := s.measureSlowDownloadLocked()
 	switch {
 	case !s.hasJoinedLocked() && s.outbox == nil:
 		return StateWaiting, "Connecting to the operator's server."
-	case s.isEndedLocked() && !hasCounted && s.playout.NextOutcome() >= stream.NextSegment:
+	case s.isOffAirLocked() && !hasCounted && s.playout.NextOutcome() >= stream.NextSegment:
 		// The ended stream may be a rehearsal or the event itself.
 		return StateWaiting, "No stream is on air. The next one will play as soon as it starts."
-	case s.isFinishedLocked():
+	case s.isFinishedLocked() && s.isEndedLocked():
 		return StateEnded, "The stream has ended."
+	case s.isFinishedLocked():
+		return StateInterrupted, "The broadcast has been interrupted. Playback resumes if the broadcaster returns."
 	case s.viewer.hasSpoolFailed.Load():
 		return StateInterrupted, "The stream cannot be written to this device's disk. Free some space on it."
 	case !hasCounted && s.playout.IsIdle():
@@ -100,16 +120,16 @@ func (s *session) describeStateLocked() (State, string) {
 		return StateTooSlow, fmt.Sprintf("This stream needs %.1f Mbit/s of upload and this device has %.1f. "+
 			"Raise the upload limit, stop other uploads or use a faster connection.",
 			stream.RequiredUploadRate()*megabitsPerByte, s.viewer.config.Endpoint.Uplink().Rate()*megabitsPerByte)
+	case isDownloadTooSlow:
+		return StateTooSlow, fmt.Sprintf("This stream needs %.1f Mbit/s of download and only %.2f is arriving. "+
+			"Unless this device has too few partners, its download is too slow: stop other downloads or use a faster connection.",
+			stream.RequiredUploadRate()*megabitsPerByte, downloadRate*megabitsPerByte)
 	case isStarved && s.outbox == nil:
 		return StateInterrupted, "The operator's server cannot be reached. Playback resumes when it or this device's network returns."
 	case isStarved:
 		return StateInterrupted, "Nothing is arriving. Playback resumes when the stream or the network returns."
 	case hasNothingToPlay:
 		return StateInterrupted, "The broadcaster is sending no picture at the moment. Playback resumes by itself."
-	case isDownloadTooSlow:
-		return StateInterrupted, fmt.Sprintf("This stream needs %.1f Mbit/s of download and only %.1f is arriving. "+
-			"Unless this device has too few partners, its download is too slow: stop other downloads or use a faster connection.",
-			stream.RequiredUploadRate()*megabitsPerByte, downloadRate*megabitsPerByte)
 	case s.hasMissedLast:
 		return StateInterrupted, "A part of the stream did not arrive in time and was skipped."
 	case s.playedRendition+1 < stream.RenditionCount():

@@ -68,8 +68,24 @@ func TestSlowDownloadIsNamedButNotAnOutage(t *testing.T) {
 			v.runFor(v.stream.ChunkDuration)
 			v.session.advancePlayoutLocked()
 		}
-		if status := v.Status(); status.State != StateInterrupted || strings.Contains(status.Message, "download is too slow") != isExpected {
+		if status := v.Status(); (status.State == StateTooSlow) != isExpected || strings.Contains(status.Message, "download is too slow") != isExpected {
 			t.Errorf("pause at segment %d: status %+v, expected a slow download: %t", pausedSegment, status, isExpected)
+		}
+	}
+}
+
+// On a link with a thirtieth of the stream's rate, most transfers time out.
+func TestDownloadThatCompletesOnlyOccasionalPiecesIsTooSlow(t *testing.T) {
+	v := newTestViewer(t)
+	v.joinStream(t)
+	for segment := uint64(100); segment < 120; segment++ {
+		if segment%4 == 0 {
+			v.deliverPieces(v.signSegment(segment, v.now), 0, 1)
+		}
+		v.runFor(v.stream.ChunkDuration)
+		v.session.advancePlayoutLocked()
+		if status := v.Status(); segment >= 112 && status.State != StateTooSlow {
+			t.Errorf("at segment %d: status %+v, expected %s", segment, status, StateTooSlow)
 		}
 	}
 }

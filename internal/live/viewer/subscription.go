@@ -155,7 +155,7 @@ func (s *session) receiveStatus(status *wire.LiveStatus) error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if current != nil && len(current.Origins) > 1 && s.isOriginBehindLocked(stream) {
-		s.expectEpochsLocked(receivedAt, status.Epochs)
+		s.expectRangesLocked(receivedAt, status.Ranges)
 		return errOriginBehind
 	}
 	isNewEpoch, err := s.handleStatusLocked(receivedAt, status)

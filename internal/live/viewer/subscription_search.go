@@ -16,12 +16,12 @@ type originSearch struct {
 	// leftCount origins have been left since startedAt, which is in local time.
 	leftCount int
 	startedAt time.Duration
-	// hasSeenEnd reports that an origin has ended the stream because it lost the feed.
-	hasSeenEnd bool
+	// hasSeenLoss reports that an origin has had no chunk for live.FeedTimeout.
+	hasSeenLoss bool
 }
 
 // shouldLeave reports whether another origin may have the feed that status lacks. An origin
-// cannot tell a lost broadcaster from a lost link, so its end of the stream counts only after
+// cannot tell a lost broadcaster from a lost link, so that loss counts only after
 // the others have been tried.
 func (o *originSearch) shouldLeave(now time.Duration, status *wire.LiveStatus, originCount int, isAnnounced bool) bool {
 	if status.FeedIdleTime == 0 {
@@ -30,11 +30,11 @@ func (o *originSearch) shouldLeave(now time.Duration, status *wire.LiveStatus, o
 		}
 		return false
 	}
-	stream, _ := live.DecodeStream(status.Stream) // A restarted origin states none.
-	if o.leftCount == 0 || stream.IsEnded && !o.hasSeenEnd || isAnnounced && now-o.startedAt > searchInterval {
+	isLost := status.FeedIdleTime > live.FeedTimeout
+	if o.leftCount == 0 || isLost && !o.hasSeenLoss || isAnnounced && now-o.startedAt > searchInterval {
 		o.leftCount, o.startedAt = 0, now
 	}
-	o.hasSeenEnd = o.hasSeenEnd || stream.IsEnded
+	o.hasSeenLoss = o.hasSeenLoss || isLost
 	if o.leftCount >= originCount-1 {
 		return false
 	}
@@ -51,6 +51,6 @@ func (s *session) checkOriginFeed(search *originSearch, status *wire.LiveStatus)
 	if current == nil || !search.shouldLeave(now, status, len(current.Origins), v.isAnnouncedLocked()) {
 		return nil
 	}
-	s.expectEpochsLocked(now, status.Epochs)
+	s.expectRangesLocked(now, status.Ranges)
 	return errOriginBehind
 }

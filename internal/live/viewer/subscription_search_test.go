@@ -31,8 +31,7 @@ func TestViewerTriesEachOtherOriginBeforeItAcceptsALostFeed(t *testing.T) {
 	checkSearch("soon after a search", time.Minute, 0)
 	v.now += searchInterval
 	checkSearch("long after a search", time.Minute, 2)
-	v.stream.IsEnded = true
-	checkSearch("ended by the origin", live.FeedTimeout, 2)
+	checkSearch("lost by the origin", live.FeedTimeout+time.Second, 2)
 	v.now += live.AnnouncementLifetime
 	checkSearch("no longer announced", time.Hour, 0)
 }

@@ -2,8 +2,12 @@ package viewer
 
 import "time"
 
-// minSuspendDuration separates a suspend from a delay in scheduling.
-const minSuspendDuration = 1500 * time.Millisecond
+const (
+	// minSuspendDuration separates a suspend from a delay in scheduling.
+	minSuspendDuration = 1500 * time.Millisecond
+	// maxStandbyDuration bounds the time without chunks in which a silent player still counts as open.
+	maxStandbyDuration = time.Hour
+)
 
 // detectSuspendLocked must precede each release and each answer to a player. A suspend
 // shows as a gap between two calls or, if local time stopped too, as a gain of the wall clock.
@@ -12,27 +16,23 @@ func (s *session) detectSuspendLocked() {
 	wallClockGain := s.pauseDetector.MeasurePause(clock)
 	if wallClockGain > 0 {
 		s.follower.DoubtClock()
-		s.waiting.addLostTime(wallClockGain)
+		s.openedAt -= wallClockGain
 	}
 	s.withdrawStaleLocked(clock.LocalTime(), wallClockGain)
 }
 
 // withdrawStaleLocked keeps the player from fetching segments that expired during a
-// suspend, of which local time omits lostTime. It recounts those that the player has lost.
+// suspend, of which local time omits lostTime.
 func (s *session) withdrawStaleLocked(now, lostTime time.Duration) {
 	v := s.viewer
 	if now-s.lastRunningAt+lostTime >= minSuspendDuration {
-		v.window.WithdrawExpired(s.lastRunningAt, now+lostTime)
-	}
-	if lostCount := v.window.TakeLostCount(); lostCount > 0 {
-		v.counts = v.counts.recountAsMissed(lostCount)
-		v.countsChanged.Notify()
+		v.window.WithdrawExpired(now + lostTime)
 	}
 	s.lastRunningAt = now
 }
 
 // mayBeInStandbyLocked reports whether the viewer was cut off from a running stream within
-// maxDowntime. Some standby modes stop the network and the player, but not every process.
+// maxStandbyDuration. Some standby modes stop the network and the player, but not every process.
 func (s *session) mayBeInStandbyLocked() bool {
-	return s.hasJoinedLocked() && !s.isEndedLocked() && s.isStarvedLocked() && s.viewer.config.Host.LocalTime()-s.newestAt < maxDowntime
+	return s.hasJoinedLocked() && !s.isOffAirLocked() && s.isStarvedLocked() && s.viewer.config.Host.LocalTime()-s.newestAt < maxStandbyDuration
 }

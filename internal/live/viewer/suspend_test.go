@@ -34,7 +34,7 @@ func releaseThreeSegments(t *testing.T) *testViewer {
 	return v
 }
 
-func TestSegmentThatExpiresDuringASuspendIsMissedAndNotServed(t *testing.T) {
+func TestSegmentThatExpiresDuringASuspendIsNotServed(t *testing.T) {
 	const duration = 8 * time.Second
 	for name, suspend := range map[string]func(*testViewer){
 		"all clocks run":   func(v *testViewer) { v.now, v.wallTime = v.now+duration, v.wallTime.Add(duration) },
@@ -50,6 +50,7 @@ func TestSegmentThatExpiresDuringASuspendIsMissedAndNotServed(t *testing.T) {
 			v.checkSegmentRequest(101, http.StatusNotFound)
 			v.checkSegmentRequest(100, http.StatusNotFound)
 			v.checkSegmentRequest(102, http.StatusOK)
+			v.checkSkipReport("first=101&last=101", http.StatusNoContent)
 			v.checkCounts(2, 1)
 		})
 	}
@@ -65,7 +66,7 @@ func TestRunningViewerKeepsSegmentsForThePlayersBuffer(t *testing.T) {
 }
 
 func TestEverySegmentOfALongSuspendIsCounted(t *testing.T) {
-	for _, duration := range []time.Duration{playerTimeout + 16*time.Second, 2 * maxDowntime} {
+	for _, duration := range []time.Duration{playerTimeout + 16*time.Second, 2 * maxStandbyDuration} {
 		v := releaseThreeSegments(t)
 		v.now += duration
 		if _, isWatching := v.checkSession(); !isWatching {
@@ -76,17 +77,17 @@ func TestEverySegmentOfALongSuspendIsCounted(t *testing.T) {
 		v.stream.NextSequence = v.stream.NextSegment
 		v.sampleClock(v.now)
 		v.now += v.stream.Deadline
-		v.checkCounts(1, publishedCount-1)
+		v.checkCounts(3, publishedCount-3)
 	}
 }
 
 func TestSessionOutlastsAStandbyWithoutNetwork(t *testing.T) {
 	v := playFirstSegment(t)
-	for isWatching := true; isWatching && v.now < 2*maxDowntime; v.now += maintenanceInterval {
+	for isWatching := true; isWatching && v.now < 2*maxStandbyDuration; v.now += maintenanceInterval {
 		_, isWatching = v.checkSession()
 	}
-	if v.now < maxDowntime || v.now >= 2*maxDowntime {
-		t.Errorf("the session ended at %v, expected soon after %v", v.now, maxDowntime)
+	if v.now < maxStandbyDuration || v.now >= 2*maxStandbyDuration {
+		t.Errorf("the session ended at %v, expected soon after %v", v.now, maxStandbyDuration)
 	}
 }
 

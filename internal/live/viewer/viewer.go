@@ -91,15 +91,12 @@ type Viewer struct {
 	// testLimiter throttles the pack during an uplink test, in blocks.
 	testLimiter *rate.Limiter
 
-	mutex         sync.Mutex
-	session       *session // nil while nobody watches
-	announced     live.Announcement
-	announcedAt   time.Duration
-	counts        playbackCounts
-	expiredCounts playbackCounts
-	// countsSavedAt is the local time at which the previous process last saved its counts.
-	countsSavedAt time.Duration
-	playerURL     string
+	mutex       sync.Mutex
+	session     *session // nil while nobody watches
+	announced   live.Announcement
+	announcedAt time.Duration
+	tally       live.Tally
+	playerURL   string
 }
 
 // Open restores the spool and adds the live swarm to the engine. The caller must call
@@ -113,7 +110,7 @@ func Open(config Config) (*Viewer, error) {
 		countsChanged:  wait.NewSignal(),
 		testLimiter:    rate.NewLimiter(policy.MinPackRate, packBurst),
 	}
-	v.window = hls.NewWindow(config.Host.LocalTime, v.countsChanged.Notify)
+	v.window = hls.NewWindow(config.Host.LocalTime)
 	v.loadCounts()
 	v.loadTimeline()
 	var err error
@@ -123,6 +120,9 @@ func Open(config Config) (*Viewer, error) {
 	v.player = hls.NewPlayer(v.window, v)
 	for _, holding := range v.spool.ListHoldings(0, false) {
 		v.traceHolding(holding)
+		if header := holding.Header; !header.IsPadding() && header.Segment >= v.tally.NextSegment() && len(holding.Indexes) >= header.DataPieceCount {
+			v.tally.AddPossiblyPlayed(header) // The counts are saved after a release.
+		}
 	}
 	if config.AlwaysWatch {
 		v.KeepWatching()
@@ -136,7 +136,7 @@ func (v *Viewer) Run(ctx context.Context) error {
 	// The last counts are known only once playout and the player have stopped.
 	saveContext, stopSaving := context.WithCancel(context.WithoutCancel(ctx))
 	var saver sync.WaitGroup
-	loadedCounts := v.computeFinalCounts()
+	loadedCounts := v.encodeCurrentCounts()
 	saver.Go(func() { v.saveCounts(saveContext, loadedCounts) })
 	defer saver.Wait()
 	defer stopSaving()
@@ -162,8 +162,7 @@ func (v *Viewer) KeepWatching() {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if v.session == nil {
-		if v.counts.NextSegment == 0 && !v.counts.isWaiting() {
-			v.counts = playbackCounts{}
+		if v.tally.NextSegment() == 0 {
 			v.window.Clear()
 		}
 		v.session = newSession(v)

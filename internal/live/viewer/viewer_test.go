@@ -72,6 +72,10 @@ func (v *testViewer) openViewer(config Config) {
 	}
 }
 
+func (v *testViewer) listRanges() []wire.SegmentRange {
+	return []wire.SegmentRange{{FirstSegment: v.stream.Epoch, NextSegment: v.stream.NextSegment}}
+}
+
 // joinStream gives the viewer one reply of an origin, and no other.
 func (v *testViewer) joinStream(t *testing.T) {
 	t.Helper()
@@ -90,7 +94,7 @@ func TestStreamEndsWithoutTheOrigin(t *testing.T) {
 		},
 		"announcement": func(v *testViewer) {
 			v.stream.NextSequence, v.stream.NextSegment, v.stream.IsEnded = 102, 101, true
-			v.SetAnnouncement(live.Announcement{Stream: v.stream}.Encode())
+			v.SetAnnouncement(live.Announcement{Stream: v.stream, Ranges: v.listRanges()}.Encode())
 		},
 	} {
 		v := newTestViewer(t)
@@ -114,7 +118,7 @@ func TestUnseenSegmentsOfAKilledFeedAreMissed(t *testing.T) {
 		v.joinStream(t)
 		v.session.setOutbox(nil)
 		v.stream.Epoch, v.stream.NextSequence, v.stream.NextSegment = 200, 200, 200
-		reply := &wire.LiveStatus{Stream: v.stream.Encode(), IsReply: true, Epochs: []wire.SegmentRange{{Epoch: previousEpoch, NextSegment: 103}}}
+		reply := &wire.LiveStatus{Stream: v.stream.Encode(), IsReply: true, Ranges: []wire.SegmentRange{{FirstSegment: previousEpoch, NextSegment: 103}}}
 		if _, err := v.session.handleStatusLocked(v.now, reply); err != nil {
 			t.Fatal(err)
 		}
@@ -192,7 +196,7 @@ func TestAnnouncedStreamMakesAWaitingViewerProbeItsOrigin(t *testing.T) {
 
 func TestSavedAnnouncementWithoutTimeIsExpired(t *testing.T) {
 	v := newTestViewer(t)
-	v.SetAnnouncement(v.stream.Encode())
+	v.SetAnnouncement(wire.AppendUvarints(nil, 1, 100, 4_000, uint64(v.stream.ChunkDuration), uint64(v.stream.Deadline), 100, 100, 0))
 	if v.announced.Stream != v.stream || v.Status().IsOnAir {
 		t.Errorf("announced %+v with status %+v, expected %+v and not on air", v.announced, v.Status(), v.stream)
 	}
@@ -227,11 +231,11 @@ func TestViewerDialsTheOriginsInItsOrder(t *testing.T) {
 func TestSegmentsOfAKilledFeedAreCountedAfterTheOriginRestarts(t *testing.T) {
 	for source, revealSegments := range map[string]func(*testViewer, *wire.LiveStatus){
 		"origin's checkpoint": func(_ *testViewer, reply *wire.LiveStatus) {
-			reply.Epochs = []wire.SegmentRange{{Epoch: 100, NextSegment: 103}}
+			reply.Ranges = []wire.SegmentRange{{FirstSegment: 100, NextSegment: 103}}
 		},
 		"another origin's checkpoint": func(v *testViewer, _ *wire.LiveStatus) {
 			v.stream.NextSequence, v.stream.NextSegment = 103, 103
-			v.SetAnnouncement(live.Announcement{Stream: v.stream, IssuedAt: v.wallTime, IsCheckpoint: true}.Encode())
+			v.SetAnnouncement(live.Announcement{Stream: v.stream, IssuedAt: v.wallTime, IsCheckpoint: true, Ranges: v.listRanges()}.Encode())
 		},
 	} {
 		t.Run(source, func(t *testing.T) {
@@ -245,8 +249,8 @@ func TestSegmentsOfAKilledFeedAreCountedAfterTheOriginRestarts(t *testing.T) {
 			v.now += v.stream.Deadline
 			v.checkCounts(1, 2)
 			v.now += live.FeedTimeout
-			if status := v.Status(); status.IsOnAir || status.State != StateEnded {
-				t.Errorf("status %+v, expected an ended stream", status)
+			if status := v.Status(); status.IsOnAir || status.State != StateInterrupted {
+				t.Errorf("status %+v, expected an interrupted stream", status)
 			}
 		})
 	}

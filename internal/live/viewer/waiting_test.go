@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/live"
 	"pollen/internal/protocol/wire"
 )
 
@@ -18,9 +19,9 @@ func (v *testViewer) answerFirstProbe(status wire.LiveStatus) {
 	v.session.advancePlayoutLocked()
 }
 
-func TestSegmentsOfAStreamThatStartsWhileTheViewerIsAwayAreMissed(t *testing.T) {
+func TestStreamThatStartsWhileTheViewerIsAwayIsCountedOrJoinedLate(t *testing.T) {
 	const absence = 40 * time.Second
-	rehearsal := wire.SegmentRange{Epoch: 10, NextSegment: 40}
+	rehearsal := wire.SegmentRange{FirstSegment: 10, NextSegment: 40}
 	sleep := func(v *testViewer) { v.now, v.wallTime = v.now+absence, v.wallTime.Add(absence) }
 	for name, test := range map[string]struct {
 		leave       func(*testViewer)
@@ -35,20 +36,20 @@ func TestSegmentsOfAStreamThatStartsWhileTheViewerIsAwayAreMissed(t *testing.T) 
 			sleep(v)
 			v.openViewer(v.config)
 			v.KeepWatching()
-		}, 30 * time.Second, nil, 7},
-		"two epochs":           {sleep, 28 * time.Second, []wire.SegmentRange{rehearsal, {Epoch: 50, NextSegment: 52}}, 9},
-		"origin had no feed":   {func(v *testViewer) { v.now += 9 * time.Second }, time.Hour, nil, 2},
+		}, 30 * time.Second, nil, 0},
+		"two epochs":           {sleep, 28 * time.Second, []wire.SegmentRange{rehearsal, {FirstSegment: 50, NextSegment: 52}}, 7},
+		"origin had no feed":   {func(v *testViewer) { v.now += 9 * time.Second }, time.Hour, nil, 0},
 		"other origin at once": {func(*testViewer) {}, time.Hour, nil, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			v := newTestViewer(t)
 			v.KeepWatching()
-			v.answerFirstProbe(wire.LiveStatus{Epochs: []wire.SegmentRange{rehearsal}})
+			v.answerFirstProbe(wire.LiveStatus{Ranges: []wire.SegmentRange{rehearsal}})
 			test.leave(v)
-			v.stream.NextSequence, v.stream.NextSegment = 107, 107
-			v.answerFirstProbe(wire.LiveStatus{Stream: v.stream.Encode(), Time: test.streamTime, Epochs: test.epochs})
+			v.stream.ID, v.stream.NextSequence, v.stream.NextSegment = 50, 107, 107
+			v.answerFirstProbe(wire.LiveStatus{Stream: v.stream.Encode(), Time: test.streamTime, Ranges: append(test.epochs, wire.SegmentRange{FirstSegment: 100, NextSegment: 107})})
 			v.now += v.stream.Deadline
-			v.checkCounts(0, test.missedCount)
+			v.checkAllCounts(live.Counts{MissedCount: test.missedCount, HasJoinedLate: test.missedCount < 7 || test.epochs != nil})
 		})
 	}
 }

@@ -49,13 +49,19 @@ func (s *Seeder) describeFeed() *wire.LiveStatus {
 	return &wire.LiveStatus{Announcement: document, AnnouncementAge: age, FeedIdleTime: s.config.Host.LocalTime() - s.health.completedAt}
 }
 
-// admitFeed makes feed the control connection, unless another run supersedes its offer.
+// admitFeed makes feed the control connection, unless another run supersedes its offer, or it
+// would replace another broadcaster's segments with padding.
 func (s *Seeder) admitFeed(feed *session, offer *wire.LiveStatus) bool {
-	feed.enqueueControl(s.describeFeed())
+	greeting := s.describeFeed()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	latest, _ := s.checkpoint.getLatest()
-	if offered, err := live.DecodeStream(offer.Stream); err != nil || latest.Stream.Supersedes(offered) {
+	offered, err := live.DecodeStream(offer.Stream)
+	isOtherWorking := !latest.Stream.IsEnded && latest.Stream.Epoch != offer.PreviousEpoch && s.config.Host.LocalTime() < s.health.workingUntil
+	isSuperseded := err != nil || latest.Stream.Supersedes(offered)
+	greeting.IsPaddingRefused = offer.IsPaddingOnly && isOtherWorking && !isSuperseded && latest.Stream.Epoch != offered.Epoch
+	feed.enqueueControl(greeting)
+	if isSuperseded || greeting.IsPaddingRefused {
 		feed.outbox.CloseWhenSent()
 		return false
 	}
@@ -105,7 +111,8 @@ func (s *Seeder) applyFeedReplyLocked(receivedAt time.Duration, reply *wire.Live
 	s.health.repliedAt = receivedAt
 	if effect.IsNewEpoch {
 		s.policy, s.chunks = policy.NewSeeder(policy.NewParameters(stream), s.config.Host.NewRandom()), nil
-		s.health = feedHealth{repliedAt: receivedAt, completedAt: receivedAt, firstReplyTime: reply.Time}
+		isEncoderStalled := s.health.isEncoderStalled && stream.ID <= previous.ID
+		s.health = feedHealth{repliedAt: receivedAt, completedAt: receivedAt, firstReplyTime: reply.Time, isEncoderStalled: isEncoderStalled}
 		// The feed may have paused unnoticed before this origin's first sample.
 		s.follower.LastJumpTime = reply.Time
 	}
@@ -143,8 +150,7 @@ func (s *Seeder) handleFeedPiece(feed *session, piece *wire.LivePiece) error {
 	chunk.unofferedIndexes = append(chunk.unofferedIndexes, live.DecodePieceID(piece.Piece).Index)
 	chunk.isComplete = chunk.isComplete || isCompleted
 	if isCompleted && header.Rendition() == 0 {
-		s.health.completedAt = s.config.Host.LocalTime()
-		s.health.isEncoderStalled = header.IsPadding() && header.Duration == 0 && header.Segment > header.Epoch
+		s.recordCompleteChunkLocked(header)
 	}
 	s.offerPiecesLocked(chunk)
 	return nil
@@ -195,7 +201,7 @@ func (s *Seeder) notifyViewersLocked(hasClockJumped bool) {
 	s.config.Logger.Info("live stream changed", "epoch", stream.Epoch, "ended", stream.IsEnded, "viewers", len(s.viewers),
 		"seeded_pieces", s.totals.SeededCount, "granted_pieces", s.totals.GrantedCount)
 	latest, _ := s.checkpoint.getLatest()
-	status := &wire.LiveStatus{HasClockJumped: hasClockJumped, FeedIdleTime: s.describeIdleTimeLocked(latest.Stream)}
+	status := &wire.LiveStatus{HasClockJumped: hasClockJumped, Ranges: latest.Ranges, FeedIdleTime: s.describeIdleTimeLocked(latest.Stream)}
 	if stream.Epoch != 0 {
 		status.Stream = stream.Encode()
 	}

@@ -47,8 +47,10 @@ type Config struct {
 	Catalog *catalog.Catalog
 	// Announce, unless nil, delivers a document to the coordinators.
 	Announce func(context.Context, *wire.Document) error
-	Host     host.Host
-	Logger   *slog.Logger
+	// FetchVersion, unless nil, returns that of the newest announcement on any coordinator.
+	FetchVersion func(context.Context) (uint64, error)
+	Host         host.Host
+	Logger       *slog.Logger
 }
 
 // Totals counts a Seeder's work since it was created.
@@ -117,6 +119,7 @@ func (s *Seeder) Run(ctx context.Context) error {
 	defer tasks.Wait()
 	tasks.Go(func() { s.checkpoint.saveChanges(ctx) })
 	tasks.Go(func() { s.monitorFeed(ctx) })
+	tasks.Go(func() { s.followAnnouncedVersion(ctx) })
 	var nextAssignment <-chan time.Time
 	for {
 		select {

@@ -77,7 +77,7 @@ func (s *Seeder) handleViewerMessage(member identity.MemberID, viewer *session, 
 // have before any piece.
 func (s *Seeder) answerProbeLocked(member identity.MemberID, viewer *session) {
 	latest, _ := s.checkpoint.getLatest()
-	status := &wire.LiveStatus{IsReply: true, Epochs: latest.ListEpochs(), LastJumpTime: s.follower.LastJumpTime, FeedIdleTime: s.describeIdleTimeLocked(latest.Stream)}
+	status := &wire.LiveStatus{IsReply: true, Ranges: latest.Ranges, LastJumpTime: s.follower.LastJumpTime, FeedIdleTime: s.describeIdleTimeLocked(latest.Stream)}
 	if stream := s.follower.Stream; stream.Epoch != 0 {
 		status.Stream, status.Time = stream.Encode(), s.follower.Clock.ToStreamTime(s.config.Host.LocalTime())
 		s.policy.AddViewer(member)

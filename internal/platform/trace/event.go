@@ -53,7 +53,7 @@ const (
 	// OriginBytes reports Length bytes that an origin is about to write.
 	OriginBytes
 	// ChunkPublished reports that segment Sequence entered the stream, with a
-	// deadline Length milliseconds later.
+	// deadline Length milliseconds later. It is media sequence OtherPiece of encoder run Offset.
 	ChunkPublished
 	// ChunkReady reports that segment Sequence is decoded and verified.
 	ChunkReady
@@ -67,6 +67,8 @@ const (
 	PieceRemoved
 	// KeyReceived reports that this process has the key of the embargo whose ID is Content.
 	KeyReceived
+	// SegmentNumbered precedes ChunkPublished, with the same identity. Viewers may count the segment even if none follows.
+	SegmentNumbered
 
 	kindLimit
 )

@@ -44,6 +44,11 @@ func ExchangeVersion(ctx context.Context, endpoint *transport.Endpoint, addresse
 	return 0, errors.Join(failures...)
 }
 
+// FetchStreamVersion returns the highest version of a stream announcement that any coordinator has.
+func FetchStreamVersion(ctx context.Context, endpoint *transport.Endpoint, addresses []string) (uint64, error) {
+	return ExchangeVersion(ctx, endpoint, addresses, &wire.Document{Kind: wire.StreamDocument})
+}
+
 func deliverDocument(ctx context.Context, endpoint *transport.Endpoint, address string, document *wire.Document) (uint64, error) {
 	conn, err := endpoint.DialServer(ctx, address, identity.RoleCoordinator)
 	if err != nil {

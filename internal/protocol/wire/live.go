@@ -31,7 +31,7 @@ const maxLiveProofBytes = 1 << 10
 
 func init() {
 	register[LiveProbe](64)
-	register[LiveStatus](1 << 10)
+	register[LiveStatus](2 << 10)
 	register[LiveDemand](512)
 	register[LivePiece](2*binary.MaxVarintLen64 + maxLiveProofBytes + BlockSize)
 	register[LiveReceipt](64)
@@ -54,9 +54,9 @@ type LiveStatus struct {
 	IsReply bool `cbor:"2,keyasint,omitempty"`
 	// Time is an upper bound on the stream clock.
 	Time time.Duration `cbor:"3,keyasint,omitempty"`
-	// Epochs, in a reply to a viewer, has the segments of the feed's latest runs in ascending
-	// order, so that the viewer can report as missed those of which it received nothing.
-	Epochs []SegmentRange `cbor:"7,keyasint,omitempty"`
+	// Ranges, for a viewer, has the latest segments in ascending order, so that it can count
+	// those of which it received nothing.
+	Ranges []SegmentRange `cbor:"7,keyasint,omitempty"`
 	// Announcement, between a broadcaster and an origin, is the newest that the sender has.
 	Announcement *Document `cbor:"9,keyasint,omitempty"`
 	// AnnouncementAge, from an origin, is the time since it received Announcement, or zero if
@@ -72,15 +72,33 @@ type LiveStatus struct {
 	HasClockJumped bool `cbor:"6,keyasint,omitempty"`
 	// IsKeyRevoked is set in a server's only message to a broadcaster whose key is revoked.
 	IsKeyRevoked bool `cbor:"11,keyasint,omitempty"`
+	// IsPaddingOnly, in a broadcaster's first message, reports that its encoder has delivered nothing yet.
+	// PreviousEpoch is then that of its own last run.
+	IsPaddingOnly bool   `cbor:"90,keyasint,omitempty"`
+	PreviousEpoch uint64 `cbor:"91,keyasint,omitempty"`
+	// IsPaddingRefused is an origin's answer to IsPaddingOnly while another broadcaster publishes segments.
+	IsPaddingRefused bool `cbor:"92,keyasint,omitempty"`
 }
 
 // Type implements Message.
 func (*LiveStatus) Type() Type { return typeLiveStatus }
 
-// SegmentRange is the segment numbers of one epoch, from Epoch to below NextSegment.
+// SegmentRange maps the segment numbers from FirstSegment to below NextSegment, which are of one epoch,
+// to consecutive segments of one run of an encoder.
 type SegmentRange struct {
-	Epoch       uint64 `cbor:"1,keyasint"`
-	NextSegment uint64 `cbor:"2,keyasint"`
+	FirstSegment uint64 `cbor:"1,keyasint"`
+	NextSegment  uint64 `cbor:"2,keyasint"`
+	// EncoderRun is random. It is zero if unknown.
+	EncoderRun uint32 `cbor:"90,keyasint,omitempty"`
+	// FirstMediaSequence is the encoder's number for FirstSegment.
+	FirstMediaSequence uint64 `cbor:"91,keyasint,omitempty"`
+	// LostCount segments at the start were lost before the feed could publish them, and have no chunk.
+	LostCount uint64 `cbor:"92,keyasint,omitempty"`
+}
+
+// MediaSequence returns the encoder's number for segment.
+func (r SegmentRange) MediaSequence(segment uint64) uint64 {
+	return r.FirstMediaSequence + segment - r.FirstSegment
 }
 
 // LiveDemand replaces a viewer's previous demand. policy.Demand documents the fields.

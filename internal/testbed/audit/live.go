@@ -23,6 +23,9 @@ type LiveEvidence map[uint64]SegmentEvidence
 type SegmentEvidence struct {
 	// Deadline comes from the feed's trace. It is zero for an unpublished segment.
 	Deadline int64 `json:"deadline,omitempty"`
+	// EncoderRun and MediaSequence are the identity that the feed gave the segment. Only ReadPublications sets them.
+	EncoderRun    uint32 `json:"-"`
+	MediaSequence uint64 `json:"-"`
 	// IsUnconfirmed reports that no origin acknowledged the segment's number to the feed.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 	// EpochEnd, if the run had a standby, exceeds the segments of this one's epoch. A viewer
@@ -55,14 +58,19 @@ func ReadPublications(directory string) (LiveEvidence, error) {
 			if event.Kind == trace.ChunkReady {
 				confirmedBelow[event.Piece], hasStandby = max(confirmedBelow[event.Piece], event.Sequence+1), index > 0
 			}
+			if event.Kind == trace.SegmentNumbered && evidence[event.Sequence].Deadline == 0 {
+				evidence[event.Sequence] = SegmentEvidence{EncoderRun: event.Offset, MediaSequence: event.OtherPiece}
+			}
 			if event.Kind != trace.ChunkPublished {
 				return
 			}
 			epochEnds[event.Piece] = event.Sequence + 1
-			if _, isRepeated := evidence[event.Sequence]; isRepeated {
+			if evidence[event.Sequence].Deadline != 0 {
 				failures = append(failures, fmt.Errorf("the feed published segment %d twice", event.Sequence))
 			}
-			evidence[event.Sequence], epochs[event.Sequence] = SegmentEvidence{Deadline: event.Time + int64(event.Length)*int64(time.Millisecond)}, event.Piece
+			evidence[event.Sequence], epochs[event.Sequence] = SegmentEvidence{
+				Deadline: event.Time + int64(event.Length)*int64(time.Millisecond), EncoderRun: event.Offset, MediaSequence: event.OtherPiece,
+			}, event.Piece
 		})
 		if !errors.Is(err, fs.ErrNotExist) {
 			failures = append(failures, err)

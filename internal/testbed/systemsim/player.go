@@ -2,6 +2,7 @@ package systemsim
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"path"
@@ -14,6 +15,7 @@ import (
 
 	"pollen/internal/live/hls"
 	"pollen/internal/live/viewer"
+	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/testbed/audit"
 )
@@ -31,13 +33,19 @@ type player struct {
 	listings   []listing
 	hasEndList bool
 	resumeTime time.Time // of the last suspend
+	// absences has the periods in which the player could not reload. The last reload ended at reloadedAt.
+	absences   [][2]time.Time
+	reloadedAt time.Time
 }
 
 // listing is the first appearance of a segment in the playlist of one process.
 type listing struct {
 	number uint64
 	// index is the encoder's, or -1 if the process ended before it served the segment.
-	index int
+	index    int
+	identity segmentIdentity
+	// status is the viewer's after it had served the segment.
+	status viewer.Status
 	// absentUntil is the latest time at which the playlist is known to have lacked the segment.
 	absentUntil time.Time
 	// resumeTime is the end of the last suspend before the segment was fetched.
@@ -74,9 +82,18 @@ func (p *player) playStream(ctx context.Context, handler http.Handler) {
 				p.addViolation(audit.LiveOrder, "listed segment %d after segment %d", number, lastNumber)
 			}
 			isListed[number], lastNumber = true, number
-			p.addListing(listing{number: number, index: p.fetchSegment(ctx, handler, line), absentUntil: absentUntil})
+			added := listing{number: number, absentUntil: absentUntil}
+			added.index, added.identity = p.fetchSegment(ctx, handler, line)
+			if response := requestPath(ctx, handler, "status.json"); response.Code != http.StatusOK || json.Unmarshal(response.Body.Bytes(), &added.status) != nil {
+				added.index = -1
+			}
+			p.addListing(added)
 		}
 		p.mutex.Lock()
+		if requestTime.Sub(p.reloadedAt) > 2*reloadInterval {
+			p.absences = append(p.absences, [2]time.Time{p.reloadedAt, time.Now()})
+		}
+		p.reloadedAt = time.Now()
 		p.hasEndList = strings.Contains(playlist, "#EXT-X-ENDLIST")
 		p.mutex.Unlock()
 	}
@@ -99,17 +116,17 @@ func (p *player) recordResume() {
 	p.resumeTime = time.Now()
 }
 
-// fetchSegment returns listing.index for a listed segment.
-func (p *player) fetchSegment(ctx context.Context, handler http.Handler, path string) int {
+// fetchSegment returns listing.index and listing.identity for a listed segment.
+func (p *player) fetchSegment(ctx context.Context, handler http.Handler, path string) (int, segmentIdentity) {
 	response := requestPath(ctx, handler, path)
 	if response.Code == http.StatusServiceUnavailable {
-		return -1
+		return -1, segmentIdentity{}
 	}
-	if index := p.member.swarm.encoder.findSegment(response.Body.Bytes()); index >= 0 {
-		return index
+	if index, identity := p.member.swarm.findSegment(response.Body.Bytes()); index >= 0 {
+		return index, identity
 	}
 	p.addViolation(audit.Integrity, "answered %s with status %d and %d bytes that are no segment of the encoder", path, response.Code, response.Body.Len())
-	return -1
+	return -1, segmentIdentity{}
 }
 
 func (p *player) addViolation(rule audit.Rule, format string, arguments ...any) {
@@ -151,20 +168,22 @@ func (s *swarm) checkPlayers() Playback {
 	if s.feed == nil {
 		return Playback{}
 	}
-	deadlines := s.checkPublications()
-	s.playback.EncodedCount = len(s.encoder.listSegments())
+	publications, deadlines := s.checkPublications()
+	runs := s.checkIdentities(publications)
+	s.playback.EncodedCount = s.countEncodedIndexes()
 	for _, m := range s.members {
 		status := m.player.readStatus()
 		m.player.checkListings(deadlines, status)
-		m.player.checkCounts(deadlines, status)
+		m.player.checkCounts(publications, deadlines, runs, status)
 		s.playback.OnTimeCount += status.OnTimeCount
 		s.playback.MissedCount += status.MissedCount
+		s.playback.InterruptionCount += status.InterruptionCount
 	}
 	return s.playback
 }
 
 func (p *player) checkListings(deadlines map[uint64]time.Time, status viewer.Status) {
-	previous := listing{index: -1}
+	latest := map[*encoder]listing{}
 	for _, listed := range p.listings {
 		if deadline := deadlines[listed.number]; listed.absentUntil.After(deadline) {
 			p.addViolation(audit.LiveOrder, "listed segment %d after %v, but its deadline is %v", listed.number, listed.absentUntil, deadline)
@@ -176,52 +195,27 @@ func (p *player) checkListings(deadlines map[uint64]time.Time, status viewer.Sta
 			p.addViolation(audit.LiveOrder, "served segment %d after a suspend that ended %v past its deadline",
 				listed.number, listed.resumeTime.Sub(deadline))
 		}
-		if (listed.number > previous.number) != (listed.index > previous.index) {
+		// Only a viewer that has lost its state may serve a segment again, and only under the same number.
+		previous, hasPrevious := latest[listed.identity.encoder]
+		mayForget := len(p.member.diskFaults) > 0 && listed.number <= previous.number
+		if hasPrevious && (listed.number > previous.number != (listed.index > previous.index) || listed.index <= previous.index && !mayForget) {
 			p.addViolation(audit.LiveOrder, "served the encoder's segments %d and %d as %d and %d", previous.index, listed.index, previous.number, listed.number)
 		}
-		previous = listed
+		latest[listed.identity.encoder] = listed
 	}
-	if status.OnTimeCount > len(p.listings) && !p.member.isRevoked() {
-		p.addViolation(audit.LiveOrder, "reports %d segments on time, but listed only %d", status.OnTimeCount, len(p.listings))
-	}
-}
-
-// countEncodedSegments returns the number of segments that the encoder wrote from the first that the
-// player got to the last, except for those between the end of a stream and the next start.
-func (p *player) countEncodedSegments() (count int) {
-	previousIndex := -1
-	for _, listed := range p.listings {
-		if listed.index <= previousIndex {
-			continue
+	// A segment that is released while the player is away may be withdrawn, or end with its process.
+	releaseCount := len(p.listings)
+	p.member.visitEvents(func(event trace.Event) {
+		releasedAt := time.Unix(0, event.Time)
+		isAway := func(absence [2]time.Time) bool {
+			return !releasedAt.Before(absence[0]) && releasedAt.Before(absence[1])
 		}
-		if count++; previousIndex >= 0 && !p.member.swarm.encoder.hasEndBetween(previousIndex, listed.index) {
-			count += listed.index - previousIndex - 1
+		isListed := func(listed listing) bool { return listed.number == event.Sequence }
+		if event.Kind == trace.ChunkPlayed && slices.ContainsFunc(p.absences, isAway) && !slices.ContainsFunc(p.listings, isListed) {
+			releaseCount++
 		}
-		previousIndex = listed.index
-	}
-	return count
-}
-
-// checkCounts requires that the viewer has counted every published or encoded segment from the first that it
-// listed, as on time or as missed. The counts are not synced, so they need a disk that lost nothing.
-func (p *player) checkCounts(deadlines map[uint64]time.Time, status viewer.Status) {
-	m := p.member
-	losesPower := func(fault Fault) bool { return fault.Kind == PowerLoss && fault.Machine == m.name }
-	if len(p.listings) == 0 || len(m.diskFaults) > 0 || m.isRevoked() || slices.ContainsFunc(m.swarm.plan.Faults, losesPower) {
-		return
-	}
-	minCount := 0
-	for number := range deadlines {
-		if number >= p.listings[0].number {
-			minCount++
-		}
-	}
-	if minCount = max(minCount, p.countEncodedSegments()); status.OnTimeCount+status.MissedCount < minCount {
-		p.addViolation(audit.LiveOrder, "counts %d segments on time and %d missed, expected a sum of at least %d",
-			status.OnTimeCount, status.MissedCount, minCount)
-	}
-	// Two broadcasters that are on air at once both give a segment a number.
-	if maxCount := len(m.swarm.encoder.listSegments()); m.swarm.plan.Stream.Standby == nil && status.OnTimeCount+status.MissedCount > maxCount {
-		p.addViolation(audit.LiveOrder, "counts %d segments on time and %d missed, but the encoder wrote only %d", status.OnTimeCount, status.MissedCount, maxCount)
+	})
+	if status.OnTimeCount > releaseCount && !p.member.isRevoked() {
+		p.addViolation(audit.LiveOrder, "reports %d segments on time, but released only %d", status.OnTimeCount, releaseCount)
 	}
 }

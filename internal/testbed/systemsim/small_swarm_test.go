@@ -18,7 +18,7 @@ func TestSmallSwarmsPlayEverySegment(t *testing.T) {
 				Faults: []Fault{{Kind: SlowDisk, Machine: formatName(coordinatorRole, 0), Start: 5 * time.Second, Duration: time.Millisecond}},
 			})
 			const minSegmentCount = 5
-			if playback := result.Playback; playback.MissedCount != 0 || playback.EncodedCount < minSegmentCount || playback.OnTimeCount != playback.EncodedCount*viewerCount {
+			if playback := result.Playback; playback.MissedCount+playback.InterruptionCount != 0 || playback.EncodedCount < minSegmentCount || playback.OnTimeCount != playback.EncodedCount*viewerCount {
 				t.Errorf("playback %+v, expected %d or more segments, each on time for every viewer", playback, minSegmentCount)
 			}
 			// A pack of one piece allows no swap.

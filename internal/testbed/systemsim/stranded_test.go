@@ -31,22 +31,22 @@ func TestKnownIssueStrandedMembersMissTheDeadline(t *testing.T) {
 	}
 }
 
-func TestKnownIssueViewersThatHaveAllLostTheirLedgersCannotPlay(t *testing.T) {
+func TestLimitViewersThatHaveAllLostTheirLedgersCannotPlay(t *testing.T) {
 	plan := buildWipePlan(8, 20*time.Second)
 	plan.PackSize, plan.Budget = 1<<16, 100e3
 	plan.Stream = &StreamPlan{Rates: []int64{20e3}, ChunkDuration: 2 * time.Second, Deadline: 8 * time.Second}
 	if actual := checkHistory(t, plan).Playback; actual.ResumeTime < resumeTimeout/2 {
-		t.Errorf("actual %+v, expected the known lack of steady playback; remove this issue from the README", actual)
+		t.Errorf("actual %+v, expected no steady playback, as docs/manual/limits.md states", actual)
 	}
 }
 
 // Two members keep their ledgers. Each swaps only for the pieces that it lacks, so together they supply under two streams.
-func TestKnownIssueViewersThatShareTwoPartnersCannotAllPlay(t *testing.T) {
+func TestLimitViewersThatShareTwoPartnersCannotAllPlay(t *testing.T) {
 	plan := buildWipePlan(10, 30*time.Second)
 	plan.PackSize, plan.Budget, plan.Faults = 1<<16, 1e6, plan.Faults[2:]
 	plan.Stream = &StreamPlan{Rates: []int64{8500}, ChunkDuration: 4 * time.Second, Deadline: 16 * time.Second}
 	if actual := checkHistory(t, plan).Playback; actual.ResumeTime < resumeTimeout/2 {
-		t.Errorf("actual %+v, expected the known lack of steady playback; remove this issue from the README", actual)
+		t.Errorf("actual %+v, expected no steady playback, as docs/manual/limits.md states", actual)
 	}
 }
 

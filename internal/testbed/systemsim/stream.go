@@ -1,19 +1,14 @@
 package systemsim
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"pollen/internal/live"
 	"pollen/internal/live/broadcast"
-	"pollen/internal/live/hls"
 	"pollen/internal/live/viewer"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/trace"
@@ -39,88 +34,22 @@ const (
 
 // Playback summarizes the stream of one history.
 type Playback struct {
-	// OnTimeCount and MissedCount are the sums of the viewers' last reports.
-	OnTimeCount, MissedCount int
+	// The counts are the sums of the viewers' last reports.
+	OnTimeCount, MissedCount, InterruptionCount int
 	// EncodedCount is the number of segments that the encoder wrote.
 	EncodedCount int
 	// ResumeTime is the simulated time from the end of the last fault until every viewer played steadily.
 	ResumeTime time.Duration
 }
 
-// encoder is the feed's broadcast.Source. It outlives the feed's processes, and is safe
-// for concurrent use. Each segment starts with its index.
-type encoder struct {
-	plan  *StreamPlan
-	start time.Time
-
-	mutex    sync.Mutex
-	random   *rand.Rand
-	segments [][]hls.Segment // by index and rendition
-	// endIndexes has the last segment written whenever the operator ended the stream.
-	endIndexes []int
-}
-
-// ReadSegment returns a segment at each multiple of the chunk duration after the pre-roll.
-func (e *encoder) ReadSegment(ctx context.Context) (hls.SourceSegment, bool, error) {
-	duration := e.plan.ChunkDuration
-	offset := max(time.Since(e.start), e.plan.PreRoll).Truncate(duration) + duration
-	if !wait.Sleep(ctx, time.Until(e.start.Add(offset))) {
-		return hls.SourceSegment{}, false, ctx.Err()
-	}
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	// It also writes segments while no feed reads them.
-	for len(e.segments) < int((offset-e.plan.PreRoll.Truncate(duration))/duration) {
-		var renditions []hls.Segment
-		for _, rate := range e.plan.Rates {
-			media := drawBytes(e.random, int(float64(rate)*duration.Seconds()*e.drawSizeFactor()))
-			binary.BigEndian.PutUint32(media, uint32(len(e.segments)))
-			renditions = append(renditions, hls.Segment{Media: media, Duration: duration})
-		}
-		e.segments = append(e.segments, renditions)
-	}
-	sequence := uint64(len(e.segments) - 1)
-	fingerprint := hls.ComputeFingerprint(sequence, time.Time{}, sha256.Sum256(e.segments[sequence][0].Media))
-	return hls.SourceSegment{Renditions: slices.Clone(e.segments[sequence]), Duration: duration, Sequence: sequence, Fingerprint: fingerprint}, true, nil
-}
-
-// drawSizeFactor returns the ratio of a segment's size to its nominal size.
-func (e *encoder) drawSizeFactor() float64 {
-	if e.plan.SizeSpread == 0 {
-		return drawLogUniform(e.random, 0.7, 1.3)
-	}
-	return 1 + e.plan.SizeSpread*(2*e.random.Float64()-1)
-}
-
-// findSegment returns the index of the segment of which media is a rendition, or -1.
-func (e *encoder) findSegment(media []byte) int {
-	return slices.IndexFunc(e.listSegments(), func(renditions []hls.Segment) bool {
-		return slices.ContainsFunc(renditions, func(segment hls.Segment) bool { return bytes.Equal(segment.Media, media) })
-	})
-}
-
-func (e *encoder) recordEnd() {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.endIndexes = append(e.endIndexes, len(e.segments)-1)
-}
-
-// hasEndBetween reports whether two segments belong to different streams, between which nothing is owed.
-func (e *encoder) hasEndBetween(first, last int) bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return slices.ContainsFunc(e.endIndexes, func(index int) bool { return index >= first && index < last })
-}
-
-func (e *encoder) listSegments() [][]hls.Segment {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.segments
-}
-
 // addFeed adds the broadcaster, and opens a player on every member.
 func (s *swarm) addFeed() {
-	s.encoder = &encoder{plan: s.plan.Stream, start: s.start, random: rand.New(rand.NewPCG(1, s.plan.Seed))}
+	for index, plan := range []*EncoderPlan{&s.plan.Stream.Encoder, s.plan.Stream.StandbyEncoder} {
+		if plan != nil {
+			random := rand.New(rand.NewPCG(1+2*uint64(index), s.plan.Seed))
+			s.encoders = append(s.encoders, &encoder{EncoderPlan: *plan, plan: s.plan.Stream, start: s.start.Add(plan.Delay), random: random})
+		}
+	}
 	s.feed = s.addBroadcaster(0, s.plan.Stream.Feed, audit.FeedDirectory(s.directory))
 	if standby := s.plan.Stream.Standby; standby != nil {
 		s.addBroadcaster(1, *standby, audit.StandbyDirectory(s.directory))
@@ -157,13 +86,17 @@ func (s *swarm) runFeed(ctx context.Context, m *machine, nodeHost host.Host) err
 	stream, process := s.plan.Stream, m.process
 	defer context.AfterFunc(ctx, func() {
 		if !process.isKilled.Load() {
-			s.encoder.recordEnd()
+			s.endCount.Add(1)
 		}
 	})()
+	source := s.encoders[0]
+	if m != s.feed {
+		source = s.encoders[len(s.encoders)-1]
+	}
 	err = broadcast.Run(ctx, broadcast.Config{
 		Feed: feed, Catalog: s.operator.Catalog(), ReloadCatalog: s.operator.Catalog, IsStandby: m != s.feed, Budget: int64(s.plan.Budget),
 		Rates: stream.Rates, ChunkDuration: stream.ChunkDuration, Deadline: stream.Deadline,
-		Source: s.encoder, StateDirectory: stateDirectory, Host: nodeHost, Trace: recorder, Logger: m.logger,
+		Source: source, StateDirectory: stateDirectory, Host: nodeHost, Trace: recorder, Logger: m.logger,
 	})
 	return errors.Join(err, recorder.Close())
 }
@@ -185,9 +118,9 @@ func (s *swarm) finishStream() {
 		return
 	}
 	s.killFeedAndOrigins(onAir, random)
-	s.awaitPlayers("the end of the killed stream", live.AnnouncementLifetime+endTimeout, func(p *player) bool {
-		status := p.readStatus() // The playlist has expired by then.
-		return status.State == viewer.StateEnded && !status.IsOnAir
+	s.awaitPlayers("the interruption of the killed stream", live.AnnouncementLifetime+endTimeout, func(p *player) bool {
+		status := p.readStatus()
+		return status.State == viewer.StateInterrupted && !status.IsOnAir
 	})
 }
 
@@ -207,7 +140,7 @@ func (s *swarm) killFeedAndOrigins(feed *machine, random *rand.Rand) {
 
 // awaitSteadyPlayback returns the time that it took.
 func (s *swarm) awaitSteadyPlayback() time.Duration {
-	start, firstIndex := time.Now(), len(s.encoder.listSegments())
+	start, firstIndex := time.Now(), s.countEncodedIndexes()
 	s.awaitPlayers("steady playback", resumeTimeout, func(p *player) bool {
 		// The pair bound can leave a viewer of a small swarm too few partners (docs/design/protocol.md).
 		isIsolated := len(p.member.diskFaults) > 0 && time.Since(start) > resumeTimeout/2 && s.lacksPartners(p.member)
@@ -250,9 +183,9 @@ func (s *swarm) awaitPlayers(description string, timeout time.Duration, conditio
 	}
 }
 
-// checkPublications returns the deadline of each published segment, except those that only a
+// checkPublications returns the published segments, and the deadline of each, except those that only a
 // lost broadcaster knew of. It checks that every viewer has an outcome for the last one.
-func (s *swarm) checkPublications() map[uint64]time.Time {
+func (s *swarm) checkPublications() (audit.LiveEvidence, map[uint64]time.Time) {
 	publications, err := audit.ReadPublications(s.directory)
 	if err != nil {
 		s.evidence.addViolation(audit.LiveOrder, "read the broadcasters' traces: %v", err)
@@ -266,6 +199,9 @@ func (s *swarm) checkPublications() map[uint64]time.Time {
 	for segment, published := range publications {
 		isListed := func(m *member) bool {
 			return slices.ContainsFunc(m.player.listings, func(listed listing) bool { return listed.number == segment })
+		}
+		if published.Deadline == 0 {
+			continue
 		}
 		if published.IsUnconfirmed && (published.EpochEnd != 0 || s.plan.Stream.EndsWithKill && segment > lastConfirmed) && !slices.ContainsFunc(s.members, isListed) {
 			continue
@@ -281,5 +217,5 @@ func (s *swarm) checkPublications() map[uint64]time.Time {
 			s.evidence.addViolation(audit.LiveOrder, "%s neither played the last segment, %d, nor reported it missed; trace error: %v", m.name, lastConfirmed, err)
 		}
 	}
-	return deadlines
+	return publications, deadlines
 }

@@ -13,8 +13,10 @@ import (
 // StreamPlan describes a live stream that every member watches.
 type StreamPlan struct {
 	Feed MachinePlan
-	// Standby, unless nil, runs a second broadcaster on the same encoder.
-	Standby *MachinePlan
+	// Standby, unless nil, runs a second broadcaster, on the same encoder unless it has a StandbyEncoder.
+	Standby        *MachinePlan
+	Encoder        EncoderPlan
+	StandbyEncoder *EncoderPlan
 	// EndsWithKill replaces the orderly end by a loss of power of the feed and every origin.
 	EndsWithKill bool
 	// Rates has the nominal media rate of each rendition in bytes per second, in ascending order.
@@ -22,6 +24,42 @@ type StreamPlan struct {
 	ChunkDuration, Deadline, PreRoll time.Duration
 	// SizeSpread, unless zero, varies each segment's size uniformly by that fraction. The default is 30%, log-uniform.
 	SizeSpread float64
+}
+
+// EncoderPlan describes an encoder. The zero value never restarts, and lists every segment.
+type EncoderPlan struct {
+	Delay time.Duration
+	// RestartIndexes has the chunk durations in which it writes nothing. Its media sequence then starts again.
+	RestartIndexes []int
+	// ListSize, unless zero, is the number of segments in its playlist.
+	ListSize int
+}
+
+// DrawEncoderPlan returns the live plan of seed with restarts of the encoder, short playlists, and more
+// faults of the broadcasters. Most have a standby, and some of those a second encoder.
+func DrawEncoderPlan(seed uint64) Plan {
+	plan, random := DrawLivePlan(seed), rand.New(rand.NewPCG(seed, math.MaxUint64-90))
+	drawEncoder := func() (encoder EncoderPlan) {
+		for range random.IntN(4) {
+			encoder.RestartIndexes = append(encoder.RestartIndexes, random.IntN(40))
+		}
+		encoder.ListSize, encoder.Delay = 6*random.IntN(2), drawInstant(random, plan.Stream.ChunkDuration)
+		return encoder
+	}
+	plan.Stream.Encoder = drawEncoder()
+	if plan.Stream.Standby == nil && random.IntN(3) > 0 {
+		plan.Stream.Standby = new(drawServer(random))
+	}
+	feedCount, feedFaults := 1, []FaultKind{Crash, PowerLoss, Offline}
+	if plan.Stream.Standby != nil {
+		if feedCount++; random.IntN(2) == 0 {
+			plan.Stream.StandbyEncoder = new(drawEncoder())
+		}
+	}
+	for range 1 + random.IntN(3) {
+		plan.addFault(random, feedFaults[random.IntN(len(feedFaults))], formatName(feedRole, random.IntN(feedCount)))
+	}
+	return plan
 }
 
 // DrawLivePlan returns the plan of seed with a stream beside the pack, and with faults

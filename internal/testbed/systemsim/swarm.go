@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pollen/internal/operator"
@@ -62,8 +63,9 @@ type swarm struct {
 	total      total
 	egress     []*audit.Origin // guarded by the network until it is closed
 	evidence   evidence
-	feed       *machine // nil without a stream, like encoder
-	encoder    *encoder
+	feed       *machine     // nil without a stream, like encoders
+	encoders   []*encoder   // the feed's first
+	endCount   atomic.Int64 // of the operator's requests to end the stream
 	playback   Playback
 
 	operatorMutex sync.Mutex

@@ -23,6 +23,12 @@ const CODEC_ERRORS = [
 
 const parseNumber = (fragment) => Number(/segments\/(\d+)/.exec(fragment.relurl)?.[1]);
 
+// Returns the end of the one of ranges that contains time, or else time.
+function findRangeEnd(ranges, time) {
+  const index = [...Array(ranges.length).keys()].find((index) => ranges.start(index) <= time && time <= ranges.end(index));
+  return index === undefined ? time : ranges.end(index);
+}
+
 // Where the audio of fMP4 has a gap at a discontinuity, Chromium detects that only after the video's keyframe,
 // and drops the video up to the next keyframe. abort() starts a new group of frames before the keyframe.
 function resetParserAtDiscontinuities(player) {
@@ -65,12 +71,14 @@ export class Playback {
   #isWaiting = true; // paused until a segment is buffered and due
   #isReachable = false; // Pollen answered the last poll
   #awaitedNumber = 0; // the segment at which playback last tried to continue
+  #position = 0; // of the video before the current seek
   #hasPlayed = false;
   #hasCodecError = false; // since playback last started
 
   constructor(video, schedule) {
     [this.#video, this.#schedule] = [video, schedule];
     video.addEventListener("error", () => this.#discardBuffer());
+    video.addEventListener("seeking", () => this.#undoSeek());
     video.addEventListener("waiting", () => {
       if (!video.seeking && this.#measureBuffer() < STALL_BUFFER_LENGTH) {
         this.#startWaiting();
@@ -97,11 +105,6 @@ export class Playback {
     return this.#video.paused && !this.#video.ended && !this.#isWaiting;
   }
 
-  // Every request states a pause, in which Pollen counts no unfetched segment as missed.
-  get requestHeaders() {
-    return { "Pollen-Paused": String(this.isPausedByUser) };
-  }
-
   get isUnsupported() {
     return !Hls.isSupported() || this.#hasCodecError && this.#isWaiting;
   }
@@ -126,7 +129,25 @@ export class Playback {
     return buffered.length > 0 ? buffered.end(buffered.length - 1) - Math.max(currentTime, buffered.start(0)) : 0;
   }
 
+  // The controls and their keys can seek. Only hls.js may do so, across a hole in the buffer.
+  #undoSeek() {
+    const { buffered, currentTime, played } = this.#video;
+    const position = findRangeEnd(played, this.#position);
+    const isAtHole = currentTime > position && findRangeEnd(buffered, position) - position < STALL_BUFFER_LENGTH;
+    if (!this.#isWaiting && !isAtHole && Math.abs(currentTime - position) > BOUNDARY_TOLERANCE) {
+      this.#seek(position);
+    }
+  }
+
+  #seek(position) {
+    this.#video.currentTime = this.#position = position;
+  }
+
   #followSchedule() {
+    if (this.#video.seeking && Math.abs(this.#video.currentTime - this.#position) > BOUNDARY_TOLERANCE) {
+      this.#undoSeek(); // A timer can precede the event.
+    }
+    this.#position = this.#video.currentTime;
     this.#recordProgress();
     if (!this.#isWaiting && !this.isPausedByUser && this.#adjustRate()) {
       return;
@@ -148,7 +169,7 @@ export class Playback {
     if (next && !segment) {
       this.#loadSegment(next.number);
     } else if (next?.isDue) {
-      this.#video.currentTime = segment.start + Math.max(next.offset, SEEK_MARGIN);
+      this.#seek(segment.start + Math.max(next.offset, SEEK_MARGIN));
       this.#startVideo();
     }
   }
@@ -189,17 +210,13 @@ export class Playback {
     // hls.js loads from the current position on.
     const fragment = this.#player.latestLevelDetails?.fragments.find((listed) => parseNumber(listed) === number);
     if (fragment && this.#video.currentTime < fragment.start - STALL_BUFFER_LENGTH) {
-      this.#video.currentTime = fragment.start + BOUNDARY_TOLERANCE;
+      this.#seek(fragment.start + BOUNDARY_TOLERANCE);
     }
   }
 
   #attachPlayer(firstNumber) {
     this.#player?.destroy();
-    const xhrSetup = (request, url) => {
-      request.open("GET", url);
-      Object.entries(this.requestHeaders).forEach(([name, value]) => request.setRequestHeader(name, value));
-    };
-    [this.#player, this.#attachTime, this.#lastLoadable, this.#buffered] = [new Hls({ ...PLAYER_CONFIG, xhrSetup }), performance.now(), Infinity, []];
+    [this.#player, this.#attachTime, this.#lastLoadable, this.#buffered] = [new Hls(PLAYER_CONFIG), performance.now(), Infinity, []];
     resetParserAtDiscontinuities(this.#player);
     this.#player.on(Hls.Events.ERROR, (_, { fatal, details, error }) => {
       if (fatal || [Hls.ErrorDetails.PLAYLIST_UNCHANGED_ERROR, Hls.ErrorDetails.LEVEL_PARSING_ERROR].includes(details)) {

@@ -12,7 +12,7 @@ const STATES = {
   playing: { label: "Live", tone: "good" },
   paused: { label: "Paused", tone: "" },
   interrupted: { label: "Interrupted", tone: "error" },
-  too_slow: { label: "Upload too slow", tone: "error" },
+  too_slow: { label: "Connection too slow", tone: "error" },
   ended: { label: "Ended", tone: "" },
   unresponsive: { label: "Not responding", tone: "error" },
   stopped: { label: "Not running", tone: "error" },
@@ -29,7 +29,7 @@ let lastProgress = { position: 0, time: -Infinity };
 
 async function fetchStatus() {
   try {
-    const response = await fetch("status.json", { headers: playback.requestHeaders, signal: AbortSignal.timeout(STATUS_TIMEOUT_MS) });
+    const response = await fetch("status.json", { signal: AbortSignal.timeout(STATUS_TIMEOUT_MS) });
     const status = await response.json();
     stopCause = status.state === "stopped" ? status.message : "";
     if (response.ok) {
@@ -78,15 +78,20 @@ function renderStatus(status) {
   getElement("unmute").hidden = !video.muted && (!video.paused || navigator.userActivation?.hasBeenActive !== false);
   showFullscreenMessage(status.state === "playing" ? "" : status.message);
   if (status.playlist) {
-    getElement("counts").textContent =
-      `Segments on time: ${status.on_time_count} · Missed: ${status.missed_count} · Partners: ${status.partner_count}`;
+    getElement("counts").textContent = [
+      `Segments on time: ${status.on_time_count}`,
+      `Missed: ${status.missed_count}`,
+      status.interruption_count > 0 && `Interruptions of unknown length: ${status.interruption_count}`,
+      status.joined_late && "Joined after the start",
+      `Partners: ${status.partner_count}`,
+    ].filter(Boolean).join(" · ");
   }
 }
 
 // A report that fails stays queued for the next poll.
 async function reportSkips() {
   while (schedule.skips.length > 0) {
-    const request = { method: "POST", headers: playback.requestHeaders, body: new URLSearchParams(schedule.skips[0]), signal: AbortSignal.timeout(STATUS_TIMEOUT_MS) };
+    const request = { method: "POST", body: new URLSearchParams(schedule.skips[0]), signal: AbortSignal.timeout(STATUS_TIMEOUT_MS) };
     if (!await fetch("skipped", request).then((response) => response.ok, () => false)) {
       return;
     }

@@ -7,6 +7,25 @@ const MIN_REMAINDER = 0.5;
 // A larger gain of the wall clock on performance.now() is a suspend.
 const MIN_CLOCK_GAIN = 1;
 const MAX_SEGMENT_COUNT = 64;
+const PROGRESS_KEY = "pollen-progress";
+
+// The page may play ahead of the schedule, so a reloaded one needs the end of what was shown.
+// A browser can deny access to its storage.
+function loadProgress() {
+  try {
+    return JSON.parse(localStorage.getItem(PROGRESS_KEY));
+  } catch {
+    return null;
+  }
+}
+
+function saveProgress(progress) {
+  try {
+    localStorage.setItem(PROGRESS_KEY, JSON.stringify(progress));
+  } catch {
+    // A reloaded page then continues by the schedule.
+  }
+}
 
 export class Schedule {
   // The ranges of segments that were not shown and that Pollen has yet to be told of.
@@ -19,6 +38,10 @@ export class Schedule {
   #progress = { number: 0, offset: 0 }; // the end of what was shown
   #clockOffset = Date.now() - performance.now();
   #suspendedTime = 0;
+
+  constructor() {
+    addEventListener("pagehide", () => this.#progress.number > 0 && saveProgress(this.#progress));
+  }
 
   // performance.now() stops during a suspend on some systems.
   #readClock() {
@@ -43,7 +66,13 @@ export class Schedule {
       { number, startTime: Math.min(now + delay, this.#findSegment(number)?.startTime ?? Infinity), duration, isListed }
     ));
     this.#segments = [...earlier, ...current].slice(-MAX_SEGMENT_COUNT);
-    this.#firstOwed ??= 1 + (current.findLast(({ startTime }) => startTime < now)?.number ?? 0);
+    if (this.#firstOwed === null) {
+      this.#firstOwed = 1 + (current.findLast(({ startTime }) => startTime < now)?.number ?? 0);
+      const progress = loadProgress();
+      if (this.#findSegment(progress?.number)) {
+        [this.#progress, this.#lastSettled] = [progress, progress.number];
+      }
+    }
     return isRelated;
   }
 
@@ -93,8 +122,8 @@ export class Schedule {
     if (last > this.#lastSettled) {
       const first = Math.max(this.#lastSettled + 1, this.#firstOwed);
       this.#lastSettled = last;
-      if (first <= last) {
-        this.skips.push({ first, last, paused: isPaused || this.isBlocked });
+      if (first <= last && !isPaused && !this.isBlocked) {
+        this.skips.push({ first, last });
       }
     }
   }
