@@ -7,4 +7,4 @@
 - **What stays.** A pack that an earlier release laid out keeps its layout, since another would give unchanged files a new version and cost unfinished members their pieces. `takedown` prints its amount. Erasing the file's part of a shared piece was rejected: the piece has one hash, so no member could verify or supply the neighbour's part, and each later member would get the whole piece from the origin.
 - **Cost.** With such pieces, up to two pieces of padding for each large file, which is traded like data. That is at most about 0.2% for films of 1 GB, and doubles a pack of files just above 512 KiB in pieces of 1 MiB. Smaller pieces are unaffected. The festival's pack has such pieces only with uneven swaps: if all its 6,000 files are large, half a piece for each is 3.1 GB, or 6.6%. That was not simulated.
 - **Test.** `TestFileSharesAtMost512KiBInEveryCorrection`, `TestPlanStatesWhatSharedPiecesKeep`, `TestKnownIssuePackOfAnEarlierReleaseSharesTwoLargePieces`
-- **Still open** for the 512 KiB. `scripts/known_issues/takedown_leaves_shared_pieces.py` shows them.
+- **Later**, [every file got pieces of its own](file-alignment.md).

@@ -67,7 +67,9 @@ func addTakedown(command *cobra.Command, directory *operator.Directory, paths []
 	}
 	printList(command, "Members delete", plan.Files, formatFile)
 	printList(command, sparedTitle, plan.SharedPaths, strconv.Quote)
-	fmt.Fprintf(command.OutOrStdout(), "Of each deleted file, up to %v stay in the pieces that it shares with other files.\n", config.Size(plan.MaxKeptSize))
+	if plan.MaxKeptSize > 0 {
+		fmt.Fprintf(command.OutOrStdout(), "Up to %v of a file stay in pieces that it shares with others, until you publish the pack without it.\n", config.Size(plan.MaxKeptSize))
+	}
 	if !isConfirmed {
 		return errors.New("nothing was taken down; check the list, and repeat the command with --yes")
 	}

@@ -70,16 +70,14 @@ func signWithoutDigests(t *testing.T, directory *Directory) {
 	}))
 }
 
-// This is an expected failure: journal/bug-released-correction-after-recovery.md.
-func TestKnownIssueLostCorrectionIsRepublishedWithoutAPatch(t *testing.T) {
+func TestLostCorrectionKeepsItsVersion(t *testing.T) {
 	original, files := initDirectory(t), sourceFiles{"A.srt": "text", "Tide": generateContents(1, 3_000_001)}
 	backup := copyDirectory(t, original)
 	publishFiles(t, original, PackOptions{}, files)
 	files["A.srt"] = "corrected text"
 	publishFiles(t, original, PackOptions{}, files)
 	recoverFrom(t, backup, original)
-	report, err := publishEmbargoed(t, backup, PackOptions{}, files)
-	if requireNoError(t, err); report.PatchSize != 0 || report.TradedSize != report.Header.TotalSize {
-		t.Errorf("PatchSize is %d and TradedSize %d, expected 0 and %d", report.PatchSize, report.TradedSize, report.Header.TotalSize)
+	if expectUndeclared(t, backup, PackOptions{}, files); backup.Catalog().PackVersion() != 2 {
+		t.Errorf("actual version %d, expected 2", backup.Catalog().PackVersion())
 	}
 }

@@ -31,7 +31,7 @@ type fileRevision struct {
 	version      uint64
 	lastVersion  uint64
 	published    time.Time
-	// maxSharedSize is manifest.Table.ComputeMaxSharedSize of the last version that has the revision.
+	// maxSharedSize is manifest.Table.MeasureSharedSize in the last version that has the revision.
 	maxSharedSize int64
 	// followsLostVersion means that the file may have had any path and contents just before version.
 	followsLostVersion bool
@@ -85,7 +85,6 @@ func (d *Directory) loadFileHistories(authority *identity.Authority, current *ca
 		if followsLostVersion {
 			previous.linkPossibleSuccessors(histories)
 		}
-		maxSharedSize := table.ComputeMaxSharedSize(header.PieceSize)
 		_, isCurrent := current.FindContent(header.ContentID())
 		for index, history := range histories {
 			file := manifest.File{Path: path.Join(record.PackName, table.Files[index].Path), Size: table.Files[index].Size, Digest: table.Files[index].Digest}
@@ -101,7 +100,7 @@ func (d *Directory) loadFileHistories(authority *identity.Authority, current *ca
 				})
 			}
 			last := &history.revisions[len(history.revisions)-1]
-			last.lastVersion, last.maxSharedSize = header.Version, maxSharedSize
+			last.lastVersion, last.maxSharedSize = header.Version, table.MeasureSharedSize(header, index)
 		}
 		packs[record.PackName], lastVersion = packHistory{header, table, histories}, header.Version
 		return nil

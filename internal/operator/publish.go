@@ -70,6 +70,7 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 		}
 		options.Version, options.Exclude, options.PackName = next.NextPackVersion(), d.Config.Exclude, pack.Name
 		options.MemberCount, options.HasUnevenSwaps = cmp.Or(options.MemberCount, next.CountAudience(pack)), d.Config.UnevenSwapsPercent > 0
+		options.Layout = cmp.Or(options.Layout, manifest.Isolated)
 		if previous := pack.Manifest; previous.Version > 0 {
 			options.PreviousHeader, options.Earlier = &previous, d.openEarlierVersions(pack)
 			options.Previous, _ = d.OpenSource(&previous) // A lost record must not block a correction.

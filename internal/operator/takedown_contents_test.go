@@ -2,7 +2,6 @@ package operator
 
 import (
 	"errors"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -135,12 +134,13 @@ func TestCancellationRestoresContentsThatALaterTakedownShares(t *testing.T) {
 }
 
 func TestPlanStatesWhatSharedPiecesKeep(t *testing.T) {
-	directory := initDirectory(t)
-	source := filepath.Dir(writeTemporaryFile(t, "film", strings.Repeat("A", 3<<20)))
-	_, err := directory.Publish(t.Context(), source, manifest.BuildOptions{PieceSize: 1 << 20})
-	requireNoError(t, err)
-	if plan, err := directory.PlanTakedown([]string{"film"}); err != nil || plan.MaxKeptSize != 512<<10 {
-		t.Errorf("actual MaxKeptSize %d, %v, expected 512 KiB", plan.MaxKeptSize, err)
+	for layout, expected := range map[manifest.Layout]int64{0: 0, manifest.Packed: 1<<20 + 5} {
+		directory, files := initDirectory(t), sourceFiles{"a": "1234", "film": strings.Repeat("A", 3<<20+5), "z": "1234"}
+		_, err := directory.Publish(t.Context(), writeSourceFiles(t, files), manifest.BuildOptions{PieceSize: 1 << 20, Layout: layout})
+		requireNoError(t, err)
+		if plan, err := directory.PlanTakedown([]string{"film"}); err != nil || plan.MaxKeptSize != expected {
+			t.Errorf("layout %d: actual MaxKeptSize %d, %v, expected %d", layout, plan.MaxKeptSize, err, expected)
+		}
 	}
 }
 

@@ -125,7 +125,7 @@ func planTakedown(histories []*fileHistory, target takedownTarget, earlier []tak
 			// Members delete a file without a digest as a retained file of an earlier version.
 			if revision.Digest != 0 && !own.precedes(revision) && (isSelected || own.covers(revision.Path)) {
 				selected[revision.File] = true
-				plan.MaxKeptSize = max(plan.MaxKeptSize, min(revision.Size, revision.maxSharedSize))
+				plan.MaxKeptSize = max(plan.MaxKeptSize, revision.maxSharedSize)
 			}
 		}
 		isTakenDown := func(other fileSelector) bool { return other.selectsLastContents(history) }

@@ -65,7 +65,7 @@ func (f *fixture) writeFile(name string, size int) {
 
 func (f *fixture) publishPack() {
 	var err error
-	options := manifest.BuildOptions{Published: time.Now().Add(-2 * time.Hour), Deadline: time.Now().Add(time.Hour)}
+	options := manifest.BuildOptions{Published: time.Now().Add(-2 * time.Hour), Deadline: time.Now().Add(time.Hour), Layout: manifest.Packed}
 	f.source, err = f.directory.Publish(f.Context(), f.sourcePath, options)
 	f.checkError(err)
 }

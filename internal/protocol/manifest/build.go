@@ -29,6 +29,7 @@ type BuildOptions struct {
 	// PieceSize defaults to that of the version that this one corrects or
 	// restores, or else to ChooseDefaultPieceSize.
 	PieceSize      int
+	Layout         Layout
 	MemberCount    int
 	HasUnevenSwaps bool
 	Published      time.Time

@@ -111,7 +111,12 @@ type predecessor struct {
 	index int
 }
 
-func (p predecessor) getFile() File { return p.table.Files[p.index] }
+func (p predecessor) getFile() File {
+	if p.table == nil {
+		return File{}
+	}
+	return p.table.Files[p.index]
+}
 
 // findPredecessors returns each file's entry in the first of tables that has its
 // path and size, or else in the first that has a match for it.
@@ -131,20 +136,23 @@ func (t *Table) findPredecessors(tables []*Table) []predecessor {
 	return predecessors
 }
 
-// assignOffsets lays out the files from offset 0 and returns their total size
-// with padding. A long run of files that one of tables also has keeps its offset
-// modulo pieceSize. Otherwise each new piece would span two old ones, and a
-// member holding a random share p of the pieces would keep only p squared.
-func (t *Table) assignOffsets(tables []*Table, pieceSize int, isolatesLargeFiles bool) int64 {
-	predecessors := t.findPredecessors(tables)
+// assignOffsets lays out the files from offset 0 and returns their total size with padding. A file above
+// maxSharedSize and the next one each start a piece, unless they have been published otherwise: a long run of
+// files that one of tables also has keeps its offset modulo pieceSize. Otherwise each new piece would span two
+// old ones, and a member holding a random share p of the pieces would keep only p squared.
+func (t *Table) assignOffsets(tables []*Table, pieceSize int, maxSharedSize int64) int64 {
+	predecessors, mask, longSize := t.findPredecessors(tables), int64(pieceSize-1), minAlignedRunPieces*int64(pieceSize)
 	var offset int64
 	for start := 0; start < len(t.Files); {
-		end, runSize := t.findRun(predecessors, start)
+		end, runSize := t.findRun(predecessors, start, longSize)
 		for index := start; index < end; index++ {
-			if isolatesLargeFiles && t.needsPieceBoundary(index, pieceSize) {
-				offset += -offset & int64(pieceSize-1)
-			} else if predecessors[index].table != nil && runSize >= minAlignedRunPieces*int64(pieceSize) {
-				offset += (predecessors[index].getFile().Offset - offset) & int64(pieceSize-1)
+			former, hasFormer := predecessors[index].getFile(), predecessors[index].table != nil
+			hasNewNeighbour := index == start && index > 0 && former.Size < longSize
+			switch {
+			case hasNewNeighbour && max(t.Files[index-1].Size, t.Files[index].Size) > maxSharedSize:
+				offset += -offset & mask
+			case hasFormer && (runSize >= longSize || index > start && former.Offset&mask == 0):
+				offset += (former.Offset - offset) & mask
 			}
 			t.Files[index].Offset = offset
 			offset += t.Files[index].Size
@@ -156,11 +164,15 @@ func (t *Table) assignOffsets(tables []*Table, pieceSize int, isolatesLargeFiles
 
 // findRun returns the end index and byte size of the longest run of files from
 // start whose distances from each other are the same as in one published table.
-func (t *Table) findRun(predecessors []predecessor, start int) (end int, size int64) {
+// A file below longSize whose size has changed starts a run, since it may be a placeholder for a film.
+func (t *Table) findRun(predecessors []predecessor, start int, longSize int64) (end int, size int64) {
 	size = t.Files[start].Size
 	for end = start + 1; end < len(t.Files); end++ {
 		last := predecessors[end-1]
 		if predecessors[end] != (predecessor{last.table, last.index + 1}) || last.getFile().Size != t.Files[end-1].Size {
+			break
+		}
+		if formerSize := predecessors[end].getFile().Size; formerSize != t.Files[end].Size && formerSize < longSize {
 			break
 		}
 		size += t.Files[end].Size

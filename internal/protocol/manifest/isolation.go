@@ -1,46 +1,66 @@
 package manifest
 
-// MaxSharedSize limits the bytes that a file of a new pack has in pieces with other files. Members
-// need those pieces for the other files, so they keep that much of a file that is taken down.
+import "math"
+
+// MaxSharedSize is the size of the largest file that shares a piece with another in a new pack of the layout Isolated.
 const MaxSharedSize = 512 << 10
 
-// needsPieceBoundary reports whether the file at index must start a piece to keep itself or the one before it within MaxSharedSize.
-func (t *Table) needsPieceBoundary(index, pieceSize int) bool {
-	return 2*pieceSize > MaxSharedSize && index > 0 && max(t.Files[index-1].Size, t.Files[index].Size) > MaxSharedSize
-}
+// Small files are isolated too if that adds at most 1/smallPaddingDivisor of the pack, or freePaddingPieces.
+const (
+	smallPaddingDivisor = 64
+	freePaddingPieces   = 16
+)
 
-// lacksPieceBoundary is true only of a layout that an earlier release began.
-func (t *Table) lacksPieceBoundary(pieceSize int) bool {
-	for index, file := range t.Files {
-		if t.needsPieceBoundary(index, pieceSize) && file.Offset%int64(pieceSize) != 0 {
-			return true
-		}
-	}
-	return false
-}
+// Layout says which new files get pieces of their own. Unchanged files keep the pieces of their published version in either.
+type Layout int
 
-// ComputeMaxSharedSize returns the most bytes that a file of t can have in pieces with other files.
-func (t *Table) ComputeMaxSharedSize(pieceSize int) int64 {
-	if t.lacksPieceBoundary(pieceSize) {
-		return 2 * int64(pieceSize)
-	}
-	return min(2*int64(pieceSize), MaxSharedSize)
-}
+const (
+	// Packed lets any files share a piece. It is the default of Build.
+	Packed Layout = iota + 1
+	// Isolated lets only small files share one, and only if they are many. Members need a shared piece
+	// whole, so they keep that part of a taken-down file, and a deleted file leaves its neighbours unfinished.
+	Isolated
+)
 
-// layOutFiles is assignOffsets that gives each large file pieces of its own, unless that would move the files of a published
-// version: one of tables, or the previous one of options if its table is lost.
+// layOutFiles is assignOffsets with the layout of options, or with the one that gives the size of a previous version whose table is lost.
 func (t *Table) layOutFiles(tables []*Table, pieceSize int, options BuildOptions) int64 {
-	for _, table := range tables {
-		if table.lacksPieceBoundary(pieceSize) {
-			return t.assignOffsets(tables, pieceSize, false)
-		}
+	maxSharedSize := int64(math.MaxInt64)
+	if options.Layout == Isolated {
+		maxSharedSize = t.chooseMaxSharedSize(pieceSize)
 	}
 	if lost := options.PreviousHeader; lost != nil && options.Previous == nil && lost.PieceSize == pieceSize {
-		for _, isolatesLargeFiles := range []bool{true, false} { // Both layouts can have the size.
-			if size := t.assignOffsets(tables, pieceSize, isolatesLargeFiles); size == lost.TotalSize-lost.DataOffset() {
+		for _, candidate := range []int64{maxSharedSize, MaxSharedSize, math.MaxInt64} {
+			if size := t.assignOffsets(tables, pieceSize, candidate); size == lost.TotalSize-lost.DataOffset() {
 				return size
 			}
 		}
 	}
-	return t.assignOffsets(tables, pieceSize, true)
+	return t.assignOffsets(tables, pieceSize, maxSharedSize)
+}
+
+// chooseMaxSharedSize returns 0 if the padding of every file is affordable. It overwrites the offsets of t.
+func (t *Table) chooseMaxSharedSize(pieceSize int) int64 {
+	smallFileSize := min(MaxSharedSize, minAlignedRunPieces*int64(pieceSize))
+	size := t.assignOffsets(nil, pieceSize, smallFileSize)
+	if t.assignOffsets(nil, pieceSize, 0)-size <= max(size/smallPaddingDivisor, freePaddingPieces*int64(pieceSize)) {
+		return 0
+	}
+	return smallFileSize
+}
+
+// MeasureSharedSize returns how many bytes of the file at fileIndex are in pieces with other files.
+func (t *Table) MeasureSharedSize(header Header, fileIndex int) (size int64) {
+	first, end := header.PieceRange(t.Files[fileIndex])
+	for piece := first; piece < end; piece = max(piece+1, end-1) {
+		var ownLength, extentCount int
+		for extent := range t.Extents(header, piece) {
+			if extentCount++; extent.FileIndex == fileIndex {
+				ownLength = extent.Length
+			}
+		}
+		if extentCount > 1 {
+			size += int64(ownLength)
+		}
+	}
+	return size
 }

@@ -2,78 +2,124 @@ package manifest
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 )
 
-// measureSharedSize returns the most bytes that a file of table has in pieces with another.
-func measureSharedSize(table *Table, header Header) int {
-	sharedSizes := make([]int, len(table.Files))
+func newSizedTable(sizes ...int64) *Table {
+	table := new(Table)
+	for index, size := range sizes {
+		table.Files = append(table.Files, File{Path: fmt.Sprintf("%04d", index), Size: size})
+	}
+	return table
+}
+
+// listSharedSizes lays out table, and returns the bytes that each file has in pieces with another.
+func listSharedSizes(t *testing.T, table *Table, published []*Table, pieceSize int) []int64 {
+	header := Header{PieceSize: pieceSize, TotalSize: table.layOutFiles(published, pieceSize, BuildOptions{Layout: Isolated})}
+	sharedSizes := make([]int64, len(table.Files))
 	for piece := range header.PieceCount() {
 		if extents := slices.Collect(table.Extents(header, piece)); len(extents) > 1 {
 			for _, extent := range extents {
-				sharedSizes[extent.FileIndex] += extent.Length
+				sharedSizes[extent.FileIndex] += int64(extent.Length)
 			}
 		}
 	}
-	return slices.Max(sharedSizes)
+	for index, expected := range sharedSizes {
+		if actual := table.MeasureSharedSize(header, index); actual != expected {
+			t.Fatalf("file %d: actual MeasureSharedSize %d, expected %d", index, actual, expected)
+		}
+	}
+	return sharedSizes
 }
 
-func newClipTable() *Table {
-	return &Table{Files: []File{{Path: "a", Size: 4}, {Path: "clip", Size: 2_000_000}, {Path: "feature", Size: 4_000_000}}}
-}
-
-func TestFileSharesAtMost512KiBInEveryCorrection(t *testing.T) {
+func TestLargeFileSharesNoPieceInAnyCorrection(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	for _, pieceSize := range []int{256 << 10, 512 << 10, 1 << 20} {
-		var tables []*Table
-		sizes := make([]int64, 40)
-		for range 200 {
+	for pieceSize := MinPieceSize; pieceSize <= MaxPieceSize; pieceSize *= 2 {
+		var published []*Table
+		for sizes := make([]int64, 100); len(published) < 100; {
 			for range 4 {
-				sizes[random.IntN(len(sizes))] = random.Int64N(1 << []int{0, 19, 20, 24}[random.IntN(4)])
+				sizes[random.IntN(len(sizes))] = random.Int64N(1 + int64(pieceSize)<<random.IntN(9)/16)
 			}
-			table := new(Table)
-			for index, size := range sizes {
-				table.Files = append(table.Files, File{Path: fmt.Sprintf("%02d", index), Size: size})
+			table, repeated := newSizedTable(sizes...), newSizedTable(sizes...)
+			for index, sharedSize := range listSharedSizes(t, table, published[:min(len(published), 1)], pieceSize) {
+				if sharedSize > 0 && sizes[index] > min(MaxSharedSize, 8*int64(pieceSize)) {
+					t.Fatalf("pieceSize %d: a file of %d bytes shares %d, expected none", pieceSize, sizes[index], sharedSize)
+				}
 			}
-			header := Header{PieceSize: pieceSize, TotalSize: table.layOutFiles(tables, pieceSize, BuildOptions{})}
-			if actual := measureSharedSize(table, header); actual > 512<<10 {
-				t.Fatalf("pieceSize %d: a file shares %d bytes, expected at most 512 KiB", pieceSize, actual)
+			published = slices.Insert(published, 0, table)
+			if listSharedSizes(t, repeated, published[:1], pieceSize); !slices.Equal(repeated.Files, table.Files) {
+				t.Fatalf("pieceSize %d: the same files moved from %v to %v", pieceSize, table.Files, repeated.Files)
 			}
-			tables = []*Table{table}
 		}
 	}
 }
 
-func TestLostLayoutOfAnEarlierReleaseIsReproduced(t *testing.T) {
-	lost := Header{PieceSize: 1 << 20, TotalSize: newClipTable().sumSizes()}
-	if actual := newClipTable().layOutFiles(nil, lost.PieceSize, BuildOptions{PreviousHeader: &lost}); actual != lost.TotalSize {
-		t.Errorf("actual size %d, expected %d", actual, lost.TotalSize)
+func TestSmallFilesShareNoPieceIfTheyAreFew(t *testing.T) {
+	if actual := listSharedSizes(t, newSizedTable(4, 500_000, 4, 0, 4_000_000), nil, 256<<10); slices.Max(actual) > 0 {
+		t.Errorf("actual shared sizes %v, expected none", actual)
 	}
 }
 
-func TestLostPaddedLayoutIsReproduced(t *testing.T) {
+func TestPackedVersionKeepsItsPiecesAndIsolatesNewFiles(t *testing.T) {
 	const pieceSize = 1 << 20
-	first := &Table{Files: []File{{Path: "A", Size: 9<<20 + 600_000}, {Path: "C", Size: 9<<20 + 100_000}}}
-	first.layOutFiles(nil, pieceSize, BuildOptions{})
-	layOut := func(options BuildOptions) (*Table, int64) {
-		table := &Table{Files: []File{first.Files[0], {Path: "B", Size: 9<<20 + 700_000}, first.Files[1]}}
-		return table, table.layOutFiles([]*Table{first}, pieceSize, options)
+	published := newSizedTable(4, 2_000_000, 9_000_000, 10, 10, 9_000_000)
+	published.layOutFiles(nil, pieceSize, BuildOptions{Layout: Packed})
+	repeated, corrected := newSizedTable(4, 2_000_000, 9_000_000, 10, 10, 9_000_000), newSizedTable(4, 2_000_000, 9_000_000, 20_000_000, 10, 9_000_000)
+	if listSharedSizes(t, repeated, []*Table{published}, pieceSize); !slices.Equal(repeated.Files, published.Files) {
+		t.Errorf("the same files moved from %v to %v", published.Files, repeated.Files)
 	}
-	expected, size := layOut(BuildOptions{})
-	if actual, _ := layOut(BuildOptions{PreviousHeader: &Header{PieceSize: pieceSize, TotalSize: size}}); !slices.Equal(actual.Files, expected.Files) {
-		t.Errorf("actual %+v, expected %+v", actual.Files, expected.Files)
+	if sharedSize := listSharedSizes(t, corrected, []*Table{published}, pieceSize)[3]; sharedSize > 0 {
+		t.Errorf("the new film shares %d bytes, expected none", sharedSize)
+	}
+	for _, index := range []int{0, 1, 2, 5} {
+		if actual, expected := corrected.Files[index].Offset%pieceSize, published.Files[index].Offset%pieceSize; actual != expected {
+			t.Errorf("file %d starts at %d in its piece, expected %d", index, actual, expected)
+		}
 	}
 }
 
-// This is an expected failure: it passes only while the known issue of the README shows.
-func TestKnownIssuePackOfAnEarlierReleaseSharesTwoLargePieces(t *testing.T) {
+func TestLostLayoutIsReproduced(t *testing.T) {
 	const pieceSize = 1 << 20
-	published, corrected := newClipTable(), newClipTable()
-	published.assignOffsets(nil, pieceSize, false)
-	header := Header{PieceSize: pieceSize, TotalSize: corrected.layOutFiles([]*Table{published}, pieceSize, BuildOptions{})}
-	if actual, stated := measureSharedSize(corrected, header), corrected.ComputeMaxSharedSize(pieceSize); actual != 2_000_000 || stated != 2*pieceSize {
-		t.Errorf("a file shares %d bytes of a stated %d, expected the whole clip", actual, stated)
+	for _, maxSharedSize := range []int64{0, MaxSharedSize, math.MaxInt64} {
+		expected, actual := newSizedTable(4, 4, 2_000_000, 4_000_000), newSizedTable(4, 4, 2_000_000, 4_000_000)
+		lost := Header{PieceSize: pieceSize, TotalSize: expected.assignOffsets(nil, pieceSize, maxSharedSize)}
+		if actual.layOutFiles(nil, pieceSize, BuildOptions{Layout: Isolated, PreviousHeader: &lost}); !slices.Equal(actual.Files, expected.Files) {
+			t.Errorf("maxSharedSize %d: actual %v, expected %v", maxSharedSize, actual.Files, expected.Files)
+		}
+	}
+}
+
+// The sizes are log-normal, as in the scenarios.
+func TestPaddingOfTheFestivalPack(t *testing.T) {
+	const packSize, fileCount = 48e9, 6000
+	random, weights, totalWeight := rand.New(rand.NewPCG(1, 1)), make([]float64, fileCount), 0.0
+	for index := range weights {
+		weights[index] = math.Exp(2 * random.NormFloat64())
+		totalWeight += weights[index]
+	}
+	var sizes []int64
+	for _, weight := range weights {
+		sizes = append(sizes, int64(weight/totalWeight*packSize))
+	}
+	for pieceSize, maxShare := range map[int]float64{256 << 10: 0.02, 1 << 20: 0.08} {
+		table := newSizedTable(sizes...)
+		largeSize := table.assignOffsets(nil, pieceSize, MaxSharedSize)
+		sharedCount := len(slices.DeleteFunc(listSharedSizes(t, table, nil, pieceSize), func(size int64) bool { return size == 0 }))
+		share := float64(table.Files[fileCount-1].End())/packSize - 1
+		t.Logf("pieceSize %d: padding %.2f%%, for large files alone %.2f%%; %d files share a piece", pieceSize, 100*share, 100*(float64(largeSize)/packSize-1), sharedCount)
+		if share > maxShare || sharedCount > 0 {
+			t.Errorf("pieceSize %d: actual padding %.4f and %d files that share a piece, expected at most %v and none", pieceSize, share, sharedCount, maxShare)
+		}
+	}
+}
+
+// Pieces of their own would make this pack 160 times as large.
+func TestLimitManySmallFilesSharePieces(t *testing.T) {
+	table := newSizedTable(slices.Repeat([]int64{100}, 1000)...)
+	if sharedSize := listSharedSizes(t, table, nil, 16<<10)[1]; sharedSize != 100 || table.Files[999].End() != 100_000 {
+		t.Errorf("a file shares %d bytes of a pack of %d, expected 100 of 100000", sharedSize, table.Files[999].End())
 	}
 }

@@ -117,6 +117,9 @@ func (s *swarm) publishFiles(target operator.PackOptions, files fileSet) (*manif
 		target.Group, lifetime = juryPack, lifetime/2
 	}
 	options := manifest.BuildOptions{PieceSize: s.plan.PieceSize, Published: time.Now(), Deadline: time.Now().Add(lifetime)}
+	if s.plan.Seed%4 != 3 { // Shared pieces are the harder case, and the packs of earlier releases have them.
+		options.Layout = manifest.Packed
+	}
 	return s.operator.PublishPack(context.Background(), target, sourceDirectory, options)
 }
 
