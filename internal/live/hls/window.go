@@ -16,15 +16,9 @@ import (
 	"pollen/internal/platform/wait"
 )
 
-// How long after its deadline a segment stays listed and available, in target
-// durations. Players start three segments from the end, and may fetch a segment
-// from a playlist that they loaded earlier.
 const (
-	listedDurations    = 4
-	availableDurations = 6
-)
-
-const (
+	// listedDurations target durations after its deadline a segment leaves the playlist. Players start three segments from the end.
+	listedDurations = 4
 	// minSegmentCount is the length of a playlist at which any player can start, and below which
 	// it does not shrink. RFC 8216 requires three, but VLC skips two and needs four
 	// (journal/live-playlist.md).
@@ -75,7 +69,13 @@ type windowEntry struct {
 	// number names the segment in URLs. It never repeats, and has gaps.
 	number            uint64
 	addedAt, deadline time.Duration
-	format            format
+	// It stays available for retention after its deadline.
+	retention time.Duration
+	// longestPlaylist is the duration of the longest playlist that has listed it.
+	longestPlaylist time.Duration
+	// isListed holds as of the last Add.
+	isListed bool
+	format   format
 	// formatID is the number of the first in a run of entries with one format.
 	formatID uint64
 	// The two sequence numbers have no gaps. Each counts this entry.
@@ -137,10 +137,30 @@ func (w *Window) Add(number uint64, segment Segment, deadline time.Duration) boo
 	for _, track := range segment.Tracks {
 		w.targetDuration = max(w.targetDuration, track.Duration.Round(time.Second))
 	}
+	w.extendRetentionLocked(entry)
 	w.last, w.isEnded, w.hasPendingGap = entry, false, false
 	w.last.Media, w.last.Tracks = nil, nil
 	w.changed.Notify()
 	return true
+}
+
+// extendRetentionLocked follows RFC 8216, 6.2.2: a segment that has left the playlist stays available for its duration
+// plus that of the longest playlist that listed it. It leaves no later than the playlist with newest expires.
+func (w *Window) extendRetentionLocked(newest windowEntry) {
+	listed := w.selectListedLocked()
+	for index := range w.entries {
+		entry := &w.entries[index]
+		removedAt := max(newest.addedAt, entry.deadline+listedDurations*w.targetDuration)
+		if index >= len(w.entries)-len(listed) {
+			entry.longestPlaylist, entry.isListed = max(entry.longestPlaylist, sumDurations(listed)), true
+			removedAt = newest.deadline + listedDurations*w.targetDuration
+		} else if entry.isListed {
+			entry.isListed = false
+		} else {
+			continue
+		}
+		entry.retention = removedAt + entry.Duration + entry.longestPlaylist - entry.deadline
+	}
 }
 
 // linkTo sets the fields that depend on the previous entry.
@@ -207,7 +227,7 @@ func (w *Window) isBufferedLocked() bool {
 // selectListedLocked returns the entries of the playlist. Those that make up its minimum
 // length expire together with its newest entry.
 func (w *Window) selectListedLocked() []windowEntry {
-	recent := w.selectRecentLocked(listedDurations)
+	recent := w.selectRecentLocked()
 	if len(recent) == 0 {
 		return nil
 	}
@@ -219,7 +239,11 @@ func (w *Window) selectListedLocked() []windowEntry {
 }
 
 func (w *Window) selectAvailableLocked() []windowEntry {
-	return w.entries[len(w.entries)-max(len(w.selectListedLocked()), len(w.selectRecentLocked(availableDurations))):]
+	entries, now := w.entries, w.now()
+	for len(entries) > 0 && entries[0].deadline+entries[0].retention < now {
+		entries = entries[1:]
+	}
+	return entries
 }
 
 func sumDurations(entries []windowEntry) (total time.Duration) {
@@ -229,10 +253,9 @@ func sumDurations(entries []windowEntry) (total time.Duration) {
 	return total
 }
 
-// selectRecentLocked returns the entries whose deadline passed at most durationCount
-// target durations ago.
-func (w *Window) selectRecentLocked(durationCount int) []windowEntry {
-	entries, oldest := w.entries, w.now()-time.Duration(durationCount)*w.targetDuration
+// selectRecentLocked returns the entries whose deadline passed at most listedDurations ago.
+func (w *Window) selectRecentLocked() []windowEntry {
+	entries, oldest := w.entries, w.now()-listedDurations*w.targetDuration
 	for len(entries) > 0 && entries[0].deadline < oldest {
 		entries = entries[1:]
 	}

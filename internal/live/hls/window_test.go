@@ -44,6 +44,31 @@ func TestPlaylistNeverShrinksBelowSixTargetDurations(t *testing.T) {
 	v.checkListedCount(t, false, 1)
 }
 
+// RFC 8216, 6.2.2: a removed segment stays available for its duration plus that of the longest playlist that listed it.
+func TestRemovedSegmentStaysAvailableForThePlaylistDuration(t *testing.T) {
+	const duration, segmentCount = 4 * time.Second, 20
+	for _, lead := range []time.Duration{0, 3 * time.Second, 11 * time.Second} { // from the release to the deadline
+		v := newTestViewer()
+		var listedAt, longest [segmentCount]time.Duration
+		for now := time.Duration(0); now < 3*segmentCount*duration; now += time.Second {
+			v.now.Store(int64(now))
+			if index := now / duration; now%duration == 0 && index < segmentCount {
+				v.Add(100+uint64(index), Segment{Duration: duration}, now+lead)
+			}
+			listed := v.selectListedLocked()
+			for _, entry := range listed {
+				listedAt[entry.number-100], longest[entry.number-100] = now, max(longest[entry.number-100], sumDurations(listed))
+			}
+			for index := range min(segmentCount, now/duration+1) {
+				_, isAvailable := v.takeSegment(100 + uint64(index))
+				if excess := now - listedAt[index] - duration - longest[index]; excess <= 0 && !isAvailable || excess > longest[index] && isAvailable {
+					t.Fatalf("lead %v: segment %d is available: %t, %v after its removal from a playlist of %v", lead, index, isAvailable, now-listedAt[index], longest[index])
+				}
+			}
+		}
+	}
+}
+
 func TestBufferedPlaylistAnswersForSegmentsAboveTheTargetDuration(t *testing.T) {
 	const duration = 2400 * time.Millisecond
 	v := newTestViewer()
