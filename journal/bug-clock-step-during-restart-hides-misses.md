@@ -7,7 +7,7 @@
   origins and the broadcaster. Each passes without the broadcasters' clock steps.
 - **Attempt.** The media sequence now decides if it agrees with the wall clock within 2.25 segments, which fixed history 5200078. It cannot decide alone: a new encoder's numbers may happen to follow those of a rehearsal that was killed the day before, and its viewers would count false misses.
 - **Fix without a reboot.** Version 4 of the `sequence` file has the boot ID and the uptime, which then measures the downtime. The uptime is wrong instead if a virtual machine was paused,
-  so the feed takes [the reading that hides no miss](../docs/design/live.md#position), and an origin's measurement corrects both. Histories 3002824 and 3004679 pass only with it; 3004616 now passes either way.
+  so the feed takes [the reading that hides no miss](live-identity.md), and an origin's measurement corrects both. Histories 3002824 and 3004679 pass only with it; 3004616 now passes either way.
 - **Cost.** If a virtual machine is paused for over two minutes just after its broadcaster was killed, and no origin measures that time, the next run continues the old stream and can count false misses.
 - **Fix after a reboot,** as in history 3003916, and on Windows, which has no boot ID. An encoder that kept running has measured the downtime. Where only a wall clock has, a gap of up to
   two minutes in the media sequence counts. The segments' modification times, which are on the source's clock, exclude the rehearsal of the day before. They are ignored where

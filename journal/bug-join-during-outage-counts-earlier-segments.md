@@ -1,4 +1,4 @@
-# A viewer that joins during an outage counts all of it (open)
+# A viewer that joins during an outage counts all of it
 
 - **Found by** reading the code, after the change in [bug-segment-identity.md](bug-segment-identity.md).
 - **Symptom.** A member who opened the player 40 s into a broadcaster's downtime of 50 s counted 13 misses instead of 3.
@@ -12,3 +12,5 @@
   The feed does not have those times either, once the playlist no longer lists the segments: 13 even ones look the same as a stall followed by 13 short ones, all after the join.
 - **Tests.** `TestKnownIssueJoinDuringAnOutageCountsItsEarlierSegments` is an expected failure. `TestViewerThatJoinsDuringAnOutageCountsEveryLaterSegment` and
   `TestViewerThatJoinsDuringAnOutageCountsAWholeLaterEpoch` fail with the attempt.
+
+[live-identity.md](live-identity.md) replaced this mechanism, and has the outcome and the present test.

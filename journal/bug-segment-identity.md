@@ -10,7 +10,7 @@ never existed. A restart or a standby knew which numbers had been used, but not 
 ## Fix
 
 The ingest states each segment's media sequence, fingerprint and age, and how many it skipped. A lost or stale segment uses up a number.
-Checkpoints and the sequence file carry the [position](../docs/design/live.md#position) after which the next run continues.
+Checkpoints and the sequence file carry the [position](live-identity.md) after which the next run continues.
 
 The simulated histories had excused one repeated segment at a takeover, and compared the counts only with published numbers. They now
 allow no repetition, and compare the counts with what the encoder wrote.

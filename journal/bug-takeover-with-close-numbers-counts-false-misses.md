@@ -1,4 +1,4 @@
-# A takeover between encoders with close numbers counts false misses (open)
+# A takeover between encoders with close numbers counts false misses
 
 - **Found by** reading the code, after the change in [bug-segment-identity.md](bug-segment-identity.md).
 - **Symptom.** The standby's encoder was started one or two segments before the primary's. Every segment arrives, but viewers count one or two misses.
@@ -7,3 +7,5 @@
   The [other evidence](bug-takeover-with-unrelated-numbers-skips-uncounted.md) is optional or needs a decoder.
 - **Way around it.** Let both broadcasters read one encoder.
 - **Test.** `TestKnownIssueTakeoverByAnEncoderWithCloseNumbersCountsFalseMisses` is an expected failure.
+
+[live-identity.md](live-identity.md) replaced this mechanism, and has the outcome and the present test.

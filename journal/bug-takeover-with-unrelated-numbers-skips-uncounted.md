@@ -1,4 +1,4 @@
-# A takeover between unrelated encoders is off by their difference in delay (open)
+# A takeover between unrelated encoders is off by their difference in delay
 
 - **Found by** a model that tested the change in [bug-segment-identity.md](bug-segment-identity.md) and wrote none of the code.
 - **Symptom.** The standby's encoder was started 40 s before the primary's. When it was 3.5 s ahead, viewers played 0 1 2 3 5 and counted no miss. When it was 3.5 s behind, they played 0 1 2 3 3 4.
@@ -9,3 +9,5 @@
 - **Not built.** Always skipping and counting a segment would be wrong for level encoders, and too little for a longer delay. `EXT-X-PROGRAM-DATE-TIME` is optional, and helps only if it is the time of capture on a shared clock. Modification times show when an encoder wrote a segment, so they include its delay. Comparing pictures needs a decoder.
 - **Way around it.** Let both broadcasters read one encoder, or give two encoders the same input and settings.
 - **Test.** `TestKnownIssueTakeoverByAnUnrelatedEncoderIsOffByItsDelay` is an expected failure.
+
+[live-identity.md](live-identity.md) replaced this mechanism, and has the outcome and the present test.

@@ -178,6 +178,23 @@ func TestPrimaryWithoutAnyRecordLeavesTheStandbyOfALongStreamOnAir(t *testing.T)
 	})
 }
 
+// The viewers of the second origin would follow the higher epoch of the padding.
+func TestPrimaryWithoutAnyRecordLearnsOfTheStandbyFromACoordinator(t *testing.T) {
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		_, useCoordinator := v.startCoordinator()
+		v.startBroadcaster(v.addMachine(simnet.Link{}), v.newPattern(100), false, useCoordinator)
+		time.Sleep(4 * venueChunkDuration)
+		absent, listOrigin := v.newPattern(1), v.startSecondOrigin()
+		absent.Start = absent.Start.Add(time.Hour)
+		v.originHost.SetOffline(true)
+		v.startBroadcaster(v.addMachine(simnet.Link{}), absent, false, useCoordinator, listOrigin)
+		time.Sleep(4 * surveyTimeout)
+		if log, _ := v.getResults(); strings.Count(log, "broadcasting;") != 1 || !strings.Contains(log, "another broadcaster has the stream") {
+			v.Errorf("expected the second broadcaster to stay off air; log:\n%s", log)
+		}
+	})
+}
+
 // countRenumberedSegments wipes the origin just before the handback, and disconnects the standby for standbyOutage.
 // It returns the number of segments that a viewer of the standby counts twice.
 func (h *handback) countRenumberedSegments(standbyOutage time.Duration) int {

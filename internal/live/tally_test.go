@@ -1,0 +1,81 @@
+package live
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"pollen/internal/protocol/wire"
+)
+
+// Broadcasters replace each other with overlaps, the encoder restarts, and the viewer restarts and misses
+// chunks. There are more ranges than a Tally keeps.
+func TestTallyCountsEachSegmentOfTheEncoderOnce(t *testing.T) {
+	type segmentIdentity struct {
+		encoderRun    uint32
+		mediaSequence uint64
+	}
+	for seed := range uint64(300) {
+		random, tally := rand.New(rand.NewPCG(seed, 0)), Tally{}
+		var ranges []wire.SegmentRange
+		isPlayed, current, expected := map[segmentIdentity]bool{}, wire.SegmentRange{NextSegment: 100, FirstSegment: 100, EncoderRun: 1}, Counts{}
+		isPublished := map[segmentIdentity]bool{}
+		tally.Advance(current.FirstSegment)
+		for range 3 * MaxRangeCount {
+			for range 3 + random.IntN(4) {
+				header := &Header{Segment: current.NextSegment, MediaSize: 1}
+				current.NextSegment++
+				header.Range, ranges = current, MergeRanges(ranges, current)
+				identity := segmentIdentity{current.EncoderRun, current.MediaSequence(header.Segment)}
+				isPublished[identity] = true
+				hasArrived := random.IntN(3) > 0
+				if hasArrived {
+					tally.AddHeader(header)
+				}
+				if hasArrived && !tally.IsRepetition(header) {
+					if tally.AddPlayed(header); isPlayed[identity] {
+						t.Fatalf("seed %d: %+v played twice", seed, identity)
+					}
+					isPlayed[identity] = true
+					expected.OnTimeCount++
+				} else {
+					tally.AddMissed(header.Segment)
+				}
+			}
+			tally.AddRanges(ranges...)
+			expected.MissedCount = len(isPublished) - expected.OnTimeCount
+			restored, err := DecodeTally(tally.Encode())
+			if actual := tally.Counts(); actual != expected || err != nil || !reflect.DeepEqual(restored, tally) {
+				t.Fatalf("seed %d: counts %+v, expected %+v; restored %+v with error %v from %+v", seed, actual, expected, restored, err, tally)
+			}
+			first := current.NextSegment + random.Uint64N(1000)
+			next := wire.SegmentRange{FirstSegment: first, NextSegment: first, EncoderRun: current.EncoderRun, FirstMediaSequence: current.MediaSequence(current.NextSegment) - random.Uint64N(3)}
+			if random.IntN(3) == 0 {
+				next.EncoderRun, next.FirstMediaSequence = current.EncoderRun+1, random.Uint64N(3)
+				expected.InterruptionCount++
+			}
+			current = next
+		}
+	}
+}
+
+func TestTallyCountsAGapWithinARunThatNoRangeLists(t *testing.T) {
+	var tally Tally
+	tally.Advance(100)
+	tally.AddRanges(wire.SegmentRange{FirstSegment: 100, NextSegment: 102, EncoderRun: 1}, wire.SegmentRange{FirstSegment: 300, NextSegment: 301, EncoderRun: 1, FirstMediaSequence: 9})
+	tally.Advance(301)
+	if actual, expected := tally.Counts(), (Counts{MissedCount: 10}); actual != expected {
+		t.Errorf("counts %+v, expected %+v", actual, expected)
+	}
+}
+
+func FuzzDecodeTally(f *testing.F) {
+	f.Add((&Tally{firstSegment: 1, nextSegment: 9, ranges: []wire.SegmentRange{{FirstSegment: 1, NextSegment: 5}}, played: make([]playedSegment, 1)}).Encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if expected, err := DecodeTally(data); err == nil {
+			if actual, err := DecodeTally(expected.Encode()); err != nil || actual.Counts() != expected.Counts() {
+				t.Errorf("round trip gave %+v and error %v, expected %+v", actual, err, expected)
+			}
+		}
+	})
+}

@@ -1,0 +1,57 @@
+# A live segment's identity
+
+## Problem
+
+Twelve known issues and three failing histories had one cause. Viewers counted segment *numbers*, which each run of the feed assigns by itself, and the feed
+made the numbers fit the encoder by turning elapsed time into a count (`findGap`). That needed wall clocks, uptimes, boot IDs and modification times, and
+each correction moved the error: two encoders 3.5 s apart give the same input as one encoder with a gap.
+
+| History (simulated) | Cause |
+|---|---|
+| Live 8400077, a segment twice | Two broadcasters gave it two numbers. The viewer recognized that only if their deadlines were within half a segment |
+| Live 8400165, a segment uncounted | A replaced broadcaster dropped its last number to avoid a double count, and kept the position after it |
+| Live 8300147 | The check demanded two counts for a segment with two numbers |
+
+## Options
+
+| Option | Result |
+|---|---|
+| The viewer compares hashes of the media | Misses a change of rendition and a restart, and leaves the counts wrong |
+| Media timestamps as identity | Equal for two encoders with the same settings |
+| A run ID derived from the first segment | A deterministic encoder that restarts would get its old ID. IDs are random instead |
+| Drop segment numbers, and order by identity | Two runs have no order, and the playout, the audit and the URLs need one |
+| **Numbers order, identities count** (chosen) | Feeds no longer have to agree on numbers. `live.Tally` takes the union of the identities |
+
+Fingerprints alone recognized an encoder only across about 8 s of downtime, because a starting feed reads three segments. It now also fetches the one segment
+that the position names, if that is still listed, so the playlist's length sets the reach, and the manual recommends 150. Taking consecutive numbers as proof
+was rejected: that is the guess which counted false misses for a standby's encoder.
+
+A stream's ID is the first epoch after a signed end. A feed without any record states zero, which continues whatever a viewer has. A fresh ID there would have
+reset the counts in mid-stream. The price is that a rehearsal which is killed, not ended, shares its counts and its encoder alert with the next broadcast.
+
+A late joiner gets `joined_late`, not an interruption, so that interruptions mean faults. It also makes the answer true for a viewer whose disk never took its counts.
+
+Two uses of time remain. One chooses where a *different* encoder starts, and changes no count within a run. Seven eighths of a segment after the other
+broadcaster's last segment lost the first segment of an encoder that was 0.5 s early, in ten tests; three quarters would repeat one that is 3 s late; five
+sixths passes both. The other is in the ingest, which takes a playlist that jumps ahead by at most 64 segments more than the elapsed time for the same run.
+
+## What the new checks found
+
+`TestEncoderHistories` restarts encoders, shortens playlists and gives standbys their own. At every served segment it compares the counts with the encoder's.
+
+- Every viewer counted one segment more than was published, as one load test had shown before. The feed stores a number, waits for the publication time, and is killed.
+  Its next run lists the number. The encoder did write that segment, so the count is right and the trace was incomplete; it now has `SegmentNumbered`. The load test's records were not examined again, so this is its likely cause only.
+- The old check allowed a restarted viewer to serve a number again, and it could: counts are saved after the release. Saving first would make the playout wait for the disk.
+  The spool is already written first, so a restarted viewer plays no chunk that is complete in it.
+- With the origin refusing padding, a restarted primary that knew its encoder only from old segments would have started epochs in a loop. It now waits for a new segment.
+
+## Replaced tests
+
+| Old | New | Why |
+|---|---|---|
+| `checkCounts` of the histories | `player_counts.go` | It counts identities for each stream, has an upper bound with a standby too, and also checks at each segment |
+| "No more on time than listed" | No more than listed, plus releases while the player was away | On time means released |
+| The tests of `findGap`, uptimes and clock steps | `TestEncoderThatRestartsWithTheFeedIsAnInterruptionWhateverTheClocksSay`, `TestStreamWithoutASignedEndOwesItsDowntimeHoweverLong`, `TestUpgradeDuringAStreamReportsItsDowntime` | No clock counts |
+| `TestTakeoverByAnotherEncoderRepeatsNothingAndHidesNoLoss`, and the script in which a standby's encoder is 3 s ahead | `TestTakeoverByAnotherEncoderIsAnInterruptionWithoutFalseMisses`, `TestLimitTakeoverByAnUnrelatedEncoderIsOffByItsDelay` | The gap is reported, not estimated |
+| Six tests of what a player fetched, and the scripts that suspend one | `TestRequestsOfAnExternalPlayerChangeNoCount`, `TestSegmentThatExpiresDuringASuspendIsNotServed`, `TestPageReportsASegmentThatWasLostInARestart` | Requests cannot tell a reopened player from one that skips |
+| Counts that expire after an hour or with the player | `TestStreamIDDecidesWhetherCountsAreResumed` | They belong to the stream |
