@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"pollen/internal/peer/discovery"
@@ -11,6 +12,8 @@ import (
 	"pollen/internal/transport"
 	"pollen/internal/transport/uplink"
 )
+
+var errPollAnswered = errors.New("the member has only polled for documents")
 
 // network gives the engine the partners that the discovery service finds.
 type network struct{ *Peer }
@@ -100,6 +103,9 @@ func (c *partnerConn) Receive() (wire.Message, error) {
 		isFirst := !c.hasReceived
 		c.hasReceived = true
 		if info, ok := message.(*wire.PeerInfo); ok && isFirst {
+			if c.peer.discovery.AnswerPoll(c.Conn, info) {
+				return nil, errors.Join(errPollAnswered, c.Send(&wire.Close{}))
+			}
 			c.peer.discovery.RecordContact(c.Member(), info.Contact)
 		} else if err != nil || c.link == nil || !c.link.Handle(message) {
 			return message, err

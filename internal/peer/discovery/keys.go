@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/wire"
@@ -41,6 +42,7 @@ func computeLivenessInterval(current *catalog.Catalog) time.Duration {
 // coordinator sends keys and catalogs unasked, but without a request that needs an answer, an idle member
 // would not notice that it has stopped. The member's clock affects only when it asks.
 func (s *Service) requestKeys(ctx context.Context) {
+	defer wait.StartTask(ctx, s.pollMembers)()
 	drawDelay := func(interval time.Duration) time.Duration { return interval/2 + s.config.Host.RandomDuration(interval) }
 	for requested := time.Now(); ctx.Err() == nil; {
 		changed, snapshot := s.documents.Changed(), s.documents.Snapshot()
