@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -33,6 +34,7 @@ const (
 type session struct {
 	member   identity.MemberID
 	conn     *transport.Conn
+	address  netip.Addr // of conn
 	outbox   *outbox.Queue[wire.Message]
 	started  time.Time
 	catalogs *catalog.Holder
@@ -114,6 +116,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	session := &session{
 		member:        conn.Remote().Member,
 		conn:          conn,
+		address:       conn.RemoteAddress().Addr(),
 		outbox:        outbox.New(conn, memberOutboxCapacity, conn.Send),
 		started:       time.Now(),
 		generation:    generation,
@@ -201,7 +204,7 @@ func (c *Coordinator) handleMemberMessage(session *session, message wire.Message
 	case *wire.LedgerReport:
 		c.handleLedgerReport(session, message)
 	case *wire.RouteUpdate:
-		session.route, session.hasRoute = message.Route, true
+		session.route, session.hasRoute = message.Route.LimitToObserved(session.address), true
 		c.directory.updateSession(session)
 	case *wire.CandidateRequest:
 		session.outbox.Enqueue(c.directory.pickCandidates(session, message))

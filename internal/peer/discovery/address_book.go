@@ -31,7 +31,7 @@ type bookEntry struct {
 	lastSeen     time.Time
 	retryAt      time.Time
 	failureCount int
-	// source is the partner that added the entry, or zero once a coordinator or the member itself has stated it.
+	// source is the partner that stated the route, or zero once a coordinator or the member itself has stated it.
 	source identity.MemberID
 
 	lastStreamAttempt time.Time
@@ -72,21 +72,30 @@ func (b *addressBook) addContact(contact wire.Contact, content wire.ContentID, n
 	return entry
 }
 
-// addGossipedContact adds a contact that partner has named. One partner can neither
-// evict the other entries nor replace a route that may work from localRoute.
+// limitClaim returns a contact that a partner has stated, without its local address unless the book has
+// it already. Only a coordinator can tell that a member is behind the router that it names.
+func (b *addressBook) limitClaim(contact wire.Contact) wire.Contact {
+	contact.Route = contact.Route.HideLocalAddress()
+	if entry := b.entries[contact.Member]; entry != nil && entry.contact.Route.HideLocalAddress() == contact.Route {
+		contact.Route = entry.contact.Route
+	}
+	return contact
+}
+
+// addGossipedContact adds a contact that partner has named. One partner can neither evict the
+// other entries, nor change a contact that another source has stated and that may work from localRoute.
 func (b *addressBook) addGossipedContact(partner identity.MemberID, localRoute wire.Route, contact wire.Contact, content wire.ContentID, now time.Time) {
-	entry := b.entries[contact.Member]
-	if entry == nil {
+	entry, contact := b.entries[contact.Member], b.limitClaim(contact)
+	source := partner
+	switch {
+	case entry != nil && entry.source == partner:
+	case entry != nil && (entry.contact.Route == contact.Route || entry.failureCount == 0 && localRoute.CanConnect(entry.contact.Route)):
+		contact, source = entry.contact, entry.source
+	default:
 		gossiped := slices.DeleteFunc(slices.Collect(maps.Values(b.entries)), func(other *bookEntry) bool { return other.source != partner })
 		if len(gossiped) >= maxGossipedCount {
 			b.evictOldest(gossiped)
 		}
-		b.addContact(contact, content, now).source = partner
-		return
-	}
-	source := entry.source
-	if source == 0 && entry.failureCount == 0 && localRoute.CanConnect(entry.contact.Route) {
-		contact.Route = entry.contact.Route
 	}
 	b.addContact(contact, content, now).source = source
 }

@@ -41,3 +41,31 @@ func TestPartnerCorrectsARouteThatHasFailed(t *testing.T) {
 		t.Errorf("the entry is %+v, expected %+v without a retry delay", entry, moved)
 	}
 }
+
+func TestOnePartnerCannotChangeWhatAnotherHasNamed(t *testing.T) {
+	m := newOfflineService(identitytest.NewMember(t, identitytest.NewAuthority(t), 1))
+	honest, liar := m.addLink(2, packContent, func(wire.Message) {}), m.addLink(3, packContent, func(wire.Message) {})
+	nameContact := func(link *Link, content wire.ContentID, contact wire.Contact) {
+		link.handlePartners(&wire.Candidates{Content: content, Contacts: []wire.Contact{contact}})
+	}
+	expectContact := func(step string, expected wire.Contact) {
+		t.Helper()
+		for index := range wire.ContentID(3) {
+			forged := newPublicContact(5, 1)
+			forged.UploadRate = 1
+			nameContact(liar, packContent+index, forged)
+		}
+		if entry := m.book.entries[5]; entry.contact != expected || !entry.tradesContent(packContent) {
+			t.Errorf("%s: actual entry %+v, expected %+v for the pack", step, entry, expected)
+		}
+	}
+	for _, port := range []uint16{7400, 7401} {
+		nameContact(honest, packContent, newPublicContact(5, port))
+		expectContact("named by the other partner", newPublicContact(5, port))
+	}
+	m.book.recordAttempt(5, false, time.Now())
+	nameContact(liar, packContent, newPublicContact(5, 1))
+	m.book.recordAttempt(5, false, time.Now())
+	nameContact(honest, packContent, newPublicContact(5, 7402))
+	expectContact("corrected after a false route had failed", newPublicContact(5, 7402))
+}

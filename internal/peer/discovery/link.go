@@ -95,7 +95,7 @@ func (l *Link) handlePeerInfo(info *wire.PeerInfo) {
 		l.hasVersions = true
 		if info.Contact.Member == l.partner && info.Contact.Route.Public.IsValid() {
 			l.contact = info.Contact
-			l.discovery.book.addContact(l.contact, l.content, time.Now())
+			l.discovery.book.addContact(l.discovery.book.limitClaim(l.contact), l.content, time.Now())
 			l.discovery.book.recordAttempt(l.partner, true, time.Now())
 		}
 	})
@@ -112,10 +112,14 @@ func (l *Link) handleDocument(document *wire.Document) {
 func (l *Link) handlePartners(partners *wire.Candidates) {
 	l.discovery.updateSources(func() {
 		l.partners = l.partners[:0]
+		content := partners.Content
+		if content != l.content && l.discovery.queues[content] == nil {
+			content = 0 // Invented contents would displace those that an entry has.
+		}
 		for _, contact := range partners.Contacts[:min(len(partners.Contacts), wire.MaxCandidateCount)] {
 			// Unreachable members would evict the reachable ones from the address book.
 			if self := l.discovery.self; contact.Member != self.Member && self.Route.CanConnect(contact.Route) {
-				l.discovery.book.addGossipedContact(l.partner, self.Route, contact, partners.Content, time.Now())
+				l.discovery.book.addGossipedContact(l.partner, self.Route, contact, content, time.Now())
 				l.partners = append(l.partners, contact.Member)
 			}
 		}
@@ -127,6 +131,9 @@ func (l *Link) handleSignal(signal *wire.Signal) {
 	if signal.Target == l.discovery.config.Identity.Member() {
 		// A partner can replay a member's request for probes, so it relays one only during an outage.
 		if signal.Search == nil || !l.discovery.IsRegistered() {
+			l.discovery.mutex.Lock()
+			signal.Source = l.discovery.book.limitClaim(signal.Source)
+			l.discovery.mutex.Unlock()
 			l.discovery.acceptSignal(receivedSignal{signal, signalSender{l.partner, true}, l.send})
 		}
 		return

@@ -47,7 +47,7 @@ func (s *Service) RecordContact(partner identity.MemberID, contact wire.Contact)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if contact.Member == partner {
-		s.book.addContact(contact, 0, time.Now())
+		s.book.addContact(s.book.limitClaim(contact), 0, time.Now())
 	}
 }
 

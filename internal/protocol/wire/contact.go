@@ -49,6 +49,7 @@ type Route struct {
 	// UDP is the external address of the member's QUIC socket.
 	UDP netip.AddrPort
 	// Local is the listening address inside the member's network, if it differs from Public.
+	// HideLocalAddress leaves only its port.
 	Local netip.AddrPort
 	// IPv6 is a global IPv6 listening address, if it differs from Public.
 	IPv6 netip.AddrPort
@@ -59,20 +60,6 @@ const maxAddressBytes = 18
 
 func (r *Route) listAddresses() []*netip.AddrPort {
 	return []*netip.AddrPort{&r.Public, &r.UDP, &r.Local, &r.IPv6}
-}
-
-// RemoveLoopback returns r as the member at local may use it, and whether that leaves its Public address.
-// A member that the coordinator sees on another machine must not be directed to its own.
-func (r Route) RemoveLoopback(local Route) (Route, bool) {
-	public := r.Public
-	if local.Public.IsValid() && !local.Public.Addr().IsLoopback() {
-		for _, address := range r.listAddresses() {
-			if ip := address.Addr().Unmap(); ip.IsLoopback() || ip.IsUnspecified() {
-				*address = netip.AddrPort{}
-			}
-		}
-	}
-	return r, r.Public == public
 }
 
 // MarshalBinary encodes the reachability and each address with its length.
@@ -112,9 +99,9 @@ func (r *Route) UnmarshalBinary(data []byte) error {
 	return cursor.Finish()
 }
 
-// SharesRouter reports whether both routes are behind the same NAT.
+// SharesRouter reports whether both routes are behind the same NAT, and have their local addresses.
 func (r Route) SharesRouter(other Route) bool {
-	return r.Local.IsValid() && other.Local.IsValid() && r.Public.Addr() == other.Public.Addr()
+	return r.hasLocalAddress() && other.hasLocalAddress() && r.Public.Addr() == other.Public.Addr()
 }
 
 // SharesIPv6 reports whether both routes have a global IPv6 address, and UDP with which to punch its firewall.
