@@ -22,7 +22,7 @@
 
 That tester also reached a balance of 4, after a reboot, with three restores of files that the ID does not show: `cp` over the existing file, of a backup
 from the same run; a backup from before the upgrade; and a return to the original of a copy. A restore that a coordinator confirms, because the lost
-swaps were made during an outage, is a fourth. They are not shown to be unfixable: the file's change time or a marker that survives a reboot could tell.
+swaps were made during an outage, is a fourth. A [position in the user's cache](bug-file-restore-after-reboot.md) now shows them.
 The argument below covers only the case that leaves no sign.
 
 Both members restore a disk image and restart their machines, and no coordinator or partner has seen the lost swaps.
@@ -36,4 +36,4 @@ Both members restore a disk image and restart their machines, and no coordinator
 
 So a protocol that trades while no coordinator runs, also after a restart, acts alike in two histories of which only one allows it to send.
 A partner that lies about its record can play the second loss, but not the first.
-This case is **still open**, and `scripts/known_issues/restored_disk_images_exceed_pair_bound.py` shows it.
+This case is a **limit**, and `scripts/known_issues/limit_restored_disk_images_exceed_pair_bound.py` shows it.

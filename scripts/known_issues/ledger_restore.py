@@ -1,5 +1,6 @@
 """The run that the scripts of the pair bound share."""
 
+import os
 import signal
 import struct
 import time
@@ -14,6 +15,7 @@ PAIR_BOUND = 2
 TRACE_HEADER_SIZE, EVENT = 64, struct.Struct("<qQQQQIII11xB")
 BLOCK_SENT, PIECE_RECEIVED = 9, 11
 TRACE_DIRECTORY = harness.WORK_DIRECTORY / "trace"
+CACHE_DIRECTORY = harness.WORK_DIRECTORY / "cache"
 
 
 def list_transfers() -> list[int]:
@@ -35,6 +37,7 @@ def check_pair_bound(save_ledger: Callable[[Path, Path], object], restore_ledger
     """Two members save their ledgers and trade, and the slower uplink leaves the first two pieces ahead. The server stops. They restore
     the ledgers, reboot, and trade again. Both functions take the source and the target. The control restores only the first ledger."""
     harness.enter_namespaces()
+    os.environ["XDG_CACHE_HOME"] = str(CACHE_DIRECTORY)
     operator = harness.Operator("100kB/s")
     members = [harness.Member(operator, 1, "--upload-limit", "4Mbit/s", "--trace", TRACE_DIRECTORY), harness.Member(operator, 2, "--upload-limit", "64kbit/s")]
     for index, member in enumerate(members):

@@ -182,6 +182,7 @@ func (l *Ledger) Close() error {
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
 	l.closed = true
+	l.witness.closePositionFiles()
 	return errors.Join(err, l.closeFile())
 }
 

@@ -46,10 +46,18 @@ type witness struct {
 	foundLoss  bool
 	own        marker
 	stored     map[string]marker // by directory: the one that own replaces, or the zero value
+	// cacheDirectory has positionFiles, one for each key of own. It may be empty.
+	cacheDirectory string
+	positionFiles  []positionFile
 }
 
 // recordChange precedes the return of Sync, so no block is sent for a swap that the marker lacks.
 func (w *witness) recordChange(lastChange wire.LedgerPosition) {
+	if w.own.lastChange != lastChange {
+		for _, file := range w.positionFiles {
+			file.writePosition(lastChange)
+		}
+	}
 	w.own.lastChange = lastChange
 	for directory, stored := range w.stored {
 		if stored != w.own {
@@ -77,21 +85,45 @@ func (w *witness) loadMarkers() (markers []marker) {
 	return markers
 }
 
+// openPositionFiles returns the last changes that they name.
+func (w *witness) openPositionFiles() (lastChanges []wire.LedgerPosition) {
+	for _, key := range [...]uint64{w.own.ledgerKey, w.own.locationKey} {
+		file, lastChange := openPositionFile(w.cacheDirectory, key)
+		w.positionFiles, lastChanges = append(w.positionFiles, file), append(lastChanges, lastChange)
+	}
+	return lastChanges
+}
+
+// closePositionFiles does nothing for a nil witness.
+func (w *witness) closePositionFiles() {
+	for index := 0; w != nil && index < len(w.positionFiles); index++ {
+		_ = w.positionFiles[index].Close() // Nothing depends on their contents.
+	}
+}
+
 // OpenMember is Open for the ledger of a member, which owner identifies. It records a loss, and returns
 // true, if machine shows that the ledger may lack a swap:
 //
 //   - isExpected is set, and the file is missing.
 //   - A marker has a change that the ledger lacks. That shows any wipe or rollback since the machine's start.
+//   - A positionFile has one. That also shows the earlier ones, unless the user's cache was lost or restored too.
 //
 // The loss is in the first write of the file, so a crash cannot remove the evidence without it. So
 // is IsUnconfirmedCopy, which is set if the file is a copy and no marker shows that it is a complete one.
 func OpenMember(machine host.Host, path, owner string, isExpected bool) (_ *Ledger, foundLoss bool, err error) {
+	return openWitnessed(&witness{machine: machine, isExpected: isExpected, cacheDirectory: machine.FindCacheDirectory()}, path, owner)
+}
+
+func openWitnessed(w *witness, path, owner string) (_ *Ledger, foundLoss bool, err error) {
 	absolutePath, err := filepath.Abs(path)
 	if err != nil {
 		return nil, false, fmt.Errorf("open ledger %s: %w", path, err)
 	}
-	w := &witness{machine: machine, isExpected: isExpected, own: marker{locationKey: deriveKey(owner + "\x00" + absolutePath)}}
-	ledger, err := openFile(machine.FS(), path, w)
+	w.own.locationKey = deriveKey(owner + "\x00" + absolutePath)
+	ledger, err := openFile(w.machine.FS(), path, w)
+	if err != nil {
+		w.closePositionFiles()
+	}
 	return ledger, w.foundLoss, err
 }
 
@@ -106,6 +138,9 @@ func (l *Ledger) checkLocalEvidence(isMissing bool) {
 	for _, found := range w.loadMarkers() {
 		hasMarker = hasMarker || found.ledgerKey == w.own.ledgerKey
 		l.CheckPosition(found.lastChange)
+	}
+	for _, lastChange := range w.openPositionFiles() {
+		l.CheckPosition(lastChange)
 	}
 	if l.header.history.LossCount == lossCount && isMissing && w.isExpected {
 		l.countUnlocatedLossLocked()

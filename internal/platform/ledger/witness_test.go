@@ -15,9 +15,17 @@ import (
 
 // memberDisk is a member's ledger on a real disk, which has file IDs.
 type memberDisk struct {
-	t       *testing.T
-	machine host.Host
-	path    string
+	t              *testing.T
+	machine        host.Host
+	path           string
+	cacheDirectory string
+}
+
+func (d *memberDisk) openLedger() *Ledger {
+	d.t.Helper()
+	ledger, _, err := openWitnessed(&witness{machine: d.machine, cacheDirectory: d.cacheDirectory}, d.path, "member 1")
+	d.requireSuccess(err)
+	return ledger
 }
 
 func (d *memberDisk) rebootMachine() { d.machine.VolatileFileSystem = disktest.New() }
@@ -25,10 +33,7 @@ func (d *memberDisk) rebootMachine() { d.machine.VolatileFileSystem = disktest.N
 // runProcess returns the count of losses, including that of a copy which no coordinator confirms. It records a swap if hasSwap is set.
 func (d *memberDisk) runProcess(hasSwap bool) uint32 {
 	d.t.Helper()
-	ledger, _, err := OpenMember(d.machine, d.path, "member 1", false)
-	if err != nil {
-		d.t.Fatal(err)
-	}
+	ledger := d.openLedger()
 	ledger.ResolveCopy(false)
 	if hasSwap {
 		syncRecord(d.t, ledger)

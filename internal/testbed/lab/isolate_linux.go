@@ -49,7 +49,7 @@ func Isolate(ctx context.Context, isolation Isolation, action func(scratchDirect
 	command.Args, command.Stdout, command.Stderr = os.Args, os.Stdout, os.Stderr
 	// Debian keeps tc out of an ordinary user's PATH.
 	command.Env = append(os.Environ(), scratchVariable+"="+directory, "PATH="+os.Getenv("PATH")+":/usr/sbin:/sbin")
-	command.Env = append(command.Env, "HOME=", "XDG_CONFIG_HOME=") // Members must not use the user's profile.
+	command.Env = append(command.Env, "HOME=", "XDG_CONFIG_HOME=", "XDG_CACHE_HOME=") // Members must not use the user's profile.
 	command.SysProcAttr = newNamespaceAttributes(isolation.Network)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	// The new process inherits the scheduling of the thread that starts it.
