@@ -18,7 +18,7 @@ For 120,000 members the interval is 4 minutes, so a correction or a key still ar
 | An idle connection to a second coordinator | Doubles the coordinators' connections, and its NAT mapping costs egress too |
 | **Poll another member every 30 s** | Chosen. No egress, and about 6 kB for each poll (estimated). A member that has heard passes it on, so the last ones find it sooner than the first |
 
-Only a member without partners polls, and only if its interval exceeds a minute. It asks public members, since others need the coordinator's signal. After it has learnt something that way, it tests its coordinator at once.
+Only a member without partners polls, and only if its interval exceeds a minute or it has no coordinator. It asks public members, since others need the coordinator's signal. After it has learnt something that way, it tests its coordinator at once.
 
 Simulated, with 24 real peers under the intervals of 120,000, half of them public, and one of two coordinators hung: the last member had the correction after 29-90 s (20 runs, median 46 s), and without polls after 166-366 s (10 runs).
 `TestIdleMembersOfAHungCoordinatorLearnOfACorrectionFromOthers`. Its address books are full of running members; a book of members that have all quit leaves the former delay.

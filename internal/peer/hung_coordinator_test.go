@@ -10,6 +10,7 @@ import (
 
 	"pollen/internal/coordinator/coordinatortest"
 	"pollen/internal/platform/host"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
@@ -17,7 +18,7 @@ import (
 )
 
 // startIdleMembers starts members without a pack, of which every other one is public. Each knows all.
-func startIdleMembers(t *testing.T, cluster *coordinatortest.Cluster, network *simnet.Network, count int) (members []*Peer) {
+func startIdleMembers(t *testing.T, cluster *coordinatortest.Cluster, network *simnet.Network, count int) (members []*Peer, machines []*simnet.Host) {
 	var contacts []wire.Contact
 	for index := range count {
 		member, kind := identity.MemberID(index+1), []simnet.NAT{simnet.NoNAT, simnet.PortPreserving}[index%2]
@@ -29,10 +30,12 @@ func startIdleMembers(t *testing.T, cluster *coordinatortest.Cluster, network *s
 		if err != nil {
 			t.Fatal(err)
 		}
-		ctx, cancel := context.WithCancel(t.Context())
-		result := make(chan error)
-		go func() { result <- p.Run(ctx) }()
-		t.Cleanup(func() { cancel(); <-result })
+		t.Cleanup(wait.StartTask(t.Context(), func(ctx context.Context) {
+			if err := p.Run(ctx); err != nil && ctx.Err() == nil {
+				t.Error(err)
+			}
+		}))
+		machines = append(machines, machine)
 		route := wire.Route{Reachability: []wire.Reachability{wire.Public, wire.Punchable}[index%2], Public: netip.AddrPortFrom(machine.Address(), 7410)}
 		members, contacts = append(members, p), append(contacts, wire.Contact{Member: member, Route: route})
 	}
@@ -41,7 +44,7 @@ func startIdleMembers(t *testing.T, cluster *coordinatortest.Cluster, network *s
 			p.discovery.RecordContact(contact.Member, contact)
 		}
 	}
-	return members
+	return members, machines
 }
 
 func TestIdleMembersOfAHungCoordinatorLearnOfACorrectionFromOthers(t *testing.T) {
@@ -52,7 +55,7 @@ func TestIdleMembersOfAHungCoordinatorLearnOfACorrectionFromOthers(t *testing.T)
 		for index := range cluster.Addresses {
 			cluster.PublishCatalog(index, content)
 		}
-		members := startIdleMembers(t, cluster, network, memberCount)
+		members, _ := startIdleMembers(t, cluster, network, memberCount)
 		time.Sleep(10 * time.Minute)
 		cluster.Machines[0].SetSuspended(true)
 		defer cluster.Machines[0].SetSuspended(false)
@@ -64,6 +67,25 @@ func TestIdleMembersOfAHungCoordinatorLearnOfACorrectionFromOthers(t *testing.T)
 		}
 		if t.Logf("the last member had the catalog after %v", time.Since(start)); time.Since(start) > timeout {
 			t.Errorf("expected at most %v", timeout)
+		}
+	})
+}
+
+func TestIdleMemberWithoutAServerLearnsOfACorrectionFromOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, network := coordinatortest.StartSimulatedCluster(t, 1)
+		content := catalog.Catalog{Sequence: 2, MemberCount: 2, Budget: 20e6}
+		cluster.PublishCatalog(0, content)
+		members, machines := startIdleMembers(t, cluster, network, 2)
+		time.Sleep(time.Minute)
+		network.Partition(machines[1])
+		content.Sequence++
+		cluster.PublishCatalog(0, content)
+		time.Sleep(time.Second)
+		cluster.Machines[0].SetOffline(true)
+		network.Heal()
+		if time.Sleep(3 * time.Minute); members[1].discovery.Catalog().Sequence != content.Sequence {
+			t.Errorf("the member has catalog %d, expected %d", members[1].discovery.Catalog().Sequence, content.Sequence)
 		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 // A member without partners hears of a correction or a key only from its coordinator. In a large audience the
 // budget allows few requests that would show that the coordinator hangs, so it also polls other members, at no egress.
+// So does one without a coordinator.
 const (
 	memberPollInterval = 30 * time.Second
 	// maxUnpolledInterval is the longest computeLivenessInterval that needs no polls.
@@ -23,7 +24,8 @@ const (
 func (s *Service) pollMembers(ctx context.Context) {
 	for wait.Sleep(ctx, memberPollInterval/2+s.config.Host.RandomDuration(memberPollInterval)) {
 		snapshot := s.documents.Snapshot()
-		if snapshot.Catalog == nil || computeLivenessInterval(snapshot.Catalog) <= maxUnpolledInterval || len(s.listLinks()) > 0 {
+		isCoordinatorWatched := s.IsRegistered() && computeLivenessInterval(snapshot.Catalog) <= maxUnpolledInterval
+		if snapshot.Catalog == nil || isCoordinatorWatched || len(s.listLinks()) > 0 {
 			continue
 		}
 		for _, contact := range s.drawPollTargets() {
