@@ -105,7 +105,7 @@ type Peer struct {
 	isPausedByMember atomic.Bool
 	onlineHours      atomic.Pointer[completion.Hours]
 	takedowns        atomic.Pointer[takedownState] // nil before the first catalog
-	inactiveCopies   store.CopyFinder              // guarded by moveMutex
+	copyFinder       store.CopyFinder              // guarded by moveMutex
 	movedShare       atomic.Pointer[float64]       // nil unless moveOutput is moving files
 	moveMutex        sync.Mutex                    // keeps takedowns from running during a move
 

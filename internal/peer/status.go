@@ -175,7 +175,7 @@ func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Statu
 		SkippedFileCount:      progress.SkippedFileCount,
 		TakenDownCount:        progress.TakenDownCount,
 		AppliedTakedowns:      p.findAppliedTakedowns(current),
-		TakenDownCopies:       p.listTakenDownCopies(packs),
+		TakenDownCopies:       p.listTakenDownCopies(),
 		WasComplete:           progress.WasComplete,
 		RecentFiles:           progress.RecentFiles,
 		PartnerCount:          progress.PartnerCount,

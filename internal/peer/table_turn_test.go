@@ -34,13 +34,12 @@ func (*idleEnvironment) IsSymmetric() bool    { return false }
 func (*idleEnvironment) Rate() float64        { return 0 }
 func (*idleEnvironment) Utilization() float64 { return 0 }
 
-// runTableTurn takes down the film of a queued pack whose state is lost, and checks that this pack gets
-// one turn. It delivers the file table in that turn if isTableAvailable.
-func runTableTurn(t *testing.T, isTableAvailable bool) (isDeleted, isConfirmed bool) {
-	stateDirectory, outputDirectory := t.TempDir(), t.TempDir()
-	filmPath := filepath.Join(outputDirectory, "film")
-	writeErr := os.WriteFile(filmPath, []byte("contents"), 0o600)
-	source, err := manifest.Build(t.Context(), outputDirectory, manifest.BuildOptions{})
+// runTableTurn takes down the film of a queued pack without a file table. If hasPiece, it has a piece that only
+// the table can identify, and must get one turn. It delivers the table in that turn if isTableAvailable.
+func runTableTurn(t *testing.T, hasPiece, isTableAvailable bool) (isConfirmed bool) {
+	stateDirectory, outputDirectory, sourceDirectory := t.TempDir(), t.TempDir(), t.TempDir()
+	writeErr := errors.Join(os.WriteFile(filepath.Join(sourceDirectory, "film"), []byte("contents"), 0o600), os.WriteFile(filepath.Join(outputDirectory, "notes"), []byte("own"), 0o600))
+	source, err := manifest.Build(t.Context(), sourceDirectory, manifest.BuildOptions{})
 	if err := errors.Join(writeErr, err); err != nil {
 		t.Fatal(err)
 	}
@@ -71,29 +70,40 @@ func runTableTurn(t *testing.T, isTableAvailable bool) (isDeleted, isConfirmed b
 				t.Fatalf("the queued pack is current: actual %v, expected %v", queued.isCurrent, isQueuedCurrent)
 			}
 		}
-		if expectTurnAfter(tableTurnTimeout/3, true); isTableAvailable {
-			proof, data, err := source.ReadPiece(0, nil)
-			if err := errors.Join(err, queued.download.WritePiece(0, proof, data)); err != nil {
+		deliverPiece := func(piece int) {
+			proof, data, err := source.ReadPiece(piece, nil)
+			if err := errors.Join(err, queued.download.WritePiece(piece, proof, data)); err != nil {
 				t.Fatal(err)
 			}
+		}
+		if hasPiece {
+			deliverPiece(source.Header().PieceCount() - 1)
+		}
+		if expectTurnAfter(tableTurnTimeout/3, hasPiece); isTableAvailable {
+			deliverPiece(0)
 			expectTurnAfter(tableTurnTimeout/3, false)
 		}
 		expectTurnAfter(tableTurnTimeout, false)
 		isConfirmed = queued.download.Status().TakedownsID == takedowns.ID
 	})
-	_, err = os.Lstat(filmPath)
-	return err != nil, isConfirmed
+	return isConfirmed
 }
 
 func TestQueuedPackFetchesItsFileTableForATakedown(t *testing.T) {
-	if isDeleted, isConfirmed := runTableTurn(t, true); !isDeleted || !isConfirmed {
-		t.Errorf("deleted and confirmed: actual %v and %v, expected both", isDeleted, isConfirmed)
+	if !runTableTurn(t, true, true) {
+		t.Error("the takedown is not confirmed")
 	}
 }
 
-// It passes only while its bug exists (journal/bug-open-in-storage.md).
-func TestKnownIssueTakedownWaitsForAnUnavailableFileTable(t *testing.T) {
-	if isDeleted, isConfirmed := runTableTurn(t, false); isDeleted || isConfirmed {
-		t.Errorf("deleted and confirmed: actual %v and %v, expected neither", isDeleted, isConfirmed)
+func TestQueuedPackConfirmsATakedownWithoutItsFileTable(t *testing.T) {
+	if !runTableTurn(t, false, false) {
+		t.Error("the takedown is not confirmed")
+	}
+}
+
+// Only the table shows whether a piece is taken down, and a verified piece must be kept (docs/manual/limits.md).
+func TestLimitUnidentifiedPieceWithholdsTheConfirmation(t *testing.T) {
+	if runTableTurn(t, true, false) {
+		t.Error("the takedown is confirmed beside a piece of its film")
 	}
 }

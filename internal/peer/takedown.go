@@ -2,7 +2,6 @@ package peer
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -16,30 +15,48 @@ import (
 // takedownInterval separates the checks of the wall clock, which a suspend or the member can advance.
 const takedownInterval = 5 * time.Second
 
+// An unfinished search for copies continues after searchRetryInterval. A finished one is repeated after
+// searchIdleRatio times its duration, up to maxSearchInterval.
+const (
+	searchRetryInterval = time.Second
+	searchIdleRatio     = 500
+	maxSearchInterval   = 10 * time.Minute
+)
+
 // takedownState is the result of saveTakedowns. It is immutable.
 type takedownState struct {
 	// saved has each value that this process has passed to the stores, oldest first, without the
 	// digests that have since been cancelled.
 	saved []store.Takedowns
-	// isApplied means that the last of saved is stored, and that only the packs in packNames may have its files.
+	// isApplied means that the last of saved is stored, and that only the packs in packNames may have written files of it.
 	isApplied bool
 	packNames []string
-	copyPaths []string // of the member's own copies in the other packs
-	keyCount  int      // of the released keys that the search for copyPaths has used
+
+	search         store.SearchResult // of the last search that finished
+	keyCount       int                // of the released keys that search has used
+	nextSearchTime time.Time          // zero while a search is unfinished
 }
 
-// checkTakedowns calls saveTakedowns if another one has become due, or the last call was incomplete.
+// checkTakedowns calls saveTakedowns if another one has become due, the last call was incomplete, or its search is outdated.
 func (p *Peer) checkTakedowns(current *catalog.Catalog, timer *time.Timer) {
 	state := p.takedowns.Load()
 	if state == nil || state.isApplied && len(current.Takedowns) == 0 {
 		return
 	}
 	timer.Reset(takedownInterval)
-	_, digests := catalog.FindDueTakedowns(current.Takedowns, p.config.Host.WallTime())
-	if !state.isApplied || state.keyCount != p.getReleasedKeys().Len() || !slices.Equal(slices.Compact(digests), state.saved[len(state.saved)-1].Digests) ||
-		!slices.Equal(listDueIDs(current.Takedowns, p.config.Host.WallTime()), state.saved[len(state.saved)-1].CatalogIDs) {
+	if !state.isApplied || p.isSearchOutdated(state) || !isSameDueSet(state.saved[len(state.saved)-1], current.Takedowns, p.config.Host.WallTime()) {
 		p.saveTakedowns(current, timer)
 	}
+}
+
+func isSameDueSet(saved store.Takedowns, takedowns []catalog.Takedown, now time.Time) bool {
+	_, digests := catalog.FindDueTakedowns(takedowns, now)
+	return slices.Equal(slices.Compact(digests), saved.Digests) && slices.Equal(listDueIDs(takedowns, now), saved.CatalogIDs)
+}
+
+func (p *Peer) isSearchOutdated(state *takedownState) bool {
+	hasChanged := func(found store.Copy) bool { return !found.IsUnchanged(p.config.Host.FS()) }
+	return !time.Now().Before(state.nextSearchTime) || state.keyCount != p.getReleasedKeys().Len() || slices.ContainsFunc(state.search.Copies, hasChanged)
 }
 
 func listDueIDs(takedowns []catalog.Takedown, now time.Time) (ids []uint32) {
@@ -51,60 +68,77 @@ func listDueIDs(takedowns []catalog.Takedown, now time.Time) (ids []uint32) {
 	return ids
 }
 
-// saveTakedowns passes the due takedowns to the stores, and sets timer for checkTakedowns.
+// saveTakedowns passes the due takedowns to the stores, searches for other copies, and sets timer for checkTakedowns.
 func (p *Peer) saveTakedowns(current *catalog.Catalog, timer *time.Timer) {
-	defer timer.Reset(takedownInterval)
 	var next takedownState
 	if previous := p.takedowns.Load(); previous != nil {
-		next.saved = previous.saved
+		next.saved, next.search = previous.saved, previous.search
 	}
 	for _, pack := range current.ListPacksOf(p.identity.Member()) {
 		next.packNames = append(next.packNames, pack.Name)
 	}
-	err := p.storeTakedowns(current, &next)
-	if err != nil {
+	err := errors.New("the files are being moved")
+	if p.moveMutex.TryLock() {
+		err = p.storeTakedowns(current, &next)
+		next.isApplied = err == nil
+		err = errors.Join(err, p.searchCopies(current, &next))
+		p.moveMutex.Unlock()
+	}
+	if timer.Reset(takedownInterval); errors.Is(err, store.ErrSearchUnfinished) {
+		timer.Reset(searchRetryInterval)
+	} else if err != nil {
 		p.config.Logger.Debug("could not apply the takedowns", "error", err)
 	}
-	next.isApplied = err == nil && len(next.copyPaths) == 0
 	p.takedowns.Store(&next)
 	p.statusChanged.Notify()
 }
 
 func (p *Peer) storeTakedowns(current *catalog.Catalog, state *takedownState) error {
-	if !p.moveMutex.TryLock() {
-		return errors.New("the files are being moved")
-	}
-	defer p.moveMutex.Unlock()
 	fileSystem, versions := p.config.Host.FS(), map[string]uint64{}
 	for _, pack := range current.ListPacks() {
 		versions[pack.Name] = pack.Manifest.Version
 	}
-	_, digests := catalog.FindDueTakedowns(current.Takedowns, p.config.Host.WallTime())
+	now := p.config.Host.WallTime()
+	_, digests := catalog.FindDueTakedowns(current.Takedowns, now)
 	if len(state.saved) > 0 {
 		if err := store.RepairTakedowns(fileSystem, p.config.StateDirectory, state.saved[len(state.saved)-1]); err != nil {
 			return err
 		}
 	}
-	takedowns, err := store.PrepareTakedowns(fileSystem, p.config.StateDirectory, digests, versions, listDueIDs(current.Takedowns, p.config.Host.WallTime())...)
+	takedowns, err := store.PrepareTakedowns(fileSystem, p.config.StateDirectory, digests, versions, listDueIDs(current.Takedowns, now)...)
 	if err != nil {
 		return err
 	}
+	takedowns.Sizes = catalog.FindDueSizes(current.Takedowns, now)
 	state.saved = appendTakedowns(state.saved, takedowns)
-	err = store.AddLostPacks(fileSystem, p.config.StateDirectory, p.config.OutputDirectory, slices.Collect(maps.Keys(versions)), state.packNames)
-	if err := errors.Join(err, store.SetTakedowns(fileSystem, p.config.StateDirectory, takedowns, p.trace)); err != nil {
-		return err
+	err = store.AddLostPacks(fileSystem, p.config.StateDirectory, p.config.OutputDirectory, state.packNames)
+	return errors.Join(err, store.SetTakedowns(fileSystem, p.config.StateDirectory, takedowns, p.trace))
+}
+
+// searchCopies replaces state.search if the search finishes. It requires moveMutex.
+func (p *Peer) searchCopies(current *catalog.Catalog, state *takedownState) error {
+	released, start := p.getReleasedKeys(), time.Now()
+	result, err := p.copyFinder.FindCopies(p.config.Host.FS(), p.config.StateDirectory, p.config.OutputDirectory, released.Keys()...)
+	if errors.Is(err, store.ErrSearchUnfinished) && len(result.Copies) > 0 { // They need not wait for the rest of the search.
+		state.search = store.SearchResult{Copies: result.Copies}
 	}
-	released := p.getReleasedKeys()
-	state.keyCount = released.Len()
-	state.copyPaths, err = p.inactiveCopies.FindInactiveCopies(fileSystem, p.config.StateDirectory, released.Keys()...)
-	if err != nil || !p.inactiveCopies.HasUnidentifiedFile() {
+	if err != nil {
 		return err
 	}
 	// A server sends its keys before it confirms the catalog.
-	if mayLackReleasedKey(current, released, p.discovery.IsConfirmed(current) && p.discovery.ReleasedKeys().Len() == released.Len()) {
-		return errors.New("a file of a lost pack may be taken down under a released key that has yet to arrive")
+	if result.HasUnidentifiedFile && mayLackReleasedKey(current, released, p.discovery.IsConfirmed(current) && p.discovery.ReleasedKeys().Len() == released.Len()) {
+		state.search.Copies = result.Copies
+		return errors.New("one of the member's own files may be taken down under a released key that has yet to arrive")
 	}
+	state.search, state.keyCount = result, released.Len()
+	state.nextSearchTime = start.Add(min(searchIdleRatio*time.Since(start), maxSearchInterval))
 	return nil
+}
+
+// DeleteCopies deletes those of Status.TakenDownCopies that are in paths.
+func (p *Peer) DeleteCopies(paths ...string) error {
+	_, err := store.DeleteCopies(p.config.Host.FS(), p.config.StateDirectory, p.getReleasedKeys().Keys(), paths...)
+	return err
 }
 
 // mayLackReleasedKey reports whether an embargo of current may have ended although released lacks its key.
@@ -145,8 +179,12 @@ func (s *takedownState) findApplied(takedowns []catalog.Takedown, packs []packPr
 		return 0
 	}
 	applied := []store.Takedowns{s.saved[len(s.saved)-1]}
+	appliedIDs := []uint64{s.search.TakedownsID}
 	for _, pack := range packs {
-		index := slices.IndexFunc(s.saved, func(saved store.Takedowns) bool { return saved.ID == pack.TakedownsID })
+		appliedIDs = append(appliedIDs, pack.TakedownsID)
+	}
+	for _, id := range appliedIDs {
+		index := slices.IndexFunc(s.saved, func(saved store.Takedowns) bool { return saved.ID == id })
 		if index < 0 {
 			return 0
 		}
@@ -156,7 +194,8 @@ func (s *takedownState) findApplied(takedowns []catalog.Takedown, packs []packPr
 		lacksTakedown := func(deleted store.Takedowns) bool {
 			return !deleted.Covers(takedown.Digests) || !slices.Contains(deleted.CatalogIDs, takedown.ID)
 		}
-		if takedown.IsDue(now) && !slices.ContainsFunc(applied, lacksTakedown) {
+		isCopy := func(found store.Copy) bool { return found.MayHaveContentsOf(takedown.Digests) }
+		if takedown.IsDue(now) && !slices.ContainsFunc(applied, lacksTakedown) && !slices.ContainsFunc(s.search.Copies, isCopy) {
 			mask |= 1 << index
 		}
 	}
@@ -169,15 +208,14 @@ func (p *Peer) hasAppliedDueTakedowns(current *catalog.Catalog) bool {
 }
 
 // listTakenDownCopies returns Status.TakenDownCopies.
-func (p *Peer) listTakenDownCopies(packs []packProgress) (paths []string) {
+func (p *Peer) listTakenDownCopies() (paths []string) {
+	const maxPathCount = 20
 	if state := p.takedowns.Load(); state != nil {
-		paths = slices.Clone(state.copyPaths)
+		for _, found := range state.search.Copies[:min(len(state.search.Copies), maxPathCount)] {
+			paths = append(paths, found.Path)
+		}
 	}
-	for _, pack := range packs {
-		paths = append(paths, pack.TakenDownCopies...)
-	}
-	const maxPathCount = 5
-	return paths[:min(len(paths), maxPathCount)]
+	return paths
 }
 
 // purgeClosedPack applies the takedowns while the store cannot be opened. That confirms none of them.

@@ -18,7 +18,7 @@ import (
 )
 
 func TestTakedownIsAppliedOnlyWhenEveryPackHasDeletedItsDigests(t *testing.T) {
-	state := takedownState{isApplied: true, packNames: []string{""}}
+	state := takedownState{isApplied: true, packNames: []string{""}, search: store.SearchResult{TakedownsID: 3}}
 	for index, digests := range [][]manifest.Digest{{1, 2}, {1}, {1, 2, 3}} { // The second cancels a digest.
 		state.saved = appendTakedowns(state.saved, store.Takedowns{ID: uint64(index + 1), Digests: digests, CatalogIDs: []uint32{0}})
 	}
@@ -41,7 +41,7 @@ func TestTakedownIsAppliedOnlyWhenEveryPackHasDeletedItsDigests(t *testing.T) {
 func TestConfirmationThatReturnsAfterACorrectionCausesAReport(t *testing.T) {
 	current := &catalog.Catalog{Takedowns: []catalog.Takedown{{Digests: []manifest.Digest{1}}}}
 	p := &Peer{
-		config:   Config{StateDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)},
+		config:   Config{StateDirectory: t.TempDir(), OutputDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)},
 		identity: identitytest.NewMember(t, identitytest.NewAuthority(t), 1), catalog: current, statusChanged: wait.NewSignal(),
 	}
 	timer := time.NewTimer(0)

@@ -40,7 +40,7 @@ func (d *badSectorDisk) Rename(oldPath, newPath string) error {
 func TestBadSectorInTheStoredTakedownsHidesNoNewOne(t *testing.T) {
 	current, fileSystem := &catalog.Catalog{Takedowns: []catalog.Takedown{{ID: 1, Digests: []manifest.Digest{1}}}}, new(badSectorDisk)
 	p := &Peer{
-		config:   Config{StateDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)},
+		config:   Config{StateDirectory: t.TempDir(), OutputDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)},
 		identity: identitytest.NewMember(t, identitytest.NewAuthority(t), 1), catalog: current, statusChanged: wait.NewSignal(),
 	}
 	p.config.Host.FileSystem = fileSystem

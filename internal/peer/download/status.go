@@ -48,7 +48,6 @@ type Status struct {
 	TakenDownFiles   []manifest.File
 	FileIndexes      store.FileIndexes
 	TakedownsID      uint64
-	TakenDownCopies  []string
 	IsImporting      bool
 	// See store.Status.
 	EmbargoedFileCount, UnlockingFileCount int
@@ -97,7 +96,6 @@ func (d *Download) Status() Status {
 		TakenDownFiles:    stored.TakenDownFiles,
 		FileIndexes:       stored.FileIndexes,
 		TakedownsID:       stored.TakedownsID,
-		TakenDownCopies:   stored.TakenDownCopies,
 		IsImporting:       stored.IsImporting,
 		IsReceiving:       now.Sub(stored.LastReceipt) < min(max(receiptTimeoutRatio*stored.ReceiptInterval, minReceiptTimeout), maxReceiptTimeout),
 		Fingerprint:       stored.Fingerprint,

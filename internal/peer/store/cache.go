@@ -2,6 +2,9 @@ package store
 
 import (
 	"sync"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/manifest"
 )
 
 // Cache passes what one Store has verified to the next one of the same pack, so that a correction
@@ -10,7 +13,8 @@ type Cache struct {
 	hashedFiles map[string]hashedFile // by path in the table; owned by Run
 
 	mutex   sync.Mutex
-	layouts [2]*layout // the current one and, during a correction, the previous one
+	digests map[string]fileDigest // by path; of written files that could not be deleted
+	layouts [2]*layout            // the current one and, during a correction, the previous one
 }
 
 // hashedFile describes a file as this process verified it.
@@ -50,4 +54,28 @@ func (c *Cache) clearLayouts() {
 		defer c.mutex.Unlock()
 		clear(c.layouts[:])
 	}
+}
+
+// readDigest hashes the file at path, unless it had the same info at the last call and that shows every write. c may be nil.
+func (c *Cache) readDigest(l location, path string, info disk.Info) (manifest.Digest, error) {
+	if c == nil || !info.HasChangeTime() {
+		return l.computeDigest(path, info.Size)
+	}
+	c.mutex.Lock()
+	cached := c.digests[path]
+	c.mutex.Unlock()
+	if cached.info == info {
+		return cached.digest, nil
+	}
+	digest, err := l.computeDigest(path, info.Size)
+	if err != nil {
+		return 0, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.digests == nil {
+		c.digests = map[string]fileDigest{}
+	}
+	c.digests[path] = fileDigest{info, digest}
+	return digest, nil
 }

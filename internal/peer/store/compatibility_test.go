@@ -46,8 +46,9 @@ func TestStateOfThePreviousReleaseOpensWhole(t *testing.T) {
 
 	files = renameFiles(changeFile(files, "withdrawn", readFile("withdrawn")), "harbour/film", "port/film", "removed", "renamed")
 	m.switchVersion(publishPack(t, files, manifest.BuildOptions{Previous: source}))
-	if count := m.fetchSelection(); count > 1 {
-		t.Errorf("fetched %d pieces, expected at most the one that the retained file shares", count)
+	if count := m.fetchSelection(); count > 2 {
+		t.Errorf("fetched %d pieces, expected at most the two that the retained and the renamed file share", count)
 	}
-	m.expectAllFilesExcept("renamed")
+	// That release did not record who wrote the film, so it stays.
+	m.expectOutput(changeFile(changeFile(files, "renamed", nil), "harbour/film", files["port/film"]))
 }

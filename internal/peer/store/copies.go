@@ -3,40 +3,66 @@ package store
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"io/fs"
+	"math"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
-	"sync"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/manifest"
 )
 
-// CopyFinder finds taken-down contents at the final paths of stored tables by reading the files,
-// whatever the records say. The zero value has no candidate.
-type CopyFinder struct {
-	candidates []copyCandidate       // oldest version first
-	digests    map[string]fileDigest // by path
-	pack       location              // of untracked
-	untracked  []fileEntry           // that are taken down and not yet deleted
-	pending    pendingDigest         // of searchLostPacks
+// searchBatchSize is the number of hashed bytes after which FindCopies returns.
+const searchBatchSize = 256 << 20
 
-	hasUnidentifiedFile bool
-	listErr             error // a read error that may hide some of candidates or untracked
+// ErrSearchUnfinished reports that FindCopies must be called again for a result.
+var ErrSearchUnfinished = errors.New("the search for taken-down files is unfinished")
+
+// Copy is a file that has or may have taken-down contents, and that no store deletes.
+type Copy struct {
+	// Path is relative to the output directory, or absolute in a former one.
+	Path string
+
+	digests      []manifest.Digest // those of the takedowns that match it, or nil if any may
+	absolutePath string
+	info         disk.Info
+	readErr      error // why its contents are unknown
 }
 
-// HasUnidentifiedFile reports whether the last FindInactiveCopies has hashed a file that no
-// table has. Another key could show that it is taken down.
-func (f *CopyFinder) HasUnidentifiedFile() bool { return f.hasUnidentifiedFile }
+// MayHaveContentsOf reports whether the file may have one of the digests of a takedown.
+func (c Copy) MayHaveContentsOf(digests []manifest.Digest) bool {
+	return c.digests == nil || slices.ContainsFunc(c.digests, func(digest manifest.Digest) bool { return slices.Contains(digests, digest) })
+}
 
-// copyCandidate is a taken-down file of a version.
-type copyCandidate struct {
-	manifest.File
-	index   int
-	version *version
-	// hasEditedPath means that Path is where a correction may have kept the file for the member.
-	hasEditedPath bool
+// IsUnchanged reports whether the file is as FindCopies saw it.
+func (c Copy) IsUnchanged(fileSystem disk.FS) bool {
+	info, err := fileSystem.Lstat(c.absolutePath)
+	return err == nil && info == c.info && c.readErr == nil
+}
+
+// SearchResult is the result of FindCopies.
+type SearchResult struct {
+	// TakedownsID is that of the stored takedowns that the search was for.
+	TakedownsID uint64
+	Copies      []Copy
+	// HasUnidentifiedFile means that one of the member's own files has a taken-down size and another digest.
+	// A further key could show that it is a copy.
+	HasUnidentifiedFile bool
+}
+
+// CopyFinder searches the output directory and the former ones for taken-down contents, by size and digest.
+// It needs no file table, and remembers the digests of unchanged files. The zero value is ready for use.
+type CopyFinder struct {
+	digests map[string]fileDigest // by path
+	pending struct {              // a file that is hashed in part
+		path   string
+		info   disk.Info
+		hasher manifest.DigestHasher
+	}
 }
 
 type fileDigest struct {
@@ -44,200 +70,274 @@ type fileDigest struct {
 	digest manifest.Digest
 }
 
-// FindInactiveCopies returns the paths of the taken-down files that SetTakedowns has left in the
-// directories of inactive packs, because they may be the member's own, or are leftovers.
-// keys are the released ones, under which a takedown lists a file that has had an embargo.
-func (f *CopyFinder) FindInactiveCopies(fileSystem disk.FS, stateDirectory string, keys ...embargo.Key) ([]string, error) {
-	f.hasUnidentifiedFile = false
-	root, err := readLocation(fileSystem, stateDirectory)
-	takedowns, takedownsErr := root.loadTakedowns()
-	if err := cmp.Or(takedownsErr, err); err != nil || len(takedowns.Digests) == 0 {
-		return nil, ignoreNotExist(err)
-	}
-	versions, listErr := root.listAllVersions()
-	layouts, err := readLayouts(slices.DeleteFunc(versions, func(stored *version) bool { return !stored.isInactive() }))
-	paths, searchErr := f.searchLostPacks(root, takedowns, keys)
-	if err := errors.Join(listErr, err, searchErr); err != nil || len(layouts) == 0 {
-		return paths, err
-	}
-	f.setCandidates(layouts, takedowns)
-	return slices.Concat(paths, f.listCopies(excludeNoPath), root.listTakenDownLeftovers(takedowns)), errors.Join(f.listErr, root.findOutput())
+// copySearch is one pass over the directories.
+type copySearch struct {
+	*CopyFinder
+	SearchResult
+	output         location
+	roots          []string // the directories to search
+	takedowns      Takedowns
+	keys           []embargo.Key
+	earlierCuts    map[string]int64 // see listEarlierCuts
+	remainingBytes int64
+	// awaitsDeletion means that a store has yet to delete a written file.
+	awaitsDeletion bool
 }
 
-func excludeNoPath(string) bool { return false }
-
-func (f *CopyFinder) setCandidates(layouts []*layout, takedowns Takedowns) {
-	f.candidates, f.listErr = nil, nil
-	for position, stored := range layouts {
-		if position == 0 || layouts[position-1].packName != stored.packName {
-			f.addKeptCandidates(stored.version, layouts, takedowns)
-		}
-		for index, file := range stored.table.Files {
-			if takedowns.contains(file) {
-				edited := file
-				edited.Path = getEditedPath(file.Path, 1)
-				f.candidates = append(f.candidates, copyCandidate{file, index, stored.version, false}, copyCandidate{edited, index, stored.version, true})
-			}
-		}
+// FindCopies searches for the contents of the stored takedowns. keys are the released ones, under which a takedown
+// lists a file that has had an embargo. It must not run during MoveOutput.
+func (f *CopyFinder) FindCopies(fileSystem disk.FS, stateDirectory, outputDirectory string, keys ...embargo.Key) (SearchResult, error) {
+	output, err := newLocation(fileSystem, stateDirectory, outputDirectory)
+	if err != nil {
+		return SearchResult{}, err
 	}
+	search := copySearch{CopyFinder: f, output: output, keys: keys, remainingBytes: searchBatchSize}
+	if err = search.searchDirectories(); err == nil && search.awaitsDeletion {
+		err = ErrSearchUnfinished
+	}
+	return search.SearchResult, err
 }
 
-// setUntrackedFiles selects the taken-down files that pack has downloaded and none of layouts has.
-func (f *CopyFinder) setUntrackedFiles(pack location, layouts []*layout, takedowns Takedowns) {
-	list := pack.readFileList(downloadedListPrefix)
-	f.pack, f.untracked, f.listErr = pack, nil, cmp.Or(f.listErr, list.readErr)
-	for _, entry := range list.selectUntracked(layouts) {
-		if entry.isTakenDown(takedowns) {
-			f.untracked = append(f.untracked, entry)
-		}
+// DeleteCopies durably deletes the copies that FindCopies names by paths, or all of them without paths. It returns
+// those that it has deleted. It is the member's own command, and can run beside a peer.
+func DeleteCopies(fileSystem disk.FS, stateDirectory string, keys []embargo.Key, paths ...string) (deleted []string, err error) {
+	output, err := readLocation(fileSystem, stateDirectory)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", stateDirectory, err)
 	}
-}
-
-// syncEarlierDeletions is syncDeletions for the candidates and the untracked files. It must follow setUntrackedFiles.
-func (f *CopyFinder) syncEarlierDeletions() error {
-	paths := listTablePaths(f.untracked)
-	for _, candidate := range f.candidates {
-		paths = append(paths, candidate.Path)
+	search := copySearch{CopyFinder: new(CopyFinder), output: output, keys: keys, remainingBytes: math.MaxInt64}
+	if err := search.searchDirectories(); err != nil {
+		return nil, err
 	}
-	return f.pack.syncDeletions(paths...)
-}
-
-// addKeptCandidates also adds an earlier cut of a taken-down file of layouts, if its table had no digest by which to list it.
-func (f *CopyFinder) addKeptCandidates(stored *version, layouts []*layout, takedowns Takedowns) {
-	findTakenDownPaths := sync.OnceValue(func() map[string]bool {
-		paths := map[string]bool{}
-		for _, other := range layouts {
-			for _, index := range other.selectTakenDownFiles(takedowns, nil) {
-				tablePath := other.table.Files[index].Path
-				paths[tablePath], paths[getEditedPath(tablePath, 1)] = true, true
-			}
-		}
-		return paths
-	})
-	kept, err := stored.loadKeptFiles()
-	f.listErr = cmp.Or(f.listErr, err)
-	for _, entry := range kept {
-		if entry.isTakenDown(takedowns) || entry.PublicDigest == 0 && findTakenDownPaths()[entry.Path] {
-			file := manifest.File{Path: entry.Path, Size: entry.Size, Digest: entry.Digest}
-			f.candidates = append(f.candidates, copyCandidate{File: file, version: stored, hasEditedPath: true})
-		}
+	copies := search.Copies
+	if len(paths) > 0 {
+		copies = nil
 	}
-}
-
-// listCopies returns the table paths of the files that have taken-down contents, or their size and are unreadable.
-func (f *CopyFinder) listCopies(isExcluded func(tablePath string) bool) (paths []string) {
-	for _, candidate := range f.candidates {
-		if isExcluded(candidate.Path) {
+	for _, named := range paths {
+		named = filepath.Clean(named)
+		index := slices.IndexFunc(search.Copies, func(found Copy) bool { return named == filepath.Clean(found.Path) || named == found.absolutePath })
+		if index < 0 {
+			return nil, fmt.Errorf("%q is not a copy of a taken-down file; nothing was deleted", named)
+		}
+		copies = append(copies, search.Copies[index])
+	}
+	for _, found := range copies {
+		deleteErr := found.readErr
+		if deleteErr == nil && !found.IsUnchanged(fileSystem) {
 			continue
 		}
-		if isCopy, err := f.hasCopy(candidate); isCopy || err != nil {
-			paths = append(paths, candidate.Path)
+		if deleteErr == nil {
+			deleteErr = output.removeFile(found.absolutePath)
+		}
+		if deleteErr != nil {
+			err = errors.Join(err, fmt.Errorf("delete %q: %w", found.Path, deleteErr))
+		} else {
+			deleted = append(deleted, found.Path)
 		}
 	}
-	for _, entry := range f.untracked {
-		if !isExcluded(entry.Path) && f.pack.hasSizeOf(entry) {
-			paths = append(paths, entry.Path)
-		}
-	}
-	return sortUnique(paths)
+	return deleted, err
 }
 
-// deleteCopies durably deletes the copies that count as the pack's.
-func (f *CopyFinder) deleteCopies(isExcluded func(tablePath string) bool) (err error) {
-	isDeletable := func(entry fileEntry) bool { return !isExcluded(entry.Path) }
-	if err = f.pack.deleteDownloadedFiles(slices.DeleteFunc(slices.Clone(f.untracked), func(entry fileEntry) bool { return !isDeletable(entry) })); err == nil {
-		f.untracked = slices.DeleteFunc(f.untracked, isDeletable)
+func (s *copySearch) searchDirectories() (err error) {
+	if s.takedowns, err = s.output.loadTakedowns(); err != nil {
+		return err
 	}
-	snapshots := versionSnapshots{}
-	for _, candidate := range f.candidates {
-		stored, path := candidate.version, candidate.version.getOutputPath(candidate.Path)
-		if info, _ := stored.Lstat(path); info.Size != candidate.Size || isExcluded(candidate.Path) || f.isMembersOwn(candidate, snapshots) {
-			continue
+	if s.TakedownsID = s.takedowns.ID; len(s.takedowns.Digests) == 0 {
+		return nil
+	}
+	formerOutputs, formerErr := s.output.readFormerOutputs()
+	if err := cmp.Or(formerErr, s.loadPacks(), s.checkOutputPresent()); err != nil {
+		return err
+	}
+	s.roots = []string{s.output.outputDirectory}
+	for _, former := range formerOutputs {
+		if !slices.ContainsFunc(s.roots, func(root string) bool { return s.output.selectOutput(root).isOutputDirectory(former.Directory) }) {
+			s.roots = append(s.roots, former.Directory)
 		}
-		isCopy, readErr := f.hasCopy(candidate)
-		if err = errors.Join(err, readErr); isCopy {
-			err = errors.Join(err, stored.Remove(path), stored.SyncDirectory(filepath.Dir(path)))
+	}
+	for _, directory := range s.roots {
+		root := s.output.selectOutput(directory)
+		written, err := root.readWrittenList()
+		if directory != s.output.outputDirectory { // Its written files are leftovers, which are named like any copy.
+			written, err = nil, nil
+		}
+		if err := cmp.Or(err, s.searchDirectory(root, written, ".")); err != nil {
+			return err
+		}
+	}
+	for _, former := range formerOutputs {
+		s.addHiddenLeftovers(former)
+	}
+	return s.checkOutputPresent()
+}
+
+// checkOutputPresent fails while files are on an unplugged drive, or have yet to be moved to the output directory.
+func (s *copySearch) checkOutputPresent() error {
+	bound, err := readLocation(s.output.FS, s.output.stateDirectory)
+	if err != nil { // No store has been opened.
+		return ignoreNotExist(err)
+	}
+	if _, err := bound.readMoveFile(); !errors.Is(err, fs.ErrNotExist) || !s.output.isOutputDirectory(bound.outputDirectory) {
+		return fmt.Errorf("%w, because the files are being moved", ErrSearchUnfinished)
+	}
+	return bound.findOutput()
+}
+
+// addHiddenLeftovers names a former directory whose leftovers the search cannot see, because they are partial files or the drive is absent.
+func (s *copySearch) addHiddenLeftovers(output formerOutput) {
+	former := s.output.selectOutput(output.Directory)
+	if s.output.isOutputDirectory(output.Directory) || !output.mayHaveTakenDownLeftover(former, s.takedowns) {
+		return
+	}
+	if !former.hasOutputMarker() {
+		s.Copies = append(s.Copies, Copy{Path: output.Directory, readErr: errors.New("the former output directory is absent; connect its drive")})
+	} else if former.hasPartialFiles() && former.findOtherState() == "" {
+		s.Copies = append(s.Copies, Copy{Path: former.getReservedPath("."), readErr: errors.New("its unfinished files are locked or read-only")})
+	}
+}
+
+// loadPacks adds the stored keys, and sets earlierCuts.
+func (s *copySearch) loadPacks() error {
+	packs, err := s.output.listPacks()
+	s.keys, s.earlierCuts = slices.Clone(s.keys), map[string]int64{}
+	for _, pack := range packs {
+		keys, keysErr := pack.readEmbargoKeys()
+		s.keys = append(s.keys, slices.DeleteFunc(keys, func(key embargo.Key) bool { return slices.Contains(s.keys, key) })...)
+		err = errors.Join(err, keysErr, pack.listEarlierCuts(s.takedowns, s.earlierCuts))
+	}
+	return err
+}
+
+// listEarlierCuts adds to sizes, by final and edited path, each file of a table without digests whose path a taken-down
+// file has had since. The operator could not list its contents.
+func (l location) listEarlierCuts(takedowns Takedowns, sizes map[string]int64) error {
+	versions, err := l.listVersions()
+	if len(versions) < 2 {
+		return err
+	}
+	oldest, err := readLayouts(versions[:1])
+	if len(oldest) == 0 || oldest[0].hasDigests() {
+		return err
+	}
+	layouts, err := readLayouts(versions)
+	for _, newer := range layouts {
+		for _, index := range newer.selectTakenDownFiles(takedowns, nil) {
+			for _, older := range layouts {
+				if oldIndex, exists := older.findFile(newer.table.Files[index].Path); exists && !older.hasDigests() {
+					file := older.table.Files[oldIndex]
+					sizes[file.Path], sizes[getEditedPath(file.Path, 1)] = file.Size, file.Size
+				}
+			}
 		}
 	}
 	return err
 }
 
-// versionSnapshots caches the state files of each version for one call of deleteCopies.
-type versionSnapshots map[*version]*versionSnapshot
+func (l *layout) hasDigests() bool { return len(l.table.Files) == 0 || l.table.Files[0].Digest != 0 }
 
-type versionSnapshot struct {
-	record
-	occupants occupantList
-	metadata  []verifiedMetadata
-}
-
-func (s versionSnapshots) readSnapshot(stored *version) *versionSnapshot {
-	if s[stored] == nil {
-		decoded, _, _ := stored.decodeRecordFile() // owns nothing after an error
-		s[stored] = &versionSnapshot{decoded, stored.readOccupants(), stored.readMetadata()}
+// searchDirectory follows no symbolic link below root. It skips a directory that this user may not read, as a drive's own are.
+func (s *copySearch) searchDirectory(root location, written writtenList, directory string) error {
+	names, err := root.ListDirectory(root.getOutputPath(directory))
+	isFormer := root.outputDirectory != s.output.outputDirectory
+	if errors.Is(err, fs.ErrPermission) || directory == "." && (isFormer || errors.Is(err, fs.ErrNotExist)) {
+		err = nil
 	}
-	return s[stored]
-}
-
-// isMembersOwn reports whether a file at the path of candidate came there after the pack's had left.
-func (f *CopyFinder) isMembersOwn(candidate copyCandidate, snapshots versionSnapshots) bool {
-	if candidate.hasEditedPath {
-		return true
-	}
-	stored := snapshots.readSnapshot(candidate.version)
-	if stored.owned.Has(candidate.index) || stored.occupants.isLocked(candidate.Path) {
-		return false
-	}
-	for _, other := range slices.Backward(f.candidates) {
-		if other.Path != candidate.Path || other.hasEditedPath {
-			continue
-		}
-		if metadata := snapshots.readSnapshot(other.version).metadata[other.index]; metadata.Size == removedSize {
-			return true
-		} else if metadata.wasFinished() {
+	for _, name := range names {
+		if err != nil {
 			break
 		}
-	}
-	return candidate.version.isRetired()
-}
-
-// hasCopy reads the file only if it has the size of candidate, and has changed since the last read.
-func (f *CopyFinder) hasCopy(candidate copyCandidate) (bool, error) {
-	stored, path := candidate.version, candidate.version.getOutputPath(candidate.Path)
-	if exists, err := stored.isFileAt(candidate.Path); !exists {
-		return false, err
-	}
-	info, err := stored.Lstat(path)
-	if err != nil || info.Size != candidate.Size {
-		return false, ignoreNotExist(err)
-	}
-	digest, err := f.readDigest(stored.location, path, info)
-	return err == nil && digest == candidate.Digest, err
-}
-
-// readDigest hashes the file at path, unless it had the same info at the last call.
-func (f *CopyFinder) readDigest(l location, path string, info disk.Info) (manifest.Digest, error) {
-	if f.digests[path].info != info {
-		digest, err := l.computeDigest(path, info.Size)
-		if err != nil {
-			return 0, err
+		tablePath := path.Join(directory, name)
+		found := Copy{Path: tablePath, absolutePath: root.getOutputPath(tablePath)}
+		if isFormer {
+			found.Path = found.absolutePath
 		}
-		f.cacheDigest(path, fileDigest{info, digest})
+		found.info, err = root.Lstat(found.absolutePath)
+		switch {
+		case errors.Is(err, fs.ErrPermission):
+			err = nil
+		case found.info.Type.IsDir() && !s.isExcludedDirectory(found.absolutePath):
+			err = s.searchDirectory(root, written, tablePath)
+		case found.info.Type.IsRegular() && found.info.Size > 0:
+			entry, _ := written.findEntry(tablePath)
+			err = s.examineFile(found, tablePath, entry)
+		}
 	}
-	return f.digests[path].digest, nil
+	if errors.Is(err, fs.ErrNotExist) { // The entry may have got a name that this pass has missed.
+		return ErrSearchUnfinished
+	}
+	return err
 }
 
-func (f *CopyFinder) cacheDigest(path string, computed fileDigest) {
-	if f.digests == nil {
-		f.digests = map[string]fileDigest{}
-	}
-	f.digests[path] = computed
+func (s *copySearch) isExcludedDirectory(directory string) bool {
+	isSame := func(other string) bool { return s.output.IsSameFile(directory, other) }
+	return filepath.Base(directory) == DefaultStateName || directory == s.output.stateDirectory || len(s.roots) > 1 && slices.ContainsFunc(s.roots, isSame)
 }
 
-func (l location) computeDigest(path string, size int64) (digest manifest.Digest, err error) {
-	err = l.useFileAt(path, os.O_RDONLY, 0, func(file disk.File) (err error) {
-		digest, err = manifest.ComputeDigest(file, size)
+// examineFile adds found if it is a copy. entry is its entry in the written list, or has another path.
+func (s *copySearch) examineFile(found Copy, tablePath string, entry writtenFile) error {
+	isWritten, areSizesKnown := entry.Path == tablePath && entry.Size == found.info.Size, len(s.takedowns.Sizes) > 0
+	switch {
+	case isWritten && entry.isTakenDown(s.takedowns) && s.output.checkRemovable(found.absolutePath) == nil:
+		s.awaitsDeletion = true
+		return nil
+	case !isWritten && s.earlierCuts[tablePath] == found.info.Size:
+		s.Copies = append(s.Copies, found)
+		return nil
+	case areSizesKnown && !slices.Contains(s.takedowns.Sizes, found.info.Size):
+		return nil
+	case !areSizesKnown && isWritten && entry.Digest != 0 && !entry.isTakenDown(s.takedowns):
+		return nil
+	}
+	digest, err := s.resumeDigest(found.absolutePath, found.info)
+	if errors.Is(err, ErrSearchUnfinished) || errors.Is(err, fs.ErrNotExist) {
 		return err
+	}
+	if err != nil {
+		// An unreadable file is suspected only for its size or its entry.
+		if found.readErr = err; isWritten && entry.isTakenDown(s.takedowns) || !isWritten && areSizesKnown {
+			s.Copies = append(s.Copies, found)
+		}
+		return nil
+	}
+	found.digests = []manifest.Digest{digest}
+	for _, key := range s.keys {
+		found.digests = append(found.digests, digest.Conceal(key))
+	}
+	if found.digests = slices.DeleteFunc(found.digests, func(other manifest.Digest) bool { return !s.takedowns.hasDigest(other) }); len(found.digests) > 0 {
+		s.Copies = append(s.Copies, found)
+	} else if !isWritten {
+		s.HasUnidentifiedFile = true
+	}
+	return nil
+}
+
+// resumeDigest subtracts what it reads from remainingBytes, and fails with ErrSearchUnfinished once that is used up.
+func (s *copySearch) resumeDigest(path string, info disk.Info) (manifest.Digest, error) {
+	if cached := s.digests[path]; cached.info == info {
+		return cached.digest, nil
+	}
+	err := s.output.useFileAt(path, os.O_RDONLY, 0, func(file disk.File) error {
+		if s.pending.path != path || s.pending.info != info {
+			s.pending.path, s.pending.info, s.pending.hasher = path, info, manifest.DigestHasher{}
+		}
+		for hasher := &s.pending.hasher; hasher.Offset < info.Size; {
+			if s.remainingBytes <= 0 {
+				return ErrSearchUnfinished
+			}
+			startOffset := hasher.Offset
+			if err := hasher.HashChunk(file, info.Size); err != nil {
+				return err
+			}
+			s.remainingBytes -= hasher.Offset - startOffset
+		}
+		return nil
 	})
-	return digest, err
+	if err != nil {
+		return 0, err
+	}
+	if s.digests == nil {
+		s.digests = map[string]fileDigest{}
+	}
+	s.digests[path] = fileDigest{info, s.pending.hasher.Sum()}
+	return s.digests[path].digest, nil
 }

@@ -131,7 +131,13 @@ func (p *pack) prepareDisplacement(fileIndex int, readErr error) (moveFunc, erro
 		return nil, err
 	}
 	isOnlyUnreadable := readErr != nil && p.files[fileIndex].metadata.matchesInfo(info) && p.checkUnlocked(p.getFinalPath(fileIndex)) == nil
-	if isOnlyUnreadable || outdated != nil && p.checkFreeSpace(info.Size) != nil { // no edit to keep, or no space to retain it
+	written, err := p.readWrittenList()
+	if err != nil {
+		return nil, err
+	}
+	hasNoEdit := isOnlyUnreadable && written.hasFile(p.getFile(fileIndex))
+	cannotBeRetained := outdated != nil && written.hasFile(*outdated) && p.checkFreeSpace(info.Size) != nil
+	if hasNoEdit || cannotBeRetained {
 		return func(_, finalPath string) error {
 			return errors.Join(p.moveToPartial(finalPath, fileIndex), p.SyncDirectory(p.partialDirectory))
 		}, nil
@@ -160,6 +166,9 @@ func (p *pack) finishDisplacement(fileIndex int) error {
 		}
 		return p.syncFinalPath(fileIndex)
 	case p.hasMarker(trimmingMarkerName) && p.isUnmodified(fileIndex, p.files[fileIndex].metadata):
+		if written, err := p.readWrittenList(); !written.hasFile(p.getFile(fileIndex)) {
+			return err // The member's own file stays.
+		}
 		return p.finishVacating(fileIndex, p.Remove(p.getFinalPath(fileIndex)))
 	case !p.isOccupied(fileIndex) && p.files[fileIndex].missingCount == 0 && p.isDurableCopy(p.getFinalPath(fileIndex), p.getPartialPath(fileIndex)):
 		return nil
@@ -205,19 +214,14 @@ func (p *pack) vacateFinalPath(fileIndex int, outdated *tableFile) error {
 	return p.finishVacating(fileIndex, p.moveDisplacedFile(p.table.Files[fileIndex].Path, outdated))
 }
 
-// moveDisplacedFile retains the file at tablePath as outdated or, if that is nil or imported, keeps it as an edit.
+// moveDisplacedFile retains the file at tablePath as outdated or, if that is nil or the member's own, keeps it as an edit.
 func (p *pack) moveDisplacedFile(tablePath string, outdated *tableFile) error {
-	if outdated != nil {
-		entry, isImported, err := p.readImportIndex().findEntry(outdated.File, p.getOutputPath(tablePath))
-		if err != nil {
-			return err
-		}
-		if !isImported {
-			return errors.Join(outdated.layout.preparePartialDirectory(), outdated.layout.retainFile(outdated.index))
-		}
-		if err := p.addKeptFiles(entry); err != nil {
-			return err
-		}
+	written, err := p.readWrittenList()
+	if err != nil {
+		return err
+	}
+	if outdated != nil && written.hasFile(*outdated) {
+		return errors.Join(outdated.layout.preparePartialDirectory(), outdated.layout.retainFile(outdated.index))
 	}
 	info, err := p.Lstat(p.getOutputPath(tablePath))
 	if err != nil {

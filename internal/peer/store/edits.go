@@ -158,19 +158,21 @@ func (l *layout) hasFreeEditedName(tablePath string, size int64) bool {
 }
 
 // keepEdit durably renames the file at tablePath to the first free one of limit edited names, or
-// deletes it if an earlier one has the same bytes.
+// deletes it if it is in the written list and an earlier one has the same bytes.
 func (l *layout) keepEdit(tablePath string, limit int) error {
 	if isFile, _ := l.isRegularFile(l.getOutputPath(tablePath)); isFile {
 		if err := l.checkReadable(l.getOutputPath(tablePath)); err != nil {
 			return err // Only its contents can show that it is an edit.
 		}
 	}
+	written, err := l.readWrittenList()
+	if err != nil {
+		return err
+	}
+	_, isWritten := written.findEntry(tablePath)
 	for editedPath := range l.listEditedPaths(tablePath, limit) {
-		if err := l.addRenamedKeptFiles(tablePath, editedPath); err != nil {
-			return err
-		}
 		err := l.RenameExclusive(l.getOutputPath(tablePath), l.getOutputPath(editedPath))
-		if errors.Is(err, fs.ErrExist) && l.isDurableCopy(l.getOutputPath(editedPath), l.getOutputPath(tablePath)) {
+		if errors.Is(err, fs.ErrExist) && isWritten && l.isDurableCopy(l.getOutputPath(editedPath), l.getOutputPath(tablePath)) {
 			err = l.Remove(l.getOutputPath(tablePath))
 		}
 		if err == nil {

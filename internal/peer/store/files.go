@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/manifest"
 )
 
 const (
@@ -114,6 +115,14 @@ func (l location) isDurableCopy(copyPath, path string) bool {
 	info, err := l.Lstat(path)
 	return cmp.Or(copyErr, err) == nil && (copyInfo.Type | info.Type).IsRegular() && copyInfo.Size == info.Size &&
 		l.syncIdenticalFile(copyPath, copyInfo, path, func(int64) error { return nil }) == nil
+}
+
+func (l location) computeDigest(path string, size int64) (digest manifest.Digest, err error) {
+	err = l.useFileAt(path, os.O_RDONLY, 0, func(file disk.File) (err error) {
+		digest, err = manifest.ComputeDigest(file, size)
+		return err
+	})
+	return digest, err
 }
 
 // readInto returns a function that fills data from offset.

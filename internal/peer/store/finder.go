@@ -16,10 +16,10 @@ import (
 // record, because a piece is returned only if its hash matches.
 type finder struct {
 	*layout
-	matchedVersions []matchedVersion // newest first
-	paths           map[int][]string // a cache of listPaths
-	kept            keptPaths
-	contents        map[int][]byte // files that are in memory instead
+	matchedVersions []matchedVersion          // newest first
+	paths           map[int][]string          // a cache of listPaths
+	equalFiles      map[fileContents][]string // the paths of findEqualFiles
+	contents        map[int][]byte            // files that are in memory instead
 }
 
 // matchedVersion is another version, matched with a given one.
@@ -45,45 +45,52 @@ func readLayouts(versions []*version) ([]*layout, error) {
 // readSupplierLayouts is readLayouts for those versions that retain a file which may have bytes of
 // one of files: any that is not known to differ, and the newest other one. It loads one table at a time.
 func (l *layout) readSupplierLayouts(versions []*version, files []int) (suppliers []*layout, err error) {
-	hasSupplier, occupants, kept := map[int]bool{}, l.readOccupants(), l.findKeptPaths()
-	for position, version := range slices.Backward(versions) {
-		if len(files) == 0 || len(version.listRetainedFiles())+len(occupants)+len(kept) == 0 {
-			continue
+	hasSupplier := map[int]bool{}
+	for position := range slices.Backward(versions) {
+		if len(files) == 0 {
+			break
 		}
 		layouts, err := readLayouts(versions[position : position+1])
 		if err != nil {
 			return nil, err
 		}
-		if len(layouts) > 0 && l.markSuppliedFiles(layouts[0], files, hasSupplier, occupants, kept) {
+		if len(layouts) > 0 && l.markSuppliedFiles(layouts[0], files, hasSupplier) {
 			suppliers = append(layouts, suppliers...)
 		}
 	}
 	return suppliers, nil
 }
 
-func (l *layout) markSuppliedFiles(older *layout, files []int, hasSupplier map[int]bool, occupants occupantList, kept keptPaths) (isSupplier bool) {
+func (l *layout) markSuppliedFiles(older *layout, files []int, hasSupplier map[int]bool) (isSupplier bool) {
 	matches := l.table.MatchFiles(older.table)
 	for _, index := range files {
 		oldIndex := matches[index]
 		if oldIndex < 0 || hasSupplier[index] && l.table.Files[index].Differs(older.table.Files[oldIndex]) {
 			continue
 		}
-		if older.getFile(oldIndex).isRetained(occupants, kept) {
+		if older.getFile(oldIndex).isStored() {
 			hasSupplier[index], isSupplier = true, true
 		}
 	}
 	return isSupplier
 }
 
-// isRetained reports whether a file of a superseded version is at its partial path, or may be one of occupants or kept.
-func (f tableFile) isRetained(occupants occupantList, kept keptPaths) bool {
-	exists, _ := f.layout.isRegularFile(f.layout.getPartialPath(f.index)) // false after an error
-	return exists || occupants.isLocked(f.Path) || kept.listPaths(f.File) != nil
+// listPaths returns where a file of a superseded version may be: retained, at its final path if it is locked or
+// the member's own, or under an edited name if it is the member's own and its path was needed.
+func (f tableFile) listPaths() []string {
+	return []string{f.layout.getPartialPath(f.index), f.layout.getFinalPath(f.index), f.layout.getOutputPath(getEditedPath(f.Path, 1))}
+}
+
+func (f tableFile) isStored() bool {
+	return slices.ContainsFunc(f.listPaths(), func(path string) bool {
+		exists, _ := f.layout.isRegularFile(path) // false after an error
+		return exists
+	})
 }
 
 // newFinder takes layouts oldest first. They may include l.
 func (l *layout) newFinder(layouts []*layout) *finder {
-	f := &finder{layout: l, paths: map[int][]string{}, kept: l.findKeptPaths()}
+	f := &finder{layout: l, paths: map[int][]string{}}
 	for _, other := range slices.Backward(layouts) {
 		if other != l {
 			f.matchedVersions = append(f.matchedVersions, matchedVersion{other, l.table.MatchFiles(other.table)})
@@ -98,10 +105,15 @@ func (f *finder) listPaths(fileIndex int) []string {
 	if isCached {
 		return paths
 	}
-	candidates := f.appendCandidates(nil, f.getFile(fileIndex))
+	file := f.getFile(fileIndex)
+	candidates := file.listPaths()
+	if !f.isRetired() { // An edited name has no bytes of the current version that its partial file lacks.
+		candidates = candidates[:2]
+	}
+	candidates = append(candidates, f.equalFiles[fileContents{file.Size, file.Digest}]...)
 	for _, other := range f.matchedVersions {
 		if index := other.matches[fileIndex]; index >= 0 {
-			candidates = f.appendCandidates(candidates, other.getFile(index))
+			candidates = append(candidates, other.getFile(index).listPaths()...)
 		}
 	}
 	for _, path := range candidates {
@@ -111,10 +123,6 @@ func (f *finder) listPaths(fileIndex int) []string {
 	}
 	f.paths[fileIndex] = paths
 	return paths
-}
-
-func (f *finder) appendCandidates(paths []string, file tableFile) []string {
-	return append(append(paths, file.layout.getPartialPath(file.index), file.layout.getFinalPath(file.index)), f.kept.listPaths(file.File)...)
 }
 
 // listUnchangedPaths is listPaths without those that the tables assign to other contents.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"path"
@@ -9,6 +10,7 @@ import (
 	"strings"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/manifest"
 )
 
 // inspectOutput creates the pack's directories. It reports a final path that is
@@ -88,7 +90,8 @@ func (p *pack) acquireFinalPaths(files []int) error {
 	if err := p.deferConflict(directoryErr); err != nil && !disk.IsInaccessible(err) {
 		return err
 	}
-	var duplicates, written []int
+	var duplicates []int
+	var written []writtenFile
 	for _, index := range files {
 		if p.isOccupied(index) || directoryErr != nil && p.makeParents(index) != nil {
 			p.blockFile(index)
@@ -100,11 +103,10 @@ func (p *pack) acquireFinalPaths(files []int) error {
 		}
 		if err == nil {
 			p.files[index].duplicateInfo = info
-			if p.applyEvent(index, eventDuplicateFound); !p.record.owned.Has(index) {
-				duplicates = append(duplicates, index)
-			}
-		} else if errors.Is(err, fs.ErrNotExist) && !p.record.owned.Has(index) { // An owned one only repeats its rename.
-			written = append(written, index)
+			p.applyEvent(index, eventDuplicateFound)
+			duplicates = append(duplicates, index)
+		} else if errors.Is(err, fs.ErrNotExist) {
+			written = append(written, p.newWrittenFile(index))
 		}
 		if ignoreNotExist(err) == nil {
 			p.record.owned.Set(index)
@@ -112,7 +114,28 @@ func (p *pack) acquireFinalPaths(files []int) error {
 			return err
 		}
 	}
-	return p.recordImports(duplicates, written)
+	return cmp.Or(p.addWrittenFiles(written...), p.relistDuplicates(duplicates))
+}
+
+// relistDuplicates passes to p the entry of each file at a final path of files that Pollen has written, for any pack or version.
+// It ends an entry for other contents, since the member has then replaced that file.
+func (p *pack) relistDuplicates(files []int) error {
+	if len(files) == 0 {
+		return nil
+	}
+	list, err := p.readWrittenList()
+	var added, ended []writtenFile
+	for _, index := range files {
+		file := p.table.Files[index]
+		switch entry, exists := list[manifest.FoldPath(file.Path)]; {
+		case !exists || !p.IsSameFile(p.getOutputPath(entry.Path), p.getFinalPath(index)):
+		case entry.mayEqual(file):
+			added = append(added, p.newWrittenFile(index))
+		default:
+			ended = append(ended, entry)
+		}
+	}
+	return cmp.Or(err, p.endWrittenFiles(ended...), p.addWrittenFiles(added...))
 }
 
 // finalizeVerifiedFiles renames the files that the last commit marked as owned to their final paths.
@@ -125,7 +148,7 @@ func (p *pack) finalizeVerifiedFiles() error {
 		}
 		if !p.files[index].isFinalized() {
 			p.record.owned.Clear(index)
-			isRecordStale = true
+			isRecordStale, p.isWrittenListStale = true, true
 		}
 	}
 	if hasDuplicate { // Its partial file has been deleted.
@@ -191,6 +214,7 @@ func (p *pack) releaseFinalPath(fileIndex int, event fileEvent, move moveFunc) e
 		return err
 	}
 	p.record.owned.Clear(fileIndex)
+	p.isWrittenListStale = true
 	return nil
 }
 
@@ -216,7 +240,6 @@ func (p *pack) syncFinishedFiles() error {
 	for index := range p.finished.All() {
 		directories = append(directories, path.Dir(p.table.Files[index].Path))
 	}
-	p.saveDownloadedFiles()
 	err := errors.Join(p.compactSpool(), p.saveRecord(), p.syncMetadata(), p.syncDirectories(append(addAncestors(directories), "."), p.workerCount))
 	p.isSynced = err == nil
 	return err

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/manifest"
 )
 
 // importer takes missing pieces from the files that are already on disk: retained
@@ -40,27 +41,28 @@ func (p *pack) planImportOf(isIncluded func(*packFile) bool, superseded []*versi
 	if p.record.held.IsFull() {
 		return nil
 	}
-	returning, imports := p.findReturningFiles(), p.readImportIndex() // Such a file is whole at its partial path.
+	equalFiles, returning := p.findEqualFiles(), p.findReturningFiles() // A returning file may be whole at its partial path.
 	isSupplied := func(fileIndex int) bool {
-		return p.files[fileIndex].isFinalized() || contents[fileIndex] != nil || returning.Has(fileIndex) && imports.contains(newFileEntry(p.table.Files[fileIndex]))
+		file := p.table.Files[fileIndex]
+		return p.files[fileIndex].isFinalized() || contents[fileIndex] != nil || equalFiles[fileContents{file.Size, file.Digest}] != nil
 	}
 	layouts, err := p.readSupplierLayouts(superseded, slices.DeleteFunc(p.listFiles(slices.Collect(p.record.held.Missing())), isSupplied))
 	if err != nil {
 		return err
 	}
 	planned := &importer{finder: p.newFinder(layouts)}
-	planned.contents = contents
+	planned.contents, planned.equalFiles = contents, equalFiles
 	for index := range p.files {
 		file := &p.files[index]
 		if !isIncluded(file) {
 			continue
 		}
 		missing := p.appendPiecesIf(nil, index, false)
-		if len(missing) > 0 && !isSupplied(index) && !file.isImportable() {
+		if len(missing) > 0 && !isSupplied(index) && !file.isImportable() && !returning.Has(index) {
 			if len(superseded) == 0 {
 				continue
 			}
-			missing = planned.selectRetainedPieces(index, missing, p.occupants)
+			missing = planned.selectRetainedPieces(index, missing)
 		}
 		planned.queue = append(planned.queue, missing...)
 		planned.copiesUnownedFiles = planned.copiesUnownedFiles || file.isImportable()
@@ -72,15 +74,49 @@ func (p *pack) planImportOf(isIncluded func(*packFile) bool, superseded []*versi
 	return nil
 }
 
+// fileContents identifies a file in any pack.
+type fileContents struct {
+	size   int64
+	digest manifest.Digest
+}
+
+// findEqualFiles returns the paths at which other packs and the written list have the contents of the selected files that lack pieces.
+// It includes the partial path of a finished file, where its pack may retain it meanwhile. What it cannot read is fetched.
+func (p *pack) findEqualFiles() map[fileContents][]string {
+	isMissing, paths := map[fileContents]bool{}, map[fileContents][]string{}
+	for index, file := range p.table.Files {
+		if p.files[index].missingCount > 0 && !p.files[index].isOmitted() && file.Digest != 0 {
+			isMissing[fileContents{file.Size, file.Digest}] = true
+		}
+	}
+	versions, _ := p.listAllVersions()
+	layouts, _ := readLayouts(slices.DeleteFunc(versions, func(stored *version) bool { return stored.packName == p.packName }))
+	for _, other := range layouts {
+		for index, file := range other.table.Files {
+			if contents := (fileContents{file.Size, file.Digest}); isMissing[contents] && other.getFile(index).isStored() {
+				paths[contents] = append(paths[contents], other.getFile(index).listPaths()...)
+			}
+		}
+	}
+	written, _ := p.readWrittenList()
+	for _, entry := range written.listEntries() {
+		_, isInTable := p.findFile(entry.Path) // findImportableFiles finds the file at its own final path.
+		if contents := (fileContents{entry.Size, entry.Digest}); isMissing[contents] && !isInTable && p.hasSizeOf(entry.Path, entry.Size) {
+			paths[contents] = append(paths[contents], p.getOutputPath(entry.Path))
+		}
+	}
+	return paths
+}
+
 // selectRetainedPieces returns those of a file's pieces that a superseded version may
 // supply. The first and the last one can also be composed of files that were moved.
-func (i *importer) selectRetainedPieces(fileIndex int, pieces []int, occupants occupantList) []int {
+func (i *importer) selectRetainedPieces(fileIndex int, pieces []int) []int {
 	if len(i.listPaths(fileIndex)) == 0 {
 		return nil
 	}
 	var retained []tableFile
 	for _, other := range i.matchedVersions {
-		if index := other.matches[fileIndex]; index >= 0 && other.getFile(index).isRetained(occupants, i.kept) {
+		if index := other.matches[fileIndex]; index >= 0 && other.getFile(index).isStored() {
 			retained = append(retained, other.getFile(index))
 		}
 	}

@@ -92,7 +92,7 @@ func TestImportedFileIsKeptIfItIsLockedOrAwaitsItsNewName(t *testing.T) {
 	}
 	m.switchVersion(m.source.publishChange(t, "films/B.mp4", nil))
 	m.completeDownload()
-	m.expectOutput(changeFile(m.source.files, "films/B.mp4", film))
+	m.expectOutput(changeFile(m.source.files, filmPath, film))
 }
 
 func TestKeptFileWithholdsTheConfirmationAfterAMoveAndTheExpiryOfItsVersion(t *testing.T) {
@@ -101,23 +101,24 @@ func TestKeptFileWithholdsTheConfirmationAfterAMoveAndTheExpiryOfItsVersion(t *t
 		m := newImportingMember(t, disktest.New(), original)
 		m.switchVersion(original.publishChange(t, filmPath, contents))
 		m.completeDownload()
+		keptPath = m.getPath(keptPath)
 		requireSuccess(t, errors.Join(m.removeSuperseded(m.superseded[0]), m.Close(), m.moveOutput(m.settings.OutputDirectory+"-moved")))
 		m.takeDown(original.getDigest(filmPath))
 		m.reopenStore()
 		m.completeDownload()
 		m.expectTakedown(false, false)
-		if actual := m.Status().TakenDownCopies; !slices.Equal(actual, []string{keptPath}) {
+		if actual := m.listCopies(); !slices.Equal(actual, []string{keptPath}) {
 			t.Errorf("copies: actual %q, expected %q", actual, keptPath)
 		}
-		requireSuccess(t, errors.Join(m.version.Remove(m.getPath(keptPath)), m.Flush()))
+		requireSuccess(t, errors.Join(m.version.Remove(keptPath), m.Flush()))
 		m.expectTakedown(true, true)
 	}
 }
 
-func TestRenamedImportIsVisibleOnASmallDiskAfterAPowerLossAtEveryWrite(t *testing.T) {
+func TestRenamedImportStaysVisibleOnASmallDiskAfterAPowerLossAtEveryWrite(t *testing.T) {
 	original, prepared := publishDefaultPack(t), disktest.New()
 	newImportingMember(t, prepared, original)
-	expected := map[string][]byte{"films/moved.mp4": original.files[filmPath]}
+	expected := map[string][]byte{filmPath: original.files[filmPath]}
 	files := changeFile(renameFiles(original.files, filmPath, "films/moved.mp4"), "films/new.mp4", make([]byte, 2<<20))
 	correction := publishPack(t, files, manifest.BuildOptions{Previous: original.Source, PieceSize: 64 << 10})
 	withdrawal := publishPack(t, changeFile(original.files, filmPath, nil), manifest.BuildOptions{Previous: correction.Source})
@@ -135,9 +136,9 @@ func TestRenamedImportIsVisibleOnASmallDiskAfterAPowerLossAtEveryWrite(t *testin
 		m.settings.FileSystem = fileSystem
 		if !hasCrashed {
 			m.completeVersion(correction)
-			m.expectOutput(correction.files)
+			m.expectOutput(changeFile(correction.files, filmPath, expected[filmPath]))
 		}
 		m.completeVersion(withdrawal)
-		m.expectOutput(changeFile(files, "films/new.mp4", nil))
+		m.expectOutput(original.files)
 	}
 }

@@ -45,13 +45,7 @@ func newMemberWithLeftovers(t *testing.T) (m *member, former string) {
 func TestLeftoversThatLeadToTheMovedFilesAreNotDeleted(t *testing.T) {
 	m, former := newMemberWithLeftovers(t)
 	root := location{FS: disk.OS{}, stateDirectory: m.settings.StateDirectory, outputDirectory: m.settings.OutputDirectory}
-	leftovers := root.readLeftovers()
-	for index, file := range leftovers { // as after "cp -a"
-		info, err := root.Lstat(root.relocateLeftover(file))
-		requireSuccess(t, err)
-		leftovers[index].Modified = info.Modified
-	}
-	requireSuccess(t, errors.Join(root.writeLeftovers(leftovers), os.RemoveAll(former), os.Truncate(root.getReservedPath(markerFileName), 0)))
+	requireSuccess(t, errors.Join(os.RemoveAll(former), os.Truncate(root.getReservedPath(markerFileName), 0)))
 	if err := createSymbolicLink(root.outputDirectory, former); err != nil {
 		t.Skipf("no symbolic links: %v", err)
 	}
@@ -63,13 +57,13 @@ func TestLeftoverOnAnUnpluggedDriveWithholdsOnlyItsOwnTakedown(t *testing.T) {
 	m, former := newMemberWithLeftovers(t)
 	m.reopenStore()
 	m.takeDown(1)
-	if requireSuccess(t, errors.Join(m.Flush(), m.Flush())); m.Status().TakedownsID == 0 {
+	if requireSuccess(t, errors.Join(m.Flush(), m.Flush())); !m.isConfirmed() {
 		t.Error("an unrelated takedown is not confirmed")
 	}
 	reconnect := unplugDirectory(t, former)
 	requireSuccess(t, os.Mkdir(former, 0o700))
 	m.takeDown(m.source.getDigest(filmPath))
-	if requireSuccess(t, errors.Join(m.Flush(), m.Flush())); m.Status().TakedownsID != 0 {
+	if requireSuccess(t, errors.Join(m.Flush(), m.Flush())); m.isConfirmed() {
 		t.Error("the takedown is confirmed while the drive is unplugged")
 	}
 	requireSuccess(t, os.Remove(former))
@@ -77,7 +71,7 @@ func TestLeftoverOnAnUnpluggedDriveWithholdsOnlyItsOwnTakedown(t *testing.T) {
 	m.settings.FileSystem = disk.OS{}
 	m.reopenStore()
 	requireSuccess(t, m.Flush())
-	if _, err := os.Lstat(filepath.Join(former, filmPath)); err == nil || m.Status().TakedownsID == 0 {
+	if _, err := os.Lstat(filepath.Join(former, filmPath)); err == nil || !m.isConfirmed() {
 		t.Errorf("Lstat = %v with status %+v, expected a true confirmation", err, m.Status())
 	}
 }
@@ -91,7 +85,7 @@ func TestLeftoversThatAnotherDownloadHasImportedAreNotDeleted(t *testing.T) {
 	first.settings.FileSystem = disk.OS{}
 	first.reopenStore()
 	first.takeDown(first.source.getDigest(filmPath))
-	if requireSuccess(t, errors.Join(first.Flush(), first.Flush())); first.Status().TakedownsID != 0 {
+	if requireSuccess(t, errors.Join(first.Flush(), first.Flush())); first.isConfirmed() {
 		t.Error("the takedown is confirmed while a leftover has the film")
 	}
 	second.expectOutput(second.source.files)
@@ -147,11 +141,13 @@ func TestOnlyALockedLeftoverIsAwaited(t *testing.T) {
 	lockedPath := m.getPath(filmPath)
 	fileSystem.OpenElsewhere(lockedPath, false)
 	requireSuccess(t, m.moveOutput(m.settings.OutputDirectory+"-new"))
+	fileSystem.OpenElsewhere("", false)
 	m.settings.FileSystem = failingRemoveDisk{fileSystem, lockedPath, errors.New("the volume is read-only")}
 	m.reopenStore()
 	requireSuccess(t, m.Flush())
 	expectAwaited(false)
 
+	fileSystem.OpenElsewhere(lockedPath, false)
 	m.settings.FileSystem = fileSystem
 	m.reopenStore()
 	requireSuccess(t, m.Flush())
@@ -180,8 +176,24 @@ func TestLeftoverInTheOutputFollowsAMoveByHand(t *testing.T) {
 		m.takeDown(digest)
 		m.completeVersion(m.source)
 		requireSuccess(t, m.Flush())
-		if _, err := os.Lstat(m.getPath(filmPath)); (err == nil) != isEdited || !isEdited && m.Status().TakedownsID == 0 {
+		if _, err := os.Lstat(m.getPath(filmPath)); (err == nil) != isEdited || !isEdited && !m.isConfirmed() {
 			t.Errorf("isEdited %v: Lstat = %v with TakedownsID %d, expected that only an edit remains", isEdited, err, m.Status().TakedownsID)
 		}
 	}
+}
+
+func TestWithdrawnLeftoverLeavesAfterADownloadAgainIntoItsDirectory(t *testing.T) {
+	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+	m.closeStore()
+	original, target := m.settings.OutputDirectory, t.TempDir()
+	m.settings.FileSystem = undeletableDisk{disk.OS{}, m.getPath(filmPath)}
+	requireSuccess(t, m.moveOutput(target))
+	m.switchVersion(m.source.publishChange(t, filmPath, nil))
+	m.fetchSelection()
+	m.closeStore()
+	requireSuccess(t, os.RemoveAll(target))
+	m.settings.FileSystem, m.settings.OutputDirectory = disk.OS{}, original
+	requireSuccess(t, ResetOutput(disk.OS{}, m.settings.StateDirectory, original))
+	m.completeVersion(m.source)
+	m.expectOutput(m.source.files)
 }

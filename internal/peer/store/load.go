@@ -26,7 +26,7 @@ func (s *Store) loadInitialState() (err error) {
 	if s.version, err = location.selectPack(s.config.PackName).addVersion(s.config.Header); err != nil {
 		return err
 	}
-	if err := errors.Join(s.version.disownForeignList(s.config.Member), s.loadSuperseded()); err != nil {
+	if err := s.loadSuperseded(); err != nil {
 		return err
 	}
 	directories := []string{s.version.directory, location.stateDirectory, location.outputDirectory}

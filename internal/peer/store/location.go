@@ -96,21 +96,18 @@ func readLocation(fileSystem disk.FS, stateDirectory string) (location, error) {
 
 // bindDirectories adopts a directory that the member has moved or copied. A copy may be older than the record.
 func (l location) bindDirectories() error {
-	if err := errors.Join(l.restrictOwnership((*layout).listMovedFiles), l.recordReplacedFiles()); err != nil {
+	if err := l.convertFileLists(); err != nil && !disk.IsFull(err) {
 		return err
 	}
-	if err := errors.Join(l.adoptLeftovers(selectAnyPath), l.reconcilePartialFiles(nil), l.evictOutdatedFiles()); err != nil {
+	if err := cmp.Or(l.restrictOwnership((*layout).listMovedFiles), l.reconcilePartialFiles(nil)); err != nil {
 		return err
 	}
-	// The former entries stay until the directory is bound, since a repetition adopts the new ones.
-	moved, unmoved := l.findMovedLeftovers()
-	if err := l.writeLeftovers(append(l.readLeftovers(), moved...)); err != nil {
-		return err
+	if previous := ReadOutputDirectory(l.FS, l.stateDirectory); previous != "" { // Its drive may return.
+		if err := l.saveFormerOutput(formerOutput{Directory: previous, IsCleared: true}); err != nil {
+			return err
+		}
 	}
-	if err := l.writeOutputFile(); err != nil {
-		return err
-	}
-	return l.writeLeftovers(append(unmoved, moved...))
+	return l.writeOutputFile()
 }
 
 func (l location) writeOutputFile() error {
@@ -159,28 +156,16 @@ func (v *version) filterOwned(owned *bitmap.Bitmap, listOwnFiles func(*layout) (
 	return kept, err
 }
 
-// hasMarkerOfBoundOutput reports whether the marker was written in the directory that the state was last used with.
-func (l location) hasMarkerOfBoundOutput() bool {
-	writtenIn := l.readMarker().outputDirectory
-	return writtenIn != "" && writtenIn == ReadOutputDirectory(l.FS, l.stateDirectory)
-}
-
-// listMovedFiles is listUnmodifiedFiles and, if the marker shows that this is the moved directory, the files
-// that were edited after their verification. Those of an outdated copy have earlier modification times, or are unlisted.
+// listMovedFiles is listUnmodifiedFiles and the files in the directory's written list, which may have been edited.
 func (l *layout) listMovedFiles() ([]int, error) {
 	files, err := l.listUnmodifiedFiles()
-	if l.isRetired() || !l.hasMarkerOfBoundOutput() {
-		return files, err
-	}
-	isListed, imported := l.readDownloadedSet(), l.readImportedFiles().Digests
-	for index, metadata := range l.readMetadata() {
-		file := l.table.Files[index]
-		info, _ := l.Lstat(l.getFinalPath(index)) // zero after an error
-		if metadata.wasFinished() && info.Modified > metadata.Modified && (isListed[newFileEntry(file)] || file.IsListedIn(imported)) {
+	written, listErr := l.readWrittenList()
+	for index := range l.table.Files {
+		if exists, _ := l.isFileAtFinalPath(index); exists && !l.isRetired() && written.hasFile(l.getFile(index)) {
 			files = append(files, index)
 		}
 	}
-	return files, err
+	return files, errors.Join(err, listErr)
 }
 
 // listUnmodifiedFiles recognizes the files after the member has moved the directory, by their

@@ -17,7 +17,7 @@ import (
 // loseStateAndHiddenFiles is loseState for a state directory inside the output directory.
 func (m *member) loseStateAndHiddenFiles() {
 	m.loseState()
-	requireSuccess(m.t, m.version.Remove(m.version.getDownloadedListPath()))
+	requireSuccess(m.t, m.version.Remove(m.version.getWrittenListPath()))
 }
 
 // newFormerJuror returns a member that has lost its state and the pack "jury", of which it had pieceCount pieces.
@@ -37,10 +37,12 @@ func newFormerJuror(t *testing.T, source *testPack, pieceCount int) *member {
 
 // takeDownFilm applies the takedown of the film as a peer with the packs activeNames does, and returns the remaining copies.
 func (m *member) takeDownFilm(activeNames ...string) []string {
-	requireSuccess(m.t, AddLostPacks(m.settings.FS(), m.settings.StateDirectory, m.settings.OutputDirectory, []string{"", "jury"}, activeNames))
+	requireSuccess(m.t, AddLostPacks(m.settings.FS(), m.settings.StateDirectory, m.settings.OutputDirectory, activeNames))
 	m.takeDown(m.source.getDigest(filmPath))
-	copyPaths, err := new(CopyFinder).FindInactiveCopies(m.settings.FS(), m.settings.StateDirectory)
-	requireSuccess(m.t, err)
+	copyPaths, err := m.findCopies()
+	if len(activeNames) < 2 || !errors.Is(err, ErrSearchUnfinished) {
+		requireSuccess(m.t, err)
+	}
 	return copyPaths
 }
 
@@ -65,7 +67,7 @@ func TestTakedownReachesAPackThatTheMemberHasLeftWithoutItsState(t *testing.T) {
 func TestFilmOfALostPackWithoutHiddenFilesWithholdsTheConfirmation(t *testing.T) {
 	source := publishDefaultPack(t)
 	m, expected := newFormerJuror(t, source, len(source.pieces)), []string{path.Join("jury", filmPath)}
-	requireSuccess(t, m.version.Remove(m.version.getDownloadedListPath()))
+	requireSuccess(t, m.version.Remove(m.version.getWrittenListPath()))
 	if actual := m.takeDownFilm(""); !slices.Equal(actual, expected) {
 		t.Errorf("copies: actual %q, expected %q", actual, expected)
 	}
@@ -74,10 +76,11 @@ func TestFilmOfALostPackWithoutHiddenFilesWithholdsTheConfirmation(t *testing.T)
 func TestSearchOfALostPackFindsAConcealedDigestAndSkipsAForbiddenFile(t *testing.T) {
 	source, key := publishDefaultPack(t), embargo.Key{1}
 	m, expected := newFormerJuror(t, source, len(source.pieces)), []string{path.Join("jury", filmPath)}
-	requireSuccess(t, AddLostPacks(m.settings.FS(), m.settings.StateDirectory, m.settings.OutputDirectory, nil, nil))
+	requireSuccess(t, AddLostPacks(m.settings.FS(), m.settings.StateDirectory, m.settings.OutputDirectory, nil))
+	requireSuccess(t, m.version.Remove(m.version.getWrittenListPath()))
 	m.takeDown(source.getDigest(filmPath).Conceal(key))
-	fileSystem := forbiddingDisk{m.settings.FS(), m.version.getOutputPath("jury/a.srt")}
-	if actual, err := new(CopyFinder).FindInactiveCopies(fileSystem, m.settings.StateDirectory, key); err != nil || !slices.Equal(actual, expected) {
+	m.settings.FileSystem = forbiddingDisk{m.settings.FS(), m.version.getOutputPath("jury/a.srt")}
+	if actual, err := m.findCopies(key); err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("copies: actual %q and %v, expected %q", actual, err, expected)
 	}
 }
@@ -101,11 +104,11 @@ func TestSearchOfALostPackResumesWithinALargeFile(t *testing.T) {
 	requireSuccess(t, os.Mkdir(m.getPath("jury"), 0o700))
 	m.saveFile("jury/own.mov", nil)
 	requireSuccess(t, os.Truncate(m.getPath("jury/own.mov"), searchBatchSize+1))
-	requireSuccess(t, AddLostPacks(disk.OS{}, m.settings.StateDirectory, m.settings.OutputDirectory, []string{"jury"}, nil))
-	m.takeDown(m.source.getDigest(filmPath))
+	requireSuccess(t, AddLostPacks(disk.OS{}, m.settings.StateDirectory, m.settings.OutputDirectory, nil))
+	m.takeDown(1) // Its size is unknown.
 	var finder CopyFinder
-	for _, expected := range []error{errSearchUnfinished, nil} {
-		if _, err := finder.FindInactiveCopies(disk.OS{}, m.settings.StateDirectory); !errors.Is(err, expected) {
+	for _, expected := range []error{ErrSearchUnfinished, nil} {
+		if _, err := finder.FindCopies(disk.OS{}, m.settings.StateDirectory, m.settings.OutputDirectory); !errors.Is(err, expected) {
 			t.Fatalf("error: actual %v, expected %v", err, expected)
 		}
 	}
@@ -114,7 +117,7 @@ func TestSearchOfALostPackResumesWithinALargeFile(t *testing.T) {
 func TestMoveTakesTheFilesOfALostPack(t *testing.T) {
 	source := publishDefaultPack(t)
 	m := newFormerJuror(t, source, len(source.pieces))
-	requireSuccess(t, AddLostPacks(m.settings.FS(), m.settings.StateDirectory, m.settings.OutputDirectory, nil, nil))
+	requireSuccess(t, AddLostPacks(m.settings.FS(), m.settings.StateDirectory, m.settings.OutputDirectory, nil))
 	m.settings.PackName = ""
 	m.completeVersion(source.publishChange(t, filmPath, nil))
 	m.closeStore()

@@ -14,14 +14,16 @@ import (
 )
 
 // The marker tells the output directory from an empty mount point, or from a new directory of the
-// same name. It is markerMagic and the two paths of a marker, each preceded by a NUL byte. It is
-// empty if an earlier release wrote it, or the disk was full.
+// same name. It is a line with the format and the two paths of a marker, each preceded by a NUL byte. It is
+// empty if the disk was full. It shows nothing about who wrote a file.
 const (
 	markerFileName = "marker"
-	markerMagic    = "pollen marker 1\n"
+	markerLine     = "pollen marker %d\n"
+	markerFormat   = 2
 )
 
 type marker struct {
+	format int
 	// stateDirectory owns the partial files. It is relative if it is in the output directory.
 	stateDirectory string
 	// outputDirectory is where the marker was written. It differs once the member has moved the directory.
@@ -117,10 +119,12 @@ func (l location) hasOutputMarker() bool {
 // readMarker returns the zero value if the file is absent, empty or damaged.
 func (l location) readMarker() marker {
 	contents, _ := disk.ReadFile(l, l.getReservedPath(markerFileName), 2*maxOutputPathSize)
-	if fields := strings.Split(string(contents), "\x00"); len(fields) == 3 && fields[0] == markerMagic {
-		return marker{fields[1], fields[2]}
+	var format int
+	fields := strings.Split(string(contents), "\x00")
+	if _, err := fmt.Sscanf(fields[0], markerLine, &format); err != nil || len(fields) != 3 {
+		return marker{}
 	}
-	return marker{}
+	return marker{format, fields[1], fields[2]}
 }
 
 // writeMarker durably creates the output directory and claims it for the state directory, unless
@@ -130,7 +134,7 @@ func (l location) writeMarker() error { return l.writeMarkerIf(func() error { re
 // writeMarkerIf is writeMarker, but fails with the error of check. It calls that only if the marker
 // must be written, and last, so that a drive that is unplugged meanwhile is not created again.
 func (l location) writeMarkerIf(check func() error) error {
-	expected := marker{l.stateDirectory, l.outputDirectory}
+	expected := marker{markerFormat, l.stateDirectory, l.outputDirectory}
 	if l.isStateInOutput() {
 		expected.stateDirectory = filepath.Base(l.stateDirectory)
 	}
@@ -140,8 +144,8 @@ func (l location) writeMarkerIf(check func() error) error {
 	if err := cmp.Or(l.checkOutputIsFree(), check()); err != nil {
 		return err
 	}
-	l.recordEarlierOutput()
-	if err := l.recordEarlierImports(); disk.IsFull(err) {
+	needsConversion := l.readMarker().format == 1
+	if err := l.convertFileLists(); disk.IsFull(err) || disk.IsReadOnly(err) || disk.IsInaccessible(err) {
 		return nil // Each scan repeats it.
 	} else if err := cmp.Or(err, check()); err != nil {
 		return err
@@ -149,11 +153,14 @@ func (l location) writeMarkerIf(check func() error) error {
 	if err := l.createMarkerFile(); err != nil {
 		return err
 	}
-	contents := []byte(strings.Join([]string{markerMagic, expected.stateDirectory, expected.outputDirectory}, "\x00"))
+	contents := []byte(strings.Join([]string{fmt.Sprintf(markerLine, markerFormat), expected.stateDirectory, expected.outputDirectory}, "\x00"))
 	// A full or read-only disk must not stop a removal or a move. Each scan repeats the write.
-	_ = l.useFileAt(l.getReservedPath(markerFileName), os.O_WRONLY, 0, func(file disk.File) error {
+	err := l.useFileAt(l.getReservedPath(markerFileName), os.O_WRONLY, 0, func(file disk.File) error {
 		return errors.Join(file.Truncate(int64(len(contents))), disk.WriteAndSync(file, contents, 0))
 	})
+	if err == nil && needsConversion {
+		l.removeFormat1Lists()
+	}
 	return nil
 }
 

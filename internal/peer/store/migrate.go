@@ -32,9 +32,8 @@ type migration struct {
 // source is an older version in a migration.
 type source struct {
 	matchedVersion
-	record   record
-	states   []fileState       // by its own file index
-	imported map[int]fileEntry // likewise
+	record record
+	states []fileState // by its own file index
 }
 
 func (s *source) applyEvent(fileIndex int, event fileEvent) {
@@ -116,10 +115,8 @@ func migrateFiles(older []*layout, target *layout) error {
 	if err := m.keepEdits(newEditDetector(older, target)); err != nil {
 		return err
 	}
-	for _, from := range m.sources {
-		if err := m.findImportedFiles(from); err != nil {
-			return err
-		}
+	if err := m.releaseOwnFiles(); err != nil {
+		return err
 	}
 	if err := cmp.Or(m.chooseSourceVersions(), m.findOutput()); err != nil { // No plan must omit the files of an unplugged drive.
 		return err
@@ -220,6 +217,20 @@ func (m *migration) keepEdits(detector *editDetector) error {
 	return nil
 }
 
+// releaseOwnFiles leaves in place the member's own files among those that lose their final paths. They still supply pieces.
+func (m *migration) releaseOwnFiles() error {
+	written, err := m.readWrittenList()
+	for _, from := range m.sources {
+		staying := m.findStayingFiles(from)
+		for index, state := range from.states {
+			if state.isFinalized() && !staying[index] && !written.hasFile(from.getFile(index)) {
+				from.applyEvent(index, eventKeptAsEdit)
+			}
+		}
+	}
+	return err
+}
+
 // chooseSourceVersions selects, for each file, the newest version that can hand it over. A
 // changed file is retained and copied, unless there is no space for both.
 func (m *migration) chooseSourceVersions() error {
@@ -260,11 +271,10 @@ func (m *migration) findSourceVersions(fileIndex int) (unchanged, changed *sourc
 		if oldIndex < 0 || (from.states[oldIndex] == stateReleased) != isMoved {
 			continue
 		}
-		entry, isImported := from.imported[oldIndex]
 		switch file, oldFile := m.getFile(fileIndex), from.getFile(oldIndex); {
-		case isImported && file.Digest == entry.Digest && file.Size == entry.Size: // Otherwise it would also be kept under its former name.
+		case from.states[oldIndex].isFinalized() && file.HasSameDigest(oldFile.File): // Its pieces are imported in place.
 			return from, nil, nil
-		case isImported || !file.hasEqualPiece(oldFile):
+		case !file.hasEqualPiece(oldFile):
 		case file.mayEqual(oldFile):
 			return from, nil, nil
 		case changed == nil:
@@ -432,9 +442,6 @@ func (m *migration) releaseFinalPaths(from *source) error {
 		return nil
 	}
 	if err := from.preparePartialDirectory(); err != nil {
-		return err
-	}
-	if err := m.keepImportedFiles(from); err != nil {
 		return err
 	}
 	for index, state := range from.states {

@@ -22,8 +22,8 @@ const (
 	maxMoveFileSize = 1 << 20
 )
 
-// MoveOutput moves the finished and partial files from the directory that the state
-// was last used with into outputDirectory. It must precede Open. Every file is whole in
+// MoveOutput brings the finished and partial files from the directory that the state was last
+// used with into outputDirectory, and deletes there those that Pollen has written. It must precede Open. Every file is whole in
 // some directory at all times, and after a crash or an error another call continues,
 // with the same or any other outputDirectory. onProgress receives a share from 0 to 1.
 func MoveOutput(ctx context.Context, fileSystem disk.FS, stateDirectory, outputDirectory string, onProgress func(share float64)) error {
@@ -74,9 +74,6 @@ func (l location) findMoveSources() ([]location, error) {
 	}
 	if index := slices.IndexFunc(sources, isMovedHere); index >= 0 {
 		sources[index] = l
-		if err := l.settleTargetImports(selectAnyPath); err != nil {
-			return nil, err
-		}
 		if err := l.writeMoveFile(sources); err != nil { // before the marker is rewritten
 			return nil, err
 		}
@@ -155,14 +152,6 @@ func (l location) findPreviousOutput() ([]location, error) {
 	if err != nil {
 		return nil, ignoreNotExist(err)
 	}
-	if err := previous.clearTargetImports(); err != nil {
-		return nil, err
-	}
-	if !previous.hasOutputMarker() { // Another drive may have the same path.
-		if err := previous.recordReplacedFiles(); err != nil {
-			return nil, err
-		}
-	}
 	presenceErr := previous.checkSourcePresent()
 	if presenceErr == nil && previous.outputDirectory == l.outputDirectory {
 		return nil, nil
@@ -207,26 +196,11 @@ func (l location) moveFrom(ctx context.Context, involved []location, onProgress 
 	if err := cmp.Or(checkAllPresent(append(sources, l)), err); err != nil {
 		return err
 	}
-	// Once l is in the move file, its files at the pack's paths count as Pollen's.
+	// Once l is in the move file, the records own its files at the pack's paths.
 	if err := transfer.checkConflicts(ctx); err != nil {
 		return err
 	}
 	if err := transfer.makeDirectories(); err != nil {
-		return err
-	}
-	if isNew {
-		if err := transfer.recordImports(sources); err != nil {
-			return err
-		}
-	}
-	if err := transfer.copyFileLists(sources); err != nil {
-		return err
-	}
-	targetPaths := map[string]bool{}
-	for _, file := range transfer.files {
-		targetPaths[file.targetPath] = true
-	}
-	if err := l.adoptLeftovers(func(path string) bool { return targetPaths[path] }); err != nil {
 		return err
 	}
 	if err := l.writeMoveFile(append(sources, l)); err != nil {
@@ -235,16 +209,18 @@ func (l location) moveFrom(ctx context.Context, involved []location, onProgress 
 	if err := transfer.moveFiles(ctx, onProgress); err != nil {
 		return err
 	}
+	for _, source := range sources {
+		if err := l.saveFormerOutput(source.newFormerOutput(transfer.listLeftoverDigests(source))); err != nil {
+			return err
+		}
+	}
 	if err := l.writeOutputFile(); err != nil {
 		return err
 	}
 	if err := errors.Join(l.Remove(l.getMoveFilePath()), l.removeTargetFile(), l.SyncDirectory(l.stateDirectory)); err != nil {
 		return err
 	}
-	_ = l.clearTargetImports()
-	for _, source := range sources {
-		source.removeEmptyDirectories()
-	}
+	l.removeLeftovers()
 	return nil
 }
 
@@ -293,9 +269,6 @@ func (l location) excludeAliases(candidates []location) (others []location, err 
 // removeEmptyDirectories cleans up a former output directory. It ignores errors,
 // because a directory with the member's own files must stay.
 func (l location) removeEmptyDirectories() {
-	if l.findOtherState() != "" {
-		return
-	}
 	layouts, _ := l.listLayouts()
 	for _, layout := range layouts {
 		for _, directory := range slices.Backward(layout.listDirectories()) {
@@ -303,19 +276,14 @@ func (l location) removeEmptyDirectories() {
 				l.removeUnusedDirectory(directory)
 			}
 		}
-		_ = l.Remove(layout.partialDirectory)
 	}
-	packs, _ := l.listPacks()
-	for _, pack := range packs {
-		for _, directory := range pack.listOrphanedDirectories() {
-			_ = l.removeFlatDirectory(directory)
-		}
+	for _, directory := range l.listPartialDirectories() {
+		_ = l.Remove(directory)
 	}
-	_ = l.removeFiles(l.getReservedPath("."), l.listFileLists())
-	if l.hasLeftovers() {
-		return
+	if listPath, err := l.readWrittenListPath(); err == nil {
+		_ = l.removeFile(listPath)
 	}
-	for _, name := range []string{incomingFileName, markerFileName, "."} {
+	for _, name := range []string{markerFileName, "."} {
 		_ = l.Remove(l.getReservedPath(name))
 	}
 	_ = l.syncParents(l.getReservedPath("."))

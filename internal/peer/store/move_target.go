@@ -83,7 +83,6 @@ func (l location) removeTargetFile() error {
 
 // prepareNewTarget precedes the first move of a file to l.
 func (l location) prepareNewTarget(sources []location) error {
-	l.removeLeftovers() // One in l may be outdated, and would then conflict with its successor.
 	own := slices.DeleteFunc(slices.Clone(sources), func(source location) bool { return source.findOtherState() != "" })
 	if err := l.reconcilePartialFiles(sources); err != nil || len(own) != 1 || l.supportsHolesAt(l.getReservedPath(incomingFileName)) {
 		return err

@@ -78,7 +78,7 @@ func (p *pack) hasLockedOccupant() bool { return len(p.occupants.listLockedPaths
 // isLockedAtFormerPath reports whether a locked occupant may be a delivered file that a correction has renamed.
 func (p *pack) isLockedAtFormerPath(fileIndex int) bool {
 	hasFileSize := func(tablePath string) bool {
-		return p.hasSizeOf(fileEntry{Path: tablePath, Size: p.table.Files[fileIndex].Size})
+		return p.hasSizeOf(tablePath, p.table.Files[fileIndex].Size)
 	}
 	return slices.ContainsFunc(p.occupants.listLockedPaths(), hasFileSize) && slices.Contains(p.changes.Delivered, fileIndex)
 }
@@ -127,6 +127,7 @@ func (s *Store) releaseOccupants() (isChanged bool, err error) {
 	if maps.Equal(remaining, p.occupants) {
 		return false, nil
 	}
+	p.isWrittenListStale = true
 	s.trimmedSelection = nil // A removed file may now be retained.
 	return true, p.setOccupants(remaining)
 }
@@ -183,13 +184,30 @@ func (p *pack) moveOccupant(tablePath string) error {
 	case err != nil:
 		return err
 	case isCurrent:
-		return p.Remove(outputPath) // The member has undone the edit, and the partial file replaces it.
+		return nil // The member has undone the edit.
+	case outdated == nil:
+		if isDeleted, err := p.deleteIfWritten(tablePath); isDeleted || err != nil {
+			return err
+		}
 	}
 	return p.moveDisplacedFile(tablePath, outdated)
 }
 
+// deleteIfWritten deletes an unedited written file, since no stored version can retain it.
+func (p *pack) deleteIfWritten(tablePath string) (isDeleted bool, err error) {
+	written, err := p.readWrittenList()
+	entry, exists := written.findEntry(tablePath)
+	if !exists {
+		return false, err
+	}
+	if isDeleted, err = p.isAsWritten(entry); !isDeleted {
+		return false, cmp.Or(filterMediumError(err), err)
+	}
+	return true, p.Remove(p.getOutputPath(tablePath))
+}
+
 // keepUnreadableOccupant fails with errMediumFailure until badSectorTimeout after its first call for
-// tablePath. It uses only the first edited name, because a takedown examines no other.
+// tablePath.
 func (p *pack) keepUnreadableOccupant(tablePath string) error {
 	p.readFailureTimes[tablePath] = cmp.Or(p.readFailureTimes[tablePath], time.Now())
 	if time.Since(p.readFailureTimes[tablePath]) < badSectorTimeout {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -56,16 +55,13 @@ type pack struct {
 	deferredConflict error
 	readFailureTimes map[string]time.Time // of the first errMediumFailure of each occupant
 
-	downloadedDigests     map[manifest.Digest]bool // loaded on demand
-	isDownloadedListStale bool
-	hasImports            bool // whether importedFiles.Digests may have any
+	isWrittenListStale bool // until reconcileWrittenList
 }
 
 // openPack locates the files and moves the pieces of the spool into them.
 func openPack(layout *layout, renameLock sync.Locker, workerCount int) (*pack, error) {
-	_, keptErr := layout.loadKeptFiles()
 	record, err := layout.loadRecord()
-	if err := cmp.Or(err, keptErr, layout.readFileList(downloadedListPrefix).readErr); err != nil { // The lists tell downloads from imports.
+	if err != nil {
 		return nil, err
 	}
 	p := &pack{
@@ -82,7 +78,6 @@ func openPack(layout *layout, renameLock sync.Locker, workerCount int) (*pack, e
 		hashBuffers:    make([][]byte, workerCount),
 	}
 	p.readFailureTimes, p.unreadableFiles = map[string]time.Time{}, map[int]string{}
-	p.isDownloadedListStale, p.hasImports = true, len(p.readImportedFiles().Digests) > 0
 	if p.recordFile, err = p.OpenFile(p.getStatePath(recordFileName), os.O_WRONLY, 0); err != nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ type packFile struct {
 	decryptedSize atomic.Int64 // the length of the prefix that has no ciphertext
 	missingCount  int32        // pieces
 	preference    Preference
+	mustStay      bool // It is taken down, but is the member's own.
 	metadata      verifiedMetadata
 	info          disk.Info        // from before it was hashed
 	dataVersion   disk.DataVersion // as of info
@@ -85,10 +86,10 @@ func (p *pack) indexFile(fileIndex int, state fileState) {
 	}
 	switch path := p.table.Files[fileIndex].Path; {
 	case state == stateFinished:
-		p.isSynced, p.isDownloadedListStale = false, true
+		p.isSynced, p.isWrittenListStale = false, true
 		p.recentFiles = append([]string{path}, p.recentFiles[:min(len(p.recentFiles), maxRecentFiles-1)]...)
 	case p.finished.Has(fileIndex):
-		p.complete, p.isDownloadedListStale = false, true
+		p.complete = false
 		p.recentFiles = slices.DeleteFunc(slices.Clone(p.recentFiles), func(recent string) bool { return recent == path })
 	}
 	if state == statePartial || state == stateOmitted {

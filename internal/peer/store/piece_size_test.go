@@ -7,14 +7,13 @@ import (
 	"pollen/internal/protocol/manifest"
 )
 
-// This is an expected failure: journal/bug-rename-with-a-new-piece-size-refetches.md.
-func TestKnownIssueRenameWithANewPieceSizeIsFetchedAgain(t *testing.T) {
+func TestRenameWithANewPieceSizeFetchesOnlyTheTable(t *testing.T) {
 	const filmSize, pieceSize = 2 * minSpaceReserve, 128 << 10
 	original := publishPack(t, map[string][]byte{"film": generateBytes("film", filmSize)}, manifest.BuildOptions{PieceSize: pieceSize})
 	for name, test := range map[string]struct{ pieceSize, freeBytes, expectedCount int }{
-		"known issue":      {2 * pieceSize, 0, 17}, // the table and 16 of 32 pieces
-		"same piece size":  {pieceSize, 0, 1},
-		"space for a copy": {2 * pieceSize, filmSize, 1},
+		"no space for a copy": {2 * pieceSize, 0, 1},
+		"same piece size":     {pieceSize, 0, 1},
+		"space for a copy":    {2 * pieceSize, filmSize, 1},
 	} {
 		m := newCompleteMember(t, disktest.New(), original)
 		m.limitFreeSpace(int64(test.freeBytes))

@@ -38,9 +38,6 @@ func ResetOutput(fileSystem disk.FS, stateDirectory, outputDirectory string) err
 	isUnavailable := func(l location) bool { return errors.Is(l.findOutput(), ErrOutputUnavailable) }
 	involved, err := requested.readMoveFile()
 	if err == nil {
-		if err := requested.adoptLeftovers(selectAnyPath); err != nil {
-			return err
-		}
 		return requested.writeMoveFile(append(slices.DeleteFunc(involved, isUnavailable), requested))
 	}
 	if previous, readErr := readLocation(fileSystem, requested.stateDirectory); readErr == nil && errors.Is(err, fs.ErrNotExist) && isUnavailable(previous) {

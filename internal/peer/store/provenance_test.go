@@ -30,14 +30,15 @@ func (m *member) expectWithdrawal(tablePath string, isKept bool) {
 	m.expectOutput(expected)
 }
 
-func TestImportedFileWithoutAnEqualPieceIsRenamed(t *testing.T) {
+func TestImportedFileStaysAndSuppliesItsRenamedSuccessor(t *testing.T) {
 	original := publishDefaultPack(t)
 	m := newImportingMember(t, disktest.New(), original)
 	options := manifest.BuildOptions{Previous: original.Source, PieceSize: 2 * original.header.PieceSize}
 	m.switchVersion(publishPack(t, renameFiles(original.files, filmPath, "films/moved.mp4"), options))
 	m.expectFilmIsReused()
-	m.expectOutput(m.source.files)
-	m.expectWithdrawal("films/moved.mp4", true)
+	m.expectOutput(changeFile(m.source.files, filmPath, original.files[filmPath]))
+	m.completeVersion(m.source.publishChange(t, "films/moved.mp4", nil))
+	m.expectOutput(original.files)
 }
 
 func TestFileDownloadedAfterTheRemovalOfAnImportIsNotKept(t *testing.T) {
@@ -141,7 +142,7 @@ func TestKeptFileWithholdsTheConfirmationAfterALostState(t *testing.T) {
 	m.completeVersion(m.source)
 	requireSuccess(t, m.Flush())
 	m.expectTakedown(false, false)
-	if actual, expected := m.Status().TakenDownCopies, []string{getEditedPath(filmPath, 1)}; !slices.Equal(actual, expected) {
+	if actual, expected := m.listCopies(), []string{getEditedPath(filmPath, 1)}; !slices.Equal(actual, expected) {
 		t.Errorf("copies: actual %q, expected %q", actual, expected)
 	}
 }
@@ -154,70 +155,26 @@ func TestKeptFileYieldsItsDirectoryToAFile(t *testing.T) {
 	m.expectOutput(changeFile(m.source.files, "films (edited)/"+path.Base(filmPath), film))
 }
 
-func TestKeptFileYieldsItsPathToAnotherPack(t *testing.T) {
+func TestWithdrawnImportIsNamedIfAnotherPackNeedsItsPath(t *testing.T) {
 	m := newImportingMember(t, disktest.New(), publishDefaultPack(t))
-	expected := map[string][]byte{filmPath: []byte("new cut"), getEditedPath(filmPath, 1): m.source.files[filmPath]}
+	expected := m.source.files
 	m.expectWithdrawal(filmPath, true)
 	m.settings.PackName = path.Dir(filmPath)
-	m.switchVersion(publishPack(t, map[string][]byte{path.Base(filmPath): expected[filmPath]}, manifest.BuildOptions{}))
-	m.fetchSelection()
-	requireSuccess(t, m.compareFiles(expected))
+	m.switchVersion(publishPack(t, map[string][]byte{path.Base(filmPath): []byte("new cut")}, manifest.BuildOptions{}))
+	expectConflict(t, m.deliverPieces(0), m.getPath(filmPath))
+	m.expectOutput(expected)
 }
 
-// changeTimeDisk reports the change time of each path in delays as that long after its modification time.
-type changeTimeDisk struct {
-	disk.FS
-	delays map[string]time.Duration
-}
-
-func (d changeTimeDisk) Lstat(path string) (disk.Info, error) {
-	info, err := d.FS.Lstat(path)
-	if delay, exists := d.delays[path]; exists && err == nil {
-		info.Changed = info.Modified + int64(delay)
-	}
-	return info, err
-}
-
-// newReinstalledMember returns a member without a state, whose empty marker is two hours old. The delays are those of changeTimeDisk.
-func newReinstalledMember(t *testing.T, filmAge, markerDelay, filmDelay time.Duration) *member {
+// newReinstalledMember returns a member without a state, whose files come from a release with an empty marker.
+func newReinstalledMember(t *testing.T) *member {
 	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
 	m.loseStateAndHiddenFiles()
-	markerPath := m.version.getReservedPath(markerFileName)
-	requireSuccess(t, errors.Join(os.Truncate(markerPath, 0), os.Chtimes(markerPath, time.Time{}, time.Now().Add(-2*time.Hour))))
-	requireSuccess(t, os.Chtimes(m.getPath(filmPath), time.Time{}, time.Now().Add(-filmAge)))
-	m.settings.FileSystem = changeTimeDisk{disk.OS{}, map[string]time.Duration{markerPath: markerDelay, m.getPath(filmPath): filmDelay}}
+	requireSuccess(t, os.Truncate(m.version.getReservedPath(markerFileName), 0))
 	return m
 }
 
-func TestFilesOfAnEarlierReleaseWithoutItsStateAtATakedown(t *testing.T) {
-	t.Parallel()
-	published := newReinstalledMember(t, time.Hour, 0, time.Second) // a download that the pack still has
-	published.completeVersion(published.source)
-	published.takeDown(published.source.getDigest(filmPath))
-	requireSuccess(t, errors.Join(published.Flush(), published.Flush()))
-	published.expectTakedown(true, true)
-
-	for _, isOwnCopy := range []bool{true, false} {
-		m := newReinstalledMember(t, 3*time.Hour, 0, time.Second) // The film is older than the marker.
-		if !isOwnCopy {
-			requireSuccess(t, os.Remove(m.getPath(filmPath)))
-		}
-		m.completeVersion(m.source)
-		m.expectWithdrawal(filmPath, isOwnCopy)
-		m.expectKeptFilmAfterTakedown(isOwnCopy)
-	}
-}
-
-func TestCopiedDirectoryOfAnEarlierReleaseIsImported(t *testing.T) {
-	for _, delay := range []time.Duration{0, time.Minute} { // "cp -r" and "cp -a"
-		m := newReinstalledMember(t, time.Hour, delay, delay)
-		m.completeVersion(m.source)
-		m.expectWithdrawal(filmPath, true)
-	}
-}
-
 func TestWithdrawnFilmOfAnEarlierReleaseWithholdsTheConfirmation(t *testing.T) {
-	m := newReinstalledMember(t, time.Hour, 0, time.Second)
+	m := newReinstalledMember(t)
 	requireSuccess(t, os.Mkdir(m.settings.StateDirectory, 0o700))
 	if actual, expected := m.takeDownFilm(""), []string{filmPath}; !slices.Equal(actual, expected) {
 		t.Errorf("copies: actual %q, expected %q", actual, expected)
@@ -263,7 +220,7 @@ func TestMoveBackLeavesTheOwnCopyInTheTarget(t *testing.T) {
 
 func TestUntrackedFileYieldsItsPathToAnotherPack(t *testing.T) {
 	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
-	expected := map[string][]byte{filmPath: []byte("new cut"), getEditedPath(filmPath, 1): m.source.files[filmPath]}
+	expected := map[string][]byte{filmPath: []byte("new cut")}
 	m.loseState()
 	m.settings.PackName = path.Dir(filmPath)
 	m.switchVersion(publishPack(t, map[string][]byte{path.Base(filmPath): expected[filmPath]}, manifest.BuildOptions{}))
@@ -315,34 +272,5 @@ func TestTakedownKeepsThePredecessorOfASkippedFileUntilItsCopyFits(t *testing.T)
 		if actual, expected := m.hasOutdatedFiles(), freeBytes < int64(len(film)); actual != expected {
 			t.Errorf("predecessor is retained with %d free bytes: actual %v, expected %v", freeBytes, actual, expected)
 		}
-	}
-}
-
-// openCountingDisk counts the calls of OpenFile by base name.
-type openCountingDisk struct {
-	disk.FS
-	counts map[string]int
-}
-
-func (d openCountingDisk) OpenFile(path string, flag int, permissions os.FileMode) (disk.File, error) {
-	d.counts[filepath.Base(path)]++
-	return d.FS.OpenFile(path, flag, permissions)
-}
-
-func TestScanReadsTheStampsOnceForAllOwnCopies(t *testing.T) {
-	m, counts := newCompleteMember(t, disktest.New(), publishDefaultPack(t)), map[string]int{}
-	var digests []manifest.Digest
-	for _, tablePath := range []string{filmPath, "z.mp4"} {
-		m.applyPreference(PreferRemove, tablePath)
-		m.saveFile(tablePath, m.source.files[tablePath])
-		digests = append(digests, m.source.getDigest(tablePath))
-	}
-	counted := m.version.location
-	counted.FS = openCountingDisk{counted.FS, counts}
-	var finder CopyFinder
-	finder.setCandidates([]*layout{m.pack.relocate(counted)}, Takedowns{ID: 1, Digests: sortUnique(digests)})
-	requireSuccess(t, finder.deleteCopies(excludeNoPath))
-	if actual := counts[metadataFileName]; actual != 1 {
-		t.Errorf("reads of %s: actual %d, expected 1", metadataFileName, actual)
 	}
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"errors"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -14,7 +13,7 @@ import (
 )
 
 // A purge applies the takedowns to a pack that is not loaded: it is paused or inactive, or lacks its
-// file table. It recognizes finished files by their contents, and keeps only shared and owed pieces.
+// file table. It finds finished files in the written list, and keeps only shared and owed pieces.
 
 // purgeRetryInterval separates the attempts of a Store to delete a file that is locked.
 const purgeRetryInterval = 10 * time.Second
@@ -31,7 +30,6 @@ type purge struct {
 	takedowns    Takedowns
 	versions     []*version // oldest first
 	owed         map[*version]*bitmap.Bitmap
-	copies       *CopyFinder
 	traceRemoval removalTracer
 }
 
@@ -60,15 +58,15 @@ func purgeClosedPacks(fileSystem disk.FS, stateDirectory string, isSelected func
 		if count := len(versions); count > 0 && !pack.isInactive() && !versions[count-1].hasMarker(tableFileName) {
 			versions = versions[:count-1] // Its Store sorts out its pieces once the table is whole.
 		}
-		if err = errors.Join(err, listErr); len(versions) > 0 || pack.isInactive() {
-			err = errors.Join(err, pack.newPurge(takedowns, versions, findOwed, new(CopyFinder), newRemovalTracer(recorder)).deleteFiles())
+		if err = errors.Join(err, listErr); listErr == nil {
+			err = errors.Join(err, pack.newPurge(takedowns, versions, findOwed, newRemovalTracer(recorder)).deleteFiles())
 		}
 	}
 	return err
 }
 
-func (l location) newPurge(takedowns Takedowns, versions []*version, findOwed OwedPieceFinder, copies *CopyFinder, traceRemoval removalTracer) purge {
-	p := purge{l, takedowns, versions, map[*version]*bitmap.Bitmap{}, copies, traceRemoval}
+func (l location) newPurge(takedowns Takedowns, versions []*version, findOwed OwedPieceFinder, traceRemoval removalTracer) purge {
+	p := purge{l, takedowns, versions, map[*version]*bitmap.Bitmap{}, traceRemoval}
 	for _, stored := range versions {
 		p.owed[stored], _ = findOwed(stored.header)
 	}
@@ -79,9 +77,6 @@ func (p purge) deleteFiles() error {
 	pack := p.pack
 	layouts, err := readLayouts(p.versions)
 	if err := errors.Join(err, pack.checkOutputPresent()); err != nil { // The partial files may be another download's.
-		return err
-	}
-	if err := pack.disownForeignList(pack.member); err != nil {
 		return err
 	}
 	selected := map[*layout][]int{}
@@ -101,9 +96,7 @@ func (p purge) deleteFiles() error {
 	if err != nil {
 		return err
 	}
-	p.copies.setCandidates(layouts, p.takedowns)
-	p.copies.setUntrackedFiles(pack, layouts, p.takedowns)
-	err = errors.Join(p.copies.listErr, p.copies.syncEarlierDeletions(), p.copies.deleteCopies(excludeNoPath), pack.removeOrphanedFiles())
+	err = errors.Join(p.deleteWrittenFiles(), pack.removeOrphanedFiles())
 	for _, stored := range layouts {
 		err = errors.Join(err, p.trimPartialFiles(stored, selected[stored]), stored.disownDeletedFiles(selected[stored]))
 	}
@@ -113,6 +106,14 @@ func (p purge) deleteFiles() error {
 		}
 	}
 	return errors.Join(err, pack.findOutput())
+}
+
+func (p purge) deleteWrittenFiles() error {
+	written, err := p.pack.readWrittenList()
+	_, deleteErr := p.pack.deleteWrittenFiles(slices.DeleteFunc(written.listEntries(), func(entry writtenFile) bool {
+		return entry.PackName != p.pack.packName || !entry.isTakenDown(p.takedowns)
+	}))
+	return errors.Join(err, deleteErr)
 }
 
 // releaseUnidentifiedPieces durably reduces the spool of a version without a file table to the table's and the owed pieces.
@@ -216,7 +217,7 @@ func (l *layout) disownDeletedFiles(files []int) error {
 func (s *Store) purgeWithoutPack() {
 	takedowns := s.version.readTakedowns()
 	if len(takedowns.Digests) == 0 {
-		s.copyPaths, s.takedownsAwaitTable = nil, false
+		s.takedownsAwaitTable = false
 		return
 	}
 	_, err := s.version.readLayout()
@@ -224,14 +225,13 @@ func (s *Store) purgeWithoutPack() {
 	if inputs != s.purgedInputs && !s.runPurge(takedowns, inputs) {
 		return
 	}
-	copyPaths := append(s.copies.listCopies(excludeNoPath), s.version.listTakenDownLeftovers(takedowns)...)
 	isMigrating := slices.ContainsFunc(s.superseded, func(older *version) bool { return !older.isRetired() })
-	isUnknown := isMigrating && inputs.hasTable || s.settledID != takedowns.ID && s.hasOutdatedFiles() || !inputs.hasTable && s.mayHaveUnlistedFiles()
+	isUnknown := isMigrating && inputs.hasTable || !inputs.hasTable && s.hasUnidentifiedPieces() || s.hasFilesWithoutDigests()
 	if s.version.findOutput() != nil {
 		return
 	}
 	s.takedownsAwaitTable = isUnknown && !inputs.hasTable
-	if s.takedownsID, s.copyPaths = takedowns.ID, copyPaths; isUnknown || len(copyPaths) > 0 {
+	if s.takedownsID = takedowns.ID; isUnknown {
 		s.takedownsID = 0
 	}
 }
@@ -244,8 +244,7 @@ func (s *Store) runPurge(takedowns Takedowns, inputs purgeInputs) (isFinished bo
 	if inputs.hasTable {
 		versions = append(versions, s.version)
 	}
-	s.copies.candidates, s.searchedSelection = nil, nil
-	planned := s.version.newPurge(takedowns, versions, s.config.FindOwedPieces, &s.copies, s.traceRemoval)
+	planned := s.version.newPurge(takedowns, versions, s.config.FindOwedPieces, s.traceRemoval)
 	s.ioMutex.Lock() // keeps the archive from opening a spool
 	err := errors.Join(s.archive.unload(), planned.deleteFiles())
 	s.ioMutex.Unlock()
@@ -257,46 +256,24 @@ func (s *Store) runPurge(takedowns Takedowns, inputs purgeInputs) (isFinished bo
 	return true
 }
 
-// mayHaveUnlistedFiles reports whether a store without a file table may have contents of the pack.
-func (s *Store) mayHaveUnlistedFiles() bool {
-	v := s.version
-	names, err := v.ListDirectory(v.getOutputPath(v.packName))
-	if packs, _ := v.listPacks(); v.packName == "" {
-		names = slices.DeleteFunc(names, func(name string) bool {
-			return name == DefaultStateName || slices.ContainsFunc(packs, func(pack location) bool { return pack.packName == name })
-		})
-	}
-	held := s.Held()
-	mayHaveFile := func(name string) bool { return v.mayHaveFileAt(filepath.Join(v.getOutputPath(v.packName), name)) }
-	return ignoreNotExist(err) != nil || slices.ContainsFunc(names, mayHaveFile) || len(v.listEntryPaths(v.partialDirectory)) > 0 ||
-		v.hasDataPiece(held) || slices.ContainsFunc(s.superseded, s.mayHaveSupersededData)
+// hasUnidentifiedPieces reports whether a store without a file table has pieces that only the table can assign to files.
+func (s *Store) hasUnidentifiedPieces() bool {
+	return len(s.version.listEntryPaths(s.version.partialDirectory)) > 0 || s.version.hasDataPiece(s.Held())
 }
 
-// mayHaveFileAt is false only if path and all that it contains are directories or empty files.
-func (l location) mayHaveFileAt(path string) bool {
-	if info, err := l.Lstat(path); err != nil || !info.Type.IsDir() {
-		return err != nil || !info.Type.IsRegular() || info.Size > 0
-	}
-	names, err := l.ListDirectory(path)
-	return err != nil || slices.ContainsFunc(names, func(name string) bool { return l.mayHaveFileAt(filepath.Join(path, name)) })
+// hasFilesWithoutDigests reports whether a superseded version whose table has no digests may still have a file.
+// A takedown cannot name that, so only the current version's import shows whether it must be deleted.
+func (s *Store) hasFilesWithoutDigests() bool {
+	return slices.ContainsFunc(s.superseded, func(older *version) bool {
+		if older.isRetired() && (!older.isOutdatedByTakedown() || len(older.listRetainedFiles()) == 0) {
+			return false
+		}
+		stored, err := older.readLayout()
+		return !errors.Is(err, errNoTable) && (err != nil || !stored.hasDigests())
+	})
 }
 
 // hasDataPiece reports whether pieces has any beyond those of the file table.
 func (v *version) hasDataPiece(pieces *bitmap.Bitmap) bool {
 	return pieces.Count() > pieces.CountRange(0, v.header.TablePieceCount())
-}
-
-// mayHaveSupersededData reports whether older may have a partial file, or a file's piece in its spool.
-func (s *Store) mayHaveSupersededData(older *version) bool {
-	if len(older.listEntryPaths(older.partialDirectory)) > 0 {
-		return true
-	}
-	s.ioMutex.Lock() // keeps the archive from opening the spool
-	defer s.ioMutex.Unlock()
-	hasData := false
-	err := errors.Join(s.archive.unload(), older.useSpool(func(opened *spool) error {
-		hasData = older.hasDataPiece(opened.held)
-		return nil
-	}))
-	return hasData || err != nil
 }

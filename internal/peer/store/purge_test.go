@@ -15,6 +15,7 @@ import (
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -28,7 +29,36 @@ func (m *member) takeDown(digest manifest.Digest) {
 	m.t.Helper()
 	versions := map[string]uint64{m.settings.PackName: m.source.header.Version}
 	takedowns, err := PrepareTakedowns(m.settings.FS(), m.settings.StateDirectory, []manifest.Digest{digest}, versions)
+	if index := slices.IndexFunc(m.source.Table().Files, func(file manifest.File) bool { return file.Digest == digest }); index >= 0 {
+		takedowns.Sizes = []int64{m.source.Table().Files[index].Size}
+	}
 	requireSuccess(m.t, errors.Join(err, SetTakedowns(m.settings.FS(), m.settings.StateDirectory, takedowns, nil)))
+}
+
+func (l location) getWrittenListPath() string {
+	path, _ := l.readWrittenListPath()
+	return path
+}
+
+func (m *member) findCopies(keys ...embargo.Key) (paths []string, err error) {
+	result, err := new(CopyFinder).FindCopies(m.settings.FS(), m.settings.StateDirectory, m.settings.OutputDirectory, keys...)
+	for _, found := range result.Copies {
+		paths = append(paths, found.Path)
+	}
+	return paths, err
+}
+
+func (m *member) listCopies() []string {
+	m.t.Helper()
+	paths, err := m.findCopies()
+	requireSuccess(m.t, err)
+	return paths
+}
+
+// isConfirmed is the condition under which a peer confirms the takedowns.
+func (m *member) isConfirmed() bool {
+	paths, err := m.findCopies()
+	return m.Status().TakedownsID != 0 && len(paths) == 0 && err == nil
 }
 
 // findFilm returns a file of m with the middle of the film of generateFiles, or "".
@@ -38,22 +68,35 @@ func (m *member) findFilm() string {
 
 func (m *member) expectTakedown(isDeleted, isConfirmed bool) {
 	m.t.Helper()
-	if found, status := m.findFilm(), m.Status(); (found == "") != isDeleted || (status.TakedownsID != 0) != isConfirmed {
+	if found, status := m.findFilm(), m.Status(); (found == "") != isDeleted || m.isConfirmed() != isConfirmed {
 		m.t.Fatalf("the film is in %q with status %+v, expected deleted: %v, confirmed: %v", found, status, isDeleted, isConfirmed)
 	}
 }
 
-func TestTakedownDeletesAFileThatWasNeverImported(t *testing.T) {
-	m := newMember(t, disktest.New(), publishDefaultPack(t))
-	m.reopenStore()
-	m.loseStateAndHiddenFiles()
-	m.reopenStore()
-	m.takeDown(m.source.getDigest(filmPath))
-	requireSuccess(t, m.Flush())
-	m.expectTakedown(false, false)
-	m.fetchSelection()
-	m.expectTakedown(true, true)
-	m.expectAllFilesExcept(filmPath)
+func TestTakedownNamesAnUnlistedCopyUntilTheMemberDeletesIt(t *testing.T) {
+	for _, hasTable := range []bool{false, true} {
+		m := newMember(t, disktest.New(), publishDefaultPack(t))
+		m.reopenStore()
+		m.loseStateAndHiddenFiles()
+		if m.reopenStore(); hasTable {
+			m.completeDownload()
+		}
+		m.takeDown(m.source.getDigest(filmPath))
+		requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
+		m.expectOutput(m.source.files)
+		m.expectTakedown(false, false)
+		if _, err := DeleteCopies(m.settings.FS(), m.settings.StateDirectory, nil, filmPath, "z.mp4"); err == nil {
+			t.Error("DeleteCopies accepted z.mp4, expected a refusal")
+		}
+		m.expectOutput(m.source.files)
+		deleted, err := DeleteCopies(m.settings.FS(), m.settings.StateDirectory, nil)
+		if err != nil || !slices.Equal(deleted, []string{filmPath}) {
+			t.Errorf("deleted: actual %q and %v, expected the film", deleted, err)
+		}
+		m.expectTakedown(true, true)
+		m.fetchSelection()
+		m.expectAllFilesExcept(filmPath)
+	}
 }
 
 func TestOwnCopyAtAPathOfThePackStaysAndWithholdsTheConfirmation(t *testing.T) {
@@ -67,7 +110,7 @@ func TestOwnCopyAtAPathOfThePackStaysAndWithholdsTheConfirmation(t *testing.T) {
 		m.switchVersion(next)
 		m.fetchSelection()
 		m.expectTakedown(false, false)
-		if actual := m.Status().TakenDownCopies; !slices.Equal(actual, []string{filmPath}) {
+		if actual := m.listCopies(); !slices.Equal(actual, []string{filmPath}) {
 			t.Errorf("copies: actual %q, expected %q", actual, filmPath)
 		}
 		requireSuccess(t, errors.Join(m.version.Remove(m.getPath(filmPath)), m.Flush()))
@@ -92,7 +135,7 @@ func TestTakedownFindsTheFileOfAnInactivePackAfterACopyByHand(t *testing.T) {
 	ownPath := path.Join("jury", filmPath)
 	m.saveFile(ownPath, m.source.files[filmPath])
 	m.takeDown(m.source.getDigest(filmPath))
-	if actual, err := new(CopyFinder).FindInactiveCopies(disk.OS{}, m.settings.StateDirectory); err != nil || !slices.Equal(actual, []string{ownPath}) {
+	if actual, err := m.findCopies(); err != nil || !slices.Equal(actual, []string{ownPath}) {
 		t.Errorf("copies: actual %q, %v, expected %q", actual, err, ownPath)
 	}
 }
@@ -168,7 +211,7 @@ func TestTakedownNeedsNoFileTableOfACorrectionAndKeepsSharedAndOwedPieces(t *tes
 		fileSystem.LosePower(rand.New(rand.NewPCG(uint64(writeNumber), 0)))
 		m.reopenStore()
 		requireSuccess(t, m.Flush())
-		m.expectTakedown(true, false)
+		m.expectTakedown(true, true)
 		requireSuccess(t, m.checkSupersededPieces(original, []int{first, first + 1, last}))
 		m.fetchSelection()
 		m.expectTakedown(true, true)
@@ -251,8 +294,8 @@ func TestTakedownSparesTheRetainedFilesThatACorrectionHasYetToImport(t *testing.
 		}
 		m.takeDown(original.getDigest("z.mp4"))
 		requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
-		if id := m.Status().TakedownsID; id != 0 {
-			t.Errorf("TakedownsID is %d beside an outdated retained file, expected 0", id)
+		if found := findBytes(m.settings.FS(), m.settings.OutputDirectory, original.files["z.mp4"][5000:5100]); found != "" && m.isConfirmed() {
+			t.Errorf("the takedown is confirmed beside %s", found)
 		}
 		m.reopenStore()
 		if count := m.fetchSelection(); count > 1+edgePieceCount {
@@ -337,13 +380,13 @@ func TestTakedownAfterALostStateNeedsNoFileTable(t *testing.T) {
 	m.takeDown(m.source.getDigest(filmPath))
 	requireSuccess(t, m.Flush())
 	m.expectOutput(changeFile(m.source.files, filmPath, nil))
-	m.expectTakedown(true, false)
+	m.expectTakedown(true, true)
 	m.fetchSelection()
 	m.expectTakedown(true, true)
 	m.expectAllFilesExcept(filmPath)
 }
 
-func TestCorrectedPackWithoutAnyPieceConfirmsBeforeItsFileTable(t *testing.T) {
+func TestCorrectedPackConfirmsBeforeItsFileTable(t *testing.T) {
 	original := publishDefaultPack(t)
 	for _, pieces := range [][]int{nil, {0}, {9}, {0, 9}} {
 		m := newMember(t, disktest.New(), original)
@@ -352,9 +395,8 @@ func TestCorrectedPackWithoutAnyPieceConfirmsBeforeItsFileTable(t *testing.T) {
 		m.switchVersion(original.publishChange(t, "new.srt", []byte("text")))
 		m.takeDown(original.getDigest("a.srt"))
 		requireSuccess(t, m.Flush())
-		// Piece 0 is the earlier version's table. Without it, the purge deletes piece 9 from the spool.
-		if actual, expected := m.Status().TakedownsID != 0, len(pieces) < 2; actual != expected {
-			t.Errorf("confirmed with pieces %v: actual %v, expected %v", pieces, actual, expected)
+		if !m.isConfirmed() {
+			t.Errorf("the takedown is not confirmed with the pieces %v", pieces)
 		}
 	}
 }
@@ -384,8 +426,8 @@ func TestPurgeKeepsASharedPieceAfterATransientReadError(t *testing.T) {
 	}
 }
 
-func TestCorrectedPackWithholdsTheConfirmationBesideAnEarlierCut(t *testing.T) {
-	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
+func TestCorrectedPackWithholdsTheConfirmationBesideACutWithoutADigest(t *testing.T) {
+	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t).removeDigests(t))
 	m.switchVersion(m.source.publishChange(t, filmPath, nil).publishChange(t, "final.mkv", []byte("new cut")))
 	m.takeDown(m.source.getDigest("final.mkv"))
 	requireSuccess(t, m.Flush())

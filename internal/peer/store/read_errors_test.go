@@ -153,10 +153,11 @@ func TestFileWithABadSectorAndNewTimestampsIsReplaced(t *testing.T) {
 			requireSuccess(t, err)
 			fileSystem.paths = fileSystem.paths[1:]
 			m.completeDownload()
+			m.source = original // for the size
 			m.takeDown(original.getDigest(filmPath))
 			requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
-			if status := m.Status(); status.TakedownsID != 0 || !slices.Equal(status.TakenDownCopies, []string{editedPath}) {
-				t.Errorf("TakedownsID and TakenDownCopies: actual %d and %q, expected 0 and %q", status.TakedownsID, status.TakenDownCopies, editedPath)
+			if actual := m.listCopies(); !slices.Equal(actual, []string{editedPath}) {
+				t.Errorf("copies: actual %q, expected %q", actual, editedPath)
 			}
 		})
 	}
@@ -174,19 +175,19 @@ func (m *member) runDuringReadError(path string, source *testPack) (status Statu
 	return status
 }
 
-func TestReadErrorOfTheImportsLosesNoOwnCopy(t *testing.T) {
+func TestReadErrorOfTheWrittenListLosesNoOwnCopy(t *testing.T) {
 	t.Parallel()
 	m := newImportingMember(t, &failingReadDisk{FS: disktest.New()}, publishDefaultPack(t))
 	expected := m.source.files
-	m.runDuringReadError(m.version.getImportedPath(), m.source.publishChange(t, filmPath, nil))
+	m.runDuringReadError(m.version.getWrittenListPath(), m.source.publishChange(t, filmPath, nil))
 	m.completeVersion(m.source)
 	m.expectOutput(expected)
 }
 
-func TestReadErrorOfTheDownloadedListConfirmsNoTakedown(t *testing.T) {
+func TestReadErrorOfTheWrittenListConfirmsNoTakedown(t *testing.T) {
 	t.Parallel()
 	original := publishDefaultPack(t)
-	for _, getPath := range []func(location) string{location.getDownloadedListPath, location.getIdentityPath} {
+	for _, getPath := range []func(location) string{location.getWrittenListPath, location.getIdentityPath} {
 		fileSystem := &failingReadDisk{FS: disktest.New()}
 		m, authority := newMember(t, fileSystem, original), identitytest.NewAuthority(t)
 		m.saveIdentity(authority, 1)
@@ -217,8 +218,8 @@ func TestReadErrorOfTheTakedownsEndsNone(t *testing.T) {
 		t.Error("the film has returned")
 	}
 	fileSystem.paths = []string{path}
-	_, searchErr := new(CopyFinder).FindInactiveCopies(fileSystem, m.settings.StateDirectory)
+	_, searchErr := m.findCopies()
 	if err := SetTakedowns(fileSystem, m.settings.StateDirectory, takedowns, nil); !disk.IsMediumError(err) || !disk.IsMediumError(searchErr) {
-		t.Errorf("SetTakedowns and FindInactiveCopies returned %v and %v, expected the read error", err, searchErr)
+		t.Errorf("SetTakedowns and FindCopies returned %v and %v, expected the read error", err, searchErr)
 	}
 }

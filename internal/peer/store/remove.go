@@ -5,6 +5,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -38,16 +39,15 @@ func (s *Store) removeFiles() error {
 		return nil
 	}
 	s.isRemovalDue = false
-	unwritable, err := s.pack.releaseRemovedFiles()
+	unwritable, err := s.pack.releaseRemovedFiles(selection)
 	if err != nil {
 		return err
 	}
 	s.publishStatus(nil)
-	hasDeletedCopies, err := s.deleteUnownedCopies(selection)
-	if err != nil {
+	if err := s.deleteUnownedFiles(selection); err != nil {
 		return err
 	}
-	s.pack.markRemovedFiles(selection.takedowns, hasDeletedCopies)
+	s.pack.markRemovedFiles(selection.takedowns)
 	s.spoolOwedPieces()
 	if err := s.trimRetainedFiles(selection); err != nil {
 		return err
@@ -105,15 +105,24 @@ func (s *Store) deletePieces(pieces, files, unwritable []int) error {
 
 // releaseRemovedFiles durably moves the removed files to their partial paths, if they are as
 // they were last verified. It returns those that cannot become partial files, because they
-// are read-only or have another hard link.
-func (p *pack) releaseRemovedFiles() (unwritable []int, err error) {
+// are read-only, have another hard link, or must stay.
+func (p *pack) releaseRemovedFiles(selection *Selection) (unwritable []int, err error) {
 	var released []int
+	readWrittenList := sync.OnceValues(p.readWrittenList)
 	for index := range p.files {
 		if file := &p.files[index]; file.preference != PreferRemove || !file.isFinalized() || !p.isAsDelivered(index) {
 			continue
 		}
 		if err := p.makePartialDirectory(); err != nil {
 			return nil, err
+		}
+		written, err := readWrittenList()
+		if err != nil {
+			return nil, err
+		}
+		if p.files[index].mustStay = selection.ownPreferences[index] != PreferRemove && !written.hasFile(p.getFile(index)); p.files[index].mustStay {
+			unwritable = append(unwritable, index)
+			continue
 		}
 		isWritable, err := p.isWritableInPlace(p.getFinalPath(index))
 		if err == nil && !isWritable {
@@ -134,6 +143,30 @@ func (p *pack) releaseRemovedFiles() (unwritable []int, err error) {
 	return unwritable, p.commitRemoval(released)
 }
 
+// deleteUnownedFiles deletes the pack's written files that are taken down or removed, but are not the current version's:
+// it does not have them, or has not imported them. It sets deletedSelection once none is left.
+func (s *Store) deleteUnownedFiles(selection *Selection) error {
+	if s.deletedSelection == selection && !s.pack.isWrittenListStale {
+		return nil
+	}
+	p := s.pack
+	written, err := p.readWrittenList()
+	if err != nil {
+		return err
+	}
+	s.deletedSelection = selection
+	_, err = p.deleteWrittenFiles(slices.DeleteFunc(written.listEntries(), func(entry writtenFile) bool {
+		index, exists := p.findFile(entry.Path)
+		_, isOccupant := p.occupants[entry.Path]
+		isRemoved := exists && !isOccupant && p.files[index].preference == PreferRemove && entry.mayEqual(p.table.Files[index])
+		return entry.PackName != p.packName || exists && p.files[index].isFinalized() || !isRemoved && !entry.isTakenDown(selection.takedowns)
+	}))
+	if err != nil {
+		s.deletedSelection = nil // The next scan repeats it.
+	}
+	return nil
+}
+
 // checkRemovable also detects an immutable file, which POSIX lets checkUnlocked rename to
 // itself. Opening one for writing fails with EPERM, and a read-only one with EACCES.
 func (l location) checkRemovable(path string) error {
@@ -143,9 +176,8 @@ func (l location) checkRemovable(path string) error {
 	return l.checkUnlocked(path)
 }
 
-// markRemovedFiles keeps a later PreferSkip from restoring files as delivered ones. Unless
-// hasDeletedCopies, it omits a file with a copy that deleteUnownedCopies may yet delete.
-func (p *pack) markRemovedFiles(takedowns Takedowns, hasDeletedCopies bool) {
+// markRemovedFiles keeps a later PreferSkip from restoring files as delivered ones.
+func (p *pack) markRemovedFiles(takedowns Takedowns) {
 	for index := range p.files {
 		file := &p.files[index]
 		if file.preference != PreferRemove || !file.isOmitted() || file.metadata.Size == removedSize {
@@ -154,9 +186,7 @@ func (p *pack) markRemovedFiles(takedowns Takedowns, hasDeletedCopies bool) {
 		if p.isLockedAtFormerPath(index) && !takedowns.contains(p.table.Files[index]) {
 			continue // It is still in the output directory, so the member can undo the removal.
 		}
-		if hasDeletedCopies || !p.hasExpectedSize(index) {
-			_ = p.writeMetadata(index, verifiedMetadata{Size: removedSize}) // A full disk must not stop the removal.
-		}
+		_ = p.writeMetadata(index, verifiedMetadata{Size: removedSize}) // A full disk must not stop the removal.
 	}
 }
 
@@ -268,7 +298,11 @@ func (s *Store) trimRemovedFile(fileIndex int) error {
 		if spoolErr != nil && !disk.IsFull(spoolErr) {
 			return spoolErr
 		}
-		err := p.trimFile(p.getCurrentPath(fileIndex), fileIndex, kept)
+		trimFile := p.trimFile
+		if p.files[fileIndex].isFinalized() && p.files[fileIndex].mustStay {
+			trimFile = p.copyKeptRanges
+		}
+		err := trimFile(p.getCurrentPath(fileIndex), fileIndex, kept)
 		if err == nil && spoolErr != nil {
 			err = spoolDistantPieces()
 		}

@@ -85,22 +85,25 @@ func (l location) deleteRemovedFiles(traceRemoval removalTracer) {
 	if err != nil {
 		return
 	}
-	preferences := layout.readPreferences()
-	_ = layout.deleteFiles(func(index int) bool { return preferences[index] == PreferRemove }, traceRemoval)
+	_ = layout.unlinkRemovedFiles(traceRemoval)
 }
 
-// deleteFiles unlinks the selected files that are not edited, and the partial ones
-// that have more than shared pieces.
-func (l *layout) deleteFiles(isSelected func(fileIndex int) bool, traceRemoval removalTracer) error {
-	record, _, err := l.decodeRecordFile()
-	err = ignoreNotExist(err)
+// unlinkRemovedFiles deletes the removed files that are not edited, and the partial ones that have more
+// than shared pieces. A taken-down file that is the member's own stays.
+func (l *layout) unlinkRemovedFiles(traceRemoval removalTracer) error {
+	record, _, recordErr := l.decodeRecordFile()
+	written, listErr := l.readWrittenList()
+	ownRules, rulesErr := l.readStoredRules()
+	err := errors.Join(ignoreNotExist(recordErr), listErr, rulesErr)
+	preferences, ownPreferences := l.readPreferences(), newRuleSet(ownRules).listPreferences(l.table.Files)
 	detector, occupants := newEditDetector([]*layout{l}, l), l.readOccupants()
 	for index, file := range l.table.Files {
-		if !isSelected(index) {
+		if preferences[index] != PreferRemove {
 			continue
 		}
 		path := l.getPartialPath(index)
-		if (record.owned.Has(index) || occupants.isLocked(file.Path)) && !detector.isEdited(file.Path) {
+		isDeletable := written.hasFile(l.getFile(index)) || ownPreferences[index] == PreferRemove && record.owned.Has(index)
+		if isDeletable && (record.owned.Has(index) || occupants.isLocked(file.Path)) && !detector.isEdited(file.Path) {
 			path = l.getFinalPath(index)
 		} else if record.held.CountRange(l.header.PieceRange(l.table.Files[index])) <= edgePieceCount {
 			continue

@@ -170,7 +170,7 @@ func TestRetainedFilesYieldTheirSpaceOnlyWhenItIsNeeded(t *testing.T) {
 	original := publishPack(t, map[string][]byte{"a": generateBytes("a", filmSize), "b": generateBytes("b", filmSize)}, options)
 	options.Previous = original.Source
 	m := newCompleteMember(t, disktest.New(), original)
-	m.limitFreeSpace(0)
+	m.limitFreeSpace(1000) // for the written list
 	m.switchVersion(publishPack(t, map[string][]byte{"c": generateBytes("c", filmSize-1)}, options))
 	requireSuccess(t, m.deliverPieces(0))
 	requireSuccess(t, m.checkSupersededPieces(original, original.shufflePieces(1)))

@@ -119,7 +119,11 @@ func (s *Store) scanOutput() error {
 	}
 	s.publishStatus(nil)
 	s.version.createReserveFile()
-	s.pack.saveDownloadedFiles()
+	if s.pack.isWrittenListStale {
+		if err := s.reconcileWrittenList(); err != nil {
+			return err
+		}
+	}
 	return errors.Join(s.pack.compactSpool(), s.maintainSuperseded())
 }
 
@@ -181,7 +185,13 @@ func (s *Store) verifyFiles() error {
 		s.publishStatus(nil) // A paused store keeps its last counts.
 		return err
 	}
-	if state, _ := s.pack.classifyProgress(s.Selection()); state.isQuiescent() && !s.pack.isSynced {
+	state, _ := s.pack.classifyProgress(s.Selection())
+	if isFinished := state.isQuiescent() || s.pack.finished.Count() == len(s.pack.files); isFinished && !s.pack.isSynced && s.pack.isWrittenListStale {
+		if err := s.reconcileWrittenList(); err != nil {
+			return err
+		}
+	}
+	if state.isQuiescent() && !s.pack.isSynced {
 		return s.pack.syncFinishedFiles()
 	}
 	return s.pack.checkComplete()

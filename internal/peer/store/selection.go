@@ -135,7 +135,7 @@ func (s *Store) loadSelection() error {
 		selection.Skipped.Clear(piece)
 	}
 	s.selection.Store(selection)
-	s.isRemovalDue, s.copyPaths = true, nil
+	s.isRemovalDue = true
 	return nil
 }
 

@@ -27,8 +27,10 @@ func ExplainNoSpace(err error) error {
 // checkOutput finds in advance what would keep the download from finishing.
 func (s *Store) checkOutput() error {
 	if s.pack != nil {
-		s.searchedSelection = nil // A kept file may get another path.
-		if err := s.pack.renameKeptFiles(); err != nil {
+		if err := s.reconcileWrittenList(); err != nil {
+			return err
+		}
+		if err := s.evictBlockingFiles(); err != nil {
 			return err
 		}
 		if err := s.pack.deferConflict(s.pack.inspectOutput()); err != nil {
@@ -54,7 +56,6 @@ func (s *Store) checkRequiredSpace() (err error) {
 	}
 	if s.shortage = cmp.Or(s.pack.checkFileSizes(s.Selection()), err); s.shortage != nil && s.pack != nil {
 		s.pack.importer = nil
-		return s.pack.revealRenamedImports()
 	}
 	return nil
 }

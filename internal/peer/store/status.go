@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"pollen/internal/platform/disk"
@@ -58,7 +57,7 @@ type Status struct {
 	// caller must not modify them.
 	RecentFiles []string
 	// TakenDownCount counts those of SkippedFileCount that the operator has taken down. TakedownsID is
-	// that of the last Takedowns whose files are all deleted, or zero.
+	// that of the last Takedowns of which the pack has no written or hidden file, or zero. CopyFinder finds any other.
 	TakenDownCount int
 	TakedownsID    uint64
 	// TakedownsAwaitTable means that no takedown can be confirmed until the file table is whole.
@@ -66,8 +65,6 @@ type Status struct {
 	// TakenDownFiles are those of TakenDownCount. The caller must not modify them.
 	TakenDownFiles []manifest.File
 	FileIndexes    FileIndexes
-	// TakenDownCopies are the first paths that have taken-down contents which the store may not or cannot delete.
-	TakenDownCopies []string
 	// LastReceipt is when a piece from the network was last committed, and ReceiptInterval the time before that.
 	LastReceipt     time.Time
 	ReceiptInterval time.Duration
@@ -99,7 +96,7 @@ func (s *Store) computeStatus(cause error) Status {
 	status := s.Status()
 	status.State, status.Cause = Downloading, cause
 	status.Fingerprint, status.layout = "", nil
-	status.TakedownsID, status.TakenDownCopies = s.takedownsID, s.copyPaths[:min(len(s.copyPaths), maxRecentFiles)]
+	status.TakedownsID = s.takedownsID
 	status.TakedownsAwaitTable = s.takedownsAwaitTable && s.pack == nil && cause == nil
 	switch {
 	case cause != nil:
@@ -115,7 +112,7 @@ func (s *Store) computeStatus(cause error) Status {
 		status.TakenDownCount = len(status.TakenDownFiles)
 		status.EmbargoedFileCount, status.UnlockingFileCount = s.pack.countEncryptedFiles()
 		status.AwaitsLeftover = s.awaitsLeftover
-		if s.pack.complete && status.TakenDownCount == 0 && !slices.ContainsFunc(s.leftoverPaths, s.version.isInOutput) {
+		if s.pack.complete && status.TakenDownCount == 0 {
 			status.State, status.layout, status.SkippedFileCount = Complete, s.pack.layout, 0
 			status.Fingerprint = s.pack.computeFingerprint(func(fileIndex int) disk.Info { return s.pack.files[fileIndex].info })
 		} else {

@@ -11,7 +11,8 @@
 //   - A file at its final path is never written or deleted. It leaves that path only
 //     when it is withdrawn or its own bytes are known to be wrong. It is then
 //     retained for RetentionPeriod or, if the member changed it, kept permanently.
-//     The one exception is an unchanged file that the member asks to remove.
+//     The one exception is an unchanged file that the member asks to remove, or that is taken down.
+//   - A file outside the written list is hidden or deleted only by the member's own command (written.go).
 //   - Complete means that every file is durably finalized, has been hashed by this
 //     process, and was unchanged at the last scan.
 //
@@ -63,7 +64,7 @@ type Config struct {
 	// PackName is empty for the default pack. Calls of Open for one state directory must not overlap.
 	PackName string
 	Header   manifest.Header
-	// Member tells this member's list of downloaded files from a copy of another member's.
+	// Member tells this member's entries in the written list from a copy of another member's.
 	Member identity.MemberID
 	// Order is the operator's order of the files, for manifest.RankFiles.
 	Order []string
@@ -158,11 +159,9 @@ type Store struct {
 	patchContents          map[int][]byte // during ApplyPatch
 	takedownsID            uint64         // see Status
 	takedownsAwaitTable    bool           // likewise
-	copies                 CopyFinder
-	copyPaths              []string     // see Status.TakenDownCopies
-	searchedSelection      *Selection   // the one whose takedowns copies has
-	purgedInputs           purgeInputs  // of the last runPurge that succeeded
-	tracedRemovals         map[int]bool // the pieces of traceRemoval since the last load
+	deletedSelection       *Selection     // see deleteUnownedFiles
+	purgedInputs           purgeInputs    // of the last runPurge that succeeded
+	tracedRemovals         map[int]bool   // the pieces of traceRemoval since the last load
 	lastFailedPurge        time.Time
 	isRemovalDue           bool       // after a scan or a change of the selection
 	superseded             []*version // oldest first
@@ -175,7 +174,6 @@ type Store struct {
 	trimmedSelection       *Selection // the last one that was applied to retained files
 	skippedImportSelection *Selection // the last one whose skipped files were imported
 	isTrimDeferred         bool       // trimmedSelection was applied without findSettledLayout
-	settledID              uint64     // of the last takedowns that the loaded pack has applied in full
 	leftoverPaths          []string   // of the last removeLeftovers
 	awaitsLeftover         bool       // its delaysExit
 	scrubIndex             int        // of the next piece

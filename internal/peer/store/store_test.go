@@ -64,7 +64,8 @@ func TestRestartReadsNoCommittedPiece(t *testing.T) {
 	expected, before := m.Held(), fileSystem.Counters().ReadByteCount
 	fileSystem.LosePower(nil)
 	m.reopenStore()
-	if count := fileSystem.Counters().ReadByteCount - before; count > 2*testPieceSize || !m.Held().Equal(expected) {
+	listInfo, _ := fileSystem.Lstat(m.version.getWrittenListPath())
+	if count := fileSystem.Counters().ReadByteCount - before - 2*int(listInfo.Size); count > 2*testPieceSize || !m.Held().Equal(expected) {
 		t.Errorf("read %d bytes and kept %d pieces, expected only the metadata and %d pieces", count, m.Held().Count(), expected.Count())
 	}
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -24,6 +23,8 @@ type Takedowns struct {
 	// ID is reported in Status.TakedownsID once the files are deleted.
 	ID      uint64            `json:"id"`
 	Digests []manifest.Digest `json:"digests"`
+	// Sizes has the size of each of Digests, in any order, or is empty if any is unknown.
+	Sizes []int64 `json:"sizes,omitempty"`
 	// CatalogIDs has the catalog.Takedown.ID of each takedown. Earlier releases stored none.
 	CatalogIDs []uint32 `json:"catalog_ids,omitempty"`
 }
@@ -40,10 +41,12 @@ type takedownVersionsFile struct {
 
 // Covers reports whether Digests, which must be ascending, has all of digests.
 func (t Takedowns) Covers(digests []manifest.Digest) bool {
-	return !slices.ContainsFunc(digests, func(digest manifest.Digest) bool {
-		_, isListed := slices.BinarySearch(t.Digests, digest)
-		return !isListed
-	})
+	return !slices.ContainsFunc(digests, func(digest manifest.Digest) bool { return !t.hasDigest(digest) })
+}
+
+func (t Takedowns) hasDigest(digest manifest.Digest) bool {
+	_, isListed := slices.BinarySearch(t.Digests, digest)
+	return isListed
 }
 
 func (t Takedowns) hasSameEntries(other Takedowns) bool {
@@ -96,7 +99,7 @@ func PrepareTakedowns(fileSystem disk.FS, stateDirectory string, digests []manif
 	if err != nil { // An ID must not be used again.
 		return stored, err
 	}
-	next := Takedowns{stored.ID + 1, sortUnique(slices.Clone(digests)), catalogIDs}
+	next := Takedowns{ID: stored.ID + 1, Digests: sortUnique(slices.Clone(digests)), CatalogIDs: catalogIDs}
 	hasNewID := stored.CatalogIDs != nil && slices.ContainsFunc(catalogIDs, func(id uint32) bool { return !slices.Contains(stored.CatalogIDs, id) })
 	if len(digests) > 0 && (hasNewID || !stored.Covers(digests) || root.readTakedownVersions() == nil) {
 		return next, root.writeJSON(filepath.Join(stateDirectory, takedownVersionsFileName), takedownVersionsFile{takedownsFormat, packVersions})
@@ -121,7 +124,7 @@ func (l location) readTakedownVersions() map[string]uint64 {
 func SetTakedowns(fileSystem disk.FS, stateDirectory string, takedowns Takedowns, recorder *trace.Recorder) error {
 	root := location{FS: fileSystem, stateDirectory: stateDirectory}
 	takedowns.Digests = sortUnique(slices.Clone(takedowns.Digests))
-	if stored := root.readTakedowns(); stored.ID != takedowns.ID || !stored.hasSameEntries(takedowns) {
+	if stored := root.readTakedowns(); stored.ID != takedowns.ID || !stored.hasSameEntries(takedowns) || !slices.Equal(stored.Sizes, takedowns.Sizes) {
 		if err := root.writeTakedowns(takedowns); err != nil {
 			return fmt.Errorf("save the takedowns: %w", err)
 		}
@@ -187,58 +190,18 @@ func (p *pack) hasPendingTakedown(takedowns Takedowns) bool {
 	return p.hasLockedOccupant()
 }
 
-// confirmTakedowns sets takedownsID once no file of selection's takedowns is left. It must follow their removal.
+// confirmTakedowns sets takedownsID once the pack has no written or hidden file of selection's takedowns. It must follow their removal.
 func (s *Store) confirmTakedowns(selection *Selection) error {
-	if len(selection.takedowns.Digests) == 0 || s.trimmedSelection != selection || s.pack.hasPendingTakedown(selection.takedowns) {
+	isDeleted := s.trimmedSelection == selection && s.deletedSelection == selection && !s.pack.hasPendingTakedown(selection.takedowns)
+	if len(selection.takedowns.Digests) == 0 || !isDeleted {
 		return nil
 	}
-	copyPaths := append(s.copies.listCopies(s.pack.isAccountedFor), s.version.listTakenDownLeftovers(selection.takedowns)...)
 	if s.version.removeOrphanedFiles() != nil || s.isTrimDeferred && s.hasOutdatedFiles() {
 		return nil // The next scan repeats it.
 	}
 	if err := s.version.checkPresent(); err != nil { // The files of an unplugged drive are missing, but not deleted.
 		return err
 	}
-	s.purgedInputs, s.settledID = purgeInputs{selection.takedowns.ID, true}, selection.takedowns.ID
-	if s.takedownsID, s.copyPaths = selection.takedowns.ID, copyPaths; len(copyPaths) > 0 {
-		s.takedownsID = 0
-	}
+	s.purgedInputs, s.takedownsID = purgeInputs{selection.takedowns.ID, true}, selection.takedowns.ID
 	return nil
-}
-
-// deleteUnownedCopies deletes the files that would have been imported, had they not been taken down.
-// isFinished is false while one of them is locked.
-func (s *Store) deleteUnownedCopies(selection *Selection) (isFinished bool, err error) {
-	if len(selection.takedowns.Digests) == 0 {
-		return true, nil
-	}
-	if s.searchedSelection != selection {
-		layouts, err := readLayouts(s.superseded)
-		if err != nil {
-			return false, err
-		}
-		layouts = append(layouts, s.pack.layout)
-		s.copies.setCandidates(layouts, selection.takedowns)
-		s.copies.setUntrackedFiles(s.version.location, layouts, selection.takedowns)
-		if err := cmp.Or(s.copies.listErr, s.copies.syncEarlierDeletions()); err != nil {
-			return false, err
-		}
-		s.searchedSelection = selection
-	}
-	return s.copies.deleteCopies(s.pack.isFinalizedAt) == nil, nil // confirmTakedowns names a copy that remains.
-}
-
-func (p *pack) isFinalizedAt(tablePath string) bool {
-	index, exists := p.findFile(tablePath)
-	return exists && p.files[index].isFinalized()
-}
-
-// isAccountedFor reports whether the file at tablePath is known to be the pack's current one, or an edit.
-func (p *pack) isAccountedFor(tablePath string) bool {
-	index, exists := p.findFile(tablePath)
-	if !exists || !p.files[index].isFinalized() {
-		return false
-	}
-	info, _ := p.Lstat(p.getFinalPath(index)) // zero after an error
-	return p.files[index].getState() == stateFinished || info == p.files[index].editInfo
 }

@@ -6,27 +6,31 @@ import (
 	"pollen/internal/platform/disk/disktest"
 )
 
-func TestTakedownAwaitsOnlyTheFileTable(t *testing.T) {
+func TestTakedownAwaitsTheFileTableOnlyForUnidentifiedPieces(t *testing.T) {
 	t.Parallel()
 	original := publishDefaultPack(t)
-	for _, isCorrected := range []bool{false, true} {
-		m := newCompleteMember(t, disktest.New(), original)
-		if isCorrected {
+	for name, test := range map[string]struct {
+		prepare     func(*member)
+		awaitsTable bool
+	}{
+		"correction": {prepare: func(m *member) {
+			m.completeDownload()
 			m.switchVersion(original.publishChange(t, "new.srt", []byte("text")))
-		} else {
-			m.loseStateAndHiddenFiles()
-			m.reopenStore()
-		}
+		}},
+		"lost state":    {prepare: func(m *member) { m.loseState(); m.reopenStore() }},
+		"spooled piece": {func(m *member) { requireSuccess(t, m.deliverPieces(5, 6, 7)) }, true},
+	} {
+		m := newMember(t, disktest.New(), original)
+		m.reopenStore()
+		test.prepare(m)
 		m.takeDown(original.getDigest(filmPath))
-		for _, hasTable := range []bool{false, true} {
-			if hasTable {
-				m.deliverTable()
-			}
-			requireSuccess(t, m.Flush())
-			m.expectTakedown(isCorrected || hasTable, hasTable)
-			if actual := m.Status().TakedownsAwaitTable; actual == hasTable {
-				t.Errorf("TakedownsAwaitTable: actual %v, expected %v", actual, !hasTable)
-			}
+		requireSuccess(t, m.Flush())
+		m.expectTakedown(!test.awaitsTable, !test.awaitsTable)
+		if actual := m.Status().TakedownsAwaitTable; actual != test.awaitsTable {
+			t.Errorf("%s: TakedownsAwaitTable: actual %v, expected %v", name, actual, test.awaitsTable)
 		}
+		m.deliverTable()
+		requireSuccess(t, m.Flush())
+		m.expectTakedown(true, true)
 	}
 }

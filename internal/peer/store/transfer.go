@@ -8,7 +8,6 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/manifest"
@@ -19,31 +18,30 @@ const incomingFileName = "incoming"
 
 // transfer moves the stored files of some directories into another.
 type transfer struct {
-	location      // the target
-	files         []transferFile
-	sourcePaths   map[string]bool      // of files, since versions share final paths
-	spellings     map[string]string    // the keys of sourcePaths by manifest.FoldPath
-	parents       map[*layout][]string // of the final paths in each version of the target
-	layouts       []*layout            // the keys of parents, in a fixed order
-	directories   []string             // whose names it may change
-	listedParents []string             // of the files of addListedFiles
-	importedPaths map[string]bool      // see readImportedPaths
-	leftovers     []leftover
-	hasHoles      bool // whether the target is known to support sparse files
-	onProgress    func(share float64)
+	location       // the target
+	files          []transferFile
+	sourcePaths    map[string]bool      // of files, since versions share final paths
+	spellings      map[string]string    // the keys of sourcePaths by manifest.FoldPath
+	parents        map[*layout][]string // of the final paths in each version of the target
+	layouts        []*layout            // the keys of parents, in a fixed order
+	directories    []string             // whose names it may change
+	writtenParents []string             // of the files of addRemainingFiles
+	leftovers      []transferFile       // that could not be deleted from their sources
+	hasHoles       bool                 // whether the target is known to support sparse files
+	onProgress     func(share float64)
 
 	totalBytes, movedBytes int64
 	remainingSpace         int64 // bytes that the files not yet moved need, except retained ones
 }
 
 type transferFile struct {
-	sourceDirectory, packName string
-	sourcePath, targetPath    string
-	size, allocatedSize       int64
-	modified                  int64
-	digests                   [2]manifest.Digest // see leftover
-	permissions               fs.FileMode
-	state                     fileState // statePartial, stateOmitted, stateRetained, or stateUnchecked for a final path
+	sourceDirectory        string
+	sourcePath, targetPath string
+	size, allocatedSize    int64
+	entry                  writtenFile // for the target's list; zero for a retained file
+	isOwn                  bool        // It is not in the source's written list, so it is copied and stays.
+	permissions            fs.FileMode
+	state                  fileState // statePartial, stateOmitted, stateRetained, or stateUnchecked for a final path
 }
 
 // planTransfer lists the files of every stored version. It writes only a probe at probePath, in the target.
@@ -55,37 +53,45 @@ func planTransfer(sources []location, target location, probePath string) (*trans
 	}
 	for _, source := range sources {
 		hasOwnPartialFiles := source.findOtherState() == ""
+		written, err := source.readWrittenList()
+		if err != nil {
+			return nil, err
+		}
 		for _, to := range t.layouts {
-			if err := t.addVersion(to.relocate(source), to, hasOwnPartialFiles); err != nil {
+			if err := t.addVersion(to.relocate(source), to, written, hasOwnPartialFiles); err != nil {
 				return nil, err
 			}
 		}
-		if err := t.addListedFiles(source, hasOwnPartialFiles); err != nil {
+		if err := t.addRemainingFiles(source, written, hasOwnPartialFiles); err != nil {
 			return nil, err
 		}
 	}
 	return t, nil
 }
 
-func (t *transfer) addVersion(from, to *layout, hasOwnPartialFiles bool) error {
+func (t *transfer) addVersion(from, to *layout, written writtenList, hasOwnPartialFiles bool) error {
 	stored, _, err := from.decodeRecordFile()
 	if ignoreNotExist(err) != nil {
 		return err
 	}
 	owner, occupants, removedFiles := from.newOwnership(stored), from.readOccupants(), from.listSparseRemovedFiles(stored)
 	for index, file := range from.table.Files {
-		digests := [2]manifest.Digest{file.Digest, file.PublicDigest()}
+		entry := from.newWrittenFile(index)
 		exists, err := owner.hasDeliveredFile(index)
 		if occupants.isLocked(file.Path) {
 			exists, err = from.isFileAtFinalPath(index)
 		}
+		listed, isWritten := written.findEntry(file.Path)
+		if !isWritten {
+			listed = entry
+		}
 		if exists {
 			t.parents[to] = append(t.parents[to], path.Dir(file.Path))
-			err = t.addFile(from.location, transferFile{sourcePath: from.getFinalPath(index), targetPath: to.getFinalPath(index), digests: digests, permissions: to.getPermissions(index), state: stateUnchecked})
+			err = t.addFile(from.location, transferFile{sourcePath: from.getFinalPath(index), targetPath: to.getFinalPath(index), entry: listed, isOwn: !isWritten, permissions: to.getPermissions(index), state: stateUnchecked})
 		}
-		partial := transferFile{sourcePath: from.getPartialPath(index), targetPath: to.getPartialPath(index), digests: digests, permissions: to.getPermissions(index), state: statePartial}
+		partial := transferFile{sourcePath: from.getPartialPath(index), targetPath: to.getPartialPath(index), entry: entry, permissions: to.getPermissions(index), state: statePartial}
 		if _, isRemoved := slices.BinarySearch(removedFiles, index); owner.isRetired {
-			partial.state, partial.digests = stateRetained, [2]manifest.Digest{}
+			partial.state, partial.entry = stateRetained, writtenFile{}
 		} else if isRemoved {
 			partial.state = stateOmitted
 		}
@@ -98,6 +104,37 @@ func (t *transfer) addVersion(from, to *layout, hasOwnPartialFiles bool) error {
 	}
 	t.addDirectories(from)
 	return nil
+}
+
+// addRemainingFiles adds the unedited written files that no version has added, unless another download uses source.
+func (t *transfer) addRemainingFiles(source location, written writtenList, isClaimed bool) (err error) {
+	for _, entry := range written.listEntries() {
+		file := transferFile{sourcePath: source.getOutputPath(entry.Path), targetPath: t.getOutputPath(entry.Path), entry: entry, permissions: 0o666, state: stateUnchecked}
+		if t.sourcePaths[file.sourcePath] || !isClaimed {
+			continue
+		}
+		// A killed process may have moved an absent file without syncing.
+		for _, side := range []location{source, t.location} {
+			if side.checkDirectory(path.Dir(entry.Path)) == nil {
+				t.directories = append(t.directories, side.getOutputPath(path.Dir(entry.Path)))
+			}
+		}
+		if isAsWritten, readErr := source.isAsWritten(entry); isAsWritten || readErr != nil {
+			t.writtenParents, t.directories = append(t.writtenParents, path.Dir(entry.Path)), append(t.directories, filepath.Dir(file.targetPath))
+			err = errors.Join(err, t.addFile(source, file))
+		}
+	}
+	return err
+}
+
+// listLeftoverDigests returns formerOutput.LeftoverDigests for source.
+func (t *transfer) listLeftoverDigests(source location) (digests []manifest.Digest) {
+	for _, file := range t.leftovers {
+		if file.sourceDirectory == source.outputDirectory {
+			digests = append(digests, file.entry.Digest, file.entry.PublicDigest)
+		}
+	}
+	return digests
 }
 
 func (t *transfer) addDirectories(side *layout) {
@@ -120,7 +157,7 @@ func (t *transfer) addFile(from location, file transferFile) error {
 		return nil
 	}
 	t.sourcePaths[file.sourcePath], t.spellings[foldedPath] = true, file.sourcePath
-	file.sourceDirectory, file.packName, file.size, file.modified = from.outputDirectory, from.packName, info.Size, info.Modified
+	file.sourceDirectory, file.size = from.outputDirectory, info.Size
 	switch existing, statErr := t.Lstat(file.targetPath); {
 	case file.state == stateRetained || file.state == stateOmitted:
 	case file.state.isFinalized() && statErr == nil && existing.Size == file.size: // a duplicate or a conflict
@@ -146,13 +183,22 @@ func (t *transfer) makeDirectories() error {
 		}
 		t.addDirectories(to)
 	}
-	return t.location.makeDirectories(addAncestors(t.listedParents))
+	return t.location.makeDirectories(addAncestors(t.writtenParents))
 }
 
 // moveFiles continues after a file that is unreadable, and then returns its error.
 func (t *transfer) moveFiles(ctx context.Context, onProgress func(share float64)) (err error) {
-	t.onProgress, t.leftovers, t.importedPaths = onProgress, t.readLeftovers(), t.readImportedPaths()
-	defer func() { err = cmp.Or(err, t.writeLeftovers(t.leftovers)) }()
+	t.onProgress = onProgress
+	var entries []writtenFile
+	for _, file := range t.files {
+		if _, err := t.Lstat(file.targetPath); file.state.isFinalized() && errors.Is(err, fs.ErrNotExist) {
+			entries = append(entries, file.entry)
+		}
+	}
+	if err := t.addWrittenFiles(entries...); err != nil {
+		return err
+	}
+	defer func() { _ = t.endWrittenFiles(t.selectAbsentFiles(entries)...) }() // The member may copy those there before the next attempt.
 	var lockErr error
 	// A killed process may have created directories and copies without syncing them.
 	if err := t.syncDirectories(); err != nil {
@@ -203,8 +249,8 @@ func (t *transfer) moveFile(ctx context.Context, file transferFile) error {
 	}
 	// After a failure the volumes differ or the file is locked, or else the copy fails with the cause.
 	requiredBytes := t.remainingSpace
-	if t.importedPaths[file.sourcePath] {
-		requiredBytes = file.allocatedSize // It stays in the target of the abandoned move.
+	if file.isOwn {
+		requiredBytes = file.allocatedSize
 	} else if err := rename(file.sourcePath, file.targetPath); err == nil {
 		return nil
 	} else if disk.IsInaccessible(err) {
@@ -228,7 +274,7 @@ func (t *transfer) moveFile(ctx context.Context, file transferFile) error {
 
 // removeSource makes a file a leftover if it is locked, or its drive is unplugged before its deletion is durable.
 func (t *transfer) removeSource(file transferFile) error {
-	if t.importedPaths[file.sourcePath] {
+	if file.isOwn {
 		return nil
 	}
 	err := t.Remove(file.sourcePath)
@@ -238,9 +284,7 @@ func (t *transfer) removeSource(file transferFile) error {
 	if !disk.IsInaccessible(err) && !disk.IsReadOnly(err) && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	markerPath := location{FS: t.FS, outputDirectory: file.sourceDirectory}.readMarker().outputDirectory
-	t.leftovers = append(slices.DeleteFunc(t.leftovers, func(earlier leftover) bool { return earlier.Path == file.sourcePath }),
-		leftover{file.sourceDirectory, file.sourcePath, file.size, file.modified, file.digests, time.Now().Unix(), markerPath})
+	t.leftovers = append(t.leftovers, file)
 	return nil
 }
 
@@ -254,9 +298,17 @@ func (t *transfer) copyToVolume(ctx context.Context, file transferFile, copyPath
 	})
 }
 
-// checkConflicts returns a *ConflictError if the target has a different file at a final path.
+// checkConflicts returns a *ConflictError if the target has a different file at a final path. It first deletes
+// such a file if Pollen has written it, as it has an outdated leftover.
 func (t *transfer) checkConflicts(ctx context.Context) error {
+	written, err := t.readWrittenList()
+	if err != nil {
+		return err
+	}
 	for _, file := range t.files {
+		if entry, exists := written.findEntry(file.entry.Path); exists && file.state.isFinalized() && entry.Digest != file.entry.Digest && !file.isOwn {
+			_, _ = t.deleteWrittenFiles([]writtenFile{entry}) // A file that stays is a conflict.
+		}
 		if info, err := t.Lstat(file.targetPath); err == nil && file.state.isFinalized() {
 			if err := t.syncDuplicate(ctx, file, info); err != nil {
 				return err

@@ -41,6 +41,15 @@ func (l *layout) trimFile(path string, fileIndex int, kept *bitmap.Bitmap) error
 	return err
 }
 
+// copyKeptRanges is trimFile for a file that stays at path.
+func (l *layout) copyKeptRanges(path string, fileIndex int, kept *bitmap.Bitmap) error {
+	ranges, err := l.readRanges(path, fileIndex, kept)
+	if err != nil || len(ranges) == 0 {
+		return ignoreNotExist(err)
+	}
+	return l.replacePartialFile(fileIndex, ranges)
+}
+
 func (l *layout) readRanges(path string, fileIndex int, pieces *bitmap.Bitmap) (ranges []fileRange, err error) {
 	file := l.table.Files[fileIndex]
 	err = l.useFileAt(path, os.O_RDONLY, 0, func(source disk.File) error {

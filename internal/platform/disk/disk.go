@@ -92,15 +92,6 @@ type Info struct {
 // has no such time, and FAT and exFAT repeat Modified.
 func (i Info) HasChangeTime() bool { return runtime.GOOS != "windows" && i.Changed != i.Modified }
 
-// HasTimesOfCopy reports whether the file was not renamed after its last write or, on Windows, was created after it.
-// It shows nothing on FAT and exFAT outside Windows.
-func (i Info) HasTimesOfCopy() bool {
-	if runtime.GOOS == "windows" {
-		return i.Changed > i.Modified
-	}
-	return i.Changed == i.Modified
-}
-
 // DataVersion identifies the contents of a file within one process. Two equal values other than
 // zero mean that it was not written or replaced in between, even if its attributes have changed.
 type DataVersion struct{ FileID, Counter uint64 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -21,7 +20,7 @@ func (m *member) expectKeptFilmAfterTakedown(isKept bool) {
 	m.takeDown(publishDefaultPack(m.t).getDigest(filmPath))
 	m.completeVersion(m.source)
 	requireSuccess(m.t, m.Flush())
-	if _, err := m.readOutput(filmPath); (err == nil) != isKept || (m.Status().TakedownsID == 0) != isKept {
+	if _, err := m.readOutput(filmPath); (err == nil) != isKept || m.isConfirmed() == isKept {
 		m.t.Fatalf("reading the film returned %v with status %+v, expected kept and unconfirmed: %v", err, m.Status(), isKept)
 	}
 }
@@ -31,33 +30,22 @@ func TestOwnCopyThatReplacesALostDriveOutlastsItsTakedown(t *testing.T) {
 	m := newMemberWithReplacedDrive(t, "-new")
 	m.expectWithdrawal(filmPath, true)
 	m.expectKeptFilmAfterTakedown(true)
-	if actual := m.Status().TakenDownCopies; !slices.Equal(actual, []string{filmPath}) {
+	if actual := m.listCopies(); !slices.Equal(actual, []string{filmPath}) {
 		t.Errorf("copies: actual %q, expected %q", actual, filmPath)
 	}
 	requireSuccess(t, errors.Join(os.Remove(m.getPath(filmPath)), m.Flush()))
 	m.expectTakedown(true, true)
 }
 
-func TestTakedownDeletesAWithdrawnDownloadAfterAnUpgradeOrAMove(t *testing.T) {
+func TestTakedownDeletesAWithdrawnDownloadAfterAMoveByCopying(t *testing.T) {
 	t.Parallel()
-	members := []*member{newUpgradedMember(t, publishDefaultPack(t), time.Minute, false)}
-	for _, hasHiddenFiles := range []bool{true, false} { // as by "cp -r" of the directory, and "mv" of its visible files
-		m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
-		m.closeStore()
-		info, err := os.Stat(m.getPath(filmPath))
-		requireSuccess(t, err)
-		copied, modified := m.copyOutput(), time.Now().Add(time.Hour)
-		if !hasHiddenFiles {
-			modified, err = info.ModTime(), os.RemoveAll(filepath.Join(copied, DefaultStateName))
-		}
-		requireSuccess(t, errors.Join(err, os.Chtimes(filepath.Join(copied, filmPath), time.Time{}, modified), os.RemoveAll(m.settings.OutputDirectory), m.moveOutput(copied)))
-		members = append(members, m)
-	}
-	for _, m := range members {
-		m.completeVersion(m.source)
-		m.expectWithdrawal(filmPath, false)
-		m.expectKeptFilmAfterTakedown(false)
-	}
+	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+	m.closeStore()
+	copied := m.copyOutput()
+	requireSuccess(t, errors.Join(os.Chtimes(filepath.Join(copied, filmPath), time.Time{}, time.Now().Add(time.Hour)), os.RemoveAll(m.settings.OutputDirectory), m.moveOutput(copied)))
+	m.completeVersion(m.source)
+	m.expectWithdrawal(filmPath, false)
+	m.expectKeptFilmAfterTakedown(false)
 }
 
 func TestImportStaysTheMembersOwnAfterAMoveByCopying(t *testing.T) {
@@ -71,50 +59,19 @@ func TestImportStaysTheMembersOwnAfterAMoveByCopying(t *testing.T) {
 	m.expectKeptFilmAfterTakedown(true)
 }
 
-// sparseProbeDisk makes location.supportsHolesAt true, which it is not for disktest.FS or under Wine.
-type sparseProbeDisk struct{ disk.FS }
-
-func (d sparseProbeDisk) AllocatedSize(path string) (int64, error) {
-	if filepath.Base(path) == incomingFileName {
-		return 0, nil
-	}
-	return d.FS.AllocatedSize(path)
-}
-
-// newUpgradedMember returns a complete member with the state of an earlier release. That has verified the film with
-// a modification time of filmDelay after the creation of the state, and with the change time of a copy if isCopy.
-func newUpgradedMember(t *testing.T, source *testPack, filmDelay time.Duration, isCopy bool) *member {
-	m := newCompleteMember(t, sparseProbeDisk{disktest.New()}, source)
-	filmIndex, _ := m.pack.findFile(filmPath)
+// newUpgradedMember returns a complete member with the state of a release that had an empty marker and no list.
+func newUpgradedMember(t *testing.T, source *testPack) *member {
+	m := newCompleteMember(t, disktest.New(), source)
 	m.closeStore()
-	downloadOffset, copyOffset := time.Second, time.Duration(0)
-	if runtime.GOOS == "windows" {
-		downloadOffset, copyOffset = -time.Second, time.Second
-	}
-	for index, metadata := range m.version.readMetadata() {
-		delay, offset := time.Minute, downloadOffset
-		if index == filmIndex {
-			if delay = filmDelay; isCopy {
-				offset = copyOffset
-			}
-		}
-		metadata.Modified = m.version.readStateCreationTime() + int64(delay)
-		metadata.Changed = metadata.Modified + int64(offset)
-		requireSuccess(t, m.version.storeMetadata(index, metadata))
-	}
 	markerPath := m.version.getReservedPath(markerFileName)
-	requireSuccess(t, errors.Join(ignoreNotExist(m.version.Remove(m.version.getDownloadedListPath())), m.version.Remove(markerPath), m.version.createEmptyFile(markerPath)))
+	requireSuccess(t, errors.Join(m.version.Remove(m.version.getWrittenListPath()), m.version.Remove(markerPath), m.version.createEmptyFile(markerPath)))
 	return m
 }
 
-func TestFileImportedByAnEarlierReleaseIsKept(t *testing.T) {
+func TestFileOfAReleaseWithoutAListIsNeverHiddenWhateverItsTimestamps(t *testing.T) {
 	original := publishDefaultPack(t)
 	for _, source := range []*testPack{original, original.removeDigests(t)} {
-		newUpgradedMember(t, source, time.Minute, false).expectWithdrawal(filmPath, false)
-		for _, m := range []*member{newUpgradedMember(t, source, -time.Second, false), newUpgradedMember(t, source, time.Minute, true)} {
-			m.expectWithdrawal("z.mp4", false)
-			m.expectWithdrawal(filmPath, true)
-		}
+		newUpgradedMember(t, source).expectWithdrawal(filmPath, true)
 	}
 }
 
@@ -126,8 +83,7 @@ func TestImportWithoutADigestIsKept(t *testing.T) {
 
 	renamed := newImportingMember(t, disktest.New(), original)
 	renamed.completeVersion(publishPack(t, renameFiles(original.files, filmPath, "films/moved.mp4"), manifest.BuildOptions{Previous: original.Source}))
-	renamed.expectOutput(renamed.source.files)
-	renamed.expectWithdrawal("films/moved.mp4", true)
+	renamed.expectOutput(changeFile(renamed.source.files, filmPath, film))
 
 	correction, keptPath := original.publishChange(t, filmPath, changeFourBytes(film)), getEditedPath(filmPath, 1)
 	for _, next := range []*testPack{correction.removeDigests(t), correction} {
@@ -139,7 +95,7 @@ func TestImportWithoutADigestIsKept(t *testing.T) {
 		m.takeDown(correction.getDigest(filmPath))
 		requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
 		m.expectTakedown(false, false)
-		if actual := m.Status().TakenDownCopies; !slices.Equal(actual, []string{keptPath}) {
+		if actual := m.listCopies(); !slices.Equal(actual, []string{keptPath}) {
 			t.Errorf("copies: actual %q, expected %q", actual, keptPath)
 		}
 	}

@@ -1,0 +1,124 @@
+package store
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/manifest"
+)
+
+const (
+	formerOutputsFileName    = "former-outputs.json"
+	formerOutputsFormat      = 1
+	maxFormerOutputsFileSize = 64 << 20
+)
+
+// formerOutput is a directory that a move has left. A takedown searches it for the member's own copies.
+// A leftover is a file in its written list or its partial directories that the move could not delete.
+type formerOutput struct {
+	Directory string `json:"directory"`
+	// Time is that of the move, in Unix seconds. After RetentionPeriod an absent directory counts as deleted.
+	Time int64 `json:"time"`
+	// MarkerPath is the marker's outputDirectory at the move. Another one means that the member has copied a download there since.
+	MarkerPath string `json:"marker_path,omitempty"`
+	// IsCleared means that removeLeftovers has found no leftover. Until then LeftoverDigests has those that the move
+	// has seen, with 0 for unknown contents.
+	IsCleared       bool              `json:"cleared,omitempty"`
+	LeftoverDigests []manifest.Digest `json:"leftover_digests,omitempty"`
+}
+
+type formerOutputsFile struct {
+	Format  int            `json:"format"`
+	Outputs []formerOutput `json:"outputs"`
+}
+
+func (l location) getFormerOutputsPath() string {
+	return filepath.Join(l.stateDirectory, formerOutputsFileName)
+}
+
+// readFormerOutputs returns none if the file is absent or damaged.
+func (l location) readFormerOutputs() ([]formerOutput, error) {
+	var file formerOutputsFile
+	if isIntact, err := l.loadJSON(l.getFormerOutputsPath(), maxFormerOutputsFileSize, &file); !isIntact || file.Format != formerOutputsFormat {
+		return nil, err
+	}
+	return file.Outputs, nil
+}
+
+// saveFormerOutput durably replaces the entry of former.Directory.
+func (l location) saveFormerOutput(former formerOutput) error {
+	return l.updateWrittenList(func(string) error { // for its lock
+		outputs, err := l.readFormerOutputs()
+		if err != nil {
+			return err
+		}
+		outputs = slices.DeleteFunc(outputs, func(other formerOutput) bool { return other.Directory == former.Directory })
+		return l.writeJSON(l.getFormerOutputsPath(), formerOutputsFile{formerOutputsFormat, append(outputs, former)})
+	})
+}
+
+// newFormerOutput describes the output directory of l, which has leftovers until removeLeftovers has found none.
+func (l location) newFormerOutput(leftoverDigests []manifest.Digest) formerOutput {
+	return formerOutput{l.outputDirectory, time.Now().Unix(), l.readMarker().outputDirectory, false, sortUnique(leftoverDigests)}
+}
+
+// selectOutput returns l with another output directory.
+func (l location) selectOutput(directory string) location {
+	l.outputDirectory = directory
+	return l
+}
+
+// removeLeftovers returns the paths of those that still cannot be deleted. delaysExit means that one is locked.
+// A read-only or failing former drive delays nothing. Several stores may call it at once, but not during a move.
+func (l location) removeLeftovers() (paths []string, delaysExit bool) {
+	outputs, _ := l.readFormerOutputs() // The next call repeats it.
+	for _, output := range outputs {
+		former := l.selectOutput(output.Directory)
+		if output.IsCleared || !former.hasOutputMarker() || former.findOtherState() != "" {
+			continue
+		}
+		isReused := l.isOutputDirectory(output.Directory) || former.readMarker().outputDirectory != output.MarkerPath
+		if !isReused {
+			remaining, err := former.deleteLeftovers()
+			if err != nil {
+				paths, delaysExit = append(paths, remaining...), delaysExit || disk.IsInaccessible(err)
+				continue
+			}
+		}
+		output.IsCleared, output.LeftoverDigests = true, nil
+		if l.saveFormerOutput(output) == nil && !isReused {
+			former.removeEmptyDirectories()
+		}
+	}
+	return paths, delaysExit
+}
+
+func (l location) isOutputDirectory(directory string) bool {
+	return directory == l.outputDirectory || l.IsSameFile(directory, l.outputDirectory)
+}
+
+// deleteLeftovers durably deletes the written and the partial files of a former output directory. It returns the paths of the remaining ones.
+func (l location) deleteLeftovers() (paths []string, err error) {
+	list, err := l.readWrittenList()
+	if err != nil {
+		return nil, err
+	}
+	remaining, err := l.deleteWrittenFiles(list.listEntries())
+	for _, entry := range remaining {
+		paths = append(paths, l.getOutputPath(entry.Path))
+	}
+	for _, directory := range l.listPartialDirectories() {
+		err = errors.Join(err, l.removeFiles(directory, l.listEntryPaths(directory)))
+		paths = append(paths, l.listEntryPaths(directory)...)
+	}
+	return paths, errors.Join(err, l.removeFile(l.getReservedPath(incomingFileName)), l.findOutput())
+}
+
+// mayHaveTakenDownLeftover reports whether a leftover may have contents of takedowns. former is the location of o.
+func (o formerOutput) mayHaveTakenDownLeftover(former location, takedowns Takedowns) bool {
+	isExpired := !former.hasOutputMarker() && time.Since(time.Unix(o.Time, 0)) > RetentionPeriod
+	return !isExpired && slices.ContainsFunc(o.LeftoverDigests, func(digest manifest.Digest) bool { return digest == 0 || takedowns.hasDigest(digest) })
+}

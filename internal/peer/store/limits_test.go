@@ -1,0 +1,62 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/identity/identitytest"
+)
+
+// A download whose record is lost equals the member's own copy (docs/manual/limits.md).
+
+func TestLimitDownloadWithoutAnyRecordOutlastsItsTakedown(t *testing.T) {
+	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
+	m.loseStateAndHiddenFiles()
+	m.expectFilmToOutlastItsTakedown()
+}
+
+func (m *member) expectFilmToOutlastItsTakedown() {
+	m.t.Helper()
+	m.completeVersion(m.source)
+	m.expectWithdrawal(filmPath, true)
+	m.expectKeptFilmAfterTakedown(true)
+}
+
+func TestLimitCopiedDownloadOutlastsItsTakedown(t *testing.T) {
+	t.Parallel()
+	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+	m.closeStore()
+	copied := m.copyOutput()
+	requireSuccess(t, os.Chtimes(filepath.Join(copied, filmPath), time.Time{}, time.Now().Add(-time.Hour)))
+	requireSuccess(t, errors.Join(os.RemoveAll(filepath.Join(copied, DefaultStateName)), os.RemoveAll(m.settings.OutputDirectory), m.moveOutput(copied)))
+	m.expectFilmToOutlastItsTakedown()
+}
+
+func TestLimitEarlierDownloadOutlastsItsTakedown(t *testing.T) {
+	t.Parallel()
+	newUpgradedMember(t, publishDefaultPack(t)).expectFilmToOutlastItsTakedown()
+	newReinstalledMember(t).expectFilmToOutlastItsTakedown()
+}
+
+func TestLimitDownloadOfAReplacedInvitationOutlastsItsTakedown(t *testing.T) {
+	t.Parallel()
+	original, authority := publishDefaultPack(t), identitytest.NewAuthority(t)
+	withdrawal := original.publishChange(t, filmPath, nil)
+	for _, first := range []*testPack{original, withdrawal} {
+		m := newMember(t, disktest.New(), original)
+		m.saveIdentity(authority, 1)
+		m.reopenStore()
+		m.loseState()
+		m.saveIdentity(authority, 2)
+		requireSuccess(t, m.version.Remove(filepath.Join(m.version.stateDirectory, outputFileName)))
+		m.completeVersion(first)
+		m.completeVersion(withdrawal)
+		m.expectOutput(original.files)
+		m.expectKeptFilmAfterTakedown(true)
+	}
+}
