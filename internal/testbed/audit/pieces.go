@@ -101,12 +101,18 @@ func (h *history) restorePieces(event trace.Event) {
 		h.recordHeldTime(key)
 		switch {
 		case hasArrived:
-		case isCorrection:
+		case isCorrection || h.isImportable(key):
 			h.pieces[key] |= pieceKept
 		default:
 			h.addViolation(Integrity, "restored piece %d, which never arrived verified", key.piece)
 		}
 	}
+}
+
+func (h *history) isImportable(key pieceKey) bool {
+	return slices.ContainsFunc(h.member.ImportablePieces, func(pieces PieceRange) bool {
+		return pieces.Content == key.content && pieces.Start <= key.piece && key.piece < pieces.End
+	})
 }
 
 func (h *history) openStore(event trace.Event) {

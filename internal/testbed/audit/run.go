@@ -67,6 +67,8 @@ type Member struct {
 	FullDiskPeriods []Period `json:"full_disk_periods,omitempty"`
 	// PartialFiles has those of groups' packs at the start of each of FullDiskPeriods.
 	PartialFiles []PartialFile `json:"partial_files,omitempty"`
+	// ImportablePieces are those of the files that the member has saved itself, or that another pack has too.
+	ImportablePieces []PieceRange `json:"importable_pieces,omitempty"`
 	// GroupAbsences has an entry for each removal of the member from the group of a pack.
 	GroupAbsences []GroupAbsence `json:"group_absences,omitempty"`
 	// RemovesFiles says that the test bed told the member to remove files.
@@ -180,4 +182,11 @@ func readRun(directory string) (*Run, error) {
 		return nil, fmt.Errorf("%s has format %d, expected %d", path, run.Format, runFormat)
 	}
 	return &run, nil
+}
+
+// PieceRange is the pieces of Content from Start up to but excluding End.
+type PieceRange struct {
+	Content uint64 `json:"content"`
+	Start   uint64 `json:"start"`
+	End     uint64 `json:"end"`
 }

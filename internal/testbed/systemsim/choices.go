@@ -68,7 +68,13 @@ func (m *member) setPreference(random *rand.Rand) {
 	if made.needsHiddenName(listed) {
 		return
 	}
+	m.allowRemoval(made)
 	before := m.readFinishedFiles()
+	for _, directory := range listOutputDirectories() { // A correction leaves an own file under its former name.
+		for name := range m.findOwnFiles(m.disk, directory) {
+			delete(before, name)
+		}
+	}
 	err := store.SetPreference(m.getFileSystem(), m.getStateDirectory(), made.preference, made.path)
 	for name, data := range m.readFinishedFiles() {
 		if before.hasFile(name, data) {

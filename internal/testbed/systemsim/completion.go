@@ -18,6 +18,7 @@ func (m *member) checkStatus(node *peer.Peer, fileSystem disk.FS, startVersion u
 	status := node.Status()
 	previous := m.status.Swap(&status)
 	m.swarm.evidence.countObservation(audit.StatusReports)
+	m.checkOwnFiles()
 	if previous == nil || previous.AppliedTakedowns != status.AppliedTakedowns {
 		m.checkConfirmations(status.AppliedTakedowns)
 	}
@@ -61,7 +62,7 @@ func (m *member) isFinished() bool {
 		return false
 	}
 	if len(m.choices)+len(m.swarm.listTakedowns()) > 0 { // The status may precede the last choice.
-		return (status.IsComplete() || status.IsPartial()) && m.compareWithChoices() == nil && m.findRemovedData() == nil
+		return (status.IsComplete() || status.IsPartial()) && m.compareWithChoices() == nil && m.findRemovedData() == nil && m.hasConfirmedTakedowns(status)
 	}
 	return status.IsComplete() && m.plan.ExitsOnComplete == m.awaitExit(time.Nanosecond)
 }

@@ -94,6 +94,7 @@ func (s *swarm) describeRun() (run audit.Run, hiddenLossCount int) {
 		}
 		described := audit.Member{ID: m.invitation.Member, HasRun: true, OutputVerified: m.verifyOutput(), RemovesFiles: m.removesFiles()}
 		described.FullDiskPeriods, described.GroupAbsences, described.PartialFiles = m.fullDiskPeriods, m.juryAbsences, m.partialFiles
+		described.ImportablePieces = m.listImportablePieces()
 		for index := range m.diskFaults {
 			fault, isHidden := m.describeDiskFault(index)
 			described.DiskFaults = append(described.DiskFaults, fault)

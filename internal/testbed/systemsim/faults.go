@@ -49,6 +49,9 @@ const (
 	ManualCopy     FaultKind = "manual-copy"
 	SharedContents FaultKind = "shared-contents"
 
+	// Only Plan.AddOwnFiles adds this.
+	OwnFile FaultKind = "own-file"
+
 	// Only the NAT and live plans have these.
 	AddressChange FaultKind = "address-change"
 	ClockPause    FaultKind = "clock-pause"
@@ -72,7 +75,7 @@ type Fault struct {
 // getResource names what the fault needs exclusively.
 func (f Fault) getResource() string {
 	switch f.Kind {
-	case Restart, Crash, PowerLoss, Wipe, Rollback, DiskFull, FileChoice, Move, Sleep, SecondDevice, Delisting, Unplug, ManualCopy:
+	case Restart, Crash, PowerLoss, Wipe, Rollback, DiskFull, FileChoice, Move, Sleep, SecondDevice, Delisting, Unplug, ManualCopy, OwnFile:
 		return f.Machine
 	case SlowDisk:
 		return f.Machine + " disk"
@@ -183,6 +186,8 @@ func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
 		s.findMember(m).unplugDrive(random, fault.Duration)
 	case ManualCopy:
 		s.findMember(m).copyOutput(random, fault.Duration)
+	case OwnFile:
+		s.findMember(m).saveOwnFiles(random, fault.Duration)
 	case SharedContents:
 		s.shareContents(random, fault.Duration)
 	case Sleep:

@@ -77,6 +77,7 @@ func (m *member) unplugDrive(random *rand.Rand, duration time.Duration) {
 	time.Sleep(drawLogUniform(random, time.Millisecond, 3*time.Second))
 	m.isUnplugged.Store(true)
 	m.swarm.sleepThroughOutage(m.machine, duration)
+	m.own.reconnectionTime.Store(new(time.Now()))
 	m.isUnplugged.Store(false)
 }
 
@@ -99,7 +100,9 @@ func (m *member) copyOutput(random *rand.Rand, duration time.Duration) {
 		time.Sleep(duration)
 		m.stopProcess()
 	} else {
+		finishTracking := m.trackCopiedOwnFiles(original, target)
 		err = copyTree(m.disk, original, target, true)
+		finishTracking()
 		m.swarm.sleepThroughOutage(m.machine, duration)
 	}
 	if err != nil {

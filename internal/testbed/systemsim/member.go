@@ -33,6 +33,8 @@ type member struct {
 	partialFiles      []audit.PartialFile  // guarded by swarm.operatorMutex
 	juryAbsences      []audit.GroupAbsence // guarded by swarm.operatorMutex
 
+	own ownFiles
+
 	// These belong to the goroutine that starts the processes.
 	locationIndex   int  // into listOutputDirectories
 	hasCopiedOutput bool // since the last stopForRelocation
@@ -90,6 +92,7 @@ func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
 	poller.Go(func() {
 		for wait.Sleep(pollContext, pollInterval) {
 			m.checkStatus(node, nodeHost.FS(), startVersion)
+			m.followAdvice(node, m.status.Load())
 		}
 	})
 	if m.player != nil {

@@ -46,6 +46,11 @@ func (m *member) compareOutput(fileSystem disk.FS, version fileSet, expect expec
 	if err := readOutput(fileSystem, m.getOutputDirectory(), "", actual); err != nil {
 		return err
 	}
+	for name := range m.findOwnFiles(fileSystem, m.getOutputDirectory()) { // Such a file may stay, and can take the place of the pack's.
+		if !version.hasFile(name, actual[name]) || !expect(name, actual[name]).mayBePresent {
+			delete(actual, name)
+		}
+	}
 	return m.compareFiles(actual, version, expect)
 }
 
@@ -75,7 +80,7 @@ func (m *member) compareFiles(actual, version fileSet, expect expectationFunc) e
 // compareWithChoices is compareOutput for the newest version. No file may be left in a former output directory.
 func (m *member) compareWithChoices() error {
 	for _, directory := range listOutputDirectories() {
-		if files := (fileSet{}); directory != m.getOutputDirectory() && readOutput(m.disk, directory, "", files) == nil && len(files) > 0 {
+		if files, err := m.readWrittenFiles(directory); directory != m.getOutputDirectory() && err == nil && len(files) > 0 {
 			return fmt.Errorf("the former output directory %s has the files %q", directory, files.listPaths())
 		}
 	}
@@ -96,6 +101,11 @@ func (s *swarm) checkFinishedFiles(m *machine) {
 		if err := readOutput(m.disk, directory, "", actual); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			s.evidence.addViolation(audit.MissingEvidence, "read the output of %s: %v", m.name, err)
 		}
+		if owner := s.findMember(m); owner != nil {
+			for name := range owner.findOwnFiles(m.disk, directory) {
+				delete(actual, name)
+			}
+		}
 		for _, path := range actual.listPaths() {
 			if !slices.ContainsFunc(s.listVersions(), func(version fileSet) bool { return version.hasFile(path, actual[path]) }) {
 				s.evidence.addViolation(audit.Integrity, "%s at %v: %q differs from that file in every version", m.name, time.Since(s.start), path)
@@ -109,6 +119,7 @@ func (s *swarm) checkFinishedFiles(m *machine) {
 func (m *member) verifyOutput() bool {
 	m.disk.LosePower(nil)
 	m.swarm.checkFinishedFiles(m.machine)
+	m.checkOwnFiles()
 	versions := m.swarm.listVersions()
 	if m.isRevoked() {
 		// It may have stopped before or during a removal.

@@ -1,0 +1,11 @@
+package systemsim
+
+import "testing"
+
+func TestOwnStorageHistories(t *testing.T) {
+	runSeeds(t, choiceSeedCount/2, shortSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawStoragePlan(seed).AddOwnFiles()) })
+}
+
+func TestOwnChoiceHistories(t *testing.T) {
+	runSeeds(t, choiceSeedCount/2, shortSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawChoicePlan(seed).AddOwnFiles()) })
+}
