@@ -26,6 +26,7 @@ func newFilesCommand() *cobra.Command {
 		newPreferenceCommand("skip", store.PreferSkip, "Stop fetching files, and keep what is stored of them"),
 		newPreferenceCommand("remove", store.PreferRemove, "Delete files, and do not fetch them again"),
 		newPreferenceCommand("get", store.PreferNormal, "Get files in the usual order; this undoes first, skip and remove"),
+		newDeleteCopiesCommand(),
 	)
 	return command
 }
@@ -70,6 +71,31 @@ member applies the change within seconds, and a stopped one when it starts.`,
 				}
 				return nil, store.SetPreference(disk.OS{}, stateDirectory, preference, arguments[1:]...)
 			})
+			return err
+		},
+	}
+}
+
+func newDeleteCopiesCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "delete-copies DIR [PATH...]",
+		Short: "Delete your own copies of files that the organizer has taken down",
+		Long: `Delete your own copies of files that the organizer has taken down.
+
+Pollen deletes by itself only what it has downloaded, and "pollen status" names
+any other copy. DIR is the member's output or state directory. Each PATH is a
+file as the status names it. Without PATH, every such copy is deleted.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			deleted, err := readMemberState(arguments[0], func(stateDirectory string) ([]string, error) {
+				return store.DeleteCopies(disk.OS{}, stateDirectory, arguments[1:]...)
+			})
+			for _, path := range deleted {
+				fmt.Fprintf(command.OutOrStdout(), "Deleted %q\n", path)
+			}
+			if len(deleted) == 0 && err == nil {
+				fmt.Fprintln(command.OutOrStdout(), "There is no copy of a taken-down file.")
+			}
 			return err
 		},
 	}

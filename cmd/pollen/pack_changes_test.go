@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-func TestKnownIssueFilmThatMovesToANamedPackIsFetchedAgain(t *testing.T) {
+func TestFilmThatMovesToANamedPackIsImported(t *testing.T) {
 	t.Parallel()
 	s := startTestSwarm(t, 1e6, 1)
 	s.startMembers(s.Members)
@@ -21,8 +21,8 @@ func TestKnownIssueFilmThatMovesToANamedPackIsFetchedAgain(t *testing.T) {
 	s.waitUntil("the film has returned", func() bool { return !isAbsent(member.OutputDirectory, "Low Tide", "film.mp4") })
 	film, err := os.Stat(filepath.Join(source, "film.mp4"))
 	requireNoError(t, err)
-	if actual, expected := s.countFetchedPieces(member)-earlierCount, int(film.Size())*earlierCount/1e6; actual < expected {
-		t.Errorf("fetched pieces: actual %d, expected the known issue's %d of the whole film", actual, expected)
+	if actual, expected := s.countFetchedPieces(member)-earlierCount, int(film.Size())*earlierCount/1e6/4; actual > expected {
+		t.Errorf("fetched pieces: actual %d, expected at most %d, a quarter of the film", actual, expected)
 	}
 }
 

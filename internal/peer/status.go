@@ -58,7 +58,9 @@ type Status struct {
 	TakenDownBytes int64 `json:"taken_down_bytes,omitempty"`
 	// AppliedTakedowns has a bit for each of the catalog's takedowns whose files are deleted.
 	AppliedTakedowns uint64 `json:"applied_takedowns,omitempty"`
-	// TakenDownCopies are some of the files that keep the takedowns from being confirmed, as the member's own copies do.
+	// IsTakedownPending means that AppliedTakedowns lacks a due takedown, so a copy may remain, also in ".pollen".
+	IsTakedownPending bool `json:"takedown_pending,omitempty"`
+	// TakenDownCopies are the first files that keep a takedown from being confirmed, and that Pollen may not or cannot delete by itself.
 	TakenDownCopies []string `json:"taken_down_copies,omitempty"`
 	// WasComplete means that this version was complete before the member removed files.
 	WasComplete bool             `json:"was_complete,omitempty"`
@@ -203,9 +205,7 @@ func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Statu
 	if progress.Stall == wire.StallNoPartners && !status.IsReceiving && !status.IsRegistered {
 		status.Cause = "no partners, and no server answers"
 	}
-	if status.Cause == "" && len(status.TakenDownCopies) > 0 {
-		status.Cause = fmt.Sprintf("the organizer has taken down the contents of %q; delete it or move it away", status.TakenDownCopies[0])
-	}
+	p.describeTakedowns(current, &status)
 	if status.IsComplete() && progress.AwaitsLeftover { // The reports stay complete, since the member has every file.
 		status.State = wire.StateVerifying.String()
 	}

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -79,9 +80,10 @@ func (p *Peer) saveTakedowns(current *catalog.Catalog, timer *time.Timer) {
 	}
 	err := errors.New("the files are being moved")
 	if p.moveMutex.TryLock() {
-		err = p.storeTakedowns(current, &next)
+		released := p.getReleasedKeys()
+		err = p.storeTakedowns(current, released, &next)
 		next.isApplied = err == nil
-		err = errors.Join(err, p.searchCopies(current, &next))
+		err = errors.Join(err, p.searchCopies(current, released, &next))
 		p.moveMutex.Unlock()
 	}
 	if timer.Reset(takedownInterval); errors.Is(err, store.ErrSearchUnfinished) {
@@ -93,7 +95,7 @@ func (p *Peer) saveTakedowns(current *catalog.Catalog, timer *time.Timer) {
 	p.statusChanged.Notify()
 }
 
-func (p *Peer) storeTakedowns(current *catalog.Catalog, state *takedownState) error {
+func (p *Peer) storeTakedowns(current *catalog.Catalog, released embargo.KeySet, state *takedownState) error {
 	fileSystem, versions := p.config.Host.FS(), map[string]uint64{}
 	for _, pack := range current.ListPacks() {
 		versions[pack.Name] = pack.Manifest.Version
@@ -109,16 +111,18 @@ func (p *Peer) storeTakedowns(current *catalog.Catalog, state *takedownState) er
 	if err != nil {
 		return err
 	}
-	takedowns.Sizes = catalog.FindDueSizes(current.Takedowns, now)
+	if len(digests) > 0 {
+		takedowns.Sizes, takedowns.Keys = catalog.FindDueSizes(current.Takedowns, now), released.Keys()
+	}
 	state.saved = appendTakedowns(state.saved, takedowns)
 	err = store.AddLostPacks(fileSystem, p.config.StateDirectory, p.config.OutputDirectory, state.packNames)
 	return errors.Join(err, store.SetTakedowns(fileSystem, p.config.StateDirectory, takedowns, p.trace))
 }
 
 // searchCopies replaces state.search if the search finishes. It requires moveMutex.
-func (p *Peer) searchCopies(current *catalog.Catalog, state *takedownState) error {
-	released, start := p.getReleasedKeys(), time.Now()
-	result, err := p.copyFinder.FindCopies(p.config.Host.FS(), p.config.StateDirectory, p.config.OutputDirectory, released.Keys()...)
+func (p *Peer) searchCopies(current *catalog.Catalog, released embargo.KeySet, state *takedownState) error {
+	start := time.Now()
+	result, err := p.copyFinder.FindCopies(p.config.Host.FS(), p.config.StateDirectory, p.config.OutputDirectory)
 	if errors.Is(err, store.ErrSearchUnfinished) && len(result.Copies) > 0 { // They need not wait for the rest of the search.
 		state.search = store.SearchResult{Copies: result.Copies}
 	}
@@ -135,9 +139,9 @@ func (p *Peer) searchCopies(current *catalog.Catalog, state *takedownState) erro
 	return nil
 }
 
-// DeleteCopies deletes those of Status.TakenDownCopies that are in paths.
+// DeleteCopies is store.DeleteCopies for paths of Status.TakenDownCopies. The status follows within takedownInterval.
 func (p *Peer) DeleteCopies(paths ...string) error {
-	_, err := store.DeleteCopies(p.config.Host.FS(), p.config.StateDirectory, p.getReleasedKeys().Keys(), paths...)
+	_, err := store.DeleteCopies(p.config.Host.FS(), p.config.StateDirectory, paths...)
 	return err
 }
 
@@ -205,6 +209,22 @@ func (s *takedownState) findApplied(takedowns []catalog.Takedown, packs []packPr
 func (p *Peer) hasAppliedDueTakedowns(current *catalog.Catalog) bool {
 	dueMask, _ := catalog.FindDueTakedowns(current.Takedowns, p.config.Host.WallTime())
 	return dueMask&^p.findAppliedTakedowns(current) == 0
+}
+
+// describeTakedowns sets the fields of status that follow from its AppliedTakedowns, which the reports also have.
+func (p *Peer) describeTakedowns(current *catalog.Catalog, status *Status) {
+	if current == nil {
+		return
+	}
+	dueMask, _ := catalog.FindDueTakedowns(current.Takedowns, status.Time)
+	status.IsTakedownPending = dueMask&^status.AppliedTakedowns != 0
+	switch {
+	case status.Cause != "":
+	case len(status.TakenDownCopies) > 0:
+		status.Cause = fmt.Sprintf(`the organizer has taken down the contents of %q; "pollen files delete-copies" deletes it`, status.TakenDownCopies[0])
+	case status.IsTakedownPending && (status.IsComplete() || status.IsPartial()):
+		status.Cause = "taken-down files may still be on this computer, and are being deleted"
+	}
 }
 
 // listTakenDownCopies returns Status.TakenDownCopies.

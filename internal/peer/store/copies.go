@@ -12,7 +12,6 @@ import (
 	"slices"
 
 	"pollen/internal/platform/disk"
-	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -77,21 +76,19 @@ type copySearch struct {
 	output         location
 	roots          []string // the directories to search
 	takedowns      Takedowns
-	keys           []embargo.Key
 	earlierCuts    map[string]int64 // see listEarlierCuts
 	remainingBytes int64
 	// awaitsDeletion means that a store has yet to delete a written file.
 	awaitsDeletion bool
 }
 
-// FindCopies searches for the contents of the stored takedowns. keys are the released ones, under which a takedown
-// lists a file that has had an embargo. It must not run during MoveOutput.
-func (f *CopyFinder) FindCopies(fileSystem disk.FS, stateDirectory, outputDirectory string, keys ...embargo.Key) (SearchResult, error) {
+// FindCopies searches for the contents of the stored takedowns. It must not run during MoveOutput.
+func (f *CopyFinder) FindCopies(fileSystem disk.FS, stateDirectory, outputDirectory string) (SearchResult, error) {
 	output, err := newLocation(fileSystem, stateDirectory, outputDirectory)
 	if err != nil {
 		return SearchResult{}, err
 	}
-	search := copySearch{CopyFinder: f, output: output, keys: keys, remainingBytes: searchBatchSize}
+	search := copySearch{CopyFinder: f, output: output, remainingBytes: searchBatchSize}
 	if err = search.searchDirectories(); err == nil && search.awaitsDeletion {
 		err = ErrSearchUnfinished
 	}
@@ -100,12 +97,12 @@ func (f *CopyFinder) FindCopies(fileSystem disk.FS, stateDirectory, outputDirect
 
 // DeleteCopies durably deletes the copies that FindCopies names by paths, or all of them without paths. It returns
 // those that it has deleted. It is the member's own command, and can run beside a peer.
-func DeleteCopies(fileSystem disk.FS, stateDirectory string, keys []embargo.Key, paths ...string) (deleted []string, err error) {
+func DeleteCopies(fileSystem disk.FS, stateDirectory string, paths ...string) (deleted []string, err error) {
 	output, err := readLocation(fileSystem, stateDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", stateDirectory, err)
 	}
-	search := copySearch{CopyFinder: new(CopyFinder), output: output, keys: keys, remainingBytes: math.MaxInt64}
+	search := copySearch{CopyFinder: new(CopyFinder), output: output, remainingBytes: math.MaxInt64}
 	if err := search.searchDirectories(); err != nil {
 		return nil, err
 	}
@@ -146,7 +143,7 @@ func (s *copySearch) searchDirectories() (err error) {
 		return nil
 	}
 	formerOutputs, formerErr := s.output.readFormerOutputs()
-	if err := cmp.Or(formerErr, s.loadPacks(), s.checkOutputPresent()); err != nil {
+	if err := cmp.Or(formerErr, s.loadEarlierCuts(), s.checkOutputPresent()); err != nil {
 		return err
 	}
 	s.roots = []string{s.output.outputDirectory}
@@ -196,14 +193,11 @@ func (s *copySearch) addHiddenLeftovers(output formerOutput) {
 	}
 }
 
-// loadPacks adds the stored keys, and sets earlierCuts.
-func (s *copySearch) loadPacks() error {
+func (s *copySearch) loadEarlierCuts() error {
 	packs, err := s.output.listPacks()
-	s.keys, s.earlierCuts = slices.Clone(s.keys), map[string]int64{}
+	s.earlierCuts = map[string]int64{}
 	for _, pack := range packs {
-		keys, keysErr := pack.readEmbargoKeys()
-		s.keys = append(s.keys, slices.DeleteFunc(keys, func(key embargo.Key) bool { return slices.Contains(s.keys, key) })...)
-		err = errors.Join(err, keysErr, pack.listEarlierCuts(s.takedowns, s.earlierCuts))
+		err = errors.Join(err, pack.listEarlierCuts(s.takedowns, s.earlierCuts))
 	}
 	return err
 }
@@ -300,7 +294,7 @@ func (s *copySearch) examineFile(found Copy, tablePath string, entry writtenFile
 		return nil
 	}
 	found.digests = []manifest.Digest{digest}
-	for _, key := range s.keys {
+	for _, key := range s.takedowns.Keys {
 		found.digests = append(found.digests, digest.Conceal(key))
 	}
 	if found.digests = slices.DeleteFunc(found.digests, func(other manifest.Digest) bool { return !s.takedowns.hasDigest(other) }); len(found.digests) > 0 {

@@ -12,6 +12,7 @@ import (
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/embargo"
+	"pollen/internal/protocol/manifest"
 )
 
 // loseStateAndHiddenFiles is loseState for a state directory inside the output directory.
@@ -78,9 +79,10 @@ func TestSearchOfALostPackFindsAConcealedDigestAndSkipsAForbiddenFile(t *testing
 	m, expected := newFormerJuror(t, source, len(source.pieces)), []string{path.Join("jury", filmPath)}
 	requireSuccess(t, AddLostPacks(m.settings.FS(), m.settings.StateDirectory, m.settings.OutputDirectory, nil))
 	requireSuccess(t, m.version.Remove(m.version.getWrittenListPath()))
-	m.takeDown(source.getDigest(filmPath).Conceal(key))
+	takedowns := Takedowns{ID: 1, Digests: []manifest.Digest{source.getDigest(filmPath).Conceal(key)}, Keys: []embargo.Key{key}}
+	requireSuccess(t, SetTakedowns(m.settings.FS(), m.settings.StateDirectory, takedowns, nil))
 	m.settings.FileSystem = forbiddingDisk{m.settings.FS(), m.version.getOutputPath("jury/a.srt")}
-	if actual, err := m.findCopies(key); err != nil || !slices.Equal(actual, expected) {
+	if actual, err := m.findCopies(); err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("copies: actual %q and %v, expected %q", actual, err, expected)
 	}
 }

@@ -15,7 +15,6 @@ import (
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/bitmap"
-	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -40,8 +39,8 @@ func (l location) getWrittenListPath() string {
 	return path
 }
 
-func (m *member) findCopies(keys ...embargo.Key) (paths []string, err error) {
-	result, err := new(CopyFinder).FindCopies(m.settings.FS(), m.settings.StateDirectory, m.settings.OutputDirectory, keys...)
+func (m *member) findCopies() (paths []string, err error) {
+	result, err := new(CopyFinder).FindCopies(m.settings.FS(), m.settings.StateDirectory, m.settings.OutputDirectory)
 	for _, found := range result.Copies {
 		paths = append(paths, found.Path)
 	}
@@ -85,11 +84,11 @@ func TestTakedownNamesAnUnlistedCopyUntilTheMemberDeletesIt(t *testing.T) {
 		requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
 		m.expectOutput(m.source.files)
 		m.expectTakedown(false, false)
-		if _, err := DeleteCopies(m.settings.FS(), m.settings.StateDirectory, nil, filmPath, "z.mp4"); err == nil {
+		if _, err := DeleteCopies(m.settings.FS(), m.settings.StateDirectory, filmPath, "z.mp4"); err == nil {
 			t.Error("DeleteCopies accepted z.mp4, expected a refusal")
 		}
 		m.expectOutput(m.source.files)
-		deleted, err := DeleteCopies(m.settings.FS(), m.settings.StateDirectory, nil)
+		deleted, err := DeleteCopies(m.settings.FS(), m.settings.StateDirectory)
 		if err != nil || !slices.Equal(deleted, []string{filmPath}) {
 			t.Errorf("deleted: actual %q and %v, expected the film", deleted, err)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -25,6 +26,8 @@ type Takedowns struct {
 	Digests []manifest.Digest `json:"digests"`
 	// Sizes has the size of each of Digests, in any order, or is empty if any is unknown.
 	Sizes []int64 `json:"sizes,omitempty"`
+	// Keys are the released ones, under which Digests lists the files that have had an embargo.
+	Keys []embargo.Key `json:"keys,omitempty"`
 	// CatalogIDs has the catalog.Takedown.ID of each takedown. Earlier releases stored none.
 	CatalogIDs []uint32 `json:"catalog_ids,omitempty"`
 }
@@ -51,6 +54,11 @@ func (t Takedowns) hasDigest(digest manifest.Digest) bool {
 
 func (t Takedowns) hasSameEntries(other Takedowns) bool {
 	return slices.Equal(t.Digests, other.Digests) && slices.Equal(t.CatalogIDs, other.CatalogIDs)
+}
+
+func (t Takedowns) isEqual(other Takedowns) bool {
+	hasSameDetails := slices.Equal(t.Sizes, other.Sizes) && slices.Equal(t.Keys, other.Keys)
+	return t.ID == other.ID && t.hasSameEntries(other) && hasSameDetails
 }
 
 // contains requires ascending Digests.
@@ -124,7 +132,7 @@ func (l location) readTakedownVersions() map[string]uint64 {
 func SetTakedowns(fileSystem disk.FS, stateDirectory string, takedowns Takedowns, recorder *trace.Recorder) error {
 	root := location{FS: fileSystem, stateDirectory: stateDirectory}
 	takedowns.Digests = sortUnique(slices.Clone(takedowns.Digests))
-	if stored := root.readTakedowns(); stored.ID != takedowns.ID || !stored.hasSameEntries(takedowns) || !slices.Equal(stored.Sizes, takedowns.Sizes) {
+	if stored := root.readTakedowns(); !stored.isEqual(takedowns) {
 		if err := root.writeTakedowns(takedowns); err != nil {
 			return fmt.Errorf("save the takedowns: %w", err)
 		}

@@ -91,6 +91,21 @@ func (a *api) downloadAgain(context.Context, struct{}) (any, error) {
 	return nil, member.DownloadAgain()
 }
 
+type deleteCopiesRequest struct {
+	Paths []string `json:"paths"` // those that the page has shown
+}
+
+func (a *api) deleteCopies(_ context.Context, request deleteCopiesRequest) (any, error) {
+	_, member, _ := a.member.getState()
+	if member == nil {
+		return nil, errNotRunning
+	}
+	if len(request.Paths) == 0 {
+		return nil, nil
+	}
+	return nil, member.DeleteCopies(request.Paths...)
+}
+
 type openRequest struct {
 	// Path is a ready file of the pack, or empty for the output directory.
 	Path string `json:"path"`

@@ -51,18 +51,25 @@ func buildOutlook(status peer.Status, chosen preferences, failure error) outlook
 		result.EditedFiles = fmt.Sprintf("Something keeps changing %s, so Pollen leaves it as it is. To get the original back, delete it or one of its edited copies.",
 			strings.Join(status.EditedFiles, ", "))
 	}
-	if status.TakenDownCount > 0 {
-		result.Takedown = fmt.Sprintf("The organizer has taken down %s, which Pollen deletes from this computer. Files that you added or edited stay.", formatFileCount(status.TakenDownCount))
-	}
-	if len(status.TakenDownCopies) > 0 {
-		result.Takedown = fmt.Sprintf("The organizer has taken down the contents of %s. Delete that copy or move it away.", strings.Join(status.TakenDownCopies, ", "))
-	}
+	result.Takedown = describeTakedown(status)
 	result.Embargo = describeEmbargo(status)
 	if status.DonorCapBytes > 0 {
 		result.Donations = fmt.Sprintf("The organizer lets fast computers help slow ones. You have given %s extra (at most %s, and only while you are on time) and received %s extra.",
 			units.FormatSize(status.DonatedBytes), units.FormatSize(status.DonorCapBytes), units.FormatSize(status.DonationReceivedBytes))
 	}
 	return result
+}
+
+func describeTakedown(status peer.Status) string {
+	switch {
+	case len(status.TakenDownCopies) > 0:
+		return fmt.Sprintf("The organizer has taken down the contents of %s. Pollen deletes a file that it did not download only if you say so.", strings.Join(status.TakenDownCopies, ", "))
+	case status.TakenDownCount == 0:
+		return ""
+	case status.IsTakedownPending:
+		return fmt.Sprintf("The organizer has taken down %s, which Pollen is deleting from this computer.", formatFileCount(status.TakenDownCount))
+	}
+	return fmt.Sprintf("The organizer has taken down %s, which Pollen has deleted from this computer. Files that you added or edited stay.", formatFileCount(status.TakenDownCount))
 }
 
 func computeShare(status peer.Status) *float64 {

@@ -56,6 +56,8 @@ export function renderProgress(status) {
   Object.assign(getElement("bar"), { value: share ?? 0, className: isFinished ? "good" : "" });
   getElement("pause").hidden = isFinished && !settings.paused || outlook.condition === "outdated";
   getElement("actions").hidden = Boolean(unavailable);
+  getElement("takedown-actions").hidden = !peer.taken_down_copies;
+  getElement("delete-copies").value = JSON.stringify(peer.taken_down_copies ?? []);
   getElement("unavailable-actions").hidden = !unavailable;
   getElement("files").hidden = Boolean(moving || unavailable);
   getElement("correction").hidden = !outlook.correction;

@@ -1,0 +1,40 @@
+package ui
+
+import (
+	"context"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"pollen/internal/platform/page"
+	"pollen/internal/platform/page/pagetest"
+)
+
+func TestPageDeletesTheCopiesThatItNames(t *testing.T) {
+	copies := []string{"saved/<b>film</b>.mkv"}
+	var isDeleted atomic.Bool
+	routes := page.NewRoutes(assets, "index.html")
+	routes.Handle("POST /api/status", adaptMethod(func(context.Context, struct{}) (any, error) {
+		response := listOutlookCases()[0].response
+		if response.Peer.TakenDownCount = 1; !isDeleted.Load() {
+			response.Peer.TakenDownCopies, response.Peer.IsTakedownPending = copies, true
+		}
+		response.Outlook.Takedown = describeTakedown(response.Peer)
+		return response, nil
+	}))
+	routes.Handle("POST /api/library", adaptMethod(func(_ context.Context, query libraryQuery) (any, error) { return buildLibraryPage(nil, query), nil }))
+	routes.Handle("POST /api/delete-copies", adaptMethod(func(_ context.Context, request deleteCopiesRequest) (any, error) {
+		isDeleted.Store(slices.Equal(request.Paths, copies))
+		return nil, nil
+	}))
+	server := httptest.NewServer(routes)
+	defer server.Close()
+	browser := pagetest.Open(t, server.URL)
+	browser.WaitForText("#takedown", copies[0])
+	pagetest.Run(browser, chromedp.Click("#delete-copies"))
+	browser.WaitForText("#takedown", "has deleted")
+	browser.WaitUntil(`document.getElementById("takedown-actions").hidden`)
+}
