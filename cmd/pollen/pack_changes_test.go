@@ -9,7 +9,8 @@ import (
 
 func TestFilmThatMovesToANamedPackIsImported(t *testing.T) {
 	t.Parallel()
-	s := startTestSwarm(t, 1e6, 1)
+	const packSize = 32e6 // The origin sends a few pieces before the file table is whole.
+	s := startTestSwarm(t, packSize, 1)
 	s.startMembers(s.Members)
 	s.waitForVersion(1)
 	member, source := s.Members[0], filepath.Join(t.TempDir(), "Low Tide")
@@ -21,8 +22,8 @@ func TestFilmThatMovesToANamedPackIsImported(t *testing.T) {
 	s.waitUntil("the film has returned", func() bool { return !isAbsent(member.OutputDirectory, "Low Tide", "film.mp4") })
 	film, err := os.Stat(filepath.Join(source, "film.mp4"))
 	requireNoError(t, err)
-	if actual, expected := s.countFetchedPieces(member)-earlierCount, int(film.Size())*earlierCount/1e6/4; actual > expected {
-		t.Errorf("fetched pieces: actual %d, expected at most %d, a quarter of the film", actual, expected)
+	if actual, expected := s.countFetchedPieces(member)-earlierCount, int(film.Size())*earlierCount/packSize/2; actual > expected {
+		t.Errorf("fetched pieces: actual %d, expected at most %d, half of the film", actual, expected)
 	}
 }
 

@@ -206,7 +206,12 @@ func (l location) moveFrom(ctx context.Context, involved []location, onProgress 
 	if err := l.writeMoveFile(append(sources, l)); err != nil {
 		return err
 	}
-	if err := transfer.moveFiles(ctx, onProgress); err != nil {
+	err = transfer.moveFiles(ctx, onProgress)
+	for _, directory := range append(sources, l) { // The member may save files at the free paths before the next call.
+		written, _ := directory.readWrittenList() // After an error the entries end later.
+		_ = directory.endWrittenFiles(directory.selectAbsentFiles(written.listEntries())...)
+	}
+	if err != nil {
 		return err
 	}
 	for _, source := range sources {

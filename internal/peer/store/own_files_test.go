@@ -9,6 +9,7 @@ import (
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/manifest"
 )
 
 func TestFileThatIsImportedAfterALostStateIsRetainedAndReused(t *testing.T) {
@@ -70,5 +71,35 @@ func TestEditThatRestoresTheTimestampsIsNeverDeleted(t *testing.T) {
 		deleteFile(m)
 		requireSuccess(t, errors.Join(err, m.Flush(), m.Flush()))
 		m.expectOutput(changeFile(changeFile(changeFile(original.files, filmPath, nil), "z.mp4", nil), keptPath, edit))
+	}
+}
+
+// All pieces of "films/extras/c" are shared, so the pack accepts a copy of it without an import.
+func TestEarlierRemovalSparesACopyThatTheMemberSavesLater(t *testing.T) {
+	const smallPath = "films/extras/c"
+	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
+	m.applyPreference(PreferRemove, smallPath)
+	m.closeStore()
+	m.saveFile(smallPath, m.source.files[smallPath])
+	requireSuccess(t, m.moveOutput(m.settings.OutputDirectory))
+	_ = m.version.Remove(m.version.getPartialPath(slices.IndexFunc(m.source.Table().Files, func(file manifest.File) bool { return file.Path == smallPath })))
+	m.reopenStore()
+	requireSuccess(t, errors.Join(m.Flush(), m.Flush(), m.Flush()))
+	m.expectOutput(m.source.files)
+}
+
+func TestFilmThatMovesToAnotherPackIsImportedByItsDigest(t *testing.T) {
+	for _, isWithdrawn := range []bool{false, true} {
+		m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
+		film := m.source.files[filmPath]
+		if isWithdrawn {
+			m.expectWithdrawal(filmPath, false)
+		}
+		m.settings.PackName = "Winners"
+		m.switchVersion(publishPack(t, map[string][]byte{"first prize.mp4": film}, manifest.BuildOptions{PieceSize: 2 * testPieceSize}))
+		if actual, expected := m.fetchSelection(), m.source.header.TablePieceCount(); actual > expected {
+			t.Errorf("isWithdrawn %v: fetched %d pieces, expected at most the table's %d", isWithdrawn, actual, expected)
+		}
+		requireSuccess(t, m.compareFiles(map[string][]byte{"Winners/first prize.mp4": film}))
 	}
 }

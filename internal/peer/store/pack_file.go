@@ -17,7 +17,7 @@ type packFile struct {
 	decryptedSize atomic.Int64 // the length of the prefix that has no ciphertext
 	missingCount  int32        // pieces
 	preference    Preference
-	mustStay      bool // It is taken down, but is the member's own.
+	mustStay      bool // It has PreferRemove, but is the member's own.
 	metadata      verifiedMetadata
 	info          disk.Info        // from before it was hashed
 	dataVersion   disk.DataVersion // as of info

@@ -70,10 +70,37 @@ func SetPreference(fileSystem disk.FS, stateDirectory string, preference Prefere
 	}
 	for index, layout := range layouts {
 		if len(added[index]) > 0 {
-			err = errors.Join(err, layout.addRules(added[index]))
+			err = errors.Join(err, layout.applyRules(added[index]))
 		}
 	}
 	return ExplainNoSpace(err)
+}
+
+// applyRules is addRules. A removal first adds the imported files that it covers to the written list, because the member
+// has named them. The rule itself never deletes an own file, such as one that the member saves there later.
+func (l *layout) applyRules(added []rule) error {
+	if added[0].Preference != PreferRemove {
+		return l.addRules(added)
+	}
+	stored, _, _ := l.decodeRecordFile() // owns nothing after an error
+	written, err := l.readWrittenList()
+	var named []writtenFile
+	covering := newRuleSet(added)
+	for index := range stored.owned.All() {
+		if file := l.getFile(index); covering.findRule(file.Path).Preference == PreferRemove && !written.hasFile(file) && l.hasExpectedSize(index) {
+			named = append(named, l.newWrittenFile(index))
+		}
+	}
+	if err == nil {
+		err = l.addWrittenFiles(named...)
+	}
+	if err != nil && len(named) > 0 {
+		return err
+	}
+	if err := l.addRules(added); err != nil {
+		return errors.Join(err, l.endWrittenFiles(named...))
+	}
+	return nil
 }
 
 // indexFoldedPaths returns the paths of the root and of all files and directories, by their

@@ -39,7 +39,7 @@ func (s *Store) removeFiles() error {
 		return nil
 	}
 	s.isRemovalDue = false
-	unwritable, err := s.pack.releaseRemovedFiles(selection)
+	unwritable, err := s.pack.releaseRemovedFiles()
 	if err != nil {
 		return err
 	}
@@ -106,7 +106,7 @@ func (s *Store) deletePieces(pieces, files, unwritable []int) error {
 // releaseRemovedFiles durably moves the removed files to their partial paths, if they are as
 // they were last verified. It returns those that cannot become partial files, because they
 // are read-only, have another hard link, or must stay.
-func (p *pack) releaseRemovedFiles(selection *Selection) (unwritable []int, err error) {
+func (p *pack) releaseRemovedFiles() (unwritable []int, err error) {
 	var released []int
 	readWrittenList := sync.OnceValues(p.readWrittenList)
 	for index := range p.files {
@@ -120,7 +120,7 @@ func (p *pack) releaseRemovedFiles(selection *Selection) (unwritable []int, err 
 		if err != nil {
 			return nil, err
 		}
-		if p.files[index].mustStay = selection.ownPreferences[index] != PreferRemove && !written.hasFile(p.getFile(index)); p.files[index].mustStay {
+		if p.files[index].mustStay = !written.hasFile(p.getFile(index)); p.files[index].mustStay {
 			unwritable = append(unwritable, index)
 			continue
 		}

@@ -89,21 +89,20 @@ func (l location) deleteRemovedFiles(traceRemoval removalTracer) {
 }
 
 // unlinkRemovedFiles deletes the removed files that are not edited, and the partial ones that have more
-// than shared pieces. A taken-down file that is the member's own stays.
+// than shared pieces. The member's own files stay.
 func (l *layout) unlinkRemovedFiles(traceRemoval removalTracer) error {
 	record, _, recordErr := l.decodeRecordFile()
 	written, listErr := l.readWrittenList()
-	ownRules, rulesErr := l.readStoredRules()
-	err := errors.Join(ignoreNotExist(recordErr), listErr, rulesErr)
-	preferences, ownPreferences := l.readPreferences(), newRuleSet(ownRules).listPreferences(l.table.Files)
+	err := errors.Join(ignoreNotExist(recordErr), listErr)
+	preferences := l.readPreferences()
 	detector, occupants := newEditDetector([]*layout{l}, l), l.readOccupants()
 	for index, file := range l.table.Files {
 		if preferences[index] != PreferRemove {
 			continue
 		}
 		path := l.getPartialPath(index)
-		isDeletable := written.hasFile(l.getFile(index)) || ownPreferences[index] == PreferRemove && record.owned.Has(index)
-		if isDeletable && (record.owned.Has(index) || occupants.isLocked(file.Path)) && !detector.isEdited(file.Path) {
+		isDelivered := record.owned.Has(index) || occupants.isLocked(file.Path)
+		if isDelivered && written.hasFile(l.getFile(index)) && !detector.isEdited(file.Path) {
 			path = l.getFinalPath(index)
 		} else if record.held.CountRange(l.header.PieceRange(l.table.Files[index])) <= edgePieceCount {
 			continue

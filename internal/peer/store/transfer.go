@@ -78,10 +78,11 @@ func (t *transfer) addVersion(from, to *layout, written writtenList, hasOwnParti
 	for index, file := range from.table.Files {
 		entry := from.newWrittenFile(index)
 		exists, err := owner.hasDeliveredFile(index)
+		listed, isWritten := written.findEntry(file.Path)
 		if occupants.isLocked(file.Path) {
 			exists, err = from.isFileAtFinalPath(index)
+			exists = exists && isWritten // An own file that must leave its path stays behind.
 		}
-		listed, isWritten := written.findEntry(file.Path)
 		if !isWritten {
 			listed = entry
 		}
@@ -198,7 +199,6 @@ func (t *transfer) moveFiles(ctx context.Context, onProgress func(share float64)
 	if err := t.addWrittenFiles(entries...); err != nil {
 		return err
 	}
-	defer func() { _ = t.endWrittenFiles(t.selectAbsentFiles(entries)...) }() // The member may copy those there before the next attempt.
 	var lockErr error
 	// A killed process may have created directories and copies without syncing them.
 	if err := t.syncDirectories(); err != nil {
