@@ -149,7 +149,7 @@ func (s *Store) evictFiles(written []writtenFile, paths []string) error {
 		}
 		if isAsWritten, err := p.isAsWritten(entry); isAsWritten || disk.IsInaccessible(err) {
 			paths = append(paths, entry.Path)
-		} else if err == nil && entry.Digest != 0 {
+		} else if exists, _ := p.isFileAt(entry.Path); exists && err == nil && entry.Digest != 0 {
 			edited = append(edited, entry)
 		}
 	}

@@ -22,7 +22,7 @@ type formerOutput struct {
 	Directory string `json:"directory"`
 	// Time is that of the move, in Unix seconds. After RetentionPeriod an absent directory counts as deleted.
 	Time int64 `json:"time"`
-	// MarkerPath is the marker's outputDirectory at the move. Another one means that the member has copied a download there since.
+	// MarkerPath is the marker's outputDirectory at the move, if that was readable. One other than it and Directory means that the member has copied a download there since.
 	MarkerPath string `json:"marker_path,omitempty"`
 	// IsCleared means that removeLeftovers has found no leftover. Until then LeftoverDigests has those that the move
 	// has seen, with 0 for unknown contents.
@@ -80,7 +80,9 @@ func (l location) removeLeftovers() (paths []string, delaysExit bool) {
 		if output.IsCleared || !former.hasOutputMarker() || former.findOtherState() != "" {
 			continue
 		}
-		isReused := l.isOutputDirectory(output.Directory) || former.readMarker().outputDirectory != output.MarkerPath
+		writtenIn := former.readMarker().outputDirectory
+		isCopy := writtenIn != output.MarkerPath && writtenIn != output.Directory
+		isReused := isCopy || l.isOutputDirectory(output.Directory)
 		if !isReused {
 			remaining, err := former.deleteLeftovers()
 			if err != nil {

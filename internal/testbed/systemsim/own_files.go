@@ -184,7 +184,7 @@ func (m *member) followAdvice(node *peer.Peer, status *peer.Status) {
 			}
 			if named := slices.IndexFunc(status.TakenDownCopies, func(found string) bool {
 				return found == fullPath || found == name && directory == m.getOutputDirectory()
-			}); named >= 0 && !m.isListedAsReady(name) {
+			}); named >= 0 && (directory != m.getOutputDirectory() || !m.isListedAsReady(name)) {
 				m.deleteOwnCopy(node, status.TakenDownCopies[named], own[name])
 			}
 		}
@@ -193,7 +193,7 @@ func (m *member) followAdvice(node *peer.Peer, status *peer.Status) {
 
 // isListedAsReady is true until the store has saved the pieces that a taken-down file shares, whose loss the audit would report.
 func (m *member) isListedAsReady(name string) bool {
-	return slices.ContainsFunc(m.listFiles(), func(file store.FileProgress) bool { return file.Path == name && file.IsReady })
+	return slices.ContainsFunc(m.listFiles(), func(file store.FileProgress) bool { return file.Path == name && file.IsReady && file.IsTakenDown })
 }
 
 func (m *member) moveOwnFileAway(directory, fullPath string, key int64) {
