@@ -18,7 +18,7 @@ each correction moved the error: two encoders 3.5 s apart give the same input as
 |---|---|
 | The viewer compares hashes of the media | Misses a change of rendition and a restart, and leaves the counts wrong |
 | Media timestamps as identity | Equal for two encoders with the same settings |
-| A run ID derived from the first segment | A deterministic encoder that restarts would get its old ID. IDs are random instead |
+| Random run IDs | Built first. In Encoder 9100079 a primary and its standby both went on air with the first segment, drew two IDs, and viewers counted 41 of 40 segments. An ID now follows from the first fingerprint, and is random only if an encoder repeats its output |
 | Drop segment numbers, and order by identity | Two runs have no order, and the playout, the audit and the URLs need one |
 | **Numbers order, identities count** (chosen) | Feeds no longer have to agree on numbers. `live.Tally` takes the union of the identities |
 
@@ -39,10 +39,13 @@ sixths passes both. The other is in the ingest, which takes a playlist that jump
 
 `TestEncoderHistories` restarts encoders, shortens playlists and gives standbys their own. At every served segment it compares the counts with the encoder's.
 
-- Every viewer counted one segment more than was published, as one load test had shown before. The feed stores a number, waits for the publication time, and is killed.
-  Its next run lists the number. The encoder did write that segment, so the count is right and the trace was incomplete; it now has `SegmentNumbered`. The load test's records were not examined again, so this is its likely cause only.
+- Every viewer counted one segment more than was published, as the cluster load (real processes, seed 74004) had shown before and showed again: 74 against 73. The feed stored a number,
+  waited for the publication time, and was killed; its next run listed the number. The encoder had written 74, so the count was right. The feed now waits first, which leaves
+  only the time of the save, and traces `SegmentNumbered` before it.
 - The old check allowed a restarted viewer to serve a number again, and it could: counts are saved after the release. Saving first would make the playout wait for the disk.
   The spool is already written first, so a restarted viewer plays no chunk that is complete in it.
+- In Encoder 9100047 a viewer whose clock had paused for 11 s requested pieces of an expired chunk, from an old announcement. Its requests crossed the partner's, which makes
+  a swap, and the partner had pruned the chunk, so the pair wrote it off. The spool now keeps what it last announced to a partner, for two deadlines.
 - With the origin refusing padding, a restarted primary that knew its encoder only from old segments would have started epochs in a loop. It now waits for a new segment.
 
 ## Replaced tests

@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -23,6 +24,8 @@ type queuedSegment struct {
 	// receivedAt is the local time at which it was read, and hadMedia reports that it had renditions then.
 	receivedAt time.Duration
 	hadMedia   bool
+	// firstFingerprint is the first of its Run that this feed has read.
+	firstFingerprint uint32
 }
 
 // backlog holds the source's segments from when they are read until they are published or
@@ -54,7 +57,11 @@ func (b *backlog) addSegment(now time.Duration, segment hls.SourceSegment) {
 	defer b.changed.Notify()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.segments = append(b.segments, queuedSegment{segment, now - segment.Age, b.measureBurstDelay(now, segment.Duration), now, len(segment.Renditions) > 0})
+	firstFingerprint := segment.Fingerprint
+	if count := len(b.segments); count > 0 && b.segments[count-1].Run == segment.Run {
+		firstFingerprint = cmp.Or(b.segments[count-1].firstFingerprint, firstFingerprint)
+	}
+	b.segments = append(b.segments, queuedSegment{segment, now - segment.Age, b.measureBurstDelay(now, segment.Duration), now, len(segment.Renditions) > 0, firstFingerprint})
 	b.addedAt = now
 	for index := len(b.segments) - 2; index >= b.takenCount; index-- {
 		earlier, later := &b.segments[index], b.segments[index+1]

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pollen/internal/live"
+	"pollen/internal/protocol/wire"
 )
 
 // position is a live.SourcePosition on the local clock, which replaces its Age.
@@ -84,10 +85,15 @@ func (f *feed) searchPlaylist(ctx context.Context, last position, segment queued
 	}
 }
 
-// identifyEncoder returns the encoder run of segment, and draws one for a run that has none.
-func (f *feed) identifyEncoder(segment queuedSegment) uint32 {
+// identifyEncoder returns the encoder run of segment. A new one is named after its first segment, so that broadcasters
+// without contact agree. An encoder that restarts can repeat that segment, so the name must not be among ranges.
+func (f *feed) identifyEncoder(segment queuedSegment, streamID uint64, ranges []wire.SegmentRange) uint32 {
 	if f.encoder.encoderRun == 0 || f.encoder.sourceRun != segment.Run {
-		f.encoder = encoderIdentity{segment.Run, 1 + f.config.Host.NewRandom().Uint32N(math.MaxUint32), true}
+		run := segment.firstFingerprint + uint32(streamID)
+		if run == uint32(streamID) || run == 0 || slices.ContainsFunc(ranges, func(segments wire.SegmentRange) bool { return segments.EncoderRun == run }) {
+			run = 1 + f.config.Host.NewRandom().Uint32N(math.MaxUint32)
+		}
+		f.encoder = encoderIdentity{segment.Run, run, true}
 	}
 	return f.encoder.encoderRun
 }

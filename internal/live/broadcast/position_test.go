@@ -422,6 +422,29 @@ func TestBurstShowsThatItsFirstSegmentsAreStale(t *testing.T) {
 	}
 }
 
+func TestBroadcastersThatStartWithOneEncoderAgreeOnItsRunWithoutContact(t *testing.T) {
+	var encoderRuns []uint32
+	for range 2 {
+		runVenue(t, ceremonyRate/10, func(v *venue) {
+			v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), v.newPattern(1), false))
+			encoderRuns = append(encoderRuns, v.readCheckpoint().Position.EncoderRun)
+		})
+	}
+	if encoderRuns[0] != encoderRuns[1] {
+		t.Errorf("encoder runs %v, expected equal ones", encoderRuns)
+	}
+}
+
+func TestRestartedEncoderWithTheSameOutputGetsAnotherRun(t *testing.T) {
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), filteredSource{v.newPattern(6), func(segment *hls.SourceSegment) error {
+			segment.Run, segment.Sequence, segment.Fingerprint = int(segment.Sequence/2), segment.Sequence%2, uint32(1+segment.Sequence%2)
+			return nil
+		}}, false))
+		v.checkOutcomes(6, 2)
+	})
+}
+
 func TestTakeoverContinuesAfterThePrimarysLastSegment(t *testing.T) {
 	for _, delay := range []time.Duration{3 * time.Second, 16 * time.Second} {
 		runVenue(t, ceremonyRate/10, func(v *venue) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"pollen/internal/live"
@@ -84,7 +85,7 @@ func (p *publisher) takeSegment(ctx context.Context) queuedSegment {
 				continue
 			}
 		}
-		encoderRun := p.identifyEncoder(segment)
+		encoderRun := p.identifyEncoder(segment, p.getStream().ID, slices.Concat(p.getHistory().ranges, p.ranges))
 		if first := p.position.MediaSequence + 1; isSameRun && first < segment.Sequence {
 			p.numberSegments(encoderRun, first, segment.Sequence-first, true)
 		}
@@ -152,8 +153,11 @@ func reserveNumbers(stream live.Stream, segmentCount int) live.Stream {
 
 // publishChunks publishes one chunk of each rendition, which is padding if segment has none.
 func (p *publisher) publishChunks(ctx context.Context, segment queuedSegment, isLast bool) (err error) {
-	stream, previous := p.getStream(), p.getHistory()
-	advanced, history := reserveNumbers(stream, p.missedCount+min(1, len(segment.Renditions))), previous
+	if !wait.Sleep(ctx, p.earliest-p.readStreamTime()) {
+		return nil
+	}
+	stream, history, startTime := p.getStream(), p.getHistory(), p.readStreamTime()
+	advanced := reserveNumbers(stream, p.missedCount+min(1, len(segment.Renditions)))
 	if p.hasResumed {
 		history.position, history.ranges = p.position, live.MergeRanges(history.ranges, p.ranges...)
 	}
@@ -161,9 +165,6 @@ func (p *publisher) publishChunks(ctx context.Context, segment queuedSegment, is
 	p.traceNumbers(trace.SegmentNumbered, stream)
 	if err := history.saveWithStream(p.config.Host, p.config.StateDirectory, advanced); err != nil {
 		return err
-	}
-	if !wait.Sleep(ctx, p.earliest-p.readStreamTime()) { // No origin would take the chunks.
-		return previous.saveWithStream(p.config.Host, p.config.StateDirectory, stream)
 	}
 	published := p.readStreamTime()
 	if len(segment.Renditions) > 0 && p.backlog.isStale(p.startedAt+published-p.ageTolerance, segment) { // The process or its disk has paused.
@@ -184,7 +185,7 @@ func (p *publisher) publishChunks(ctx context.Context, segment queuedSegment, is
 		Duration: base.Duration, IsDiscontinuity: hasMedia && (base.IsDiscontinuity || p.isDiscontinuous || p.missedCount > 0), IsLast: isLast,
 		TargetDuration: min(max(base.TargetDuration, stream.ChunkDuration), getMaxSegmentDuration(stream)).Round(time.Second),
 	}
-	p.planNextChunk(stream, header, hasMedia)
+	p.planNextChunk(stream, header, startTime, hasMedia)
 	p.ageTolerance = p.computeAgeTolerance(segment, published, history.position)
 	p.traceNumbers(trace.ChunkPublished, stream)
 	if p.missedCount > 0 {
@@ -219,10 +220,10 @@ func (p *publisher) traceNumbers(kind trace.Kind, stream live.Stream) {
 }
 
 // planNextChunk lets a backlog of segments drain only slightly faster than real
-// time, because neither the budget nor the uplinks can carry a burst.
-func (p *publisher) planNextChunk(stream live.Stream, header live.Header, hasMedia bool) {
+// time, because neither the budget nor the uplinks can carry a burst. startTime precedes the save of header.
+func (p *publisher) planNextChunk(stream live.Stream, header live.Header, startTime time.Duration, hasMedia bool) {
 	duration := min(cmp.Or(header.Duration, stream.ChunkDuration), 2*stream.ChunkDuration)
-	p.earliest = header.Published + max(duration*19/20, stream.MinChunkSpacing())
+	p.earliest = max(startTime+duration*19/20, header.Published+stream.MinChunkSpacing())
 	p.paddingDue = header.Published + duration
 	if hasMedia {
 		p.paddingDue = header.Published + max(duration, stream.ChunkDuration) + stream.ChunkDuration/4

@@ -72,6 +72,18 @@ func (p *Picker) ComputeStallTimeout() time.Duration {
 	return min(p.parameters.StallTimeout+latencyFactor*p.latency, p.parameters.Deadline)
 }
 
+// FindOldestOffered returns the lowest chunk that is traded, or that a partner may still request from an announcement.
+// One whose clock has paused does so after the expiry, and its request can cross one of this viewer and so become a swap.
+func (p *Picker) FindOldestOffered() uint64 {
+	oldest := p.OldestSequence()
+	for _, partner := range p.partners {
+		if sent := partner.sent; sent != nil && len(sent.Holdings) > 0 && p.now-partner.sentAt < 2*p.parameters.Deadline {
+			oldest = min(oldest, sent.Holdings[len(sent.Holdings)-1].Sequence)
+		}
+	}
+	return oldest
+}
+
 // PartnerCount returns the number of partners.
 func (p *Picker) PartnerCount() int { return len(p.partners) }
 

@@ -39,6 +39,17 @@ func addFullLivePartner(picker *Picker, pieceCount int, sequences ...uint64) *Pa
 	return partner
 }
 
+func TestExpiredChunkStaysOfferedToAPartnerThatWasToldOfIt(t *testing.T) {
+	for age, isExpected := range map[time.Duration]bool{21 * time.Second: true, 24 * time.Second: false} {
+		picker := newLiveTestPicker()
+		picker.AddPartner(false).Announce()
+		picker.Advance(age)
+		if actual := picker.FindOldestOffered(); picker.OldestSequence() == 1 || (actual == 1) != isExpected {
+			t.Errorf("at %v the oldest offered chunk is %d, expected the expired chunk 1: %t", age, actual, isExpected)
+		}
+	}
+}
+
 func TestLivePacingLimitsHoldingsByAge(t *testing.T) {
 	picker := newLiveTestPicker()
 	picker.chunks[0].IsLast = true // It awaits no successor.

@@ -69,6 +69,7 @@ type tradingSnapshot struct {
 	isActive       bool
 	partnerCount   int
 	oldestSequence uint64
+	oldestOffered  uint64
 	rendition      int
 }
 
@@ -179,7 +180,7 @@ func (s *session) runRoundLocked(now time.Duration) {
 	s.packLimiter.SetLimit(rate.Limit(s.packThrottle.UpdateLimit(s.picker)))
 	s.sendDemandLocked()
 	wasActive := s.trading.isActive
-	s.trading = tradingSnapshot{s.picker.IsActive(), s.picker.PartnerCount(), s.picker.OldestSequence(), s.picker.Rendition()}
+	s.trading = tradingSnapshot{s.picker.IsActive(), s.picker.PartnerCount(), s.picker.OldestSequence(), s.picker.FindOldestOffered(), s.picker.Rendition()}
 	if s.trading.isActive != wasActive {
 		config.OnTradingChange()
 	}

@@ -204,7 +204,7 @@ func (v *Viewer) runSession(ctx context.Context) {
 func (v *Viewer) checkSession() (oldestSequence uint64, isWatching bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	oldestSequence = v.session.trading.oldestSequence
+	oldestSequence = v.session.trading.oldestOffered
 	if !v.session.mayBeInStandbyLocked() {
 		v.session.idleTime += maintenanceInterval
 	}

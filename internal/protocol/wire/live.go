@@ -88,7 +88,7 @@ func (*LiveStatus) Type() Type { return typeLiveStatus }
 type SegmentRange struct {
 	FirstSegment uint64 `cbor:"1,keyasint"`
 	NextSegment  uint64 `cbor:"2,keyasint"`
-	// EncoderRun is random. It is zero if unknown.
+	// EncoderRun names the run. It is zero if unknown.
 	EncoderRun uint32 `cbor:"90,keyasint,omitempty"`
 	// FirstMediaSequence is the encoder's number for FirstSegment.
 	FirstMediaSequence uint64 `cbor:"91,keyasint,omitempty"`

@@ -25,7 +25,7 @@ func TestEncoderHistories(t *testing.T) {
 	runSeeds(t, liveSeedCount, slowShortSeedCount, func(t *testing.T, seed uint64) {
 		playback := checkHistory(t, DrawEncoderPlan(seed)).Playback
 		t.Logf("on_time=%d missed=%d interruptions=%d", playback.OnTimeCount, playback.MissedCount, playback.InterruptionCount)
-	})
+	}, 9100079)
 }
 
 func TestUnevenHistories(t *testing.T) {
