@@ -46,6 +46,7 @@ sixths passes both. The other is in the ingest, which takes a playlist that jump
   The spool is already written first, so a restarted viewer plays no chunk that is complete in it.
 - In Encoder 9100047 a viewer whose clock had paused for 11 s requested pieces of an expired chunk, from an old announcement. Its requests crossed the partner's, which makes
   a swap, and the partner had pruned the chunk, so the pair wrote it off. The spool now keeps what it last announced to a partner, for two deadlines.
+- In Encoder 9100171 a viewer woke, counted five misses at once and lost power 45 ms later, before its first save, so the next process joined anew. The first outcome now waits up to 500 ms for that save.
 - With the origin refusing padding, a restarted primary that knew its encoder only from old segments would have started epochs in a loop. It now waits for a new segment.
 
 ## Replaced tests

@@ -90,12 +90,6 @@ func (v *Viewer) closeRestoredCounts() {
 	}
 }
 
-func (v *Viewer) encodeCurrentCounts() []byte {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	return encodeCounts(&v.tally)
-}
-
 // saveCounts saves the counts and the timeline whenever they differ from saved, and finally when ctx is
 // cancelled. An outdated record is safe: the next process reports the later segments as missed.
 func (v *Viewer) saveCounts(ctx context.Context, saved []byte) {
@@ -114,7 +108,9 @@ func (v *Viewer) saveCounts(ctx context.Context, saved []byte) {
 		case <-retryTimer:
 		}
 		retryTimer, savedTimeline = nil, v.saveTimeline(savedTimeline)
-		record := v.encodeCurrentCounts()
+		v.mutex.Lock()
+		record, isOpening := encodeCounts(&v.tally), v.openingSaveDeadline != 0
+		v.mutex.Unlock()
 		if hasRecord && bytes.Equal(record, saved) {
 			continue
 		}
@@ -124,6 +120,12 @@ func (v *Viewer) saveCounts(ctx context.Context, saved []byte) {
 			continue
 		}
 		saved, hasRecord, isDurable = record, true, true
+		if isOpening {
+			v.mutex.Lock()
+			v.openingSaveDeadline = 0
+			v.mutex.Unlock()
+			v.playoutChanged.Notify()
+		}
 	}
 }
 

@@ -54,6 +54,18 @@ func TestSegmentsPublishedDuringARestartAreMissed(t *testing.T) {
 	v.checkCounts(2, 4)
 }
 
+func TestFirstOutcomeWaitsUntilARestartCanContinueTheCounts(t *testing.T) {
+	v := newTestViewer(t)
+	v.isSaving = true
+	v.KeepWatching()
+	v.now += time.Minute
+	v.stream.NextSequence, v.stream.NextSegment = 105, 105
+	v.answerFirstProbe(wire.LiveStatus{Stream: v.stream.Encode(), Time: 20 * time.Second})
+	v.checkCounts(0, 0)
+	v.saveFinalCounts()
+	v.checkCounts(0, 4)
+}
+
 func TestRestartedViewerPlaysNoSegmentTwice(t *testing.T) {
 	v := playFirstSegment(t)
 	v.losePower()

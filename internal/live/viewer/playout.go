@@ -78,7 +78,13 @@ func (s *session) advancePlayoutLocked() time.Duration {
 	}
 	if previousNext == 0 {
 		s.selectStreamLocked(s.playout.NextOutcome())
-		v.tally.Advance(s.playout.NextOutcome())
+		if v.tally.Advance(s.playout.NextOutcome()); v.isSaving && v.tally.NextSegment() != 0 {
+			v.openingSaveDeadline = now + maxPlayoutInterval
+			v.countsChanged.Notify()
+		}
+	}
+	if v.openingSaveDeadline != 0 && now < v.openingSaveDeadline {
+		return min(v.openingSaveDeadline-now, maxPlayoutInterval)
 	}
 	s.playout.SetRendition(s.trading.rendition)
 	for _, outcome := range s.playout.Advance(now, s.follower.IsDeadlineReliable) {

@@ -96,7 +96,11 @@ type Viewer struct {
 	announced   live.Announcement
 	announcedAt time.Duration
 	tally       live.Tally
-	playerURL   string
+	// openingSaveDeadline, unless zero, is the local time until which outcomes wait for the first save of an opened
+	// tally. The next process could not count them otherwise. isSaving reports that Run saves it.
+	openingSaveDeadline time.Duration
+	isSaving            bool
+	playerURL           string
 }
 
 // Open restores the spool and adds the live swarm to the engine. The caller must call
@@ -136,7 +140,10 @@ func (v *Viewer) Run(ctx context.Context) error {
 	// The last counts are known only once playout and the player have stopped.
 	saveContext, stopSaving := context.WithCancel(context.WithoutCancel(ctx))
 	var saver sync.WaitGroup
-	loadedCounts := v.encodeCurrentCounts()
+	v.mutex.Lock()
+	loadedCounts := encodeCounts(&v.tally)
+	v.isSaving = true
+	v.mutex.Unlock()
 	saver.Go(func() { v.saveCounts(saveContext, loadedCounts) })
 	defer saver.Wait()
 	defer stopSaving()
