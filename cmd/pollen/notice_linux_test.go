@@ -33,6 +33,7 @@ client_download_url = "https://example.org/pollen"`)
 	browser.WaitForText("#support", "help@example.org")
 	browser.WaitForText("#upgrade", "1.10.0 or later from https://example.org/pollen")
 	browser.WaitForText("#state", "aused")
+	swarm.waitForDashboard("/api/summary", `"cause_counts":{"outdated program":1}`)
 
 	applySettings("")
 	browser.WaitForText("#state", "omplete")

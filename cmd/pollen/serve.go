@@ -69,7 +69,7 @@ func (o *serveOptions) splitListenAddress() error {
 }
 
 func (o *serveOptions) runProcess(ctx context.Context, process *server.Process) error {
-	board := dashboard.Open(o.config.Directory, process, o.config.Logger)
+	board := dashboard.Open(o.config.Directory, process, o.config.Host, o.config.Logger)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return process.Run(ctx, board) })
 	group.Go(func() error { board.Run(ctx); return nil })

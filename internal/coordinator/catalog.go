@@ -31,7 +31,7 @@ func (c *Coordinator) followCatalog(ctx context.Context) {
 func (c *Coordinator) removeIfRevoked(session *session) {
 	if c.config.Catalogs.IsRevoked(session.member) {
 		session.pushDocuments(c.documents.Snapshot())
-		c.directory.removeSession(session)
+		c.directory.removeSession(session, false)
 		session.outbox.CloseWhenSent()
 	}
 }

@@ -73,11 +73,11 @@ func (d *directory) publishSessionLocked(session *session, isNew bool) {
 		delete(d.listedLocally, session.member)
 	}
 	row := wire.StatusRow{Member: session.member, Online: true, Reachability: session.route.Reachability, Report: session.report}
-	row.Report.Generation = session.generation
-	d.statusTable.putRow(row, session.reportDelay.sendTime, isNew)
+	row.Report.Generation, row.Report.HasExited = session.generation, false
+	d.statusTable.putRow(row, session.reportTime, isNew)
 }
 
-func (d *directory) removeSession(session *session) {
+func (d *directory) removeSession(session *session, hasExited bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.sessions[session.member] != session {
@@ -86,7 +86,7 @@ func (d *directory) removeSession(session *session) {
 	delete(d.sessions, session.member)
 	d.swarms.removeListing(session.member)
 	delete(d.listedLocally, session.member)
-	d.statusTable.markOffline(session.member)
+	d.statusTable.markOffline(session.member, hasExited)
 }
 
 // findSession returns nil unless member is connected to this coordinator.

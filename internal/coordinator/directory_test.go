@@ -49,7 +49,7 @@ func TestSampleStaysBoundedAndFollowsTheShard(t *testing.T) {
 		t.Errorf("only %d sampled members arrived after the first 1,000 of 5,000", lateCount)
 	}
 	for _, session := range sender.listSessions()[3:] {
-		sender.removeSession(session)
+		sender.removeSession(session, false)
 	}
 	synchronize(3)
 }
@@ -90,11 +90,11 @@ func FuzzMemberMessages(f *testing.F) {
 		server.directory.addSession(newTradingSession(2))
 		var decoder wire.Decoder
 		for reader := bytes.NewReader(frames); ; {
-			if message, err := decoder.Decode(reader); err != nil || server.handleMemberMessage(sender, message) != nil {
+			if message, err := decoder.Decode(reader); err != nil || server.handleMemberMessage(t.Context(), sender, message) != nil {
 				break
 			}
 		}
-		server.directory.removeSession(sender)
+		server.directory.removeSession(sender, false)
 		if swarms := server.directory.swarms; len(swarms.listings) != 1 || len(swarms.matchers) != 1 || swarms.matchers[swarmKey{content: 1}].Len() != 1 {
 			t.Errorf("listings = %v with %d matchers, expected member 2 only", swarms.listings, len(swarms.matchers))
 		}

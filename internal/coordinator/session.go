@@ -50,8 +50,8 @@ type session struct {
 	hasRoute bool
 	position wire.LedgerReport
 	probe    *probe
-	// reportDelay has the time at which report was sent.
-	reportDelay delayEstimator
+	// reportTime is when report was read, and clockTime when the last wire.Receipts was sent.
+	reportTime, clockTime time.Time
 	// takeOver is called for each message after Register.
 	takeOver func()
 	// quota is the last one sent.
@@ -121,19 +121,21 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 		started:       time.Now(),
 		generation:    generation,
 		initialDevice: device,
-		report:        register.Report,
 		versions:      register.Versions,
 		catalogs:      c.config.Catalogs,
 		isCutOff:      c.config.IsCutOff,
 	}
 	defer session.outbox.Close()
-	session.reportDelay.estimateDelay(time.Now(), register.Report.UptimeMilli)
+	if err := c.acceptReport(ctx, session, register.Report); err != nil {
+		return err
+	}
 	previous := c.directory.addSession(session)
 	if previous != nil {
 		time.AfterFunc(replacedSessionTimeout, func() { previous.conn.Close() })
 	}
 	session.takeOver = sync.OnceFunc(func() { c.recordGeneration(session, previous, cmp.Or(register.FirstGeneration, generation)) })
-	defer c.directory.removeSession(session)
+	hasExited := false
+	defer func() { c.directory.removeSession(session, hasExited) }()
 	defer c.unevenSwaps.removeSession(session)
 
 	// The snapshot is taken after addSession, so that broadcastDocuments covers any later one.
@@ -152,6 +154,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	c.queryDeviceRecords(session)
 	c.unevenSwaps.claims.resetRates(session.member)
 	err = c.receiveMemberMessages(ctx, session)
+	hasExited = isClosedByMember(err) && !session.position.KeepsRunning
 	c.recordSessionEnd(session, err)
 	return err
 }
@@ -165,18 +168,10 @@ func (c *Coordinator) waitForRegistration(ctx context.Context, conn *transport.C
 }
 
 func (c *Coordinator) receiveMemberMessages(ctx context.Context, session *session) error {
-	extendDeadline := func() error { return session.conn.SetReadDeadline(time.Now().Add(session.computeSilenceTimeout())) }
-	receiver := timedReceiver{
-		receive: session.conn.Receive, // It may run concurrently with handleMemberMessage.
-		requestUptime: func() {
-			_ = extendDeadline() // It fails only on a closed connection, which Receive reports.
-			session.outbox.Enqueue(&wire.UptimeRequest{})
-		},
-		delay: &session.reportDelay,
-	}
 	for {
-		_ = extendDeadline() // The queued messages of a closed connection still count.
-		message, err := receiver.receiveMessage()
+		// It fails only on a closed connection, whose queued messages still count.
+		_ = session.conn.SetReadDeadline(time.Now().Add(session.computeSilenceTimeout()))
+		message, err := session.conn.Receive()
 		if err != nil {
 			return err
 		}
@@ -186,19 +181,21 @@ func (c *Coordinator) receiveMemberMessages(ctx context.Context, session *sessio
 				return err
 			}
 		}
-		if err := c.handleMemberMessage(session, message); err != nil {
+		if err := c.handleMemberMessage(ctx, session, message); err != nil {
 			return err
 		}
 	}
 }
 
-func (c *Coordinator) handleMemberMessage(session *session, message wire.Message) error {
+func (c *Coordinator) handleMemberMessage(ctx context.Context, session *session, message wire.Message) error {
 	switch message := message.(type) {
 	case *wire.Report:
 		if err := message.Validate(); err != nil {
 			return err
 		}
-		session.report = *message
+		if err := c.acceptReport(ctx, session, *message); err != nil {
+			return err
+		}
 		c.directory.updateSession(session)
 		session.pushQuota(c.directory.computeQuota(session))
 	case *wire.LedgerReport:
@@ -222,7 +219,6 @@ func (c *Coordinator) handleMemberMessage(session *session, message wire.Message
 			return nil
 		}
 		return c.acceptDocument(message)
-	case *wire.Uptime: // It was too late for the timedReceiver.
 	case *wire.Probe:
 		return session.handleProbe(len(message.Padding))
 	default:

@@ -29,8 +29,6 @@ const (
 type shardLink struct {
 	address string
 	outbox  *outbox.Queue[wire.Message]
-	// statusDelay belongs to the goroutine that receives.
-	statusDelay delayEstimator
 }
 
 // maintainShardLinks dials the coordinators in the catalog whose address sorts
@@ -99,9 +97,7 @@ func (c *Coordinator) serveShardLink(ctx context.Context, conn *transport.Conn, 
 	group.Go(func() error { return c.sendDeviceRecords(ctx, conn, initialRecords, reader) })
 	if subscription.IncludeStatuses {
 		group.Go(func() error {
-			return c.streamStatuses(ctx, func(rows []wire.StatusRow) error {
-				return conn.Send(&wire.StatusBatch{Rows: rows, UptimeMilli: c.config.Host.LocalTime().Milliseconds()})
-			})
+			return c.streamStatuses(ctx, func(page *wire.StatusBatch) error { return conn.Send(page) })
 		})
 	}
 	return group.Wait()
@@ -125,16 +121,8 @@ func (c *Coordinator) sendShardUpdates(ctx context.Context, conn *transport.Conn
 }
 
 func (c *Coordinator) receiveShardMessages(conn *transport.Conn, link *shardLink) error {
-	receive := func() (wire.Message, error) {
-		message, err := receiveWithin(conn, shardSilenceTimeout)
-		if _, isRequest := message.(*wire.UptimeRequest); isRequest { // The answer cannot wait in the queue, since both sides may await one.
-			link.outbox.Enqueue(&wire.Uptime{Milli: c.config.Host.LocalTime().Milliseconds()})
-		}
-		return message, err
-	}
-	receiver := timedReceiver{receive: receive, requestUptime: func() { link.outbox.Enqueue(&wire.UptimeRequest{}) }, delay: &link.statusDelay}
 	for {
-		message, err := receiver.receiveMessage()
+		message, err := receiveWithin(conn, shardSilenceTimeout)
 		if err != nil {
 			return err
 		}
@@ -160,16 +148,9 @@ func (c *Coordinator) handleShardMessage(link *shardLink, message wire.Message) 
 			target.EnqueueRelayed(message)
 		}
 	case *wire.StatusBatch:
-		if message.UptimeMilli != 0 { // The Observer recognizes the rows of an earlier release by an Age of 0.
-			delay := time.Since(link.statusDelay.sendTime)
-			for index := range message.Rows {
-				message.Rows[index].Report.Age += delay
-			}
-		}
 		if c.config.Observer != nil {
 			c.config.Observer.ApplyPage(link.address, message)
 		}
-	case *wire.UptimeRequest, *wire.Uptime: // receiveShardMessages has handled it.
 	case *wire.Document:
 		return c.acceptDocument(message)
 	default:

@@ -28,9 +28,9 @@ type Observer interface {
 }
 
 type statusEntry struct {
-	row      wire.StatusRow
-	sendTime time.Time
-	revision uint64
+	row        wire.StatusRow
+	reportTime time.Time
+	revision   uint64
 }
 
 // statusTable keeps the last report of every member seen since the process started,
@@ -42,29 +42,32 @@ type statusTable struct {
 
 // putRow sends the row again if it has changed much. isNewSession forces that, because
 // the member may have reported to another coordinator since the previous row.
-func (c *statusTable) putRow(row wire.StatusRow, sendTime time.Time, isNewSession bool) {
+func (c *statusTable) putRow(row wire.StatusRow, reportTime time.Time, isNewSession bool) {
 	previous := c.rows[row.Member]
 	revision := previous.revision
 	if isNewSession || !reflect.DeepEqual(coarsenRow(previous.row), coarsenRow(row)) {
 		c.revision++
 		revision = c.revision
 	}
-	c.rows[row.Member] = statusEntry{row, sendTime, revision}
+	c.rows[row.Member] = statusEntry{row, reportTime, revision}
 }
 
 // coarsenRow removes the detail that changes with every report.
 func coarsenRow(row wire.StatusRow) wire.StatusRow {
-	row.Report.Sequence, row.Report.Time, row.Report.UptimeMilli = 0, 0, 0
+	row.Report.Sequence, row.Report.Periods = 0, slices.Clone(row.Report.Periods)
+	for index := range row.Report.Periods {
+		row.Report.Periods[index].LastTime = 0
+	}
 	row.Report.Progress /= statusProgressStep
 	row.Report.UploadRate = min(row.Report.UploadRate, 1)
 	row.Report.DownloadRate, row.Report.SwapRate = int64(bits.Len64(uint64(cmp.Or(row.Report.SwapRate, row.Report.DownloadRate)))), 0
 	return row
 }
 
-func (c *statusTable) markOffline(member identity.MemberID) {
+func (c *statusTable) markOffline(member identity.MemberID, hasExited bool) {
 	entry := c.rows[member]
-	entry.row.Online = false
-	c.putRow(entry.row, entry.sendTime, false)
+	entry.row.Online, entry.row.Report.HasExited = false, hasExited
+	c.putRow(entry.row, entry.reportTime, false)
 }
 
 // takeStatusRows returns the rows that changed after revision, and advances it.
@@ -74,7 +77,7 @@ func (d *directory) takeStatusRows(revision *uint64) []wire.StatusRow {
 	var rows []wire.StatusRow
 	for _, entry := range d.statusTable.rows {
 		if entry.revision > *revision {
-			entry.row.Report.Age = time.Since(entry.sendTime)
+			entry.row.Report.Age = time.Since(entry.reportTime)
 			rows = append(rows, entry.row)
 		}
 	}
@@ -84,17 +87,19 @@ func (d *directory) takeStatusRows(revision *uint64) []wire.StatusRow {
 
 // streamStatuses calls deliver with the changed rows every statusInterval, and
 // once more when ctx is cancelled. With no changes it delivers one empty page.
-func (c *Coordinator) streamStatuses(ctx context.Context, deliver func([]wire.StatusRow) error) error {
+func (c *Coordinator) streamStatuses(ctx context.Context, deliver func(*wire.StatusBatch) error) error {
 	var revision uint64
-	for isLast := false; ; isLast = !wait.Sleep(ctx, statusInterval) {
+	for isFirst, isLast := true, false; ; isLast = !wait.Sleep(ctx, statusInterval) {
+		now := c.config.Host.WallTime().Unix()
 		pages := slices.Collect(slices.Chunk(c.directory.takeStatusRows(&revision), wire.MaxStatusBatchSize))
 		if len(pages) == 0 {
 			pages = append(pages, nil)
 		}
-		for _, rows := range pages {
-			if err := deliver(rows); err != nil {
+		for index, rows := range pages {
+			if err := deliver(&wire.StatusBatch{Rows: rows, Time: now, IsFirst: isFirst, IsPartial: index < len(pages)-1}); err != nil {
 				return err
 			}
+			isFirst = false
 		}
 		if isLast {
 			return nil
@@ -108,11 +113,11 @@ func (c *Coordinator) feedObserver(ctx context.Context) {
 	defer c.config.Observer.DropSource(c.config.Address)
 	reader := c.devices.addReader()
 	defer c.devices.removeReader(reader)
-	_ = c.streamStatuses(ctx, func(rows []wire.StatusRow) error { // It fails only if this function does.
+	_ = c.streamStatuses(ctx, func(page *wire.StatusBatch) error { // It fails only if this function does.
 		for _, record := range c.devices.takeRecords(reader, false) {
-			rows = append(rows, wire.StatusRow{Member: record.Member, Report: wire.Report{Age: wire.UnknownAge}})
+			page.Rows = append(page.Rows, wire.StatusRow{Member: record.Member, Report: wire.Report{Age: wire.UnknownAge}})
 		}
-		c.config.Observer.ApplyPage(c.config.Address, &wire.StatusBatch{Rows: rows})
+		c.config.Observer.ApplyPage(c.config.Address, page)
 		return nil
 	})
 }

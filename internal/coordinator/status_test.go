@@ -4,7 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"pollen/internal/coordinator/coordinatortest"
 	"pollen/internal/protocol/identity"
@@ -78,76 +77,4 @@ func TestReplacedLinkMarksNobodyOffline(t *testing.T) {
 	if actual := observer.dropCount.Load(); actual != 2 {
 		t.Errorf("actual %d dropped sources, expected the coordinator itself and the newer link", actual)
 	}
-}
-
-// sendDelayedReports calls send twice with the same uptime, as if the second message had waited, and checks the age of its row.
-func sendDelayedReports(t *testing.T, observer *lastRowObserver, sender client, sendsUptime bool, send func(report wire.Report)) {
-	t.Helper()
-	send(wire.Report{UptimeMilli: 1})
-	observer.waitForRow(t, false, func(wire.StatusRow) bool { return true })
-	firstTime := time.Now()
-	time.Sleep(3 * time.Second) // longer than a row waits for its batch
-	minAge := time.Since(firstTime) - 2*time.Millisecond
-	send(wire.Report{UptimeMilli: 1, State: wire.StateComplete})
-	receiveNext[*wire.UptimeRequest](sender)
-	if sendsUptime {
-		sender.sendMessages(&wire.Uptime{Milli: time.Hour.Milliseconds()})
-	}
-	observer.waitForRow(t, false, func(row wire.StatusRow) bool {
-		if row.Report.State == wire.StateComplete && row.Report.Age < minAge {
-			t.Errorf("actual age %s, expected at least %s", row.Report.Age, minAge)
-		}
-		return row.Report.State == wire.StateComplete
-	})
-}
-
-func TestAgeIncludesTheDelayOfAReport(t *testing.T) {
-	t.Parallel()
-	t.Run("answer", func(t *testing.T) { checkReportDelay(t, true) })
-	t.Run("no answer", func(t *testing.T) { checkReportDelay(t, false) })
-}
-
-func checkReportDelay(t *testing.T, sendsUptime bool) {
-	t.Parallel()
-	cluster, observer := coordinatortest.NewCluster(t, 1), new(lastRowObserver)
-	cluster.Start(0, observer)
-	member := dialCoordinator(t, cluster, 0, 1)
-	member.sendMessages(&wire.Register{Report: wire.Report{UptimeMilli: 1}})
-	sendDelayedReports(t, observer, member, sendsUptime, func(report wire.Report) { member.sendMessages(&report) })
-}
-
-func TestAgeIncludesTheDelayOfABatch(t *testing.T) {
-	t.Parallel()
-	t.Run("answer", func(t *testing.T) { checkBatchDelay(t, true) })
-	t.Run("no answer", func(t *testing.T) { checkBatchDelay(t, false) })
-}
-
-func checkBatchDelay(t *testing.T, sendsUptime bool) {
-	t.Parallel()
-	cluster, observer := coordinatortest.NewCluster(t, 1), new(lastRowObserver)
-	cluster.Start(0, observer)
-	other := coordinatortest.Listen(t, identitytest.NewServer(t, cluster.Authority, identity.RoleCoordinator), "127.0.0.1:0")
-	conn, err := other.DialServer(t.Context(), cluster.Addresses[0], identity.RoleCoordinator)
-	if err == nil {
-		err = conn.Send(&wire.ShardSubscription{Address: other.Address().String()})
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	sendDelayedReports(t, observer, client{t, conn}, sendsUptime, func(report wire.Report) {
-		if err := conn.Send(&wire.StatusBatch{Rows: []wire.StatusRow{{Member: 1, Report: report}}, UptimeMilli: report.UptimeMilli}); err != nil {
-			t.Fatal(err)
-		}
-	})
-	client{t, conn}.sendMessages(&wire.UptimeRequest{})
-	if actual := receiveNext[*wire.Uptime](client{t, conn}).Milli; actual <= 0 {
-		t.Errorf("actual uptime %d of the coordinator, expected a positive one", actual)
-	}
-	client{t, conn}.sendMessages(&wire.StatusBatch{Rows: []wire.StatusRow{{Member: 2}}})
-	observer.waitForRow(t, false, func(row wire.StatusRow) bool {
-		if row.Member == 2 && row.Report.Age != 0 {
-			t.Errorf("actual age %s in a batch without UptimeMilli, expected 0", row.Report.Age)
-		}
-		return row.Member == 2
-	})
 }

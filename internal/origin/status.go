@@ -29,6 +29,8 @@ type Status struct {
 	// SourceError names the source files that no longer match the manifest. It is
 	// empty once they have been read correctly.
 	SourceError string
+	// BlockedContents has the packs whose first copy cannot end until then.
+	BlockedContents []wire.ContentID
 	// Live counts the viewers and the pieces of the live stream.
 	Live liveseed.Totals
 }
@@ -81,10 +83,15 @@ func (d *distribution) addStatus(status *Status) {
 	status.SessionCount += len(d.sessions)
 	status.UnassignedCount += unassignedCount
 	status.UnassignedBytes[d.content] = min(int64(unassignedCount)*int64(d.header.PieceSize), d.header.TotalSize)
-	for _, err := range d.readErrors {
+	isBlocked := d.scanError != nil && unassignedCount > 0
+	for piece, err := range d.readErrors {
+		isBlocked = isBlocked || d.superSeeder.IsAwaited(piece)
 		status.SourceError = max(status.SourceError, err.Error())
 	}
 	if d.scanError != nil {
 		status.SourceError = d.scanError.Error()
+	}
+	if isBlocked {
+		status.BlockedContents = append(status.BlockedContents, d.content)
 	}
 }

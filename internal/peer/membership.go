@@ -43,17 +43,6 @@ func getInactivePath(path string, member identity.MemberID) string {
 	return fmt.Sprintf("%s-%d", path, member)
 }
 
-// findInactiveMember returns a member that has used stateDirectory before the active one, or 0.
-func findInactiveMember(fileSystem disk.FS, stateDirectory string) (member identity.MemberID) {
-	names, _ := fileSystem.ListDirectory(stateDirectory) // The store reports a failure.
-	for _, name := range names {
-		if _, err := fmt.Sscanf(name, identityFileName+"-%d", &member); err == nil {
-			return member
-		}
-	}
-	return 0
-}
-
 type rename struct{ oldPath, newPath string }
 
 // applyRenames makes each rename durable before the next, and skips the absent files.

@@ -40,8 +40,6 @@ type packProgress struct {
 	catalog.Pack
 	download.Status
 	isCurrent bool
-	// isRefetching is set by markRemoval.
-	isRefetching bool
 }
 
 func (p packProgress) countMissingBytes() int64 {

@@ -86,19 +86,19 @@ func (c *Config) applyDefaults() {
 
 // Peer is one member's device.
 type Peer struct {
-	config      Config
-	identity    *identity.Identity
-	trace       *trace.Recorder
-	ledger      *ledger.Ledger
-	endpoint    *transport.Endpoint
-	discovery   *discovery.Service
-	engine      *trade.Engine
-	random      *rand.Rand // shared by engine and download.Open
-	viewer      *viewer.Viewer
-	completions *completionLog
-	closers     []io.Closer
-	shutdown    <-chan struct{} // of the context of Run
-	openPermit  chan struct{}   // full while a pack moves or opens its store
+	config     Config
+	identity   *identity.Identity
+	trace      *trace.Recorder
+	ledger     *ledger.Ledger
+	endpoint   *transport.Endpoint
+	discovery  *discovery.Service
+	engine     *trade.Engine
+	random     *rand.Rand // shared by engine and download.Open
+	viewer     *viewer.Viewer
+	receipts   *receiptLog
+	closers    []io.Closer
+	shutdown   <-chan struct{} // of the context of Run
+	openPermit chan struct{}   // full while a pack moves or opens its store
 
 	packsChanged     wait.Signal
 	statusChanged    wait.Signal
@@ -197,8 +197,7 @@ func (p *Peer) openResources() (err error) {
 
 func (p *Peer) createServices() (err error) {
 	config := p.config
-	p.completions = openCompletionLog(config.Host, config.StateDirectory, config.Logger)
-	p.completions.assignMember(p.identity.Member())
+	p.receipts = openReceiptLog(config.Host, config.StateDirectory, p.identity.Member(), config.Logger)
 	p.discovery = discovery.New(discovery.Config{
 		Endpoint:       p.endpoint,
 		Identity:       p.identity,
@@ -209,6 +208,7 @@ func (p *Peer) createServices() (err error) {
 		OnCatalog:      p.setCatalog,
 		OnReleasedKeys: p.setReleasedKeys,
 		OnConfirmation: p.statusChanged.Notify,
+		OnReceipts:     func(receipts *wire.Receipts) { p.receipts.acceptReceipts(receipts); p.statusChanged.Notify() },
 		OnStream:       func(payload []byte) { p.viewer.SetAnnouncement(payload) },
 		OnRateEstimate: func(bytesPerSecond int64) { p.endpoint.Uplink().SetEstimate(float64(bytesPerSecond)) },
 		Logger:         config.Logger,
@@ -257,6 +257,7 @@ func (p *Peer) Run(ctx context.Context) error {
 	}
 	stopServices(err) // An open player page shows the cause.
 	services.Wait()
+	p.receipts.saveFile()
 	return errors.Join(err, p.closeResources())
 }
 

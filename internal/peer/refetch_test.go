@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"path/filepath"
 	"testing"
 
 	"pollen/internal/operator/dashboard"
@@ -18,7 +17,7 @@ var removedModelFile = modelFile{isSkipped: true, isRemoved: true}
 // newRemovalModel returns a model whose member has completed the pack and then removed the file 0.
 func newRemovalModel(t *testing.T) *verdictModel {
 	t.Helper()
-	m := newVerdictModel(filepath.Join(t.TempDir(), "dashboard"), 0, modelDeadlineStep)
+	m := newVerdictModel(t, 0, modelDeadlineStep)
 	for index := range m.files {
 		m.files[index].isHeld = true
 	}
@@ -29,7 +28,7 @@ func newRemovalModel(t *testing.T) *verdictModel {
 }
 
 func (m *verdictModel) advanceStep() {
-	m.now = m.now.Add(modelStepInterval)
+	m.advanceTime()
 	m.exchangeReport()
 }
 
@@ -72,8 +71,8 @@ func TestRemovalDuringARefetchIsNoLoss(t *testing.T) {
 	expectVerdict(t, dashboard.VerdictMet, true, startRefetch, func(m *verdictModel) { m.files[1] = removedModelFile })
 }
 
-// upgradeMember empties the completion log, which an earlier release does not have.
-func upgradeMember(m *verdictModel) { m.peer.completions = newCompletionLog(m) }
+// upgradeMember leaves the member without a record of its removals, as the first releases did.
+func upgradeMember(m *verdictModel) { m.peer.receipts = newReceiptLog(m) }
 
 func TestUpgradeDuringARefetchIsNoLoss(t *testing.T) {
 	expectVerdict(t, dashboard.VerdictMet, true, startRefetch, upgradeMember)
@@ -85,14 +84,13 @@ func TestUpgradeDuringARefetchHidesNoLoss(t *testing.T) {
 
 func TestUpgradeAfterACancellationRecoversNoCompletion(t *testing.T) {
 	status := download.Status{State: wire.StateDownloading, FileIndexes: store.FileIndexes{Pending: *bitmap.NewFull(1), WerePendingRemoved: true}}
-	if recordStatus(newCompletionLog(nil), 10, status, catalog.Takedown{}).buildReport().WasComplete {
+	if reportStatus(newReceiptLog(nil), status, catalog.Takedown{}).WasComplete {
 		t.Error("WasComplete is true, although a cancelled takedown may have deleted the pending file")
 	}
 }
 
-// This is an expected failure: journal/bug-upgrade-during-refetch-misses-target.md.
-func TestKnownIssueUpgradeDuringARefetchAfterACancellationCountsAsALoss(t *testing.T) {
-	expectVerdict(t, dashboard.VerdictMissed, true, func(m *verdictModel) {
+func TestUpgradeDuringARefetchAfterACancellationIsNoLoss(t *testing.T) {
+	expectVerdict(t, dashboard.VerdictMet, true, func(m *verdictModel) {
 		m.setTakedowns([]catalog.Takedown{{}})
 		startRefetch(m)
 	}, upgradeMember)
@@ -116,7 +114,7 @@ func TestSkippedRestoredFilmMissesTheTarget(t *testing.T) {
 	expectVerdictAfterSteps(t, dashboard.VerdictMissed,
 		addTakedown(1), setFiles(modelFile{isHeld: true}, 1, 2, 3), setFiles(removedModelFile, 2), setFiles(modelFile{isSkipped: true}, 0),
 		func(m *verdictModel) {
-			m.setTakedowns([]catalog.Takedown{{CancellationTime: m.now.Unix()}})
+			m.setTakedowns([]catalog.Takedown{{}})
 			m.files[2] = modelFile{isHeld: true}
 		})
 }
@@ -124,7 +122,7 @@ func TestSkippedRestoredFilmMissesTheTarget(t *testing.T) {
 // expectVerdictAfterSteps requires that expected is both the true verdict and that of the dashboard.
 func expectVerdictAfterSteps(t *testing.T, expected dashboard.Verdict, steps ...func(*verdictModel)) {
 	t.Helper()
-	m := newVerdictModel(filepath.Join(t.TempDir(), "dashboard"), 0, modelDeadlineStep)
+	m := newVerdictModel(t, 0, modelDeadlineStep)
 	for _, step := range steps {
 		step(m)
 		m.advanceStep()
@@ -153,7 +151,7 @@ func addTakedown(digests ...manifest.Digest) func(*verdictModel) {
 
 func cancelWhileOffline(m *verdictModel) {
 	m.isMemberUp = false
-	m.setTakedowns([]catalog.Takedown{{CancellationTime: m.now.Unix()}})
+	m.setTakedowns([]catalog.Takedown{{}})
 }
 
 func TestCancelledTakedownOfARemovedFilmIsNoLoss(t *testing.T) {
@@ -172,11 +170,11 @@ func TestSelectingARemovedAndTakenDownFilmHidesNoLoss(t *testing.T) {
 }
 
 func TestRefetchOfTwoFilmsDoesNotReplaceASkippedOne(t *testing.T) {
-	m, held := newVerdictModel(filepath.Join(t.TempDir(), "dashboard"), 0, modelDeadlineStep), modelFile{isHeld: true}
+	m, held := newVerdictModel(t, 0, modelDeadlineStep), modelFile{isHeld: true}
 	addTakedown(1)(m)
 	for step, files := range [][2]modelFile{{held, held}, {removedModelFile, removedModelFile}, {}, {held, {}}, {held, held}} {
 		if m.files = [4]modelFile{{isSkipped: true}, held, files[0], files[1]}; step == 3 {
-			m.setTakedowns([]catalog.Takedown{{CancellationTime: m.now.Unix()}})
+			m.setTakedowns([]catalog.Takedown{{}})
 		}
 		m.advanceStep()
 	}

@@ -9,7 +9,6 @@ import (
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
 
@@ -17,6 +16,9 @@ import (
 func (p *Peer) buildCoordinatorReport() wire.Report {
 	signed, packs := p.readProgress((*download.Download).ConfirmStatus)
 	report, progress := p.buildProgressReport(signed, packs)
+	if report.Stall == wire.StallUserPaused && p.Notice().IsOutdated {
+		report.Stall = wire.StallOutdatedProgram
+	}
 	report.UploadRate = int64(cmp.Or(p.endpoint.Uplink().Rate(), progress.GuessedUploadRate))
 	report.Takedowns, report.Keys = p.findAppliedTakedowns(signed), p.findReceivedKeys(signed)
 	report.LocationID = readLocationID(p.config.Host, p.config.StateDirectory, p.config.OutputDirectory)
@@ -32,21 +34,40 @@ func (p *Peer) buildCoordinatorReport() wire.Report {
 	return report
 }
 
+// observePacks is readProgress, whose result it also records. The first observation after a deadline checks the files.
+func (p *Peer) observePacks() (*catalog.Catalog, []packProgress) {
+	serverTime, getStatus := p.receipts.readServerTime(), (*download.Download).Status
+	if !serverTime.Before(p.receipts.findUnobservedDeadline(p.getCatalog())) {
+		getStatus = (*download.Download).ConfirmStatus
+	}
+	current, packs := p.readProgress(getStatus)
+	if current != nil && p.receipts.recordPacks(current, packs, serverTime) {
+		p.discovery.NotifyChange()
+	}
+	return current, packs
+}
+
+// notifyAtDeadline returns nil unless the next deadline of current is less than statusInterval away by the coordinator's clock.
+func (p *Peer) notifyAtDeadline(current *catalog.Catalog) <-chan time.Time {
+	if delay := p.receipts.findUnobservedDeadline(current).Sub(p.receipts.readServerTime()); delay > 0 && delay < statusInterval {
+		return time.After(delay)
+	}
+	return nil
+}
+
 // buildProgressReport returns the part of a report that describes packs, which are those of signed, and the current pack.
 func (p *Peer) buildProgressReport(signed *catalog.Catalog, packs []packProgress) (wire.Report, packProgress) {
 	progress := packProgress{Status: download.Status{State: wire.StateStarting}}
+	var details []wire.PackDetail
+	var periods []wire.Period
 	for index, pack := range packs {
-		packs[index] = p.completions.getContents().findRecord(pack.Pack).omitRemovedTakedowns(pack)
-	}
-	details, completions, now := p.listDetails(signed, packs), p.completions.getContents(), p.config.Host.WallTime()
-	if signed != nil { // recordPacks may have yet to observe packs.
-		completions = completions.applyProgress(now, packs, signed.Takedowns)
-	}
-	for index, detail := range details {
-		details[index].TakedownTime = completions.Deadlines[detail.Pack].TakedownTime
-	}
-	for index := range packs {
-		completions.markRemoval(&packs[index])
+		history := p.receipts.getHistory(pack.Key())
+		periods = append(periods, history.Periods...)
+		if detail := pack.buildDetail(history.getLastPeriod()); detail != (wire.PackDetail{Pack: pack.Key()}) {
+			details = append(details, detail)
+		}
+		observed, _ := history.classifyProgress(pack, signed.Takedowns, p.config.Host.WallTime()) // recordPacks may have yet to observe pack.
+		packs[index].WasComplete = observed.Content != 0 && (pack.State == wire.StatePartial || len(history.RemovedIndexes) > 0)
 	}
 	if len(packs) > 0 {
 		index := max(slices.IndexFunc(packs, func(pack packProgress) bool { return pack.isCurrent }), 0)
@@ -57,7 +78,7 @@ func (p *Peer) buildProgressReport(signed *catalog.Catalog, packs []packProgress
 	report := wire.Report{
 		Pack: current.Pack, Content: current.Content, Progress: current.Progress, State: progress.getReportedState(),
 		WasComplete: current.WasComplete, SkipsFiles: current.SkipsFiles, Stall: progress.getReportedStall(), TradesPack: progress.Trading, Details: details,
-		DownloadRate: int64(progress.DownloadRate), SwapRate: int64(progress.SwapRate), Time: now.Unix(), ClockStepTotal: completions.ClockStepTotal,
+		DownloadRate: int64(progress.DownloadRate), SwapRate: int64(progress.SwapRate), Periods: periods,
 	}
 	for _, other := range packs {
 		report.OtherPacks = append(report.OtherPacks, other.buildReport())
@@ -65,31 +86,12 @@ func (p *Peer) buildProgressReport(signed *catalog.Catalog, packs []packProgress
 	return report, progress
 }
 
-// listDetails describes packs, which are those of signed.
-func (p *Peer) listDetails(signed *catalog.Catalog, packs []packProgress) (details []wire.PackDetail) {
-	for _, pack := range packs {
-		detail := p.completions.describePack(pack.Pack)
-		if pack.TakenDownCount > 0 {
-			detail.HasTakedown, detail.Takedowns = true, pack.findTakedowns(signed.Takedowns, p.config.Host.WallTime())
-			if detail.Takedowns == 0 && !isPublishedAfterDeadline(pack.Pack) {
-				detail.Takedowns = p.completions.getContents().findRecord(pack.Pack).Takedowns
-			}
-		}
-		if stall := pack.getReportedStall(); !pack.isCurrent && stall.IsStorageFault() {
-			detail.Stall = stall
-		}
-		if detail != (wire.PackDetail{}) {
-			detail.Pack = pack.Key()
-			details = append(details, detail)
-		}
+func (p packProgress) buildDetail(lastPeriod wire.Period) wire.PackDetail {
+	detail := wire.PackDetail{Pack: p.Key(), IsOverdue: lastPeriod.Content == 0 && lastPeriod.LastTime >= p.Manifest.Deadline.Unix()}
+	if stall := p.getReportedStall(); !p.isCurrent && stall.IsStorageFault() {
+		detail.Stall = stall
 	}
-	return details
-}
-
-// findTakedowns returns a bit for each of takedowns that is due at now and lists a taken-down file of p.
-// It returns 0 while the store has yet to apply a cancellation.
-func (p packProgress) findTakedowns(takedowns []catalog.Takedown, now time.Time) uint64 {
-	return catalog.FindListingMask(takedowns, p.TakenDownFiles, now, manifest.File.IsListedIn)
+	return detail
 }
 
 func (p packProgress) lacksPieces() bool {
@@ -103,11 +105,6 @@ func (p packProgress) hasSelectedFiles() bool {
 
 // skipsFiles is false if the member lacks only files that the operator has taken down.
 func (p packProgress) skipsFiles() bool { return p.SkippedFileCount > p.TakenDownCount }
-
-// isFinished reports whether the member lacks nothing but keys and files that are taken down.
-func (p packProgress) isFinished() bool {
-	return p.State == wire.StateComplete || p.hasSelectedFiles() && !p.skipsFiles()
-}
 
 func (p packProgress) getReportedStall() wire.StallCause {
 	if _, isConflict := errors.AsType[*store.ConflictError](p.StorageError); isConflict {
@@ -125,8 +122,7 @@ func (p packProgress) getReportedState() wire.MemberState {
 }
 
 func (p packProgress) buildReport() wire.PackReport {
-	report := wire.PackReport{Pack: p.Key(), State: p.getReportedState(), SkipsFiles: p.skipsFiles()}
-	report.WasComplete = p.isRefetching || p.WasComplete && p.skipsFiles() || p.State == wire.StatePartial && !p.skipsFiles()
+	report := wire.PackReport{Pack: p.Key(), State: p.getReportedState(), WasComplete: p.WasComplete, SkipsFiles: p.skipsFiles()}
 	if p.isQueued() {
 		report.State = wire.StateDownloading
 	}

@@ -14,26 +14,25 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
-// detailObserver keeps the last detail of the default pack.
-type detailObserver struct{ detail atomic.Value }
+// reportObserver keeps the last report.
+type reportObserver struct{ report atomic.Pointer[wire.Report] }
 
-func (o *detailObserver) ApplyPage(_ string, page *wire.StatusBatch) {
+func (o *reportObserver) ApplyPage(_ string, page *wire.StatusBatch) {
 	for _, row := range page.Rows {
 		if row.Report.Age != wire.UnknownAge {
-			o.detail.Store(row.Report.FindDetail(0))
+			o.report.Store(&row.Report)
 		}
 	}
 }
 
-func (*detailObserver) DropSource(string) {}
+func (*reportObserver) DropSource(string) {}
 
 // The pack's status changes without a signal, and the next periodic report of an idle member is minutes away.
-func TestChangeOfTheCompletionLogCausesAReport(t *testing.T) {
+func TestNewPeriodCausesAReport(t *testing.T) {
 	t.Parallel()
 	expectReportedCompletion(t, nil)
 }
 
-// The coordinator takes the report for a delayed one, and passes it on once the member has stated its uptime.
 func TestMemberWhoseUptimeStopsStillReports(t *testing.T) {
 	t.Parallel()
 	expectReportedCompletion(t, hosttest.LocalClock(func() time.Duration { return time.Hour }))
@@ -41,7 +40,7 @@ func TestMemberWhoseUptimeStopsStillReports(t *testing.T) {
 
 func expectReportedCompletion(t *testing.T, clock host.Clock) {
 	t.Helper()
-	cluster, observer := coordinatortest.NewCluster(t, 1), new(detailObserver)
+	cluster, observer := coordinatortest.NewCluster(t, 1), new(reportObserver)
 	cluster.Start(0, observer)
 	p, err := New(Config{
 		StateDirectory: t.TempDir(), OutputDirectory: t.TempDir(), ListenAddress: "127.0.0.1:0", Invitation: cluster.Authority.Invite(1, cluster.Addresses),
@@ -59,13 +58,14 @@ func expectReportedCompletion(t *testing.T, clock host.Clock) {
 	}()
 	tasks.Go(func() { _ = p.discovery.Run(ctx) })
 	tasks.Go(func() { p.publishStatus(ctx, cancel) })
-	coordinatortest.WaitUntil(t, "the member has reported and has the catalog", func() bool { return observer.detail.Load() != nil && p.getCatalog() != nil })
+	coordinatortest.WaitUntil(t, "the member has reported and has the catalog", func() bool { return observer.report.Load() != nil && p.getCatalog() != nil })
 	pack := newPackProgress(1, download.Status{State: wire.StateComplete})
 	p.mutex.Lock()
 	p.packs = []*memberPack{{peer: p, packState: packState{published: pack.Pack, openStatus: pack.Status}}}
 	p.mutex.Unlock()
 	coordinatortest.WaitUntil(t, "the completion is reported", func() bool {
-		detail, _ := observer.detail.Load().(wire.PackDetail)
-		return detail.CompletionTime != 0
+		periods := observer.report.Load().Periods
+		return len(periods) > 0 && periods[len(periods)-1].VerifyReceipt(cluster.Authority.PublicKey(), 1) == nil
 	})
+	coordinatortest.WaitUntil(t, "the member has the receipt", func() bool { return p.receipts.getHistory(0).getLastPeriod().Receipt.Proof != nil })
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
@@ -48,7 +47,7 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 	timer := time.NewTimer(wait.UntilTick(statusInterval))
 	defer timer.Stop()
 	for writtenState, isRefreshDue := "", false; ; {
-		current, packs := p.readProgress((*download.Download).Status)
+		current, packs := p.observePacks()
 		status := p.buildStatus(current, packs)
 		if p.config.ExitOnComplete && p.isReadyToExit(status) {
 			stop(errComplete)
@@ -59,12 +58,11 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 			p.writeStatusFile(status, overwriteStatusFile)
 		}
 		writtenState, isRefreshDue = status.State, false
-		if current != nil && p.completions.recordPacks(p.config.Host.WallTime(), packs, current.Takedowns) {
-			p.discovery.NotifyChange()
-		}
+		p.receipts.saveFile()
 		select {
 		case <-p.statusChanged:
 			p.discovery.NotifyChange()
+		case <-p.notifyAtDeadline(current):
 		case <-timer.C:
 			timer.Reset(wait.UntilTick(statusInterval))
 			isRefreshDue = true

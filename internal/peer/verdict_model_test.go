@@ -1,20 +1,22 @@
 package peer
 
 import (
+	"flag"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"pollen/internal/operator"
 	"pollen/internal/operator/dashboard"
 	"pollen/internal/peer/download"
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/platform/host"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
@@ -30,7 +32,7 @@ type modelFile struct {
 	isHeld, isSkipped, isRemoved bool
 }
 
-// verdictModel connects the real completion log, report and dashboard to a simulated store. It is the member's host.Clock.
+// verdictModel connects the real receipt log, report and dashboard to a simulated store. It is the member's host.Clock.
 // The operator takes down the files 0 and 1, and the member removes the file 2. A file's digest is its index plus 1.
 type verdictModel struct {
 	now                    time.Time
@@ -45,8 +47,10 @@ type verdictModel struct {
 	peer                   *Peer
 	dashboard              *dashboard.Dashboard
 	history                []string
-	// linksRepetitions makes the catalog record repeated takedowns, which may then also occur while the member is down.
-	linksRepetitions bool
+	// coordinator signs the receipts, and hasSession is set while the member is connected to it.
+	coordinator *identity.Identity
+	hasSession  bool
+	lastRow     wire.StatusRow
 	// appliedIndexes has the files that were taken down when the member was last up.
 	appliedIndexes []int
 }
@@ -54,14 +58,21 @@ type verdictModel struct {
 func (m *verdictModel) WallTime() time.Time      { return m.now.Add(m.clockOffset) }
 func (m *verdictModel) LocalTime() time.Duration { return time.Duration(m.now.UnixNano()) }
 
-func newVerdictModel(statePath string, clockOffset time.Duration, deadlineStep int) *verdictModel {
-	m := &verdictModel{now: time.Unix(2e9, 0), clockOffset: clockOffset, isMemberUp: true, isServerUp: true, signed: &catalog.Catalog{MemberCount: 1}}
+// serverClock has the true time of a verdictModel.
+type serverClock struct{ *verdictModel }
+
+func (c serverClock) WallTime() time.Time { return c.now }
+
+func newVerdictModel(t *testing.T, clockOffset time.Duration, deadlineStep int) *verdictModel {
+	t.Helper()
+	m := &verdictModel{now: time.Unix(2e9, 0), clockOffset: clockOffset, isMemberUp: true, isServerUp: true, signed: &catalog.Catalog{}}
 	m.pack.Manifest = manifest.Header{Version: 1, TotalSize: int64(len(m.files))}
 	m.setDeadline(deadlineStep)
-	m.peer = &Peer{completions: newCompletionLog(m)}
+	m.peer = &Peer{receipts: newReceiptLog(m)}
 	m.peer.config.Host.Clock = m
+	m.coordinator = identitytest.NewServer(t, identitytest.NewAuthority(t), identity.RoleCoordinator)
 	m.dashboard = dashboard.New(dashboard.Config{
-		StatePath: statePath, Logger: slog.New(slog.DiscardHandler), GetUptime: m.LocalTime,
+		Host: host.Host{FileSystem: disktest.New(), Clock: serverClock{m}}, StatePath: "/dashboard", OperatorKey: m.coordinator.OperatorKey(),
 		GetJob: func(*string) dashboard.Job {
 			header := m.pack.Manifest
 			return dashboard.Job{
@@ -69,11 +80,8 @@ func newVerdictModel(statePath string, clockOffset time.Duration, deadlineStep i
 				Published: header.Published, Deadline: header.Deadline, Catalog: m.signed,
 			}
 		},
-		AdoptEgressCount:    func(int64) {},
-		LoadPeople:          func() (dashboard.People, error) { return dashboard.NewPeople(operator.Roster{}, nil), nil },
-		Now:                 func() time.Time { return m.now },
-		FindFirstPublished:  func(job *dashboard.Job) time.Time { return job.Published },
-		FindDeadlineContent: func(*dashboard.Job) wire.ContentID { return 0 },
+		FindFirstPublished: func(job *dashboard.Job) time.Time { return job.Published },
+		ListPacksWithFiles: func([]manifest.Digest) []string { return nil },
 	})
 	return m
 }
@@ -85,7 +93,7 @@ func (m *verdictModel) setDeadline(stepCount int) {
 }
 
 func (m *verdictModel) setTakedowns(takedowns []catalog.Takedown) {
-	m.signed = &catalog.Catalog{MemberCount: 1, Takedowns: takedowns}
+	m.signed = &catalog.Catalog{Sequence: m.signed.Sequence + 1, MemberCount: 1, Coordinators: []string{"coordinator"}, Takedowns: takedowns}
 }
 
 func (m *verdictModel) isTakenDown(index int) bool {
@@ -113,17 +121,12 @@ func (m *verdictModel) applyEvent(random *rand.Rand) string {
 	case kind == 1:
 		m.isMemberUp = !m.isMemberUp
 		return fmt.Sprint("member up ", m.isMemberUp)
-	case kind == 2 && index < 2 && (m.isMemberUp || m.isComplete() || m.linksRepetitions && slices.Contains(m.appliedIndexes, index)): // Only a report can make a member complete.
+	case kind == 2 && index < 2 && (m.isMemberUp || m.isComplete() || slices.Contains(m.appliedIndexes, index)): // Only a report can make a member complete.
 		added := catalog.Takedown{ID: uint32(len(takedowns) + 1), Digests: []manifest.Digest{manifest.Digest(index + 1)}}
-		if m.linksRepetitions {
-			catalog.RecordRepetition(takedowns, added, m.now)
-		}
 		m.setTakedowns(append(takedowns, added))
 		return fmt.Sprint("take down file ", index)
 	case (kind == 3 || kind == 4) && index < len(takedowns) && takedowns[index].IsDue(m.now):
-		digests := takedowns[index].Digests
-		takedowns[index] = catalog.Takedown{ID: takedowns[index].ID, CancellationTime: m.now.Unix(), DigestChecksum: takedowns[index].ComputeDigestChecksum()}
-		takedowns[index].CoveringMask = catalog.FindCoveringMask(takedowns, digests, m.now)
+		takedowns[index] = catalog.Takedown{ID: takedowns[index].ID}
 		m.setTakedowns(takedowns)
 		return fmt.Sprint("cancel takedown ", index)
 	case !m.isMemberUp:
@@ -193,32 +196,62 @@ func (m *verdictModel) applyCatalog() download.Status {
 
 // exchangeReport lets the processes that are up observe the state.
 func (m *verdictModel) exchangeReport() {
-	var page wire.StatusBatch
+	page, log := wire.StatusBatch{Time: m.now.Unix()}, m.peer.receipts
 	if m.isMemberUp {
+		if m.isServerUp {
+			log.acceptReceipts(&wire.Receipts{TimeMilli: m.now.UnixMilli()})
+		}
 		packs := []packProgress{{Pack: m.pack, Status: m.applyCatalog(), isCurrent: true}}
-		m.peer.completions.recordPacks(m.WallTime(), packs, m.signed.Takedowns)
-		report, _ := m.peer.buildProgressReport(m.signed, packs)
-		page.Rows = []wire.StatusRow{{Member: 1, Online: true, Report: report}}
+		log.recordPacks(m.signed, packs, log.readServerTime())
+		if report, _ := m.peer.buildProgressReport(m.signed, packs); m.isServerUp {
+			m.issueReceipts(&report)
+			m.lastRow = wire.StatusRow{Member: 1, Online: true, Report: report}
+			page.Rows = []wire.StatusRow{m.lastRow}
+		}
+	} else if m.peer.receipts = restartReceiptLog(log, 1); m.hasSession {
+		m.lastRow.Online, m.lastRow.Report.HasExited = false, true
+		page.Rows = []wire.StatusRow{m.lastRow}
 	}
-	if m.isServerUp {
+	if m.hasSession = m.isMemberUp && m.isServerUp; m.isServerUp {
 		m.dashboard.ApplyPage("coordinator", &page)
 	}
 }
 
+func (m *verdictModel) issueReceipts(report *wire.Report) {
+	answer := &wire.Receipts{TimeMilli: m.now.UnixMilli(), ByPeriod: map[uint32]wire.Receipt{}}
+	for index, period := range report.Periods {
+		if period.LacksReceipt() {
+			answer.ByPeriod[period.ID] = period.IssueReceipt(m.coordinator, 1, m.now.Unix(), m.signed.Sequence)
+			report.Periods[index].Receipt = answer.ByPeriod[period.ID]
+		}
+	}
+	m.peer.receipts.acceptReceipts(answer)
+}
+
+// advanceTime lets a step pass. The processes that are up observe a deadline within it.
+func (m *verdictModel) advanceTime() {
+	end, deadline := m.now.Add(modelStepInterval), m.pack.Manifest.Deadline
+	if deadline.After(m.now) && deadline.Before(end) {
+		for _, m.now = range []time.Time{deadline.Add(-time.Second), deadline} {
+			m.exchangeReport()
+		}
+	}
+	m.now = end
+}
+
 // runHistory returns the true verdict and that of the dashboard, once both processes are up again.
-func runHistory(statePath string, seed uint64, clockOffset time.Duration, hasOutages bool, options ...func(*verdictModel)) (expected, actual dashboard.Verdict, history string) {
+func runHistory(t *testing.T, seed uint64, hasOutages bool) (expected, actual dashboard.Verdict, history string) {
+	t.Helper()
 	random, deadlineStep, extensionStep := rand.New(rand.NewPCG(seed, 0)), modelDeadlineStep, 0
 	if seed%3 == 0 {
 		deadlineStep, extensionStep = random.IntN(modelStepCount), 1+random.IntN(modelDeadlineStep)
 	}
-	m := newVerdictModel(statePath, clockOffset, deadlineStep)
+	m := newVerdictModel(t, 0, deadlineStep)
 	m.hasOutages = hasOutages
-	for _, applyOption := range options {
-		applyOption(m)
-	}
 	m.exchangeReport()
 	for step := 1; step <= modelStepCount; step++ {
-		m.now = m.now.Add(modelStepInterval)
+		m.advanceTime()
+		m.clockOffset = time.Duration(seed%7*uint64(step)%5-2) * 47 * time.Second
 		event := ""
 		if step == extensionStep {
 			m.setDeadline(modelDeadlineStep - step)
@@ -238,50 +271,30 @@ func runHistory(statePath string, seed uint64, clockOffset time.Duration, hasOut
 	return expected, m.dashboard.Summarize().Verdict, strings.Join(m.history, "; ")
 }
 
-func TestVerdictMatchesTheTrueStateInRandomHistories(t *testing.T) {
-	statePath := filepath.Join(t.TempDir(), "dashboard")
-	for _, clockOffset := range []time.Duration{0, -47 * time.Second, 47 * time.Second} {
-		for seed := range uint64(1000) {
-			if expected, actual, history := runHistory(statePath, seed, clockOffset, clockOffset == 0); actual != expected {
-				t.Fatalf("seed %d, clock offset %v: actual %q, expected %q after %s", seed, clockOffset, actual, expected, history)
-			}
-		}
-	}
-}
+var modelSeedCount = flag.Uint64("verdict-seeds", 1000, "the number of histories of the verdict's model")
 
-func TestVerdictMatchesTheTrueStateWithRepeatedTakedowns(t *testing.T) {
-	statePath := filepath.Join(t.TempDir(), "dashboard")
-	for seed := range uint64(1000) {
-		if expected, actual, history := runHistory(statePath, seed, 0, true, func(m *verdictModel) { m.linksRepetitions = true }); actual != expected {
+// In most histories the member's wall clock steps at every event.
+func TestVerdictMatchesTheTrueStateInRandomHistories(t *testing.T) {
+	t.Parallel()
+	for seed := range *modelSeedCount {
+		if expected, actual, history := runHistory(t, seed, false); actual != expected {
 			t.Fatalf("seed %d: actual %q, expected %q after %s", seed, actual, expected, history)
 		}
 	}
 }
 
-func TestWrongClockDuringOutagesNeverMeetsAMissedTarget(t *testing.T) {
-	statePath := filepath.Join(t.TempDir(), "dashboard")
-	for _, clockOffset := range []time.Duration{-127 * time.Second, 127 * time.Second} {
-		for seed := range uint64(300) {
-			if expected, actual, history := runHistory(statePath, seed, clockOffset, true); actual != expected && expected == dashboard.VerdictMissed {
-				t.Fatalf("seed %d, clock offset %v: actual %q, expected %q after %s", seed, clockOffset, actual, expected, history)
-			}
+func TestOutagesMakeTheVerdictUndeterminedButNeverWrong(t *testing.T) {
+	t.Parallel()
+	undeterminedCount := uint64(0)
+	for seed := range *modelSeedCount {
+		if expected, actual, history := runHistory(t, seed, true); actual == dashboard.VerdictUndetermined {
+			undeterminedCount++
+		} else if actual != expected {
+			t.Fatalf("seed %d: actual %q, expected %q after %s", seed, actual, expected, history)
 		}
 	}
-}
-
-// These histories have a cancellation while a removed file is fetched again, or two losses before an extension of the deadline.
-func TestVerdictMatchesTheTrueStateInRareHistories(t *testing.T) {
-	for _, seed := range []uint64{2529, 3763, 3117, 4089} {
-		if expected, actual, history := runHistory(filepath.Join(t.TempDir(), "dashboard"), seed, 0, true); actual != expected {
-			t.Errorf("seed %d: actual %q, expected %q after %s", seed, actual, expected, history)
-		}
-	}
-}
-
-// A member with a takedown repairs a loss during an outage, between the old deadline and the new one.
-func TestTakedownHidesNoRepairBeforeAnExtendedDeadline(t *testing.T) {
-	expected, actual, history := runHistory(filepath.Join(t.TempDir(), "dashboard"), 7686, 0, true)
-	if expected != dashboard.VerdictMet || actual != expected {
-		t.Errorf("actual %q and true verdict %q, expected a met target after %s", actual, expected, history)
+	// The server is down at half of the deadlines.
+	if t.Logf("%d of %d are undetermined", undeterminedCount, *modelSeedCount); 2*undeterminedCount > *modelSeedCount {
+		t.Error("expected at most half")
 	}
 }

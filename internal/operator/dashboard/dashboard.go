@@ -1,29 +1,38 @@
 // Package dashboard shows the operator the state of the swarm, as a web page,
 // JSON, CSV and Prometheus metrics.
 //
-// Its input is what members report to the coordinators, which nobody verifies.
-// Completions that members reported are always kept apart from estimates. The
+// Its input is what members report to the coordinators, which date each completion
+// with a signed receipt. Completions are always kept apart from estimates, and an
+// outcome that the receipts and the reports leave open is unknown. The
 // reports and the egress curve are saved periodically and at shutdown; a crash
 // loses at most one period, and members that are still online report again.
 // A Dashboard is safe for concurrent use.
 package dashboard
 
 import (
+	"cmp"
 	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"io/fs"
 	"log/slog"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
-	"pollen/internal/protocol/wire"
+	"pollen/internal/protocol/manifest"
 )
 
 const (
 	sampleInterval = 2 * time.Second
+	// readingInterval separates two readings of the catalog, which fix the terms of a deadline.
+	readingInterval = maxReadingInterval / 4
 	// saveIntervalPerMember spaces the saves of a large swarm: 30 s at 120,000 members.
 	saveIntervalPerMember = 250 * time.Microsecond
 	// egressCurveCapacity is the length at which every other point is dropped.
@@ -36,63 +45,52 @@ type Config struct {
 	StatePath, FormerStatePath string
 	// MayHaveServed means that members may have joined before, so that an absent file is a lost one.
 	MayHaveServed bool
-	// InitialCatalogTime is a time at which the first result of GetJob had its catalog, or zero.
-	InitialCatalogTime time.Time
+	// OperatorKey verifies the receipts.
+	OperatorKey ed25519.PublicKey
 	// LoadReplacements returns the replacement of each replaced member. It may be nil.
 	LoadReplacements func() (map[identity.MemberID]identity.MemberID, error)
 	// GetJob describes the pack called packName or, with nil, the one that is due next.
 	GetJob func(packName *string) Job
-	// FindDeadlineContent returns the last version of the job's pack that was published before its deadline, or 0 if that is unknown.
-	FindDeadlineContent func(job *Job) wire.ContentID
+	// ListPacksWithFiles returns the names of the packs of which any version has one of digests, or nil if that is unknown.
+	ListPacksWithFiles func(digests []manifest.Digest) []string
 	// FindFirstPublished returns when the job's version was first published. A new deadline moves only job.Published.
 	FindFirstPublished func(job *Job) time.Time
-	// GetUptime returns the time since the machine booted.
-	GetUptime func() time.Duration
-	// BootID identifies that boot, or is empty.
-	BootID string
 	// AdoptEgressCount receives the count from a file of format 1, which was the only one of the first release.
 	AdoptEgressCount func(byteCount int64)
 	LoadPeople       func() (People, error)
-	Now              func() time.Time
+	Host             host.Host
 	Logger           *slog.Logger
 }
 
 // Dashboard adds up the reports of every coordinator.
 type Dashboard struct {
 	config Config
+	// bootID is that of the machine, or else of this process.
+	bootID string
 
-	mutex   sync.Mutex
-	members map[identity.MemberID]*memberRecord
-	// successors has, for a member, the one that has reported next from the location of its last report.
-	successors map[identity.MemberID]identity.MemberID
+	mutex sync.Mutex
+	state savedState
 	// locationMembers has the member that last reported each wire.Report.LocationID.
 	locationMembers map[uint64]identity.MemberID
-	// releases has the time from the first publication to the deadline, by pack name.
-	releases    map[string]timeRange
-	egressCurve []Point
-	// audiences is by the key of the pack.
-	audiences map[uint32]deadlineAudience
-	// outcomes is as of outcomeCatalog.
-	outcomes       deadlineOutcomes
-	outcomeCatalog *catalog.Catalog
-	observations   observations
-	egress         otherEgress
-	clock          clockMonitor
-	// hasLostReports is set for good once the state file was unreadable, lost or a copy.
-	hasLostReports bool
-	// firstStartTime is the time from which members has every report. Its OriginalMilli is 0 if that is unknown.
-	firstStartTime observationTime
+	// catalog is the last that this process has applied, and takedownPacks caches ListPacksWithFiles for it, by the takedown's ID.
+	catalog       *catalog.Catalog
+	takedownPacks map[uint32][]string
+	// isFirstReading is set until a dashboard that no other has preceded has read the catalog.
+	isFirstReading bool
 }
 
 // New returns a Dashboard with the state that an earlier process saved, if any.
 func New(config Config) *Dashboard {
-	d := &Dashboard{config: config, members: map[identity.MemberID]*memberRecord{}, releases: map[string]timeRange{}, outcomes: deadlineOutcomes{}}
-	d.successors, d.locationMembers = map[identity.MemberID]identity.MemberID{}, map[uint64]identity.MemberID{}
-	d.audiences = map[uint32]deadlineAudience{}
-	d.observations = newObservations()
-	if err := d.loadState(); err != nil {
-		d.hasLostReports = true
-		config.Logger.Error("the dashboard starts without the earlier reports", "error", err)
+	d := &Dashboard{config: config, bootID: cmp.Or(config.Host.ReadBootID(), rand.Text()), state: newSavedState(), locationMembers: map[uint64]identity.MemberID{}}
+	now := config.Host.WallTime().Unix()
+	switch err := d.loadState(); {
+	case errors.Is(err, fs.ErrNotExist) && !config.MayHaveServed:
+		d.isFirstReading, d.state.FirstStartTime = true, now
+	case err != nil:
+		d.state.Coverage.Gaps.addRange(0, now)
+		if !errors.Is(err, fs.ErrNotExist) {
+			config.Logger.Error("the dashboard starts without the earlier reports", "error", err)
+		}
 	}
 	return d
 }
@@ -102,6 +100,13 @@ func New(config Config) *Dashboard {
 func (d *Dashboard) Run(ctx context.Context) {
 	errorLog := rate.Sometimes{Interval: time.Minute}
 	restrictionLog := rate.Sometimes{Interval: time.Minute}
+	defer wait.StartTask(ctx, func(ctx context.Context) {
+		for wait.Sleep(ctx, readingInterval) {
+			d.mutex.Lock()
+			d.followCatalogLocked()
+			d.mutex.Unlock()
+		}
+	})()
 	for lastSave := time.Now(); ; {
 		memberCount := d.sampleEgress()
 		restrictionLog.Do(func() {
@@ -124,16 +129,16 @@ func (d *Dashboard) Run(ctx context.Context) {
 // getJob returns the job with the time of its first version as Published, since a correction starts no new release.
 // A new version after the previous deadline does, and so does a new deadline before the first report.
 func (d *Dashboard) getJob(packName *string) Job {
-	job := d.config.GetJob(packName)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.egress.completeJob(&job)
-	d.followCatalogLocked(&job, d.config.Now().Unix())
-	job.addTakedownWarnings(d.config.Now())
-	if release := d.releases[job.Pack.Name]; job.Version > 0 {
-		if d.observations.findPostdatedContent(&job) != 0 {
-			job.Published = time.UnixMilli(d.observations.Versions[job.Pack.Key].Time.Milli)
-		}
+	job := d.followCatalogLocked()
+	if packName != nil {
+		job = d.config.GetJob(packName)
+	}
+	d.state.OtherEgress.completeJob(&job)
+	d.state.Coverage.addClockWarnings(&job)
+	job.addTakedownWarnings(d.config.Host.WallTime())
+	if release := d.state.Releases[job.Pack.Name]; job.Version > 0 {
 		published := job.Published.Unix()
 		wasOnlyPrepared := job.Deadline.Unix() != release.End && !d.hasReportsLocked(job.Pack.Key)
 		isNewRelease := published > release.End && d.config.FindFirstPublished(&job).Unix() > release.End
@@ -141,14 +146,14 @@ func (d *Dashboard) getJob(packName *string) Job {
 			release.Start = published
 		}
 		release.End = max(job.Deadline.Unix(), job.Published.Unix())
-		d.releases[job.Pack.Name], job.Published = release, time.Unix(release.Start, 0)
+		d.state.Releases[job.Pack.Name], job.Published = release, time.Unix(release.Start, 0)
 	}
 	return job
 }
 
 // hasReportsLocked reports whether any member has reported on the pack with key.
 func (d *Dashboard) hasReportsLocked(key uint32) bool {
-	for _, record := range d.members {
+	for _, record := range d.state.Members {
 		if _, isListed := findPackReport(&record.Report, key); isListed {
 			return true
 		}
@@ -158,10 +163,10 @@ func (d *Dashboard) hasReportsLocked(key uint32) bool {
 
 // sampleEgress extends the egress curve, keeping its points about evenly spaced.
 func (d *Dashboard) sampleEgress() (memberCount int) {
-	point := Point{Time: d.config.Now().Unix(), Value: d.getJob(nil).OwnEgressBytes}
+	point := Point{Time: d.config.Host.WallTime().Unix(), Value: d.getJob(nil).OwnEgressBytes}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	curve := d.egressCurve
+	curve := d.state.EgressCurve
 	if len(curve) >= egressCurveCapacity {
 		for index := range len(curve) / 2 {
 			curve[index] = curve[2*index]
@@ -171,6 +176,6 @@ func (d *Dashboard) sampleEgress() (memberCount int) {
 	if len(curve) == 0 || point.Time-curve[len(curve)-1].Time > (point.Time-curve[0].Time)/egressCurveCapacity {
 		curve = append(curve, point)
 	}
-	d.egressCurve = curve
-	return len(d.members)
+	d.state.EgressCurve = curve
+	return len(d.state.Members)
 }

@@ -1,12 +1,14 @@
 package dashboard
 
 import (
+	stdcmp "cmp"
 	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,8 +16,11 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"pollen/internal/operator"
+	"pollen/internal/platform/host"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
 
@@ -30,9 +35,17 @@ type fixture struct {
 	*Dashboard
 	job Job
 	now time.Time
-	// uptime advances only in advanceTo, so an assignment to now is a step of the clock.
-	uptime          time.Duration
-	deadlineContent wire.ContentID
+	// The uptime is the time since bootTime, so an assignment to now is no step of the clock.
+	bootTime      time.Time
+	bootID        string
+	mayHaveServed bool
+	replacements  map[identity.MemberID]identity.MemberID
+	// packsWithFiles is the result of Config.ListPacksWithFiles.
+	packsWithFiles []string
+	// coordinator signs the receipts of periods, which has those of each member's disk.
+	coordinator *identity.Identity
+	periods     map[identity.MemberID][]wire.Period
+	periodCount uint32
 	// republicationDelay is the time from the first publication of the version to job.Published.
 	republicationDelay time.Duration
 	names              map[string]string
@@ -42,12 +55,13 @@ type fixture struct {
 func newFixture(t testing.TB, memberCount int) *fixture {
 	t.Helper()
 	published := time.Date(2027, 5, 6, 9, 0, 0, 0, time.UTC)
-	f := &fixture{now: published, roster: operator.Roster{}, job: Job{
+	f := &fixture{now: published, bootTime: published, bootID: "first", periods: map[identity.MemberID][]wire.Period{}, roster: operator.Roster{}, job: Job{
 		Name: "Porthaven Film Week", Content: testContent, Version: 1, PackBytes: 48e9, FileCount: 6000,
-		Published: published, Deadline: published.Add(36 * time.Hour), Catalog: &catalog.Catalog{MemberCount: memberCount},
+		Published: published, Deadline: published.Add(36 * time.Hour), Catalog: &catalog.Catalog{Sequence: 1, MemberCount: memberCount, Coordinators: []string{firstSource, secondSource}},
 		BudgetRate: 20e6, OwnBudgetRate: 20e6, EgressLimit: 2.5e12, PricePerGB: 0.08, Currency: "EUR",
 		Servers: []ServerSummary{{"origin", "one.example:7401", ServerReady, 0, 0}, {"coordinator", firstSource, ServerReady, 0, 0}, {"coordinator", secondSource, ServerReady, 0, 0}},
 	}}
+	f.coordinator = identitytest.NewServer(t, identitytest.NewAuthority(t), identity.RoleCoordinator)
 	f.openDashboard(t, filepath.Join(t.TempDir(), "dashboard"))
 	return f
 }
@@ -55,17 +69,22 @@ func newFixture(t testing.TB, memberCount int) *fixture {
 func (f *fixture) openDashboard(t testing.TB, statePath string) {
 	t.Helper()
 	f.Dashboard = New(Config{
-		StatePath:           statePath,
-		GetJob:              f.selectJob,
-		AdoptEgressCount:    func(byteCount int64) { f.job.EgressBytes = byteCount },
-		LoadPeople:          func() (People, error) { return NewPeople(f.roster, f.names), nil },
-		Now:                 func() time.Time { return f.now },
-		GetUptime:           func() time.Duration { return f.uptime },
-		FindFirstPublished:  func(job *Job) time.Time { return job.Published.Add(-f.republicationDelay) },
-		FindDeadlineContent: func(*Job) wire.ContentID { return f.deadlineContent },
-		Logger:              slog.New(slog.DiscardHandler),
+		StatePath:          statePath,
+		GetJob:             f.selectJob,
+		AdoptEgressCount:   func(byteCount int64) { f.job.EgressBytes = byteCount },
+		LoadPeople:         func() (People, error) { return NewPeople(f.roster, f.names), nil },
+		Host:               host.Host{Clock: f, BootID: f.bootID},
+		MayHaveServed:      f.mayHaveServed,
+		OperatorKey:        f.coordinator.OperatorKey(),
+		LoadReplacements:   func() (map[identity.MemberID]identity.MemberID, error) { return f.replacements, nil },
+		ListPacksWithFiles: func([]manifest.Digest) []string { return f.packsWithFiles },
+		FindFirstPublished: func(job *Job) time.Time { return job.Published.Add(-f.republicationDelay) },
+		Logger:             slog.New(slog.DiscardHandler),
 	})
 }
+
+func (f *fixture) WallTime() time.Time      { return f.now }
+func (f *fixture) LocalTime() time.Duration { return f.now.Sub(f.bootTime) }
 
 func (f *fixture) selectJob(packName *string) Job {
 	job := f.job
@@ -77,9 +96,45 @@ func (f *fixture) selectJob(packName *string) Job {
 	return job
 }
 
+// applyReport completes report as a member and a coordinator do. Only a small swarm gets periods, whose receipts take time.
 func (f *fixture) applyReport(source string, member identity.MemberID, online bool, report wire.Report) {
-	report.Content = testContent
-	f.ApplyPage(source, &wire.StatusBatch{Rows: []wire.StatusRow{{Member: member, Online: online, Report: report}}})
+	report.Content, report.HasExited = testContent, !online
+	report.TakedownList = stdcmp.Or(report.TakedownList, f.job.Catalog.ComputeTakedownChecksum(report.Takedowns))
+	report.EmbargoList = f.job.Catalog.ComputeEmbargoChecksum(report.Keys)
+	isConclusive := report.State != wire.StateStarting && report.State != wire.StateVerifying || report.Stall.IsStorageFault()
+	if isConclusive && report.Age == 0 && f.job.Catalog.MemberCount <= 100 {
+		f.observePeriod(member, isFinished(describeCurrentPack(&report)) && !report.Stall.IsStorageFault())
+		report.Periods = f.issueReceipts(member)
+	}
+	f.applyRows(source, wire.StatusRow{Member: member, Online: online, Report: report})
+}
+
+func (f *fixture) applyRows(source string, rows ...wire.StatusRow) {
+	f.ApplyPage(source, &wire.StatusBatch{Rows: rows, Time: f.now.Unix()})
+}
+
+// observePeriod records on the member's disk whether it has the current version, without the files of takedownIDs.
+func (f *fixture) observePeriod(member identity.MemberID, hasPack bool, takedownIDs ...uint32) {
+	observed := wire.Period{Version: f.job.Version, Content: f.job.Content * wire.ContentID(countIf(hasPack)), TakedownIDs: takedownIDs, CatalogSequence: f.job.Catalog.Sequence}
+	periods := slices.Clone(f.periods[member])
+	if last := len(periods) - 1; last < 0 || periods[last].Content != observed.Content || periods[last].Version != observed.Version || !slices.Equal(periods[last].TakedownIDs, takedownIDs) {
+		f.periodCount++
+		observed.ID = f.periodCount
+		periods = append(periods[max(len(periods)+1-wire.MaxPeriodCount, 0):], observed)
+	}
+	periods[len(periods)-1].LastTime = f.now.Unix()
+	f.periods[member] = periods
+}
+
+func (f *fixture) issueReceipts(member identity.MemberID) []wire.Period {
+	periods := slices.Clone(f.periods[member])
+	for index, period := range periods {
+		if period.LacksReceipt() {
+			periods[index].Receipt = period.IssueReceipt(f.coordinator, member, f.now.Unix(), f.job.Catalog.Sequence)
+		}
+	}
+	f.periods[member] = periods
+	return slices.Clone(periods)
 }
 
 func (f *fixture) expectStatusCounts(t *testing.T, expected map[Status]int) {

@@ -25,7 +25,7 @@ func (d *Dashboard) summarizeEmbargoesLocked(current *catalog.Catalog) (summarie
 		pack, _ := current.FindPack(entry.Pack)
 		summaries, packs = append(summaries, EmbargoSummary{Number: index + 1, Pack: entry.Pack, ReleaseTime: entry.Time}), append(packs, pack)
 	}
-	for member, record := range d.members {
+	for member, record := range d.state.Members {
 		if len(packs) == 0 || current.IsRevoked(member) {
 			continue
 		}

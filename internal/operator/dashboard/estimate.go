@@ -22,6 +22,8 @@ const (
 	// An estimate draws about totalDrawCount futures, and 1 to maxDrawCount for each member.
 	totalDrawCount = 20_000
 	maxDrawCount   = 100
+	// minArrivedPercent limits how many more members each one that has joined stands for.
+	minArrivedPercent = 10
 	// maxDrawAttempts limits the search for a household that fits what was observed.
 	maxDrawAttempts = 32
 )
@@ -43,9 +45,10 @@ type estimator struct {
 	// drawCount is the number of futures drawn for each member.
 	drawCount int
 
-	memberCount, joinedCount int
-	rates                    []float64 // bytes per second
-	pending                  []pendingMember
+	// arrivalCount has those of joinedCount that joined after the publication.
+	memberCount, joinedCount, arrivalCount int
+	rates                                  []float64 // bytes per second
+	pending                                []pendingMember
 }
 
 // pendingMember is an incomplete member that is downloading or offline.
@@ -65,6 +68,7 @@ func newEstimator(job *Job, memberCount int, now int64) *estimator {
 
 func (e *estimator) addMember(id identity.MemberID, record *memberRecord, result assessment) {
 	e.joinedCount++
+	e.arrivalCount += countIf(record.JoinTime >= e.job.Published.Unix())
 	download := record.describeDownload(e.job, e.now.Unix())
 	if download.Rate > 0 {
 		// What the origin adds to one member's rate, it cannot add to everybody's.
@@ -82,7 +86,7 @@ func (e *estimator) addMember(id identity.MemberID, record *memberRecord, result
 
 // drawFinishTimes returns up to drawCount Unix times for each member. Equal inputs give equal draws.
 func (e *estimator) drawFinishTimes() (finishTimes []int64) {
-	if len(e.rates) == 0 || e.job.LacksEgress || e.job.Published.IsZero() {
+	if len(e.rates) == 0 || e.job.findBlockingCause() != "" || e.job.Published.IsZero() {
 		return nil
 	}
 	slices.Sort(e.rates)
@@ -123,12 +127,13 @@ func (e *estimator) drawSchedule(member pendingMember) (_ completion.Schedule, o
 }
 
 // drawLateArrivals expects as many more members as the household audience has for each one that
-// has joined by now, and at most those that are invited.
+// has joined since the publication, and at most those that are invited.
 func (e *estimator) drawLateArrivals() (finishTimes []int64) {
 	households, elapsed := loadHouseholds(), e.now.Sub(e.job.Published)
 	arrivedCount := sort.Search(len(households), func(index int) bool { return households[index].Arrival > elapsed })
 	late := households[arrivedCount:]
-	expectedCount := min(float64(e.memberCount-e.joinedCount), float64(e.joinedCount)*float64(len(late))/float64(max(arrivedCount, 1)))
+	ratio := float64(len(late)) / float64(max(arrivedCount, len(households)*minArrivedPercent/100))
+	expectedCount := min(float64(e.memberCount-e.joinedCount), float64(e.arrivalCount)*ratio)
 	missingBytes := e.job.PackBytes
 	for _, earlier := range e.job.listEarlierPacks() {
 		if earlier.Group == "" || earlier.Group == e.job.Pack.Group {

@@ -115,6 +115,6 @@ func TestEstimateExcludesMembersThatStayAway(t *testing.T) {
 func TestNoFinishIsForecastBeforeTheFirstPublication(t *testing.T) {
 	f := newFixture(t, 3)
 	f.job = Job{Catalog: f.job.Catalog, Servers: f.job.Servers}
-	f.ApplyPage(firstSource, &wire.StatusBatch{Rows: []wire.StatusRow{{Member: 1, Online: true, Report: wire.Report{State: wire.StateStarting, UploadRate: 1e6}}}})
+	f.applyRows(firstSource, wire.StatusRow{Member: 1, Online: true, Report: wire.Report{State: wire.StateStarting, UploadRate: 1e6}})
 	f.expectForecastCount(t, "a viewer without a pack", 0)
 }

@@ -29,6 +29,8 @@ type Job struct {
 	HasUnevenSwaps bool `json:"has_uneven_swaps"`
 	// LacksEgress reports that the servers have stopped at the total, or will before the first copy is out.
 	LacksEgress bool `json:"lacks_egress"`
+	// LacksSource reports that the origin cannot read a source file before the first copy is out.
+	LacksSource bool `json:"lacks_source"`
 
 	// BudgetRate is that of all origins, in bytes per second.
 	BudgetRate int64 `json:"budget_rate"`
@@ -89,9 +91,24 @@ func (j *Job) isInAudience(member identity.MemberID) bool {
 	return j.Pack.Group == "" || j.Catalog.Groups[j.Pack.Group].Contains(member)
 }
 
-// isCounted reports whether member is one of countAudience's memberCount.
-func (j *Job) isCounted(member identity.MemberID) bool {
-	return j.Catalog.HasMember(member) && !j.Catalog.IsRevoked(member) && j.isInAudience(member)
+// listInvited returns the audience with its revoked members, in ascending order.
+func (j *Job) listInvited() catalog.MemberSet {
+	if j.Pack.Group != "" {
+		return slices.Clone(j.Catalog.Groups[j.Pack.Group])
+	}
+	return slices.Sorted(j.Catalog.Members())
+}
+
+// findBlockingCause returns why nobody more can finish, or "".
+func (j *Job) findBlockingCause() string {
+	switch {
+	case j.LacksEgress:
+		return causeTotal
+	case j.LacksSource:
+		return causeSource
+	default:
+		return ""
+	}
 }
 
 // countAudience counts the earlier invitation of a replaced member as revoked.

@@ -2,7 +2,10 @@ package dashboard
 
 import (
 	"encoding/csv"
+	"errors"
+	"fmt"
 	"io"
+	"maps"
 	"net/url"
 	"regexp"
 	"slices"
@@ -35,10 +38,13 @@ type memberRow struct {
 	Name            string            `json:"name"`
 	ClientVersion   string            `json:"client_version"`
 	OnlineHours     string            `json:"online_hours"`
+	Outcome         Outcome           `json:"deadline_outcome"`
 }
 
 // anyCause is the value of the filter "cause" that selects every member that may miss the deadline.
 const anyCause = "any"
+
+var errUnknownTakedown = errors.New("there is no takedown")
 
 // People has what the member lists say about each member. It is not modified.
 type People map[identity.MemberID]person
@@ -81,8 +87,12 @@ func (q memberQuery) passesFilters(record *memberRecord, result assessment) bool
 	if record != nil {
 		network, client = record.Reachability.String(), getClientVersion(record)
 	}
-	return passes("status", string(result.status)) && passes("filter", string(result.status), result.cause) &&
-		(passes("cause") || result.cause != "" && passes("cause", result.cause, anyCause)) && passes("network", network) && passes("client", client)
+	var causes []string
+	if result.isAtRisk {
+		causes = []string{result.cause, anyCause}
+	}
+	return passes("status", string(result.status)) && passes("filter", string(result.status), result.cause) && passes("cause", causes...) &&
+		passes("network", network) && passes("client", client) && passes("outcome", string(result.outcome))
 }
 
 type memberList struct {
@@ -99,17 +109,27 @@ func (d *Dashboard) findMembers(query memberQuery) (memberList, error) {
 	if err != nil {
 		return memberList{}, err
 	}
-	job, now := d.getJob(getPackName(query.filters)), d.config.Now().Unix()
+	job, now := d.getJob(getPackName(query.filters)), d.config.Host.WallTime().Unix()
 	list := memberList{HasLabels: len(people) > 0, Rows: []memberRow{}}
 	matches := slices.DeleteFunc(query.matchMembers(job.Catalog, people), func(member identity.MemberID) bool { return !job.isInAudience(member) })
+	replacements, err := d.loadReplacements(&job, now)
+	if err != nil {
+		return memberList{}, err
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	outcomes := d.listOutcomesLocked(&job, replacements, now)
+	if query.filters.Get("outcome") != "" && query.text == "" { // They may have been revoked or left the group since.
+		matches = slices.Sorted(maps.Keys(outcomes))
+	}
 	if number, err := strconv.Atoi(query.filters.Get("unconfirmed")); err == nil {
-		matches = d.listUnconfirmedLocked(job.Catalog, number)
+		if number < 1 || number > len(job.Catalog.Takedowns) {
+			return memberList{}, fmt.Errorf("%w %d; the catalog has %d", errUnknownTakedown, number, len(job.Catalog.Takedowns))
+		}
+		matches = d.listUnconfirmedLocked(job.Catalog, number-1, d.listPossibleHoldersLocked(job.Catalog, job.Catalog.Takedowns[number-1]))
 	}
 	for _, member := range matches {
-		record := d.members[member].selectPack(&job)
-		result := assessMember(member, record, &job, now)
+		record, result := d.assessMemberLocked(member, &job, outcomes, now)
 		if !query.passesFilters(record, result) {
 			list.FilteredCount++
 			continue
@@ -156,7 +176,7 @@ func getClientVersion(record *memberRecord) string {
 }
 
 func describeMember(record *memberRecord, result assessment, now int64) memberRow {
-	row := memberRow{Status: result.status, Cause: result.cause, ProgressPercent: 100 * float64(result.progress) / wire.FullProgress}
+	row := memberRow{Status: result.status, Cause: result.cause, Outcome: result.outcome, ProgressPercent: 100 * float64(result.progress) / wire.FullProgress}
 	if record == nil {
 		return row
 	}
@@ -191,14 +211,14 @@ func formatInteger[T ~int64 | ~uint32](value T) string { return strconv.FormatIn
 func writeCSV(output io.Writer, rows []memberRow) error {
 	records := [][]string{{
 		"\ufeffmember", "label", "status", "cause", "progress_percent", "upload_bytes_per_second", "reachability",
-		"reported_finish", "estimated_finish", "last_seen", "live_on_time_chunks", "live_missed_chunks", "name", "client_version", "online_hours",
+		"reported_finish", "estimated_finish", "last_seen", "live_on_time_chunks", "live_missed_chunks", "name", "client_version", "online_hours", "deadline_outcome",
 	}}
 	for _, row := range rows {
 		records = append(records, []string{
 			formatInteger(row.Member), operator.EscapeCell(row.Label), string(row.Status), row.Cause,
 			strconv.FormatFloat(row.ProgressPercent, 'f', 1, 64), formatInteger(row.UploadRate), row.Reachability,
 			row.ReportedFinish, row.EstimatedFinish, row.LastSeen, formatInteger(row.OnTimeChunks), formatInteger(row.MissedChunks),
-			operator.EscapeCell(row.Name), operator.EscapeCell(row.ClientVersion), operator.EscapeCell(row.OnlineHours),
+			operator.EscapeCell(row.Name), operator.EscapeCell(row.ClientVersion), operator.EscapeCell(row.OnlineHours), string(row.Outcome),
 		})
 	}
 	return csv.NewWriter(output).WriteAll(records)

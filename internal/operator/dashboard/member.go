@@ -20,6 +20,7 @@ const (
 	StatusPreloaded        Status = "preloaded"
 	StatusRemoved          Status = "removed files"
 	StatusTakenDown        Status = "files taken down"
+	StatusUnconfirmed      Status = "takedown unconfirmed"
 	StatusPartial          Status = "skipped files"
 	StatusVerifying        Status = "verifying"
 	StatusDownloading      Status = "downloading"
@@ -37,8 +38,9 @@ const (
 	causeSkipsFiles    = "skips files"
 	causeBudget        = "first copy too late"
 	causeTotal         = "egress total too low"
+	causeSource        = "source file unreadable"
 	causeCompletedLate = "completed late"
-	causeUndated       = "finish time lost"
+	causeUndated       = "finish time unknown"
 )
 
 const (
@@ -53,8 +55,11 @@ const (
 // assessment is what the dashboard concludes about one member at one instant.
 type assessment struct {
 	status Status
-	// cause is why the member may miss the deadline, or has. It is empty for any other member.
+	// cause is why the member may miss the deadline, or may have, if isAtRisk. After the deadline, any other has one only if it makes no progress.
 	cause    string
+	isAtRisk bool
+	// outcome is empty until the deadline has passed.
+	outcome  Outcome
 	progress uint16
 	// finishTime is in Unix seconds: reported if hasCompleted, else estimated, or 0.
 	finishTime int64
@@ -62,20 +67,40 @@ type assessment struct {
 
 // hasCompleted reports whether the member has reported the pack complete or preloaded, whatever it removed since.
 func (a assessment) hasCompleted() bool {
-	return a.status == StatusComplete || a.status == StatusRemoved || a.status == StatusTakenDown || a.status == StatusPreloaded
+	return slices.Contains([]Status{StatusComplete, StatusRemoved, StatusTakenDown, StatusUnconfirmed, StatusPreloaded}, a.status)
 }
 
-// assessMember classifies record, which is a result of selectPack and nil for a member that never connected.
-func assessMember(member identity.MemberID, record *memberRecord, job *Job, now int64) assessment {
+// assessMemberLocked returns the result of selectPack for member, and its assessment. outcomes is that of listOutcomesLocked.
+func (d *Dashboard) assessMemberLocked(member identity.MemberID, job *Job, outcomes map[identity.MemberID]Outcome, now int64) (*memberRecord, assessment) {
+	record := d.state.Members[member].selectPack(job)
+	if record != nil && d.state.Takedowns.lacksRestoredFile(record.getLastPeriod(job.Pack.Key), job.Catalog, now) {
+		record = new(*record)
+		record.Report.State, record.Report.WasComplete, record.Report.Progress = wire.StateDownloading, false, min(record.Report.Progress, wire.FullProgress-1)
+	}
+	result := classifyMember(member, record, job, now)
+	if result.status == StatusTakenDown && !record.hasConfirmedOmissions(job) {
+		result.status = StatusUnconfirmed
+	}
+	if result.isAtRisk = result.cause != ""; outcomes != nil {
+		result.applyOutcome(outcomes[member])
+	}
+	return record, result
+}
+
+// classifyMember takes nil as record for a member that never connected.
+func classifyMember(member identity.MemberID, record *memberRecord, job *Job, now int64) assessment {
 	switch {
 	case job.Catalog.IsRevoked(member):
 		return assessment{status: StatusRevoked, progress: cmp.Or(record, &memberRecord{}).Report.Progress}
 	case record == nil:
 		return assessment{status: StatusNotJoined, cause: string(StatusNotJoined)}
-	case record.hasPack(job):
+	case record.Report.Content == job.Content && job.Content != 0 && isFinished(describeCurrentPack(&record.Report)):
 		return record.assessCompletion(job)
 	}
-	report := &record.Report
+	report := new(record.Report)
+	if !record.isOnline() && (report.Stall == wire.StallNoPartners || report.Stall == wire.StallStarved) { // A member loses its partners as it quits.
+		report.Stall = wire.StallNone
+	}
 	result, isCurrent := assessment{status: StatusDownloading, cause: findReportedCause(report, job), progress: report.Progress}, report.Content == job.Content
 	switch {
 	case report.State == wire.StatePartial && isCurrent:
@@ -92,28 +117,23 @@ func assessMember(member identity.MemberID, record *memberRecord, job *Job, now 
 	default:
 		result.finishTime, result.cause = record.projectFinish(job, now)
 	}
-	// Servers that have stopped at the total look to a member like a lack of partners, and it looks offline.
-	if job.LacksEgress && slices.Contains([]string{string(StatusOffline), wire.StallNoPartners.String(), wire.StallStarved.String()}, result.cause) {
-		result.cause = causeTotal
+	// To a member, a blocked origin looks like a lack of partners. If the servers have stopped at the total, it also looks offline.
+	lacksPartners := result.cause == wire.StallNoPartners.String() || result.cause == wire.StallStarved.String()
+	if lacksPartners || job.LacksEgress && result.cause == string(StatusOffline) {
+		result.cause = cmp.Or(job.findBlockingCause(), result.cause)
 	}
 	return result
 }
 
 func (r *memberRecord) assessCompletion(job *Job) assessment {
-	result := assessment{status: StatusComplete, progress: wire.FullProgress, finishTime: r.getCompletion(job.Pack.Key).Time}
+	result := assessment{status: StatusComplete, progress: wire.FullProgress, finishTime: r.findFinishTime(job)}
 	if r.Report.State == wire.StatePreloaded {
 		result.status = StatusPreloaded
 	}
 	if r.Report.WasComplete {
 		result.status, result.progress = StatusRemoved, r.Report.Progress
-		if r.Report.FindDetail(job.Pack.Key).HasTakedown && !r.Report.SkipsFiles {
+		if r.Report.State == wire.StatePartial && !r.Report.SkipsFiles {
 			result.status = StatusTakenDown
-		}
-	}
-	if result.finishTime > job.Deadline.Unix() && job.Published.Before(job.Deadline) {
-		result.cause = causeCompletedLate
-		if result.finishTime == r.undatedTime {
-			result.cause = causeUndated
 		}
 	}
 	return result
@@ -151,8 +171,8 @@ func (r *memberRecord) projectFinish(job *Job, now int64) (finishTime int64, cau
 		finishTime = job.estimateFinishTime(download, start)
 	}
 	switch {
-	case job.LacksEgress:
-		return 0, causeTotal
+	case job.findBlockingCause() != "":
+		return 0, job.findBlockingCause()
 	case max(finishTime, now, job.FirstCopyEnd.Unix()) <= job.Deadline.Unix():
 		return finishTime, ""
 	case job.FirstCopyEnd.After(job.Deadline) && start.Before(job.Deadline):
@@ -170,9 +190,9 @@ func (r *memberRecord) describeDownload(job *Job, now int64) completion.Download
 	download := completion.Download{
 		Missing: r.queuedBytes + float64(wire.FullProgress-r.Report.Progress)*bytesPerProgress, Rate: r.estimateRate(bytesPerProgress, now), Schedule: r.statedSchedule,
 	}
-	if download.Schedule == nil && r.absence != (timeRange{}) {
-		duration := time.Duration(r.absence.End-r.absence.Start) * time.Second
-		download.Schedule = completion.Schedule{{Start: time.Unix(r.absence.Start, 0), Duration: duration, Period: completion.Day}}
+	if download.Schedule == nil && r.Absence != (timeRange{}) {
+		duration := time.Duration(r.Absence.End-r.Absence.Start) * time.Second
+		download.Schedule = completion.Schedule{{Start: time.Unix(r.Absence.Start, 0), Duration: duration, Period: completion.Day}}
 	}
 	return download
 }

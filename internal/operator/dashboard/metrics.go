@@ -47,7 +47,7 @@ func countIf(condition bool) int {
 func formatMetrics(summary *Summary) string {
 	statuses := map[string]int{}
 	for _, status := range []Status{
-		StatusComplete, StatusProbablyComplete, StatusPreloaded, StatusRemoved, StatusTakenDown, StatusPartial,
+		StatusComplete, StatusProbablyComplete, StatusPreloaded, StatusRemoved, StatusTakenDown, StatusUnconfirmed, StatusPartial,
 		StatusVerifying, StatusDownloading, StatusStalled, StatusOffline, StatusNotJoined, StatusRevoked,
 	} {
 		statuses[string(status)] = summary.StatusCounts[status]
@@ -59,6 +59,7 @@ func formatMetrics(summary *Summary) string {
 	text.addValue("members_online", "Members with a coordinator session.", int64(summary.OnlineCount))
 	text.addValue("members_forecast", "Estimated completions at the deadline.", summary.ForecastCount)
 	text.addFamily("verdict", "The estimate against the target of 90%.", "verdict", map[string]int{string(summary.Verdict): 1})
+	text.addFamily("members_at_deadline", "Members by outcome, once the deadline has passed.", "outcome", summary.countOutcomes())
 	text.addValue("pack_bytes", "Size of the current pack.", summary.PackBytes)
 	text.addValue("deadline_timestamp_seconds", "Deadline of the current pack.", summary.Deadline.Unix())
 	text.addValue("live_viewers", "Members that watch the live stream.", int64(summary.Live.ViewerCount))

@@ -24,25 +24,21 @@ import (
 const stateFileName = "dashboard"
 
 // Open returns the Dashboard of an operator directory. process runs its first origin and its first coordinator.
-func Open(directory *operator.Directory, process *server.Process, logger *slog.Logger) *Dashboard {
+func Open(directory *operator.Directory, process *server.Process, machine host.Host, logger *slog.Logger) *Dashboard {
 	prices := &priceCache{directory: directory, config: directory.Config}
 	return New(Config{
 		MayHaveServed:      !directory.ClaimFirstServe(),
-		InitialCatalogTime: directory.ReadCatalogTime(),
+		OperatorKey:        directory.Catalogs.OperatorKey(),
+		ListPacksWithFiles: directory.ListPacksWithFiles,
 		StatePath:          filepath.Join(process.CoordinatorStateDirectory(), stateFileName),
 		FormerStatePath:    filepath.Join(directory.StateDirectory(identity.RoleCoordinator), stateFileName),
 		GetJob:             func(packName *string) Job { return describeJob(directory, prices, process.Status(), packName) },
 		AdoptEgressCount:   process.AdoptEgressCount,
 		LoadPeople:         (&peopleCache{directory: directory}).loadPeople,
 		LoadReplacements:   directory.LoadReplacements,
-		Now:                time.Now,
+		Host:               machine,
 		Logger:             logger,
 		FindFirstPublished: func(job *Job) time.Time { return directory.FindFirstPublished(job.Version, job.Published) },
-		GetUptime:          host.Host{}.LocalTime,
-		BootID:             host.Host{}.ReadBootID(),
-		FindDeadlineContent: func(job *Job) wire.ContentID {
-			return wire.ContentID(directory.FindContentAtDeadline(job.Version, job.Deadline))
-		},
 	})
 }
 
@@ -90,6 +86,7 @@ func (j *Job) addFirstCopies(packs []catalog.Pack, index int, status server.Stat
 		neededBytes += min(missing, float64(pack.Manifest.TotalSize))
 		if position == index {
 			j.FirstCopyEnd = firstCopy.EstimateFinish(now)
+			j.LacksSource = slices.Contains(status.Origin.BlockedContents, wire.ContentID(pack.Manifest.ContentID()))
 			j.LacksEgress = status.Egress.StopCause != nil || neededBytes > float64(status.Egress.RemainingBytes)
 		}
 	}
@@ -119,6 +116,9 @@ func (j *Job) addServers(status server.Status) {
 	j.addWarning(status.Origin.Live.Alert)
 	j.OtherAccountBytes = maps.Collect(maps.All(status.Egress.RecordedCounts))
 	for _, other := range status.Others {
+		if other.Status == nil && status.Egress.StopCause != nil { // A server that may send nothing cannot ask.
+			other.IsAsked = false
+		}
 		j.Servers = append(j.Servers, describeServer(other))
 		if j.addWarning(other.DescribeFault()); other.Status != nil {
 			j.addWarning(other.Status.LiveAlert)

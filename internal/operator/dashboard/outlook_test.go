@@ -9,6 +9,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"pollen/internal/operator"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
@@ -108,7 +109,7 @@ func TestCorrectionChangesNeitherTheEstimateNorAnOfflineMembersProgress(t *testi
 		for member, rate := range map[identity.MemberID]int64{1: 20e6, 2: 1e5} {
 			report := buildReport(progress, rate)
 			report.Content = f.job.Content
-			f.ApplyPage(firstSource, &wire.StatusBatch{Rows: []wire.StatusRow{{Member: member, Online: true, Report: report}}})
+			f.applyRows(firstSource, wire.StatusRow{Member: member, Online: true, Report: report})
 		}
 	}
 	f.expectForecastCount(t, "after the correction", 1)
@@ -122,7 +123,7 @@ func TestReplacedMemberIsCountedAndListedOnce(t *testing.T) {
 	f.roster = operator.Roster{1: "one@example.org", 2: "two@example.org", 3: "one@example.org"}
 	f.job.Catalog.Revoked = []identity.MemberID{1, 2}
 	f.applyReport(firstSource, 1, false, buildReport(1000, 0))
-	f.applyReport(firstSource, 3, true, wire.Report{State: wire.StatePartial, Progress: 600, WasComplete: true})
+	f.applyReport(firstSource, 3, true, wire.Report{State: wire.StatePartial, Progress: 600, WasComplete: true, SkipsFiles: true})
 	f.expectStatusCounts(t, map[Status]int{StatusRemoved: 1, StatusRevoked: 2})
 	if summary := f.Summarize(); summary.MemberCount != 1 || summary.CompletedCount != 1 {
 		t.Errorf("actual %d of %d members completed, expected 1 of 1", summary.CompletedCount, summary.MemberCount)
@@ -140,10 +141,13 @@ func TestVerdictFollowsTheEstimateAndThenTheOutcome(t *testing.T) {
 	f.applyReport(firstSource, 1, true, buildRateReport(0, 20e6))
 	f.expectVerdict(t, VerdictOnTrack)
 	f.now = f.job.Deadline.Add(time.Minute)
+	f.observePeriod(1, false)
 	f.applyReport(firstSource, 1, true, buildReport(1000, 0))
 	f.expectVerdict(t, VerdictMissed)
 	f.expectExport(t, "cause=any", "1 "+causeCompletedLate)
-	f.job.Deadline, f.now = f.now, f.now.Add(time.Minute)
+	f.job.Deadline = f.now.Add(time.Second)
+	f.changeCatalog(func(*catalog.Catalog) {})
+	f.runUntil(1)
 	f.expectVerdict(t, VerdictMet)
 }
 

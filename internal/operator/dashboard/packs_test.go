@@ -25,7 +25,7 @@ func TestEachPackHasItsOwnAudienceCompletionsAndEstimate(t *testing.T) {
 	finished.OtherPacks = []wire.PackReport{{Content: testContent, Progress: wire.FullProgress, State: wire.StateComplete}}
 	for _, report := range []wire.Report{finished, {}} {
 		f.now = f.now.Add(time.Minute)
-		f.ApplyPage(firstSource, &wire.StatusBatch{Rows: []wire.StatusRow{{Member: 2, Online: true, Report: report}}})
+		f.applyRows(firstSource, wire.StatusRow{Member: 2, Online: true, Report: report})
 	}
 	f.expectStatusCounts(t, map[Status]int{StatusComplete: 2, StatusDownloading: 1})
 	f.expectForecastCount(t, "of the first pack", 3)

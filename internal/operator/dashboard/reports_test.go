@@ -63,7 +63,7 @@ func TestMemberIsCompleteOnlyIfItsLatestReportHasEveryFile(t *testing.T) {
 			f.applyReport(firstSource, 1, true, wire.Report{State: test.state, Stall: test.stall, Progress: wire.FullProgress, WasComplete: test.earlier.WasComplete})
 			f.expectStatusCounts(t, map[Status]int{StatusStalled: 1})
 			f.expectExport(t, "cause=any", "1 "+test.stall.String())
-			f.ApplyPage(firstSource, &wire.StatusBatch{Rows: []wire.StatusRow{{Member: 1}}}) // It restarts and quits.
+			f.applyRows(firstSource, wire.StatusRow{Member: 1}) // It restarts and quits.
 			f.restartDashboard(t)
 			if summary := f.Summarize(); summary.CompletedCount != 0 {
 				t.Errorf("status counts are %v, expected no completion", summary.StatusCounts)
@@ -89,7 +89,7 @@ func TestOldRowNeverReplacesANewerReport(t *testing.T) {
 		"half-open session":                 {stampReport(completeReport, 10, 90, time.Hour), true},
 		"earlier session of the process":    {stampReport(completeReport, 20, 4, time.Hour), true},
 		"read late by a paused coordinator": {stampReport(completeReport, 20, 4, 0), true},
-		"member of an earlier release":      {stampReport(completeReport, 20, 0, time.Hour), false},
+		"report without a sequence number":  {stampReport(completeReport, 20, 0, time.Hour), false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 1)
@@ -108,41 +108,6 @@ func TestNewerReportWithLessProgressCounts(t *testing.T) {
 	f.applyReport(firstSource, 2, false, stampReport(completeReport, 1<<62, 90, time.Hour)) // That coordinator's clock was ahead.
 	f.applyReport(secondSource, 2, true, stampReport(buildReport(60, 0), 20, 1, 0))
 	f.expectStatusCounts(t, map[Status]int{StatusOffline: 1, StatusDownloading: 1})
-}
-
-func TestFinishingOnTimeOutlastsARepairAfterTheDeadline(t *testing.T) {
-	f := newFixture(t, 1)
-	f.applyReport(firstSource, 1, true, completeReport)
-	f.now = f.job.Deadline.Add(time.Hour)
-	f.applyReport(firstSource, 1, true, buildReport(900, 0))
-	f.restartDashboard(t)
-	f.expectVerdict(t, VerdictMet)
-	f.applyReport(firstSource, 1, true, completeReport)
-	f.expectVerdict(t, VerdictMet)
-	f.expectExport(t, "", "1")
-}
-
-func TestMemberThatLostItsFilesBeforeTheDeadlineMissesIt(t *testing.T) {
-	f := newFixture(t, 1)
-	f.applyReport(firstSource, 1, true, completeReport)
-	f.applyReport(firstSource, 1, true, buildReport(0, 0))
-	f.now = f.job.Deadline.Add(time.Hour)
-	f.applyReport(firstSource, 1, true, buildReport(10, 0))
-	f.restartDashboard(t)
-	f.expectVerdict(t, VerdictMissed)
-}
-
-func TestOutageOfAServerMakesNobodyLate(t *testing.T) {
-	f := newFixture(t, 3)
-	f.now = f.job.Deadline.Add(time.Hour)
-	f.applyReport(secondSource, 1, false, stampReport(completeReport, 10, 1, 2*time.Hour))
-	for member, sinceCompletion := range map[identity.MemberID]int64{2: 7200, 3: 1800} {
-		const wrongClock = 1e9
-		stated := completeReport
-		stated.Time, stated.Details = wrongClock, []wire.PackDetail{{CompletionTime: wrongClock - sinceCompletion}}
-		f.applyReport(firstSource, member, true, stated)
-	}
-	f.expectExport(t, "", "1", "2", "3 "+causeCompletedLate)
 }
 
 func TestEachPackKeepsItsOwnCause(t *testing.T) {
@@ -164,7 +129,7 @@ func TestSpentTotalIsTheCauseOfMembersThatLookOffline(t *testing.T) {
 
 func TestTakedownIsNotTheMembersChoice(t *testing.T) {
 	f := newFixture(t, 1)
-	f.applyReport(firstSource, 1, true, wire.Report{State: wire.StatePartial, Progress: 700, WasComplete: true, Details: []wire.PackDetail{{HasTakedown: true}}})
+	f.applyReport(firstSource, 1, true, wire.Report{State: wire.StatePartial, Progress: 700, WasComplete: true})
 	f.expectStatusCounts(t, map[Status]int{StatusTakenDown: 1})
 	f.expectVerdict(t, VerdictOnTrack)
 }
@@ -210,7 +175,7 @@ func TestMemberWithoutAPackConfirmsATakedown(t *testing.T) {
 	f, confirmation := newTakedownFixture(t, 1)
 	f.applyReport(firstSource, 1, true, completeReport)
 	for _, report := range []wire.Report{confirmation, {}} {
-		f.ApplyPage(firstSource, &wire.StatusBatch{Rows: []wire.StatusRow{{Member: 1, Online: true, Report: report}}})
+		f.applyRows(firstSource, wire.StatusRow{Member: 1, Online: true, Report: report})
 		f.expectExport(t, "unconfirmed=1")
 	}
 }
@@ -219,13 +184,10 @@ func TestUnconfirmedListOmitsNobodyWhoseReportsMayBeLost(t *testing.T) {
 	f, confirmation := newTakedownFixture(t, 3)
 	f.applyReport(firstSource, 1, true, confirmation)
 	for _, member := range []identity.MemberID{1, 2} {
-		f.ApplyPage(firstSource, &wire.StatusBatch{Rows: []wire.StatusRow{{Member: member, Report: wire.Report{Age: wire.UnknownAge}}}})
+		f.applyRows(firstSource, wire.StatusRow{Member: member, Report: wire.Report{Age: wire.UnknownAge}})
 	}
-	f.expectExport(t, "unconfirmed=1", "2 offline")
-	f.job.Catalog.LaterRanges = []catalog.MemberRange{{First: 1000}}
 	f.expectExport(t, "unconfirmed=1", "2 offline", "3 not joined")
 
-	f.job.Catalog.LaterRanges = nil
 	if err := os.WriteFile(f.config.StatePath, []byte("damaged"), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -299,35 +261,6 @@ func TestEgressOfASilentServerOutlastsARestart(t *testing.T) {
 	if f.job.OtherAccountBytes = map[string]int64{"B": 5}; f.Summarize().EgressBytes != 40 {
 		t.Errorf("actual %d bytes with its replacement, expected 40", f.Summarize().EgressBytes)
 	}
-}
-
-func TestCorrectionAfterTheDeadlineKeepsTheVerdict(t *testing.T) {
-	for expected, first := range map[Verdict]wire.Report{VerdictMet: completeReport, VerdictMissed: buildReport(10, 0)} {
-		f := newFixture(t, 1)
-		f.applyReport(firstSource, 1, true, first)
-		f.now = f.job.Deadline.Add(time.Hour)
-		f.restartDashboard(t)
-		f.job.Content, f.job.Published, f.job.Catalog = testContent+1, f.now, &catalog.Catalog{MemberCount: 1}
-		f.expectVerdict(t, expected)
-		corrected := completeReport
-		corrected.Content = f.job.Content
-		f.ApplyPage(firstSource, &wire.StatusBatch{Rows: []wire.StatusRow{{Member: 1, Online: true, Report: corrected}}})
-		f.restartDashboard(t)
-		f.expectVerdict(t, expected)
-	}
-}
-
-func TestServersClockThatWasAheadMakesNobodyLate(t *testing.T) {
-	f := newFixture(t, 1)
-	actualTime, report := f.now, completeReport
-	report.Time, report.Details = actualTime.Unix(), []wire.PackDetail{{CompletionTime: actualTime.Unix()}}
-	f.now = f.job.Deadline.Add(time.Hour)
-	f.applyReport(firstSource, 1, true, stampReport(report, 10, 1, 0))
-	f.now = actualTime.Add(time.Minute)
-	report.Time = f.now.Unix()
-	f.applyReport(firstSource, 1, true, stampReport(report, 10, 2, 0))
-	f.now = f.job.Deadline.Add(time.Hour)
-	f.expectVerdict(t, VerdictMet)
 }
 
 func TestPacksShareTheEgressTotal(t *testing.T) {

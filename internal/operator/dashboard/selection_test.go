@@ -8,7 +8,7 @@ import (
 
 func TestMemberThatLacksFilesIsNotCompleteButKeepsItsCompletion(t *testing.T) {
 	f := newFixture(t, 3)
-	removed := wire.Report{State: wire.StatePartial, Progress: 600, WasComplete: true}
+	removed := wire.Report{State: wire.StatePartial, Progress: 600, WasComplete: true, SkipsFiles: true}
 	f.applyReport(firstSource, 1, false, buildReport(wire.FullProgress, 0))
 	f.applyReport(firstSource, 1, false, removed)
 	f.applyReport(firstSource, 2, true, removed)
@@ -19,9 +19,9 @@ func TestMemberThatLacksFilesIsNotCompleteButKeepsItsCompletion(t *testing.T) {
 	}
 	f.openDashboard(t, f.config.StatePath)
 	f.expectStatusCounts(t, map[Status]int{StatusRemoved: 2, StatusPartial: 1})
-	for member, record := range f.members {
-		if hasCompleted := record.CompletedAt != 0; hasCompleted != (member != 3) {
-			t.Errorf("member %d has completion time %d", member, record.CompletedAt)
+	for member, record := range f.state.Members {
+		if finishTime := record.Periods[0].findFinishTime(testContent, f.job.Deadline.Unix()); (finishTime != 0) != (member != 3) {
+			t.Errorf("member %d has finish time %d", member, finishTime)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"embed"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -84,6 +85,8 @@ func (d *Dashboard) serveMembers(response http.ResponseWriter, request *http.Req
 		query.rowLimit = math.MaxInt
 	}
 	switch list, err := d.findMembers(query); {
+	case errors.Is(err, errUnknownTakedown):
+		http.Error(response, err.Error(), http.StatusNotFound)
 	case err != nil:
 		http.Error(response, err.Error(), http.StatusInternalServerError)
 	case isExport:

@@ -1,13 +1,10 @@
 package dashboard
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"math"
-	"os"
 	"path/filepath"
 
 	"github.com/fxamacker/cbor/v2"
@@ -15,164 +12,117 @@ import (
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
-	"pollen/internal/protocol/wire"
+	"pollen/internal/protocol/manifest"
 )
 
-const stateFormatVersion = 2
+const (
+	stateFormatVersion = 3
+	maxStateFileSize   = math.MaxInt32
+)
 
+// stateDecoder checks lengths against the data before it allocates.
+var stateDecoder, _ = cbor.DecOptions{MaxMapPairs: math.MaxInt32}.DecMode()
+
+// savedState is all that outlasts a restart. Any earlier copy of it is safe to restore, since the time after it becomes a gap.
 type savedState struct {
-	FormatVersion    int                                             `cbor:"1,keyasint"`
-	Members          map[identity.MemberID]*memberRecord             `cbor:"2,keyasint"`
-	EgressBytes      int64                                           `cbor:"3,keyasint,omitempty"` // only in format 1
-	EgressCurve      []Point                                         `cbor:"4,keyasint"`
-	Absences         map[identity.MemberID]timeRange                 `cbor:"5,keyasint,omitempty"`
-	Releases         map[string]timeRange                            `cbor:"6,keyasint,omitempty"`
-	NamedCompletions map[identity.MemberID]map[uint32]packCompletion `cbor:"7,keyasint,omitempty"`
-	// ReportTimes has the reportedMilli of each member. A file without it is of an earlier release.
-	ReportTimes     map[identity.MemberID]int64             `cbor:"8,keyasint"`
-	LossTimes       map[identity.MemberID]map[uint32]int64  `cbor:"9,keyasint,omitempty"`
-	HasLostReports  bool                                    `cbor:"10,keyasint,omitempty"`
-	OtherEgress     otherEgress                             `cbor:"11,keyasint,omitempty"`
-	Outcomes        deadlineOutcomes                        `cbor:"12,keyasint,omitempty"`
-	ConclusiveTimes map[identity.MemberID]int64             `cbor:"13,keyasint,omitempty"`
-	Clock           clockMonitor                            `cbor:"14,keyasint"`
-	Successors      map[identity.MemberID]identity.MemberID `cbor:"16,keyasint,omitempty"`
-	Audiences       map[uint32]deadlineAudience             `cbor:"17,keyasint,omitempty"`
-	UndatedTimes    map[identity.MemberID]int64             `cbor:"18,keyasint,omitempty"`
-	// FileID is the file's own disk.ReadFileID. A copy may lack members that joined after it was made.
-	FileID       string       `cbor:"19,keyasint,omitempty"`
-	Observations observations `cbor:"20,keyasint,omitempty"`
-	// FirstStartTime, in Unix seconds, is only in a file without FirstStart.
-	FirstStartTime int64                                            `cbor:"21,keyasint,omitempty"`
-	FirstStart     observationTime                                  `cbor:"22,keyasint"`
-	WithdrawnPacks map[identity.MemberID]map[uint32]wire.PackReport `cbor:"23,keyasint,omitempty"`
+	FormatVersion int                                 `cbor:"1,keyasint"`
+	Members       map[identity.MemberID]*memberRecord `cbor:"30,keyasint"`
+	EgressCurve   []Point                             `cbor:"4,keyasint"`
+	OtherEgress   otherEgress                         `cbor:"11,keyasint,omitempty"`
+	// Releases has the time from the first publication to the deadline, by pack name.
+	Releases map[string]timeRange `cbor:"6,keyasint"`
+	// Successors has, for a member, the one that has reported next from the location of its last report.
+	Successors map[identity.MemberID]identity.MemberID `cbor:"16,keyasint"`
+	// Deadlines is by the key of the pack.
+	Deadlines map[uint32]*deadlineRecord `cbor:"31,keyasint"`
+	Coverage  coverage                   `cbor:"32,keyasint"`
+	Takedowns takedownRecords            `cbor:"33,keyasint"`
+	Clock     clockReading               `cbor:"34,keyasint"`
+	// FirstStartTime, in Unix seconds, is the start of a dashboard that no other seems to have preceded, or 0.
+	FirstStartTime int64 `cbor:"35,keyasint,omitempty"`
+}
+
+func newSavedState() savedState {
+	return savedState{
+		FormatVersion: stateFormatVersion, Members: map[identity.MemberID]*memberRecord{}, Releases: map[string]timeRange{},
+		Successors: map[identity.MemberID]identity.MemberID{}, Deadlines: map[uint32]*deadlineRecord{}, Coverage: coverage{Sources: map[string]sourceRecord{}},
+		Takedowns: takedownRecords{Digests: map[uint32][]manifest.Digest{}, IsIncomplete: map[uint32]bool{}, Audiences: map[string]catalog.MemberSet{}},
+	}
 }
 
 // Save durably replaces the state file. Calls must not overlap with Run.
 func (d *Dashboard) Save() error {
-	if err := os.MkdirAll(filepath.Dir(d.config.StatePath), 0o700); err != nil {
-		return err
-	}
-	fileID, err := disk.ReadReplacementID(disk.OS{}, d.config.StatePath, 0o600)
-	if err != nil {
+	if err := disk.MakeDirectories(d.config.Host.FS(), filepath.Dir(d.config.StatePath), 0o700); err != nil {
 		return err
 	}
 	d.mutex.Lock()
-	state := savedState{
-		FormatVersion: stateFormatVersion, Members: d.members, EgressCurve: d.egressCurve, Releases: d.releases, HasLostReports: d.hasLostReports,
-		OtherEgress: d.egress, Outcomes: d.outcomes, Clock: d.clock, Successors: d.successors, ConclusiveTimes: map[identity.MemberID]int64{},
-		Absences: map[identity.MemberID]timeRange{}, NamedCompletions: map[identity.MemberID]map[uint32]packCompletion{},
-		Audiences: d.audiences, UndatedTimes: map[identity.MemberID]int64{}, FileID: fileID, Observations: d.observations, FirstStart: d.firstStartTime,
-		WithdrawnPacks: map[identity.MemberID]map[uint32]wire.PackReport{},
-		ReportTimes:    map[identity.MemberID]int64{}, LossTimes: map[identity.MemberID]map[uint32]int64{},
-	}
-	for member, record := range d.members {
-		state.ReportTimes[member], state.ConclusiveTimes[member] = record.reportedMilli, record.conclusiveTime
-		if record.absence != (timeRange{}) {
-			state.Absences[member] = record.absence
-		}
-		if len(record.namedCompletions) > 0 {
-			state.NamedCompletions[member] = record.namedCompletions
-		}
-		if record.undatedTime != 0 {
-			state.UndatedTimes[member] = record.undatedTime
-		}
-		if len(record.withdrawnPacks) > 0 {
-			state.WithdrawnPacks[member] = record.withdrawnPacks
-		}
-		if len(record.lossTimes) > 0 {
-			state.LossTimes[member] = record.lossTimes
-		}
-	}
-	data, err := cbor.Marshal(state)
+	data, err := cbor.Marshal(d.state)
 	d.mutex.Unlock()
 	if err != nil {
 		return fmt.Errorf("encode the dashboard state: %w", err)
 	}
-	return disk.WriteFile(d.config.StatePath, data, 0o600)
+	return disk.ReplaceFile(d.config.Host.FS(), d.config.StatePath, data, 0o600)
 }
 
-// loadState renames a file that it cannot load, so that Save does not overwrite it.
+// loadState renames a file that it cannot load, so that Save does not overwrite it. The error is fs.ErrNotExist only without a file.
 func (d *Dashboard) loadState() error {
-	data, err := os.ReadFile(d.config.StatePath)
-	if errors.Is(err, fs.ErrNotExist) {
-		data, err = os.ReadFile(d.config.FormerStatePath)
+	fileSystem, path := d.config.Host.FS(), d.config.StatePath
+	if _, err := fileSystem.Lstat(path); errors.Is(err, fs.ErrNotExist) && d.config.FormerStatePath != "" {
+		path = d.config.FormerStatePath
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		d.hasLostReports, d.firstStartTime = d.config.MayHaveServed, d.readObservationTime()
-		return nil
-	}
+	data, err := disk.ReadFile(fileSystem, path, maxStateFileSize)
 	if err == nil {
 		err = d.restoreState(data)
 	}
-	if err != nil {
-		return errors.Join(fmt.Errorf("load %s: %w", d.config.StatePath, err), os.Rename(d.config.StatePath, d.config.StatePath+".damaged"))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(fmt.Errorf("load %s: %w", path, err), fileSystem.Rename(path, path+".damaged"))
 	}
-	return nil
+	return err
 }
 
 func (d *Dashboard) restoreState(data []byte) error {
-	// The decoder checks lengths against the data before it allocates.
-	decoder, err := cbor.DecOptions{MaxMapPairs: math.MaxInt32}.DecMode()
-	if err != nil {
-		return err
-	}
-	var state savedState
-	if err := decoder.Unmarshal(data, &state); err != nil {
+	state := newSavedState()
+	if err := stateDecoder.Unmarshal(data, &state); err != nil {
 		return err
 	}
 	if state.FormatVersion < 1 || state.FormatVersion > stateFormatVersion {
 		return fmt.Errorf("format version is %d, expected 1 to %d", state.FormatVersion, stateFormatVersion)
 	}
-	current := d.config.GetJob(nil).Catalog
-	for member, record := range state.Members {
-		if record == nil || record.Report.Validate() != nil || !state.Absences[member].isValidAbsence() {
-			return fmt.Errorf("the record of member %d is invalid", member)
-		}
-		record.namedCompletions, record.lossTimes, record.reportedMilli = state.NamedCompletions[member], state.LossTimes[member], state.ReportTimes[member]
-		record.conclusiveTime, record.undatedTime, record.withdrawnPacks = state.ConclusiveTimes[member], state.UndatedTimes[member], state.WithdrawnPacks[member]
-		if state.ReportTimes == nil {
-			record.migrateReport(current)
-		}
-		record.absence, record.statedSchedule = state.Absences[member], buildStatedSchedule(&record.Report, d.config.Now().Unix())
+	if err := state.checkRecords(); err != nil {
+		return err
 	}
-	maps.Copy(d.members, state.Members)
-	maps.Copy(d.successors, state.Successors)
-	for member, record := range d.members {
-		if _, hasSuccessor := d.successors[member]; record.Report.LocationID != 0 && !hasSuccessor {
+	if state.FormatVersion < stateFormatVersion {
+		if err := d.importState(data, &state); err != nil {
+			return err
+		}
+	}
+	for member, record := range state.Members {
+		record.statedSchedule = buildStatedSchedule(&record.Report, d.config.Host.WallTime().Unix())
+		if _, hasSuccessor := state.Successors[member]; record.Report.LocationID != 0 && !hasSuccessor {
 			d.locationMembers[record.Report.LocationID] = member
 		}
 	}
-	firstStartMilli := state.FirstStartTime * 1000
-	d.firstStartTime = cmp.Or(state.FirstStart, observationTime{Milli: firstStartMilli, OriginalMilli: firstStartMilli})
-	maps.Copy(d.audiences, state.Audiences)
-	maps.Copy(d.releases, state.Releases)
-	maps.Copy(d.outcomes, state.Outcomes)
-	maps.Copy(d.observations.Versions, state.Observations.Versions)
-	maps.Copy(d.observations.Takedowns, state.Observations.Takedowns)
-	d.egressCurve, d.hasLostReports, d.egress, d.clock = state.EgressCurve, state.HasLostReports, state.OtherEgress, state.Clock
-	isOriginal := func(path string) bool { hasID, err := disk.HasFileID(path, state.FileID); return hasID && err == nil }
-	if state.FileID != "" && !isOriginal(d.config.StatePath) && !isOriginal(d.config.FormerStatePath) {
-		d.hasLostReports = true
-	}
-	if state.EgressBytes > 0 {
-		d.config.AdoptEgressCount(state.EgressBytes)
-	}
+	d.state = state
 	return nil
 }
 
-// migrateReport converts the record of an earlier release, in which a member that was starting kept
-// its completion but not its state.
-func (r *memberRecord) migrateReport(current *catalog.Catalog) {
-	convertState := func(pack wire.PackReport) wire.MemberState {
-		if pack.Content == 0 && !isFinished(pack) && r.getCompletion(pack.Pack).Content != 0 {
-			return wire.StateComplete
+func (s *savedState) checkRecords() error {
+	for member, record := range s.Members {
+		if record == nil || record.Report.Validate() != nil || !record.Absence.isValidAbsence() {
+			return fmt.Errorf("the record of member %d is invalid", member)
 		}
-		return pack.State
 	}
-	for index, other := range r.Report.OtherPacks {
-		r.Report.OtherPacks[index].State = convertState(other)
+	for key, record := range s.Deadlines {
+		if record == nil {
+			return fmt.Errorf("the record of the deadline of pack %d is empty", key)
+		}
 	}
-	r.Report.State, r.reportedMilli = convertState(describeCurrentPack(&r.Report)), r.LastSeen*1000
-	fillListChecksums(&r.Report, current)
+	takedowns := s.Takedowns
+	for _, isNil := range []bool{s.Members == nil, s.Releases == nil, s.Successors == nil, s.Deadlines == nil, s.Coverage.Sources == nil,
+		takedowns.Digests == nil, takedowns.IsIncomplete == nil, takedowns.Audiences == nil} {
+		if isNil {
+			return errors.New("a table is null")
+		}
+	}
+	return nil
 }

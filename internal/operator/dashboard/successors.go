@@ -8,11 +8,11 @@ import (
 // recordLocationLocked links member to another that last reported the same wire.Report.LocationID.
 // previousID is that of member's previous report.
 func (d *Dashboard) recordLocationLocked(member identity.MemberID, previousID uint64) {
-	locationID := d.members[member].Report.LocationID
+	locationID := d.state.Members[member].Report.LocationID
 	if locationID == previousID {
 		return
 	}
-	delete(d.successors, member)
+	delete(d.state.Successors, member)
 	if d.locationMembers[previousID] == member {
 		delete(d.locationMembers, previousID)
 	}
@@ -20,23 +20,23 @@ func (d *Dashboard) recordLocationLocked(member identity.MemberID, previousID ui
 		return
 	}
 	if earlier, exists := d.locationMembers[locationID]; exists {
-		if d.members[earlier].reportedMilli > d.members[member].reportedMilli {
+		if d.state.Members[earlier].ReportedMilli > d.state.Members[member].ReportedMilli {
 			earlier, member = member, earlier
 		}
-		d.successors[earlier] = member
+		d.state.Successors[earlier] = member
 	}
 	d.locationMembers[locationID] = member
 }
 
 // findDeletedTakedownsLocked is findConfirmedTakedowns for member and, if it is revoked, those that have continued in its directories.
 func (d *Dashboard) findDeletedTakedownsLocked(current *catalog.Catalog, member identity.MemberID) uint64 {
-	mask := d.members[member].findConfirmedTakedowns(current)
-	for range len(d.successors) {
-		successor, exists := d.successors[member]
+	mask := d.state.Members[member].findConfirmedTakedowns(current)
+	for range len(d.state.Successors) {
+		successor, exists := d.state.Successors[member]
 		if !exists || !current.IsRevoked(member) {
 			break
 		}
-		member, mask = successor, mask|d.members[successor].findConfirmedTakedowns(current)
+		member, mask = successor, mask|d.state.Members[successor].findConfirmedTakedowns(current)
 	}
 	return mask
 }

@@ -12,8 +12,6 @@ import (
 const (
 	histogramBinCount = 20
 	curvePointCount   = 120
-	// targetShare is the promised share of members that are complete by the deadline.
-	targetShare = 0.9
 )
 
 // Point is one point of a time series. Time is in Unix seconds.
@@ -22,20 +20,6 @@ type Point struct {
 	Time  int64    `json:"time"`
 	Value int64    `json:"value"`
 }
-
-// Verdict compares the completions at the deadline with targetShare of the members.
-type Verdict string
-
-// The verdicts. The last three follow the deadline.
-const (
-	VerdictUnknown Verdict = "too early to tell"
-	VerdictOnTrack Verdict = "on track"
-	VerdictBehind  Verdict = "behind"
-	VerdictMet     Verdict = "target met"
-	VerdictMissed  Verdict = "target missed"
-	// VerdictUnrecorded means that no record shows which version was current at the deadline, or enough of who had it.
-	VerdictUnrecorded Verdict = "not recorded"
-)
 
 // LiveSummary adds up the viewers' reports.
 type LiveSummary struct {
@@ -62,7 +46,10 @@ type Summary struct {
 	Verdict      Verdict        `json:"verdict"`
 	// VerdictMemberCount is MemberCount until the deadline, and then keeps its value.
 	VerdictMemberCount int `json:"verdict_member_count"`
-	// ForecastCount estimates the completions at the deadline.
+	// After the deadline, at least OnTimeCount of those had the pack then, and at most UnknownCount more.
+	OnTimeCount  int `json:"on_time_count"`
+	UnknownCount int `json:"unknown_count"`
+	// ForecastCount estimates the completions at the deadline, and is OnTimeCount after it.
 	ForecastCount int64   `json:"forecast_count"`
 	ReportedCurve []Point `json:"reported_curve"`
 	ForecastCurve []Point `json:"forecast_curve"`
@@ -82,84 +69,69 @@ type Summary struct {
 func (d *Dashboard) Summarize() *Summary { return d.summarizePack(nil) }
 
 func (d *Dashboard) summarizePack(packName *string) *Summary {
-	summary := &Summary{Job: d.getJob(packName), Now: d.config.Now().Unix(), CauseCounts: map[string]int{}, ClientCounts: map[string]int{}}
+	summary := &Summary{Job: d.getJob(packName), Now: d.config.Host.WallTime().Unix(), CauseCounts: map[string]int{}, ClientCounts: map[string]int{}}
 	memberCount, revokedCount := summary.countAudience()
 	summary.StatusCounts = map[Status]int{StatusRevoked: revokedCount}
 	var knownTimes []int64
 	sessionCounts, future := map[string]int{}, newEstimator(&summary.Job, memberCount, summary.Now)
-	replacements := d.loadReplacements(&summary.Job, summary.Now)
+	replacements, err := d.loadReplacements(&summary.Job, summary.Now)
 
 	d.mutex.Lock()
-	d.recordAudienceLocked(&summary.Job, summary.Now)
-	deadlineMemberCount, onTimeCount, isCorrected := d.countDeadlineAudienceLocked(&summary.Job, replacements)
-	summary.EgressCurve = append([]Point{}, d.egressCurve...)
+	outcomes := d.listOutcomesLocked(&summary.Job, replacements, summary.Now)
+	if err != nil {
+		summary.addWarning("the verdict cannot count the receipts of replaced invitations: " + err.Error())
+		for person, outcome := range outcomes {
+			outcomes[person] = mergeOutcomes(outcome, OutcomeOnTime)
+		}
+	}
+	summary.EgressCurve = append([]Point{}, d.state.EgressCurve...)
 	summary.Embargoes = d.summarizeEmbargoesLocked(summary.Catalog)
 	summary.Takedowns = d.summarizeTakedownsLocked(summary.Catalog, time.Unix(summary.Now, 0))
-	for member, record := range d.members {
+	for member, record := range d.state.Members {
 		sessionCounts[record.source]++
-		record = record.selectPack(&summary.Job)
-		result := assessMember(member, record, &summary.Job, summary.Now)
+		record, result := d.assessMemberLocked(member, &summary.Job, outcomes, summary.Now)
 		if result.status != StatusRevoked {
 			summary.addDevice(record)
 		}
 		switch {
 		case result.status == StatusRevoked || !summary.isInAudience(member):
 			continue
-		case result.hasCompleted() || record.hadPackAtDeadline(&summary.Job, summary.Now):
-			knownTimes = append(knownTimes, record.getCompletion(summary.Pack.Key).Time)
+		case result.hasCompleted():
+			knownTimes = append(knownTimes, result.finishTime)
 		case result.status == StatusProbablyComplete || result.status == StatusVerifying:
 			knownTimes = append(knownTimes, summary.Now+1)
 		}
 		summary.addMember(record, result)
 		future.addMember(member, record, result)
 	}
+	summary.MemberCount = max(memberCount, future.joinedCount)
+	absentCount := summary.MemberCount - future.joinedCount
+	if summary.StatusCounts[StatusNotJoined] = absentCount; outcomes != nil {
+		absentCount = 0
+		for person, outcome := range outcomes {
+			isListed := summary.isInAudience(person) && !summary.Catalog.IsRevoked(person)
+			absentCount += countIf(d.state.Members[person] == nil && outcome != OutcomeOnTime && isListed)
+		}
+	}
 	d.mutex.Unlock()
 
-	summary.MemberCount = max(memberCount, future.joinedCount)
-	if absentCount := summary.MemberCount - future.joinedCount; absentCount > 0 {
-		summary.StatusCounts[StatusNotJoined], summary.CauseCounts[string(StatusNotJoined)] = absentCount, absentCount
+	if absentCount > 0 {
+		summary.CauseCounts[string(StatusNotJoined)] = absentCount
 	}
 	summary.Servers = slices.Clone(summary.Servers)
 	for index, server := range summary.Servers {
 		summary.Servers[index].MemberCount += sessionCounts[server.Address]
 	}
 	summary.addCurves(knownTimes, future)
-	summary.VerdictMemberCount = summary.MemberCount
-	if isCorrected || summary.Now > summary.Deadline.Unix() && !summary.Published.After(summary.Deadline) {
-		summary.ForecastCount, summary.VerdictMemberCount = onTimeCount, deadlineMemberCount
-	}
 	summary.addAlerts()
-	summary.Verdict = summary.decideVerdict(len(future.rates) > 0, isCorrected)
+	summary.addVerdict(outcomes, len(future.rates) > 0)
 	return summary
-}
-
-func (s *Summary) decideVerdict(hasRates, hasOutcome bool) Verdict {
-	targetCount := targetShare * float64(s.VerdictMemberCount)
-	reachesTarget, isOver := float64(s.ForecastCount) >= targetCount, s.Now > s.Deadline.Unix()
-	switch {
-	case s.Version == 0 || s.VerdictMemberCount == 0:
-		return VerdictUnknown
-	case s.Published.After(s.Deadline) && !hasOutcome:
-		return VerdictUnrecorded
-	case isOver && reachesTarget:
-		return VerdictMet
-	case isOver && float64(s.ForecastCount)+float64(s.CauseCounts[causeUndated]) >= targetCount:
-		return VerdictUnrecorded
-	case isOver:
-		return VerdictMissed
-	case reachesTarget:
-		return VerdictOnTrack
-	case hasRates || s.LacksEgress || s.FirstCopyEnd.After(s.Deadline):
-		return VerdictBehind
-	default:
-		return VerdictUnknown
-	}
 }
 
 func (s *Summary) addMember(record *memberRecord, result assessment) {
 	s.ClientCounts[getClientVersion(record)]++
 	s.StatusCounts[result.status]++
-	if result.cause != "" {
+	if result.isAtRisk {
 		s.CauseCounts[result.cause]++
 	}
 	if result.hasCompleted() {
@@ -195,9 +167,6 @@ func (s *Summary) addCurves(knownTimes []int64, future *estimator) {
 		return countKnown(limit) + int64(math.Round(float64(countUpTo(drawnTimes, limit))/float64(future.drawCount)))
 	}
 	s.ForecastCount = countExpected(s.Deadline.Unix())
-	if s.Published.After(s.Deadline) { // Nobody could have had this correction in time.
-		s.ForecastCount = countKnown(s.Now)
-	}
 	s.ReportedCurve = buildCurve(countKnown, min(s.Published.Unix(), s.Now), s.Now)
 	margin := s.Deadline.Sub(s.Published) / 10
 	if end := s.Deadline.Add(max(margin, time.Second)).Unix(); end > s.Now {

@@ -56,6 +56,8 @@ type Config struct {
 	OnConfirmation func()
 	// OnUnreachable is called each time that every coordinator has been tried without success.
 	OnUnreachable func()
+	// OnReceipts receives the coordinator's answers to the periods in Report. It must not block.
+	OnReceipts func(*wire.Receipts)
 	// OnRateEstimate receives the upload rate that a coordinator's probe measured.
 	OnRateEstimate func(bytesPerSecond int64)
 	Logger         *slog.Logger
@@ -94,8 +96,6 @@ type Service struct {
 	queues      map[wire.ContentID]*candidateQueue
 	// reportCount numbers the reports.
 	reportCount uint64
-	// startLocalTime is Host.LocalTime at New.
-	startLocalTime time.Duration
 	// addressProof is from the last registration.
 	addressProof wire.AddressProof
 	// quota is the last one received. It stays in force without a coordinator.
@@ -122,7 +122,6 @@ func New(config Config) *Service {
 		answerQuota:   answerQuota{},
 		queues:        map[wire.ContentID]*candidateQueue{},
 	}
-	s.startLocalTime = config.Host.LocalTime()
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	if err := s.loadState(); err != nil {
 		config.Logger.Warn("continuing without the saved addresses and catalog", "error", err)
@@ -187,13 +186,8 @@ func (s *Service) describeSelf() (wire.Report, wire.Contact) {
 	report.UploadRate = cmp.Or(report.UploadRate, s.self.UploadRate)
 	s.self.UploadRate = report.UploadRate
 	s.reportCount++
-	report.Sequence, report.UptimeMilli = s.reportCount, s.readUptimeMilli()
+	report.Sequence = s.reportCount
 	return report, s.self
-}
-
-// readUptimeMilli returns wire.Report.UptimeMilli, which is positive.
-func (s *Service) readUptimeMilli() int64 {
-	return 1 + (s.config.Host.LocalTime() - s.startLocalTime).Milliseconds()
 }
 
 // deliverDocuments saves each new document, passes it to the callbacks and

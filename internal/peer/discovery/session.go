@@ -40,6 +40,7 @@ type session struct {
 	unevenIntroductions chan *wire.UnevenIntroductions
 	closed              chan struct{}
 	err                 error
+	receiptsArrived     wait.Signal
 	ticket              atomic.Pointer[wire.ShortfallTicket]
 }
 
@@ -63,7 +64,7 @@ func (s *Service) runSession(ctx context.Context, address string, timeout time.D
 	defer s.addFallbackContacts(registration.Fallback)
 	registered := time.Now()
 	session := &session{
-		conn: conn, registrationTime: registered,
+		conn: conn, registrationTime: registered, receiptsArrived: wait.NewSignal(),
 		estimates: make(chan int64, 1), unevenIntroductions: make(chan *wire.UnevenIntroductions, 1), closed: make(chan struct{}),
 	}
 	go func() {
@@ -83,6 +84,7 @@ func (s *Service) runSession(ctx context.Context, address string, timeout time.D
 		s.setSession(nil)
 	}
 	s.sendLastLedgerReport(ctx, session)
+	s.waitForReceipts(ctx, session)
 	conn.Close()
 	<-session.closed
 	return time.Since(registered), session.err
@@ -112,6 +114,8 @@ func (s *Service) sendRegistration(conn *transport.Conn) (*wire.RegisterResponse
 			return message, s.acceptGeneration(message)
 		case *wire.Document, *wire.CatalogStatus:
 			err = s.reconcileDocuments(conn, message)
+		case *wire.Receipts:
+			s.deliverReceipts(message)
 		}
 		if err != nil {
 			return nil, err
@@ -184,12 +188,30 @@ func (s *Service) sendReports(ctx context.Context, session *session) {
 	_ = session.conn.Send(s.appendPosition(&report)...) // The session ends either way.
 }
 
+func (s *Service) deliverReceipts(receipts *wire.Receipts) {
+	if s.config.OnReceipts != nil {
+		s.config.OnReceipts(receipts)
+	}
+}
+
+// waitForReceipts lets a member that exits on completion keep its receipt. The end of ctx closes session within finalReportTimeout.
+func (s *Service) waitForReceipts(ctx context.Context, session *session) {
+	for ctx.Err() != nil && slices.ContainsFunc(s.config.Report().Periods, wire.Period.LacksReceipt) {
+		select {
+		case <-session.receiptsArrived:
+		case <-session.closed:
+			return
+		}
+	}
+}
+
 func isStateChange(before, after wire.Report) bool {
 	return before.Content != after.Content || before.State != after.State || before.Stall != after.Stall ||
 		before.TradesPack != after.TradesPack || before.Stream != after.Stream || before.Takedowns != after.Takedowns || before.Keys != after.Keys ||
 		!slices.Equal(before.OtherPacks, after.OtherPacks) || before.SkipsFiles != after.SkipsFiles || before.OnlineHours != after.OnlineHours ||
 		before.WasComplete != after.WasComplete || before.TakedownList != after.TakedownList || before.EmbargoList != after.EmbargoList ||
-		!slices.Equal(before.Details, after.Details)
+		!slices.Equal(before.Details, after.Details) ||
+		!slices.EqualFunc(before.Periods, after.Periods, func(left, right wire.Period) bool { return left.ID == right.ID })
 }
 
 func isRateChange(before, after wire.Report) bool {
@@ -219,8 +241,9 @@ func (s *Service) receiveFromCoordinator(session *session) error {
 			trySend(session.unevenIntroductions, message)
 		case *wire.ShortfallTicket:
 			session.ticket.Store(message)
-		case *wire.UptimeRequest:
-			err = session.conn.Send(&wire.Uptime{Milli: s.readUptimeMilli()})
+		case *wire.Receipts:
+			s.deliverReceipts(message)
+			session.receiptsArrived.Notify()
 		case *wire.OriginRestart:
 			s.mutex.Lock()
 			session.registrationTime = time.Now()

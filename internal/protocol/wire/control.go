@@ -28,8 +28,6 @@ const (
 	typeDeviceRecord
 	typeDevicePage
 	typeReceipts
-	typeUptimeRequest
-	typeUptime
 )
 
 const (
@@ -42,7 +40,7 @@ const (
 	// MaxShardSampleSize is the most entries in one ShardUpdate.
 	MaxShardSampleSize = 512
 	// MaxStatusBatchSize is the most rows in one StatusBatch.
-	MaxStatusBatchSize = 128
+	MaxStatusBatchSize = 64
 	// MaxDevicePageSize is the most records in one DevicePage.
 	MaxDevicePageSize = 1024
 	// ProbePaddingBytes is the largest Probe.Padding; with its framing it fits half a TLS record.
@@ -50,7 +48,7 @@ const (
 
 	maxDocumentBytes = 64 << 10
 	maxContactBytes  = 128
-	maxReportBytes   = 602 + (24+174)*maxOtherPackCount + maxReportPeriodCount*maxPeriodBytes
+	maxReportBytes   = 602 + (24+24)*maxOtherPackCount + maxReportPeriodCount*maxPeriodBytes
 	maxDeviceBytes   = 96
 )
 
@@ -62,8 +60,6 @@ func init() {
 	register[RouteUpdate](maxContactBytes)
 	register[Probe](ProbePaddingBytes + 1)
 	register[RateEstimate](32)
-	register[UptimeRequest](32)
-	register[Uptime](32)
 	register[CandidateRequest](64 + 5*MaxExcludedCount)
 	register[Candidates](32 + MaxCandidateCount*maxContactBytes)
 	register[UploadQuota](32)
@@ -225,28 +221,12 @@ type StatusRow struct {
 // StatusBatch carries rows that changed since the previous batch on the connection.
 type StatusBatch struct {
 	Rows []StatusRow `cbor:"1,keyasint,omitempty"`
-	// UptimeMilli is a reading of the sender's monotonic clock, or 0 if unknown.
-	UptimeMilli int64 `cbor:"2,keyasint,omitempty"`
 	// Time is the sender's clock in Unix seconds. No later row has a receipt of the sender from before it.
 	Time int64 `cbor:"40,keyasint,omitempty"`
 	// IsFirst marks the first batch of a link or a process, and IsPartial one that further batches of the same Time follow.
 	IsFirst   bool `cbor:"41,keyasint,omitempty"`
 	IsPartial bool `cbor:"42,keyasint,omitempty"`
 }
-
-// UptimeRequest asks the sender of a Report or StatusBatch that seems delayed for an Uptime.
-type UptimeRequest struct{}
-
-// Uptime is a current reading of the clock of the sender's UptimeMilli.
-type Uptime struct {
-	Milli int64 `cbor:"1,keyasint"`
-}
-
-// Type implements Message.
-func (*UptimeRequest) Type() Type { return typeUptimeRequest }
-
-// Type implements Message.
-func (*Uptime) Type() Type { return typeUptime }
 
 // Type implements Message.
 func (*Register) Type() Type { return typeRegister }

@@ -11,13 +11,13 @@ import (
 
 const (
 	// MaxPeriodCount is the most periods that a Report has for one pack.
-	MaxPeriodCount = 4
+	MaxPeriodCount = 8
 
 	maxReportPeriodCount = MaxPeriodCount * (1 + maxOtherPackCount)
 	maxTakedownIDCount   = 64
 	maxReceiptProofBytes = 200
 	maxReceiptBytes      = 32 + maxReceiptProofBytes
-	maxPeriodBytes       = 48 + 5*maxTakedownIDCount + maxReceiptBytes
+	maxPeriodBytes       = 64 + 5*maxTakedownIDCount + maxReceiptBytes
 	receiptDomain        = "receipt/1"
 )
 
@@ -41,6 +41,8 @@ type Period struct {
 	Receipt Receipt `cbor:"6,keyasint,omitzero"`
 	// LastTime is a Receipts.TimeMilli plus the member's uptime since then, in Unix seconds, or 0.
 	LastTime int64 `cbor:"7,keyasint,omitempty"`
+	// CatalogSequence is that of the member's catalog when it first observed the period.
+	CatalogSequence uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // Receipt states when a coordinator first read a Period.

@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"pollen/internal/protocol/identity"
 )
 
 // MemberState is the phase of a member's download.
@@ -119,17 +117,11 @@ type Report struct {
 	EmbargoList  uint32 `cbor:"25,keyasint,omitempty"`
 	// Details has at most one entry for each pack.
 	Details []PackDetail `cbor:"26,keyasint,omitempty"`
-	// Time is the member's clock in Unix seconds. An earlier release omits it.
-	Time int64 `cbor:"27,keyasint,omitempty"`
 	// Sequence increases with each report of one process.
 	Sequence uint64 `cbor:"28,keyasint,omitempty"`
-	// A coordinator sets these in a StatusRow: the generation of the member's process, and the time since the report was sent.
+	// A coordinator sets these in a StatusRow: the generation of the member's process, and the time since it read the report.
 	Generation uint64        `cbor:"29,keyasint,omitempty"`
 	Age        time.Duration `cbor:"30,keyasint,omitempty"`
-	// UptimeMilli is the time since the member's process started, including any suspend, or 0 if unknown.
-	UptimeMilli int64 `cbor:"31,keyasint,omitempty"`
-	// ClockStepTotal is the sum, in seconds, of the steps of its clock by which the member has shifted the times in Details.
-	ClockStepTotal int64 `cbor:"33,keyasint,omitempty"`
 	// LocationID identifies the member's state and output directories while they stay mounted, or is 0. No copy or disk image shares it.
 	LocationID uint64 `cbor:"34,keyasint,omitempty"`
 	// Periods has the last periods of each pack. Those of one pack are consecutive and in order.
@@ -146,38 +138,8 @@ type PackDetail struct {
 	Pack uint32 `cbor:"1,keyasint,omitempty"`
 	// Stall is a fault of the storage, for an entry of Report.OtherPacks.
 	Stall StallCause `cbor:"2,keyasint,omitempty"`
-	// CompletionTime is when the member first had all of this version, by the clock of Report.Time.
-	CompletionTime int64 `cbor:"3,keyasint,omitempty"`
-	// HasTakedown is set if the member lacks files because the operator has taken them down.
-	HasTakedown bool `cbor:"4,keyasint,omitempty"`
-	// Takedowns has a bit for the index of each takedown that causes HasTakedown, or is 0 if they are unknown.
-	Takedowns uint64 `cbor:"5,keyasint,omitempty"`
-	// FormerContent is the last version from before the deadline, if the member completed it and a correction
-	// has followed the deadline. FormerCompletionTime is its CompletionTime.
-	FormerContent        ContentID `cbor:"6,keyasint,omitempty"`
-	FormerCompletionTime int64     `cbor:"7,keyasint,omitempty"`
-	// LossTime is the last time before the deadline at which the member ceased to have all of the version of that time.
-	// RepairTime is when it had all again, or 0.
-	LossTime   int64 `cbor:"8,keyasint,omitempty"`
-	RepairTime int64 `cbor:"9,keyasint,omitempty"`
-	// LateLossTime and LateRepairTime describe the first loss after the deadline. If the member's clock is ahead, it may precede it.
-	LateLossTime   int64 `cbor:"10,keyasint,omitempty"`
-	LateRepairTime int64 `cbor:"11,keyasint,omitempty"`
-	// LastLossTime and LastRepairTime describe the last loss, if it follows that of LateLossTime.
-	LastLossTime   int64 `cbor:"17,keyasint,omitempty"`
-	LastRepairTime int64 `cbor:"18,keyasint,omitempty"`
-	// The interval from EarlierLossTime to EarlierRepairTime encloses all losses before LossTime, and the one from
-	// LaterLossTime to LaterRepairTime all between the late and the last. With a wrong clock, either may contain the deadline.
-	EarlierLossTime   int64 `cbor:"12,keyasint,omitempty"`
-	EarlierRepairTime int64 `cbor:"13,keyasint,omitempty"`
-	LaterLossTime     int64 `cbor:"14,keyasint,omitempty"`
-	LaterRepairTime   int64 `cbor:"15,keyasint,omitempty"`
-	// TakedownTime is since when the completed version lacks taken-down files, or 0 if that is unknown.
-	TakedownTime int64 `cbor:"16,keyasint,omitempty"`
-	// CompletionMember and FormerCompletionMember are set if another member recorded CompletionTime or
-	// FormerCompletionTime, before this one took over its state directory.
-	CompletionMember       identity.MemberID `cbor:"19,keyasint,omitempty"`
-	FormerCompletionMember identity.MemberID `cbor:"20,keyasint,omitempty"`
+	// IsOverdue is set if the member has lacked the pack at or after its deadline, so that this is reported at once.
+	IsOverdue bool `cbor:"40,keyasint,omitempty"`
 }
 
 // FindDetail returns the zero value if the pack with key has none.
@@ -203,7 +165,7 @@ type PackReport struct {
 func (r *Report) Validate() error {
 	isOutOfRange := func(other PackReport) bool { return other.Progress > FullProgress }
 	if r.Progress > FullProgress || len(r.OtherPacks) > maxOtherPackCount || len(r.Details) > 1+maxOtherPackCount || slices.ContainsFunc(r.OtherPacks, isOutOfRange) ||
-		min(r.UploadRate, r.DownloadRate, r.SwapRate, int64(r.Age), r.UptimeMilli) < 0 || len(r.OnlineHours) > maxOnlineHoursBytes || len(r.ClientVersion) > MaxClientVersionBytes {
+		min(r.UploadRate, r.DownloadRate, r.SwapRate, int64(r.Age)) < 0 || len(r.OnlineHours) > maxOnlineHoursBytes || len(r.ClientVersion) > MaxClientVersionBytes {
 		return fmt.Errorf("%w: report %+v has a field out of range", ErrMalformed, *r)
 	}
 	if len(r.Periods) > maxReportPeriodCount || slices.ContainsFunc(r.Periods, Period.isOutOfRange) {

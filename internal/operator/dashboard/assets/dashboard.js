@@ -6,7 +6,7 @@ import { formatBytes, formatCount, formatDate, formatDecimal, formatDuration, fo
 import { buildParameters, listenToSearch, listMembers, refreshMembers, renderFilters, STATUS_TONES } from "./members.js";
 
 const REFRESH_INTERVAL_MS = 3000;
-const TONES = { "on track": "good", "target met": "good", behind: "error", "target missed": "error", ready: "good", "not ready": "error", down: "error" };
+const TONES = { "on track": "good", "target met": "good", behind: "error", "target missed": "error", undetermined: "active", ready: "good", "not ready": "error", down: "error" };
 
 let summary = null;
 
@@ -40,6 +40,12 @@ function renderHeader() {
   }
 }
 
+function describeForecast() {
+  const { forecast_count: forecastCount, unknown_count: unknownCount, verdict_member_count: memberCount } = summary;
+  if (summary.now <= Date.parse(summary.deadline) / 1000) return `About ${formatCount(forecastCount)} members${summary.has_uneven_swaps ? ", without future uneven swaps" : ""}`;
+  return `${formatCount(forecastCount)} of ${formatCount(memberCount)} members on time${unknownCount > 0 ? `, ${formatCount(unknownCount)} unknown` : ""}`;
+}
+
 function renderFigures() {
   const { member_count: memberCount, completed_count: completedCount, forecast_count: forecastCount, live, verdict } = summary;
   const chunkCount = live.on_time_chunk_count + live.missed_chunk_count;
@@ -49,8 +55,8 @@ function renderFigures() {
     complete: formatShare(completedCount, memberCount),
     "complete-detail": `${formatCount(completedCount)} of ${formatCount(memberCount)} members${preloadedCount > 0 ? `\n${formatCount(preloadedCount)} of them await a key` : ""}`,
     verdict: createTag(verdict, TONES[verdict]),
-    forecast: hasForecast ? formatShare(forecastCount, summary.verdict_member_count) : "–",
-    "forecast-detail": `${hasForecast ? `About ${formatCount(forecastCount)} members` : "No member has a rate yet"}${summary.has_uneven_swaps ? ", without future uneven swaps" : ""}\nTarget: 90%`,
+    forecast: hasForecast ? [...new Set([forecastCount, forecastCount + summary.unknown_count])].map((count) => formatShare(count, summary.verdict_member_count)).join(" to ") : "–",
+    "forecast-detail": `${hasForecast ? describeForecast() : "No member has a rate yet"}\nTarget: 90%`,
     live: chunkCount > 0 ? formatShare(live.on_time_chunk_count, chunkCount, 2) : "–",
     "live-detail": `${formatCount(live.viewer_count)} viewers · ${formatCount(live.missed_chunk_count)} missed`,
   });
@@ -94,10 +100,10 @@ function createServerRow({ address, role, state, member_count: memberCount, egre
   return createRow([address, createDetail(`${role} `, createTag(state, TONES[state]))], formatCount(memberCount), egress > 0 ? formatBytes(egress) : "–");
 }
 
-function createTakedownLine({ number, confirmed_count: confirmedCount, member_count: memberCount, has_unseen_members: hasUnseen, may_lack_files: mayLackFiles }) {
+function createTakedownLine({ number, confirmed_count: confirmedCount, member_count: memberCount, unseen_count: unseenCount, may_lack_files: mayLackFiles }) {
   if (mayLackFiles) return createElement("p", {}, `Takedown ${number}: unconfirmed, because it may lack files that were published around a recovery or under a wrong clock. Repeat it with its paths, and then cancel it.`);
   const link = confirmedCount < memberCount ? createElement("a", { href: `members.csv?unconfirmed=${number}` }, "Export the others") : "";
-  return createElement("p", {}, `Takedown ${number}: confirmed by ${formatCount(confirmedCount)} of ${formatCount(memberCount)} members that ${hasUnseen ? "may have joined; reports were lost" : "have joined"}. `, link);
+  return createElement("p", {}, `Takedown ${number}: confirmed by ${formatCount(confirmedCount)} of ${formatCount(memberCount)} members that may have it${unseenCount > 0 ? `, of which ${formatCount(unseenCount)} were never seen` : ""}. `, link);
 }
 
 function createEmbargoLine({ number, pack, release_time: releaseTime, key_count: keyCount, waiting_count: waitingCount }) {

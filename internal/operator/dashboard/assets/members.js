@@ -4,7 +4,7 @@ import { createDetail, createElement, createRow, createTag, fetchJSON, getElemen
 import { formatBitRate, formatCount, formatDate } from "./format.js";
 
 export const STATUS_TONES = {
-  complete: "good", preloaded: "good", "removed files": "good", "files taken down": "good",
+  complete: "good", preloaded: "good", "removed files": "good", "files taken down": "good", "takedown unconfirmed": "error",
   "probably complete": "", verifying: "active", downloading: "active", stalled: "error", "skipped files": "", offline: "", "not joined": "", revoked: "",
 };
 const NETWORKS = ["public", "permissive", "punchable", "symmetric", "restricted"];

@@ -1,0 +1,46 @@
+package coordinator_test
+
+import (
+	"testing"
+	"time"
+
+	"pollen/internal/coordinator/coordinatortest"
+	"pollen/internal/protocol/wire"
+)
+
+func TestCompletionGetsOneReceiptThatOnlyItsMemberCanUse(t *testing.T) {
+	t.Parallel()
+	cluster, observer := coordinatortest.NewCluster(t, 1), new(lastRowObserver)
+	cluster.Start(0, observer)
+	member, startTime := dialCoordinator(t, cluster, 0, 1), time.Now()
+	member.sendMessages(&wire.Register{})
+	if actual := receiveNext[*wire.Receipts](member).TimeMilli; actual < startTime.UnixMilli() {
+		t.Errorf("actual time %d at the registration, expected at least %d", actual, startTime.UnixMilli())
+	}
+	held := wire.Period{ID: 5, Version: 1, Content: 7, TakedownIDs: []uint32{9}, LastTime: 1 << 40}
+	member.sendMessages(&wire.Report{Sequence: 1, Periods: []wire.Period{held}}, &wire.Report{Sequence: 2, Periods: []wire.Period{held, {ID: 6}}})
+	held.Receipt = receiveNext[*wire.Receipts](member).ByPeriod[held.ID]
+	if actual := receiveNext[*wire.Receipts](member).ByPeriod; len(actual) != 1 || actual[6].Time < startTime.Unix() || actual[6].Proof != nil {
+		t.Errorf("actual second answer %+v, expected only an unsigned time for period 6", actual)
+	}
+	operatorKey := cluster.Authority.PublicKey()
+	if err := held.VerifyReceipt(operatorKey, 1); err != nil || held.VerifyReceipt(operatorKey, 2) == nil {
+		t.Errorf("actual error %v for member 1, expected one for member 2 only", err)
+	}
+	for name, change := range map[string]func(*wire.Period){
+		"time":      func(period *wire.Period) { period.Receipt.Time-- },
+		"catalog":   func(period *wire.Period) { period.Receipt.CatalogSequence++ },
+		"content":   func(period *wire.Period) { period.Content++ },
+		"takedowns": func(period *wire.Period) { period.TakedownIDs = nil },
+	} {
+		changed := held
+		if change(&changed); changed.VerifyReceipt(operatorKey, 1) == nil {
+			t.Errorf("the receipt is valid with another %s", name)
+		}
+	}
+	member.conn.Close()
+	observer.waitForRow(t, false, func(row wire.StatusRow) bool {
+		periods := row.Report.Periods
+		return row.Report.HasExited && len(periods) == 2 && periods[0].Receipt.Time == held.Receipt.Time && periods[0].LastTime <= time.Now().Unix()
+	})
+}

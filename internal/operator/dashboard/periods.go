@@ -1,0 +1,135 @@
+package dashboard
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+)
+
+// maxKeptPeriodCount limits the periods of one member and pack.
+const maxKeptPeriodCount = 16
+
+// keptPeriod is a period whose receipt has been verified. It no longer has the proof.
+type keptPeriod struct {
+	wire.Period
+	// IsContinued is set once a report has shown the period that followed it. A wipe or a rollback leaves it unset.
+	IsContinued bool `cbor:"20,keyasint,omitempty"`
+}
+
+// periodList is the union of the periods that a member has reported for one pack, in order of their receipts.
+type periodList []keptPeriod
+
+// findLastBefore returns the index of the last period whose receipt is from the Unix time limit or earlier, or -1.
+func (l periodList) findLastBefore(limit int64) int {
+	index := len(l) - 1
+	for index >= 0 && l[index].Receipt.Time > limit {
+		index--
+	}
+	return index
+}
+
+// findFinishTime returns when the member first had content after its last loss before deadline, or 0.
+func (l periodList) findFinishTime(content wire.ContentID, deadline int64) (finishTime int64) {
+	for _, period := range l {
+		if period.Content == content {
+			finishTime = cmp.Or(finishTime, period.Receipt.Time)
+		} else if period.Receipt.Time <= deadline {
+			finishTime = 0
+		}
+	}
+	return finishTime
+}
+
+// mergePeriods adds reported, which are consecutive. The result does not depend on the order of the reports.
+func (l periodList) mergePeriods(reported []wire.Period) periodList {
+	times, earliest := make([]int64, len(reported)), int64(math.MaxInt64)
+	for index, period := range slices.Backward(reported) { // A period began before its successors, whichever clocks have dated them.
+		earliest = min(earliest, period.Receipt.Time)
+		times[index] = earliest
+	}
+	for index, period := range reported {
+		period.Receipt = wire.Receipt{Time: times[index]}
+		hasID := func(kept keptPeriod) bool { return kept.ID == period.ID && kept.Content == period.Content }
+		if !slices.ContainsFunc(l, hasID) {
+			l = append(l, keptPeriod{Period: period})
+		}
+		first, last := slices.IndexFunc(l, hasID), len(l)-1
+		for !hasID(l[last]) {
+			last--
+		}
+		l[first].Receipt.Time = min(l[first].Receipt.Time, period.Receipt.Time)
+		l[last].LastTime, l[last].IsContinued = max(l[last].LastTime, period.LastTime), l[last].IsContinued || index < len(reported)-1
+	}
+	slices.SortStableFunc(l, func(left, right keptPeriod) int { return cmp.Compare(left.Receipt.Time, right.Receipt.Time) })
+	return l
+}
+
+// resumePeriod makes current, the last period of the member's newest report, the last of l. A rollback has undone any that followed it.
+func (l periodList) resumePeriod(current wire.Period) periodList {
+	last := l[len(l)-1]
+	if last.ID == current.ID {
+		return l
+	}
+	current.Receipt = wire.Receipt{Time: max(last.Receipt.Time, last.LastTime, current.LastTime)}
+	return append(l, keptPeriod{Period: current})
+}
+
+// trimPeriods keeps the period in which deadline fell, the following ones and the last.
+func (l periodList) trimPeriods(deadline int64) periodList {
+	for len(l) > maxKeptPeriodCount {
+		if index := len(l) - 2; l.findLastBefore(deadline) > 0 {
+			l = slices.Delete(l, 0, 1)
+		} else {
+			l = slices.Delete(l, index, index+1)
+		}
+	}
+	return l
+}
+
+// mergeReportLocked keeps the periods of any report of member, also of an old one, and takes them out of report.
+// It ignores those of a pack with an invalid receipt.
+func (d *Dashboard) mergeReportLocked(member identity.MemberID, record *memberRecord, report *wire.Report, isNewest bool) {
+	for key, deadline := range d.state.Deadlines {
+		reported := slices.DeleteFunc(slices.Clone(report.Periods), func(period wire.Period) bool { return period.Pack != key })
+		isInvalid := func(period wire.Period) bool { return !d.acceptReceiptLocked(member, record.Periods[key], period) }
+		if len(reported) == 0 || slices.ContainsFunc(reported, isInvalid) {
+			continue
+		}
+		periods := record.Periods[key]
+		current := reported[len(reported)-1]
+		if !isNewest && len(periods) > 0 {
+			current = periods[len(periods)-1].Period
+		}
+		if record.Periods == nil {
+			record.Periods = map[uint32]periodList{}
+		}
+		record.Periods[key] = periods.mergePeriods(reported).resumePeriod(current).trimPeriods(deadline.Deadline)
+	}
+	report.Periods = nil
+}
+
+// acceptReceiptLocked verifies the receipt of period, unless known has the same, and records what it shows of the catalog and the servers.
+func (d *Dashboard) acceptReceiptLocked(member identity.MemberID, known periodList, period wire.Period) (isValid bool) {
+	isKnown := func(kept keptPeriod) bool {
+		return kept.ID == period.ID && kept.Content == period.Content && kept.Receipt.Time <= period.Receipt.Time
+	}
+	if period.Content == 0 || slices.ContainsFunc(known, isKnown) {
+		return !period.LacksReceipt()
+	}
+	if period.VerifyReceipt(d.config.OperatorKey, member) != nil {
+		return false
+	}
+	for _, record := range d.state.Deadlines {
+		if period.Receipt.Time < record.Deadline {
+			record.WitnessedSequence = max(record.WitnessedSequence, period.Receipt.CatalogSequence)
+		}
+	}
+	if period.Receipt.Time < d.state.FirstStartTime { // Another server has had members.
+		d.state.Coverage.Gaps.addRange(0, d.state.FirstStartTime)
+		d.state.FirstStartTime = 0
+	}
+	return true
+}

@@ -1,0 +1,184 @@
+package dashboard
+
+import (
+	"cmp"
+	"slices"
+
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
+)
+
+// targetPercent is the promised share of members that are complete by the deadline.
+const targetPercent = 90
+
+// Verdict compares the completions at the deadline with targetPercent of the members.
+type Verdict string
+
+// The verdicts. The last three follow the deadline.
+const (
+	VerdictUnknown Verdict = "too early to tell"
+	VerdictOnTrack Verdict = "on track"
+	VerdictBehind  Verdict = "behind"
+	VerdictMet     Verdict = "target met"
+	VerdictMissed  Verdict = "target missed"
+	// VerdictUndetermined means that the target is met or missed depending on the members with OutcomeUnknown.
+	VerdictUndetermined Verdict = "undetermined"
+)
+
+// Outcome states whether a person had the pack at its deadline.
+type Outcome string
+
+// The outcomes.
+const (
+	OutcomeOnTime  Outcome = "on_time"
+	OutcomeLate    Outcome = "late"
+	OutcomeUnknown Outcome = "unknown"
+)
+
+// mergeOutcomes returns the outcome of a member to whom either may apply. left may be empty.
+func mergeOutcomes(left, right Outcome) Outcome {
+	if cmp.Or(left, right) != right {
+		return OutcomeUnknown
+	}
+	return right
+}
+
+// judge decides the outcomes of one passed deadline.
+type judge struct {
+	*deadlineRecord
+	key          uint32
+	gaps         timeRanges
+	knownDigests map[uint32][]manifest.Digest
+}
+
+// judgeInvitation merges the outcomes of every period in which the deadline may have fallen. record is nil if the member was never seen.
+// A replaced invitation has stopped, although it may not have said so.
+func (j judge) judgeInvitation(record *memberRecord, isReplaced bool) Outcome {
+	var periods periodList
+	if record != nil {
+		periods = record.Periods[j.key]
+	}
+	isStopped := record == nil || isReplaced || record.Report.HasExited
+	index := periods.findLastBefore(j.Deadline)
+	// Before its first period, the member lacked the pack unless it had periods that no report has shown.
+	period := keptPeriod{IsContinued: len(periods) > 0 && !j.gaps.overlaps(j.VersionTime, j.Deadline)}
+	if index >= 0 {
+		period = periods[index]
+	}
+	outcome := j.judgePeriod(period.Period, j.knownDigests)
+	for _, next := range periods[index+1:] {
+		if period.LastTime >= j.Deadline || period.IsContinued && j.isCausedLater(period.Period, next.Period) {
+			return outcome
+		} else if !period.IsContinued {
+			return OutcomeUnknown
+		}
+		period, outcome = next, mergeOutcomes(outcome, j.judgePeriod(next.Period, j.knownDigests))
+	}
+	// A receipt stands until a loss is reported. A member without one is late only if it would have been heard.
+	mayHaveFinished := !isStopped || j.gaps.overlaps(max(period.LastTime, j.VersionTime), j.Deadline)
+	if period.LastTime < j.Deadline && outcome == OutcomeLate && mayHaveFinished {
+		return OutcomeUnknown
+	}
+	return outcome
+}
+
+// listOutcomesLocked returns the outcome of each person that job's pack may have been for, by their newest invitation.
+// It is nil until the deadline has passed. replacements has the successor of each replaced member.
+func (d *Dashboard) listOutcomesLocked(job *Job, replacements map[identity.MemberID]identity.MemberID, now int64) map[identity.MemberID]Outcome {
+	record := d.state.Deadlines[job.Pack.Key]
+	if now <= job.Deadline.Unix() || record == nil || record.After == nil || record.Deadline != job.Deadline.Unix() {
+		return nil
+	}
+	j := judge{record, job.Pack.Key, d.state.Coverage.listGaps(job.Catalog.Coordinators), d.state.Takedowns.Digests}
+	findPerson := func(member identity.MemberID) identity.MemberID {
+		for stepCount := 0; replacements[member] != 0 && stepCount < len(replacements); stepCount++ {
+			member = replacements[member]
+		}
+		return member
+	}
+	predecessors := map[identity.MemberID][]identity.MemberID{}
+	for member, successor := range replacements {
+		predecessors[successor] = append(predecessors[successor], member)
+	}
+	outcomes, wasInAudience := make(map[identity.MemberID]Outcome, len(record.After.Audience)), map[identity.MemberID]bool{}
+	for _, member := range cmp.Or(record.Before, record.After).Audience {
+		outcomes[findPerson(member)], wasInAudience[findPerson(member)] = OutcomeUnknown, true
+	}
+	for _, member := range record.After.Audience {
+		person := findPerson(member)
+		if outcomes[person] = OutcomeUnknown; !record.isKnown() || !wasInAudience[person] {
+			continue
+		}
+		var results []Outcome
+		for invitations := []identity.MemberID{member}; len(invitations) > 0 && len(results) <= len(replacements); invitations = invitations[1:] {
+			results = append(results, j.judgeInvitation(d.state.Members[invitations[0]], invitations[0] != member))
+			invitations = append(invitations, predecessors[invitations[0]]...)
+		}
+		if slices.Contains(results, OutcomeOnTime) {
+			outcomes[person] = OutcomeOnTime
+		} else if !slices.Contains(results, OutcomeUnknown) {
+			outcomes[person] = OutcomeLate
+		}
+	}
+	return outcomes
+}
+
+// loadReplacements returns nil if no replacement can affect the verdict on job at the Unix time now.
+func (d *Dashboard) loadReplacements(job *Job, now int64) (map[identity.MemberID]identity.MemberID, error) {
+	if d.config.LoadReplacements == nil || now <= job.Deadline.Unix() || len(job.Catalog.Revoked) == 0 {
+		return nil, nil
+	}
+	return d.config.LoadReplacements()
+}
+
+// applyOutcome makes a describe a deadline that has passed. outcome is empty for a member outside its audience.
+func (a *assessment) applyOutcome(outcome Outcome) {
+	a.outcome, a.isAtRisk = outcome, outcome == OutcomeLate || outcome == OutcomeUnknown
+	switch {
+	case a.status == StatusRevoked:
+		a.isAtRisk = false
+	case outcome == OutcomeLate:
+		a.cause = cmp.Or(a.cause, causeCompletedLate)
+	case outcome == OutcomeUnknown:
+		a.cause = cmp.Or(a.cause, causeUndated)
+	case a.status == StatusDownloading:
+		a.cause = ""
+	}
+}
+
+// addVerdict sets Verdict, and after the deadline replaces the estimate with outcomes.
+func (s *Summary) addVerdict(outcomes map[identity.MemberID]Outcome, hasRates bool) {
+	if s.VerdictMemberCount = s.MemberCount; outcomes != nil {
+		for _, outcome := range outcomes {
+			s.OnTimeCount += countIf(outcome == OutcomeOnTime)
+			s.UnknownCount += countIf(outcome == OutcomeUnknown)
+		}
+		s.ForecastCount, s.VerdictMemberCount = int64(s.OnTimeCount), len(outcomes)
+	}
+	reachesTarget := func(count int) bool { return 100*count >= targetPercent*s.VerdictMemberCount }
+	switch {
+	case s.Version == 0 || s.VerdictMemberCount == 0:
+		s.Verdict = VerdictUnknown
+	case outcomes != nil && reachesTarget(s.OnTimeCount):
+		s.Verdict = VerdictMet
+	case outcomes != nil && reachesTarget(s.OnTimeCount+s.UnknownCount):
+		s.Verdict = VerdictUndetermined
+	case outcomes != nil:
+		s.Verdict = VerdictMissed
+	case reachesTarget(int(s.ForecastCount)):
+		s.Verdict = VerdictOnTrack
+	case hasRates || s.findBlockingCause() != "" || s.FirstCopyEnd.After(s.Deadline):
+		s.Verdict = VerdictBehind
+	default:
+		s.Verdict = VerdictUnknown
+	}
+}
+
+// countOutcomes returns nil before the deadline.
+func (s *Summary) countOutcomes() map[string]int {
+	if s.Now <= s.Deadline.Unix() {
+		return nil
+	}
+	lateCount := s.VerdictMemberCount - s.OnTimeCount - s.UnknownCount
+	return map[string]int{string(OutcomeOnTime): s.OnTimeCount, string(OutcomeUnknown): s.UnknownCount, string(OutcomeLate): lateCount}
+}

@@ -1,0 +1,167 @@
+package peer
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"math"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/host"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/wire"
+)
+
+const (
+	receiptsFileName    = "receipts"
+	receiptsFileVersion = 1
+	// maxReceiptsFileSize allows for the index of every file of every pack.
+	maxReceiptsFileSize = (1 + catalog.MaxPackCount) * 10 * manifest.MaxFileCount
+)
+
+type receiptsFile struct {
+	Format int               `cbor:"1,keyasint"`
+	Member identity.MemberID `cbor:"2,keyasint"`
+	// Packs is by the key of the pack.
+	Packs map[uint32]packHistory `cbor:"3,keyasint"`
+}
+
+// receiptLog keeps the periods of each pack with their receipts, which every report repeats.
+// It is safe for concurrent use, but calls of saveFile must not overlap.
+type receiptLog struct {
+	host           host.Host
+	stateDirectory string
+	logger         *slog.Logger
+
+	mutex     sync.Mutex
+	file      receiptsFile // The slices of a packHistory are replaced, never modified.
+	isUnsaved bool
+	// serverBootTime is the last wire.Receipts.TimeMilli less the Host.LocalTime of its arrival, or zero.
+	serverBootTime time.Time
+}
+
+// openReceiptLog continues without a file that it cannot read, and without the periods of another member.
+func openReceiptLog(machine host.Host, stateDirectory string, member identity.MemberID, logger *slog.Logger) *receiptLog {
+	file, err := readReceiptsFile(machine.FS(), stateDirectory)
+	if errors.Is(err, fs.ErrNotExist) {
+		file, err = importCompletions(machine, stateDirectory)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		logger.Warn("continuing without the receipts for completed packs", "directory", stateDirectory, "error", err)
+	}
+	packs := map[uint32]packHistory{}
+	for key, history := range file.Packs {
+		if file.Member != member {
+			history.Periods = nil
+		}
+		packs[key] = history
+	}
+	return &receiptLog{host: machine, stateDirectory: stateDirectory, logger: logger, file: receiptsFile{receiptsFileVersion, member, packs}}
+}
+
+func readReceiptsFile(fileSystem disk.FS, stateDirectory string) (file receiptsFile, err error) {
+	data, err := disk.ReadFile(fileSystem, filepath.Join(stateDirectory, receiptsFileName), maxReceiptsFileSize)
+	if err != nil {
+		return receiptsFile{}, err
+	}
+	decoder, _ := cbor.DecOptions{MaxArrayElements: manifest.MaxFileCount}.DecMode() // The options are valid.
+	if err := decoder.Unmarshal(data, &file); err != nil {
+		return receiptsFile{}, err
+	}
+	if file.Format != receiptsFileVersion {
+		return receiptsFile{}, fmt.Errorf("format is %d, expected %d", file.Format, receiptsFileVersion)
+	}
+	return file, nil
+}
+
+// acceptReceipts keeps the first receipt of each period.
+func (l *receiptLog) acceptReceipts(receipts *wire.Receipts) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.serverBootTime = time.UnixMilli(receipts.TimeMilli).Add(-l.host.LocalTime())
+	for key, history := range l.file.Packs {
+		history.Periods = slices.Clone(history.Periods)
+		for index, period := range history.Periods {
+			if receipt, exists := receipts.ByPeriod[period.ID]; exists && period.LacksReceipt() {
+				history.Periods[index].Receipt, l.isUnsaved = receipt, true
+			}
+		}
+		l.file.Packs[key] = history
+	}
+}
+
+// readServerTime returns a lower bound of the coordinator's clock, or the Unix time 0 if this process has heard none.
+func (l *receiptLog) readServerTime() time.Time {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.serverBootTime.IsZero() {
+		return time.Unix(0, 0)
+	}
+	return l.serverBootTime.Add(l.host.LocalTime())
+}
+
+// findUnobservedDeadline returns the first deadline of current, which may be nil, that the last period of its pack has not reached.
+func (l *receiptLog) findUnobservedDeadline(current *catalog.Catalog) time.Time {
+	for _, pack := range current.ListPacks() {
+		if history := l.getHistory(pack.Key()); history.isObserved && history.getLastPeriod().LastTime < pack.Manifest.Deadline.Unix() {
+			return pack.Manifest.Deadline
+		}
+	}
+	return time.Unix(math.MaxUint32, 0)
+}
+
+func (l *receiptLog) getHistory(key uint32) packHistory {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.file.Packs[key]
+}
+
+// recordPacks applies an observation of packs that was made after serverTime. It reports whether the coordinator should be told.
+func (l *receiptLog) recordPacks(current *catalog.Catalog, packs []packProgress, serverTime time.Time) (isChanged bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, pack := range packs {
+		previous := l.file.Packs[pack.Key()]
+		history := previous
+		if observed, isConclusive := history.classifyProgress(pack, current.Takedowns, l.host.WallTime()); isConclusive {
+			observed.CatalogSequence = current.Sequence
+			deadline := pack.Manifest.Deadline.Unix()
+			history.extendPeriods(observed, serverTime.Unix(), deadline, func() uint32 { return uint32(l.host.Uint64()) })
+			hasReachedDeadline := previous.getLastPeriod().LastTime < deadline && deadline <= serverTime.Unix()
+			l.file.Packs[pack.Key()], isChanged = history, isChanged || hasReachedDeadline || !history.isSameRecord(previous)
+		}
+	}
+	l.isUnsaved = l.isUnsaved || isChanged
+	return isChanged
+}
+
+// saveFile writes any change. A failure is repeated by the next call.
+func (l *receiptLog) saveFile() {
+	l.mutex.Lock()
+	file, isUnsaved := l.file, l.isUnsaved
+	file.Packs, l.isUnsaved = maps.Clone(file.Packs), false
+	l.mutex.Unlock()
+	if !isUnsaved {
+		return
+	}
+	data, err := cbor.Marshal(file)
+	if err == nil {
+		err = disk.ReplaceFile(l.host.FS(), filepath.Join(l.stateDirectory, receiptsFileName), data, 0o600)
+	}
+	if err != nil {
+		l.logger.Debug("could not save the receipts", "error", err)
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.isUnsaved = true
+	}
+}

@@ -1,0 +1,197 @@
+package peer
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pollen/internal/peer/download"
+	"pollen/internal/peer/store"
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/platform/host"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/wire"
+)
+
+var (
+	activeTakedown  = catalog.Takedown{ID: 7, Digests: []manifest.Digest{1}}
+	completeStatus  = download.Status{State: wire.StateComplete}
+	takenDownStatus = download.Status{
+		State: wire.StatePartial, SkippedFileCount: 1, TakenDownCount: 1, TakenDownFiles: []manifest.File{{Digest: 1}}, FileIndexes: store.FileIndexes{TakenDown: []int{0}},
+	}
+)
+
+func newReceiptLog(clock host.Clock) *receiptLog {
+	return openReceiptLog(host.Host{FileSystem: disktest.New(), Clock: clock}, "/", 1, slog.New(slog.DiscardHandler))
+}
+
+func restartReceiptLog(log *receiptLog, member identity.MemberID) *receiptLog {
+	log.saveFile()
+	return openReceiptLog(log.host, log.stateDirectory, member, log.logger)
+}
+
+// reportStatus observes version 1 with status, and returns the report.
+func reportStatus(log *receiptLog, status download.Status, takedowns ...catalog.Takedown) wire.Report {
+	packs := []packProgress{newPackProgress(1, status)}
+	log.recordPacks(&catalog.Catalog{Takedowns: takedowns}, packs, log.readServerTime())
+	report, _ := (&Peer{receipts: log}).buildProgressReport(&catalog.Catalog{Takedowns: takedowns}, packs)
+	return report
+}
+
+func TestPeriodsFollowTheStatus(t *testing.T) {
+	log, downloading, verifying := newReceiptLog(nil), download.Status{State: wire.StateDownloading}, download.Status{State: wire.StateVerifying}
+	type expectation struct {
+		periodCount int
+		hasPack     bool
+		lastTime    int64
+	}
+	for index, step := range []struct {
+		version   uint64
+		status    download.Status
+		isRestart bool
+		expected  expectation
+	}{
+		{1, download.Status{}, false, expectation{}},
+		{1, downloading, false, expectation{1, false, 101}},
+		{1, verifying, false, expectation{1, false, 102}},
+		{1, completeStatus, false, expectation{2, true, 103}},
+		{1, verifying, false, expectation{2, true, 103}},
+		{1, completeStatus, true, expectation{2, true, 105}},
+		{1, download.Status{State: wire.StateVerifying, Stall: wire.StallStorageUnavailable}, false, expectation{3, false, 106}},
+		{1, verifying, true, expectation{3, false, 106}},
+		{1, download.Status{State: wire.StatePreloaded}, false, expectation{4, true, 108}},
+		{2, download.Status{}, false, expectation{5, false, 109}},
+	} {
+		if step.isRestart {
+			log = restartReceiptLog(log, 1)
+		}
+		log.recordPacks(&catalog.Catalog{}, []packProgress{newPackProgress(step.version, step.status)}, time.Unix(int64(100+index), 0))
+		history := log.getHistory(0)
+		if last := history.getLastPeriod(); (expectation{len(history.Periods), last.Content != 0, last.LastTime}) != step.expected {
+			t.Fatalf("step %d: actual periods %+v, expected %+v", index, history.Periods, step.expected)
+		}
+	}
+}
+
+func TestMemberKeepsFewPeriods(t *testing.T) {
+	for receiptTime, expected := range map[int64]int{99: 2, 101: wire.MaxPeriodCount} {
+		log := newReceiptLog(nil)
+		for version := range uint64(3 * wire.MaxPeriodCount) {
+			pack := newPackProgress(version, completeStatus)
+			pack.Manifest.Deadline = time.Unix(100, 0)
+			log.recordPacks(&catalog.Catalog{}, []packProgress{pack}, log.readServerTime())
+			log.acceptReceipts(&wire.Receipts{ByPeriod: map[uint32]wire.Receipt{log.getHistory(0).getLastPeriod().ID: {Time: receiptTime}}})
+		}
+		if actual := len(log.getHistory(0).Periods); actual != expected {
+			t.Errorf("with receipts of time %d: actual %d periods, expected %d", receiptTime, actual, expected)
+		}
+	}
+}
+
+func TestFirstReceiptOutlastsARestartButNotAnotherInvitation(t *testing.T) {
+	log := newReceiptLog(nil)
+	id := reportStatus(log, completeStatus).Periods[0].ID
+	for _, receiptTime := range []int64{10, 20} {
+		log.acceptReceipts(&wire.Receipts{TimeMilli: 1000 * receiptTime, ByPeriod: map[uint32]wire.Receipt{id: {Time: receiptTime}}})
+	}
+	for member, expected := range map[identity.MemberID]int64{1: 10, 2: 0} {
+		if actual := reportStatus(restartReceiptLog(log, member), completeStatus).Periods; len(actual) != 1 || actual[0].Receipt.Time != expected {
+			t.Errorf("member %d: actual periods %+v, expected one with the time %d", member, actual, expected)
+		}
+	}
+}
+
+func TestFailedSaveOfReceiptsIsRepeated(t *testing.T) {
+	log := newReceiptLog(nil)
+	reportStatus(log, completeStatus)
+	for _, isFull := range []bool{true, false} {
+		log.host.FileSystem.(*disktest.FS).SetFull(isFull)
+		if actual := restartReceiptLog(log, 1).getHistory(0).Periods; (len(actual) == 0) != isFull {
+			t.Errorf("isFull %t: actual periods %+v", isFull, actual)
+		}
+	}
+}
+
+func TestDamagedReceiptsFileIsReplaced(t *testing.T) {
+	log := newReceiptLog(nil)
+	if err := disk.ReplaceFile(log.host.FS(), "/"+receiptsFileName, []byte("damaged"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	log = restartReceiptLog(log, 1)
+	reportStatus(log, completeStatus)
+	if actual := restartReceiptLog(log, 1).getHistory(0).Periods; len(actual) != 1 {
+		t.Errorf("actual periods %+v, expected one", actual)
+	}
+}
+
+func TestPeriodNamesTheTakedownsOfItsPack(t *testing.T) {
+	other := catalog.Takedown{ID: 8, Digests: []manifest.Digest{2}}
+	if actual := reportStatus(newReceiptLog(nil), takenDownStatus, other, activeTakedown).Periods[0]; !slices.Equal(actual.TakedownIDs, []uint32{7}) {
+		t.Errorf("actual %+v, expected only takedown 7", actual)
+	}
+	if actual := reportStatus(newReceiptLog(nil), takenDownStatus, other, catalog.Takedown{ID: 7}).Periods[0]; actual.Content != 0 {
+		t.Errorf("actual %+v, although the store still applies a cancelled takedown", actual)
+	}
+}
+
+// The member has fetched the removed film again, and skips the restored one, which it never had.
+func TestSkippedFilmDoesNotReplaceARemovedOne(t *testing.T) {
+	log, removed := newReceiptLog(nil), takenDownStatus
+	removed.SkippedFileCount, removed.FileIndexes.Omitted = 2, []int{2}
+	reportStatus(log, takenDownStatus, activeTakedown)
+	reportStatus(log, removed, activeTakedown)
+	skipped := download.Status{State: wire.StatePartial, SkippedFileCount: 1, FileIndexes: store.FileIndexes{Omitted: []int{0}}}
+	if reportStatus(log, skipped, catalog.Takedown{ID: 7}).WasComplete {
+		t.Error("WasComplete is true, although the member never had the file 0")
+	}
+}
+
+func TestRemovalAfterATakedownKeepsTheCompletion(t *testing.T) {
+	log, removed, cancelled := newReceiptLog(nil), takenDownStatus, catalog.Takedown{ID: 7}
+	removed.SkippedFileCount, removed.FileIndexes.Omitted = 2, []int{2}
+	omitFiles := func(state wire.MemberState, indexes ...int) download.Status {
+		return download.Status{State: state, SkippedFileCount: len(indexes), FileIndexes: store.FileIndexes{Omitted: indexes}}
+	}
+	for index, step := range []struct {
+		status   download.Status
+		takedown catalog.Takedown
+		expected bool
+	}{
+		{removed, activeTakedown, false},
+		{takenDownStatus, activeTakedown, true},
+		{removed, activeTakedown, true},
+		{omitFiles(wire.StateDownloading, 2), cancelled, false},
+		{omitFiles(wire.StatePartial, 0, 2), cancelled, false},
+		{omitFiles(wire.StatePartial, 2), cancelled, true},
+	} {
+		if actual := reportStatus(log, step.status, step.takedown).WasComplete; actual != step.expected {
+			t.Errorf("step %d: actual WasComplete %t, expected %t", index, actual, step.expected)
+		}
+	}
+}
+
+// The file is that of member 1 in cmd/pollen/testdata/verdicts/bf0ac614.
+func TestStoredCompletionBecomesAPeriodWithoutAReceipt(t *testing.T) {
+	log := newReceiptLog(nil)
+	stored, err := os.ReadFile("testdata/completions-bf0ac614.json")
+	if err == nil {
+		err = disk.ReplaceFile(log.host.FS(), "/completions.json", stored, 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	actual := restartReceiptLog(log, 1).getHistory(0).Periods
+	if len(actual) != 1 || !actual[0].LacksReceipt() || !strings.Contains(string(stored), fmt.Sprint(`"content":`, actual[0].Content)) {
+		t.Errorf("actual periods %+v, expected one for the version of the deadline in %s", actual, stored)
+	}
+	if actual := restartReceiptLog(log, 2).getHistory(0).Periods; len(actual) != 0 {
+		t.Errorf("actual periods %+v of another member, expected none", actual)
+	}
+}

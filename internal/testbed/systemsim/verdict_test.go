@@ -1,0 +1,302 @@
+package systemsim
+
+import (
+	"bytes"
+	"context"
+	"encoding/csv"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pollen/internal/operator"
+	"pollen/internal/operator/dashboard"
+	"pollen/internal/operator/server"
+	"pollen/internal/platform/host"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/testbed/audit"
+)
+
+const (
+	// The true state is sampled from truthMargin before the deadline until as long after it, which covers
+	// the deadline's resolution of a second and the time in which a server reads a new catalog.
+	truthMargin   = 1500 * time.Millisecond
+	truthInterval = 100 * time.Millisecond
+	// verdictAllowance lets every member register again and its report reach the dashboard.
+	verdictAllowance = 5 * time.Minute
+)
+
+// verdictHistory is a swarm whose first server runs the dashboard, and whose versions share one deadline.
+type verdictHistory struct {
+	*swarm
+	t        *testing.T
+	deadline time.Time
+	board    atomic.Pointer[dashboard.Dashboard]
+	// invitations has the newest of each of swarm.members.
+	invitations []atomic.Pointer[identity.Invitation]
+	// mayHaveHad and mayHaveLacked are by index in swarm.members, and true if any sample says so.
+	mayHaveHad, mayHaveLacked []bool
+}
+
+// drawVerdictPlan puts the deadline where members finish. Each fault of a member or a server is of a kind
+// that can destroy evidence. The clock of a server is wrong only briefly, since otherwise the deadline moves.
+func drawVerdictPlan(seed uint64, hasFaults bool) Plan {
+	plan, random := DrawPlan(seed), rand.New(rand.NewPCG(seed, 1))
+	plan.SharesFirstServer, plan.Members, plan.Faults = true, plan.Members[:min(len(plan.Members), 8)], nil
+	plan.PackSize = min(plan.PackSize, 1<<20)
+	plan.PackLifetime = drawLogUniform(random, 4*time.Second, 40*time.Second).Truncate(time.Second)
+	servers := []string{formatName(originRole, 0)}
+	for index := 1; index < len(plan.Coordinators); index++ {
+		servers = append(servers, formatName(coordinatorRole, index))
+	}
+	for range drawLogUniform(random, 2, 16) * countIfTrue(hasFaults) {
+		fault := Fault{
+			Kind:    drawElement(random, []FaultKind{Restart, Crash, PowerLoss, Wipe, Rollback, Offline, ClockStep}),
+			Machine: formatName(memberRole, 1+random.IntN(len(plan.Members))), Seed: random.Uint64(),
+			Start: drawInstant(random, 3*plan.PackLifetime/2), Duration: drawLogUniform(random, 100*time.Millisecond, plan.PackLifetime),
+		}
+		if random.IntN(3) == 0 && fault.Kind != ClockStep {
+			fault.Machine = drawElement(random, servers)
+		}
+		plan.Faults = append(plan.Faults, fault)
+	}
+	plan.sortFaults()
+	return plan
+}
+
+func countIfTrue(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func TestVerdictIsExactWithoutFaults(t *testing.T) {
+	runSeeds(t, 12, 2, func(t *testing.T, seed uint64) { checkVerdict(t, seed, false) }, 104)
+}
+
+func TestVerdictIsNeverWrongUnderFaults(t *testing.T) {
+	runSeeds(t, 24, 3, func(t *testing.T, seed uint64) { checkVerdict(t, seed, true) })
+}
+
+func checkVerdict(t *testing.T, seed uint64, hasFaults bool) {
+	plan, logger := drawVerdictPlan(seed, hasFaults), slog.New(slog.DiscardHandler)
+	if *printsLogs {
+		logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug}))
+	}
+	directory := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		s, err := newSwarm(plan, directory, logger)
+		if err != nil {
+			t.Fatal(err)
+		}
+		h := &verdictHistory{swarm: s, t: t, deadline: s.start.Add(plan.PackLifetime)}
+		h.replaceNodes()
+		var tasks sync.WaitGroup
+		tasks.Go(h.sampleTruth)
+		tasks.Go(func() { h.runOperator(rand.New(rand.NewPCG(seed, 2))) })
+		if random := rand.New(rand.NewPCG(seed, 3)); hasFaults && random.IntN(4) == 0 {
+			tasks.Go(func() { h.stepServerClock(random) })
+		}
+		s.runSchedule()
+		tasks.Wait()
+		h.restartExitedMembers()
+		time.Sleep(verdictAllowance)
+		h.checkOutcomes(hasFaults)
+		h.checkTakedowns()
+		for _, m := range slices.Backward(s.machines) {
+			m.stopProcess()
+		}
+		s.network.Close()
+	})
+	if t.Failed() {
+		t.Log(&plan)
+	}
+}
+
+// replaceNodes makes the first server "pollen serve", and lets each member follow its newest invitation.
+func (h *verdictHistory) replaceNodes() {
+	first := h.servers[0]
+	first.runNode = func(ctx context.Context, machine host.Host) error {
+		directory, err := operator.Open(h.operator.Path)
+		if err != nil {
+			return err
+		}
+		process, err := server.Open(ctx, server.Config{
+			Directory: directory, StateDirectory: stateDirectory, Host: machine, Logger: first.logger, Origin: &server.OriginConfig{}, Coordinator: &server.CoordinatorConfig{},
+		})
+		if err != nil {
+			return err
+		}
+		board := dashboard.Open(directory, process, machine, first.logger)
+		h.board.Store(board)
+		stopBoard := wait.StartTask(ctx, board.Run)
+		err = process.Run(ctx, board)
+		stopBoard()
+		_ = board.Save() // It fails after a crash.
+		return err
+	}
+	h.invitations = make([]atomic.Pointer[identity.Invitation], len(h.members))
+	for index, m := range h.members {
+		h.invitations[index].Store(m.invitation)
+		m.runNode = func(ctx context.Context, machine host.Host) error {
+			for {
+				m.invitation = h.invitations[index].Load()
+				if err := m.runPeer(ctx, machine); err != nil || !m.hasExitedAsRevoked.Load() || !wait.Sleep(ctx, time.Duration(1+index)*time.Second) {
+					return err
+				}
+			}
+		}
+	}
+}
+
+// runOperator publishes corrections, takes files down, cancels that, and replaces members, before and after the deadline.
+func (h *verdictHistory) runOperator(random *rand.Rand) {
+	lifetime := h.plan.PackLifetime
+	for range random.IntN(5) {
+		time.Sleep(drawInstant(random, 2*lifetime/3))
+		switch random.IntN(3) {
+		case 0:
+			h.plan.PackLifetime = time.Until(h.deadline)
+			if h.plan.PackLifetime.Abs() > time.Second {
+				h.correctPack(random)
+			}
+		case 1:
+			h.takeDownFile(random, drawInstant(random, lifetime/2))
+		default:
+			h.replaceMember(random.IntN(len(h.members)))
+		}
+	}
+}
+
+func (h *verdictHistory) replaceMember(index int) {
+	h.runCommand("replace "+h.members[index].name, func() error {
+		authority, err := h.operator.LoadAuthority()
+		if err != nil {
+			return err
+		}
+		successors, err := h.operator.ReplaceMembers(operator.Reference(fmt.Sprint(h.invitations[index].Load().Member)), false)
+		if err == nil {
+			h.invitations[index].Store(authority.Invite(successors[0], h.operator.Catalog().Coordinators))
+		}
+		return err
+	})
+}
+
+// stepServerClock makes the clock of one server wrong for a time that ends well before the deadline, or begins well after it.
+func (h *verdictHistory) stepServerClock(random *rand.Rand) {
+	const duration = time.Second
+	target, step := h.servers[0], time.Duration(1-2*random.IntN(2))*drawLogUniform(random, 3*time.Second, 400*24*time.Hour)
+	start := drawElement(random, []time.Time{h.start.Add(duration / 2), h.deadline.Add(2*truthMargin + drawInstant(random, 10*time.Second))})
+	time.Sleep(time.Until(start))
+	target.clock.StepWallTime(step)
+	time.Sleep(duration)
+	target.clock.StepWallTime(-step)
+}
+
+// sampleTruth compares each member's disk with the newest version, less the files that are taken down.
+// A member that has those files may still count as late if its process has not found that out.
+func (h *verdictHistory) sampleTruth() {
+	h.mayHaveHad, h.mayHaveLacked = make([]bool, len(h.members)), make([]bool, len(h.members))
+	for time.Sleep(time.Until(h.deadline.Add(-truthMargin))); time.Since(h.deadline) <= truthMargin; time.Sleep(truthInterval) {
+		versions, signed := h.listVersions(), h.operator.Catalog().Takedowns
+		for index, m := range h.members {
+			files, hasFiles := fileSet{}, true
+			_ = readOutput(m.sharedDisk.Load().Clone(), listOutputDirectories()[0], "", files) // It may not exist.
+			for path, data := range versions[len(versions)-1] {
+				isTakenDown := false
+				for number, added := range h.listTakedowns() {
+					isTakenDown = isTakenDown || number < len(signed) && len(signed[number].Digests) > 0 && slices.Concat(added.contents, added.possibleContents).contains(data)
+				}
+				actual, exists := files[path]
+				hasFiles = hasFiles && (isTakenDown || exists && bytes.Equal(actual, data))
+			}
+			status := m.status.Load()
+			isReported := status != nil && status.Version == uint64(len(versions)) && (status.IsComplete() || status.IsPartial())
+			h.mayHaveHad[index], h.mayHaveLacked[index] = h.mayHaveHad[index] || hasFiles, h.mayHaveLacked[index] || !hasFiles || !isReported
+		}
+	}
+}
+
+// restartExitedMembers lets the members that exit on completion learn of every later change.
+func (h *verdictHistory) restartExitedMembers() {
+	time.Sleep(verdictAllowance)
+	for _, m := range h.members {
+		if m.awaitExit(time.Nanosecond) {
+			m.startProcess()
+		}
+	}
+}
+
+// exportRows returns the last column, by member.
+func (h *verdictHistory) exportRows(query string) map[identity.MemberID]string {
+	response := httptest.NewRecorder()
+	h.board.Load().Handler("").ServeHTTP(response, httptest.NewRequest(http.MethodGet, "http://127.0.0.1/members.csv?"+query, nil))
+	records, err := csv.NewReader(response.Body).ReadAll()
+	if err != nil || response.Code != http.StatusOK {
+		h.t.Fatalf("the export of %s has status %d and error %v", query, response.Code, err)
+	}
+	rows := map[identity.MemberID]string{}
+	for _, record := range records[1:] {
+		number, _ := strconv.Atoi(record[0])
+		rows[identity.MemberID(number)] = record[len(record)-1]
+	}
+	return rows
+}
+
+// hasErasedDeadline reports whether a rollback has undone the deadline, which leaves the disk of a member to which nothing happened.
+func (h *verdictHistory) hasErasedDeadline(m *member) bool {
+	return slices.ContainsFunc(m.diskFaults, func(fault audit.DiskFault) bool {
+		return fault.Kind == audit.DiskRolledBack && fault.SnapshotTime.Before(h.deadline) && fault.Time.After(h.deadline.Add(-truthMargin))
+	})
+}
+
+func (h *verdictHistory) checkOutcomes(hasFaults bool) {
+	outcomes, counts := h.exportRows("outcome=on_time&outcome=late&outcome=unknown"), map[dashboard.Outcome]int{}
+	for index, m := range h.members {
+		number := h.invitations[index].Load().Member
+		outcome := dashboard.Outcome(outcomes[number])
+		counts[outcome]++
+		// The receipt of a replaced invitation counts, whatever has since happened to its disk.
+		isReplacedAndLost := int(number) != m.number && len(m.diskFaults) > 0
+		isRight := map[dashboard.Outcome]bool{
+			dashboard.OutcomeOnTime:  h.mayHaveHad[index] || isReplacedAndLost,
+			dashboard.OutcomeLate:    h.mayHaveLacked[index] || h.hasErasedDeadline(m),
+			dashboard.OutcomeUnknown: hasFaults,
+		}[outcome]
+		if !isRight {
+			h.t.Errorf("%s, with number %d, is %q; it may have had the pack: %t, and lacked it: %t", m.name, number, outcome, h.mayHaveHad[index], h.mayHaveLacked[index])
+		}
+	}
+	summary := h.board.Load().Summarize()
+	if summary.VerdictMemberCount != len(h.members) || summary.OnTimeCount != counts[dashboard.OutcomeOnTime] || summary.UnknownCount != counts[dashboard.OutcomeUnknown] {
+		h.t.Errorf("the summary has %d on time and %d unknown of %d, but the export %v", summary.OnTimeCount, summary.UnknownCount, summary.VerdictMemberCount, counts)
+	}
+	h.t.Logf("seed=%d verdict=%q on_time=%d late=%d unknown=%d", h.plan.Seed, summary.Verdict, summary.OnTimeCount, counts[dashboard.OutcomeLate], summary.UnknownCount)
+}
+
+// checkTakedowns requires that each member has confirmed each takedown by its newest invitation, and lacks its file.
+func (h *verdictHistory) checkTakedowns() {
+	for _, summary := range h.board.Load().Summarize().Takedowns {
+		unconfirmed := h.exportRows(fmt.Sprint("unconfirmed=", summary.Number))
+		for index, m := range h.members {
+			if _, isListed := unconfirmed[h.invitations[index].Load().Member]; isListed {
+				h.t.Errorf("%s has not confirmed takedown %d", m.name, summary.Number)
+			}
+			for path, data := range m.readFinishedFiles() {
+				if h.listTakedowns()[summary.Number-1].contents.contains(data) {
+					h.t.Errorf("%s has %q of takedown %d", m.name, path, summary.Number)
+				}
+			}
+		}
+	}
+}
