@@ -54,6 +54,8 @@ type Config struct {
 	RefreshCatalog func()
 	// DescribeServer, if not nil, returns what other servers are told about the process.
 	DescribeServer func() wire.ServerStatus
+	// ServeLog, if not nil, answers a transfer of the change log.
+	ServeLog func(conn *transport.Conn, first wire.Message) error
 	// IsCutOff, if not nil, gives wire.CatalogStatus.IsCutOff.
 	IsCutOff func() bool
 	// OriginRestarts may be nil. Each value sends wire.OriginRestart to every member.
@@ -140,6 +142,9 @@ func (c *Coordinator) serveInbound(ctx context.Context, conn *transport.Conn) er
 	first, err := receiveWithin(conn, firstMessageTimeout)
 	if err != nil {
 		return err
+	}
+	if catalogsync.IsLogTransfer(first) && c.config.ServeLog != nil {
+		return c.config.ServeLog(conn, first)
 	}
 	switch first := first.(type) {
 	case *wire.Document:

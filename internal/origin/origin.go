@@ -78,8 +78,10 @@ type Config struct {
 	Account *egress.Account
 	// DescribeServer, if not nil, returns what other servers are told about the process.
 	DescribeServer func() wire.ServerStatus
-	Host           host.Host
-	Logger         *slog.Logger
+	// ServeLog, if not nil, answers a transfer of the change log.
+	ServeLog func(conn *transport.Conn, first wire.Message) error
+	Host     host.Host
+	Logger   *slog.Logger
 }
 
 // Origin serves the packs within one budget. It is safe for concurrent use.
@@ -196,6 +198,9 @@ func (o *Origin) serveConnection(ctx context.Context, conn *transport.Conn) erro
 	}
 	if offer, isExchange := first.(*wire.Document); isExchange {
 		return catalogsync.Answer(conn, o.config.Directory.Catalogs, offer, o.describeServer)
+	}
+	if catalogsync.IsLogTransfer(first) && o.config.ServeLog != nil {
+		return o.config.ServeLog(conn, first)
 	}
 	if _, isLease := first.(*wire.LeaseRequest); isLease && o.config.Account != nil {
 		return o.config.Account.ServeLeases(conn, first)

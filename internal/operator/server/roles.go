@@ -97,7 +97,7 @@ func (p *Process) openOrigin(served *role) (running *origin.Origin, err error) {
 	}
 	running, err = origin.New(origin.Config{
 		Directory: p.config.Directory, Address: address, ListenAddress: served.getListenAddress(), StateDirectory: served.stateDirectory,
-		Budget: p.config.Origin.Budget, Limiter: p.limiter, Account: p.account, DescribeServer: p.describeServer,
+		Budget: p.config.Origin.Budget, Limiter: p.limiter, Account: p.account, DescribeServer: p.describeServer, ServeLog: p.replica.ServeLog,
 		FindUsableShare:     func(current *catalog.Catalog) float64 { share, _ := p.findUsableShare(current); return share },
 		ComputeAssistExcess: p.computeAssistExcess,
 		IsResumed:           p.isResumed, Host: p.config.Host, Logger: p.config.Logger,
@@ -139,7 +139,7 @@ func (p *Process) runCoordinator(ctx context.Context, served *role, observer coo
 	config.Logger.Info("coordinator listening", "address", endpoint.Address())
 	return coordinator.New(coordinator.Config{
 		Endpoint: endpoint, Address: served.getAddress(), OperatorKey: served.identity.OperatorKey(), Catalogs: config.Directory.Catalogs,
-		RefreshCatalog: config.Directory.RefreshCatalog, DescribeServer: p.describeServer, StateDirectory: served.stateDirectory,
+		RefreshCatalog: config.Directory.RefreshCatalog, DescribeServer: p.describeServer, ServeLog: p.replica.ServeLog, StateDirectory: served.stateDirectory,
 		OriginRestarts: p.originRestarted,
 		IsCutOff:       p.replica.IsCutOff, Match: config.Coordinator.Match, Observer: observer, Host: config.Host, Logger: config.Logger,
 	}).Run(ctx)

@@ -30,6 +30,7 @@ import (
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/match"
 	"pollen/internal/transport"
@@ -131,7 +132,7 @@ func Open(ctx context.Context, config Config) (*Process, error) {
 		config: config, id: rand.Uint64(), entryChanged: wait.NewSignal(), moved: wait.NewSignal(),
 		originRestarted: wait.NewSignal(), limiter: budget.NewLimiter(coordinatorRate, config.Trace),
 	}
-	p.replica = &catalogsync.Replica{Catalogs: directory.Catalogs, Host: config.Host, Logger: config.Logger}
+	p.replica = &catalogsync.Replica{Catalogs: directory.Catalogs, Log: changelog.NewCopy(directory.Catalogs.OperatorKey()), Host: config.Host, Logger: config.Logger}
 	configured := directory.Catalog()
 	recordDirectories := directory.ListStateDirectories()
 	if config.StateDirectory != "" {
@@ -149,6 +150,7 @@ func Open(ctx context.Context, config Config) (*Process, error) {
 		return nil, errors.Join(err, p.unlockDirectories())
 	}
 	first := p.roles[0]
+	p.replica.StateDirectory = first.stateDirectory
 	p.limiter.ChargeBytes(p.replica.EstimateRoundBytes())
 	accountConfig := egress.Config{
 		Catalogs: directory.Catalogs, Limiter: p.limiter, Identity: first.identity, Address: first.getAddress(),
@@ -228,7 +230,7 @@ func (p *Process) Run(ctx context.Context, observer coordinator.Observer) (err e
 	stopLimiter := wait.StartTask(context.WithoutCancel(ctx), p.limiter.Run)
 	stopAccount := wait.StartTask(context.WithoutCancel(ctx), p.account.Run)
 	defer wait.StartTask(ctx, func(ctx context.Context) { p.config.Directory.WatchCatalog(ctx, p.config.Logger) })()
-	defer wait.StartTask(ctx, func(ctx context.Context) { p.replica.SaveCatalogs(ctx, p.roles[0].stateDirectory) })()
+	defer wait.StartTask(ctx, p.replica.KeepSaved)()
 	defer wait.StartTask(ctx, p.releaseKeys)()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

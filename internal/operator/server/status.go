@@ -45,11 +45,11 @@ func (p *Process) describeServer() wire.ServerStatus {
 		Account: status.Egress.Account, SentBytes: status.Egress.SentBytes, SessionCount: status.Origin.SessionCount, LiveAlert: status.Origin.Live.Alert,
 		AssistBytes: status.Origin.AssistBytes, Time: p.config.Host.WallTime().Unix(), ProcessID: p.id, UnassignedBytes: status.Origin.UnassignedBytes,
 		OtherAssistBytes: p.assistCounts.getByteCounts(), OtherSentBytes: status.Egress.RecordedCounts, OriginName: status.OriginName,
-		GrantedSentBytes: status.Egress.OthersSentBytes,
+		GrantedSentBytes: status.Egress.OthersSentBytes, LogHeads: p.replica.ListLogHeads(),
 	}
 	// The caller takes the answer as confirmation that a restart keeps the catalog that it has offered.
 	if p.config.Directory.CheckCurrent() != nil {
-		described.IsCatalogUnsaved = p.replica.SaveNewCatalogs(p.roles[0].stateDirectory) != nil // SaveCatalogs logs the error.
+		described.IsCatalogUnsaved = p.replica.SaveState() != nil // KeepSaved logs the error.
 	}
 	if status.Problem != nil {
 		described.Problem = status.Problem.Error()

@@ -1,9 +1,10 @@
-// Package catalogsync brings a node's catalog up to date with the servers'.
+// Package catalogsync brings a node's catalog, and a server's or a command's copy of the change log, up to date with the servers'.
 //
 // In an exchange, the client offers its catalog; the server accepts it, and answers
 // with every other catalog that it holds, the released keys and a wire.CatalogStatus. Servers do this
 // with each other, operator commands before they sign, and members with an origin
-// while no coordinator answers. Catalogs are signed, so neither side trusts the other.
+// while no coordinator answers. The status names the heads of the server's log, which a
+// transfer on another connection copies. Catalogs and entries are signed, so neither side trusts the other.
 package catalogsync
 
 import (
@@ -23,10 +24,10 @@ import (
 const (
 	minInterval = 5 * time.Second
 	maxInterval = 24 * time.Hour
-	// Periodic exchanges, of about exchangeBytes each with the handshake, take at
-	// most budgetShare of the budget.
+	// exchangeBytes is about what one side sends in an exchange, with the handshake.
 	exchangeBytes = 2000
-	budgetShare   = 0.005
+	// BudgetShare is the most of the budget that periodic exchanges take.
+	BudgetShare = 0.005
 	// dialBytes is the cost of an attempt that gets no answer.
 	dialBytes = 256
 )
@@ -55,11 +56,15 @@ func ListServers(current *catalog.Catalog, role identity.Role) (servers []Server
 
 // ComputeInterval returns the time between two rounds of exchangeCount exchanges.
 func ComputeInterval(current *catalog.Catalog, exchangeCount int) time.Duration {
+	return max(minInterval, ComputePause(current, exchangeCount*(exchangeBytes+len(current.Embargoes)*embargo.SignedKeySize), BudgetShare))
+}
+
+// ComputePause returns the time in which byteCount bytes are share of the budget, or 0 if there is no budget.
+func ComputePause(current *catalog.Catalog, byteCount int, share float64) time.Duration {
 	if current.Budget == 0 {
-		return minInterval
+		return 0
 	}
-	seconds := float64(exchangeCount) * float64(exchangeBytes+len(current.Embargoes)*embargo.SignedKeySize) / (budgetShare * float64(current.Budget))
-	return max(minInterval, time.Duration(min(seconds, maxInterval.Seconds())*float64(time.Second)))
+	return time.Duration(min(float64(byteCount)/(share*float64(current.Budget)), maxInterval.Seconds()) * float64(time.Second))
 }
 
 // NewDocument returns the message that carries signed.

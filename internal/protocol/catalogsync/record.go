@@ -2,41 +2,71 @@ package catalogsync
 
 import (
 	"context"
+	"errors"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/changelog"
 )
 
-// savedState identifies what a Holder had when it was last saved.
+const (
+	logDirectoryName  = "log"
+	saveRetryInterval = time.Minute
+)
+
+// savedState identifies what a Replica had when it was last saved.
 type savedState struct {
-	current  *catalog.Catalog
+	branches []*changelog.Chain
+	catalogs []*catalog.Catalog
 	keyCount int
 }
 
-// SaveCatalogs saves each new catalog in stateDirectory until ctx is done.
-func (r *Replica) SaveCatalogs(ctx context.Context, stateDirectory string) {
-	save := func(*catalog.Catalog) error {
-		err := r.SaveNewCatalogs(stateDirectory)
-		if err != nil {
-			r.Logger.Error("cannot save the catalog", "error", err)
-		}
-		return err
+// loadState adds what SaveState wrote to stateDirectory.
+func (r *Replica) loadState(stateDirectory string) (err error) {
+	if r.Log != nil {
+		err = errors.Join(r.Log.LoadBranches(r.Host.FS(), filepath.Join(stateDirectory, logDirectoryName)), r.applyLog())
 	}
-	r.Catalogs.Follow(ctx, time.Minute, save)
-	_ = save(nil) // A catalog that revokes the server's key also ends ctx.
+	return errors.Join(err, r.Catalogs.LoadRecord(r.Host.FS(), stateDirectory))
 }
 
-// SaveNewCatalogs returns nil once stateDirectory durably has what Catalogs holds now.
-func (r *Replica) SaveNewCatalogs(stateDirectory string) error {
-	r.saveMutex.Lock()
-	defer r.saveMutex.Unlock()
-	state := savedState{r.Catalogs.Current(), r.Catalogs.ReleasedKeys().Len()}
-	if state == r.saved {
+// KeepSaved calls SaveState after each change, until ctx is done.
+func (r *Replica) KeepSaved(ctx context.Context) {
+	for isLast := false; !isLast; {
+		isLast = ctx.Err() != nil // A catalog that revokes the server's key also ends ctx.
+		logChanged, catalogsChanged := r.Log.Changed(), r.Catalogs.Changed()
+		var retry <-chan time.Time
+		if err := r.SaveState(); err != nil {
+			r.Logger.Error("cannot save the catalog or the change log", "error", err)
+			retry = time.After(saveRetryInterval)
+		}
+		select {
+		case <-ctx.Done():
+		case <-logChanged:
+		case <-catalogsChanged:
+		case <-retry:
+		}
+	}
+}
+
+// SaveState returns nil once StateDirectory, if there is one, durably has what Log and Catalogs hold now.
+func (r *Replica) SaveState() error {
+	if r.StateDirectory == "" {
 		return nil
 	}
-	if err := r.Catalogs.SaveRecord(r.Host.FS(), stateDirectory); err != nil {
-		return err
+	r.saveMutex.Lock()
+	defer r.saveMutex.Unlock()
+	var logErr, catalogsErr error
+	if branches := r.Log.ListBranches(); !slices.Equal(branches, r.saved.branches) {
+		if logErr = changelog.SaveBranches(r.Host.FS(), filepath.Join(r.StateDirectory, logDirectoryName), branches, r.saved.branches); logErr == nil {
+			r.saved.branches = branches
+		}
 	}
-	r.saved = state
-	return nil
+	if catalogs, keyCount := r.Catalogs.List(), r.Catalogs.ReleasedKeys().Len(); !slices.Equal(catalogs, r.saved.catalogs) || keyCount != r.saved.keyCount {
+		if catalogsErr = r.Catalogs.SaveRecord(r.Host.FS(), r.StateDirectory); catalogsErr == nil {
+			r.saved.catalogs, r.saved.keyCount = catalogs, keyCount
+		}
+	}
+	return errors.Join(logErr, catalogsErr)
 }

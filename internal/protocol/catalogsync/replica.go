@@ -8,11 +8,13 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
@@ -25,10 +27,15 @@ const (
 	pollTimeout = 20 * time.Second
 )
 
-// Replica keeps the catalogs of one process synchronized with those of all servers.
+// Replica keeps the catalogs and the change log of one process synchronized with those of all servers.
 // Its methods are safe for concurrent use.
 type Replica struct {
 	Catalogs *catalog.Holder
+	// Log may be nil outside a server. ApplyLog, unless it is nil, is called after a branch may have been added to it.
+	Log      *changelog.Copy
+	ApplyLog func() error
+	// StateDirectory is where a server saves both. It is set before the server listens.
+	StateDirectory string
 	// LocalServers run in this process. They share Catalogs, so they are not asked. During
 	// a call only RenameLocalServer may change it.
 	LocalServers []Server
@@ -37,6 +44,10 @@ type Replica struct {
 
 	mutex   sync.Mutex
 	results map[Server]Result
+	// arrivingHeads has the heads of the branches that are being received.
+	arrivingHeads []changelog.Stamp
+
+	acknowledgementBytes atomic.Int64
 
 	saveMutex sync.Mutex
 	saved     savedState
@@ -67,34 +78,56 @@ func (r Result) DescribeFault() string {
 	}
 }
 
-// CatchUp accepts the catalogs that servers saved in stateDirectories, and then
-// asks every server once, authenticated as self. It carries on without a damaged
-// record or an unreachable server. It offers no catalog, because the operator
-// may not yet have copied that catalog's pack to the servers.
+// CatchUp takes what servers saved in stateDirectories, and then what every server has, authenticated
+// as self. It carries on without a damaged record or an unreachable server.
 func (r *Replica) CatchUp(ctx context.Context, self *identity.Identity, stateDirectories []string) error {
 	for _, stateDirectory := range stateDirectories {
-		if err := r.Catalogs.LoadRecord(r.Host.FS(), stateDirectory); err != nil {
-			r.Logger.Warn("continuing without a server's saved catalog", "error", err)
+		if err := r.loadState(stateDirectory); err != nil {
+			r.Logger.Warn("continuing without what a server has saved", "error", err)
 		}
 	}
-	return r.AskServersOnce(ctx, self, &wire.Document{Kind: wire.CatalogDocument})
+	return r.runWithEndpoint(ctx, self, func(endpoint *transport.Endpoint) {
+		// An answer may list further servers.
+		for servers := r.listRemoteServers(); len(servers) > 0 && ctx.Err() == nil; {
+			runInParallel(servers, func(server Server) { r.askServer(ctx, endpoint, server, &wire.Document{}, catchUpTimeout) })
+			r.pullNewBranches(ctx, endpoint)
+			servers = nil
+			for _, result := range r.ListResults() {
+				if !result.IsAsked {
+					servers = append(servers, result.Server)
+				}
+			}
+		}
+	})
 }
 
-// AskServersOnce runs one exchange with every server, from an endpoint of its own. A server that
-// cannot save an offered catalog counts as not answering.
+// AskServersOnce gives every server Log and then offer, from an endpoint of its own. A server that
+// cannot save an offered catalog or the log counts as not answering.
 func (r *Replica) AskServersOnce(ctx context.Context, self *identity.Identity, offer *wire.Document) error {
+	return r.runWithEndpoint(ctx, self, func(endpoint *transport.Endpoint) {
+		runInParallel(r.listRemoteServers(), func(server Server) {
+			err := r.pushLog(ctx, endpoint, server, catchUpTimeout)
+			if err == nil || errors.Is(err, errUnsaved) {
+				status := r.askServer(ctx, endpoint, server, offer, catchUpTimeout)
+				if offer.Kind != wire.CatalogDocument || len(offer.Data) == 0 || status == nil || err == nil && !status.IsCatalogUnsaved {
+					return
+				}
+				r.Logger.Warn("a server cannot save the catalog, and forgets it if it restarts", "server", server.String())
+			} else {
+				r.Logger.Debug("no transfer of the change log", "error", err)
+			}
+			r.recordResult(server, nil)
+		})
+	})
+}
+
+func (r *Replica) runWithEndpoint(ctx context.Context, self *identity.Identity, run func(*transport.Endpoint)) error {
 	endpoint, err := transport.Listen(transport.Config{Identity: self, Host: r.Host})
 	if err != nil {
 		return fmt.Errorf("exchange catalogs with the servers: %w", err)
 	}
 	RefuseRevokedKeys(endpoint, r.Catalogs.List()...)
-	r.askServers(ctx, endpoint, offer, catchUpTimeout)
-	for _, result := range r.ListResults() {
-		if offer.Kind == wire.CatalogDocument && len(offer.Data) > 0 && result.Status != nil && result.Status.IsCatalogUnsaved {
-			r.Logger.Warn("a server cannot save the catalog, and forgets it if it restarts", "server", result.Server.String())
-			r.recordResult(result.Server, nil)
-		}
-	}
+	run(endpoint)
 	return errors.Join(ctx.Err(), endpoint.Close())
 }
 
@@ -103,6 +136,7 @@ func (r *Replica) PollServers(ctx context.Context, endpoint *transport.Endpoint)
 	r.expireResults() // Those of CatchUp include the servers that were still starting.
 	defer r.expireResults()
 	defer wait.StartTask(ctx, func(ctx context.Context) { r.forwardReleasedKeys(ctx, endpoint) })()
+	defer wait.StartTask(ctx, func(ctx context.Context) { r.forwardLog(ctx, endpoint) })()
 	loggedFaults := map[Server]string{}
 	for {
 		serverCount := len(r.LocalServers) + len(r.listRemoteServers())
@@ -110,6 +144,7 @@ func (r *Replica) PollServers(ctx context.Context, endpoint *transport.Endpoint)
 			return
 		}
 		r.askServers(ctx, endpoint, NewDocument(r.Catalogs.Current()), pollTimeout)
+		r.pullNewBranches(ctx, endpoint)
 		for _, result := range r.ListResults() {
 			fault := result.DescribeFault()
 			if fault != "" && fault != loggedFaults[result.Server] && ctx.Err() == nil {
@@ -164,8 +199,9 @@ func (r *Replica) expireResults() {
 	}
 }
 
-// EstimateRoundBytes returns about what the last round of exchanges has sent.
-func (r *Replica) EstimateRoundBytes() (byteCount int) {
+// EstimateRoundBytes returns about what CatchUp has sent.
+func (r *Replica) EstimateRoundBytes() int {
+	byteCount := int(r.acknowledgementBytes.Load())
 	for _, result := range r.ListResults() {
 		if byteCount += dialBytes; result.Status != nil {
 			byteCount += exchangeBytes
@@ -212,22 +248,30 @@ func (r *Replica) listRemoteServers() (servers []Server) {
 	return servers
 }
 
+func runInParallel(servers []Server, run func(Server)) {
+	var group sync.WaitGroup
+	for _, server := range servers {
+		group.Go(func() { run(server) })
+	}
+	group.Wait()
+}
+
 func (r *Replica) askServers(ctx context.Context, endpoint *transport.Endpoint, offer *wire.Document, timeout time.Duration) {
+	runInParallel(r.listRemoteServers(), func(server Server) { r.askServer(ctx, endpoint, server, offer, timeout) })
+}
+
+// askServer records and returns the answer of server, which is nil if there is none.
+func (r *Replica) askServer(ctx context.Context, endpoint *transport.Endpoint, server Server, offer *wire.Document, timeout time.Duration) (answer *wire.ServerStatus) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	var exchanges sync.WaitGroup
-	for _, server := range r.listRemoteServers() {
-		exchanges.Go(func() {
-			status, err := Exchange(ctx, endpoint, server, offer, func(document *wire.Document) error {
-				return AcceptDocument(r.Catalogs, document)
-			})
-			if err != nil {
-				r.Logger.Debug("no catalog exchange", "error", err)
-				r.recordResult(server, nil)
-				return
-			}
-			r.recordResult(server, cmp.Or(status.Server, &wire.ServerStatus{}))
-		})
+	status, err := Exchange(ctx, endpoint, server, offer, func(document *wire.Document) error {
+		return AcceptDocument(r.Catalogs, document)
+	})
+	if err != nil {
+		r.Logger.Debug("no catalog exchange", "error", err)
+	} else {
+		answer = cmp.Or(status.Server, &wire.ServerStatus{})
 	}
-	exchanges.Wait()
+	r.recordResult(server, answer)
+	return answer
 }

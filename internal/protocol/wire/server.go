@@ -48,6 +48,8 @@ type ServerStatus struct {
 	ProcessID uint64 `cbor:"12,keyasint,omitempty"`
 	// UnassignedBytes is the part of each pack's first copy that the process's origin has yet to send.
 	UnassignedBytes map[ContentID]int64 `cbor:"17,keyasint,omitempty"`
+	// LogHeads has the last entry of each branch in the process's copy of the change log.
+	LogHeads []LogStamp `cbor:"70,keyasint,omitempty"`
 	// Time is the process's clock, in Unix seconds. It is zero from an earlier release.
 	Time int64 `cbor:"16,keyasint,omitempty"`
 }
