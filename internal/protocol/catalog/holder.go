@@ -9,18 +9,25 @@ import (
 	"time"
 
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/identity"
 )
 
-// Holder keeps, in memory, each catalog that a node has seen and that no other
-// supersedes. That is one catalog unless there is a conflict. It also keeps the released embargo keys.
+// maxOrphanCount limits the catalogs of a Holder besides the current one.
+const maxOrphanCount = 8
+
+// Holder keeps, in memory, the highest catalog that a node has seen, and the released embargo keys.
+//
+// After SetLog it also keeps orphans: catalogs that the log does not cover, because they are of a lost or losing
+// branch. They reach the operator's next command, and meanwhile their revocations and holds apply.
 type Holder struct {
 	operatorKey ed25519.PublicKey
 
 	mutex        sync.Mutex
 	catalogs     []*Catalog // the last signed first; replaced, never modified
 	current      *Catalog
+	log          *changelog.Chain
 	releasedKeys embargo.KeySet
 	changed      wait.Broadcast
 }
@@ -89,6 +96,9 @@ func (h *Holder) Accept(signed []byte) (bool, error) {
 func (h *Holder) Add(candidate *Catalog) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if candidate.Entry.Position.Epoch > 0 || h.current != nil && h.current.Entry.Position.Epoch > 0 {
+		return h.selectCatalogsLocked(append(slices.Clone(h.catalogs), candidate))
+	}
 	if slices.ContainsFunc(h.catalogs, func(held *Catalog) bool { return held.IsSame(candidate) || held.Supersedes(candidate) }) {
 		return false
 	}
@@ -99,4 +109,43 @@ func (h *Holder) Add(candidate *Catalog) bool {
 	}
 	h.changed.Notify()
 	return true
+}
+
+// SetLog states the chain that is in force, which decides what is an orphan.
+func (h *Holder) SetLog(chain *changelog.Chain) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.log = chain
+	h.selectCatalogsLocked(slices.Clone(h.catalogs))
+}
+
+// selectCatalogsLocked keeps the highest of candidates, and the highest orphan of each epoch. It reports whether that is a change.
+func (h *Holder) selectCatalogsLocked(candidates []*Catalog) bool {
+	slices.SortStableFunc(candidates, compareLastSignedFirst)
+	var kept []*Catalog
+	var orphanEpoch uint32
+	for _, candidate := range candidates {
+		epoch := candidate.Entry.Position.Epoch
+		isOrphan := h.log != nil && epoch > 0 && !h.log.CoversDocument(candidate.Entry)
+		if len(kept) == 0 || isOrphan && epoch != orphanEpoch && len(kept) <= maxOrphanCount {
+			kept = append(kept, candidate)
+		}
+		if isOrphan {
+			orphanEpoch = epoch
+		}
+	}
+	if slices.Equal(kept, h.catalogs) {
+		return false
+	}
+	h.catalogs, h.current = kept, kept[0]
+	h.changed.Notify()
+	return true
+}
+
+// IsHeld reports whether a catalog in List has the embargo with id, and does not release it at now.
+func (h *Holder) IsHeld(id embargo.ID, now time.Time) bool {
+	return slices.ContainsFunc(h.List(), func(held *Catalog) bool {
+		entry, exists := held.findEmbargo(id)
+		return exists && !entry.IsDue(now)
+	})
 }

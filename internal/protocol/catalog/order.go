@@ -19,12 +19,12 @@ func (c *Catalog) Supersedes(other *Catalog) bool {
 	if other == nil {
 		return true
 	}
-	if slices.ContainsFunc(other.Takedowns, c.lacksTakedown) || len(c.listMissingEmbargoes(other)) > 0 || c.lacksChange(other) {
+	if slices.ContainsFunc(other.Takedowns, c.lacksTakedown) || len(c.listMissingEmbargoes(other)) > 0 || c.Entry.Position.Epoch == 0 && c.lacksChange(other) {
 		return false
 	}
 	lacksRange := func(numbers MemberRange) bool {
 		if numbers.Count == 0 { // Releases without a History dropped empty ranges.
-			return other.History.Start > 0 && !c.hasRange(numbers)
+			return c.Entry.Position.Epoch == 0 && other.History.Start > 0 && !c.hasRange(numbers)
 		}
 		return !c.HasMember(numbers.First + identity.MemberID(numbers.Count-1))
 	}
