@@ -42,7 +42,7 @@ func TestServerConfirmsOnlyACatalogThatItHasSaved(t *testing.T) {
 	first, _ := f.startOrigin(f.copyDirectory(), OriginConfig{})
 	f.waitForRate(first, testBudget)
 	record := filepath.Join(first.roles[0].stateDirectory, "catalogs")
-	f.checkError(first.replica.SaveNewCatalogs(first.roles[0].stateDirectory))
+	f.checkError(first.replica.SaveState())
 	f.checkError(os.Remove(record))
 	f.checkError(os.MkdirAll(filepath.Join(record, "obstacle"), 0o700))
 	_, err := f.directory.AddMembers(1)
