@@ -8,14 +8,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/roster"
 )
 
 func newAddDeviceCommand() *cobra.Command {
 	return addSelection(&cobra.Command{
 		Use:   "add-device",
 		Short: "Print an invitation for one more device of the same address",
-	}, func(command *cobra.Command, directory *operator.Directory, selection operator.Selection) error {
-		members, err := directory.AddDevices(selection)
+	}, func(command *cobra.Command, directory *operator.Directory, selection roster.Selection) error {
+		members, err := editMembers(directory, selection, (*roster.Editor).AddDevices)
 		if err != nil {
 			return err
 		}
@@ -29,7 +30,7 @@ func newAddressCommand() *cobra.Command {
 		Use:   "address DIR MEMBER (NEW_ADDRESS | --erase)",
 		Short: "Change or erase a member's address; its invitations stay valid",
 		Args: func(_ *cobra.Command, arguments []string) error {
-			if isErasure && len(arguments) == 2 || !isErasure && len(arguments) == 3 && operator.NormalizeLabel(arguments[2]) != "" {
+			if isErasure && len(arguments) == 2 || !isErasure && len(arguments) == 3 && roster.NormalizeLabel(arguments[2]) != "" {
 				return nil
 			}
 			return errors.New("expected DIR, MEMBER and either a new address or --erase")
@@ -40,7 +41,9 @@ func newAddressCommand() *cobra.Command {
 				return err
 			}
 			newAddress := strings.Join(arguments[2:], "")
-			oldAddress, err := directory.ChangeAddress(operator.Reference(arguments[1]), newAddress)
+			oldAddress, err := operator.EditRoster(directory, func(editor *roster.Editor) (string, error) {
+				return editor.ChangeAddress(roster.Reference(arguments[1]), newAddress)
+			})
 			switch {
 			case err != nil:
 			case isErasure:

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"pollen/internal/operator"
 	"pollen/internal/peer"
@@ -43,7 +44,7 @@ func findServerAddresses(t *testing.T) []string {
 // backUpDirectory copies the operator directory without state, as the runbook does.
 func (s *testSwarm) backUpDirectory() (path string) {
 	path = s.t.TempDir()
-	for _, name := range []string{"keys", "packs", operator.PrivateDirectoryName} {
+	for _, name := range []string{"keys", "log", operator.PrivateDirectoryName} {
 		requireNoError(s.t, os.CopyFS(filepath.Join(path, name), os.DirFS(filepath.Join(s.Operator.Path, name))))
 	}
 	for _, name := range []string{"catalog", operator.ConfigFileName} {
@@ -60,6 +61,23 @@ func (s *testSwarm) restoreDirectory(path string) {
 	requireNoError(s.t, os.RemoveAll(s.Operator.Path))
 	requireNoError(s.t, os.CopyFS(s.Operator.Path, os.DirFS(path)))
 	requireNoError(s.t, s.StartServer(s.t.Context()))
+}
+
+// loseLastEntries removes count entries from the log at path, and recovers it as if only a member had kept the last catalog.
+func loseLastEntries(t *testing.T, path string, count int) {
+	t.Helper()
+	original, err := operator.Open(path)
+	requireNoError(t, err)
+	entries, err := filepath.Glob(filepath.Join(path, "log", "entries", "*", "*"))
+	requireNoError(t, err)
+	for _, entry := range entries[len(entries)-count:] {
+		requireNoError(t, os.Remove(entry))
+	}
+	restored, err := operator.Open(path)
+	requireNoError(t, err)
+	restored.Catalogs.Add(original.Catalog())
+	_, err = restored.Recover(time.Now())
+	requireNoError(t, err)
 }
 
 // emulateDiskImage makes a backup unaware that it is one, like a disk image.

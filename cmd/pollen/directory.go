@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -13,21 +12,8 @@ import (
 	"pollen/internal/protocol/identity"
 )
 
-// lockedDirectoryKey indexes the directory of openForSigning in its command's context.
-type lockedDirectoryKey struct{}
-
-// closeLockedDirectory releases the lock of openForSigning, if command has taken it.
-func closeLockedDirectory(command *cobra.Command) error {
-	if ctx := command.Context(); ctx != nil {
-		if directory, isLocked := ctx.Value(lockedDirectoryKey{}).(*operator.Directory); isLocked {
-			return directory.Close()
-		}
-	}
-	return nil
-}
-
-// openWithoutLock is openForSigning for a command that signs nothing, and so may run beside one that does.
-func openWithoutLock(command *cobra.Command, path string) (*operator.Directory, error) {
+// openForReading is openForSigning for a command that signs nothing.
+func openForReading(command *cobra.Command, path string) (*operator.Directory, error) {
 	directory, err := operator.Open(path)
 	if err != nil {
 		return nil, err
@@ -50,18 +36,15 @@ func catchUp(command *cobra.Command, directory *operator.Directory) (*catalogsyn
 	return replica, err
 }
 
-// openForSigning locks the operator directory at path until command ends, and opens it with
+// openForSigning opens the operator directory at path with
 // everything that the servers know, so that it refuses to sign if it is outdated.
 func openForSigning(command *cobra.Command, path string) (*operator.Directory, error) {
-	directory, err := operator.OpenLocked(command.Context(), path)
+	directory, err := operator.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	command.SetContext(context.WithValue(command.Context(), lockedDirectoryKey{}, directory))
-	directory.MinSequence = uint64(time.Now().UnixMilli())
 	replica, err := catchUp(command, directory)
 	previous := directory.Catalog()
-	directory.AdoptCheckpoint()
 	command.PostRunE = func(*cobra.Command, []string) error { // Every command that signs applies pollen.toml.
 		current := directory.Catalog()
 		isTotalLower := current.EgressLimit != 0 && (previous.EgressLimit == 0 || current.EgressLimit < previous.EgressLimit)

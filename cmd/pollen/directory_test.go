@@ -15,7 +15,6 @@ import (
 
 	"pollen/internal/operator"
 	"pollen/internal/operator/server"
-	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/manifest"
@@ -66,10 +65,9 @@ func TestCommandNeverUndoesAConcurrentApply(t *testing.T) {
 	}, "invite", path, "--count", "1")
 	directory, err := operator.Open(path)
 	requireNoError(t, err)
-	if actual := directory.Catalog().Budget; actual != 1e6 && !errors.Is(applyErr, disk.ErrLocked) {
-		t.Errorf("actual budget %d after Apply returned %v, expected 1000000 or ErrLocked", actual, applyErr)
+	if actual := directory.Catalog().Budget; actual != 1e6 || applyErr != nil {
+		t.Errorf("actual budget %d after Apply returned %v, expected 1000000", actual, applyErr)
 	}
-	requireNoError(t, directory.Apply()) // The command has released the lock.
 }
 
 func TestTakedownCoversAnInterruptedCorrection(t *testing.T) {
@@ -81,7 +79,7 @@ func TestTakedownCoversAnInterruptedCorrection(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, os.WriteFile(filepath.Join(swarm.sourceDirectory, film), []byte("new cut"), 0o644))
 	swarm.publishSource()
-	// Each command is interrupted between its checkpoint and its catalog.
+	// Each command is interrupted between its entry and the catalog file.
 	for range 2 {
 		requireNoError(t, os.WriteFile(filepath.Join(path, "catalog"), signed, 0o644))
 		output := runCommand(t, exitSuccess, "takedown", path, film, "--yes")

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/roster"
 )
 
 func newGroupCommand() *cobra.Command {
@@ -16,7 +17,7 @@ func newGroupCommand() *cobra.Command {
 		Use:     "group",
 		Short:   "Add members to a group, which can be the audience of a pack",
 		Example: "  pollen group festival --name jury --file jury.csv",
-	}, func(command *cobra.Command, directory *operator.Directory, selection operator.Selection) error {
+	}, func(command *cobra.Command, directory *operator.Directory, selection roster.Selection) error {
 		members, err := directory.SetGroup(name, selection, !isRemoval)
 		if err != nil {
 			return err
@@ -25,10 +26,11 @@ func newGroupCommand() *cobra.Command {
 		if isRemoval {
 			prefix = fmt.Sprintf("Not in %q:", name)
 		}
-		if err := printMembers(command.OutOrStdout(), prefix, directory, slices.DeleteFunc(members, directory.Catalog().IsRevoked)); err != nil || !isRemoval {
-			return err
+		printMembers(command.OutOrStdout(), prefix, directory, slices.DeleteFunc(members, directory.Catalog().IsRevoked))
+		if isRemoval {
+			warnOfUnlabelledMembers(command, directory)
 		}
-		return warnOfUnlabelledMembers(command, directory)
+		return nil
 	})
 	command.Flags().StringVar(&name, "name", "", "`NAME` of the group")
 	command.Flags().BoolVar(&isRemoval, "remove", false, "remove these members from the group; they keep what they have")

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/operator"
+	"pollen/internal/operator/roster"
 )
 
 func newInviteCommand() *cobra.Command {
@@ -38,7 +38,7 @@ was invited before gets the same invitation again.`,
 				return inviteCount(command, arguments[0], count)
 			}
 			options.path = arguments[1]
-			return options.processList(func(list *operator.MemberList) error {
+			return options.processList(func(list *roster.MemberList) error {
 				return inviteList(command, arguments[0], list, areNewRowsConfirmed)
 			})
 		},
@@ -68,13 +68,13 @@ func inviteCount(command *cobra.Command, path string, count int) error {
 	return err
 }
 
-func inviteList(command *cobra.Command, path string, list *operator.MemberList, areNewRowsConfirmed bool) error {
+func inviteList(command *cobra.Command, path string, list *roster.MemberList, areNewRowsConfirmed bool) error {
 	directory, err := openForSigning(command, path)
 	if err != nil {
 		return err
 	}
 	result, err := directory.InviteList(list, areNewRowsConfirmed, command.OutOrStdout())
-	if errors.Is(err, operator.ErrOtherKeyColumn) {
+	if errors.Is(err, roster.ErrOtherKeyColumn) {
 		return fmt.Errorf("%w\nUse the earlier --key-column, or add --new-people if nobody in the new rows was invited before", err)
 	}
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/roster"
 )
 
 func newLookupCommand() *cobra.Command {
@@ -11,7 +12,7 @@ func newLookupCommand() *cobra.Command {
 		Use:     "lookup",
 		Short:   "Print lost invitations again, by email address or member number",
 		Example: "  pollen lookup festival one@example.org",
-	}, openWithoutLock, func(command *cobra.Command, directory *operator.Directory, selection operator.Selection) error {
+	}, openForReading, func(command *cobra.Command, directory *operator.Directory, selection roster.Selection) error {
 		members, err := directory.FindMembers(selection)
 		if err != nil {
 			return err

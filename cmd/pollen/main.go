@@ -46,7 +46,6 @@ func executeCommand(ctx context.Context, root *cobra.Command) int {
 		return err
 	}
 	command, err := root.ExecuteContextC(ctx)
-	err = errors.Join(err, closeLockedDirectory(command))
 	switch {
 	case err == nil:
 		return exitSuccess

@@ -36,7 +36,7 @@ func TestOnlyADeclarationPublishesNewContentsUnderAnEmbargo(t *testing.T) {
 			listener.Close()
 			runCommand(t, exitSuccess, "publish", path, writeSource(t, map[string]string{"Moth": "film", "Surprise": "placeholder"}), "--embargo", "Moth")
 			if test.isRecordLost {
-				requireNoError(t, os.Remove(filepath.Join(path, "packs", "1.pack")))
+				loseLastEntries(t, path, 1)
 			}
 			arguments := []string{"publish", path, writeSource(t, test.files), "--yes"}
 			output := runCommand(t, exitFailure, arguments...)

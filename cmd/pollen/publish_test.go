@@ -104,13 +104,16 @@ func TestPublishNeedsConfirmationOnlyForALargeChange(t *testing.T) {
 		}, "", exitFailure, `"Films/3.mp4" ends in at least 1 MiB of zeros`},
 		{func(p *publication) {
 			p.writeFile("Extra.srt", 10)
-			requireNoError(p.t, os.Truncate(filepath.Join(p.directory, "packs", "1.pack"), 100))
-		}, "", exitFailure, "the changes are unknown"},
+			loseLastEntries(p.t, p.directory, 1)
+		}, "--outside-embargo *", exitFailure, "the changes are unknown"},
 	} {
 		runWithPublication(t, func(t *testing.T, p *publication) {
 			test.modify(p)
 			assertContains(t, p.publishSource(test.expectedCode, ".", strings.Fields(test.flags)...), test.expected)
-			assertContains(t, p.publishSource(exitSuccess, ".", strings.Fields(test.flags+" --yes --dry-run=false")...), "Published version 2")
+			directory, err := operator.Open(p.directory)
+			requireNoError(t, err)
+			expected := fmt.Sprint("Published version ", max(2, directory.Catalog().MinPackVersion))
+			assertContains(t, p.publishSource(exitSuccess, ".", strings.Fields(test.flags+" --yes --dry-run=false")...), expected)
 		})
 	}
 }
@@ -128,7 +131,7 @@ func TestPublishingEarlierFilesRestoresTheirRoot(t *testing.T) {
 
 func TestPublishRewritesALostPackFile(t *testing.T) {
 	runWithPublication(t, func(t *testing.T, p *publication) {
-		requireNoError(t, os.Remove(filepath.Join(p.directory, "packs", "1.pack")))
+		loseLastEntries(t, p.directory, 1)
 		assertContains(t, p.publishSource(exitSuccess, "."), "No file changed")
 		directory, err := operator.Open(p.directory)
 		requireNoError(t, err)

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,8 +18,8 @@ func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover DIR",
 		Short: "Let a restored or copied operator directory sign again",
-		Long: `Recover takes the newest pack version, every member number and every revocation
-that the servers know, and skips the numbers that a lost catalog may have used.
+		Long: `Recover takes the change log that the servers have, joins its branches if it has
+forked, and skips the numbers that a lost entry may have used.
 Start the servers first, so that members can tell them what the backup lacks.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -36,7 +35,8 @@ Start the servers first, so that members can tell them what the backup lacks.`,
 			if err != nil {
 				return err
 			}
-			return printRecovery(command.OutOrStdout(), directory)
+			printRecovery(command.OutOrStdout(), directory)
+			return nil
 		},
 	}
 	command.Flags().BoolVar(&isMoved, "moved", false, "skip no numbers, because no other copy has signed since this one was made")
@@ -48,16 +48,20 @@ func recoverDirectory(command *cobra.Command, directory *operator.Directory) err
 	if err != nil {
 		return err
 	}
-	known := directory.Catalogs.List()
-	if err := directory.Recover(time.Now(), silent...); err != nil {
+	notes, err := directory.Recover(time.Now(), silent...)
+	if err != nil {
 		return err
 	}
 	printList(command, `Servers that do not answer; run "pollen recover" again if one returns and is outdated`, silent, catalogsync.Server.String)
-	if slices.ContainsFunc(known, operator.HasOmittedExclusions) {
-		fmt.Fprintln(command.OutOrStdout(), `The catalog was too large to keep the exclude patterns. Restore "exclude" in pollen.toml before you publish.`)
+	exposedPaths := directory.ListExposedFiles()
+	for index, entry := range directory.Catalog().Embargoes {
+		if paths := exposedPaths[entry.ID]; len(paths) > 0 {
+			notes = append(notes, fmt.Sprintf(`embargo %d does not hide %d files that were published outside it, such as %q; "pollen release" lists them, and "pollen takedown" deletes them`,
+				index+1, len(paths), paths[0]))
+		}
 	}
-	for _, change := range directory.ListRecoveryChanges(known) {
-		fmt.Fprintf(command.OutOrStdout(), "Changed: %s.\n", change)
+	for _, note := range notes {
+		fmt.Fprintf(command.OutOrStdout(), "Changed: %s.\n", note)
 	}
 	return nil
 }
@@ -79,12 +83,12 @@ func askEveryServer(command *cobra.Command, directory *operator.Directory) (sile
 	return silent, nil
 }
 
-func printRecovery(output io.Writer, directory *operator.Directory) error {
+func printRecovery(output io.Writer, directory *operator.Directory) {
 	current := directory.Catalog()
 	fmt.Fprintf(output, "%s can sign again. It has %s.\nThe next member number is %d and the next pack version %d.\n",
 		directory.Path, current.Describe(), current.NextMember(), current.NextPackVersion())
 	fmt.Fprintln(output, "If a revocation is missing from that count, repeat it now.")
-	fmt.Fprintln(output, `Run "pollen invite" on each CSV of invitations or replacements that is newer than this copy; until then an address does not select those.`)
+	fmt.Fprintln(output, `If a CSV of invitations or replacements is newer than every copy of the log, run "pollen invite" on it; until then an address does not select those.`)
 	fmt.Fprintln(output, directory.DescribeTotal())
 	for _, pack := range current.ListPacks() {
 		arguments := "its files"
@@ -95,10 +99,8 @@ func printRecovery(output io.Writer, directory *operator.Directory) error {
 			fmt.Fprintf(output, "Version %d was published after this copy was made; run \"pollen publish\" with %s.\n", pack.Manifest.Version, arguments)
 		}
 	}
-	roster, err := directory.LoadRoster()
-	if unlabelledCount := current.MemberCount - len(roster); err == nil && unlabelledCount > 0 {
+	if unlabelledCount := current.MemberCount - len(directory.State().Labels); unlabelledCount > 0 {
 		fmt.Fprintf(output, "%d members have no name here. If they came from a list, run \"pollen invite\" on the CSV with their invitations;\n"+
 			"otherwise that list invites them anew, revoked or not.\n", unlabelledCount)
 	}
-	return err
 }

@@ -103,8 +103,15 @@ func describeDirectory(t *testing.T, path string) string {
 	requireNoError(t, errors.Join(rosterErr, namesErr, err))
 	current := directory.Catalog()
 	lines := []string{
-		fmt.Sprintf("coordinators %v, %d members, revoked %v, priority %v, groups %v", current.Coordinators, current.MemberCount, current.Revoked, current.PriorityMembers, current.Groups),
-		fmt.Sprintf("roster %v, names %v, %d recoveries, %d revoked keys", roster, names, len(current.LaterRanges), len(current.RevokedKeys)),
+		fmt.Sprintf("coordinators %v, %d members, %d revoked, groups %v", current.Coordinators, current.MemberCount, len(current.Revoked), slices.Sorted(maps.Keys(current.Groups))),
+		fmt.Sprintf("%d labels, names %v, recovered %t, %d revoked keys", len(roster), names, current.IsRecovered(), len(current.RevokedKeys)),
+	}
+	for member := range current.Members() { // An interrupted command may start a range, whose numbers are random.
+		line := fmt.Sprintf("member %q, revoked %t, priority %t", roster[member], current.IsRevoked(member), current.HasPriority(member))
+		for _, name := range slices.Sorted(maps.Keys(current.Groups)) {
+			line += fmt.Sprintf(", %s %t", name, current.Groups[name].Contains(member))
+		}
+		lines = append(lines, line)
 	}
 	for _, role := range []identity.Role{identity.RoleOrigin, identity.RoleCoordinator, identity.RoleFeed} {
 		key, err := directory.LoadIdentity(role)

@@ -34,7 +34,7 @@ the embargoes.`,
 			if len(arguments) == 1 && (isScheduling || isConfirmed) {
 				return errors.New(`--at, --hold and --yes need the NUMBER of an embargo, which "pollen release DIR" lists`)
 			}
-			openDirectory := openWithoutLock
+			openDirectory := openForReading
 			if isScheduling {
 				openDirectory = openForSigning
 			}

@@ -100,15 +100,16 @@ func TestReleaseSucceedsIfItsTimePassesWhileItRuns(t *testing.T) {
 
 func TestReleaseListsEmbargoesWithoutAPackRecord(t *testing.T) {
 	t.Parallel()
-	path := startTestSwarm(t, 1e5, 1).Operator.Path
-	for _, name := range []string{"Day 3", "Day 5"} {
+	path, listener := initWithSilentServer(t)
+	listener.Close()
+	for _, name := range []string{"Day 5", "Day 3"} {
 		source := t.TempDir()
 		requireNoError(t, os.WriteFile(filepath.Join(source, "film.mp4"), []byte(name), 0o644))
 		runCommand(t, exitSuccess, "publish", path, source, "--pack", name, "--embargo", "*")
 	}
-	requireNoError(t, os.Remove(filepath.Join(path, "packs", "2.pack")))
+	loseLastEntries(t, path, 1)
 	output := runCommand(t, exitSuccess, "release", path)
-	for _, expected := range []string{"Embargo 1: held", "Day 5/film.mp4", "record is lost"} {
+	for _, expected := range []string{"Embargo 2: held", "Day 5/film.mp4", "record is lost"} {
 		assertContains(t, output, expected)
 	}
 }
@@ -130,7 +131,7 @@ func TestReleaseDuringARenameKeepsARemoval(t *testing.T) {
 	swarm.startMembers(swarm.Members)
 	swarm.waitUntil("the member is preloaded", func() bool { return member.ReadStatus().IsPreloaded() })
 	requireNoError(t, os.Rename(filepath.Join(source, "A"), filepath.Join(source, "B2")))
-	directory, err := operator.OpenLocked(t.Context(), path)
+	directory, err := operator.Open(path)
 	requireNoError(t, err)
 	releaseAndRemove := func(*manifest.Report) error {
 		runCommand(t, exitSuccess, "release", path, "1", "--yes")
@@ -141,7 +142,7 @@ func TestReleaseDuringARenameKeepsARemoval(t *testing.T) {
 	}
 	options := manifest.BuildOptions{Published: time.Now(), Deadline: time.Now().Add(time.Hour), Review: releaseAndRemove}
 	_, err = directory.PublishPack(t.Context(), operator.PackOptions{Name: "Day 3", OutsidePaths: []string{"B2"}}, source, options)
-	requireNoError(t, errors.Join(err, directory.Close()))
+	requireNoError(t, err)
 	swarm.waitUntil("the member has preloaded the correction", func() bool {
 		status := member.ReadStatus()
 		return status.Version == directory.Catalog().NewestVersion() && status.IsPreloaded()

@@ -6,6 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/roster"
+	"pollen/internal/protocol/identity"
 )
 
 func newReplaceCommand() *cobra.Command {
@@ -15,8 +17,10 @@ func newReplaceCommand() *cobra.Command {
 		Example: "  pollen replace festival --file leaked.csv > replacements.csv",
 	}
 	mayReadmit := command.Flags().Bool("readmit", false, "also give revoked members a new invitation")
-	return addSelection(command, func(command *cobra.Command, directory *operator.Directory, selection operator.Selection) error {
-		members, err := directory.ReplaceMembers(selection, *mayReadmit)
+	return addSelection(command, func(command *cobra.Command, directory *operator.Directory, selection roster.Selection) error {
+		members, err := operator.EditRoster(directory, func(editor *roster.Editor) ([]identity.MemberID, error) {
+			return editor.ReplaceMembers(selection, *mayReadmit)
+		})
 		if err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/roster"
 	"pollen/internal/protocol/identity"
 )
 
@@ -28,18 +29,18 @@ func (o *listOptions) addFlags(command *cobra.Command) {
 }
 
 // processList loads the list, calls action and exports the bad rows of either step.
-func (o *listOptions) processList(action func(*operator.MemberList) error) error {
+func (o *listOptions) processList(action func(*roster.MemberList) error) error {
 	listInfo, _ := os.Stat(o.path) // SameFile is false after an error.
 	exportInfo, _ := os.Stat(o.badRowsPath)
 	if os.SameFile(listInfo, exportInfo) {
 		return fmt.Errorf("--bad-rows %s would overwrite the member list", o.badRowsPath)
 	}
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(listMemoryLimit))
-	list, err := operator.LoadMemberList(o.path, o.keyColumn)
+	list, err := roster.LoadMemberList(o.path, o.keyColumn)
 	if err == nil {
 		err = action(list)
 	}
-	badRows, ok := errors.AsType[*operator.BadRowsError](err)
+	badRows, ok := errors.AsType[*roster.BadRowsError](err)
 	if !ok || o.badRowsPath == "" {
 		return err
 	}
@@ -51,14 +52,14 @@ func (o *listOptions) processList(action func(*operator.MemberList) error) error
 	return fmt.Errorf("%w\nwrote every bad row to %s", err, o.badRowsPath)
 }
 
-type selectionAction func(*cobra.Command, *operator.Directory, operator.Selection) error
+type selectionAction func(*cobra.Command, *operator.Directory, roster.Selection) error
 
 // addSelection makes command call action with DIR and either MEMBER or the list in --file.
 func addSelection(command *cobra.Command, action selectionAction) *cobra.Command {
 	return addSelectionWithOpener(command, openForSigning, action)
 }
 
-// addSelectionWithOpener reads the list before it calls openDirectory, so that a slow pipe holds no lock.
+// addSelectionWithOpener reads the list before it calls openDirectory, so that a slow pipe does not outdate what the servers answered.
 func addSelectionWithOpener(command *cobra.Command, openDirectory func(*cobra.Command, string) (*operator.Directory, error), action selectionAction) *cobra.Command {
 	var options listOptions
 	options.addFlags(command)
@@ -71,7 +72,7 @@ func addSelectionWithOpener(command *cobra.Command, openDirectory func(*cobra.Co
 		return errors.New("expected DIR and either one email address or quoted \"#NUMBER\", or --file with its options")
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		runAction := func(selection operator.Selection) error {
+		runAction := func(selection roster.Selection) error {
 			directory, err := openDirectory(command, arguments[0])
 			if err != nil {
 				return err
@@ -79,33 +80,36 @@ func addSelectionWithOpener(command *cobra.Command, openDirectory func(*cobra.Co
 			return action(command, directory, selection)
 		}
 		if len(arguments) == 2 {
-			return runAction(operator.Reference(arguments[1]))
+			return runAction(roster.Reference(arguments[1]))
 		}
-		return options.processList(func(list *operator.MemberList) error { return runAction(list) })
+		return options.processList(func(list *roster.MemberList) error { return runAction(list) })
 	}
 	return command
 }
 
 // printInvitations prints a CSV for mail merge if selection is a list, and
 // otherwise the invitation of its one member.
-func printInvitations(command *cobra.Command, directory *operator.Directory, selection operator.Selection, members []identity.MemberID) error {
-	if list, ok := selection.(*operator.MemberList); ok {
+func printInvitations(command *cobra.Command, directory *operator.Directory, selection roster.Selection, members []identity.MemberID) error {
+	if list, ok := selection.(*roster.MemberList); ok {
 		return directory.WriteMailMerge(list, members, command.OutOrStdout())
 	}
 	invitations, err := directory.IssueInvitations(members)
 	for index := 0; err == nil && index < len(members); index++ {
-		if err = printMembers(command.ErrOrStderr(), "Invitation of", directory, members[index:index+1]); err == nil {
-			_, err = fmt.Fprintln(command.OutOrStdout(), invitations[index])
-		}
+		printMembers(command.ErrOrStderr(), "Invitation of", directory, members[index:index+1])
+		_, err = fmt.Fprintln(command.OutOrStdout(), invitations[index])
 	}
 	return err
 }
 
 // printMembers writes a line with prefix for each of members, so that the operator sees whom a command acted on.
-func printMembers(output io.Writer, prefix string, directory *operator.Directory, members []identity.MemberID) error {
-	roster, err := directory.LoadRoster()
+func printMembers(output io.Writer, prefix string, directory *operator.Directory, members []identity.MemberID) {
 	for _, member := range members {
-		fmt.Fprintln(output, prefix, roster.DescribeMember(member))
+		label, _ := directory.State().FindLabel(member)
+		fmt.Fprintln(output, prefix, roster.DescribeMember(member, label.Text))
 	}
-	return err
+}
+
+// editMembers runs a method of roster.Editor on selection, as one entry.
+func editMembers(directory *operator.Directory, selection roster.Selection, edit func(*roster.Editor, roster.Selection) ([]identity.MemberID, error)) ([]identity.MemberID, error) {
+	return operator.EditRoster(directory, func(editor *roster.Editor) ([]identity.MemberID, error) { return edit(editor, selection) })
 }

@@ -35,7 +35,7 @@ copies included, and keep their own edits. Without a PATH, this lists the takedo
 			if isCancellation && len(paths) > 0 || !at.IsZero() && len(paths) == 0 {
 				return errors.New("--cancel takes no PATH, and --at needs one")
 			}
-			openDirectory := openWithoutLock
+			openDirectory := openForReading
 			if isCancellation || len(paths) > 0 {
 				openDirectory = openForSigning
 			}

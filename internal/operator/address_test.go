@@ -2,7 +2,7 @@ package operator
 
 import (
 	"io"
-	"os"
+	"maps"
 	"strings"
 	"testing"
 )
@@ -46,9 +46,8 @@ func TestChangeAndEraseAnAddress(t *testing.T) {
 	expectMembers(t, 3, 4)(directory.FindMembers(Reference("new@example.org")))
 	_, err = directory.ChangeAddress("new@example.org", "")
 	requireNoError(t, err)
-	const expected = rosterHeader + "2,b@example.org\n"
-	if actual, err := os.ReadFile(directory.getPath(PrivateDirectoryName, rosterFileName)); string(actual) != expected {
-		t.Errorf("actual roster %q, %v, expected %q", actual, err, expected)
+	if actual, err := directory.LoadRoster(); !maps.Equal(actual, Roster{2: "b@example.org"}) {
+		t.Errorf("actual roster %v, %v, expected only member 2", actual, err)
 	}
 	expectMembers(t, 4)(directory.FindMembers(Reference("#4")))
 	for _, address := range []string{"A@example.org", "new@example.org"} {

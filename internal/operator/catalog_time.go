@@ -2,7 +2,6 @@ package operator
 
 import (
 	"maps"
-	"os"
 	"slices"
 	"time"
 
@@ -11,11 +10,10 @@ import (
 
 // ReadCatalogTime returns when the result of Catalog was written to the directory, or zero if it was not.
 func (d *Directory) ReadCatalogTime() time.Time {
-	info, err := os.Stat(d.getPath(catalogFileName))
-	if stored := d.stored.Load(); err != nil || stored == nil || stored.Sequence != d.Catalog().Sequence {
-		return time.Time{}
+	if current := d.State(); current.Catalog != nil && current.Catalog.Sequence == d.Catalog().Sequence {
+		return time.Unix(current.Time, 0)
 	}
-	return info.ModTime()
+	return time.Time{}
 }
 
 // hasMemberChange reports whether next needs a new MemberChangeTime.

@@ -16,7 +16,7 @@ func TestOnlyAChangeOfMembersSetsMemberChangeTime(t *testing.T) {
 	} {
 		requireNoError(t, directory.updateCatalog(func(next *catalog.Catalog) error { next.MemberChangeTime = 1; return nil }))
 		recovered := copyDirectory(t, directory)
-		requireNoError(t, recovered.Recover(time.Now()))
+		requireNoError(t, recovered.recoverAt(time.Now()))
 		change()
 		if unchanged, changed := recovered.Catalog().MemberChangeTime, directory.Catalog().MemberChangeTime; unchanged != 1 || changed <= 1 {
 			t.Errorf("actual time %d after a recovery and %d after change %d, expected 1 and the current time", unchanged, changed, index)

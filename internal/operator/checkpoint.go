@@ -3,28 +3,40 @@ package operator
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"pollen/internal/operator/released"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/changelog"
 )
 
-const checkpointFormatVersion = 1
+const (
+	checkpointFileName = "checkpoint"
+	// checkpointFormatVersion 1 had a catalog instead of an entry.
+	checkpointFormatVersion = 2
+)
 
-// checkpoint is the last catalog that this directory signed. Its file ends with
-// that file's own disk.ReadFileID, which no copy shares. So readCheckpoint detects
-// a restored backup without asking any other node.
+// ErrCopied reports a directory whose original may have signed more since the copy.
+var ErrCopied = errors.New("the operator directory is a copy or a restored backup")
+
+// checkpoint names the last entry that this directory has signed. Its file ends with that file's own
+// disk.ReadFileID, which no copy shares. So a restored backup is detected without asking any other node.
 type checkpoint struct {
-	FormatVersion int    `cbor:"1,keyasint"`
-	Catalog       []byte `cbor:"2,keyasint"`
+	FormatVersion int             `cbor:"1,keyasint"`
+	Entry         changelog.Stamp `cbor:"3,keyasint"`
 }
 
-// writeCheckpoint appends the ID after the rename, which changes it on FAT.
-func (d *Directory) writeCheckpoint(signed *catalog.Catalog) error {
+// writeCheckpoint appends the ID after the rename, which changes it on FAT. A bucket needs no checkpoint.
+func (d *Directory) writeCheckpoint(entry changelog.Stamp) error {
+	if !d.isLogLocal() {
+		return nil
+	}
 	path := d.getPath(PrivateDirectoryName, checkpointFileName)
-	encoded, err := cbor.Marshal(checkpoint{checkpointFormatVersion, signed.Signed()})
+	encoded, err := cbor.Marshal(checkpoint{checkpointFormatVersion, entry})
 	if err != nil {
 		return fmt.Errorf("encode checkpoint: %w", err)
 	}
@@ -43,33 +55,38 @@ func (d *Directory) writeCheckpoint(signed *catalog.Catalog) error {
 	return errors.Join(disk.WriteAndSync(file, []byte(fileID), int64(len(encoded))), file.Close())
 }
 
-// AdoptCheckpoint adds to Catalogs the change of a command that was interrupted after it had signed.
-// The next signature includes that change, so a command must plan with it.
-func (d *Directory) AdoptCheckpoint() {
-	if lastSigned, _, err := d.readCheckpoint(); err == nil { // checkNewestLocked reports a failure.
-		d.Catalogs.Add(lastSigned)
+// isCopy returns fs.ErrNotExist without a checkpoint. A file without an ID is from an interrupted command, not a copy.
+func (d *Directory) isCopy() (bool, error) {
+	if !d.isLogLocal() {
+		return false, nil
 	}
-}
-
-// readCheckpoint gives fs.ErrNotExist for a directory from a release without
-// checkpoints. A file without an ID is from an interrupted command, not a copy.
-func (d *Directory) readCheckpoint() (signed *catalog.Catalog, isCopy bool, err error) {
 	path := d.getPath(PrivateDirectoryName, checkpointFileName)
 	encoded, err := disk.ReadFile(disk.OS{}, path, 2*catalog.MaxSize)
 	if err != nil {
-		return nil, false, err
+		return false, err
 	}
 	var saved checkpoint
 	savedID, err := cbor.UnmarshalFirst(encoded, &saved)
-	if err == nil && saved.FormatVersion != checkpointFormatVersion {
-		err = fmt.Errorf("format version is %d, expected %d", saved.FormatVersion, checkpointFormatVersion)
-	}
-	if err == nil {
-		signed, err = d.Catalogs.Decode(saved.Catalog)
+	if err == nil && saved.FormatVersion > checkpointFormatVersion {
+		err = fmt.Errorf("format version is %d, expected at most %d", saved.FormatVersion, checkpointFormatVersion)
 	}
 	if err != nil {
-		return nil, false, fmt.Errorf("%s is damaged; \"pollen recover\" replaces it: %w", path, err)
+		return false, fmt.Errorf("%s is damaged; \"pollen recover\" replaces it: %w", path, err)
 	}
 	isOriginal, err := disk.HasFileID(path, string(savedID))
-	return signed, len(savedID) > 0 && !isOriginal, err
+	lacksEntry := saved.Entry != changelog.Stamp{} && !d.own.Load().Chain.IncludesEntry(saved.Entry)
+	return lacksEntry || len(savedID) > 0 && !isOriginal, err
+}
+
+// checkOriginal returns an error that wraps ErrCopied if the log may have lost its last entries.
+func (d *Directory) checkOriginal() error {
+	isCopy, err := d.isCopy()
+	if own := d.own.Load(); errors.Is(err, fs.ErrNotExist) {
+		isCopy, err = own.Chain != nil || own.Catalog == nil || released.NeedsCheckpoint(own.Catalog), nil
+	}
+	if err != nil || !isCopy {
+		return err
+	}
+	return fmt.Errorf("%w, so signing could reuse a number or undo a revocation; run \"pollen recover %s\", with --moved if no other copy has signed since",
+		ErrCopied, d.Path)
 }

@@ -1,9 +1,7 @@
 package operator
 
 import (
-	"errors"
 	"os"
-	"slices"
 	"testing"
 )
 
@@ -26,15 +24,38 @@ func TestBackupOfHardLinksRefusesToSign(t *testing.T) {
 	assertErrorContains(t, err, "pollen recover")
 }
 
-// This test shows a known issue, and fails once that is fixed. A disk image restores the files with their IDs.
-func TestKnownIssueRestoredDiskImageReusesAMemberNumber(t *testing.T) {
-	directory := initDirectory(t)
-	imaged := directory.Catalog()
-	lostMembers, err := directory.AddMembers(1)
-	requireNoError(t, errors.Join(err, directory.storeCatalog(imaged)))
-	restored, err := Open(directory.Path)
-	requireNoError(t, err)
-	if members, err := restored.AddMembers(1); !slices.Equal(members, lostMembers) {
-		t.Errorf("actual %v, %v, expected the known reuse of %v; remove this issue from the README", members, err, lostMembers)
+func TestRestoredDiskImageReusesNoMemberNumber(t *testing.T) {
+	for _, isRebooted := range []bool{false, true} {
+		original := initDirectory(t)
+		image := copyDirectory(t, original)
+		expectMembers(t, 1)(original.AddMembers(1))
+		if isRebooted {
+			getRangeMarker(original.State()).claim()
+		}
+		makeOriginal(t, image)
+		members, err := image.AddMembers(1)
+		if requireNoError(t, err); members[0] <= MaxMemberCount {
+			t.Errorf("actual member %d, expected one that the original cannot have issued", members[0])
+		}
+		expectMembers(t, members[0]+1)(image.AddMembers(1))
 	}
+}
+
+func TestRefusedInvitationKeepsTheRange(t *testing.T) {
+	directory := initDirectory(t)
+	_, err := directory.AddMembers(MaxMemberCount + 1)
+	assertErrorContains(t, err, "count is")
+	expectMembers(t, 1)(directory.AddMembers(1))
+	requireNoError(t, directory.Apply())
+	expectMembers(t, 1)(directory.Revoke("#1"))
+	expectMembers(t, 2)(directory.AddMembers(1))
+}
+
+func TestLogWithoutItsLastEntryRefusesToSign(t *testing.T) {
+	original, backup := forkDirectory(t)
+	requireNoError(t, os.RemoveAll(original.getPath(logDirectoryName)))
+	requireNoError(t, os.CopyFS(original.getPath(logDirectoryName), os.DirFS(backup.getPath(logDirectoryName))))
+	reopened, err := Open(original.Path)
+	requireNoError(t, err)
+	assertRefusesToSign(t, reopened, ErrCopied)
 }

@@ -1,31 +1,29 @@
-// Package operator manages an operator directory: keys, configuration, roster,
-// published packs and the signed catalog.
+// Package operator manages an operator directory: its keys, pollen.toml and the change log, from which
+// the package state derives everything else.
 //
-// Only the subdirectory "private" holds the operator's key and the members'
-// names; servers run from a copy without it. A command holds a lock from its first read, writes
-// each file atomically and replaces the catalog last, so an interrupted command
-// can simply be repeated. A directory that is outdated, or that is a copy and so
-// may be, signs nothing until Recover has run.
+// Only the subdirectory "private" holds the operator's key, without which the log shows no member's name;
+// servers run from a copy without it. A command appends one entry, so it happens wholly or not at all, and is
+// repeated if another writer was first. A directory that is a copy, or whose log has forked, signs nothing until Recover has run.
 package operator
 
 import (
 	"bytes"
-	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"sync/atomic"
-	"time"
 
 	"pollen/internal/operator/config"
+	"pollen/internal/operator/state"
 	"pollen/internal/platform/disk"
-	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/changelog"
+	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/identity"
 )
 
@@ -34,27 +32,28 @@ const (
 	ConfigFileName       = "pollen.toml"
 	PrivateDirectoryName = "private"
 
-	catalogFileName    = "catalog"
-	keyDirectoryName   = "keys"
-	packDirectoryName  = "packs"
-	authorityFileName  = "operator.key"
-	rosterFileName     = "members.csv"
-	checkpointFileName = "checkpoint"
+	// catalogFileName has a copy of the newest signed catalog, for a machine such as a broadcaster, which should not get the log.
+	catalogFileName   = "catalog"
+	keyDirectoryName  = "keys"
+	authorityFileName = "operator.key"
+	// namesKeyFileName, in the private subdirectory, lets a dashboard that cannot read authorityFileName show addresses and names.
+	namesKeyFileName = "names.key"
 )
 
-const watchInterval = time.Second
+var (
+	errNoLog       = errors.New("the change log has no entry; restore it from a backup, or copy it from the operator's machine")
+	errNoServerKey = errors.New("holds no server key")
+)
 
 // Directory is an open operator directory.
 type Directory struct {
 	Path   string
 	Config config.Config
-	// Catalogs always holds a catalog. Changes made through this Directory
-	// appear at once; those of other processes need WatchCatalog. The caller
-	// adds what other nodes know.
+	// Log has the chain in the directory's storage. The caller adds what servers know, and then calls ApplyLog.
+	Log *changelog.Copy
+	// Catalogs has the catalog of Log. Changes made through this Directory appear at once; those of other processes
+	// need WatchCatalog. The caller adds what other nodes know.
 	Catalogs *catalog.Holder
-	// MinSequence is the lowest sequence number to sign. Commands set it from the
-	// clock, so that even a disk image that was rolled back repeats no number.
-	MinSequence uint64
 	// FirstOriginAccount is the ID of the egress account with which the first origin is
 	// running, if it has answered the command.
 	FirstOriginAccount string
@@ -62,72 +61,111 @@ type Directory struct {
 	AreServersSilent bool
 	ClockOffsets     ClockOffsets
 
-	serverKey *identity.Identity
-	stored    atomic.Pointer[catalog.Catalog] // the catalog file as last read or written
-	staged    atomic.Pointer[[]stagedFile]    // nil outside runWithNextCatalog
-	lock      io.Closer                       // nil unless it is from OpenLocked
+	serverKey  *identity.Identity
+	storage    changelog.Storage
+	keys       *changelog.Keys // nil without the private subdirectory
+	configText []byte          // that of Config
+
+	logMutex    sync.Mutex                 // orders the writes of own and highest
+	catalogFile []byte                     // as last read while there was no log
+	own         atomic.Pointer[state.View] // of storage
+	highest     atomic.Pointer[state.View] // of Log
 }
 
-// Open reads the configuration and the catalog. It does not need the
-// operator's private key.
+func newDirectory(path string, storage changelog.Storage, operatorKey ed25519.PublicKey) *Directory {
+	directory := &Directory{Path: path, Log: changelog.NewCopy(operatorKey), Catalogs: catalog.NewHolder(operatorKey), storage: storage}
+	directory.own.Store(&state.View{})
+	directory.highest.Store(directory.own.Load())
+	return directory
+}
+
+// Open reads the configuration and the change log. It needs a server's key or the operator's.
 func Open(path string) (*Directory, error) {
-	configuration, err := config.Load(filepath.Join(path, ConfigFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s is not an operator directory; create it with \"pollen init\": %w", path, err)
+	storage, err := OpenStorage(path)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := openWithStorage(path, storage)
+	if err == nil && directory.Catalog() == nil {
+		return nil, fmt.Errorf("%v: %w", storage, errNoLog)
+	}
+	return directory, err
+}
+
+// OpenWithoutBucket is Open for a server, which must not wait for a bucket. It reads only a log inside the
+// directory. Without one, Catalog is nil until ApplyLog has found an entry.
+func OpenWithoutBucket(path string) (*Directory, error) {
+	return openWithStorage(path, changelog.Directory{FS: disk.OS{}, Path: filepath.Join(path, logDirectoryName)})
+}
+
+func openWithStorage(path string, storage changelog.Storage) (*Directory, error) {
+	files := &Directory{Path: path}
+	text, err := files.readConfigText()
+	if err == nil && text != nil {
+		err = files.setConfigText(text)
 	}
 	if err != nil {
 		return nil, err
 	}
-	directory := &Directory{Path: path, Config: configuration}
-	if directory.serverKey, err = directory.findServerKey(); err != nil {
+	authority, _ := files.readAuthority() // A command that needs it reports the error.
+	serverKey, err := files.findServerKey()
+	switch {
+	case errors.Is(err, errNoServerKey) && authority != nil:
+		serverKey, err = deriveServerKey(authority, nil, "", identity.RoleOrigin)
+	case errors.Is(err, errNoServerKey) && text == nil:
+		err = fmt.Errorf("%s is not an operator directory; create it with \"pollen init\": %w", path, fs.ErrNotExist)
+	}
+	if err != nil {
 		return nil, err
 	}
-	directory.Catalogs = catalog.NewHolder(directory.serverKey.OperatorKey())
-	if err := directory.loadCatalog(); err != nil {
+	directory := newDirectory(path, storage, serverKey.OperatorKey())
+	directory.serverKey, directory.Config, directory.configText = serverKey, files.Config, files.configText
+	if authority != nil && authority.PublicKey().Equal(serverKey.OperatorKey()) {
+		directory.keys = changelog.NewOperatorKeys(authority)
+	} else if key, _ := os.ReadFile(directory.getPath(PrivateDirectoryName, namesKeyFileName)); len(key) == embargo.KeySize {
+		directory.keys = changelog.NewReaderKeys(embargo.Key(key))
+	}
+	if err := directory.readLog(); err != nil {
 		return nil, err
+	}
+	if signed := directory.State().Records[state.SettingsRecord]; text == nil && signed != nil {
+		err = directory.setConfigText(signed)
 	}
 	_ = directory.loadReleasedKeys() // WatchCatalog logs a failure, and ReleaseEmbargo replaces the file.
-	return directory, nil
+	return directory, err
 }
 
 // Catalog returns the current catalog.
 func (d *Directory) Catalog() *catalog.Catalog { return d.Catalogs.Current() }
 
-// WatchCatalog reads the catalog and the released keys every watchInterval until ctx is cancelled,
-// and logs when it becomes unreadable or outdated. Catalogs stays in force.
-func (d *Directory) WatchCatalog(ctx context.Context, logger *slog.Logger) {
-	var previousErr error
-	for wait.Sleep(ctx, watchInterval) {
-		err := errors.Join(d.loadCatalog(), d.loadReleasedKeys(), d.checkCovered(d.stored.Load()))
-		if err != nil && previousErr == nil {
-			logger.Error("keeping the newest known catalog", "error", err)
-		}
-		previousErr = err
+// LoadAuthority returns the operator's private key.
+func (d *Directory) LoadAuthority() (*identity.Authority, error) {
+	authority, err := d.readAuthority()
+	if err == nil && !authority.PublicKey().Equal(d.Catalogs.OperatorKey()) {
+		return nil, fmt.Errorf("%s is the key of another operator directory", d.getPath(PrivateDirectoryName, authorityFileName))
 	}
+	return authority, err
 }
 
-// RefreshCatalog reads the catalog file now. A server calls it for each connection,
-// so that it never confirms a version that a finished command has replaced.
-func (d *Directory) RefreshCatalog() {
-	_ = d.loadCatalog() // WatchCatalog logs a failure.
-}
-
-func (d *Directory) loadCatalog() error {
-	path := d.getPath(catalogFileName)
-	signed, err := disk.ReadFile(disk.OS{}, path, catalog.MaxSize)
-	if err != nil {
-		return fmt.Errorf("load the catalog: %w", err)
-	}
-	if stored := d.stored.Load(); stored != nil && bytes.Equal(signed, stored.Signed()) {
+func (d *Directory) saveNamesKey() error {
+	path, key := d.getPath(PrivateDirectoryName, namesKeyFileName), d.keys.PersonalKey()
+	if saved, _ := os.ReadFile(path); bytes.Equal(saved, key[:]) {
 		return nil
 	}
-	stored, err := d.Catalogs.Decode(signed)
+	return disk.WriteFile(path, key[:], 0o600)
+}
+
+func (d *Directory) readAuthority() (*identity.Authority, error) {
+	path := d.getPath(PrivateDirectoryName, authorityFileName)
+	encoded, err := os.ReadFile(path)
 	if err != nil {
-		return fmt.Errorf("load %s: %w", path, err)
+		return nil, fmt.Errorf("this command needs the operator key; run it on the machine that has the key: %w", err)
 	}
-	d.Catalogs.Add(stored)
-	d.stored.Store(stored)
-	return nil
+	authority, err := identity.DecodeAuthority(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return authority, nil
 }
 
 // ServerKey returns a key of any server role, for a directory from Open.
@@ -175,7 +213,7 @@ func (d *Directory) findServerKey() (*identity.Identity, error) {
 			return nil, err
 		}
 	}
-	return nil, fmt.Errorf("%s holds no server key; copy it from the operator's machine", d.getPath(keyDirectoryName))
+	return nil, fmt.Errorf("%s %w; copy it from the operator's machine", d.getPath(keyDirectoryName), errNoServerKey)
 }
 
 func (d *Directory) getPath(elements ...string) string {

@@ -1,8 +1,6 @@
 package operator
 
 import (
-	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/operator/state"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/embargo"
@@ -19,13 +18,8 @@ import (
 	"pollen/internal/protocol/manifest"
 )
 
-const (
-	// embargoKeysFileName, in packDirectoryName, has the key of every embargo. Origins encrypt with
-	// them, and a server releases one at its time.
-	embargoKeysFileName = "embargo.keys"
-	// releasedKeysFileName has those that a command has released.
-	releasedKeysFileName = "released.keys"
-)
+// releasedKeysFileName has the keys that a command has released.
+const releasedKeysFileName = "released.keys"
 
 // HasEmbargoEnded reports whether the key is known to be released, or was due by now and no server says
 // otherwise. This machine's clock may be wrong, and a server may withhold an overdue key.
@@ -42,7 +36,7 @@ func (d *Directory) ReleaseEmbargo(number int) error {
 	if err != nil {
 		return err
 	}
-	lock, err := waitForLock(context.Background(), d.lockReleasedKeys)
+	lock, err := d.lockReleasedKeys()
 	if err != nil {
 		return err
 	}
@@ -60,7 +54,7 @@ func (d *Directory) lockReleasedKeys() (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return disk.OS{}.LockFile(path, false)
+	return disk.OS{}.LockFile(path, true)
 }
 
 // releaseKey takes the schedule of catalog.Holder.ReleaseKeys.
@@ -128,19 +122,14 @@ func (d *Directory) ListEncryptedFiles() (files map[embargo.ID][]manifest.File, 
 	return files, err
 }
 
-// loadEmbargoKeys returns no keys if the file is absent or damaged. A caller that needs one returns newMissingKeyError.
+// loadEmbargoKeys returns no keys if the record is absent. A caller that needs one returns newMissingKeyError.
 func (d *Directory) loadEmbargoKeys() embargo.KeySet {
-	signed, _ := disk.ReadFile(disk.OS{}, d.getPath(packDirectoryName, embargoKeysFileName), embargo.MaxKeySetSize)
-	keys, _ := embargo.KeySet{}.Merge(d.Catalogs.OperatorKey(), signed)
+	keys, _ := embargo.KeySet{}.Merge(d.Catalogs.OperatorKey(), d.State().Records[state.EmbargoKeysRecord])
 	return keys
 }
 
 func (d *Directory) newMissingKeyError() error {
-	path := d.getPath(packDirectoryName, embargoKeysFileName)
-	if _, err := disk.ReadFile(disk.OS{}, path, embargo.MaxKeySetSize); errors.Is(err, fs.ErrPermission) {
-		return fmt.Errorf("read the keys of the embargoes: %w", err)
-	}
-	return fmt.Errorf("%s lacks the key of an embargo; run \"pollen apply\" on the machine that has the operator key, and copy the file to the servers", path)
+	return fmt.Errorf("the change log in %v lacks the key of an embargo; run \"pollen apply\" on the machine that has the operator key, and copy the log to the servers", d.storage)
 }
 
 func deriveEmbargoKeys(authority *identity.Authority, current *catalog.Catalog) (keys embargo.KeySet) {
@@ -152,17 +141,8 @@ func deriveEmbargoKeys(authority *identity.Authority, current *catalog.Catalog) 
 	return keys
 }
 
-// saveEmbargoKeys writes the keys of next unless the file has them all.
-func (d *Directory) saveEmbargoKeys(authority *identity.Authority, next *catalog.Catalog) error {
-	keys := deriveEmbargoKeys(authority, next)
-	if keys.Len() == 0 || bytes.Equal(keys.Signed(), d.loadEmbargoKeys().Signed()) {
-		return nil
-	}
-	return disk.WriteFile(d.getPath(packDirectoryName, embargoKeysFileName), keys.Signed(), 0o600)
-}
-
 func (d *Directory) loadReleasedKeys() error {
-	if len(d.Catalog().Embargoes) == 0 {
+	if current := d.Catalog(); current == nil || len(current.Embargoes) == 0 {
 		return nil
 	}
 	path := d.getPath(releasedKeysFileName)
@@ -177,7 +157,7 @@ func (d *Directory) loadReleasedKeys() error {
 }
 
 // checkOrderHidesNames refuses an order pattern, which every member can read, that selects only files under
-// embargo. It leaves out a pack whose files and order are already signed. unstored is as in signCatalog.
+// embargo. It leaves out a pack whose files and order are already signed. unstored is that of the transaction.
 func (d *Directory) checkOrderHidesNames(next *catalog.Catalog, unstored *manifest.Source) error {
 	isPending := map[embargo.ID]bool{}
 	for _, entry := range next.Embargoes {

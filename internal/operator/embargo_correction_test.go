@@ -11,7 +11,7 @@ func recoverFrom(t *testing.T, backup, original *Directory) {
 	t.Helper()
 	backup.Catalogs.Add(original.Catalog())
 	requireNoError(t, backup.Catalogs.AcceptReleasedKeys(original.Catalogs.ReleasedKeys().Signed()))
-	requireNoError(t, backup.Recover(time.Now()))
+	requireNoError(t, backup.recoverAt(time.Now()))
 }
 
 func TestPublishNeverChangesASignedReleaseTime(t *testing.T) {

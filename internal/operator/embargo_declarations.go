@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"pollen/internal/operator/fork"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -104,7 +105,7 @@ func (s declarationSet) newUndeclaredError(files []manifest.PathProblem, cause s
 	for _, planned := range s.embargoes {
 		if planned.pattern != "" && !planned.isNew && !planned.isReleased {
 			fmt.Fprintf(&flags, "\n  --into-embargo %d[:PATH]  hides them with %q of %s, which is %s",
-				planned.number, planned.pattern, describePack(planned.Pack), describeReleaseTime(planned.Time))
+				planned.number, planned.pattern, describePack(planned.Pack), fork.DescribeReleaseTime(planned.Time))
 		}
 	}
 	return fmt.Errorf("nothing was published; %q %s. %s, so %w. Check --pack, and add:%s"+

@@ -183,7 +183,7 @@ func TestPublishBeforeAMissedEmbargoArrivesNeedsADeclaration(t *testing.T) {
 	backup := copyDirectory(t, original)
 	files["Moth.mkv"] = "A"
 	expectUndeclared(t, original, PackOptions{Embargoes: []string{"Moth*"}}, files)
-	requireNoError(t, backup.Recover(time.Now()))
+	requireNoError(t, backup.recoverAt(time.Now()))
 	expectUndeclared(t, backup, PackOptions{}, files, "Moth.mkv")
 	expectEmbargoes(t, backup, PackOptions{Embargoes: []string{"Moth*"}}, files, "Moth.mkv")
 }
@@ -224,7 +224,7 @@ func publishWithoutDigests(t *testing.T, directory *Directory, name, contents st
 	requireNoError(t, err)
 	source, err := built.RemoveDigests()
 	requireNoError(t, err)
-	requireNoError(t, directory.writePackRecord(packRecord{FormatVersion: packFormatVersion, Header: source.Header(), Table: source.Table().Encode()}))
+	requireNoError(t, directory.storePackRecord(packRecord{FormatVersion: packFormatVersion, Header: source.Header(), Table: source.Table().Encode()}))
 	requireNoError(t, directory.updateCatalog(func(next *catalog.Catalog) error {
 		next.Manifest = new(source.Header())
 		return nil

@@ -1,6 +1,9 @@
 package operator
 
 import (
+	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -24,14 +27,13 @@ func TestRecoveryNamesTheClearFilesOfAMissedEmbargo(t *testing.T) {
 			if actual := original.ListExposedFiles(); len(actual) > 0 {
 				t.Errorf("actual exposed files %v before the restore, expected none", actual)
 			}
-			requireNoError(t, backup.Recover(time.Now()))
+			requireNoError(t, backup.recoverAt(time.Now()))
 			publishFiles(t, backup, test.target, test.files)
 			backup.Catalogs.Add(original.Catalog())
-			known := backup.Catalogs.List()
-			requireNoError(t, backup.Recover(time.Now()))
-			actual := strings.Join(backup.ListRecoveryChanges(known), "\n")
-			if strings.Contains(actual, "does not hide") != (test.expectedPath != "") || !strings.Contains(actual, test.expectedPath) {
-				t.Errorf("actual changes %q, expected the exposed path %q", actual, test.expectedPath)
+			requireNoError(t, backup.recoverAt(time.Now()))
+			actual := fmt.Sprintf("%q", slices.Collect(maps.Values(backup.ListExposedFiles())))
+			if (actual != "[]") != (test.expectedPath != "") || !strings.Contains(actual, test.expectedPath) {
+				t.Errorf("actual exposed files %s, expected %q", actual, test.expectedPath)
 			}
 		})
 	}

@@ -64,7 +64,7 @@ func (h *declarationHistory) runStep() {
 		h.Logf("restore, isMissed %t", isMissed)
 		if h.directory, h.isRecovered = copyDirectory(h.T, h.backup), true; isMissed {
 			h.missed = append(h.missed, lost)
-			requireNoError(h.T, h.directory.Recover(time.Now()))
+			requireNoError(h.T, h.directory.recoverAt(time.Now()))
 		} else {
 			recoverFrom(h.T, h.directory, lost)
 		}

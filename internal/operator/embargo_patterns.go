@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"pollen/internal/operator/fork"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/identity"
@@ -139,9 +140,9 @@ func (d *Directory) setFirstReleaseTime(next *catalog.Catalog, planned *plannedE
 	if at.IsZero() || at.Unix() == planned.Time {
 		return nil
 	}
-	if slices.ContainsFunc(d.stored.Load().Embargoes, func(stored catalog.Embargo) bool { return stored.ID == planned.ID }) {
+	if slices.ContainsFunc(d.State().Catalog.Embargoes, func(stored catalog.Embargo) bool { return stored.ID == planned.ID }) {
 		return fmt.Errorf(`embargo %d, %q, is already %s; omit --release-at, and change the time with "pollen release --at" if you mean to`,
-			planned.number, planned.pattern, describeReleaseTime(planned.Time))
+			planned.number, planned.pattern, fork.DescribeReleaseTime(planned.Time))
 	}
 	setReleaseTime(next, planned.number-1, at)
 	planned.Time = next.Embargoes[planned.number-1].Time

@@ -111,7 +111,7 @@ func TestRestoredDirectoryKeepsAnEmbargoAndCanReleaseIt(t *testing.T) {
 	backup := copyDirectory(t, original)
 	expectEmbargoes(t, original, PackOptions{Embargoes: []string{"*", "b"}, ReleaseTime: releaseTime}, sourceFiles{"a/c": "1", "b": "2"}, "a/c", "b")
 	backup.Catalogs.Add(original.Catalog())
-	requireNoError(t, backup.Recover(time.Now()))
+	requireNoError(t, backup.recoverAt(time.Now()))
 	expectEmbargoes(t, backup, PackOptions{}, sourceFiles{"a/c": "3", "b": "2"}, "a/c", "b")
 	requireNoError(t, backup.ScheduleRelease(2, time.Time{}))
 	schedule := backup.NewReleaseSchedule()

@@ -65,7 +65,7 @@ func (d *Directory) loadFileHistories(authority *identity.Authority, current *ca
 		header, previous := record.Header, packs[record.PackName]
 		table, err := manifest.DecodeTable(header, record.Table, keys...)
 		if err != nil {
-			return fmt.Errorf("%s: %w", d.getPackPath(header.Version), err)
+			return fmt.Errorf("record of pack version %d: %w", header.Version, err)
 		}
 		if header.Version > lastVersion+1 {
 			lastMissingVersion = header.Version - 1

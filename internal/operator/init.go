@@ -15,8 +15,9 @@ import (
 	"strings"
 
 	"pollen/internal/operator/config"
+	"pollen/internal/operator/state"
 	"pollen/internal/platform/disk"
-	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
 )
 
@@ -109,13 +110,17 @@ func Init(path string, options InitOptions) (_ *Directory, err error) {
 	if err != nil {
 		return nil, err
 	}
-	directory := &Directory{Path: path, Config: configuration, Catalogs: catalog.NewHolder(authority.PublicKey())}
-	if err := directory.writeKeys(authority); err != nil {
+	directory := newDirectory(path, changelog.Directory{FS: disk.OS{}, Path: filepath.Join(path, logDirectoryName)}, authority.PublicKey())
+	directory.Config, directory.configText, directory.keys = configuration, text, changelog.NewOperatorKeys(authority)
+	if err := errors.Join(os.RemoveAll(directory.getPath(logDirectoryName)), directory.writeKeys(authority), directory.saveNamesKey()); err != nil {
 		return nil, err
 	}
-	if err := directory.writeCatalog(authority, catalog.Catalog{}); err != nil {
+	first := &transaction{Transaction: directory.State().Begin(), authority: authority, draft: directory.own.Load().Chain.NewDraft(), settings: settingsFile{text, text}}
+	first.PutRecord(state.SettingsRecord, text)
+	if err := directory.commit(first); err != nil {
 		return nil, err
 	}
+	directory.markNewest()
 	if err := directory.markUnserved(); err != nil {
 		return nil, err
 	}
@@ -189,7 +194,7 @@ func formatStrings(values []string) string {
 }
 
 func (d *Directory) writeKeys(authority *identity.Authority) error {
-	for _, name := range []string{PrivateDirectoryName, keyDirectoryName, packDirectoryName} {
+	for _, name := range []string{PrivateDirectoryName, keyDirectoryName} {
 		if err := disk.MakeDirectories(disk.OS{}, d.getPath(name), 0o700); err != nil {
 			return err
 		}

@@ -9,20 +9,22 @@ import (
 	"time"
 
 	"pollen/internal/protocol/manifest"
+
+	"pollen/internal/operator/roster"
 )
 
 // runInterrupted calls command so that it fails at the write of the file at path.
 func runInterrupted(t *testing.T, path string, command func() error) {
 	t.Helper()
-	requireNoError(t, os.MkdirAll(filepath.Join(path+".tmp", "blocker"), 0o700))
+	requireNoError(t, os.MkdirAll(filepath.Join(path, "blocker"), 0o700))
 	if command() == nil {
 		t.Fatalf("the command did not write %s", path)
 	}
-	requireNoError(t, os.RemoveAll(path+".tmp"))
+	requireNoError(t, os.RemoveAll(path))
 }
 
 func tryInvite(t *testing.T, directory *Directory, text string) error {
-	list, err := LoadMemberList(writeTemporaryFile(t, "members.csv", text), "")
+	list, err := roster.LoadMemberList(writeTemporaryFile(t, "members.csv", text), "")
 	if err == nil {
 		_, err = directory.InviteList(list, false, io.Discard)
 	}
@@ -32,7 +34,7 @@ func tryInvite(t *testing.T, directory *Directory, text string) error {
 func TestInterruptedFirstInviteCanBeRepeated(t *testing.T) {
 	directory := initDirectory(t)
 	invite := func() error { return tryInvite(t, directory, "email\na@example.org\n") }
-	runInterrupted(t, directory.getPath(PrivateDirectoryName, checkpointFileName), invite)
+	runInterrupted(t, directory.getPath(logDirectoryName, "pending"), invite)
 	requireNoError(t, invite())
 }
 
@@ -45,7 +47,7 @@ func TestDeviceOfAnInterruptedCommandInheritsGroups(t *testing.T) {
 		_, err := directory.AddDevices(address)
 		return err
 	}
-	runInterrupted(t, directory.getPath(PrivateDirectoryName, checkpointFileName), addDevice)
+	runInterrupted(t, directory.getPath(logDirectoryName, "pending"), addDevice)
 	requireNoError(t, addDevice())
 	if expected, err := directory.FindMembers(address); err != nil || !slices.Equal(directory.Catalog().Groups["jury"], expected) {
 		t.Errorf("actual group %v, %v, expected %v", directory.Catalog().Groups["jury"], err, expected)
@@ -103,7 +105,7 @@ func TestRecoveryWritesTheKeyOfAnUnknownEmbargo(t *testing.T) {
 	backup := copyDirectory(t, original)
 	expectEmbargoes(t, original, PackOptions{Embargoes: []string{"a"}}, sourceFiles{"a": "1"}, "a")
 	backup.Catalogs.Add(original.Catalog())
-	requireNoError(t, backup.Recover(time.Now()))
+	requireNoError(t, backup.recoverAt(time.Now()))
 	requireNoError(t, backup.ReleaseEmbargo(1))
 }
 

@@ -1,10 +1,7 @@
 package operator
 
 import (
-	"bytes"
-	"fmt"
 	"io"
-	"strings"
 	"testing"
 )
 
@@ -68,26 +65,5 @@ func TestInviteListRefusesAFooter(t *testing.T) {
 			_, err = directory.InviteList(list, isConfirmed, io.Discard)
 			requireNoError(t, err)
 		}
-	}
-}
-
-func TestMailMergeOfAListAtTheLimitsCanBeRead(t *testing.T) {
-	const rowCount = 2000
-	var text strings.Builder
-	text.WriteString("email" + strings.Repeat(",c", maxSeparatorCount/rowCount) + "\n")
-	for index := range rowCount {
-		noteSize := 2500 // Quoted separators count as cells, in addition to those that fill the row up.
-		if index == 0 {
-			noteSize = maxLineSize - 100
-		}
-		fmt.Fprintf(&text, "m%d@example.org,\"%s\"\n", index, strings.Repeat(",", noteSize))
-	}
-	list, err := loadList(t, text.String(), "")
-	requireNoError(t, err)
-	var output bytes.Buffer
-	_, err = initDirectory(t).InviteList(list, false, &output)
-	requireNoError(t, err)
-	if list, err = loadList(t, output.String(), ""); err != nil || len(list.rows) != rowCount {
-		t.Errorf("actual error %v, expected %d rows", err, rowCount)
 	}
 }

@@ -11,72 +11,14 @@ import (
 	"testing"
 
 	"pollen/internal/protocol/identity"
+
+	"pollen/internal/operator/roster"
 )
 
 const validList = "Name,Email\n\"Öne, Member\",a@example.org\nMember Two,b@example.org\n"
 
-func loadList(t testing.TB, text, keyColumn string) (*MemberList, error) {
-	return LoadMemberList(writeTemporaryFile(t, "members.csv", text), keyColumn)
-}
-
-func TestLoadMemberListAsSpreadsheetsSave(t *testing.T) {
-	for _, text := range []string{
-		validList,
-		"\na@example.org\n\nb@example.org",
-		"\"One, Member\" <a@example.org>;\nTwo, Member <b@example.org>\n",
-		"Email\nMember One <a@example.org>\n\u200b\n\u200bb@example.org\n",
-		"\uFEFF" + strings.ReplaceAll(validList, "\n", "\r\n"),
-		strings.ReplaceAll(validList, "\n", "\r"),
-		"sep=;\n" + strings.ReplaceAll(validList, ",", ";"),
-		strings.ReplaceAll(validList, ",", "\t"),
-		"Members of \"Film Week\",\nEmail\n,\n" + strings.ReplaceAll(validList, "\n", ",,\n,,\n\n"),
-		" E-MAIL ADDRESS \n a@example.org\u00a0\nb@example.org",
-		"Name\tPhone\tE-Mail\nOne\t\ta@example.org\n\t\tb@example.org\n",
-		"email,contact by\na@example.org,email\nb@example.org,mail\n",
-	} {
-		list, err := loadList(t, text, "")
-		if err != nil || !slices.Equal(list.Labels(), []string{"a@example.org", "b@example.org"}) {
-			t.Errorf("%q: actual %+v, %v, expected both members", text, list, err)
-		}
-	}
-}
-
-func TestLoadMemberListNamesEveryBadRow(t *testing.T) {
-	_, err := loadList(t, validList+"Three,A@EXAMPLE.org\n\nFour,\nFive,five at example.org\nSix,Member,f@example.org\n\"Seven,g@example.org\n", "")
-	for _, expected := range []string{
-		`members.csv:4: "A@EXAMPLE.org" duplicates line 2`,
-		`members.csv:6: column "Email" is empty`,
-		`members.csv:7: "five at example.org" is not an email address`,
-		"members.csv:8: the row has 3 cells",
-		"members.csv:9: extraneous or missing",
-	} {
-		assertErrorContains(t, err, expected)
-	}
-}
-
-func TestLoadMemberListRejectsUnusableFile(t *testing.T) {
-	for text, expected := range map[string]string{
-		"":                                       "--key-column",
-		"One,a@example.org\nTwo,b@example.org\n": "--key-column",
-		"Email,Mail\na@example.org,b@example.org":                                "could both identify",
-		strings.Repeat("\n", maxLineCount+1):                                     "limit of 2000000 lines",
-		strings.Repeat("a\n", maxLineCount+1):                                    "limit of 2000000 lines",
-		strings.Repeat(strings.Repeat(";", 1000)+"\n", maxSeparatorCount/1000+1): "cells",
-		"email\n":                                "no rows",
-		"name,email\nRen\xe9,a@example.org":      "members.csv:2: not UTF-8",
-		strings.Repeat(",", 2*maxLineSize):       "exceeds the limit",
-		"email\n" + strings.Repeat("bad\n", 500): "400 more bad rows",
-	} {
-		_, err := loadList(t, text, "")
-		assertErrorContains(t, err, expected)
-	}
-}
-
-func TestLoadMemberListByKeyColumn(t *testing.T) {
-	list, err := loadList(t, "Card No;Email\n007;a@example.org\n008;a@example.org\n", "card no")
-	if err != nil || !slices.Equal(list.Labels(), []string{"007", "008"}) {
-		t.Errorf("actual %+v, %v, expected labels 007 and 008", list, err)
-	}
+func loadList(t testing.TB, text, keyColumn string) (*roster.MemberList, error) {
+	return roster.LoadMemberList(writeTemporaryFile(t, "members.csv", text), keyColumn)
 }
 
 func inviteText(t *testing.T, directory *Directory, text string, expected InviteResult) (rows [][]string) {
@@ -114,22 +56,6 @@ func TestInviteListAcceptsItsOwnOutput(t *testing.T) {
 	if expected := slices.Insert(first, 2, "paid"); !slices.Equal(second[0], expected) {
 		t.Errorf("actual %q, expected %q", second[0], expected)
 	}
-}
-
-func FuzzLoadMemberList(f *testing.F) {
-	f.Add(validList)
-	f.Fuzz(func(t *testing.T, text string) {
-		list, err := loadList(t, text, "")
-		if err != nil {
-			return
-		}
-		labels := list.Labels()
-		for index, label := range labels {
-			if !strings.Contains(label, "@") || slices.Contains(labels[:index], label) {
-				t.Errorf("accepted label %q in %q", label, labels)
-			}
-		}
-	})
 }
 
 func BenchmarkInviteList(b *testing.B) {
@@ -181,7 +107,7 @@ func TestInviteListRefusesAnotherKeyColumn(t *testing.T) {
 			return err
 		}
 		requireNoError(t, inviteBy(text, test.firstColumn, false))
-		if err := inviteBy(test.secondText, test.secondColumn, false); !errors.Is(err, ErrOtherKeyColumn) || directory.Catalog().MemberCount != 2 {
+		if err := inviteBy(test.secondText, test.secondColumn, false); !errors.Is(err, roster.ErrOtherKeyColumn) || directory.Catalog().MemberCount != 2 {
 			t.Errorf("%+v: actual %v with %d members, expected a refusal", test, err, directory.Catalog().MemberCount)
 		}
 		requireNoError(t, inviteBy(test.secondText, test.secondColumn, true))

@@ -9,14 +9,13 @@ import (
 	"pollen/internal/platform/disk"
 )
 
-func TestOnlyTheOwnerOpensForSigning(t *testing.T) {
+func TestOnlyTheOwnerSigns(t *testing.T) {
 	directory := initDirectory(t)
-	opened, err := OpenLocked(t.Context(), directory.Path)
+	err := directory.Apply()
 	requireNoError(t, err)
-	requireNoError(t, opened.Close())
 	// Only root can give a directory away. For any other user, the root directory is that of another.
 	if os.Chown(directory.getPath(PrivateDirectoryName), os.Geteuid()+1, -1) == nil {
-		_, err = OpenLocked(t.Context(), directory.Path)
+		err = directory.Apply()
 	} else if os.Geteuid() != 0 {
 		err = disk.CheckOwner("/")
 	} else {

@@ -10,12 +10,13 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"pollen/internal/operator/roster"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
 )
 
 // Everybody is the PackOptions.Group of a pack that is for all members.
-const Everybody = "everybody"
+const Everybody = roster.Everybody
 
 // PackOptions selects the pack to publish. The zero value is the default pack.
 type PackOptions struct {
@@ -43,14 +44,14 @@ func SelectPack(current *catalog.Catalog, target PackOptions) (catalog.Pack, err
 			pack = existing
 		}
 	}
-	group := NormalizeLabel(target.Group)
+	group := roster.NormalizeLabel(target.Group)
 	switch {
 	case group == Everybody:
 		pack.Group = ""
 	case group != "" && target.Name == "":
 		return pack, errors.New("the default pack is for everybody; name the group's pack with --pack")
 	case group != "":
-		if err := checkGroupExists(current, group); err != nil {
+		if err := roster.CheckGroupExists(current, group); err != nil {
 			return pack, err
 		}
 		pack.Group = group

@@ -71,7 +71,7 @@ func TestRecoveryKeepsEveryPackAndGroup(t *testing.T) {
 	expectMembers(t, 1)(original.SetGroup("jury", Reference("#1"), true))
 	requireNoError(t, publishFile(t, original, PackOptions{Name: "Screeners", Group: "jury"}, "a.mkv", 1))
 	backup.Catalogs.Add(original.Catalog())
-	requireNoError(t, backup.Recover(time.Now()))
+	requireNoError(t, backup.recoverAt(time.Now()))
 	checkPacks(t, backup, 1, "Screeners")
 	checkPacks(t, backup, 2)
 }
@@ -82,10 +82,10 @@ func TestSecondRecoveryKeepsAGroupThatTheFirstMissed(t *testing.T) {
 	expectMembers(t, 1)(original.SetGroup("jury", Reference("#1"), true))
 	requireNoError(t, publishFile(t, original, PackOptions{Name: "Screeners", Group: "jury"}, "a.mkv", 1))
 	for backup.Catalog().Sequence <= original.Catalog().Sequence {
-		requireNoError(t, backup.Recover(time.Now()))
+		requireNoError(t, backup.recoverAt(time.Now()))
 	}
 	backup.Catalogs.Add(original.Catalog())
-	requireNoError(t, backup.Recover(time.Now()))
+	requireNoError(t, backup.recoverAt(time.Now()))
 	checkPacks(t, backup, 1, "Screeners")
 	checkPacks(t, backup, 2)
 }

@@ -5,25 +5,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"pollen/internal/operator/config"
-	"pollen/internal/platform/disk"
+	"pollen/internal/operator/state"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 )
 
 const (
 	packFormatVersion = 1
-	packFileExtension = ".pack"
 	// maxEarlierVersions is how many versions before the previous one can be restored
 	// with their layout. Members retain no more.
 	maxEarlierVersions = 16
@@ -63,7 +61,8 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 		}
 	}
 	var source *manifest.Source
-	err := d.runWithNextCatalog(func(authority *identity.Authority, next *catalog.Catalog) error {
+	err := d.updateSlowly(func(t *transaction) error {
+		authority, next, options, target := t.authority, t.Catalog, options, target
 		pack, err := SelectPack(next, target)
 		if err != nil {
 			return err
@@ -95,25 +94,15 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 		recordEmbargoDigests(next, embargoes, source)
 		pack.Manifest = source.Header()
 		next.SetPack(pack)
-		next.SealedExclusions = sealExclusions(authority, options.Exclude)
-		if err := d.replanTakedowns(authority, next, options.Published, record); err != nil {
+		if err := d.replanTakedowns(t, options.Published, record); err != nil {
 			return err
 		}
 		d.markOmittedFiles(authority, next, options.Published, record)
 		if err := d.checkPackDirectories(next, pack, source); err != nil {
 			return err
 		}
-		signed, err := d.signCatalog(authority, *next, source)
-		if err != nil {
-			return err
-		}
-		if err := d.saveEmbargoKeys(authority, signed); err != nil {
-			return err
-		}
-		if err := d.writePackRecord(record); err != nil {
-			return err
-		}
-		return d.storeCatalog(signed)
+		t.unstored = source
+		return t.putPackRecord(record)
 	})
 	return source, err
 }
@@ -156,7 +145,7 @@ func (d *Directory) OpenSource(header *manifest.Header) (*manifest.Source, error
 	}
 	source, err := manifest.OpenSource(directory, *header, record.Table, d.loadEmbargoKeys().Keys()...)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", d.getPackPath(header.Version), err)
+		return nil, fmt.Errorf("record of pack version %d: %w", header.Version, err)
 	}
 	if slices.ContainsFunc(source.Table().Files, manifest.File.IsEmbargoed) {
 		return nil, d.newMissingKeyError()
@@ -218,10 +207,9 @@ func (d *Directory) FindContentAtDeadline(version uint64, deadline time.Time) ui
 
 // listStoredVersions returns the ascending versions that have a pack record.
 func (d *Directory) listStoredVersions() []uint64 {
-	names, _ := disk.OS{}.ListDirectory(d.getPath(packDirectoryName))
 	var versions []uint64
-	for _, name := range names {
-		if version, err := strconv.ParseUint(strings.TrimSuffix(name, packFileExtension), 10, 64); err == nil {
+	for _, name := range state.ListRecordNames(d.State().Records, state.PackRecordPrefix) {
+		if version, err := strconv.ParseUint(name, 10, 64); err == nil {
 			versions = append(versions, version)
 		}
 	}
@@ -231,30 +219,27 @@ func (d *Directory) listStoredVersions() []uint64 {
 
 func (d *Directory) readPackRecord(version uint64) (packRecord, error) {
 	var record packRecord
-	encoded, err := os.ReadFile(d.getPackPath(version))
-	if err != nil {
-		return record, fmt.Errorf("read pack version %d: %w", version, err)
+	encoded, exists := d.State().Records[fmt.Sprint(state.PackRecordPrefix, version)]
+	if !exists {
+		return record, fmt.Errorf("read pack version %d from the change log: %w", version, fs.ErrNotExist)
 	}
-	err = cbor.Unmarshal(encoded, &record)
+	err := cbor.Unmarshal(encoded, &record)
 	if err == nil && record.FormatVersion != packFormatVersion {
 		err = fmt.Errorf("format version is %d, expected %d", record.FormatVersion, packFormatVersion)
 	}
 	if err != nil {
-		return record, fmt.Errorf("decode %s: %w", d.getPackPath(version), err)
+		return record, fmt.Errorf("decode the record of pack version %d: %w", version, err)
 	}
 	return record, nil
 }
 
-func (d *Directory) writePackRecord(record packRecord) error {
+func (t *transaction) putPackRecord(record packRecord) error {
 	encoded, err := cbor.Marshal(record)
 	if err != nil {
 		return fmt.Errorf("encode pack record: %w", err)
 	}
-	return disk.WriteFile(d.getPackPath(record.Header.Version), encoded, 0o644)
-}
-
-func (d *Directory) getPackPath(version uint64) string {
-	return d.getPath(packDirectoryName, strconv.FormatUint(version, 10)+packFileExtension)
+	t.PutRecord(fmt.Sprint(state.PackRecordPrefix, record.Header.Version), encoded)
+	return nil
 }
 
 // checkKeysOutside refuses a source that would send the keys to every member.

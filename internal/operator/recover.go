@@ -3,94 +3,55 @@ package operator
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
-	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
+	"pollen/internal/operator/fork"
+	"pollen/internal/operator/roster"
+	"pollen/internal/operator/state"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
 )
 
-// A recovered directory numbers its members from a random multiple of
-// rangeAlignment below maxRangeStart, so two recoveries of one backup differ too.
-const (
-	rangeAlignment    = 1000
-	maxRangeStart     = 2_000_000_000
-	rangeAttemptCount = 1000
-)
-
-// minSequenceGap is the least that a recovery skips if the clock gives it no new sequence number.
-const minSequenceGap = 1 << 20
-
-var (
-	// ErrOutdated reports that another node holds a catalog that the directory lacks.
-	ErrOutdated = errors.New("the operator directory is outdated")
-	// ErrCopied reports a directory whose original may have signed more since the copy.
-	ErrCopied = errors.New("the operator directory is a copy or a restored backup")
-)
-
-// CheckCurrent returns an error that wraps ErrOutdated if Catalogs holds a catalog
-// that the directory's own neither equals nor supersedes. Its text has no path.
-func (d *Directory) CheckCurrent() error {
-	d.RefreshCatalog()
-	return d.checkCovered(d.stored.Load())
-}
-
-func (d *Directory) checkCovered(own *catalog.Catalog) error {
-	for _, other := range d.Catalogs.List() {
-		if !own.IsSame(other) && !own.Supersedes(other) {
-			return fmt.Errorf(`%w: it has %s, but the swarm has %s; copy the newest directory and pack here or, if none is newer, run "pollen recover"`,
-				ErrOutdated, own.Describe(), other.Describe())
-		}
-	}
-	return nil
-}
-
-// checkNewestLocked returns an error unless the directory may sign. It makes the
-// checkpoint current, so a command that was interrupted after writing it is not lost.
-func (d *Directory) checkNewestLocked() error {
-	lastSigned, isCopy, err := d.readCheckpoint()
-	if errors.Is(err, fs.ErrNotExist) { // Every release that signs a History also writes a checkpoint.
-		lastSigned, isCopy, err = d.stored.Load(), d.stored.Load().History.Start > 0, nil
-	}
-	if err != nil {
-		return err
-	}
-	d.Catalogs.Add(lastSigned)
-	if err := d.checkCovered(lastSigned); err != nil || !isCopy {
-		return err
-	}
-	return fmt.Errorf("%w, so signing could reuse a number or undo a revocation; run \"pollen recover %s\", with --moved if no other copy has signed since",
-		ErrCopied, d.Path)
-}
-
-// ConfirmMove lets a copy sign instead of its original, because the operator states
-// that it is the newest. It fails if Catalogs holds a newer catalog.
+// ConfirmMove lets a copy sign instead of its original, because the operator states that it is
+// the newest. It fails if Log or Catalogs holds something that the copy lacks.
 func (d *Directory) ConfirmMove() error {
-	return d.runLocked(func(*identity.Authority) error {
-		if err := d.checkNewestLocked(); !errors.Is(err, ErrCopied) {
+	return d.runWriter(func(*identity.Authority) error {
+		err := d.readLog()
+		if err == nil {
+			err = d.checkIncluded(d.own.Load())
+		}
+		if err == nil {
+			_, err = d.catchUpStorage()
+		}
+		if err == nil && d.own.Load().Chain == nil {
+			err = errNoLog
+		}
+		if err != nil {
 			return err
 		}
-		return d.storeCatalog(d.Catalog())
+		d.markNewest()
+		return d.writeCheckpoint(d.own.Load().Chain.Head().Stamp())
 	})
 }
 
-// Recover lets a directory that is or may be outdated sign again. It signs the catalog.Merge of
-// Catalogs, and skips the member, version and sequence numbers that an unknown catalog may have used.
+// Recover lets a directory that is or may be outdated sign again. It joins every branch of Log, and every catalog that none
+// has signed, by the rule of the package fork. It then starts an epoch, and skips the member and version numbers that
+// an unknown branch may have used. It returns a sentence for each thing that the operator should check.
 //
-// An unknown catalog may also have held a release. So Recover holds each one that is overdue, and
-// every scheduled one if there are silentServers, which may have that catalog. now is this machine's time.
-func (d *Directory) Recover(now time.Time, silentServers ...catalogsync.Server) error {
-	return d.runLocked(func(authority *identity.Authority) error {
-		if lastSigned, _, err := d.readCheckpoint(); err == nil {
-			d.Catalogs.Add(lastSigned)
+// An unknown branch may also have held a release. So Recover holds each one that is overdue, and
+// every scheduled one if there are silentServers, which may have that branch. now is this machine's time.
+func (d *Directory) Recover(now time.Time, silentServers ...catalogsync.Server) (notes []string, err error) {
+	err = d.runWriter(func(authority *identity.Authority) error {
+		if err := d.readLog(); err != nil {
+			return err
 		}
-		known := d.Catalogs.List()
-		merged := catalog.Merge(known)
-		if err := d.checkSettingsKept(authority, known, merged); err != nil {
+		own, err := d.catchUpStorage()
+		if err != nil {
 			return err
 		}
 		offset := d.ClockOffsets.EstimateOffset()
@@ -98,31 +59,107 @@ func (d *Directory) Recover(now time.Time, silentServers ...catalogsync.Server) 
 		if len(d.ClockOffsets) == 0 {
 			serverTime = time.Time{} // No server confirms that a release is overdue.
 		}
-		for index, entry := range merged.Embargoes {
-			if (entry.IsDue(laterTime) || len(silentServers) > 0) && !d.Catalogs.ReleasedKeys().Contains(entry.ID) {
-				merged.Embargoes[index] = holdRecoveredEmbargo(entry, serverTime, laterTime)
-			}
-		}
-		first, err := drawRangeStart(merged.ListMemberRanges())
+		draft := own.Chain.NewDraft()
+		draft.IsSnapshot = true
+		draft.StartEpoch(uint32(laterTime.Unix()))
+		t, joinNotes, err := d.joinBranches(authority, own, draft)
 		if err != nil {
 			return err
 		}
-		merged.LaterRanges = append(merged.LaterRanges, catalog.MemberRange{First: first})
-		merged.MinPackVersion = max(merged.MinPackVersion, uint64(laterTime.UnixMilli()))
-		if d.MinSequence > 0 && d.MinSequence <= merged.Sequence { // An unknown catalog may also have counted up from there.
-			merged.Sequence += minSequenceGap + rand.Uint64N(minSequenceGap)
-		}
-		if err := d.restoreSealedLabels(authority, known, &merged); err != nil {
+		t.Catalog.MinPackVersion = max(t.Catalog.MinPackVersion, uint64(laterTime.UnixMilli()))
+		notes = slices.Concat(joinNotes, d.holdReleases(t.Catalog, len(silentServers) > 0, serverTime, laterTime))
+		if err := roster.StartRange(t.Catalog); err != nil {
 			return err
 		}
-		_ = d.replanTakedowns(authority, &merged, laterTime) // A damaged table or a limit must not block a recovery; the next change reports it.
-		for {
-			err := d.writeCatalog(authority, merged)
-			if !errors.Is(err, catalog.ErrTooLarge) || !cancelRepeatedTakedowns(merged.Takedowns, known[0]) && !emptyLargestGroup(merged.Groups) {
-				return err
+		for err = d.commit(t); errors.Is(err, catalog.ErrTooLarge); err = d.commit(t) {
+			name := findLargestGroup(t.Catalog.Groups)
+			if len(t.Catalog.Groups[name]) == 0 {
+				break
 			}
+			state.ChangeSet(t.Catalog, name, state.SetChange{Removed: t.Catalog.Groups[name]}) // It gives nobody more.
+			notes = append(notes, fmt.Sprintf(`group %q is empty, because the catalog had no room for it; "pollen group" adds members`, name))
 		}
+		if err != nil {
+			return err
+		}
+		d.markNewest()
+		return d.writeCheckpoint(draft.Stamp())
 	})
+	return notes, err
+}
+
+// joinBranches returns the transaction of draft, whose Base has every branch and orphan.
+func (d *Directory) joinBranches(authority *identity.Authority, own *state.View, draft *changelog.Draft) (t *transaction, notes []string, err error) {
+	var views []*state.View
+	for _, branch := range d.Log.ListBranches() {
+		view, err := own.Advance(authority.PublicKey(), d.keys, branch)
+		if err != nil {
+			return nil, nil, err
+		}
+		views = append(views, view)
+		draft.Merge(branch)
+	}
+	if len(views) == 0 {
+		return nil, nil, errNoLog
+	}
+	if t, err = d.beginAfter(authority, &views[0].State, draft); err != nil {
+		return nil, nil, err
+	}
+	joined := t.Preview(draft.ID)
+	replay := func(branch state.Fork) error {
+		next := joined.Begin()
+		added, err := fork.Replay(next, authority, branch)
+		joined, notes = next.Preview(draft.ID), append(notes, added...)
+		return err
+	}
+	for index, lost := range views[1:] {
+		isMissedByWinner := func(revision changelog.ID) bool {
+			return revision != 0 && !slices.ContainsFunc(views[:index+1], func(view *state.View) bool { return view.Chain.Contains(revision) })
+		}
+		isMissedByLost := func(revision changelog.ID) bool { return revision != 0 && !lost.Chain.Contains(revision) }
+		err = errors.Join(err, replay(state.Fork{Lost: &lost.State, IsMissedByWinner: isMissedByWinner, IsMissedByLost: isMissedByLost}))
+	}
+	for _, orphan := range d.listOrphans(views...) {
+		draft.Include(orphan.Entry)
+		err = errors.Join(err, d.checkServersKept(views[0].Catalog, orphan), replay(fork.DescribeOrphan(joined, orphan)))
+	}
+	t.Transaction, t.settings.text = joined.Begin(), joined.Records[state.SettingsRecord]
+	t.ErasesPersonalData = true // The other branch may have erased an address.
+	return t, notes, errors.Join(err, d.setConfigText(t.settings.text))
+}
+
+// checkServersKept refuses to replace the servers of an orphan that is higher than current. Members would dial those of the backup, which may be gone.
+func (d *Directory) checkServersKept(current, orphan *catalog.Catalog) error {
+	kept := d.Config.ApplyTo(*orphan)
+	if orphan.Sequence < current.Sequence || slices.Equal(kept.Coordinators, orphan.Coordinators) && slices.Equal(kept.Origins, orphan.Origins) {
+		return nil
+	}
+	text := fmt.Appendf(nil, "coordinators = [%s]\n", formatCoordinators(orphan))
+	for _, origin := range orphan.Origins {
+		if text = fmt.Appendf(text, originTemplate, origin.Address, origin.Share); orphan.ServerNames[origin.Address] != "" {
+			text = fmt.Appendf(text, "name = %q\n", orphan.ServerNames[origin.Address])
+		}
+	}
+	return fmt.Errorf("signing would undo newer settings; first put them in %s:\n%s", d.getPath(ConfigFileName), text)
+}
+
+func formatCoordinators(signed *catalog.Catalog) string {
+	var entries []string
+	for _, address := range signed.Coordinators {
+		entries = append(entries, strings.TrimPrefix(signed.ServerNames[address]+"="+address, "="))
+	}
+	return formatStrings(entries)
+}
+
+func (d *Directory) holdReleases(next *catalog.Catalog, holdsAll bool, serverTime, laterTime time.Time) (notes []string) {
+	next.Embargoes = slices.Clone(next.Embargoes)
+	for index, entry := range next.Embargoes {
+		if entry.Time != 0 && (entry.IsDue(laterTime) || holdsAll) && !d.Catalogs.ReleasedKeys().Contains(entry.ID) {
+			next.Embargoes[index] = holdRecoveredEmbargo(entry, serverTime, laterTime)
+			notes = append(notes, fmt.Sprintf(`embargo %d is held, and was %s; "pollen release" changes that`, index+1, fork.DescribeReleaseTime(entry.Time)))
+		}
+	}
+	return notes
 }
 
 // holdRecoveredEmbargo returns entry without its time, and with the record of whether that was overdue.
@@ -151,70 +188,11 @@ func (d *Directory) resolveDisputedReleases(next *catalog.Catalog, now time.Time
 	}
 }
 
-// cancelRepeatedTakedowns cancels each of takedowns that lastSigned lacks, and has repeated with the same files
-// and time. It reports whether there was any.
-func cancelRepeatedTakedowns(takedowns []catalog.Takedown, lastSigned *catalog.Catalog) (isChanged bool) {
-	isKnown := func(takedown catalog.Takedown) bool {
-		return slices.ContainsFunc(lastSigned.Takedowns, func(other catalog.Takedown) bool { return other.ID == takedown.ID })
-	}
-	for index, missed := range takedowns {
-		isRepetition := func(other catalog.Takedown) bool {
-			return isKnown(other) && other.Time == missed.Time && slices.Equal(other.Digests, missed.Digests)
-		}
-		if repetitionIndex := slices.IndexFunc(takedowns, isRepetition); len(missed.Digests) > 0 && !isKnown(missed) && repetitionIndex >= 0 {
-			takedowns[index], isChanged = catalog.Takedown{ID: missed.ID, CoveringMask: 1 << repetitionIndex}, true
-		}
-	}
-	return isChanged
-}
-
-// emptyLargestGroup makes room in a merged catalog without giving anybody more. It reports false if no group has a member.
-func emptyLargestGroup(groups map[string]catalog.MemberSet) bool {
-	largest := ""
+func findLargestGroup(groups map[string]catalog.MemberSet) (largest string) {
 	for _, name := range slices.Sorted(maps.Keys(groups)) {
 		if len(groups[name]) > len(groups[largest]) {
 			largest = name
 		}
 	}
-	if largest != "" {
-		groups[largest] = nil
-	}
-	return largest != ""
-}
-
-// checkSettingsKept returns an error unless pollen.toml has each setting whose last change is in another of
-// known than the directory's own catalog. known has the last signed catalog first.
-func (d *Directory) checkSettingsKept(authority *identity.Authority, known []*catalog.Catalog, merged catalog.Catalog) error {
-	lostExclusions, err := d.listLostExclusions(authority, known)
-	if err != nil {
-		return err
-	}
-	isKept, packSizes := len(lostExclusions) == 0, map[string]int64{}
-	for _, setting := range catalog.ListSettings() {
-		source := setting.FindLastChange(known)
-		setting.Copy(&merged, source)
-		packSizes[setting.Name] = source.TotalPackSize()
-		isKept = isKept && (source.IsSame(d.stored.Load()) || setting.IsEqual(source, new(d.applyConfig(*source))))
-	}
-	if isKept {
-		return nil
-	}
-	local := d.Config
-	local.Exclude = slices.Concat(local.Exclude, lostExclusions)
-	return fmt.Errorf("signing would undo newer settings; first put them in %s:\n%s", d.getPath(ConfigFileName), formatSettings(&merged, packSizes, local))
-}
-
-// drawRangeStart returns a number from which MaxMemberCount members overlap
-// nothing that one of the known ranges can have grown to.
-func drawRangeStart(known []catalog.MemberRange) (identity.MemberID, error) {
-	for range rangeAttemptCount {
-		first := 1 + rangeAlignment*rand.N[identity.MemberID](maxRangeStart/rangeAlignment)
-		isNear := func(other catalog.MemberRange) bool {
-			return max(first, other.First)-min(first, other.First) < MaxMemberCount
-		}
-		if !slices.ContainsFunc(known, isNear) {
-			return first, nil
-		}
-	}
-	return 0, fmt.Errorf("no member numbers are left beside the %d ranges in use", len(known))
+	return largest
 }

@@ -14,11 +14,11 @@ import (
 func recoverCopy(t *testing.T, original *Directory, clockOffset time.Duration, known ...*catalog.Catalog) *Directory {
 	t.Helper()
 	recovered, now := copyDirectory(t, original), time.Now().Add(clockOffset)
-	recovered.MinSequence = uint64(now.UnixMilli())
 	for _, held := range known {
 		recovered.Catalogs.Add(held)
 	}
-	requireNoError(t, recovered.Recover(now))
+	requireNoError(t, recovered.recoverAt(now))
+	original.markNewest() // It is on another machine, so the recovery has not taken its marker.
 	return recovered
 }
 
@@ -40,7 +40,7 @@ func TestMergedRevisionDoesNotHideAHoldUnderAnEarlierClock(t *testing.T) {
 	c.checkBothMerges(checkHeld)
 }
 
-func TestRecoveryAsksForALowerBudgetThatWasSignedUnderAnEarlierClock(t *testing.T) {
+func TestRecoveryKeepsALowerBudgetThatWasSignedUnderAnEarlierClock(t *testing.T) {
 	backup := initDirectory(t)
 	applyBudget := func(budget string, clockOffset time.Duration) *Directory {
 		directory := editConfig(t, recoverCopy(t, backup, clockOffset), DefaultBudget, budget)
@@ -48,12 +48,17 @@ func TestRecoveryAsksForALowerBudgetThatWasSignedUnderAnEarlierClock(t *testing.
 		return directory
 	}
 	first, second := applyBudget("2MB/s", 2*time.Hour), applyBudget("1MB/s", time.Hour)
-	first.Catalogs.Add(second.Catalog())
-	assertErrorContains(t, first.Recover(time.Now()), "newer settings")
+	c := &conflict{t, second, first}
+	c.checkBothMerges(func(current *catalog.Catalog) error {
+		if current.Budget != 1e6 {
+			t.Errorf("actual budget %d, expected 1e6", current.Budget)
+		}
+		return nil
+	})
 }
 
-func TestRecoveryKeepsAMissedRemovalWhileTheSequenceIsAheadOfTheClock(t *testing.T) {
-	original := newConflict(t, time.Hour, func(original *Directory) { original.MinSequence += uint64((24 * time.Hour).Milliseconds()) }).original
+func TestRecoveryKeepsAMissedRemovalWhileTheEpochIsAheadOfTheClock(t *testing.T) {
+	original := newConflict(t, time.Hour, func(original *Directory) { requireNoError(t, original.recoverAt(time.Now().Add(24*time.Hour))) }).original
 	c := &conflict{t, original, recoverCopy(t, original, 0)}
 	_, err := original.SetGroup("press", Reference("#1"), true)
 	requireNoError(t, err)
@@ -73,7 +78,6 @@ func TestRecoveryKeepsAMissedRemovalWhileTheSequenceIsAheadOfTheClock(t *testing
 func TestMissedEmbargoOfTheSameFilmIsHeldUnderAnEarlierClock(t *testing.T) {
 	original := initDirectory(t)
 	c, source := &conflict{t, original, recoverCopy(t, original, -time.Hour)}, filepath.Dir(writeTemporaryFile(t, "film", "A"))
-	original.MinSequence = uint64(time.Now().UnixMilli())
 	_, err := original.PublishPack(t.Context(), PackOptions{Embargoes: []string{"film"}, ReleaseTime: distantTime}, source, manifest.BuildOptions{Published: time.Now()})
 	requireNoError(t, err)
 	_, err = c.recovered.PublishPack(t.Context(), PackOptions{Embargoes: []string{"film"}}, source, manifest.BuildOptions{Published: time.Now().Add(-time.Hour)})
@@ -103,7 +107,7 @@ func TestCorrectedClockClearsAReleaseThatOnlyItFoundOverdue(t *testing.T) {
 		_, err := directory.PublishPack(t.Context(), target, filepath.Dir(writeTemporaryFile(t, "film", "A")), manifest.BuildOptions{Published: now.Add(-2 * day)})
 		requireNoError(t, err)
 		directory.ClockOffsets = ClockOffsets{test.serverOffset - test.operatorOffset}
-		requireNoError(t, directory.Recover(now.Add(test.operatorOffset)))
+		requireNoError(t, directory.recoverAt(now.Add(test.operatorOffset)))
 		directory.ClockOffsets = test.laterOffsets
 		requireNoError(t, directory.Apply())
 		if entry := directory.Catalog().Embargoes[0]; entry.Time != 0 || entry.MayBeReleased != test.mayBeReleased {
@@ -118,7 +122,7 @@ func TestCorrectedClockClearsAReleaseThatWasRecoveredWithoutAServer(t *testing.T
 		target := PackOptions{Embargoes: []string{"film"}, ReleaseTime: now.Add(releaseDelay)}
 		_, err := directory.PublishPack(t.Context(), target, filepath.Dir(writeTemporaryFile(t, "film", "A")), manifest.BuildOptions{Published: now.Add(-48 * time.Hour)})
 		requireNoError(t, err)
-		requireNoError(t, directory.Recover(now.Add(24*time.Hour)))
+		requireNoError(t, directory.recoverAt(now.Add(24*time.Hour)))
 		directory.ClockOffsets = ClockOffsets{0}
 		requireNoError(t, directory.Apply())
 		if actual := directory.Catalog().Embargoes[0].MayBeReleased; actual != expected {

@@ -37,24 +37,22 @@ func newConflict(t *testing.T, clockOffset time.Duration, changeOriginal func(*D
 	}
 	publishFiles(t, original, PackOptions{Name: "day", Embargoes: []string{"film"}, ReleaseTime: distantTime}, sourceFiles{"film": "A", "notes": "B", "poster": "C"})
 	recovered := copyDirectory(t, original)
-	original.MinSequence = uint64(time.Now().UnixMilli())
 	changeOriginal(original)
 	publishFiles(t, original, PackOptions{Name: "day"}, sourceFiles{"film": "A", "notes": "B", "poster": "C", "extra": "D"})
-	recovered.MinSequence = uint64(time.Now().Add(clockOffset).UnixMilli())
-	requireNoError(t, recovered.Recover(time.Now().Add(clockOffset)))
+	requireNoError(t, recovered.recoverAt(time.Now().Add(clockOffset)))
 	return &conflict{t, original, recovered}
 }
 
-// checkBothMerges lets a member bring the missed catalog. It passes to check what a server then follows, and what a second recovery signs.
+// checkBothMerges passes to check what a second recovery signs if a member brings the missed catalog, and if a server brings the missed log.
 func (c *conflict) checkBothMerges(check func(current *catalog.Catalog) error) {
 	c.Helper()
-	c.recovered.Catalogs.Add(c.original.Catalog())
-	if err := check(c.recovered.Catalog()); err != nil {
-		c.Errorf("before the second recovery: %v", err)
-	}
-	requireNoError(c, c.recovered.Recover(time.Now()))
-	if err := errors.Join(check(c.recovered.Catalog()), c.recovered.CheckCurrent()); err != nil {
-		c.Errorf("after the second recovery: %v", err)
+	withOrphan := copyDirectory(c.T, c.recovered)
+	recoverFrom(c.T, withOrphan, c.original)
+	recoverWithLog(c.T, c.recovered, c.original)
+	for name, directory := range map[string]*Directory{"catalog": withOrphan, "log": c.recovered} {
+		if err := errors.Join(check(directory.Catalog()), directory.CheckCurrent()); err != nil {
+			c.Errorf("after a recovery with the missed %s: %v", name, err)
+		}
 	}
 }
 
@@ -76,11 +74,11 @@ func TestMissedCatalogKeepsALaterHoldWhateverTheClock(t *testing.T) {
 func TestMissedCatalogKeepsLaterLimitsAndKeyRevocations(t *testing.T) {
 	c := newConflict(t, time.Hour, func(*Directory) {})
 	leakedKey := c.recovered.ServerKey()
-	c.recovered = editConfig(t, editConfig(t, c.recovered, DefaultBudget, "1kB/s"), "\nbudget", "\negress_limit = '1GB'\nbudget")
+	c.recovered = editConfig(t, editConfig(t, c.recovered, DefaultBudget, "10B/s"), "\nbudget", "\negress_limit = '1GB'\nbudget")
 	requireNoError(t, c.recovered.RevokeServerKeys(""))
 	c.checkBothMerges(func(current *catalog.Catalog) error {
-		if current.Budget != 1e3 || current.EgressLimit != 1e9 || !current.IsKeyRevoked(leakedKey.DeviceKey()) {
-			return fmt.Errorf("actual budget %d, total %d and %d revoked keys, expected 1e3, 1e9 and the leaked key", current.Budget, current.EgressLimit, len(current.RevokedKeys))
+		if current.Budget != 10 || current.EgressLimit != 1e9 || !current.IsKeyRevoked(leakedKey.DeviceKey()) {
+			return fmt.Errorf("actual budget %d, total %d and %d revoked keys, expected 10, 1e9 and the leaked key", current.Budget, current.EgressLimit, len(current.RevokedKeys))
 		}
 		return nil
 	})
@@ -121,7 +119,7 @@ func TestMissedCancellationKeepsARepeatedTakedown(t *testing.T) {
 	publishFiles(t, original, PackOptions{}, sourceFiles{"film": "A", "notes": "B"})
 	takeDown(t, original, "film", time.Time{})
 	c := &conflict{t, original, copyDirectory(t, original)}
-	requireNoError(t, errors.Join(original.CancelTakedown(1), c.recovered.Recover(time.Now())))
+	requireNoError(t, errors.Join(original.CancelTakedown(1), c.recovered.recoverAt(time.Now())))
 	takeDown(t, c.recovered, "film", time.Time{})
 	c.checkBothMerges(func(current *catalog.Catalog) error {
 		if _, digests := catalog.FindDueTakedowns(current.Takedowns, time.Now()); len(digests) != 1 {
@@ -133,10 +131,10 @@ func TestMissedCancellationKeepsARepeatedTakedown(t *testing.T) {
 
 func TestSecondRecoveryKeepsAnEmptyMemberRange(t *testing.T) {
 	directory := initDirectory(t)
-	requireNoError(t, directory.Recover(time.Now()))
+	requireNoError(t, directory.recoverAt(time.Now()))
 	backup := copyDirectory(t, directory)
 	members, err := directory.AddMembers(1)
-	requireNoError(t, errors.Join(err, backup.Recover(time.Now())))
+	requireNoError(t, errors.Join(err, backup.recoverAt(time.Now())))
 	if _, err := backup.Revoke(fmt.Sprint("#", members[0])); err != nil || !backup.Catalog().IsRevoked(members[0]) {
 		t.Errorf("actual error %v, expected member %d to be revoked", err, members[0])
 	}
@@ -147,7 +145,7 @@ func TestRecoveryHoldsReleasesThatASilentServerMayHaveHeld(t *testing.T) {
 		_, err := original.SetGroup("jury", Reference("#2"), false)
 		requireNoError(t, err)
 	})
-	requireNoError(t, c.recovered.Recover(time.Now(), catalogsync.Server{Role: identity.RoleOrigin, Address: "b.example.org:7401"}))
+	requireNoError(t, c.recovered.recoverAt(time.Now(), catalogsync.Server{Role: identity.RoleOrigin, Address: "b.example.org:7401"}))
 	requireNoError(t, checkHeld(c.recovered.Catalog()))
 	c.checkBothMerges(func(current *catalog.Catalog) error {
 		if current.Groups["jury"].Contains(2) {
@@ -179,7 +177,7 @@ func TestRevokingOwnKeysCoversThoseOfANamedServer(t *testing.T) {
 func TestFirstTotalAfterARecoveryNeedsAConfirmedAccount(t *testing.T) {
 	const account = "AAAAAAAAAA"
 	directory := initDirectory(t)
-	requireNoError(t, directory.Recover(time.Now()))
+	requireNoError(t, directory.recoverAt(time.Now()))
 	directory = editConfig(t, directory, "\nbudget", "\negress_limit = '1GB'\nbudget")
 	directory.FirstOriginAccount = account
 	requireNoError(t, directory.Apply())
@@ -196,7 +194,7 @@ func TestMissedEmbargoOfTheSameFilmIsHeld(t *testing.T) {
 	original := initDirectory(t)
 	c, source := &conflict{t, original, copyDirectory(t, original)}, filepath.Dir(writeTemporaryFile(t, "film", "A"))
 	_, err := original.PublishPack(t.Context(), PackOptions{Embargoes: []string{"film"}, ReleaseTime: distantTime}, source, manifest.BuildOptions{Published: time.Now()})
-	requireNoError(t, errors.Join(err, c.recovered.Recover(time.Now())))
+	requireNoError(t, errors.Join(err, c.recovered.recoverAt(time.Now())))
 	_, err = c.recovered.PublishPack(t.Context(), PackOptions{Embargoes: []string{"film"}}, source, manifest.BuildOptions{Published: time.Now().Add(time.Hour)})
 	requireNoError(t, err)
 	c.checkBothMerges(func(current *catalog.Catalog) error {
@@ -217,8 +215,7 @@ func TestMissedRestrictionDoesNotRestoreTheDigestsOfATakedown(t *testing.T) {
 	takeDown(t, original, "day", distantTime)
 	c := &conflict{t, original, copyDirectory(t, original)}
 	_, err = original.SetGroup("jury", Reference("#1"), false)
-	c.recovered.MinSequence = uint64(time.Now().UnixMilli())
-	requireNoError(t, errors.Join(err, c.recovered.Recover(time.Now())))
+	requireNoError(t, errors.Join(err, c.recovered.recoverAt(time.Now())))
 	publishFiles(t, c.recovered, PackOptions{Name: "winners"}, sourceFiles{"film": "A"})
 	c.checkBothMerges(func(current *catalog.Catalog) error {
 		if actual := current.Takedowns[0].Digests; len(actual) != 1 {
@@ -248,20 +245,12 @@ func TestMissedAdditionToAGroupDoesNotUndoARemoval(t *testing.T) {
 func TestEmbargoThatWasOverdueAtARecoveryTakesNoNewFile(t *testing.T) {
 	directory := initDirectory(t)
 	publishFiles(t, directory, PackOptions{Embargoes: []string{"film*"}, ReleaseTime: distantTime}, sourceFiles{"film": "A"})
-	requireNoError(t, errors.Join(directory.Recover(distantTime), checkHeld(directory.Catalog())))
+	requireNoError(t, errors.Join(directory.recoverAt(distantTime), checkHeld(directory.Catalog())))
 	publishFiles(t, directory, PackOptions{}, sourceFiles{"film": "A", "notes": "B"})
 	files := sourceFiles{"film": "A", "notes": "B", "film 2": "C"}
 	_, err := publishEmbargoed(t, directory, PackOptions{}, files)
 	assertErrorContains(t, err, "members may have its key")
 	expectEmbargoes(t, directory, PackOptions{Embargoes: []string{"film 2"}}, files, "film", "film 2")
-}
-
-func TestRecoveryNamesAScheduledTakedownWithoutPaths(t *testing.T) {
-	c := newConflict(t, time.Hour, func(original *Directory) { takeDownWithoutSealedTarget(t, original, "day/notes", distantTime) })
-	c.checkBothMerges(func(*catalog.Catalog) error { return nil })
-	if actual := strings.Join(c.recovered.ListRecoveryChanges(nil), "\n"); !strings.Contains(actual, "takedown 1, for") {
-		t.Errorf("actual changes %q, expected takedown 1", actual)
-	}
 }
 
 func TestRecoveryOfCatalogsThatExceedTheSizeTogether(t *testing.T) {
@@ -281,7 +270,7 @@ func TestRecoveryOfCatalogsThatExceedTheSizeTogether(t *testing.T) {
 		}))
 	}
 	c := &conflict{t, original, copyDirectory(t, original)}
-	requireNoError(t, c.recovered.Recover(time.Now()))
+	requireNoError(t, c.recovered.recoverAt(time.Now()))
 	fillCatalog(original, "north")
 	fillCatalog(c.recovered, "south")
 	c.checkBothMerges(func(*catalog.Catalog) error { return nil })
@@ -298,7 +287,7 @@ func TestMailedInvitationsRestoreTheMemberCount(t *testing.T) {
 	list, err := loadList(t, "email\na@example.org\nb@example.org\n", "")
 	requireNoError(t, err)
 	_, err = original.InviteList(list, false, &mailed)
-	requireNoError(t, errors.Join(err, backup.Recover(time.Now()), tryInvite(t, backup, mailed.String())))
+	requireNoError(t, errors.Join(err, backup.recoverAt(time.Now()), tryInvite(t, backup, mailed.String())))
 	if actual := backup.Catalog(); actual.MemberCount != 2 || !actual.HasMember(2) || actual.NextMember() < MaxMemberCount {
 		t.Errorf("actual %s with ranges %v, expected the members 1 and 2", actual.Describe(), actual.ListMemberRanges())
 	}
@@ -307,6 +296,6 @@ func TestMailedInvitationsRestoreTheMemberCount(t *testing.T) {
 func TestKeyRevocationAfterARecoveryCoversTheKeysOfAMissedOne(t *testing.T) {
 	original := initDirectory(t)
 	backup := copyDirectory(t, original)
-	requireNoError(t, errors.Join(original.RevokeServerKeys(""), backup.Recover(time.Now()), backup.RevokeServerKeys("")))
+	requireNoError(t, errors.Join(original.RevokeServerKeys(""), backup.recoverAt(time.Now()), backup.RevokeServerKeys("")))
 	assertErrorContains(t, backup.CheckKey(original.ServerKey()), ErrKeyRevoked.Error())
 }

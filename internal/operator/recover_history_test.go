@@ -7,92 +7,99 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"pollen/internal/operator/roster"
+	"pollen/internal/operator/state"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 )
 
 const (
-	historySeedCount   = 12
+	historySeedCount   = 16
 	historyStepCount   = 80
-	historyMemberCount = 6
+	historyPersonCount = 4
 )
 
-// directive is what one command said about one subject, such as a release time or a member of a group.
+// directive is what one entry said. It stays in force until a directive on the same subject is given with knowledge of it.
 type directive struct {
-	subject string
-	// isKept reports whether a catalog is at least as strict, and isExact, which may be nil, whether it has the very value.
-	isKept, isExact func(*catalog.Catalog) bool
-	// isUnsigned means that the command changed nothing, so that no catalog carries it past a restore.
-	isUnsigned   bool
-	restoreCount int
-	// isOverridden means that a conflict gave a stricter value while the catalog with the highest sequence lacked a
-	// recovery of another. Only the clocks could order those, so the stricter value holds.
-	isOverridden bool
+	// subject is empty for a directive that nothing can end.
+	subject, description string
+	check                func(*state.State) bool
+	// known has the directives that preceded it.
+	known directiveSet
+	// person is the subject of an invitation or a removal by address.
+	person string
+	// issued is the member that it has invited.
+	issued identity.MemberID
+	// revokesPerson means that no invitation of person is valid unless it was issued with knowledge of this directive.
+	revokesPerson bool
+	// mayRevoke has each member that the directive can have revoked besides those.
+	mayRevoke []identity.MemberID
 }
 
 // directiveSet has indexes of operatorHistory.directives.
 type directiveSet = map[int]bool
 
-// operatorHistory runs random commands in real operator directories, restores backups of them, and lets members bring
-// any catalog that was ever stored. After each step the servers must keep the last directive that has reached them.
+// operatorHistory runs random commands in real operator directories, restores backups and disk images of them, and
+// lets servers lose their copies or bring old ones. Its ground truth is the set of directives that have reached each
+// entry, which it tracks without the log's own ancestry.
 type operatorHistory struct {
 	t      *testing.T
 	random *rand.Rand
 	path   string
-	// servers is what the servers hold, and delivered has the directives of every catalog that they were given.
-	servers   *catalog.Holder
-	delivered directiveSet
-	backups   []string
-	stored    []*catalog.Catalog
-	// hasRolledBack is set once a copy has signed without skipping numbers, as a disk image does. No node can then tell
-	// which of two catalogs is the later one, so the stricter value holds.
-	hasRolledBack bool
-	// isOrderUnknown is hasRolledBack until the next restore with a recovery, whose catalogs follow all earlier ones.
-	isOrderUnknown bool
-	restoreCount   int
-	// hasWrongClocks sets the clock to a random time at each restore and before some steps. Every restore then has a recovery.
+	// hasWrongClocks sets the clock to a random time at each recovery.
 	hasWrongClocks bool
+	backups        []string
+	// servers is the copy that the servers have, and chains has every chain that a copy may have.
+	servers *changelog.Copy
+	chains  []*changelog.Chain
 
-	mutex      sync.Mutex // for concurrent commands
-	clock      time.Time
 	directives []directive
-	carried    map[uint64]directiveSet // by the sequence of a catalog
-	sources    map[[32]byte]string     // by the root of a version
-	invited    map[identity.MemberID]bool
+	carried    map[changelog.ID]directiveSet // by the head of a chain
+	owners     map[identity.MemberID]string
+	// addresses has every address that each person has had.
+	addresses map[string][]string
 }
 
-// historyCommand changes directory, and returns what it has said. It uses random only before it is called.
+// historyCommand changes directory, and returns what it has said.
 type historyCommand func(directory *Directory) ([]directive, error)
 
-func TestOperatorHistoriesLoosenNothing(t *testing.T) { runOperatorHistories(t, false) }
+func TestOperatorHistoriesLoseNothing(t *testing.T) { runOperatorHistories(t, false) }
 
-func TestOperatorHistoriesLoosenNothingUnderWrongClocks(t *testing.T) { runOperatorHistories(t, true) }
+func TestOperatorHistoriesLoseNothingUnderWrongClocks(t *testing.T) { runOperatorHistories(t, true) }
 
+// runOperatorHistories runs as many seeds as POLLEN_OPERATOR_HISTORIES says, if it is set.
 func runOperatorHistories(t *testing.T, hasWrongClocks bool) {
-	for seed := range uint64(historySeedCount) {
+	seedCount, err := strconv.ParseUint(os.Getenv("POLLEN_OPERATOR_HISTORIES"), 10, 64)
+	if err != nil {
+		seedCount = historySeedCount
+	}
+	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			h := startOperatorHistory(t, seed)
 			h.hasWrongClocks = hasWrongClocks
 			for range historyStepCount {
 				h.runStep()
-				h.checkServers()
 			}
-			for _, stored := range h.stored {
-				h.deliverCatalog(stored)
-				h.checkServers()
+			for _, chain := range slices.Backward(h.chains) {
+				if !h.servers.IncludesEntry(chain.Head().Stamp()) {
+					h.servers.Add(chain)
+					h.recoverDirectory()
+				}
 			}
 			h.recoverDirectory()
-			h.checkServers()
-			if held := h.servers.List(); len(held) != 1 {
-				t.Errorf("%d catalogs conflict after the last recovery, expected none", len(held))
+			if actual := len(h.carried[h.servers.Highest().Head().ID]); actual != len(h.directives) || len(h.servers.ListBranches()) != 1 {
+				t.Errorf("actual %d directives and %d branches after the last recovery, expected %d and 1", actual, len(h.servers.ListBranches()), len(h.directives))
 			}
 		})
 	}
@@ -100,63 +107,50 @@ func runOperatorHistories(t *testing.T, hasWrongClocks bool) {
 
 func startOperatorHistory(t *testing.T, seed uint64) *operatorHistory {
 	directory := initDirectory(t)
-	_, err := directory.AddMembers(historyMemberCount)
-	requireNoError(t, err)
-	for _, group := range []string{"jury", "press"} {
-		for member := range historyMemberCount - 2 {
-			_, err := directory.SetGroup(group, Reference(fmt.Sprint("#", member+1)), true)
-			requireNoError(t, err)
-		}
-	}
 	h := &operatorHistory{
-		t: t, random: rand.New(rand.NewPCG(seed, 0)), path: directory.Path, clock: time.Now(), carried: map[uint64]directiveSet{},
-		sources: map[[32]byte]string{}, invited: map[identity.MemberID]bool{},
-		servers: catalog.NewHolder(directory.Catalogs.OperatorKey()), delivered: directiveSet{},
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), path: directory.Path, servers: changelog.NewCopy(directory.Catalogs.OperatorKey()),
+		carried: map[changelog.ID]directiveSet{}, owners: map[identity.MemberID]string{}, addresses: map[string][]string{},
 	}
-	h.deliverCatalogFile()
+	for _, group := range []string{"jury", "press"} {
+		for range historyPersonCount / 2 {
+			requireNoError(t, h.runCommand(h.drawInvitation()))
+		}
+		requireNoError(t, h.runCommand(func(directory *Directory) ([]directive, error) {
+			return nil, directory.updateCatalog(func(next *catalog.Catalog) error {
+				state.ChangeSet(next, group, state.SetChange{Added: slices.Collect(next.Members())})
+				return nil
+			})
+		}))
+	}
 	h.backups = []string{h.copyDirectory(h.path)}
 	return h
 }
 
-func (h *operatorHistory) setRandomClock() {
-	h.clock = time.Now().Add(time.Duration(h.random.Int64N(int64(96*time.Hour))) - 48*time.Hour)
-	h.t.Log("set the clock to", h.clock.UnixMilli())
-}
-
 func (h *operatorHistory) runStep() {
-	if h.hasWrongClocks && h.random.IntN(10) == 0 {
-		h.setRandomClock()
-	}
 	switch draw := h.random.IntN(100); {
-	case draw < 8:
+	case draw < 7:
 		h.t.Log("back up")
 		h.backups = append(h.backups, h.copyDirectory(h.path))
-	case draw < 16:
+	case draw < 15:
 		h.restoreBackup()
-	case draw < 26:
-		h.deliverCatalog(h.stored[h.random.IntN(len(h.stored))])
-	case draw < 34:
+	case draw < 20:
+		chain := drawElement(h, h.chains...)
+		h.t.Log("a server brings", chain.Head().Position)
+		h.servers.Add(chain)
+	case draw < 23:
 		h.recoverDirectory()
-	case draw < 40:
-		h.t.Log("kill the next command between the checkpoint and the catalog")
-		path := filepath.Join(h.path, catalogFileName)
-		former, err := os.ReadFile(path)
-		requireNoError(h.t, err)
-		_ = h.runCommand(h.drawCommand())
-		requireNoError(h.t, os.WriteFile(path, former, 0o644))
-	case draw < 48:
-		h.t.Log("run two commands at once")
-		var commands sync.WaitGroup
-		for _, command := range []historyCommand{h.drawCommand(), h.drawCommand()} {
-			commands.Go(func() { _ = h.runCommand(command) })
-		}
-		commands.Wait()
-	case draw < 54:
-		h.applyLimits()
+	case draw < 26:
+		h.t.Log("reboot")
+		directory := h.openDirectory()
+		getRangeMarker(directory.State()).claim()
+		getEpochMarker(directory.Log.Highest()).claim()
+	case draw < 30:
+		h.inviteConcurrently()
 	default:
-		_ = h.runCommand(h.drawCommand())
+		if err := h.runCommand(h.drawCommand()); errors.Is(err, ErrOutdated) {
+			h.recoverDirectory()
+		}
 	}
-	h.deliverCatalogFile()
 }
 
 func (h *operatorHistory) copyDirectory(path string) string {
@@ -169,363 +163,384 @@ func (h *operatorHistory) restoreBackup() {
 	index := h.random.IntN(len(h.backups))
 	h.t.Log("restore backup", index)
 	h.path = h.copyDirectory(h.backups[index])
-	h.restoreCount++
 	if h.random.IntN(4) > 0 {
 		h.t.Log("no server survives")
-		h.servers, h.delivered = catalog.NewHolder(h.servers.OperatorKey()), directiveSet{}
+		h.servers = changelog.NewCopy(h.openDirectory().Catalogs.OperatorKey())
 	}
-	h.deliverCatalogFile()
-	if h.hasWrongClocks {
-		h.setRandomClock()
-	}
-	if h.hasWrongClocks || h.random.IntN(5) > 0 {
+	if h.random.IntN(3) == 0 {
+		h.t.Log("it is a disk image, so nobody runs a recovery")
+		makeOriginal(h.t, h.openDirectory())
+	} else {
 		h.recoverDirectory()
-		h.isOrderUnknown = false
-	} else if h.runCommand(func(directory *Directory) ([]directive, error) { return nil, directory.ConfirmMove() }) == nil {
-		h.t.Log("the copy signs as if it were the original")
-		h.hasRolledBack, h.isOrderUnknown = true, true
 	}
 }
 
-func (h *operatorHistory) deliverCatalog(stored *catalog.Catalog) {
-	if h.servers.Add(stored) {
-		h.t.Log("the servers get", stored.Describe())
-	}
-	if held := h.servers.List(); len(held) > 1 && len(h.servers.Current().LaterRanges) > len(held[0].LaterRanges) {
-		for index, known := range h.directives {
-			if merged := h.servers.Current(); known.isExact != nil && known.isKept(merged) && !known.isExact(merged) {
-				h.directives[index].isOverridden = true
-			}
-		}
-	}
-	maps.Copy(h.delivered, h.carried[stored.Sequence])
-}
-
-func (h *operatorHistory) deliverCatalogFile() {
+// openDirectory opens the directory as the program does.
+func (h *operatorHistory) openDirectory() *Directory {
 	directory, err := Open(h.path)
 	requireNoError(h.t, err)
-	if !slices.ContainsFunc(h.stored, directory.Catalog().IsSame) {
-		h.stored = append(h.stored, directory.Catalog())
+	for _, branch := range h.servers.ListBranches() {
+		directory.Log.Add(branch)
 	}
-	h.deliverCatalog(directory.Catalog())
+	requireNoError(h.t, directory.ApplyLog())
+	return directory
 }
 
-// runCommand opens the directory as the program does. A command may be refused, but must then sign nothing.
+// runCommand may be refused, but must then append nothing.
 func (h *operatorHistory) runCommand(command historyCommand) error {
-	directory, err := OpenLocked(h.t.Context(), h.path)
-	if err != nil {
-		h.t.Log("refused:", err)
-		return err
-	}
-	defer directory.Close()
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.clock = h.clock.Add(time.Second)
-	directory.MinSequence = uint64(h.clock.UnixMilli())
-	for _, held := range h.servers.List() {
-		directory.Catalogs.Add(held)
-	}
-	directory.AdoptCheckpoint()
-	before, known := directory.Catalog(), directory.Catalogs.List()
+	directory := h.openDirectory()
+	parents := directory.Log.ListHeads()
 	directives, err := command(directory)
-	after := directory.Catalog()
-	if err != nil {
-		if h.t.Log("refused:", err); !after.IsSame(before) {
-			h.t.Errorf("the refused command signed %s", after.Describe())
-		}
-		return err
-	}
-	carried := directiveSet{}
-	for _, parent := range known {
-		maps.Copy(carried, h.carried[parent.Sequence])
-	}
-	for _, added := range directives {
-		h.t.Logf("catalog %d: directive %d on %s", after.Sequence, len(h.directives), added.subject)
-		added.restoreCount = h.restoreCount
-		carried[len(h.directives)], h.directives = true, append(h.directives, added)
-	}
-	h.carried[after.Sequence] = carried
-	return nil
-}
-
-func (h *operatorHistory) checkServers() {
-	h.t.Helper()
-	last := map[string]int{}
-	for _, index := range slices.Sorted(maps.Keys(h.delivered)) {
-		if known := h.directives[index]; !known.isUnsigned || known.restoreCount == h.restoreCount {
-			last[known.subject] = index
-		}
-	}
-	current := h.servers.Current()
-	for subject, index := range last {
-		known := h.directives[index]
-		if !known.isKept(current) {
-			h.t.Fatalf("the servers have loosened directive %d on %s", index, subject)
-		}
-		if known.isExact != nil && !known.isUnsigned && known.restoreCount == h.restoreCount && !h.isOrderUnknown && !known.isOverridden && !known.isExact(current) {
-			h.t.Fatalf("the servers have undone directive %d on %s, which followed the last restore", index, subject)
-		}
-	}
-}
-
-// recoverDirectory follows the manual: it takes the settings that recover prints, and publishes each lost version.
-func (h *operatorHistory) recoverDirectory() {
-	h.t.Log("recover")
-	var printed []directive
-	var packs []catalog.Pack
-	runRecovery := func(directory *Directory) ([]directive, error) {
-		err := directory.Recover(h.clock)
-		packs = slices.DeleteFunc(directory.Catalog().ListPacks(), func(pack catalog.Pack) bool {
-			_, err := directory.OpenSource(&pack.Manifest)
-			return err == nil
-		})
-		if printed != nil {
-			printed = listLimitDirectives(directory.Catalog(), directory.Catalog())
-		}
-		return printed, err
-	}
-	if err := h.runCommand(runRecovery); err != nil {
-		assertErrorContains(h.t, err, "newer settings")
-		_, settings, _ := strings.Cut(err.Error(), "\n")
-		requireNoError(h.t, os.WriteFile(filepath.Join(h.path, ConfigFileName), []byte(settings), 0o644))
-		printed = []directive{}
-		requireNoError(h.t, h.runCommand(runRecovery))
-	}
-	for _, pack := range packs {
-		_ = h.runCommand(func(directory *Directory) ([]directive, error) { // The history goes on if it is refused.
-			return nil, h.publishSource(directory, PackOptions{Name: pack.Name}, h.sources[pack.Manifest.Root])
-		})
-	}
-	h.deliverCatalogFile()
-}
-
-func (h *operatorHistory) publishSource(directory *Directory, target PackOptions, path string) error {
-	source, err := directory.PublishPack(h.t.Context(), target, path, manifest.BuildOptions{Published: h.clock, Deadline: h.clock.Add(time.Hour)})
-	if err == nil {
-		h.sources[source.Header().Root] = path
+	if !slices.Equal(directory.Log.ListHeads(), parents) {
+		requireNoError(h.t, err)
+		h.recordEntry(parents, directives)
+	} else if err != nil {
+		h.t.Log("refused:", err)
 	}
 	return err
 }
 
-// applyLimits signs a budget and a total, and takes back the edit if that is refused.
-func (h *operatorHistory) applyLimits() {
-	path := filepath.Join(h.path, ConfigFileName)
-	former, err := os.ReadFile(path)
+// recordEntry checks the directory's last entry, which follows parents, as a new process reads it.
+func (h *operatorHistory) recordEntry(parents []changelog.Stamp, directives []directive) {
+	directory, err := Open(h.path)
 	requireNoError(h.t, err)
-	text := fmt.Sprintf("budget = '%dMB/s'\negress_limit = '%dGB'\n", 1+h.random.IntN(3), 1+h.random.IntN(3))
-	h.t.Logf("apply %q", text)
-	for line := range strings.Lines(string(former)) {
-		if !strings.HasPrefix(line, "budget") && !strings.HasPrefix(line, "egress_limit") {
-			text += line
+	chain, carried := directory.Log.Highest(), directiveSet{}
+	for _, parent := range parents {
+		maps.Copy(carried, h.carried[parent.ID])
+	}
+	known := maps.Clone(carried)
+	for _, added := range directives {
+		h.t.Logf("entry %v: directive %d, %s", chain.Head().Position, len(h.directives), added.description)
+		if added.issued != 0 {
+			if _, isUsed := h.owners[added.issued]; isUsed {
+				h.t.Fatalf("member number %d was issued twice", added.issued)
+			}
+			h.owners[added.issued] = added.person
+		}
+		added.known = known
+		carried[len(h.directives)], h.directives = true, append(h.directives, added)
+	}
+	h.carried[chain.Head().ID], h.chains = carried, append(h.chains, chain)
+	if h.random.IntN(5) > 0 || len(parents) > 1 {
+		h.servers.Add(chain)
+	}
+	h.checkState(directory.State(), carried)
+}
+
+func (h *operatorHistory) checkState(current *state.State, carried directiveSet) {
+	h.t.Helper()
+	indexes, mayBeRevoked := slices.Sorted(maps.Keys(carried)), map[identity.MemberID]bool{}
+	for _, index := range indexes {
+		given := h.directives[index]
+		isEnded := given.subject != "" && slices.ContainsFunc(indexes, func(other int) bool {
+			return h.directives[other].subject == given.subject && h.directives[other].known[index]
+		})
+		if !isEnded && given.check != nil && !given.check(current) {
+			h.t.Fatalf("directive %d is lost: %s", index, given.description)
+		}
+		for _, member := range given.mayRevoke {
+			mayBeRevoked[member] = true
+		}
+		for _, other := range indexes {
+			if invitation := h.directives[other]; invitation.issued != 0 && invitation.person == given.person && !invitation.known[index] && other != index {
+				mayBeRevoked[invitation.issued] = mayBeRevoked[invitation.issued] || given.revokesPerson || given.mayRevoke != nil
+				if given.revokesPerson && !current.Catalog.IsRevoked(invitation.issued) {
+					h.t.Fatalf("member %d escapes directive %d: %s", invitation.issued, index, given.description)
+				}
+			}
 		}
 	}
-	requireNoError(h.t, os.WriteFile(path, []byte(text), 0o644))
-	if h.runCommand(func(directory *Directory) ([]directive, error) {
-		before := directory.Catalog()
-		err := directory.Apply()
-		return listLimitDirectives(before, directory.Catalog()), err
-	}) != nil {
-		requireNoError(h.t, os.WriteFile(path, former, 0o644))
+	for _, member := range current.Catalog.Revoked {
+		if link, _ := current.FindLink(member); !mayBeRevoked[member] && !current.Catalog.IsRevoked(link.Predecessor) {
+			h.t.Fatalf("member %d is revoked without a directive", member)
+		}
 	}
 }
 
-func listLimitDirectives(before, after *catalog.Catalog) (directives []directive) {
-	for subject, getLimit := range map[string]func(*catalog.Catalog) int64{
-		"the budget": func(c *catalog.Catalog) int64 { return c.Budget }, "the total": func(c *catalog.Catalog) int64 { return c.EgressLimit },
-	} {
-		if limit := getLimit(after); limit >= 1e6 { // The initial budget is in copies, and there is no initial total.
-			directives = append(directives, directive{
-				subject: subject, isUnsigned: getLimit(before) == limit,
-				isKept:  func(c *catalog.Catalog) bool { return getLimit(c) > 0 && getLimit(c) <= limit },
-				isExact: func(c *catalog.Catalog) bool { return getLimit(c) == limit },
-			})
-		}
+func (h *operatorHistory) recoverDirectory() {
+	now := time.Now()
+	if h.hasWrongClocks {
+		now = now.Add(time.Duration(h.random.Int64N(int64(96*time.Hour))) - 48*time.Hour)
 	}
-	return directives
+	requireNoError(h.t, h.runCommand(func(directory *Directory) ([]directive, error) {
+		notes, err := directory.Recover(now)
+		h.t.Log("recover:", directory.Log.ListHeads(), notes)
+		return nil, err
+	}))
+	h.servers.Add(h.chains[len(h.chains)-1])
+}
+
+// inviteConcurrently runs commands that have all opened the directory before any of them appends.
+func (h *operatorHistory) inviteConcurrently() {
+	directories := []*Directory{h.openDirectory(), h.openDirectory(), h.openDirectory()}
+	parents, directives, errs := directories[0].Log.ListHeads(), make([]directive, len(directories)), make([]error, len(directories))
+	var commands sync.WaitGroup
+	for index, directory := range directories {
+		commands.Go(func() {
+			var members []identity.MemberID
+			if members, errs[index] = directory.AddMembers(1); errs[index] == nil {
+				directives[index] = h.newInvitation(members[0], "")
+			}
+		})
+	}
+	commands.Wait()
+	if !slices.ContainsFunc(errs, func(err error) bool { return !errors.Is(err, ErrOutdated) }) {
+		return
+	}
+	requireNoError(h.t, errors.Join(errs...))
+	h.recordEntry(parents, directives)
 }
 
 func (h *operatorHistory) drawCommand() historyCommand {
-	draws := []func() historyCommand{
-		h.drawPublication, h.drawPublication, h.drawSchedule, h.drawSchedule, h.drawGroupChange, h.drawGroupChange,
-		h.drawTakedown, h.drawCancellation, h.drawInvitation, h.drawRevocation, h.drawKeyRevocation,
-	}
-	return draws[h.random.IntN(len(draws))]()
+	return drawElement(h,
+		h.drawPublication, h.drawPublication, h.drawSchedule, h.drawSchedule, h.drawGroupChange, h.drawGroupChange, h.drawTakedown, h.drawCancellation,
+		h.drawInvitation, h.drawInvitation, h.drawSuccessor, h.drawSuccessor, h.drawRevocation, h.drawAddressChange, h.drawKeyRevocation, h.drawLimits)()
 }
 
 func drawElement[T any](h *operatorHistory, elements ...T) T {
 	return elements[h.random.IntN(len(elements))]
 }
 
-// drawReleaseTime returns the zero time, which is a hold, or one that no test reaches.
-func (h *operatorHistory) drawReleaseTime() time.Time {
-	return drawElement(h, time.Time{}, time.Unix(4_000_000_000, 0), time.Unix(4_000_086_400, 0))
+// drawPerson returns a person, and its address in directory, or an address of nobody.
+func (h *operatorHistory) drawPerson(directory *Directory) (person, address string) {
+	labels := directory.State().Labels
+	label := labels[h.random.IntN(len(labels))]
+	return h.owners[label.Member], roster.NormalizeAddress(label.Text)
 }
 
-func (h *operatorHistory) drawPublication() historyCommand {
-	target := PackOptions{Name: drawElement(h, "Day 1", "Day 2"), Group: drawElement(h, "", "", Everybody, "jury", "press")}
-	name := fmt.Sprintf("film %x", h.random.Uint64())
-	path := filepath.Dir(writeTemporaryFile(h.t, name, name))
-	if h.random.IntN(2) == 0 {
-		target.Embargoes, target.ReleaseTime = []string{name}, h.drawReleaseTime()
-	}
-	return func(directory *Directory) (directives []directive, err error) {
-		h.t.Logf("publish %+v", target)
-		before, _ := directory.Catalog().FindPack(target.Name)
-		if err := h.publishSource(directory, target, path); err != nil {
-			return nil, err
-		}
-		if after, _ := directory.Catalog().FindPack(target.Name); target.Group != "" {
-			directives = append(directives, directive{
-				subject: "the audience of " + target.Name, isUnsigned: before.Group == after.Group && after.Group != "",
-				isKept: func(c *catalog.Catalog) bool {
-					pack, _ := c.FindPack(target.Name)
-					return strings.Contains(pack.Group, after.Group) // An intersection has the names of its groups.
-				},
-			})
-		}
-		if number := len(directory.Catalog().Embargoes); len(target.Embargoes) > 0 {
-			entry := directory.Catalog().Embargoes[number-1]
-			directives = append(directives, newReleaseDirective(entry, false), directive{
-				subject: fmt.Sprintf("the number %d of embargo %x", number, entry.ID),
-				isKept: func(c *catalog.Catalog) bool {
-					numbered, err := FindEmbargo(c, number)
-					return err != nil || numbered.ID == entry.ID
-				},
-			})
-		}
-		return directives, nil
-	}
+// listMembers returns the members of person that current has.
+func (h *operatorHistory) listMembers(current *state.State, person string) []identity.MemberID {
+	return slices.DeleteFunc(slices.Collect(current.Catalog.Members()), func(member identity.MemberID) bool { return h.owners[member] != person })
 }
 
-func newReleaseDirective(entry catalog.Embargo, isUnsigned bool) directive {
-	hasTime := func(isAllowed func(unixTime int64) bool) func(*catalog.Catalog) bool {
-		return func(c *catalog.Catalog) bool {
-			return slices.ContainsFunc(c.Embargoes, func(other catalog.Embargo) bool { return other.ID == entry.ID && isAllowed(other.Time) })
-		}
-	}
-	return directive{
-		subject: fmt.Sprintf("the release of embargo %x", entry.ID), isUnsigned: isUnsigned,
-		isKept:  hasTime(func(unixTime int64) bool { return unixTime == 0 || entry.Time != 0 && unixTime >= entry.Time }),
-		isExact: hasTime(func(unixTime int64) bool { return unixTime == entry.Time }),
-	}
-}
-
-func (h *operatorHistory) drawSchedule() historyCommand {
-	draw, at := h.random.IntN(1000), h.drawReleaseTime()
-	return func(directory *Directory) ([]directive, error) {
-		before := directory.Catalog()
-		number := 1 + draw%max(len(before.Embargoes), 1)
-		h.t.Log("schedule embargo", number, "for", at)
-		if err := directory.ScheduleRelease(number, at); err != nil {
-			return nil, err
-		}
-		entry := directory.Catalog().Embargoes[number-1]
-		return []directive{newReleaseDirective(entry, entry.Time == before.Embargoes[number-1].Time)}, nil
-	}
-}
-
-func (h *operatorHistory) drawGroupChange() historyCommand {
-	group, member, isIncluded := drawElement(h, "jury", "press"), 1+identity.MemberID(h.random.IntN(historyMemberCount)), h.random.IntN(2) == 0
-	return func(directory *Directory) ([]directive, error) {
-		h.t.Log("set member", member, "in", group, "to", isIncluded)
-		wasIncluded := directory.Catalog().Groups[group].Contains(member)
-		_, err := directory.SetGroup(group, Reference(fmt.Sprint("#", member)), isIncluded)
-		return []directive{{
-			subject: fmt.Sprint("member ", member, " in ", group), isUnsigned: !isIncluded && !wasIncluded,
-			isKept: func(c *catalog.Catalog) bool {
-				return isIncluded || c.IsRevoked(member) || !c.Groups[group].Contains(member)
-			},
-		}}, err
-	}
-}
-
-func (h *operatorHistory) drawTakedown() historyCommand {
-	packName := drawElement(h, "Day 1", "Day 2")
-	return func(directory *Directory) ([]directive, error) {
-		h.t.Log("take down", packName)
-		before := directory.Catalog().Takedowns
-		number := len(before) + 1
-		plan, err := directory.PlanTakedown([]string{packName})
-		if err == nil {
-			err = directory.AddTakedown(plan, time.Time{})
-		}
-		if err != nil || len(directory.Catalog().Takedowns) < number {
-			return nil, err
-		}
-		added := directory.Catalog().Takedowns[number-1]
-		directives := []directive{{
-			subject: fmt.Sprintf("takedown %x", added.ID),
-			isKept: func(c *catalog.Catalog) bool {
-				return slices.ContainsFunc(c.Takedowns, func(other catalog.Takedown) bool {
-					return other.ID == added.ID && len(other.Digests) >= len(added.Digests)
-				})
-			},
-		}, {
-			subject: fmt.Sprintf("the number %d of takedown %x", number, added.ID),
-			isKept: func(c *catalog.Catalog) bool {
-				return c.Takedowns[number-1].ID == added.ID || c.Takedowns[number-1].ID == 0
-			},
-		}}
-		for index, former := range before {
-			if slices.Equal(former.Digests, added.Digests) && len(directory.Catalog().Takedowns[index].Digests) == 0 { // added repeats it.
-				directives = append(directives, newCancellationDirective(former.ID))
-			}
-		}
-		return directives, nil
-	}
-}
-
-func (h *operatorHistory) drawCancellation() historyCommand {
-	draw := h.random.IntN(1000)
-	return func(directory *Directory) ([]directive, error) {
-		number := 1 + draw%max(len(directory.Catalog().Takedowns), 1)
-		h.t.Log("cancel takedown", number)
-		if err := directory.CancelTakedown(number); err != nil {
-			return nil, err
-		}
-		return []directive{newCancellationDirective(directory.Catalog().Takedowns[number-1].ID)}, nil
-	}
-}
-
-func newCancellationDirective(id uint32) directive {
-	return directive{subject: fmt.Sprintf("takedown %x", id), isKept: func(*catalog.Catalog) bool { return true }}
+func (h *operatorHistory) newInvitation(member identity.MemberID, person string) directive {
+	return directive{description: fmt.Sprintf("invite %d for %q", member, person), person: person, issued: member, check: func(current *state.State) bool {
+		label, hasLabel := current.FindLabel(member)
+		isOfPerson := label.Text == "" || slices.Contains(h.addresses[person], roster.NormalizeAddress(label.Text))
+		return current.Catalog.HasMember(member) && hasLabel == (person != "") && isOfPerson
+	}}
 }
 
 func (h *operatorHistory) drawInvitation() historyCommand {
+	person := fmt.Sprintf("p%d@example.org", len(h.addresses))
+	h.addresses[person] = []string{person}
 	return func(directory *Directory) ([]directive, error) {
-		h.t.Log("invite")
-		members, err := directory.AddMembers(1)
+		members, err := directory.RegisterLabels([]string{person})
 		if err != nil {
 			return nil, err
 		}
-		if h.invited[members[0]] && !h.hasRolledBack {
-			h.t.Errorf("member number %d was issued twice", members[0])
+		return []directive{h.newInvitation(members[0], person)}, nil
+	}
+}
+
+func (h *operatorHistory) drawSuccessor() historyCommand {
+	return func(directory *Directory) (directives []directive, err error) {
+		person, address := h.drawPerson(directory)
+		var added, replaced []identity.MemberID
+		if h.random.IntN(2) == 0 {
+			added, err = directory.AddDevices(Reference(address))
+		} else {
+			replaced = h.listMembers(directory.State(), person)
+			added, err = directory.ReplaceMembers(Reference(address), true)
 		}
-		h.invited[members[0]] = true
-		return []directive{{subject: fmt.Sprint("member ", members[0]), isKept: func(c *catalog.Catalog) bool { return c.HasMember(members[0]) }}}, nil
+		for _, member := range added {
+			invitation := h.newInvitation(member, person)
+			invitation.mayRevoke = replaced
+			directives = append(directives, invitation)
+		}
+		if replaced != nil {
+			directives = append(directives, directive{description: fmt.Sprint("replace ", replaced), check: func(current *state.State) bool {
+				return !slices.ContainsFunc(replaced, func(member identity.MemberID) bool { return !current.Catalog.IsRevoked(member) })
+			}})
+		}
+		return directives, err
 	}
 }
 
 func (h *operatorHistory) drawRevocation() historyCommand {
-	draw := h.random.IntN(1000)
 	return func(directory *Directory) ([]directive, error) {
-		members := slices.Collect(directory.Catalog().Members())[historyMemberCount-1:]
-		member := members[draw%len(members)]
-		h.t.Log("revoke member", member)
+		if h.random.IntN(2) == 0 {
+			person, address := h.drawPerson(directory)
+			_, err := directory.Revoke(address)
+			return []directive{{description: "revoke " + address, person: person, revokesPerson: true}}, err
+		}
+		member := drawElement(h, slices.Collect(directory.State().Catalog.Members())...)
 		_, err := directory.Revoke(fmt.Sprint("#", member))
-		return []directive{{subject: fmt.Sprint("the revocation of member ", member), isKept: func(c *catalog.Catalog) bool { return c.IsRevoked(member) }}}, err
+		return []directive{{
+			description: fmt.Sprint("revoke ", member), person: "nobody", mayRevoke: []identity.MemberID{member},
+			check: func(current *state.State) bool { return current.Catalog.IsRevoked(member) },
+		}}, err
 	}
 }
 
-func (h *operatorHistory) drawKeyRevocation() historyCommand {
-	name, output := drawElement(h, "b.example.org", "c.example.org"), h.t.TempDir()
+func (h *operatorHistory) drawAddressChange() historyCommand {
 	return func(directory *Directory) ([]directive, error) {
-		h.t.Log("revoke the keys of", name)
-		if err := errors.Join(directory.IssueServerKeys(name, listServerRoles(), output), directory.RevokeServerKeys(name)); err != nil {
+		person, address := h.drawPerson(directory)
+		if h.random.IntN(3) > 0 {
+			changed := fmt.Sprintf("%d.%s", len(h.addresses[person]), person)
+			h.addresses[person] = append(h.addresses[person], changed)
+			_, err := directory.ChangeAddress(Reference(address), changed)
+			return []directive{{description: "change " + address + " to " + changed}}, err
+		}
+		_, err := directory.ChangeAddress(Reference(address), "")
+		return []directive{{description: "erase " + address, check: func(current *state.State) bool {
+			return !slices.ContainsFunc(current.Labels, func(label state.Label) bool { return strings.Contains(label.Text, person) })
+		}}}, err
+	}
+}
+
+func (h *operatorHistory) drawGroupChange() historyCommand {
+	group, isIncluded := drawElement(h, "jury", "press"), h.random.IntN(2) == 0
+	return func(directory *Directory) ([]directive, error) {
+		person, address := h.drawPerson(directory)
+		_, err := directory.SetGroup(group, Reference(address), isIncluded)
+		return []directive{{subject: person + " in " + group, description: fmt.Sprint(address, " in ", group, ": ", isIncluded), check: func(current *state.State) bool {
+			return isIncluded || !slices.ContainsFunc(current.Catalog.Groups[group], func(member identity.MemberID) bool {
+				return h.owners[member] == person && !current.Catalog.IsRevoked(member)
+			})
+		}}}, err
+	}
+}
+
+// drawLimits signs a budget and a total, and takes back the edit if that is refused.
+func (h *operatorHistory) drawLimits() historyCommand {
+	budget, total := int64(1+h.random.IntN(3))*1e6, int64(1+h.random.IntN(3))*1e9
+	return func(directory *Directory) (directives []directive, err error) {
+		path, before := filepath.Join(h.path, ConfigFileName), directory.State().Catalog
+		former, err := os.ReadFile(path)
+		requireNoError(h.t, err)
+		text := fmt.Appendf(nil, "budget = '%dB/s'\negress_limit = '%dB'\n%s", budget, total, regexp.MustCompile(`(?m)^(budget|egress_limit).*\n`).ReplaceAll(former, nil))
+		requireNoError(h.t, os.WriteFile(path, text, 0o644))
+		if err := directory.Apply(); err != nil {
+			return nil, errors.Join(err, os.WriteFile(path, former, 0o644))
+		}
+		if before.Budget != budget {
+			directives = append(directives, directive{subject: "budget", description: fmt.Sprint("budget ", budget), check: func(current *state.State) bool { return current.Catalog.Budget <= budget }})
+		}
+		if before.EgressLimit != total {
+			directives = append(directives, directive{subject: "total", description: fmt.Sprint("total ", total), check: func(current *state.State) bool {
+				return current.Catalog.EgressLimit > 0 && current.Catalog.EgressLimit <= total
+			}})
+		}
+		return directives, nil
+	}
+}
+
+// drawReleaseTime returns the zero time, which is a hold, or one that no test reaches.
+func (h *operatorHistory) drawReleaseTime() time.Time {
+	return drawElement(h, time.Time{}, distantTime, distantTime.Add(24*time.Hour))
+}
+
+func (h *operatorHistory) drawPublication() historyCommand {
+	target := PackOptions{Name: drawElement(h, "Day 1", "Day 2"), Group: drawElement(h, "", "", Everybody, "jury", "press"), OutsidePaths: []string{AllPaths}}
+	name := fmt.Sprintf("film %x", h.random.Uint64())
+	path := filepath.Dir(writeTemporaryFile(h.t, name, name))
+	if h.random.IntN(2) == 0 {
+		target.Embargoes, target.ReleaseTime, target.OutsidePaths = []string{name}, h.drawReleaseTime(), nil
+	}
+	return func(directory *Directory) (directives []directive, err error) {
+		before, existed := directory.State().Catalog.FindPack(target.Name)
+		if _, err := directory.PublishPack(h.t.Context(), target, path, manifest.BuildOptions{Published: time.Now(), Deadline: distantTime}); err != nil {
 			return nil, err
 		}
-		keys := directory.Catalog().RevokedKeys
-		key := keys[len(keys)-1]
-		return []directive{{subject: fmt.Sprintf("key %x", key), isKept: func(c *catalog.Catalog) bool { return c.IsKeyRevoked(key) }}}, nil
+		after, _ := directory.State().Catalog.FindPack(target.Name)
+		if before.Group != after.Group || !existed {
+			directives = append(directives, directive{subject: "the audience of " + target.Name, description: fmt.Sprintf("%s for %q", target.Name, after.Group), check: func(current *state.State) bool {
+				pack, exists := current.Catalog.FindPack(target.Name)
+				return !exists || strings.Contains(pack.Group, after.Group) // An intersection has the names of its groups.
+			}})
+		}
+		if number := len(directory.State().Catalog.Embargoes); len(target.Embargoes) > 0 {
+			entry := directory.State().Catalog.Embargoes[number-1]
+			directives = append(directives, newReleaseDirective(entry), directive{description: fmt.Sprintf("embargo %x has the number %d", entry.ID, number), check: func(current *state.State) bool {
+				numbered, err := FindEmbargo(current.Catalog, number)
+				return err != nil || numbered.ID == entry.ID
+			}})
+		}
+		return append(directives, directive{description: fmt.Sprint("every pack has its record after version ", after.Manifest.Version), check: hasEveryPackRecord}), nil
+	}
+}
+
+func hasEveryPackRecord(current *state.State) bool {
+	directory := newDirectory("", nil, nil)
+	directory.highest.Store(&state.View{State: *current})
+	return !slices.ContainsFunc(current.Catalog.ListPacks(), func(pack catalog.Pack) bool {
+		record, err := directory.readPackRecord(pack.Manifest.Version)
+		return err != nil || record.Header.Root != pack.Manifest.Root
+	})
+}
+
+func newReleaseDirective(entry catalog.Embargo) directive {
+	subject := fmt.Sprintf("the release of embargo %x", entry.ID)
+	return directive{subject: subject, description: fmt.Sprint(subject, " at ", entry.Time), check: func(current *state.State) bool {
+		return slices.ContainsFunc(current.Catalog.Embargoes, func(other catalog.Embargo) bool {
+			return other.ID == entry.ID && (other.Time == 0 || entry.Time != 0 && other.Time >= entry.Time)
+		})
+	}}
+}
+
+func (h *operatorHistory) drawSchedule() historyCommand {
+	return func(directory *Directory) ([]directive, error) {
+		number := 1 + h.random.IntN(max(len(directory.State().Catalog.Embargoes), 1))
+		if err := directory.ScheduleRelease(number, h.drawReleaseTime()); err != nil {
+			return nil, err
+		}
+		return []directive{newReleaseDirective(directory.State().Catalog.Embargoes[number-1])}, nil
+	}
+}
+
+func (h *operatorHistory) drawTakedown() historyCommand {
+	return func(directory *Directory) (directives []directive, err error) {
+		before := directory.State().Catalog.Takedowns
+		plan, err := directory.PlanTakedown([]string{drawElement(h, "Day 1", "Day 2")})
+		if err == nil {
+			err = directory.AddTakedown(plan, time.Time{})
+		}
+		after, number := directory.State().Catalog.Takedowns, len(before)+1
+		if err != nil || len(after) < number {
+			return nil, err
+		}
+		added := after[number-1]
+		for index, former := range before {
+			if len(former.Digests) > 0 && len(after[index].Digests) == 0 { // added repeats it.
+				directives = append(directives, newCancellationDirective(former.ID))
+			}
+		}
+		subject := fmt.Sprintf("takedown %x", added.ID)
+		return append(directives, directive{subject: subject, description: subject, check: func(current *state.State) bool {
+			return slices.ContainsFunc(current.Catalog.Takedowns, func(other catalog.Takedown) bool {
+				return other.ID == added.ID && len(other.Digests) >= len(added.Digests)
+			})
+		}}, directive{description: fmt.Sprintf("%s has the number %d", subject, number), check: func(current *state.State) bool {
+			return current.Catalog.Takedowns[number-1].ID == added.ID || current.Catalog.Takedowns[number-1].IsRetired
+		}}), nil
+	}
+}
+
+func (h *operatorHistory) drawCancellation() historyCommand {
+	return func(directory *Directory) ([]directive, error) {
+		number := 1 + h.random.IntN(max(len(directory.State().Catalog.Takedowns), 1))
+		if err := directory.CancelTakedown(number); err != nil {
+			return nil, err
+		}
+		return []directive{newCancellationDirective(directory.State().Catalog.Takedowns[number-1].ID)}, nil
+	}
+}
+
+func newCancellationDirective(id uint32) directive {
+	return directive{subject: fmt.Sprintf("takedown %x", id), description: fmt.Sprintf("cancel takedown %x", id)}
+}
+
+func (h *operatorHistory) drawKeyRevocation() historyCommand {
+	name := drawElement(h, "b.example.org", "c.example.org")
+	return func(directory *Directory) ([]directive, error) {
+		if _, isIssued := directory.State().PrivateRecords[state.ServerRecordPrefix+name]; !isIssued {
+			return nil, directory.IssueServerKeys(name, listServerRoles(), h.t.TempDir())
+		}
+		if err := directory.RevokeServerKeys(name); err != nil {
+			return nil, err
+		}
+		keys := directory.State().Catalog.RevokedKeys
+		return []directive{{description: "revoke the keys of " + name, check: func(current *state.State) bool { return current.Catalog.IsKeyRevoked(keys[len(keys)-1]) }}}, nil
 	}
 }

@@ -2,110 +2,104 @@ package operator
 
 import (
 	"bytes"
-	"slices"
+	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"pollen/internal/operator/config"
-	"pollen/internal/protocol/catalog"
 )
 
-func TestRecoveryPrintsLostExclusionsAndKeepsLimitsInCopies(t *testing.T) {
-	original, files := initDirectory(t), sourceFiles{"film": generateContents(1, 100_000), "Drafts/winners": "B"}
-	backup := copyDirectory(t, original)
-	for _, directory := range []*Directory{original, backup} {
-		directory.Config.Budget, directory.Config.AssistLimit = config.Budget{CopiesPerSecond: 1.5 / 3600}, config.Volume{Copies: 2.5}
-	}
-	original.Config.Exclude, backup.Config.Exclude = []string{"/Drafts"}, []string{"*.psd"}
-	publishFiles(t, original, PackOptions{}, files)
-	if bytes.Contains(original.Catalog().Signed(), []byte("Drafts")) {
-		t.Error("the catalog has the pattern in the clear")
-	}
-	backup.Catalogs.Add(original.Catalog())
-	err := backup.Recover(time.Now())
-	if err == nil {
-		t.Fatal("the recovery succeeded without the exclude pattern")
-	}
-	_, text, _ := strings.Cut(err.Error(), "\n")
-	printed, err := config.Parse(ConfigFileName, []byte(text))
-	requireNoError(t, err)
-	if !slices.Equal(printed.Exclude, []string{"*.psd", "/Drafts"}) || printed.Budget != backup.Config.Budget || printed.AssistLimit != backup.Config.AssistLimit {
-		t.Errorf("actual settings %q, expected both patterns and the limits in copies", text)
-	}
-	backup.Config = printed
-	requireNoError(t, backup.Recover(time.Now()))
-	backup.Config.Exclude = nil // The operator may then remove a pattern.
-	requireNoError(t, backup.Recover(time.Now()))
-}
-
-func TestFullCatalogRecordsThatItOmitsExclusions(t *testing.T) {
-	original := initDirectory(t)
-	backup := copyDirectory(t, original)
-	original.Config.Exclude = []string{strings.Repeat("x", catalog.MaxSize)}
-	publishFiles(t, original, PackOptions{}, sourceFiles{"film": "A"})
-	if !HasOmittedExclusions(original.Catalog()) || HasOmittedExclusions(backup.Catalog()) {
-		t.Error("expected omitted patterns in the full catalog only")
-	}
-	recoverFrom(t, backup, original)
-}
-
-// getPrintedSettings returns the settings with which backup refuses a recovery from original.
-func getPrintedSettings(t *testing.T, backup, original *Directory) string {
+func applyEdit(t *testing.T, directory *Directory, original, replacement string) *Directory {
 	t.Helper()
-	backup.Catalogs.Add(original.Catalog())
-	err := backup.Recover(time.Now())
-	if err == nil {
-		t.Fatal("the recovery succeeded without the newer settings")
-	}
-	_, text, _ := strings.Cut(err.Error(), "\n")
-	return text
+	directory = editConfig(t, directory, original, replacement)
+	requireNoError(t, directory.Apply())
+	return directory
 }
 
-func TestSecondRecoveryScalesLimitsInCopiesToTheMissedPack(t *testing.T) {
+func expectSameConfigFile(t *testing.T, directory, source *Directory) {
+	t.Helper()
+	if actual, err := os.ReadFile(directory.getPath(ConfigFileName)); err != nil || !bytes.Equal(actual, source.configText) {
+		t.Errorf("actual pollen.toml %q, %v, expected %q", actual, err, source.configText)
+	}
+}
+
+func TestRecoveryTakesTheNewerSettingsOfTheLog(t *testing.T) {
+	original := applyEdit(t, initDirectory(t), "# message", "egress_limit = '1TB'\nmessage")
+	backup := copyDirectory(t, original)
+	original = applyEdit(t, editConfig(t, original, "egress_limit = '1TB'\nmessage", "exclude = ['/Drafts']\n# message"), DefaultBudget, "3copies/h")
+	if notes := recoverWithLog(t, backup, original); len(notes) > 0 || backup.Catalog().Notice.Message != "" || backup.Catalog().EgressLimit != 0 {
+		t.Errorf("actual notes %q and catalog %+v, expected neither a note, a message nor a total", notes, backup.Catalog())
+	}
+	expectSameConfigFile(t, backup, original)
+	if bytes.Contains(original.Catalog().Signed(), []byte("Drafts")) {
+		t.Error("the catalog has an exclude pattern")
+	}
+}
+
+func TestForkKeepsALowerLimitInCopiesAndDropsAHigherOne(t *testing.T) {
+	for _, isWinnerEdited := range []bool{false, true} {
+		original := initDirectory(t)
+		publishFiles(t, original, PackOptions{}, sourceFiles{"film": generateContents(1, 100_000)})
+		recovered := recoverCopy(t, original, 0)
+		original = applyEdit(t, editConfig(t, editConfig(t, original, DefaultBudget, "1copies/h"), `"1copy"`, `"2copies"`), "# exclude", "exclude")
+		if isWinnerEdited {
+			recovered = applyEdit(t, recovered, "# support", "support")
+		}
+		notes := strings.Join(recoverWithLog(t, recovered, original), "\n")
+		reopened, err := Open(recovered.Path)
+		requireNoError(t, err)
+		if actual := reopened.Config; actual.Budget != original.Config.Budget || actual.AssistLimit != (config.Volume{Copies: 1}) || (actual.Support != "") != isWinnerEdited {
+			t.Errorf("actual settings %+v, expected the lower limits in copies", actual)
+		}
+		if hasPatterns := len(reopened.Config.Exclude) > 0; !strings.Contains(notes, "assist_limit stays") || hasPatterns == strings.Contains(notes, "/Drafts") {
+			t.Errorf("actual notes %q, expected the dropped assist limit, and the exclude patterns unless pollen.toml has them", notes)
+		}
+		requireNoError(t, reopened.CheckApplied())
+	}
+}
+
+func TestOrphanLowersTheBudgetAndLeavesALimitThatFollowsThePack(t *testing.T) {
 	for _, missedSize := range []int{20_000, 500_000} {
 		original := initDirectory(t)
-		original.Config.Budget, original.Config.AssistLimit = config.Budget{CopiesPerSecond: 1}, config.Volume{Copies: 2.5}
 		publishFiles(t, original, PackOptions{}, sourceFiles{"film": generateContents(1, 100_000)})
 		backup := copyDirectory(t, original)
-		backup.Config = original.Config
-		original.Config.Message = "corrected"
+		original = editConfig(t, original, DefaultBudget, "5B/s")
 		publishFiles(t, original, PackOptions{}, sourceFiles{"film": generateContents(2, missedSize)})
-		backup.MinSequence = original.Catalog().Sequence + 1
-		requireNoError(t, backup.Recover(time.Now()))
-		text := getPrintedSettings(t, backup, original)
-		merged, missed := catalog.Merge(backup.Catalogs.List()), original.Catalog()
-		if merged.Budget > missed.Budget || merged.AssistLimit > missed.AssistLimit {
-			t.Errorf("servers follow the limits %d and %d, expected at most %d and %d", merged.Budget, merged.AssistLimit, missed.Budget, missed.AssistLimit)
-		}
-		printed, err := config.Parse(ConfigFileName, []byte(text))
-		requireNoError(t, err)
-		backup.Config = printed
-		requireNoError(t, backup.Recover(time.Now()))
-		if actual := backup.Catalog(); actual.Budget != missed.Budget || actual.AssistLimit != missed.AssistLimit {
-			t.Errorf("the printed settings give the limits %d and %d, expected %d and %d", actual.Budget, actual.AssistLimit, missed.Budget, missed.AssistLimit)
+		recoverFrom(t, backup, original)
+		if actual := backup.Catalog(); actual.Budget != 5 || actual.AssistLimit != original.Catalog().AssistLimit || backup.Config.AssistLimit.Copies != 1 {
+			t.Errorf("actual limits %d and %d, expected 5 and one copy of the missed version", actual.Budget, actual.AssistLimit)
 		}
 	}
 }
 
-func TestRecoveryNamesTheSettingsToRemove(t *testing.T) {
-	for key, change := range map[string]func(backup, original *config.Config){
-		"message":      func(backup, _ *config.Config) { backup.Message = "Welcome" },
-		"release_end":  func(backup, _ *config.Config) { backup.ReleaseEnd = 2_000_000_000 },
-		"egress_limit": func(backup, _ *config.Config) { backup.EgressLimit = new(config.Size(5e11)) },
-		"cost_limit": func(backup, original *config.Config) {
-			backup.CostPerGB, backup.CostLimit, original.CostPerGB, original.CostLimit = 0.09, new(100.0), 0.09, new(200.0)
-		},
-	} {
-		original := initDirectory(t)
-		later := original.Config
-		change(&original.Config, &later)
-		publishFiles(t, original, PackOptions{}, sourceFiles{"film": "A"})
-		backup := copyDirectory(t, original)
-		backup.Config, original.Config = original.Config, later
-		publishFiles(t, original, PackOptions{}, sourceFiles{"film": "B"})
-		if text, expected := getPrintedSettings(t, backup, original), "# Remove "+key+".\n"; !strings.Contains(text, expected) {
-			t.Errorf("actual settings %q, expected %q", text, expected)
-		}
+func TestRecoveryKeepsTheServersOfAnOrphan(t *testing.T) {
+	original := initDirectory(t)
+	backup := copyDirectory(t, original)
+	original = applyEdit(t, original, "127.0.0.1", "b.example.org")
+	backup.Catalogs.Add(original.Catalog())
+	assertErrorContains(t, backup.recoverAt(time.Now()), `coordinators = ["b.example.org:7400"]`)
+	recoverFrom(t, editConfig(t, backup, "127.0.0.1", "b.example.org"), original)
+}
+
+func TestEditOfOutdatedSettingsIsRefused(t *testing.T) {
+	original := initDirectory(t)
+	second := copyDirectory(t, original)
+	requireNoError(t, second.ConfirmMove())
+	original = applyEdit(t, original, DefaultBudget, "1GB/h")
+	second = editConfig(t, second, "# support", "support")
+	addServerCopy(t, second, original)
+	assertErrorContains(t, second.Apply(), "signed elsewhere")
+	requireNoError(t, os.Remove(second.getPath(ConfigFileName)))
+	requireNoError(t, second.Apply())
+	expectSameConfigFile(t, second, original)
+}
+
+func TestCommandThatOpenedEarlierKeepsNewerSettings(t *testing.T) {
+	earlier := initDirectory(t)
+	applyEdit(t, earlier, DefaultBudget, "1kB/s")
+	expectMembers(t, 1)(earlier.AddMembers(1))
+	if actual := earlier.Catalog().Budget; actual != 1000 {
+		t.Errorf("actual budget %d, expected 1000", actual)
 	}
 }

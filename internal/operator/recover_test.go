@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"pollen/internal/protocol/manifest"
+
+	"pollen/internal/operator/roster"
 )
 
 func copyDirectory(t *testing.T, original *Directory) *Directory {
@@ -70,21 +72,24 @@ func TestRestoredDirectoryRefusesToSign(t *testing.T) {
 	assertRefusesToSign(t, backup, ErrOutdated)
 	assertErrorContains(t, backup.ConfirmMove(), ErrOutdated.Error())
 
-	overwriteFile(t, backup, original, catalogFileName)
 	overwriteFile(t, backup, original, PrivateDirectoryName, checkpointFileName)
 	overwritten, err := Open(original.Path)
 	requireNoError(t, err)
 	assertRefusesToSign(t, overwritten, ErrCopied)
 }
 
-func TestOriginalRefusesToSignAfterItsCopyHas(t *testing.T) {
+func TestOriginalFollowsItsCopyUntilBothHaveSigned(t *testing.T) {
 	original := initDirectory(t)
 	moved := copyDirectory(t, original)
 	requireNoError(t, moved.ConfirmMove())
 	if members, err := moved.AddMembers(1); err != nil || members[0] != 1 {
 		t.Errorf("actual %v, %v, expected member 1", members, err)
 	}
-	overwriteFile(t, moved, original, catalogFileName)
+	addServerCopy(t, original, moved)
+	expectMembers(t, 2)(original.AddMembers(1))
+	_, err := moved.AddMembers(1)
+	requireNoError(t, err)
+	addServerCopy(t, original, moved)
 	assertRefusesToSign(t, original, ErrOutdated)
 }
 
@@ -97,24 +102,12 @@ func TestRenamedDirectorySigns(t *testing.T) {
 	requireNoError(t, renamed.Apply())
 }
 
-// A crash between the checkpoint and the catalog leaves the same state.
-func TestOlderCatalogFileCatchesUpWithTheCheckpoint(t *testing.T) {
-	original, backup := forkDirectory(t)
-	overwriteFile(t, backup, original, catalogFileName)
-	reopened, err := Open(original.Path)
-	requireNoError(t, err)
-	requireNoError(t, reopened.Apply())
-	if actual := reopened.stored.Load(); !actual.IsSame(original.Catalog()) {
-		t.Errorf("actual %s, expected %s", actual.Describe(), original.Catalog().Describe())
-	}
-}
-
 func TestRecoveryWithoutAnyServerReusesNoNumber(t *testing.T) {
 	original, backup := forkDirectory(t)
 	forks := []*Directory{original}
 	for attempt := range 2 {
 		restored := copyDirectory(t, backup)
-		requireNoError(t, restored.Recover(time.Unix(1_800_000_000+int64(attempt), 0)))
+		requireNoError(t, restored.recoverAt(time.Unix(1_800_000_000+int64(attempt), 0)))
 		members, err := restored.RegisterLabels([]string{"new@example.org"})
 		requireNoError(t, err)
 		version := publishText(t, restored, "c").Header().Version
@@ -135,35 +128,16 @@ func TestRecoveryWithoutAnyServerReusesNoNumber(t *testing.T) {
 		last.Catalogs.Add(fork.Catalog())
 	}
 	assertRefusesToSign(t, last, ErrOutdated)
-	requireNoError(t, last.Recover(time.Unix(1_800_000_002, 0)))
+	requireNoError(t, last.recoverAt(time.Unix(1_800_000_002, 0)))
 	requireNoError(t, last.CheckCurrent())
 	if actual := last.Catalog(); actual.MemberCount != 5 || len(actual.Revoked) != 4 {
 		t.Errorf("actual %s, expected 5 members and 4 revoked", actual.Describe())
 	}
 }
 
-func TestRecoveryKeepsNewerSettings(t *testing.T) {
-	original, backup := forkDirectory(t)
-	original = editConfig(t, original, DefaultBudget, "1GB/h")
-	requireNoError(t, original.Apply())
-	backup.Catalogs.Add(original.Catalog())
-	err := backup.Recover(time.Now())
-	assertErrorContains(t, err, "newer settings")
-
-	_, settings, _ := strings.Cut(err.Error(), "\n")
-	requireNoError(t, os.WriteFile(backup.getPath(ConfigFileName), []byte(settings), 0o644))
-	backup, err = Open(backup.Path)
-	requireNoError(t, err)
-	backup.Catalogs.Add(original.Catalog())
-	requireNoError(t, backup.Recover(time.Now()))
-	if actual, expected := backup.Catalog().Budget, original.Catalog().Budget; actual != expected {
-		t.Errorf("budget: actual %d, expected %d", actual, expected)
-	}
-}
-
 func TestMailedInvitationsRestoreLostLabels(t *testing.T) {
 	inviteList := func(directory *Directory, text string) (InviteResult, string) {
-		list, err := LoadMemberList(writeTemporaryFile(t, "members.csv", text), "")
+		list, err := roster.LoadMemberList(writeTemporaryFile(t, "members.csv", text), "")
 		requireNoError(t, err)
 		var output strings.Builder
 		result, err := directory.InviteList(list, false, &output)
@@ -176,7 +150,7 @@ func TestMailedInvitationsRestoreLostLabels(t *testing.T) {
 	_, err := original.Revoke("b@example.org")
 	requireNoError(t, err)
 	backup.Catalogs.Add(original.Catalog())
-	requireNoError(t, backup.Recover(time.Now()))
+	requireNoError(t, backup.recoverAt(time.Now()))
 	for _, text := range []string{mailed, members} {
 		if actual, _ := inviteList(backup, text); actual != (InviteResult{ExistingCount: 1, RevokedCount: 1}) {
 			t.Errorf("actual %+v, expected 1 existing and 1 revoked member", actual)
@@ -184,22 +158,22 @@ func TestMailedInvitationsRestoreLostLabels(t *testing.T) {
 	}
 }
 
-func TestWatchCatalogIgnoresDamagedFile(t *testing.T) {
+func TestWatchCatalogIgnoresADamagedEntry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		original, server := forkDirectory(t)
+		original := initDirectory(t)
+		server := copyDirectory(t, original)
 		go server.WatchCatalog(t.Context(), slog.New(slog.DiscardHandler))
-		older, newer := server.Catalog(), original.Catalog()
-		for _, step := range []struct {
-			content  []byte
-			expected uint64
-		}{{newer.Signed()[:100], older.Sequence}, {newer.Signed(), newer.Sequence}, {older.Signed(), newer.Sequence}} {
-			requireNoError(t, os.WriteFile(server.getPath(catalogFileName), step.content, 0o644))
+		expectMembers(t, 1)(original.AddMembers(1))
+		name := filepath.Join(logDirectoryName, "entries", "000000", "0001")
+		entry, err := os.ReadFile(original.getPath(name))
+		requireNoError(t, err)
+		for expected, content := range [][]byte{entry[:100], entry} {
+			requireNoError(t, os.WriteFile(server.getPath(name), content, 0o644))
 			time.Sleep(watchInterval)
 			synctest.Wait()
-			if actual := server.Catalog().Sequence; actual != step.expected {
-				t.Errorf("sequence: actual %d, expected %d", actual, step.expected)
+			if actual := server.Catalog().MemberCount; actual != expected {
+				t.Errorf("actual member count %d, expected %d", actual, expected)
 			}
 		}
-		assertErrorContains(t, server.CheckCurrent(), ErrOutdated.Error())
 	})
 }

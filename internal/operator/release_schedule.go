@@ -44,7 +44,7 @@ func (s *ReleaseSchedule) ReleaseDueKeys(wallTime time.Time) (err error) {
 		if s.directory.Catalogs.ReleasedKeys().Contains(entry.ID) {
 			continue
 		}
-		_, isCopy, _ := s.directory.readCheckpoint() // A server without the operator key has no checkpoint.
+		isCopy, _ := s.directory.isCopy() // A server without the operator key has no checkpoint.
 		switch {
 		case isCopy && s.awaitedTimes[entry.ID] != entry.Time:
 			err = errors.Join(err, fmt.Errorf(`embargo %d is overdue, but %w, which may lack a hold; "pollen release" ends it`, index+1, ErrCopied))

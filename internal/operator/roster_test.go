@@ -12,6 +12,8 @@ import (
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
+
+	"pollen/internal/operator/roster"
 )
 
 // writeMailMerge returns what a command with --file prints for the list in text.
@@ -91,7 +93,7 @@ func TestGroupsLeaveRoomForRevocations(t *testing.T) {
 	directory, random := initDirectory(t), rand.New(rand.NewPCG(1, 1))
 	_, err := directory.AddMembers(memberCount)
 	requireNoError(t, err)
-	drawHalf := func() *MemberList {
+	drawHalf := func() *roster.MemberList {
 		text := []byte(memberColumn + "\n")
 		for _, index := range random.Perm(memberCount)[:memberCount/2] {
 			text = fmt.Appendf(text, "%d\n", index+1)
@@ -134,13 +136,9 @@ func TestRevokedAddressLosesAReplacementThatIsRestoredLater(t *testing.T) {
 			backup := copyDirectory(t, original)
 			mailed := writeMailMerge(t, original, address, func(list Selection) ([]identity.MemberID, error) { return original.ReplaceMembers(list, false) })
 			if isReplacementKnown {
-				requireNoError(t, original.updateCatalog(func(next *catalog.Catalog) error {
-					next.SealedLabels = nil // As in a catalog of an earlier release, only the CSV has the label.
-					return nil
-				}))
 				backup.Catalogs.Add(original.Catalog())
 			}
-			requireNoError(t, backup.Recover(time.Now()))
+			requireNoError(t, backup.recoverAt(time.Now()))
 			_, err := test.command(backup)
 			requireNoError(t, err)
 			requireNoError(t, tryInvite(t, backup, mailed))
@@ -158,19 +156,10 @@ func TestUnknownReplacementIsNoDeviceAfterLaterMembers(t *testing.T) {
 	replacements := writeMailMerge(t, original, address, func(list Selection) ([]identity.MemberID, error) { return original.ReplaceMembers(list, false) })
 	requireNoError(t, tryInvite(t, original, "c@example.org"))
 	later := writeMailMerge(t, original, "c@example.org", original.FindMembers)
-	requireNoError(t, backup.Recover(time.Now()))
+	requireNoError(t, backup.recoverAt(time.Now()))
 	requireNoError(t, tryInvite(t, backup, later))
 	requireNoError(t, tryInvite(t, backup, replacements))
 	expectMembers(t, backup.Catalog().NextMember())(backup.ReplaceMembers(Reference(address), false))
-}
-
-func TestShortRowsCountTowardsTheCellLimit(t *testing.T) {
-	text := []byte("email" + strings.Repeat(",c", 30_000) + "\n")
-	for index := range 1000 {
-		text = fmt.Appendf(text, "m%d@example.org\n", index)
-	}
-	_, err := loadList(t, string(text), "")
-	assertErrorContains(t, err, "limit of 20000000 cells")
 }
 
 func TestMailMergeHasNoFormulaUnderAnySeparator(t *testing.T) {
@@ -187,9 +176,6 @@ func TestMailMergeHasNoFormulaUnderAnySeparator(t *testing.T) {
 					t.Errorf("separator %q: the name %q gives the cell %q", separator, name, cell)
 				}
 			}
-		}
-		if actual := unescapeCell(EscapeCell(name)); actual != name {
-			t.Errorf("actual unescaped cell %q, expected %q", actual, name)
 		}
 	}
 }

@@ -7,18 +7,14 @@ import (
 	"regexp"
 	"slices"
 
+	"pollen/internal/operator/state"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 )
 
-const (
-	serversFileName = "servers.csv"
-	// serversHeader also identifies the format version.
-	serversHeader = "server_v1\n"
-	// lostGenerationCount is how many later keys a recovered directory revokes too, since a lost catalog may have led to them.
-	lostGenerationCount = 3
-)
+// lostGenerationCount is how many later keys a recovered directory revokes too, since a lost entry may have led to them.
+const lostGenerationCount = 3
 
 // ErrKeyRevoked reports that a server's own key is no longer valid.
 var ErrKeyRevoked = errors.New("this server's key is revoked")
@@ -31,36 +27,32 @@ func (d *Directory) IssueServerKeys(name string, roles []identity.Role, outputDi
 	if !serverNamePattern.MatchString(name) {
 		return fmt.Errorf("server name is %.80q, expected lower-case letters, digits, periods and hyphens, such as b.example.org", name)
 	}
-	return d.runLocked(func(authority *identity.Authority) error {
-		names, err := d.loadServerNames()
-		if err == nil && !slices.Contains(names, name) {
-			err = d.writePrivateTable(serversFileName, serversHeader, slices.Collect(slices.Chunk(append(names, name), 1)))
-		}
-		if err != nil {
-			return err
-		}
-		return saveServerKeys(authority, d.Catalog(), name, roles, outputDirectory)
+	var authority *identity.Authority
+	err := d.update(func(t *transaction) error {
+		authority = t.authority
+		t.PutPrivateRecord(state.ServerRecordPrefix+name, nil)
+		return nil
 	})
+	if err != nil {
+		return err
+	}
+	return saveServerKeys(authority, d.Catalog(), name, roles, outputDirectory)
 }
 
 // RevokeServerKeys revokes the current keys of the server called name. The empty name
 // stands for the keys in the directory itself, which it replaces.
 func (d *Directory) RevokeServerKeys(name string) error {
-	authority, err := d.LoadAuthority()
-	if err != nil {
-		return err
-	}
-	names, err := d.loadServerNames()
-	if err != nil {
-		return err
-	}
-	if name != "" && !slices.Contains(names, name) {
-		return fmt.Errorf("no keys were issued for %.80q, only for %q; after restoring a backup, issue them again first", name, names)
-	}
-	err = d.updateCatalog(func(next *catalog.Catalog) error {
+	err := d.update(func(t *transaction) error {
+		if names := state.ListRecordNames(t.Base.PrivateRecords, state.ServerRecordPrefix); name != "" && !slices.Contains(names, name) {
+			return fmt.Errorf("no keys were issued for %.80q, only for %q; after restoring a backup, issue them again first", name, names)
+		}
+		next, generationCount := t.Catalog, 1
+		if next.IsRecovered() {
+			generationCount += lostGenerationCount
+		}
 		for _, role := range listServerRoles() {
-			for range 1 + min(len(next.LaterRanges), 1)*lostGenerationCount {
-				key, err := deriveServerKey(authority, next, name, role)
+			for range generationCount {
+				key, err := deriveServerKey(t.authority, next, name, role)
 				if err != nil {
 					return err
 				}
@@ -76,7 +68,19 @@ func (d *Directory) RevokeServerKeys(name string) error {
 	if err != nil || name != "" {
 		return err
 	}
-	return d.runLocked(d.replaceOwnKeysLocked)
+	return d.runWriter(d.replaceOwnKeysLocked)
+}
+
+// restoreOwnKeys writes the server keys of a directory that has only the operator's.
+func (d *Directory) restoreOwnKeys() error {
+	if _, err := d.findServerKey(); !errors.Is(err, errNoServerKey) {
+		return nil
+	}
+	authority, err := d.LoadAuthority()
+	if err != nil {
+		return err
+	}
+	return d.replaceOwnKeysLocked(authority)
 }
 
 // ReplaceRevokedKeys replaces the keys in the directory, and reports true, if the catalog revokes any of them.
@@ -89,7 +93,7 @@ func (d *Directory) ReplaceRevokedKeys() (bool, error) {
 	if !slices.ContainsFunc(listServerRoles(), isRevoked) {
 		return false, nil
 	}
-	return true, d.runLocked(d.replaceOwnKeysLocked)
+	return true, d.runWriter(d.replaceOwnKeysLocked)
 }
 
 func (d *Directory) replaceOwnKeysLocked(authority *identity.Authority) (err error) {
@@ -105,11 +109,6 @@ func (d *Directory) CheckKey(server *identity.Identity) error {
 		return fmt.Errorf(`%w; start it with a new one from "pollen key" in %s`, ErrKeyRevoked, d.getKeyPath(server.Role()))
 	}
 	return nil
-}
-
-func (d *Directory) loadServerNames() ([]string, error) {
-	records, err := d.readPrivateTable(serversFileName, serversHeader)
-	return slices.Concat(records...), err
 }
 
 // deriveServerKey returns the first generation that current does not revoke. current may be nil.

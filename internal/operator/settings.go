@@ -1,122 +1,98 @@
 package operator
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
-	"maps"
+	"io/fs"
+	"os"
 	"reflect"
-	"slices"
-	"strconv"
-	"strings"
 
 	"pollen/internal/operator/config"
-	"pollen/internal/protocol/catalog"
+	"pollen/internal/operator/state"
+	"pollen/internal/platform/disk"
 )
 
-func (d *Directory) matchesConfig(signed *catalog.Catalog) bool {
-	return reflect.DeepEqual(d.applyConfig(*signed), *signed)
+// baseSettingsFileName, in the private subdirectory, has the text that pollen.toml had when it last equalled the log's.
+// It tells an edit of the file from a change that another writer has signed.
+const baseSettingsFileName = "settings.base"
+
+// settingsFile is the pollen.toml of a transaction.
+type settingsFile struct {
+	// text is to be signed. found is that of the file, or nil if it is absent.
+	text, found []byte
 }
 
-// applyConfig returns next with the signed settings of pollen.toml.
-func (d *Directory) applyConfig(next catalog.Catalog) catalog.Catalog {
-	next.Name = d.Config.Name
-	next.Budget = int64(d.Config.Budget.Rate(next.TotalPackSize()))
-	next.AssistLimit = int64(d.Config.AssistLimit.Size(next.TotalPackSize()))
-	next.Order = append([]string(nil), d.Config.Order...) // nil if empty, as when decoded
-	next.EgressLimit = int64(d.Config.ComputeEgressLimit())
-	next.DonorPercent = uint8(d.Config.UnevenSwapsPercent)
-	next.Notice = d.Config.BuildNotice()
-	next.Packs = slices.Clone(next.Packs)
-	for index, pack := range next.Packs {
-		next.Packs[index].Order = append([]string(nil), d.Config.FindPack(pack.Name).Order...)
+// CheckApplied returns an error if pollen.toml has settings that are not in the
+// catalog. A server calls it at startup, so that a lowered budget is never
+// silently ignored.
+func (d *Directory) CheckApplied() error {
+	signed := d.own.Load().Catalog
+	base, _ := os.ReadFile(d.getPath(PrivateDirectoryName, baseSettingsFileName)) // A server's copy has none.
+	isUnedited := base != nil && bytes.Equal(base, d.configText)
+	if signed != nil && !isUnedited && !reflect.DeepEqual(d.Config.ApplyTo(*signed), *signed) {
+		return fmt.Errorf("%s differs from the signed catalog; run \"pollen apply\" on the machine that has the operator key", d.getPath(ConfigFileName))
 	}
-	next.Coordinators, next.Origins, next.ServerNames = nil, nil, d.Config.BuildServerNames()
-	for _, coordinator := range d.Config.Coordinators {
-		next.Coordinators = append(next.Coordinators, string(coordinator.Address))
-	}
-	for _, origin := range d.Config.Origins {
-		next.Origins = append(next.Origins, catalog.Origin{Address: string(origin.Address), Share: origin.Share})
-	}
-	return next
+	return nil
 }
 
-// formatSettings is the inverse of applyConfig: it returns the settings of signed as a pollen.toml.
-// It takes the exclude patterns from local, and each limit in copies that gives the signed value.
-// packSizes has, by catalog.Setting.Name, the packs' size for which each setting was signed.
-func formatSettings(signed *catalog.Catalog, packSizes map[string]int64, local config.Config) string {
-	text := fmt.Appendf(nil, "name = %q\n", signed.Name)
-	for _, key := range listObsoleteKeys(signed, local) {
-		text = fmt.Appendf(text, "# Remove %s.\n", key)
+// readConfigText returns nil if pollen.toml is absent.
+func (d *Directory) readConfigText() ([]byte, error) {
+	text, err := config.ReadTextFile(d.getPath(ConfigFileName), config.MaxTOMLSize)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
 	}
-	if signed.Budget > 0 || local.Budget.CopiesPerSecond > 0 { // A budget in copies is zero without a pack.
-		packSize := packSizes["budget"]
-		isLocal := int64(local.Budget.Rate(packSize)) == signed.Budget
-		text = fmt.Appendf(text, "budget = %s\n", formatScaledLimit(signed.Budget, packSize, local.Budget.CopiesPerSecond, isLocal, "/s"))
+	return text, err
+}
+
+// setConfigText sets Config, unless it is already that of text.
+func (d *Directory) setConfigText(text []byte) error {
+	if d.configText != nil && bytes.Equal(text, d.configText) {
+		return nil
 	}
-	if len(local.Exclude) > 0 {
-		text = fmt.Appendf(text, "exclude = [%s]\n", formatStrings(local.Exclude))
+	parsed, err := config.Parse(d.getPath(ConfigFileName), text)
+	if err == nil {
+		d.Config, d.configText = parsed, text
 	}
-	if signed.EgressLimit > 0 {
-		text = fmt.Appendf(text, "egress_limit = \"%dB\"\n", signed.EgressLimit)
+	return err
+}
+
+// readSettings sets Config to the edited pollen.toml, or to the signed one of current if the file is absent or has not been edited.
+func (d *Directory) readSettings(current *state.State) (settingsFile, error) {
+	found, err := d.readConfigText()
+	if err != nil {
+		return settingsFile{}, err
 	}
-	if notice := signed.Notice; notice != (catalog.Notice{}) {
-		text = fmt.Appendf(text, "message = %q\nsupport = %q\nmin_client_version = %q\nclient_download_url = %q\n",
-			notice.Message, notice.Support, notice.MinVersion, notice.DownloadURL)
+	base, err := os.ReadFile(d.getPath(PrivateDirectoryName, baseSettingsFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		base, err = d.own.Load().Records[state.SettingsRecord], nil
 	}
-	if signed.Notice.End != 0 {
-		text = fmt.Appendf(text, "release_end = %v\n", config.Instant(signed.Notice.End))
+	settings, signed := settingsFile{found, found}, current.Records[state.SettingsRecord]
+	switch {
+	case err != nil:
+		return settings, err
+	case signed == nil, bytes.Equal(found, signed):
+	case found == nil, bytes.Equal(found, base):
+		settings.text = signed
+	case !bytes.Equal(signed, base):
+		return settings, fmt.Errorf(`%s has been edited, but newer settings have been signed elsewhere; rename it, repeat this command to get those, and then repeat your edit`, d.getPath(ConfigFileName))
 	}
-	packSize := packSizes["assist_limit"]
-	isLocal := int64(local.AssistLimit.Size(packSize)) == signed.AssistLimit
-	assistLimit := formatScaledLimit(signed.AssistLimit, packSize, local.AssistLimit.Copies, isLocal, "")
-	text = fmt.Appendf(text, "assist_limit = %s\nuneven_swaps_percent = %d\norder = [%s]\ncoordinators = [%s]\n",
-		assistLimit, signed.DonorPercent, formatStrings(signed.Order), formatCoordinators(signed))
-	for _, origin := range signed.Origins {
-		text = fmt.Appendf(text, originTemplate, origin.Address, origin.Share)
-		if name := signed.ServerNames[origin.Address]; name != "" {
-			text = fmt.Appendf(text, "name = %q\n", name)
+	return settings, d.setConfigText(settings.text)
+}
+
+// writeSettings follows the signature of settings.text. It leaves a pollen.toml that has been edited meanwhile.
+func (d *Directory) writeSettings(settings settingsFile) error {
+	if !bytes.Equal(settings.text, settings.found) {
+		if found, err := d.readConfigText(); err != nil || !bytes.Equal(found, settings.found) {
+			return err
+		}
+		if err := disk.WriteFile(d.getPath(ConfigFileName), settings.text, 0o644); err != nil {
+			return err
 		}
 	}
-	for _, pack := range signed.Packs {
-		text = fmt.Appendf(text, "\n[packs.%q]\norder = [%s]\n", pack.Name, formatStrings(pack.Order))
+	path := d.getPath(PrivateDirectoryName, baseSettingsFileName)
+	if base, _ := os.ReadFile(path); bytes.Equal(base, settings.text) {
+		return nil
 	}
-	return string(text)
-}
-
-func formatCoordinators(signed *catalog.Catalog) string {
-	var entries []string
-	for _, address := range signed.Coordinators {
-		entries = append(entries, strings.TrimPrefix(signed.ServerNames[address]+"="+address, "="))
-	}
-	return formatStrings(entries)
-}
-
-// listObsoleteKeys returns the keys of local that contradict signed, and for which formatSettings has no value.
-func listObsoleteKeys(signed *catalog.Catalog, local config.Config) []string {
-	lacksNotice, costOnly := signed.Notice == catalog.Notice{}, local
-	costOnly.EgressLimit = nil
-	isObsolete := map[string]bool{
-		"egress_limit":        local.EgressLimit != nil && signed.EgressLimit == 0,
-		"cost_limit":          local.CostLimit != nil && (signed.EgressLimit == 0 || int64(costOnly.ComputeEgressLimit()) < signed.EgressLimit),
-		"message":             local.Message != "" && lacksNotice,
-		"support":             local.Support != "" && lacksNotice,
-		"min_client_version":  local.MinClientVersion != "" && lacksNotice,
-		"client_download_url": local.ClientDownloadURL != "" && lacksNotice,
-		"release_end":         local.ReleaseEnd != 0 && signed.Notice.End == 0,
-	}
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(isObsolete)), func(key string) bool { return !isObsolete[key] })
-}
-
-// formatScaledLimit returns a TOML value. The catalog has only bytes, so unless localCopies gives byteCount, a comment has the copies.
-func formatScaledLimit(byteCount, packSize int64, localCopies float64, isLocal bool, unitSuffix string) string {
-	formatCopies := func(copies float64) string {
-		return strconv.Quote(strconv.FormatFloat(copies, 'f', -1, 64) + " copies" + unitSuffix)
-	}
-	if isLocal && localCopies > 0 {
-		return formatCopies(localCopies)
-	}
-	text := fmt.Sprintf(`"%dB%s"`, byteCount, unitSuffix)
-	if !isLocal && byteCount > 0 && packSize > 0 { // Half a byte keeps the truncated product at byteCount.
-		text += " # or, to follow the packs' size, " + formatCopies((float64(byteCount)+0.5)/float64(packSize))
-	}
-	return text
+	return disk.WriteFile(path, settings.text, 0o600)
 }

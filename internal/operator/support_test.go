@@ -28,25 +28,9 @@ func initWithTwoMembers(t *testing.T) *Directory {
 	return directory
 }
 
-func TestSpellingsOfAnAddressAreDuplicates(t *testing.T) {
-	const address = "o'a-b@bücher.example"
-	for _, spelling := range []string{
-		"\u200b" + address, "\u202a" + address + "\u202c", "o'a\u00ad-b\ufe0f@\u2060bücher\u3164.example",
-		"O’A\u2011B＠BU\u0308CHER.example", "o'a-b@XN--bcher-kva.example.", "MAILTO:" + address, "“" + address + "”",
-		`"B, A" <` + address + ">;", address + "<mailto:" + address + ">",
-	} {
-		_, err := loadList(t, address+"\n"+spelling, "")
-		assertErrorContains(t, err, fmt.Sprintf("%q duplicates line 1", spelling))
-	}
-	_, err := loadList(t, "ab@example.org\na.b@example.org\nab+c@example.org\näb@example.org", "")
-	requireNoError(t, err)
-	_, err = loadList(t, "a@example.org\nb@example.org, C <c@example.org>", "")
-	assertErrorContains(t, err, "not an email address")
-}
-
 func TestRevokeCoversEveryStoredSpelling(t *testing.T) {
 	directory := initWithTwoMembers(t)
-	requireNoError(t, directory.writeRoster(Roster{1: "\u200ba@example.org", 2: "A@example.org"}))
+	putLabels(t, directory, Roster{1: "\u200ba@example.org", 2: "A@example.org"})
 	expectMembers(t, 1)(directory.RegisterLabels([]string{"a@example.org"}))
 	expectMembers(t, 1)(directory.FindMembers(Reference("One <a@example.org>")))
 	expectMembers(t, 1, 2)(directory.Revoke("a@example.org"))
@@ -80,14 +64,6 @@ func TestReplaceKeepsTheLabel(t *testing.T) {
 	expectMembers(t, 5)(directory.ReplaceMembers(address, true))
 }
 
-func TestReplaceAfterCrashBetweenRosterAndCatalog(t *testing.T) {
-	directory := initWithTwoMembers(t)
-	requireNoError(t, directory.writeRoster(Roster{1: "a@example.org", 2: "b@example.org", 3: "a@example.org"}))
-	expectMembers(t, 1)(directory.FindMembers(Reference("a@example.org")))
-	expectMembers(t, 4)(directory.ReplaceMembers(Reference("a@example.org"), false))
-	expectMembers(t, 1, 3)(directory.Catalog().Revoked, nil)
-}
-
 func TestReplaceOverTheRevocationLimitChangesNothing(t *testing.T) {
 	directory := initDirectory(t)
 	_, err := directory.AddMembers(MaxMemberCount / 2)
@@ -100,7 +76,7 @@ func TestReplaceOverTheRevocationLimitChangesNothing(t *testing.T) {
 	requireNoError(t, err)
 	first, err := directory.FindMembers(Reference(list.Labels()[0]))
 	requireNoError(t, err)
-	requireNoError(t, directory.writeRoster(Roster{first[0]: "a@example.org"})) // Its successor would be in the roster.
+	putLabels(t, directory, Roster{first[0]: "a@example.org"}) // Its successor would be in the roster.
 	_, err = directory.ReplaceMembers(list, false)
 	assertErrorContains(t, err, "120000 revocations")
 	expectMembers(t, MaxMemberCount/2+1)(directory.AddMembers(1))
@@ -122,7 +98,7 @@ func TestReplacementSurvivesRecovery(t *testing.T) {
 		}
 		_, err = restored.ReplaceMembers(list, false)
 		assertErrorContains(t, err, "pollen recover")
-		requireNoError(t, restored.Recover(time.Now()))
+		requireNoError(t, restored.recoverAt(time.Now()))
 		inviteText(t, restored, mailed.String(), InviteResult{ExistingCount: 1})
 		expectMembers(t, restored.Catalog().LaterRanges[0].First)(restored.ReplaceMembers(list, false))
 		expectMembers(t, 1, 3)(restored.Catalog().Revoked, nil)

@@ -6,41 +6,35 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
+	"pollen/internal/operator/state"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
-)
-
-// The catalog has no path in the clear, because every member reads it. This private table has the paths.
-const (
-	takedownsFileName = "takedowns.csv"
-	takedownsHeader   = "takedown_v1,version,path\n"
 )
 
 // takedownTargets is indexed by catalog.Takedown.ID. A restored backup may lack some.
 type takedownTargets map[uint32]takedownTarget
 
 func (d *Directory) loadTakedownTargets() (takedownTargets, error) {
-	records, err := d.readPrivateTable(takedownsFileName, takedownsHeader)
+	return d.readTakedownTargets(d.Catalog().Takedowns, d.State().FindTakedownTarget)
+}
+
+func (d *Directory) readTakedownTargets(takedowns []catalog.Takedown, findTarget func(id uint32) (state.TakedownTarget, error)) (takedownTargets, error) {
 	targets := takedownTargets{}
-	for _, record := range records {
-		id, idErr := strconv.ParseUint(record[0], 10, 32)
-		version, versionErr := strconv.ParseUint(record[1], 10, 64)
-		if err := errors.Join(idErr, versionErr); err != nil {
-			return nil, fmt.Errorf("%s: %w", takedownsFileName, err)
+	for _, takedown := range takedowns {
+		stored, err := findTarget(takedown.ID) // The catalog has no path in the clear, because every member reads it.
+		target := takedownTarget{paths: stored.Paths, version: stored.Version}
+		if err == nil && target.paths == nil && takedown.SealedTarget != nil {
+			target, err = d.openSealedTarget(takedown.SealedTarget)
 		}
-		targets[uint32(id)] = takedownTarget{paths: append(targets[uint32(id)].paths, record[2]), version: version}
-	}
-	for _, takedown := range d.Catalog().Takedowns {
-		if err == nil && targets[takedown.ID].paths == nil && takedown.SealedTarget != nil {
-			targets[takedown.ID], err = d.openSealedTarget(takedown.SealedTarget)
+		if err != nil {
+			return targets, err
 		}
+		targets[takedown.ID] = target
 	}
-	return targets, err
+	return targets, nil
 }
 
 // find returns the target of takedown as of now. Its paths are nil if they are lost.
@@ -101,16 +95,19 @@ func (d *Directory) AddTakedown(plan TakedownPlan, at time.Time) error {
 	if !at.IsZero() {
 		takedown.Time = at.Unix()
 	}
-	return d.updateTakedowns(func(next *catalog.Catalog) error {
-		targets, targetsErr := d.loadTakedownTargets()
-		records, err := d.readPrivateTable(takedownsFileName, takedownsHeader)
-		authority, keyErr := d.LoadAuthority()
-		if err := cmp.Or(targetsErr, err, keyErr); err != nil {
+	return d.updateTakedowns(func(t *transaction) error {
+		authority, next := t.authority, t.Catalog
+		targets, err := d.loadTakedownTargets()
+		if err == nil && plan.target.version != next.NewestVersion() { // Another command has published since the plan.
+			plan, err = d.PlanTakedownAt(plan.target.paths, at)
+			takedown.Digests = plan.appendDigests(nil)
+		}
+		if err != nil {
 			return err
 		}
 		for index, other := range next.Takedowns {
 			if slices.Equal(targets[other.ID].paths, plan.target.paths) && d.isRepetition(takedown, other) {
-				if len(next.LaterRanges) == 0 || !d.isTakedownStored(other) {
+				if !next.IsRecovered() || !d.isTakedownStored(other) {
 					next.Takedowns[index].Time = takedown.Time
 					return nil
 				}
@@ -118,15 +115,13 @@ func (d *Directory) AddTakedown(plan TakedownPlan, at time.Time) error {
 				next.Takedowns[index] = catalog.Takedown{ID: other.ID, CoveringMask: 1 << len(next.Takedowns)}
 			}
 		}
-		for _, path := range plan.target.paths {
-			records = append(records, []string{fmt.Sprint(takedown.ID), fmt.Sprint(plan.target.version), path})
-		}
 		if takedown.Time != 0 {
 			takedown.SealedTarget = sealTarget(authority, plan.target, next.Takedowns)
 		}
 		d.recordRepetitions(next.Takedowns, targets, takedown)
 		next.Takedowns = append(next.Takedowns, takedown)
-		return d.writePrivateTable(takedownsFileName, takedownsHeader, records)
+		t.PutTakedownTarget(takedown.ID, state.TakedownTarget{Paths: plan.target.paths, Version: plan.target.version})
+		return nil
 	})
 }
 
@@ -151,28 +146,30 @@ func (d *Directory) isRepetition(takedown, other catalog.Takedown) bool {
 }
 
 func (d *Directory) isTakedownStored(takedown catalog.Takedown) bool {
-	return slices.ContainsFunc(d.stored.Load().Takedowns, func(stored catalog.Takedown) bool { return stored.ID == takedown.ID })
+	return slices.ContainsFunc(d.State().Catalog.Takedowns, func(stored catalog.Takedown) bool { return stored.ID == takedown.ID })
 }
 
-// updateTakedowns is updateCatalog for a change of next.Takedowns, which is a copy.
-func (d *Directory) updateTakedowns(change func(next *catalog.Catalog) error) error {
-	return d.runWithNextCatalog(func(authority *identity.Authority, next *catalog.Catalog) error {
+// updateTakedowns is update for a change of next.Takedowns, which is a copy.
+func (d *Directory) updateTakedowns(change func(*transaction) error) error {
+	return d.update(func(t *transaction) error {
+		authority, next := t.authority, t.Catalog
 		next.Takedowns = slices.Clone(next.Takedowns)
-		if err := change(next); err != nil {
+		if err := change(t); err != nil {
 			return err
 		}
-		if err := d.replanTakedowns(authority, next, time.Now()); err != nil {
+		if err := d.replanTakedowns(t, time.Now()); err != nil {
 			return err
 		}
 		histories, _, _ := d.loadFileHistories(authority, next) // The sizes of a damaged version are unknown.
 		recordTakedownSizes(next.Takedowns, histories)
-		return d.writeCatalog(authority, *next)
+		return nil
 	})
 }
 
 // CancelTakedown takes a number from 1. It lets members keep the files, or fetch them again.
 func (d *Directory) CancelTakedown(number int) error {
-	return d.updateTakedowns(func(next *catalog.Catalog) error {
+	return d.updateTakedowns(func(t *transaction) error {
+		next := t.Catalog
 		if number < 1 || number > len(next.Takedowns) {
 			return fmt.Errorf("there is no takedown %d; there are %d", number, len(next.Takedowns))
 		}

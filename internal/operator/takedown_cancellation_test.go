@@ -47,17 +47,6 @@ func TestRepeatedTakedownRestoresNoFile(t *testing.T) {
 	expectRestored(t, directory, false)
 }
 
-func TestReplannedTakedownRestoresNoFile(t *testing.T) {
-	original := initDirectory(t)
-	publishFiles(t, original, PackOptions{}, sourceFiles{"film": "A", "x": "B"})
-	recovered := recoverCopy(t, original, 0)
-	takeDown(t, original, "film", time.Now().Add(time.Hour))
-	publishFiles(t, recovered, PackOptions{}, sourceFiles{"film": "new cut", "x": "B"})
-	recovered.Catalogs.Add(original.Catalog())
-	requireNoError(t, recovered.Recover(time.Now().Add(2*time.Hour)))
-	expectRestored(t, recovered, false)
-}
-
 func TestOnlyAnImmediateTakedownOfTheSameFilesRepeatsACancelledOne(t *testing.T) {
 	directory := initDirectory(t)
 	publishFiles(t, directory, PackOptions{}, sourceFiles{"film": "A", "x": "B", "y": "C"})

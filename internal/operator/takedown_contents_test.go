@@ -173,12 +173,12 @@ func TestMergedTakedownMayLackFilesOfAVersionThatMissedIt(t *testing.T) {
 		publishFiles(t, original, PackOptions{}, sourceFiles{"film": "A", "x": "B"})
 		backup := copyDirectory(t, original)
 		takeDownWithoutSealedTarget(t, original, "film", time.Now().Add(time.Hour))
-		requireNoError(t, backup.Recover(time.Now()))
+		requireNoError(t, backup.recoverAt(time.Now()))
 		if isCorrected {
 			publishFiles(t, backup, PackOptions{}, sourceFiles{"film": "new cut", "x": "B"})
 		}
 		recoverFrom(t, backup, original)
-		requireNoError(t, backup.Recover(time.Now()))
+		requireNoError(t, backup.recoverAt(time.Now()))
 		if actual := backup.Catalog().Takedowns[0].MayLackFiles; actual != isCorrected {
 			t.Errorf("actual MayLackFiles %t, expected %t", actual, isCorrected)
 		}

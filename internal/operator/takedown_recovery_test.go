@@ -1,14 +1,12 @@
 package operator
 
 import (
-	"bytes"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/manifest"
 )
 
 // takeDownWithoutSealedTarget signs a takedown whose paths only the private table has, as earlier releases do.
@@ -19,27 +17,6 @@ func takeDownWithoutSealedTarget(t *testing.T, directory *Directory, path string
 		removeSealedTargets(next)
 		return nil
 	}))
-}
-
-func TestMissedTakedownCoversACutThatWasPublishedBeforeItsTime(t *testing.T) {
-	for _, recoveryDelay := range []time.Duration{0, 2 * time.Hour} {
-		original := initDirectory(t)
-		publishFiles(t, original, PackOptions{}, sourceFiles{"film": "A", "x": "B"})
-		recovered := recoverCopy(t, original, 0)
-		takeDown(t, original, "film", time.Now().Add(time.Hour))
-		publishFiles(t, recovered, PackOptions{}, sourceFiles{"film": "new cut", "x": "B"})
-		recovered.Catalogs.Add(original.Catalog())
-		requireNoError(t, recovered.Recover(time.Now().Add(recoveryDelay)))
-		current := recovered.Catalog()
-		expectDeleted(t, recovered, current.PackVersion(), "film")
-		last := current.Takedowns[len(current.Takedowns)-1]
-		if isReplaced := last.ID != original.Catalog().Takedowns[0].ID; last.MayLackFiles || isReplaced != (recoveryDelay > 0) {
-			t.Errorf("after %v: actual takedowns %+v, expected a complete one, with a new ID only if it has applied", recoveryDelay, current.Takedowns)
-		}
-		if bytes.Contains(current.Signed(), []byte("film")) {
-			t.Error("the catalog has the path in the clear")
-		}
-	}
 }
 
 func TestLostCorrectionsArePublishedDespiteAScheduledTakedown(t *testing.T) {
@@ -89,19 +66,6 @@ func TestRecoveredTakedownSparesAFileThatALostVersionMovedAway(t *testing.T) {
 	expectDeleted(t, backup, backup.Catalog().PackVersion(), "day/film")
 }
 
-func TestRecoveryAsksOnlyForAPendingTakedownAndGivesItsTime(t *testing.T) {
-	for _, delay := range []time.Duration{-time.Hour, time.Hour} {
-		original := initDirectory(t)
-		runTakedownStep(t, original, "publish one film=A x=B")
-		backup := copyDirectory(t, original)
-		takeDownWithoutSealedTarget(t, original, "one/film", time.Now().Add(delay))
-		recoverFrom(t, backup, original)
-		if actual := strings.Join(backup.ListRecoveryChanges(nil), "\n"); delay < 0 && actual != "" || delay > 0 && !strings.Contains(actual, "--at") {
-			t.Errorf("takedown in %v: actual changes %q, expected advice with --at, and only before its time", delay, actual)
-		}
-	}
-}
-
 func TestSealedTargetsNeverFillTheCatalog(t *testing.T) {
 	directory, files := initDirectory(t), sourceFiles{}
 	var paths []string
@@ -123,19 +87,6 @@ func TestSealedTargetsNeverFillTheCatalog(t *testing.T) {
 	}))
 }
 
-func TestMissedTakedownSparesACutThatWasPublishedAfterItsTime(t *testing.T) {
-	original := initDirectory(t)
-	runTakedownStep(t, original, "publish one film=A x=B")
-	recovered := recoverCopy(t, original, 0)
-	takeDown(t, original, "one/film", time.Now().Add(-time.Second))
-	runTakedownStep(t, recovered, "publish one film=C x=B")
-	recoverFrom(t, recovered, original)
-	expectDeleted(t, recovered, recovered.Catalog().NewestVersion())
-	if actual := recovered.ListRecoveryChanges(nil); len(actual) > 0 {
-		t.Errorf("actual changes %q, expected no advice to repeat the takedown", actual)
-	}
-}
-
 func runTakedownSteps(t *testing.T, directory *Directory, steps ...string) {
 	t.Helper()
 	for _, step := range steps {
@@ -148,31 +99,6 @@ func expectMayLackFiles(t *testing.T, directory *Directory, expected bool) {
 	takedowns := directory.Catalog().Takedowns
 	if actual := takedowns[len(takedowns)-1].MayLackFiles; actual != expected {
 		t.Errorf("actual MayLackFiles %t, expected %t", actual, expected)
-	}
-}
-
-func TestMissedTakedownAddsNoFileThatItSpared(t *testing.T) {
-	for name, test := range map[string]struct {
-		first, second  sourceFiles
-		secondPackName string
-	}{
-		"move":       {sourceFiles{"day/winner": "A", "day/film": "B"}, sourceFiles{"winner": "A", "day/film": "B"}, "one"},
-		"duplicates": {sourceFiles{"day/a": "A", "day/b": "A", "day/film": "B"}, sourceFiles{"a": "A", "b": "A", "day/film": "B"}, "one"},
-		"copy":       {sourceFiles{"day/winner": "A", "day/film": "B"}, sourceFiles{"winner": "A"}, "two"},
-	} {
-		for _, delay := range []time.Duration{-time.Second, time.Hour} {
-			t.Run(fmt.Sprint(name, " ", delay), func(t *testing.T) {
-				original := initDirectory(t)
-				publishFiles(t, original, PackOptions{Name: "one"}, test.first)
-				recovered := recoverCopy(t, original, 0)
-				publishFiles(t, original, PackOptions{Name: test.secondPackName}, test.second)
-				takeDown(t, original, "one/day", time.Now().Add(delay))
-				publishFiles(t, recovered, PackOptions{Name: test.secondPackName}, test.second)
-				recoverFrom(t, recovered, original)
-				expectDeleted(t, recovered, 1, "day/film")
-				expectMayLackFiles(t, recovered, false)
-			})
-		}
 	}
 }
 
@@ -298,12 +224,4 @@ func TestPendingTakedownSparesACopyInAMissedPack(t *testing.T) {
 	recoverFrom(t, recovered, original)
 	runTakedownStep(t, recovered, "publish two winner=A y=D")
 	expectDeleted(t, recovered, 1, "x")
-}
-
-func TestRepeatedTakedownThatARecoveryCancelsRestoresNoFile(t *testing.T) {
-	takedowns := []catalog.Takedown{{ID: 1, Digests: []manifest.Digest{7}}, {ID: 2, Digests: []manifest.Digest{7}}}
-	isChanged := cancelRepeatedTakedowns(takedowns, &catalog.Catalog{Takedowns: takedowns[1:]})
-	if _, isRestored := catalog.FindCancellationTime(takedowns, 1); !isChanged || isRestored {
-		t.Errorf("actual takedowns %+v, expected the first to be cancelled and covered by the second", takedowns)
-	}
 }

@@ -14,7 +14,8 @@ import (
 
 // replanTakedowns makes each pending takedown cover what is at its paths, and nothing that is published elsewhere. An applied one
 // with MayLackFiles goes to completeAppliedTakedown. unstored has the version that is being published, which it refuses if it cannot tell.
-func (d *Directory) replanTakedowns(authority *identity.Authority, next *catalog.Catalog, now time.Time, unstored ...packRecord) error {
+func (d *Directory) replanTakedowns(t *transaction, now time.Time, unstored ...packRecord) error {
+	authority, next := t.authority, t.Catalog
 	needsPlan := func(takedown catalog.Takedown) bool {
 		if takedown.IsDue(now) {
 			return takedown.MayLackFiles && len(next.Takedowns) < catalog.MaxTakedownCount
@@ -24,7 +25,7 @@ func (d *Directory) replanTakedowns(authority *identity.Authority, next *catalog
 	if !slices.ContainsFunc(next.Takedowns, needsPlan) {
 		return checkTakedownLimits(next.Takedowns)
 	}
-	targets, err := d.loadTakedownTargets()
+	targets, err := d.readTakedownTargets(next.Takedowns, t.FindTakedownTarget)
 	if err != nil {
 		return err
 	}
@@ -188,3 +189,6 @@ func (d *Directory) replacesLostVersion(record packRecord) bool {
 func describeRepetition(number int, takedown catalog.Takedown) string {
 	return fmt.Sprintf(`repeat "pollen takedown" with those paths and --at "%v", and use --cancel %d`, config.Instant(takedown.Time), number)
 }
+
+// IncompleteTakedownNotice describes a takedown with MayLackFiles.
+const IncompleteTakedownNotice = `may lack files that were published without knowledge of it, so no member counts as confirmed; if that remains once each lost version is published, repeat it with its paths, any new names of its files and any time that is still ahead, and then cancel it`

@@ -67,8 +67,9 @@ func TestTakedownCoversExactlyTheNamedFiles(t *testing.T) {
 func TestTakedownNeedsTheCurrentVersion(t *testing.T) {
 	directory := initDirectory(t)
 	runTakedownStep(t, directory, "publish one film=A")
+	backup := copyDirectory(t, directory)
 	runTakedownStep(t, directory, "publish one film=B")
-	requireNoError(t, os.Remove(directory.getPackPath(2)))
-	_, err := directory.PlanTakedown([]string{"one/film"})
+	recoverFrom(t, backup, directory)
+	_, err := backup.PlanTakedown([]string{"one/film"})
 	assertErrorContains(t, err, "version 2 again")
 }

@@ -50,7 +50,7 @@ func (d *Directory) assignEgressAccount(next *catalog.Catalog) (err error) {
 	case current != nil && current.EgressLimit > 0 && next.EgressAccount == current.EgressAccount && catalog.FindShare(next.Origins[1:], current.Origins[0].Address) > 0:
 		return fmt.Errorf("origin %s counts the egress total, so it must stay the first [[origins]] section in %s; list the others below it", current.Origins[0].Address, ConfigFileName)
 	case next.EgressAccount != "" || d.Catalog().EgressLimit > 0:
-	case len(next.LaterRanges) > 0, next.FormerEgressAccount != "" && d.FirstOriginAccount != "" && d.FirstOriginAccount != next.FormerEgressAccount:
+	case next.IsRecovered(), next.FormerEgressAccount != "" && d.FirstOriginAccount != "" && d.FirstOriginAccount != next.FormerEgressAccount:
 		next.EgressAccount = unconfirmedAccount
 	case next.FormerEgressAccount != "":
 		next.EgressAccount = next.FormerEgressAccount

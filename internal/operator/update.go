@@ -1,23 +1,45 @@
 package operator
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"io"
+	"math/rand/v2"
 	"os"
 	"reflect"
 	"slices"
 	"time"
 
+	"pollen/internal/operator/released"
+	"pollen/internal/operator/state"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 )
 
-// Apply signs the settings in pollen.toml into a new catalog. Every other
-// change does so too.
+// A writer that has lost a race waits a random time, whose limit doubles from minRetryDelay to maxRetryDelay.
+const (
+	minRetryDelay = 10 * time.Millisecond
+	maxRetryDelay = time.Second
+)
+
+// transaction is one command's entry before it is signed.
+type transaction struct {
+	*state.Transaction
+	authority *identity.Authority
+	draft     *changelog.Draft
+	settings  settingsFile
+	// unstored is nil, or the version that the entry adds.
+	unstored *manifest.Source
+}
+
+// Apply signs the settings in pollen.toml. Every other change does so too.
 func (d *Directory) Apply() error {
-	return d.updateCatalog(func(*catalog.Catalog) error { return nil })
+	return d.update(func(*transaction) error { return nil })
 }
 
 // ConfirmShares signs that the origins at addresses have saved the current catalog, so that no other waits for them. It signs nothing if none does.
@@ -28,129 +50,254 @@ func (d *Directory) ConfirmShares(addresses []string) error {
 	})
 }
 
-// CheckApplied returns an error if pollen.toml has settings that are not in the
-// catalog. A server calls it at startup, so that a lowered budget is never
-// silently ignored.
-func (d *Directory) CheckApplied() error {
-	if !d.matchesConfig(d.stored.Load()) {
-		return fmt.Errorf("%s differs from the signed catalog; run \"pollen apply\" on the machine that has the operator key", d.getPath(ConfigFileName))
-	}
-	return nil
-}
-
-// LoadAuthority returns the operator's private key.
-func (d *Directory) LoadAuthority() (*identity.Authority, error) {
-	path := d.getPath(PrivateDirectoryName, authorityFileName)
-	encoded, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("this command needs the operator key; run it on the machine that has the key: %w", err)
-	}
-	authority, err := identity.DecodeAuthority(encoded)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	if _, err := catalog.Decode(authority.PublicKey(), d.Catalogs.List()[0].Signed()); err != nil {
-		return nil, fmt.Errorf("%s is the key of another operator directory: %w", path, err)
-	}
-	return authority, nil
-}
-
-// updateCatalog calls change under the lock with a shallow copy of the newest
-// catalog, then signs and stores the result. It returns ErrOutdated or ErrCopied
-// without calling change.
+// updateCatalog is update for a change of the catalog alone.
 func (d *Directory) updateCatalog(change func(next *catalog.Catalog) error) error {
-	return d.runWithNextCatalog(func(authority *identity.Authority, next *catalog.Catalog) error {
-		if err := change(next); err != nil {
+	return d.update(func(t *transaction) error { return change(t.Catalog) })
+}
+
+// update appends what action adds to the newest state as one entry, or nothing. It calls action again if another
+// writer was first. It returns ErrOutdated or ErrCopied without calling action.
+func (d *Directory) update(action func(*transaction) error) error {
+	return d.runWriter(func(authority *identity.Authority) error {
+		t, err := d.begin(authority)
+		if err == nil {
+			err = action(t)
+		}
+		if err != nil {
 			return err
 		}
-		return d.writeCatalog(authority, *next)
+		return d.commit(t)
 	})
 }
 
-// runWithNextCatalog is updateCatalog for an action that signs and stores next itself.
-func (d *Directory) runWithNextCatalog(action func(authority *identity.Authority, next *catalog.Catalog) error) error {
-	return d.runLocked(func(authority *identity.Authority) error {
-		if err := d.checkNewestLocked(); err != nil {
+// updateSlowly is update for an action that takes long. Other commands run meanwhile, and those that change only members do not repeat it.
+func (d *Directory) updateSlowly(action func(*transaction) error) error {
+	var finished *transaction
+	for {
+		var started *transaction
+		err := d.runWriter(func(authority *identity.Authority) error {
+			t, err := d.begin(authority)
+			if err != nil || finished == nil || !finished.Rebase(t.Base) {
+				started = t
+				return err
+			}
+			finished.draft = t.draft
+			return d.commit(finished)
+		})
+		if err != nil || started == nil {
 			return err
 		}
-		next := *d.Catalog()
-		d.resolveDisputedReleases(&next, time.Now())
-		if err := d.saveEmbargoKeys(authority, &next); err != nil { // A restored backup may lack some.
+		if finished, err = started, action(started); err != nil {
 			return err
 		}
-		d.staged.Store(new([]stagedFile))
-		defer d.staged.Store(nil)
-		return action(authority, &next)
-	})
+	}
 }
 
-// writeCatalog signs and stores next.
-func (d *Directory) writeCatalog(authority *identity.Authority, next catalog.Catalog) error {
-	signed, err := d.signCatalog(authority, next, nil)
+// runWriter calls write until it loses no race. It holds the directory's lock, which orders the writes of the files beside the log.
+func (d *Directory) runWriter(write func(*identity.Authority) error) error {
+	authority, err := d.LoadAuthority()
 	if err == nil {
-		err = d.saveEmbargoKeys(authority, signed)
+		err = disk.CheckOwner(d.getPath(PrivateDirectoryName))
+	}
+	var lock io.Closer
+	if err == nil {
+		lock, err = disk.OS{}.LockFile(d.getPath(PrivateDirectoryName, "lock"), true)
 	}
 	if err != nil {
 		return err
 	}
-	return d.storeCatalog(signed) // Also if nothing changed: an interrupted command may have written only the checkpoint.
+	defer lock.Close()
+	for maxDelay := minRetryDelay; ; maxDelay = min(2*maxDelay, maxRetryDelay) {
+		if err := write(authority); !errors.Is(err, changelog.ErrConflict) {
+			return err
+		}
+		time.Sleep(rand.N(maxDelay))
+	}
 }
 
-// signCatalog makes every check that can refuse next, and signs it under a new sequence number, unless
-// nothing changed: each new catalog is sent to every member. unstored is nil, or the version that next adds.
-func (d *Directory) signCatalog(authority *identity.Authority, next catalog.Catalog, unstored *manifest.Source) (*catalog.Catalog, error) {
-	next = d.applyConfig(next)
+// begin starts a transaction after the newest entry that the storage or Log has.
+func (d *Directory) begin(authority *identity.Authority) (*transaction, error) {
+	if err := d.readLog(); err != nil {
+		return nil, err
+	}
+	if err := d.checkOriginal(); err != nil {
+		if outdatedErr := d.checkIncluded(d.own.Load()); outdatedErr != nil {
+			return nil, outdatedErr
+		}
+		return nil, err
+	}
+	own, err := d.catchUpStorage()
+	if err == nil && own.Chain == nil {
+		err = errNoLog
+	}
+	if err == nil {
+		err = d.checkIncluded(own)
+	}
+	if err != nil {
+		return nil, err
+	}
+	t, err := d.beginAfter(authority, &own.State, own.Chain.NewDraft())
+	if err == nil {
+		d.resolveDisputedReleases(t.Catalog, time.Now())
+	}
+	return t, err
+}
+
+func (d *Directory) beginAfter(authority *identity.Authority, base *state.State, draft *changelog.Draft) (t *transaction, err error) {
+	t = &transaction{Transaction: base.Begin(), authority: authority, draft: draft}
+	if t.settings, err = d.readSettings(base); err != nil {
+		return nil, err
+	}
+	t.PutRecord(state.SettingsRecord, t.settings.text)
+	return t, nil
+}
+
+// catchUpStorage writes the files of a released program as entry 0, and then each entry by which a branch of Log continues the storage.
+func (d *Directory) catchUpStorage() (*state.View, error) {
+	if own := d.own.Load(); own.Chain == nil && own.Catalog != nil && own.Catalog.Entry == (changelog.Stamp{}) {
+		if err := d.migrate(); err != nil {
+			return nil, err
+		}
+	}
+	for _, branch := range d.listMissingBranches(d.own.Load()) {
+		isStored, err := changelog.FastForward(context.Background(), d.storage, d.own.Load().Chain, branch)
+		if isStored {
+			err = d.readLog()
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	_ = os.Remove(d.getPath(incompleteFileName)) // Only an Init that was killed at its last step leaves it.
+	return d.own.Load(), errors.Join(d.saveNamesKey(), released.Remove(d.Path), d.restoreOwnKeys())
+}
+
+// migrate keeps the signed catalog, so members notice nothing.
+func (d *Directory) migrate() error {
+	draft := (*changelog.Chain)(nil).NewDraft()
+	converted, err := d.readReleasedFiles(draft.ID)
+	if err != nil {
+		return err
+	}
+	if _, statErr := os.Stat(d.getPath(PrivateDirectoryName, checkpointFileName)); statErr != nil && d.checkOriginal() == nil {
+		err = d.writeCheckpoint(changelog.Stamp{})
+	}
+	if err == nil {
+		draft.Payload, err = converted.EncodeSnapshot(d.Catalogs.OperatorKey())
+	}
+	if err != nil {
+		return err
+	}
+	return d.appendEntry(draft, &converted.State)
+}
+
+// commit appends t. A local log starts an epoch unless it has the marker of the last, so that members prefer its catalog to any lost one.
+func (d *Directory) commit(t *transaction) error {
+	parent := d.own.Load().Chain
+	if !d.isLogLocal() || parent == nil {
+		return d.signEntry(t)
+	}
+	hasMarker := getEpochMarker(parent).claim()
+	if !hasMarker && t.draft.Position.Epoch == parent.Head().Position.Epoch {
+		t.draft.StartEpoch(uint32(d.ClockOffsets.readLaterTime().Unix()))
+	}
+	err := d.signEntry(t)
+	if chain := d.own.Load().Chain; chain.Head().ID == t.draft.ID || hasMarker && chain == parent && !errors.Is(err, changelog.ErrUnknownOutcome) {
+		getEpochMarker(chain).create()
+	}
+	return err
+}
+
+// signEntry signs a catalog only if it has changed, because every member fetches it, and appends nothing if nothing has.
+func (d *Directory) signEntry(t *transaction) error {
+	signed, err := d.signCatalog(t)
+	if err != nil {
+		return err
+	}
+	if keys := deriveEmbargoKeys(t.authority, t.Catalog); keys.Len() > 0 {
+		t.PutRecord(state.EmbargoKeysRecord, keys.Signed())
+	}
+	if signed == nil && t.ChangesOnlyCatalog() {
+		return errors.Join(d.writeCatalogFile(), d.writeSettings(t.settings))
+	}
+	operatorKey, draft := t.authority.PublicKey(), t.draft
+	change := t.BuildChange(d.ClockOffsets.readLaterTime().Unix(), signed)
+	next, err := t.Base.Apply(operatorKey, state.Entry{ID: draft.ID, Change: change})
+	if err == nil {
+		draft.Payload, err = change.Encode()
+	}
+	if draft.IsSnapshot = draft.IsSnapshot || t.ErasesPersonalData || d.own.Load().Chain.NeedsSnapshot(draft.Payload); draft.IsSnapshot && err == nil {
+		draft.Payload, err = next.EncodeSnapshot(operatorKey)
+	}
+	if err == nil {
+		err = d.appendEntry(draft, next)
+	}
+	if err != nil {
+		return err
+	}
+	// The entry is in force. An older checkpoint or base text stays valid, and the next command writes the catalog file.
+	_ = errors.Join(d.writeCheckpoint(draft.Stamp()), d.writeCatalogFile(), d.writeSettings(t.settings))
+	if !t.ErasesPersonalData {
+		return nil
+	}
+	return changelog.DeleteOldSnapshots(context.Background(), d.storage, d.own.Load().Chain)
+}
+
+func (d *Directory) writeCatalogFile() error {
+	path, signed := d.getPath(catalogFileName), d.own.Load().Catalog.Signed()
+	if stored, _ := os.ReadFile(path); bytes.Equal(stored, signed) {
+		return nil
+	}
+	return disk.WriteFile(path, signed, 0o644)
+}
+
+// appendEntry stores draft, which gives next.
+func (d *Directory) appendEntry(draft *changelog.Draft, next *state.State) error {
+	chain, err := changelog.Append(context.Background(), d.storage, d.keys, draft)
+	if errors.Is(err, changelog.ErrUnknownOutcome) {
+		return fmt.Errorf("%w; the change may be in force, so check before you repeat the command", err)
+	}
+	if err != nil {
+		return err
+	}
+	d.logMutex.Lock()
+	defer d.logMutex.Unlock()
+	if d.own.Load().Chain.Includes(chain) { // A watcher has read it.
+		return nil
+	}
+	return d.setOwnViewLocked(&state.View{Chain: chain, State: *next})
+}
+
+// signCatalog makes every check that can refuse the catalog of t. It returns nil if that has not changed.
+func (d *Directory) signCatalog(t *transaction) (*catalog.Catalog, error) {
+	current, next := t.Base.Catalog, d.Config.ApplyTo(*t.Catalog)
 	if err := d.assignEgressAccount(&next); err != nil {
 		return nil, err
 	}
-	if reflect.DeepEqual(&next, d.Catalog()) {
-		return &next, nil
+	if reflect.DeepEqual(&next, current) && !t.draft.IsSnapshot {
+		return nil, nil
 	}
-	if err := d.checkOrderHidesNames(&next, unstored); err != nil {
+	if err := d.checkOrderHidesNames(&next, t.unstored); err != nil {
 		return nil, err
 	}
-	next.Sequence = max(next.Sequence+1, d.MinSequence)
-	if current := d.Catalog(); current != nil && current.EgressLimit > 0 && next.Budget > current.Budget {
+	next.Entry, next.Sequence = t.draft.Stamp(), t.draft.Position.Sequence()
+	if current != nil && current.EgressLimit > 0 && next.Budget > current.Budget {
 		next.BudgetRaiseTime = time.Now().Unix()
 	}
-	if current := d.Catalog(); current != nil && hasMemberChange(current, &next) {
+	if current != nil && hasMemberChange(current, &next) {
 		next.RecordMemberChange(current, d.ClockOffsets.readLaterTime())
 	}
-	next.RecordShareChange(d.Catalog())
-	if d.AreServersSilent && d.Catalog().NewestVersion() == 0 { // No origin runs, or has a piece to send at its former share.
+	next.RecordShareChange(current)
+	if d.AreServersSilent && current.NewestVersion() == 0 { // No origin runs, or has a piece to send at its former share.
 		next.ConfirmShareChanges(func(string) bool { return true })
 	}
 	next.RecordChanges(d.Catalog())
-	signed, err := catalog.Sign(authority, next)
-	if errors.Is(err, catalog.ErrTooLarge) && next.DeadlineAudiences != nil {
+	signed, err := catalog.Sign(t.authority, next)
+	if errors.Is(err, catalog.ErrTooLarge) {
 		next.DeadlineAudiences = nil
-		signed, err = catalog.Sign(authority, next)
-	}
-	if errors.Is(err, catalog.ErrTooLarge) {
 		omitEmbargoDigests(&next)
-		signed, err = catalog.Sign(authority, next)
-	}
-	if errors.Is(err, catalog.ErrTooLarge) && next.SealedLabels != nil {
-		next.SealedLabels = nil
-		signed, err = catalog.Sign(authority, next)
-	}
-	if errors.Is(err, catalog.ErrTooLarge) {
 		removeSealedTargets(&next)
-		omitExclusions(&next)
-		return catalog.Sign(authority, next)
+		signed, err = catalog.Sign(t.authority, next)
 	}
 	return signed, err
-}
-
-func (d *Directory) storeCatalog(signed *catalog.Catalog) error {
-	if err := d.writeStagedFiles(); err != nil {
-		return err
-	}
-	if err := d.writeCheckpoint(signed); err != nil {
-		return err
-	}
-	if err := disk.WriteFile(d.getPath(catalogFileName), signed.Signed(), 0o644); err != nil {
-		return fmt.Errorf("the change is signed but not yet in force; the next command that signs, such as \"pollen apply\", completes it: %w", err)
-	}
-	return d.loadCatalog()
 }

@@ -8,6 +8,7 @@ import (
 
 	"pollen/internal/operator"
 	"pollen/internal/operator/config"
+	"pollen/internal/operator/roster"
 	"pollen/internal/origin/superseed"
 	"pollen/internal/peer/originclient"
 	"pollen/internal/protocol/bitmap"
@@ -45,13 +46,13 @@ func TestEachPackIsSeededOnceAcrossARestart(t *testing.T) {
 
 func TestOnlyTheAudienceGetsAPack(t *testing.T) {
 	f := newFixture(t, smallPackSize, "200kB/s", 1)
-	_, err := f.directory.SetGroup("jury", operator.Reference("#1"), true)
+	_, err := f.directory.SetGroup("jury", roster.Reference("#1"), true)
 	f.checkError(err)
 	jury := f.addPack(operator.PackOptions{Name: "Jury", Group: "jury"})
 	server, _ := f.startOrigin(Config{})
 	outsider, juror := jury.startMember(2, nil, originclient.Demand{}), jury.startMember(1, nil, originclient.Demand{})
 	f.waitUntil("the juror gets pieces", func() bool { return juror.CloneHeld().Count() > 2 && server.Status().HandshakeCount >= 2 })
-	_, err = f.directory.SetGroup("jury", operator.Reference("#1"), false)
+	_, err = f.directory.SetGroup("jury", roster.Reference("#1"), false)
 	f.checkError(err)
 	f.waitUntil("the former juror is disconnected", func() bool { return server.Status().SessionCount == 0 })
 	if actual := outsider.CloneHeld().Count(); actual != 0 || juror.isComplete() {

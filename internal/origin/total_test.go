@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/operator"
 	"pollen/internal/operator/config"
 	"pollen/internal/operator/egress"
+	"pollen/internal/operator/roster"
 	"pollen/internal/origin/budget"
 	"pollen/internal/origin/superseed"
 	"pollen/internal/peer/demand"
@@ -51,7 +51,7 @@ func (f *fixture) waitForAssistDecision(server *Origin, late *memoryConsumer) {
 
 // startLateMember returns a named member that cannot swap and that arrives after the first copy.
 func (f *fixture) startLateMember() *memoryConsumer {
-	_, err := f.directory.SetPriority(operator.Reference("1"), true)
+	_, err := f.directory.SetPriority(roster.Reference("1"), true)
 	f.checkError(err)
 	f.waitUntil("the first copy is out", f.startMember(2, nil, originclient.Demand{}).isComplete)
 	held := bitmap.New(f.source.Header().PieceCount())

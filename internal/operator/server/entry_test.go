@@ -32,8 +32,8 @@ func TestSecondProcessOfAMovedNameWaitsForTheFirst(t *testing.T) {
 	f.waitForRate(replaced, testBudget)
 	f.applyOrigins(newNamedOrigin(f.first, f.second, 0.5))
 	f.waitForRate(replaced, testBudget/2)
-	f.checkError(os.Remove(filepath.Join(path, "catalog")))
-	f.checkError(os.WriteFile(filepath.Join(path, "catalog"), f.directory.Catalog().Signed(), 0o600))
+	f.checkError(os.RemoveAll(filepath.Join(path, "log")))
+	f.checkError(os.CopyFS(filepath.Join(path, "log"), os.DirFS(filepath.Join(f.directory.Path, "log"))))
 	replacement, _ := f.startOrigin(path, OriginConfig{})
 	if err := replacement.CheckReady(); !errors.Is(err, errNoShare) {
 		t.Errorf("actual %v, expected %v", err, errNoShare)

@@ -42,7 +42,7 @@ func TestOriginThatCountsTheTotalStaysFirst(t *testing.T) {
 
 func TestOriginRunsWithoutAPackRecordUntilItIsRestored(t *testing.T) {
 	f := newFixture(t, 1)
-	path := filepath.Join(f.directory.Path, "packs")
+	path := filepath.Join(f.directory.Path, "log")
 	f.checkError(os.Rename(path, path+".lost"))
 	first, _ := f.startOrigin(f.directory.Path, OriginConfig{})
 	waittest.Until(t, "the origin names the record", func() bool { return errors.Is(first.CheckReady(), fs.ErrNotExist) })

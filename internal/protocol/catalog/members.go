@@ -44,7 +44,7 @@ func (c *Catalog) HasMember(member identity.MemberID) bool {
 
 // NextMember returns the number that AddMember issues next.
 func (c *Catalog) NextMember() identity.MemberID {
-	last := c.ListMemberRanges()[len(c.LaterRanges)]
+	last := c.LastMemberRange()
 	return last.First + identity.MemberID(last.Count)
 }
 
@@ -60,17 +60,31 @@ func (c *Catalog) AddMember() identity.MemberID {
 	return member
 }
 
-// IncludeMember extends the closest range that starts at or below member up to it, because a lost catalog
-// has issued that number. c must be a shallow copy that has yet to be signed.
-func (c *Catalog) IncludeMember(member identity.MemberID) {
-	ranges, closest := c.ListMemberRanges(), 0
-	for index, numbers := range ranges {
-		if numbers.First <= member && numbers.First > ranges[closest].First {
-			closest = index
-		}
+// LastMemberRange returns the range that AddMember extends.
+func (c *Catalog) LastMemberRange() MemberRange {
+	if len(c.LaterRanges) == 0 {
+		return MemberRange{First: 1, Count: c.MemberCount}
 	}
-	if addedCount := int(member-ranges[closest].First) + 1 - ranges[closest].Count; addedCount > 0 {
-		ranges[closest].Count += addedCount
-		c.MemberCount, c.LaterRanges = c.MemberCount+addedCount, ranges[1:]
+	return c.LaterRanges[len(c.LaterRanges)-1]
+}
+
+// SetMemberRanges is the inverse of ListMemberRanges. c must be a shallow copy that has yet to be signed.
+func (c *Catalog) SetMemberRanges(ranges []MemberRange) {
+	c.MemberCount, c.LaterRanges = 0, append([]MemberRange(nil), ranges[1:]...) // nil if empty, as when decoded
+	for _, numbers := range ranges {
+		c.MemberCount += numbers.Count
 	}
+}
+
+// IsRecovered reports whether a recovery precedes c, so that entries of the change log may have been lost.
+func (c *Catalog) IsRecovered() bool { return c.MinPackVersion > 0 }
+
+// CopySignature gives c the signature of source and the fields that each signature renews. c must be a shallow copy.
+func (c *Catalog) CopySignature(source *Catalog) {
+	c.signed, c.Sequence, c.Entry = source.signed, source.Sequence, source.Entry
+}
+
+// CopyEgressAccount makes c count its total as source does. c must be a shallow copy that has yet to be signed.
+func (c *Catalog) CopyEgressAccount(source *Catalog) {
+	c.EgressAccount, c.FormerEgressAccount, c.BudgetRaiseTime = source.EgressAccount, source.FormerEgressAccount, source.BudgetRaiseTime
 }

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"pollen/internal/operator"
+	"pollen/internal/operator/roster"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/testbed/audit"
 )
@@ -62,7 +62,7 @@ func (s *swarm) setJuror(m *member, isJuror bool) {
 		} else if count := len(m.juryAbsences); count > 0 {
 			m.juryAbsences[count-1].End = time.Now()
 		}
-		_, err := s.operator.SetGroup(juryPack, operator.Reference(fmt.Sprint(m.number)), isJuror)
+		_, err := s.operator.SetGroup(juryPack, roster.Reference(fmt.Sprint(m.number)), isJuror)
 		return err
 	})
 }

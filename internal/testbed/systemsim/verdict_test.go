@@ -19,6 +19,7 @@ import (
 
 	"pollen/internal/operator"
 	"pollen/internal/operator/dashboard"
+	"pollen/internal/operator/roster"
 	"pollen/internal/operator/server"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
@@ -184,7 +185,9 @@ func (h *verdictHistory) replaceMember(index int) {
 		if err != nil {
 			return err
 		}
-		successors, err := h.operator.ReplaceMembers(operator.Reference(fmt.Sprint(h.invitations[index].Load().Member)), false)
+		successors, err := operator.EditRoster(h.operator, func(editor *roster.Editor) ([]identity.MemberID, error) {
+			return editor.ReplaceMembers(roster.Reference(fmt.Sprint(h.invitations[index].Load().Member)), false)
+		})
 		if err == nil {
 			h.invitations[index].Store(authority.Invite(successors[0], h.operator.Catalog().Coordinators))
 		}

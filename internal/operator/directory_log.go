@@ -1,0 +1,161 @@
+package operator
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"time"
+
+	"pollen/internal/operator/released"
+	"pollen/internal/operator/state"
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/changelog"
+)
+
+const watchInterval = time.Second
+
+// ErrOutdated reports that another node holds an entry or a catalog that the directory's log lacks.
+var ErrOutdated = errors.New("the operator directory is outdated")
+
+// State returns the state of the highest branch of Log. It has labels only on a machine with the private subdirectory.
+func (d *Directory) State() *state.State { return &d.highest.Load().State }
+
+// WatchCatalog reads the log and the released keys every watchInterval until ctx is cancelled,
+// and logs when it becomes unreadable or outdated. Catalogs stays in force.
+func (d *Directory) WatchCatalog(ctx context.Context, logger *slog.Logger) {
+	var previousErr error
+	for wait.Sleep(ctx, watchInterval) {
+		err := errors.Join(d.readLog(), d.loadReleasedKeys(), d.checkIncluded(d.own.Load()))
+		if err != nil && previousErr == nil {
+			logger.Error("keeping the newest known catalog", "error", err)
+		}
+		previousErr = err
+	}
+}
+
+// RefreshCatalog reads the log now. A server calls it for each connection,
+// so that it never confirms a version that a finished command has replaced.
+func (d *Directory) RefreshCatalog() {
+	_ = d.readLog() // WatchCatalog logs a failure.
+}
+
+// CheckCurrent returns an error that wraps ErrOutdated if Log or Catalogs has something that the directory's own log lacks. Its text has no path.
+func (d *Directory) CheckCurrent() error {
+	d.RefreshCatalog()
+	return d.checkIncluded(d.own.Load())
+}
+
+func (d *Directory) checkIncluded(own *state.View) error {
+	const remedy = `copy the newest directory and pack here or, if none is newer, run "pollen recover"`
+	if own.Catalog == nil {
+		return nil // A server may run from its copy alone.
+	}
+	if branches := d.listMissingBranches(own); len(branches) > 0 {
+		return fmt.Errorf("%w: its change log ends with entry %v, but a server has entry %v; %s", ErrOutdated, own.Chain.Head().Position, branches[0].Head().Position, remedy)
+	}
+	if orphans := d.listOrphans(own); len(orphans) > 0 {
+		return fmt.Errorf("%w: it has %s, but the swarm has %s; %s", ErrOutdated, own.Catalog.Describe(), orphans[0].Describe(), remedy)
+	}
+	return nil
+}
+
+func (d *Directory) listMissingBranches(own *state.View) []*changelog.Chain {
+	return slices.DeleteFunc(slices.Clone(d.Log.ListBranches()), own.Chain.Includes)
+}
+
+// listOrphans returns the catalogs that none of views has signed or taken in.
+func (d *Directory) listOrphans(views ...*state.View) []*catalog.Catalog {
+	return slices.DeleteFunc(slices.Clone(d.Catalogs.List()), func(held *catalog.Catalog) bool {
+		return slices.ContainsFunc(views, func(view *state.View) bool {
+			if held.Entry == (changelog.Stamp{}) {
+				return view.Catalog != nil && (view.Catalog.IsSame(held) || view.Catalog.Supersedes(held))
+			}
+			return view.Chain.CoversDocument(held.Entry) || view.Chain == nil && view.Catalog != nil && view.Catalog.IsSame(held)
+		})
+	})
+}
+
+// readLog reads what is new in the directory's storage. Until that has an entry, it reads the catalog file, with those that a released program kept beside it.
+func (d *Directory) readLog() error {
+	d.logMutex.Lock()
+	defer d.logMutex.Unlock()
+	own, operatorKey := d.own.Load(), d.Catalogs.OperatorKey()
+	chain, err := changelog.Load(context.Background(), d.storage, operatorKey, own.Chain)
+	if errors.Is(err, changelog.ErrInvalid) && own.Chain != nil { // Another branch may have been copied over the directory.
+		chain, err = changelog.Load(context.Background(), d.storage, operatorKey, nil)
+	}
+	switch {
+	case err != nil:
+	case chain != nil:
+		own, err = own.Advance(operatorKey, d.keys, chain)
+	default:
+		if file, _ := disk.ReadFile(disk.OS{}, d.getPath(catalogFileName), catalog.MaxSize); own.Catalog == nil || file != nil && !bytes.Equal(file, d.catalogFile) {
+			if own, err = d.readReleasedFiles(0); err == nil {
+				d.catalogFile = file
+			}
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("load the change log: %w", err)
+	}
+	return d.setOwnViewLocked(own)
+}
+
+// readReleasedFiles returns the view that an entry with id and those files would give, without a chain.
+func (d *Directory) readReleasedFiles(id changelog.ID) (*state.View, error) {
+	authority, _ := d.LoadAuthority() // A server has none.
+	change, err := released.Read(d.Path, d.Catalogs.OperatorKey(), authority)
+	if errors.Is(err, fs.ErrNotExist) {
+		return &state.View{}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	converted, err := new(state.State).Apply(d.Catalogs.OperatorKey(), state.Entry{ID: id, Change: change})
+	if err != nil {
+		return nil, err
+	}
+	return &state.View{State: *converted}, nil
+}
+
+func (d *Directory) setOwnViewLocked(own *state.View) error {
+	d.own.Store(own)
+	d.Log.Add(own.Chain)
+	return d.applyLogLocked()
+}
+
+// ApplyLog makes State and Catalogs follow the highest branch of Log.
+func (d *Directory) ApplyLog() error {
+	d.logMutex.Lock()
+	defer d.logMutex.Unlock()
+	return d.applyLogLocked()
+}
+
+func (d *Directory) applyLogLocked() (err error) {
+	view, former := d.own.Load(), d.highest.Load()
+	if chain := d.Log.Highest(); chain.Head().ID != view.Chain.Head().ID {
+		if view, err = former.Advance(d.Catalogs.OperatorKey(), d.keys, chain); err != nil {
+			return err
+		}
+	}
+	if view == former {
+		return nil
+	}
+	d.highest.Store(view)
+	if view.Catalog != nil {
+		d.Catalogs.Add(view.Catalog)
+	}
+	return nil
+}
+
+// isLogLocal reports whether the log is in the directory, which a backup can then roll back.
+func (d *Directory) isLogLocal() bool {
+	_, isLocal := d.storage.(changelog.Directory)
+	return isLocal
+}

@@ -1,0 +1,87 @@
+// Package fork joins two branches of the change log.
+//
+// There is one rule. The branch with the highest (epoch, index) wins. Every invitation and every restriction
+// that it lacks is appended again, and so is every higher pack version. What loosens is dropped, and listed.
+// If both branches have changed a value, the stricter one therefore holds. The package does no I/O.
+package fork
+
+import (
+	"fmt"
+	"slices"
+
+	"pollen/internal/operator/roster"
+	"pollen/internal/operator/state"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/changelog"
+	"pollen/internal/protocol/identity"
+)
+
+// replay is one run of Replay.
+type replay struct {
+	state.Fork
+	transaction *state.Transaction
+	next        *catalog.Catalog // that of transaction
+	notes       []string
+}
+
+// Replay adds branch.Lost to transaction, which must still equal its Base. It returns a sentence for each
+// change that it drops, and for each value of the winner that it makes stricter.
+func Replay(transaction *state.Transaction, authority *identity.Authority, branch state.Fork) ([]string, error) {
+	r := &replay{Fork: branch, transaction: transaction, next: transaction.Catalog}
+	r.notes = roster.NewEditor(transaction, authority).ReplayFork(branch)
+	r.next.RevokedKeys = slices.Concat(r.next.RevokedKeys, slices.DeleteFunc(slices.Clone(r.Lost.Catalog.RevokedKeys), r.next.IsKeyRevoked))
+	r.replayRecords()
+	r.replayPacks()
+	r.replayEmbargoes()
+	r.replayTakedowns()
+	err := r.replaySettings()
+	return r.notes, err
+}
+
+// DescribeOrphan returns the branch of which only the catalog orphan is known. It has no revisions, so each of its values
+// counts as changed, and each member that one of its groups lacks as removed.
+func DescribeOrphan(winner *state.State, orphan *catalog.Catalog) state.Fork {
+	lost := &state.State{Catalog: orphan, Exclusions: map[state.ExclusionKey]state.Exclusion{}}
+	for name, members := range orphan.Groups {
+		for _, member := range winner.Catalog.Groups[name] {
+			if key := (state.ExclusionKey{Set: name, Member: member}); orphan.HasMember(member) && !members.Contains(member) && !orphan.IsRevoked(member) {
+				lost.Exclusions[key] = state.Exclusion{Key: key}
+			}
+		}
+	}
+	isMissed := func(changelog.ID) bool { return true }
+	return state.Fork{Lost: lost, IsMissedByWinner: isMissed, IsMissedByLost: isMissed}
+}
+
+func (r *replay) addNote(format string, arguments ...any) {
+	r.notes = append(r.notes, fmt.Sprintf(format, arguments...))
+}
+
+// hasLostChanged reports whether the lost branch has set the value with key without the winner's knowledge. Such a value
+// gets a new revision even if it stays, so that a third branch, which knew only the winner's, cannot loosen it.
+func (r *replay) hasLostChanged(key string) bool {
+	isChanged := r.IsMissedByWinner(r.Lost.Revisions[key])
+	if isChanged {
+		r.transaction.RenewRevision(key)
+	}
+	return isChanged
+}
+
+// hasOnlyLostChanged is hasLostChanged for a value that the winner has left as both knew it.
+func (r *replay) hasOnlyLostChanged(key string) bool {
+	return r.hasLostChanged(key) && !r.IsMissedByLost(r.transaction.Base.Revisions[key])
+}
+
+func (r *replay) replayRecords() {
+	base := r.transaction.Base
+	for name, data := range r.Lost.Records {
+		if _, exists := base.Records[name]; name != state.SettingsRecord && (!exists || r.hasOnlyLostChanged(state.FormatRecordRevision(name))) {
+			r.transaction.PutRecord(name, data)
+		}
+	}
+	for name, data := range r.Lost.PrivateRecords {
+		if _, exists := base.PrivateRecords[name]; !exists {
+			r.transaction.PutPrivateRecord(name, data)
+		}
+	}
+}

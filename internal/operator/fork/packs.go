@@ -1,0 +1,239 @@
+package fork
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"pollen/internal/operator/config"
+	"pollen/internal/operator/roster"
+	"pollen/internal/operator/state"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/embargo"
+	"pollen/internal/protocol/identity"
+)
+
+// replayPacks takes the higher version of each pack, because members follow no lower one.
+func (r *replay) replayPacks() {
+	r.next.MinPackVersion = max(r.next.MinPackVersion, r.Lost.Catalog.MinPackVersion)
+	for _, lost := range r.Lost.Catalog.ListPacks() {
+		own, exists := r.next.FindPack(lost.Name)
+		if !exists {
+			r.adoptVersion(lost, lost)
+			continue
+		}
+		isHigher, revision := lost.Manifest.Version > own.Manifest.Version, state.FormatPackRevision(lost)
+		if r.hasLostChanged(state.FormatAudienceRevision(lost)) || isHigher { // A version's files were published for its audience.
+			own.Group = r.intersectAudiences(own, lost.Group)
+		}
+		switch kept, dropped := own.Manifest, lost.Manifest; {
+		case isHigher, r.hasOnlyLostChanged(revision):
+			if r.adoptVersion(own, lost); r.Lost.Revisions != nil && !r.hasOnlyLostChanged(revision) {
+				r.addNote("pack %q has version %d of the other branch instead of %d; publish it again if those are the wrong files", own.Name, dropped.Version, kept.Version)
+			}
+			continue
+		case !r.hasLostChanged(revision):
+		case kept.ContentID() != dropped.ContentID():
+			r.addNote("pack %q keeps version %d instead of version %d of the other branch; publish it again if those are the wrong files", own.Name, kept.Version, dropped.Version)
+		case !kept.Deadline.Equal(dropped.Deadline):
+			r.addNote(`pack %q keeps its deadline instead of %v; "pollen publish --deadline" changes that`, own.Name, config.Instant(dropped.Deadline.Unix()))
+		}
+		r.next.SetPack(own)
+	}
+}
+
+// adoptVersion sets pack with the version of lost. Two branches can have given its number to other files.
+func (r *replay) adoptVersion(pack, lost catalog.Pack) {
+	name := fmt.Sprint(state.PackRecordPrefix, lost.Manifest.Version)
+	for _, other := range r.next.ListPacks() {
+		if other.Name != pack.Name && other.Manifest.Version == lost.Manifest.Version {
+			r.addNote("pack %q lacks version %d of the other branch, because pack %q has that number; publish it again", pack.Name, lost.Manifest.Version, other.Name)
+			if pack.Manifest.Version < lost.Manifest.Version {
+				r.next.SetPack(pack)
+			}
+			return
+		}
+	}
+	pack.Manifest = lost.Manifest
+	r.next.SetPack(pack)
+	if record, exists := r.Lost.Records[name]; exists {
+		r.transaction.PutRecord(name, record)
+	}
+}
+
+// intersectAudiences returns the group with the members that are in both group and that of pack. The empty name is everybody.
+func (r *replay) intersectAudiences(pack catalog.Pack, group string) string {
+	name := cmp.Or(pack.Group, group)
+	if pack.Group != "" && group != "" && pack.Group != group {
+		name = min(pack.Group, group) + " & " + max(pack.Group, group)
+		isOutside := func(member identity.MemberID) bool { return !r.next.Groups[group].Contains(member) }
+		members := slices.DeleteFunc(slices.Clone(r.next.Groups[pack.Group]), isOutside)
+		state.ChangeSet(r.next, name, state.SetChange{Removed: r.next.Groups[name]})
+		state.ChangeSet(r.next, name, state.SetChange{Added: members})
+	}
+	if pack.Group != group {
+		r.addNote(`pack %q is for %q, because one branch had it for %q and the other for %q; "pollen publish --group" changes that`,
+			pack.Name, name, cmp.Or(pack.Group, roster.Everybody), cmp.Or(group, roster.Everybody))
+	}
+	return name
+}
+
+func (r *replay) replayEmbargoes() {
+	own, lost := r.next.Embargoes, r.Lost.Catalog.Embargoes
+	findIndex := func(entries []catalog.Embargo, entry catalog.Embargo) int {
+		return slices.IndexFunc(entries, func(other catalog.Embargo) bool { return other.ID == entry.ID })
+	}
+	// Two embargoes that the branches have added to one pack may have the same film.
+	hasRival := func(entry catalog.Embargo, known, others []catalog.Embargo) bool {
+		return slices.ContainsFunc(others, func(other catalog.Embargo) bool {
+			return !other.IsRetired && other.Pack == entry.Pack && findIndex(known, other) < 0
+		})
+	}
+	r.next.Embargoes = joinNumbered(own, lost, catalog.Embargo{IsRetired: true}, embargo.MaxCount, func(entry catalog.Embargo) (embargo.ID, bool) { return entry.ID, entry.IsRetired })
+	for index, entry := range r.next.Embargoes {
+		ownIndex, lostIndex, joined := findIndex(own, entry), findIndex(lost, entry), &r.next.Embargoes[index]
+		if entry.IsRetired {
+			continue
+		}
+		otherTime := entry.Time
+		switch {
+		case ownIndex < 0 && hasRival(entry, lost, own), lostIndex < 0 && hasRival(entry, own, lost):
+			joined.Time = 0
+		case ownIndex >= 0 && lostIndex >= 0:
+			if r.hasLostChanged(state.FormatReleaseRevision(entry)) {
+				otherTime = lost[lostIndex].Time
+				joined.Time = selectLaterRelease(entry.Time, otherTime)
+			}
+			joined.MayBeReleased = entry.MayBeReleased || lost[lostIndex].MayBeReleased
+		}
+		if joined.Time != entry.Time {
+			otherTime = entry.Time
+		}
+		if joined.Time != otherTime {
+			r.addNote(`embargo %d is %s, and was %s; "pollen release" changes that`, index+1, DescribeReleaseTime(joined.Time), DescribeReleaseTime(otherTime))
+		}
+		r.noteNumber("embargo", index, ownIndex, lostIndex)
+	}
+}
+
+// selectLaterRelease takes Unix times, of which zero is a hold.
+func selectLaterRelease(left, right int64) int64 {
+	if left == 0 || right == 0 {
+		return 0
+	}
+	return max(left, right)
+}
+
+// DescribeReleaseTime takes a catalog.Embargo.Time.
+func DescribeReleaseTime(unixTime int64) string {
+	if unixTime == 0 {
+		return "held"
+	}
+	return fmt.Sprintf("scheduled for %v", config.Instant(unixTime))
+}
+
+func (r *replay) replayTakedowns() {
+	own, lost := r.next.Takedowns, r.Lost.Catalog.Takedowns
+	isWinnerAhead, isLostAhead := hasMissedVersion(r.transaction.Base, r.Lost), hasMissedVersion(r.Lost, r.transaction.Base)
+	r.next.Takedowns = joinNumbered(own, lost, catalog.Takedown{IsRetired: true}, catalog.MaxTakedownCount, func(entry catalog.Takedown) (uint32, bool) { return entry.ID, entry.IsRetired })
+	digestCount := 0
+	for _, takedown := range r.next.Takedowns {
+		digestCount += len(takedown.Digests)
+	}
+	exceedsLimit := digestCount > catalog.MaxTakedownDigestCount
+	for index, takedown := range r.next.Takedowns {
+		if takedown.IsRetired {
+			continue
+		}
+		hasID := func(other catalog.Takedown) bool { return other.ID == takedown.ID && !other.IsRetired }
+		ownIndex, lostIndex := slices.IndexFunc(own, hasID), slices.IndexFunc(lost, hasID)
+		r.noteNumber("takedown", index, ownIndex, lostIndex)
+		isRepetition := func(other catalog.Takedown) bool {
+			return other.Time == takedown.Time && slices.Equal(other.Digests, takedown.Digests)
+		}
+		if repetitionIndex := slices.IndexFunc(r.next.Takedowns[:index], isRepetition); ownIndex < 0 && len(takedown.Digests) > 0 && repetitionIndex >= 0 && exceedsLimit {
+			r.next.Takedowns[index] = catalog.Takedown{ID: takedown.ID}
+			r.addNote("takedown %d is cancelled, because takedown %d has the same files and time", index+1, repetitionIndex+1)
+			continue
+		}
+		if len(takedown.Digests) > 0 && (ownIndex < 0 && isWinnerAhead || lostIndex < 0 && isLostAhead) {
+			r.next.Takedowns[index].MayLackFiles, takedown.MayLackFiles = true, true
+			r.addNote("takedown %d was signed without knowledge of a version, so it may lack files; repeat it with its paths, and then cancel it", index+1)
+		}
+		if lostIndex < 0 || len(takedown.Digests) == 0 || !r.hasLostChanged(state.FormatTakedownRevision(takedown)) {
+			continue
+		}
+		if other := lost[lostIndex]; len(other.Digests) == 0 {
+			r.addNote(`takedown %d is in force, though the other branch cancelled it; "pollen takedown --cancel" ends it`, index+1)
+		} else if r.next.Takedowns[index].Time = min(takedown.Time, other.Time); isLostAhead { // Only a version adds files.
+			r.next.Takedowns[index] = uniteTakedowns(takedown, other)
+		}
+	}
+}
+
+// hasMissedVersion reports whether branch has a current version that other has never had.
+func hasMissedVersion(branch, other *state.State) bool {
+	return slices.ContainsFunc(branch.Catalog.ListPacks(), func(pack catalog.Pack) bool {
+		otherPack, _ := other.Catalog.FindPack(pack.Name)
+		if pack.Manifest.Version >= otherPack.Manifest.Version {
+			return pack.Manifest.ContentID() != otherPack.Manifest.ContentID()
+		}
+		name := fmt.Sprint(state.PackRecordPrefix, pack.Manifest.Version)
+		return other.Records != nil && branch.Records[name] != nil && other.Records[name] == nil // An orphan has no records.
+	})
+}
+
+// uniteTakedowns returns takedown with the earlier time, and with the files of both.
+func uniteTakedowns(takedown, other catalog.Takedown) catalog.Takedown {
+	hasSizes := len(takedown.Sizes) == len(takedown.Digests) && len(other.Sizes) == len(other.Digests)
+	takedown.Time, takedown.MayLackFiles = min(takedown.Time, other.Time), takedown.MayLackFiles || other.MayLackFiles
+	for otherIndex, digest := range other.Digests {
+		if slices.Contains(takedown.Digests, digest) {
+			continue
+		}
+		if takedown.Digests = append(slices.Clip(takedown.Digests), digest); hasSizes {
+			takedown.Sizes = append(slices.Clip(takedown.Sizes), other.Sizes[otherIndex])
+		}
+	}
+	return takedown
+}
+
+func (r *replay) noteNumber(kind string, index int, formerIndexes ...int) {
+	for _, formerIndex := range slices.Compact(formerIndexes) {
+		if formerIndex >= 0 && formerIndex != index {
+			r.addNote("%s %d had the number %d, which also named another %[1]s", kind, index+1, formerIndex+1)
+		}
+	}
+}
+
+// joinNumbered returns the entries of own, and those that only lost has. The operator names an entry by its index, so an
+// index at which the lists differ gets retired, and both entries are appended. Above maxCount, own keeps its indexes instead.
+func joinNumbered[Entry any, ID comparable](own, lost []Entry, retired Entry, maxCount int, identify func(Entry) (id ID, isRetired bool)) []Entry {
+	appendMissing := func(joined []Entry) []Entry {
+		for _, entry := range slices.Concat(own, lost) {
+			id, isRetired := identify(entry)
+			if !isRetired && !slices.ContainsFunc(joined, func(other Entry) bool {
+				otherID, isOtherRetired := identify(other)
+				return otherID == id && !isOtherRetired
+			}) {
+				joined = append(joined, entry)
+			}
+		}
+		return joined
+	}
+	numbered := slices.Clone(own)
+	for index, entry := range lost {
+		if index >= len(own) {
+			numbered = append(numbered, entry)
+		}
+		id, _ := identify(entry)
+		ownIndex := slices.IndexFunc(own, func(other Entry) bool { otherID, _ := identify(other); return otherID == id })
+		if ownIndex != index && (index < len(own) || ownIndex >= 0) {
+			numbered[index] = retired
+		}
+	}
+	if joined := appendMissing(numbered); len(joined) <= maxCount {
+		return joined
+	}
+	return appendMissing(slices.Clone(own))
+}

@@ -1,0 +1,46 @@
+package roster
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"pollen/internal/operator/state"
+)
+
+// newAddressHasher returns the function that gives the keys of state.State.FormerAddresses. It is
+// keyed, so a hash reveals nothing without the operator's key.
+func (e *Editor) newAddressHasher() func(address string) string {
+	key := e.authority.Sign("former-address/1", nil)
+	return func(address string) string {
+		hash := hmac.New(sha256.New, key)
+		hash.Write([]byte(NormalizeLabel(address)))
+		return hex.EncodeToString(hash.Sum(nil))
+	}
+}
+
+// hasHadLabels reports whether any member has or had a label.
+func (e *Editor) hasHadLabels() bool {
+	base := e.transaction.Base
+	_, hasEmptyAddress := base.FormerAddresses[e.newAddressHasher()("")] // It was given to a member without a label.
+	formerCount := len(base.FormerAddresses)
+	return formerCount > 1 || formerCount == 1 && !hasEmptyAddress || slices.ContainsFunc(base.Labels, func(label state.Label) bool { return label.Text != "" })
+}
+
+// checkFormerAddresses refuses the rows of an outdated list, which would invite a member, even a revoked one, again.
+func (e *Editor) checkFormerAddresses(list *MemberList) error {
+	former, hashAddress := e.transaction.Base.FormerAddresses, e.newAddressHasher()
+	var badRows []badRow
+	for index, label := range list.Labels() {
+		if len(former) == 0 || e.findByLabel(label) != nil {
+			continue
+		}
+		if _, isFormer := former[hashAddress(label)]; isFormer {
+			err := fmt.Errorf("%q was changed or erased; update the row, or add --new-people to invite it anew", label)
+			badRows = append(badRows, badRow{list.lines[index], list.rows[index], err})
+		}
+	}
+	return list.joinBadRows(badRows)
+}

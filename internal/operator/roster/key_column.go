@@ -1,0 +1,82 @@
+package roster
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+)
+
+// ErrOtherKeyColumn reports a list whose new rows may be members that were invited by another column.
+var ErrOtherKeyColumn = errors.New("nobody was invited, because earlier lists seem to have had another key column")
+
+// checkKeyColumn returns an error if inviting list could give an invitation to a row that is no
+// person, or a second one to a known person, even a revoked one.
+func (e *Editor) checkKeyColumn(list *MemberList) error {
+	known := labelIndex{byLabel: maps.Clone(e.getIndex().byLabel)}
+	// A member that has a row of its own is not also the person in a new row.
+	var newRows []int
+	keys := list.Labels()
+	for index, label := range keys {
+		if keys[index] = NormalizeLabel(label); known.byLabel[keys[index]] == nil {
+			newRows = append(newRows, index)
+		} else {
+			delete(known.byLabel, keys[index])
+		}
+	}
+	for _, index := range newRows {
+		if list.mayBeFooter(keys, index) {
+			return fmt.Errorf("nobody was invited, because %s seems to be a total or a footer; delete the row, or add --new-people if it is a member", list.describeKey(index))
+		}
+	}
+	if len(newRows) == 0 || len(e.index.byLabel) == 0 {
+		return nil
+	}
+	earlier := newKeyIndex(slices.Sorted(maps.Keys(e.index.byLabel)), func(key string) bool { return known.byLabel[key] == nil })
+	for _, index := range newRows {
+		for column, cell := range list.rows[index] {
+			if members := known.byLabel[NormalizeLabel(cell)]; members != nil {
+				return fmt.Errorf("%w: %s:%d is new by column %q, but its column %q names %s",
+					ErrOtherKeyColumn, list.path, list.lines[index], list.header[list.keyColumn], list.header[column], e.describeMember(members[0]))
+			}
+		}
+		if !earlier.hasKind(keys[index]) {
+			return fmt.Errorf("%w: of %s and the earlier keys, one is an email address and the other is not", ErrOtherKeyColumn, list.describeKey(index))
+		}
+		if original := earlier.findOriginal(keys[index]); original != "" {
+			return fmt.Errorf("nobody was invited, because %s may be an earlier key, such as %q, that a spreadsheet has reformatted; "+
+				"open the original list with column %q as text, or add --new-people if nobody in the new rows was invited before",
+				list.describeKey(index), original, list.header[list.keyColumn])
+		}
+	}
+	return nil
+}
+
+func (l *MemberList) describeKey(index int) string {
+	return fmt.Sprintf("%q at %s:%d", l.rows[index][l.keyColumn], l.path, l.lines[index])
+}
+
+// maxFooterRowCount is the number of last rows whose keys' formats may be those of a footer.
+const maxFooterRowCount = 3
+
+var totalKey = regexp.MustCompile(`(^| )(sub)?totals?($|[ :])`)
+
+// mayBeFooter reports whether the row at index names a total, or is the last one and unlike the
+// others. keys has the normalized key of each row.
+func (l *MemberList) mayBeFooter(keys []string, index int) bool {
+	if isAddressKey(keys[index]) {
+		return false
+	}
+	if totalKey.MatchString(keys[index]) {
+		return true
+	}
+	const minBodyRowCount = 2
+	if index != len(keys)-1 || index < minBodyRowCount {
+		return false
+	}
+	bodyRowCount, format := max(len(keys)-maxFooterRowCount, minBodyRowCount), getKeyFormat(keys[index])
+	hasSameFormat := func(key string) bool { return getKeyFormat(key) == format }
+	hasOnlyKey := func(row []string) bool { return countFilledCells(row) == 1 }
+	return !slices.ContainsFunc(keys[:bodyRowCount], hasSameFormat) || slices.IndexFunc(l.rows, hasOnlyKey) == index
+}

@@ -1,0 +1,58 @@
+package roster
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"pollen/internal/operator/state"
+	"pollen/internal/protocol/catalog"
+)
+
+func TestMailMergeLimitAdmitsEveryMember(t *testing.T) {
+	addedSize := len(",4294967295," + newAuthority(t).Invite(1, []string{"127.0.0.1:7400"}).Encode())
+	if expected := maxMemberListSize + state.MaxMemberCount*addedSize; maxMailMergeSize < expected {
+		t.Errorf("maxMailMergeSize is %d, expected at least %d", maxMailMergeSize, expected)
+	}
+}
+
+func TestOnlyAMailMergeMayExceedTheLimitsOfAMemberList(t *testing.T) {
+	const rowSize = 10_000
+	for cell, totalSize := range map[string]int{"a": maxMemberListSize, ",": maxSeparatorCount} {
+		path := filepath.Join(t.TempDir(), "members.csv")
+		text := bytes.Repeat([]byte(strings.Repeat(cell, rowSize)+"\n"), totalSize/rowSize+2)
+		for _, column := range []string{"name", invitationColumn} {
+			copy(text, "\uFEFFemail,"+column+"\n")
+			if err := os.WriteFile(path, text, 0o600); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := readListText(path); (err == nil) != (column == invitationColumn) {
+				t.Errorf("over %d of %q below the column %s: actual error %v", totalSize, cell, column, err)
+			}
+		}
+	}
+}
+
+func TestMailMergeOfAListAtTheLimitsCanBeRead(t *testing.T) {
+	const rowCount = 2000
+	var text strings.Builder
+	text.WriteString("email" + strings.Repeat(",c", maxSeparatorCount/rowCount) + "\n")
+	for index := range rowCount {
+		noteSize := 2500 // Quoted separators count as cells, in addition to those that fill the row up.
+		if index == 0 {
+			noteSize = maxLineSize - 100
+		}
+		fmt.Fprintf(&text, "m%d@example.org,\"%s\"\n", index, strings.Repeat(",", noteSize))
+	}
+	list, err := loadList(t, text.String(), "")
+	requireNoError(t, err)
+	var output bytes.Buffer
+	requireNoError(t, WriteMailMerge(newAuthority(t), &catalog.Catalog{Coordinators: []string{"a.example.org:7400"}}, list, slices.Collect((&catalog.Catalog{MemberCount: rowCount}).Members()), &output))
+	if list, err = loadList(t, output.String(), ""); err != nil || len(list.rows) != rowCount {
+		t.Errorf("actual error %v, expected %d rows", err, rowCount)
+	}
+}

@@ -1,0 +1,159 @@
+package state
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/changelog"
+	"pollen/internal/protocol/identity"
+)
+
+// MaxMemberCount limits the members of one log.
+const MaxMemberCount = 2_000_000
+
+// Entry is a decoded entry of the log.
+type Entry struct {
+	ID changelog.ID
+	// IsDelegated means that another key than the operator's has signed it.
+	IsDelegated bool
+	Change      Change
+}
+
+// Apply returns the state after entries. A delegated entry that exceeds its key's rights has no effect, so that such a
+// key cannot make the log unreadable.
+func (s *State) Apply(operatorKey ed25519.PublicKey, entries ...Entry) (*State, error) {
+	next := *s
+	next.Revisions, next.deadlineCatalogs = cloneMap(s.Revisions), cloneMap(s.deadlineCatalogs)
+	next.Records, next.PrivateRecords = cloneMap(s.Records), cloneMap(s.PrivateRecords)
+	next.Exclusions, next.Requests, next.FormerAddresses = cloneMap(s.Exclusions), cloneMap(s.Requests), cloneMap(s.FormerAddresses)
+	links, labels := map[identity.MemberID]Link{}, map[identity.MemberID]Label{}
+	for _, entry := range entries {
+		former := next.Catalog
+		if entry.IsDelegated && checkDelegated(former, entry.Change.Public) != nil {
+			continue
+		}
+		if err := next.applyPublic(operatorKey, entry); err != nil {
+			return nil, fmt.Errorf("apply entry %x: %w", entry.ID, err)
+		}
+		for _, link := range entry.Change.Public.Links {
+			links[link.Member] = link
+		}
+		for _, label := range entry.Change.Personal.Labels {
+			if label.Revision = entry.ID; !entry.IsDelegated || !former.HasMember(label.Member) && next.Catalog.HasMember(label.Member) {
+				labels[label.Member], next.Revisions[LabelsRevision] = label, entry.ID
+			}
+		}
+		if !entry.IsDelegated {
+			maps.Copy(next.PrivateRecords, entry.Change.Private.Records)
+			for hash, address := range entry.Change.Personal.FormerAddresses {
+				next.FormerAddresses[hash] = FormerAddress{Member: address.Member, Revision: entry.ID}
+			}
+		}
+	}
+	next.Links, next.Labels = upsertRows(s.Links, links), upsertRows(s.Labels, labels)
+	return &next, nil
+}
+
+// applyPublic modifies the maps of s. It leaves out the links.
+func (s *State) applyPublic(operatorKey ed25519.PublicKey, entry Entry) (err error) {
+	change, former := entry.Change.Public, cmp.Or(s.Catalog, &catalog.Catalog{})
+	s.advanceTime(change.Time)
+	if entry.Change.catalog != nil {
+		s.Catalog = entry.Change.catalog
+	} else if change.Catalog != nil {
+		if s.Catalog, err = catalog.Decode(operatorKey, change.Catalog); err != nil {
+			return err
+		}
+	} else if s.Catalog == nil {
+		return errors.New("the first entry has no catalog")
+	}
+	s.Catalog = change.Membership.applyTo(s.Catalog)
+	_, hasSettings := change.Records[SettingsRecord]
+	formerValues := listValues(former, hasSettings)
+	for key, value := range listValues(s.Catalog, hasSettings) {
+		if formerValue, existed := formerValues[key]; !existed || formerValue != value || s.Revisions[key] == 0 {
+			s.Revisions[key] = entry.ID
+		}
+	}
+	for name, setChange := range diffMembership(former, s.Catalog).Sets {
+		s.Revisions[FormatSetRevision(name)] = entry.ID
+		for _, member := range setChange.Added {
+			delete(s.Exclusions, ExclusionKey{Set: name, Member: member, Scope: ScopeNumber})
+			delete(s.Exclusions, ExclusionKey{Set: name, Member: member, Scope: ScopeAddress})
+		}
+	}
+	for _, exclusion := range change.Exclusions {
+		exclusion.Revision = entry.ID
+		s.Exclusions[exclusion.Key] = exclusion
+	}
+	for name, data := range change.Records {
+		s.Records[name], s.Revisions[FormatRecordRevision(name)] = data, entry.ID
+	}
+	for _, key := range change.RenewedRevisions {
+		s.Revisions[key] = entry.ID
+	}
+	maps.Copy(s.Requests, change.Requests)
+	return nil
+}
+
+// advanceTime keeps Catalog for each deadline that unixTime passes. An earlier time corrects a clock that was ahead.
+func (s *State) advanceTime(unixTime int64) {
+	maps.DeleteFunc(s.deadlineCatalogs, func(deadline int64, _ *catalog.Catalog) bool { return deadline >= unixTime })
+	for _, pack := range s.Catalog.ListPacks() {
+		if deadline := pack.Manifest.Deadline.Unix(); s.Time <= deadline && deadline < unixTime {
+			s.deadlineCatalogs[deadline] = s.Catalog
+		}
+	}
+	s.Time = unixTime
+}
+
+// checkDelegated returns an error unless change only issues the next numbers, replaces, revokes and changes groups.
+func checkDelegated(current *catalog.Catalog, change PublicChange) error {
+	if current == nil || change.Catalog != nil || len(change.Records)+len(change.RenewedRevisions) > 0 {
+		return errors.New("a catalog or a record needs the operator's key")
+	}
+	if _, hasPriority := change.Membership.Sets[PrioritySet]; hasPriority && !inheritsPriority(current, change) {
+		return errors.New("a change of priority needs the operator's key")
+	}
+	ranges := current.ListMemberRanges()
+	last, changed := len(ranges)-1, change.Membership.Ranges
+	if len(changed) > 0 {
+		if len(changed) != len(ranges) {
+			return errors.New("a new range of member numbers needs the operator's key")
+		}
+		addedCount := changed[last].Count - ranges[last].Count
+		ranges[last].Count += addedCount
+		if addedCount < 0 || addedCount > MaxMemberCount-current.MemberCount || !slices.Equal(ranges, changed) {
+			return fmt.Errorf("the ranges %v do not continue those of the log", changed)
+		}
+	}
+	if slices.ContainsFunc(change.Links, func(link Link) bool { return current.HasMember(link.Member) }) {
+		return errors.New("a link of an existing member needs the operator's key")
+	}
+	return nil
+}
+
+// inheritsPriority reports whether change gives priority only to successors of members that have it, and takes it only from revoked ones.
+func inheritsPriority(current *catalog.Catalog, change PublicChange) bool {
+	var successors []identity.MemberID
+	for _, link := range change.Links {
+		if current.HasPriority(link.Predecessor) || slices.Contains(successors, link.Predecessor) {
+			successors = append(successors, link.Member)
+		}
+	}
+	priority, revoked := change.Membership.Sets[PrioritySet], UniteMembers(current.Revoked, change.Membership.Revoked)
+	return len(subtractMembers(priority.Added, UniteMembers(successors, nil)))+len(subtractMembers(priority.Removed, revoked)) == 0
+}
+
+// cloneMap never returns nil.
+func cloneMap[Key comparable, Value any](values map[Key]Value) map[Key]Value {
+	if values == nil {
+		return map[Key]Value{}
+	}
+	return maps.Clone(values)
+}

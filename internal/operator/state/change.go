@@ -1,0 +1,72 @@
+package state
+
+import (
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/changelog"
+	"pollen/internal/protocol/identity"
+)
+
+// formatVersion is that of a Change.
+const formatVersion = 1
+
+// Change is the content of an entry. A snapshot has the same form, as the change from the empty state.
+type Change struct {
+	Public   PublicChange
+	Private  PrivateChange
+	Personal PersonalChange
+
+	// catalog, unless it is nil, stands for Public.Catalog. It need not be signed.
+	catalog *catalog.Catalog
+}
+
+// PublicChange is the part of a Change that servers read. A delegated key may set only the fields up to Requests.
+type PublicChange struct {
+	FormatVersion int `cbor:"1,keyasint"`
+	// Time is the writer's, in Unix seconds.
+	Time       int64                          `cbor:"2,keyasint"`
+	Membership Membership                     `cbor:"3,keyasint,omitzero"`
+	Links      []Link                         `cbor:"4,keyasint,omitempty"`
+	Exclusions []Exclusion                    `cbor:"5,keyasint,omitempty"`
+	Requests   map[string][]identity.MemberID `cbor:"6,keyasint,omitempty"`
+
+	// Catalog is a signed catalog, or nil if members need no new one. Membership applies after it.
+	Catalog          []byte            `cbor:"10,keyasint,omitempty"`
+	Records          map[string][]byte `cbor:"11,keyasint,omitempty"`
+	RenewedRevisions []string          `cbor:"12,keyasint,omitempty"`
+
+	// Only a snapshot has these.
+	Revisions        map[string]changelog.ID `cbor:"20,keyasint,omitempty"`
+	DeadlineCatalogs map[int64]storedCatalog `cbor:"21,keyasint,omitempty"`
+}
+
+// storedCatalog is the stored form of a State.Catalog.
+type storedCatalog struct {
+	Catalog    []byte     `cbor:"1,keyasint"`
+	Membership Membership `cbor:"2,keyasint,omitzero"`
+}
+
+// PrivateChange is the part of a Change that only the operator reads.
+type PrivateChange struct {
+	Records map[string][]byte `cbor:"1,keyasint,omitempty"`
+}
+
+// PersonalChange is the part of a Change that an erasure makes unreadable. A delegated key may only label members that its entry issues.
+type PersonalChange struct {
+	Labels          []Label                  `cbor:"1,keyasint,omitempty"`
+	FormerAddresses map[string]FormerAddress `cbor:"2,keyasint,omitempty"`
+}
+
+// Membership is a change of the issued numbers, the revocations and the sets of a catalog.
+type Membership struct {
+	// Ranges replaces the result of catalog.Catalog.ListMemberRanges, unless it is empty.
+	Ranges  []catalog.MemberRange `cbor:"1,keyasint,omitempty"`
+	Revoked catalog.MemberSet     `cbor:"2,keyasint,omitzero"`
+	// Sets is indexed by a group's name or PrioritySet.
+	Sets map[string]SetChange `cbor:"3,keyasint,omitempty"`
+}
+
+// SetChange is a change of one set of members. It creates a group that does not exist.
+type SetChange struct {
+	Added   catalog.MemberSet `cbor:"1,keyasint,omitzero"`
+	Removed catalog.MemberSet `cbor:"2,keyasint,omitzero"`
+}

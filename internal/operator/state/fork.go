@@ -1,0 +1,10 @@
+package state
+
+import "pollen/internal/protocol/changelog"
+
+// Fork describes a branch of the log that has lost to the Base of a Transaction.
+type Fork struct {
+	Lost *State
+	// IsMissedByWinner and IsMissedByLost report whether that branch lacks the entry with a revision.
+	IsMissedByWinner, IsMissedByLost func(revision changelog.ID) bool
+}

@@ -1,0 +1,181 @@
+// Package state defines what the entries of the change log mean, and derives the operator's state from them.
+//
+// A State is immutable and safe for concurrent use. A Transaction builds the Change of one entry, and Apply,
+// which does no I/O, gives the next State. A reader without keys derives the same State without Labels,
+// FormerAddresses and PrivateRecords.
+//
+// Each value that an entry can replace has a revision: the ID of the entry that last set it. The package fork
+// uses revisions to find what one branch of the log has changed without the other's knowledge.
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/changelog"
+	"pollen/internal/protocol/identity"
+)
+
+// State is the result of a chain of entries.
+type State struct {
+	// Time is that of the last entry, in Unix seconds.
+	Time int64
+	// Catalog is the last signed catalog, with the membership of all later entries. It is nil before the first entry.
+	Catalog *catalog.Catalog
+	// Links and Labels are ascending by member.
+	Links  []Link
+	Labels []Label
+	// FormerAddresses is indexed by the keyed hash of each changed or erased address.
+	FormerAddresses map[string]FormerAddress
+	Exclusions      map[ExclusionKey]Exclusion
+	// Records are readable by servers, and PrivateRecords only by the operator.
+	Records, PrivateRecords map[string][]byte
+	// Requests has the members that each request with an idempotency key has returned.
+	Requests map[string][]identity.MemberID
+	// Revisions is indexed by the results of the Format functions, and by the Revision constants.
+	Revisions map[string]changelog.ID
+
+	// deadlineCatalogs has the Catalog of each deadline, in Unix seconds, that precedes Time.
+	deadlineCatalogs map[int64]*catalog.Catalog
+}
+
+// Link records that Member was issued for the holder of Predecessor.
+type Link struct {
+	_           struct{} `cbor:",toarray"`
+	Member      identity.MemberID
+	Predecessor identity.MemberID
+	// IsReplacement is false for a further device.
+	IsReplacement bool
+}
+
+// Label is the personal data of a member.
+type Label struct {
+	_      struct{} `cbor:",toarray"`
+	Member identity.MemberID
+	// Text identifies the member's row in a member list. It is empty after an erasure.
+	Text string
+	// Columns has further cells of that row.
+	Columns  Columns
+	Revision changelog.ID
+}
+
+// FormerAddress records that an address was changed or erased.
+type FormerAddress struct {
+	_ struct{} `cbor:",toarray"`
+	// Member had the address. It is zero if that is unknown.
+	Member   identity.MemberID
+	Revision changelog.ID
+}
+
+// Besides a name in catalog.Catalog.Groups, a set of members is one of these. No group's name has a leading space.
+const (
+	// ValidSet has the members that are not revoked.
+	ValidSet = " valid"
+	// PrioritySet is catalog.Catalog.PriorityMembers.
+	PrioritySet = " priority"
+)
+
+// ExclusionKey names a set of members, and whom the operator has removed from it.
+type ExclusionKey struct {
+	_      struct{} `cbor:",toarray"`
+	Set    string
+	Member identity.MemberID
+	Scope  Scope
+}
+
+// Scope says whom the operator meant by an Exclusion.
+type Scope uint8
+
+// The scopes.
+const (
+	// ScopeNumber is the member alone.
+	ScopeNumber Scope = iota
+	// ScopeAddress is every member of the member's address.
+	ScopeAddress
+	// ScopeEarlierInvitations is every member of that address that was issued before the exclusion.
+	ScopeEarlierInvitations
+)
+
+// Exclusion records that the operator removed a member from a set, even one that lacked it. Adding the member ends it.
+type Exclusion struct {
+	_   struct{} `cbor:",toarray"`
+	Key ExclusionKey
+	// RangeStart is the first number of the range of members that was then in use.
+	RangeStart identity.MemberID
+	Revision   changelog.ID
+}
+
+// FindLabel returns the label of member, or false if it never had one.
+func (s *State) FindLabel(member identity.MemberID) (Label, bool) {
+	return findByMember(s.Labels, member)
+}
+
+// FindLink returns the link of member, or false if it is neither a replacement nor a further device.
+func (s *State) FindLink(member identity.MemberID) (Link, bool) { return findByMember(s.Links, member) }
+
+// ListReplacements returns the replacement of each replaced member. Of two, which a fork can leave, it prefers one that is not revoked.
+func (s *State) ListReplacements() map[identity.MemberID]identity.MemberID {
+	replacements := map[identity.MemberID]identity.MemberID{}
+	for _, link := range s.Links {
+		if link.IsReplacement && (replacements[link.Predecessor] == 0 || !s.Catalog.IsRevoked(link.Member)) {
+			replacements[link.Predecessor] = link.Member
+		}
+	}
+	return replacements
+}
+
+// FindCatalogAt returns Catalog as it was at instant. The result is nil if an entry follows
+// instant, unless that was the deadline of a pack.
+func (s *State) FindCatalogAt(instant time.Time) *catalog.Catalog {
+	if instant.Unix() >= s.Time {
+		return s.Catalog
+	}
+	return s.deadlineCatalogs[instant.Unix()]
+}
+
+// ListRecordNames returns, in ascending order and without prefix, the keys of records that start with prefix.
+func ListRecordNames(records map[string][]byte, prefix string) (names []string) {
+	for _, name := range slices.Sorted(maps.Keys(records)) {
+		if rest, hasPrefix := strings.CutPrefix(name, prefix); hasPrefix {
+			names = append(names, rest)
+		}
+	}
+	return names
+}
+
+type memberRow interface{ getMember() identity.MemberID }
+
+func (l Link) getMember() identity.MemberID  { return l.Member }
+func (l Label) getMember() identity.MemberID { return l.Member }
+
+func searchByMember[Row memberRow](rows []Row, member identity.MemberID) (int, bool) {
+	return slices.BinarySearchFunc(rows, member, func(row Row, member identity.MemberID) int { return cmp.Compare(row.getMember(), member) })
+}
+
+func findByMember[Row memberRow](rows []Row, member identity.MemberID) (row Row, exists bool) {
+	if index, exists := searchByMember(rows, member); exists {
+		return rows[index], true
+	}
+	return row, false
+}
+
+// upsertRows returns the ascending rows with those of changed. It modifies neither.
+func upsertRows[Row memberRow](rows []Row, changed map[identity.MemberID]Row) []Row {
+	if len(changed) == 0 {
+		return rows
+	}
+	merged := make([]Row, 0, len(rows)+len(changed))
+	for _, member := range slices.Sorted(maps.Keys(changed)) {
+		index, exists := searchByMember(rows, member)
+		merged = append(append(merged, rows[:index]...), changed[member])
+		if exists {
+			index++
+		}
+		rows = rows[index:]
+	}
+	return append(merged, rows...)
+}

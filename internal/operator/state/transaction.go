@@ -1,0 +1,171 @@
+package state
+
+import (
+	"bytes"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/changelog"
+	"pollen/internal/protocol/identity"
+)
+
+// Transaction collects the Change of one entry. It is not safe for concurrent use.
+type Transaction struct {
+	// Base is the state that the entry follows.
+	Base *State
+	// Catalog starts as a shallow copy of that of Base. The caller replaces its slices and maps, and does not modify them.
+	Catalog *catalog.Catalog
+	// ErasesPersonalData means that the entry must be a snapshot, which makes the earlier labels unreadable.
+	ErasesPersonalData bool
+
+	change     Change
+	links      map[identity.MemberID]Link
+	labels     map[identity.MemberID]Label
+	exclusions map[ExclusionKey]Exclusion
+}
+
+// Begin starts the entry that follows s.
+func (s *State) Begin() *Transaction {
+	t := &Transaction{Base: s, Catalog: &catalog.Catalog{}}
+	if s.Catalog != nil {
+		*t.Catalog = *s.Catalog
+	}
+	return t
+}
+
+// FindLabel is State.FindLabel with the changes of t.
+func (t *Transaction) FindLabel(member identity.MemberID) (Label, bool) {
+	if label, isChanged := t.labels[member]; isChanged {
+		return label, true
+	}
+	return t.Base.FindLabel(member)
+}
+
+// ListLabels is State.Labels with the changes of t. The caller must not modify the result.
+func (t *Transaction) ListLabels() []Label { return upsertRows(t.Base.Labels, t.labels) }
+
+// SetLabel changes nothing if the member has that text and those columns.
+func (t *Transaction) SetLabel(label Label) {
+	if former, exists := t.FindLabel(label.Member); !exists || former.Text != label.Text || !bytes.Equal(former.Columns, label.Columns) {
+		label.Revision = 0 // Apply sets it.
+		t.labels = putValue(t.labels, label.Member, label)
+	}
+}
+
+// ListLinks is State.Links with the changes of t. The caller must not modify the result.
+func (t *Transaction) ListLinks() []Link { return upsertRows(t.Base.Links, t.links) }
+
+// AddLink records link.
+func (t *Transaction) AddLink(link Link) { t.links = putValue(t.links, link.Member, link) }
+
+// AddFormerAddress records that member had the address with hash.
+func (t *Transaction) AddFormerAddress(hash string, member identity.MemberID) {
+	t.change.Personal.FormerAddresses = putValue(t.change.Personal.FormerAddresses, hash, FormerAddress{Member: member})
+}
+
+// AddExclusion records that the operator removes member from set. The caller changes Catalog.
+func (t *Transaction) AddExclusion(set string, member identity.MemberID, scope Scope) {
+	t.PutExclusion(Exclusion{Key: ExclusionKey{Set: set, Member: member, Scope: scope}, RangeStart: t.Catalog.LastMemberRange().First})
+}
+
+// PutExclusion is AddExclusion for one that was made earlier.
+func (t *Transaction) PutExclusion(exclusion Exclusion) {
+	t.exclusions = putValue(t.exclusions, exclusion.Key, exclusion)
+}
+
+// AddRequest records the result of the request with the idempotency key. A writer first looks the key up in State.Requests.
+func (t *Transaction) AddRequest(key string, members []identity.MemberID) {
+	t.change.Public.Requests = putValue(t.change.Public.Requests, key, members)
+}
+
+// RenewRevision makes the entry the revision of the value with key, even if that stays the same.
+func (t *Transaction) RenewRevision(key string) {
+	t.change.Public.RenewedRevisions = append(t.change.Public.RenewedRevisions, key)
+}
+
+// FindRecord returns the public record called name, with the changes of t, or nil.
+func (t *Transaction) FindRecord(name string) []byte {
+	if data, isChanged := t.change.Public.Records[name]; isChanged {
+		return data
+	}
+	return t.Base.Records[name]
+}
+
+// PutRecord sets the public record called name.
+func (t *Transaction) PutRecord(name string, data []byte) {
+	putRecord(&t.change.Public.Records, t.Base.Records, name, data)
+}
+
+// PutPrivateRecord sets the private record called name.
+func (t *Transaction) PutPrivateRecord(name string, data []byte) {
+	putRecord(&t.change.Private.Records, t.Base.PrivateRecords, name, data)
+}
+
+func putRecord(changed *map[string][]byte, base map[string][]byte, name string, data []byte) {
+	if former, exists := base[name]; exists && bytes.Equal(former, data) {
+		delete(*changed, name)
+	} else {
+		*changed = putValue(*changed, name, data)
+	}
+}
+
+// ChangesOnlyCatalog reports whether t changes nothing besides Catalog.
+func (t *Transaction) ChangesOnlyCatalog() bool {
+	public := t.change.Public
+	return len(t.links)+len(t.labels)+len(t.exclusions)+len(public.Requests)+len(public.Records)+
+		len(t.change.Private.Records)+len(t.change.Personal.FormerAddresses) == 0
+}
+
+// BuildChange returns the change at unixTime. signed is Catalog with its signature. If it is nil, only
+// the membership of Catalog is kept, and members get no new catalog.
+func (t *Transaction) BuildChange(unixTime int64, signed *catalog.Catalog) Change {
+	change := t.change
+	change.Public.Time, change.Public.Exclusions = unixTime, slices.Collect(maps.Values(t.exclusions))
+	change.Public.Links, change.Personal.Labels = upsertRows(nil, t.links), upsertRows(nil, t.labels)
+	if signed != nil {
+		change.Public.Catalog = signed.Signed()
+	} else {
+		change.Public.Membership = diffMembership(t.Base.Catalog, t.Catalog)
+	}
+	return change
+}
+
+// Preview returns the state that t would give as a part of the entry with id. Its catalog has yet to be signed.
+func (t *Transaction) Preview(id changelog.ID) *State {
+	change := t.BuildChange(t.Base.Time, t.Catalog)
+	change.catalog = t.Catalog
+	next, _ := t.Base.Apply(nil, Entry{ID: id, Change: change}) // Only the decoding of a catalog can fail.
+	return next
+}
+
+// Rebase makes t follow newer, and reports true, if t changes no membership and newer differs from Base
+// only in its members. A long command thus need not be repeated because of a sale.
+func (t *Transaction) Rebase(newer *State) bool {
+	isOfMembers := func(key string) bool {
+		return key == MembersRevision || key == LabelsRevision || strings.HasPrefix(key, FormatSetRevision(""))
+	}
+	for key, revision := range newer.Revisions {
+		if !isOfMembers(key) && t.Base.Revisions[key] != revision {
+			return false
+		}
+	}
+	expected := replaceMembership(*t.Base.Catalog, newer.Catalog)
+	expected.CopySignature(newer.Catalog)
+	changesMembers := len(t.links)+len(t.labels)+len(t.exclusions) > 0 || !reflect.DeepEqual(replaceMembership(*t.Catalog, t.Base.Catalog), *t.Catalog)
+	if changesMembers || !reflect.DeepEqual(&expected, newer.Catalog) {
+		return false
+	}
+	*t.Catalog = replaceMembership(*t.Catalog, newer.Catalog)
+	t.Catalog.CopySignature(newer.Catalog)
+	t.Base = newer
+	return true
+}
+
+func replaceMembership(target catalog.Catalog, source *catalog.Catalog) catalog.Catalog {
+	target.MemberCount, target.LaterRanges, target.Revoked = source.MemberCount, source.LaterRanges, source.Revoked
+	target.Groups, target.PriorityMembers = source.Groups, source.PriorityMembers
+	return target
+}
