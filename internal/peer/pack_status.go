@@ -105,6 +105,7 @@ func sumProgress(packs []packProgress) download.Status {
 		sum.UnlockingFileCount += pack.UnlockingFileCount
 		sum.WasComplete = sum.WasComplete && (pack.WasComplete || pack.State == wire.StateComplete)
 		sum.AwaitsLeftover = sum.AwaitsLeftover || pack.AwaitsLeftover
+		sum.RefusedFiles = slices.Concat(sum.RefusedFiles, pack.RefusedFiles)
 		sum.LockedFiles, sum.EditedFiles = slices.Concat(sum.LockedFiles, pack.LockedFiles), slices.Concat(sum.EditedFiles, pack.EditedFiles)
 	}
 	if sum.State == wire.StateComplete {

@@ -67,6 +67,8 @@ type Status struct {
 	Correction  store.Correction `json:"correction,omitzero"`
 	// LockedFiles are some of the files that another program or their permissions keep from being used.
 	LockedFiles []string `json:"locked_files,omitempty"`
+	// RefusedFiles are those of LockedFiles whose names the volume does not allow.
+	RefusedFiles []string `json:"refused_files,omitempty"`
 	// EditedFiles are some of the files that are not restored, because they have too many edited copies.
 	EditedFiles []string `json:"edited_files,omitempty"`
 	// RecentFiles are the last files to finish, newest first.
@@ -189,6 +191,7 @@ func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Statu
 		Output:                p.describeOutput(progress.StorageError),
 		Correction:            progress.Correction,
 		LockedFiles:           progress.LockedFiles,
+		RefusedFiles:          progress.RefusedFiles,
 		EditedFiles:           progress.EditedFiles,
 		IsImporting:           progress.IsImporting,
 		IsReceiving:           progress.IsReceiving,
@@ -257,6 +260,8 @@ func describeWait(current *catalog.Catalog, packCount int, progress download.Sta
 		return "no pack is published yet"
 	case progress.StorageError != nil:
 		return progress.StorageError.Error()
+	case len(progress.RefusedFiles) > 0:
+		return fmt.Sprintf("the drive does not allow the name %q; skip that file, or choose another output directory", progress.RefusedFiles[0])
 	case len(progress.LockedFiles) > 0:
 		return fmt.Sprintf("%q is locked or unreadable", progress.LockedFiles[0])
 	case len(progress.EditedFiles) > 0:

@@ -42,6 +42,7 @@ type Status struct {
 	WasComplete      bool
 	Correction       store.Correction
 	LockedFiles      []string
+	RefusedFiles     []string
 	AwaitsLeftover   bool
 	EditedFiles      []string
 	TakenDownCount   int
@@ -90,6 +91,7 @@ func (d *Download) Status() Status {
 		RecentFiles:       stored.RecentFiles,
 		Correction:        stored.Correction,
 		LockedFiles:       stored.LockedFiles,
+		RefusedFiles:      stored.RefusedFiles,
 		AwaitsLeftover:    stored.AwaitsLeftover,
 		EditedFiles:       stored.EditedFiles,
 		TakenDownCount:    stored.TakenDownCount,

@@ -1,13 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"pollen/internal/platform/disk"
 )
 
-// A file is blocked while another program or its permissions keep it from being read or
+// A file is blocked while another program, its permissions or the volume's rules for names keep it from being read or
 // renamed. It keeps its state, the other files continue, and each scan tries it again.
 
 // blockIfInaccessible returns nil if err blocks the file, and otherwise err.
@@ -16,6 +17,7 @@ func (p *pack) blockIfInaccessible(fileIndex int, err error) error {
 		return err
 	}
 	p.blockFile(fileIndex)
+	p.refusedPaths[p.table.Files[fileIndex].Path] = disk.IsNameRefused(err)
 	return nil
 }
 
@@ -57,6 +59,7 @@ func (p *pack) retryBlockedFiles() {
 // listBlockingFiles returns Status.LockedFiles and Status.EditedFiles.
 func (p *pack) listBlockingFiles(leftoverPaths []string) (locked, edited []string) {
 	paths := slices.AppendSeq(append(p.occupants.listLockedPaths(), leftoverPaths...), maps.Values(p.unreadableFiles))
+	paths = append(paths, p.blockedDirectories...)
 	for _, path := range sortUnique(slices.AppendSeq(paths, maps.Values(p.blocked))) {
 		if p.occupants.isEdit(path) {
 			edited = append(edited, path)
@@ -65,4 +68,20 @@ func (p *pack) listBlockingFiles(leftoverPaths []string) (locked, edited []strin
 		}
 	}
 	return locked[:min(len(locked), maxRecentFiles)], edited[:min(len(edited), maxRecentFiles)]
+}
+
+// makeEmptyDirectories creates the directories that the table lists, and sets blockedDirectories.
+func (p *pack) makeEmptyDirectories() (err error) {
+	p.blockedDirectories = nil
+	if p.makeFreeDirectories(addAncestors(p.table.Directories)) == nil {
+		return nil
+	}
+	for _, directory := range p.table.Directories {
+		if makeErr := p.makeFreeDirectories(addAncestors([]string{directory})); disk.IsInaccessible(makeErr) {
+			p.blockedDirectories, p.refusedPaths[directory] = append(p.blockedDirectories, directory), disk.IsNameRefused(makeErr)
+		} else {
+			err = cmp.Or(err, makeErr)
+		}
+	}
+	return err
 }

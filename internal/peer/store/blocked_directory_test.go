@@ -16,11 +16,10 @@ import (
 	"pollen/internal/protocol/manifest"
 )
 
-// restrictedDirectoryDisk refuses MakeDirectory below directory and, if isUnsearchable, also Lstat.
+// restrictedDirectoryDisk refuses MakeDirectory below directory.
 type restrictedDirectoryDisk struct {
 	disk.FS
-	directory      string
-	isUnsearchable bool
+	directory string
 }
 
 func (d restrictedDirectoryDisk) containsPath(path string) bool {
@@ -34,18 +33,11 @@ func (d restrictedDirectoryDisk) MakeDirectory(path string, permissions fs.FileM
 	return d.FS.MakeDirectory(path, permissions)
 }
 
-func (d restrictedDirectoryDisk) Lstat(path string) (disk.Info, error) {
-	if d.isUnsearchable && d.containsPath(path) {
-		return disk.Info{}, &fs.PathError{Op: "lstat", Path: path, Err: fs.ErrPermission}
-	}
-	return d.FS.Lstat(path)
-}
-
 func TestReadOnlyDirectoryDelaysOnlyItsNewSubdirectory(t *testing.T) {
 	const blockedPath = "films/new/clip"
 	fileSystem := disktest.New()
 	m := newCompleteMember(t, fileSystem, publishDefaultPack(t))
-	m.settings.FileSystem = restrictedDirectoryDisk{fileSystem, m.getPath("films"), false}
+	m.settings.FileSystem = restrictedDirectoryDisk{fileSystem, m.getPath("films")}
 	m.switchVersion(m.source.publishChange(t, blockedPath, []byte("clip")).publishChange(t, "other/added", []byte("added")))
 	m.fetchSelection()
 	m.expectOutput(changeFile(m.source.files, blockedPath, nil))
@@ -64,13 +56,6 @@ func TestOwnFileAtThePathOfARemovedDirectoryDelaysNothing(t *testing.T) {
 	m.switchVersion(m.source.publishChange(t, "added", []byte("added")))
 	m.fetchSelection()
 	m.expectOutput(changeFile(changeFile(m.source.files, "stills/d", nil), "stills", []byte("own")))
-}
-
-func TestKnownIssueUnsearchableDirectoryPausesThePack(t *testing.T) {
-	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
-	m.closeStore()
-	m.settings.FileSystem = restrictedDirectoryDisk{m.settings.FileSystem, m.getPath("films"), true}
-	expectError(t, m.openStore(), fs.ErrPermission)
 }
 
 func TestSkippedFileThatIsRestoredAtItsEditLimitIsKept(t *testing.T) {

@@ -73,8 +73,8 @@ func (p *pack) needsSpooling(extent manifest.Extent, err error) bool {
 	if !disk.IsInaccessible(err) {
 		return errors.Is(err, errNeedsExtension)
 	}
-	exists, _ := p.isRegularFile(p.getCurrentPath(extent.FileIndex)) // Otherwise its directory is the cause.
-	return exists
+	exists, _ := p.isRegularFile(p.getCurrentPath(extent.FileIndex)) // Otherwise the partial directory is the cause, which concerns all files.
+	return exists || p.files[extent.FileIndex].isFinalized()
 }
 
 // spoolExtent takes the data of the extent's whole piece.

@@ -44,7 +44,7 @@ func (p *pack) selectWithdrawnFiles(entries []writtenFile) []writtenFile {
 	}
 	isAwaited := map[manifest.Digest]bool{0: true}
 	for index, file := range p.table.Files {
-		if !p.files[index].isFinalized() && p.files[index].preference != PreferRemove {
+		if !p.files[index].isFinalized() && !p.files[index].isOmitted() {
 			isAwaited[file.Digest], isAwaited[file.PublicDigest()] = true, true
 		}
 	}

@@ -70,6 +70,35 @@ func (l location) copyFile(path, copyPath string, size int64, permissions fs.Fil
 	return nil
 }
 
+// stagingFileName is the temporary name of a copy beside its target, in renameOrCopy.
+const stagingFileName = DefaultStateName + "-incoming"
+
+// renameOrCopy calls rename. If the two paths are on different drives of a pool, it durably copies the file and deletes
+// oldPath instead. A crash can then leave both, or stagingFileName beside newPath.
+func (l location) renameOrCopy(rename func(oldPath, newPath string) error, oldPath, newPath string, permissions fs.FileMode) error {
+	if err := rename(oldPath, newPath); !errors.Is(err, disk.ErrCrossDevice) {
+		return err
+	}
+	info, err := l.Lstat(oldPath)
+	if err != nil {
+		return err
+	}
+	stagingPath := filepath.Join(filepath.Dir(newPath), stagingFileName)
+	if err := l.copyFile(oldPath, stagingPath, info.Size, permissions, func(_ int64, readErr error) error { return readErr }); err != nil {
+		return err
+	}
+	if err := rename(stagingPath, newPath); err != nil {
+		return errors.Join(err, l.removeFile(stagingPath))
+	}
+	if err := l.SyncDirectory(filepath.Dir(newPath)); err != nil {
+		return err
+	}
+	if err := l.Remove(oldPath); err != nil {
+		return errors.Join(err, l.removeFile(newPath))
+	}
+	return l.SyncDirectory(filepath.Dir(oldPath))
+}
+
 // writeSparse writes data at offset, except for its blocks of zeros.
 func writeSparse(target disk.File, data []byte, offset int64) error {
 	isHole := func(start int) bool {

@@ -23,7 +23,7 @@ func (p *pack) inspectOutput() error {
 		if p.files[index].isFinalized() || p.files[index].isOmitted() || p.isOccupied(index) {
 			continue
 		}
-		if _, err := p.inspectFinalPath(index); ignoreNotExist(err) != nil {
+		if _, err := p.inspectFinalPath(index); ignoreNotExist(err) != nil && !disk.IsInaccessible(err) {
 			return err
 		}
 	}
@@ -93,8 +93,13 @@ func (p *pack) acquireFinalPaths(files []int) error {
 	var duplicates []int
 	var written []writtenFile
 	for _, index := range files {
-		if p.isOccupied(index) || directoryErr != nil && p.makeParents(index) != nil {
+		var parentErr error
+		if directoryErr != nil {
+			parentErr = p.makeParents(index)
+		}
+		if p.isOccupied(index) || parentErr != nil {
 			p.blockFile(index)
+			p.refusedPaths[p.table.Files[index].Path] = disk.IsNameRefused(parentErr)
 			continue
 		}
 		info, err := p.inspectFinalPath(index)
@@ -175,7 +180,7 @@ func (p *pack) finalizeFile(fileIndex int) error {
 	}
 	err := p.moveFile(fileIndex, eventFinalized, func(partialPath, finalPath string) error {
 		if file.getState() != stateDuplicate {
-			return p.RenameExclusive(partialPath, finalPath)
+			return p.renameOrCopy(p.RenameExclusive, partialPath, finalPath, p.getPermissions(fileIndex))
 		}
 		if p.table.Files[fileIndex].Executable {
 			_ = p.SetExecutable(finalPath, true) // FAT volumes have no such permission
@@ -251,7 +256,7 @@ func (p *pack) checkComplete() error {
 	if p.complete || p.finished.Count() < len(p.files) || !p.record.held.IsFull() || p.hasLockedOccupant() {
 		return nil
 	}
-	if err := p.makeFreeDirectories(p.listDirectories()); err != nil {
+	if err := p.makeEmptyDirectories(); err != nil || len(p.blockedDirectories) > 0 {
 		return err
 	}
 	if err := p.syncFinishedFiles(); err != nil {

@@ -125,11 +125,17 @@ func (l *layout) isFileAtFinalPath(fileIndex int) (bool, error) {
 	return l.isFileAt(l.table.Files[fileIndex].Path)
 }
 
+// mayBeAtFinalPath is isFileAtFinalPath for a file that was there, but is true while its directory cannot be searched.
+func (l *layout) mayBeAtFinalPath(fileIndex int) (bool, error) {
+	exists, err := l.isFileAtFinalPath(fileIndex)
+	return exists || disk.IsInaccessible(err), ignoreInaccessible(err)
+}
+
 // isFileAt reports whether tablePath is a regular file that is reached through no symbolic link.
 func (l location) isFileAt(tablePath string) (bool, error) {
 	for _, directory := range addAncestors([]string{path.Dir(tablePath)}) {
 		if info, err := l.Lstat(l.getOutputPath(directory)); err != nil || !info.Type.IsDir() {
-			return false, ignoreNotExist(err)
+			return false, ignoreAbsence(err)
 		}
 	}
 	return l.isRegularFile(l.getOutputPath(tablePath))
@@ -137,7 +143,7 @@ func (l location) isFileAt(tablePath string) (bool, error) {
 
 func (l location) syncDirectories(directories []string, workerCount int) error {
 	return parallel.Run(disk.LimitOpenFiles(workerCount), len(directories), func(_, index int) error {
-		return l.SyncDirectory(l.getOutputPath(directories[index]))
+		return ignoreInaccessible(l.SyncDirectory(l.getOutputPath(directories[index]))) // This user has no way to sync it.
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/bitmap"
 )
@@ -211,6 +212,13 @@ func (s *Store) setStorage(storage pieceStorage) {
 
 func subtractPieces(minuend, subtrahend *bitmap.Bitmap) []int {
 	return slices.Collect(minuend.Difference(subtrahend).All())
+}
+
+func ignoreInaccessible(err error) error {
+	if disk.IsInaccessible(err) {
+		return nil
+	}
+	return err
 }
 
 func ignoreNotExist(err error) error {

@@ -242,5 +242,13 @@ func isFileManagerMetadata(name string) bool {
 
 func (l location) isRegularFile(path string) (bool, error) {
 	info, err := l.Lstat(path)
-	return err == nil && info.Type.IsRegular(), ignoreNotExist(err)
+	return err == nil && info.Type.IsRegular(), ignoreAbsence(err)
+}
+
+// ignoreAbsence is ignoreNotExist, and also ignores a refused name, which no file can have.
+func ignoreAbsence(err error) error {
+	if disk.IsNameRefused(err) {
+		return nil
+	}
+	return ignoreNotExist(err)
 }

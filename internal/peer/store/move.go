@@ -286,7 +286,8 @@ func (l location) removeEmptyDirectories() {
 		_ = l.Remove(directory)
 	}
 	if listPath, err := l.readWrittenListPath(); err == nil {
-		_ = l.removeFile(listPath)
+		earlierPaths, _ := l.listFormat1Lists()
+		_ = l.removeFiles(l.getReservedPath("."), append(earlierPaths, listPath))
 	}
 	for _, name := range []string{markerFileName, "."} {
 		_ = l.Remove(l.getReservedPath(name))

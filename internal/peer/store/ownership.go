@@ -24,7 +24,7 @@ func (l *layout) newOwnership(stored record) ownership {
 // counts if the version has finished it or holds all of its pieces there, and it is not known to differ.
 func (o ownership) hasDeliveredFile(fileIndex int) (bool, error) {
 	if o.record.owned.Has(fileIndex) {
-		return o.isFileAtFinalPath(fileIndex)
+		return o.mayBeAtFinalPath(fileIndex)
 	}
 	first, end := o.header.PieceRange(o.table.Files[fileIndex])
 	isWhole := first < end && o.record.held.CountRange(first, end) == end-first && o.metadata[fileIndex].Size != removedSize

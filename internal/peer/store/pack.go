@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
@@ -50,10 +52,12 @@ type pack struct {
 	isSynced       bool     // covers the names of the finished files
 	complete       bool
 
-	unreadableFiles  map[int]string // the path by file index
-	unreadablePieces *bitmap.Bitmap // a cache of getUnreadablePieces
-	deferredConflict error
-	readFailureTimes map[string]time.Time // of the first errMediumFailure of each occupant
+	refusedPaths       map[string]bool // of the files and directories whose names the volume has refused
+	blockedDirectories []string        // the table's empty ones that cannot be created
+	unreadableFiles    map[int]string  // the path by file index
+	unreadablePieces   *bitmap.Bitmap  // a cache of getUnreadablePieces
+	deferredConflict   error
+	readFailureTimes   map[string]time.Time // of the first errMediumFailure of each occupant
 
 	isWrittenListStale bool // until reconcileWrittenList
 }
@@ -77,7 +81,7 @@ func openPack(layout *layout, renameLock sync.Locker, workerCount int) (*pack, e
 		encryptedFiles: layout.listEncryptedFiles(),
 		hashBuffers:    make([][]byte, workerCount),
 	}
-	p.readFailureTimes, p.unreadableFiles = map[string]time.Time{}, map[int]string{}
+	p.readFailureTimes, p.unreadableFiles, p.refusedPaths = map[string]time.Time{}, map[int]string{}, map[string]bool{}
 	if p.recordFile, err = p.OpenFile(p.getStatePath(recordFileName), os.O_WRONLY, 0); err != nil {
 		return nil, err
 	}
@@ -106,7 +110,7 @@ func (p *pack) locateFiles() error {
 		return err
 	}
 	// A killed process may have left a copy, or names that are not durable.
-	if err := errors.Join(ignoreNotExist(p.Remove(p.getCopyPath())), p.SyncDirectory(p.partialDirectory)); err != nil {
+	if err := p.removeFiles(p.partialDirectory, []string{p.getCopyPath(), filepath.Join(p.partialDirectory, stagingFileName)}); err != nil {
 		return err
 	}
 	partialNames, err := p.ListDirectory(p.partialDirectory)
@@ -141,7 +145,7 @@ func (p *pack) locateFile(fileIndex int, isPartial bool) (err error) {
 		isFinalized, err = p.findFinalizedFile(fileIndex)
 	}
 	if !isFinalized && err == nil && p.record.owned.Has(fileIndex) {
-		err = p.finishDisplacement(fileIndex)
+		err = ignoreInaccessible(errors.Join(p.removeStagedCopy(fileIndex), p.finishDisplacement(fileIndex)))
 	}
 	if !isFinalized {
 		// A whole file stays owned while its final path is free: a power loss may have undone its rename.
@@ -153,7 +157,7 @@ func (p *pack) locateFile(fileIndex int, isPartial bool) (err error) {
 	}
 	p.applyEvent(fileIndex, eventFound)
 	file.info, err = p.Lstat(p.getFinalPath(fileIndex))
-	if !p.record.owned.Has(fileIndex) || file.metadata != (verifiedMetadata{}) && !file.metadata.matchesInfo(file.info) {
+	if err = ignoreInaccessible(err); !p.record.owned.Has(fileIndex) || file.metadata != (verifiedMetadata{}) && !file.metadata.matchesInfo(file.info) {
 		p.applyEvent(fileIndex, eventModified)
 	}
 	return err
@@ -183,7 +187,16 @@ func (p *pack) findFinalizedFile(fileIndex int) (bool, error) {
 	if !p.record.owned.Has(fileIndex) && (p.files[fileIndex].missingCount > 0 || !p.hasExpectedSize(fileIndex) || p.isOccupied(fileIndex)) {
 		return false, nil
 	}
-	return p.isFileAtFinalPath(fileIndex)
+	return p.mayBeAtFinalPath(fileIndex)
+}
+
+// removeStagedCopy deletes what a crash has left of a renameOrCopy to a final path.
+func (p *pack) removeStagedCopy(fileIndex int) error {
+	stagingPath := path.Join(path.Dir(p.table.Files[fileIndex].Path), stagingFileName)
+	if exists, _ := p.isFileAt(stagingPath); !exists {
+		return nil
+	}
+	return p.removeFile(p.getOutputPath(stagingPath))
 }
 
 func (p *pack) isFinalPathFree(fileIndex int) bool {

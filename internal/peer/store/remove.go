@@ -105,7 +105,7 @@ func (s *Store) deletePieces(pieces, files, unwritable []int) error {
 
 // releaseRemovedFiles durably moves the removed files to their partial paths, if they are as
 // they were last verified. It returns those that cannot become partial files, because they
-// are read-only, have another hard link, or must stay.
+// are read-only, have another hard link, are on another drive of a pool, or must stay.
 func (p *pack) releaseRemovedFiles() (unwritable []int, err error) {
 	var released []int
 	readWrittenList := sync.OnceValues(p.readWrittenList)
@@ -132,6 +132,9 @@ func (p *pack) releaseRemovedFiles() (unwritable []int, err error) {
 		} else if err == nil {
 			released = append(released, index)
 			err = p.releaseFinalPath(index, eventRemoved, func(partialPath, finalPath string) error { return p.Rename(finalPath, partialPath) })
+		}
+		if errors.Is(err, disk.ErrCrossDevice) {
+			unwritable, err = append(unwritable, index), nil
 		}
 		if err := p.blockIfInaccessible(index, err); err != nil {
 			return nil, err
@@ -208,6 +211,9 @@ func (p *pack) isAsDelivered(fileIndex int) bool {
 	file := &p.files[fileIndex]
 	info, err := p.Lstat(p.getFinalPath(fileIndex))
 	switch {
+	case disk.IsInaccessible(err):
+		p.blockFile(fileIndex)
+		return false
 	case err != nil || info == file.editInfo:
 		return false
 	case file.metadata.matchesInfo(info):

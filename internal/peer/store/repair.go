@@ -258,7 +258,7 @@ func (p *pack) releaseMissingFiles(files []int) (lost []int, err error) {
 		if !p.files[index].isFinalized() {
 			continue
 		}
-		exists, err := p.isFileAtFinalPath(index)
+		exists, err := p.mayBeAtFinalPath(index)
 		if err == nil && !exists {
 			lost = p.appendPieces(lost, index)
 			err = p.releaseFinalPath(index, eventVacated, skipMove)

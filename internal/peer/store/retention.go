@@ -74,9 +74,13 @@ func (v *version) checkExpiry(now time.Time) (isExpired bool, err error) {
 	return age >= RetentionPeriod, nil
 }
 
-// retainFile moves a file of a superseded version from its final to its partial path.
+// retainFile moves a file of a superseded version from its final to its partial path, or deletes it if that needs a copy which does not fit.
 func (l *layout) retainFile(fileIndex int) error {
-	return l.Rename(l.getFinalPath(fileIndex), l.getPartialPath(fileIndex))
+	err := l.renameOrCopy(l.Rename, l.getFinalPath(fileIndex), l.getPartialPath(fileIndex), l.getPermissions(fileIndex))
+	if disk.IsFull(err) {
+		return l.Remove(l.getFinalPath(fileIndex))
+	}
+	return err
 }
 
 // maintainSuperseded frees the memory and the disk space that superseded versions no

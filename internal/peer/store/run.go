@@ -109,7 +109,7 @@ func (s *Store) scanOutput() error {
 	if err := s.updateConfirmingPieces(); err != nil {
 		return err
 	}
-	_ = s.pack.makeFreeDirectories(addAncestors(s.pack.table.Directories)) // A failure must delay no file.
+	_ = s.pack.makeEmptyDirectories() // A failure must delay no file.
 	s.pack.retryBlockedFiles()
 	s.isRemovalDue = true
 	if !s.pack.isImporting() && s.pack.findImportableFiles() {

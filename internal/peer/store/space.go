@@ -90,10 +90,10 @@ func (s *Store) measureOccupiedSpace() (total int64, err error) {
 	total = s.config.Header.TotalSize // The table and the padding need no more space.
 	for index := range s.pack.files {
 		size, err := s.pack.AllocatedSize(s.pack.getCurrentPath(index))
-		if ignoreNotExist(err) != nil {
+		if ignoreNotExist(ignoreInaccessible(err)) != nil {
 			return 0, err
 		}
-		if s.pack.files[index].isImportable() || s.pack.files[index].isOmitted() {
+		if disk.IsInaccessible(err) || s.pack.files[index].isImportable() || s.pack.files[index].isOmitted() {
 			size = s.pack.table.Files[index].Size
 		}
 		total -= max(0, s.pack.table.Files[index].Size-size)

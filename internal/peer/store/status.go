@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"pollen/internal/platform/disk"
@@ -71,6 +72,8 @@ type Status struct {
 	// LockedFiles are the first paths that another program or their permissions keep from
 	// being hashed, finalized, replaced or removed.
 	LockedFiles []string
+	// RefusedFiles are those of LockedFiles whose names the volume does not allow.
+	RefusedFiles []string
 	// AwaitsLeftover means that a lock keeps a moved file in the former output directory.
 	AwaitsLeftover bool
 	// UnreadablePieces has the pieces of the files that cannot be opened, or is nil. It is replaced and never modified.
@@ -107,6 +110,7 @@ func (s *Store) computeStatus(cause error) Status {
 	default:
 		status.RecentFiles, status.CarriedSkippedBytes, status.Correction = s.pack.recentFiles, 0, s.pack.changes.Correction
 		status.LockedFiles, status.EditedFiles = s.pack.listBlockingFiles(s.leftoverPaths)
+		status.RefusedFiles = slices.DeleteFunc(slices.Clone(status.LockedFiles), func(tablePath string) bool { return !s.pack.refusedPaths[tablePath] })
 		status.UnreadablePieces = s.pack.getUnreadablePieces()
 		status.TakenDownFiles = s.Selection().takenDownFiles
 		status.TakenDownCount = len(status.TakenDownFiles)

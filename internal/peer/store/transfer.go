@@ -263,7 +263,7 @@ func (t *transfer) moveFile(ctx context.Context, file transferFile) error {
 	if err := t.copyToVolume(ctx, file, incomingPath, requiredBytes); err != nil {
 		return err
 	}
-	if err := rename(incomingPath, file.targetPath); err != nil {
+	if err := t.renameOrCopy(rename, incomingPath, file.targetPath, file.permissions); err != nil {
 		return err
 	}
 	if err := t.SyncDirectory(filepath.Dir(file.targetPath)); err != nil {

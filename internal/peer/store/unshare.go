@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"pollen/internal/platform/disk"
 )
 
 // copyFileName is the temporary name of a copy in the partial directory.
@@ -19,10 +21,10 @@ func (l *layout) moveToPartial(path string, fileIndex int) error {
 	if err == nil && !isWritable {
 		err = l.replaceWithCopy(path, fileIndex)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, disk.ErrCrossDevice) { // The move is then a copy.
 		return err
 	}
-	return l.Rename(path, l.getPartialPath(fileIndex))
+	return l.renameOrCopy(l.Rename, path, l.getPartialPath(fileIndex), l.getPermissions(fileIndex))
 }
 
 // isWritableInPlace fails if the file cannot even be read.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"maps"
 	"path"
 	"path/filepath"
 	"slices"
@@ -148,12 +149,25 @@ func (l location) convertLeftovers() error {
 		} `json:"leftovers"`
 	}
 	_, err := l.loadJSON(filepath.Join(l.stateDirectory, leftoversFileName), maxWrittenListSize, &file)
+	packs, listErr := l.listPacks()
+	imports := map[manifest.Digest]bool{} // A move has tried to delete those too.
+	for _, pack := range packs {
+		digests, readErr := pack.readImports()
+		maps.Copy(imports, digests)
+		err = errors.Join(err, readErr)
+	}
+	if err := errors.Join(err, listErr); err != nil {
+		return err
+	}
 	for len(file.Leftovers) > 0 { // Those of one move are adjacent.
 		first := file.Leftovers[0]
 		former := formerOutput{Directory: first.Directory, Time: first.Time, MarkerPath: first.MarkerPath}
 		var entries []writtenFile
 		for ; len(file.Leftovers) > 0 && file.Leftovers[0].Directory == first.Directory; file.Leftovers = file.Leftovers[1:] {
 			leftover := file.Leftovers[0]
+			if imports[leftover.Digests[0]] {
+				continue
+			}
 			relativePath, _ := filepath.Rel(leftover.Directory, leftover.Path) // Both are absolute.
 			former.LeftoverDigests = append(former.LeftoverDigests, leftover.Digests[:]...)
 			entries = append(entries, writtenFile{Path: filepath.ToSlash(relativePath), Size: leftover.Size, Digest: leftover.Digests[0], PublicDigest: leftover.Digests[1]})

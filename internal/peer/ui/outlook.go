@@ -43,7 +43,9 @@ type outlook struct {
 // buildOutlook takes the error that stopped the peer, if there is one.
 func buildOutlook(status peer.Status, chosen preferences, failure error) outlook {
 	result := outlook{verdict: judgeStatus(status, chosen, failure), Share: computeShare(status), Correction: describeCorrection(status.Correction, len(status.Packs))}
-	if len(status.LockedFiles) > 0 {
+	if len(status.RefusedFiles) > 0 {
+		result.LockedFiles = fmt.Sprintf("Your drive does not allow the name of %s. Skip it, or choose another location. The other files continue.", strings.Join(status.RefusedFiles, ", "))
+	} else if len(status.LockedFiles) > 0 {
 		result.LockedFiles = fmt.Sprintf("Pollen cannot use %s. Close any program that has it open, or check its permissions. The other files continue.",
 			strings.Join(status.LockedFiles, ", "))
 	}

@@ -90,10 +90,24 @@ func IsFull(err error) bool { return errors.Is(err, ErrFull) || errors.Is(err, u
 // IsMediumError reports whether err means that the drive could not read or write the data.
 func IsMediumError(err error) bool { return errors.Is(err, unix.EIO) }
 
-// IsInaccessible reports whether err means that one file is locked or closed to this user.
+// IsInaccessible reports whether err means that one file is locked, is closed to this user, or has a refused name.
 func IsInaccessible(err error) bool {
-	return errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EBUSY)
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EBUSY) || IsNameRefused(err)
 }
+
+// ErrNameRefused is the error of a name that is too long for its volume.
+const ErrNameRefused = unix.ENAMETOOLONG
+
+// IsNameRefused reports whether err means that the volume allows no such name. FAT and SMB volumes answer
+// EINVAL to the call that would create it.
+func IsNameRefused(err error) bool {
+	pathErr, isPathError := errors.AsType[*fs.PathError](err)
+	createsName := errors.As(err, new(*os.LinkError)) || isPathError && pathErr.Op == "mkdir"
+	return errors.Is(err, ErrNameRefused) || errors.Is(err, unix.EILSEQ) || createsName && errors.Is(err, unix.EINVAL)
+}
+
+// ErrCrossDevice is the error of a rename between two drives, which one directory tree can span.
+const ErrCrossDevice = unix.EXDEV
 
 // IsReadOnly reports whether err was caused by a read-only volume.
 func IsReadOnly(err error) bool { return errors.Is(err, unix.EROFS) }

@@ -124,10 +124,19 @@ func IsMediumError(err error) bool {
 	return isAnyOf(err, windows.ERROR_CRC, windows.ERROR_SECTOR_NOT_FOUND, windows.ERROR_READ_FAULT, windows.ERROR_IO_DEVICE)
 }
 
-// IsInaccessible reports whether err means that one file is locked or closed to this user.
+// IsInaccessible reports whether err means that one file is locked, is closed to this user, or has a refused name.
 func IsInaccessible(err error) bool {
-	return isAnyOf(err, fs.ErrPermission, windows.ERROR_SHARING_VIOLATION, windows.ERROR_LOCK_VIOLATION, windows.ERROR_USER_MAPPED_FILE)
+	return isAnyOf(err, fs.ErrPermission, windows.ERROR_SHARING_VIOLATION, windows.ERROR_LOCK_VIOLATION, windows.ERROR_USER_MAPPED_FILE) || IsNameRefused(err)
 }
+
+// ErrNameRefused is the error of a name that is too long for its volume.
+const ErrNameRefused = windows.ERROR_FILENAME_EXCED_RANGE
+
+// IsNameRefused reports whether err means that the volume allows no such name.
+func IsNameRefused(err error) bool { return isAnyOf(err, ErrNameRefused, windows.ERROR_INVALID_NAME) }
+
+// ErrCrossDevice is the error of a rename between two drives, which one directory tree can span.
+const ErrCrossDevice = windows.ERROR_NOT_SAME_DEVICE
 
 // IsReadOnly reports whether err was caused by a read-only volume.
 func IsReadOnly(err error) bool { return errors.Is(err, windows.ERROR_WRITE_PROTECT) }

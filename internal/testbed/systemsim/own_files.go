@@ -56,6 +56,8 @@ func (p Plan) AddOwnFiles() Plan {
 // saveOwnFiles stops the peer and saves some published files: at their paths, under other names, or with another last byte.
 // It does so in the output directory, or in another one to which the member then moves.
 func (m *member) saveOwnFiles(random *rand.Rand, duration time.Duration) {
+	// An identical file at a path that the peer has just vacated, and has had no time to unlist, equals the peer's own.
+	time.Sleep(choiceAllowance)
 	m.stopForRelocation()
 	defer m.startProcess()
 	if !m.hasSettledOutput() {
