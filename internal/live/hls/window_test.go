@@ -1,7 +1,11 @@
 package hls
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -66,6 +70,32 @@ func TestRemovedSegmentStaysAvailableForThePlaylistDuration(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestFFmpegFetchesSegmentsThatLeftThePlaylistWhileItWasBusy(t *testing.T) {
+	if _, err := exec.LookPath("ffmpeg"); err != nil {
+		t.Skip("needs ffmpeg")
+	}
+	v, clip := newTestViewer(), Segment{Media: []byte(readClip(t, "sound.mpegts")), Duration: 4 * time.Second}
+	releaseClips := func(first, count uint64) {
+		for number := first; number < first+count; number++ {
+			v.Add(number, clip, time.Duration(v.now.Add(int64(clip.Duration))))
+		}
+	}
+	releaseClips(100, minSegmentCount)
+	delayFirstFetch := sync.OnceFunc(func() { releaseClips(100+minSegmentCount, 7); v.End() }) // Segment 100 is removed 24 s earlier.
+	player := NewPlayer(v.Window, v)
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(request.URL.Path, "/segments/") {
+			delayFirstFetch()
+		}
+		player.ServeHTTP(response, request)
+	}))
+	defer server.Close()
+	output, err := exec.CommandContext(t.Context(), "ffmpeg", "-v", "warning", "-nostdin", "-live_start_index", "0", "-i", server.URL+"/"+PlaylistName, "-f", "null", "-").CombinedOutput()
+	if err != nil || strings.Contains(string(output), "404") {
+		t.Errorf("ffmpeg: %v\n%s", err, output)
 	}
 }
 
