@@ -148,6 +148,7 @@ func (d *Directory) applyLogLocked() (err error) {
 		return nil
 	}
 	d.highest.Store(view)
+	d.Catalogs.SetLog(view.Chain)
 	if view.Catalog != nil {
 		d.Catalogs.Add(view.Catalog)
 	}

@@ -280,7 +280,7 @@ func (d *Directory) signCatalog(t *transaction) (*catalog.Catalog, error) {
 	if err := d.checkOrderHidesNames(&next, t.unstored); err != nil {
 		return nil, err
 	}
-	next.Entry, next.Sequence = t.draft.Stamp(), t.draft.Position.Sequence()
+	next.Entry, next.Sequence, next.History = t.draft.Stamp(), t.draft.Position.Sequence(), catalog.History{}
 	if current != nil && current.EgressLimit > 0 && next.Budget > current.Budget {
 		next.BudgetRaiseTime = time.Now().Unix()
 	}
@@ -291,7 +291,6 @@ func (d *Directory) signCatalog(t *transaction) (*catalog.Catalog, error) {
 	if d.AreServersSilent && current.NewestVersion() == 0 { // No origin runs, or has a piece to send at its former share.
 		next.ConfirmShareChanges(func(string) bool { return true })
 	}
-	next.RecordChanges(d.Catalog())
 	signed, err := catalog.Sign(t.authority, next)
 	if errors.Is(err, catalog.ErrTooLarge) {
 		next.DeadlineAudiences = nil
