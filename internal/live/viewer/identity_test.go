@@ -17,6 +17,10 @@ func (v *testViewer) checkAllCounts(expected live.Counts) {
 	if status := v.Status(); status.InterruptionCount != expected.InterruptionCount || status.HasJoinedLate != expected.HasJoinedLate {
 		v.t.Errorf("status %+v, expected %+v", status, expected)
 	}
+	var report wire.Report
+	if v.FillReport(&report); report.IsStreamInterrupted != (expected.InterruptionCount > 0) {
+		v.t.Errorf("report %+v, expected %+v", report, expected)
+	}
 }
 
 // deliverIdentified delivers a segment of the current epoch, which starts with firstMediaSequence of encoderRun.

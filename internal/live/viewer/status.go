@@ -89,6 +89,7 @@ func (v *Viewer) FillReport(report *wire.Report) {
 	defer v.mutex.Unlock()
 	counts := v.tally.Counts()
 	report.OnTimeChunkCount, report.MissedChunkCount = uint32(counts.OnTimeCount), uint32(counts.MissedCount)
+	report.IsStreamInterrupted = counts.InterruptionCount > 0
 	if v.session != nil && v.session.trading.isActive {
 		report.Stream = wire.LiveContent
 	}

@@ -137,8 +137,8 @@ func TestTakedownIsNotTheMembersChoice(t *testing.T) {
 func TestViewersOutsideTheAudienceOfThePackAreCounted(t *testing.T) {
 	f := newFixture(t, 2)
 	f.job.Pack.Group, f.job.Catalog.Groups = "jury", map[string]catalog.MemberSet{"jury": {2}}
-	f.applyReport(firstSource, 1, true, wire.Report{Stream: wire.LiveContent, OnTimeChunkCount: 29, MissedChunkCount: 4})
-	if actual, expected := f.Summarize().Live, (LiveSummary{1, 29, 4}); actual != expected {
+	f.applyReport(firstSource, 1, true, wire.Report{Stream: wire.LiveContent, OnTimeChunkCount: 29, MissedChunkCount: 4, IsStreamInterrupted: true})
+	if actual, expected := f.Summarize().Live, (LiveSummary{1, 29, 4, 1}); actual != expected {
 		t.Errorf("live summary is %+v, expected %+v", actual, expected)
 	}
 }

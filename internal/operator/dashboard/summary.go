@@ -26,6 +26,8 @@ type LiveSummary struct {
 	ViewerCount      int   `json:"viewer_count"`
 	OnTimeChunkCount int64 `json:"on_time_chunk_count"`
 	MissedChunkCount int64 `json:"missed_chunk_count"`
+	// InterruptedCount viewers have had a gap of unknown length.
+	InterruptedCount int `json:"interrupted_count"`
 }
 
 // Summary is the state of the whole swarm.
@@ -155,6 +157,9 @@ func (s *Summary) addDevice(record *memberRecord) {
 	}
 	s.Live.OnTimeChunkCount += int64(record.Report.OnTimeChunkCount)
 	s.Live.MissedChunkCount += int64(record.Report.MissedChunkCount)
+	if record.Report.IsStreamInterrupted {
+		s.Live.InterruptedCount++
+	}
 }
 
 // addCurves combines the finish times of the members that hold every piece with those that future draws.

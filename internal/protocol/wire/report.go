@@ -128,6 +128,8 @@ type Report struct {
 	Periods []Period `cbor:"40,keyasint,omitempty"`
 	// HasExited is set by a coordinator in a StatusRow if the member's process has closed the session, which had not timed out.
 	HasExited bool `cbor:"41,keyasint,omitempty"`
+	// IsStreamInterrupted reports that the stream watched last had a gap which MissedChunkCount omits.
+	IsStreamInterrupted bool `cbor:"90,keyasint,omitempty"`
 }
 
 // UnknownAge marks the empty report of a member of which a coordinator knows only that it has joined.

@@ -58,7 +58,8 @@ function renderFigures() {
     forecast: hasForecast ? [...new Set([forecastCount, forecastCount + summary.unknown_count])].map((count) => formatShare(count, summary.verdict_member_count)).join(" to ") : "–",
     "forecast-detail": `${hasForecast ? describeForecast() : "No member has a rate yet"}\nTarget: 90%`,
     live: chunkCount > 0 ? formatShare(live.on_time_chunk_count, chunkCount, 2) : "–",
-    "live-detail": `${formatCount(live.viewer_count)} viewers · ${formatCount(live.missed_chunk_count)} missed`,
+    "live-detail": `${formatCount(live.viewer_count)} viewers · ${formatCount(live.missed_chunk_count)} missed` +
+      (live.interrupted_count > 0 ? ` · ${formatCount(live.interrupted_count)} interrupted` : ""),
   });
 }
 
