@@ -45,9 +45,3 @@ func (d *Directory) LoadNames() (Names, error) {
 func (d *Directory) ReadRosterRevision() string {
 	return fmt.Sprint(d.State().Revisions[state.LabelsRevision])
 }
-
-// NormalizeLabel is roster.NormalizeLabel.
-func NormalizeLabel(label string) string { return roster.NormalizeLabel(label) }
-
-// EscapeCell is roster.EscapeCell.
-func EscapeCell(cell string) string { return roster.EscapeCell(cell) }

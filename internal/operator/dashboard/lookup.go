@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/roster"
 	"pollen/internal/platform/page"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/completion"
@@ -56,11 +57,11 @@ type person struct {
 }
 
 // NewPeople joins the results of operator.Directory.LoadRoster and LoadNames.
-func NewPeople(roster operator.Roster, names operator.Names) People {
-	people := make(People, len(roster))
-	for member, label := range roster {
+func NewPeople(labels operator.Roster, names operator.Names) People {
+	people := make(People, len(labels))
+	for member, label := range labels {
 		name := names.FindName(label)
-		people[member] = person{label, name, operator.NormalizeLabel(label), page.FoldText(operator.NormalizeLabel(name))}
+		people[member] = person{label, name, roster.NormalizeLabel(label), page.FoldText(roster.NormalizeLabel(name))}
 	}
 	return people
 }
@@ -146,7 +147,7 @@ func (d *Dashboard) findMembers(query memberQuery) (memberList, error) {
 // matchMembers applies the text. A revoked member matches only by its number, under the filter for
 // its status, or by a text if no replacement has its label.
 func (q memberQuery) matchMembers(current *catalog.Catalog, people People) (matches []identity.MemberID) {
-	text := operator.NormalizeLabel(q.text)
+	text := roster.NormalizeLabel(q.text)
 	number, _ := strconv.Atoi(strings.TrimPrefix(text, "#")) // 0, which is no member, unless text is a number.
 	hasUnrevoked, foldedWords := map[string]bool{}, strings.Fields(page.FoldText(text))
 	for member := range current.Members() {
@@ -215,10 +216,10 @@ func writeCSV(output io.Writer, rows []memberRow) error {
 	}}
 	for _, row := range rows {
 		records = append(records, []string{
-			formatInteger(row.Member), operator.EscapeCell(row.Label), string(row.Status), row.Cause,
+			formatInteger(row.Member), roster.EscapeCell(row.Label), string(row.Status), row.Cause,
 			strconv.FormatFloat(row.ProgressPercent, 'f', 1, 64), formatInteger(row.UploadRate), row.Reachability,
 			row.ReportedFinish, row.EstimatedFinish, row.LastSeen, formatInteger(row.OnTimeChunks), formatInteger(row.MissedChunks),
-			operator.EscapeCell(row.Name), operator.EscapeCell(row.ClientVersion), operator.EscapeCell(row.OnlineHours), string(row.Outcome),
+			roster.EscapeCell(row.Name), roster.EscapeCell(row.ClientVersion), roster.EscapeCell(row.OnlineHours), string(row.Outcome),
 		})
 	}
 	return csv.NewWriter(output).WriteAll(records)

@@ -28,7 +28,7 @@ type Entry struct {
 // key cannot make the log unreadable.
 func (s *State) Apply(operatorKey ed25519.PublicKey, entries ...Entry) (*State, error) {
 	next := *s
-	next.Revisions, next.deadlineCatalogs = cloneMap(s.Revisions), cloneMap(s.deadlineCatalogs)
+	next.Revisions = cloneMap(s.Revisions)
 	next.Records, next.PrivateRecords = cloneMap(s.Records), cloneMap(s.PrivateRecords)
 	next.Exclusions, next.Requests, next.FormerAddresses = cloneMap(s.Exclusions), cloneMap(s.Requests), cloneMap(s.FormerAddresses)
 	links, labels := map[identity.MemberID]Link{}, map[identity.MemberID]Label{}
@@ -62,7 +62,7 @@ func (s *State) Apply(operatorKey ed25519.PublicKey, entries ...Entry) (*State, 
 // applyPublic modifies the maps of s. It leaves out the links.
 func (s *State) applyPublic(operatorKey ed25519.PublicKey, entry Entry) (err error) {
 	change, former := entry.Change.Public, cmp.Or(s.Catalog, &catalog.Catalog{})
-	s.advanceTime(change.Time)
+	s.Time = change.Time
 	if entry.Change.catalog != nil {
 		s.Catalog = entry.Change.catalog
 	} else if change.Catalog != nil {
@@ -99,17 +99,6 @@ func (s *State) applyPublic(operatorKey ed25519.PublicKey, entry Entry) (err err
 	}
 	maps.Copy(s.Requests, change.Requests)
 	return nil
-}
-
-// advanceTime keeps Catalog for each deadline that unixTime passes. An earlier time corrects a clock that was ahead.
-func (s *State) advanceTime(unixTime int64) {
-	maps.DeleteFunc(s.deadlineCatalogs, func(deadline int64, _ *catalog.Catalog) bool { return deadline >= unixTime })
-	for _, pack := range s.Catalog.ListPacks() {
-		if deadline := pack.Manifest.Deadline.Unix(); s.Time <= deadline && deadline < unixTime {
-			s.deadlineCatalogs[deadline] = s.Catalog
-		}
-	}
-	s.Time = unixTime
 }
 
 // checkDelegated returns an error unless change only issues the next numbers, replaces, revokes and changes groups.

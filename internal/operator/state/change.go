@@ -34,15 +34,8 @@ type PublicChange struct {
 	Records          map[string][]byte `cbor:"11,keyasint,omitempty"`
 	RenewedRevisions []string          `cbor:"12,keyasint,omitempty"`
 
-	// Only a snapshot has these.
-	Revisions        map[string]changelog.ID `cbor:"20,keyasint,omitempty"`
-	DeadlineCatalogs map[int64]storedCatalog `cbor:"21,keyasint,omitempty"`
-}
-
-// storedCatalog is the stored form of a State.Catalog.
-type storedCatalog struct {
-	Catalog    []byte     `cbor:"1,keyasint"`
-	Membership Membership `cbor:"2,keyasint,omitzero"`
+	// Revisions is set only in a snapshot.
+	Revisions map[string]changelog.ID `cbor:"20,keyasint,omitempty"`
 }
 
 // PrivateChange is the part of a Change that only the operator reads.

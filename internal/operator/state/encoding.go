@@ -77,53 +77,30 @@ func (s *State) ApplyRecords(operatorKey ed25519.PublicKey, records []changelog.
 
 // EncodeSnapshot returns the payload of a snapshot of s, which must have been read with the operator's keys.
 func (s *State) EncodeSnapshot(operatorKey ed25519.PublicKey) (changelog.Payload, error) {
-	current, err := storeCatalog(operatorKey, s.Catalog)
-	public := PublicChange{
-		Time: s.Time, Catalog: current.Catalog, Membership: current.Membership, Links: s.Links, Exclusions: slices.Collect(maps.Values(s.Exclusions)),
-		Requests: s.Requests, Records: s.Records, Revisions: s.Revisions, DeadlineCatalogs: map[int64]storedCatalog{},
-	}
-	for deadline, former := range s.deadlineCatalogs {
-		if err == nil {
-			public.DeadlineCatalogs[deadline], err = storeCatalog(operatorKey, former)
-		}
-	}
+	signed, err := catalog.Decode(operatorKey, s.Catalog.Signed())
 	if err != nil {
 		return changelog.Payload{}, err
+	}
+	public := PublicChange{
+		Time: s.Time, Catalog: signed.Signed(), Membership: diffMembership(signed, s.Catalog), Links: s.Links,
+		Exclusions: slices.Collect(maps.Values(s.Exclusions)), Requests: s.Requests, Records: s.Records, Revisions: s.Revisions,
 	}
 	return Change{Public: public, Private: PrivateChange{s.PrivateRecords}, Personal: PersonalChange{s.Labels, s.FormerAddresses}}.Encode()
 }
 
-func restoreSnapshot(operatorKey ed25519.PublicKey, snapshot Change) (s *State, err error) {
+func restoreSnapshot(operatorKey ed25519.PublicKey, snapshot Change) (*State, error) {
 	public := snapshot.Public
-	s = &State{
-		Time: public.Time, Links: public.Links, Requests: public.Requests, Records: public.Records, Revisions: public.Revisions,
+	signed, err := catalog.Decode(operatorKey, public.Catalog)
+	if err != nil {
+		return nil, err
+	}
+	s := &State{
+		Time: public.Time, Catalog: public.Membership.applyTo(signed), Links: public.Links, Requests: public.Requests, Records: public.Records, Revisions: public.Revisions,
 		PrivateRecords: snapshot.Private.Records, Labels: snapshot.Personal.Labels, FormerAddresses: snapshot.Personal.FormerAddresses,
-		Exclusions: make(map[ExclusionKey]Exclusion, len(public.Exclusions)), deadlineCatalogs: map[int64]*catalog.Catalog{},
+		Exclusions: make(map[ExclusionKey]Exclusion, len(public.Exclusions)),
 	}
 	for _, exclusion := range public.Exclusions {
 		s.Exclusions[exclusion.Key] = exclusion
 	}
-	for deadline, stored := range public.DeadlineCatalogs {
-		if s.deadlineCatalogs[deadline], err = stored.restore(operatorKey); err != nil {
-			return nil, err
-		}
-	}
-	s.Catalog, err = storedCatalog{public.Catalog, public.Membership}.restore(operatorKey)
-	return s, err
-}
-
-func storeCatalog(operatorKey ed25519.PublicKey, current *catalog.Catalog) (storedCatalog, error) {
-	signed, err := catalog.Decode(operatorKey, current.Signed())
-	if err != nil {
-		return storedCatalog{}, err
-	}
-	return storedCatalog{current.Signed(), diffMembership(signed, current)}, nil
-}
-
-func (c storedCatalog) restore(operatorKey ed25519.PublicKey) (*catalog.Catalog, error) {
-	signed, err := catalog.Decode(operatorKey, c.Catalog)
-	if err != nil {
-		return nil, err
-	}
-	return c.Membership.applyTo(signed), nil
+	return s, nil
 }

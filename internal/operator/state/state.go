@@ -13,7 +13,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/changelog"
@@ -38,9 +37,6 @@ type State struct {
 	Requests map[string][]identity.MemberID
 	// Revisions is indexed by the results of the Format functions, and by the Revision constants.
 	Revisions map[string]changelog.ID
-
-	// deadlineCatalogs has the Catalog of each deadline, in Unix seconds, that precedes Time.
-	deadlineCatalogs map[int64]*catalog.Catalog
 }
 
 // Link records that Member was issued for the holder of Predecessor.
@@ -126,15 +122,6 @@ func (s *State) ListReplacements() map[identity.MemberID]identity.MemberID {
 		}
 	}
 	return replacements
-}
-
-// FindCatalogAt returns Catalog as it was at instant. The result is nil if an entry follows
-// instant, unless that was the deadline of a pack.
-func (s *State) FindCatalogAt(instant time.Time) *catalog.Catalog {
-	if instant.Unix() >= s.Time {
-		return s.Catalog
-	}
-	return s.deadlineCatalogs[instant.Unix()]
 }
 
 // ListRecordNames returns, in ascending order and without prefix, the keys of records that start with prefix.

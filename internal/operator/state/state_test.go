@@ -6,17 +6,13 @@ import (
 	"reflect"
 	"slices"
 	"testing"
-	"time"
 
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
-	"pollen/internal/protocol/manifest"
 )
 
-const testDeadline = 1000
-
-// testLog is a log in memory with two members, a pack and a delegated key.
+// testLog is a log in memory with two members and a delegated key.
 type testLog struct {
 	*testing.T
 	*View
@@ -41,7 +37,6 @@ func newTestLog(t *testing.T) *testLog {
 	l := &testLog{t, &View{}, authority, keys, keys.NewDelegate(privateKey), publicKey}
 	l.appendAsOperator(1, func(next *Transaction) {
 		next.Catalog.MemberCount, next.Catalog.PriorityMembers = 2, []identity.MemberID{1}
-		next.Catalog.Manifest = &manifest.Header{Version: 1, PieceSize: 1 << 16, TotalSize: 1 << 17, TableSize: 10, FileCount: 1, Published: time.Unix(1, 0), Deadline: time.Unix(testDeadline, 0)}
 		next.SetLabel(Label{Member: 1, Text: "a@example.org"})
 		next.PutPrivateRecord("secret", []byte("paths"))
 	})
@@ -136,24 +131,6 @@ func TestServerDerivesTheCatalogWithoutPersonalData(t *testing.T) {
 	requireNoError(t, err)
 	if !reflect.DeepEqual(server.Catalog, l.Catalog) || len(server.Labels)+len(server.PrivateRecords) > 0 {
 		t.Errorf("actual state %+v, expected the operator's catalog and nothing private", server.State)
-	}
-}
-
-func TestCatalogOfADeadlineOutlastsLaterEntries(t *testing.T) {
-	l := newTestLog(t)
-	addMember := func(next *Transaction) { next.Catalog.AddMember() }
-	for _, step := range []struct {
-		unixTime      int64
-		expectedCount int
-	}{{testDeadline + 500, 2}, {testDeadline - 1, 4}, {testDeadline, 5}, {testDeadline + 1, 5}, {testDeadline + 2, 5}} { // The first clock is ahead.
-		l.appendAsDelegate(step.unixTime, addMember)
-		l.appendAsOperator(step.unixTime, func(*Transaction) {})
-		if actual := l.FindCatalogAt(time.Unix(testDeadline, 0)); actual.MemberCount != step.expectedCount {
-			t.Errorf("at %d: actual %d members at the deadline, expected %d", step.unixTime, actual.MemberCount, step.expectedCount)
-		}
-	}
-	if actual := l.FindCatalogAt(time.Unix(testDeadline-1, 0)); actual != nil {
-		t.Errorf("actual %s for a time that is no deadline, expected nil", actual.Describe())
 	}
 }
 
