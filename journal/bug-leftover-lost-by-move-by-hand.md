@@ -6,5 +6,4 @@
 - **Fix.** When the marker shows that the directory was moved by hand, its leftovers get their new paths, if they have the same size and either the same modification time or the same digest.
 - **Cost.** Such a file is hashed once.
 - **Test.** `TestLeftoverInTheOutputFollowsAMoveByHand`
-- **Open, with no fix tried.** `ResetOutput` forgets every leftover in the directory that it adopts, also a withdrawn one. `TestKnownIssueResetOutputForgetsAWithdrawnLeftover` shows it.
-  Keeping the entry would delete the file, and the entry does not say whether it is the member's own copy, whose only other copy has just been lost.
+- **Later.** `ResetOutput` forgot a withdrawn leftover in the directory that it adopted. With [the written list](written-list.md) the directory's own list has it. `TestWithdrawnLeftoverLeavesAfterADownloadAgainIntoItsDirectory`

@@ -6,4 +6,4 @@
 - **Fix.** A forbidden directory blocks only its own files, which are named as locked. One with only skipped files is not required.
 - **Cost.** After such a failure, directories are created and synced one at a time.
 - **Tests.** `TestReadOnlyDirectoryDelaysOnlyItsNewSubdirectory`, `TestOwnFileAtThePathOfARemovedDirectoryDelaysNothing`
-- **Open.** A directory that cannot be searched, as with mode 000, still pauses its pack until that is undone. No fix was tried. `TestKnownIssueUnsearchableDirectoryPausesThePack`
+- **Later.** A directory that cannot be searched was fixed with [the written list](written-list.md). `TestUnsearchableDirectoryDelaysOnlyItsFiles`

@@ -1,5 +1,7 @@
 # The open bugs of a member's storage
 
+The first two were ended by [the written list](written-list.md), and the third is now a limit, whose tests start with `TestLimit`.
+
 ## A queued pack whose file table nobody supplies
 
 [Its turn for the table](bug-takedown-waits-for-queued-table.md) fails if the origin has already assigned those pieces of an unfinished first copy, and their holders have returned to an earlier pack. The takedown then waits for the pack's own turn. An origin that grants a table's pieces during the first copy has not been tried. Test: `TestKnownIssueTakedownWaitsForAnUnavailableFileTable`.

@@ -86,6 +86,9 @@ func (t *transfer) addVersion(from, to *layout, written writtenList, hasOwnParti
 		if !isWritten {
 			listed = entry
 		}
+		if isPartial, _ := from.isRegularFile(from.getPartialPath(index)); isPartial && !isWritten {
+			exists = false // The version's file is the partial one, whose rename a power loss has undone.
+		}
 		if exists {
 			t.parents[to] = append(t.parents[to], path.Dir(file.Path))
 			err = t.addFile(from.location, transferFile{sourcePath: from.getFinalPath(index), targetPath: to.getFinalPath(index), entry: listed, isOwn: !isWritten, permissions: to.getPermissions(index), state: stateUnchecked})
