@@ -34,19 +34,42 @@ type takedownState struct {
 	packNames []string
 
 	search         store.SearchResult // of the last search that finished
-	keyCount       int                // of the released keys that search has used
+	keyCount       int                // of the released keys that are stored with them
 	nextSearchTime time.Time          // zero while a search is unfinished
 }
 
-// checkTakedowns calls saveTakedowns if another one has become due, the last call was incomplete, or its search is outdated.
+// checkTakedowns calls saveTakedowns if another takedown has become due, a key has arrived or the last call was
+// incomplete. Otherwise it repeats an outdated search.
 func (p *Peer) checkTakedowns(current *catalog.Catalog, timer *time.Timer) {
 	state := p.takedowns.Load()
 	if state == nil || state.isApplied && len(current.Takedowns) == 0 {
 		return
 	}
 	timer.Reset(takedownInterval)
-	if !state.isApplied || p.isSearchOutdated(state) || !isSameDueSet(state.saved[len(state.saved)-1], current.Takedowns, p.config.Host.WallTime()) {
+	released := p.getReleasedKeys()
+	if !state.isApplied || state.keyCount != released.Len() || !isSameDueSet(state.saved[len(state.saved)-1], current.Takedowns, p.config.Host.WallTime()) {
 		p.saveTakedowns(current, timer)
+		return
+	}
+	if !p.isSearchOutdated(state) || !p.moveMutex.TryLock() {
+		return
+	}
+	defer p.moveMutex.Unlock()
+	next := *state
+	p.scheduleTakedownCheck(timer, p.searchCopies(current, released, &next))
+	p.takedowns.Store(&next)
+	hasSamePath := func(a, b store.Copy) bool { return a.Path == b.Path }
+	if next.search.TakedownsID != state.search.TakedownsID || !slices.EqualFunc(next.search.Copies, state.search.Copies, hasSamePath) {
+		p.statusChanged.Notify() // It causes a report.
+	}
+}
+
+// scheduleTakedownCheck takes the result of the last attempt.
+func (p *Peer) scheduleTakedownCheck(timer *time.Timer, err error) {
+	if timer.Reset(takedownInterval); errors.Is(err, store.ErrSearchUnfinished) {
+		timer.Reset(searchRetryInterval)
+	} else if err != nil {
+		p.config.Logger.Debug("could not apply the takedowns", "error", err)
 	}
 }
 
@@ -57,7 +80,7 @@ func isSameDueSet(saved store.Takedowns, takedowns []catalog.Takedown, now time.
 
 func (p *Peer) isSearchOutdated(state *takedownState) bool {
 	hasChanged := func(found store.Copy) bool { return !found.IsUnchanged(p.config.Host.FS()) }
-	return !time.Now().Before(state.nextSearchTime) || state.keyCount != p.getReleasedKeys().Len() || slices.ContainsFunc(state.search.Copies, hasChanged)
+	return !time.Now().Before(state.nextSearchTime) || slices.ContainsFunc(state.search.Copies, hasChanged)
 }
 
 func listDueIDs(takedowns []catalog.Takedown, now time.Time) (ids []uint32) {
@@ -82,15 +105,11 @@ func (p *Peer) saveTakedowns(current *catalog.Catalog, timer *time.Timer) {
 	if p.moveMutex.TryLock() {
 		released := p.getReleasedKeys()
 		err = p.storeTakedowns(current, released, &next)
-		next.isApplied = err == nil
+		next.isApplied, next.keyCount = err == nil, released.Len()
 		err = errors.Join(err, p.searchCopies(current, released, &next))
 		p.moveMutex.Unlock()
 	}
-	if timer.Reset(takedownInterval); errors.Is(err, store.ErrSearchUnfinished) {
-		timer.Reset(searchRetryInterval)
-	} else if err != nil {
-		p.config.Logger.Debug("could not apply the takedowns", "error", err)
-	}
+	p.scheduleTakedownCheck(timer, err)
 	p.takedowns.Store(&next)
 	p.statusChanged.Notify()
 }
@@ -122,9 +141,10 @@ func (p *Peer) storeTakedowns(current *catalog.Catalog, released embargo.KeySet,
 // searchCopies replaces state.search if the search finishes. It requires moveMutex.
 func (p *Peer) searchCopies(current *catalog.Catalog, released embargo.KeySet, state *takedownState) error {
 	start := time.Now()
+	state.nextSearchTime = time.Time{}
 	result, err := p.copyFinder.FindCopies(p.config.Host.FS(), p.config.StateDirectory, p.config.OutputDirectory)
-	if errors.Is(err, store.ErrSearchUnfinished) && len(result.Copies) > 0 { // They need not wait for the rest of the search.
-		state.search = store.SearchResult{Copies: result.Copies}
+	if errors.Is(err, store.ErrSearchUnfinished) && len(result.Copies) > len(state.search.Copies) { // They need not wait for the rest of the search.
+		state.search.Copies = result.Copies
 	}
 	if err != nil {
 		return err
@@ -134,7 +154,7 @@ func (p *Peer) searchCopies(current *catalog.Catalog, released embargo.KeySet, s
 		state.search.Copies = result.Copies
 		return errors.New("one of the member's own files may be taken down under a released key that has yet to arrive")
 	}
-	state.search, state.keyCount = result, released.Len()
+	state.search = result
 	state.nextSearchTime = start.Add(min(searchIdleRatio*time.Since(start), maxSearchInterval))
 	return nil
 }

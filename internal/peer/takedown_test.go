@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -97,4 +98,29 @@ func TestEmbargoThatAServerHasNotReleasedWithholdsNoConfirmation(t *testing.T) {
 			t.Errorf("with MayBeReleased %v: actual %v", expected, actual)
 		}
 	}
+}
+
+func TestRepeatedSearchCausesAReportOnlyIfItFindsAChange(t *testing.T) {
+	digest, _ := manifest.ComputeDigest(strings.NewReader("film"), 4)
+	current := &catalog.Catalog{Takedowns: []catalog.Takedown{{Digests: []manifest.Digest{digest}, Sizes: []int64{4}}, {ID: 1, Digests: []manifest.Digest{1}, Sizes: []int64{9}}}}
+	config := Config{StateDirectory: t.TempDir(), OutputDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
+	p := &Peer{config: config, identity: identitytest.NewMember(t, identitytest.NewAuthority(t), 1), catalog: current, statusChanged: wait.NewSignal()}
+	timer, copyPath := time.NewTimer(0), filepath.Join(config.OutputDirectory, "copy")
+	defer timer.Stop()
+	p.saveTakedowns(current, timer)
+	<-p.statusChanged
+	expectSearch := func(changeErr error, expectedMask uint64, expectedReportCount int) {
+		t.Helper()
+		p.takedowns.Load().nextSearchTime = time.Time{}
+		p.checkTakedowns(current, timer)
+		if mask, count := p.findAppliedTakedowns(current), len(p.statusChanged); changeErr != nil || mask != expectedMask || count != expectedReportCount {
+			t.Fatalf("actual mask %b and %d reports after error %v, expected %b and %d", mask, count, changeErr, expectedMask, expectedReportCount)
+		}
+		if expectedReportCount > 0 {
+			<-p.statusChanged
+		}
+	}
+	expectSearch(nil, 0b11, 0)
+	expectSearch(os.WriteFile(copyPath, []byte("film"), 0o600), 0b10, 1)
+	expectSearch(os.Remove(copyPath), 0b11, 1)
 }
