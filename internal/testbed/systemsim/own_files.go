@@ -69,7 +69,8 @@ func (m *member) saveOwnFiles(random *rand.Rand, duration time.Duration) {
 	version := drawElement(random, m.swarm.listVersions())
 	for _, name := range version.listPaths() {
 		data := bytes.Clone(version[name])
-		if len(data) < minDistinctSize || hasTitle(name) || random.IntN(3) == 0 {
+		mayBeEmbargoed := slices.ContainsFunc(m.swarm.listVersions(), func(other fileSet) bool { return slices.ContainsFunc(other.findPaths(data), hasTitle) })
+		if len(data) < minDistinctSize || mayBeEmbargoed || random.IntN(3) == 0 {
 			continue
 		}
 		if kind := random.IntN(6); kind < 2 {
