@@ -269,18 +269,21 @@ func (a *Account) reserveLocked() {
 	current, limiter := a.followCatalogLocked(), a.config.Limiter
 	a.chargeMissedRaiseLocked(current)
 	sentBytes := a.countSentLocked()
-	status, ceiling := a.assessLocked(current, sentBytes)
+	unacknowledgedBytes := limiter.CountUnacknowledgedBytes()
+	status, ceiling := a.assessLocked(current, sentBytes, a.computeClosingBytes(current, unacknowledgedBytes))
 	size := min(int64(limiter.Limits().RefillRate*reservationTime.Seconds()), cmp.Or(current.EgressLimit, budget.Unlimited)/headroomDivisor)
 	size = min(max(min(size, limiter.SpentBytes()/reservationDivisor), minReservationBytes), ceiling-sentBytes)
 	// Each byte of the reservation may be sent twice.
-	size = min(size, max((ceiling-sentBytes)/2+max(a.computeUnusedHeadroom(current), 0)/2, minUsableBytes))
+	size = min(size, max((ceiling-sentBytes)/2+max(a.computeHeadroomShare(current)-unacknowledgedBytes, 0)/2, minUsableBytes))
 	allowance, renewalThreshold := sentBytes+size-a.countOffset, sentBytes+size/2-a.countOffset
 	if size < minUsableBytes {
 		allowance, renewalThreshold = 0, budget.Unlimited
 	}
 	if current.EgressLimit == 0 {
 		limiter.SetAllowance(budget.Unlimited, renewalThreshold)
+		limiter.SetCeiling(budget.Unlimited)
 	} else { // The stored count may fall, but never below what the Limiter admits.
+		limiter.SetCeiling(ceiling - a.countOffset + max(unacknowledgedBytes, a.computeHeadroomShare(current)))
 		limiter.SetAllowance(min(allowance, a.state.Count-a.countOffset), budget.Unlimited)
 	}
 	a.state.Count, a.state.Budget = max(allowance+a.countOffset, a.countSentLocked()), a.computeBudget(current)
@@ -297,9 +300,8 @@ func (a *Account) reserveLocked() {
 }
 
 // assessLocked returns the count up to which this server may send, and the Status for a Limiter at zero.
-func (a *Account) assessLocked(current *catalog.Catalog, sentBytes int64) (status Status, ceiling int64) {
+func (a *Account) assessLocked(current *catalog.Catalog, sentBytes, closingBytes int64) (status Status, ceiling int64) {
 	status = Status{Account: a.state.ID, SentBytes: a.countOffset, RecordedCounts: a.listRecordedCountsLocked(current)}
-	closingBytes := a.computeClosingBytes(current)
 	switch held := a.state.Held; {
 	case current.EgressLimit == 0:
 		status.RemainingBytes, ceiling = budget.Unlimited, budget.Unlimited
@@ -330,15 +332,14 @@ func (a *Account) assessLocked(current *catalog.Catalog, sentBytes int64) (statu
 }
 
 // computeClosingBytes returns what the kernel may still send after this server has stopped, beyond the headroom.
-func (a *Account) computeClosingBytes(current *catalog.Catalog) int64 {
-	return a.config.Limiter.ClosingBytes() + max(-a.computeUnusedHeadroom(current), 0)
+func (a *Account) computeClosingBytes(current *catalog.Catalog, unacknowledgedBytes int64) int64 {
+	return a.config.Limiter.ClosingBytes() + max(unacknowledgedBytes-a.computeHeadroomShare(current), 0)
 }
 
-// computeUnusedHeadroom returns this server's share of half of the headroom, less one
-// retransmission of its unacknowledged data. The result may be negative.
-func (a *Account) computeUnusedHeadroom(current *catalog.Catalog) int64 {
+// computeHeadroomShare returns this server's share of half of the headroom, which pays first for its retransmissions.
+func (a *Account) computeHeadroomShare(current *catalog.Catalog) int64 {
 	headroomBytes := current.EgressLimit - computeUsableBytes(current.EgressLimit)
-	return int64(float64(headroomBytes/2)*catalog.FindShare(current.Origins, a.getAddress())) - a.config.Limiter.CountUnacknowledgedBytes()
+	return int64(float64(headroomBytes/2) * catalog.FindShare(current.Origins, a.getAddress()))
 }
 
 func computeUsableBytes(limit int64) int64 {

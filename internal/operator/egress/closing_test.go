@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"context"
 	"errors"
 	"net"
 	"testing"
@@ -47,19 +48,38 @@ func TestTotalCoversTheCloseOfEveryConnection(t *testing.T) {
 // lossySocket gets no acknowledgement.
 type lossySocket struct {
 	idleSocket
-	counters budget.SocketCounters
+	counters     budget.SocketCounters
+	payloadBytes int64
+	isClosed     bool
 }
 
 func (s *lossySocket) ReadCounters(int) budget.SocketCounters { return s.counters }
 
+func (s *lossySocket) Close() error { s.isClosed = true; return nil }
+
 func (s *lossySocket) Write(data []byte) (int, error) {
+	if s.isClosed {
+		return 0, net.ErrClosed
+	}
+	s.payloadBytes += int64(len(data))
 	s.counters.WireBytes += int64(len(data))
 	s.counters.HasUnacknowledged = true
 	return len(data), nil
 }
 
+// retransmitAll sends all data once more unless s is closed, and returns its size.
+func (s *lossySocket) retransmitAll() int64 {
+	if s.isClosed {
+		return 0
+	}
+	s.counters.WireBytes += s.payloadBytes
+	s.counters.RetransmittedCount++
+	return s.payloadBytes
+}
+
 // sendUnacknowledged writes until the total is spent, and returns the egress if all data is sent retransmissionCount more times.
-func (f *fixture) sendUnacknowledged(servers []*testServer, retransmissionCount int64) (sentBytes int64) {
+// The servers read their sockets' counters between two retransmissions unless isFrozen.
+func (f *fixture) sendUnacknowledged(servers []*testServer, retransmissionCount int, isFrozen bool) (sentBytes int64) {
 	sockets, conns := make([]lossySocket, len(servers)), make([]net.Conn, len(servers))
 	for index, server := range servers {
 		conns[index] = server.config.Limiter.WrapTCP(&sockets[index])
@@ -77,7 +97,14 @@ func (f *fixture) sendUnacknowledged(servers []*testServer, retransmissionCount 
 		}
 	}
 	for index, server := range servers {
-		sentBytes += server.config.Limiter.SpentBytes() + retransmissionCount*sockets[index].counters.WireBytes
+		sentBytes += server.config.Limiter.SpentBytes()
+		for range retransmissionCount {
+			if sentBytes += sockets[index].retransmitAll(); !isFrozen {
+				ctx, cancel := context.WithTimeout(f.Context(), 100*time.Millisecond)
+				server.config.Limiter.Run(ctx)
+				cancel()
+			}
+		}
 	}
 	return sentBytes
 }
@@ -86,18 +113,27 @@ func TestTotalCoversRetransmissionOfUnacknowledgedData(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		servers := f.startServers()
-		sentBytes := f.sendUnacknowledged(servers, 1)
+		sentBytes := f.sendUnacknowledged(servers, 1, true)
 		if cause := servers[0].Status().StopCause; !errors.Is(cause, ErrSpent) || sentBytes > testLimit || sentBytes < 0.9*testLimit {
 			t.Errorf("actual %d bytes with one retransmission and cause %v, expected 90%% to 100%% of %d and ErrSpent", sentBytes, cause, testLimit)
 		}
 	})
 }
 
-func TestKnownIssueRepeatedRetransmissionsExceedTheTotal(t *testing.T) {
+func TestTotalCoversRepeatedRetransmissions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		if sentBytes := f.sendUnacknowledged(f.startServers(), 2); sentBytes <= testLimit {
-			t.Errorf("actual %d bytes with two retransmissions, expected the known excess over %d", sentBytes, testLimit)
+		if sentBytes := f.sendUnacknowledged(f.startServers(), 10, false); sentBytes > testLimit {
+			t.Errorf("actual %d bytes with ten retransmissions, expected at most %d", sentBytes, testLimit)
+		}
+	})
+}
+
+func TestLimitKernelOfAFrozenServerExceedsTheTotal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		if sentBytes := f.sendUnacknowledged(f.startServers(), 2, true); sentBytes <= testLimit {
+			t.Errorf("actual %d bytes with two retransmissions, expected an excess over %d", sentBytes, testLimit)
 		}
 	})
 }
@@ -107,7 +143,7 @@ type discardSocket struct{ lossySocket }
 
 func (*discardSocket) Write(data []byte) (int, error) { return len(data), nil }
 
-func TestKnownIssueRetransmissionsExceedTheBudget(t *testing.T) {
+func TestBudgetCoversRetransmissionAtTheEndOfAWindow(t *testing.T) {
 	const bytesPerSecond, unacknowledgedBytes = 2_000_000, 400_000
 	synctest.Test(t, func(t *testing.T) {
 		limiter := budget.NewLimiter(bytesPerSecond, nil)
@@ -126,8 +162,8 @@ func TestKnownIssueRetransmissionsExceedTheBudget(t *testing.T) {
 		}
 		// The kernel retransmits the data of offline at the end of the window.
 		sentBytes, limitBytes := limiter.SpentBytes()-initialBytes+unacknowledgedBytes, int64(bytesPerSecond*window.Seconds())
-		if sentBytes <= limitBytes {
-			t.Errorf("actual %d bytes in %v, expected the known excess over %d", sentBytes, window, limitBytes)
+		if sentBytes > limitBytes || sentBytes < limitBytes*99/100 {
+			t.Errorf("actual %d bytes in %v, expected 99%% to 100%% of %d", sentBytes, window, limitBytes)
 		}
 	})
 }

@@ -64,7 +64,7 @@ func (a *Account) grantLease(request *wire.LeaseRequest) (*wire.LeaseResponse, e
 	}
 	limit := min(current.EgressLimit, request.Limit)
 	sentBytes, leasedBytes := a.sumGrantedLocked()
-	ownBytes := max(a.state.Count, a.countSentLocked()) + a.computeClosingBytes(current)
+	ownBytes := max(a.state.Count, a.countSentLocked()) + a.computeClosingBytes(current, a.config.Limiter.CountUnacknowledgedBytes())
 	availableBytes := max(computeUsableBytes(limit)-ownBytes-sentBytes-leasedBytes+previous.Ceiling-request.SentBytes, 0)
 	var size int64
 	if request.Fraction > 0 {

@@ -183,7 +183,7 @@ func (a *Account) describeLeaseLocked(current *catalog.Catalog, fraction float64
 	return &wire.LeaseRequest{
 		Total: getTotalID(current), Limit: current.EgressLimit, Account: a.state.ID, ConvertedAddress: a.state.ConvertedAddress,
 		Sequence: a.state.RequestSequence, GrantedSequence: held.Sequence,
-		SentBytes: a.countSentLocked() + a.computeClosingBytes(current), Ceiling: held.Ceiling, Fraction: fraction,
+		SentBytes: a.countSentLocked() + a.computeClosingBytes(current, a.config.Limiter.CountUnacknowledgedBytes()), Ceiling: held.Ceiling, Fraction: fraction,
 	}
 }
 

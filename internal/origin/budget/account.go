@@ -16,6 +16,7 @@ const (
 	// congestedStallTimeout while queued bytes are about to block other sockets.
 	stallTimeout          = 15 * time.Second
 	congestedStallTimeout = time.Second
+	stopTimeout           = 500 * time.Millisecond
 	// An overdraft ends at 1/overdraftHysteresis of the debt that starts it. Each time that the
 	// backlog fills, the kernel has answered attempts that no longer fit, which cannot be charged.
 	overdraftHysteresis = 8
@@ -24,7 +25,11 @@ const (
 // SocketCounters is the kernel's view of one TCP connection.
 type SocketCounters struct {
 	// WireBytes counts every segment sent, with headers and retransmissions.
-	WireBytes         int64
+	WireBytes          int64
+	RetransmittedCount int64 // in segments
+	// IsPartial means that the kernel reports neither WireBytes nor AcknowledgedBytes. BufferedBytes is then the written data that is not acknowledged.
+	IsPartial         bool
+	BufferedBytes     int
 	AcknowledgedBytes int64
 	// QueuedBytes is the wire size of the unsent data, which may leave without a further write.
 	QueuedBytes       int
@@ -36,14 +41,17 @@ type SocketCounters struct {
 // socketAccount is what a Limiter knows about one connection. The Limiter's mutex
 // guards it.
 type socketAccount struct {
-	counters     SocketCounters
-	chargedBytes int64
-	writingBytes int // paid for, and not yet visible in counters
-	queuedBytes  int // this socket's part of the bucket's queued bytes
-	lastActivity time.Time
-	lastProgress time.Time
-	isDraining   bool // closed by its user, with unacknowledged data
-	isClosed     bool
+	counters      SocketCounters
+	chargedBytes  int64
+	writingBytes  int   // paid for, and not yet visible in counters
+	queuedBytes   int   // this socket's part of the bucket's queued bytes
+	reservedBytes int64 // its part of Limiter.reservedBytes
+	// hasRetransmitted is set by a retransmission, and cleared by the next poll.
+	hasRetransmitted bool
+	lastActivity     time.Time
+	lastProgress     time.Time
+	isDraining       bool // closed by its user, with unacknowledged data
+	isClosed         bool
 }
 
 // applyCounters charges what the kernel sent beyond what conn paid in advance.
@@ -51,7 +59,12 @@ func (l *Limiter) applyCounters(conn *meteredConn, counters SocketCounters, isWr
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now, account := time.Now(), &conn.account
-	if unpaidBytes := counters.WireBytes - account.chargedBytes; unpaidBytes > 0 {
+	unpaidBytes, retransmittedCount := counters.WireBytes-account.chargedBytes, counters.RetransmittedCount-account.counters.RetransmittedCount
+	if counters.IsPartial {
+		unpaidBytes = retransmittedCount * int64(counters.SegmentSize+conn.headerBytes)
+	}
+	account.hasRetransmitted = account.hasRetransmitted || retransmittedCount > 0
+	if unpaidBytes > 0 {
 		l.chargeSentBytesLocked(now, conn, int(unpaidBytes))
 	}
 	if counters.AcknowledgedBytes > account.counters.AcknowledgedBytes || account.counters.QueuedBytes == 0 && !account.isDraining {
@@ -68,17 +81,10 @@ func (l *Limiter) applyCounters(conn *meteredConn, counters SocketCounters, isWr
 }
 
 // CountUnacknowledgedBytes returns the wire size of the written data that the kernel may have to retransmit.
-func (l *Limiter) CountUnacknowledgedBytes() (byteCount int64) {
+func (l *Limiter) CountUnacknowledgedBytes() int64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for conn := range l.active {
-		byteCount += int64(conn.account.writingBytes)
-		if counters := conn.account.counters; counters.HasUnacknowledged || counters.QueuedBytes > 0 {
-			payloadBytes := max(conn.writtenBytes.Load()-counters.AcknowledgedBytes, 0)
-			byteCount += payloadBytes + int64(divideRoundingUp(int(payloadBytes), int(conn.segmentSize.Load()))*conn.headerBytes)
-		}
-	}
-	return byteCount
+	return l.reservedBytes
 }
 
 // recordActivity has conn polled, because the kernel acknowledges what it received.
@@ -142,13 +148,14 @@ func (l *Limiter) closeAccount(conn *meteredConn) {
 	defer l.mutex.Unlock()
 	if !conn.account.isClosed {
 		l.closingBytes -= int64(closeSegmentCount * conn.headerBytes)
+		l.chargeSentBytesLocked(time.Now(), conn, closeSegmentCount*conn.headerBytes)
 	}
 	conn.account.isClosed = true
 	l.updateQueuedLocked(time.Now(), conn)
 	delete(l.active, conn)
 }
 
-// pollSockets reconciles every active socket, then resets the stalled ones.
+// pollSockets reconciles every active socket, then resets the stalled ones and those whose retransmissions have no room.
 func (l *Limiter) pollSockets() {
 	l.mutex.Lock()
 	conns := slices.Collect(maps.Keys(l.active))
@@ -158,10 +165,22 @@ func (l *Limiter) pollSockets() {
 		l.finishDraining(conn)
 	}
 	for _, conn := range conns {
-		if l.isStalled(conn) {
-			_ = conn.Close() // The connection's reader gets the error.
+		if l.isStalled(conn) || l.hasExhaustedReserve(conn) {
+			conn.resetSocket()
 		}
 	}
+}
+
+// hasExhaustedReserve reports whether conn has retransmitted since the last call, and another retransmission
+// of all unacknowledged data would now exceed the budget or the ceiling. A reset frees as much as conn has sent.
+func (l *Limiter) hasExhaustedReserve(conn *meteredConn) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	account, now := &conn.account, time.Now()
+	isSuspect := account.hasRetransmitted && account.reservedBytes > 0
+	account.hasRetransmitted = false
+	l.recordHistoryLocked(now)
+	return isSuspect && l.spentBytes+l.reservedBytes > min(l.history.computeResetBound(now), l.ceiling)
 }
 
 // startDraining reports whether Run will close the socket of conn, because it has unacknowledged data.
@@ -173,27 +192,31 @@ func (l *Limiter) startDraining(conn *meteredConn) bool {
 	return conn.account.isDraining
 }
 
-// finishDraining closes a draining socket once its data is acknowledged or Run has
-// ended, and resets it after stallTimeout.
+// finishDraining closes a draining socket once its data is acknowledged, and resets it after stallTimeout or when Run has ended.
 func (l *Limiter) finishDraining(conn *meteredConn) {
 	l.mutex.Lock()
 	account, isStopped := conn.account, l.isStopped
 	l.mutex.Unlock()
 	switch {
 	case !account.isDraining:
-	case time.Since(account.lastProgress) > stallTimeout:
-		_, _ = conn.socket.SetLinger(0), conn.closeSocket() // Nobody is left to report an error to.
-	case isStopped || !account.counters.HasUnacknowledged:
-		_ = conn.closeSocket()
+	case !account.counters.HasUnacknowledged:
+		_ = conn.closeSocket() // Nobody is left to report an error to.
+	case isStopped || time.Since(account.lastProgress) > stallTimeout:
+		conn.resetSocket()
 	}
 }
 
-// stopDraining leaves the unacknowledged data of closed connections to the kernel.
+// stopDraining gives closed connections stopTimeout for their acknowledgements. Nobody would count later retransmissions.
 func (l *Limiter) stopDraining() {
-	l.mutex.Lock()
-	l.isStopped = true
-	l.mutex.Unlock()
-	l.pollSockets()
+	for deadline, isLast := time.Now().Add(stopTimeout), false; !isLast; {
+		l.mutex.Lock()
+		isLast = time.Now().After(deadline) || !slices.ContainsFunc(slices.Collect(maps.Keys(l.active)), func(conn *meteredConn) bool { return conn.account.isDraining })
+		l.isStopped = isLast
+		l.mutex.Unlock()
+		if l.pollSockets(); !isLast {
+			time.Sleep(pollInterval)
+		}
+	}
 }
 
 func (l *Limiter) isStalled(conn *meteredConn) bool {
@@ -208,17 +231,22 @@ func (l *Limiter) isStalled(conn *meteredConn) bool {
 
 func (l *Limiter) chargeSentBytesLocked(now time.Time, conn *meteredConn, byteCount int) {
 	l.bucket.Charge(now, byteCount)
-	l.recordSpendLocked(byteCount)
+	l.recordSpendLocked(now, byteCount)
 	conn.account.chargedBytes += int64(byteCount)
 }
 
 func (l *Limiter) updateQueuedLocked(now time.Time, conn *meteredConn) {
-	account, queuedBytes := &conn.account, 0
-	if !account.isClosed {
-		queuedBytes = account.counters.QueuedBytes + account.writingBytes
+	account, queuedBytes, reservedBytes := &conn.account, 0, int64(0)
+	if counters := account.counters; !account.isClosed {
+		queuedBytes, reservedBytes = counters.QueuedBytes+account.writingBytes, int64(account.writingBytes)
+		if counters.HasUnacknowledged || counters.QueuedBytes > 0 {
+			payloadBytes := max(conn.writtenBytes.Load()-counters.AcknowledgedBytes, 1) // A FIN has a sequence number too.
+			reservedBytes += payloadBytes + int64(divideRoundingUp(int(payloadBytes), int(conn.segmentSize.Load()))*conn.headerBytes)
+		}
 	}
 	l.bucket.AddQueued(now, queuedBytes-account.queuedBytes)
-	account.queuedBytes = queuedBytes
+	l.reservedBytes += reservedBytes - account.reservedBytes
+	account.queuedBytes, account.reservedBytes = queuedBytes, reservedBytes
 }
 
 func (l *Limiter) markActiveLocked(now time.Time, conn *meteredConn) {

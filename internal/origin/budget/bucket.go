@@ -4,7 +4,8 @@
 // the wire do not exceed the rate times the interval's length. A Bucket is the
 // pure arithmetic. A Limiter shares one Bucket among all connections of a process
 // in priority order and charges packet headers, acknowledgements and
-// retransmissions as well as payload.
+// retransmissions as well as payload. It leaves room to send all unacknowledged
+// data once more, and resets a socket whose retransmissions have used that room.
 //
 // A Bucket starts empty and runs on the monotonic clock, so
 // a restart, a lost disk or a step of the wall clock never creates budget. Nothing
@@ -18,7 +19,7 @@ import (
 
 // A window's bytes are divided into refill, slack and a remainder. The
 // remainder is headroom for packets that the kernel sends before they can be
-// charged: SYN-ACKs, acknowledgements, resets and retransmissions.
+// charged: SYN-ACKs, acknowledgements and resets. A history adds room for retransmissions.
 const (
 	refillShare = 0.98
 	slackShare  = 0.015

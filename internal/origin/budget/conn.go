@@ -41,7 +41,11 @@ type MeasuredSocket interface {
 }
 
 // systemSocket is the operating system's MeasuredSocket.
-type systemSocket struct{ *net.TCPConn }
+type systemSocket struct {
+	*net.TCPConn
+	// maxInfoSize is the most of the kernel's statistics that ReadCounters reads, in bytes.
+	maxInfoSize uint32
+}
 
 // meteredConn is a TCP connection whose writes wait for a Limiter.
 type meteredConn struct {
@@ -52,6 +56,7 @@ type meteredConn struct {
 	priority                      atomic.Uint32
 	segmentSize, congestionWindow atomic.Int64 // from the latest SocketCounters
 	writtenBytes                  atomic.Int64
+	isPartial                     bool // SocketCounters.IsPartial
 	account                       socketAccount
 
 	writeDeadline   atomic.Pointer[time.Time]
@@ -83,6 +88,7 @@ func (l *Limiter) WrapTCP(tcp host.TCPSocket) net.Conn {
 	_ = socket.SetKeepAliveConfig(keepAlive)
 	_ = socket.SetLinger(0) // After SIGKILL, queued bytes would be sent outside the restarted process's budget.
 	_ = socket.LimitUnsentBytes(computeWriteSize(l.Limits()))
+	conn.isPartial = socket.ReadCounters(0).IsPartial
 	l.openAccount(conn)
 	return conn
 }
@@ -166,10 +172,10 @@ func (c *meteredConn) waitForTokens(byteCount int) (int, error) {
 // Read also accounts for the acknowledgements that the kernel sends.
 func (c *meteredConn) Read(buffer []byte) (int, error) {
 	readBytes, err := c.Conn.Read(buffer)
-	if hasSocketCounters {
-		c.limiter.recordActivity(c)
-	} else {
+	if c.isPartial {
 		c.limiter.chargeSegments(c, divideRoundingUp(readBytes, assumedSegmentSize))
+	} else {
+		c.limiter.recordActivity(c)
 	}
 	select {
 	case <-c.closed:
@@ -205,14 +211,22 @@ func (c *meteredConn) Close() (err error) {
 			if c.limiter.startDraining(c) {
 				return
 			}
+			if counters.HasUnacknowledged { // Run has ended.
+				_ = c.socket.SetLinger(0)
+			}
 		}
 		err = c.closeSocket()
 	})
 	return err
 }
 
+// resetSocket discards all data, also that of a connection which Close has left draining. Its reader gets the error.
+func (c *meteredConn) resetSocket() {
+	c.closeOnce.Do(func() { close(c.closed) })
+	_, _ = c.socket.SetLinger(0), c.closeSocket() // These fail only if the socket is already closed.
+}
+
 func (c *meteredConn) closeSocket() error {
-	c.limiter.chargeSegments(c, closeSegmentCount)
 	c.limiter.closeAccount(c)
 	return c.socket.Close()
 }
@@ -221,6 +235,9 @@ func (c *meteredConn) reconcileCounters(isWriteFinished bool) SocketCounters {
 	c.reconcileMutex.Lock()
 	defer c.reconcileMutex.Unlock()
 	counters := c.socket.ReadCounters(c.headerBytes)
+	if counters.IsPartial {
+		counters.AcknowledgedBytes = c.writtenBytes.Load() - int64(counters.BufferedBytes)
+	}
 	if counters.SegmentSize > 0 {
 		c.segmentSize.Store(int64(counters.SegmentSize))
 		c.congestionWindow.Store(int64(counters.CongestionWindow))

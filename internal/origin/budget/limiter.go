@@ -43,6 +43,11 @@ type Limiter struct {
 	waiters    [priorityCount][]*waiter // at most one for each connection
 	active     map[*meteredConn]struct{}
 	spentBytes int64
+	history    history
+	// reservedBytes is the wire size of all written data that is not acknowledged.
+	reservedBytes int64
+	// ceiling is the value of spentBytes that no retransmission may pass.
+	ceiling int64
 	// closingBytes is what the close of every open connection will be charged.
 	closingBytes int64
 	// backlogCount is the number of connections that AddBacklog has charged and WrapTCP has not seen.
@@ -68,6 +73,8 @@ func NewLimiter(bytesPerSecond int64, recorder *trace.Recorder) *Limiter {
 		wake:       wait.NewSignal(),
 		renewalDue: wait.NewSignal(),
 		allowance:  Unlimited,
+		ceiling:    Unlimited,
+		history:    newHistory(bytesPerSecond, time.Now(), 0, 0),
 		bucket:     NewBucket(bytesPerSecond, time.Now()),
 		active:     make(map[*meteredConn]struct{}),
 	}
@@ -100,7 +107,10 @@ func (l *Limiter) Run(ctx context.Context) {
 func (l *Limiter) SetRate(bytesPerSecond int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.bucket.SetRate(time.Now(), bytesPerSecond)
+	now := time.Now()
+	if l.bucket.SetRate(now, bytesPerSecond); float64(bytesPerSecond) != l.history.rate {
+		l.history = newHistory(bytesPerSecond, now, l.countSentLocked(), l.spentBytes+int64(min(l.bucket.tokens, float64(l.bucket.limits.Burst))))
+	}
 }
 
 // Limits returns the parameters in force.
@@ -136,6 +146,13 @@ func (l *Limiter) SetAllowance(allowance, renewalThreshold int64) {
 	l.wake.Notify()
 }
 
+// SetCeiling has sockets reset before their retransmissions take SpentBytes above ceiling.
+func (l *Limiter) SetCeiling(ceiling int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.ceiling = ceiling
+}
+
 // RenewalDue is for the one goroutine that calls SetAllowance.
 func (l *Limiter) RenewalDue() <-chan struct{} { return l.renewalDue }
 
@@ -143,8 +160,9 @@ func (l *Limiter) RenewalDue() <-chan struct{} { return l.renewalDue }
 func (l *Limiter) ChargeBytes(byteCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.bucket.Charge(time.Now(), byteCount)
-	l.recordSpendLocked(byteCount)
+	now := time.Now()
+	l.bucket.Charge(now, byteCount)
+	l.recordSpendLocked(now, byteCount)
 }
 
 // CountWaiters returns the number of writes that wait at priority or above.
@@ -159,12 +177,7 @@ func (l *Limiter) CountWaiters(priority Priority) int {
 func (l *Limiter) ChargeDatagram(payloadBytes int) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	byteCount := payloadBytes + datagramHeaderBytes
-	if !l.admitBytesLocked(time.Now(), byteCount) {
-		return false
-	}
-	l.recordSpendLocked(byteCount)
-	return true
+	return l.admitBytesLocked(time.Now(), payloadBytes+datagramHeaderBytes, 0)
 }
 
 // requestTokens pays for a write of conn at once and returns nil, or queues it.
@@ -208,10 +221,9 @@ func (l *Limiter) admitWaiters() (delay time.Duration, isBusy bool) {
 }
 
 func (l *Limiter) takeTokensLocked(now time.Time, conn *meteredConn, byteCount int) bool {
-	if !l.admitBytesLocked(now, byteCount) {
+	if !l.admitBytesLocked(now, byteCount, byteCount) {
 		return false
 	}
-	l.recordSpendLocked(byteCount)
 	conn.account.chargedBytes += int64(byteCount)
 	conn.account.writingBytes = byteCount
 	l.updateQueuedLocked(now, conn)
@@ -219,9 +231,21 @@ func (l *Limiter) takeTokensLocked(now time.Time, conn *meteredConn, byteCount i
 	return true
 }
 
-func (l *Limiter) admitBytesLocked(now time.Time, byteCount int) bool {
-	return l.spentBytes+int64(byteCount) <= l.allowance && l.bucket.Take(now, byteCount)
+// admitBytesLocked pays for byteCount bytes, if that leaves room to retransmit all unacknowledged data and reservedBytes more.
+func (l *Limiter) admitBytesLocked(now time.Time, byteCount, reservedBytes int) bool {
+	l.recordHistoryLocked(now)
+	spentBytes := l.spentBytes + int64(byteCount)
+	if spentBytes > l.allowance || spentBytes+l.reservedBytes+int64(reservedBytes) > l.history.computeAdmissionBound(now) || !l.bucket.Take(now, byteCount) {
+		return false
+	}
+	l.recordSpendLocked(now, byteCount)
+	return true
 }
+
+// countSentLocked returns the spent bytes that have left.
+func (l *Limiter) countSentLocked() int64 { return l.spentBytes - int64(l.bucket.queuedBytes) }
+
+func (l *Limiter) recordHistoryLocked(now time.Time) { l.history.recordCount(now, l.countSentLocked()) }
 
 func (l *Limiter) countWaitersLocked(priority Priority) (waiterCount int) {
 	for _, queue := range l.waiters[:priority+1] {
@@ -230,7 +254,8 @@ func (l *Limiter) countWaitersLocked(priority Priority) (waiterCount int) {
 	return waiterCount
 }
 
-func (l *Limiter) recordSpendLocked(byteCount int) {
+func (l *Limiter) recordSpendLocked(now time.Time, byteCount int) {
+	l.recordHistoryLocked(now)
 	l.spentBytes += int64(byteCount)
 	if l.spentBytes > l.renewalThreshold {
 		l.renewalDue.Notify()

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -120,7 +121,7 @@ func TestWaitingWriteEndsAtDeadlineAndOnClose(t *testing.T) {
 }
 
 func TestStalledReceiversAreResetAndDoNotBlockOthers(t *testing.T) {
-	if !hasSocketCounters {
+	if runtime.GOOS != "linux" {
 		t.Skip("needs Linux socket counters")
 	}
 	limiter := startLimiter(t, 10e6)

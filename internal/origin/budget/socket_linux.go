@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"net"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-const hasSocketCounters = true
+// fullInfoSize is the size of the kernel's struct tcp_info up to the last field that ReadCounters uses. It is shorter before Linux 4.19.
+const fullInfoSize = uint32(unsafe.Offsetof(unix.TCPInfo{}.Bytes_sent) + 8)
 
 // minBBRRoundTrip is where a loss-based congestion control begins to limit a transfer: at 0.3% loss
 // it sends 128 Mbit/s there, and 6 at 40 ms. On shorter paths BBR was slower (journal/last-member.md).
@@ -17,7 +19,7 @@ const minBBRRoundTrip = 2 * time.Millisecond
 
 func newSystemSocket(socket *net.TCPConn) systemSocket {
 	_ = selectCongestionControl(socket, minBBRRoundTrip) // CheckCongestionControl reports a refusal.
-	return systemSocket{socket}
+	return systemSocket{socket, fullInfoSize}
 }
 
 // selectCongestionControl selects BBR unless the handshake took less than minRoundTrip.
@@ -48,26 +50,31 @@ func CheckCongestionControl() error {
 	return nil
 }
 
-func (s systemSocket) ReadCounters(headerBytes int) SocketCounters {
-	var info *unix.TCPInfo
-	err := controlSocket(s.TCPConn, func(descriptor int) (err error) {
-		info, err = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-		return err
+func (s systemSocket) ReadCounters(headerBytes int) (counters SocketCounters) {
+	_ = controlSocket(s.TCPConn, func(descriptor int) error { // A closed socket has zero counters.
+		var info unix.TCPInfo
+		size := s.maxInfoSize
+		_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+		counters = SocketCounters{
+			WireBytes:          int64(info.Bytes_sent) + int64(info.Segs_out)*int64(headerBytes),
+			RetransmittedCount: int64(info.Total_retrans),
+			IsPartial:          errno != 0 || size < fullInfoSize,
+			AcknowledgedBytes:  int64(info.Bytes_acked),
+			SegmentSize:        int(info.Snd_mss),
+			CongestionWindow:   int(info.Snd_cwnd),
+		}
+		if counters.IsPartial { // After a failure, the values are zero.
+			bufferedBytes, _ := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQ)
+			counters.BufferedBytes = int(bufferedBytes)
+			info.Notsent_bytes, _ = unix.IoctlGetUint32(descriptor, unix.SIOCOUTQNSD)
+		}
+		if info.State != unix.BPF_TCP_CLOSE {
+			unsentBytes := int(info.Notsent_bytes)
+			counters.QueuedBytes = unsentBytes + divideRoundingUp(unsentBytes, max(counters.SegmentSize, 1))*headerBytes
+			counters.HasUnacknowledged = info.Unacked > 0
+		}
+		return nil
 	})
-	if err != nil {
-		return SocketCounters{}
-	}
-	counters := SocketCounters{
-		WireBytes:         int64(info.Bytes_sent) + int64(info.Segs_out)*int64(headerBytes),
-		AcknowledgedBytes: int64(info.Bytes_acked),
-		SegmentSize:       int(info.Snd_mss),
-		CongestionWindow:  int(info.Snd_cwnd),
-	}
-	if info.State != unix.BPF_TCP_CLOSE {
-		unsentBytes := int(info.Notsent_bytes)
-		counters.QueuedBytes = unsentBytes + divideRoundingUp(unsentBytes, max(counters.SegmentSize, 1))*headerBytes
-		counters.HasUnacknowledged = info.Unacked > 0
-	}
 	return counters
 }
 

@@ -8,7 +8,24 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"pollen/internal/platform/wait/waittest"
 )
+
+// The sizes are those of struct tcp_info in Linux 3.2, 4.2 and 4.18.
+func TestShortSocketStatisticsGiveTheQueue(t *testing.T) {
+	for _, size := range []uint32{104, 144, 200} {
+		metered, _ := connectThrough(t, startLimiter(t, 1e9))
+		full := metered.(*meteredConn).socket.(systemSocket)
+		_ = full.SetWriteDeadline(time.Now().Add(100 * time.Millisecond)) // Write then ends with a full buffer.
+		writtenBytes, _ := full.Write(make([]byte, 64<<20))
+		waittest.Until(t, "the short statistics agree with the full ones", func() bool {
+			actual, expected := systemSocket{full.TCPConn, size}.ReadCounters(ipv4HeaderBytes), full.ReadCounters(ipv4HeaderBytes)
+			return actual.IsPartial && !expected.IsPartial && actual.QueuedBytes > 0 && actual.QueuedBytes == expected.QueuedBytes &&
+				int64(writtenBytes-actual.BufferedBytes) == expected.AcknowledgedBytes
+		})
+	}
+}
 
 func TestOnlyADistantConnectionUsesBBR(t *testing.T) {
 	if err := CheckCongestionControl(); err != nil {

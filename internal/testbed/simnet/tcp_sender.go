@@ -78,7 +78,7 @@ type tcpSender struct {
 	retransmissionTimer               event
 	timeoutCount                      int // since the last received packet
 
-	sentPayloadBytes, sentPacketCount int64
+	sentPayloadBytes, sentPacketCount, retransmittedCount int64
 }
 
 func (s *tcpSender) hasOutput() bool { return len(s.unsent)+len(s.unacknowledged) > 0 }
@@ -141,7 +141,9 @@ func (s *tcpSocket) computeBurstPackets() int {
 }
 
 func (s *tcpSocket) transmitSegment(sent *segment) {
-	s.transmissionCount++
+	if s.transmissionCount++; sent.latest.sequence > 0 {
+		s.retransmittedCount += int64(sent.countPackets())
+	}
 	sent.latest, sent.status = transmission{s.transmissionCount, s.network.readClock()}, segmentInFlight
 	s.inFlightPacketCount += sent.countPackets()
 	s.sendPackets(tcpHeader{kind: kindData, segment: sent, transmission: sent.latest}, sent.payload, sent.countPackets())

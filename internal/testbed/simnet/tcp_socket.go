@@ -160,12 +160,13 @@ func (s *tcpSocket) LimitUnsentBytes(byteCount int) error {
 func (s *tcpSocket) ReadCounters(headerBytes int) (counters budget.SocketCounters) {
 	_ = s.controlSocket(func() { // A closed socket has zero counters.
 		counters = budget.SocketCounters{
-			WireBytes:         s.sentPayloadBytes + s.sentPacketCount*int64(headerBytes),
-			AcknowledgedBytes: s.acknowledgedOffset,
-			QueuedBytes:       s.unsentBytes + countPackets(s.unsentBytes)*headerBytes,
-			HasUnacknowledged: len(s.unacknowledged) > 0,
-			SegmentSize:       packetPayloadBytes,
-			CongestionWindow:  int(s.congestionWindow),
+			WireBytes:          s.sentPayloadBytes + s.sentPacketCount*int64(headerBytes),
+			RetransmittedCount: s.retransmittedCount,
+			AcknowledgedBytes:  s.acknowledgedOffset,
+			QueuedBytes:        s.unsentBytes + countPackets(s.unsentBytes)*headerBytes,
+			HasUnacknowledged:  len(s.unacknowledged) > 0,
+			SegmentSize:        packetPayloadBytes,
+			CongestionWindow:   int(s.congestionWindow),
 		}
 	})
 	return counters
