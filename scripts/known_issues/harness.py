@@ -57,6 +57,7 @@ def mount_tmpfs(path: Path) -> None:
 def emulate_reboot() -> None:
     """Discards the markers that Pollen keeps in volatile memory."""
     mount_tmpfs(Path("/dev/shm"))
+    mount_tmpfs(Path("/run/lock" if Path("/run/lock").is_dir() else "/run"))
 
 
 def wait_until(condition: Callable[[], object], timeout: float) -> bool:

@@ -8,8 +8,6 @@ package host
 import (
 	"cmp"
 	"math/rand/v2"
-	"os"
-	"runtime"
 	"time"
 
 	"pollen/internal/platform/disk"
@@ -38,18 +36,6 @@ type Clock interface {
 // FS returns the file system.
 func (h Host) FS() disk.FS { return cmp.Or[disk.FS](h.FileSystem, disk.OS{}) }
 
-// VolatileDirectory returns a directory whose files outlive a process, and which cannot be rolled
-// back while the machine runs. Outside Linux it is on the system volume. Other users may write to it.
-func (h Host) VolatileDirectory() (fileSystem disk.FS, path string) {
-	switch {
-	case h.VolatileFileSystem != nil:
-		return h.VolatileFileSystem, "/"
-	case runtime.GOOS == "linux":
-		return disk.OS{}, "/dev/shm"
-	default:
-		return disk.OS{}, os.TempDir()
-	}
-}
 
 // WallTime returns the calendar time, which may be wrong and may step either way.
 func (h Host) WallTime() time.Time {

@@ -6,29 +6,46 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"pollen/internal/platform/disk"
 )
 
-// ListMarkers returns the names that start with prefix in the VolatileDirectory. A marker is an empty file
+// listMarkerDirectories returns directories whose files outlive a process, and which cannot be rolled
+// back while the machine runs. Each has a copy of every marker. Other users may write to them.
+func (h Host) listMarkerDirectories() (fileSystem disk.FS, paths []string) {
+	if h.VolatileFileSystem != nil {
+		return h.VolatileFileSystem, []string{"/"}
+	}
+	return disk.OS{}, listVolatileDirectories()
+}
+
+// ListMarkers returns the markers that start with prefix, sorted. A marker is an empty file in memory
 // whose name states how far a file on disk has advanced, so it shows a rollback of that file without a reboot.
 // A prefix or a name may start with "SUBDIRECTORY/", which the results omit.
-func (h Host) ListMarkers(prefix string) []string {
-	fileSystem, directory := h.VolatileDirectory()
+func (h Host) ListMarkers(prefix string) (markers []string) {
+	fileSystem, directories := h.listMarkerDirectories()
 	subdirectory, prefix := path.Split(prefix)
-	names, _ := fileSystem.ListDirectory(filepath.Join(directory, subdirectory)) // An unreadable directory has no marker.
-	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) })
+	for _, directory := range directories {
+		names, _ := fileSystem.ListDirectory(filepath.Join(directory, subdirectory)) // An unreadable directory has no marker.
+		markers = append(markers, slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) })...)
+	}
+	slices.Sort(markers)
+	return slices.Compact(markers)
 }
 
 // ReplaceMarker renames the marker previousName, or creates nextName if it cannot. It reports
 // no error, because a missing marker means only that the machine gives no evidence.
 func (h Host) ReplaceMarker(previousName, nextName string) {
-	fileSystem, directory := h.VolatileDirectory()
-	previousPath, nextPath := filepath.Join(directory, previousName), filepath.Join(directory, nextName)
-	if fileSystem.Rename(previousPath, nextPath) == nil {
-		return
-	}
-	_ = fileSystem.Remove(previousPath)
-	_ = fileSystem.MakeDirectory(filepath.Dir(nextPath), 0o700) // It usually exists.
-	if file, err := fileSystem.OpenFile(nextPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
-		_ = file.Close()
+	fileSystem, directories := h.listMarkerDirectories()
+	for _, directory := range directories {
+		previousPath, nextPath := filepath.Join(directory, previousName), filepath.Join(directory, nextName)
+		if fileSystem.Rename(previousPath, nextPath) == nil {
+			continue
+		}
+		_ = fileSystem.Remove(previousPath)
+		_ = fileSystem.MakeDirectory(filepath.Dir(nextPath), 0o700) // It usually exists.
+		if file, err := fileSystem.OpenFile(nextPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
+			_ = file.Close()
+		}
 	}
 }
