@@ -1,8 +1,10 @@
 package peer
 
 import (
+	"cmp"
 	"time"
 
+	"pollen/internal/peer/demand"
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/originclient"
 	"pollen/internal/protocol/completion"
@@ -26,7 +28,7 @@ func computeOfflineTime(hours completion.Hours, now, deadline time.Time) time.Du
 	return max(deadline.Sub(now), 0) - hours.BuildSchedule(now).ComputeOnlineTime(now, deadline)
 }
 
-// plannedDownload adds the member's online hours and priority to the demand of a Download.
+// plannedDownload adds the member's online hours, priority and other packs to the demand of a Download.
 type plannedDownload struct {
 	*download.Download
 	peer *Peer
@@ -39,5 +41,24 @@ func (d plannedDownload) Demand() originclient.Demand {
 	demand.HasStatedHours = d.peer.onlineHours.Load().String() != ""
 	demand.HasPriority = d.peer.getCatalog().HasPriority(d.peer.identity.Member())
 	demand.Ticket = d.peer.discovery.ShortfallTicket()
+	d.addOtherPacks(&demand)
 	return demand
+}
+
+func (d plannedDownload) addOtherPacks(progress *demand.Progress) {
+	_, states := d.peer.getPackStates()
+	isLater := false
+	for _, state := range states {
+		switch {
+		case state.download == d.Download:
+			isLater = true
+		case state.download == nil:
+		case isLater:
+			if pack := (packProgress{Pack: state.published, Status: state.download.Status()}); pack.NeedsPieces && pack.countMissingBytes() > 0 {
+				progress.LaterPacks = append(progress.LaterPacks, demand.LaterPack{Header: &pack.Manifest, MissingBytes: pack.countMissingBytes()})
+			}
+		case progress.HasPriority: // Assist has put it ahead of the others, so it may find no partner for this pack.
+			progress.FormerSwapRate = cmp.Or(state.download.ReadLastSwapRate(), progress.FormerSwapRate)
+		}
+	}
 }

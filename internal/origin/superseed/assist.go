@@ -85,7 +85,10 @@ func (s *Seeder) isConfirmed(r *recipient) bool {
 
 func (s *Seeder) isWithinAssistLimit(r *recipient) bool {
 	shortfall := r.demand.Shortfall
-	return shortfall > 0 && shortfall <= grants.ComputeMaxAssist(s.config.PieceCount, s.hasPriority(r))-r.assistedCount
+	if shortfall <= 0 || shortfall > grants.ComputeMaxAssist(s.config.PieceCount, s.hasPriority(r))-r.assistedCount {
+		return false
+	}
+	return s.config.IsFirstChoice == nil || s.hasPriority(r) || s.config.IsFirstChoice(r.member)
 }
 
 // computeAssistOrder puts members with priority first. Within either class those with a commitment

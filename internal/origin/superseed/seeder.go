@@ -55,6 +55,8 @@ type Config struct {
 	PieceRanks []uint8
 	// Published is the start of the time over which assist is planned.
 	Published time.Time
+	// IsFirstChoice reports whether a member ranks this origin first. No other assists it without priority, so that its limit holds for all together. Nil means always.
+	IsFirstChoice func(identity.MemberID) bool
 	// PriorityMembers, in ascending order, get assist first.
 	PriorityMembers []identity.MemberID
 }
@@ -133,10 +135,11 @@ func NewSeeder(config Config, random *rand.Rand) *Seeder {
 	return s
 }
 
-// SetLimits adopts the Rate, MemberCount, Published, Deadline, AssistLimit and PriorityMembers of config.
+// SetLimits adopts the Rate, MemberCount, Published, Deadline, AssistLimit, IsFirstChoice and PriorityMembers of config.
 func (s *Seeder) SetLimits(config Config) {
 	s.config.Rate, s.config.MemberCount, s.config.Published = config.Rate, config.MemberCount, config.Published
 	s.config.Deadline, s.config.AssistLimit, s.config.PriorityMembers = config.Deadline, config.AssistLimit, config.PriorityMembers
+	s.config.IsFirstChoice = config.IsFirstChoice
 	s.fairQueue.setBudget(int64(float64(config.Rate) / s.config.computeShare())) // Members pass on the pieces of all origins.
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/completion"
-	"pollen/internal/protocol/grants"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
@@ -34,6 +33,8 @@ type Progress struct {
 	// ProjectedFinish is when the pack would be complete at the current rate, zero if unknown.
 	ProjectedFinish time.Time
 	SwapRate        SwapRate
+	// FormerSwapRate is the last one of an earlier pack, or zero. It stands in until SwapRate has been measured for long enough.
+	FormerSwapRate SwapRate
 	// Schedule holds the absences that the member has stated.
 	Schedule completion.Schedule
 	// HasStatedHours tells a member that is always on from one that has stated nothing.
@@ -42,6 +43,8 @@ type Progress struct {
 	HasPriority bool
 	// Ticket is the coordinator's latest confirmation of a shortfall.
 	Ticket wire.ShortfallTicket
+	// LaterPacks are the incomplete packs that the member trades after this one, earliest deadline first.
+	LaterPacks []LaterPack
 	// IsPaused reports that the member cannot store pieces at present.
 	IsPaused bool
 }
@@ -59,8 +62,7 @@ func Build(now time.Time, header *manifest.Header, progress Progress, isStalled,
 	}
 	demand.IsEmpty = progress.MissingCount == pieceCount
 	demand.IsStarved = progress.IsStarved && !demand.IsEmpty
-	shortfall := EstimateShortfall(now, header, progress)
-	if shortfall > 0 && shortfall <= grants.ComputeMaxAssist(pieceCount, progress.HasPriority) {
+	if shortfall := computeAssistClaim(now, header, progress); shortfall > 0 {
 		demand.Shortfall, demand.Ticket = shortfall, progress.Ticket
 	}
 	return demand

@@ -48,6 +48,9 @@ func (m *SwapMeter) ReadRate(now time.Time, header *manifest.Header) SwapRate {
 	return SwapRate{m.meter.ReadRate(now, computeRateWindow(header)), m.meter.ComputeAge(now)}
 }
 
+// ReadLastRate returns the mean at the last swap.
+func (m *SwapMeter) ReadLastRate(header *manifest.Header) SwapRate { return m.ReadRate(m.lastSwap, header) }
+
 func computeRateWindow(header *manifest.Header) time.Duration {
 	return max(header.Deadline.Sub(header.Published)/rateWindowDivisor, time.Second)
 }
@@ -55,16 +58,50 @@ func computeRateWindow(header *manifest.Header) time.Duration {
 // EstimateShortfall returns how many pieces one-for-one swaps would leave missing at the
 // deadline. It is zero after the deadline, and until the rate has been measured for long enough.
 func EstimateShortfall(now time.Time, header *manifest.Header, progress Progress) int {
-	target := grants.ComputeAssistTarget(header.Published, header.Deadline)
-	if !now.Before(header.Deadline) || progress.SwapRate.MeasuredTime <= progress.Schedule.ComputeOnlineTime(now, target)/maxExtrapolation {
+	return min(estimateShortfallAt(now, header, progress, header, 0), progress.MissingCount)
+}
+
+// estimateShortfallAt returns how many pieces of header's size would be missing at the deadline of due, if laterBytes are due by then too.
+func estimateShortfallAt(now time.Time, header *manifest.Header, progress Progress, due *manifest.Header, laterBytes int64) int {
+	target := grants.ComputeAssistTarget(due.Published, due.Deadline)
+	rate, minMeasuredTime := progress.SwapRate, progress.Schedule.ComputeOnlineTime(now, target)/maxExtrapolation
+	if rate.MeasuredTime <= minMeasuredTime {
+		rate = progress.FormerSwapRate
+	}
+	if !now.Before(due.Deadline) || rate.MeasuredTime <= minMeasuredTime {
 		return 0
 	}
 	reservedCount := header.PieceCount() - progress.HeldCount - progress.MissingCount
 	download := completion.Download{
-		Missing: float64(progress.MissingCount) + float64(reservedCount)/2, // Their swaps are half done.
-		Rate:    progress.SwapRate.BytesPerSecond / float64(header.PieceSize), Schedule: progress.Schedule,
+		Missing: float64(progress.MissingCount) + float64(reservedCount)/2 + float64(laterBytes)/float64(header.PieceSize), // The swaps of reserved pieces are half done.
+		Rate:    rate.BytesPerSecond / float64(header.PieceSize), Schedule: progress.Schedule,
 	}
-	return min(int(math.Ceil(download.EstimateShortfall(now, target))), progress.MissingCount)
+	return int(math.Ceil(download.EstimateShortfall(now, target)))
+}
+
+// LaterPack is a pack that waits for its turn.
+type LaterPack struct {
+	Header       *manifest.Header
+	MissingBytes int64
+}
+
+// computeAssistClaim returns the pieces of this pack that the member asks of assist. Packs are traded one after another, so it is the largest shortfall
+// of all packs that are due by any one deadline, as far as this pack can cover it. It claims nothing for a deadline that assist could not make it meet.
+func computeAssistClaim(now time.Time, header *manifest.Header, progress Progress) int {
+	maxCount := grants.ComputeMaxAssist(header.PieceCount(), progress.HasPriority)
+	claimCount := EstimateShortfall(now, header, progress)
+	if claimCount > maxCount || !now.Before(header.Deadline) {
+		return 0
+	}
+	laterBytes, coveredBytes := int64(0), int64(maxCount)*int64(header.PieceSize)
+	for _, later := range progress.LaterPacks {
+		laterBytes += later.MissingBytes
+		coveredBytes += int64(grants.ComputeMaxAssist(later.Header.PieceCount(), progress.HasPriority)) * int64(later.Header.PieceSize)
+		if shortfall := estimateShortfallAt(now, header, progress, later.Header, laterBytes); int64(shortfall)*int64(header.PieceSize) <= coveredBytes {
+			claimCount = max(claimCount, min(shortfall, maxCount, progress.MissingCount))
+		}
+	}
+	return claimCount
 }
 
 // AreSwapsOverdue reports whether the deadline is imminent and every missing piece is reserved for a

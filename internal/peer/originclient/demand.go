@@ -16,6 +16,9 @@ import (
 func (l *link) buildDemand(state Demand) *wire.PackDemand {
 	l.observeProgress(state)
 	next := demand.Build(time.Now(), &l.header, state, l.isStalled.Load(), l.isPrimary())
+	if l != l.links[0] && !state.HasPriority { // Only the first choice assists such a member.
+		next.Shortfall, next.Ticket = 0, wire.ShortfallTicket{}
+	}
 	next.Content = wire.ContentID(l.header.ContentID())
 	return &next
 }

@@ -44,6 +44,9 @@ const (
 	KeyRevocation  FaultKind = "key-revocation"
 	Pause          FaultKind = "pause"
 
+	// Only the server plans have this.
+	ServerMove FaultKind = "server-move"
+
 	// Only the storage plans have these.
 	Unplug         FaultKind = "unplug"
 	ManualCopy     FaultKind = "manual-copy"
@@ -176,6 +179,8 @@ func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
 		s.changeOrder(random)
 	case Delisting:
 		s.delistServer(fault, random)
+	case ServerMove:
+		s.moveOrigin(m)
 	case TotalChange:
 		s.total.drawLimit(random)
 	case FileChoice:

@@ -3,7 +3,9 @@ package systemsim
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -17,12 +19,13 @@ import (
 	"pollen/internal/testbed/audit"
 )
 
-const coordinatorPort, originPort = ":7400", ":7401"
+const coordinatorPort, firstOriginPort = ":7400", 7401
 
 // serverMachine runs an origin, a coordinator or both.
 type serverMachine struct {
 	*machine
-	isDelisted atomic.Bool // while pollen.toml lacks it
+	isDelisted atomic.Bool  // while pollen.toml lacks it
+	moveCount  atomic.Int64 // its origin is that many ports above firstOriginPort
 	running    atomic.Pointer[server.Process]
 }
 
@@ -99,11 +102,18 @@ func (m *serverMachine) runServer(ctx context.Context, nodeHost host.Host) error
 	return err
 }
 
+// moveOrigin gives the origin of target another port, under the name that it has had from the start.
+func (s *swarm) moveOrigin(target *machine) {
+	s.servers[slices.IndexFunc(s.servers, func(m *serverMachine) bool { return m.machine == target })].moveCount.Add(1)
+	s.applyServerList(nil)
+	s.sleepThroughOutage(target, catalogAllowance)
+}
+
 // listServerAddresses returns the servers that pollen.toml must list.
 func (s *swarm) listServerAddresses() (origins, coordinators []string) {
 	for _, m := range s.servers {
 		if m.role == originRole && !m.isDelisted.Load() {
-			origins = append(origins, m.name+domain+originPort)
+			origins = append(origins, fmt.Sprint(m.name, domain, ":", firstOriginPort+m.moveCount.Load()))
 		}
 		if m.hasCoordinator && !m.isDelisted.Load() {
 			coordinators = append(coordinators, m.name+domain+coordinatorPort)
@@ -127,17 +137,21 @@ func (s *swarm) delistServer(fault Fault, random *rand.Rand) {
 	m.startProcess()
 }
 
-// applyServerList gives the origins unequal shares.
+// applyServerList gives the origins unequal shares, or equal ones if random is nil.
 func (s *swarm) applyServerList(random *rand.Rand) {
 	addresses, coordinators := s.listServerAddresses()
 	var origins []map[string]any
 	remainingShare := 1.0
 	for index, address := range addresses {
 		share := remainingShare
-		if index < len(addresses)-1 {
+		if random == nil {
+			share = 1 / float64(len(addresses))
+		} else if index < len(addresses)-1 {
 			share *= drawLogUniform(random, 0.3, 0.7)
 		}
-		origins, remainingShare = append(origins, map[string]any{"address": address, "share": share}), remainingShare-share
+		host, _, _ := net.SplitHostPort(address)
+		name := fmt.Sprint(host, ":", firstOriginPort)
+		origins, remainingShare = append(origins, map[string]any{"name": name, "address": address, "share": share}), remainingShare-share
 	}
 	s.applySettings(map[string]any{"origins": origins, "coordinators": coordinators}, s.operator.Apply)
 }
