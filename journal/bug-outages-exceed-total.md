@@ -1,4 +1,4 @@
-# Repeated outages exceed a small total (open)
+# Repeated outages exceed a small total
 
 **Found by** a model that tested the core and wrote none of the code.
 
@@ -13,3 +13,5 @@ sockets acknowledge nothing, then stops at 49% of the total, and requires 90%. N
 Not tried: resetting sockets with unacknowledged data once retransmissions have used the reserve.
 
 **Test.** `TestKnownIssueRepeatedRetransmissionsExceedTheTotal`, which models the kernel's retransmissions.
+
+**Fixed since** by [resets](retransmission-reserve.md). The test is now `TestTotalCoversRepeatedRetransmissions`.

@@ -1,4 +1,4 @@
-# Retransmissions after an outage exceed the budget (open)
+# Retransmissions after an outage exceed the budget
 
 **Found by** a model that tested the core and wrote none of the code.
 
@@ -11,3 +11,5 @@ budget over 11 s; without the outage, 99.1%. 9608cf5 sent 101.2%. One run at 20 
 for each round trip: at 300 ms and without an outage, the peak fell from 98.6% of the budget to 46.8%.
 
 **Test.** `TestKnownIssueRetransmissionsExceedTheBudget`, which models the kernel's retransmission.
+
+**Fixed since** by [a reserve](retransmission-reserve.md). The test is now `TestBudgetCoversRetransmissionAtTheEndOfAWindow`.

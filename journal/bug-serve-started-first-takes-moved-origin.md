@@ -9,3 +9,5 @@
 - **Second fix.** That record is missing if the moved origin has never answered, and is ignored in a copied directory, which may be on the origin's new machine. `serve` now treats the entry as an assumption: it dials it until some process answers, and gives it up if that is another. `TestServeYieldsAnAssumedEntryWhenItsMovedOriginAnswers` and `TestServeWithACopiedStateYieldsTheEntryOfItsMovedOrigin` show it. Until that answer it has the entry: `TestKnownIssueServeWithACopiedStateTakesTheEntryOfItsMovedOrigin`. A renamed server that cannot reach itself spends up to 64 dials for each start and catalog.
 - **Open.** While the moved origin is off, `serve` has the same catalog, state and answers as after a rename, so no rule can keep it from the entry. If the origin has moved to another port of the same machine, `serve` then holds that port, and the origin cannot start.
 - **Expected failure.** `TestKnownIssueServeTakesTheEntryOfAMovedOriginThatItHasNeverReached`
+
+**Fixed since** by [names](named-servers.md), which replace all of the above.

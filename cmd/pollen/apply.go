@@ -12,7 +12,7 @@ import (
 )
 
 func newApplyCommand() *cobra.Command {
-	var accountID string
+	var total totalOptions
 	command := &cobra.Command{
 		Use:   "apply DIR",
 		Short: "Sign the settings in pollen.toml after editing it",
@@ -22,12 +22,7 @@ func newApplyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if command.Flags().Changed("new-total") {
-				err = directory.StartNewTotal(accountID)
-			} else {
-				err = directory.Apply()
-			}
-			if err != nil {
+			if err := total.applySettings(command, directory); err != nil {
 				return err
 			}
 			current := directory.Catalog()
@@ -44,7 +39,7 @@ func newApplyCommand() *cobra.Command {
 			return nil
 		},
 	}
-	command.Flags().StringVar(&accountID, "new-total", "", "count the egress total anew, in the `ACCOUNT` that a first origin without its count shows")
+	total.addFlags(command)
 	return command
 }
 

@@ -26,7 +26,7 @@ func openForReading(command *cobra.Command, path string) (*operator.Directory, e
 func catchUp(command *cobra.Command, directory *operator.Directory) (*catalogsync.Replica, error) {
 	replica := &catalogsync.Replica{Catalogs: directory.Catalogs, Logger: newLogger(command)}
 	err := replica.CatchUp(command.Context(), directory.ServerKey(), directory.ListStateDirectories())
-	directory.FirstOriginAccount = replica.FindFirstOriginAccount()
+	directory.FirstOriginAccount, directory.ReportedEgressCounts = replica.FindFirstOriginAccount(), listEgressCounts(replica)
 	directory.AreServersSilent = !slices.ContainsFunc(replica.ListResults(), func(result catalogsync.Result) bool { return result.Status != nil })
 	for _, result := range replica.ListResults() {
 		if result.Status != nil && result.Status.Time != 0 {
@@ -47,7 +47,8 @@ func openForSigning(command *cobra.Command, path string) (*operator.Directory, e
 	previous := directory.Catalog()
 	command.PostRunE = func(*cobra.Command, []string) error { // Every command that signs applies pollen.toml.
 		current := directory.Catalog()
-		isTotalLower := current.EgressLimit != 0 && (previous.EgressLimit == 0 || current.EgressLimit < previous.EgressLimit)
+		isTotalLower := current.EgressLimit != 0 && (previous.EgressLimit == 0 || current.EgressLimit < previous.EgressLimit ||
+			current.EgressStart.ComputeOffset() != previous.EgressStart.ComputeOffset())
 		isRateLower := current.Budget < previous.Budget || !slices.Equal(current.Origins, previous.Origins)
 		// A server that learns of a version before it has the files stops serving the former one.
 		if !isTotalLower && (!isRateLower || current.NewestVersion() != previous.NewestVersion()) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -61,6 +62,29 @@ func TestServerStopsAtTheTotalAndResumesWhenItIsRaised(t *testing.T) {
 	})
 	s.applyTotal(4*limit, origins, 1)
 	s.waitForVersion(1)
+}
+
+func TestTotalCountsFromItsSigningPlusWhatIsStated(t *testing.T) {
+	t.Parallel()
+	s := startTestSwarm(t, 6e6, 1)
+	s.startMembers(s.Members)
+	s.waitForVersion(1)
+	s.applyTotal(3e6, []string{s.Operator.Catalog().Origins[0].Address}, 1)
+	waitForEgress := func(minimum, maximum int) {
+		s.waitUntil(fmt.Sprintf("the dashboard counts %d to %d bytes", minimum, maximum), func() bool {
+			var summary struct {
+				ByteCount int `json:"egress_bytes"`
+			}
+			return json.Unmarshal([]byte(s.fetchDashboard("/api/summary", "")), &summary) == nil && summary.ByteCount >= minimum && summary.ByteCount <= maximum
+		})
+	}
+	waitForEgress(0, 1e5)
+	assertContains(t, s.fetchDashboard("/readyz", ""), "ok")
+	assertContains(t, runCommand(t, exitFailure, "apply", s.Operator.Path, "--assist-spent", "1MB"), "needs --spent")
+	assertContains(t, runCommand(t, exitSuccess, "apply", s.Operator.Path, "--spent", "2MB", "--assist-spent", "1MB"), "plus 2 MB, of which 1 MB was assist")
+	waitForEgress(2e6, 2.1e6)
+	runCommand(t, exitSuccess, "apply", s.Operator.Path, "--spent", "3MB")
+	s.waitForLog(s.Server, spentText)
 }
 
 func TestTotalHoldsWhenOriginsAndDisksChange(t *testing.T) {

@@ -57,6 +57,8 @@ type Directory struct {
 	// FirstOriginAccount is the ID of the egress account with which the first origin is
 	// running, if it has answered the command.
 	FirstOriginAccount string
+	// ReportedEgressCounts has, by account, what the servers have told the command that they have sent.
+	ReportedEgressCounts map[string]int64
 	// AreServersSilent means that no server has answered the command, so Catalogs may lack released keys.
 	AreServersSilent bool
 	ClockOffsets     ClockOffsets

@@ -21,20 +21,51 @@ const unconfirmedAccount = egress.UnconfirmedID
 
 // StartNewTotal is Apply, and makes the first origin's account with accountID count the total.
 // The operator thereby accepts that earlier accounts' bytes no longer count.
-func (d *Directory) StartNewTotal(accountID string) error {
-	accountID = strings.ToUpper(strings.TrimSpace(accountID))
-	switch {
-	case d.Config.ComputeEgressLimit() == 0:
+func (d *Directory) StartNewTotal(accountID string) error { return d.RestartTotal(&accountID, nil) }
+
+// RestartTotal is StartNewTotal unless accountID is nil. Unless stated is nil, the total counts from now, plus stated.SpentBytes.
+func (d *Directory) RestartTotal(accountID *string, stated *catalog.EgressStart) error {
+	if d.Config.ComputeEgressLimit() == 0 {
 		return errors.New(ConfigFileName + " has neither egress_limit nor cost_limit")
-	case !regexp.MustCompile(fmt.Sprintf("^[A-Z2-7]{%d}$", egress.IDLength)).MatchString(accountID):
-		return fmt.Errorf("account %q is not the %d letters and digits that the first origin shows in its log and on the dashboard", accountID, egress.IDLength)
-	case d.FirstOriginAccount != "" && d.FirstOriginAccount != accountID:
-		return fmt.Errorf("account %q is not that of the first origin, which is running with account %s", accountID, d.FirstOriginAccount)
+	}
+	if accountID != nil {
+		switch accountID = new(strings.ToUpper(strings.TrimSpace(*accountID))); {
+		case !regexp.MustCompile(fmt.Sprintf("^[A-Z2-7]{%d}$", egress.IDLength)).MatchString(*accountID):
+			return fmt.Errorf("account %q is not the %d letters and digits that the first origin shows in its log and on the dashboard", *accountID, egress.IDLength)
+		case d.FirstOriginAccount != "" && d.FirstOriginAccount != *accountID:
+			return fmt.Errorf("account %q is not that of the first origin, which is running with account %s", *accountID, d.FirstOriginAccount)
+		}
 	}
 	return d.updateCatalog(func(next *catalog.Catalog) error {
-		next.EgressAccount = accountID
+		if accountID != nil && *accountID != next.EgressAccount {
+			next.EgressAccount, next.EgressStart = *accountID, catalog.EgressStart{}
+		}
+		if stated != nil {
+			next.EgressStart = catalog.EgressStart{Counts: d.collectEgressCounts(), SpentBytes: stated.SpentBytes, AssistBytes: stated.AssistBytes}
+			next.EgressStart.AssistOrigin = cmp.Or(d.Config.Origins[0].Name, string(d.Config.Origins[0].Address))
+		}
 		return nil
 	})
+}
+
+// collectEgressCounts returns the highest count of each account that a server has reported or has stored here, or nil.
+func (d *Directory) collectEgressCounts() (counts map[string]int64) {
+	sources := []map[string]int64{d.ReportedEgressCounts}
+	for _, path := range d.ListStateDirectories() {
+		sources = append(sources, egress.ReadCounts(path))
+	}
+	counts = map[string]int64{}
+	for _, source := range sources {
+		for id, count := range source {
+			if id != "" && count > counts[id] {
+				counts[id] = count
+			}
+		}
+	}
+	if len(counts) == 0 {
+		return nil
+	}
+	return counts
 }
 
 // assignEgressAccount names the first origin's account and the time in next, if next introduces a total.
@@ -43,6 +74,9 @@ func (d *Directory) assignEgressAccount(next *catalog.Catalog) (err error) {
 	current := d.Catalog()
 	if current != nil && current.EgressLimit == 0 && next.EgressLimit > 0 {
 		next.BudgetRaiseTime = time.Now().Unix()
+		if next.FormerEgressAccount == "" { // A total that is signed again continues.
+			defer func() { next.EgressStart.Counts = d.collectEgressCounts() }() // A prepared account may continue a count.
+		}
 	}
 	switch {
 	case next.EgressLimit == 0:
@@ -76,9 +110,14 @@ func (d *Directory) DescribeTotal() string {
 	} else {
 		text += fmt.Sprintf(", which costs %s at %g per GB.", d.Config.FormatCost(limit), d.Config.CostPerGB)
 	}
+	text += " It counts from its signing"
+	if start := d.Catalog().EgressStart; start.SpentBytes > 0 {
+		text += fmt.Sprintf(", plus %v, of which %v was assist", config.Size(start.SpentBytes), config.Size(start.AssistBytes))
+	}
+	text += `; "pollen apply DIR --spent SIZE" states what has been spent of it so far.`
 	if d.Catalog().EgressAccount == unconfirmedAccount {
-		text += fmt.Sprintf("\nThe count may have been lost in a recovery or a change of the first origin, so the servers send nothing until you set the limit to what may still be sent, "+
-			`and run "pollen apply DIR --new-total %s".`, cmp.Or(d.FirstOriginAccount, "ACCOUNT"))
+		text += fmt.Sprintf("\nThe count may have been lost in a recovery or a change of the first origin, so the servers send nothing until you "+
+			`run "pollen apply DIR --new-total %s --spent SIZE" with what has been sent of the total.`, cmp.Or(d.FirstOriginAccount, "ACCOUNT"))
 	}
 	return text
 }

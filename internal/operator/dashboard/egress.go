@@ -29,6 +29,7 @@ func (e *otherEgress) completeJob(job *Job) {
 	}
 	e.ServerBytes = counts
 	if job.Catalog.EgressAccount != "" { // The leases have the counts.
+		job.EgressBytes = max(job.EgressBytes+job.Catalog.EgressStart.ComputeOffset(), 0)
 		return
 	}
 	if e.AccountBytes == nil {

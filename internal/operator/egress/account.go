@@ -1,4 +1,4 @@
-// Package egress keeps what all servers together ever send under the operator's total.
+// Package egress keeps what all servers together send after the signing of the operator's total under that total.
 //
 // Each server process has an Account: a random ID and a count of its bytes on the
 // wire. The catalog names the account of the first origin, which alone may spend the
@@ -71,6 +71,8 @@ type Config struct {
 	StateDirectory string
 	// PreparedDirectory is where PrepareAccount may have created the first origin's account.
 	PreparedDirectory string
+	// OperatorDirectory gets a record of the conversion of a file of format 1, where a restore of StateDirectory leaves it.
+	OperatorDirectory string
 	Host              host.Host
 }
 
@@ -136,6 +138,7 @@ func Open(ctx context.Context, config Config) *Account {
 	a.chargeDowntime()
 	config.Limiter.SetAllowance(0, 0)
 	_ = a.renewLease(ctx, firstLeaseTimeout) // Status reports a failure that matters.
+	a.recordConversion()
 	return a
 }
 
@@ -257,10 +260,21 @@ func (a *Account) followCatalogLocked() *catalog.Catalog {
 		a.resetLocked(next)
 	}
 	a.state.TotalID = totalID
-	if current.EgressLimit < a.state.Held.Limit {
+	a.includeStartCountsLocked(current.EgressStart.Counts)
+	if current.EgressLimit < a.state.Held.Limit || current.EgressStart.ComputeOffset() != a.state.Held.Offset {
 		a.state.Held.Ceiling = 0
 	}
 	return current
+}
+
+// includeStartCountsLocked raises the counts to those at the signing of the total, so that deducting those frees no later byte.
+func (a *Account) includeStartCountsLocked(counts map[string]int64) {
+	a.countOffset += max(counts[a.state.ID]+counts[a.state.MergedID]-a.countSentLocked(), 0)
+	if a.isFirstOrigin() {
+		for id, count := range counts {
+			a.raiseOtherCountLocked(id, count)
+		}
+	}
 }
 
 // reserveLocked stores a count above the bytes sent, and lets the Limiter reach it.
@@ -315,11 +329,11 @@ func (a *Account) assessLocked(current *catalog.Catalog, sentBytes, closingBytes
 			a.leaseDue.Notify()
 		}
 	case a.state.ID != getTotalID(current):
-		status.StopCause = fmt.Errorf(`%w, because %s; set egress_limit or cost_limit to what may still be sent, and run "pollen apply DIR --new-total %s"`,
+		status.StopCause = fmt.Errorf(`%w, because %s; run "pollen apply DIR --new-total %s --spent SIZE" with what has been sent of the total`,
 			ErrUnknownCount, cmp.Or(a.state.ResetCause, "the catalog names another account"), a.state.ID)
 	default:
 		status.OthersSentBytes, status.LeasedBytes = a.sumGrantedLocked()
-		ceiling = computeUsableBytes(current.EgressLimit) - status.OthersSentBytes - status.LeasedBytes - closingBytes
+		ceiling = computeUsableBytes(current.EgressLimit) - current.EgressStart.ComputeOffset() - status.OthersSentBytes - status.LeasedBytes - closingBytes
 		status.RemainingBytes = ceiling - a.countOffset
 		if ceiling-sentBytes < minUsableBytes {
 			status.StopCause = newSpentError(current.EgressLimit)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -107,7 +108,7 @@ func (f *fixture) startProcess(s *testServer) *testServer {
 	cancel()
 	s.Account = Open(ctx, Config{
 		Catalogs: f.catalogs, Limiter: budget.NewLimiter(1e9, nil), Identity: self, Address: newOrigin(s.index, 0).Address, StateDirectory: s.directory,
-		Budget: s.budget, PreparedDirectory: s.preparedDirectory,
+		Budget: s.budget, PreparedDirectory: s.preparedDirectory, OperatorDirectory: s.directory,
 		Host: host.Host{FileSystem: s.fileSystem, VolatileFileSystem: s.volatileFileSystem, Clock: s, Network: offlineNetwork{}},
 	})
 	return s
@@ -397,6 +398,43 @@ func TestTotalHoldsInRandomHistories(t *testing.T) {
 				if limit := f.catalogs.Current().EgressLimit; f.sentBytes > max(limit, previousBytes) {
 					t.Fatalf("seed %d, step %d: actual %d bytes, expected at most %d", seed, step, f.sentBytes, limit)
 				}
+			}
+		})
+	}
+}
+
+// The operator states what is spent at random times, from counts that are outdated, while servers crash and lose their disks.
+func TestTotalCountsFromEachStatement(t *testing.T) {
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			f, random := newFixture(t), rand.New(rand.NewPCG(seed, 1))
+			servers, reported, maxShare := f.startServers(), map[string]int64{}, 0.0
+			for step := range 1500 {
+				s, other := servers[random.IntN(3)], servers[1+random.IntN(2)]
+				switch event := random.IntN(300); {
+				case event < 3:
+					f.startProcess(s)
+				case event == 3:
+					other.fileSystem = disktest.New()
+					f.startProcess(other)
+				case event < 6:
+					f.sentBytes = random.Int64N(testLimit)
+					f.signCatalog(func(next *catalog.Catalog) {
+						next.EgressStart = catalog.EgressStart{Counts: maps.Clone(reported), SpentBytes: f.sentBytes}
+					})
+				case event < 60:
+					reported[s.Status().Account] = s.Status().SentBytes
+				case event < 100:
+					_ = f.exchangeLease(servers[0], other) // A spent total makes it fail.
+				default:
+					f.sendDatagrams(s, random.IntN(30))
+				}
+				if maxShare = max(maxShare, float64(f.sentBytes)/testLimit); maxShare > 1 {
+					t.Fatalf("seed %d, step %d: actual %d bytes, expected at most %d", seed, step, f.sentBytes, testLimit)
+				}
+			}
+			if maxShare < 0.8 {
+				t.Errorf("seed %d: actual %.2f of the total at most, expected that the servers reach it", seed, maxShare)
 			}
 		})
 	}

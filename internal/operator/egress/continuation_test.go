@@ -73,6 +73,8 @@ func TestRestoredFileOfFormat1IsRefused(t *testing.T) {
 	f.sendDatagrams(first, 10)
 	f.checkError(first.Close())
 	f.checkRefusal(f.startFromFormat1(first, 0), "restored backup")
+	first.volatileFileSystem = disktest.New() // The machine restarts.
+	f.checkRefusal(f.startFromFormat1(first, 0), "restored backup")
 }
 
 func TestOutdatedOrForgedReleaseFreesNothing(t *testing.T) {

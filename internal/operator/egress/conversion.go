@@ -5,8 +5,11 @@ import (
 	"encoding/hex"
 	"path/filepath"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/catalog"
 )
+
+const conversionFileName = "egress-converted"
 
 // convertState continues a state with legacyID. In format 1 each origin counted its own share of the total, so the
 // first origin grants each other's share to its address, until that origin reports its count.
@@ -19,7 +22,7 @@ func (a *Account) convertState(current *catalog.Catalog) {
 			a.state.ConvertedAddress = a.getAddress()
 		}
 	case !isFormat1:
-	case findMarker(a.config.Host, a.deriveMarkerKey()) != marker{}:
+	case a.isConverted() || len(current.LaterRanges) > 0: // A recovery may have lost that record.
 		a.state = newState(errCopied)
 	default:
 		a.state.Marker.Key = a.deriveMarkerKey()
@@ -29,8 +32,25 @@ func (a *Account) convertState(current *catalog.Catalog) {
 	}
 }
 
+func (a *Account) getConversionPath() string {
+	return filepath.Join(a.config.OperatorDirectory, conversionFileName)
+}
+
+// isConverted reports whether the count of format 1 has been continued before.
+func (a *Account) isConverted() bool {
+	_, err := disk.ReadFile(a.config.Host.FS(), a.getConversionPath(), 0)
+	return err == nil || findMarker(a.config.Host, a.deriveMarkerKey()) != marker{}
+}
+
+// recordConversion follows the first write of a converted state. Without it, only the marker shows a restore.
+func (a *Account) recordConversion() {
+	if a.state.ID == legacyID && a.state.Marker.Sequence > 0 {
+		_ = disk.ReplaceFile(a.config.Host.FS(), a.getConversionPath(), nil, 0o644)
+	}
+}
+
 // deriveMarkerKey returns the same key at each conversion in one state directory. A file of format 1
-// has no ID, so only the marker shows that it has been converted before.
+// has no ID, so it cannot show that it has been converted before.
 func (a *Account) deriveMarkerKey() string {
 	path, _ := filepath.Abs(a.config.StateDirectory) // Without a working directory, the file could not have been read.
 	hash := sha256.Sum256(append([]byte(path), a.config.Identity.OperatorKey()...))

@@ -50,7 +50,8 @@ func (a *Account) grantLease(request *wire.LeaseRequest) (*wire.LeaseResponse, e
 	current := a.followCatalogLocked()
 	previous := a.state.Granted[request.Account]
 	switch {
-	case !a.isFirstOrigin() || request.Account == a.state.ID || request.Total != a.state.ID || request.Total != getTotalID(current):
+	case !a.isFirstOrigin() || request.Account == a.state.ID || request.Total != a.state.ID || request.Total != getTotalID(current),
+		request.Offset != current.EgressStart.ComputeOffset():
 		return &wire.LeaseResponse{HasOtherTotal: true}, nil
 	case request.GrantedSequence > previous.Sequence:
 		a.resetLocked(newState(fmt.Errorf("the stored count of %d bytes was older than another server's lease", a.state.Count)))
@@ -65,7 +66,7 @@ func (a *Account) grantLease(request *wire.LeaseRequest) (*wire.LeaseResponse, e
 	limit := min(current.EgressLimit, request.Limit)
 	sentBytes, leasedBytes := a.sumGrantedLocked()
 	ownBytes := max(a.state.Count, a.countSentLocked()) + a.computeClosingBytes(current, a.config.Limiter.CountUnacknowledgedBytes())
-	availableBytes := max(computeUsableBytes(limit)-ownBytes-sentBytes-leasedBytes+previous.Ceiling-request.SentBytes, 0)
+	availableBytes := max(computeUsableBytes(limit)-current.EgressStart.ComputeOffset()-ownBytes-sentBytes-leasedBytes+previous.Ceiling-request.SentBytes, 0)
 	var size int64
 	if request.Fraction > 0 {
 		fraction := request.Fraction * min(float64(request.Sequence)/rampRequestCount, 1)
@@ -81,7 +82,7 @@ func (a *Account) grantLease(request *wire.LeaseRequest) (*wire.LeaseResponse, e
 }
 
 // RecordOtherCount takes the count that the server with the account id has reported. While no total is signed,
-// every origin keeps it, because any may be the first when a total is signed, which must include a server that is off by then.
+// every origin keeps it, because any may be the first when a total is signed, which must know the count of a server that is off by then.
 func (a *Account) RecordOtherCount(id string, sentBytes int64) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

@@ -181,7 +181,7 @@ func (a *Account) buildRequest(fraction float64) (*wire.LeaseRequest, error) {
 func (a *Account) describeLeaseLocked(current *catalog.Catalog, fraction float64) *wire.LeaseRequest {
 	held := a.state.Held
 	return &wire.LeaseRequest{
-		Total: getTotalID(current), Limit: current.EgressLimit, Account: a.state.ID, ConvertedAddress: a.state.ConvertedAddress,
+		Total: getTotalID(current), Limit: current.EgressLimit, Offset: current.EgressStart.ComputeOffset(), Account: a.state.ID, ConvertedAddress: a.state.ConvertedAddress,
 		Sequence: a.state.RequestSequence, GrantedSequence: held.Sequence,
 		SentBytes: a.countSentLocked() + a.computeClosingBytes(current, a.config.Limiter.CountUnacknowledgedBytes()), Ceiling: held.Ceiling, Fraction: fraction,
 	}
@@ -198,7 +198,7 @@ func (a *Account) applyResponse(request *wire.LeaseRequest, response *wire.Lease
 		a.resetLocked(newState(err))
 		return err
 	}
-	a.state.Held = lease{Sequence: request.Sequence, Ceiling: response.Ceiling, SentBytes: request.SentBytes, Limit: response.Limit}
+	a.state.Held = lease{Sequence: request.Sequence, Ceiling: response.Ceiling, SentBytes: request.SentBytes, Limit: response.Limit, Offset: request.Offset}
 	a.unleasedBytes, a.releaseCredit = response.UnleasedBytes, newReleaseCredit()
 	switch {
 	case request.Fraction == 0:

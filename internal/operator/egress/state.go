@@ -81,6 +81,8 @@ type lease struct {
 	// SentBytes and Limit are the server's count and the total at that request.
 	SentBytes int64 `cbor:"3,keyasint,omitempty"`
 	Limit     int64 `cbor:"4,keyasint,omitempty"`
+	// Offset is the wire.LeaseRequest.Offset of that request.
+	Offset int64 `cbor:"5,keyasint,omitempty"`
 }
 
 func drawID() string { return rand.Text()[:IDLength] }
@@ -120,8 +122,8 @@ func loadState(machine host.Host, directory string) (_ state, isNew bool, err er
 	switch found := findMarker(machine, stored.Marker.Key); {
 	case found.Sequence > stored.Marker.Sequence:
 		return replaceState(stored, errRolledBack), true, nil
-	case found == marker{}:
-		stored.Marker = found
+	case found == marker{}, found.Sequence+1 < stored.Marker.Sequence: // A process that could not write that directory has left an old one.
+		stored.Marker = marker{}
 	case found != stored.Marker: // The process ended between the write and the rename.
 		replaceMarker(machine, found, stored.Marker)
 	}
@@ -181,6 +183,25 @@ func PrepareAccount(stateDirectory string) (id string, err error) {
 	}
 	stored.ID, stored.IsUnused = drawID(), isNew
 	return stored.ID, errors.Join(storeState(host.Host{}, stateDirectory, &stored), lock.Close())
+}
+
+// ReadCounts returns, by account, the counts in stateDirectory. It returns none while a server runs there, whose file includes a reservation.
+func ReadCounts(stateDirectory string) map[string]int64 {
+	counts := map[string]int64{}
+	if _, err := os.Stat(stateDirectory); err != nil {
+		return counts
+	}
+	lock, err := disk.LockDirectory(disk.OS{}, stateDirectory)
+	if err != nil {
+		return counts
+	}
+	defer lock.Close()
+	stored, _, _ := loadState(host.Host{}, stateDirectory) // A failure gives no counts.
+	counts[stored.ID] = stored.Count
+	for id, granted := range stored.Granted {
+		counts[id] = granted.SentBytes
+	}
+	return counts
 }
 
 // takeState removes the account with id from directory, and returns it. It fails if

@@ -113,7 +113,7 @@ func (p *Process) raiseAssistCounts(reported map[string]int64) {
 	counts.mutex.Lock()
 	defer counts.mutex.Unlock()
 	byteCounts, current := map[string]int64{}, p.config.Directory.Catalog()
-	for _, source := range []map[string]int64{counts.byteCounts, reported} {
+	for _, source := range []map[string]int64{counts.byteCounts, reported, {current.EgressStart.AssistOrigin: current.EgressStart.AssistBytes}} {
 		for name, byteCount := range source {
 			if entry, _ := current.FindServerEntry(identity.RoleOrigin, name); byteCount > byteCounts[entry.Name] { // The entry may have been given a name.
 				byteCounts[entry.Name] = byteCount

@@ -12,9 +12,10 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
-func TestFirstTotalIncludesAServerThatIsOff(t *testing.T) {
+func TestFirstTotalCountsOnlyTheLaterBytesOfAServerThatIsOff(t *testing.T) {
 	f := newFixture(t, 0.5, 0.5)
-	second, stopSecond := f.startOrigin(f.copyDirectory(), OriginConfig{Index: 1})
+	path := f.copyDirectory()
+	second, stopSecond := f.startOrigin(path, OriginConfig{Index: 1})
 	second.AdoptEgressCount(2e7)
 	f.waitForRate(second, testBudget/2)
 	first, stopFirst := f.startOrigin(f.directory.Path, OriginConfig{})
@@ -23,10 +24,19 @@ func TestFirstTotalIncludesAServerThatIsOff(t *testing.T) {
 	stopSecond()
 	stopFirst()
 	f.applyTotal(3e7)
+	second, stopSecond = f.startOrigin(path, OriginConfig{Index: 1})
+	second.limiter.ChargeBytes(1e7) // It has yet to learn of the total.
+	stopSecond()
 	first, _ = f.startOrigin(f.directory.Path, OriginConfig{})
-	if actual := first.Status().Egress; actual.RemainingBytes > 1e7 || actual.StopCause != nil {
-		t.Errorf("actual %+v, expected at most 1e7 remaining bytes", actual)
+	if actual := first.Status().Egress; actual.RemainingBytes < 2.9e7 || actual.StopCause != nil {
+		t.Errorf("actual %+v, expected that no byte from before the signing counts", actual)
 	}
+	f.waitForRate(first, testBudget/2)
+	f.startOrigin(path, OriginConfig{Index: 1})
+	waittest.Until(t, "the total includes the later bytes", func() bool {
+		actual := first.Status().Egress
+		return actual.RemainingBytes+actual.LeasedBytes < 2e7 && actual.RemainingBytes+actual.LeasedBytes > 1.9e7
+	})
 }
 
 func TestLeaseSurvivesARestartWhileTheFirstOriginIsOff(t *testing.T) {

@@ -110,6 +110,7 @@ func (p *Process) isEntryInUse(own catalogsync.Server) bool {
 
 // followEntries gives each role its entry in current. A role with a new address listens anew.
 func (p *Process) followEntries(current *catalog.Catalog) {
+	p.raiseAssistCounts(nil) // It moves the count of an entry that has been given a name, before that can change its address.
 	for index, served := range p.roles {
 		former := *served.entry.Load()
 		entry, isListed := current.FindServerEntry(served.identity.Role(), former.Name)

@@ -1,11 +1,15 @@
 package server
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"pollen/internal/operator/config"
+	"pollen/internal/operator/egress"
 	"pollen/internal/platform/wait/waittest"
+	"pollen/internal/protocol/catalog"
 )
 
 func TestSoleOriginLearnsItsLostAssistFromASeparateCoordinator(t *testing.T) {
@@ -23,8 +27,27 @@ func TestSoleOriginLearnsItsLostAssistFromASeparateCoordinator(t *testing.T) {
 	waittest.Until(t, "the replacement has the count", func() bool { return replacement.Status().Origin.AssistBytes == 5000 })
 }
 
-// This is an expected failure: journal/bug-sole-origin-forgets-assist.md.
-func TestKnownIssueSoleServerForgetsItsAssistWithItsDisk(t *testing.T) {
+func TestSoleServerWithoutItsDiskSendsNothingUntilItsAssistIsStated(t *testing.T) {
+	f := newFixture(t, 1)
+	f.applyTotal(1e9)
+	process, stop := f.startServe()
+	f.waitForRate(process, testBudget)
+	process.origin.Load().RaiseAssistCount(5000)
+	stop()
+	f.checkError(os.RemoveAll(filepath.Join(f.directory.Path, "state")))
+	process, _ = f.startServe()
+	if actual := process.CheckReady(); !errors.Is(actual, egress.ErrUnknownCount) {
+		t.Fatalf("actual %v, expected %v", actual, egress.ErrUnknownCount)
+	}
+	f.checkError(f.directory.RestartTotal(new(process.Status().Egress.Account), &catalog.EgressStart{SpentBytes: 4e8, AssistBytes: 5000}))
+	f.waitForRate(process, testBudget)
+	waittest.Until(t, "the origin continues the stated assist", func() bool { return process.Status().Origin.AssistBytes == 5000 })
+	if actual := process.Status().Egress.RemainingBytes; actual > 5.9e8 || actual < 5.8e8 {
+		t.Errorf("actual %d remaining bytes, expected just under 5.9e8", actual)
+	}
+}
+
+func TestLimitSoleServerWithoutATotalForgetsItsAssistWithItsDisk(t *testing.T) {
 	f := newFixture(t, 1)
 	process, stop := f.startServe()
 	f.waitForRate(process, testBudget)
@@ -39,8 +62,7 @@ func TestKnownIssueSoleServerForgetsItsAssistWithItsDisk(t *testing.T) {
 	}
 }
 
-// This is an expected failure: journal/bug-first-total-omits-lost-count.md.
-func TestKnownIssueFirstTotalOmitsALostCount(t *testing.T) {
+func TestFirstTotalCountsFromItsSigningWhateverWasLost(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []string{"none", "backup", "damage"} {
 		t.Run(fault, func(t *testing.T) {
@@ -56,11 +78,11 @@ func TestKnownIssueFirstTotalOmitsALostCount(t *testing.T) {
 			if restored := map[string][]byte{"backup": backup, "damage": backup[1:]}[fault]; restored != nil {
 				f.checkError(os.WriteFile(path, restored, 0o600))
 			}
-			f.applyTotal(1e10)
+			f.directory.Config.EgressLimit = new(config.Size(1e8))
+			f.checkError(f.directory.RestartTotal(nil, &catalog.EgressStart{SpentBytes: 3e7}))
 			process, _ = f.startServe()
-			actual := process.Status().Egress
-			if isCounted := actual.SentBytes+actual.OthersSentBytes >= 2e7; isCounted != (fault == "none") || actual.StopCause != nil {
-				t.Errorf("actual %+v, expected that exactly a fault loses the 2e7 sent bytes", actual)
+			if actual := process.Status().Egress; actual.RemainingBytes > 6.9e7 || actual.RemainingBytes < 6.8e7 || actual.StopCause != nil {
+				t.Errorf("actual %+v, expected 99%% of the total less the 3e7 stated bytes", actual)
 			}
 		})
 	}

@@ -106,6 +106,7 @@ func (p *Process) openOrigin(served *role) (running *origin.Origin, err error) {
 		p.storeName(served)
 	}
 	p.origin.Store(running)
+	p.raiseAssistCounts(nil)
 	p.applyAssistCounts(p.assistCounts.getByteCounts())
 	return running, err
 }

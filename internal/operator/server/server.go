@@ -155,7 +155,7 @@ func Open(ctx context.Context, config Config) (*Process, error) {
 	accountConfig := egress.Config{
 		Catalogs: directory.Catalogs, Limiter: p.limiter, Identity: first.identity, Address: first.getAddress(),
 		GetCoordinatorAddress: p.getCoordinatorAddress, StateDirectory: first.stateDirectory,
-		PreparedDirectory: directory.IndexedStateDirectory(identity.RoleOrigin, 0), Host: config.Host,
+		PreparedDirectory: directory.IndexedStateDirectory(identity.RoleOrigin, 0), OperatorDirectory: directory.Path, Host: config.Host,
 	}
 	if config.Origin != nil {
 		accountConfig.Budget = config.Origin.Budget

@@ -64,6 +64,8 @@ type Catalog struct {
 	EgressLimit int64 `cbor:"12,keyasint,omitempty"`
 	// EgressAccount is the ID of the first origin's account that counts against EgressLimit.
 	EgressAccount string `cbor:"14,keyasint,omitempty"`
+	// EgressStart belongs to EgressAccount, or else to FormerEgressAccount.
+	EgressStart EgressStart `cbor:"101,keyasint,omitzero"`
 	// BudgetRaiseTime, in Unix seconds, is when EgressLimit was introduced, or Budget was last raised under it.
 	BudgetRaiseTime int64 `cbor:"17,keyasint,omitempty"`
 	// FormerEgressAccount is the EgressAccount of a total that has been removed.
@@ -138,7 +140,7 @@ func Decode(operatorKey ed25519.PublicKey, signed []byte) (*Catalog, error) {
 
 func (c *Catalog) validate() error {
 	isNegative := func(numbers MemberRange) bool { return numbers.Count < 0 }
-	if c.Budget < 0 || c.AssistLimit < 0 || c.EgressLimit < 0 || slices.ContainsFunc(c.ListMemberRanges(), isNegative) {
+	if c.Budget < 0 || c.AssistLimit < 0 || min(c.EgressLimit, c.EgressStart.SpentBytes, c.EgressStart.AssistBytes) < 0 || slices.ContainsFunc(c.ListMemberRanges(), isNegative) {
 		return errors.New("budget, assist limit, egress limit or member count is negative")
 	}
 	if !slices.IsSorted(c.Revoked) || !slices.IsSorted(c.PriorityMembers) || !slices.IsSorted(c.History.Restrictions) {

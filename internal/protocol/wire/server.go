@@ -65,6 +65,8 @@ type LeaseRequest struct {
 	// Total and Limit are the account ID and the total in the sender's catalog.
 	Total string `cbor:"1,keyasint"`
 	Limit int64  `cbor:"2,keyasint"`
+	// Offset is catalog.EgressStart.ComputeOffset in that catalog.
+	Offset int64 `cbor:"100,keyasint,omitempty"`
 	// Account is the ID of the sender's account.
 	Account string `cbor:"3,keyasint"`
 	// Sequence increases with every request. GrantedSequence is that of the last one that was granted.

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"pollen/internal/operator"
+	"pollen/internal/operator/config"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/catalogsync"
+)
+
+// totalOptions are the flags that say from where the egress total counts.
+type totalOptions struct {
+	accountID          string
+	spent, assistSpent config.Size
+}
+
+func (o *totalOptions) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&o.accountID, "new-total", "", "count the egress total anew, in the `ACCOUNT` that a first origin without its count shows")
+	command.Flags().Var(&o.spent, "spent", "count the egress total from now, plus the `SIZE` that has been spent of it")
+	command.Flags().Var(&o.assistSpent, "assist-spent", "the `SIZE` of that which was assist (default: all of it)")
+}
+
+// applySettings signs pollen.toml, with what the flags state.
+func (o *totalOptions) applySettings(command *cobra.Command, directory *operator.Directory) error {
+	var accountID *string
+	if command.Flags().Changed("new-total") {
+		accountID = &o.accountID
+	}
+	hasSpent, hasAssistSpent := command.Flags().Changed("spent"), command.Flags().Changed("assist-spent")
+	switch {
+	case hasAssistSpent && (!hasSpent || o.assistSpent > o.spent):
+		return errors.New("--assist-spent needs --spent with at least the same size")
+	case hasAssistSpent:
+		return directory.RestartTotal(accountID, &catalog.EgressStart{SpentBytes: int64(o.spent), AssistBytes: int64(o.assistSpent)})
+	case hasSpent:
+		return directory.RestartTotal(accountID, &catalog.EgressStart{SpentBytes: int64(o.spent), AssistBytes: int64(o.spent)})
+	case accountID != nil:
+		return directory.RestartTotal(accountID, nil)
+	default:
+		return directory.Apply()
+	}
+}
+
+// listEgressCounts returns the highest count that the servers have reported for each account.
+func listEgressCounts(replica *catalogsync.Replica) map[string]int64 {
+	counts := map[string]int64{}
+	for _, result := range replica.ListResults() {
+		if status := result.Status; status != nil {
+			counts[status.Account] = max(counts[status.Account], status.SentBytes)
+			for account, sentBytes := range status.OtherSentBytes {
+				counts[account] = max(counts[account], sentBytes)
+			}
+		}
+	}
+	return counts
+}
