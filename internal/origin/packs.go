@@ -106,7 +106,9 @@ func (o *Origin) buildSeederConfig(current *catalog.Catalog, pack catalog.Pack) 
 		Seed: header.ContentID(), ShareStart: start, ShareEnd: end, IsCorrection: header.Version > 1,
 		MemberCount: current.CountAudience(pack), Rate: o.computeRate(current), PriorityMembers: current.PriorityMembers,
 		Published: header.Published, Deadline: header.Deadline, AssistLimit: o.computeAssistLimit(current),
-		IsFirstChoice: func(member identity.MemberID) bool { return catalog.RankOrigins(member, current.Origins)[0].Address == o.config.Address },
+		IsFirstChoice: func(member identity.MemberID) bool {
+			return catalog.RankOrigins(member, current.Origins)[0].Address == o.config.Address
+		},
 	}
 }
 

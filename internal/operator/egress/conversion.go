@@ -22,7 +22,7 @@ func (a *Account) convertState(current *catalog.Catalog) {
 			a.state.ConvertedAddress = a.getAddress()
 		}
 	case !isFormat1:
-	case a.isConverted() || len(current.LaterRanges) > 0: // A recovery may have lost that record.
+	case a.isConverted() || current.IsRecovered(): // A recovery may have lost that record.
 		a.state = newState(errCopied)
 	default:
 		a.state.Marker.Key = a.deriveMarkerKey()

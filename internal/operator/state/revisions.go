@@ -12,7 +12,7 @@ const (
 	MembersRevision = "members"
 	// LabelsRevision changes with every label. Only a reader of the labels has it.
 	LabelsRevision = "labels"
-	// AccountRevision is that of the account that counts the total.
+	// AccountRevision is that of the account that counts the total, and of from where it counts.
 	AccountRevision = "account"
 	// These change only together with SettingsRecord, and not when a limit in copies follows the packs' size.
 	BudgetRevision      = "budget"
@@ -44,7 +44,7 @@ func FormatSetRevision(name string) string { return "set/" + name }
 
 // listValues returns a comparable form of the values of current that have a revision, except the sets.
 func listValues(current *catalog.Catalog, includesLimits bool) map[string]string {
-	values := map[string]string{MembersRevision: fmt.Sprint(current.ListMemberRanges()), AccountRevision: current.EgressAccount}
+	values := map[string]string{MembersRevision: fmt.Sprint(current.ListMemberRanges()), AccountRevision: fmt.Sprint(current.EgressAccount, current.EgressStart)}
 	if includesLimits {
 		values[BudgetRevision], values[AssistLimitRevision] = fmt.Sprint(current.Budget), fmt.Sprint(current.AssistLimit)
 		values[TotalRevision] = fmt.Sprint(current.EgressLimit)

@@ -49,7 +49,9 @@ func (m *SwapMeter) ReadRate(now time.Time, header *manifest.Header) SwapRate {
 }
 
 // ReadLastRate returns the mean at the last swap.
-func (m *SwapMeter) ReadLastRate(header *manifest.Header) SwapRate { return m.ReadRate(m.lastSwap, header) }
+func (m *SwapMeter) ReadLastRate(header *manifest.Header) SwapRate {
+	return m.ReadRate(m.lastSwap, header)
+}
 
 func computeRateWindow(header *manifest.Header) time.Duration {
 	return max(header.Deadline.Sub(header.Published)/rateWindowDivisor, time.Second)

@@ -36,7 +36,6 @@ type Clock interface {
 // FS returns the file system.
 func (h Host) FS() disk.FS { return cmp.Or[disk.FS](h.FileSystem, disk.OS{}) }
 
-
 // WallTime returns the calendar time, which may be wrong and may step either way.
 func (h Host) WallTime() time.Time {
 	if h.Clock == nil {

@@ -19,6 +19,12 @@ func (h Host) listMarkerDirectories() (fileSystem disk.FS, paths []string) {
 	return disk.OS{}, listVolatileDirectories()
 }
 
+// VolatileDirectory returns the one of those directories that outlasts the most, for a marker that must exist only once.
+func (h Host) VolatileDirectory() (fileSystem disk.FS, path string) {
+	fileSystem, paths := h.listMarkerDirectories()
+	return fileSystem, paths[len(paths)-1]
+}
+
 // ListMarkers returns the markers that start with prefix, sorted. A marker is an empty file in memory
 // whose name states how far a file on disk has advanced, so it shows a rollback of that file without a reboot.
 // A prefix or a name may start with "SUBDIRECTORY/", which the results omit.

@@ -87,4 +87,5 @@ func (c *Catalog) CopySignature(source *Catalog) {
 // CopyEgressAccount makes c count its total as source does. c must be a shallow copy that has yet to be signed.
 func (c *Catalog) CopyEgressAccount(source *Catalog) {
 	c.EgressAccount, c.FormerEgressAccount, c.BudgetRaiseTime = source.EgressAccount, source.FormerEgressAccount, source.BudgetRaiseTime
+	c.EgressStart = source.EgressStart
 }

@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pollen/internal/operator"
+	"pollen/internal/operator/roster"
 	"pollen/internal/platform/wait"
 	"pollen/internal/testbed/simnet"
 )
@@ -66,7 +66,7 @@ func TestAssistPlansForADeadlineThatTwoPacksShare(t *testing.T) {
 		s.publishVersion(publicPack, (&Plan{Seed: 2, FileCount: 1, PackSize: packSize}).drawFiles())
 		s.applySettings(map[string]any{"assist_limit": "10copies"}, s.operator.Apply)
 		for number := 1; number <= namedCount; number++ {
-			if _, err := s.operator.SetPriority(operator.Reference(fmt.Sprint(number)), true); err != nil {
+			if _, err := s.operator.SetPriority(roster.Reference(fmt.Sprint(number)), true); err != nil {
 				t.Error(err)
 			}
 		}
