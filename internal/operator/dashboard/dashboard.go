@@ -72,7 +72,7 @@ type Dashboard struct {
 	state savedState
 	// locationMembers has the member that last reported each wire.Report.LocationID.
 	locationMembers map[uint64]identity.MemberID
-	// catalog is the last that this process has applied, and takedownPacks caches ListPacksWithFiles for it, by the takedown's ID.
+	// catalog is the last that this process has applied, and takedownPacks caches ListPacksWithFiles for its versions, by the takedown's ID.
 	catalog       *catalog.Catalog
 	takedownPacks map[uint32][]string
 	// isFirstReading is set until a dashboard that no other has preceded has read the catalog.
@@ -82,6 +82,7 @@ type Dashboard struct {
 // New returns a Dashboard with the state that an earlier process saved, if any.
 func New(config Config) *Dashboard {
 	d := &Dashboard{config: config, bootID: cmp.Or(config.Host.ReadBootID(), rand.Text()), state: newSavedState(), locationMembers: map[uint64]identity.MemberID{}}
+	d.takedownPacks = map[uint32][]string{}
 	now := config.Host.WallTime().Unix()
 	switch err := d.loadState(); {
 	case errors.Is(err, fs.ErrNotExist) && !config.MayHaveServed:

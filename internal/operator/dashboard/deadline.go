@@ -179,5 +179,7 @@ func (d *Dashboard) applyCatalogLocked(next Job) {
 	now := time.UnixMilli(d.state.Clock.Milli)
 	d.state.Coverage.removeUnlistedSources(next.Catalog.Coordinators, now.Unix())
 	d.state.Takedowns.recordCatalog(next.Catalog, jobs, d.catalog == nil && !d.isFirstReading, now)
-	d.catalog, d.takedownPacks = next.Catalog, map[uint32][]string{}
+	hasNewVersion := d.catalog.NewestVersion() != next.Catalog.NewestVersion()
+	maps.DeleteFunc(d.takedownPacks, func(_ uint32, names []string) bool { return hasNewVersion || names == nil })
+	d.catalog = next.Catalog
 }

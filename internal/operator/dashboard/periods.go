@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
@@ -67,13 +68,14 @@ func (l periodList) mergePeriods(reported []wire.Period) periodList {
 	return l
 }
 
-// resumePeriod makes current, the last period of the member's newest report, the last of l. A rollback has undone any that followed it.
-func (l periodList) resumePeriod(current wire.Period) periodList {
+// resumePeriod makes current, the last period of the member's newest report, the last of l. A rollback
+// has undone any that followed it, at some time before the Unix time reportTime.
+func (l periodList) resumePeriod(current wire.Period, reportTime int64) periodList {
 	last := l[len(l)-1]
 	if last.ID == current.ID {
 		return l
 	}
-	current.Receipt = wire.Receipt{Time: max(last.Receipt.Time, last.LastTime, current.LastTime)}
+	current.Receipt = wire.Receipt{Time: max(last.Receipt.Time, reportTime)}
 	return append(l, keptPeriod{Period: current})
 }
 
@@ -89,16 +91,20 @@ func (l periodList) trimPeriods(deadline int64) periodList {
 	return l
 }
 
-// mergeReportLocked keeps the periods of any report of member, also of an old one, and takes them out of report.
-// It ignores those of a pack with an invalid receipt.
-func (d *Dashboard) mergeReportLocked(member identity.MemberID, record *memberRecord, report *wire.Report, isNewest bool) {
-	for key, deadline := range d.state.Deadlines {
-		reported := slices.DeleteFunc(slices.Clone(report.Periods), func(period wire.Period) bool { return period.Pack != key })
-		isInvalid := func(period wire.Period) bool { return !d.acceptReceiptLocked(member, record.Periods[key], period) }
-		if len(reported) == 0 || slices.ContainsFunc(reported, isInvalid) {
+// mergeReportLocked keeps the periods of any report of member, also of an old one, and takes them out of report. newestTime is
+// the Unix time of the member's newest report, which is this one if isNewest. It ignores the periods of a pack with an invalid receipt.
+func (d *Dashboard) mergeReportLocked(member identity.MemberID, record *memberRecord, report *wire.Report, isNewest bool, newestTime int64) {
+	reportedByPack := map[uint32][]wire.Period{}
+	for _, period := range report.Periods {
+		reportedByPack[period.Pack] = append(reportedByPack[period.Pack], period)
+	}
+	for key, reported := range reportedByPack {
+		periods, deadline := record.Periods[key], d.state.Deadlines[key]
+		isInvalid := func(period wire.Period) bool { return !d.acceptReceiptLocked(member, periods, period) }
+		// The catalog of a pack may follow its first receipts.
+		if deadline == nil && len(record.Periods) > catalog.MaxPackCount || slices.ContainsFunc(reported, isInvalid) {
 			continue
 		}
-		periods := record.Periods[key]
 		current := reported[len(reported)-1]
 		if !isNewest && len(periods) > 0 {
 			current = periods[len(periods)-1].Period
@@ -106,7 +112,7 @@ func (d *Dashboard) mergeReportLocked(member identity.MemberID, record *memberRe
 		if record.Periods == nil {
 			record.Periods = map[uint32]periodList{}
 		}
-		record.Periods[key] = periods.mergePeriods(reported).resumePeriod(current).trimPeriods(deadline.Deadline)
+		record.Periods[key] = periods.mergePeriods(reported).resumePeriod(current, newestTime).trimPeriods(cmp.Or(deadline, &deadlineRecord{}).Deadline)
 	}
 	report.Periods = nil
 }

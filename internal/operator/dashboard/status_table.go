@@ -121,7 +121,7 @@ func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
 		record, reportedMilli := d.state.Members[row.Member], now.Add(-row.Report.Age).UnixMilli()
 		record.ReportedMilli = min(record.ReportedMilli, now.UnixMilli()) // The clock may have been set back.
 		isNewest := row.Report.Age != wire.UnknownAge && !record.isNewerThan(source, row, reportedMilli)
-		if d.mergeReportLocked(row.Member, record, &row.Report, isNewest); isNewest {
+		if d.mergeReportLocked(row.Member, record, &row.Report, isNewest, max(reportedMilli, record.ReportedMilli)/1000); isNewest {
 			previousLocationID := record.Report.LocationID
 			record.applyRow(source, row, now.Unix(), reportedMilli)
 			d.recordLocationLocked(row.Member, previousLocationID)

@@ -259,6 +259,17 @@ func TestOutcomeOfOneMember(t *testing.T) {
 			f.reportPack(1, true, staysOnline)
 		}},
 
+		"predates its receipt by an unsigned period": {OutcomeLate, func(_ *testing.T, f *fixture) {
+			f.runUntil(5)
+			f.observePeriod(1, true)
+			held := f.issueReceipts(1)[0]
+			held.LastTime = 0
+			forged := wire.Period{ID: 99, Receipt: wire.Receipt{Time: f.job.Deadline.Unix() - 5}, LastTime: f.job.Deadline.Unix()}
+			for sequence, periods := range [][]wire.Period{{held, forged}, {held}} {
+				f.applyRows(firstSource, wire.StatusRow{Member: 1, Report: wire.Report{Periods: periods, Generation: 1, Sequence: uint64(1 + sequence)}})
+			}
+		}},
+
 		"misses a correction": {OutcomeLate, func(_ *testing.T, f *fixture) { f.reportPack(1, true, exits); f.publishCorrection(0) }},
 		"gets a correction that a fast clock dates later": {OutcomeOnTime, func(_ *testing.T, f *fixture) {
 			f.publishCorrection(48 * time.Hour)
@@ -479,6 +490,18 @@ func TestDirectoryOfARevokedMemberMakesNobodyElsePunctual(t *testing.T) {
 	f.periods[2] = f.periods[1]
 	f.reportPack(2, true, staysOnline)
 	f.expectOutcomes(t, OutcomeLate)
+}
+
+func TestReceiptMayArriveBeforeTheCatalogOfItsPack(t *testing.T) {
+	f := newFixture(t, 1)
+	f.job.Deadline = f.now.Add(10 * time.Second)
+	f.observePeriod(1, true)
+	f.job.Version = 0
+	f.applyRows(secondSource, wire.StatusRow{Member: 1, Report: wire.Report{Periods: f.issueReceipts(1), HasExited: true}})
+	f.job.Version = 1
+	f.changeCatalog(func(*catalog.Catalog) {})
+	f.runUntil(5)
+	f.expectOutcomes(t, OutcomeOnTime)
 }
 
 func TestRestoredStateFileMakesNobodyLate(t *testing.T) {
