@@ -178,6 +178,8 @@ func (m *member) allowRemoval(made choice) {
 
 // followAdvice does what status asks of the member: it moves away an own file that is in the way, and deletes the named copies of taken-down files.
 func (m *member) followAdvice(node *peer.Peer, status *peer.Status) {
+	// Until then a taken-down file may hold pieces that it shares, whose loss the audit would report.
+	isSettled := status.IsPartial() || status.IsComplete() || status.IsPreloaded()
 	for _, directory := range listOutputDirectories() {
 		own := m.findOwnFiles(m.disk, directory)
 		for _, name := range slices.Sorted(maps.Keys(own)) {
@@ -187,16 +189,11 @@ func (m *member) followAdvice(node *peer.Peer, status *peer.Status) {
 			}
 			if named := slices.IndexFunc(status.TakenDownCopies, func(found string) bool {
 				return found == fullPath || found == name && directory == m.getOutputDirectory()
-			}); named >= 0 && (directory != m.getOutputDirectory() || !m.isListedAsReady(name)) {
+			}); named >= 0 && isSettled {
 				m.deleteOwnCopy(node, status.TakenDownCopies[named], own[name])
 			}
 		}
 	}
-}
-
-// isListedAsReady is true until the store has saved the pieces that a taken-down file shares, whose loss the audit would report.
-func (m *member) isListedAsReady(name string) bool {
-	return slices.ContainsFunc(m.listFiles(), func(file store.FileProgress) bool { return file.Path == name && file.IsReady && file.IsTakenDown })
 }
 
 func (m *member) moveOwnFileAway(directory, fullPath string, key int64) {
