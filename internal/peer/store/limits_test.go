@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,5 +59,20 @@ func TestLimitDownloadOfAReplacedInvitationOutlastsItsTakedown(t *testing.T) {
 		m.completeVersion(withdrawal)
 		m.expectOutput(original.files)
 		m.expectKeptFilmAfterTakedown(true)
+	}
+}
+
+func TestLimitOwnCopyOnAnAbsentDriveIsNotFound(t *testing.T) {
+	m := newImportingMember(t, disk.OS{}, publishDefaultPack(t))
+	former := m.settings.OutputDirectory
+	m.takeDown(m.source.getDigest(filmPath))
+	requireSuccess(t, m.applyTakedowns(t.TempDir()))
+	reconnect := unplugDirectory(t, former)
+	if !m.isConfirmed() {
+		t.Errorf("actual copies %q, expected a confirmation", m.listCopies())
+	}
+	reconnect()
+	if actual, expected := m.listCopies(), []string{filepath.Join(former, filmPath)}; !slices.Equal(actual, expected) {
+		t.Errorf("copies: actual %q, expected %q", actual, expected)
 	}
 }
