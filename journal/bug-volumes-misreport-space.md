@@ -12,7 +12,7 @@ A model that wrote none of the code ran the real program on volumes that househo
 pause a download that fits. The unit is therefore measured, as the space of the output directory's marker, and `statfs` only bounds it.
 
 **The quota.** Holding the status at "paused" until a write succeeds would have hidden the alternation, but each attempt would still cost the partners or the origin pieces.
-On a copy-on-write volume even the status file cannot be overwritten, so a running member read as "stopped". It is now emptied, which already meant a full disk.
+On a copy-on-write volume even the status file cannot be overwritten, so a running member read as "stopped". The first fix emptied the file, which already meant a full disk. That passed once, and in the next run 25 of 30 samples said "stopped": under a Btrfs quota a truncation can fail too. The member now holds a second lock instead, which needs no write.
 
 **Leases.** `verify` failed on an intact film that a file server had leased. Files are opened with `O_NONBLOCK` to save four system calls, and the comment said that the flag has no effect on regular files.
 `open(2)` names this one exception. The open is now repeated without the flag.

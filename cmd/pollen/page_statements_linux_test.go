@@ -208,7 +208,8 @@ func TestPageExplainsAListThatACorrectionHasEmptied(t *testing.T) {
 	browser.CheckAcrossReload(func() {
 		browser.WaitForText("#correction-message", "correction withdrew 1 file.")
 		browser.Click("#changes")
-		browser.WaitUntil(`document.body.innerText.includes("changed none of the files that remain")`)
+		browser.WaitForText(`[data-path="High Tide/en.srt"] .tag`, "withdrawn")
+		browser.WaitUntil(`document.querySelectorAll("#library li").length === 1`)
 	})
 }
 

@@ -44,6 +44,8 @@ type statusFile struct {
 // ctx is done. It calls stop when the peer should exit because it is complete.
 func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) {
 	defer p.lockStatusFile().Close()
+	full := p.newFullSignal()
+	defer full.recordWrite(nil)
 	timer := time.NewTimer(wait.UntilTick(statusInterval))
 	defer timer.Stop()
 	for writtenState, isRefreshDue := "", false; ; {
@@ -53,9 +55,9 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 			stop(errComplete)
 		}
 		if status.State != writtenState {
-			p.writeStatusFile(status, replaceStatusFile)
+			p.writeStatusFile(status, full.observeWrites(replaceStatusFile))
 		} else if isRefreshDue {
-			p.writeStatusFile(status, overwriteStatusFile)
+			p.writeStatusFile(status, full.observeWrites(overwriteStatusFile))
 		}
 		writtenState, isRefreshDue = status.State, false
 		p.receipts.saveFile()
@@ -96,22 +98,23 @@ func (p *Peer) lockStatusFile() io.Closer {
 	return lock
 }
 
-func isStatusFileLocked(stateDirectory string) bool {
-	lock := flock.New(filepath.Join(stateDirectory, statusLockName), flock.SetFlag(os.O_RDONLY))
+func isStatusFileLocked(stateDirectory string) bool { return isLocked(stateDirectory, statusLockName) }
+
+func isLocked(stateDirectory, name string) bool {
+	lock := flock.New(filepath.Join(stateDirectory, name), flock.SetFlag(os.O_RDONLY))
 	defer lock.Close()
 	isFree, err := lock.TryRLock()
 	return err == nil && !isFree
 }
 
+type statusWriter func(fileSystem disk.FS, path string, data []byte) error
+
 // writeStatusFile does not sync, because the file describes a running process.
-func (p *Peer) writeStatusFile(status Status, write func(fileSystem disk.FS, path string, data []byte) error) {
+func (p *Peer) writeStatusFile(status Status, write statusWriter) {
 	path := filepath.Join(p.config.StateDirectory, statusFileName)
 	data, err := json.Marshal(statusFile{statusFileVersion, status.fingerprint, status})
 	if err == nil {
 		err = write(p.config.Host.FS(), path, data)
-	}
-	if disk.IsFull(err) && errors.Is(status.StorageError, store.ErrNoSpace) {
-		err = emptyStatusFile(p.config.Host.FS(), path)
 	}
 	if err != nil {
 		p.config.Logger.Debug("could not write the status file", "error", err)
@@ -142,15 +145,6 @@ func overwriteStatusFile(fileSystem disk.FS, path string, data []byte) error {
 	return errors.Join(err, file.Close())
 }
 
-// emptyStatusFile states a full disk where even an overwrite needs space, as on a copy-on-write volume.
-func emptyStatusFile(fileSystem disk.FS, path string) error {
-	file, err := fileSystem.OpenFile(path, os.O_WRONLY|os.O_TRUNC, 0)
-	if err != nil {
-		return err
-	}
-	return file.Close()
-}
-
 // ReadStatus returns the status of the peer that uses stateDirectory, from
 // outside its process. A directory that no peer has used gives fs.ErrNotExist.
 // A stopped peer is never complete, because nothing watches its files, and a running
@@ -161,6 +155,8 @@ func ReadStatus(stateDirectory string) (Status, error) {
 	switch {
 	case err != nil:
 		return Status{}, err
+	case isRunning && isLocked(stateDirectory, fullLockName):
+		return markFull(file.Status), nil
 	case !isRunning || time.Since(file.Time).Abs() > statusLifetime:
 		return markStopped(file.Status), nil
 	case file.Fingerprint != "" && !file.Fingerprint.Matches(disk.OS{}, stateDirectory):
@@ -185,7 +181,7 @@ func readStatusFile(stateDirectory string) (file statusFile, err error) {
 		return file, err
 	}
 	if len(data) == 0 { // A full disk can hold a new file, but not its contents.
-		return statusFile{Status: Status{Time: time.Now(), State: wire.StatePaused.String(), Cause: store.ErrNoSpace.Error() + "; " + store.NoSpaceRemedy}}, nil
+		return statusFile{Status: markFull(Status{Time: time.Now()})}, nil
 	}
 	if err := json.Unmarshal(data, &file); err != nil {
 		return file, fmt.Errorf("%s is damaged; starting the peer rewrites it: %w", path, err)

@@ -1,15 +1,19 @@
 package peer
 
 import (
+	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/coordinator/coordinatortest"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/host"
 )
 
 func TestStatusIsUpdatedWhenNoFileCanBeCreated(t *testing.T) {
@@ -34,11 +38,28 @@ func TestShorterStatusOverwritesTheWholeFile(t *testing.T) {
 	}
 }
 
+// fullVolume refuses every write and truncation while isFull is set.
+type fullVolume struct {
+	disk.OS
+	isFull *atomic.Bool
+}
+
+func (v fullVolume) OpenFile(path string, flag int, permissions fs.FileMode) (disk.File, error) {
+	if v.isFull.Load() && flag != os.O_RDONLY {
+		return nil, disk.ErrFull
+	}
+	return v.OS.OpenFile(path, flag, permissions)
+}
+
 func TestStatusNamesAFullDiskThatRefusesOverwrites(t *testing.T) {
-	p := &Peer{config: Config{StateDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}}
-	p.writeStatusFile(Status{Time: time.Now(), State: "downloading"}, replaceStatusFile)
-	p.writeStatusFile(Status{Time: time.Now(), State: "paused", StorageError: store.ErrNoSpace}, func(disk.FS, string, []byte) error { return disk.ErrFull })
-	if actual, err := readStatusFile(p.config.StateDirectory); err != nil || actual.State != "paused" || !strings.Contains(actual.Cause, "disk space") {
-		t.Errorf("actual %s (%s) and error %v, expected a pause for disk space", actual.State, actual.Cause, err)
+	t.Parallel()
+	volume, stateDirectory := fullVolume{isFull: new(atomic.Bool)}, t.TempDir()
+	runDevice(t, coordinatortest.StartCluster(t, 1), Config{StateDirectory: stateDirectory, Host: host.Host{FileSystem: volume}, ListenAddress: "127.0.0.1:0"}, time.Minute)
+	for _, isFull := range []bool{false, true, false} {
+		volume.isFull.Store(isFull)
+		coordinatortest.WaitUntil(t, fmt.Sprintf("the status of a running peer names the disk space: %t", isFull), func() bool {
+			status, err := ReadStatus(stateDirectory)
+			return err == nil && status.Member == 1 && status.State != StateStopped && strings.Contains(status.Cause, "disk space") == isFull
+		})
 	}
 }
