@@ -47,6 +47,7 @@ sixths passes both. The other is in the ingest, which takes a playlist that jump
 - In Encoder 9100047 a viewer whose clock had paused for 11 s requested pieces of an expired chunk, from an old announcement. Its requests crossed the partner's, which makes
   a swap, and the partner had pruned the chunk, so the pair wrote it off. The spool now keeps what it last announced to a partner, for two deadlines.
 - In Encoder 9100171 a viewer woke, counted five misses at once and lost power 45 ms later, before its first save, so the next process joined anew. The first outcome now waits up to 500 ms for that save.
+- In Live 9200130 a loss of power tore the record of the counts, which had grown from 56 bytes to 1 KiB. It now has two slots.
 - With the origin refusing padding, a restarted primary that knew its encoder only from old segments would have started epochs in a loop. It now waits for a new segment.
 
 ## Replaced tests

@@ -5,11 +5,11 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"pollen/internal/live"
@@ -21,45 +21,48 @@ import (
 const (
 	countsFileName = "playback"
 	countsVersion  = 4
-	// countsFileSize exceeds every record. The file is overwritten in place, so that it survives SIGKILL
-	// without waiting for a sync, and a full disk takes it.
-	countsFileSize = 1 << 10
+	// The file has two slots, which are overwritten in turn. A save thus survives SIGKILL without waiting for
+	// a sync, a full disk takes it, and a torn one leaves the previous. countsSlotSize exceeds every record.
+	countsSlotSize  = 1 << 10
+	countsSlotCount = 2
 	// saveRetryInterval is the time after which a failed write of the counts is repeated.
 	saveRetryInterval = 250 * time.Millisecond
 )
 
-var errCountsDamaged = errors.New("the record is damaged")
+var errCountsDamaged = errors.New("the record is damaged, or of a later release")
 
-// countsHeader precedes the encoded live.Tally, in little-endian byte order. Zeros follow that.
-type countsHeader struct{ Version, Size, Checksum uint32 }
+// countsHeader starts a slot, in little-endian byte order. An encoded live.Tally and zeros follow.
+type countsHeader struct{ Version, Generation, Size, Checksum uint32 }
 
-func encodeCounts(tally *live.Tally) []byte {
-	payload := tally.Encode()
-	data, _ := binary.Append(nil, binary.LittleEndian, countsHeader{countsVersion, uint32(len(payload)), crc32.ChecksumIEEE(payload)}) // It accepts every fixed-size value.
-	return append(append(data, payload...), make([]byte, max(0, countsFileSize-len(data)-len(payload)))...)
+func encodeSlot(payload []byte, generation uint32) []byte {
+	header := countsHeader{countsVersion, generation, uint32(len(payload)), crc32.Update(generation, crc32.IEEETable, payload)}
+	data, _ := binary.Append(nil, binary.LittleEndian, header) // It accepts every fixed-size value.
+	return append(append(data, payload...), make([]byte, max(0, countsSlotSize-len(data)-len(payload)))...)
 }
 
-func decodeCounts(data []byte) (live.Tally, error) {
-	var header countsHeader
-	headerSize, err := binary.Decode(data, binary.LittleEndian, &header)
-	switch payload := data[headerSize:]; {
-	case err == nil && header.Version < countsVersion:
-		return decodeLegacyCounts(data)
-	case header.Version > countsVersion:
-		return live.Tally{}, fmt.Errorf("the record has version %d, expected at most %d", header.Version, countsVersion)
-	case err != nil || int64(header.Size) > int64(len(payload)) || header.Checksum != crc32.ChecksumIEEE(payload[:header.Size]):
-		return live.Tally{}, errCountsDamaged
-	default:
-		return live.DecodeTally(payload[:header.Size])
+// decodeCounts returns the latest intact slot, and the generation of the next save.
+func decodeCounts(data []byte) (tally live.Tally, nextGeneration uint32, err error) {
+	for slot := range slices.Chunk(data, countsSlotSize) {
+		var header countsHeader
+		headerSize, _ := binary.Decode(slot, binary.LittleEndian, &header) // A short slot has version zero.
+		payload := slot[headerSize:][:min(int64(header.Size), int64(len(slot)-headerSize))]
+		if header.Version == countsVersion && header.Generation >= nextGeneration && header.Checksum == crc32.Update(header.Generation, crc32.IEEETable, payload) {
+			tally, err = live.DecodeTally(payload)
+			nextGeneration = header.Generation + 1
+		}
 	}
+	if nextGeneration == 0 {
+		tally, err = decodeLegacyCounts(data)
+	}
+	return tally, nextGeneration, err
 }
 
 // loadCounts restores the counts of the previous process, if any.
 func (v *Viewer) loadCounts() {
 	path := filepath.Join(v.config.StateDirectory, countsFileName)
-	data, err := disk.ReadFile(v.config.Host.FS(), path, countsFileSize)
+	data, err := disk.ReadFile(v.config.Host.FS(), path, countsSlotCount*countsSlotSize)
 	if err == nil {
-		v.tally, err = decodeCounts(data)
+		v.tally, v.countsGeneration, err = decodeCounts(data)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		v.config.Logger.Warn("live segments are counted from zero", "path", path, "cause", err)
@@ -109,17 +112,17 @@ func (v *Viewer) saveCounts(ctx context.Context, saved []byte) {
 		}
 		retryTimer, savedTimeline = nil, v.saveTimeline(savedTimeline)
 		v.mutex.Lock()
-		record, isOpening := encodeCounts(&v.tally), v.openingSaveDeadline != 0
+		record, isOpening := v.tally.Encode(), v.openingSaveDeadline != 0
 		v.mutex.Unlock()
 		if hasRecord && bytes.Equal(record, saved) {
 			continue
 		}
-		if err := writeCounts(v.config.Host, v.config.StateDirectory, record, !isDurable); err != nil {
+		if err := writeCounts(v.config.Host, v.config.StateDirectory, record, v.countsGeneration, !isDurable); err != nil {
 			v.config.Logger.Debug("could not save the counts of live segments", "error", err)
 			retryTimer = time.After(saveRetryInterval)
 			continue
 		}
-		saved, hasRecord, isDurable = record, true, true
+		saved, hasRecord, isDurable, v.countsGeneration = record, true, true, v.countsGeneration+1
 		if isOpening {
 			v.mutex.Lock()
 			v.openingSaveDeadline = 0
@@ -134,7 +137,7 @@ func ReserveCounts(machine host.Host, stateDirectory string) error {
 	if hasCountsRecord(machine.FS(), stateDirectory) {
 		return nil
 	}
-	return writeCounts(machine, stateDirectory, encodeCounts(&live.Tally{}), true)
+	return writeCounts(machine, stateDirectory, new(live.Tally).Encode(), 0, true)
 }
 
 func hasCountsRecord(fileSystem disk.FS, directory string) bool {
@@ -142,13 +145,17 @@ func hasCountsRecord(fileSystem disk.FS, directory string) bool {
 	return err == nil && info.Size > 0
 }
 
-func writeCounts(machine host.Host, directory string, record []byte, mayCreateFile bool) error {
+func writeCounts(machine host.Host, directory string, record []byte, generation uint32, mayCreateFile bool) error {
 	fileSystem := machine.FS()
 	file, err := fileSystem.OpenFile(filepath.Join(directory, countsFileName), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	err = errors.Join(disk.WriteAndSync(file, record, 0), file.Close())
+	data := encodeSlot(record, generation)
+	if generation == 0 {
+		data = slices.Repeat(data, countsSlotCount)
+	}
+	err = errors.Join(disk.WriteAndSync(file, data, int64(generation%countsSlotCount)*countsSlotSize), file.Close())
 	if err != nil || !mayCreateFile {
 		return err
 	}

@@ -23,7 +23,7 @@ func decodeLegacyCounts(data []byte) (live.Tally, error) {
 	padded := slices.Concat(data, make([]byte, binary.Size(record)))
 	_, _ = binary.Decode(padded, binary.LittleEndian, &record) // padded is long enough.
 	clear(padded[checksumOffset : checksumOffset+crc32.Size])
-	if record.Checksum != crc32.ChecksumIEEE(padded[:len(data)]) || record.NextSegment > live.MaxSequence {
+	if record.Version == 0 || record.Checksum != crc32.ChecksumIEEE(padded[:len(data)]) || record.NextSegment > live.MaxSequence {
 		return live.Tally{}, errCountsDamaged
 	}
 	if record.NextSegment == 0 { // The player had gone, or was waiting for a stream.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -64,6 +65,28 @@ func TestFirstOutcomeWaitsUntilARestartCanContinueTheCounts(t *testing.T) {
 	v.checkCounts(0, 0)
 	v.saveFinalCounts()
 	v.checkCounts(0, 4)
+}
+
+func TestTornSaveLeavesThePreviousCounts(t *testing.T) {
+	v := playFirstSegment(t)
+	path := filepath.Join(v.config.StateDirectory, countsFileName)
+	readRecord := func() []byte {
+		v.saveFinalCounts()
+		data, _ := disk.ReadFile(v.config.Host.FS(), path, 1<<20)
+		return data
+	}
+	for segment := uint64(101); segment < 104; segment++ {
+		before := readRecord()
+		v.deliverSegment(segment, 0)
+		v.session.advancePlayoutLocked()
+		after := readRecord()
+		for length := range after {
+			restored, _, err := decodeCounts(slices.Concat(after[:length], before[length:]))
+			if next := restored.NextSegment(); next != segment && next != segment+1 {
+				t.Fatalf("with %d bytes of the save of segment %d, the next is %d with error %v", length, segment, next, err)
+			}
+		}
+	}
 }
 
 func TestRestartedViewerPlaysNoSegmentTwice(t *testing.T) {
@@ -132,14 +155,14 @@ func TestStreamIDDecidesWhetherCountsAreResumed(t *testing.T) {
 
 func TestDamagedCountsAreNotResumed(t *testing.T) {
 	expected := playFirstSegment(t).tally
-	data := encodeCounts(&expected)
-	if actual, err := decodeCounts(data); !reflect.DeepEqual(actual, expected) {
+	data := encodeSlot(expected.Encode(), 0)
+	if actual, _, err := decodeCounts(data); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("actual %+v with error %v, expected %+v", actual, err, expected)
 	}
 	for offset := range binary.Size(countsHeader{}) + len(expected.Encode()) {
 		data[offset] ^= 4
 		for _, damaged := range [][]byte{data, data[:offset]} {
-			if _, err := decodeCounts(damaged); err == nil {
+			if _, _, err := decodeCounts(damaged); err == nil {
 				t.Errorf("accepted the damaged record %x", damaged)
 			}
 		}

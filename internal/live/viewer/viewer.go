@@ -83,6 +83,8 @@ type Viewer struct {
 	playerOpened chan struct{}
 	// playoutChanged wakes runPlayout, and countsChanged wakes saveCounts.
 	playoutChanged, countsChanged wait.Signal
+	// countsGeneration is that of the next save. It belongs to saveCounts.
+	countsGeneration uint32
 	// hasSpoolFailed reports that the last piece could not be written.
 	hasSpoolFailed atomic.Bool
 	// uplinkTest makes concurrent requests share one test.
@@ -141,7 +143,7 @@ func (v *Viewer) Run(ctx context.Context) error {
 	saveContext, stopSaving := context.WithCancel(context.WithoutCancel(ctx))
 	var saver sync.WaitGroup
 	v.mutex.Lock()
-	loadedCounts := encodeCounts(&v.tally)
+	loadedCounts := v.tally.Encode()
 	v.isSaving = true
 	v.mutex.Unlock()
 	saver.Go(func() { v.saveCounts(saveContext, loadedCounts) })

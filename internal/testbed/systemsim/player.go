@@ -60,13 +60,14 @@ func requestPath(ctx context.Context, handler http.Handler, path string) *httpte
 
 // playStream fetches every segment that one process lists, until it is killed or ctx is done.
 func (p *player) playStream(ctx context.Context, handler http.Handler) {
-	isListed, lastNumber := map[uint64]bool{}, uint64(0)
+	isListed, lastNumber, hasReloaded := map[uint64]bool{}, uint64(0), false
 	for absentUntil := time.Now(); wait.Sleep(ctx, reloadInterval); absentUntil = time.Now() {
 		if !p.waitUntilActive(ctx, handler) {
 			return
 		}
 		requestTime := time.Now()
-		playlist := requestPath(ctx, handler, hls.PlaylistName).Body.String()
+		response := requestPath(ctx, handler, hls.PlaylistName)
+		playlist := response.Body.String()
 		if p.member.process.isKilled.Load() {
 			return
 		}
@@ -90,10 +91,12 @@ func (p *player) playStream(ctx context.Context, handler http.Handler) {
 			p.addListing(added)
 		}
 		p.mutex.Lock()
-		if requestTime.Sub(p.reloadedAt) > 2*reloadInterval {
-			p.absences = append(p.absences, [2]time.Time{p.reloadedAt, time.Now()})
+		if response.Code == http.StatusOK {
+			if !hasReloaded || requestTime.Sub(p.reloadedAt) > 2*reloadInterval {
+				p.absences = append(p.absences, [2]time.Time{p.reloadedAt, time.Now()})
+			}
+			p.reloadedAt, hasReloaded = time.Now(), true
 		}
-		p.reloadedAt = time.Now()
 		p.hasEndList = strings.Contains(playlist, "#EXT-X-ENDLIST")
 		p.mutex.Unlock()
 	}

@@ -18,7 +18,7 @@ func TestLiveHistories(t *testing.T) {
 	runSeeds(t, liveSeedCount, shortSeedCount, func(t *testing.T, seed uint64) {
 		playback := checkHistory(t, DrawLivePlan(seed)).Playback
 		t.Logf("on_time=%d missed=%d resume_seconds=%.0f", playback.OnTimeCount, playback.MissedCount, playback.ResumeTime.Seconds())
-	}, 807505, 5200078, 9400065, 9400384, 8300147, 8400077, 8400165)
+	}, 807505, 5200078, 9400065, 9400384, 8300147, 8400077, 8400165, 9200130)
 }
 
 func TestEncoderHistories(t *testing.T) {
