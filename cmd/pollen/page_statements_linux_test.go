@@ -161,7 +161,7 @@ func TestPageFollowsEmbargoedFilesAndCorrectionsOfTwoPacks(t *testing.T) {
 	browser, _ := s.joinThroughPage()
 	browser.WaitForText("#state", "preloaded")
 	writeRandomFile(t, source, "Premiere/cut.srt", 200)
-	s.publishNamedPack("Day 1", source)
+	s.publishNamedPack("Day 1", source, "--into-embargo", "1")
 	waitForTextAcrossReload(browser, "#correction-message", "packs replaced 1 file.")
 	writeRandomFile(t, s.sourceDirectory, "Low Tide/en.srt", 300)
 	s.publishSource()
