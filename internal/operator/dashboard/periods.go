@@ -44,12 +44,12 @@ func (l periodList) findFinishTime(content wire.ContentID, deadline int64) (fini
 	return finishTime
 }
 
-// mergePeriods adds reported, which are consecutive. The result does not depend on the order of the reports.
-func (l periodList) mergePeriods(reported []wire.Period) periodList {
-	times, earliest := make([]int64, len(reported)), int64(math.MaxInt64)
+// mergePeriods adds reported, which are consecutive, and began no later than the Unix time limit.
+func (l periodList) mergePeriods(reported []wire.Period, limit int64) periodList {
+	times := make([]int64, len(reported))
 	for index, period := range slices.Backward(reported) { // A period began before its successors, whichever clocks have dated them.
-		earliest = min(earliest, period.Receipt.Time)
-		times[index] = earliest
+		limit = min(limit, period.Receipt.Time)
+		times[index] = limit
 	}
 	for index, period := range reported {
 		period.Receipt = wire.Receipt{Time: times[index]}
@@ -66,6 +66,16 @@ func (l periodList) mergePeriods(reported []wire.Period) periodList {
 	}
 	slices.SortStableFunc(l, func(left, right keptPeriod) int { return cmp.Compare(left.Receipt.Time, right.Receipt.Time) })
 	return l
+}
+
+// mergeOldReport adds the periods of a report that precedes the newest. Unless it has the last
+// period of l, they all began before that one, however late a coordinator has read it.
+func (l periodList) mergeOldReport(reported []wire.Period, newestTime int64) periodList {
+	last := l[len(l)-1]
+	if slices.ContainsFunc(reported, func(period wire.Period) bool { return period.ID == last.ID }) {
+		return l.mergePeriods(reported, math.MaxInt64).resumePeriod(last.Period, newestTime)
+	}
+	return append(l[:len(l)-1].mergePeriods(reported, last.Receipt.Time), last)
 }
 
 // resumePeriod makes current, the last period of the member's newest report, the last of l. A rollback
@@ -105,14 +115,15 @@ func (d *Dashboard) mergeReportLocked(member identity.MemberID, record *memberRe
 		if deadline == nil && len(record.Periods) > catalog.MaxPackCount || slices.ContainsFunc(reported, isInvalid) {
 			continue
 		}
-		current := reported[len(reported)-1]
-		if !isNewest && len(periods) > 0 {
-			current = periods[len(periods)-1].Period
+		if isNewest || len(periods) == 0 {
+			periods = periods.mergePeriods(reported, math.MaxInt64).resumePeriod(reported[len(reported)-1], newestTime)
+		} else {
+			periods = periods.mergeOldReport(reported, newestTime)
 		}
 		if record.Periods == nil {
 			record.Periods = map[uint32]periodList{}
 		}
-		record.Periods[key] = periods.mergePeriods(reported).resumePeriod(current, newestTime).trimPeriods(cmp.Or(deadline, &deadlineRecord{}).Deadline)
+		record.Periods[key] = periods.trimPeriods(cmp.Or(deadline, &deadlineRecord{}).Deadline)
 	}
 	report.Periods = nil
 }

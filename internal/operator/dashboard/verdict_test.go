@@ -504,6 +504,22 @@ func TestReceiptMayArriveBeforeTheCatalogOfItsPack(t *testing.T) {
 	f.expectOutcomes(t, OutcomeOnTime)
 }
 
+// The second coordinator reads a report only after the member has left it, finished, and dropped the period of that report.
+func TestLateReceiptForAnOldReportIsNoLoss(t *testing.T) {
+	f := newDeadlineFixture(t, 1)
+	f.observePeriod(1, false)
+	old := f.periods[1][0]
+	clear(f.periods)
+	f.reportPack(1, true, exits)
+	expected := formatTime(f.now.Unix())
+	f.runUntil(-900)
+	old.Receipt.Time = f.now.Unix()
+	f.applyRows(secondSource, wire.StatusRow{Member: 1, Report: wire.Report{Periods: []wire.Period{old}, Generation: 1, Sequence: 1}})
+	if list, err := f.findMembers(memberQuery{rowLimit: 1}); err != nil || list.Rows[0].ReportedFinish != expected {
+		t.Errorf("actual rows %+v and error %v, expected the finish time %s", list.Rows, err, expected)
+	}
+}
+
 func TestRestoredStateFileMakesNobodyLate(t *testing.T) {
 	f := newDeadlineFixture(t, 1)
 	f.restartDashboard(t)
