@@ -19,7 +19,7 @@ The file of a running server is not read, because it includes a reservation.
 
 Wrong guess: that a statement needs no change to leases. Seed 18 of `TestTotalCountsFromEachStatement` sent 100.5%: a statement lowers the remainder as a lower limit does. A lease now belongs to one offset.
 
-`TestFirstTotalIncludesAServerThatIsOff` encoded the former contract. `TestFirstTotalCountsOnlyTheLaterBytesOfAServerThatIsOff` replaces it.
+`TestFirstTotalIncludesAServerThatIsOff` and the control run of `first_total_forgets_count.py` encoded the former contract. `TestFirstTotalCountsOnlyTheLaterBytesOfAServerThatIsOff` and `TestTotalCountsFromItsSigningPlusWhatIsStated` replace them.
 
 ## Assist
 
