@@ -52,8 +52,8 @@ func TestRevokingOneServersKeysLeavesTheOthers(t *testing.T) {
 	issueKey := func(name string) *transport.Endpoint {
 		directory := t.TempDir()
 		runCommand(t, exitSuccess, "key", "issue", s.Operator.Path, name, directory, "--role", "origin")
-		if entries, err := os.ReadDir(directory); len(entries) != 1 {
-			t.Errorf("actual files %v, %v, expected only the origin's key", entries, err)
+		if entries, err := os.ReadDir(directory); len(entries) != 2 {
+			t.Errorf("actual files %v, %v, expected only the origin's key and the catalog", entries, err)
 		}
 		return s.listenWithKey(filepath.Join(directory, "origin.key"), "127.0.0.1:0")
 	}

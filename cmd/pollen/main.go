@@ -75,7 +75,7 @@ func newRootCommand() *cobra.Command {
 	root.PersistentFlags().Bool("log-json", false, "write logs as JSON lines")
 	root.AddCommand(
 		newDemoCommand(), newStatusCommand(),
-		newInitCommand(), newApplyCommand(), newPublishCommand(), newRecoverCommand(), newForecastCommand(),
+		newInitCommand(), newApplyCommand(), newPublishCommand(), newRecoverCommand(), newBucketCommand(), newForecastCommand(),
 		newInviteCommand(), newAddDeviceCommand(), newAddressCommand(), newGroupCommand(), newReleaseCommand(), newTakedownCommand(),
 		newLookupCommand(), newReplaceCommand(), newRevokeCommand(), newAssistCommand(),
 		newServeCommand(), newKeyCommand(), newOriginCommand(), newCoordinatorCommand(), newBroadcastCommand(),

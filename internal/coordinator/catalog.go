@@ -12,15 +12,13 @@ import (
 	"pollen/internal/transport"
 )
 
-// followCatalog passes each last signed catalog to c.documents. A catalog that conflicts with that one can
-// change the current packs and revoke members without changing c.documents.
+// followCatalog passes each current catalog to c.documents. An orphan can revoke members without changing that.
 func (c *Coordinator) followCatalog(ctx context.Context) {
 	c.config.Catalogs.Follow(ctx, 0, func(*catalog.Catalog) error {
 		c.offerCatalog()
 		c.documents.AddReleasedKeys(c.config.Catalogs.ReleasedKeys())
 		if len(c.config.Catalogs.List()) > 1 {
 			for _, session := range c.directory.listSessions() {
-				session.pushDocuments(&metadata.Snapshot{}) // Only the status: broadcastDocuments paces the documents.
 				c.removeIfRevoked(session)
 			}
 		}
@@ -51,7 +49,7 @@ func (c *Coordinator) receiveRegistration(conn *transport.Conn) (*wire.Register,
 	return nil, cmp.Or(err, fmt.Errorf("%w: the first message is %T, expected a registration", wire.ErrMalformed, first))
 }
 
-// acceptDocument passes a catalog or released keys to Config.Catalogs, which also keeps a catalog that conflicts.
+// acceptDocument passes a catalog or released keys to Config.Catalogs, which also keeps an orphan.
 func (c *Coordinator) acceptDocument(document *wire.Document) error {
 	if document.Kind == wire.StreamDocument {
 		return c.documents.Accept(document)
@@ -67,10 +65,9 @@ func (c *Coordinator) refreshCatalog() {
 	c.offerCatalog() // followCatalog may run only after the CatalogStatus is sent.
 }
 
-// offerCatalog does not use Holder.Current, which in a conflict is not what its signature covers.
 func (c *Coordinator) offerCatalog() {
-	if held := c.config.Catalogs.List(); len(held) > 0 && held[0] != c.documents.Snapshot().Catalog {
-		c.documents.ReplaceCatalog(held[0])
+	if current := c.config.Catalogs.Current(); current != nil && current != c.documents.Snapshot().Catalog {
+		c.documents.ReplaceCatalog(current)
 	}
 }
 

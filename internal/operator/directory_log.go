@@ -31,7 +31,7 @@ func (d *Directory) State() *state.State { return &d.highest.Load().State }
 func (d *Directory) WatchCatalog(ctx context.Context, logger *slog.Logger) {
 	var previousErr error
 	for wait.Sleep(ctx, watchInterval) {
-		err := errors.Join(d.readLog(), d.loadReleasedKeys(), d.checkIncluded(d.own.Load()))
+		err := errors.Join(d.readLog(), d.loadReleasedKeys(), d.checkUnforked())
 		if err != nil && previousErr == nil {
 			logger.Error("keeping the newest known catalog", "error", err)
 		}
@@ -45,16 +45,31 @@ func (d *Directory) RefreshCatalog() {
 	_ = d.readLog() // WatchCatalog logs a failure.
 }
 
-// CheckCurrent returns an error that wraps ErrOutdated if Log or Catalogs has something that the directory's own log lacks. Its text has no path.
+// CheckCurrent returns an error that wraps ErrOutdated if Log or Catalogs has something that the highest branch lacks. Its text has no path.
 func (d *Directory) CheckCurrent() error {
 	d.RefreshCatalog()
-	return d.checkIncluded(d.own.Load())
+	return d.checkUnforked()
+}
+
+// HasStoredCatalog reports whether the directory itself has the current catalog, so that a restart keeps it.
+func (d *Directory) HasStoredCatalog() bool {
+	own := d.own.Load().Catalog
+	return own != nil && own.IsSame(d.Catalog())
+}
+
+func (d *Directory) checkUnforked() error {
+	d.logMutex.Lock()
+	defer d.logMutex.Unlock()
+	if err := d.applyLogLocked(); err != nil { // A branch that has just arrived is no fork.
+		return err
+	}
+	return d.checkIncluded(d.highest.Load())
 }
 
 func (d *Directory) checkIncluded(own *state.View) error {
-	const remedy = `copy the newest directory and pack here or, if none is newer, run "pollen recover"`
+	const remedy = `run "pollen apply" in the newest operator directory or, if none is newer, "pollen recover"`
 	if own.Catalog == nil {
-		return nil // A server may run from its copy alone.
+		return nil // A server may start without a log.
 	}
 	if branches := d.listMissingBranches(own); len(branches) > 0 {
 		return fmt.Errorf("%w: its change log ends with entry %v, but a server has entry %v; %s", ErrOutdated, own.Chain.Head().Position, branches[0].Head().Position, remedy)

@@ -14,7 +14,6 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"pollen/internal/operator/config"
 	"pollen/internal/operator/state"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
@@ -135,7 +134,7 @@ func (d *Directory) OpenSource(header *manifest.Header) (*manifest.Source, error
 	if err != nil {
 		return nil, err
 	}
-	configuration, err := config.Load(d.getPath(ConfigFileName)) // A running origin follows a changed source_directory.
+	configuration, err := d.LoadConfig() // A running origin follows a changed source_directory.
 	if err != nil {
 		configuration = d.Config
 	}

@@ -46,6 +46,8 @@ func (s *ReleaseSchedule) ReleaseDueKeys(wallTime time.Time) (err error) {
 		}
 		isCopy, _ := s.directory.isCopy() // A server without the operator key has no checkpoint.
 		switch {
+		case s.directory.Catalogs.IsHeld(entry.ID, wallTime):
+			err = errors.Join(err, fmt.Errorf(`embargo %d is held or postponed in another branch of the change log; run "pollen recover"`, index+1))
 		case isCopy && s.awaitedTimes[entry.ID] != entry.Time:
 			err = errors.Join(err, fmt.Errorf(`embargo %d is overdue, but %w, which may lack a hold; "pollen release" ends it`, index+1, ErrCopied))
 		case (isCopy || entry.IsDue(s.startWallTime)) && time.Since(s.start) < ReleaseDelay:

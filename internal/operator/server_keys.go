@@ -3,6 +3,7 @@ package operator
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -36,7 +37,22 @@ func (d *Directory) IssueServerKeys(name string, roles []identity.Role, outputDi
 	if err != nil {
 		return err
 	}
-	return saveServerKeys(authority, d.Catalog(), name, roles, outputDirectory)
+	if err := saveServerKeys(authority, d.Catalog(), name, roles, outputDirectory); err != nil {
+		return err
+	}
+	return disk.WriteFile(filepath.Join(outputDirectory, catalogFileName), d.Catalog().Signed(), 0o644)
+}
+
+// loadIssuedCatalog reads the catalog that IssueServerKeys wrote beside the keys. It tells a machine that has nothing else which servers to ask.
+func (d *Directory) loadIssuedCatalog() error {
+	signed, err := disk.ReadFile(disk.OS{}, d.getPath(keyDirectoryName, catalogFileName), catalog.MaxSize)
+	if err == nil {
+		_, err = d.Catalogs.Accept(signed)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("load the catalog beside the keys: %w", err)
+	}
+	return nil
 }
 
 // RevokeServerKeys revokes the current keys of the server called name. The empty name

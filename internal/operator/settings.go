@@ -36,6 +36,18 @@ func (d *Directory) CheckApplied() error {
 	return nil
 }
 
+// LoadConfig reads pollen.toml again or, on a machine without one, the text that was last signed.
+func (d *Directory) LoadConfig() (config.Config, error) {
+	text, err := d.readConfigText()
+	if err != nil {
+		return config.Config{}, err
+	}
+	if text == nil {
+		text = d.State().Records[state.SettingsRecord]
+	}
+	return config.Parse(d.getPath(ConfigFileName), text)
+}
+
 // readConfigText returns nil if pollen.toml is absent.
 func (d *Directory) readConfigText() ([]byte, error) {
 	text, err := config.ReadTextFile(d.getPath(ConfigFileName), config.MaxTOMLSize)

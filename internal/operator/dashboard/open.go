@@ -168,7 +168,7 @@ func (c *priceCache) loadPrice(current *catalog.Catalog) (pricePerGB float64, cu
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if current.Sequence != c.sequence {
-		if loaded, err := config.Load(filepath.Join(c.directory.Path, operator.ConfigFileName)); err == nil { // It may be being edited.
+		if loaded, err := c.directory.LoadConfig(); err == nil { // It may be being edited.
 			c.sequence, c.config = current.Sequence, loaded
 		}
 	}

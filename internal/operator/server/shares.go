@@ -111,7 +111,7 @@ func (p *Process) maintainShare(ctx context.Context) {
 // requestConfirmations offers the catalog to each awaited origin.
 // An origin without any share takes one to be off that refuses the connection: see announceShare.
 func (p *Process) requestConfirmations(ctx context.Context, timeout time.Duration) {
-	offered := p.config.Directory.Catalogs.List()[0]
+	offered := p.config.Directory.Catalog()
 	share, awaited := p.findUsableShare(offered)
 	if p.account.Status().StopCause != nil {
 		return
@@ -153,7 +153,7 @@ func (p *Process) checkOwnEntry(ctx context.Context) error {
 		}
 		p.lastEntryCheck = time.Now()
 		own := *p.roles[0].entry.Load()
-		if status, _ := p.offerCatalog(ctx, confirmationTimeout, own.Address, p.config.Directory.Catalogs.List()[0]); status != nil && status.ProcessID != p.id && own == *p.roles[0].entry.Load() {
+		if status, _ := p.offerCatalog(ctx, confirmationTimeout, own.Address, p.config.Directory.Catalog()); status != nil && status.ProcessID != p.id && own == *p.roles[0].entry.Load() {
 			return fmt.Errorf("this is origin %q, but %w %s, and this one at %s; start it with the name of that entry", own.Name, errEntryInUse, own.Address, result.Server.Address)
 		}
 	}
@@ -176,7 +176,7 @@ func (p *Process) announceShare(ctx context.Context, current *catalog.Catalog) {
 				if p.findOriginStopCause() != nil {
 					continue
 				}
-				if status, _ := p.offerCatalog(ctx, confirmationTimeout, address, p.config.Directory.Catalogs.List()[0]); status != nil {
+				if status, _ := p.offerCatalog(ctx, confirmationTimeout, address, p.config.Directory.Catalog()); status != nil {
 					return
 				}
 			}

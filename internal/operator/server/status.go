@@ -48,9 +48,7 @@ func (p *Process) describeServer() wire.ServerStatus {
 		GrantedSentBytes: status.Egress.OthersSentBytes, LogHeads: p.replica.ListLogHeads(),
 	}
 	// The caller takes the answer as confirmation that a restart keeps the catalog that it has offered.
-	if p.config.Directory.CheckCurrent() != nil {
-		described.IsCatalogUnsaved = p.replica.SaveState() != nil // KeepSaved logs the error.
-	}
+	described.IsCatalogUnsaved = p.replica.SaveState() != nil && !p.config.Directory.HasStoredCatalog() // KeepSaved logs the error.
 	if status.Problem != nil {
 		described.Problem = status.Problem.Error()
 	}

@@ -55,6 +55,12 @@ func (s *Service) reconcileDocuments(conn *transport.Conn, message wire.Message)
 			isAgreed = s.applyCatalogStatus(message)
 		}
 	}
+	// A new epoch may lack a hold or a removal from a group, which Supersedes cannot see. A server ignores a catalog that its log covers.
+	if former := s.documents.Snapshot().FormerEpochCatalog; former != nil && s.offeredFormerCatalog.Swap(former) != former {
+		if err := conn.Send(catalogsync.NewDocument(former)); err != nil {
+			return err
+		}
+	}
 	if own := s.Catalog(); !isAgreed && own != nil {
 		return conn.Send(catalogsync.NewDocument(own))
 	}

@@ -19,13 +19,13 @@ const maxOrphanCount = 8
 
 // Holder keeps, in memory, the highest catalog that a node has seen, and the released embargo keys.
 //
-// After SetLog it also keeps orphans: catalogs that the log does not cover, because they are of a lost or losing
+// It also keeps orphans: catalogs that the chain of SetLog does not cover, because they are of a lost or losing
 // branch. They reach the operator's next command, and meanwhile their revocations and holds apply.
 type Holder struct {
 	operatorKey ed25519.PublicKey
 
 	mutex        sync.Mutex
-	catalogs     []*Catalog // the last signed first; replaced, never modified
+	catalogs     []*Catalog // the highest first; replaced, never modified
 	current      *Catalog
 	log          *changelog.Chain
 	releasedKeys embargo.KeySet
@@ -40,7 +40,7 @@ func NewHolder(operatorKey ed25519.PublicKey) *Holder {
 // OperatorKey returns the key that the holder trusts.
 func (h *Holder) OperatorKey() ed25519.PublicKey { return h.operatorKey }
 
-// Current returns the catalog to follow, or nil if there is none yet. In a conflict, that is the Merge of List.
+// Current returns the catalog to follow, which is the highest, or nil if there is none yet.
 func (h *Holder) Current() *Catalog {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -67,8 +67,7 @@ func (h *Holder) Follow(ctx context.Context, retryInterval time.Duration, apply 
 	}
 }
 
-// List returns the last signed catalog, followed by the catalogs that conflict with it. The
-// caller must not modify the result.
+// List returns Current, followed by the orphans. The caller must not modify the result.
 func (h *Holder) List() []*Catalog {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -92,23 +91,11 @@ func (h *Holder) Accept(signed []byte) (bool, error) {
 	return err == nil && h.Add(candidate), err
 }
 
-// Add keeps candidate, and reports true, unless a held catalog equals or supersedes it.
+// Add keeps candidate, and reports true, if it is the new highest or a new orphan.
 func (h *Holder) Add(candidate *Catalog) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if candidate.Entry.Position.Epoch > 0 || h.current != nil && h.current.Entry.Position.Epoch > 0 {
-		return h.selectCatalogsLocked(append(slices.Clone(h.catalogs), candidate))
-	}
-	if slices.ContainsFunc(h.catalogs, func(held *Catalog) bool { return held.IsSame(candidate) || held.Supersedes(candidate) }) {
-		return false
-	}
-	h.catalogs = append(slices.DeleteFunc(slices.Clone(h.catalogs), candidate.Supersedes), candidate)
-	slices.SortFunc(h.catalogs, compareLastSignedFirst)
-	if h.current = candidate; len(h.catalogs) > 1 {
-		h.current = new(Merge(h.catalogs))
-	}
-	h.changed.Notify()
-	return true
+	return h.selectCatalogsLocked(append(slices.Clone(h.catalogs), candidate))
 }
 
 // SetLog states the chain that is in force, which decides what is an orphan.
@@ -121,17 +108,17 @@ func (h *Holder) SetLog(chain *changelog.Chain) {
 
 // selectCatalogsLocked keeps the highest of candidates, and the highest orphan of each epoch. It reports whether that is a change.
 func (h *Holder) selectCatalogsLocked(candidates []*Catalog) bool {
-	slices.SortStableFunc(candidates, compareLastSignedFirst)
+	slices.SortStableFunc(candidates, compareHighestFirst)
 	var kept []*Catalog
-	var orphanEpoch uint32
-	for _, candidate := range candidates {
+	hasOrphan := map[uint32]bool{}
+	for _, candidate := range slices.CompactFunc(candidates, (*Catalog).IsSame) {
 		epoch := candidate.Entry.Position.Epoch
-		isOrphan := h.log != nil && epoch > 0 && !h.log.CoversDocument(candidate.Entry)
-		if len(kept) == 0 || isOrphan && epoch != orphanEpoch && len(kept) <= maxOrphanCount {
-			kept = append(kept, candidate)
+		isOrphan := h.log != nil && !h.log.CoversDocument(candidate.Entry)
+		if epoch == 0 { // No log names a catalog from before the log.
+			isOrphan = len(kept) > 0 && !kept[0].Supersedes(candidate)
 		}
-		if isOrphan {
-			orphanEpoch = epoch
+		if len(kept) == 0 || isOrphan && !hasOrphan[epoch] && len(kept) <= maxOrphanCount {
+			kept, hasOrphan[epoch] = append(kept, candidate), isOrphan
 		}
 	}
 	if slices.Equal(kept, h.catalogs) {

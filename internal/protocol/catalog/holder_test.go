@@ -1,11 +1,12 @@
 package catalog
 
 import (
+	"errors"
 	"slices"
 	"testing"
+	"time"
 
-	"pgregory.net/rapid"
-
+	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 )
@@ -36,9 +37,9 @@ func TestSupersedesLosesNothing(t *testing.T) {
 	}
 }
 
-func TestHolderKeepsOnlyNewerAndConflictingCatalogs(t *testing.T) {
+func TestHolderKeepsNewerAndConflictingCatalogsFromBeforeTheLog(t *testing.T) {
 	authority := identitytest.NewAuthority(t)
-	holder, expectedVersion := NewHolder(authority.PublicKey()), uint64(0)
+	holder := NewHolder(authority.PublicKey())
 	for _, step := range []struct {
 		sequence, packVersion uint64
 		isKept                bool
@@ -62,45 +63,51 @@ func TestHolderKeepsOnlyNewerAndConflictingCatalogs(t *testing.T) {
 		if err != nil || isKept != step.isKept || isNotified != isKept || !slices.Equal(sequences, step.expectedSequences) {
 			t.Errorf("%+v: kept %t, notified %t, sequences %v, error %v", step, isKept, isNotified, sequences, err)
 		}
-		expectedVersion = max(expectedVersion, step.packVersion)
-		if actual := holder.Current().PackVersion(); actual != expectedVersion {
-			t.Errorf("%+v: actual current pack version %d, expected %d", step, actual, expectedVersion)
-		}
 	}
 	if isKept, err := holder.Accept(signCatalog(t, identitytest.NewAuthority(t), newCatalog(99, 9))); isKept || err == nil {
 		t.Error("accepted the catalog of another operator")
 	}
 }
 
-// Each step signs on top of any earlier catalog, as a restored directory would.
-func TestMergeSupersedesEveryFork(t *testing.T) {
+func TestHolderKeepsOrphansUntilTheLogCoversThem(t *testing.T) {
 	authority := identitytest.NewAuthority(t)
-	rapid.Check(t, func(r *rapid.T) {
-		history, holder := []Catalog{newCatalog(1, 1)}, NewHolder(authority.PublicKey())
-		for step := range rapid.IntRange(1, 12).Draw(r, "stepCount") {
-			next := rapid.SampledFrom(history).Draw(r, "parent")
-			next.Sequence++
-			switch rapid.SampledFrom([]string{"publish", "invite", "revoke", "recover"}).Draw(r, "command") {
-			case "publish":
-				next.Manifest = newCatalog(0, next.NextPackVersion()).Manifest
-			case "invite":
-				next.AddMember()
-			case "revoke":
-				next.Revoked = append(slices.Clone(next.Revoked), identity.MemberID(80_000+step))
-			case "recover":
-				next.LaterRanges = append(slices.Clone(next.LaterRanges), MemberRange{First: identity.MemberID(step+1) * 5_000_000})
-			}
-			history = append(history, next)
-			if _, err := holder.Accept(signCatalog(t, authority, next)); err != nil {
-				r.Fatal(err)
-			}
+	holder := NewHolder(authority.PublicKey())
+	// signEntry returns the chain after parent, and a catalog of its last entry.
+	signEntry := func(parent *changelog.Chain, edit func(*changelog.Draft), content Catalog) (*changelog.Chain, *Catalog) {
+		draft := parent.NewDraft()
+		edit(draft)
+		content.Entry, content.Sequence = draft.Stamp(), draft.Position.Sequence()
+		chain, chainErr := draft.Sign(changelog.NewOperatorKeys(authority))
+		signed, err := Sign(authority, content)
+		if err := errors.Join(chainErr, err); err != nil {
+			t.Fatal(err)
 		}
-		merged := Merge(holder.List())
-		merged.Sequence++
-		for _, earlier := range history {
-			if !merged.Supersedes(&earlier) {
-				r.Fatalf("%+v does not supersede %+v", merged, earlier)
-			}
+		return chain, signed
+	}
+	checkList := func(expected ...*Catalog) {
+		t.Helper()
+		if actual := holder.List(); !slices.Equal(actual, expected) || holder.Current() != expected[0] {
+			t.Errorf("actual catalogs %v, expected %v", actual, expected)
 		}
-	})
+	}
+	keepDraft, release := func(*changelog.Draft) {}, time.Unix(100, 0)
+	scheduled := Catalog{Embargoes: []Embargo{{ID: 7, Time: release.Unix()}}}
+	backup, first := signEntry(nil, keepDraft, scheduled)
+	lost, earlier := signEntry(backup, keepDraft, scheduled)
+	_, orphan := signEntry(lost, keepDraft, Catalog{Revoked: MemberSet{3}, Embargoes: []Embargo{{ID: 7}}})
+	recovered, current := signEntry(backup, func(draft *changelog.Draft) { draft.StartEpoch(0) }, scheduled)
+	holder.SetLog(recovered)
+	for _, added := range []*Catalog{current, earlier, orphan, first, earlier} {
+		holder.Add(added)
+	}
+	checkList(current, orphan)
+	if !holder.IsRevoked(3) || !holder.IsHeld(7, release) {
+		t.Error("the orphan's revocation or hold does not apply")
+	}
+	merged, last := signEntry(recovered, func(draft *changelog.Draft) { draft.Include(orphan.Entry) }, scheduled)
+	holder.SetLog(merged)
+	for _, added := range []*Catalog{last, orphan, earlier} {
+		holder.Add(added)
+	}
+	checkList(last)
 }

@@ -11,36 +11,27 @@ import (
 // IsSame reports whether c and other are the same signed catalog.
 func (c *Catalog) IsSame(other *Catalog) bool { return bytes.Equal(c.signed, other.signed) }
 
-// Supersedes reports whether c replaces other, which may be nil: it has a higher
-// sequence number, no lower version of any pack, all of other's members, takedowns, embargoes and
-// revocations, and every change in its History. Two catalogs of which neither supersedes the other conflict, which
-// means that a stale copy of the operator directory signed one of them.
+// Supersedes reports whether a member replaces other, which may be nil, with c. c must have the higher (epoch, index), which
+// Sequence encodes. It must also take back no member, revocation, takedown, embargo or version, as one branch of a fork can.
+// The member then keeps other, which may be the only copy, and offers it to the servers until a recovery has included it.
 func (c *Catalog) Supersedes(other *Catalog) bool {
 	if other == nil {
 		return true
 	}
-	if slices.ContainsFunc(other.Takedowns, c.lacksTakedown) || len(c.listMissingEmbargoes(other)) > 0 || c.Entry.Position.Epoch == 0 && c.lacksChange(other) {
+	if c.Sequence <= other.Sequence || slices.ContainsFunc(other.Takedowns, c.lacksTakedown) || len(c.listMissingEmbargoes(other)) > 0 {
 		return false
 	}
 	lacksRange := func(numbers MemberRange) bool {
-		if numbers.Count == 0 { // Releases without a History dropped empty ranges.
-			return c.Entry.Position.Epoch == 0 && other.History.Start > 0 && !c.hasRange(numbers)
-		}
-		return !c.HasMember(numbers.First + identity.MemberID(numbers.Count-1))
+		return numbers.Count > 0 && !c.HasMember(numbers.First+identity.MemberID(numbers.Count-1))
 	}
 	lacksVersion := func(pack Pack) bool { return !c.hasVersion(pack) }
 	lacksRevocation := func(member identity.MemberID) bool { return !c.IsRevoked(member) }
 	lacksKey := func(key identity.DeviceKey) bool { return !c.IsKeyRevoked(key) }
-	return c.Sequence > other.Sequence && !slices.ContainsFunc(other.RevokedKeys, lacksKey) && !slices.ContainsFunc(other.ListPacks(), lacksVersion) &&
+	return !slices.ContainsFunc(other.RevokedKeys, lacksKey) && !slices.ContainsFunc(other.ListPacks(), lacksVersion) &&
 		!slices.ContainsFunc(other.ListMemberRanges(), lacksRange) && !slices.ContainsFunc(other.Revoked, lacksRevocation)
 }
 
-// hasRange reports whether one of the ranges of c starts where numbers does.
-func (c *Catalog) hasRange(numbers MemberRange) bool {
-	return slices.ContainsFunc(c.ListMemberRanges(), func(own MemberRange) bool { return own.First == numbers.First })
-}
-
-// compareLastSignedFirst is a total order, so that nodes that know the same conflicting catalogs merge them alike.
-func compareLastSignedFirst(left, right *Catalog) int {
+// compareHighestFirst is a total order, so that all servers follow the same one of two branches that are equally long.
+func compareHighestFirst(left, right *Catalog) int {
 	return cmp.Or(cmp.Compare(right.Sequence, left.Sequence), bytes.Compare(right.signed, left.signed))
 }

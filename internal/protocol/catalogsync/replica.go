@@ -236,10 +236,14 @@ func (r *Replica) RenameLocalServer(former Server, address string) {
 }
 
 func (r *Replica) listRemoteServers() (servers []Server) {
+	current := r.Catalogs.Current()
+	if current == nil {
+		return nil
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, role := range []identity.Role{identity.RoleCoordinator, identity.RoleOrigin} {
-		for _, server := range ListServers(r.Catalogs.Current(), role) {
+		for _, server := range ListServers(current, role) {
 			if !slices.Contains(r.LocalServers, server) {
 				servers = append(servers, server)
 			}

@@ -24,6 +24,8 @@ type Snapshot struct {
 	Versions wire.Versions
 	// Catalog is nil until the first one arrives.
 	Catalog *catalog.Catalog
+	// FormerEpochCatalog is nil, or the last Catalog of an earlier epoch. It may be of a branch that no server has.
+	FormerEpochCatalog *catalog.Catalog
 	// Stream is the verified payload of the stream announcement, or nil.
 	Stream       []byte
 	ReleasedKeys embargo.KeySet
@@ -103,7 +105,9 @@ func (c *Cache) keepCatalog(verified *catalog.Catalog, mayReplace func(previous 
 	document := &wire.Document{Kind: wire.CatalogDocument, Data: verified.Signed()}
 	c.replaceSnapshot(document, verified.Sequence, func(next *Snapshot) bool {
 		previous := next.Catalog
-		next.Catalog = verified
+		if next.Catalog = verified; previous != nil && previous.Entry.Position.Epoch != verified.Entry.Position.Epoch {
+			next.FormerEpochCatalog = previous
+		}
 		if stream := next.documents[wire.StreamDocument]; stream != nil && verified.IsKeyRevoked(identity.ReadSigner(stream.Data)) {
 			next.Stream, next.documents[wire.StreamDocument], next.Versions[wire.StreamDocument] = nil, nil, 0
 		}
