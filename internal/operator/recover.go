@@ -68,7 +68,7 @@ func (d *Directory) Recover(now time.Time, silentServers ...catalogsync.Server) 
 		}
 		t.Catalog.MinPackVersion = max(t.Catalog.MinPackVersion, uint64(laterTime.UnixMilli()))
 		notes = slices.Concat(joinNotes, d.holdReleases(t.Catalog, len(silentServers) > 0, serverTime, laterTime))
-		if err := roster.StartRange(t.Catalog); err != nil {
+		if err := roster.StartRange(t.Catalog, false); err != nil {
 			return err
 		}
 		for err = d.commit(t); errors.Is(err, catalog.ErrTooLarge); err = d.commit(t) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pollen/internal/operator/config"
+	"pollen/internal/protocol/catalog"
 )
 
 func applyEdit(t *testing.T, directory *Directory, original, replacement string) *Directory {
@@ -102,4 +103,21 @@ func TestCommandThatOpenedEarlierKeepsNewerSettings(t *testing.T) {
 	if actual := earlier.Catalog().Budget; actual != 1000 {
 		t.Errorf("actual budget %d, expected 1000", actual)
 	}
+}
+
+func TestForkKeepsTheHigherSpentPartOfATotal(t *testing.T) {
+	original := applyEdit(t, initDirectory(t), "# egress_limit", "egress_limit")
+	c := &conflict{t, original, recoverCopy(t, original, time.Hour)}
+	for directory, spentBytes := range map[*Directory]int64{c.original: 2e9, c.recovered: 1e9} {
+		requireNoError(t, directory.updateCatalog(func(next *catalog.Catalog) error {
+			next.EgressStart.SpentBytes = spentBytes
+			return nil
+		}))
+	}
+	c.checkBothMerges(func(current *catalog.Catalog) error {
+		if actual := current.EgressStart.SpentBytes; actual != 2e9 {
+			t.Errorf("actual %d spent bytes, expected 2e9", actual)
+		}
+		return nil
+	})
 }

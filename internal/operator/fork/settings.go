@@ -105,8 +105,9 @@ func (r *replay) replaySettings() error {
 		}
 	}
 	r.transaction.PutRecord(state.SettingsRecord, text)
-	if lostCatalog := r.Lost.Catalog; lostCatalog.EgressLimit > 0 && (r.next.EgressLimit == 0 || r.hasOnlyLostChanged(state.AccountRevision)) {
-		r.next.CopyEgressAccount(lostCatalog)
+	statesMore := r.hasLostChanged(state.AccountRevision) && r.Lost.Catalog.EgressStart.SpentBytes > r.next.EgressStart.SpentBytes
+	if r.Lost.Catalog.EgressLimit > 0 && (r.next.EgressLimit == 0 || statesMore || r.hasOnlyLostChanged(state.AccountRevision)) {
+		r.next.CopyEgressAccount(r.Lost.Catalog)
 	}
 	return nil
 }

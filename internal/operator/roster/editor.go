@@ -136,7 +136,7 @@ func (e *Editor) addMember() (identity.MemberID, error) {
 		return 0, fmt.Errorf("the members would exceed the limit of %d", state.MaxMemberCount)
 	}
 	if e.MustStartRange || e.catalog.HasMember(e.catalog.NextMember()) {
-		if err := StartRange(e.catalog); err != nil {
+		if err := StartRange(e.catalog, true); err != nil {
 			return 0, err
 		}
 		e.MustStartRange = false

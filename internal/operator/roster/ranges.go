@@ -17,7 +17,7 @@ const (
 )
 
 // StartRange makes next issue numbers that none of its ranges can have grown to. next must be a shallow copy that has yet to be signed.
-func StartRange(next *catalog.Catalog) error {
+func StartRange(next *catalog.Catalog, isAutomatic bool) error {
 	known := next.ListMemberRanges()
 	for range rangeAttemptCount {
 		first := 1 + rand.N[identity.MemberID](maxRangeStart)
@@ -25,7 +25,7 @@ func StartRange(next *catalog.Catalog) error {
 			return max(first, other.First)-min(first, other.First) < state.MaxMemberCount
 		}
 		if !slices.ContainsFunc(known, isNear) {
-			next.SetMemberRanges(append(known, catalog.MemberRange{First: first}))
+			next.SetMemberRanges(append(known, catalog.MemberRange{First: first, IsAutomatic: isAutomatic}))
 			return nil
 		}
 	}

@@ -25,7 +25,7 @@ func TestSupersedesLosesNothing(t *testing.T) {
 		"equal sequence":       {func(c *Catalog) { c.Sequence, c.Manifest.Version = 5, 3 }, false},
 		"lower version":        {func(c *Catalog) { c.Manifest.Version = 1 }, false},
 		"fewer members":        {func(c *Catalog) { c.MemberCount-- }, false},
-		"other member numbers": {func(c *Catalog) { c.LaterRanges = []MemberRange{{9_000_001, 10}} }, false},
+		"other member numbers": {func(c *Catalog) { c.LaterRanges = []MemberRange{{First: 9_000_001, Count: 10}} }, false},
 		"lost revocation":      {func(c *Catalog) { c.Revoked = []identity.MemberID{3, 4, 5} }, false},
 	} {
 		newer := newCatalog(6, 2)

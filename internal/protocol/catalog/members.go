@@ -11,6 +11,8 @@ import (
 type MemberRange struct {
 	First identity.MemberID `cbor:"1,keyasint"`
 	Count int               `cbor:"2,keyasint,omitempty"`
+	// IsAutomatic means that an invitation has started it, and not a recovery.
+	IsAutomatic bool `cbor:"3,keyasint,omitempty"`
 }
 
 // ListMemberRanges returns the range that starts at 1, followed by LaterRanges.
@@ -74,6 +76,11 @@ func (c *Catalog) SetMemberRanges(ranges []MemberRange) {
 	for _, numbers := range ranges {
 		c.MemberCount += numbers.Count
 	}
+}
+
+// CountRecoveries returns a number that grows with each recovery.
+func (c *Catalog) CountRecoveries() int {
+	return len(slices.DeleteFunc(slices.Clone(c.LaterRanges), func(numbers MemberRange) bool { return numbers.IsAutomatic }))
 }
 
 // IsRecovered reports whether a recovery precedes c, so that entries of the change log may have been lost.
