@@ -8,4 +8,4 @@
 - **Cost.** Up to about 8 KiB of the catalog, which a full one omits first. `address` signs a catalog if it removes such a record.
 - **Still open** without the CSV: all but the last 500 such invitations, those of an earlier release or of a catalog that no server has, and those whose address is new or has changed since the backup. Revoking every unlabelled member would exclude people who were merely invited since the backup.
 - **Why no record closes it.** Replacing 120,000 addresses in different orders gives 120,000! assignments of numbers, which take about 230 kB to tell apart. A catalog has 60 KiB, so some orders leave the same backup and catalog, and need different revocations. A catalog that reached no node leaves nothing at all.
-- **Tests.** `TestRevokedAddressLosesAReplacementThatIsRestoredLater`, `TestAddressSelectsInvitationsIssuedSinceTheBackup`, `TestSecondRecoveryRevokesTheReplacementOfARevokedAddress`, `TestRecoveryGivesNoReplacementToAFormerAddress`, `TestKnownIssueAddressMissesAReplacementBeyondTheRecordLimit`
+- **Tests.** `TestRevokedAddressLosesAReplacementThatIsRestoredLater`, `TestAddressSelectsInvitationsIssuedSinceTheBackup`, `TestSecondRecoveryRevokesTheReplacementOfARevokedAddress`, `TestRecoveryGivesNoReplacementToAFormerAddress`, `TestAddressesSelectEveryReplacementSinceTheBackup`. [The change log](operator-state.md) has since replaced the sealed records, and their limit

@@ -23,7 +23,7 @@ type marker struct {
 func getMarker(purpose string, id changelog.ID) marker {
 	fileSystem, directory := host.Host{}.VolatileDirectory()
 	name := sha256.Sum256(fmt.Append(nil, id)) // Other users must not learn the ID.
-	return marker{fileSystem, filepath.Join(directory, fmt.Sprintf("pollen-%s-%x", purpose, name[:16]))}
+	return marker{fileSystem, filepath.Join(directory, fmt.Sprint("pollen-operator-", os.Geteuid()), fmt.Sprintf("%s-%x", purpose, name[:16]))}
 }
 
 // getEpochMarker returns the marker that any entry after chain ends.
@@ -39,6 +39,7 @@ func (m marker) claim() bool { return m.fileSystem.Remove(m.path) == nil }
 
 // create ignores a failure, after which the next command starts an epoch or a range.
 func (m marker) create() {
+	_ = m.fileSystem.MakeDirectory(filepath.Dir(m.path), 0o700) // It usually exists.
 	if file, err := m.fileSystem.OpenFile(m.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
 		_ = file.Close()
 	}

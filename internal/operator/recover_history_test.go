@@ -208,6 +208,8 @@ func (h *operatorHistory) recordEntry(parents []changelog.Stamp, directives []di
 	for _, parent := range parents {
 		maps.Copy(carried, h.carried[parent.ID])
 	}
+	epochMarker, rangeMarker := getEpochMarker(chain), getRangeMarker(directory.State())
+	h.t.Cleanup(func() { epochMarker.claim(); rangeMarker.claim() })
 	known := maps.Clone(carried)
 	for _, added := range directives {
 		h.t.Logf("entry %v: directive %d, %s", chain.Head().Position, len(h.directives), added.description)
