@@ -25,11 +25,12 @@ func EditRoster[Result any](d *Directory, edit func(*roster.Editor) (Result, err
 		}
 		editor, hasMarker := roster.NewEditor(t.Transaction, authority), d.isLogLocal() && getRangeMarker(t.Base).claim()
 		editor.MustStartRange = d.isLogLocal() && !hasMarker
-		if result, err = edit(editor); err == nil {
+		result, err = edit(editor)
+		hasNewRange := d.isLogLocal() && !hasMarker && !editor.MustStartRange // The editor's index is garbage from here on.
+		if err == nil {
 			err = d.commit(t)
 		}
-		hasNewRange := err == nil && d.isLogLocal() && !hasMarker && !editor.MustStartRange
-		if hasNewRange || hasMarker && !errors.Is(err, changelog.ErrUnknownOutcome) {
+		if hasNewRange && err == nil || hasMarker && !errors.Is(err, changelog.ErrUnknownOutcome) {
 			getRangeMarker(&d.own.Load().State).create()
 		}
 		if errors.Is(err, catalog.ErrTooLarge) && len(t.Catalog.Revoked) > len(t.Base.Catalog.Revoked) {

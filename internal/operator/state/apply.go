@@ -31,7 +31,8 @@ func (s *State) Apply(operatorKey ed25519.PublicKey, entries ...Entry) (*State, 
 	next.Revisions = cloneMap(s.Revisions)
 	next.Records, next.PrivateRecords = cloneMap(s.Records), cloneMap(s.PrivateRecords)
 	next.Exclusions, next.Requests, next.FormerAddresses = cloneMap(s.Exclusions), cloneMap(s.Requests), cloneMap(s.FormerAddresses)
-	links, labels := map[identity.MemberID]Link{}, map[identity.MemberID]Label{}
+	var links rowChanges[Link]
+	var labels rowChanges[Label]
 	for _, entry := range entries {
 		former := next.Catalog
 		if entry.IsDelegated && checkDelegated(former, entry.Change.Public) != nil {
@@ -41,11 +42,13 @@ func (s *State) Apply(operatorKey ed25519.PublicKey, entries ...Entry) (*State, 
 			return nil, fmt.Errorf("apply entry %x: %w", entry.ID, err)
 		}
 		for _, link := range entry.Change.Public.Links {
-			links[link.Member] = link
+			links.put(link)
 		}
+		labels.ascending = slices.Grow(labels.ascending, len(entry.Change.Personal.Labels))
 		for _, label := range entry.Change.Personal.Labels {
 			if label.Revision = entry.ID; !entry.IsDelegated || !former.HasMember(label.Member) && next.Catalog.HasMember(label.Member) {
-				labels[label.Member], next.Revisions[LabelsRevision] = label, entry.ID
+				labels.put(label)
+				next.Revisions[LabelsRevision] = entry.ID
 			}
 		}
 		if !entry.IsDelegated {
@@ -55,7 +58,7 @@ func (s *State) Apply(operatorKey ed25519.PublicKey, entries ...Entry) (*State, 
 			}
 		}
 	}
-	next.Links, next.Labels = upsertRows(s.Links, links), upsertRows(s.Labels, labels)
+	next.Links, next.Labels = links.applyTo(s.Links), labels.applyTo(s.Labels)
 	return &next, nil
 }
 
@@ -92,7 +95,9 @@ func (s *State) applyPublic(operatorKey ed25519.PublicKey, entry Entry) (err err
 		s.Exclusions[exclusion.Key] = exclusion
 	}
 	for name, data := range change.Records {
-		s.Records[name], s.Revisions[FormatRecordRevision(name)] = data, entry.ID
+		if s.Records[name] = data; !isChunkRecord(name) {
+			s.Revisions[FormatRecordRevision(name)] = entry.ID
+		}
 	}
 	for _, key := range change.RenewedRevisions {
 		s.Revisions[key] = entry.ID

@@ -9,7 +9,6 @@
 package state
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -132,37 +131,4 @@ func ListRecordNames(records map[string][]byte, prefix string) (names []string) 
 		}
 	}
 	return names
-}
-
-type memberRow interface{ getMember() identity.MemberID }
-
-func (l Link) getMember() identity.MemberID  { return l.Member }
-func (l Label) getMember() identity.MemberID { return l.Member }
-
-func searchByMember[Row memberRow](rows []Row, member identity.MemberID) (int, bool) {
-	return slices.BinarySearchFunc(rows, member, func(row Row, member identity.MemberID) int { return cmp.Compare(row.getMember(), member) })
-}
-
-func findByMember[Row memberRow](rows []Row, member identity.MemberID) (row Row, exists bool) {
-	if index, exists := searchByMember(rows, member); exists {
-		return rows[index], true
-	}
-	return row, false
-}
-
-// upsertRows returns the ascending rows with those of changed. It modifies neither.
-func upsertRows[Row memberRow](rows []Row, changed map[identity.MemberID]Row) []Row {
-	if len(changed) == 0 {
-		return rows
-	}
-	merged := make([]Row, 0, len(rows)+len(changed))
-	for _, member := range slices.Sorted(maps.Keys(changed)) {
-		index, exists := searchByMember(rows, member)
-		merged = append(append(merged, rows[:index]...), changed[member])
-		if exists {
-			index++
-		}
-		rows = rows[index:]
-	}
-	return append(merged, rows...)
 }

@@ -22,8 +22,8 @@ type Transaction struct {
 	ErasesPersonalData bool
 
 	change     Change
-	links      map[identity.MemberID]Link
-	labels     map[identity.MemberID]Label
+	links      rowChanges[Link]
+	labels     rowChanges[Label]
 	exclusions map[ExclusionKey]Exclusion
 }
 
@@ -38,28 +38,28 @@ func (s *State) Begin() *Transaction {
 
 // FindLabel is State.FindLabel with the changes of t.
 func (t *Transaction) FindLabel(member identity.MemberID) (Label, bool) {
-	if label, isChanged := t.labels[member]; isChanged {
+	if label, isChanged := t.labels.find(member); isChanged {
 		return label, true
 	}
 	return t.Base.FindLabel(member)
 }
 
-// ListLabels is State.Labels with the changes of t. The caller must not modify the result.
-func (t *Transaction) ListLabels() []Label { return upsertRows(t.Base.Labels, t.labels) }
+// ListLabels is State.Labels with the changes of t. The result is valid until the next change, and must not be modified.
+func (t *Transaction) ListLabels() []Label { return t.labels.applyTo(t.Base.Labels) }
 
 // SetLabel changes nothing if the member has that text and those columns.
 func (t *Transaction) SetLabel(label Label) {
 	if former, exists := t.FindLabel(label.Member); !exists || former.Text != label.Text || !bytes.Equal(former.Columns, label.Columns) {
 		label.Revision = 0 // Apply sets it.
-		t.labels = putValue(t.labels, label.Member, label)
+		t.labels.put(label)
 	}
 }
 
-// ListLinks is State.Links with the changes of t. The caller must not modify the result.
-func (t *Transaction) ListLinks() []Link { return upsertRows(t.Base.Links, t.links) }
+// ListLinks is State.Links with the changes of t. The result is valid until the next change, and must not be modified.
+func (t *Transaction) ListLinks() []Link { return t.links.applyTo(t.Base.Links) }
 
 // AddLink records link.
-func (t *Transaction) AddLink(link Link) { t.links = putValue(t.links, link.Member, link) }
+func (t *Transaction) AddLink(link Link) { t.links.put(link) }
 
 // AddFormerAddress records that member had the address with hash.
 func (t *Transaction) AddFormerAddress(hash string, member identity.MemberID) {
@@ -115,7 +115,7 @@ func putRecord(changed *map[string][]byte, base map[string][]byte, name string, 
 // ChangesOnlyCatalog reports whether t changes nothing besides Catalog.
 func (t *Transaction) ChangesOnlyCatalog() bool {
 	public := t.change.Public
-	return len(t.links)+len(t.labels)+len(t.exclusions)+len(public.Requests)+len(public.Records)+
+	return t.links.count()+t.labels.count()+len(t.exclusions)+len(public.Requests)+len(public.Records)+
 		len(t.change.Private.Records)+len(t.change.Personal.FormerAddresses) == 0
 }
 
@@ -124,7 +124,7 @@ func (t *Transaction) ChangesOnlyCatalog() bool {
 func (t *Transaction) BuildChange(unixTime int64, signed *catalog.Catalog) Change {
 	change := t.change
 	change.Public.Time, change.Public.Exclusions = unixTime, slices.Collect(maps.Values(t.exclusions))
-	change.Public.Links, change.Personal.Labels = upsertRows(nil, t.links), upsertRows(nil, t.labels)
+	change.Public.Links, change.Personal.Labels = t.links.applyTo(nil), t.labels.applyTo(nil)
 	if signed != nil {
 		change.Public.Catalog = signed.Signed()
 	} else {
@@ -154,7 +154,7 @@ func (t *Transaction) Rebase(newer *State) bool {
 	}
 	expected := replaceMembership(*t.Base.Catalog, newer.Catalog)
 	expected.CopySignature(newer.Catalog)
-	changesMembers := len(t.links)+len(t.labels)+len(t.exclusions) > 0 || !reflect.DeepEqual(replaceMembership(*t.Catalog, t.Base.Catalog), *t.Catalog)
+	changesMembers := t.links.count()+t.labels.count()+len(t.exclusions) > 0 || !reflect.DeepEqual(replaceMembership(*t.Catalog, t.Base.Catalog), *t.Catalog)
 	if changesMembers || !reflect.DeepEqual(&expected, newer.Catalog) {
 		return false
 	}
