@@ -2,10 +2,12 @@ package operator
 
 import (
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
 	"pollen/internal/operator/roster"
+	"pollen/internal/protocol/identity"
 )
 
 func TestAddressSelectsInvitationsIssuedSinceTheBackup(t *testing.T) {
@@ -120,5 +122,35 @@ func TestMailedInvitationOfAnUnknownRangeIsRecorded(t *testing.T) {
 	recoverWithLog(t, backup, original)
 	if expectMembers(t, 1, member)(backup.FindMembers(Reference("a@example.org"))); backup.Catalog().MemberCount != 3 {
 		t.Errorf("actual %s, expected 3 members", backup.Catalog().Describe())
+	}
+}
+
+// No copy of the log has the replacement, so nothing links its number to the address.
+func TestLimitAddressMissesAnInvitationThatNoCopyOfTheLogHas(t *testing.T) {
+	original := initWithTwoMembers(t)
+	backup := copyDirectory(t, original)
+	mailed := writeMailMerge(t, original, "a@example.org", func(list Selection) ([]identity.MemberID, error) { return original.ReplaceMembers(list, false) })
+	requireNoError(t, backup.recoverAt(time.Now()))
+	expectMembers(t, 1)(backup.Revoke("a@example.org"))
+	if requireNoError(t, tryInvite(t, backup, mailed)); !backup.Catalog().IsRevoked(3) {
+		t.Error("the mailed replacement is valid, expected the revocation of its address to cover it")
+	}
+}
+
+func TestRecoveryReplacesALostLogByAServersCopy(t *testing.T) {
+	for _, hasSnapshot := range []bool{false, true} {
+		original := initWithTwoMembers(t)
+		if hasSnapshot {
+			_, err := original.ChangeAddress("b@example.org", "")
+			requireNoError(t, err)
+		}
+		requireNoError(t, os.RemoveAll(original.getPath(logDirectoryName)))
+		damaged, err := Open(original.Path)
+		requireNoError(t, err)
+		assertErrorContains(t, damaged.recoverAt(time.Now()), "has no entry")
+		recoverWithLog(t, damaged, original)
+		reopened, err := Open(original.Path)
+		requireNoError(t, err)
+		expectMembers(t, 1)(reopened.Revoke("a@example.org"))
 	}
 }

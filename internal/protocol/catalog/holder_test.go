@@ -13,7 +13,7 @@ import (
 
 func TestSupersedesLosesNothing(t *testing.T) {
 	older := newCatalog(5, 2)
-	older.LaterRanges = []MemberRange{{5_000_001, 10}}
+	older.LaterRanges = []MemberRange{{First: 5_000_001, Count: 10}}
 	for name, test := range map[string]struct {
 		change   func(*Catalog)
 		expected bool
