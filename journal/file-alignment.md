@@ -21,7 +21,9 @@ Padding is traded like data. The figures are calculated for 48 GB in 6,000 files
 | Do not send the padding | 0 | 0 | Nothing; but pieces of unequal size break "one piece for one". Not built |
 | Erase the file's part of a shared piece | 0 | 0 | Nothing; but nobody can then verify or supply the neighbour |
 
-The guess was that small files would be the expensive part. They add 0.22 points, because most of them already follow or precede a large one. The effect of the padding on completion times was not simulated.
+The guess was that small files would be the expensive part. They add 0.22 points, because most of them already follow or precede a large one.
+
+Simulated with 7,500 members, seed 11 and one run each, by enlarging the pack: `households` completes 86.33% without padding and 86.03% with it. `households-uneven` completes 91.76% with its former padding and 91.64% with the new.
 
 ## Corrections
 

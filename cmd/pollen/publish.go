@@ -172,7 +172,7 @@ func publishPack(command *cobra.Command, directory *operator.Directory, target o
 	}
 	printPublishedPack(command.OutOrStdout(), directory.Catalog(), pack, time.Now().Add(directory.ClockOffsets.EstimateOffset()))
 	printList(command, "Warning: members do not get these, because their contents are taken down", directory.ListTakenDownPaths(source, time.Now()), strconv.Quote)
-	printSparedFiles(command, directory, formerTakedowns)
+	printAmendedTakedowns(command, directory, formerTakedowns)
 	printPackOrder(command.OutOrStdout(), directory, pack)
 	if len(directory.Catalog().Embargoes) == 0 {
 		return nil

@@ -78,6 +78,9 @@ func releaseEmbargo(command *cobra.Command, directory *operator.Directory, numbe
 		return errors.New("nothing was released; check the list, and repeat the command with --yes")
 	}
 	silent, serverCount, err := deliverToServers(command, directory, catalogsync.NewKeysDocument(directory.Catalogs))
+	if err := directory.RecordReleases(); err != nil { // The key is out, whatever the log's storage does.
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: the change log lacks this release until the next command that signs: %v\n", err)
+	}
 	if err == nil && len(silent) == serverCount {
 		return errors.New("no server answers; one that runs from this directory sends the key when it starts, and for any other repeat the command")
 	}

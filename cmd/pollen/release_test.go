@@ -134,7 +134,9 @@ func TestReleaseDuringARenameKeepsARemoval(t *testing.T) {
 	directory, err := operator.Open(path)
 	requireNoError(t, err)
 	releaseAndRemove := func(*manifest.Report) error {
-		runCommand(t, exitSuccess, "release", path, "1", "--yes")
+		server, err := operator.Open(path) // Like a server at a scheduled time, it appends no entry.
+		requireNoError(t, err)
+		requireNoError(t, server.ReleaseEmbargo(1))
 		waitForFile("A", true)
 		runCommand(t, exitSuccess, "files", "remove", member.OutputDirectory, "Day 3/A")
 		waitForFile("A", false)

@@ -79,7 +79,7 @@ func addTakedown(command *cobra.Command, directory *operator.Directory, paths []
 func printTakedowns(command *cobra.Command, directory *operator.Directory) {
 	output, takedowns := command.OutOrStdout(), directory.Catalog().Takedowns
 	paths, _ := directory.LoadTakedownPaths() // The list is true without them.
-	spared, _ := directory.ListSparedPaths()
+	exceptions, _ := directory.ListTakedownExceptions()
 	if len(takedowns) == 0 {
 		fmt.Fprintln(output, "There is no takedown.")
 	}
@@ -99,7 +99,8 @@ func printTakedowns(command *cobra.Command, directory *operator.Directory) {
 		}
 		fmt.Fprintf(output, "Takedown %d: %s.\n", index+1, description)
 		printList(command, "Its paths", paths[takedown.ID], strconv.Quote)
-		printList(command, sparedTitle, spared[takedown.ID], strconv.Quote)
+		printList(command, sparedTitle, exceptions[takedown.ID].SparedPaths, strconv.Quote)
+		printList(command, "Members also delete, because the contents are the same", exceptions[takedown.ID].OutsidePaths, strconv.Quote)
 		if takedown.MayLackFiles {
 			fmt.Fprintf(output, "It %s.\n", operator.IncompleteTakedownNotice)
 		}
@@ -109,14 +110,25 @@ func printTakedowns(command *cobra.Command, directory *operator.Directory) {
 	}
 }
 
-// printSparedFiles names the files of each takedown that has lost a digest since before.
-func printSparedFiles(command *cobra.Command, directory *operator.Directory, before []catalog.Takedown) {
-	listSpared := sync.OnceValues(directory.ListSparedPaths)
+// printAmendedTakedowns says how a publication has changed each takedown since before.
+func printAmendedTakedowns(command *cobra.Command, directory *operator.Directory, before []catalog.Takedown) {
+	listExceptions := sync.OnceValues(directory.ListTakedownExceptions)
 	for index, takedown := range directory.Catalog().Takedowns[:len(before)] {
-		isRemoved := func(digest manifest.Digest) bool { return digest != 0 && !slices.Contains(takedown.Digests, digest) }
-		if slices.ContainsFunc(before[index].Digests, isRemoved) {
-			spared, _ := listSpared() // The version is published even if another record is damaged.
-			printList(command, fmt.Sprintf("Warning: takedown %d does not delete these, because the same contents are published elsewhere", index+1), spared[takedown.ID], strconv.Quote)
+		addedCount := countMissingDigests(takedown.Digests, before[index].Digests)
+		if addedCount > 0 {
+			fmt.Fprintf(command.OutOrStdout(), "Takedown %d deletes %d more files at %s.\n", index+1, addedCount, time.Unix(takedown.Time, 0).Format(deadlineLayout))
+		}
+		if countMissingDigests(before[index].Digests, takedown.Digests) > 0 {
+			exceptions, _ := listExceptions() // The version is published even if another record is damaged.
+			title := fmt.Sprintf("Warning: takedown %d does not delete these, because the same contents are published elsewhere", index+1)
+			printList(command, title, exceptions[takedown.ID].SparedPaths, strconv.Quote)
+		}
+		if takedown.MayLackFiles && !before[index].MayLackFiles {
+			fmt.Fprintf(command.OutOrStdout(), "Warning: takedown %d %s.\n", index+1, operator.IncompleteTakedownNotice)
 		}
 	}
+}
+
+func countMissingDigests(digests, others []manifest.Digest) int {
+	return len(slices.DeleteFunc(slices.Clone(digests), func(digest manifest.Digest) bool { return digest == 0 || slices.Contains(others, digest) }))
 }

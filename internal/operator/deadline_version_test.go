@@ -3,29 +3,11 @@ package operator
 import (
 	"os"
 	"path/filepath"
-	"strconv"
 	"testing"
 	"time"
 
 	"pollen/internal/protocol/manifest"
 )
-
-func TestVersionAtTheDeadlineIsFoundAfterCorrections(t *testing.T) {
-	directory, deadline := initDirectory(t), time.Now().Add(time.Hour).Truncate(time.Second)
-	var expected uint64
-	for offset := -1; offset <= 2; offset++ {
-		sourceDirectory := filepath.Dir(writeTemporaryFile(t, "film", strconv.Itoa(offset)))
-		options := manifest.BuildOptions{Published: deadline.Add(time.Duration(offset) * time.Minute), Deadline: deadline}
-		source, err := directory.Publish(t.Context(), sourceDirectory, options)
-		requireNoError(t, err)
-		if offset <= 0 {
-			expected = source.Header().ContentID()
-		}
-		if actual := directory.FindContentAtDeadline(source.Header().Version, deadline); actual != expected {
-			t.Errorf("%d minutes after the deadline: actual content %x, expected %x", offset, actual, expected)
-		}
-	}
-}
 
 func TestNewDeadlineRestartsTheReleaseButNotTheHistoryOfItsFiles(t *testing.T) {
 	directory, firstTime := initDirectory(t), time.Now().Truncate(time.Second)
@@ -38,9 +20,9 @@ func TestNewDeadlineRestartsTheReleaseButNotTheHistoryOfItsFiles(t *testing.T) {
 			t.Errorf("step %+v: actual version %d, published after %s", step, header.Version, header.Published.Sub(firstTime))
 		}
 	}
-	histories, _, err := directory.loadFileHistories(nil, directory.Catalog())
+	versions, _, err := directory.loadPackVersions(directory.loadEmbargoKeys(), directory.Catalog())
 	requireNoError(t, err)
-	if actual := histories[0].revisions[0].published; !actual.Equal(firstTime) { // It decides which files a scheduled takedown covers.
+	if actual := versions[0].published; !actual.Equal(firstTime) { // It decides which files a scheduled takedown covers.
 		t.Errorf("actual publication of the file %s, expected %s", actual, firstTime)
 	}
 }
@@ -69,10 +51,7 @@ func TestCorrectionWhoseBuildSpansTheDeadlineFollowsIt(t *testing.T) {
 	requireNoError(t, err)
 	second, err := directory.Publish(t.Context(), filepath.Dir(writeTemporaryFile(t, "film", "second")), options)
 	requireNoError(t, err)
-	if actual, expected := directory.FindContentAtDeadline(2, deadline), first.Header().ContentID(); actual != expected {
-		t.Errorf("actual content %x, expected %x", actual, expected)
-	}
-	if actual := directory.FindFirstPublished(2, second.Header().Published); !actual.Equal(options.Published) {
-		t.Errorf("actual first publication %s, expected %s", actual, options.Published)
+	if !second.Header().Published.After(deadline) || first.Header().Published.After(deadline) {
+		t.Errorf("actual publications at %v and %v, expected only the second after %v", first.Header().Published, second.Header().Published, deadline)
 	}
 }

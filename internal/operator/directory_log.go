@@ -166,6 +166,7 @@ func (d *Directory) applyLogLocked() (err error) {
 	d.Catalogs.SetLog(view.Chain)
 	if view.Catalog != nil {
 		d.Catalogs.Add(view.Catalog)
+		d.acceptReleaseRecords(&view.State)
 	}
 	return nil
 }

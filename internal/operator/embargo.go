@@ -44,6 +44,36 @@ func (d *Directory) ReleaseEmbargo(number int) error {
 	return errors.Join(disk.WriteFile(d.getPath(releasedKeysFileName), d.Catalogs.ReleasedKeys().Signed(), 0o644), lock.Close())
 }
 
+// RecordReleases appends the released keys that the log lacks. It does nothing in a directory without the
+// operator key, or whose pollen.toml has changes that an entry would sign too; the next entry then has them.
+func (d *Directory) RecordReleases() error {
+	if _, err := d.LoadAuthority(); err != nil || d.CheckApplied() != nil {
+		return nil
+	}
+	return d.Apply()
+}
+
+// putReleaseRecords adds every key that is known to be released to t.
+func (d *Directory) putReleaseRecords(t *transaction) {
+	released := d.Catalogs.ReleasedKeys()
+	for _, key := range released.Keys() {
+		t.PutRecord(formatReleaseRecord(key.ID()), released.Select(key.ID()).Signed())
+	}
+}
+
+// acceptReleaseRecords adds the keys that the entries of current have released to Catalogs.
+func (d *Directory) acceptReleaseRecords(current *state.State) {
+	for _, entry := range current.Catalog.Embargoes {
+		if signed := current.Records[formatReleaseRecord(entry.ID)]; signed != nil && !d.Catalogs.ReleasedKeys().Contains(entry.ID) {
+			_ = d.Catalogs.AcceptReleasedKeys(signed) // The entry's signer has verified it.
+		}
+	}
+}
+
+func formatReleaseRecord(id embargo.ID) string {
+	return fmt.Sprintf("%s%x", state.ReleaseRecordPrefix, uint64(id))
+}
+
 // lockReleasedKeys has a lock of its own, because a release needs no private subdirectory and must not wait for a publication.
 func (d *Directory) lockReleasedKeys() (io.Closer, error) {
 	path := d.getPath(releasedKeysFileName + ".lock")

@@ -52,12 +52,6 @@ func (d *Directory) loadContentRecord(embargoes embargoList, group string, optio
 			}
 		}
 	}
-	for _, planned := range embargoes {
-		for _, digest := range planned.Digests {
-			r.isInAnyPack[digest] = true
-			r.isInPack[digest] = r.isInPack[digest] || planned.Pack == options.PackName
-		}
-	}
 	if options.Previous != nil {
 		r.previous = options.Previous.Table()
 		r.findHiddenDirectories()

@@ -191,8 +191,9 @@ func TestPublishBeforeAMissedEmbargoArrivesNeedsADeclaration(t *testing.T) {
 func TestLostRecordOpensNoFilm(t *testing.T) {
 	directory := recoverWithoutRecord(t)
 	expectUndeclared(t, directory, PackOptions{Name: "Day 1"}, sourceFiles{"Dune": "new cut", "Renamed": "another cut"}, "Dune", "Renamed")
-	expectUndeclared(t, directory, newScheduledPack("Day 2", distantTime), sourceFiles{"copy": "A"}, "copy")
-	expectEmbargoes(t, directory, PackOptions{Name: "Day 1", OutsidePaths: []string{AllPaths}}, sourceFiles{"Renamed": "A"}, "Day 1/Renamed")
+	expectUndeclared(t, directory, PackOptions{Name: "Day 1", OutsidePaths: []string{AllPaths}}, sourceFiles{"Renamed": "A"}, "Renamed")
+	expectUndeclared(t, directory, PackOptions{Name: "Dat 1"}, sourceFiles{"Dune": "A"}, "Dune")
+	expectEmbargoes(t, directory, newJoiningPack("Day 1", 1, AllPaths), sourceFiles{"Renamed": "A"}, "Day 1/Renamed")
 }
 
 func TestPublicFileStaysClearIfAnEmbargoHasACopy(t *testing.T) {

@@ -1,31 +1,40 @@
 package operator
 
 import (
-	"path"
 	"slices"
 
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/manifest"
 )
 
-// ListExposedFiles returns, for each unreleased embargo, the sorted output paths of the files that were published outside it, as
-// after a recovery that missed it: readable ones with its contents in a stored version, and clear ones with its pattern in the current one.
+// ListExposedFiles returns, for each unreleased embargo, the sorted output paths of the files that a version without it has published, as
+// after a recovery that missed it: readable ones with its contents, and clear ones with its pattern in the current version of its pack.
 func (d *Directory) ListExposedFiles() map[embargo.ID][]string {
 	current, keys, released := d.Catalog(), d.loadEmbargoKeys(), d.Catalogs.ReleasedKeys()
 	pending, paths := d.listUnreleasedEmbargoes(keys), map[embargo.ID][]string{}
 	if len(pending) == 0 {
 		return paths
 	}
-	for _, version := range d.listStoredVersions() {
-		record, _ := d.readPackRecord(version) // A damaged record must not hide the others.
-		source, err := manifest.OpenSource("", record.Header, record.Table, keys.Keys()...)
-		if err != nil || version > current.NewestVersion() {
-			continue
+	versions, _, _ := d.loadPackVersions(keys, current) // A damaged record must not hide the others.
+	isPublished := map[manifest.Digest]bool{}
+	for _, version := range versions {
+		for _, file := range version.files {
+			isPublished[file.publicDigest] = true
 		}
-		_, isCurrent := current.FindContent(record.Header.ContentID())
-		for _, planned := range pending {
-			for _, file := range planned.selectExposedFiles(source.Table(), released, isCurrent && record.PackName == planned.Pack) {
-				paths[planned.ID] = append(paths[planned.ID], path.Join(record.PackName, file.Path))
+	}
+	for _, planned := range pending {
+		for _, version := range versions {
+			if slices.ContainsFunc(version.table.Files, planned.encrypts) { // Its publication has checked the other files.
+				continue
+			}
+			pack, isCurrent := current.FindContent(version.header.ContentID())
+			usesPattern := isCurrent && pack.Name == planned.Pack
+			for index, file := range version.table.Files {
+				isReadable := file.Size > 0 && (file.Encryption == nil || released.Contains(file.Encryption.Embargo))
+				hasPattern := usesPattern && file.Encryption == nil && planned.matches(file)
+				if isReadable && (hasPattern || isPublished[file.Digest.Conceal(planned.key)]) {
+					paths[planned.ID] = append(paths[planned.ID], version.files[index].Path)
+				}
 			}
 		}
 	}
@@ -45,20 +54,4 @@ func (d *Directory) listUnreleasedEmbargoes(keys embargo.KeySet) (list embargoLi
 		}
 	}
 	return list
-}
-
-// selectExposedFiles returns nothing for a table that has a file under e, because its publication has checked the others.
-func (e *plannedEmbargo) selectExposedFiles(table *manifest.Table, released embargo.KeySet, usesPattern bool) (files []manifest.File) {
-	if slices.ContainsFunc(table.Files, e.encrypts) {
-		return nil
-	}
-	for _, file := range table.Files {
-		if file.Size == 0 || file.Encryption != nil && !released.Contains(file.Encryption.Embargo) {
-			continue
-		}
-		if slices.Contains(e.Digests, file.Digest.Conceal(e.key)) || usesPattern && file.Encryption == nil && e.matches(file) {
-			files = append(files, file)
-		}
-	}
-	return files
 }

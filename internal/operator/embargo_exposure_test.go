@@ -29,8 +29,7 @@ func TestRecoveryNamesTheClearFilesOfAMissedEmbargo(t *testing.T) {
 			}
 			requireNoError(t, backup.recoverAt(time.Now()))
 			publishFiles(t, backup, test.target, test.files)
-			backup.Catalogs.Add(original.Catalog())
-			requireNoError(t, backup.recoverAt(time.Now()))
+			recoverWithLog(t, backup, original)
 			actual := fmt.Sprintf("%q", slices.Collect(maps.Values(backup.ListExposedFiles())))
 			if (actual != "[]") != (test.expectedPath != "") || !strings.Contains(actual, test.expectedPath) {
 				t.Errorf("actual exposed files %s, expected %q", actual, test.expectedPath)

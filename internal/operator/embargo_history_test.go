@@ -66,11 +66,11 @@ func (h *declarationHistory) runStep() {
 			h.missed = append(h.missed, lost)
 			requireNoError(h.T, h.directory.recoverAt(time.Now()))
 		} else {
-			recoverFrom(h.T, h.directory, lost)
+			h.learnFrom(lost)
 		}
 	case choice == 2 && len(h.missed) > 0:
 		h.Log("a missed catalog arrives")
-		recoverFrom(h.T, h.directory, h.missed[0])
+		h.learnFrom(h.missed[0])
 		h.missed = h.missed[1:]
 	case choice == 3 && len(h.directory.Catalog().Embargoes) > 0:
 		index := h.random.IntN(len(h.directory.Catalog().Embargoes))
@@ -82,6 +82,15 @@ func (h *declarationHistory) runStep() {
 	default:
 		h.correctPack(fmt.Sprint("Day ", 1+h.random.IntN(2)))
 	}
+}
+
+// learnFrom recovers with the log of lost, as a server has it, or with only its catalog, as a member has.
+func (h *declarationHistory) learnFrom(lost *Directory) {
+	if h.random.IntN(2) == 0 {
+		h.Log("with its log")
+		addServerCopy(h.T, h.directory, lost)
+	}
+	recoverFrom(h.T, h.directory, lost)
 }
 
 func (h *declarationHistory) drawName() string {

@@ -64,6 +64,10 @@ func (d *Directory) buildVersion(ctx context.Context, embargoes embargoList, tar
 	} else if len(embargoes) == 0 {
 		return manifest.Build(ctx, sourceDirectory, options)
 	}
+	if plan.isPreviousLost && embargoes.findUnreleased(func(e *plannedEmbargo) bool { return e.pattern != "" && !e.isNew }) != nil {
+		delete(declarations.outsidePaths, AllPaths) // No record would keep a renamed film under its embargo.
+		plan.guardCause += fmt.Sprintf(", and this pack's record is lost, which rules out --outside-embargo %q", AllPaths)
+	}
 	plan.contentRecord = d.loadContentRecord(embargoes, group, options)
 	_, plan.takenDown = catalog.FindDueTakedowns(d.Catalog().Takedowns, time.Now())
 	review := options.Review
@@ -158,10 +162,10 @@ func (p *embargoPlan) findHolder(file manifest.File, preferred *plannedEmbargo) 
 	return cmp.Or(p.embargoes.findUnreleased(isOwnHolder), p.embargoes.findUnreleased(isHolder))
 }
 
-// findUnlistedEmbargo returns a released embargo whose files only the lost record lists, and whose pattern
-// selects file, or nil. Under its key, unchanged files give the same root again.
+// findUnlistedEmbargo returns a released embargo whose pattern selects file if the previous record is lost, or else nil.
+// Under its key, unchanged files give the same root again.
 func (p *embargoPlan) findUnlistedEmbargo(file manifest.File) *plannedEmbargo {
-	return p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return p.isPreviousLost && e.Digests == nil && e.matches(file) })
+	return p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return p.isPreviousLost && e.matches(file) })
 }
 
 // mayBeSameWithoutDigest reports whether former is from a table of format 1, and has the size of file.

@@ -36,12 +36,8 @@ type packRecord struct {
 	SourceDirectory []byte          `cbor:"3,keyasint"` // not necessarily UTF-8
 	Table           []byte          `cbor:"4,keyasint"`
 	PackName        string          `cbor:"5,keyasint,omitempty"`
-	// PreviousVersion is the pack's version before this one, 0 if there was none, or nil if that is unknown.
-	PreviousVersion *uint64 `cbor:"6,keyasint,omitempty"`
 	// FirstPublished is when the first publication of this version began, in Unix seconds, or 0 if that is Header.Published.
 	FirstPublished int64 `cbor:"7,keyasint,omitempty"`
-	// PriorTakedownIDs has the takedowns that existed when the lost record of this version was rebuilt. They may have been planned without it.
-	PriorTakedownIDs []uint32 `cbor:"8,keyasint,omitempty"`
 }
 
 // Publish is PublishPack for the default pack.
@@ -90,13 +86,11 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 		if record.Header.Version != pack.Manifest.Version && record.Header.Published.After(options.Published) {
 			record.FirstPublished = options.Published.Unix()
 		}
-		recordEmbargoDigests(next, embargoes, source)
 		pack.Manifest = source.Header()
 		next.SetPack(pack)
-		if err := d.replanTakedowns(t, options.Published, record); err != nil {
+		if err := d.amendScheduledTakedowns(t, options.Published, record); err != nil {
 			return err
 		}
-		d.markOmittedFiles(authority, next, options.Published, record)
 		if err := d.checkPackDirectories(next, pack, source); err != nil {
 			return err
 		}
@@ -108,15 +102,10 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 
 // buildPackRecord returns the record of source, which replaces the current version of pack or has the same files.
 func (d *Directory) buildPackRecord(pack catalog.Pack, source *manifest.Source) packRecord {
-	record := packRecord{packFormatVersion, source.Header(), []byte(source.Directory()), source.Table().Encode(), pack.Name, new(pack.Manifest.Version), 0, nil}
+	record := packRecord{packFormatVersion, source.Header(), []byte(source.Directory()), source.Table().Encode(), pack.Name, 0}
 	if record.Header.Version == pack.Manifest.Version {
 		stored, _ := d.readPackRecord(record.Header.Version) // It may be lost.
-		record.PreviousVersion, record.FirstPublished, record.PriorTakedownIDs = stored.PreviousVersion, stored.FirstPublished, stored.PriorTakedownIDs
-		if d.replacesLostVersion(record) {
-			for _, takedown := range d.Catalog().Takedowns {
-				record.PriorTakedownIDs = append(record.PriorTakedownIDs, takedown.ID)
-			}
-		}
+		record.FirstPublished = stored.FirstPublished
 		if !record.Header.Published.Equal(pack.Manifest.Published) {
 			record.FirstPublished = cmp.Or(stored.FirstPublished, pack.Manifest.Published.Unix())
 		}
@@ -185,23 +174,6 @@ func (d *Directory) openEarlierVersions(pack catalog.Pack) (sources []*manifest.
 		}
 	}
 	return sources
-}
-
-// FindContentAtDeadline returns the content ID of the last version that was published by deadline, among version and its
-// predecessors. It returns 0 if the pack records do not show which that is, or if it has another deadline.
-func (d *Directory) FindContentAtDeadline(version uint64, deadline time.Time) uint64 {
-	for {
-		record, err := d.readPackRecord(version)
-		switch {
-		case err != nil || !record.Header.Deadline.Equal(deadline):
-			return 0
-		case !record.Header.Published.After(deadline):
-			return record.Header.ContentID()
-		case record.PreviousVersion == nil || *record.PreviousVersion >= version:
-			return 0
-		}
-		version = *record.PreviousVersion
-	}
 }
 
 // listStoredVersions returns the ascending versions that have a pack record.

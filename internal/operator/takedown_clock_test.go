@@ -32,8 +32,8 @@ func TestCutUnderAFastClockMarksTheTakedownUntilItIsAdded(t *testing.T) {
 	publishFilmAt(t, directory, "one", "C", fastTime)
 	expectOmitsLaterFiles(t, directory, true)
 	expectDeleted(t, directory, 3)
-	spared, err := directory.ListSparedPaths()
-	if actual := spared[directory.Catalog().Takedowns[0].ID]; err != nil || len(actual) > 0 {
+	spared, err := directory.ListTakedownExceptions()
+	if actual := spared[directory.Catalog().Takedowns[0].ID].SparedPaths; err != nil || len(actual) > 0 {
 		t.Errorf("actual spared paths %q and error %v, expected neither", actual, err)
 	}
 
@@ -42,8 +42,7 @@ func TestCutUnderAFastClockMarksTheTakedownUntilItIsAdded(t *testing.T) {
 	expectDeleted(t, directory, 3, "film")
 }
 
-// This is an expected failure: it passes only while the known issue of the README shows.
-func TestKnownIssueSlowClockAddsAReplacementToAnAppliedTakedown(t *testing.T) {
+func TestLimitSlowClockAddsAReplacementToAnAppliedTakedown(t *testing.T) {
 	directory, now := initDirectory(t), time.Now()
 	publishFilmAt(t, directory, "one", "A", now.Add(-3*time.Hour))
 	takeDown(t, directory, "one/film", now.Add(-time.Hour))

@@ -113,7 +113,7 @@ func TestCorrectionWaitsForTheLostPathsOfAScheduledTakedown(t *testing.T) {
 	original, at := initDirectory(t), time.Now().Add(time.Hour)
 	publishFiles(t, original, PackOptions{}, sourceFiles{"film": "A", "x": "B"})
 	backup := copyDirectory(t, original)
-	takeDownWithoutSealedTarget(t, original, "film", at)
+	takeDown(t, original, "film", at)
 	recoverFrom(t, backup, original)
 	files := sourceFiles{"film": "new cut", "x": "B"}
 	_, err := publishEmbargoed(t, backup, PackOptions{}, files)
@@ -167,24 +167,6 @@ func TestCancellationKeepsContentsThatAnUndoBroughtBack(t *testing.T) {
 	expectDeleted(t, directory, 1, "film")
 }
 
-func TestMergedTakedownMayLackFilesOfAVersionThatMissedIt(t *testing.T) {
-	for _, isCorrected := range []bool{false, true} {
-		original := initDirectory(t)
-		publishFiles(t, original, PackOptions{}, sourceFiles{"film": "A", "x": "B"})
-		backup := copyDirectory(t, original)
-		takeDownWithoutSealedTarget(t, original, "film", time.Now().Add(time.Hour))
-		requireNoError(t, backup.recoverAt(time.Now()))
-		if isCorrected {
-			publishFiles(t, backup, PackOptions{}, sourceFiles{"film": "new cut", "x": "B"})
-		}
-		recoverFrom(t, backup, original)
-		requireNoError(t, backup.recoverAt(time.Now()))
-		if actual := backup.Catalog().Takedowns[0].MayLackFiles; actual != isCorrected {
-			t.Errorf("actual MayLackFiles %t, expected %t", actual, isCorrected)
-		}
-	}
-}
-
 func TestSparedFileStaysListedAfterItsCopyIsWithdrawn(t *testing.T) {
 	directory := initDirectory(t)
 	publishFiles(t, directory, PackOptions{Name: "Day 1"}, sourceFiles{"film": "A", "x": "B"})
@@ -192,8 +174,8 @@ func TestSparedFileStaysListedAfterItsCopyIsWithdrawn(t *testing.T) {
 	takeDown(t, directory, "Day 1", time.Time{})
 	publishFiles(t, directory, PackOptions{Name: "Day 2"}, sourceFiles{"y": "C"})
 	expectDeleted(t, directory, 1, "x")
-	spared, err := directory.ListSparedPaths()
-	if actual := spared[directory.Catalog().Takedowns[0].ID]; err != nil || !slices.Equal(actual, []string{"Day 1/film"}) {
+	spared, err := directory.ListTakedownExceptions()
+	if actual := spared[directory.Catalog().Takedowns[0].ID].SparedPaths; err != nil || !slices.Equal(actual, []string{"Day 1/film"}) {
 		t.Errorf("actual spared paths %q, %v, expected the film", actual, err)
 	}
 }

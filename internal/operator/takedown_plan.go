@@ -19,8 +19,11 @@ type TakedownPlan struct {
 	// MaxKeptSize is the most that one of Files has in pieces with other files, in bytes.
 	MaxKeptSize int64
 
-	target  takedownTarget
-	digests []manifest.Digest // every public digest that a stored version has for the contents of Files
+	target takedownTarget
+	// sizes has every public digest that a stored version has for the contents of Files, with their size.
+	sizes map[manifest.Digest]int64
+	// isShared has the public digests of the contents of SharedPaths. It is true if such a path is still published.
+	isShared map[manifest.Digest]bool
 }
 
 // takedownTarget is what the operator named, and the newest version at that time.
@@ -28,141 +31,155 @@ type takedownTarget struct {
 	paths   []string
 	version uint64
 	signed  catalog.Takedown // zero until it is added
-	// isApplied means that it covers no file that came to one of paths later.
+	// isApplied means that it covers no version that was published after its time.
 	isApplied bool
 }
 
-// precedes reports whether t was applied before revision was published.
-func (t takedownTarget) precedes(revision fileRevision) bool {
-	return t.isApplied && revision.version > t.version && (t.signed.Time == 0 || revision.published.Unix() >= t.signed.Time)
-}
-
-// precedesLastContents reports whether t was applied before the file had its last contents.
-func (t takedownTarget) precedesLastContents(history *fileHistory) bool {
-	return !slices.ContainsFunc(history.revisions, func(revision fileRevision) bool {
-		return !t.precedes(revision) && revision.Digest == history.getLastFile().Digest
+// listCoveredVersions returns those of versions that were published before t applied.
+func (t takedownTarget) listCoveredVersions(versions []*packVersion) []*packVersion {
+	return slices.DeleteFunc(slices.Clone(versions), func(version *packVersion) bool {
+		return t.isApplied && version.header.Version > t.version && (t.signed.Time == 0 || version.published.Unix() >= t.signed.Time)
 	})
 }
 
-// findsLastContents reports whether the file had its last contents when t was applied, or has them while t is pending.
-func (t takedownTarget) findsLastContents(history *fileHistory) bool {
-	count := slices.IndexFunc(history.revisions, t.precedes)
-	return count < 0 || count > 0 && history.revisions[count-1].Digest == history.getLastFile().Digest
-}
-
-// fileSelector finds the files of one target.
-type fileSelector struct {
-	takedownTarget
-	pathSet
-	hasAllDuplicates map[*duplicateSet]bool
-}
-
-func newFileSelector(target takedownTarget) fileSelector {
-	return fileSelector{target, newPathSet(target.paths), map[*duplicateSet]bool{}}
-}
-
-// selects ignores a path that the file had already given up when the operator named it.
-func (s fileSelector) selects(history *fileHistory) (isSelected bool) {
-	for index, revision := range history.revisions {
-		if s.precedes(revision) {
-			break
+// selectFiles says of each file of the covered versions whether it is at t's paths, or has been moved from there since the operator named them.
+func (t takedownTarget) selectFiles(versions []*packVersion) map[*versionFile]bool {
+	named, isSelected := newPathSet(t.paths), map[*versionFile]bool{}
+	isNamed := map[string]bool{} // Most paths are in every version.
+	for _, version := range t.listCoveredVersions(versions) {
+		hasOtherOrigin := map[manifest.Digest]bool{} // A moved file may be a copy that was always outside the paths.
+		for _, former := range version.departed {
+			hasOtherOrigin[former.Digest] = hasOtherOrigin[former.Digest] || !isSelected[former]
 		}
-		if revision.duplicates != nil && !s.followsReplacement(history.revisions[index-1], revision) {
-			isSelected = s.selectsAll(revision.duplicates)
+		for _, file := range version.files {
+			if _, isKnown := isNamed[file.Path]; !isKnown {
+				isNamed[file.Path] = named.covers(file.Path)
+			}
+			isSelected[file] = isNamed[file.Path]
+			if version.header.Version > t.version && isSelected[file.predecessor] && !isSelected[file] {
+				// A lost version may have moved it before the operator named the paths. Its digest is then not signed.
+				isMoveKnown := !t.signed.MayLackFiles || slices.Contains(t.signed.Digests, file.publicDigest)
+				isSelected[file] = file.Path == file.predecessor.Path || isMoveKnown && !hasOtherOrigin[file.Digest]
+			}
 		}
-		// The directory that published the lost version knew the file, and kept its digest. In another pack or beside its original, it is a copy.
-		mayHaveMoved := revision.version > s.version && revision.followsLostVersion && !revision.hasUnmovedOriginal && s.overlapsPack(revision.packName)
-		isSelected = isSelected || mayHaveMoved && slices.Contains(s.signed.Digests, revision.publicDigest)
-		isLast := index == len(history.revisions)-1
-		isSelected = isSelected || (isLast || !s.followsReplacement(revision, history.revisions[index+1])) && s.covers(revision.Path)
 	}
 	return isSelected
 }
 
-// overlapsPack reports whether a path can cover a file of the pack with packName. Lost paths can cover any.
-func (s fileSelector) overlapsPack(packName string) bool {
-	packPaths := newPathSet([]string{packName})
-	isInPack := func(path string) bool { return packPaths.covers(normalizePath(path)) }
-	return packName == "" || s.paths == nil || s.covers(packName) || slices.ContainsFunc(s.paths, isInPack)
-}
-
-// followsReplacement reports whether the operator named the paths in the knowledge that revision, whose successor is next, had ended.
-// Version numbers do not tell if a lost version may have ended it, or if the record of next was missing. The signed digests then do.
-func (t takedownTarget) followsReplacement(revision, next fileRevision) bool {
-	if next.version <= t.version {
-		return !slices.Contains(next.priorTakedownIDs, t.signed.ID) || !slices.Contains(t.signed.Digests, revision.publicDigest)
-	}
-	mayHaveEnded := (next.followsLostVersion || next.followsVersionGap) && revision.lastVersion < t.version && len(t.signed.Digests) > 0
-	return mayHaveEnded && !slices.Contains(t.signed.Digests, revision.publicDigest)
-}
-
-// selectsAll keeps a moved file if it may be a copy that was always outside the paths.
-func (s fileSelector) selectsAll(duplicates *duplicateSet) bool {
-	hasAll, isKnown := s.hasAllDuplicates[duplicates]
-	if !isKnown {
-		hasAll = !slices.ContainsFunc(duplicates.histories, func(history fileHistory) bool { return !s.selects(&history) })
-		s.hasAllDuplicates[duplicates] = hasAll
-	}
-	return hasAll
-}
-
-// selectsLastContents is false for a file that was replaced after the takedown, which members therefore have.
-func (s fileSelector) selectsLastContents(history *fileHistory) bool {
-	return s.selects(history) && !s.precedesLastContents(history)
-}
-
-// planTakedown finds the files of target. A file protects no contents if one of earlier selects it, or if it got them after
-// target was applied. It decides on the digests of the plaintext, because each embargo gives contents another public one. isNeeded has public digests.
-func planTakedown(histories []*fileHistory, target takedownTarget, earlier []takedownTarget) (plan TakedownPlan, isNeeded map[manifest.Digest]bool) {
-	own, others := newFileSelector(target), []fileSelector{}
-	for _, other := range earlier {
-		others = append(others, newFileSelector(other))
-	}
-	selected, isShared, isDeleted := map[manifest.File]bool{}, map[manifest.Digest]bool{}, map[manifest.Digest]bool{}
-	for _, history := range histories {
-		isSelected := own.selects(history)
-		for _, revision := range history.revisions {
-			// Members delete a file without a digest as a retained file of an earlier version.
-			if revision.Digest != 0 && !own.precedes(revision) && (isSelected || own.covers(revision.Path)) {
-				selected[revision.File] = true
-				plan.MaxKeptSize = max(plan.MaxKeptSize, revision.maxSharedSize)
+// listFiles returns the selected files with their earlier names and contents, unless they had left the path before the operator named it.
+func (t takedownTarget) listFiles(isSelected map[*versionFile]bool) map[*versionFile]bool {
+	isListed, isFollowed := map[*versionFile]bool{}, map[*versionFile]bool{}
+	for file := range isSelected {
+		if !isSelected[file] {
+			continue
+		}
+		if isListed[file] = true; file.successorVersion == 0 || file.successorVersion > t.version {
+			for ; file != nil && !isFollowed[file]; file = file.predecessor {
+				isListed[file], isFollowed[file] = true, true
 			}
 		}
-		isTakenDown := func(other fileSelector) bool { return other.selectsLastContents(history) }
-		if history.isCurrent && !isSelected && own.findsLastContents(history) && !slices.ContainsFunc(others, isTakenDown) {
-			isShared[history.getLastFile().Digest] = true
+	}
+	return isListed
+}
+
+// listOtherFiles returns the last files of versions that none of targets has selected with their present contents.
+func listOtherFiles(versions []*packVersion, targets []takedownTarget) []*versionFile {
+	files := listLastFiles(versions)
+	for _, target := range targets {
+		selection := target.selectFiles(versions)
+		files = slices.DeleteFunc(files, func(file *versionFile) bool {
+			for former := file; former != nil && former.Digest == file.Digest; former = former.predecessor {
+				if isSelected, isCovered := selection[former]; isCovered {
+					return isSelected
+				}
+			}
+			return false
+		})
+	}
+	return files
+}
+
+// planTakedown finds the files of target. It spares the contents of each other file that is published when target applies, unless
+// one of earlier selects that. It decides on the digests of the plaintext, because each embargo gives contents another public one.
+func planTakedown(versions []*packVersion, target takedownTarget, earlier []takedownTarget) TakedownPlan {
+	plan := TakedownPlan{target: target, sizes: map[manifest.Digest]int64{}, isShared: map[manifest.Digest]bool{}}
+	covered, isSelected, hasOtherFile := target.listCoveredVersions(versions), target.selectFiles(versions), map[manifest.Digest]bool{}
+	for _, file := range listOtherFiles(covered, append(slices.Clip(earlier), target)) {
+		hasOtherFile[file.Digest] = true
+	}
+	files, isListed, isPublished := map[manifest.File]bool{}, map[manifest.Digest]bool{}, map[manifest.Digest]bool{}
+	for file := range target.listFiles(isSelected) {
+		if file.Digest == 0 { // Members delete it as a retained file of an earlier version.
+			continue
+		}
+		files[file.File], isListed[file.Digest] = true, true
+		if !hasOtherFile[file.Digest] {
+			plan.MaxKeptSize = max(plan.MaxKeptSize, file.sharedSize)
 		}
 	}
-	plan.target, isNeeded = target, map[manifest.Digest]bool{}
-	for _, file := range slices.SortedFunc(maps.Keys(selected), func(a, b manifest.File) int { return strings.Compare(a.Path, b.Path) }) {
-		if isShared[file.Digest] {
+	for _, file := range slices.SortedFunc(maps.Keys(files), func(a, b manifest.File) int { return strings.Compare(a.Path, b.Path) }) {
+		if hasOtherFile[file.Digest] {
 			plan.SharedPaths = append(plan.SharedPaths, file.Path)
 		} else {
-			plan.Files, isDeleted[file.Digest] = append(plan.Files, file), true
+			plan.Files = append(plan.Files, file)
 		}
 	}
-	for _, history := range histories {
-		for _, revision := range history.revisions {
-			if isDeleted[revision.Digest] {
-				plan.digests = append(plan.digests, revision.publicDigest)
-			} else if isShared[revision.Digest] {
-				isNeeded[revision.publicDigest] = true
+	for _, file := range listLastFiles(covered) {
+		isPublished[file.Digest] = isPublished[file.Digest] || isSelected[file]
+	}
+	for _, version := range versions {
+		for _, file := range version.files {
+			if isListed[file.Digest] && hasOtherFile[file.Digest] {
+				plan.isShared[file.publicDigest] = isPublished[file.Digest]
+			} else if isListed[file.Digest] {
+				plan.sizes[file.publicDigest] = file.Size
 			}
 		}
 	}
-	return plan, isNeeded
+	return plan
 }
 
-func checkTakedownPaths(histories []*fileHistory, paths []string) error {
-	named, isFound := newPathSet(paths), map[string]bool{}
-	for _, history := range histories {
-		if file := history.getLastFile(); history.isCurrent && file.Digest == 0 && named.covers(file.Path) {
+// amendDigests returns takedown with the digests of added, which has their sizes, and without those that satisfy isRemoved.
+func amendDigests(takedown catalog.Takedown, added map[manifest.Digest]int64, isRemoved func(manifest.Digest) bool) catalog.Takedown {
+	sizes, areSizesKnown := map[manifest.Digest]int64{}, len(takedown.Sizes) == len(takedown.Digests)
+	for index, digest := range takedown.Digests {
+		if sizes[digest] = 0; areSizesKnown {
+			sizes[digest] = takedown.Sizes[index]
+		}
+	}
+	maps.Copy(sizes, added)
+	if maps.DeleteFunc(sizes, func(digest manifest.Digest, _ int64) bool { return digest == 0 || isRemoved(digest) }); len(sizes) == 0 {
+		sizes[0] = 0 // It matches no file. No digest at all would cancel the takedown.
+	}
+	takedown.Digests, takedown.Sizes = slices.Sorted(maps.Keys(sizes)), nil
+	if areSizesKnown {
+		for _, digest := range takedown.Digests {
+			takedown.Sizes = append(takedown.Sizes, sizes[digest])
+		}
+	}
+	return takedown
+}
+
+// addDigests returns takedown with the digests of the plan's files.
+func (p TakedownPlan) addDigests(takedown catalog.Takedown) catalog.Takedown {
+	return amendDigests(takedown, p.sizes, func(manifest.Digest) bool { return false })
+}
+
+func checkTakedownPaths(versions []*packVersion, paths []string) error {
+	named, hasPath, isFound := newPathSet(paths), map[string]bool{}, pathSet{}
+	for _, file := range listLastFiles(versions) {
+		if file.Digest == 0 && named.covers(file.Path) {
 			return fmt.Errorf("%q was published by an earlier release of Pollen; first publish any correction of its pack that still has this file", file.Path)
 		}
-		for _, revision := range history.revisions {
-			for ancestor := range listAncestors(revision.Path) {
-				isFound[ancestor] = true
-			}
+	}
+	for _, version := range versions {
+		for _, file := range version.files {
+			hasPath[file.Path] = true
+		}
+	}
+	for filePath := range hasPath {
+		for ancestor := range listAncestors(filePath) {
+			isFound[ancestor] = true
 		}
 	}
 	for _, typed := range paths {
@@ -171,29 +188,4 @@ func checkTakedownPaths(histories []*fileHistory, paths []string) error {
 		}
 	}
 	return nil
-}
-
-// appendDigests returns the distinct digests of others and of the plan's files, in ascending order.
-func (p TakedownPlan) appendDigests(others []manifest.Digest) []manifest.Digest {
-	digests := slices.Concat(others, p.digests)
-	slices.Sort(digests)
-	return slices.Compact(digests)
-}
-
-// listUnsignedPaths returns SharedPaths, and those of Files whose contents were shared when the takedown was signed and so are
-// not in signedDigests, which is in ascending order.
-func (p TakedownPlan) listUnsignedPaths(histories []*fileHistory, signedDigests []manifest.Digest) []string {
-	paths, isPlanned := slices.Clone(p.SharedPaths), map[manifest.File]bool{}
-	for _, file := range p.Files {
-		isPlanned[file] = true
-	}
-	for _, history := range histories {
-		for _, revision := range history.revisions {
-			if _, isSigned := slices.BinarySearch(signedDigests, revision.publicDigest); isPlanned[revision.File] && !isSigned && !p.target.precedes(revision) {
-				paths = append(paths, revision.Path)
-			}
-		}
-	}
-	slices.Sort(paths)
-	return slices.Compact(paths)
 }

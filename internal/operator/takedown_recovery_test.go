@@ -1,91 +1,20 @@
 package operator
 
 import (
+	"flag"
 	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
 )
 
-// takeDownWithoutSealedTarget signs a takedown whose paths only the private table has, as earlier releases do.
-func takeDownWithoutSealedTarget(t *testing.T, directory *Directory, path string, at time.Time) {
-	t.Helper()
-	takeDown(t, directory, path, at)
-	requireNoError(t, directory.updateCatalog(func(next *catalog.Catalog) error {
-		removeSealedTargets(next)
-		return nil
-	}))
-}
-
-func TestLostCorrectionsArePublishedDespiteAScheduledTakedown(t *testing.T) {
-	for isSealed, schedule := range map[bool]func(*testing.T, *Directory, string, time.Time){true: takeDown, false: takeDownWithoutSealedTarget} {
-		original, at := initDirectory(t), time.Now().Add(time.Hour)
-		runTakedownStep(t, original, "publish one film=A x=B")
-		recovered := recoverCopy(t, original, 0)
-		for _, step := range []string{"publish two y=C", "publish three z=D"} {
-			runTakedownStep(t, original, step)
-		}
-		schedule(t, original, "one/film", at)
-		runTakedownStep(t, recovered, "publish one film=E x=B")
-		version := recovered.Catalog().NewestVersion()
-		recoverFrom(t, recovered, original)
-		for _, step := range []string{"publish two y=F", "publish three z=G"} {
-			runTakedownStep(t, recovered, step)
-		}
-		if actual := recovered.Catalog().Takedowns[0].MayLackFiles; actual == isSealed {
-			t.Errorf("actual MayLackFiles %t, expected %t", actual, !isSealed)
-		}
-		if !isSealed {
-			takeDown(t, recovered, "one/film", at)
-		}
-		expectDeleted(t, recovered, version, "film")
-	}
-}
-
-func TestReplacementOfALostVersionMarksATakedownWithoutPaths(t *testing.T) {
-	original := initDirectory(t)
-	backup := copyDirectory(t, original)
-	runTakedownStep(t, original, "publish one film=A x=B")
-	takeDownWithoutSealedTarget(t, original, "one/film", distantTime)
-	recoverFrom(t, backup, original)
-	if runTakedownStep(t, backup, "publish one film=C x=B"); !backup.Catalog().Takedowns[0].MayLackFiles {
-		t.Error("the takedown counts as complete without the new cut")
-	}
-}
-
-func TestRecoveredTakedownSparesAFileThatALostVersionMovedAway(t *testing.T) {
-	original := initDirectory(t)
-	publishFiles(t, original, PackOptions{}, sourceFiles{"day/winner": "A", "day/film": "B"})
-	backup := copyDirectory(t, original)
-	publishFiles(t, original, PackOptions{}, sourceFiles{"winner": "A", "day/film": "B"})
-	takeDown(t, original, "day", time.Now().Add(time.Hour))
-	recoverFrom(t, backup, original)
-	publishFiles(t, backup, PackOptions{}, sourceFiles{"winner": "A", "day/film": "B", "notes": "C"})
-	expectDeleted(t, backup, backup.Catalog().PackVersion(), "day/film")
-}
-
-func TestSealedTargetsNeverFillTheCatalog(t *testing.T) {
-	directory, files := initDirectory(t), sourceFiles{}
-	var paths []string
-	for index := range 50 {
-		path := fmt.Sprintf("%0200d", index)
-		files[path], paths = path, append(paths, path)
-	}
-	publishFiles(t, directory, PackOptions{}, files)
-	plan, err := directory.PlanTakedown(paths)
-	requireNoError(t, err)
-	requireNoError(t, directory.AddTakedown(plan, distantTime))
-	takeDown(t, directory, paths[0], distantTime)
-	if actual := directory.Catalog().Takedowns; actual[0].SealedTarget != nil || actual[1].SealedTarget == nil {
-		t.Fatalf("actual takedowns %+v, expected a sealed target only in the second", actual)
-	}
-	requireNoError(t, directory.updateCatalog(func(next *catalog.Catalog) error {
-		next.Groups = map[string]catalog.MemberSet{strings.Repeat("g", (catalog.MaxSize-len(next.Signed()))/2): nil} // History repeats the name.
-		return nil
-	}))
-}
+var takedownSeedCount = flag.Int("takedown-seeds", 24, "number of histories in TestTakedownHistories")
 
 func runTakedownSteps(t *testing.T, directory *Directory, steps ...string) {
 	t.Helper()
@@ -94,134 +23,166 @@ func runTakedownSteps(t *testing.T, directory *Directory, steps ...string) {
 	}
 }
 
-func expectMayLackFiles(t *testing.T, directory *Directory, expected bool) {
-	t.Helper()
-	takedowns := directory.Catalog().Takedowns
-	if actual := takedowns[len(takedowns)-1].MayLackFiles; actual != expected {
-		t.Errorf("actual MayLackFiles %t, expected %t", actual, expected)
-	}
-}
-
-func TestTakedownKeepsAFileThatAMissedVersionRenamed(t *testing.T) {
-	for _, at := range []time.Time{{}, time.Now().Add(-time.Second), time.Now().Add(time.Hour)} {
-		original := initDirectory(t)
-		runTakedownStep(t, original, "publish one film=A x=B")
-		recovered := recoverCopy(t, original, 0)
-		runTakedownStep(t, original, "publish one renamed=A x=B")
-		runTakedownStep(t, recovered, "publish two y=C")
-		takeDown(t, recovered, "one/film", at)
-		recoverFrom(t, recovered, original)
-		for _, step := range []string{"publish one renamed=A x=B", "publish one renamed=A x=B", "publish two y=D"} {
-			runTakedownStep(t, recovered, step)
-			expectDeleted(t, recovered, 2, "renamed")
-			expectMayLackFiles(t, recovered, false)
+// listDeletedContents returns the capital letters that members delete, as a file's contents, once every takedown is due.
+func listDeletedContents(directory *Directory) (letters string) {
+	_, digests := catalog.FindDueTakedowns(directory.Catalog().Takedowns, time.Now().Add(2*time.Hour))
+	for letter := 'A'; letter <= 'Z'; letter++ {
+		if digest, _ := manifest.ComputeDigest(strings.NewReader(string(letter)), 1); slices.Contains(digests, digest) {
+			letters += string(letter)
 		}
 	}
+	return letters
 }
 
-func TestImmediateTakedownIsUnconfirmedIfAMissedVersionHasAnotherCut(t *testing.T) {
-	for step, hasCut := range map[string]bool{"publish one film=C x=B": true, "publish one film=A x=C": false} {
-		original := initDirectory(t)
-		runTakedownStep(t, original, "publish one film=A x=B")
-		recovered := recoverCopy(t, original, 0)
-		runTakedownStep(t, original, step)
-		takeDown(t, recovered, "one/film", time.Time{})
-		recoverFrom(t, recovered, original)
-		expectMayLackFiles(t, recovered, true)
-		runTakedownStep(t, recovered, step)
-		expectMayLackFiles(t, recovered, hasCut)
-	}
-}
-
-func TestAppliedTakedownIsUnconfirmedIfACutReplacesALostVersion(t *testing.T) {
-	original := initDirectory(t)
-	runTakedownStep(t, original, "publish one film=A x=B")
-	recovered := recoverCopy(t, original, 0)
-	runTakedownStep(t, original, "publish one film=C x=B")
-	takeDown(t, recovered, "one/film", time.Now().Add(-time.Second))
-	recoverFrom(t, recovered, original)
-	runTakedownStep(t, recovered, "publish one film=C x=D")
-	version := recovered.Catalog().NewestVersion()
-	expectDeleted(t, recovered, version)
-	expectMayLackFiles(t, recovered, true)
-	takeDown(t, recovered, "one/film", time.Time{})
-	requireNoError(t, recovered.CancelTakedown(1))
-	expectDeleted(t, recovered, version, "film")
-	expectMayLackFiles(t, recovered, false)
-}
-
-func TestAppliedTakedownIsUnconfirmedIfALostVersionOfItsPackIsReplaced(t *testing.T) {
-	for _, at := range []time.Time{{}, time.Now().Add(-time.Second)} {
-		for _, test := range []struct {
-			missedStep, replacementStep string
-			mayLackFiles                bool
-		}{
-			{"publish one film=C x=B", "publish one x=B", true},
-			{"publish one film=C x=B", "publish one film=A x=B", true},
-			{"publish two y=C", "publish two y=D", false},
-		} {
-			original := initDirectory(t)
-			runTakedownStep(t, original, "publish one film=A x=B")
-			recovered := recoverCopy(t, original, 0)
-			runTakedownStep(t, original, test.missedStep)
-			takeDown(t, recovered, "one/film", at)
-			recoverFrom(t, recovered, original)
-			runTakedownSteps(t, recovered, test.replacementStep, "publish three z=E")
-			expectMayLackFiles(t, recovered, test.mayLackFiles)
-			takeDown(t, recovered, "one/film", time.Time{})
-			expectMayLackFiles(t, recovered, false)
-		}
-	}
-}
-
-func TestLostVersionsOfTwoExpiringPacksAreReplacedInTurn(t *testing.T) {
-	original := initDirectory(t)
-	runTakedownSteps(t, original, "publish one a=A", "publish two b=B")
-	recovered := recoverCopy(t, original, 0)
-	runTakedownSteps(t, original, "publish one a=A x=C", "publish two b=B y=D")
-	takeDown(t, recovered, "one", time.Now().Add(time.Hour))
-	takeDown(t, recovered, "two", time.Now().Add(time.Hour))
-	recoverFrom(t, recovered, original)
-	runTakedownSteps(t, recovered, "publish one a=A x=E", "publish two b=B y=F")
-	expectDeleted(t, recovered, recovered.Catalog().NewestVersion()-1, "a", "x")
-	expectDeleted(t, recovered, recovered.Catalog().NewestVersion(), "b", "y")
-	expectMayLackFiles(t, recovered, false)
-}
-
-// mergeMissedVersions returns a directory that took one/film down without knowledge of missedSteps, and then merged their catalog.
-func mergeMissedVersions(t *testing.T, at time.Time, missedSteps ...string) *Directory {
+// mergeMissedSteps returns a directory that published "one film=A x=B", ran ownSteps after a recovery, and then learned the catalog of missedSteps.
+func mergeMissedSteps(t *testing.T, missedSteps, ownSteps string) *Directory {
 	t.Helper()
 	original := initDirectory(t)
 	runTakedownStep(t, original, "publish one film=A x=B")
 	recovered := recoverCopy(t, original, 0)
-	runTakedownSteps(t, original, missedSteps...)
-	takeDown(t, recovered, "one/film", at)
+	runTakedownSteps(t, original, strings.Split(missedSteps, ";")...)
+	runTakedownSteps(t, recovered, strings.Split(ownSteps, ";")...)
 	recoverFrom(t, recovered, original)
 	return recovered
 }
 
-func TestTakedownIsUnconfirmedIfMissedVersionsMayHaveRenamedACut(t *testing.T) {
-	for _, at := range []time.Time{{}, time.Now().Add(time.Hour)} {
-		for lastStep, mayLackFiles := range map[string]bool{"publish one renamed=C x=B": true, "publish one x=B": false, "publish one film=A x=B y=C": false} {
-			recovered := mergeMissedVersions(t, at, "publish one film=C x=B", lastStep)
-			runTakedownStep(t, recovered, lastStep)
-			if mayLackFiles {
-				expectDeleted(t, recovered, recovered.Catalog().NewestVersion())
-			}
-			runTakedownStep(t, recovered, "publish two z=D")
-			expectDeleted(t, recovered, 1, "film")
-			expectMayLackFiles(t, recovered, mayLackFiles)
+func TestTakedownThatMissedAVersionSaysSoAndItsRepetitionIsExact(t *testing.T) {
+	for _, test := range []struct{ missedSteps, lastStep, repetition, expected string }{
+		{"publish one film=C x=B", "publish one film=C x=B", "one/film", "AC"},
+		{"publish one film=C x=B", "publish one x=B", "one/film", "A"},
+		{"publish one renamed=A x=B", "publish one renamed=A x=B", "one/film one/renamed", "A"},
+		{"publish one film=C x=B; publish one renamed=C x=B", "publish one renamed=C x=B", "one/film one/renamed", "AC"},
+		{"publish one film=A winner=A x=B", "publish one film=A winner=A x=B", "", ""},
+		{"publish one film=A winner=A x=B", "publish one winner=A x=B", "", ""},
+		{"publish two winner=A y=C", "publish two winner=A y=D", "", ""},
+	} {
+		for _, verb := range []string{"now", "later"} {
+			t.Run(fmt.Sprint(verb, " ", test), func(t *testing.T) {
+				t.Parallel()
+				directory := mergeMissedSteps(t, test.missedSteps, verb+" one/film")
+				runTakedownSteps(t, directory, test.lastStep, "publish three z=E")
+				if actual := listDeletedContents(directory); verb == "now" && actual != "A" || !directory.Catalog().Takedowns[0].MayLackFiles {
+					t.Fatalf("actual deleted contents %q of %+v, expected the signed A and MayLackFiles", actual, directory.Catalog().Takedowns)
+				}
+				if test.repetition != "" {
+					runTakedownStep(t, directory, verb+" "+test.repetition)
+				}
+				runTakedownStep(t, directory, "cancel")
+				isIncomplete := slices.ContainsFunc(directory.Catalog().Takedowns, func(takedown catalog.Takedown) bool { return takedown.MayLackFiles })
+				if actual := listDeletedContents(directory); actual != test.expected || isIncomplete {
+					t.Errorf("actual deleted contents %q and MayLackFiles %t, expected %q and false", actual, isIncomplete, test.expected)
+				}
+			})
 		}
 	}
 }
 
-func TestPendingTakedownSparesACopyInAMissedPack(t *testing.T) {
-	original := initDirectory(t)
-	runTakedownStep(t, original, "publish one film=A x=B")
-	recovered := recoverCopy(t, original, 0)
-	runTakedownStep(t, original, "publish two winner=A y=C")
-	takeDown(t, recovered, "one", time.Now().Add(time.Hour))
-	recoverFrom(t, recovered, original)
-	runTakedownStep(t, recovered, "publish two winner=A y=D")
-	expectDeleted(t, recovered, 1, "x")
+func TestListNamesAMissedCopyThatATakedownDeletes(t *testing.T) {
+	for _, lastStep := range []string{"publish one film=A winner=A x=B", "publish one winner=A x=B"} {
+		directory := mergeMissedSteps(t, "publish one film=A winner=A x=B", "now one/film")
+		runTakedownStep(t, directory, lastStep)
+		exceptions, err := directory.ListTakedownExceptions()
+		if actual := exceptions[directory.Catalog().Takedowns[0].ID].OutsidePaths; err != nil || !slices.Equal(actual, []string{"one/winner"}) {
+			t.Errorf("%s: actual OutsidePaths %q and error %v, expected the copy", lastStep, actual, err)
+		}
+	}
+}
+
+func TestPendingTakedownSparesAMissedCopyBesideItsOriginal(t *testing.T) {
+	for _, step := range []string{"publish one film=A winner=A x=B", "publish two winner=A y=C"} {
+		directory := mergeMissedSteps(t, step, "later one/film")
+		if runTakedownStep(t, directory, step); listDeletedContents(directory) != "" {
+			t.Errorf("%s: actual deleted contents %q, expected none", step, listDeletedContents(directory))
+		}
+	}
+}
+
+func TestMissedTakedownIsIncompleteOnlyAfterAnotherVersion(t *testing.T) {
+	for ownStep, expected := range map[string]bool{"publish one film=C x=B": true, "now one/x": false} {
+		takedowns := mergeMissedSteps(t, "later one/film", ownStep).Catalog().Takedowns
+		if actual := slices.ContainsFunc(takedowns, func(takedown catalog.Takedown) bool { return takedown.MayLackFiles }); actual != expected {
+			t.Errorf("%s: actual MayLackFiles %t, expected %t", ownStep, actual, expected)
+		}
+	}
+}
+
+// trackedFile is a file of TestTakedownHistories, which knows its true identity.
+type trackedFile struct {
+	contents string
+	// isExpiring means that it has been in the directory "day" since the takedown of that was scheduled.
+	isExpiring bool
+}
+
+// TestTakedownHistories renames, replaces, copies and withdraws files under a scheduled takedown, and loses
+// versions. Without a loss it must delete exactly the expiring contents, and otherwise it must say that it may not.
+func TestTakedownHistories(t *testing.T) {
+	for seed := range uint64(*takedownSeedCount) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random, directory := rand.New(rand.NewPCG(seed, 0)), initDirectory(t)
+			files := map[string]trackedFile{"day/0": {"A", true}, "day/1": {"B", true}, "other/2": {"C", false}}
+			publishTrackedFiles(t, directory, files)
+			takeDown(t, directory, "day", time.Now().Add(time.Hour))
+			backup, hasLoss := copyDirectory(t, directory), false
+			for step := range 12 {
+				changeTrackedFile(random, files, fmt.Sprint([]string{"day/", "other/"}[random.IntN(2)], 3+step), string(rune('D'+step)))
+				if publishTrackedFiles(t, directory, files); seed%3 != 0 && step == 5 {
+					if hasLoss = seed%2 == 0; !hasLoss {
+						addServerCopy(t, backup, directory)
+					}
+					recoverFrom(t, backup, directory)
+					directory = backup
+					publishTrackedFiles(t, directory, files)
+				}
+				isFlagged, deleted := directory.Catalog().Takedowns[0].MayLackFiles, listDeletedContents(directory)
+				for path, file := range files {
+					expected := !slices.Contains(slices.Collect(maps.Values(files)), trackedFile{file.contents, false})
+					if actual := strings.Contains(deleted, file.contents); isFlagged && !hasLoss || !isFlagged && actual != expected {
+						t.Fatalf("step %d of %v: %q is deleted: %t, expected %t; MayLackFiles is %t", step, files, path, actual, expected, isFlagged)
+					}
+				}
+			}
+		})
+	}
+}
+
+func changeTrackedFile(random *rand.Rand, files map[string]trackedFile, newPath, newContents string) {
+	path, isInDay := slices.Sorted(maps.Keys(files))[random.IntN(len(files))], strings.HasPrefix(newPath, "day/")
+	switch file := files[path]; random.IntN(5) {
+	case 0:
+		delete(files, path)
+		files[newPath] = trackedFile{file.contents, file.isExpiring || isInDay}
+	case 1:
+		files[path] = trackedFile{newContents, file.isExpiring}
+	case 2:
+		files[newPath] = trackedFile{file.contents, isInDay}
+	case 3:
+		if len(files) > 1 {
+			delete(files, path)
+		}
+	default:
+		files[newPath] = trackedFile{newContents, isInDay}
+	}
+}
+
+func publishTrackedFiles(t *testing.T, directory *Directory, files map[string]trackedFile) {
+	source := sourceFiles{}
+	for path, file := range files {
+		source[path] = file.contents
+	}
+	publishFiles(t, directory, PackOptions{}, source)
+}
+
+func TestTakedownSparesACopyThatAServersLogHas(t *testing.T) {
+	for _, lastStep := range []string{"publish one film=A winner=A x=C", "publish one winner=A x=C"} {
+		original := initDirectory(t)
+		runTakedownStep(t, original, "publish one film=A x=B")
+		backup := copyDirectory(t, original)
+		runTakedownStep(t, original, "publish one film=A winner=A x=B")
+		recoverWithLog(t, backup, original)
+		runTakedownSteps(t, backup, "now one/film one/x", lastStep)
+		if actual := listDeletedContents(backup); actual != "B" || backup.Catalog().Takedowns[0].MayLackFiles {
+			t.Errorf("%s: actual deleted contents %q of %+v, expected a complete takedown of B", lastStep, actual, backup.Catalog().Takedowns)
+		}
+	}
 }

@@ -3,12 +3,10 @@ package operator
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -51,15 +49,8 @@ func TestTakedownCoversExactlyTheNamedFiles(t *testing.T) {
 		for step := range strings.SplitSeq(steps, ";") {
 			runTakedownStep(t, directory, step)
 		}
-		var actual strings.Builder
-		_, digests := catalog.FindDueTakedowns(directory.Catalog().Takedowns, time.Now().Add(2*time.Hour))
-		for _, contents := range []string{"A", "B", "C"} {
-			if digest, _ := manifest.ComputeDigest(strings.NewReader(contents), 1); slices.Contains(digests, digest) {
-				actual.WriteString(contents)
-			}
-		}
-		if actual.String() != expected {
-			t.Errorf("%s: actual deleted contents %q, expected %q", steps, &actual, expected)
+		if actual := listDeletedContents(directory); actual != expected {
+			t.Errorf("%s: actual deleted contents %q, expected %q", steps, actual, expected)
 		}
 	}
 }

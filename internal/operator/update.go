@@ -217,6 +217,7 @@ func (d *Directory) signEntry(t *transaction) error {
 	if keys := deriveEmbargoKeys(t.authority, t.Catalog); keys.Len() > 0 {
 		t.PutRecord(state.EmbargoKeysRecord, keys.Signed())
 	}
+	d.putReleaseRecords(t)
 	if signed == nil && t.ChangesOnlyCatalog() {
 		return errors.Join(d.writeCatalogFile(), d.writeSettings(t.settings))
 	}
@@ -280,23 +281,13 @@ func (d *Directory) signCatalog(t *transaction) (*catalog.Catalog, error) {
 	if err := d.checkOrderHidesNames(&next, t.unstored); err != nil {
 		return nil, err
 	}
-	next.Entry, next.Sequence, next.History = t.draft.Stamp(), t.draft.Position.Sequence(), catalog.History{}
+	next.Entry, next.Sequence = t.draft.Stamp(), t.draft.Position.Sequence()
 	if current != nil && current.EgressLimit > 0 && next.Budget > current.Budget {
 		next.BudgetRaiseTime = time.Now().Unix()
-	}
-	if current != nil && hasMemberChange(current, &next) {
-		next.RecordMemberChange(current, d.ClockOffsets.readLaterTime())
 	}
 	next.RecordShareChange(current)
 	if d.AreServersSilent && current.NewestVersion() == 0 { // No origin runs, or has a piece to send at its former share.
 		next.ConfirmShareChanges(func(string) bool { return true })
 	}
-	signed, err := catalog.Sign(t.authority, next)
-	if errors.Is(err, catalog.ErrTooLarge) {
-		next.DeadlineAudiences = nil
-		omitEmbargoDigests(&next)
-		removeSealedTargets(&next)
-		signed, err = catalog.Sign(t.authority, next)
-	}
-	return signed, err
+	return catalog.Sign(t.authority, next)
 }

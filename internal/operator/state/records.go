@@ -14,6 +14,8 @@ const (
 	EmbargoKeysRecord = "embargo-keys"
 	// PackRecordPrefix and a version in decimal name the record with that version's file table.
 	PackRecordPrefix = "pack/"
+	// ReleaseRecordPrefix, followed by the ID of a released embargo, has its signed key.
+	ReleaseRecordPrefix = "release/"
 )
 
 // ServerRecordPrefix and a server's name name an empty private record, once keys have been issued for that server.

@@ -52,10 +52,6 @@ type Catalog struct {
 	// LaterRanges holds the member numbers issued since the log may have lost
 	// entries, as at a recovery. The other members are numbered from 1.
 	LaterRanges []MemberRange `cbor:"10,keyasint,omitempty"`
-	// MemberChangeTime, in Unix seconds, is when the members, a group or a pack's group last changed, or 0 if that is unknown.
-	MemberChangeTime int64 `cbor:"26,keyasint,omitempty"`
-	// DeadlineAudiences has an entry for each recent deadline that precedes MemberChangeTime. It may lack some.
-	DeadlineAudiences []DeadlineAudience `cbor:"27,keyasint,omitempty"`
 	// MinPackVersion is above every version that may have been used before a recovery.
 	MinPackVersion uint64 `cbor:"11,keyasint,omitempty"`
 	// Order lists patterns of the files that members fetch first, for manifest.RankFiles.
@@ -70,10 +66,6 @@ type Catalog struct {
 	BudgetRaiseTime int64 `cbor:"17,keyasint,omitempty"`
 	// FormerEgressAccount is the EgressAccount of a total that has been removed.
 	FormerEgressAccount string `cbor:"18,keyasint,omitempty"`
-	// SealedExclusions has the exclude patterns of the last publication, encrypted for the operator. It may be nil.
-	SealedExclusions []byte `cbor:"19,keyasint,omitempty"`
-	// SealedLabels links the latest replacements and added devices to their addresses, encrypted for the operator. It may be nil.
-	SealedLabels []byte `cbor:"25,keyasint,omitempty"`
 	// PriorityMembers is ascending. Deadline assist serves them first.
 	PriorityMembers []identity.MemberID `cbor:"13,keyasint,omitempty"`
 	// DonorPercent caps what a member uploads in uneven swaps beyond what it receives, in
@@ -94,12 +86,10 @@ type Catalog struct {
 	ServerNames map[string]string `cbor:"100,keyasint,omitempty"`
 	// ShareChanges is ascending by FormerSequence.
 	ShareChanges []ShareChange `cbor:"16,keyasint,omitempty"`
-	History      History       `cbor:"32,keyasint,omitzero"`
 	// Entry is the entry of the change log that carries the catalog. It is zero in a catalog from before the log.
 	Entry changelog.Stamp `cbor:"70,keyasint,omitzero"`
 
 	signed []byte
-	parts  []*Catalog // the arguments of Merge, last signed first; nil once it is signed
 }
 
 // Origin is one origin server and its fixed fraction of the budget.
@@ -143,8 +133,8 @@ func (c *Catalog) validate() error {
 	if c.Budget < 0 || c.AssistLimit < 0 || min(c.EgressLimit, c.EgressStart.SpentBytes, c.EgressStart.AssistBytes) < 0 || slices.ContainsFunc(c.ListMemberRanges(), isNegative) {
 		return errors.New("budget, assist limit, egress limit or member count is negative")
 	}
-	if !slices.IsSorted(c.Revoked) || !slices.IsSorted(c.PriorityMembers) || !slices.IsSorted(c.History.Restrictions) {
-		return errors.New("revoked members, priority members or restrictions are not in ascending order")
+	if !slices.IsSorted(c.Revoked) || !slices.IsSorted(c.PriorityMembers) {
+		return errors.New("revoked members or priority members are not in ascending order")
 	}
 	if c.DonorPercent > MaxDonorPercent {
 		return fmt.Errorf("donor percent is %d, more than the limit of %d", c.DonorPercent, MaxDonorPercent)

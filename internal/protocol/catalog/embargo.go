@@ -6,7 +6,6 @@ import (
 
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/identity"
-	"pollen/internal/protocol/manifest"
 )
 
 // Embargo is a key under which files of one pack are encrypted. Its release does not change the catalog.
@@ -26,9 +25,6 @@ type Embargo struct {
 	MayBeReleased bool `cbor:"8,keyasint,omitempty"`
 	// DisputedTime is the former Time if only the operator's clock had reached it at that recovery, or else zero.
 	DisputedTime int64 `cbor:"9,keyasint,omitempty"`
-	// Digests has the ascending concealed digests of all contents that were ever published under it, or is nil
-	// if they are unknown. It identifies them to an operator directory that has lost their pack record.
-	Digests []manifest.Digest `cbor:"10,keyasint,omitempty"`
 }
 
 // ReleaseTime returns Time, or the zero value if there is none.

@@ -11,19 +11,9 @@ func (a *Authority) DeriveEmbargoKey(salt uint64) [sha256.Size]byte {
 	return a.deriveKey(fmt.Sprintf("pollen/embargo-key/1/%d", salt))
 }
 
-// DeriveTakedownKey returns the key of the takedowns' paths in the catalog. It is never released.
+// DeriveTakedownKey returns the key of the takedowns' paths in the catalog of an earlier release. It is never released.
 func (a *Authority) DeriveTakedownKey() [sha256.Size]byte {
 	return a.deriveKey("pollen/takedown-key/1")
-}
-
-// DeriveExclusionKey returns the key that encrypts the exclude patterns in a catalog.
-func (a *Authority) DeriveExclusionKey() [sha256.Size]byte {
-	return a.deriveKey("pollen/exclusion-key/1")
-}
-
-// DeriveLabelKey returns the key of catalog.Catalog.SealedLabels.
-func (a *Authority) DeriveLabelKey() [sha256.Size]byte {
-	return a.deriveKey("pollen/label-key/1")
 }
 
 func (a *Authority) deriveKey(purpose string) [sha256.Size]byte {
