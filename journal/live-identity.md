@@ -48,6 +48,8 @@ sixths passes both. The other is in the ingest, which takes a playlist that jump
   a swap, and the partner had pruned the chunk, so the pair wrote it off. The spool now keeps what it last announced to a partner, for two deadlines.
 - In Encoder 9100171 a viewer woke, counted five misses at once and lost power 45 ms later, before its first save, so the next process joined anew. The first outcome now waits up to 500 ms for that save.
 - In Live 9200130 a loss of power tore the record of the counts, which had grown from 56 bytes to 1 KiB. It now has two slots.
+- In Encoder 9300040 the new check was wrong. Two broadcasters were on air at once, and neither numbered one segment; viewers counted it from the gap in the media sequence, and the upper bound did not.
+  They also counted four interruptions for two restarts of the encoder, because the numbers alternated between two runs. That remains: a viewer counts changes of run in the order of the numbers.
 - With the origin refusing padding, a restarted primary that knew its encoder only from old segments would have started epochs in a loop. It now waits for a new segment.
 
 ## Replaced tests

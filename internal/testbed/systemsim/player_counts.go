@@ -56,11 +56,11 @@ func (p *player) checkCounts(publications audit.LiveEvidence, deadlines map[uint
 	})
 	owed := slices.DeleteFunc(slices.Sorted(maps.Keys(deadlines)), func(number uint64) bool { return number < firstOwed })
 	countable := slices.DeleteFunc(slices.Sorted(maps.Keys(publications)), func(number uint64) bool { return number < min(firstOwed, firstCounted) })
-	minCount, _ := countIdentities(publications, owed, runs)
+	minCount, _ := countIdentities(publications, owed, runs, false)
 	if m.swarm.hasShortPlaylist() { // A run that a broadcaster cannot recognize counts as another.
 		runs = nil
 	}
-	maxCount, maxInterruptionCount := countIdentities(publications, countable, runs)
+	maxCount, maxInterruptionCount := countIdentities(publications, countable, runs, true)
 	if status.HasJoinedLate {
 		maxInterruptionCount++
 	}
@@ -77,8 +77,9 @@ func (s *swarm) hasShortPlaylist() bool {
 }
 
 // countIdentities returns the number of distinct segments that the ascending numbers stand for, and how often
-// their run changes. A stated run that runs lacks is taken for a run of its own.
-func countIdentities(publications audit.LiveEvidence, numbers []uint64, runs map[uint32]segmentIdentity) (segmentCount, changeCount int) {
+// their run changes. A stated run that runs lacks is taken for a run of its own. includesGaps adds what the encoder
+// wrote between two consecutive numbers of one run.
+func countIdentities(publications audit.LiveEvidence, numbers []uint64, runs map[uint32]segmentIdentity, includesGaps bool) (segmentCount, changeCount int) {
 	identities := map[segmentIdentity]bool{}
 	var previous segmentIdentity
 	for index, number := range numbers {
@@ -89,6 +90,9 @@ func countIdentities(publications audit.LiveEvidence, numbers []uint64, runs map
 		}
 		if index > 0 && !identity.hasRunOf(previous) {
 			changeCount++
+		}
+		for identity.sequence = previous.sequence + 1; includesGaps && identity.hasRunOf(previous) && identity.sequence < stated.MediaSequence; identity.sequence++ {
+			identities[identity] = true
 		}
 		identity.sequence = stated.MediaSequence
 		identities[identity], previous = true, identity
