@@ -126,3 +126,8 @@ func (s *testSwarm) checkPromises() audit.Result {
 	}
 	return result
 }
+
+func (s *testSwarm) publishNamedPack(name, sourceDirectory string, flags ...string) {
+	s.t.Helper()
+	runCommand(s.t, exitSuccess, append([]string{"publish", s.Operator.Path, sourceDirectory, "--pack", name, "--yes"}, flags...)...)
+}

@@ -21,11 +21,6 @@ func writeRandomFile(t *testing.T, directory, name string, size int) {
 	requireNoError(t, os.WriteFile(path, contents, 0o644))
 }
 
-func (s *testSwarm) publishNamedPack(name, sourceDirectory string, flags ...string) {
-	s.t.Helper()
-	runCommand(s.t, exitSuccess, append([]string{"publish", s.Operator.Path, sourceDirectory, "--pack", name, "--yes"}, flags...)...)
-}
-
 // publishSlowPack publishes a pack that takes 200 s at the budget of joinSlowSwarm.
 func (s *testSwarm) publishSlowPack(name, deadline string) {
 	s.t.Helper()

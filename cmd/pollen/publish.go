@@ -34,7 +34,6 @@ func newPublishCommand() *cobra.Command {
 	var pieceSize config.Size
 	var target operator.PackOptions
 	var isConfirmed, isDryRun bool
-	var joinedPaths []string
 	command := &cobra.Command{
 		Use:   "publish DIR SOURCE",
 		Short: "Check, hash and sign a directory as a pack, or as its next version",
@@ -67,13 +66,6 @@ pack need --outside-embargo, --into-embargo or a new --embargo.`,
 			}
 			if target.ReleaseTime = releaseTime.Time; !releaseTime.IsZero() && len(target.Embargoes) == 0 {
 				return errors.New(`--release-at needs --embargo; "pollen release --at" changes the time of an existing embargo`)
-			}
-			for _, text := range joinedPaths {
-				joined, err := parseEmbargoPath(text)
-				if err != nil {
-					return err
-				}
-				target.JoinedPaths = append(target.JoinedPaths, joined)
 			}
 			directory, err := openForSigning(command, arguments[0])
 			if err != nil {
@@ -117,7 +109,7 @@ pack need --outside-embargo, --into-embargo or a new --embargo.`,
 	command.Flags().Var(&deadline, "deadline", `when members should have the pack: a time from now (default --release-at, or 36h), or a local "2030-05-01 18:00"`)
 	command.Flags().StringArrayVar(&target.Embargoes, "embargo", nil, "encrypt the files that `PATTERN` selects until their release; \"*\" is the whole pack; repeat it for separate releases")
 	command.Flags().Var(&releaseTime, "release-at", `when the servers end each new --embargo (default: at "pollen release")`)
-	command.Flags().StringArrayVar(&joinedPaths, "into-embargo", nil, "add the new contents, or those at PATH in SOURCE, to this pack's embargo `NUMBER[:PATH]`")
+	command.Flags().Var((*embargoPaths)(&target.JoinedPaths), "into-embargo", "add the new contents, or those at PATH in SOURCE, to this pack's embargo `NUMBER[:PATH]`")
 	command.Flags().StringArrayVar(&target.OutsidePaths, "outside-embargo", nil, "declare the new contents at `PATH` in SOURCE public, unless an embargo has them or their path; \"*\" is all of them")
 	command.Flags().Var(&pieceSize, "piece-size", "a power of two from 1KiB to 1MiB; 0 derives it from pack size and member count")
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "confirm a large withdrawal or replacement, or a file that looks unfinished")
@@ -125,15 +117,21 @@ pack need --outside-embargo, --into-embargo or a new --embargo.`,
 	return command
 }
 
-// parseEmbargoPath reads the value of --into-embargo.
-func parseEmbargoPath(text string) (operator.EmbargoPath, error) {
+// embargoPaths is the value of --into-embargo.
+type embargoPaths []operator.EmbargoPath
+
+func (p *embargoPaths) Set(text string) error {
 	numberText, path, hasPath := strings.Cut(text, ":")
 	number, err := strconv.Atoi(strings.TrimSpace(numberText))
 	if err != nil || hasPath && path == "" {
-		return operator.EmbargoPath{}, fmt.Errorf(`--into-embargo is %q, expected a number that "pollen release" lists, such as 2 or "2:Low Tide.mkv"`, text)
+		return errors.New(`expected a number that "pollen release" lists, such as 2 or "2:Low Tide.mkv"`)
 	}
-	return operator.EmbargoPath{Number: number, Path: cmp.Or(path, operator.AllPaths)}, nil
+	*p = append(*p, operator.EmbargoPath{Number: number, Path: cmp.Or(path, operator.AllPaths)})
+	return nil
 }
+
+func (*embargoPaths) String() string { return "" }
+func (*embargoPaths) Type() string   { return "embargo" }
 
 // checkNewTimes refuses a deadline or a releaseTime that has passed by now, unless previous already has it. releaseTime may be zero.
 func checkNewTimes(current *catalog.Catalog, previous catalog.Pack, deadline, releaseTime, now time.Time) error {

@@ -44,7 +44,7 @@ func TestOnlyADeclarationPublishesNewContentsUnderAnEmbargo(t *testing.T) {
 				assertContains(t, output, expected)
 			}
 			assertContains(t, runCommand(t, exitSuccess, append(arguments, "--dry-run")...), "Undeclared (1)")
-			assertContains(t, runCommand(t, exitFailure, append(arguments, "--into-embargo", test.undeclaredPath)...), "expected a number")
+			assertContains(t, runCommand(t, exitUsage, append(arguments, "--into-embargo", test.undeclaredPath)...), "expected a number")
 			runCommand(t, exitFailure, append(arguments, "--outside-embargo", ".")...)
 			assertContains(t, runCommand(t, exitSuccess, append(arguments, "--into-embargo", "1:"+test.undeclaredPath)...), "Its files (1):\n  \""+test.undeclaredPath)
 		})
