@@ -93,6 +93,17 @@ is repeated only if more than members have changed. 30 simultaneous invitations 
 
 The two runs differ in load too, so they do not isolate the change.
 
+Inviting from a list, real, one run each on the busy machine:
+
+| Rows | Side files | Log |
+|---|---|---|
+| 120,000 | 2.5 s, 97 MB | 2.6 s, 174 MB |
+| 2,000,000 | 51 s, 0.68 GB | 64 s, 1.77 GB; 46 s, 1.29 GB once the new labels were kept in a slice instead of two maps |
+| Then `revoke` of one address, at each size | 0.54 s; 6.6 s | 0.18 s; 2.7 s |
+
+**Pack records** were first stored whole. The festival's table has 6 MB of piece hashes, so the 90th version would have filled the snapshot, after which no command could have signed. Pruning old versions would
+break takedowns, and a delta against a base would need that base to survive a fork. Chunks that are cut by content and named by hash need neither: 20 versions take 6.9 MB instead of 126.
+
 ## What was kept on purpose
 
 - The file `catalog`, now a copy. A broadcaster at a venue needs only that, and the log would give it the embargo keys.

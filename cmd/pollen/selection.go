@@ -15,7 +15,7 @@ import (
 	"pollen/internal/protocol/identity"
 )
 
-// listMemoryLimit is a soft limit, in bytes, that keeps the longest list within 1 GiB.
+// listMemoryLimit is a soft limit, in bytes, that keeps the longest list within 1.5 GiB.
 const listMemoryLimit = 500 << 20
 
 // listOptions are the options of every command that reads a member list.

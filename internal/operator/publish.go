@@ -9,12 +9,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
-	"pollen/internal/operator/state"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
 )
@@ -177,20 +175,11 @@ func (d *Directory) openEarlierVersions(pack catalog.Pack) (sources []*manifest.
 }
 
 // listStoredVersions returns the ascending versions that have a pack record.
-func (d *Directory) listStoredVersions() []uint64 {
-	var versions []uint64
-	for _, name := range state.ListRecordNames(d.State().Records, state.PackRecordPrefix) {
-		if version, err := strconv.ParseUint(name, 10, 64); err == nil {
-			versions = append(versions, version)
-		}
-	}
-	slices.Sort(versions)
-	return versions
-}
+func (d *Directory) listStoredVersions() []uint64 { return d.State().ListPackVersions() }
 
 func (d *Directory) readPackRecord(version uint64) (packRecord, error) {
 	var record packRecord
-	encoded, exists := d.State().Records[fmt.Sprint(state.PackRecordPrefix, version)]
+	encoded, exists := d.State().FindPackRecord(version)
 	if !exists {
 		return record, fmt.Errorf("read pack version %d from the change log: %w", version, fs.ErrNotExist)
 	}
@@ -209,7 +198,7 @@ func (t *transaction) putPackRecord(record packRecord) error {
 	if err != nil {
 		return fmt.Errorf("encode pack record: %w", err)
 	}
-	t.PutRecord(fmt.Sprint(state.PackRecordPrefix, record.Header.Version), encoded)
+	t.PutPackRecord(record.Header.Version, encoded)
 	return nil
 }
 

@@ -44,7 +44,7 @@ func (r *replay) replayPacks() {
 
 // adoptVersion sets pack with the version of lost. Two branches can have given its number to other files.
 func (r *replay) adoptVersion(pack, lost catalog.Pack) {
-	name := fmt.Sprint(state.PackRecordPrefix, lost.Manifest.Version)
+	name := state.FormatPackRecord(lost.Manifest.Version)
 	for _, other := range r.next.ListPacks() {
 		if other.Name != pack.Name && other.Manifest.Version == lost.Manifest.Version {
 			r.addNote("pack %q lacks version %d of the other branch, because pack %q has that number; publish it again", pack.Name, lost.Manifest.Version, other.Name)
@@ -178,7 +178,7 @@ func hasMissedVersion(branch, other *state.State) bool {
 		if pack.Manifest.Version >= otherPack.Manifest.Version {
 			return pack.Manifest.ContentID() != otherPack.Manifest.ContentID()
 		}
-		name := fmt.Sprint(state.PackRecordPrefix, pack.Manifest.Version)
+		name := state.FormatPackRecord(pack.Manifest.Version)
 		return other.Records != nil && branch.Records[name] != nil && other.Records[name] == nil // An orphan has no records.
 	})
 }

@@ -112,26 +112,30 @@ func readPackRecords(transaction *state.Transaction, directory string) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	for _, fileName := range names {
-		if name := convertPackFileName(fileName); name != "" && err == nil {
-			var data []byte
-			data, err = os.ReadFile(filepath.Join(directory, fileName))
-			transaction.PutRecord(name, data)
+	for _, name := range slices.DeleteFunc(names, isUnknownPackFile) {
+		data, err := os.ReadFile(filepath.Join(directory, name))
+		if err != nil {
+			return err
+		}
+		if version, isPack := parsePackFileName(name); isPack {
+			transaction.PutPackRecord(version, data)
+		} else {
+			transaction.PutRecord(state.EmbargoKeysRecord, data)
 		}
 	}
 	return err
 }
 
-// convertPackFileName returns the name of the record for a file in packDirectoryName, or "" if it is none.
-func convertPackFileName(fileName string) string {
-	if fileName == "embargo.keys" {
-		return state.EmbargoKeysRecord
-	}
-	digits, hasExtension := strings.CutSuffix(fileName, ".pack")
-	if _, err := strconv.ParseUint(digits, 10, 64); err != nil || !hasExtension {
-		return ""
-	}
-	return state.PackRecordPrefix + digits
+func parsePackFileName(name string) (version uint64, isPack bool) {
+	digits, hasExtension := strings.CutSuffix(name, ".pack")
+	version, err := strconv.ParseUint(digits, 10, 64)
+	return version, hasExtension && err == nil
+}
+
+// isUnknownPackFile takes the name of a file in packDirectoryName.
+func isUnknownPackFile(name string) bool {
+	_, isPack := parsePackFileName(name)
+	return !isPack && name != "embargo.keys"
 }
 
 // Remove deletes the files that Read converts, if there are any, except the catalog.
@@ -142,7 +146,7 @@ func Remove(path string) error {
 		paths = append(paths, table.getPath(path), table.getPath(path)+".tmp")
 	}
 	names, _ := disk.OS{}.ListDirectory(packDirectory) // It is absent after the first call.
-	for _, name := range slices.DeleteFunc(names, func(name string) bool { return convertPackFileName(name) == "" }) {
+	for _, name := range slices.DeleteFunc(names, isUnknownPackFile) {
 		paths = append(paths, filepath.Join(packDirectory, name))
 	}
 	isAnyRemoved := false

@@ -12,8 +12,6 @@ const (
 	SettingsRecord = "pollen.toml"
 	// EmbargoKeysRecord has the signed key of every embargo. Origins encrypt with them, and a server releases one at its time.
 	EmbargoKeysRecord = "embargo-keys"
-	// PackRecordPrefix and a version in decimal name the record with that version's file table.
-	PackRecordPrefix = "pack/"
 	// ReleaseRecordPrefix, followed by the ID of a released embargo, has its signed key.
 	ReleaseRecordPrefix = "release/"
 )
