@@ -50,3 +50,10 @@ The SDK's retries are off. If it repeated a `PUT` whose answer was lost, the sec
 - **Shorter election timeouts** did not shorten SeaweedFS's start of 17 s, so its tests are left out of `-short`.
 
 SeaweedFS kept all of 939 confirmed objects through three SIGKILLs during writes. A loss of power was not tested.
+
+## Linearizability
+
+`TestCommandsAreLinearizableWhileTheBucketFails` runs the real `invite`, `lookup` and `revoke` from four operator directories on one real SeaweedFS, and checks their history with Porcupine against a list of members.
+A proxy drops the answer to every fifth new entry. The bucket is paused with a write in flight, then killed just after another, and restarted. A server is killed twice, once with the loss of its state; two members complete while the bucket is down.
+A command that fails must have changed nothing, unless it says that it may be in force. The first run had 142 operations, of which 4 had an unknown outcome, and 21 more failed cleanly. It passed, in 95 s.
+The test also checks that one changed member number makes the history illegal.

@@ -155,7 +155,12 @@ func TestRolledBackOperatorMachineAsksTheServers(t *testing.T) {
 	emulateDiskImage(t, image)
 	s.publishProgramme("second")
 	s.waitForDashboard("/api/summary", `"version":2`)
-	assertContains(t, runCommand(t, exitFailure, "invite", image, "--count", "1"), "outdated")
+	runCommand(t, exitSuccess, "invite", image, "--count", "1")
+	directory, err := operator.Open(image)
+	requireNoError(t, err)
+	if current := directory.Catalog(); current.PackVersion() != 2 || current.MemberCount != 2 {
+		t.Errorf("the image has signed %s, expected version 2 and 2 members", current.Describe())
+	}
 }
 
 func TestMemberReportsARevocationThatTheServerLost(t *testing.T) {

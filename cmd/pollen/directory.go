@@ -8,9 +8,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator"
+	"pollen/internal/platform/page"
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 )
+
+// minAskInterval keeps a short command from waiting twice for servers of which none answers.
+const minAskInterval = 5 * time.Second
 
 // openForReading is openForSigning for a command that signs nothing.
 func openForReading(command *cobra.Command, path string) (*operator.Directory, error) {
@@ -22,12 +26,20 @@ func openForReading(command *cobra.Command, path string) (*operator.Directory, e
 	return directory, err
 }
 
+func newReplica(command *cobra.Command, directory *operator.Directory) *catalogsync.Replica {
+	replica := &catalogsync.Replica{Catalogs: directory.Catalogs, Logger: newLogger(command)}
+	if directory.ServerKey().Role() != identity.RoleFeed { // No server copies the log with a feed.
+		replica.Log, replica.ApplyLog = directory.Log, directory.ApplyLog
+	}
+	return replica
+}
+
 // catchUp adds to directory what the servers know.
 func catchUp(command *cobra.Command, directory *operator.Directory) (*catalogsync.Replica, error) {
-	replica := &catalogsync.Replica{Catalogs: directory.Catalogs, Logger: newLogger(command)}
+	replica := newReplica(command, directory)
 	err := replica.CatchUp(command.Context(), directory.ServerKey(), directory.ListStateDirectories())
 	directory.FirstOriginAccount, directory.ReportedEgressCounts = replica.FindFirstOriginAccount(), listEgressCounts(replica)
-	directory.AreServersSilent = !slices.ContainsFunc(replica.ListResults(), func(result catalogsync.Result) bool { return result.Status != nil })
+	directory.AreServersSilent = !hasAnswer(replica)
 	for _, result := range replica.ListResults() {
 		if result.Status != nil && result.Status.Time != 0 {
 			directory.ClockOffsets = append(directory.ClockOffsets, time.Until(time.Unix(result.Status.Time, 0)))
@@ -37,28 +49,33 @@ func catchUp(command *cobra.Command, directory *operator.Directory) (*catalogsyn
 }
 
 // openForSigning opens the operator directory at path with
-// everything that the servers know, so that it refuses to sign if it is outdated.
+// everything that the servers know, so that it refuses to sign if it is outdated. The servers get its log when command ends.
 func openForSigning(command *cobra.Command, path string) (*operator.Directory, error) {
 	directory, err := operator.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	replica, err := catchUp(command, directory)
-	previous := directory.Catalog()
+	previous, askTime := directory.Catalog(), time.Now()
 	command.PostRunE = func(*cobra.Command, []string) error { // Every command that signs applies pollen.toml.
 		current := directory.Catalog()
 		isTotalLower := current.EgressLimit != 0 && (previous.EgressLimit == 0 || current.EgressLimit < previous.EgressLimit ||
 			current.EgressStart.ComputeOffset() != previous.EgressStart.ComputeOffset())
 		isRateLower := current.Budget < previous.Budget || !slices.Equal(current.Origins, previous.Origins)
-		// A server that learns of a version before it has the files stops serving the former one.
-		if !isTotalLower && (!isRateLower || current.NewestVersion() != previous.NewestVersion()) {
-			return nil
+		if !isTotalLower && !isRateLower {
+			if directory.AreServersSilent && time.Since(askTime) < minAskInterval {
+				warnOfUndeliveredLog(command, directory)
+				return nil
+			}
+			return deliverLog(command, directory, replica)
 		}
 		if err := deliverLowerTotal(command, directory, replica); err != nil {
 			return err
 		}
-		confirmShares(directory, replica)
-		return nil
+		if confirmShares(directory, replica); directory.Catalog() == current {
+			return nil
+		}
+		return deliverLog(command, directory, replica)
 	}
 	return directory, err
 }
@@ -79,19 +96,41 @@ func confirmShares(directory *operator.Directory, replica *catalogsync.Replica) 
 	}
 }
 
-// deliverLowerTotal sends the catalog to every server. The first origin cannot, if the total stops it.
-func deliverLowerTotal(command *cobra.Command, directory *operator.Directory, replica *catalogsync.Replica) error {
+// deliverLog gives every server the log of directory. One that does not answer takes it from another.
+func deliverLog(command *cobra.Command, directory *operator.Directory, replica *catalogsync.Replica) error {
 	err := replica.AskServersOnce(command.Context(), directory.ServerKey(), catalogsync.NewDocument(directory.Catalog()))
+	if !hasAnswer(replica) {
+		warnOfUndeliveredLog(command, directory)
+	}
+	return err
+}
+
+func hasAnswer(replica *catalogsync.Replica) bool {
+	return slices.ContainsFunc(replica.ListResults(), func(result catalogsync.Result) bool { return result.Status != nil })
+}
+
+// warnOfUndeliveredLog says nothing if servers can read the storage, or have nothing to serve yet.
+func warnOfUndeliveredLog(command *cobra.Command, directory *operator.Directory) {
+	current := directory.Catalog()
+	isServedHere := len(directory.ListStateDirectories()) > 0 || !slices.ContainsFunc(current.Coordinators, func(address string) bool { return !page.IsLoopback(address) })
+	if !directory.HasBucket() && !isServedHere && current.NewestVersion() > 0 && current.MemberCount > 0 {
+		fmt.Fprintln(command.ErrOrStderr(), `No server has answered. If they run on other machines, run "pollen apply" once one does.`)
+	}
+}
+
+// deliverLowerTotal is deliverLog for a change that every server must have at once. The first origin cannot pass it on, if the total stops it.
+func deliverLowerTotal(command *cobra.Command, directory *operator.Directory, replica *catalogsync.Replica) error {
+	err := deliverLog(command, directory, replica)
 	const rolesOfServe = 2
 	if results := replica.ListResults(); len(results) > rolesOfServe && slices.ContainsFunc(results, func(result catalogsync.Result) bool { return result.Status == nil }) {
-		fmt.Fprintln(command.ErrOrStderr(), "Not every server has confirmed the lower total, budget or shares; copy the directory to the others now.")
+		fmt.Fprintln(command.ErrOrStderr(), "Not every server has confirmed the lower total, budget or shares; the others get it from the next server that they reach.")
 	}
 	return err
 }
 
 // openForServing opens the operator directory at path, whose settings must be signed.
 func openForServing(path string) (*operator.Directory, error) {
-	directory, err := operator.Open(path)
+	directory, err := operator.OpenWithoutBucket(path)
 	if err != nil {
 		return nil, err
 	}

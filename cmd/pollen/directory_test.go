@@ -115,7 +115,7 @@ func TestHoldFailsIfTheKeyIsReleasedMeanwhile(t *testing.T) {
 	assertContains(t, runCommand(t, exitFailure, "release", path, "1", "--hold"), "cannot be recalled")
 }
 
-func TestSmallerCorrectionIsNotDeliveredBeforeItsFiles(t *testing.T) {
+func TestCorrectionReachesAnotherOriginWithItsPackRecord(t *testing.T) {
 	t.Parallel()
 	path, source := filepath.Join(t.TempDir(), "festival"), t.TempDir()
 	addresses, err := freeport.FindLoopbackAddresses(2)
@@ -128,8 +128,9 @@ func TestSmallerCorrectionIsNotDeliveredBeforeItsFiles(t *testing.T) {
 	}
 	publish(1_000_000)
 	origin := startOriginInCopy(t, path)
-	if publish(999_000); origin.Catalog().PackVersion() != 1 {
-		t.Errorf("the origin has %s, expected version 1", origin.Catalog().Describe())
+	publish(999_000)
+	if _, err := origin.OpenSource(origin.Catalog().Manifest); origin.Catalog().PackVersion() != 2 || err != nil {
+		t.Errorf("the origin has %s and the error %v, expected version 2 and its files", origin.Catalog().Describe(), err)
 	}
 }
 

@@ -110,7 +110,7 @@ func scheduleRelease(command *cobra.Command, directory *operator.Directory, numb
 
 // deliverToServers offers document to every server, and returns those that have not confirmed it.
 func deliverToServers(command *cobra.Command, directory *operator.Directory, document *wire.Document) (silent []catalogsync.Server, serverCount int, err error) {
-	replica := &catalogsync.Replica{Catalogs: directory.Catalogs, Logger: newLogger(command)}
+	replica := newReplica(command, directory)
 	err = replica.AskServersOnce(command.Context(), directory.ServerKey(), document)
 	results := replica.ListResults()
 	for _, result := range results {

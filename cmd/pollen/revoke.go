@@ -19,7 +19,7 @@ func newRevokeCommand() *cobra.Command {
 			return err
 		}
 		printMembers(command.OutOrStdout(), "Revoked", directory, members)
-		fmt.Fprintf(command.OutOrStdout(), "Servers that read %s pass this on to the swarm.\n", directory.Path)
+		fmt.Fprintln(command.OutOrStdout(), "The servers pass this on to the swarm.")
 		warnOfUnlabelledMembers(command, directory)
 		return nil
 	})

@@ -52,6 +52,8 @@ type Config struct {
 	Catalogs *catalog.Holder
 	// RefreshCatalog, if not nil, updates Catalogs before a member is answered.
 	RefreshCatalog func()
+	// CheckCaughtUp, if not nil, returns an error while no member may be answered.
+	CheckCaughtUp func() error
 	// DescribeServer, if not nil, returns what other servers are told about the process.
 	DescribeServer func() wire.ServerStatus
 	// ServeLog, if not nil, answers a transfer of the change log.
@@ -136,7 +138,11 @@ func (c *Coordinator) serveConnection(ctx context.Context, conn *transport.Conn,
 // serveInbound serves a member, or another server, whose first message states its purpose.
 func (c *Coordinator) serveInbound(ctx context.Context, conn *transport.Conn) error {
 	if conn.Remote().Role == identity.RoleMember {
-		c.refreshCatalog()
+		if c.refreshCatalog(); c.config.CheckCaughtUp != nil {
+			if err := c.config.CheckCaughtUp(); err != nil {
+				return err
+			}
+		}
 		return c.serveMember(ctx, conn)
 	}
 	first, err := receiveWithin(conn, firstMessageTimeout)

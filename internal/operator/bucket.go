@@ -18,6 +18,9 @@ import (
 
 const maxKeyFileSize = 4 << 10
 
+// HasBucket reports whether d was opened with its log in a bucket.
+func (d *Directory) HasBucket() bool { return !d.isLogLocal() }
+
 // MoveLogToBucket stores the directory's local log in the bucket at location, which must be empty, names that
 // in BucketFileName and deletes the local log. An interrupted call can be repeated. d must not be used afterwards.
 func (d *Directory) MoveLogToBucket(ctx context.Context, location bucket.Config) error {

@@ -95,7 +95,7 @@ func Open(path string) (*Directory, error) {
 }
 
 // OpenWithoutBucket is Open for a server, which must not wait for a bucket. It reads only a log inside the
-// directory. Without one, Catalog is nil until ApplyLog has found an entry.
+// directory. Without one, Catalog may be nil until ApplyLog has found an entry.
 func OpenWithoutBucket(path string) (*Directory, error) {
 	return openWithStorage(path, changelog.Directory{FS: disk.OS{}, Path: filepath.Join(path, logDirectoryName)})
 }
@@ -129,6 +129,11 @@ func openWithStorage(path string, storage changelog.Storage) (*Directory, error)
 	}
 	if err := directory.readLog(); err != nil {
 		return nil, err
+	}
+	if directory.Catalog() == nil {
+		if err := directory.loadIssuedCatalog(); err != nil {
+			return nil, err
+		}
 	}
 	if signed := directory.State().Records[state.SettingsRecord]; text == nil && signed != nil {
 		err = directory.setConfigText(signed)

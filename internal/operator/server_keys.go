@@ -11,6 +11,7 @@ import (
 	"pollen/internal/operator/state"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
 )
 
@@ -51,6 +52,15 @@ func (d *Directory) loadIssuedCatalog() error {
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("load the catalog beside the keys: %w", err)
+	}
+	return nil
+}
+
+// CheckCaughtUp returns an error that wraps fs.ErrNotExist while a server has a catalog, of any age, but no log. It must
+// answer no member then. The files of a directory from before the log stand in for one.
+func (d *Directory) CheckCaughtUp() error {
+	if stored := d.State().Catalog; d.Log.Highest() == nil && (stored == nil || stored.Entry != changelog.Stamp{}) {
+		return fmt.Errorf(`this server waits for the change log, from another server or "pollen apply": %w`, fs.ErrNotExist)
 	}
 	return nil
 }

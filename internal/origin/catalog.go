@@ -179,6 +179,9 @@ func (o *Origin) registerConnection(conn *transport.Conn) error {
 	if o.config.Directory.Catalogs.IsRevoked(member) {
 		return fmt.Errorf("member %d is revoked", member)
 	}
+	if conn.Remote().Role == identity.RoleMember {
+		return o.config.Directory.CheckCaughtUp()
+	}
 	return nil
 }
 

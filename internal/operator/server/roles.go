@@ -140,7 +140,7 @@ func (p *Process) runCoordinator(ctx context.Context, served *role, observer coo
 	config.Logger.Info("coordinator listening", "address", endpoint.Address())
 	return coordinator.New(coordinator.Config{
 		Endpoint: endpoint, Address: served.getAddress(), OperatorKey: served.identity.OperatorKey(), Catalogs: config.Directory.Catalogs,
-		RefreshCatalog: config.Directory.RefreshCatalog, DescribeServer: p.describeServer, ServeLog: p.replica.ServeLog, StateDirectory: served.stateDirectory,
+		RefreshCatalog: config.Directory.RefreshCatalog, CheckCaughtUp: config.Directory.CheckCaughtUp, DescribeServer: p.describeServer, ServeLog: p.replica.ServeLog, StateDirectory: served.stateDirectory,
 		OriginRestarts: p.originRestarted,
 		IsCutOff:       p.replica.IsCutOff, Match: config.Coordinator.Match, Observer: observer, Host: config.Host, Logger: config.Logger,
 	}).Run(ctx)

@@ -1,10 +1,11 @@
 // Package server assembles the process of an origin, a coordinator or both from an
-// operator directory. A process learns the newest catalog from its own record and from
-// the other servers before it listens, and follows both while it runs. While the
+// operator directory. A process takes the change log from its own copy, the
+// other servers and the storage before it listens, and follows them while it runs. While the
 // operator's egress total allows it nothing, it keeps running with its ports closed. So does an origin without a share of the budget.
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -120,6 +121,8 @@ type Process struct {
 	isResumed bool
 	// lastEntryCheck is owned by checkOwnEntry.
 	lastEntryCheck time.Time
+	// bucketChain is the chain that was last read from the bucket. Open and then pollBucket own it.
+	bucketChain *changelog.Chain
 	// originRestarted is for coordinator.Config.OriginRestarts.
 	originRestarted wait.Signal
 }
@@ -132,13 +135,14 @@ func Open(ctx context.Context, config Config) (*Process, error) {
 		config: config, id: rand.Uint64(), entryChanged: wait.NewSignal(), moved: wait.NewSignal(),
 		originRestarted: wait.NewSignal(), limiter: budget.NewLimiter(coordinatorRate, config.Trace),
 	}
-	p.replica = &catalogsync.Replica{Catalogs: directory.Catalogs, Log: changelog.NewCopy(directory.Catalogs.OperatorKey()), Host: config.Host, Logger: config.Logger}
+	p.replica = &catalogsync.Replica{Catalogs: directory.Catalogs, Log: directory.Log, ApplyLog: directory.ApplyLog, Host: config.Host, Logger: config.Logger}
 	configured := directory.Catalog()
 	recordDirectories := directory.ListStateDirectories()
 	if config.StateDirectory != "" {
 		recordDirectories = append(recordDirectories, config.StateDirectory)
 	}
-	err := p.replica.CatchUp(ctx, directory.ServerKey(), recordDirectories)
+	sentBytes, err := p.catchUp(ctx, recordDirectories)
+	configured = cmp.Or(configured, directory.Catalog())
 	if err == nil && config.Origin != nil {
 		p.limiter = budget.NewLimiter(0, config.Trace) // The origin sets the rate.
 		err = p.addRole(configured, identity.RoleOrigin, config.Origin.Name, config.Origin.Index, config.Origin.ListenAddress)
@@ -151,7 +155,7 @@ func Open(ctx context.Context, config Config) (*Process, error) {
 	}
 	first := p.roles[0]
 	p.replica.StateDirectory = first.stateDirectory
-	p.limiter.ChargeBytes(p.replica.EstimateRoundBytes())
+	p.limiter.ChargeBytes(sentBytes)
 	accountConfig := egress.Config{
 		Catalogs: directory.Catalogs, Limiter: p.limiter, Identity: first.identity, Address: first.getAddress(),
 		GetCoordinatorAddress: p.getCoordinatorAddress, StateDirectory: first.stateDirectory,
@@ -246,12 +250,14 @@ func (p *Process) Run(ctx context.Context, observer coordinator.Observer) (err e
 	if p.config.Origin != nil {
 		stopShare = wait.StartTask(ctx, p.maintainShare)
 	}
+	stopPolling := wait.StartTask(ctx, p.pollBucket)
 	stopCounts := wait.StartTask(ctx, func(ctx context.Context) { cancel(p.followOtherServers(ctx)) })
 	for ; err == nil && ctx.Err() == nil; p.isResumed = true {
 		err = p.runUntilMoved(ctx, observer)
 	}
 	stopShare()
 	stopCounts()
+	stopPolling()
 	if cause := context.Cause(ctx); errors.Is(cause, operator.ErrKeyRevoked) || errors.Is(cause, errEntryInUse) {
 		err = errors.Join(err, cause)
 	}

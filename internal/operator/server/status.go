@@ -29,7 +29,7 @@ func (p *Process) Status() Status {
 		entry := p.roles[0].entry.Load()
 		status.OriginName, status.OriginAddress = entry.Name, cmp.Or(entry.Address, entry.Name)
 	}
-	status.Problem = cmp.Or(status.Egress.StopCause, p.checkShare(), p.config.Directory.CheckCurrent())
+	status.Problem = cmp.Or(status.Egress.StopCause, p.config.Directory.CheckCaughtUp(), p.checkShare(), p.config.Directory.CheckCurrent())
 	if running := p.origin.Load(); running != nil {
 		status.Origin, status.Problem = running.Status(), cmp.Or(status.Problem, running.CheckReady())
 	}
