@@ -41,6 +41,8 @@ The simulated members save own copies, and the check follows each by its inode's
 | A member confirmed beside its own copy in a former directory on an unplugged drive | A limit. That directory equals a deleted one, and most former directories are deleted |
 | On a full disk a removal could not end its entry, and the member saved the same bytes at that path 0.3 s later | A limit. Deletion and record are two writes. In the other order, a crash would leave a download that no takedown deletes |
 
+Some failures were the test's: a simulated member that deletes its copy before the store has let go of it loses the pieces in that copy, as with any deletion by hand. It now acts on advice that has stood for 5 s.
+
 ## One file stops only itself
 
 A name that the volume refuses counts as absent and then as locked, and a file in a directory that cannot be searched counts as present and locked. A rename across the drives of a pool becomes a copy. It holds the lock on piece I/O, which was simpler than a second path for finishing files and is not measured with large films. Of the cases in `refusal_test.go`, all three kinds failed before. After the first fix seven still did, because a piece that such a file shares was not spooled.

@@ -30,6 +30,17 @@ type ownFiles struct {
 	files map[int64]ownFile // by disk.Info.Modified
 	// reconnectionTime is when externalVolume was last connected again.
 	reconnectionTime atomic.Pointer[time.Time]
+
+	// These belong to the running process's poller.
+	advice     shownAdvice
+	adviceTime time.Time // since when advice is unchanged
+}
+
+// shownAdvice is what a member sees in the status of one process.
+type shownAdvice struct {
+	node             *peer.Peer
+	version          uint64
+	state, copyPaths string
 }
 
 type ownFile struct {
@@ -178,8 +189,13 @@ func (m *member) allowRemoval(made choice) {
 
 // followAdvice does what status asks of the member: it moves away an own file that is in the way, and deletes the named copies of taken-down files.
 func (m *member) followAdvice(node *peer.Peer, status *peer.Status) {
-	// Until then a taken-down file may hold pieces that it shares, whose loss the audit would report.
-	isSettled := status.IsPartial() || status.IsComplete() || status.IsPreloaded()
+	// Until the store has applied the takedown, the copy holds pieces. The audit cannot tell that the member caused their loss.
+	advice := shownAdvice{node, status.Version, status.State, strings.Join(status.TakenDownCopies, "\n")}
+	if advice != m.own.advice {
+		m.own.advice, m.own.adviceTime = advice, time.Now()
+	}
+	isIdle := status.IsPartial() || status.IsComplete() || status.IsPreloaded()
+	isSettled := isIdle && time.Since(m.own.adviceTime) >= choiceAllowance
 	for _, directory := range listOutputDirectories() {
 		own := m.findOwnFiles(m.disk, directory)
 		for _, name := range slices.Sorted(maps.Keys(own)) {
