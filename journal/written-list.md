@@ -38,6 +38,7 @@ The simulated members save own copies, and the check follows each by its inode's
 | A move copied an own file that was about to leave its path, or stood beside the pack's partial file, and the copy became a false edit | It stays behind |
 | A drive was unplugged as a move ended, so its marker was recorded as empty. It then passed for another download's, and kept a leftover | A marker that names its own directory is accepted |
 | A written file waited for a skipped successor that would never import it | Only selected files are awaited |
+| A purge on a full disk deleted spooled pieces of a taken-down file without tracing them, since the record did not have them yet | They are traced |
 | A member confirmed beside its own copy in a former directory on an unplugged drive | A limit. That directory equals a deleted one, and most former directories are deleted |
 | On a full disk a removal could not end its entry, and the member saved the same bytes at that path 0.3 s later | A limit. Deletion and record are two writes. In the other order, a crash would leave a download that no takedown deletes |
 

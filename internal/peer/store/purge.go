@@ -160,6 +160,9 @@ func (p purge) releasePieces(l *layout, files []int) error {
 	}
 	err = l.useSpool(func(opened *spool) error {
 		spooled = slices.DeleteFunc(spooled, opened.held.Has)
+		if !isRetired { // The record lacks the pieces that arrived before the file table, until a load has succeeded.
+			released = append(released, subtractPieces(opened.held, kept)...)
+		}
 		return nil
 	})
 	if err != nil {

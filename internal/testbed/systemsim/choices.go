@@ -69,10 +69,11 @@ func (m *member) setPreference(random *rand.Rand) {
 		return
 	}
 	m.allowRemoval(made)
-	before := m.readFinishedFiles()
+	before, skipsOwnFile := m.readFinishedFiles(), false
 	for _, directory := range listOutputDirectories() { // A correction leaves an own file under its former name.
 		for name := range m.findOwnFiles(m.disk, directory) {
 			delete(before, name)
+			skipsOwnFile = skipsOwnFile || made.preference == store.PreferSkip && made.coversPath(name)
 		}
 	}
 	err := store.SetPreference(m.getFileSystem(), m.getStateDirectory(), made.preference, made.path)
@@ -90,7 +91,7 @@ func (m *member) setPreference(random *rand.Rand) {
 	if len(made.versions) == 0 {
 		m.swarm.evidence.addViolation(Choices, "%s listed %v, which are not the files of any version", m.name, listed)
 	}
-	made.time, made.hasFailed = time.Now(), err != nil
+	made.time, made.hasFailed = time.Now(), err != nil || skipsOwnFile // Skip has no effect on a file that is already imported.
 	m.logger.Info("preference set", "preference", made.preference, "path", made.path, "finished", made.finishedFiles.listPaths(), "error", err)
 	m.choices = append(m.choices, made)
 }

@@ -7,5 +7,5 @@ func TestOwnStorageHistories(t *testing.T) {
 }
 
 func TestOwnChoiceHistories(t *testing.T) {
-	runSeeds(t, choiceSeedCount/2, shortSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawChoicePlan(seed).AddOwnFiles()) })
+	runSeeds(t, choiceSeedCount/2, shortSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawChoicePlan(seed).AddOwnFiles()) }, 2270)
 }
