@@ -164,12 +164,17 @@ func (d *Dashboard) followCatalogLocked() Job {
 	return job
 }
 
-func (d *Dashboard) applyCatalogLocked(next Job) {
+// listJobs returns a job for each published pack, and possibly next twice.
+func (d *Dashboard) listJobs(next Job) []Job {
 	jobs := []Job{next}
 	for _, pack := range next.Packs {
 		jobs = append(jobs, d.config.GetJob(&pack.Name))
 	}
-	jobs = slices.DeleteFunc(jobs, func(job Job) bool { return job.Version == 0 })
+	return slices.DeleteFunc(jobs, func(job Job) bool { return job.Version == 0 })
+}
+
+func (d *Dashboard) applyCatalogLocked(next Job) {
+	jobs := d.listJobs(next)
 	for _, job := range jobs {
 		if d.state.Deadlines[job.Pack.Key] == nil {
 			d.state.Deadlines[job.Pack.Key] = &deadlineRecord{}

@@ -72,12 +72,8 @@ func (d *Dashboard) importState(data []byte, state *savedState) error {
 		report.EmbargoList = cmp.Or(report.EmbargoList, next.Catalog.ComputeEmbargoChecksum(report.Keys))
 		report.HasExited, state.Members[member], saveTime = true, record, max(saveTime, stored.LastSeen)
 	}
-	jobs := []Job{next}
-	for _, pack := range next.Packs {
-		jobs = append(jobs, d.config.GetJob(&pack.Name))
-	}
-	for _, job := range jobs {
-		if job.Version > 0 && state.Deadlines[job.Pack.Key] == nil {
+	for _, job := range d.listJobs(next) {
+		if state.Deadlines[job.Pack.Key] == nil {
 			if err := former.importPack(state, job, saveTime); err != nil {
 				return fmt.Errorf("import pack %q: %w", job.Pack.Name, err)
 			}
