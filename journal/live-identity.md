@@ -50,6 +50,8 @@ sixths passes both. The other is in the ingest, which takes a playlist that jump
 - In Live 9200130 a loss of power tore the record of the counts, which had grown from 56 bytes to 1 KiB. It now has two slots.
 - In Encoder 9300040 the new check was wrong. Two broadcasters were on air at once, and neither numbered one segment; viewers counted it from the gap in the media sequence, and the upper bound did not.
   They also counted four interruptions for two restarts of the encoder, because the numbers alternated between two runs. That remains: a viewer counts changes of run in the order of the numbers.
+- In Live 9400015 a standby missed an end and continued the stream, and the primary later announced that end, which reset the counts in mid-stream. An end now counts only if nothing after it has played.
+  In Live 9400053 and 9400056 a reset moved the stored next segment past a pending one, which a restart then left without an outcome.
 - With the origin refusing padding, a restarted primary that knew its encoder only from old segments would have started epochs in a loop. It now waits for a new segment.
 
 ## Replaced tests

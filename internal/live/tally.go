@@ -81,10 +81,13 @@ func (t *Tally) Close() {
 }
 
 // SelectStream counts from zero, and owes the numbers from firstSegment on, if streamID shows that
-// the counted stream has ended.
+// the counted stream has ended. A standby that missed an end continues the stream, so a later played segment refutes it.
 func (t *Tally) SelectStream(streamID, firstSegment uint64) {
+	if streamID > t.firstSegment && slices.ContainsFunc(t.played, func(played playedSegment) bool { return played.isCounted && played.number >= streamID }) {
+		return
+	}
 	if streamID > max(t.streamID, t.firstSegment) {
-		*t = Tally{firstSegment: firstSegment, nextSegment: firstSegment, periodCount: t.periodCount, ranges: t.ranges, played: t.played}
+		*t = Tally{firstSegment: firstSegment, nextSegment: t.nextSegment, periodCount: t.periodCount, ranges: t.ranges, played: t.played}
 	}
 	t.streamID = max(t.streamID, streamID)
 }

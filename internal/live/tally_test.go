@@ -69,6 +69,19 @@ func TestTallyCountsAGapWithinARunThatNoRangeLists(t *testing.T) {
 	}
 }
 
+func TestEndThatBecomesKnownAfterLaterSegmentsHavePlayedResetsNothing(t *testing.T) {
+	var tally Tally
+	tally.Advance(100)
+	tally.AddPlayed(&Header{Segment: 100})
+	tally.AddPlayed(&Header{Segment: 300})
+	if tally.SelectStream(200, 301); tally.Counts().OnTimeCount != 2 {
+		t.Errorf("counts %+v, expected 2 on time", tally.Counts())
+	}
+	if tally.SelectStream(400, 405); tally.Counts() != (Counts{}) || tally.NextSegment() != 301 {
+		t.Errorf("counts %+v and next segment %d, expected zeros and 301", tally.Counts(), tally.NextSegment())
+	}
+}
+
 func FuzzDecodeTally(f *testing.F) {
 	f.Add((&Tally{firstSegment: 1, nextSegment: 9, ranges: []wire.SegmentRange{{FirstSegment: 1, NextSegment: 5}}, played: make([]playedSegment, 1)}).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
