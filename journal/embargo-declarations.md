@@ -31,7 +31,7 @@ They cannot converge. "Withdraw Moth, add Closing" is the same input whether Clo
 ## Tests
 
 `TestDeclarationHistories` draws 40 steps from: add, rename, re-cut, withdraw and restore a file, release, back up, restore with or without the newest catalog, and its late arrival. It tries each correction with a wrong `--pack`,
-then without flags, and then declared. It searches the pieces for each premiere's bytes and checks its key. CI runs 8 histories; `-declaration-seeds` runs more.
+then without flags, and then declared. It searches the pieces for each premiere's bytes and checks its key. 250 histories passed; CI runs 8, of which all fail without the refusal, and 5 without the rule for recoveries.
 
 Its first failures were the model's: it passed `--outside-embargo` for a premiere while dropping that film's `--embargo`, which declares it public.
 One of 400 then found a refusal that no flag lifts: public contents at a path that an embargo hides. It stays, and asks for another path.
@@ -49,3 +49,11 @@ The tests of the 13 cases asserted which files were suspected. Their scenarios a
 | The tests of lost records and corrections | `TestLostRecordOpensNoFilm` |
 | `TestKnownIssuePublishBeforeAMissedEmbargoArrivesIsClear` | `TestPublishBeforeAMissedEmbargoArrivesNeedsADeclaration` |
 | `TestContentsMoveToAnotherEmbargoOnlyIfAServerAnswers`, `TestContentsOfAnOverdueEmbargoDoNotMoveToAnother`, `TestKnownIssueReleaseDuringAMoveBetweenEmbargoesUndoesARemoval` | `TestContentsNeverMoveBetweenEmbargoes`, `TestReleaseDuringARenameKeepsARemoval` |
+
+Four reproductions on the real programs published without a declaration, under an embargo or after a recovery, and are now refused. Each passed again with `--outside-embargo` added:
+
+| Script | Test of its scenario |
+|---|---|
+| `correction_under_missed_embargo.py` | `TestMissedEmbargoOfTheSameFilmIsHeld` |
+| `recover_undoes_hold.py`, `missed_catalog_undoes_hold.py` | `TestMissedCatalogKeepsALaterHoldWhateverTheClock` |
+| `recovered_takedown_misses_correction.py` | `TestCorrectionWaitsForTheLostPathsOfAScheduledTakedown` |
