@@ -5,7 +5,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-readonly packages=(./internal/platform/{disk,ledger,power,sendqueue} ./internal/peer/{autostart,blocklist,blocktag,store} ./internal/transport/...)
+readonly packages=(./internal/platform/{disk,ledger,power,sendqueue} ./internal/peer/{autostart,blocklist,blocktag,store} ./internal/protocol/changelog ./internal/transport/...)
 work_directory=$(mktemp -d)
 server_id=
 

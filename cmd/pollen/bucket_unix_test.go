@@ -217,7 +217,15 @@ func TestCommandsAreLinearizableWhileTheBucketFails(t *testing.T) {
 	history.waitForMore(t, 1, callsPerPhase)
 	isEnded.Store(true)
 	clients.Wait()
+	for index := range callCount.Load()/callsPerAddress + 3 {
+		history.recordCall(t, s.Operator.Path, rosterCall{"lookup", fmt.Sprintf("member%d@example.org", index)})
+	}
+	server.waitForLog(s.Operator.Path)
 
+	// The bucket loses everything, so the last lookups show what the server's copy has kept.
+	emptyBucketFile := bytes.Replace(bucketFile, []byte(proxy.url), []byte(proxy.url+"-empty"), 1)
+	requireNoError(t, os.WriteFile(filepath.Join(s.Operator.Path, operator.BucketFileName), emptyBucketFile, 0o600))
+	runCommand(t, exitSuccess, "recover", s.Operator.Path)
 	for index := range callCount.Load()/callsPerAddress + 3 {
 		if history.recordCall(t, s.Operator.Path, rosterCall{"lookup", fmt.Sprintf("member%d@example.org", index)}) == resultFailed {
 			t.Errorf("the last lookup of address %d has failed", index)

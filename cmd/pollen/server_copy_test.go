@@ -192,3 +192,34 @@ func inviteAddress(t *testing.T, path, address string) (output string) {
 	t.Helper()
 	return runCommand(t, exitSuccess, "invite", path, writeAddressList(t, address), "--new-people")
 }
+
+func TestMemberReportsAHoldThatEveryServerHasLost(t *testing.T) {
+	t.Parallel()
+	s := startTestSwarm(t, 1e5, 1)
+	requireNoError(t, os.WriteFile(filepath.Join(s.sourceDirectory, "premiere"), []byte("secret"), 0o644))
+	runCommand(t, exitSuccess, "publish", s.Operator.Path, s.sourceDirectory, "--embargo", "premiere", "--yes")
+	runCommand(t, exitSuccess, "release", s.Operator.Path, "1", "--at", time.Now().Add(time.Hour).Format(time.RFC3339))
+	backup := s.backUpDirectory()
+	runCommand(t, exitSuccess, "release", s.Operator.Path, "1", "--hold")
+	s.startMembers(s.Members)
+	s.waitUntil("the member has the catalog", func() bool { return s.Members[0].ReadStatus().Version == 2 })
+	s.Members[0].Process.Stop()
+
+	s.restoreDirectory(backup)
+	runCommand(t, exitSuccess, "recover", s.Operator.Path)
+	readReleaseTime := func() int64 {
+		directory, err := operator.Open(s.Operator.Path)
+		requireNoError(t, err)
+		return directory.Catalog().Embargoes[0].Time
+	}
+	if readReleaseTime() == 0 {
+		t.Fatal("the first recovery has held the release, expected it to miss the hold")
+	}
+	s.startMembers(s.Members)
+	s.waitForDashboard("/readyz", "outdated")
+	runCommand(t, exitSuccess, "recover", s.Operator.Path)
+	s.waitForDashboard("/readyz", "ok")
+	if actual := readReleaseTime(); actual != 0 {
+		t.Errorf("actual release time %d, expected the member's hold", actual)
+	}
+}
