@@ -40,6 +40,11 @@ takes the new one from a partner and restarts before it reaches a coordinator, t
 
 Servers keep such a catalog beside the current one, without merging anything, so `Merge`, `History` and the table of settings went: about 610 lines.
 
+## Measured
+
+Real processes on loopback, on a busy machine, with a budget of 10 MB/s for each origin. With 120,000 addresses the snapshot is 6.1 MB. `invite` of that list took 1.8 s and one erasure 0.3 s, both including the delivery to two servers.
+An origin whose state had been deleted was ready after 604, 628 and 635 ms. An entry that no command delivered was saved by the second server after 0.2 s in one run; the waits on that path add up to at most 1.25 s.
+
 ## Costs
 
 - An origin on another machine now learns of a correction at once, and so stops serving the former version before its files have been copied. Before, a command held the catalog back if that was possible, but the first server forwarded it within 5 s anyway.

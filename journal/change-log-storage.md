@@ -56,4 +56,5 @@ SeaweedFS kept all of 939 confirmed objects through three SIGKILLs during writes
 `TestCommandsAreLinearizableWhileTheBucketFails` runs the real `invite`, `lookup` and `revoke` from four operator directories on one real SeaweedFS, and checks their history with Porcupine against a list of members.
 A proxy drops the answer to every fifth new entry. The bucket is paused with a write in flight, then killed just after another, and restarted. A server is killed twice, once with the loss of its state; two members complete while the bucket is down.
 A command that fails must have changed nothing, unless it says that it may be in force. The first run had 142 operations, of which 4 had an unknown outcome, and 21 more failed cleanly. It passed, in 95 s.
-The test also checks that one changed member number makes the history illegal.
+The test now ends with the loss of the whole bucket, a `recover` from the server's copy and a lookup of every address; that run had 249 operations, 2 of unknown outcome, and passed in 65 s.
+It also checks that one changed member number makes the history illegal.
