@@ -63,6 +63,10 @@ func (d *Directory) removeLocalLog(ctx context.Context, target changelog.Storage
 	if err != nil {
 		return err
 	}
+	// A server reads no bucket when it opens the directory, and would miss the entry that the checkpoint names.
+	if err := os.RemoveAll(d.getPath(PrivateDirectoryName, checkpointFileName)); err != nil {
+		return err
+	}
 	// After the rename no reader finds half a log.
 	if err := os.Rename(path, path+".moved"); err != nil && local != nil {
 		return err
