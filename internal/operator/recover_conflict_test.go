@@ -299,3 +299,17 @@ func TestKeyRevocationAfterARecoveryCoversTheKeysOfAMissedOne(t *testing.T) {
 	requireNoError(t, errors.Join(original.RevokeServerKeys(""), backup.recoverAt(time.Now()), backup.RevokeServerKeys("")))
 	assertErrorContains(t, backup.CheckKey(original.ServerKey()), ErrKeyRevoked.Error())
 }
+
+func TestForkKeepsTwoPacksThatHaveTheSameVersionNumber(t *testing.T) {
+	original := initWithTwoMembers(t)
+	expectMembers(t, 1)(original.SetGroup("jury", Reference("#1"), true))
+	image := copyDirectory(t, original)
+	makeOriginal(t, image)
+	publishFiles(t, original, PackOptions{Name: "screeners", Group: "jury"}, sourceFiles{"film": "A"})
+	publishFiles(t, image, PackOptions{Name: "day"}, sourceFiles{"film": "B"})
+	recoverWithLog(t, image, original)
+	pack, _ := image.Catalog().FindPack("screeners")
+	if _, err := image.OpenSource(&pack.Manifest); err != nil || pack.Group != "jury" || pack.Manifest.Version != 2 || !hasEveryPackRecord(image.State()) {
+		t.Errorf("actual pack %+v and error %v, expected version 2 for the jury, and both records", pack, err)
+	}
+}

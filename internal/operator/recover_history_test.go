@@ -449,7 +449,7 @@ func (h *operatorHistory) drawPublication() historyCommand {
 		if before.Group != after.Group || !existed {
 			directives = append(directives, directive{subject: "the audience of " + target.Name, description: fmt.Sprintf("%s for %q", target.Name, after.Group), check: func(current *state.State) bool {
 				pack, exists := current.Catalog.FindPack(target.Name)
-				return !exists || strings.Contains(pack.Group, after.Group) // An intersection has the names of its groups.
+				return exists && strings.Contains(pack.Group, after.Group) // An intersection has the names of its groups.
 			}})
 		}
 		if number := len(directory.State().Catalog.Embargoes); len(target.Embargoes) > 0 {
@@ -468,7 +468,7 @@ func hasEveryPackRecord(current *state.State) bool {
 	directory.highest.Store(&state.View{State: *current})
 	return !slices.ContainsFunc(current.Catalog.ListPacks(), func(pack catalog.Pack) bool {
 		record, err := directory.readPackRecord(pack.Manifest.Version)
-		return err != nil || record.Header.Root != pack.Manifest.Root
+		return err != nil || record.Header.ContentID() != pack.Manifest.ContentID()
 	})
 }
 

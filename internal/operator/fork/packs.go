@@ -1,9 +1,12 @@
 package fork
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"pollen/internal/operator/config"
 	"pollen/internal/operator/roster"
@@ -11,6 +14,7 @@ import (
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
 )
 
 // replayPacks takes the higher version of each pack, because members follow no lower one.
@@ -42,23 +46,34 @@ func (r *replay) replayPacks() {
 	}
 }
 
-// adoptVersion sets pack with the version of lost. Two branches can have given its number to other files.
+// adoptVersion sets pack with the version of lost. If the winner has given that number to other files, the version gets a new one.
 func (r *replay) adoptVersion(pack, lost catalog.Pack) {
-	name := state.FormatPackRecord(lost.Manifest.Version)
-	for _, other := range r.next.ListPacks() {
-		if other.Name != pack.Name && other.Manifest.Version == lost.Manifest.Version {
-			r.addNote("pack %q lacks version %d of the other branch, because pack %q has that number; publish it again", pack.Name, lost.Manifest.Version, other.Name)
-			if pack.Manifest.Version < lost.Manifest.Version {
-				r.next.SetPack(pack)
-			}
-			return
-		}
+	version, own := lost.Manifest.Version, r.transaction.Base
+	record, hasRecord := r.Lost.FindPackRecord(version)
+	ownRecord, hasOwnRecord := own.FindPackRecord(version)
+	isOwnVersion := func(other catalog.Pack) bool { return other.Manifest.Version == version }
+	ownPack, _ := own.Catalog.FindPack(pack.Name)
+	isUsed := hasOwnRecord && !bytes.Equal(ownRecord, record) || slices.ContainsFunc(own.Catalog.ListPacks(), isOwnVersion)
+	if pack.Manifest = lost.Manifest; isUsed && !isOwnVersion(ownPack) {
+		pack.Manifest.Version = max(r.next.NextPackVersion(), r.Lost.Catalog.NextPackVersion())
+		record, hasRecord = replaceRecordHeader(record, pack.Manifest)
+		r.addNote("version %d of pack %q is now version %d, because both branches had used that number", version, pack.Name, pack.Manifest.Version)
 	}
-	pack.Manifest = lost.Manifest
-	r.next.SetPack(pack)
-	if record, exists := r.Lost.Records[name]; exists {
-		r.transaction.PutRecord(name, record)
+	if r.next.SetPack(pack); hasRecord {
+		r.transaction.PutPackRecord(pack.Manifest.Version, record)
 	}
+}
+
+// replaceRecordHeader reports false if record is absent or damaged.
+func replaceRecordHeader(record []byte, header manifest.Header) ([]byte, bool) {
+	const headerKey = 2
+	var fields map[int]any
+	if cbor.Unmarshal(record, &fields) != nil || fields == nil {
+		return nil, false
+	}
+	fields[headerKey] = header
+	encoded, err := cbor.Marshal(fields)
+	return encoded, err == nil
 }
 
 // intersectAudiences returns the group with the members that are in both group and that of pack. The empty name is everybody.
