@@ -54,6 +54,10 @@ sixths passes both. The other is in the ingest, which takes a playlist that jump
   In Live 9400053 and 9400056 a reset moved the stored next segment past a pending one, which a restart then left without an outcome.
 - With the origin refusing padding, a restarted primary that knew its encoder only from old segments would have started epochs in a loop. It now waits for a new segment.
 
+Of 680 new histories (380 with encoder faults), twelve failed. The list above has eight. Two more were the simulated player's, which took a refused
+reload for an observation. Live 9500039 once reported one segment more on time than the player saw released; it passes when the check also names the segment, so its cause is unknown.
+Live 9500027 lost a piece of the pack, not of the stream.
+
 ## Replaced tests
 
 | Old | New | Why |

@@ -3,6 +3,7 @@ package systemsim
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"path"
@@ -207,18 +208,23 @@ func (p *player) checkListings(deadlines map[uint64]time.Time, status viewer.Sta
 		latest[listed.identity.encoder] = listed
 	}
 	// A segment that is released while the player is away may be withdrawn, or end with its process.
-	releaseCount := len(p.listings)
+	releaseCount, unlisted := len(p.listings), []string{}
 	p.member.visitEvents(func(event trace.Event) {
 		releasedAt := time.Unix(0, event.Time)
 		isAway := func(absence [2]time.Time) bool {
 			return !releasedAt.Before(absence[0]) && releasedAt.Before(absence[1])
 		}
 		isListed := func(listed listing) bool { return listed.number == event.Sequence }
-		if event.Kind == trace.ChunkPlayed && slices.ContainsFunc(p.absences, isAway) && !slices.ContainsFunc(p.listings, isListed) {
+		if event.Kind != trace.ChunkPlayed || slices.ContainsFunc(p.listings, isListed) {
+			return
+		}
+		if slices.ContainsFunc(p.absences, isAway) {
 			releaseCount++
+		} else {
+			unlisted = append(unlisted, fmt.Sprint(event.Sequence, " at ", releasedAt.Sub(p.member.swarm.start)))
 		}
 	})
 	if status.OnTimeCount > releaseCount && !p.member.isRevoked() {
-		p.addViolation(audit.LiveOrder, "reports %d segments on time, but released only %d", status.OnTimeCount, releaseCount)
+		p.addViolation(audit.LiveOrder, "reports %d segments on time, but released only %d; unlisted: %v", status.OnTimeCount, releaseCount, unlisted)
 	}
 }
