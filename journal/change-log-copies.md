@@ -55,6 +55,7 @@ An origin whose state had been deleted was ready after 604, 628 and 635 ms. An e
 | Former | Now | Why |
 |---|---|---|
 | `TestSmallerCorrectionIsNotDeliveredBeforeItsFiles` | `TestCorrectionReachesAnotherOriginWithItsPackRecord` | Servers follow every change |
+| `TestMembersFailOverFromAnOriginWithoutTheirPack` expected an origin without a correction to be "outdated" | It expects the alert to name the file that was not copied | The origin has the log, and lacks only files |
 | `TestRolledBackOperatorMachineAsksTheServers` expected a refusal | It expects the image to take the server's entries and sign after them | A directory that is only behind catches up |
 | `TestMergeSupersedesEveryFork`, and the merge in `TestStaleCatalogCannotDropATakedown` | `TestHolderKeepsOrphansUntilTheLogCoversThem`, `TestMergeIncludesBothBranches` | Catalogs are no longer merged |
 | `TestHolderKeepsOnlyNewerAndConflictingCatalogs` expected the highest pack version of any held catalog | `TestHolderKeepsNewerAndConflictingCatalogsFromBeforeTheLog` | The highest catalog is followed as it is |

@@ -211,8 +211,8 @@ func TestMemberStartedRightAfterPublishGetsTheCorrection(t *testing.T) {
 func TestMembersFailOverFromAnOriginWithoutTheirPack(t *testing.T) {
 	t.Parallel()
 	for expectedAlert, breakOrigin := range map[string]func(s *testSwarm, sourceCopy string){
-		"the operator directory is outdated": func(s *testSwarm, _ string) { s.publishProgramme("second") },
-		"source file":                        func(s *testSwarm, sourceCopy string) { requireNoError(s.t, os.RemoveAll(sourceCopy)) },
+		"Programme.txt": func(s *testSwarm, _ string) { s.publishProgramme("second") },
+		"source file":   func(s *testSwarm, sourceCopy string) { requireNoError(s.t, os.RemoveAll(sourceCopy)) },
 	} {
 		t.Run(expectedAlert, func(t *testing.T) {
 			t.Parallel()
