@@ -41,7 +41,7 @@ their first 32 seeds, and then found three faults in 120:
 | A removal from a group missed a replacement | The address had been erased, so it selected nobody | Follow the links between members too |
 | A third branch brought a removed member back | The exclusion skipped every member that its branch knew, also those that it had itself removed in an earlier merge | Skip only those that the branch has in the set |
 
-800 more seeds found a fourth, three times. Two branches had given one version number to different packs, and the join dropped the loser's pack with its audience. That version now gets a new number.
+800 more seeds found a fourth, three times. Two branches had given one version number to different packs, and the join dropped the loser's pack with its audience. That version now gets a new number, and 1,000 seeds pass.
 
 One more came from reasoning, and the histories confirm it: if the winner's budget is already the lower one, the value must still get a new revision. Otherwise a third branch that knew only the
 winner's value undoes the loser's restriction.

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/roster"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/wire"
@@ -99,7 +100,7 @@ func printRecovery(output io.Writer, directory *operator.Directory) {
 			fmt.Fprintf(output, "Version %d was published after this copy was made; run \"pollen publish\" with %s.\n", pack.Manifest.Version, arguments)
 		}
 	}
-	if unlabelledCount := current.MemberCount - len(directory.State().Labels); unlabelledCount > 0 {
+	if unlabelledCount := roster.CountUnlabelledMembers(directory.State()); unlabelledCount > 0 {
 		fmt.Fprintf(output, "%d members have no name here. If they came from a list, run \"pollen invite\" on the CSV with their invitations;\n"+
 			"otherwise that list invites them anew, revoked or not.\n", unlabelledCount)
 	}

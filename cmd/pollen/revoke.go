@@ -27,7 +27,7 @@ func newRevokeCommand() *cobra.Command {
 
 // warnOfUnlabelledMembers follows a command that removes access by address.
 func warnOfUnlabelledMembers(command *cobra.Command, directory *operator.Directory) {
-	if count := roster.CountUnlabelledMembers(directory.State()); count > 0 {
+	if count := roster.CountUnlabelledMembers(directory.State()); count > 0 && len(directory.State().Labels) > 0 {
 		fmt.Fprintf(command.OutOrStdout(), "Warning: %d valid members from before the recovery have no name here, and one may be a replacement or a device of this person.\n"+
 			"Run \"pollen invite\" on the CSV with their invitations, and repeat this command.\n", count)
 	}

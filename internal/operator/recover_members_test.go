@@ -92,13 +92,14 @@ func expectUnlabelledCount(t *testing.T, directory *Directory, expected int) {
 
 func TestMembersThatOnlyAnOrphanKnowsAreCounted(t *testing.T) {
 	original := initWithTwoMembers(t)
+	expectMembers(t, 3)(original.AddMembers(1)) // The log shows that it never had a label.
 	backup := copyDirectory(t, original)
 	mailed := writeMailMerge(t, original, "a@example.org", original.AddDevices)
 	recoverFrom(t, backup, original)
 	expectUnlabelledCount(t, backup, 1)
 	requireNoError(t, tryInvite(t, backup, mailed))
 	expectUnlabelledCount(t, backup, 0)
-	expectMembers(t, 1, 3)(backup.Revoke("a@example.org"))
+	expectMembers(t, 1, 4)(backup.Revoke("a@example.org"))
 }
 
 func TestAddressThatBothBranchesInvitedHasTwoDevices(t *testing.T) {

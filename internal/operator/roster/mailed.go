@@ -92,15 +92,25 @@ func (e *Editor) labelMailedMembers(labels map[identity.MemberID]string) {
 	}
 }
 
-// CountUnlabelledMembers returns how many valid members from before a recovery have no label, while others have one.
+// orphanRecordPrefix and a catalog's sequence number name the catalog.MemberSet of the members that only that catalog had.
+const orphanRecordPrefix = "orphan/"
+
+// recordOrphanMembers records the members of orphan that no entry has issued.
+func (e *Editor) recordOrphanMembers(orphan *catalog.Catalog) {
+	if members := state.UniteMembers(slices.DeleteFunc(slices.Collect(orphan.Members()), e.transaction.Base.Catalog.HasMember), nil); len(members) > 0 {
+		encoded, _ := members.MarshalCBOR() // It writes only to memory.
+		e.transaction.PutRecord(fmt.Sprint(orphanRecordPrefix, orphan.Sequence), encoded)
+	}
+}
+
+// CountUnlabelledMembers returns how many valid members have no label because only a catalog of a lost branch had them.
 // Each may be a replacement or a device that its address does not select.
 func CountUnlabelledMembers(current *state.State) (count int) {
-	if len(current.Labels) == 0 || !current.Catalog.IsRecovered() {
-		return 0
-	}
-	for _, numbers := range current.Catalog.ListMemberRanges()[:len(current.Catalog.LaterRanges)] {
-		for offset := range identity.MemberID(numbers.Count) {
-			if _, hasLabel := current.FindLabel(numbers.First + offset); !hasLabel && !current.Catalog.IsRevoked(numbers.First+offset) {
+	for _, name := range state.ListRecordNames(current.Records, orphanRecordPrefix) {
+		var members catalog.MemberSet
+		_ = members.UnmarshalCBOR(current.Records[orphanRecordPrefix+name]) // recordOrphanMembers has written it.
+		for _, member := range members {
+			if _, hasLabel := current.FindLabel(member); !hasLabel && !current.Catalog.IsRevoked(member) {
 				count++
 			}
 		}

@@ -23,6 +23,9 @@ type side struct {
 // transaction must still equal its Base. It returns a sentence for each change that it drops.
 func (e *Editor) ReplayFork(fork state.Fork) (notes []string) {
 	winner, lost := side{e.transaction.Base, fork.IsMissedByLost}, side{fork.Lost, fork.IsMissedByWinner}
+	if lost.Revisions == nil {
+		e.recordOrphanMembers(lost.Catalog)
+	}
 	for _, numbers := range lost.Catalog.ListMemberRanges() {
 		includeRange(e.catalog, numbers)
 	}
