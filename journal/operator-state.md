@@ -122,3 +122,4 @@ break takedowns, and a delta against a base would need that base to survive a fo
 | `TestConcurrentCommandsNeverReuseAMemberNumber` | `TestConcurrentCommandsAllSucceed` | No command fails on the lock |
 | `TestOriginalRefusesToSignAfterItsCopyHas` | `TestOriginalFollowsItsCopyUntilBothHaveSigned` | A directory that is only behind catches up |
 | Tests that deleted `packs/N.pack` | The same tests, with a recovery from a catalog alone | That is now the only way to lack a record |
+| The reproductions `correction_under_missed_embargo`, `missed_catalog_undoes_hold` and `recover_undoes_hold` | `TestMissedEmbargoOfTheSameFilmIsHeld`, `TestMissedCatalogKeepsALaterHoldWhateverTheClock`, `TestRecoveryHoldsReleasesThatASilentServerMayHaveHeld` | They publish without the declaration that new contents now need. With it, they pass |
