@@ -92,8 +92,9 @@ is repeated only if more than members have changed. 30 simultaneous invitations 
 |---|---|
 | A map of columns for each member, on 4 contended cores | 3.4 s |
 | Columns as one byte string, on any of 32 contended cores | 1.5 s, of which half builds the index of addresses |
+| The same on 4 nearly idle cores, three runs | 0.84-1.08 s |
 
-The two runs differ in load too, so they do not isolate the change.
+The runs differ in load too, so they do not isolate the change.
 
 Inviting from a list, real, one run each on the busy machine:
 
