@@ -167,7 +167,7 @@ class Member:
             gifts: dict[tuple[int, int, int], set[int]] = defaultdict(set)  # the wipe counts at which each was sent
             repayments: set[tuple[int, ...]] = set()
             gift_count = 0
-            for event in sorted(event for event in arrivals + own_events if event.offset == 0):
+            for event in sorted(event for event in arrivals + own_events if event.offset == 0 or event.kind == RECEIVED):
                 key, wipe_count = (event.content, event.sequence, event.piece), bisect(wipe_times.get(giver, []), event.nanoseconds)
                 if event.kind == RECEIVED:
                     repayments.add((*key, wipe_count))
