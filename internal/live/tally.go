@@ -209,7 +209,8 @@ type mediaSpan struct {
 
 // summarize counts every segment of the encoder between two of one run, and an interruption between two runs.
 // Lost segments that precede the first owed chunk may have been written before the viewer opened the
-// stream, so they are an interruption too.
+// stream, so they are an interruption too. A return to segments that already have numbers is none: a second
+// broadcaster has numbered them again.
 func (t *Tally) summarize(ranges []wire.SegmentRange) (summary rangeSummary) {
 	var spans []mediaSpan
 	var previous wire.SegmentRange
@@ -225,7 +226,10 @@ func (t *Tally) summarize(ranges []wire.SegmentRange) (summary rangeSummary) {
 			continue
 		}
 		summary.numberCount += int(next - first)
-		isInterrupted := isNewRun && segments.FirstSegment >= t.firstSegment
+		isRenumbered := segments.EncoderRun != 0 && slices.ContainsFunc(spans, func(span mediaSpan) bool {
+			return span.encoderRun == segments.EncoderRun && segments.FirstMediaSequence < span.next
+		})
+		isInterrupted := isNewRun && !isRenumbered && segments.FirstSegment >= t.firstSegment
 		if firstChunk := segments.FirstSegment + segments.LostCount; summary.hasJoinedLate && len(spans) == 0 && firstChunk > first {
 			first, isInterrupted, hasSkippedLost = min(firstChunk, next), isInterrupted || !hasSkippedLost, true
 		}

@@ -92,3 +92,30 @@ func FuzzDecodeTally(f *testing.F) {
 		}
 	})
 }
+
+func TestTallyCountsEachRestartOfTheEncoderOnce(t *testing.T) {
+	type segmentSpan struct{ encoderRun, firstMediaSequence, count uint64 }
+	for name, test := range map[string]struct {
+		spans    []segmentSpan
+		expected Counts
+	}{
+		"two broadcasters number the segments around a restart": {
+			[]segmentSpan{{1, 0, 5}, {2, 0, 2}, {1, 3, 2}, {2, 0, 4}, {3, 0, 1}}, Counts{MissedCount: 10, InterruptionCount: 2},
+		},
+		"a standby with its own encoder takes over twice": {
+			[]segmentSpan{{1, 0, 5}, {2, 5, 2}, {3, 0, 1}, {2, 7, 2}}, Counts{MissedCount: 10, InterruptionCount: 3},
+		},
+	} {
+		var tally Tally
+		number := uint64(100)
+		tally.Advance(number)
+		for _, span := range test.spans {
+			tally.AddRanges(wire.SegmentRange{FirstSegment: number, NextSegment: number + span.count, EncoderRun: uint32(span.encoderRun), FirstMediaSequence: span.firstMediaSequence})
+			number += span.count
+			tally.Advance(number)
+		}
+		if actual := tally.Counts(); actual != test.expected {
+			t.Errorf("%s: counts %+v, expected %+v", name, actual, test.expected)
+		}
+	}
+}
