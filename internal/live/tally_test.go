@@ -119,3 +119,21 @@ func TestTallyCountsEachRestartOfTheEncoderOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueOfflineViewerCountsOnlyTheLatestRestartsOfTheEncoder(t *testing.T) {
+	const restartCount, firstSegment = MaxRangeCount + 4, 100
+	ranges := []wire.SegmentRange{{FirstSegment: firstSegment, NextSegment: firstSegment + 1, EncoderRun: 1}}
+	var tally Tally
+	tally.Advance(firstSegment)
+	tally.AddRanges(ranges...)
+	for index := range uint64(restartCount) {
+		ranges = MergeRanges(ranges, wire.SegmentRange{FirstSegment: firstSegment + 1 + index, NextSegment: firstSegment + 2 + index, EncoderRun: uint32(2 + index)})
+	}
+	tally.AddRanges(ranges...)
+	for index := range uint64(1 + restartCount) {
+		tally.AddMissed(firstSegment + index)
+	}
+	if actual, known := tally.Counts(), (Counts{MissedCount: 1 + restartCount, InterruptionCount: MaxRangeCount - 1}); actual != known {
+		t.Errorf("counts %+v, expected the known %+v; with %d interruptions, remove this issue from the README", actual, known, restartCount)
+	}
+}

@@ -48,7 +48,7 @@ func (i *Ingest) reloadPlaylist(ctx context.Context) error {
 	switch {
 	case len(previous.entries) == 0:
 		i.adoptFirstPlaylist(ctx, playlist)
-	case bytes.Equal(playlist.text, previous.text) && playlist.source.getKey() == previous.source.getKey():
+	case playlist.isUnchangedFrom(previous):
 	case i.isContinuation(ctx, playlist, nextIndex):
 		i.adoptPlaylist(playlist, int(nextIndex), 0)
 	case i.mayBeStale(ctx, playlist, isAhead):
@@ -60,6 +60,13 @@ func (i *Ingest) reloadPlaylist(ctx context.Context) error {
 	}
 	i.divergence = nil
 	return nil
+}
+
+// isUnchangedFrom reports whether p has nothing that previous lacks. Every run of an encoder starts with
+// the same text, so a playlist of one entry must also have the same modification time.
+func (p *loadedPlaylist) isUnchangedFrom(previous *loadedPlaylist) bool {
+	isRewritten := len(p.entries) == 1 && !p.modifiedAt.Equal(previous.modifiedAt)
+	return !isRewritten && bytes.Equal(p.text, previous.text) && p.source.getKey() == previous.source.getKey()
 }
 
 // mayBeNewRun reports whether p is as short as after a restart of the encoder of previous.

@@ -112,3 +112,24 @@ func TestChunkIsNotPlayedIfBothClocksPausedAfterItsPublication(t *testing.T) {
 		v.checkCounts(0, 0)
 	}
 }
+
+// No clock of the viewer or the feed has paused, so segment 101 should be served until 16 s, or be counted as missed.
+func TestKnownIssueSlowClockReplyWithdrawsASegmentThatCountsAsOnTime(t *testing.T) {
+	v := releaseThreeSegments(t)
+	advanceTo := func(end time.Duration) {
+		for ; v.now < end; v.now += maxPlayoutInterval {
+			v.session.detectSuspendLocked()
+		}
+	}
+	advanceTo(13 * time.Second)
+	v.notifyClockJump()
+	if isDue, err := v.session.follower.PollProbe(v.now); !isDue || err != nil {
+		t.Fatalf("PollProbe returned %v and error %v, expected a probe", isDue, err)
+	}
+	advanceTo(15 * time.Second)
+	if _, err := v.session.handleStatusLocked(v.now, &wire.LiveStatus{IsReply: true, Stream: v.stream.Encode(), Time: v.now}); err != nil {
+		t.Fatal(err)
+	}
+	v.checkSegmentRequest(101, http.StatusNotFound)
+	v.checkCounts(3, 0)
+}
