@@ -49,13 +49,13 @@ sixths passes both. The other is in the ingest, which takes a playlist that jump
 - In Encoder 9100171 a viewer woke, counted five misses at once and lost power 45 ms later, before its first save, so the next process joined anew. The first outcome now waits up to 500 ms for that save.
 - In Live 9200130 a loss of power tore the record of the counts, which had grown from 56 bytes to 1 KiB. It now has two slots.
 - In Encoder 9300040 the new check was wrong. Two broadcasters were on air at once, and neither numbered one segment; viewers counted it from the gap in the media sequence, and the upper bound did not.
-  They also counted four interruptions for two restarts of the encoder, because the numbers alternated between two runs. That remains: a viewer counts changes of run in the order of the numbers.
+  They also counted four interruptions for two restarts of the encoder, because the numbers alternated between two runs. A return to segments that already have numbers [no longer counts](bug-live-counts-after-identities.md).
 - In Live 9400015 a standby missed an end and continued the stream, and the primary later announced that end, which reset the counts in mid-stream. An end now counts only if nothing after it has played.
   In Live 9400053 and 9400056 a reset moved the stored next segment past a pending one, which a restart then left without an outcome.
 - With the origin refusing padding, a restarted primary that knew its encoder only from old segments would have started epochs in a loop. It now waits for a new segment.
 
 Of 680 new histories (380 with encoder faults), twelve failed. The list above has eight. Two more were the simulated player's, which took a refused
-reload for an observation. Live 9500039 once reported one segment more on time than the player saw released; it passes when the check also names the segment, so its cause is unknown.
+reload for an observation. Live 9500039 once reported one segment more on time than the player saw released; a clock correction [had withdrawn it](bug-live-counts-after-identities.md).
 Live 9500027 lost a piece of the pack, not of the stream.
 
 ## Replaced tests
@@ -68,3 +68,8 @@ Live 9500027 lost a piece of the pack, not of the stream.
 | `TestTakeoverByAnotherEncoderRepeatsNothingAndHidesNoLoss`, and the script in which a standby's encoder is 3 s ahead | `TestTakeoverByAnotherEncoderIsAnInterruptionWithoutFalseMisses`, `TestLimitTakeoverByAnUnrelatedEncoderIsOffByItsDelay` | The gap is reported, not estimated |
 | Six tests of what a player fetched, and the scripts that suspend one | `TestRequestsOfAnExternalPlayerChangeNoCount`, `TestSegmentThatExpiresDuringASuspendIsNotServed`, `TestPageReportsASegmentThatWasLostInARestart` | Requests cannot tell a reopened player from one that skips |
 | Counts that expire after an hour or with the player | `TestStreamIDDecidesWhetherCountsAreResumed` | They belong to the stream |
+
+An independent review compared these with their predecessors. The check of order is stricter: only a viewer with a disk fault may serve a number again. The lower bound
+is the former one or higher, and now holds at each segment. Two checks are weaker, both by the changed contract: a release while the player is away may count as on time, and an
+interruption may replace misses where a playlist is short or there are two encoders. Neither hides Live 9500039, which still fails. The upper bound on interruptions
+counts every change of run, so only `TestTallyCountsEachRestartOfTheEncoderOnce` detects an overcount by two broadcasters.

@@ -130,10 +130,13 @@ func TestKnownIssueOfflineViewerCountsOnlyTheLatestRestartsOfTheEncoder(t *testi
 		ranges = MergeRanges(ranges, wire.SegmentRange{FirstSegment: firstSegment + 1 + index, NextSegment: firstSegment + 2 + index, EncoderRun: uint32(2 + index)})
 	}
 	tally.AddRanges(ranges...)
-	for index := range uint64(1 + restartCount) {
-		tally.AddMissed(firstSegment + index)
+	playout := ResumePlayout(firstSegment)
+	playout.ExpectRanges(ranges, 0)
+	for _, outcome := range playout.Advance(1, nil) {
+		tally.AddMissed(outcome.Segment)
 	}
-	if actual, known := tally.Counts(), (Counts{MissedCount: 1 + restartCount, InterruptionCount: MaxRangeCount - 1}); actual != known {
-		t.Errorf("counts %+v, expected the known %+v; with %d interruptions, remove this issue from the README", actual, known, restartCount)
+	if actual, known := tally.Counts(), (Counts{MissedCount: MaxRangeCount, InterruptionCount: MaxRangeCount - 1}); actual != known {
+		t.Errorf("counts %+v, expected the known %+v; with %d misses and %d interruptions, remove this issue from the README",
+			actual, known, 1+restartCount, restartCount)
 	}
 }
