@@ -69,7 +69,7 @@ Live 9500027 lost a piece of the pack, not of the stream.
 | Six tests of what a player fetched, and the scripts that suspend one | `TestRequestsOfAnExternalPlayerChangeNoCount`, `TestSegmentThatExpiresDuringASuspendIsNotServed`, `TestPageReportsASegmentThatWasLostInARestart` | Requests cannot tell a reopened player from one that skips |
 | Counts that expire after an hour or with the player | `TestStreamIDDecidesWhetherCountsAreResumed` | They belong to the stream |
 
-An independent review compared these with their predecessors. The check of order is stricter: only a viewer with a disk fault may serve a number again. The lower bound
+An independent review compared the histories' checks with their predecessors. The check of order is stricter: only a viewer with a disk fault may serve a number again. The lower bound
 is the former one or higher, and now holds at each segment. Two checks are weaker, both by the changed contract: a release while the player is away may count as on time, and an
 interruption may replace misses where a playlist is short or there are two encoders. Neither hides Live 9500039, which still fails. The upper bound on interruptions
 counts every change of run, so only `TestTallyCountsEachRestartOfTheEncoderOnce` detects an overcount by two broadcasters.
