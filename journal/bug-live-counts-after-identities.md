@@ -34,3 +34,5 @@ Real processes on loopback: ffmpeg with 2 s segments, an 8 s deadline and three 
   have to declare a new stream. A flag in the checkpoint would cover only `--test-pattern`. `TestKnownIssueKilledRehearsalSharesItsCountsWithTheNextBroadcast`.
 - **Over 15 restarts while a viewer is offline.** A status has 16 ranges, so the viewer never learns of the earlier runs. After 20 restarts (real), a killed viewer counted 15 of 22 misses, a stopped one 18, and both 15 interruptions. More ranges only move the bound;
   a running total of restarts in each range would remove it, and changes the signed formats. `TestKnownIssueOfflineViewerCountsOnlyTheLatestRestartsOfTheEncoder`.
+- **`TestSeekKeysChangeNothing`** failed once on overloaded cores: after the End and Home keys the page showed 0 1 2 1 2 3. It passed alone. The page may show frames at the
+  seek's target before it undoes the seek; that is not confirmed, and no test triggers it on purpose.
