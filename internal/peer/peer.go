@@ -23,6 +23,7 @@ import (
 	"pollen/internal/live/viewer"
 	"pollen/internal/peer/blocklist"
 	"pollen/internal/peer/discovery"
+	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
 	"pollen/internal/peer/trade"
 	"pollen/internal/platform/buildversion"
@@ -99,6 +100,8 @@ type Peer struct {
 	closers    []io.Closer
 	shutdown   <-chan struct{} // of the context of Run
 	openPermit chan struct{}   // full while a pack moves or opens its store
+	// observePermit is full during observePacks, so that observations are recorded in order.
+	observePermit chan struct{}
 
 	packsChanged     wait.Signal
 	statusChanged    wait.Signal
@@ -125,6 +128,7 @@ func New(config Config) (*Peer, error) {
 		packsChanged:  wait.NewSignal(),
 		statusChanged: wait.NewSignal(),
 		openPermit:    make(chan struct{}, 1),
+		observePermit: make(chan struct{}, 1),
 		random:        rand.New(&lockedSource{source: config.Host.NewRandom()}),
 	}
 	p.SetOnlineHours(config.OnlineHours)
@@ -248,6 +252,7 @@ func (p *Peer) Run(ctx context.Context) error {
 	services.Go(func() { p.acceptPartners(serviceContext) })
 	services.Go(func() { p.publishStatus(serviceContext, stopDownload) })
 
+	p.waitForMissedDeadlines(downloadContext)
 	err := p.followCatalog(downloadContext)
 	if errors.Is(err, ErrRevoked) {
 		p.purgeStoppedPacks()
@@ -255,8 +260,11 @@ func (p *Peer) Run(ctx context.Context) error {
 	if cause := context.Cause(downloadContext); ctx.Err() == nil && !errors.Is(cause, errComplete) {
 		err = errors.Join(err, cause)
 	}
+	// A store may have finished while it stopped, and the last report gets the receipt.
+	p.observePacks()
 	stopServices(err) // An open player page shows the cause.
 	services.Wait()
+	p.receipts.recordExit(p.readProgress((*download.Download).Status))
 	p.receipts.saveFile()
 	return errors.Join(err, p.closeResources())
 }

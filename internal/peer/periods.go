@@ -19,8 +19,10 @@ type packHistory struct {
 	// RemovedIndexes has the files that the member removed after it had them, and has lacked ever since.
 	RemovedIndexes   []int `cbor:"3,keyasint,omitempty"`
 	TakenDownIndexes []int `cbor:"4,keyasint,omitempty"`
+	// LackedAtExit means that the last process still lacked the pack after it had closed the store. The next one clears it.
+	LackedAtExit bool `cbor:"5,keyasint,omitempty"`
 
-	// isObserved means that this process has observed the last period.
+	// isObserved means that this process has observed the last period, or continues it because of LackedAtExit.
 	isObserved bool
 }
 

@@ -59,14 +59,17 @@ func openReceiptLog(machine host.Host, stateDirectory string, member identity.Me
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("continuing without the receipts for completed packs", "directory", stateDirectory, "error", err)
 	}
-	packs := map[uint32]packHistory{}
+	log := &receiptLog{host: machine, stateDirectory: stateDirectory, logger: logger, file: receiptsFile{receiptsFileVersion, member, map[uint32]packHistory{}}}
 	for key, history := range file.Packs {
+		log.isUnsaved = log.isUnsaved || history.LackedAtExit
+		history.isObserved, history.LackedAtExit = history.LackedAtExit, false
 		if file.Member != member {
 			history.Periods = nil
 		}
-		packs[key] = history
+		log.file.Packs[key] = history
 	}
-	return &receiptLog{host: machine, stateDirectory: stateDirectory, logger: logger, file: receiptsFile{receiptsFileVersion, member, packs}}
+	log.saveFile() // If this process crashes, it may have finished a pack.
+	return log
 }
 
 func readReceiptsFile(fileSystem disk.FS, stateDirectory string) (file receiptsFile, err error) {
@@ -143,6 +146,21 @@ func (l *receiptLog) recordPacks(current *catalog.Catalog, packs []packProgress,
 	}
 	l.isUnsaved = l.isUnsaved || isChanged
 	return isChanged
+}
+
+// recordExit applies the final state of packs, whose stores are closed. A storage fault may end while no process runs.
+func (l *receiptLog) recordExit(current *catalog.Catalog, packs []packProgress) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, pack := range packs {
+		history := l.file.Packs[pack.Key()]
+		classified := history
+		observed, isConclusive := classified.classifyProgress(pack, current.Takedowns, l.host.WallTime())
+		if isConclusive && observed.Content == 0 && history.isObserved && history.getLastPeriod().Content == 0 && !pack.getReportedStall().IsStorageFault() {
+			history.LackedAtExit = true
+			l.file.Packs[pack.Key()], l.isUnsaved = history, true
+		}
+	}
 }
 
 // saveFile writes any change. A failure is repeated by the next call.

@@ -2,14 +2,22 @@ package peer
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/wire"
+)
+
+// The timing of waitForMissedDeadlines.
+const (
+	serverTimeTimeout      = 5 * time.Second
+	serverTimePollInterval = 20 * time.Millisecond
 )
 
 // buildCoordinatorReport returns the state as the coordinators and the operator's dashboard need it.
@@ -36,6 +44,8 @@ func (p *Peer) buildCoordinatorReport() wire.Report {
 
 // observePacks is readProgress, whose result it also records. The first observation after a deadline checks the files.
 func (p *Peer) observePacks() (*catalog.Catalog, []packProgress) {
+	p.observePermit <- struct{}{}
+	defer func() { <-p.observePermit }()
 	serverTime, getStatus := p.receipts.readServerTime(), (*download.Download).Status
 	if !serverTime.Before(p.receipts.findUnobservedDeadline(p.getCatalog())) {
 		getStatus = (*download.Download).ConfirmStatus
@@ -45,6 +55,16 @@ func (p *Peer) observePacks() (*catalog.Catalog, []packProgress) {
 		p.discovery.NotifyChange()
 	}
 	return current, packs
+}
+
+// waitForMissedDeadlines precedes the opening of the stores. If the member was stopped across the deadline of a pack that it lacked,
+// it waits until a coordinator's clock has shown that. A pack that is nearly finished could otherwise be complete first.
+// The wall clock only selects whether to wait.
+func (p *Peer) waitForMissedDeadlines(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, serverTimeTimeout)
+	defer cancel()
+	for p.config.Host.WallTime().After(p.receipts.findUnobservedDeadline(p.discovery.Catalog())) && wait.Sleep(ctx, serverTimePollInterval) {
+	}
 }
 
 // notifyAtDeadline returns nil unless the next deadline of current is less than statusInterval away by the coordinator's clock.

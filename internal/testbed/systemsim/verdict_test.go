@@ -82,7 +82,7 @@ func countIfTrue(condition bool) int {
 }
 
 func TestVerdictIsExactWithoutFaults(t *testing.T) {
-	runSeeds(t, 12, 2, func(t *testing.T, seed uint64) { checkVerdict(t, seed, false) }, 104)
+	runSeeds(t, 12, 2, func(t *testing.T, seed uint64) { checkVerdict(t, seed, false) }, 104, 229)
 }
 
 func TestVerdictIsNeverWrongUnderFaults(t *testing.T) {

@@ -1,0 +1,88 @@
+package systemsim
+
+import (
+	"context"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pollen/internal/operator/dashboard"
+	"pollen/internal/peer"
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/host"
+	"pollen/internal/protocol/wire"
+)
+
+// observedFS calls onOpen before it opens a file.
+type observedFS struct {
+	disk.FS
+	onOpen func()
+}
+
+func (f observedFS) OpenFile(path string, flag int, permissions fs.FileMode) (disk.File, error) {
+	f.onOpen()
+	return f.FS.OpenFile(path, flag, permissions)
+}
+
+// The store's last step is under way when the member quits.
+func TestMemberThatFinishesWhileItQuitsIsOnTime(t *testing.T) {
+	checkOutcomeAfterExit(t, dashboard.OutcomeOnTime, func(status peer.Status) bool { return status.State == wire.StateVerifying.String() })
+}
+
+// The member has every file when it returns, so it could be complete before a coordinator answers.
+func TestMemberThatIsStoppedWithoutThePackAtTheDeadlineIsLate(t *testing.T) {
+	checkOutcomeAfterExit(t, dashboard.OutcomeLate, func(status peer.Status) bool { return status.FinishedFileCount > 0 })
+}
+
+// checkOutcomeAfterExit stops the only member when shouldQuit is true. After the deadline it copies the missing files and restarts it.
+func checkOutcomeAfterExit(t *testing.T, expected dashboard.Outcome, shouldQuit func(peer.Status) bool) {
+	plan, directory := drawVerdictPlan(1, false), t.TempDir()
+	plan.PackLifetime, plan.Members = 5*time.Minute, plan.Members[:1]
+	synctest.Test(t, func(t *testing.T) {
+		s, err := newSwarm(plan, directory, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		h := &verdictHistory{swarm: s, t: t, deadline: s.start.Add(plan.PackLifetime)}
+		h.replaceNodes()
+		m := h.members[0]
+		runNode := m.runNode
+		m.runNode = func(ctx context.Context, machine host.Host) error {
+			ctx, quit := context.WithCancel(ctx)
+			defer quit()
+			machine.FileSystem = observedFS{machine.FileSystem, func() {
+				if node := m.node.Load(); node != nil && time.Now().Before(h.deadline) && shouldQuit(node.CachedStatus()) {
+					quit()
+				}
+			}}
+			return runNode(ctx, machine)
+		}
+		s.runSchedule()
+		time.Sleep(time.Until(h.deadline) + time.Minute)
+		files := m.readFinishedFiles()
+		if hasPack := len(files) == len(h.listVersions()[0]); !m.awaitExit(time.Second) || hasPack != (expected == dashboard.OutcomeOnTime) {
+			t.Errorf("the member has %d files at the deadline, expected it to have exited as %s", len(files), expected)
+		}
+		for path, data := range h.listVersions()[0] {
+			if _, exists := files[path]; !exists {
+				if err := disk.ReplaceFile(m.disk, filepath.Join(m.getOutputDirectory(), path), data, 0o600); err != nil {
+					t.Error(err)
+				}
+			}
+		}
+		m.stopProcess()
+		m.startProcess()
+		time.Sleep(time.Minute)
+		if actual := h.exportRows("status=complete")[m.invitation.Member]; actual != string(expected) {
+			t.Errorf("actual outcome %q of the complete member, expected %s", actual, expected)
+		}
+		for _, m := range slices.Backward(s.machines) {
+			m.stopProcess()
+		}
+		s.network.Close()
+	})
+}
