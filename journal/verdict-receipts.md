@@ -32,7 +32,7 @@ All but the last are simulated.
 | The model of one member, with the real log and dashboard | "A loss that follows a cancelled takedown is no loss before the deadline" hid a real, earlier loss (seed 155). A period now records the member's catalog, so the rule applies only if the loss was observed after the cancellation |
 | The same | A removed file that is fetched again together with a lost one stayed excused after the repair (seed 298), unlike before |
 | Whole swarms | Two corrections within a second pushed the period of the deadline out of a list of four before a coordinator had forwarded it (seed 104): unknown without a fault. The list has eight, and drops periods that ended before the deadline |
-| Whole swarms | A member that quit with every piece but had not verified them is unknown although no fault occurred (seed 229, in 1 of 24 runs). Its next process cannot show that no other ran in between. Dating the restart by the uptime would close that, but a pause would then make it wrong, so it stays |
+| Whole swarms | A member that quit with every piece but had not verified them is unknown although no fault occurred (seed 229, in 1 of 24 runs). [The fix](bug-exit-near-completion-has-no-outcome.md) records the exit |
 | 23 real members under faults | A finish time moved by 5 s. A coordinator can date an old report's period after the completion that followed it, which looked like a loss. The periods of an old report now precede the newest one |
 
 The model gives the exact verdict in 6,000 histories without outages, in most of which the member's clock steps at every event. With the server down at half of the deadlines, 2,437 of 6,000 are

@@ -195,3 +195,29 @@ func TestStoredCompletionBecomesAPeriodWithoutAReceipt(t *testing.T) {
 		t.Errorf("actual periods %+v of another member, expected none", actual)
 	}
 }
+
+func TestOnlyAnExitWithoutThePackContinuesItsPeriod(t *testing.T) {
+	verifying := download.Status{State: wire.StateVerifying}
+	for name, test := range map[string]struct {
+		finalStatus download.Status
+		startCount  int
+		expected    int64
+	}{
+		"exit while verifying":         {verifying, 1, 100},
+		"crash of the next process":    {verifying, 2, 0},
+		"completion during the exit":   {completeStatus, 1, 0},
+		"exit with unavailable output": {download.Status{State: wire.StatePaused, Stall: wire.StallStorageUnavailable}, 1, 0},
+	} {
+		log := newReceiptLog(nil)
+		reportStatus(log, download.Status{State: wire.StateDownloading})
+		log.recordExit(&catalog.Catalog{}, []packProgress{newPackProgress(1, test.finalStatus)})
+		log.saveFile()
+		for range test.startCount {
+			log = openReceiptLog(log.host, log.stateDirectory, 1, log.logger)
+		}
+		log.recordPacks(&catalog.Catalog{}, []packProgress{newPackProgress(1, download.Status{})}, time.Unix(100, 0))
+		if actual := log.getHistory(0).getLastPeriod().LastTime; actual != test.expected {
+			t.Errorf("%s: actual LastTime %d, expected %d", name, actual, test.expected)
+		}
+	}
+}

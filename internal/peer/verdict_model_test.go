@@ -283,6 +283,17 @@ func TestVerdictMatchesTheTrueStateInRandomHistories(t *testing.T) {
 	}
 }
 
+// These histories have a cancellation while a removed file is fetched again, or losses or a repair before an extension of the deadline.
+func TestVerdictIsRightInRareHistories(t *testing.T) {
+	for _, seed := range []uint64{2529, 3763, 3117, 4089, 7686} {
+		for _, hasOutages := range []bool{false, true} {
+			if expected, actual, history := runHistory(t, seed, hasOutages); actual != expected && (!hasOutages || actual != dashboard.VerdictUndetermined) {
+				t.Errorf("seed %d: actual %q, expected %q after %s", seed, actual, expected, history)
+			}
+		}
+	}
+}
+
 func TestOutagesMakeTheVerdictUndeterminedButNeverWrong(t *testing.T) {
 	t.Parallel()
 	undeterminedCount := uint64(0)
