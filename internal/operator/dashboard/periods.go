@@ -46,13 +46,9 @@ func (l periodList) findFinishTime(content wire.ContentID, deadline int64) (fini
 
 // mergePeriods adds reported, which are consecutive, and began no later than the Unix time limit.
 func (l periodList) mergePeriods(reported []wire.Period, limit int64) periodList {
-	times := make([]int64, len(reported))
-	for index, period := range slices.Backward(reported) { // A period began before its successors, whichever clocks have dated them.
-		limit = min(limit, period.Receipt.Time)
-		times[index] = limit
-	}
-	for index, period := range reported {
-		period.Receipt = wire.Receipt{Time: times[index]}
+	successorIndex := math.MaxInt
+	for index, period := range slices.Backward(reported) {
+		period.Receipt = wire.Receipt{Time: period.Receipt.Time}
 		hasID := func(kept keptPeriod) bool { return kept.ID == period.ID && kept.Content == period.Content }
 		if !slices.ContainsFunc(l, hasID) {
 			l = append(l, keptPeriod{Period: period})
@@ -61,8 +57,14 @@ func (l periodList) mergePeriods(reported []wire.Period, limit int64) periodList
 		for !hasID(l[last]) {
 			last--
 		}
-		l[first].Receipt.Time = min(l[first].Receipt.Time, period.Receipt.Time)
 		l[last].LastTime, l[last].IsContinued = max(l[last].LastTime, period.LastTime), l[last].IsContinued || index < len(reported)-1
+		// A period began before its successors, whichever clocks have dated them, and also within one second.
+		limit = min(limit, period.Receipt.Time, l[first].Receipt.Time)
+		l[first].Receipt.Time = limit
+		if merged := l[first]; first > successorIndex {
+			l = slices.Insert(slices.Delete(l, first, first+1), successorIndex, merged)
+		}
+		successorIndex = min(successorIndex, first)
 	}
 	slices.SortStableFunc(l, func(left, right keptPeriod) int { return cmp.Compare(left.Receipt.Time, right.Receipt.Time) })
 	return l

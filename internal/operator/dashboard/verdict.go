@@ -6,6 +6,7 @@ import (
 
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/wire"
 )
 
 // targetPercent is the promised share of members that are complete by the deadline.
@@ -59,7 +60,7 @@ func (j judge) judgeInvitation(record *memberRecord, isReplaced bool) Outcome {
 		periods = record.Periods[j.key]
 	}
 	isStopped := record == nil || isReplaced || record.Report.HasExited
-	index := periods.findLastBefore(j.Deadline)
+	index := j.findLastPunctualPeriod(periods)
 	// Before its first period, the member lacked the pack unless it had periods that no report has shown.
 	period := keptPeriod{IsContinued: len(periods) > 0 && !j.gaps.overlaps(j.VersionTime, j.Deadline)}
 	if index >= 0 {
@@ -80,6 +81,22 @@ func (j judge) judgeInvitation(record *memberRecord, isReplaced bool) Outcome {
 		return OutcomeUnknown
 	}
 	return outcome
+}
+
+// findLastPunctualPeriod returns the index of the last period that is known to have begun by the deadline, or -1. Receipts have
+// whole seconds, and clocks may differ slightly, so a period that a later catalog began can have one that seems punctual.
+func (j judge) findLastPunctualPeriod(periods periodList) int {
+	index := periods.findLastBefore(j.Deadline)
+	for ; index >= 0 && periods[index].CatalogSequence > j.After.Sequence; index-- {
+		var previous wire.Period
+		if index > 0 {
+			previous = periods[index-1].Period
+		}
+		if !j.isCausedLater(previous, periods[index].Period) {
+			break
+		}
+	}
+	return index
 }
 
 // listOutcomesLocked returns the outcome of each person that job's pack may have been for, by their newest invitation.

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"math"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -279,6 +280,20 @@ func TestOutcomeOfOneMember(t *testing.T) {
 			f.reportPack(1, true, exits)
 			f.runUntil(1)
 			f.publishCorrection(-time.Hour)
+			f.reportPack(1, false, staysOnline)
+		}},
+		"gets a correction within the second after the deadline": {OutcomeOnTime, func(_ *testing.T, f *fixture) {
+			f.reportPack(1, true, staysOnline)
+			f.runUntil(0)
+			f.publishCorrection(0)
+			f.reportPack(1, false, staysOnline)
+			f.reportPack(1, true, staysOnline)
+		}},
+		"learns of a cancellation within the second after the deadline": {OutcomeOnTime, func(_ *testing.T, f *fixture) {
+			f.setTakedowns(film)
+			f.reportPack(1, true, staysOnline, 1)
+			f.runUntil(0)
+			f.setTakedowns(nil)
 			f.reportPack(1, false, staysOnline)
 		}},
 		"is complete, with a correction during an outage": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
@@ -583,4 +598,19 @@ func TestLimitRollbackErasesAnUnreportedCompletion(t *testing.T) {
 	f.periods[1] = snapshot
 	f.reportPack(1, false, staysOnline)
 	f.expectOutcomes(t, OutcomeLate)
+}
+
+// The member has dropped its first period, and a coordinator that was cut off delivers it afterwards.
+func TestDelayedReportsKeepTheOrderOfPeriodsWithinOneSecond(t *testing.T) {
+	receipt := wire.Receipt{Time: 18}
+	lacking, complete, later := wire.Period{ID: 1, Receipt: receipt}, wire.Period{ID: 2, Content: 1, Receipt: receipt}, wire.Period{ID: 3, Receipt: wire.Receipt{Time: 46}}
+	for _, oldReports := range [][][]wire.Period{{{lacking, complete}}, {{lacking}, {lacking, complete}}, {{lacking, complete}, {lacking}}} {
+		periods := periodList{}.mergePeriods([]wire.Period{complete, later}, math.MaxInt64)
+		for _, reported := range oldReports {
+			periods = periods.mergeOldReport(reported, 46)
+		}
+		if actual := periods[periods.findLastBefore(38)]; actual.ID != complete.ID {
+			t.Errorf("after the reports %v: actual periods %+v, expected the completion to be second", oldReports, periods)
+		}
+	}
 }

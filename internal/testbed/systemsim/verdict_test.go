@@ -86,7 +86,7 @@ func TestVerdictIsExactWithoutFaults(t *testing.T) {
 }
 
 func TestVerdictIsNeverWrongUnderFaults(t *testing.T) {
-	runSeeds(t, 24, 3, func(t *testing.T, seed uint64) { checkVerdict(t, seed, true) })
+	runSeeds(t, 24, 3, func(t *testing.T, seed uint64) { checkVerdict(t, seed, true) }, 710)
 }
 
 func checkVerdict(t *testing.T, seed uint64, hasFaults bool) {
