@@ -55,3 +55,10 @@ undetermined and none is wrong. The earlier design answered all of those, if the
 | Running servers were "down" at a spent total | The asking server may send nothing | They are unknown |
 | 11 members predicted 10,586 | Members that had joined earlier counted as the arrivals of the first second, when one household in a thousand has arrived | Only arrivals since the publication count, each for at most ten more |
 | "On track" with a damaged source | The estimate ignored the source | It blocks the estimate until the first copy is out |
+
+## Review by a model that wrote none of it
+
+It ran 37 scenarios of five real members: `serve` paused, killed or wiped across the deadline, two coordinators, replacements, takedowns, cancellations, and upgrades from bf0ac614.
+They showed [two](bug-receipts-within-one-second.md) [wrong](bug-first-dashboard-calls-unseen-members-late.md) verdicts, and no wrong confirmation or list of a takedown.
+The replacements of the model and of the takedown script are as strict as the new contract allows, except that the model had lost its five rare seeds, which are back. The limits' arguments hold. Two are new. One is from seed 744:
+a member that finishes just after `replace` has revoked it can get no receipt, so it is unknown if its new invitation first runs after the deadline.

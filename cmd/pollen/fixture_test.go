@@ -27,6 +27,14 @@ type testSwarm struct {
 
 func startTestSwarm(t *testing.T, packSize, memberCount int) *testSwarm {
 	t.Helper()
+	s := createTestSwarm(t, packSize, memberCount)
+	requireNoError(t, s.StartServer(t.Context()))
+	return s
+}
+
+// createTestSwarm publishes a pack and invites the members, but starts no process.
+func createTestSwarm(t *testing.T, packSize, memberCount int) *testSwarm {
+	t.Helper()
 	executable, err := os.Executable()
 	requireNoError(t, err)
 	s := &testSwarm{t: t, sourceDirectory: t.TempDir()}
@@ -37,7 +45,6 @@ func startTestSwarm(t *testing.T, packSize, memberCount int) *testSwarm {
 	s.publishSource()
 	_, err = s.AddMembers(memberCount)
 	requireNoError(t, err)
-	requireNoError(t, s.StartServer(t.Context()))
 	return s
 }
 

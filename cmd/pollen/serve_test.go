@@ -46,6 +46,19 @@ func TestDashboardKeepsCompletionsAcrossRestart(t *testing.T) {
 	assertContains(t, s.fetchDashboard("/members.csv", password), "\n3,,not joined,")
 }
 
+// Otherwise a later "serve" would count the members that it has never seen as late.
+func TestSeparateCoordinatorCountsAsTheFirstServer(t *testing.T) {
+	t.Parallel()
+	s := createTestSwarm(t, 1<<20, 1)
+	coordinator, err := s.Start("coordinator", "coordinator", s.Operator.Path, "--state", t.TempDir())
+	requireNoError(t, err)
+	s.Server = coordinator
+	s.waitUntil("the coordinator listens", func() bool { return strings.Contains(coordinator.ReadLog(), "coordinator listening") })
+	if coordinator.Stop(); s.Operator.ClaimFirstServe() {
+		t.Error("ClaimFirstServe is true, although members may have joined")
+	}
+}
+
 func TestServersRefuseInvalidFlags(t *testing.T) {
 	t.Parallel()
 	s := startTestSwarm(t, 1<<20, 1)

@@ -46,6 +46,9 @@ func addRoleFlags(command *cobra.Command, name *string, index *int, listenAddres
 }
 
 func (o *standaloneOptions) runProcess(ctx context.Context, process *server.Process) error {
+	if o.config.Coordinator != nil { // Members can now join, and a later dashboard will lack their reports.
+		o.config.Directory.ClaimFirstServe()
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return process.Run(ctx, nil) })
 	if o.healthAddress != "" {

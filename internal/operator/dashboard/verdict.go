@@ -107,6 +107,9 @@ func (d *Dashboard) listOutcomesLocked(job *Job, replacements map[identity.Membe
 		return nil
 	}
 	j := judge{record, job.Pack.Key, d.state.Coverage.listGaps(job.Catalog.Coordinators), d.state.Takedowns.Digests}
+	if d.state.FirstStartTime > record.Deadline { // Whichever servers the members had, none has reported to a dashboard.
+		j.gaps.addRange(0, d.state.FirstStartTime)
+	}
 	findPerson := func(member identity.MemberID) identity.MemberID {
 		for stepCount := 0; replacements[member] != 0 && stepCount < len(replacements); stepCount++ {
 			member = replacements[member]

@@ -614,3 +614,35 @@ func TestDelayedReportsKeepTheOrderOfPeriodsWithinOneSecond(t *testing.T) {
 		}
 	}
 }
+
+// A coordinator on another machine may have served the members, and kept none of their reports.
+func TestFirstStartAfterTheDeadlineMakesNobodyLate(t *testing.T) {
+	f := newDeadlineFixture(t, 1)
+	f.jumpTo(5)
+	f.openDashboard(t, filepath.Join(t.TempDir(), "dashboard"))
+	f.runUntil(10)
+	f.expectOutcomes(t, OutcomeUnknown)
+}
+
+// The reports are the same whether the files were finished or copied before the deadline or after it.
+func TestLimitCompletionBetweenTwoInvitationsIsUnknown(t *testing.T) {
+	f := newDeadlineFixture(t, 1)
+	f.reportPack(1, false, exits)
+	f.replaceMember(1)
+	f.runUntil(5)
+	f.reportPack(2, true, staysOnline)
+	f.expectOutcomes(t, OutcomeUnknown)
+}
+
+// Until the member returns, the first dashboard has the same input as if no other coordinator had run.
+func TestLimitReceiptOfALostCoordinatorBeforeTheFirstServeIsMissed(t *testing.T) {
+	f := newDeadlineFixture(t, 1)
+	f.observePeriod(1, true)
+	f.issueReceipts(1)
+	f.jumpTo(-500)
+	f.openDashboard(t, filepath.Join(t.TempDir(), "dashboard"))
+	f.runUntil(5)
+	f.expectOutcomes(t, OutcomeLate)
+	f.reportPack(1, true, staysOnline)
+	f.expectOutcomes(t, OutcomeOnTime)
+}
