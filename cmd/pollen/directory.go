@@ -62,8 +62,12 @@ func openForSigning(command *cobra.Command, path string) (*operator.Directory, e
 		isTotalLower := current.EgressLimit != 0 && (previous.EgressLimit == 0 || current.EgressLimit < previous.EgressLimit ||
 			current.EgressStart.ComputeOffset() != previous.EgressStart.ComputeOffset())
 		isRateLower := current.Budget < previous.Budget || !slices.Equal(current.Origins, previous.Origins)
+		mayResume := command.Name() == "apply" || previous.EgressLimit != 0 && current.EgressLimit != previous.EgressLimit
+		if mayResume { // A server that has stopped sending accepts no connection.
+			catalogsync.SendFragments(command.Context(), current, listSilentServers(replica))
+		}
 		if !isTotalLower && !isRateLower {
-			if directory.AreServersSilent && time.Since(askTime) < minAskInterval {
+			if !mayResume && directory.AreServersSilent && time.Since(askTime) < minAskInterval {
 				warnOfUndeliveredLog(command, directory)
 				return nil
 			}
@@ -103,6 +107,15 @@ func deliverLog(command *cobra.Command, directory *operator.Directory, replica *
 		warnOfUndeliveredLog(command, directory)
 	}
 	return err
+}
+
+func listSilentServers(replica *catalogsync.Replica) (servers []catalogsync.Server) {
+	for _, result := range replica.ListResults() {
+		if result.Status == nil {
+			servers = append(servers, result.Server)
+		}
+	}
+	return servers
 }
 
 func hasAnswer(replica *catalogsync.Replica) bool {

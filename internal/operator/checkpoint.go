@@ -30,15 +30,15 @@ type checkpoint struct {
 	Entry         changelog.Stamp `cbor:"3,keyasint"`
 }
 
-// writeCheckpoint appends the ID after the rename, which changes it on FAT. A bucket needs no checkpoint.
+// writeCheckpoint appends the ID after the rename, which changes it on FAT.
 func (d *Directory) writeCheckpoint(entry changelog.Stamp) error {
-	if !d.isLogLocal() {
-		return nil
-	}
 	path := d.getPath(PrivateDirectoryName, checkpointFileName)
 	encoded, err := cbor.Marshal(checkpoint{checkpointFormatVersion, entry})
 	if err != nil {
 		return fmt.Errorf("encode checkpoint: %w", err)
+	}
+	if !d.isLogLocal() {
+		return disk.WriteFile(d.getPath(PrivateDirectoryName, bucketCheckpointFileName), encoded, 0o600)
 	}
 	defer disk.EmptyOnceReplaced(path)()
 	if err := disk.WriteFile(path, encoded, 0o600); err != nil {
@@ -78,8 +78,11 @@ func (d *Directory) isCopy() (bool, error) {
 	return lacksEntry || len(savedID) > 0 && !isOriginal, err
 }
 
-// checkOriginal returns an error that wraps ErrCopied if the log may have lost its last entries.
+// checkOriginal returns an error if the log may have lost its last entries. For a local log it wraps ErrCopied.
 func (d *Directory) checkOriginal() error {
+	if !d.isLogLocal() {
+		return d.checkBucketKeptEntries()
+	}
 	isCopy, err := d.isCopy()
 	if own := d.own.Load(); errors.Is(err, fs.ErrNotExist) {
 		isCopy, err = own.Chain != nil || own.Catalog == nil || released.NeedsCheckpoint(own.Catalog), nil

@@ -14,11 +14,16 @@ import (
 const (
 	maxRangeStart     = 2_000_000_000
 	rangeAttemptCount = 10_000
+	// maxAutomaticRangeCount leaves about 80 of the ranges that fit to recoveries, which cannot do without one.
+	maxAutomaticRangeCount = 650
 )
 
 // StartRange makes next issue numbers that none of its ranges can have grown to. next must be a shallow copy that has yet to be signed.
 func StartRange(next *catalog.Catalog, isAutomatic bool) error {
 	known := next.ListMemberRanges()
+	if isAutomatic && len(known) >= maxAutomaticRangeCount {
+		return newRangesExhaustedError(len(known))
+	}
 	for range rangeAttemptCount {
 		first := 1 + rand.N[identity.MemberID](maxRangeStart)
 		isNear := func(other catalog.MemberRange) bool {
@@ -29,7 +34,11 @@ func StartRange(next *catalog.Catalog, isAutomatic bool) error {
 			return nil
 		}
 	}
-	return fmt.Errorf(`no member numbers are left beside the %d ranges in use; "pollen bucket" needs no further range`, len(known))
+	return newRangesExhaustedError(len(known))
+}
+
+func newRangesExhaustedError(rangeCount int) error {
+	return fmt.Errorf(`no member numbers are left beside the %d ranges in use; "pollen bucket" needs no further range`, rangeCount)
 }
 
 // findRangeIndex returns the index of the range that has issued member, or can have grown to it, or -1.

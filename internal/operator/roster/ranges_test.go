@@ -11,7 +11,7 @@ import (
 
 func TestRangesCannotGrowIntoEachOtherUntilNoneIsLeft(t *testing.T) {
 	var next catalog.Catalog
-	for StartRange(&next, true) == nil {
+	for StartRange(&next, false) == nil {
 	}
 	var starts []identity.MemberID
 	for _, numbers := range next.ListMemberRanges() {

@@ -9,6 +9,7 @@ import (
 
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/transport"
 )
@@ -43,7 +44,7 @@ func (p *Process) waitUntilAllowed(ctx context.Context) bool {
 }
 
 // holdPorts keeps the TCP and UDP port of stopped, and answers nothing there, until release is called.
-// At a closed port the kernel would answer every attempt of every member.
+// At a closed port the kernel would answer every attempt of every member. It still takes a catalog, which may raise the total.
 func (p *Process) holdPorts(ctx context.Context, stopped *role) (release func()) {
 	address := stopped.getListenAddress()
 	if _, _, err := net.SplitHostPort(address); err != nil { // It has never been listed.
@@ -60,8 +61,11 @@ func (p *Process) holdPorts(ctx context.Context, stopped *role) (release func())
 		p.config.Logger.Warn("the operating system still answers connection attempts", "address", address, "error", errors.Join(err, listener.Close()))
 	}
 	stopReceiving := wait.StartTask(ctx, func(context.Context) {
+		receiver := &catalogsync.FragmentReceiver{PacketConn: udp, Catalogs: p.config.Directory.Catalogs}
 		if stopped.identity.Role() == identity.RoleOrigin {
-			p.account.ReceiveReleases(udp, p.recordConfirmation)
+			p.account.ReceiveReleases(receiver, p.recordConfirmation)
+		} else {
+			receiver.ReadUntilClosed()
 		}
 	})
 	return func() {

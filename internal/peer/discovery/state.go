@@ -29,6 +29,8 @@ type savedState struct {
 	Self          wire.Contact      `cbor:"3,keyasint"`
 	Contacts      []savedContact    `cbor:"4,keyasint"`
 	AddressProof  wire.AddressProof `cbor:"5,keyasint,omitempty"`
+	// FormerEpochCatalog may be the only record of a hold or of a removal from a group.
+	FormerEpochCatalog []byte `cbor:"6,keyasint,omitempty"`
 }
 
 type savedContact struct {
@@ -43,6 +45,9 @@ func (s *Service) saveState() {
 	state := savedState{FormatVersion: stateFormatVersion, Documents: snapshot.Documents()}
 	if s.config.StateDirectory == "" || len(state.Documents) == 0 {
 		return
+	}
+	if snapshot.FormerEpochCatalog != nil {
+		state.FormerEpochCatalog = snapshot.FormerEpochCatalog.Signed()
 	}
 	s.mutex.Lock()
 	state.Self, state.AddressProof = s.self, s.addressProof
@@ -110,5 +115,8 @@ func (s *Service) restoreState(data []byte) error {
 	for _, saved := range state.Contacts {
 		s.book.addContact(saved.Contact, 0, time.Now()).contents = saved.Contents
 	}
-	return nil
+	if state.FormerEpochCatalog == nil {
+		return nil
+	}
+	return s.documents.RestoreFormerEpochCatalog(state.FormerEpochCatalog)
 }

@@ -44,3 +44,25 @@ func TestNewCatalogIsSavedOnAFullDisk(t *testing.T) {
 		t.Errorf("saved catalog: actual %+v, expected sequence 5", saved)
 	}
 }
+
+func TestFormerEpochCatalogSurvivesARestart(t *testing.T) {
+	t.Parallel()
+	authority := identitytest.NewAuthority(t)
+	config := Config{Identity: identitytest.NewMember(t, authority, 1), StateDirectory: t.TempDir()}
+	service := New(config)
+	for epoch := range uint32(2) {
+		next := catalog.Catalog{}
+		next.Entry.Position.Epoch = epoch + 1
+		next.Sequence = next.Entry.Position.Sequence()
+		signed, err := catalog.Sign(authority, next)
+		if err != nil {
+			t.Fatal(err)
+		}
+		service.documents.AddCatalog(signed)
+	}
+	service.saveState()
+	restored := New(config).documents.Snapshot()
+	if former := restored.FormerEpochCatalog; former == nil || former.Entry.Position.Epoch != 1 || restored.Catalog.Entry.Position.Epoch != 2 {
+		t.Errorf("actual catalog %+v after %+v, expected epoch 2 after epoch 1", restored.Catalog, former)
+	}
+}

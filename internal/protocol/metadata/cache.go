@@ -115,6 +115,20 @@ func (c *Cache) keepCatalog(verified *catalog.Catalog, mayReplace func(previous 
 	})
 }
 
+// RestoreFormerEpochCatalog verifies signed, and makes it Snapshot.FormerEpochCatalog.
+func (c *Cache) RestoreFormerEpochCatalog(signed []byte) error {
+	verified, err := catalog.Decode(c.operatorKey, signed)
+	if err != nil {
+		return fmt.Errorf("restore the former epoch's catalog: %w", err)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	next := *c.current
+	next.FormerEpochCatalog = verified
+	c.current = &next
+	return nil
+}
+
 // AddReleasedKeys adds verified to the released keys, which only grow.
 func (c *Cache) AddReleasedKeys(verified embargo.KeySet) {
 	c.mutex.Lock()
