@@ -7,3 +7,10 @@ The documents admitted it. A directory that does not know that it is a copy sign
 **Fixed later:** a disk image or a snapshot restores every file with its ID, so nothing on the disk tells it from a restart. A [marker in memory](operator-state.md#disk-images) does, with or without a reboot. Test: `TestRestoredDiskImageReusesNoMemberNumber`.
 
 **Failed attempt:** a random range for each call of `AddMembers`. It ended the reuse, but the 724th call failed with "no member numbers are left", the catalog had grown to 12 kB, and the first member was not number 1. A range after each reboot would miss a snapshot, which needs none.
+
+**A rolled-back bucket** went unnoticed while no server answered, because a directory with a bucket kept no checkpoint. It now records its last entry (`TestRolledBackBucketRefusesToSign`; also seen on SeaweedFS, by deleting the last entry).
+A directory that did not sign the lost entries has the same input as if they had never existed (`TestLimitRolledBackBucketWithoutAWitnessReusesAMemberNumber`).
+
+**Open: ranges run out.** Each first invitation after a reboot, or in a new container, starts a range (`TestKnownIssueInvitationsAfterRebootsExhaustTheRanges`). With 747 in use, `recover` failed too, so invitations now stop at 650
+(`TestInvitationsAfterRebootsLeaveRangesForRecoveries`). Closer ranges were rejected: `invite` on a mailed CSV fills the gaps between numbers within 2,000,000 of each other, and would invent that many members. Continuing a range because a server
+answers was rejected too: that server may run from the same image.

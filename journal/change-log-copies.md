@@ -35,8 +35,8 @@ An existing test, in which an origin runs without its records until they return,
 | It takes the highest, and offers the former one | The offer is lost if the member restarts first, and meanwhile it goes back to the older pack |
 | **It refuses a catalog that takes something back, and offers its own** (chosen, as before) | It stays on its catalog until the next `recover`, and the servers say so |
 
-That check is 15 lines, and needs no history. It cannot see a hold or a removal from a group, so after each change of epoch a member also offers its former catalog once. That offer is in memory only: if every member that has such a catalog
-takes the new one from a partner and restarts before it reaches a coordinator, the hold or removal is lost.
+That check is 15 lines, and needs no history. It cannot see a hold or a removal from a group, so after each change of epoch a member also offers its former catalog once. That offer was at first in memory only, so a restart before the member reached a coordinator lost the hold.
+The catalog is now saved, and offered after each start (`TestFormerEpochCatalogSurvivesARestart`). Only the last former epoch's is kept.
 
 Servers keep such a catalog beside the current one, without merging anything, so `Merge`, `History` and the table of settings went: about 610 lines.
 
@@ -59,3 +59,6 @@ An origin whose state had been deleted was ready after 604, 628 and 635 ms. An e
 | `TestRolledBackOperatorMachineAsksTheServers` expected a refusal | It expects the image to take the server's entries and sign after them | A directory that is only behind catches up |
 | `TestMergeSupersedesEveryFork`, and the merge in `TestStaleCatalogCannotDropATakedown` | `TestHolderKeepsOrphansUntilTheLogCoversThem`, `TestMergeIncludesBothBranches` | Catalogs are no longer merged |
 | `TestHolderKeepsOnlyNewerAndConflictingCatalogs` expected the highest pack version of any held catalog | `TestHolderKeepsNewerAndConflictingCatalogsFromBeforeTheLog` | The highest catalog is followed as it is |
+
+A review found each replacement to be as strict, for a contract that was changed on purpose. None showed what members get while an origin lacks a correction's files.
+`TestLimitOriginWithoutACorrectionsFilesServesOnlyTheUnchangedOnes` now does: every unchanged file, and the rest once it is copied. Serving the former version would add only the files that the correction withdraws.

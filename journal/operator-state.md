@@ -124,3 +124,6 @@ break takedowns, and a delta against a base would need that base to survive a fo
 | `TestOriginalRefusesToSignAfterItsCopyHas` | `TestOriginalFollowsItsCopyUntilBothHaveSigned` | A directory that is only behind catches up |
 | Tests that deleted `packs/N.pack` | The same tests, with a recovery from a catalog alone | That is now the only way to lack a record |
 | The reproductions `correction_under_missed_embargo`, `missed_catalog_undoes_hold` and `recover_undoes_hold` | `TestMissedEmbargoOfTheSameFilmIsHeld`, `TestMissedCatalogKeepsALaterHoldWhateverTheClock`, `TestRecoveryHoldsReleasesThatASilentServerMayHaveHeld` | They publish without the declaration that new contents now need. With it, they pass |
+
+A review compared the histories' checks with the former ones, and found them stricter. One replacement is weaker, on purpose: if only a member's catalog survives, addresses come from the mailed CSV.
+`TestLimitAddressMissesAnInvitationThatNoCopyOfTheLogHas` shows that limit.
