@@ -59,7 +59,6 @@ func exhaustRanges(t *testing.T, directory *Directory) error {
 		}
 		return nil
 	}))
-	getRangeMarker(directory.State()).claim()
 	_, err := directory.AddMembers(1)
 	return err
 }
