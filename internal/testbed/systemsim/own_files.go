@@ -17,6 +17,7 @@ import (
 	"pollen/internal/peer"
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/trace"
 	"pollen/internal/testbed/audit"
 )
 
@@ -247,15 +248,21 @@ func (m *member) hasConfirmedTakedowns(status *peer.Status) bool {
 
 // listImportablePieces returns audit.Member.ImportablePieces.
 func (m *member) listImportablePieces() (ranges []audit.PieceRange) {
-	own := slices.Collect(maps.Values(m.own.files))
+	own, isOpened := slices.Collect(maps.Values(m.own.files)), map[uint64]bool{}
+	m.visitEvents(func(event trace.Event) {
+		isOpened[event.Content] = isOpened[event.Content] || event.Kind == trace.StoreOpened
+	})
 	for index, source := range m.swarm.publications {
 		for _, file := range source.Table().Files {
 			name := path.Join(source.packName, file.Path)
 			data := m.swarm.versions[index][name]
 			isOwn := slices.ContainsFunc(own, func(saved ownFile) bool { return saved.path == name || bytes.Equal(saved.data, data) })
-			isInOtherPack := slices.ContainsFunc(m.swarm.versions, func(version fileSet) bool {
-				return slices.ContainsFunc(version.findPaths(data), func(other string) bool { return getPackName(other) != source.packName })
-			})
+			isInOtherPack := false // of which m has opened a version with those contents
+			for otherIndex, other := range m.swarm.publications {
+				if other.packName != source.packName && isOpened[other.Header().ContentID()] {
+					isInOtherPack = isInOtherPack || len(m.swarm.versions[otherIndex].selectPacks(other.packName).findPaths(data)) > 0
+				}
+			}
 			if start, end := source.Header().PieceRange(file); isOwn || isInOtherPack {
 				ranges = append(ranges, audit.PieceRange{Content: source.Header().ContentID(), Start: uint64(start), End: uint64(end)})
 			}

@@ -53,7 +53,8 @@ func (m *member) isPurgedWithoutTable(source publication, instant time.Time) boo
 		hasReopened := !absence.End.IsZero() && !openTime.Before(absence.End)
 		return absence.Pack == source.packName && absence.Start.Before(instant) && !hasReopened
 	})
-	return hasLeftGroup && len(m.swarm.takedowns) > 0 && len(tablePieces) < header.TablePieceCount()
+	hasTakedown := slices.ContainsFunc(m.swarm.takedowns, func(signed takedown) bool { return !signed.time.After(instant) })
+	return hasLeftGroup && hasTakedown && len(tablePieces) < header.TablePieceCount()
 }
 
 func (m *member) mayRemoveFile(name string, data []byte, instant time.Time) bool {

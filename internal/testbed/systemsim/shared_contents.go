@@ -41,7 +41,7 @@ func (s *swarm) shareContents(random *rand.Rand, duration time.Duration) {
 		if err != nil {
 			return err
 		}
-		s.takedowns = append(s.takedowns, takedown{contents: contentList{film}})
+		s.takedowns = append(s.takedowns, takedown{contents: contentList{film}, time: time.Now()})
 		return s.operator.AddTakedown(plan, time.Time{})
 	})
 }

@@ -13,6 +13,7 @@ type takedown struct {
 	// contents are those of the file. possibleContents were no longer published, and may be earlier versions of it.
 	contents, possibleContents contentList
 	isCancelled                bool
+	time                       time.Time // no later than its signing
 }
 
 type contentList [][]byte
@@ -25,7 +26,7 @@ func (l contentList) contains(data []byte) bool {
 func (s *swarm) takeDownFile(random *rand.Rand, duration time.Duration) {
 	versions := s.listVersions()
 	newest := versions[len(versions)-1]
-	path, added := drawElement(random, newest.listPaths()), takedown{isCancelled: random.IntN(3) == 0}
+	path, added := drawElement(random, newest.listPaths()), takedown{isCancelled: random.IntN(3) == 0, time: time.Now()}
 	if len(newest.findPaths(newest[path])) != 1 {
 		return
 	}
