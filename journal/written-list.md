@@ -59,3 +59,14 @@ Two other costs went with little code. The importer searches every pack by diges
 | `TestImportedFileWithoutAnEqualPieceIsRenamed` | `TestImportedFileStaysAndSuppliesItsRenamedSuccessor` |
 | `TestKeptFileYieldsItsPathToAnotherPack` | `TestWithdrawnImportIsNamedIfAnotherPackNeedsItsPath` |
 | `TestTakedownAwaitsOnlyTheFileTable` | `TestTakedownAwaitsTheFileTableOnlyForUnidentifiedPieces` |
+
+## Review of the changed checks
+
+By a model that wrote none of them. The replaced store tests follow contracts that changed on purpose, except that a [withdrawn file without a digest](bug-search-for-copies.md) now escapes its takedown.
+
+| Allowance in the histories | Verdict |
+|---|---|
+| A purge without a file table | It describes an intended deletion, but any takedown of the run excused it, even a later one. Now only an earlier one does |
+| Imported pieces | Importing is intended, but the contents of any other pack were excused, even of one that the member never had. Now it must have opened that version |
+| Own files on an unplugged drive | It was added for a failing run. It is right for copies that Pollen has never seen, and hides [an open bug](bug-search-for-copies.md) for the others |
+| 5 s before a member saves files | It avoids a failing case instead of checking it. The limit that it cites had no test, and now has `TestLimitIdenticalReplacementCountsAsTheDownload`. The instant between Pollen's own deletion and its record stays untested |

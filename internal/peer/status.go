@@ -62,6 +62,8 @@ type Status struct {
 	IsTakedownPending bool `json:"takedown_pending,omitempty"`
 	// TakenDownCopies are the first files that keep a takedown from being confirmed, and that Pollen may not or cannot delete by itself.
 	TakenDownCopies []string `json:"taken_down_copies,omitempty"`
+	// UnsearchedDirectories are the first directories that keep a takedown from being confirmed, because Pollen may not read them.
+	UnsearchedDirectories []string `json:"unsearched_directories,omitempty"`
 	// WasComplete means that this version was complete before the member removed files.
 	WasComplete bool             `json:"was_complete,omitempty"`
 	Correction  store.Correction `json:"correction,omitzero"`
@@ -179,7 +181,8 @@ func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Statu
 		SkippedFileCount:      progress.SkippedFileCount,
 		TakenDownCount:        progress.TakenDownCount,
 		AppliedTakedowns:      p.findAppliedTakedowns(current),
-		TakenDownCopies:       p.listTakenDownCopies(),
+		TakenDownCopies:       p.listCopyPaths(false),
+		UnsearchedDirectories: p.listCopyPaths(true),
 		WasComplete:           progress.WasComplete,
 		RecentFiles:           progress.RecentFiles,
 		PartnerCount:          progress.PartnerCount,

@@ -242,17 +242,21 @@ func (p *Peer) describeTakedowns(current *catalog.Catalog, status *Status) {
 	case status.Cause != "":
 	case len(status.TakenDownCopies) > 0:
 		status.Cause = fmt.Sprintf(`the organizer has taken down the contents of %q; "pollen files delete-copies" deletes it`, status.TakenDownCopies[0])
+	case len(status.UnsearchedDirectories) > 0:
+		status.Cause = fmt.Sprintf("the directory %q cannot be searched for taken-down files; make it readable, or move it elsewhere", status.UnsearchedDirectories[0])
 	case status.IsTakedownPending && (status.IsComplete() || status.IsPartial()):
 		status.Cause = "taken-down files may still be on this computer, and are being deleted"
 	}
 }
 
-// listTakenDownCopies returns Status.TakenDownCopies.
-func (p *Peer) listTakenDownCopies() (paths []string) {
+// listCopyPaths returns Status.UnsearchedDirectories if isUnreadableDirectory, and otherwise Status.TakenDownCopies.
+func (p *Peer) listCopyPaths(isUnreadableDirectory bool) (paths []string) {
 	const maxPathCount = 20
 	if state := p.takedowns.Load(); state != nil {
-		for _, found := range state.search.Copies[:min(len(state.search.Copies), maxPathCount)] {
-			paths = append(paths, found.Path)
+		for _, found := range state.search.Copies {
+			if found.IsUnreadableDirectory == isUnreadableDirectory && len(paths) < maxPathCount {
+				paths = append(paths, found.Path)
+			}
 		}
 	}
 	return paths

@@ -25,6 +25,8 @@ var ErrSearchUnfinished = errors.New("the search for taken-down files is unfinis
 type Copy struct {
 	// Path is relative to the output directory, or absolute in a former one.
 	Path string
+	// IsUnreadableDirectory means that Path is a directory whose files the search was not permitted to examine.
+	IsUnreadableDirectory bool
 
 	digests      []manifest.Digest // those of the takedowns that match it, or nil if any may
 	absolutePath string
@@ -126,7 +128,9 @@ func DeleteCopies(fileSystem disk.FS, stateDirectory string, paths ...string) (d
 		if deleteErr == nil {
 			deleteErr = output.removeFile(found.absolutePath)
 		}
-		if deleteErr != nil {
+		if found.IsUnreadableDirectory {
+			err = errors.Join(err, fmt.Errorf("search the directory %q: %w", found.Path, deleteErr))
+		} else if deleteErr != nil {
 			err = errors.Join(err, fmt.Errorf("delete %q: %w", found.Path, deleteErr))
 		} else {
 			deleted = append(deleted, found.Path)
@@ -229,32 +233,43 @@ func (l location) listEarlierCuts(takedowns Takedowns, sizes map[string]int64) e
 
 func (l *layout) hasDigests() bool { return len(l.table.Files) == 0 || l.table.Files[0].Digest != 0 }
 
-// searchDirectory follows no symbolic link below root. It skips a directory that this user may not read, as a drive's own are.
+// searchDirectory follows no symbolic link below root. A directory that this user may not read counts as a copy.
 func (s *copySearch) searchDirectory(root location, written writtenList, directory string) error {
 	names, err := root.ListDirectory(root.getOutputPath(directory))
 	isFormer := root.outputDirectory != s.output.outputDirectory
-	if errors.Is(err, fs.ErrPermission) || directory == "." && (isFormer || errors.Is(err, fs.ErrNotExist)) {
+	if directory == "." && (isFormer && !errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist)) {
 		err = nil
+	}
+	newCopy := func(tablePath string) Copy {
+		found := Copy{Path: tablePath, absolutePath: root.getOutputPath(tablePath)}
+		if isFormer || tablePath == "." {
+			found.Path = found.absolutePath
+		}
+		return found
 	}
 	for _, name := range names {
 		if err != nil {
 			break
 		}
 		tablePath := path.Join(directory, name)
-		found := Copy{Path: tablePath, absolutePath: root.getOutputPath(tablePath)}
-		if isFormer {
-			found.Path = found.absolutePath
-		}
+		found := newCopy(tablePath)
 		found.info, err = root.Lstat(found.absolutePath)
 		switch {
-		case errors.Is(err, fs.ErrPermission):
+		case errors.Is(err, fs.ErrPermission) && manifest.IsSystemPath(tablePath):
 			err = nil
-		case found.info.Type.IsDir() && !s.isExcludedDirectory(found.absolutePath):
+		case found.info.Type.IsDir() && tablePath != DefaultStateName && !s.isExcludedDirectory(found.absolutePath):
 			err = s.searchDirectory(root, written, tablePath)
 		case found.info.Type.IsRegular() && found.info.Size > 0:
 			entry, _ := written.findEntry(tablePath)
 			err = s.examineFile(found, tablePath, entry)
 		}
+	}
+	if errors.Is(err, fs.ErrPermission) {
+		if found := newCopy(directory); !manifest.IsSystemPath(directory) { // Only the system may read those, as on every drive's root.
+			found.IsUnreadableDirectory, found.readErr = true, err
+			s.Copies = append(s.Copies, found)
+		}
+		return nil
 	}
 	if errors.Is(err, fs.ErrNotExist) { // The entry may have got a name that this pass has missed.
 		return ErrSearchUnfinished
@@ -264,16 +279,14 @@ func (s *copySearch) searchDirectory(root location, written writtenList, directo
 
 func (s *copySearch) isExcludedDirectory(directory string) bool {
 	isSame := func(other string) bool { return s.output.IsSameFile(directory, other) }
-	return filepath.Base(directory) == DefaultStateName || directory == s.output.stateDirectory || len(s.roots) > 1 && slices.ContainsFunc(s.roots, isSame)
+	return directory == s.output.stateDirectory || len(s.roots) > 1 && slices.ContainsFunc(s.roots, isSame)
 }
 
 // examineFile adds found if it is a copy. entry is its entry in the written list, or has another path.
 func (s *copySearch) examineFile(found Copy, tablePath string, entry writtenFile) error {
 	isWritten, areSizesKnown := entry.Path == tablePath && entry.Size == found.info.Size, len(s.takedowns.Sizes) > 0
 	switch {
-	case isWritten && entry.isTakenDown(s.takedowns) && s.output.checkRemovable(found.absolutePath) == nil:
-		s.awaitsDeletion = true
-		return nil
+	case isWritten && entry.isTakenDown(s.takedowns): // Only its digest tells it from an edit, which no store deletes.
 	case !isWritten && s.earlierCuts[tablePath] == found.info.Size:
 		s.Copies = append(s.Copies, found)
 		return nil
@@ -292,6 +305,12 @@ func (s *copySearch) examineFile(found Copy, tablePath string, entry writtenFile
 			s.Copies = append(s.Copies, found)
 		}
 		return nil
+	}
+	if isWritten && entry.isTakenDown(s.takedowns) && digest == entry.Digest {
+		if err := s.output.checkRemovable(found.absolutePath); err == nil || errors.Is(err, fs.ErrNotExist) {
+			s.awaitsDeletion = true
+			return nil
+		}
 	}
 	found.digests = []manifest.Digest{digest}
 	for _, key := range s.takedowns.Keys {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -62,17 +61,20 @@ func TestLimitDownloadOfAReplacedInvitationOutlastsItsTakedown(t *testing.T) {
 	}
 }
 
-func TestLimitOwnCopyOnAnAbsentDriveIsNotFound(t *testing.T) {
-	m := newImportingMember(t, disk.OS{}, publishDefaultPack(t))
-	former := m.settings.OutputDirectory
+func TestLimitIdenticalReplacementCountsAsTheDownload(t *testing.T) {
+	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
+	m.closeStore()
+	m.saveFilmCopy(filmPath)
+	m.completeVersion(m.source)
 	m.takeDown(m.source.getDigest(filmPath))
-	requireSuccess(t, m.applyTakedowns(t.TempDir()))
-	reconnect := unplugDirectory(t, former)
-	if !m.isConfirmed() {
-		t.Errorf("actual copies %q, expected a confirmation", m.listCopies())
-	}
-	reconnect()
-	if actual, expected := m.listCopies(), []string{filepath.Join(former, filmPath)}; !slices.Equal(actual, expected) {
-		t.Errorf("copies: actual %q, expected %q", actual, expected)
-	}
+	requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
+	m.expectTakedown(true, true)
+}
+
+func TestLimitOwnCopyOutsideTheOutputDirectoriesIsNotFound(t *testing.T) {
+	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
+	m.saveFilmCopy("../elsewhere/film")
+	m.takeDown(m.source.getDigest(filmPath))
+	requireSuccess(t, m.applyTakedowns(m.settings.OutputDirectory))
+	m.expectTakedown(false, true)
 }

@@ -66,6 +66,8 @@ func describeTakedown(status peer.Status) string {
 	switch {
 	case len(status.TakenDownCopies) > 0:
 		return fmt.Sprintf("The organizer has taken down the contents of %s. Pollen deletes a file that it did not download only if you say so.", strings.Join(status.TakenDownCopies, ", "))
+	case len(status.UnsearchedDirectories) > 0:
+		return fmt.Sprintf("Pollen may not read %s, so it cannot tell the organizer that no taken-down file is left. Allow that, or move the folder elsewhere.", strings.Join(status.UnsearchedDirectories, ", "))
 	case status.TakenDownCount == 0:
 		return ""
 	case status.IsTakedownPending:
