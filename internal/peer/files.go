@@ -49,3 +49,8 @@ func (p *Peer) findOwedPieces(header manifest.Header) (owed *bitmap.Bitmap, awai
 	}
 	return owed, hasPartners || len(open.Unanswered) > 0
 }
+
+// hasUnansweredRequest is store.Config.HasUnansweredRequest.
+func (p *Peer) hasUnansweredRequest(header manifest.Header) bool {
+	return len(p.engine.FindOpenSwaps(wire.ContentID(header.ContentID())).Unanswered) > 0
+}

@@ -44,16 +44,17 @@ type Engine interface {
 
 // Config holds a Download's dependencies. Trace may be nil.
 type Config struct {
-	Header          manifest.Header
-	PackName        string // see store.Config
-	Member          identity.MemberID
-	Host            host.Host
-	StateDirectory  string
-	OutputDirectory string
-	Order           []string // see store.Config
-	EmbargoKeys     []embargo.Key
-	FindOwedPieces  store.OwedPieceFinder
-	Cache           *store.Cache
+	Header               manifest.Header
+	PackName             string // see store.Config
+	Member               identity.MemberID
+	Host                 host.Host
+	StateDirectory       string
+	OutputDirectory      string
+	Order                []string // see store.Config
+	EmbargoKeys          []embargo.Key
+	FindOwedPieces       store.OwedPieceFinder
+	HasUnansweredRequest func(manifest.Header) bool
+	Cache                *store.Cache
 	// IsInAudience, unless nil, reports whether a member may have the pack. It must not block.
 	IsInAudience func(identity.MemberID) bool
 	// BudgetRate is the origins' total budget in bytes per second.
@@ -84,25 +85,26 @@ func Open(config Config) (*Download, error) {
 	s := &swarm{Download: d, budgetRate: config.BudgetRate, grantedPieces: map[int]bool{}}
 	var err error
 	d.store, err = store.Open(store.Config{
-		Host:            config.Host,
-		StateDirectory:  config.StateDirectory,
-		OutputDirectory: config.OutputDirectory,
-		Header:          config.Header,
-		PackName:        config.PackName,
-		Member:          config.Member,
-		CommitInterval:  s.buildParameters().Timers().Round,
-		Trace:           config.Trace,
-		GrowthTimeout:   store.DefaultGrowthTimeout,
-		ApplyChange:     d.applyEvent,
-		Order:           config.Order,
-		EmbargoKeys:     config.EmbargoKeys,
-		FindOwedPieces:  config.FindOwedPieces,
-		Cache:           config.Cache,
-		OnSelection:     s.applySelection,
-		OnHeld:          s.markHeld,
-		OnRestored:      s.markRestored,
-		OnWithdrawn:     s.withdrawPieces,
-		OnStateChange:   func(status store.Status) { d.applyEvent(func() { s.setStoreStatus(status) }) },
+		Host:                 config.Host,
+		StateDirectory:       config.StateDirectory,
+		OutputDirectory:      config.OutputDirectory,
+		Header:               config.Header,
+		PackName:             config.PackName,
+		Member:               config.Member,
+		CommitInterval:       s.buildParameters().Timers().Round,
+		Trace:                config.Trace,
+		GrowthTimeout:        store.DefaultGrowthTimeout,
+		ApplyChange:          d.applyEvent,
+		Order:                config.Order,
+		EmbargoKeys:          config.EmbargoKeys,
+		FindOwedPieces:       config.FindOwedPieces,
+		HasUnansweredRequest: config.HasUnansweredRequest,
+		Cache:                config.Cache,
+		OnSelection:          s.applySelection,
+		OnHeld:               s.markHeld,
+		OnRestored:           s.markRestored,
+		OnWithdrawn:          s.withdrawPieces,
+		OnStateChange:        func(status store.Status) { d.applyEvent(func() { s.setStoreStatus(status) }) },
 	})
 	if err != nil {
 		return nil, err

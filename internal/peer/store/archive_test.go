@@ -184,6 +184,40 @@ func TestTakedownWaitsForAnswersBeforeTrimmingASupersededSpool(t *testing.T) {
 	})
 }
 
+func TestRemovalWaitsForTheAnswerToARequestOfASupersededVersion(t *testing.T) {
+	original := publishDefaultPack(t)
+	for name, correction := range map[string]*testPack{
+		"retained":   original.publishChange(t, filmPath, generateBytes("another cut", 9999)),
+		"taken over": original.publishChange(t, "zz", []byte("added")),
+	} {
+		for _, isAnswered := range []bool{true, false} {
+			synctest.Test(t, func(t *testing.T) {
+				m, isUnanswered := newMember(t, disktest.New(), original), true
+				m.settings.HasUnansweredRequest = func(header manifest.Header) bool { return isUnanswered && header.Root == original.header.Root }
+				m.settings.FindOwedPieces = func(header manifest.Header) (*bitmap.Bitmap, bool) {
+					owed := bitmap.New(header.PieceCount())
+					if !isUnanswered && header.Root == original.header.Root {
+						owed.Set(7)
+					}
+					return owed, m.settings.HasUnansweredRequest(header)
+				}
+				m.completeVersion(original)
+				m.completeVersion(correction)
+				m.applyPreference(PreferRemove, filmPath)
+				if isUnanswered = !isAnswered; isUnanswered {
+					time.Sleep(answerTimeout)
+				}
+				m.isRemovalDue = true // as after a scan
+				requireSuccess(t, m.Flush())
+				if err := m.checkSupersededPieces(original, []int{7}); (err == nil) != isAnswered {
+					t.Errorf("%s: reading piece 7 returned %v, expected success: %t", name, err, isAnswered)
+				}
+				expectError(t, m.checkSupersededPieces(original, []int{8}), ErrNotHeld)
+			})
+		}
+	}
+}
+
 func TestRemovalKeepsAnOwedPieceThatANewerVersionHasTakenOver(t *testing.T) {
 	original := publishDefaultPack(t)
 	m := newMember(t, sparseFS{disktest.New()}, original)

@@ -266,7 +266,14 @@ func (s *Store) listDeletablePieces(selection *Selection, unwritable []int) (pie
 		return nil, true
 	}
 	owed, awaitsAnswer := s.findOwedPieces(s.config.Header)
-	return slices.DeleteFunc(pieces, owed.Has), !awaitsAnswer
+	return slices.DeleteFunc(pieces, owed.Has), !awaitsAnswer && !s.awaitsSupersededAnswer()
+}
+
+// awaitsSupersededAnswer reports whether, within answerTimeout, an answer may still name a piece of a
+// superseded version. The bytes of that piece can be in a file of any version.
+func (s *Store) awaitsSupersededAnswer() bool {
+	return s.config.HasUnansweredRequest != nil && time.Since(s.Selection().created) < answerTimeout &&
+		slices.ContainsFunc(s.superseded, func(older *version) bool { return s.config.HasUnansweredRequest(older.header) })
 }
 
 // findOwedPieces is Config.FindOwedPieces, limited by answerTimeout and settlementTimeout.

@@ -175,11 +175,11 @@ func (s *Store) trimRetainedFiles(selection *Selection) error {
 		settled = nil
 	}
 	newer, preferences := s.pack.layout, selection.preferences
-	hasUntrimmedSpool := false
+	hasUntrimmedPiece, mustKeepFiles := false, s.trimmedSelection != selection && s.awaitsSupersededAnswer()
 	for _, version := range slices.Backward(s.superseded) {
 		owed, awaitsAnswer := s.findOwedPieces(version.header)
 		if awaitsAnswer && s.trimmedSelection != selection && s.hasDeletableSpoolPiece(version, owed) {
-			hasUntrimmedSpool = true
+			hasUntrimmedPiece = true
 		} else if err := s.trimSupersededSpool(version, owed); err != nil {
 			return err
 		}
@@ -193,12 +193,15 @@ func (s *Store) trimRetainedFiles(selection *Selection) error {
 		olderPreferences := make([]Preference, len(older.table.Files))
 		older.copyPreferences(olderPreferences, newer, preferences)
 		older.copyPreferences(olderPreferences, s.pack.layout, selection.preferences)
-		if err := older.trimRemovedFiles(olderPreferences, older.selectTakenDownFiles(selection.takedowns, settled), owed); err != nil {
+		removed := selectRemovedFiles(olderPreferences, older.selectTakenDownFiles(selection.takedowns, settled))
+		if mustKeepFiles && slices.ContainsFunc(removed, older.hasPartialFile) {
+			hasUntrimmedPiece = true
+		} else if err := older.trimRemovedFiles(removed, owed); err != nil {
 			return err
 		}
 		newer, preferences = older, olderPreferences
 	}
-	if hasUntrimmedSpool {
+	if hasUntrimmedPiece {
 		return nil // This withholds the confirmation, and the next scan repeats it.
 	}
 	s.trimmedSelection, s.isTrimDeferred = selection, settled == nil
@@ -223,12 +226,24 @@ func (s *Store) planSkippedImport(selection *Selection) error {
 	return nil
 }
 
-// trimRemovedFiles durably reduces the retained files with PreferRemove or in takenDown to the owed pieces.
-func (l *layout) trimRemovedFiles(preferences []Preference, takenDown []int, owed *bitmap.Bitmap) error {
+// selectRemovedFiles returns the indexes with PreferRemove or in takenDown.
+func selectRemovedFiles(preferences []Preference, takenDown []int) (files []int) {
 	for index, preference := range preferences {
-		if _, isTakenDown := slices.BinarySearch(takenDown, index); preference != PreferRemove && !isTakenDown {
-			continue
+		if _, isTakenDown := slices.BinarySearch(takenDown, index); preference == PreferRemove || isTakenDown {
+			files = append(files, index)
 		}
+	}
+	return files
+}
+
+func (l *layout) hasPartialFile(fileIndex int) bool {
+	exists, _ := l.isRegularFile(l.getPartialPath(fileIndex)) // An error recurs in trimRemovedFiles.
+	return exists
+}
+
+// trimRemovedFiles durably reduces retained files to the owed pieces.
+func (l *layout) trimRemovedFiles(files []int, owed *bitmap.Bitmap) error {
+	for _, index := range files {
 		if err := l.clearHeldPieces(l.appendPieces(nil, index)); err != nil {
 			return err
 		}

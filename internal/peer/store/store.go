@@ -71,7 +71,9 @@ type Config struct {
 	// EmbargoKeys are the keys that the operator has released.
 	EmbargoKeys    []embargo.Key
 	FindOwedPieces OwedPieceFinder
-	Cache          *Cache
+	// HasUnansweredRequest, unless nil, reports whether a partner has yet to answer a request for a piece of a version.
+	HasUnansweredRequest func(manifest.Header) bool
+	Cache                *Cache
 
 	// CommitInterval is the least time between two commits, except for the
 	// first and the last pieces of the pack.
