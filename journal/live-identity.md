@@ -56,7 +56,7 @@ sixths passes both. The other is in the ingest, which takes a playlist that jump
 
 Of 680 new histories (380 with encoder faults), twelve failed. The list above has eight. Two more were the simulated player's, which took a refused
 reload for an observation. Live 9500039 once reported one segment more on time than the player saw released; a clock correction [had withdrawn it](bug-live-counts-after-identities.md).
-Live 9500027 lost a piece of the pack, not of the stream.
+Live 9500027 [lost a piece of the pack](bug-removal-ignores-superseded-request.md), not of the stream.
 
 ## Replaced tests
 
