@@ -75,3 +75,16 @@ func TestInvitationsAfterRebootsLeaveRangesForRecoveries(t *testing.T) {
 		requireNoError(t, err)
 	}
 }
+
+// On macOS and Windows the markers are on the system volume, so its image has them.
+func TestKnownIssueDiskImageWithItsMarkersReusesAMemberNumber(t *testing.T) {
+	original := initDirectory(t)
+	image := copyDirectory(t, original)
+	expectMembers(t, 1)(original.AddMembers(1))
+	makeOriginal(t, image)
+	image.markNewest()
+	members, err := image.AddMembers(1)
+	if requireNoError(t, err); members[0] != 1 {
+		t.Errorf("actual member %d, expected the known reuse of 1; remove this issue from the README", members[0])
+	}
+}
