@@ -112,7 +112,7 @@ func (h *packHistory) extendPeriods(observed wire.Period, serverTime, deadline i
 	last, periods := h.getLastPeriod(), slices.Clone(h.Periods)
 	isSameVersion := last.Content == observed.Content && (last.Content != 0 || last.Version == observed.Version)
 	if len(periods) == 0 || !isSameVersion || !slices.Equal(last.TakedownIDs, observed.TakedownIDs) {
-		for len(periods) > 1 && !periods[1].LacksReceipt() && periods[1].Receipt.Time <= deadline { // It ended before the deadline.
+		for len(periods) > 1 && !periods[1].LacksReceipt() && periods[1].Receipt.Time < deadline { // It ended before the deadline.
 			periods = periods[1:]
 		}
 		observed.ID = drawID()

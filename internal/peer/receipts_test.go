@@ -81,7 +81,7 @@ func TestPeriodsFollowTheStatus(t *testing.T) {
 }
 
 func TestMemberKeepsFewPeriods(t *testing.T) {
-	for receiptTime, expected := range map[int64]int{99: 2, 101: wire.MaxPeriodCount} {
+	for receiptTime, expected := range map[int64]int{99: 2, 100: wire.MaxPeriodCount, 101: wire.MaxPeriodCount} {
 		log := newReceiptLog(nil)
 		for version := range uint64(3 * wire.MaxPeriodCount) {
 			pack := newPackProgress(version, completeStatus)
