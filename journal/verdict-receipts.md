@@ -58,7 +58,7 @@ undetermined and none is wrong. The earlier design answered all of those, if the
 
 ## Review by a model that wrote none of it
 
-It ran 37 scenarios of five real members: `serve` paused, killed or wiped across the deadline, two coordinators, replacements, takedowns, cancellations, and upgrades from bf0ac614.
+It ran about 40 scenarios of five real members: `serve` paused, killed or wiped across the deadline, two coordinators, replacements, takedowns, cancellations, and upgrades from bf0ac614.
 They showed [two](bug-receipts-within-one-second.md) [wrong](bug-first-dashboard-calls-unseen-members-late.md) verdicts, and no wrong confirmation or list of a takedown.
 The replacements of the model and of the takedown script are as strict as the new contract allows, except that the model had lost its five rare seeds, which are back. The limits' arguments hold. Two are new. One is from seed 744:
 a member that finishes just after `replace` has revoked it can get no receipt, so it is unknown if its new invitation first runs after the deadline.
