@@ -91,6 +91,9 @@ func (o *Origin) applyCatalog(current *catalog.Catalog) error {
 	for _, held := range o.config.Directory.Catalogs.List() {
 		o.disconnectMembers(held.Revoked)
 	}
+	if o.config.FindUsableShare != nil && catalog.FindShare(current.Origins, o.config.Address) == 0 {
+		return o.applyPacks(current) // The owner of the share moves or stops this origin, and reports why.
+	}
 	return errors.Join(o.config.checkRate(current), o.applyPacks(current))
 }
 
