@@ -14,3 +14,10 @@ first, so a large total behaves as before. A reset at the close would miss the r
 the same data still rely on the headroom.
 
 **Test.** `TestTotalCoversRetransmissionOfUnacknowledgedData`.
+
+**A second symptom.** On a loaded machine, `TestServerStopsAtTheTotalAndResumesWhenItIsRaised` failed in 6 of 16 runs (2 of 16 at bf0ac614; real processes):
+the server reported a total of 3 MB as spent at 71-85%. The room for data that was merely in flight had taken the remainder, so it closed every connection,
+and looked again only after 10 s. Wrong guess: that the test read the trace too early. The count was the same 4 s later.
+
+Now a server whose remainder is only that room admits no write, keeps its sockets, and recomputes every 50 ms. It stops after 1 s without room, or as soon as
+other packets take it 32 KiB past its ceiling. That test then passed 32 of 32 runs, at a load average of 36 against 47 before. `TestDataInFlightDoesNotStopAServerEarly` stopped at 50% before.

@@ -46,6 +46,10 @@ const (
 	minHeadroomBytes = 256 << 10
 	// storeInterval is the longest time between two writes of the file.
 	storeInterval = 10 * time.Second
+	// A server whose remainder is only reserved for retransmissions waits up to acknowledgementTimeout
+	// before it stops, and recomputes the remainder every acknowledgementPollInterval.
+	acknowledgementTimeout      = time.Second
+	acknowledgementPollInterval = 50 * time.Millisecond
 )
 
 // The causes for which a server sends nothing.
@@ -114,6 +118,8 @@ type Account struct {
 	unleasedBytes int64
 	// lastWallTime and lastMonotonicTime are the two clocks at the last reservation.
 	lastWallTime, lastMonotonicTime time.Time
+	// acknowledgementDeadline is zero unless the stop is deferred for unacknowledged data.
+	acknowledgementDeadline time.Time
 	// releaseCredit limits the releases, or at the first origin the recalls.
 	releaseCredit *rate.Limiter
 }
@@ -214,12 +220,16 @@ func (a *Account) Run(ctx context.Context) {
 		catalogChanged := a.config.Catalogs.Changed()
 		a.mutex.Lock()
 		a.reserveLocked()
+		interval := storeInterval
+		if !a.acknowledgementDeadline.IsZero() {
+			interval = acknowledgementPollInterval
+		}
 		a.mutex.Unlock()
 		select {
 		case <-ctx.Done():
 		case <-catalogChanged:
 		case <-a.config.Limiter.RenewalDue():
-		case <-time.After(storeInterval):
+		case <-time.After(interval):
 		}
 	}
 }
@@ -285,6 +295,12 @@ func (a *Account) reserveLocked() {
 	sentBytes := a.countSentLocked()
 	unacknowledgedBytes := limiter.CountUnacknowledgedBytes()
 	status, ceiling := a.assessLocked(current, sentBytes, a.computeClosingBytes(current, unacknowledgedBytes))
+	if status.StopCause != nil && a.canAwaitAcknowledgementsLocked(current, sentBytes, ceiling) {
+		status.StopCause = nil
+		a.acknowledgementDeadline = cmp.Or(a.acknowledgementDeadline, time.Now().Add(acknowledgementTimeout))
+	} else {
+		a.acknowledgementDeadline = time.Time{}
+	}
 	size := min(int64(limiter.Limits().RefillRate*reservationTime.Seconds()), cmp.Or(current.EgressLimit, budget.Unlimited)/headroomDivisor)
 	size = min(max(min(size, limiter.SpentBytes()/reservationDivisor), minReservationBytes), ceiling-sentBytes)
 	// Each byte of the reservation may be sent twice.
@@ -311,6 +327,18 @@ func (a *Account) reserveLocked() {
 	}
 	a.status.Store(&status)
 	a.changed.Notify()
+}
+
+// canAwaitAcknowledgementsLocked reports whether a running server that has reached ceiling may keep its sockets open, without
+// a reservation, because acknowledgements would raise ceiling. Its last reservation can pass ceiling by minUsableBytes.
+func (a *Account) canAwaitAcknowledgementsLocked(current *catalog.Catalog, sentBytes, ceiling int64) bool {
+	previous := a.status.Load()
+	isExpired := !a.acknowledgementDeadline.IsZero() && !time.Now().Before(a.acknowledgementDeadline)
+	if previous == nil || previous.StopCause != nil || isExpired || sentBytes-ceiling > 2*minUsableBytes {
+		return false
+	}
+	acknowledged, _ := a.assessLocked(current, sentBytes, a.computeClosingBytes(current, 0))
+	return acknowledged.StopCause == nil
 }
 
 // assessLocked returns the count up to which this server may send, and the Status for a Limiter at zero.

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"pollen/internal/origin/budget"
+	"pollen/internal/platform/wait"
 )
 
 // idleSocket has the methods that a connection without traffic needs.
@@ -166,4 +168,47 @@ func TestBudgetCoversRetransmissionAtTheEndOfAWindow(t *testing.T) {
 			t.Errorf("actual %d bytes in %v, expected 99%% to 100%% of %d", sentBytes, window, limitBytes)
 		}
 	})
+}
+
+func TestDataInFlightDoesNotStopAServerEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		first := f.startProcess(newSimulatedServer(0))
+		f.signTotal(testLimit, first.Status().Account)
+		limiter := first.config.Limiter
+		defer wait.StartTask(t.Context(), limiter.Run)()
+		defer wait.StartTask(t.Context(), first.Run)()
+		conn := limiter.WrapTCP(&delayedSocket{})
+		for first.Status().StopCause == nil {
+			f.checkError(conn.SetWriteDeadline(time.Now().Add(10 * time.Millisecond)))
+			_, _ = conn.Write(make([]byte, 10_000)) // A timeout is expected while the reservation is empty.
+		}
+		if actual := limiter.SpentBytes(); actual > testLimit || actual < 0.95*testLimit {
+			t.Errorf("actual %d bytes at the first stop, expected 95%% to 100%% of %d", actual, testLimit)
+		}
+	})
+}
+
+// delayedSocket gets the acknowledgement of all data 200 ms after its last write.
+type delayedSocket struct {
+	idleSocket
+	mutex                           sync.Mutex
+	writtenBytes, acknowledgedBytes int64
+	lastWriteTime                   time.Time
+}
+
+func (s *delayedSocket) Write(data []byte) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.writtenBytes, s.lastWriteTime = s.writtenBytes+int64(len(data)), time.Now()
+	return len(data), nil
+}
+
+func (s *delayedSocket) ReadCounters(int) budget.SocketCounters {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if time.Since(s.lastWriteTime) >= 200*time.Millisecond {
+		s.acknowledgedBytes = s.writtenBytes
+	}
+	return budget.SocketCounters{WireBytes: s.writtenBytes, AcknowledgedBytes: s.acknowledgedBytes, HasUnacknowledged: s.acknowledgedBytes < s.writtenBytes}
 }
