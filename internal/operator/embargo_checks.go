@@ -2,6 +2,7 @@ package operator
 
 import (
 	"fmt"
+	"path"
 	"slices"
 
 	"pollen/internal/protocol/manifest"
@@ -11,6 +12,8 @@ import (
 type versionContents struct {
 	isReadable  map[manifest.Digest]bool
 	isConcealed map[manifest.Digest]bool // by public digest
+	// newDirectories has an embargo for each directory with hidden files that previous lacks.
+	newDirectories map[string]*plannedEmbargo
 }
 
 // checkVersion refuses an embargo that would not hold, and completes report.
@@ -21,7 +24,7 @@ func (p *embargoPlan) checkVersion(report *manifest.Report) error {
 	if err := p.checkNewEmbargoes(); err != nil || report.Header.Root == report.Previous.Root {
 		return err
 	}
-	contents, changeKinds := versionContents{map[manifest.Digest]bool{}, map[manifest.Digest]bool{}}, map[string]manifest.ChangeKind{}
+	contents, changeKinds := versionContents{map[manifest.Digest]bool{}, map[manifest.Digest]bool{}, p.findNewDirectories()}, map[string]manifest.ChangeKind{}
 	for _, file := range p.files {
 		if file.isHidden() {
 			contents.isConcealed[file.Digest.Conceal(file.embargo.key)] = true
@@ -43,7 +46,7 @@ func (p *embargoPlan) checkVersion(report *manifest.Report) error {
 		if file.isUnchanged || lacksDigest && !isListed {
 			continue
 		}
-		if reason := p.findMissingDeclaration(file, contents); reason != "" {
+		if reason := p.findMissingDeclaration(file, kind, contents); reason != "" {
 			report.Undeclared = append(report.Undeclared, manifest.PathProblem{Path: file.Path, Reason: reason})
 		}
 		if file.isHidden() && file.Size > 0 {
@@ -78,7 +81,7 @@ func (p *embargoPlan) checkNewEmbargoes() error {
 }
 
 // findMissingDeclaration returns why a file that is added or changed needs a declaration that it lacks, or "".
-func (p *embargoPlan) findMissingDeclaration(file plannedFile, contents versionContents) string {
+func (p *embargoPlan) findMissingDeclaration(file plannedFile, kind manifest.ChangeKind, contents versionContents) string {
 	declared := file.declaration
 	suggested := p.findSuggestedEmbargo(file.File)
 	keepsEmbargo := file.isHidden() && p.isInAnyPack[file.Digest.Conceal(file.embargo.key)]
@@ -91,10 +94,15 @@ func (p *embargoPlan) findMissingDeclaration(file plannedFile, contents versionC
 	if keepsEmbargo {
 		return ""
 	}
-	if directory := p.findHiddenDirectory(file.Path); directory != "" && !file.isHidden() {
-		return fmt.Sprintf("would reveal the name %q, which is under embargo %d; declare its path", directory, p.hiddenDirectories[directory].number)
+	if directory := findDirectory(p.hiddenDirectories, file.Path); directory != "" && !file.isHidden() {
+		return describeRevealedName(directory, p.hiddenDirectories[directory])
 	}
 	if file.Size == 0 || p.wasReadable(file.File) {
+		// An empty file does not show whether it has moved from a hidden path.
+		if directory := findDirectory(contents.newDirectories, file.Path); directory != "" && !file.isHidden() &&
+			p.guardCause != "" && !declared.isOutside && (kind != manifest.Moved || file.Size == 0) {
+			return describeRevealedName(directory, contents.newDirectories[directory])
+		}
 		return ""
 	}
 	hasContents := func(e *plannedEmbargo) bool {
@@ -111,6 +119,23 @@ func (p *embargoPlan) findMissingDeclaration(file plannedFile, contents versionC
 		return fmt.Sprintf("has new contents at a path of embargo %d", suggested.number)
 	}
 	return "has new contents"
+}
+
+func describeRevealedName(directory string, hiding *plannedEmbargo) string {
+	return fmt.Sprintf("would reveal the name %q, which is under embargo %d; declare its path", directory, hiding.number)
+}
+
+// findNewDirectories returns versionContents.newDirectories.
+func (p *embargoPlan) findNewDirectories() map[string]*plannedEmbargo {
+	directories := map[string]*plannedEmbargo{}
+	for _, file := range p.files {
+		for directory := path.Dir(file.Path); directory != "." && file.isHidden(); directory = path.Dir(directory) {
+			if _, isKnown := p.hiddenDirectories[directory]; !isKnown {
+				directories[directory] = file.embargo
+			}
+		}
+	}
+	return directories
 }
 
 // checkHiddenFile takes a file that is added or changed under an unreleased embargo.

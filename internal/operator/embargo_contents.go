@@ -18,7 +18,7 @@ type contentRecord struct {
 	lastFiles map[string]manifest.File
 	// publicCopies has the readable files of the other packs, by digest.
 	publicCopies map[manifest.Digest]publicCopy
-	// hiddenDirectories has an embargo for each directory of previous whose files are all under unreleased ones.
+	// hiddenDirectories has an embargo for each directory of previous whose files are all under unreleased ones, and nil for its others.
 	hiddenDirectories map[string]*plannedEmbargo
 }
 
@@ -93,15 +93,15 @@ func (r *contentRecord) findHiddenDirectories() {
 	}
 	for _, directory := range r.previous.Directories {
 		for ; directory != "."; directory = path.Dir(directory) {
-			delete(r.hiddenDirectories, directory)
+			r.hiddenDirectories[directory] = nil
 		}
 	}
 }
 
-// findHiddenDirectory returns the first of hiddenDirectories at or above entryPath, or "".
-func (r *contentRecord) findHiddenDirectory(entryPath string) string {
+// findDirectory returns the first of directories at or above entryPath that has an embargo, or "".
+func findDirectory(directories map[string]*plannedEmbargo, entryPath string) string {
 	for ancestor := entryPath; ancestor != "."; ancestor = path.Dir(ancestor) {
-		if r.hiddenDirectories[ancestor] != nil {
+		if directories[ancestor] != nil {
 			return ancestor
 		}
 	}

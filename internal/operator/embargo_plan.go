@@ -114,7 +114,7 @@ func (p *embargoPlan) selectDirectoryKey(directory manifest.File) (*embargo.Key,
 	if matched := p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return !e.hasEnded && e.matches(directory) }); matched != nil {
 		return &matched.key, nil
 	}
-	if hidden := p.findHiddenDirectory(directory.Path); hidden != "" {
+	if hidden := findDirectory(p.hiddenDirectories, directory.Path); hidden != "" {
 		return nil, fmt.Errorf("%q is an empty directory, and would reveal the name %q, which is under embargo; remove it", directory.Path, hidden)
 	}
 	return nil, nil
