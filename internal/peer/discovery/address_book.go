@@ -73,11 +73,12 @@ func (b *addressBook) addContact(contact wire.Contact, content wire.ContentID, n
 }
 
 // limitClaim returns a contact that a partner has stated, without its local address unless the book has
-// it already. Only a coordinator can tell that a member is behind the router that it names.
+// it already, behind the same router. A partner's word does not show that it is behind the router that it names.
 func (b *addressBook) limitClaim(contact wire.Contact) wire.Contact {
-	contact.Route = contact.Route.HideLocalAddress()
-	if entry := b.entries[contact.Member]; entry != nil && entry.contact.Route.HideLocalAddress() == contact.Route {
-		contact.Route = entry.contact.Route
+	claimed := contact.Route
+	contact.Route = claimed.HideLocalAddress()
+	if entry := b.entries[contact.Member]; entry != nil && claimed.Local.Port() == entry.contact.Route.Local.Port() && claimed.Public.Addr() == entry.contact.Route.Public.Addr() {
+		contact.Route.Local = entry.contact.Route.Local
 	}
 	return contact
 }

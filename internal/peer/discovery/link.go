@@ -2,6 +2,7 @@ package discovery
 
 import (
 	"maps"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -26,6 +27,8 @@ type Link struct {
 	content   wire.ContentID
 	send      func(wire.Message)
 	limiter   *rate.Limiter
+	// remoteAddress is that of the connection, which proves it as the partner's local address.
+	remoteAddress netip.AddrPort
 
 	// These fields are guarded by discovery.mutex.
 	contact     wire.Contact        // zero until the partner's first PeerInfo
@@ -39,7 +42,9 @@ type Link struct {
 // message without blocking, and be safe for concurrent use, even after Close.
 // Neither Attach nor the methods of Link block or call Config.Report.
 func (s *Service) Attach(conn *transport.Conn, content wire.ContentID, send func(wire.Message)) *Link {
-	return s.addLink(conn.Remote().Member, content, send)
+	link := s.addLink(conn.Remote().Member, content, send)
+	link.remoteAddress = conn.RemoteAddress()
+	return link
 }
 
 func (s *Service) addLink(partner identity.MemberID, content wire.ContentID, send func(wire.Message)) *Link {
@@ -95,7 +100,11 @@ func (l *Link) handlePeerInfo(info *wire.PeerInfo) {
 		l.hasVersions = true
 		if info.Contact.Member == l.partner && info.Contact.Route.Public.IsValid() {
 			l.contact = info.Contact
-			l.discovery.book.addContact(l.discovery.book.limitClaim(l.contact), l.content, time.Now())
+			contact := l.contact
+			if contact.Route.Local != l.remoteAddress {
+				contact = l.discovery.book.limitClaim(contact)
+			}
+			l.discovery.book.addContact(contact, l.content, time.Now())
 			l.discovery.book.recordAttempt(l.partner, true, time.Now())
 		}
 	})

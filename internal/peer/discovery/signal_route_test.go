@@ -112,3 +112,31 @@ func TestPartnersClaimKeepsTheLocalAddressThatACoordinatorHasStated(t *testing.T
 		t.Errorf("actual contact %+v, expected %+v", actual, neighbour)
 	}
 }
+
+func TestLocalAddressOutlastsAChangeOfTheOtherAddresses(t *testing.T) {
+	m := newOfflineService(identitytest.NewMember(t, identitytest.NewAuthority(t), 1))
+	neighbour := newPublicContact(2, 7400)
+	neighbour.Route.Local = innerService
+	m.book.addContact(neighbour, packContent, time.Now())
+	neighbour.Route.Reachability, neighbour.Route.UDP = wire.Punchable, neighbour.Route.Public
+	m.addLink(2, packContent, func(wire.Message) {}).Handle(&wire.PeerInfo{Contact: neighbour})
+	if actual := m.book.entries[2].contact; actual != neighbour {
+		t.Errorf("actual contact %+v, expected %+v", actual, neighbour)
+	}
+}
+
+// The coordinator introduces only one of two members to the other, and either may have to dial during an outage.
+func TestConnectionProvesThePartnersLocalAddress(t *testing.T) {
+	otherPort := netip.AddrPortFrom(innerService.Addr(), innerService.Port()+1)
+	for remoteAddress, isProved := range map[netip.AddrPort]bool{innerService: true, otherPort: false} {
+		m := newOfflineService(identitytest.NewMember(t, identitytest.NewAuthority(t), 1))
+		neighbour := newPublicContact(2, 7400)
+		neighbour.Route.Local = innerService
+		link := m.addLink(2, packContent, func(wire.Message) {})
+		link.remoteAddress = remoteAddress
+		link.Handle(&wire.PeerInfo{Contact: neighbour})
+		if actual := m.book.entries[2].contact.Route.Local; (actual == innerService) != isProved {
+			t.Errorf("connection from %s: actual local address %s, expected %s to be kept: %t", remoteAddress, actual, innerService, isProved)
+		}
+	}
+}
