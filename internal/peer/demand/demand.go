@@ -35,6 +35,8 @@ type Progress struct {
 	SwapRate        SwapRate
 	// FormerSwapRate is the last one of an earlier pack, or zero. It stands in until SwapRate has been measured for long enough.
 	FormerSwapRate SwapRate
+	// TradingStart is since when the member could have swapped, or zero.
+	TradingStart time.Time
 	// Schedule holds the absences that the member has stated.
 	Schedule completion.Schedule
 	// HasStatedHours tells a member that is always on from one that has stated nothing.

@@ -41,3 +41,23 @@ func TestClaimCoversEveryPackThatIsDue(t *testing.T) {
 		}
 	}
 }
+
+func TestNamedMemberWithoutAnySwapClaimsWhatItLacks(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	header := &manifest.Header{PieceSize: 1 << 16, TotalSize: 1000 << 16, Published: now.Add(-time.Hour), Deadline: now.Add(time.Hour)}
+	for name, test := range map[string]struct {
+		progress Progress
+		expected int
+	}{
+		"named":              {Progress{HasPriority: true, TradingStart: now.Add(-5 * time.Minute)}, 50},
+		"too short a time":   {Progress{HasPriority: true, TradingStart: now.Add(-time.Minute)}, 0},
+		"not trading":        {Progress{HasPriority: true}, 0},
+		"swaps have started": {Progress{HasPriority: true, TradingStart: now.Add(-5 * time.Minute), SwapRate: SwapRate{1, time.Second}}, 0},
+		"unnamed":            {Progress{TradingStart: now.Add(-5 * time.Minute)}, 0},
+	} {
+		test.progress.HeldCount, test.progress.MissingCount = header.PieceCount()-50, 50
+		if actual := Build(now, header, test.progress, false, true).Shortfall; actual != test.expected {
+			t.Errorf("%s: actual shortfall %d, expected %d", name, actual, test.expected)
+		}
+	}
+}

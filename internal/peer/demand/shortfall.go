@@ -70,6 +70,9 @@ func estimateShortfallAt(now time.Time, header *manifest.Header, progress Progre
 	if rate.MeasuredTime <= minMeasuredTime {
 		rate = progress.FormerSwapRate
 	}
+	if rate.MeasuredTime <= minMeasuredTime && progress.SwapRate.MeasuredTime == 0 && progress.HasPriority && !progress.TradingStart.IsZero() {
+		rate = SwapRate{MeasuredTime: now.Sub(progress.TradingStart)} // A time without any swap measures a rate of zero.
+	}
 	if !now.Before(due.Deadline) || rate.MeasuredTime <= minMeasuredTime {
 		return 0
 	}

@@ -57,6 +57,7 @@ func (s *swarm) computeDemand() originclient.Demand {
 		Skipped:      s.picker.Skipped(),
 		MissingCount: s.picker.MissingCount(),
 		SwapRate:     s.swapMeter.ReadRate(now, &s.config.Header),
+		TradingStart: s.tradingStart,
 		IsStarved:    s.isStarved,
 		PartnerCount: s.partnerSet.Len(),
 		UploadRate:   int64(s.config.Uplink.Rate()),

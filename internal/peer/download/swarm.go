@@ -45,6 +45,8 @@ type swarm struct {
 	backlogLimit, answerBacklogLimit int
 
 	swapMeter demand.SwapMeter
+	// tradingStart is since when the member has been trading with a piece to offer, or zero.
+	tradingStart time.Time
 	// grantedPieces are reserved for an origin or as a donor's extra pieces. swapMeter omits them.
 	grantedPieces map[int]bool
 }
@@ -83,6 +85,11 @@ func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 	s.partnerSet.AdaptTarget(now, s.readBottleneckUtilization())
 	s.partnerSet.Rotate(now, s.config.Uplink.Utilization())
 	s.isStarved = s.isTrading() && s.partnerSet.IsStarved(now, s.picker.HeldOrSkipped().Count())
+	if !s.isTrading() || s.picker.Held().Count() == 0 {
+		s.tradingStart = time.Time{}
+	} else if s.tradingStart.IsZero() {
+		s.tradingStart = now
+	}
 	s.publishProgress()
 	timers := s.partnerSet.Timers()
 	if s.isLatencyBound() {

@@ -47,12 +47,18 @@ func TestServerHistories(t *testing.T) {
 	runSeeds(t, *serverSeedCount, 2, func(t *testing.T, seed uint64) { checkHistory(t, drawServerPlan(seed)) })
 }
 
-// Swaps bring a member all of the first pack by the deadline, and only a tenth of the second. One that finds no partner
-// has no rate and claims late, as with one pack, so the check allows for one such member.
+// Swaps bring a member all of the first pack by the deadline, and only a tenth of the second.
 func TestAssistPlansForADeadlineThatTwoPacksShare(t *testing.T) {
+	checkNamedMembersAtDeadline(t, 80_000)
+}
+
+func TestAssistServesNamedMembersThatMakeNoSwap(t *testing.T) { checkNamedMembersAtDeadline(t, 12_000) }
+
+// checkNamedMembersAtDeadline fails t unless every named member is complete at the deadline of two packs.
+func checkNamedMembersAtDeadline(t *testing.T, uplinkBytesPerSecond float64) {
 	const namedCount, packSize, lifetime = 6, 4 << 20, 60 * time.Second
 	server := MachinePlan{Link: simnet.Link{Delay: 5 * time.Millisecond}}
-	member := MachinePlan{Link: simnet.Link{Delay: 10 * time.Millisecond, UplinkBytesPerSecond: 80_000, QueueDuration: time.Second}}
+	member := MachinePlan{Link: simnet.Link{Delay: 10 * time.Millisecond, UplinkBytesPerSecond: uplinkBytesPerSecond, QueueDuration: time.Second}}
 	directory, plan := t.TempDir(), Plan{
 		Seed: 1, PackSize: packSize, PieceSize: 32 << 10, FileCount: 1, Budget: 2_000_000, PackLifetime: lifetime,
 		Origins: []MachinePlan{server}, Coordinators: []MachinePlan{server}, Members: slices.Repeat([]MachinePlan{member}, 9),
@@ -74,14 +80,11 @@ func TestAssistPlansForADeadlineThatTwoPacksShare(t *testing.T) {
 		go func() {
 			defer close(checked)
 			wait.Sleep(t.Context(), time.Until(s.start.Add(lifetime)))
-			var missingBytes []int64
-			var missingSum int64
 			for _, m := range s.members[:namedCount] {
 				status := m.node.Load().Status()
-				missingBytes, missingSum = append(missingBytes, status.TotalBytes-status.HeldBytes), missingSum+status.TotalBytes-status.HeldBytes
-			}
-			if missingSum > packSize {
-				t.Errorf("the named members lack %v bytes at the deadline, expected under %d together", missingBytes, packSize)
+				if status.HeldBytes < max(status.TotalBytes, 2*packSize) {
+					t.Errorf("%s holds %d of %d bytes at the deadline, expected both packs", m.name, status.HeldBytes, status.TotalBytes)
+				}
 			}
 		}()
 		s.runHistory()
