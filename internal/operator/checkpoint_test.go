@@ -30,7 +30,7 @@ func TestRestoredDiskImageReusesNoMemberNumber(t *testing.T) {
 		image := copyDirectory(t, original)
 		expectMembers(t, 1)(original.AddMembers(1))
 		if isRebooted {
-			getRangeMarker(original.State()).claim()
+			original.getRangeMarker(original.State()).claim()
 		}
 		makeOriginal(t, image)
 		members, err := image.AddMembers(1)

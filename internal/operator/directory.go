@@ -67,6 +67,8 @@ type Directory struct {
 	storage    changelog.Storage
 	keys       *changelog.Keys // nil without the private subdirectory
 	configText []byte          // that of Config
+	// volatileFileSystem is InitOptions.VolatileFileSystem.
+	volatileFileSystem disk.FS
 
 	logMutex    sync.Mutex                 // orders the writes of own and highest
 	catalogFile []byte                     // as last read while there was no log

@@ -89,6 +89,8 @@ type InitOptions struct {
 	UnevenSwapsPercent int
 	// Random supplies the 32 bytes from which every key is derived.
 	Random io.Reader
+	// VolatileFileSystem keeps the markers of the returned Directory instead of the machine.
+	VolatileFileSystem disk.FS
 }
 
 // Init creates an operator directory at path, which must be absent, empty or left by an interrupted Init.
@@ -112,6 +114,7 @@ func Init(path string, options InitOptions) (_ *Directory, err error) {
 	}
 	directory := newDirectory(path, changelog.Directory{FS: disk.OS{}, Path: filepath.Join(path, logDirectoryName)}, authority.PublicKey())
 	directory.Config, directory.configText, directory.keys = configuration, text, changelog.NewOperatorKeys(authority)
+	directory.volatileFileSystem = options.VolatileFileSystem
 	if err := errors.Join(os.RemoveAll(directory.getPath(logDirectoryName)), directory.writeKeys(authority), directory.saveNamesKey()); err != nil {
 		return nil, err
 	}

@@ -20,18 +20,20 @@ type marker struct {
 	path       string
 }
 
-func getMarker(purpose string, id changelog.ID) marker {
-	fileSystem, directory := host.Host{}.VolatileDirectory()
+func (d *Directory) getMarker(purpose string, id changelog.ID) marker {
+	fileSystem, directory := host.Host{VolatileFileSystem: d.volatileFileSystem}.VolatileDirectory()
 	name := sha256.Sum256(fmt.Append(nil, id)) // Other users must not learn the ID.
 	return marker{fileSystem, filepath.Join(directory, fmt.Sprint("pollen-operator-", os.Geteuid()), fmt.Sprintf("%s-%x", purpose, name[:16]))}
 }
 
 // getEpochMarker returns the marker that any entry after chain ends.
-func getEpochMarker(chain *changelog.Chain) marker { return getMarker("epoch", chain.Head().ID) }
+func (d *Directory) getEpochMarker(chain *changelog.Chain) marker {
+	return d.getMarker("epoch", chain.Head().ID)
+}
 
 // getRangeMarker returns the marker that any member number after those of current ends.
-func getRangeMarker(current *state.State) marker {
-	return getMarker("members", current.Revisions[state.MembersRevision])
+func (d *Directory) getRangeMarker(current *state.State) marker {
+	return d.getMarker("members", current.Revisions[state.MembersRevision])
 }
 
 // claim deletes the marker, and reports whether it existed.
@@ -48,7 +50,7 @@ func (m marker) create() {
 // markNewest records that no copy of the directory's log has more entries. A bucket needs no marker.
 func (d *Directory) markNewest() {
 	if own := d.own.Load(); d.isLogLocal() {
-		getEpochMarker(own.Chain).create()
-		getRangeMarker(&own.State).create()
+		d.getEpochMarker(own.Chain).create()
+		d.getRangeMarker(&own.State).create()
 	}
 }

@@ -23,7 +23,7 @@ func EditRoster[Result any](d *Directory, edit func(*roster.Editor) (Result, err
 		if err != nil {
 			return err
 		}
-		editor, hasMarker := roster.NewEditor(t.Transaction, authority), d.isLogLocal() && getRangeMarker(t.Base).claim()
+		editor, hasMarker := roster.NewEditor(t.Transaction, authority), d.isLogLocal() && d.getRangeMarker(t.Base).claim()
 		editor.MustStartRange = d.isLogLocal() && !hasMarker
 		result, err = edit(editor)
 		hasNewRange := d.isLogLocal() && !hasMarker && !editor.MustStartRange // The editor's index is garbage from here on.
@@ -31,7 +31,7 @@ func EditRoster[Result any](d *Directory, edit func(*roster.Editor) (Result, err
 			err = d.commit(t)
 		}
 		if hasNewRange && err == nil || hasMarker && !errors.Is(err, changelog.ErrUnknownOutcome) {
-			getRangeMarker(&d.own.Load().State).create()
+			d.getRangeMarker(&d.own.Load().State).create()
 		}
 		if errors.Is(err, catalog.ErrTooLarge) && len(t.Catalog.Revoked) > len(t.Base.Catalog.Revoked) {
 			return fmt.Errorf("cannot sign a catalog with %d revocations, so nothing was changed; removing members from groups and cancelling takedowns makes room: %w", len(t.Catalog.Revoked), err)

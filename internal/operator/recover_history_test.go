@@ -142,8 +142,8 @@ func (h *operatorHistory) runStep() {
 	case draw < 26:
 		h.t.Log("reboot")
 		directory := h.openDirectory()
-		getRangeMarker(directory.State()).claim()
-		getEpochMarker(directory.Log.Highest()).claim()
+		directory.getRangeMarker(directory.State()).claim()
+		directory.getEpochMarker(directory.Log.Highest()).claim()
 	case draw < 30:
 		h.inviteConcurrently()
 	default:
@@ -208,7 +208,7 @@ func (h *operatorHistory) recordEntry(parents []changelog.Stamp, directives []di
 	for _, parent := range parents {
 		maps.Copy(carried, h.carried[parent.ID])
 	}
-	epochMarker, rangeMarker := getEpochMarker(chain), getRangeMarker(directory.State())
+	epochMarker, rangeMarker := directory.getEpochMarker(chain), directory.getRangeMarker(directory.State())
 	h.t.Cleanup(func() { epochMarker.claim(); rangeMarker.claim() })
 	known := maps.Clone(carried)
 	for _, added := range directives {

@@ -197,13 +197,13 @@ func (d *Directory) commit(t *transaction) error {
 	if !d.isLogLocal() || parent == nil {
 		return d.signEntry(t)
 	}
-	hasMarker := getEpochMarker(parent).claim()
+	hasMarker := d.getEpochMarker(parent).claim()
 	if !hasMarker && t.draft.Position.Epoch == parent.Head().Position.Epoch {
 		t.draft.StartEpoch(uint32(d.ClockOffsets.readLaterTime().Unix()))
 	}
 	err := d.signEntry(t)
 	if chain := d.own.Load().Chain; chain.Head().ID == t.draft.ID || hasMarker && chain == parent && !errors.Is(err, changelog.ErrUnknownOutcome) {
-		getEpochMarker(chain).create()
+		d.getEpochMarker(chain).create()
 	}
 	return err
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"pollen/internal/operator"
+	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/platform/wait"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/simnet"
@@ -99,6 +100,7 @@ func newSwarm(plan Plan, directory string, logger *slog.Logger) (s *swarm, err e
 	s.embargoes.releaseTimes = map[uint64]time.Time{}
 	s.addServers()
 	options := operator.InitOptions{Budget: fmt.Sprint(plan.Budget, "B/s"), UnevenSwapsPercent: plan.UnevenSwapsPercent}
+	options.VolatileFileSystem = disktest.New() // Processes with one seed draw the same names of markers.
 	options.Origins, options.Coordinators = s.listServerAddresses()
 	if s.operator, err = operator.Init(filepath.Join(directory, "operator"), options); err == nil {
 		err = s.addMembers()
