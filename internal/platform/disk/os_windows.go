@@ -42,12 +42,30 @@ func (f osFile) WriteBack() (isOnDrive bool, err error) {
 // openFile marks new files as sparse; otherwise NTFS writes zeros up to the
 // offset of each write. FAT and exFAT refuse the request and work without it.
 func openFile(path string, flag int, permissions fs.FileMode) (*os.File, error) {
+	if flag == os.O_RDONLY {
+		return openForReading(path)
+	}
 	file, err := os.OpenFile(path, flag, permissions)
 	if err == nil && flag&os.O_CREATE != 0 {
 		var returned uint32
 		_ = windows.DeviceIoControl(windows.Handle(file.Fd()), windows.FSCTL_SET_SPARSE, nil, 0, nil, 0, &returned, nil)
 	}
 	return file, err
+}
+
+// openForReading adds FILE_SHARE_DELETE to the share mode of os.Open. A rename keeps the file open for
+// deletion until after its new name is visible, and Windows refuses every open without that mode meanwhile.
+func openForReading(path string) (*os.File, error) {
+	const shareMode = windows.FILE_SHARE_READ | windows.FILE_SHARE_WRITE | windows.FILE_SHARE_DELETE
+	var handle windows.Handle
+	name, err := windows.UTF16PtrFromString(path)
+	if err == nil {
+		handle, err = windows.CreateFile(name, windows.GENERIC_READ, shareMode, nil, windows.OPEN_EXISTING, windows.FILE_FLAG_BACKUP_SEMANTICS, 0)
+	}
+	if err != nil {
+		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
+	}
+	return os.NewFile(uintptr(handle), path), nil
 }
 
 // isDirectorySyncUnsupported recognizes network shares, which cannot flush a
