@@ -21,9 +21,15 @@ import (
 type offsetClock struct {
 	host.Host
 	offset atomic.Int64
+	// stall delays every reading while it is locked.
+	stall sync.RWMutex
 }
 
-func (c *offsetClock) WallTime() time.Time { return time.Now().Add(time.Duration(c.offset.Load())) }
+func (c *offsetClock) WallTime() time.Time {
+	c.stall.RLock()
+	defer c.stall.RUnlock()
+	return time.Now().Add(time.Duration(c.offset.Load()))
+}
 
 // startServerWithClock returns an operator directory whose server answers, and runs on clock.
 func startServerWithClock(t *testing.T, clock host.Clock) (path string) {
@@ -113,4 +119,15 @@ func TestCorrectionIsRefusedWhileTheClocksDisagreeOnItsDeadline(t *testing.T) {
 		clock.offset.Store(int64(offsets[1]))
 		runCommand(t, exitSuccess, "publish", path, correction, "--deadline", "1h")
 	}
+}
+
+func TestCorrectionWaitsForTheClockOfASlowServer(t *testing.T) {
+	t.Parallel()
+	clock := new(offsetClock)
+	path := startServerWithClock(t, clock)
+	runCommand(t, exitSuccess, "publish", path, writeSource(t, map[string]string{"Moth": "film"}))
+	clock.offset.Store(int64(48 * time.Hour))
+	clock.stall.Lock()
+	time.AfterFunc(3*time.Second, clock.stall.Unlock)
+	assertContains(t, runCommand(t, exitFailure, "publish", path, writeSource(t, map[string]string{"Moth": "film", "trailer": "trailer"})), "set the clocks")
 }

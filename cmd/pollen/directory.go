@@ -13,8 +13,12 @@ import (
 	"pollen/internal/protocol/identity"
 )
 
-// minAskInterval keeps a short command from waiting twice for servers of which none answers.
-const minAskInterval = 5 * time.Second
+const (
+	// minAskInterval keeps a short command from waiting twice for servers of which none answers.
+	minAskInterval = 5 * time.Second
+	// slowServerTimeout is the further wait for any server's clock before a correction is dated without one.
+	slowServerTimeout = 10 * time.Second
+)
 
 // openForReading is openForSigning for a command that signs nothing.
 func openForReading(command *cobra.Command, path string) (*operator.Directory, error) {
@@ -22,7 +26,7 @@ func openForReading(command *cobra.Command, path string) (*operator.Directory, e
 	if err != nil {
 		return nil, err
 	}
-	_, err = catchUp(command, directory)
+	_, err = catchUp(command, directory, 0)
 	return directory, err
 }
 
@@ -34,9 +38,10 @@ func newReplica(command *cobra.Command, directory *operator.Directory) *catalogs
 	return replica
 }
 
-// catchUp adds to directory what the servers know.
-func catchUp(command *cobra.Command, directory *operator.Directory) (*catalogsync.Replica, error) {
+// catchUp adds to directory what the servers know. A timeout of zero is the default.
+func catchUp(command *cobra.Command, directory *operator.Directory, timeout time.Duration) (*catalogsync.Replica, error) {
 	replica := newReplica(command, directory)
+	replica.CatchUpTimeout = timeout
 	err := replica.CatchUp(command.Context(), directory.ServerKey(), directory.ListStateDirectories())
 	directory.FirstOriginAccount, directory.ReportedEgressCounts = replica.FindFirstOriginAccount(), listEgressCounts(replica)
 	directory.AreServersSilent = !hasAnswer(replica)
@@ -55,7 +60,7 @@ func openForSigning(command *cobra.Command, path string) (*operator.Directory, e
 	if err != nil {
 		return nil, err
 	}
-	replica, err := catchUp(command, directory)
+	replica, err := catchUp(command, directory, 0)
 	previous, askTime := directory.Catalog(), time.Now()
 	command.PostRunE = func(*cobra.Command, []string) error { // Every command that signs applies pollen.toml.
 		current := directory.Catalog()

@@ -66,7 +66,7 @@ type plannedPack struct {
 func (o *forecastOptions) printForecasts(command *cobra.Command, directory *operator.Directory) error {
 	var answers []catalogsync.Result
 	if directory.Config.ComputeEgressLimit() > 0 || directory.Catalog().TotalPackSize() > 0 { // A deadline is by the servers' clocks.
-		replica, err := catchUp(command, directory)
+		replica, err := catchUp(command, directory, 0)
 		if err != nil {
 			return err
 		}

@@ -68,6 +68,9 @@ pack need --outside-embargo, --into-embargo or a new --embargo.`,
 				return errors.New(`--release-at needs --embargo; "pollen release --at" changes the time of an existing embargo`)
 			}
 			directory, err := openForSigning(command, arguments[0])
+			if err == nil && directory.AreServersSilent && directory.Catalog().NewestVersion() > 0 {
+				_, err = catchUp(command, directory, slowServerTimeout)
+			}
 			if err != nil {
 				return err
 			}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"pollen/internal/operator"
 	"pollen/internal/operator/dashboard"
@@ -82,6 +83,8 @@ func TestUpgradeKeepsTheTotalOfAReleaseOfE5322c3(t *testing.T) {
 		return
 	}
 	swarm := extractStoredRelease(t, "e5322c3")
+	// The former server has stopped during this boot. An older count may be that of a restored image.
+	requireNoError(t, os.Chtimes("operator/state/origin/0/egress", time.Time{}, time.Now()))
 	requireNoError(t, swarm.StartServer(t.Context(), "--dashboard", defaultDashboardAddress))
 	var summary dashboard.Summary
 	readSummary := func() bool {

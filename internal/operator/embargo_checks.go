@@ -2,18 +2,17 @@ package operator
 
 import (
 	"fmt"
-	"path"
 	"slices"
 
 	"pollen/internal/protocol/manifest"
 )
 
+const newNameReason = "has a new name, which would be public"
+
 // versionContents has the contents of the new version.
 type versionContents struct {
 	isReadable  map[manifest.Digest]bool
 	isConcealed map[manifest.Digest]bool // by public digest
-	// newDirectories has an embargo for each directory with hidden files that previous lacks.
-	newDirectories map[string]*plannedEmbargo
 }
 
 // checkVersion refuses an embargo that would not hold, and completes report.
@@ -24,7 +23,7 @@ func (p *embargoPlan) checkVersion(report *manifest.Report) error {
 	if err := p.checkNewEmbargoes(); err != nil || report.Header.Root == report.Previous.Root {
 		return err
 	}
-	contents, changeKinds := versionContents{map[manifest.Digest]bool{}, map[manifest.Digest]bool{}, p.findNewDirectories()}, map[string]manifest.ChangeKind{}
+	contents, changeKinds := versionContents{map[manifest.Digest]bool{}, map[manifest.Digest]bool{}}, map[string]manifest.ChangeKind{}
 	for _, file := range p.files {
 		if file.isHidden() {
 			contents.isConcealed[file.Digest.Conceal(file.embargo.key)] = true
@@ -37,6 +36,7 @@ func (p *embargoPlan) checkVersion(report *manifest.Report) error {
 			changeKinds[change.Path] = manifest.ChangeKind(kind)
 		}
 	}
+	report.Undeclared = append(report.Undeclared, p.undeclaredDirectories...)
 	for _, file := range p.files {
 		kind, isListed := changeKinds[file.Path]
 		lacksDigest := mayBeSameWithoutDigest(file.File, findFileAt(p.previous, file.Path)) // report has compared its pieces.
@@ -95,15 +95,16 @@ func (p *embargoPlan) findMissingDeclaration(file plannedFile, kind manifest.Cha
 		return ""
 	}
 	if directory := findDirectory(p.hiddenDirectories, file.Path); directory != "" && !file.isHidden() {
-		return describeRevealedName(directory, p.hiddenDirectories[directory])
+		return fmt.Sprintf("would reveal the name %q, which is under embargo %d; declare its path", directory, p.hiddenDirectories[directory].number)
 	}
 	if file.Size == 0 || p.wasReadable(file.File) {
-		// An empty file does not show whether it has moved from a hidden path.
-		if directory := findDirectory(contents.newDirectories, file.Path); directory != "" && !file.isHidden() &&
-			p.guardCause != "" && !declared.isOutside && (kind != manifest.Moved || file.Size == 0) {
-			return describeRevealedName(directory, contents.newDirectories[directory])
+		last := p.findLastFile(file.File)
+		isKnownName := last.Path != "" && p.findHiding(last) == nil
+		isRenamed := kind == manifest.Moved && file.Size > 0 // An empty file does not show where it was.
+		if file.isHidden() || isKnownName || isRenamed || declared.isOutside || p.guardCause == "" {
+			return ""
 		}
-		return ""
+		return newNameReason
 	}
 	hasContents := func(e *plannedEmbargo) bool {
 		concealed := file.Digest.Conceal(e.key)
@@ -119,23 +120,6 @@ func (p *embargoPlan) findMissingDeclaration(file plannedFile, kind manifest.Cha
 		return fmt.Sprintf("has new contents at a path of embargo %d", suggested.number)
 	}
 	return "has new contents"
-}
-
-func describeRevealedName(directory string, hiding *plannedEmbargo) string {
-	return fmt.Sprintf("would reveal the name %q, which is under embargo %d; declare its path", directory, hiding.number)
-}
-
-// findNewDirectories returns versionContents.newDirectories.
-func (p *embargoPlan) findNewDirectories() map[string]*plannedEmbargo {
-	directories := map[string]*plannedEmbargo{}
-	for _, file := range p.files {
-		for directory := path.Dir(file.Path); directory != "." && file.isHidden(); directory = path.Dir(directory) {
-			if _, isKnown := p.hiddenDirectories[directory]; !isKnown {
-				directories[directory] = file.embargo
-			}
-		}
-	}
-	return directories
 }
 
 // checkHiddenFile takes a file that is added or changed under an unreleased embargo.

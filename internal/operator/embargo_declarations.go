@@ -85,18 +85,35 @@ func (s declarationSet) findDeclaration(file manifest.File) (found declaration) 
 
 // checkJoinedPaths refuses a path without one of files: a mistyped one would leave its film to a broader declaration.
 func (s declarationSet) checkJoinedPaths(files []plannedFile) error {
-	hasFile := pathSet{AllPaths: true}
-	for _, file := range files {
-		for ancestor := range listAncestors(file.Path) {
-			hasFile[ancestor] = true
-		}
-	}
+	hasFile := listOccupiedPaths(files)
 	for path, planned := range s.joinedPaths {
 		if !hasFile[path] {
 			return fmt.Errorf("the source has no file at or below %q, which is declared for embargo %d; check its spelling", path, planned.number)
 		}
 	}
 	return nil
+}
+
+// checkOutsidePaths explains a refusal by the first of typedPaths that has none of files.
+func checkOutsidePaths(typedPaths []string, files []plannedFile) error {
+	hasFile := listOccupiedPaths(files)
+	for _, typed := range typedPaths {
+		if !hasFile[normalizePath(typed)] {
+			return fmt.Errorf("--outside-embargo %q selects no file: it takes a path relative to SOURCE, and no pattern", typed)
+		}
+	}
+	return nil
+}
+
+// listOccupiedPaths returns the paths of files, the directories above them, and AllPaths.
+func listOccupiedPaths(files []plannedFile) pathSet {
+	paths := pathSet{AllPaths: true}
+	for _, file := range files {
+		for ancestor := range listAncestors(file.Path) {
+			paths[ancestor] = true
+		}
+	}
+	return paths
 }
 
 // newUndeclaredError names the flags that can declare files. cause says why they are needed.

@@ -115,7 +115,7 @@ func TestOneFlagDeclaresADirectoryOrAllFiles(t *testing.T) {
 func TestKnownContentsNeedNoDeclaration(t *testing.T) {
 	directory := initDirectory(t)
 	expectUndeclared(t, directory, PackOptions{Embargoes: []string{"Moth*"}}, sourceFiles{"Moth": "film", "Dune": "public"})
-	for _, files := range []sourceFiles{{"Closing": "film", "Renamed": "public", "marker": ""}, {"Dune": "public"}, {"Closing": "film", "Dune": "public"}} {
+	for _, files := range []sourceFiles{{"Closing": "film", "Renamed": "public"}, {"Dune": "public"}, {"Closing": "film", "Dune": "public"}} {
 		expectUndeclared(t, directory, PackOptions{}, files)
 	}
 	expectEmbargoes(t, directory, PackOptions{Name: "Mistyped", OutsidePaths: []string{"copy"}}, sourceFiles{"copy": "film"}, "Closing Mistyped/copy")

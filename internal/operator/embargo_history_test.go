@@ -28,6 +28,8 @@ type declarationHistory struct {
 	isRecovered bool
 	// sources has the files that each pack should have, and withdrawn those that it has had.
 	sources, withdrawn map[string]sourceFiles
+	// published has the files that each pack has, which a wrong --pack may have replaced.
+	published map[string]sourceFiles
 	// keys has, for the contents of each premiere, the embargoes that the operator has declared for them. Other contents are public.
 	keys       map[string][]embargo.ID
 	isReleased map[embargo.ID]bool
@@ -44,7 +46,7 @@ func TestDeclarationHistories(t *testing.T) {
 			h := &declarationHistory{
 				T: t, random: rand.New(rand.NewPCG(seed, 0)), directory: initDirectory(t),
 				sources: map[string]sourceFiles{"Day 1": {}, "Day 2": {}}, withdrawn: map[string]sourceFiles{"Day 1": {}, "Day 2": {}},
-				keys: map[string][]embargo.ID{}, isReleased: map[embargo.ID]bool{},
+				keys: map[string][]embargo.ID{}, isReleased: map[embargo.ID]bool{}, published: map[string]sourceFiles{},
 			}
 			h.backup = copyDirectory(t, h.directory)
 			for range stepCount {
@@ -110,23 +112,28 @@ func (h *declarationHistory) isSecret(contents string) bool {
 	return isPremiere && !slices.ContainsFunc(keys, func(id embargo.ID) bool { return h.isReleased[id] })
 }
 
-// changeFiles makes one change to files, and returns the path of new contents, or "".
+// changeFiles makes one change to files, and returns the path of new contents or of an added public file, or "".
 func (h *declarationHistory) changeFiles(packName string, files sourceFiles) (newPath string) {
 	path, exists := h.drawPath(files)
 	former, contents := files[path], fmt.Sprintf("contents of %s, which are long enough to be found", h.drawName())
 	switch choice := h.random.IntN(7); {
 	case choice == 0 && exists:
+		isAdded := h.published[packName][path] != former && !h.isSecret(former)
 		delete(files, path)
-		files[h.drawName()] = former
-		return ""
+		if path, contents = h.drawName(), former; !isAdded {
+			files[path] = contents
+			return ""
+		}
 	case choice == 1 && len(files) > 1:
 		delete(files, path)
 		h.withdrawn[packName][path] = former
 		return ""
 	case choice == 2 && len(h.withdrawn[packName]) > 0:
 		path, _ = h.drawPath(h.withdrawn[packName])
-		files[h.drawName()] = h.withdrawn[packName][path]
-		return ""
+		if path, contents = h.drawName(), h.withdrawn[packName][path]; h.isSecret(contents) {
+			files[path] = contents
+			return ""
+		}
 	case choice <= 4 && exists: // A new cut, at the same path, at another, or beside the former.
 		if h.isSecret(former) {
 			h.keys[contents] = slices.Clone(h.keys[former])
@@ -225,6 +232,7 @@ func (h *declarationHistory) publishFiles(target PackOptions, files sourceFiles)
 	if err != nil {
 		return report, err
 	}
+	h.published[target.Name] = maps.Clone(files)
 	for index, pattern := range target.Embargoes {
 		contents := files[pattern[1:1+len("file 000")]]
 		h.keys[contents] = append(h.keys[contents], h.directory.Catalog().Embargoes[formerCount+index].ID)

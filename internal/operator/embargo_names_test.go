@@ -1,6 +1,9 @@
 package operator
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestKnownContentsRevealNoNewDirectoryOfAnEmbargo(t *testing.T) {
 	first := sourceFiles{"Moth/film": "A", "Moth/marker": "", "logo": "image", "empty": ""}
@@ -27,9 +30,31 @@ func TestKnownContentsRevealNoNewDirectoryOfAnEmbargo(t *testing.T) {
 	}
 }
 
-func TestDirectoryWithClearAndHiddenFilesNeedsNoDeclarationForARenameOrACopy(t *testing.T) {
+func TestDirectoryWithClearAndHiddenFilesNeedsNoDeclarationForARename(t *testing.T) {
 	directory := initDirectory(t)
 	expectUndeclared(t, directory, PackOptions{Embargoes: []string{"*.mkv"}}, sourceFiles{"Day/Moth.mkv": "A", "Day/logo": "image"})
 	expectUndeclared(t, directory, PackOptions{}, sourceFiles{"Friday/Moth.mkv": "A", "Friday/logo": "image"})
-	expectUndeclared(t, directory, PackOptions{}, sourceFiles{"Friday/Moth.mkv": "A", "Friday/logo": "image", "Friday/copy": "image"})
+}
+
+func TestAddedFileWithKnownContentsNeedsADeclarationForItsName(t *testing.T) {
+	for path, contents := range map[string]string{"Dune.srt": "", "Dune.jpg": "image", "Dune/": ""} {
+		directory, files := initDirectory(t), sourceFiles{"Moth": "film", "logo": "image", "marker": ""}
+		expectUndeclared(t, directory, PackOptions{Embargoes: []string{"Moth"}}, files)
+		files[path] = contents
+		expectUndeclared(t, directory, PackOptions{}, files, strings.TrimSuffix(path, "/"))
+		expectUndeclared(t, directory, PackOptions{OutsidePaths: []string{path}}, files)
+		delete(files, "marker")
+		expectUndeclared(t, directory, PackOptions{}, files)
+		files["marker"] = ""
+		expectUndeclared(t, directory, PackOptions{}, files) // Members know this name.
+	}
+}
+
+func TestRefusalNamesAnOutsidePathThatDeclaresNothing(t *testing.T) {
+	directory := initDirectory(t)
+	expectUndeclared(t, directory, PackOptions{Embargoes: []string{"Moth"}}, sourceFiles{"Moth": "film"})
+	for _, typed := range []string{"/films/Dune.mkv", "*.mkv"} {
+		_, _, err := publishDeclared(t, directory, PackOptions{OutsidePaths: []string{typed}}, sourceFiles{"Moth": "film", "Dune.mkv": "new"})
+		assertErrorContains(t, err, "--outside-embargo \""+typed+"\" selects no file")
+	}
 }

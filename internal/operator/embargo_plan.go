@@ -29,6 +29,8 @@ var (
 type embargoPlan struct {
 	*contentRecord
 	declarations declarationSet
+	// undeclaredDirectories has the new empty directories whose names lack a declaration.
+	undeclaredDirectories []manifest.PathProblem
 	// guardCause says why new contents need a declaration. It is empty if they need none.
 	guardCause                       string
 	earlier                          []*manifest.Source
@@ -79,6 +81,7 @@ func (d *Directory) buildVersion(ctx context.Context, embargoes embargoList, tar
 		}
 		if err == nil && len(report.Undeclared) > 0 {
 			err = declarations.newUndeclaredError(report.Undeclared, cmp.Or(plan.guardCause, "An embargo begins"))
+			err = errors.Join(err, checkOutsidePaths(target.OutsidePaths, plan.files))
 		}
 		return err
 	}
@@ -116,6 +119,9 @@ func (p *embargoPlan) selectDirectoryKey(directory manifest.File) (*embargo.Key,
 	}
 	if hidden := findDirectory(p.hiddenDirectories, directory.Path); hidden != "" {
 		return nil, fmt.Errorf("%q is an empty directory, and would reveal the name %q, which is under embargo; remove it", directory.Path, hidden)
+	}
+	if _, isKnown := p.hiddenDirectories[directory.Path]; !isKnown && p.guardCause != "" && !p.declarations.findDeclaration(directory).isOutside {
+		p.undeclaredDirectories = append(p.undeclaredDirectories, manifest.PathProblem{Path: directory.Path, Reason: newNameReason})
 	}
 	return nil, nil
 }

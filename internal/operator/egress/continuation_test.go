@@ -7,6 +7,8 @@ import (
 	"hash/crc32"
 	"net"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,11 +46,16 @@ func TestDowntimeCountsAtTheBudgetOfThePreviousProcess(t *testing.T) {
 	})
 }
 
-// startFromFormat1 starts s on a file of format 1 with count.
-func (f *fixture) startFromFormat1(s *testServer, count uint64) *testServer {
-	encoded := binary.BigEndian.AppendUint64([]byte(legacyFileMagic), count)
+// writeFormat1 gives s a file of format 1 with count, and returns its path.
+func (f *fixture) writeFormat1(s *testServer, count uint64) string {
+	path, encoded := filepath.Join(s.directory, fileName), binary.BigEndian.AppendUint64([]byte(legacyFileMagic), count)
 	f.checkError(disk.MakeDirectories(s.fileSystem, s.directory, 0o700))
-	f.checkError(disk.ReplaceFile(s.fileSystem, "/state/egress", binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)), 0o600))
+	f.checkError(disk.ReplaceFile(s.fileSystem, path, binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)), 0o600))
+	return path
+}
+
+func (f *fixture) startFromFormat1(s *testServer, count uint64) *testServer {
+	f.writeFormat1(s, count)
 	return f.startProcess(s)
 }
 
@@ -75,6 +82,20 @@ func TestRestoredFileOfFormat1IsRefused(t *testing.T) {
 	f.checkRefusal(f.startFromFormat1(first, 0), "restored backup")
 	first.volatileFileSystem = disktest.New() // The machine restarts.
 	f.checkRefusal(f.startFromFormat1(first, 0), "restored backup")
+}
+
+func TestFileOfFormat1IsChargedUntilTheMachineStarted(t *testing.T) {
+	for uptime, expected := range map[time.Duration]int64{0: 60 * testBudget, time.Hour: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			f.signTotal(testLimit, "")
+			first := &testServer{fileSystem: disk.OS{}, volatileFileSystem: disktest.New(), directory: t.TempDir(), bootTime: time.Now().Add(-uptime)}
+			f.checkError(os.Chtimes(f.writeFormat1(first, 0), time.Time{}, time.Now().Add(-time.Minute)))
+			if actual := f.startProcess(first).Status().SentBytes; actual != expected {
+				t.Errorf("uptime %v: actual %d bytes, expected %d", uptime, actual, expected)
+			}
+		})
+	}
 }
 
 func TestOutdatedOrForgedReleaseFreesNothing(t *testing.T) {

@@ -1,9 +1,11 @@
 package egress
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"path/filepath"
+	"time"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/catalog"
@@ -20,16 +22,24 @@ func (a *Account) convertState(current *catalog.Catalog) {
 	case !a.isFirstOrigin():
 		if a.state.ID = drawID(); isFormat1 {
 			a.state.ConvertedAddress = a.getAddress()
+			a.dateFormat1(rand.Text())
 		}
 	case !isFormat1:
 	case a.isConverted() || current.IsRecovered(): // A recovery may have lost that record.
 		a.state = newState(errCopied)
 	default:
-		a.state.Marker.Key = a.deriveMarkerKey()
+		a.dateFormat1(a.deriveMarkerKey())
 		for _, other := range current.Origins[1:] {
 			a.setGrantedLocked(other.Address, lease{Ceiling: int64(other.Share * float64(current.EgressLimit))})
 		}
 	}
+}
+
+// dateFormat1 gives the state the marker and the time of the last write that format 1 lacks, so that
+// chargeDowntime covers a restored disk image.
+func (a *Account) dateFormat1(markerKey string) {
+	info, _ := a.config.Host.FS().Lstat(filepath.Join(a.config.StateDirectory, fileName)) // It has just been read.
+	a.state.Marker.Key, a.state.StoredAt = markerKey, time.Unix(0, info.Modified).Unix()
 }
 
 func (a *Account) getConversionPath() string {

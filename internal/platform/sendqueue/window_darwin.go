@@ -18,3 +18,11 @@ func readSystemWindow(descriptor uintptr) Window {
 	}
 	return newWindow(min(info.Snd_cwnd, info.Snd_wnd), info.Snd_sbbytes, info.Maxseg, time.Duration(info.Srtt)*time.Millisecond)
 }
+
+func readSystemCounters(descriptor uintptr) Counters {
+	info, err := unix.GetsockoptTCPConnectionInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
+	if err != nil {
+		return Counters{}
+	}
+	return newCounters(info.State != stateClosed, info.Snd_sbbytes, info.Maxseg, info.Snd_cwnd, int64(info.Txretransmitpackets))
+}

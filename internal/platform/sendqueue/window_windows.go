@@ -23,15 +23,30 @@ type tcpInfo struct {
 	bytesInFlight         uint32
 	congestionWindow      uint32
 	sendWindow            uint32
-	_                     [48]byte // RcvWnd to SynRetrans
+	_                     [28]byte // RcvWnd to BytesReordered
+	retransmittedBytes    uint32
+	_                     [16]byte // FastRetrans to SynRetrans
+}
+
+func readTCPInfo(descriptor uintptr) (info tcpInfo, err error) {
+	var version, length uint32
+	err = windows.WSAIoctl(windows.Handle(descriptor), controlTCPInfo,
+		(*byte)(unsafe.Pointer(&version)), uint32(unsafe.Sizeof(version)),
+		(*byte)(unsafe.Pointer(&info)), uint32(unsafe.Sizeof(info)), &length, nil, 0)
+	return info, err
+}
+
+func readSystemCounters(descriptor uintptr) Counters {
+	info, err := readTCPInfo(descriptor)
+	if err != nil || info.segmentSize == 0 {
+		return Counters{}
+	}
+	retransmittedCount := (int64(info.retransmittedBytes) + int64(info.segmentSize) - 1) / int64(info.segmentSize)
+	return newCounters(info.state != stateClosed, info.bytesInFlight, info.segmentSize, info.congestionWindow, retransmittedCount)
 }
 
 func readSystemWindow(descriptor uintptr) Window {
-	var version, length uint32
-	var info tcpInfo
-	err := windows.WSAIoctl(windows.Handle(descriptor), controlTCPInfo,
-		(*byte)(unsafe.Pointer(&version)), uint32(unsafe.Sizeof(version)),
-		(*byte)(unsafe.Pointer(&info)), uint32(unsafe.Sizeof(info)), &length, nil, 0)
+	info, err := readTCPInfo(descriptor)
 	if err != nil || info.state == stateClosed {
 		return Window{}
 	}

@@ -39,8 +39,10 @@ type Replica struct {
 	// LocalServers run in this process. They share Catalogs, so they are not asked. During
 	// a call only RenameLocalServer may change it.
 	LocalServers []Server
-	Host         host.Host
-	Logger       *slog.Logger
+	// CatchUpTimeout, unless it is zero, replaces the default wait of CatchUp for a silent server.
+	CatchUpTimeout time.Duration
+	Host           host.Host
+	Logger         *slog.Logger
 
 	mutex   sync.Mutex
 	results map[Server]Result
@@ -89,7 +91,9 @@ func (r *Replica) CatchUp(ctx context.Context, self *identity.Identity, stateDir
 	return r.runWithEndpoint(ctx, self, func(endpoint *transport.Endpoint) {
 		// An answer may list further servers.
 		for servers := r.listRemoteServers(); len(servers) > 0 && ctx.Err() == nil; {
-			runInParallel(servers, func(server Server) { r.askServer(ctx, endpoint, server, &wire.Document{}, catchUpTimeout) })
+			runInParallel(servers, func(server Server) {
+				r.askServer(ctx, endpoint, server, &wire.Document{}, cmp.Or(r.CatchUpTimeout, catchUpTimeout))
+			})
 			r.pullNewBranches(ctx, endpoint)
 			servers = nil
 			for _, result := range r.ListResults() {
