@@ -1,7 +1,7 @@
 # Findings of the tests after the redesigns
 
-Models that had not written the code found these on 781b6170. None has an expected failure yet. The commits below are in
-the history, but **not applied**: only the tests near them have run. Each can be cherry-picked.
+Models that had not written the code found these on 781b6170. The tables have the first attempts. The commits that they name have been applied since,
+and [another page](bug-operator-findings.md) has the fixes of the operator's findings. The README lists what is still open.
 
 | Finding | Evidence | Attempt |
 |---|---|---|
