@@ -100,9 +100,7 @@ func (e *Endpoint) SearchAndDial(ctx context.Context, member identity.MemberID, 
 		if err != nil {
 			return nil, fmt.Errorf("port search: %w", err)
 		}
-		tlsConfig := e.tlsConfig.Clone()
-		tlsConfig.ServerName = searchDialName
-		session, err := quic.Dial(ctx, socket, net.UDPAddrFromAddrPort(address), tlsConfig, e.newQUICConfig())
+		session, err := quic.Dial(ctx, socket, net.UDPAddrFromAddrPort(address), e.cloneTLSConfig(searchDialName), e.newQUICConfig())
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("QUIC handshake with %s: %w", address, err), socket.Close())
 		}

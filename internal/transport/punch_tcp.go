@@ -26,9 +26,7 @@ const (
 )
 
 func canPunchTCP(local, remote wire.Route) bool {
-	preservesPort := func(route wire.Route) bool {
-		return route.Reachability.IsCone() && route.UDP.Port() == route.Local.Port() && route.Public.Port() == route.Local.Port()
-	}
+	preservesPort := func(route wire.Route) bool { return route.KeepsTCPPort() && route.UDP.Port() == route.Local.Port() }
 	return preservesPort(local) && preservesPort(remote)
 }
 

@@ -20,7 +20,7 @@ import (
 var errSimultaneousOpen = errors.New("both ends sent a ClientHello")
 
 // negotiateHandshake takes ownership of a socket dialled to member. If this end becomes
-// the server, it returns ErrAlreadyConnected and the connection comes out of Accept.
+// the server of another call of Connect, it returns ErrAlreadyConnected and the connection comes out of Accept.
 func (e *Endpoint) negotiateHandshake(ctx context.Context, socket host.TCPSocket, member identity.MemberID, tlsConfig *tls.Config) (*Conn, error) {
 	stream := e.newTCPStream(socket)
 	filter := &helloFilter{Conn: &stream.batcher, shouldYield: e.config.Identity.Member() > member}
@@ -38,6 +38,9 @@ func (e *Endpoint) negotiateHandshake(ctx context.Context, socket host.TCPSocket
 	}
 	if err := conn.expectMember(member); err != nil {
 		return nil, err
+	}
+	if conn.serverName == reverseDialName && tlsConfig.ServerName != reverseDialName {
+		return conn, nil // The dial of Connect has met that of Answer.
 	}
 	e.startTask(func() { e.dispatchInbound(conn) }) // Connect must not wait for Accept.
 	return nil, ErrAlreadyConnected

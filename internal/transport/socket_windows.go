@@ -44,6 +44,11 @@ func isSharingRefused(err error) bool {
 	return ok && call.Syscall == "bind" && errors.Is(call, windows.WSAEACCES)
 }
 
+// isRefused reports whether a reset or an ICMP error has answered the SYN of a dial. A simulated network returns ECONNREFUSED.
+func isRefused(err error) bool {
+	return errors.Is(err, windows.WSAECONNREFUSED) || errors.Is(err, windows.WSAEHOSTUNREACH) || errors.Is(err, syscall.ECONNREFUSED)
+}
+
 // isPortConflict reports whether a dial failed because another connection, which may be in
 // TIME_WAIT, has the same source and destination. A simulated network returns EADDRNOTAVAIL.
 func isPortConflict(err error) bool {

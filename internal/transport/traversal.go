@@ -52,6 +52,7 @@ func (e *Endpoint) DiscoverRoute(ctx context.Context, coordinator *Conn, observe
 		Coordinator:     coordinator.remoteAddress,
 		LocalPort:       host.ConvertAddress(coordinator.NetConn().LocalAddr()).Port(),
 		Observed:        observed,
+		SharesPort:      !e.isPortExclusive.Load(),
 		OtherServers:    otherServers,
 		RequestDialBack: func(ctx context.Context, port uint16) bool { return e.requestDialBack(ctx, coordinator, port) },
 		IsClosed:        coordinator.IsClosed,

@@ -148,7 +148,7 @@ func (s *Summary) addMember(record *memberRecord, result assessment) {
 func (s *Summary) addDevice(record *memberRecord) {
 	if record.isOnline() {
 		s.sessionCount++
-		if record.Reachability == wire.Restricted {
+		if record.Reachability.LacksUDP() {
 			s.restrictedCount++
 		}
 		if record.Report.Stream != 0 {

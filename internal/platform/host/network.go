@@ -23,6 +23,20 @@ type Network interface {
 	FindSourceAddress(target netip.AddrPort) netip.Addr
 }
 
+// SmallSegmentBytes is a TCP maximum segment size whose packets fit the least MTU of IPv6, 1,280 bytes.
+const SmallSegmentBytes = 1220
+
+type smallSegmentsKey struct{}
+
+// WithSmallSegments returns a context with which Network.DialTCP announces SmallSegmentBytes.
+// That limits the packets of both directions.
+func WithSmallSegments(ctx context.Context) context.Context {
+	return context.WithValue(ctx, smallSegmentsKey{}, true)
+}
+
+// HasSmallSegments reports whether ctx derives from WithSmallSegments.
+func HasSmallSegments(ctx context.Context) bool { return ctx.Value(smallSegmentsKey{}) != nil }
+
 // TCPSocket has the methods of the same names in *net.TCPConn.
 type TCPSocket interface {
 	net.Conn

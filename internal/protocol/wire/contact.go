@@ -17,24 +17,29 @@ const (
 	// Punchable members are behind a NAT whose UDP mapping is endpoint-independent,
 	// and which filters by address and port.
 	Punchable
-	// Restricted members have UDP blocked, or no stable public IP address.
+	// Restricted members reach only public ones: they have no usable UDP, and no TCP punch works.
 	Restricted
 	// Symmetric members are behind a NAT that assigns a UDP port for each destination.
 	Symmetric
 	// Permissive members are like Punchable ones, but their NAT does not filter by port.
 	Permissive
+	// TCPOnly members have no usable UDP, but their router keeps the source port of a TCP connection.
+	TCPOnly
 
 	// ReachabilityCount is the number of valid Reachability values.
-	ReachabilityCount = 5
+	ReachabilityCount = 6
 )
 
 // String returns the lower-case name of the class.
 func (r Reachability) String() string {
-	return lookUpName(r, "public", "punchable", "restricted", "symmetric", "permissive")
+	return lookUpName(r, "public", "punchable", "restricted", "symmetric", "permissive", "tcp-only")
 }
 
 // IsCone reports whether the class has a NAT with one UDP mapping for all destinations.
 func (r Reachability) IsCone() bool { return r == Punchable || r == Permissive }
+
+// LacksUDP reports whether the class cannot use a UDP hole punch.
+func (r Reachability) LacksUDP() bool { return r == Restricted || r == TCPOnly }
 
 // CanPunch reports whether a UDP hole punch between the classes needs no port search.
 func (r Reachability) CanPunch(other Reachability) bool {
@@ -106,7 +111,17 @@ func (r Route) SharesRouter(other Route) bool {
 
 // SharesIPv6 reports whether both routes have a global IPv6 address, and UDP with which to punch its firewall.
 func (r Route) SharesIPv6(other Route) bool {
-	return r.IPv6.IsValid() && other.IPv6.IsValid() && r.Reachability != Restricted && other.Reachability != Restricted
+	return r.IPv6.IsValid() && other.IPv6.IsValid() && !r.Reachability.LacksUDP() && !other.Reachability.LacksUDP()
+}
+
+// KeepsTCPPort reports whether the TCP connections that leave the member's listening port come from r.Public.
+func (r Route) KeepsTCPPort() bool {
+	return r.Reachability == TCPOnly || (r.Reachability.IsCone() && r.Local.IsValid() && r.Public.Port() == r.Local.Port())
+}
+
+// NeedsTCPPunch reports whether a TCP simultaneous open is possible, and a UDP hole punch is not.
+func (r Route) NeedsTCPPunch(other Route) bool {
+	return r.KeepsTCPPort() && other.KeepsTCPPort() && (r.Reachability == TCPOnly || other.Reachability == TCPOnly)
 }
 
 // CanConnect reports whether the member at r can initiate a connection to the one at other.
@@ -132,7 +147,7 @@ func (r Route) HasScarcePath(partner Route) bool {
 
 func (r Route) hasKnownPath(other Route) bool {
 	return r.Reachability == Public || other.Reachability == Public || r.Reachability.CanPunch(other.Reachability) ||
-		r.SharesIPv6(other) || r.SharesRouter(other)
+		r.NeedsTCPPunch(other) || r.SharesIPv6(other) || r.SharesRouter(other)
 }
 
 // Contact is what one member needs to know to select and connect to another.

@@ -30,6 +30,8 @@ type Link struct {
 	Jitter time.Duration
 	// Loss is the probability, from 0 to 1, that a sent packet is lost.
 	Loss float64
+	// Filter drops packets in both directions.
+	Filter Filter
 }
 
 // HostConfig configures a Host. Every field is optional.
@@ -188,6 +190,9 @@ func (h *Host) sendPacket(sent *packet) {
 	if h.config.OnSend != nil {
 		h.config.OnSend(wireBytes)
 	}
+	if h.config.Link.Filter.dropsPacket(sent, true) {
+		return
+	}
 	now := h.network.readClock()
 	if h.router != nil {
 		sent.source = netip.AddrPortFrom(h.publicAddress, h.router.translateOutbound(now, flow{sent.isTCP, sent.source.Port(), sent.target}))
@@ -223,9 +228,13 @@ func (h *Host) receivePacket(received *packet) {
 	if h.isOffline || h.isPoweredOff || h.isSuspended || received.target.Addr() != h.publicAddress {
 		return
 	}
+	if h.config.Link.Filter.dropsPacket(received, false) {
+		return
+	}
 	if h.router != nil {
 		port, isMapped := h.router.translateInbound(h.network.readClock(), flow{received.isTCP, received.target.Port(), received.source})
 		if !isMapped {
+			h.resetUnsolicitedSYN(received)
 			return
 		}
 		received.target = netip.AddrPortFrom(h.localAddress, port)

@@ -1,6 +1,7 @@
 package simnet
 
 import (
+	"cmp"
 	"math"
 	"net"
 	"net/netip"
@@ -38,6 +39,7 @@ type tcpHeader struct {
 	senderID, receiverID uint64
 	receivedOffset       int64 // the cumulative acknowledgement
 	windowEndOffset      int64
+	segmentSize          int
 	segment              *segment     // of kindData
 	transmission         transmission // of kindData, and echoed by its ACK
 }
@@ -62,13 +64,16 @@ type tcpSocket struct {
 	lastReceiveTime     time.Duration
 }
 
-func (p *Process) newTCPSocket(port uint16, remote netip.AddrPort) *tcpSocket {
+func (p *Process) newTCPSocket(port uint16, remote netip.AddrPort, hasSmallSegments bool) *tcpSocket {
 	s := &tcpSocket{
-		tcpSender: tcpSender{congestionWindow: initialWindowPackets, slowStartThreshold: math.Inf(1), maxUnsentBytes: maxSendBufferBytes},
+		tcpSender: tcpSender{segmentSize: packetPayloadBytes, congestionWindow: initialWindowPackets, slowStartThreshold: math.Inf(1), maxUnsentBytes: maxSendBufferBytes},
 		local:     netip.AddrPortFrom(p.host.localAddress, port),
 		remote:    remote,
 		readers:   p.network.newWaitQueue(),
 		writers:   p.network.newWaitQueue(),
+	}
+	if hasSmallSegments {
+		s.segmentSize = smallPayloadBytes
 	}
 	s.retransmissionTimer.run, s.keepAliveTimer.run = s.handleRetransmissionTimeout, s.handleKeepAliveTimeout
 	p.host.tcpSockets[addressPair{s.local, remote}] = s
@@ -81,7 +86,7 @@ func (h *Host) dispatchTCP(received *packet) {
 	port := received.target.Port()
 	socket := h.tcpSockets[addressPair{received.target, received.source}]
 	if listener := h.listeners[port]; socket == nil && listener != nil && received.receiverID == 0 {
-		socket = listener.newTCPSocket(port, received.source)
+		socket = listener.newTCPSocket(port, received.source, listener.hasSmallSegments)
 		socket.listener = listener
 	}
 	if socket != nil && (received.receiverID == 0 || received.receiverID == socket.id) {
@@ -95,7 +100,7 @@ func (h *Host) dispatchTCP(received *packet) {
 
 func (s *tcpSocket) handlePacket(received *packet) {
 	if s.remoteID == 0 {
-		s.remoteID = received.senderID
+		s.remoteID, s.segmentSize = received.senderID, min(s.segmentSize, cmp.Or(received.segmentSize, s.segmentSize))
 	}
 	isConnecting := s.state == stateConnecting
 	switch {
@@ -141,7 +146,7 @@ func (s *tcpSocket) sendControl(kind packetKind) { s.sendPackets(tcpHeader{kind:
 
 func (s *tcpSocket) sendPackets(header tcpHeader, payload []byte, packetCount int) {
 	s.advertisedOffset = s.readOffset + receiveBufferBytes
-	header.senderID, header.receiverID = s.id, s.remoteID
+	header.senderID, header.receiverID, header.segmentSize = s.id, s.remoteID, s.segmentSize
 	header.receivedOffset, header.windowEndOffset = s.receivedOffset, s.advertisedOffset
 	s.sentPayloadBytes += int64(len(payload))
 	s.sentPacketCount += int64(packetCount)

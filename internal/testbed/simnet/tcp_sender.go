@@ -29,10 +29,11 @@ const (
 
 // segment is a range of a stream that is sent as one burst. An empty one is the FIN.
 type segment struct {
-	offset  int64
-	payload []byte
-	latest  transmission
-	status  segmentStatus
+	segmentSize int // of its connection
+	offset      int64
+	payload     []byte
+	latest      transmission
+	status      segmentStatus
 	// isReceived replaces SACK blocks. The receiver sets it, and the sender reads it
 	// only when the ACK of the same or a later transmission arrives.
 	isReceived bool
@@ -52,14 +53,15 @@ type transmission struct {
 }
 
 func (s *segment) getEndOffset() int64 { return s.offset + int64(max(len(s.payload), 1)) }
-func (s *segment) countPackets() int   { return max(countPackets(len(s.payload)), 1) }
+func (s *segment) countPackets() int   { return max(countPackets(len(s.payload), s.segmentSize), 1) }
 
-func countPackets(payloadBytes int) int {
-	return (payloadBytes + packetPayloadBytes - 1) / packetPayloadBytes
+func countPackets(payloadBytes, segmentSize int) int {
+	return (payloadBytes + segmentSize - 1) / segmentSize
 }
 
 // tcpSender is the output of a tcpSocket, with congestion control and loss recovery.
 type tcpSender struct {
+	segmentSize                 int      // the payload of a full packet; the lower of both ends' values
 	unsent                      [][]byte // one slice for each write, and an empty one for the FIN
 	unsentBytes, maxUnsentBytes int
 	isWriteStarted              bool // part of unsent[0] has been sent
@@ -85,9 +87,9 @@ func (s *tcpSender) hasOutput() bool { return len(s.unsent)+len(s.unacknowledged
 
 // countWritableBytes returns the free part of the send buffer, rounded up to whole packets.
 func (s *tcpSender) countWritableBytes() int {
-	bufferBytes := min(max(2*int(s.congestionWindow)*packetPayloadBytes, minSendBufferBytes), maxSendBufferBytes)
+	bufferBytes := min(max(2*int(s.congestionWindow)*s.segmentSize, minSendBufferBytes), maxSendBufferBytes)
 	freeBytes := min(bufferBytes-int(s.sentOffset-s.acknowledgedOffset), s.maxUnsentBytes) - s.unsentBytes
-	return countPackets(max(freeBytes, 0)) * packetPayloadBytes
+	return countPackets(max(freeBytes, 0), s.segmentSize) * s.segmentSize
 }
 
 func (s *tcpSender) countSendablePackets() int {
@@ -115,9 +117,9 @@ func (s *tcpSocket) transmitOutput() {
 		}
 	}
 	for len(s.unsent) > 0 && s.countSendablePackets() > 0 && s.sentOffset < s.windowEndOffset {
-		maxBytes := min(s.computeBurstPackets()*packetPayloadBytes, int(s.windowEndOffset-s.sentOffset))
+		maxBytes := min(s.computeBurstPackets()*s.segmentSize, int(s.windowEndOffset-s.sentOffset))
 		s.isWriteStarted = len(s.unsent[0]) > maxBytes
-		next := &segment{offset: s.sentOffset, payload: takeBytes(&s.unsent, maxBytes)}
+		next := &segment{segmentSize: s.segmentSize, offset: s.sentOffset, payload: takeBytes(&s.unsent, maxBytes)}
 		s.unsentBytes -= len(next.payload)
 		s.sentOffset, s.unacknowledged = next.getEndOffset(), append(s.unacknowledged, next)
 		s.transmitSegment(next)

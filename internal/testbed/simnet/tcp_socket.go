@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"pollen/internal/origin/budget"
+	"pollen/internal/platform/host"
 )
 
 // This file is the application's side of TCP.
@@ -22,9 +23,10 @@ var _ budget.MeasuredSocket = (*tcpSocket)(nil)
 // listener implements net.Listener, with an unlimited backlog.
 type listener struct {
 	descriptor
-	port      uint16
-	backlog   []*tcpSocket
-	acceptors *waitQueue
+	port             uint16
+	hasSmallSegments bool
+	backlog          []*tcpSocket
+	acceptors        *waitQueue
 }
 
 func (p *Process) newListener(port uint16) *listener {
@@ -41,6 +43,11 @@ func (p *Process) newListener(port uint16) *listener {
 }
 
 func (l *listener) Addr() net.Addr { return &net.TCPAddr{IP: net.IPv4zero, Port: int(l.port)} }
+
+// SetSmallSegments acts like TCP_MAXSEG on a listening socket.
+func (l *listener) SetSmallSegments(isSmall bool) {
+	l.network.runWithMutex(func() { l.hasSmallSegments = isSmall })
+}
 
 func (l *listener) Accept() (net.Conn, error) {
 	l.network.mutex.Lock()
@@ -68,7 +75,7 @@ func (p *Process) connectSocket(ctx context.Context, port uint16, target netip.A
 	case isUsed(port):
 		return nil, syscall.EADDRNOTAVAIL
 	}
-	s := p.newTCPSocket(port, target)
+	s := p.newTCPSocket(port, target, host.HasSmallSegments(ctx))
 	s.sendControl(kindSYN)
 	defer context.AfterFunc(ctx, func() { p.network.runWithMutex(s.writers.Broadcast) })()
 	for s.state == stateConnecting && ctx.Err() == nil {
@@ -163,9 +170,9 @@ func (s *tcpSocket) ReadCounters(headerBytes int) (counters budget.SocketCounter
 			WireBytes:          s.sentPayloadBytes + s.sentPacketCount*int64(headerBytes),
 			RetransmittedCount: s.retransmittedCount,
 			AcknowledgedBytes:  s.acknowledgedOffset,
-			QueuedBytes:        s.unsentBytes + countPackets(s.unsentBytes)*headerBytes,
+			QueuedBytes:        s.unsentBytes + countPackets(s.unsentBytes, s.segmentSize)*headerBytes,
 			HasUnacknowledged:  len(s.unacknowledged) > 0,
-			SegmentSize:        packetPayloadBytes,
+			SegmentSize:        s.segmentSize,
 			CongestionWindow:   int(s.congestionWindow),
 		}
 	})

@@ -8,9 +8,9 @@ func (s *tcpSocket) ReadWindow() (window sendqueue.Window) {
 		if s.failure != nil {
 			return
 		}
-		window.Size, window.RoundTrip = int(s.congestionWindow)*packetPayloadBytes, s.roundTripTime
+		window.Size, window.RoundTrip = int(s.congestionWindow)*s.segmentSize, s.roundTripTime
 		if s.unsentBytes == 0 {
-			window.FreeBytes = max(s.countSendablePackets(), 0) * packetPayloadBytes
+			window.FreeBytes = max(s.countSendablePackets(), 0) * s.segmentSize
 		}
 	})
 	return window

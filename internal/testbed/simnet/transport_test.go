@@ -23,9 +23,13 @@ type counterSource struct{ count atomic.Uint64 }
 
 func (s *counterSource) Uint64() uint64 { return rand.NewPCG(s.count.Add(1), 0).Uint64() }
 
+func newHost(machine *simnet.Host) host.Host {
+	return host.Host{Network: machine.NewProcess(), Entropy: new(counterSource)}
+}
+
 func startEndpoint(t *testing.T, machine *simnet.Host, node *identity.Identity) *transport.Endpoint {
 	t.Helper()
-	endpoint, err := transport.Listen(transport.Config{Identity: node, Address: ":7400", Host: host.Host{Network: machine.NewProcess(), Entropy: new(counterSource)}})
+	endpoint, err := transport.Listen(transport.Config{Identity: node, Address: ":7400", Host: newHost(machine)})
 	expectError(t, "Listen", err, nil)
 	t.Cleanup(func() { expectError(t, "Close", endpoint.Close(), nil) })
 	return endpoint

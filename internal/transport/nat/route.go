@@ -35,6 +35,8 @@ type Registration struct {
 	// LocalPort is the connection's source port, and Observed is its source as the coordinator sees it.
 	LocalPort uint16
 	Observed  netip.AddrPort
+	// SharesPort reports that the system lets connections leave from the listening port.
+	SharesPort bool
 	// OtherServers, as HOST:PORT, give a second view of the NAT.
 	OtherServers []string
 	// RequestDialBack reports whether the coordinator reaches the member at port before ctx ends.
@@ -124,9 +126,11 @@ func (t *Traversal) classifyRoute(ctx context.Context, registration Registration
 	case route.Reachability == wire.Symmetric:
 		next.allocation = estimateAllocation(t.samplePorts(ctx, next.observers, portSampleCount))
 	}
-	if registration.Observed.Port() != registration.LocalPort {
-		// The NAT changes TCP ports. This tells partners not to spend an entry on a TCP punch.
+	if registration.Observed.Port() != registration.LocalPort || !registration.SharesPort {
+		// TCP leaves from other ports. This tells partners not to spend an entry on a TCP punch.
 		route.Public = netip.AddrPortFrom(route.Public.Addr(), registration.Observed.Port())
+	} else if route.Reachability == wire.Restricted && !t.tcpPunches.isFiltered(route.Public.Addr()) {
+		route.Reachability = wire.TCPOnly
 	}
 	// A firewall, perhaps waiting for the user's consent, or an outage may have stopped a dial-back without NAT or to a mapped port.
 	next.isInconclusive = !isConclusive || !route.Local.IsValid() || t.forwarding.getPort() != 0

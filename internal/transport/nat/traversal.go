@@ -55,6 +55,7 @@ type Traversal struct {
 	datagrams      wait.Map[datagramID, netip.AddrPort]
 	forwarding     portForwarding
 	searches       searchBudget
+	tcpPunches     tcpPunchRecord
 }
 
 // New returns a Traversal with an empty route. The caller must call Run, and HandleDatagram

@@ -7,7 +7,7 @@ export const STATUS_TONES = {
   complete: "good", preloaded: "good", "removed files": "good", "files taken down": "good", "takedown unconfirmed": "error",
   "probably complete": "", verifying: "active", downloading: "active", stalled: "error", "skipped files": "", offline: "", "not joined": "", revoked: "",
 };
-const NETWORKS = ["public", "permissive", "punchable", "symmetric", "restricted"];
+const NETWORKS = ["public", "permissive", "punchable", "symmetric", "tcp-only", "restricted"];
 const PAGE_SIZE = 20;
 
 const form = getElement("search");

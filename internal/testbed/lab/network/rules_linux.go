@@ -42,7 +42,7 @@ type mappedProtocol struct{ Name, Timeout string }
 // loadRules configures the NAT and the firewall of router.
 func (router *Router) loadRules(settings scenario.NAT, blockedAddresses []netip.Addr) error {
 	rules := routerRules{
-		RouterClass: router.class, RandomTCPPorts: settings.RandomTCPPorts, BlockedAddresses: blockedAddresses,
+		RouterClass: router.class, RandomTCPPorts: settings.RandomTCPPorts || !settings.Punching, BlockedAddresses: blockedAddresses,
 		BlockRange: fmt.Sprintf("%d-%d", firstBlockPort, firstBlockPort+router.class.PortBlock-1),
 		// The least that RFC 4787 and RFC 5382 allow.
 		Protocols: []mappedProtocol{{"udp", "2m"}, {"tcp", "2h4m"}},

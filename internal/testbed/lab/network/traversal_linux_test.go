@@ -194,6 +194,10 @@ func TestMembersConnectThroughKernelNAT(t *testing.T) {
 		}
 	}
 	checkTraversal(t, [2]routerKind{cones[2], symmetric[0]}, 1)
+	withoutUDP := routerKind{"without-udp", `udp_blocked=true`, wire.TCPOnly}
+	for _, kinds := range [][2]routerKind{{withoutUDP, withoutUDP}, {withoutUDP, cones[0]}, {cones[0], withoutUDP}, {withoutUDP, cones[3]}, {cones[2], withoutUDP}} {
+		checkTraversal(t, kinds, 1)
+	}
 	checkTraversal(t, [2]routerKind{symmetric[0], symmetric[0]}, 1, "nat.ipv6_share=1")
 }
 
