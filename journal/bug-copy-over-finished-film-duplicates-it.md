@@ -4,6 +4,6 @@ A model that tested the clients and wrote none of the code found it. A member co
 
 A repair displaced a file of the wrong size at once. A file that is too short now counts as locked until 8 s after its last write, and pieces that arrive for it are spooled.
 
-That delays the repair of a shortened file by as much. A copy that stalls for longer is [still displaced](bug-open-in-storage.md).
+That delays the repair of a shortened file by as much. A copy that stalls for longer is [displaced, and later returns](bug-stalled-copy-becomes-edit.md).
 
 Test: `TestCopyOverAFinishedFileIsNoEdit`.

@@ -21,4 +21,4 @@ A model that tested a member's files and wrote none of the code showed the follo
 
 ## A stalled copy over a finished file
 
-[The fix](bug-copy-over-finished-film-duplicates-it.md) takes a short file for an edit once its modification time is 8 s from the clock's. A longer timeout would delay every repair of a shortened file. [Asking for the writer](bug-stalled-copy-becomes-edit.md) works only on some volumes of Linux. Test: `TestKnownIssueStalledCopyOverAFinishedFileBecomesAnEdit`.
+It is [fixed](bug-stalled-copy-becomes-edit.md).

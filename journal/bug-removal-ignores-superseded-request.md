@@ -12,6 +12,6 @@ The seed soon passed again, because unrelated changes altered its run. It failed
 | Wait whenever a partner is connected, as the current version does | Every takedown of a retained film would take a minute. A superseded version agrees no new swaps, so that is needless too |
 | Wait, for at most that minute, while a request of any superseded version is unanswered (chosen) | Applied to 86070d57, the same answers arrive at the same times, both pieces are sent, and the history passes |
 
-The wait also covers the current version's files, which may have taken over the piece. A purge of a pack that is not loaded still does not wait.
+The wait also covers the current version's files, which may have taken over the piece. A purge of a pack that is not loaded waits too, for a minute from its first attempt. It ignores connected partners, since it answers no request. Its visible files stay for that minute, because a purge has no step that only hides them.
 
-Test: `TestRemovalWaitsForTheAnswerToARequestOfASupersededVersion`.
+Tests: `TestRemovalWaitsForTheAnswerToARequestOfASupersededVersion`, `TestPurgeWaitsForTheAnswerToARequest`.

@@ -16,20 +16,31 @@ Tests: `TestTakedownIsConfirmedBesideAnEditOfTheSameSize`, `TestUnreadableDirect
 
 No file of the member's own was deleted or hidden in those runs. They included a correction after an upgrade from each of the four releases, links, nested output directories, and 180 kills while the member changed between three directories on two volumes.
 
-## Open: a withdrawn file without a digest
+## A withdrawn file without a digest
 
-b943de2 and e5322c3 published no digests and recorded no downloads. If the first correction withdraws a film, it therefore stays visible. A takedown of its path is accepted, names no contents, and is confirmed beside the film. It used to be deleted as a [retained file](bug-takedown-skips-film-withdrawn-before-upgrade.md), which it no longer becomes.
+b943de2 and e5322c3 published no digests and recorded no downloads. If the first correction withdrew a film, it therefore stayed visible, and a takedown of its path named no contents and was confirmed beside it.
 
-| Option, none built | Problem |
+| Option | Result |
 |---|---|
 | The member names whatever its table without digests has and the newest lacks | Any takedown would name unrelated films, and the table is deleted within 7 days |
 | The takedown carries the file's size | `delete-copies` would delete an unrelated file of that size |
-| It carries the size and a hash of the path | The likely fix, but a change of the catalog's format |
+| **It carries the size and a hash of the size and the path** | Chosen. It was expected to change the catalog's format, but every digest of contents has its lowest bit set, so the hash fits among them |
 
-Test: `TestKnownIssueTakedownIsConfirmedBesideAWithdrawnFileWithoutADigest`.
+The file is named, and only the member deletes it. A copy that the member has renamed is still not found. Such a file that a later version has with a digest counts twice towards the limit of 2,000.
 
-## Open: a known copy on an unplugged drive
+`TestWithdrawnFileWithoutADigestIsNamedByItsPathAndSize` and `TestTakedownNamesAWithdrawnFileWithoutADigestByItsPathAndSize` replace `TestKnownIssueTakedownIsConfirmedBesideAWithdrawnFileWithoutADigest`.
 
-This was listed as a limit, since an absent drive equals a deleted directory. But that shows only that the answer is unknown. A move knows which of the member's files it has copied and left, and a search which it has named. It could record their digests as it does a leftover's, and withhold the confirmation. A member who has deleted the directory then needs a way to declare that, which does not exist yet. A copy that Pollen has never seen remains a limit.
+## A known copy on an unplugged drive
 
-Test: `TestKnownIssueTakedownIsConfirmedWhileAKnownCopyIsUnplugged`.
+This was listed as a limit, since an absent drive equals a deleted directory. But that shows only that the answer is unknown. A move and a search now record the digests of the member's files that they see in a former directory. The question is what ends such a record.
+
+| Option | Result |
+|---|---|
+| The directory can be listed, and lacks the file | True of an empty mount point, and of another drive with the same letter |
+| Its device or inode number is unchanged | Neither is stable on exFAT or across a reboot |
+| 7 days, as for a leftover | A guess, which confirms beside the film on the eighth. It is removed for leftovers too |
+| **A sentinel file is there before and after a search that finds no copy, or the member declares the directory deleted** | Chosen |
+
+The cost is one empty file in a directory that has the member's files anyway, and a click for a member who has deleted such a directory. **Delete these files** is no such declaration, since its user may only have unplugged the drive.
+
+`TestKnownCopyWithholdsTheConfirmationWhileItIsUnplugged` replaces `TestKnownIssueTakedownIsConfirmedWhileAKnownCopyIsUnplugged`.

@@ -8,7 +8,21 @@ A model that tested the core and wrote none of the code found it on the real pro
 
 In one run each, with and without a restart, the member kept its 7 partners and swapped 514 and 518 kB/s.
 
-**Cost.** A start during a download opens each finished file of more than one piece. A film whose permissions were taken away is hashed again afterwards. If no handle was open, a partner whose request came before the detection still waits until the file is readable.
+**Cost.** A start during a download opens each finished file of more than one piece. A film whose permissions were taken away is hashed again afterwards.
 
-**Test.** `TestPiecesOfAnUnreadableFileAreNeitherOfferedNorFetched`.
-- **Expected failure.** `TestKnownIssueLockedFileIsOfferedUntilAReadFails` shows the time before the first failed read.
+## A swap that was agreed before the detection
+
+A lock changes no metadata, so only a read finds it, and the partner that had caused that read waited until the lock ended.
+
+| Option | Result |
+|---|---|
+| Open the file before agreeing | A partner's answer agrees a swap without this member's consent, and the lock can follow the check |
+| Keep every offered file open | 6,000 descriptors, and on Windows it would make the other program fail |
+| Write the swap off | Can end the pair for good |
+| Send another piece instead | A new message, and a cheater could pay with useless pieces |
+| Withdraw the piece like a damaged one | Loses a verified piece if nobody supplies it |
+| **Suspend it: it stays in the record, but is fetched again into the spool** | Chosen. It costs one piece for each owed one, and needs no new state on disk |
+
+The piece counts as held again as soon as the lock, the debt or the download ends. A skipped piece is not fetched, so its partner still waits.
+
+**Tests.** `TestPiecesOfAnUnreadableFileAreNotOfferedAndFetchedOnlyIfOwed` and `TestSuspendedPieceIsNotLost`. `TestOwedPieceOfALockedFileIsFetchedAgainAndSent` replaces `TestKnownIssueLockedFileIsOfferedUntilAReadFails`, which asserted the offer: no program can withdraw that before it reads.

@@ -27,6 +27,7 @@ func newFilesCommand() *cobra.Command {
 		newPreferenceCommand("remove", store.PreferRemove, "Delete files, and do not fetch them again"),
 		newPreferenceCommand("get", store.PreferNormal, "Get files in the usual order; this undoes first, skip and remove"),
 		newDeleteCopiesCommand(),
+		newForgetCommand(),
 	)
 	return command
 }
@@ -96,6 +97,28 @@ file as the status names it. Without PATH, every such copy is deleted.`,
 			if len(deleted) == 0 && err == nil {
 				fmt.Fprintln(command.OutOrStdout(), "There is no copy of a taken-down file.")
 			}
+			return err
+		},
+	}
+}
+
+func newForgetCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "forget DIR FORMER...",
+		Short: "Declare that you have deleted a former output directory",
+		Long: `Declare that you have deleted a former output directory.
+
+Pollen cannot tell a deleted directory from one on an unplugged drive, so it
+confirms no takedown of a file that it has seen there. DIR is the member's output
+or state directory. Each FORMER is a directory as "pollen status" names it.`,
+		Args: cobra.MinimumNArgs(2),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			_, err := readMemberState(arguments[0], func(stateDirectory string) (any, error) {
+				if err := disk.CheckOwner(stateDirectory); err != nil {
+					return nil, err
+				}
+				return nil, store.ForgetDirectories(disk.OS{}, stateDirectory, arguments[1:]...)
+			})
 			return err
 		},
 	}

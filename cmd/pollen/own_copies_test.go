@@ -30,6 +30,7 @@ func TestOwnCopyOfATakenDownFilmStaysUntilTheMemberDeletesIt(t *testing.T) {
 	}
 	assertContains(t, runCommand(t, exitSuccess, "status", member.OutputDirectory), "delete-copies")
 	assertContains(t, runCommand(t, exitFailure, "files", "delete-copies", member.OutputDirectory, "Night Ferry/film.mp4"), "not a copy")
+	assertContains(t, runCommand(t, exitFailure, "files", "forget", member.OutputDirectory, member.OutputDirectory), "not a former output directory")
 	assertContains(t, runCommand(t, exitSuccess, "files", "delete-copies", member.OutputDirectory, backup), backup)
 	if isAbsent(member.OutputDirectory, film) || !isAbsent(member.OutputDirectory, backup) {
 		t.Fatalf("expected only %s to be deleted", backup)

@@ -72,7 +72,7 @@ func (d *Directory) PlanTakedownAt(paths []string, at time.Time) (TakedownPlan, 
 	}
 	plan := planTakedown(versions, takedownTarget{paths: paths, version: current.NewestVersion()}, targets.listDue(current.Takedowns, now, cmp.Or(at, now)))
 	if len(plan.Files) == 0 {
-		err = errors.New("each of those files is also published under another path, or only by an earlier release of Pollen; name every copy")
+		err = errors.New("each of those files is also published under another path; name every copy")
 	}
 	return plan, err
 }

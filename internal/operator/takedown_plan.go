@@ -20,7 +20,8 @@ type TakedownPlan struct {
 	MaxKeptSize int64
 
 	target takedownTarget
-	// sizes has every public digest that a stored version has for the contents of Files, with their size.
+	// sizes has every public digest that a stored version has for the contents of Files, with their size. A file of a
+	// table without digests has its manifest.ComputeNameDigest.
 	sizes map[manifest.Digest]int64
 	// isShared has the public digests of the contents of SharedPaths. It is true if such a path is still published.
 	isShared map[manifest.Digest]bool
@@ -108,8 +109,10 @@ func planTakedown(versions []*packVersion, target takedownTarget, earlier []take
 		hasOtherFile[file.Digest] = true
 	}
 	files, isListed, isPublished := map[manifest.File]bool{}, map[manifest.Digest]bool{}, map[manifest.Digest]bool{}
+	isUnidentified := map[manifest.File]bool{}
 	for file := range target.listFiles(isSelected) {
-		if file.Digest == 0 { // Members delete it as a retained file of an earlier version.
+		if file.Digest == 0 {
+			isUnidentified[file.File] = file.Size > 0
 			continue
 		}
 		files[file.File], isListed[file.Digest] = true, true
@@ -117,8 +120,20 @@ func planTakedown(versions []*packVersion, target takedownTarget, earlier []take
 			plan.MaxKeptSize = max(plan.MaxKeptSize, file.sharedSize)
 		}
 	}
+	hasFile, isSpared := map[manifest.File]bool{}, map[manifest.File]bool{} // by path and size
+	for file := range files {
+		name := manifest.File{Path: file.Path, Size: file.Size}
+		hasFile[name], isSpared[name] = true, isSpared[name] || hasOtherFile[file.Digest]
+	}
+	for file, hasBytes := range isUnidentified { // Members have no record of it either, so they name it as a copy.
+		if name := (manifest.File{Path: file.Path, Size: file.Size}); hasBytes && !isSpared[name] {
+			if plan.sizes[manifest.ComputeNameDigest(file.Path, file.Size)] = file.Size; !hasFile[name] {
+				files[name] = true
+			}
+		}
+	}
 	for _, file := range slices.SortedFunc(maps.Keys(files), func(a, b manifest.File) int { return strings.Compare(a.Path, b.Path) }) {
-		if hasOtherFile[file.Digest] {
+		if file.Digest != 0 && hasOtherFile[file.Digest] {
 			plan.SharedPaths = append(plan.SharedPaths, file.Path)
 		} else {
 			plan.Files = append(plan.Files, file)

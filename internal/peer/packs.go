@@ -31,6 +31,7 @@ type memberPack struct {
 	cache   store.Cache // owned by the open download
 
 	// Owned by followVersions.
+	purgeStart  time.Time      // of the first purgeClosedPack since one succeeded, or zero
 	purgedState *takedownState // of the last purgeClosedPack that succeeded
 	lastPurge   time.Time
 

@@ -64,6 +64,8 @@ type Status struct {
 	TakenDownCopies []string `json:"taken_down_copies,omitempty"`
 	// UnsearchedDirectories are the first directories that keep a takedown from being confirmed, because Pollen may not read them.
 	UnsearchedDirectories []string `json:"unsearched_directories,omitempty"`
+	// AbsentDirectories are the first former output directories that keep a takedown from being confirmed, because they had its contents and are absent.
+	AbsentDirectories []string `json:"absent_directories,omitempty"`
 	// WasComplete means that this version was complete before the member removed files.
 	WasComplete bool             `json:"was_complete,omitempty"`
 	Correction  store.Correction `json:"correction,omitzero"`
@@ -181,8 +183,9 @@ func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Statu
 		SkippedFileCount:      progress.SkippedFileCount,
 		TakenDownCount:        progress.TakenDownCount,
 		AppliedTakedowns:      p.findAppliedTakedowns(current),
-		TakenDownCopies:       p.listCopyPaths(false),
-		UnsearchedDirectories: p.listCopyPaths(true),
+		TakenDownCopies:       p.listCopyPaths(store.FileCopy),
+		UnsearchedDirectories: p.listCopyPaths(store.UnreadableDirectory),
+		AbsentDirectories:     p.listCopyPaths(store.AbsentDirectory),
 		WasComplete:           progress.WasComplete,
 		RecentFiles:           progress.RecentFiles,
 		PartnerCount:          progress.PartnerCount,

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -165,6 +166,11 @@ func (p *Peer) DeleteCopies(paths ...string) error {
 	return err
 }
 
+// ForgetDirectories is store.ForgetDirectories for paths of Status.AbsentDirectories. The status follows within takedownInterval.
+func (p *Peer) ForgetDirectories(directories ...string) error {
+	return store.ForgetDirectories(p.config.Host.FS(), p.config.StateDirectory, directories...)
+}
+
 // mayLackReleasedKey reports whether an embargo of current may have ended although released lacks its key.
 // hasServersKeys means that released has every key that a server has had since this process started.
 func mayLackReleasedKey(current *catalog.Catalog, released embargo.KeySet, hasServersKeys bool) bool {
@@ -244,17 +250,19 @@ func (p *Peer) describeTakedowns(current *catalog.Catalog, status *Status) {
 		status.Cause = fmt.Sprintf(`the organizer has taken down the contents of %q; "pollen files delete-copies" deletes it`, status.TakenDownCopies[0])
 	case len(status.UnsearchedDirectories) > 0:
 		status.Cause = fmt.Sprintf("the directory %q cannot be searched for taken-down files; make it readable, or move it elsewhere", status.UnsearchedDirectories[0])
+	case len(status.AbsentDirectories) > 0:
+		status.Cause = fmt.Sprintf(`the former output directory %q had a taken-down file, and is absent; connect its drive, or run "pollen files forget" if you have deleted it`, status.AbsentDirectories[0])
 	case status.IsTakedownPending && (status.IsComplete() || status.IsPartial()):
 		status.Cause = "taken-down files may still be on this computer, and are being deleted"
 	}
 }
 
-// listCopyPaths returns Status.UnsearchedDirectories if isUnreadableDirectory, and otherwise Status.TakenDownCopies.
-func (p *Peer) listCopyPaths(isUnreadableDirectory bool) (paths []string) {
+// listCopyPaths returns the first distinct paths of kind that the last search found.
+func (p *Peer) listCopyPaths(kind store.CopyKind) (paths []string) {
 	const maxPathCount = 20
 	if state := p.takedowns.Load(); state != nil {
 		for _, found := range state.search.Copies {
-			if found.IsUnreadableDirectory == isUnreadableDirectory && len(paths) < maxPathCount {
+			if found.Kind == kind && len(paths) < maxPathCount && !slices.Contains(paths, found.Path) {
 				paths = append(paths, found.Path)
 			}
 		}
@@ -270,8 +278,10 @@ func (m *memberPack) purgeClosedPack() {
 	}
 	p.moveMutex.Lock()
 	defer p.moveMutex.Unlock()
-	if m.lastPurge = time.Now(); store.PurgePack(p.config.Host.FS(), p.config.StateDirectory, m.name, p.findOwedPieces, p.trace) == nil {
-		m.purgedState = state
+	m.lastPurge, m.purgeStart = time.Now(), cmp.Or(m.purgeStart, time.Now())
+	findOwed := store.NewPurgeFinder(p.findOwedPieces, p.hasUnansweredRequest, m.purgeStart)
+	if store.PurgePack(p.config.Host.FS(), p.config.StateDirectory, m.name, findOwed, p.trace) == nil {
+		m.purgedState, m.purgeStart = state, time.Time{}
 	}
 }
 
@@ -284,8 +294,9 @@ func (p *Peer) purgeStoppedPacks() {
 	timer := time.NewTimer(takedownInterval)
 	defer timer.Stop()
 	p.saveTakedowns(current, timer)
+	findOwed := store.NewPurgeFinder(p.findOwedPieces, nil, time.Now()) // No partner answers a revoked member.
 	for _, pack := range current.ListPacks() {
-		if err := store.PurgePack(p.config.Host.FS(), p.config.StateDirectory, pack.Name, p.findOwedPieces, p.trace); err != nil {
+		if err := store.PurgePack(p.config.Host.FS(), p.config.StateDirectory, pack.Name, findOwed, p.trace); err != nil {
 			p.config.Logger.Warn("could not apply the takedowns", "pack", pack.Name, "error", err)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
@@ -31,7 +32,7 @@ func (d *deniedDisk) OpenFile(path string, flag int, permissions fs.FileMode) (d
 	return d.OS.OpenFile(path, flag, permissions)
 }
 
-func TestPiecesOfAnUnreadableFileAreNeitherOfferedNorFetched(t *testing.T) {
+func TestPiecesOfAnUnreadableFileAreNotOfferedAndFetchedOnlyIfOwed(t *testing.T) {
 	requireSuccess := func(t *testing.T, err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)
@@ -50,6 +51,8 @@ func TestPiecesOfAnUnreadableFileAreNeitherOfferedNorFetched(t *testing.T) {
 			Header: source.Header(), StateDirectory: stateDirectory, OutputDirectory: outputDirectory, Host: host.Host{FileSystem: fileSystem},
 			BudgetRate: 20e6, Uplink: fixedUplink(25e3), Topology: publicSwarm{}, Engine: inlineEngine{}, Random: rand.New(rand.NewPCG(1, 2)), OnStatusChange: func() {},
 		}
+		owed := bitmap.New(source.Header().PieceCount())
+		config.FindOwedPieces = func(manifest.Header) (*bitmap.Bitmap, bool) { return owed.Clone(), false }
 		download, err := Open(config)
 		requireSuccess(t, err)
 		for piece := range source.Header().PieceCount() - 1 {
@@ -81,6 +84,17 @@ func TestPiecesOfAnUnreadableFileAreNeitherOfferedNorFetched(t *testing.T) {
 		download, err = Open(config)
 		requireSuccess(t, err)
 		expectOffered("restarted", false)
+
+		owed.Set(filmPiece)
+		runScans()
+		if actual := download.Demand().MissingCount; actual != 2 {
+			t.Errorf("missing pieces while one of the film is owed: actual %d, expected 2", actual)
+		}
+		writePieces(t, download.swarm, source, filmPiece)
+		runScans()
+		if _, _, err := download.swarm.ReadPiece(wire.PieceID(filmPiece), nil); err != nil {
+			t.Errorf("the read of the owed piece failed after it was fetched again: %v", err)
+		}
 		fileSystem.isDenied.Store(false)
 		runScans()
 		expectOffered("readable", true)

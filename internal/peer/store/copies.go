@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 
 	"pollen/internal/platform/disk"
@@ -18,15 +19,29 @@ import (
 // searchBatchSize is the number of hashed bytes after which FindCopies returns.
 const searchBatchSize = 256 << 20
 
+// editedSuffix matches what getEditedPath inserts, and captures the extension.
+var editedSuffix = regexp.MustCompile(` \(edited(?: \d+)?\)(\.[^./]*)?$`)
+
 // ErrSearchUnfinished reports that FindCopies must be called again for a result.
 var ErrSearchUnfinished = errors.New("the search for taken-down files is unfinished")
+
+// CopyKind says what the Path of a Copy is.
+type CopyKind int
+
+// The kinds of a Copy.
+const (
+	FileCopy CopyKind = iota
+	// UnreadableDirectory has files that the search was not permitted to examine.
+	UnreadableDirectory
+	// AbsentDirectory is a former output directory that had a leftover or a known copy. See ForgetDirectories.
+	AbsentDirectory
+)
 
 // Copy is a file that has or may have taken-down contents, and that no store deletes.
 type Copy struct {
 	// Path is relative to the output directory, or absolute in a former one.
 	Path string
-	// IsUnreadableDirectory means that Path is a directory whose files the search was not permitted to examine.
-	IsUnreadableDirectory bool
+	Kind CopyKind
 
 	digests      []manifest.Digest // those of the takedowns that match it, or nil if any may
 	absolutePath string
@@ -128,13 +143,17 @@ func DeleteCopies(fileSystem disk.FS, stateDirectory string, paths ...string) (d
 		if deleteErr == nil {
 			deleteErr = output.removeFile(found.absolutePath)
 		}
-		if found.IsUnreadableDirectory {
+		if found.Kind != FileCopy {
 			err = errors.Join(err, fmt.Errorf("search the directory %q: %w", found.Path, deleteErr))
 		} else if deleteErr != nil {
 			err = errors.Join(err, fmt.Errorf("delete %q: %w", found.Path, deleteErr))
 		} else {
 			deleted = append(deleted, found.Path)
 		}
+	}
+	if len(deleted) > 0 { // It records the deletion of known copies, before the member can unplug their drive.
+		search.SearchResult = SearchResult{}
+		_ = search.searchDirectories()
 	}
 	return deleted, err
 }
@@ -156,13 +175,20 @@ func (s *copySearch) searchDirectories() (err error) {
 			s.roots = append(s.roots, former.Directory)
 		}
 	}
-	for _, directory := range s.roots {
-		root := s.output.selectOutput(directory)
-		written, err := root.readWrittenList()
-		if directory != s.output.outputDirectory { // Its written files are leftovers, which are named like any copy.
-			written, err = nil, nil
+	written, err := s.output.readWrittenList()
+	if err := cmp.Or(err, s.searchDirectory(s.output, written, ".")); err != nil {
+		return err
+	}
+	for _, former := range formerOutputs {
+		if !slices.Contains(s.roots[1:], former.Directory) {
+			continue
 		}
-		if err := cmp.Or(err, s.searchDirectory(root, written, ".")); err != nil {
+		foundCount, hadSentinel := len(s.Copies), s.output.hasSentinel(former)
+		// Its written files are leftovers, which are named like any copy.
+		if err := s.searchDirectory(s.output.selectOutput(former.Directory), nil, "."); err != nil {
+			return err
+		}
+		if err := s.recordKnownCopies(former, s.Copies[foundCount:], hadSentinel); err != nil {
 			return err
 		}
 	}
@@ -187,11 +213,11 @@ func (s *copySearch) checkOutputPresent() error {
 // addHiddenLeftovers names a former directory whose leftovers the search cannot see, because they are partial files or the drive is absent.
 func (s *copySearch) addHiddenLeftovers(output formerOutput) {
 	former := s.output.selectOutput(output.Directory)
-	if s.output.isOutputDirectory(output.Directory) || !output.mayHaveTakenDownLeftover(former, s.takedowns) {
+	if s.output.isOutputDirectory(output.Directory) || !output.mayHaveTakenDownLeftover(s.takedowns) {
 		return
 	}
 	if !former.hasOutputMarker() {
-		s.Copies = append(s.Copies, Copy{Path: output.Directory, readErr: errors.New("the former output directory is absent; connect its drive")})
+		s.addAbsentDirectory(output.Directory, output.LeftoverDigests)
 	} else if former.hasPartialFiles() && former.findOtherState() == "" {
 		s.Copies = append(s.Copies, Copy{Path: former.getReservedPath("."), readErr: errors.New("its unfinished files are locked or read-only")})
 	}
@@ -266,7 +292,7 @@ func (s *copySearch) searchDirectory(root location, written writtenList, directo
 	}
 	if errors.Is(err, fs.ErrPermission) {
 		if found := newCopy(directory); !manifest.IsSystemPath(directory) { // Only the system may read those, as on every drive's root.
-			found.IsUnreadableDirectory, found.readErr = true, err
+			found.Kind, found.readErr = UnreadableDirectory, err
 			s.Copies = append(s.Copies, found)
 		}
 		return nil
@@ -316,7 +342,12 @@ func (s *copySearch) examineFile(found Copy, tablePath string, entry writtenFile
 	for _, key := range s.takedowns.Keys {
 		found.digests = append(found.digests, digest.Conceal(key))
 	}
-	if found.digests = slices.DeleteFunc(found.digests, func(other manifest.Digest) bool { return !s.takedowns.hasDigest(other) }); len(found.digests) > 0 {
+	if !isWritten || entry.Digest == 0 { // A repair or a correction may have given it an edited name.
+		for _, name := range []string{tablePath, editedSuffix.ReplaceAllString(tablePath, "$1")} {
+			found.digests = append(found.digests, manifest.ComputeNameDigest(name, found.info.Size))
+		}
+	}
+	if found.digests = s.takedowns.selectDigests(found.digests); len(found.digests) > 0 {
 		s.Copies = append(s.Copies, found)
 	} else if !isWritten {
 		s.HasUnidentifiedFile = true

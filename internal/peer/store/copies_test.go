@@ -9,6 +9,7 @@ import (
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/manifest"
 )
 
 func (m *member) saveFilmCopy(path string) {
@@ -81,4 +82,18 @@ func TestUnreadableDirectoryWithholdsTheConfirmation(t *testing.T) {
 			m.expectCopies()
 		})
 	}
+}
+
+func TestWithdrawnFileWithoutADigestIsNamedByItsPathAndSize(t *testing.T) {
+	m := newUpgradedMember(t, publishDefaultPack(t).removeDigests(t))
+	film := m.source.files[filmPath]
+	m.saveFile("unrelated", generateBytes("unrelated", len(film)))
+	m.saveFile(getEditedPath(filmPath, 2), film)
+	m.completeVersion(m.source.publishChange(t, filmPath, nil))
+	m.takeDown(manifest.ComputeNameDigest(filmPath, int64(len(film))))
+	requireSuccess(t, m.applyTakedowns(m.settings.OutputDirectory))
+	m.expectCopies(getEditedPath(filmPath, 2), filmPath)
+	_, err := DeleteCopies(m.settings.FS(), m.settings.StateDirectory)
+	requireSuccess(t, err)
+	m.expectTakedown(true, true)
 }

@@ -224,6 +224,9 @@ func (p *pack) moveDisplacedFile(tablePath string, outdated *tableFile) error {
 		return errors.Join(outdated.layout.preparePartialDirectory(), outdated.layout.retainFile(outdated.index))
 	}
 	info, err := p.Lstat(p.getOutputPath(tablePath))
+	if err == nil {
+		err = p.recordIfShortened(tablePath, info.Size)
+	}
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ const (
 // A leftover is a file in its written list or its partial directories that the move could not delete.
 type formerOutput struct {
 	Directory string `json:"directory"`
-	// Time is that of the move, in Unix seconds. After RetentionPeriod an absent directory counts as deleted.
+	// Time is that of the move, in Unix seconds.
 	Time int64 `json:"time"`
 	// MarkerPath is the marker's outputDirectory at the move, if that was readable. One other than it and Directory means that the member has copied a download there since.
 	MarkerPath string `json:"marker_path,omitempty"`
@@ -119,8 +119,7 @@ func (l location) deleteLeftovers() (paths []string, err error) {
 	return paths, errors.Join(err, l.removeFile(l.getReservedPath(incomingFileName)), l.findOutput())
 }
 
-// mayHaveTakenDownLeftover reports whether a leftover may have contents of takedowns. former is the location of o.
-func (o formerOutput) mayHaveTakenDownLeftover(former location, takedowns Takedowns) bool {
-	isExpired := !former.hasOutputMarker() && time.Since(time.Unix(o.Time, 0)) > RetentionPeriod
-	return !isExpired && slices.ContainsFunc(o.LeftoverDigests, func(digest manifest.Digest) bool { return digest == 0 || takedowns.hasDigest(digest) })
+// mayHaveTakenDownLeftover reports whether a leftover may have contents of takedowns.
+func (o formerOutput) mayHaveTakenDownLeftover(takedowns Takedowns) bool {
+	return slices.Contains(o.LeftoverDigests, 0) || slices.ContainsFunc(o.LeftoverDigests, takedowns.hasDigest)
 }

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"errors"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -44,11 +46,39 @@ func TestShortenedFileIsRepairedAfterTheGrowthTimeout(t *testing.T) {
 	m.expectOutput(changeFile(m.source.files, getEditedPath(filmPath, 1), m.source.files[filmPath][:halfSize]))
 }
 
-// It passes only while its bug exists (journal/bug-open-in-storage.md). No writer is visible, as on macOS.
-func TestKnownIssueStalledCopyOverAFinishedFileBecomesAnEdit(t *testing.T) {
-	m, _ := newMemberWithShortenedFilm(t)
-	requireSuccess(t, os.Chtimes(m.getPath(filmPath), time.Time{}, time.Now().Add(-2*time.Hour)))
-	requireSuccess(t, m.Flush())
-	_, err := m.readOutput(filmPath)
-	expectError(t, err, os.ErrNotExist)
+// No writer is visible, as on macOS.
+func TestStalledCopyOverAFinishedFileGetsItsPathBack(t *testing.T) {
+	for _, test := range []struct {
+		name                 string
+		isRepaired, isEdited bool
+	}{{name: "during the repair"}, {name: "after the repair", isRepaired: true}, {name: "other contents", isEdited: true}, {name: "other contents after the repair", isRepaired: true, isEdited: true}} {
+		t.Run(test.name, func(t *testing.T) {
+			m, halfSize := newMemberWithShortenedFilm(t)
+			requireSuccess(t, os.Chtimes(m.getPath(filmPath), time.Time{}, time.Now().Add(-2*time.Hour)))
+			if requireSuccess(t, m.Flush()); test.isRepaired {
+				m.completeDownload()
+			}
+			m.reopenStore()
+			copied, expected := slices.Clone(m.source.files[filmPath]), m.source.files
+			if test.isEdited {
+				copied[len(copied)-1]++
+				expected = changeFile(expected, getEditedPath(filmPath, 1), copied)
+			}
+			m.overwriteFile(m.getPath(getEditedPath(filmPath, 1)), int64(halfSize), copied[halfSize:])
+			requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
+			if fetchedCount := m.completeDownload(); fetchedCount > 0 && !test.isEdited {
+				t.Errorf("fetched %d pieces, expected 0", fetchedCount)
+			}
+			m.expectOutput(expected)
+			m.expectWithdrawnFilmToStay(!test.isEdited)
+		})
+	}
+}
+
+func (m *member) expectWithdrawnFilmToStay(expected bool) {
+	m.t.Helper()
+	m.completeVersion(m.source.publishChange(m.t, filmPath, nil))
+	if _, err := m.readOutput(filmPath); (err == nil) != expected {
+		m.t.Errorf("reading the withdrawn film returned %v, expected it to stay: %v", err, expected)
+	}
 }

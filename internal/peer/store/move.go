@@ -215,7 +215,9 @@ func (l location) moveFrom(ctx context.Context, involved []location, onProgress 
 		return err
 	}
 	for _, source := range sources {
-		if err := l.saveFormerOutput(source.newFormerOutput(transfer.listLeftoverDigests(source))); err != nil {
+		former := source.newFormerOutput(listDigests(transfer.leftovers, source))
+		ownFiles := slices.DeleteFunc(slices.Clone(transfer.files), func(file transferFile) bool { return !file.isOwn })
+		if err := cmp.Or(l.updateKnownCopies(former, nil, listDigests(ownFiles, source)), l.saveFormerOutput(former)); err != nil {
 			return err
 		}
 	}

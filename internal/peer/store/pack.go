@@ -59,6 +59,9 @@ type pack struct {
 	deferredConflict   error
 	readFailureTimes   map[string]time.Time // of the first errMediumFailure of each occupant
 
+	shortenedFiles map[string]string    // see shortenedFile
+	editedInfos    map[string]disk.Info // of those that were last found to differ from the pack's
+
 	isWrittenListStale bool // until reconcileWrittenList
 }
 
@@ -82,6 +85,7 @@ func openPack(layout *layout, renameLock sync.Locker, workerCount int) (*pack, e
 		hashBuffers:    make([][]byte, workerCount),
 	}
 	p.readFailureTimes, p.unreadableFiles, p.refusedPaths = map[string]time.Time{}, map[int]string{}, map[string]bool{}
+	p.shortenedFiles, p.editedInfos = p.readShortenedFiles(), map[string]disk.Info{}
 	if p.recordFile, err = p.OpenFile(p.getStatePath(recordFileName), os.O_WRONLY, 0); err != nil {
 		return nil, err
 	}
@@ -287,7 +291,9 @@ func (p *pack) commitPieces(pieces []int) error {
 		return err
 	}
 	for _, piece := range pieces {
-		p.record.held.Set(piece)
+		if !p.record.held.Set(piece) {
+			continue // It was suspended.
+		}
 		for extent := range p.table.Extents(p.header, piece) {
 			p.files[extent.FileIndex].missingCount--
 			p.checkWhole(extent.FileIndex)

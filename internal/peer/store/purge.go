@@ -31,14 +31,28 @@ type purge struct {
 	versions     []*version // oldest first
 	owed         map[*version]*bitmap.Bitmap
 	traceRemoval removalTracer
+	awaitsAnswer bool
 }
+
+// errAwaitsAnswer postpones a purge, because a partner's answer may name any piece that it would delete.
+var errAwaitsAnswer = errors.New("a request is unanswered")
 
 func findNoOwedPieces(header manifest.Header) (*bitmap.Bitmap, bool) {
 	return bitmap.New(header.PieceCount()), false
 }
 
-// PurgePack applies the stored takedowns to a pack whose Store cannot be opened. It must not run
-// during MoveOutput. recorder may be nil.
+// NewPurgeFinder returns the OwedPieceFinder of a purge that was first attempted at start. A pack that is not loaded
+// answers no request, so it awaits only the answers to its own, for at most answerTimeout. hasUnansweredRequest may be nil.
+func NewPurgeFinder(findOwed OwedPieceFinder, hasUnansweredRequest func(manifest.Header) bool, start time.Time) OwedPieceFinder {
+	return func(header manifest.Header) (*bitmap.Bitmap, bool) {
+		awaitsAnswer := hasUnansweredRequest != nil && time.Since(start) < answerTimeout && hasUnansweredRequest(header)
+		owed, _ := findOwed(header) // second, since an answer turns a request into an owed piece
+		return owed, awaitsAnswer
+	}
+}
+
+// PurgePack applies the stored takedowns to a pack whose Store cannot be opened, unless findOwed awaits an answer.
+// It must not run during MoveOutput. recorder may be nil.
 func PurgePack(fileSystem disk.FS, stateDirectory, packName string, findOwed OwedPieceFinder, recorder *trace.Recorder) error {
 	return purgeClosedPacks(fileSystem, stateDirectory, func(pack location) bool { return pack.packName == packName }, findOwed, recorder)
 }
@@ -66,14 +80,18 @@ func purgeClosedPacks(fileSystem disk.FS, stateDirectory string, isSelected func
 }
 
 func (l location) newPurge(takedowns Takedowns, versions []*version, findOwed OwedPieceFinder, traceRemoval removalTracer) purge {
-	p := purge{l, takedowns, versions, map[*version]*bitmap.Bitmap{}, traceRemoval}
+	p := purge{l, takedowns, versions, map[*version]*bitmap.Bitmap{}, traceRemoval, false}
 	for _, stored := range versions {
-		p.owed[stored], _ = findOwed(stored.header)
+		owed, awaitsAnswer := findOwed(stored.header)
+		p.owed[stored], p.awaitsAnswer = owed, p.awaitsAnswer || awaitsAnswer
 	}
 	return p
 }
 
 func (p purge) deleteFiles() error {
+	if p.awaitsAnswer {
+		return errAwaitsAnswer
+	}
 	pack := p.pack
 	layouts, err := readLayouts(p.versions)
 	if err := errors.Join(err, pack.checkOutputPresent()); err != nil { // The partial files may be another download's.
@@ -247,7 +265,11 @@ func (s *Store) runPurge(takedowns Takedowns, inputs purgeInputs) (isFinished bo
 	if inputs.hasTable {
 		versions = append(versions, s.version)
 	}
-	planned := s.version.newPurge(takedowns, versions, s.config.FindOwedPieces, s.traceRemoval)
+	s.purgeStart = cmp.Or(s.purgeStart, time.Now())
+	planned := s.version.newPurge(takedowns, versions, NewPurgeFinder(s.config.FindOwedPieces, s.config.HasUnansweredRequest, s.purgeStart), s.traceRemoval)
+	if planned.awaitsAnswer {
+		return false
+	}
 	s.ioMutex.Lock() // keeps the archive from opening a spool
 	err := errors.Join(s.archive.unload(), planned.deleteFiles())
 	s.ioMutex.Unlock()
@@ -255,7 +277,7 @@ func (s *Store) runPurge(takedowns Takedowns, inputs purgeInputs) (isFinished bo
 		s.lastFailedPurge = time.Now()
 		return false
 	}
-	s.purgedInputs = inputs
+	s.purgedInputs, s.purgeStart = inputs, time.Time{}
 	return true
 }
 

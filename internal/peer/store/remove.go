@@ -297,7 +297,7 @@ func (s *Store) trimRemovedFile(fileIndex int) error {
 	}
 	return p.releaseFinalPath(fileIndex, eventRemoved, func(_, _ string) error {
 		s.mutex.Lock()
-		kept := s.accepted.Clone()
+		kept := s.accepted.Union(p.record.held)
 		s.mutex.Unlock()
 		for _, extent := range p.spooled.listExtents() {
 			if extent.FileIndex == fileIndex {

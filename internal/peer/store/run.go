@@ -103,6 +103,7 @@ func (s *Store) scanOutput() error {
 	if err == nil && isChanged {
 		err = s.checkOutput()
 	}
+	s.pack.restoreShortenedFiles()
 	if err := errors.Join(err, s.pack.scanIntactFiles()); err != nil {
 		return err
 	}
@@ -111,6 +112,7 @@ func (s *Store) scanOutput() error {
 	}
 	_ = s.pack.makeEmptyDirectories() // A failure must delay no file.
 	s.pack.retryBlockedFiles()
+	s.updateSuspendedPieces()
 	s.isRemovalDue = true
 	if !s.pack.isImporting() && s.pack.findImportableFiles() {
 		if err := s.pack.planImport(nil, nil); err != nil {
@@ -161,6 +163,9 @@ func (s *Store) runStep(commit bool) error {
 	if s.pack != nil {
 		if err := s.drainSpool(); err != nil {
 			return err
+		}
+		if s.suspendedCount > 0 && s.pack.record.held.IsFull() { // A complete store holds every piece.
+			s.updateSuspendedPieces()
 		}
 		if err := s.verifyFiles(); err != nil {
 			return err
@@ -213,6 +218,7 @@ func (s *Store) handleFaults() error {
 	if err != nil {
 		return err
 	}
+	s.updateSuspendedPieces()
 	return s.withdrawPieces(damaged)
 }
 

@@ -178,6 +178,8 @@ type Store struct {
 	isTrimDeferred         bool       // trimmedSelection was applied without findSettledLayout
 	leftoverPaths          []string   // of the last removeLeftovers
 	awaitsLeftover         bool       // its delaysExit
+	suspendedCount         int        // pieces, after the last updateSuspendedPieces
+	purgeStart             time.Time  // of the wait for answers, or zero
 	scrubIndex             int        // of the next piece
 }
 

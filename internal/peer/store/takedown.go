@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/trace"
@@ -50,6 +51,11 @@ func (t Takedowns) Covers(digests []manifest.Digest) bool {
 func (t Takedowns) hasDigest(digest manifest.Digest) bool {
 	_, isListed := slices.BinarySearch(t.Digests, digest)
 	return isListed
+}
+
+// selectDigests returns those of digests that are taken down.
+func (t Takedowns) selectDigests(digests []manifest.Digest) []manifest.Digest {
+	return slices.DeleteFunc(slices.Clone(digests), func(digest manifest.Digest) bool { return !t.hasDigest(digest) })
 }
 
 func (t Takedowns) hasSameEntries(other Takedowns) bool {
@@ -210,6 +216,6 @@ func (s *Store) confirmTakedowns(selection *Selection) error {
 	if err := s.version.checkPresent(); err != nil { // The files of an unplugged drive are missing, but not deleted.
 		return err
 	}
-	s.purgedInputs, s.takedownsID = purgeInputs{selection.takedowns.ID, true}, selection.takedowns.ID
+	s.purgedInputs, s.purgeStart, s.takedownsID = purgeInputs{selection.takedowns.ID, true}, time.Time{}, selection.takedowns.ID
 	return nil
 }

@@ -131,9 +131,9 @@ func (t *transfer) addRemainingFiles(source location, written writtenList, isCla
 	return err
 }
 
-// listLeftoverDigests returns formerOutput.LeftoverDigests for source.
-func (t *transfer) listLeftoverDigests(source location) (digests []manifest.Digest) {
-	for _, file := range t.leftovers {
+// listDigests returns the digests of those of files that come from source.
+func listDigests(files []transferFile, source location) (digests []manifest.Digest) {
+	for _, file := range files {
 		if file.sourceDirectory == source.outputDirectory {
 			digests = append(digests, file.entry.Digest, file.entry.PublicDigest)
 		}

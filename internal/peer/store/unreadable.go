@@ -2,13 +2,46 @@ package store
 
 import (
 	"maps"
+	"slices"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/bitmap"
 )
 
 // The pieces of a file that cannot be opened stay held, but must not be offered: a partner
-// that has requested one can swap nothing else until it is sent.
+// that has requested one can swap nothing else until it is sent. A piece that is already owed is therefore
+// suspended: it stays in the record, but counts as missing, so that a download fetches it again into the spool.
+
+// updateSuspendedPieces suspends the owed pieces that a download cannot read, and restores all others.
+func (s *Store) updateSuspendedPieces() {
+	p, unreadable := s.pack, bitmap.New(s.config.Header.PieceCount())
+	if state, _ := p.classifyProgress(s.Selection()); state == Downloading && len(p.unreadableFiles) > 0 {
+		owed, _ := s.config.FindOwedPieces(s.config.Header)
+		buffer := make([]byte, p.header.PieceSize)
+		for piece := range owed.Difference(s.Selection().Skipped).All() {
+			if !p.record.held.Has(piece) || !p.getUnreadablePieces().Has(piece) {
+				continue
+			}
+			if _, err := p.readPiece(piece, buffer[:p.header.PieceLength(piece)]); disk.IsInaccessible(err) {
+				unreadable.Set(piece)
+			}
+		}
+	}
+	if s.suspendedCount+unreadable.Count() == 0 {
+		return
+	}
+	s.mutex.Lock()
+	suspended := slices.DeleteFunc(slices.Collect(unreadable.All()), func(piece int) bool { return !s.held.Has(piece) })
+	restored := slices.DeleteFunc(subtractPieces(p.record.held, unreadable), func(piece int) bool { return !s.accepted.Set(piece) })
+	s.mutex.Unlock()
+	s.suspendedCount = unreadable.Count()
+	s.announceWithdrawn(suspended)
+	s.announceHeld(trace.PieceRestored, restored)
+	if len(suspended)+len(restored) > 0 {
+		p.unreadablePieces = nil // A new bitmap makes the next status announce which of them are held.
+	}
+}
 
 func (p *pack) isUnreadable(fileIndex int) bool {
 	info, err := p.Lstat(p.getCurrentPath(fileIndex))

@@ -106,6 +106,14 @@ func (a *api) deleteCopies(_ context.Context, request deleteCopiesRequest) (any,
 	return nil, member.DeleteCopies(request.Paths...)
 }
 
+func (a *api) forgetDirectories(_ context.Context, request deleteCopiesRequest) (any, error) {
+	_, member, _ := a.member.getState()
+	if member == nil {
+		return nil, errNotRunning
+	}
+	return nil, member.ForgetDirectories(request.Paths...)
+}
+
 type openRequest struct {
 	// Path is a ready file of the pack, or empty for the output directory.
 	Path string `json:"path"`

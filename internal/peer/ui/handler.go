@@ -24,6 +24,7 @@ func newHandler(a *api, token string) http.Handler {
 	methods.Handle("/api/location", a.requireMembership(adaptMethod(a.setLocation)))
 	methods.Handle("/api/locate", a.requireMembership(adaptMethod(a.locateFiles)))
 	methods.Handle("/api/delete-copies", adaptMethod(a.deleteCopies))
+	methods.Handle("/api/forget-directories", adaptMethod(a.forgetDirectories))
 	methods.Handle("/api/download-again", adaptMethod(a.downloadAgain))
 	methods.Handle("/api/preferences", adaptMethod(a.setPreferences))
 	methods.Handle("/api/library", adaptMethod(a.listLibrary))

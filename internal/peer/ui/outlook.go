@@ -68,6 +68,8 @@ func describeTakedown(status peer.Status) string {
 		return fmt.Sprintf("The organizer has taken down the contents of %s. Pollen deletes a file that it did not download only if you say so.", strings.Join(status.TakenDownCopies, ", "))
 	case len(status.UnsearchedDirectories) > 0:
 		return fmt.Sprintf("Pollen may not read %s, so it cannot tell the organizer that no taken-down file is left. Allow that, or move the folder elsewhere.", strings.Join(status.UnsearchedDirectories, ", "))
+	case len(status.AbsentDirectories) > 0:
+		return fmt.Sprintf("%s had a file that the organizer has taken down, and is absent. Connect its drive, or say that you have deleted it.", strings.Join(status.AbsentDirectories, ", "))
 	case status.TakenDownCount == 0:
 		return ""
 	case status.IsTakedownPending:

@@ -15,12 +15,16 @@ import (
 
 func TestPageDeletesTheCopiesThatItNames(t *testing.T) {
 	copies := []string{"saved/<b>film</b>.mkv"}
-	var isDeleted atomic.Bool
+	absent := []string{"/media/<b>usb</b>"}
+	var isDeleted, isForgotten atomic.Bool
 	routes := page.NewRoutes(assets, "index.html")
 	routes.Handle("POST /api/status", adaptMethod(func(context.Context, struct{}) (any, error) {
 		response := listOutlookCases()[0].response
 		if response.Peer.TakenDownCount = 1; !isDeleted.Load() {
 			response.Peer.TakenDownCopies, response.Peer.IsTakedownPending = copies, true
+		}
+		if !isForgotten.Load() {
+			response.Peer.AbsentDirectories, response.Peer.IsTakedownPending = absent, true
 		}
 		response.Outlook.Takedown = describeTakedown(response.Peer)
 		return response, nil
@@ -30,11 +34,17 @@ func TestPageDeletesTheCopiesThatItNames(t *testing.T) {
 		isDeleted.Store(slices.Equal(request.Paths, copies))
 		return nil, nil
 	}))
+	routes.Handle("POST /api/forget-directories", adaptMethod(func(_ context.Context, request deleteCopiesRequest) (any, error) {
+		isForgotten.Store(slices.Equal(request.Paths, absent))
+		return nil, nil
+	}))
 	server := httptest.NewServer(routes)
 	defer server.Close()
 	browser := pagetest.Open(t, server.URL)
 	browser.WaitForText("#takedown", copies[0])
 	pagetest.Run(browser, chromedp.Click("#delete-copies"))
+	browser.WaitForText("#takedown", absent[0])
+	pagetest.Run(browser, chromedp.Click("#forget-directories"))
 	browser.WaitForText("#takedown", "has deleted")
 	browser.WaitUntil(`document.getElementById("takedown-actions").hidden`)
 }

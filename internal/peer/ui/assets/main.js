@@ -66,7 +66,9 @@ handleEvent("open", "click", () => callMethod("open"));
 handleEvent("change", "click", () => showView("invitation"));
 handleEvent("move", "click", () => showLocationView("location"));
 handleEvent("locate", "click", () => showLocationView("locate"));
-handleEvent("delete-copies", "click", ({ target }) => callMethod("delete-copies", { paths: JSON.parse(target.value) }));
+for (const name of ["delete-copies", "forget-directories"]) {
+  handleEvent(name, "click", ({ target }) => callMethod(name, { paths: JSON.parse(target.value) }));
+}
 handleEvent("download-again", "click", () => getElement("reset").showModal());
 handleEvent("confirm-reset", "click", () => callMethod("download-again"));
 // The program may exit before it answers.

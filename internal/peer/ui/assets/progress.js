@@ -58,6 +58,8 @@ export function renderProgress(status) {
   getElement("actions").hidden = Boolean(unavailable);
   getElement("takedown-actions").hidden = !peer.taken_down_copies;
   getElement("delete-copies").value = JSON.stringify(peer.taken_down_copies ?? []);
+  getElement("absent-actions").hidden = !peer.absent_directories || Boolean(peer.taken_down_copies ?? peer.unsearched_directories);
+  getElement("forget-directories").value = JSON.stringify(peer.absent_directories ?? []);
   getElement("unavailable-actions").hidden = !unavailable;
   getElement("files").hidden = Boolean(moving || unavailable);
   getElement("correction").hidden = !outlook.correction;

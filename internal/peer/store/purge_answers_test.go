@@ -1,0 +1,55 @@
+package store
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/manifest"
+)
+
+func TestPurgeWaitsForTheAnswerToARequest(t *testing.T) {
+	const namedPiece = 7
+	original := publishDefaultPack(t)
+	correction := original.publishChange(t, "zz", []byte("added"))
+	for _, isOpen := range []bool{true, false} {
+		for _, isAnswered := range []bool{true, false} {
+			synctest.Test(t, func(t *testing.T) {
+				m, isUnanswered, start := newMember(t, disktest.New(), original), true, time.Now()
+				m.settings.HasUnansweredRequest = func(header manifest.Header) bool { return isUnanswered && header.Root == original.header.Root }
+				m.settings.FindOwedPieces = func(header manifest.Header) (*bitmap.Bitmap, bool) {
+					owed := bitmap.New(header.PieceCount())
+					if !isUnanswered && header.Root == original.header.Root {
+						owed.Set(namedPiece)
+					}
+					return owed, true
+				}
+				m.completeVersion(original)
+				m.switchVersion(correction) // It lacks the file table.
+				m.takeDown(original.getDigest(filmPath))
+				purge := m.Flush
+				if !isOpen {
+					m.closeStore()
+					findOwed := NewPurgeFinder(m.settings.FindOwedPieces, m.settings.HasUnansweredRequest, start)
+					purge = func() error { return PurgePack(m.settings.FS(), m.settings.StateDirectory, "", findOwed, nil) }
+				}
+				if _ = purge(); m.isConfirmed() {
+					t.Error("the takedown is confirmed before the answer")
+				}
+				if isUnanswered = !isAnswered; isUnanswered {
+					time.Sleep(answerTimeout)
+				}
+				requireSuccess(t, purge())
+				if _, err := m.readOutput(filmPath); err == nil {
+					t.Error("the film is still there, expected it deleted")
+				}
+				m.reopenStore()
+				if err := m.checkSupersededPieces(original, []int{namedPiece}); (err == nil) != isAnswered {
+					t.Errorf("open %v, answered %v: reading piece %d returned %v", isOpen, isAnswered, namedPiece, err)
+				}
+			})
+		}
+	}
+}
