@@ -16,6 +16,7 @@ import libtorrent
 
 CONNECTION_LIMIT = 50
 CONNECTION_TARGET = 40
+MAX_OPEN_FILE_COUNT = 8192
 ANNOUNCE_INTERVAL_SECONDS = 15.0
 ALERT_TIMEOUT_MILLISECONDS = 1000
 
@@ -60,7 +61,7 @@ def build_session_options(settings: Settings, file_count: int) -> dict[str, int 
         listen_queue_size=1024,
         connections_limit=CONNECTION_LIMIT,
         min_reconnect_time=5,
-        file_pool_size=file_count,
+        file_pool_size=min(file_count, MAX_OPEN_FILE_COUNT),
         alert_mask=int(categories.status_notification | categories.error_notification),
         in_enc_policy=int(policy),
         out_enc_policy=int(policy),
