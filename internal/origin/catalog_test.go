@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/wire"
 )
 
@@ -28,5 +29,13 @@ func TestOriginTellsMembersThatItsSourceIsDamaged(t *testing.T) {
 				return
 			}
 		}
+	}
+}
+
+func TestOriginWhoseEntryHasMovedReportsNoZeroBudget(t *testing.T) {
+	f := newFixture(t, 1<<20, "20MB/s", 1)
+	server, _ := f.startOrigin(Config{Address: "former.test:7400", ListenAddress: "127.0.0.1:0", IsResumed: true, FindUsableShare: func(*catalog.Catalog) float64 { return 0 }})
+	if err := server.CheckCatalog(); err != nil {
+		t.Errorf("actual error %v, expected none for an origin that its process is about to move", err)
 	}
 }
