@@ -113,7 +113,7 @@ func (l location) keepPreloadedFiles(keys []embargo.Key) error {
 	for index, file := range locked.table.Files {
 		former, next := matched.findRule(file.Path), matched.findRule(unlocked.table.Files[index].Path)
 		if !former.Preference.IsSkipped() && next.Preference == PreferRemove && stored.held.CountRange(locked.header.PieceRange(file)) > 0 {
-			added = append(added, rule{Path: next.Path, choice: former.choice})
+			added = append(added, rule{Path: next.Path, choice: choice{Preference: former.Preference}})
 		}
 	}
 	if len(added) == 0 {

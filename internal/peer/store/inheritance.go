@@ -18,6 +18,7 @@ func (l *layout) inheritRules(previous *layout, rules []rule) ([]rule, error) {
 	if ignoreNotExist(err) != nil {
 		return nil, err
 	}
+	rules = previous.refreshRules(rules)
 	i := inheritance{lineage: l.traceLineage(previous), oldRules: newRuleSet(rules), delivered: stored.owned}
 	i.oldRules.markDeliveredFiles(previous.table.Files, stored.owned.All())
 	i.rules = maps.Clone(i.oldRules)
@@ -25,6 +26,28 @@ func (l *layout) inheritRules(previous *layout, rules []rule) ([]rule, error) {
 	withdrawn := i.exchangeWithdrawnRules(rules)
 	i.protectKeptFiles()
 	return sortRules(slices.AppendSeq(withdrawn, maps.Values(i.rules))), nil
+}
+
+// refreshRules applies to rules, which name the paths of l, what has happened to its files since they were stored.
+// A key has revealed the path of a renamed file, or a takedown has deleted a delivered one.
+func (l *layout) refreshRules(rules []rule) []rule {
+	if !slices.ContainsFunc(rules, func(entry rule) bool { return entry.IsRenamed || entry.IsDelivered }) {
+		return rules
+	}
+	current, isObsolete := newRuleSet(rules), map[string]bool{}
+	for _, file := range l.table.Files {
+		if file.IsUnlocked() && current[file.Encryption.PlaceholderPath()].IsRenamed {
+			isObsolete[file.Encryption.PlaceholderPath()], isObsolete[file.Path] = true, current[file.Path].Preference.IsSkipped()
+		}
+	}
+	rules = slices.DeleteFunc(slices.Clone(rules), func(entry rule) bool { return !entry.IsWithdrawn && isObsolete[entry.Path] })
+	metadata := l.readMetadata()
+	for position, entry := range rules {
+		if index, exists := l.findFile(entry.Path); exists && entry.IsDelivered && !entry.IsWithdrawn && metadata[index].Size == removedSize {
+			rules[position].choice = choice{Preference: entry.Preference}
+		}
+	}
+	return rules
 }
 
 type inheritance struct {
@@ -35,17 +58,21 @@ type inheritance struct {
 
 // followRenames gives each directory and file the rule of its predecessor, and removes that rule from the former path.
 func (i *inheritance) followRenames() {
-	type rename struct{ former, current string }
+	type rename struct {
+		former, current string
+		isEmbargoed     bool // It is a rename of unchanged, embargoed contents.
+	}
 	var renames []rename
 	for _, directory := range i.current.listDirectories() {
 		former := i.directories[directory]
 		if oldIndex, isFile := i.previous.findFile(former); former != "" && (!isFile || !i.hasSuccessor[oldIndex]) {
-			renames = append(renames, rename{former, directory})
+			renames = append(renames, rename{former, directory, false})
 		}
 	}
 	for index, file := range i.current.table.Files {
 		if oldIndex := i.predecessors[index]; oldIndex >= 0 {
-			renames = append(renames, rename{i.previous.table.Files[oldIndex].Path, file.Path})
+			former := i.previous.table.Files[oldIndex]
+			renames = append(renames, rename{former.Path, file.Path, file.IsEmbargoed() && file.HasSameDigest(former) && file.Path != former.Path})
 		}
 	}
 	for _, moved := range renames {
@@ -54,7 +81,9 @@ func (i *inheritance) followRenames() {
 		}
 	}
 	for _, moved := range renames {
-		i.rules.setRule(moved.current, i.oldRules.findRule(moved.former))
+		entry := i.oldRules.findRule(moved.former)
+		entry.IsRenamed = entry.IsRenamed || moved.isEmbargoed
+		i.rules.setRule(moved.current, entry)
 	}
 }
 
@@ -82,7 +111,7 @@ func (i *inheritance) exchangeWithdrawnRules(rules []rule) (withdrawn []numbered
 	for oldIndex := range i.findUnchangedFiles().Missing() {
 		if file := i.previous.table.Files[oldIndex]; file.Digest != 0 && file.Size > 0 {
 			entry := i.oldRules.findRule(file.Path)
-			entry.choice, entry.IsWithdrawn = choice{entry.Preference, file.Size, file.Digest, entry.getPreference(file) != entry.Preference}, true
+			entry.choice, entry.IsWithdrawn = choice{Preference: entry.Preference, Size: file.Size, Digest: file.Digest, IsDelivered: entry.getPreference(file) != entry.Preference}, true
 			withdrawn = append(withdrawn, entry)
 		}
 	}
@@ -114,7 +143,7 @@ func (i *inheritance) protectKeptFiles() {
 			continue
 		}
 		if entry.getPreference(file).IsSkipped() && slices.ContainsFunc(bySize[file.Size], i.current.getFile(index).mayEqual) {
-			entry.choice = choice{PreferSkip, file.Size, file.Digest, true}
+			entry.choice = newDeliveredChoice(file)
 			i.rules.setRule(file.Path, entry)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -208,4 +209,65 @@ func TestSkipDuringAMigrationKeepsADeliveredFile(t *testing.T) {
 	expected := map[string][]byte{"notes": notes, "premiere": film}
 	m.followCorrection(expected)
 	m.expectOutput(expected)
+}
+
+func TestEmbargoedFileTakesTheSkipOfItsPathOnlyAsAReplacement(t *testing.T) {
+	files := map[string][]byte{"a.srt": generateBytes("a", 5000), premierePath: generateBytes("premiere", 9000)}
+	publish := func(files map[string][]byte, previous *manifest.Source) *testPack {
+		return publishPack(t, files, manifest.BuildOptions{PieceSize: testPieceSize, Previous: previous, SelectEmbargo: func(file manifest.File) (*embargo.Key, error) {
+			if file.Size == 5000 {
+				return nil, nil
+			}
+			return &premiereKey, nil
+		}})
+	}
+	renamed := map[string][]byte{"a.srt": files[premierePath]}
+	for name, test := range map[string]struct {
+		versions      []map[string][]byte
+		expectedPaths []string
+	}{
+		"renamed":               {[]map[string][]byte{renamed}, []string{"a.srt"}},
+		"renamed and corrected": {[]map[string][]byte{renamed, changeFile(renamed, "b", []byte("added"))}, []string{"a.srt", "b"}},
+		"replaced":              {[]map[string][]byte{changeFile(files, "a.srt", generateBytes("new", 6000))}, []string{premierePath}},
+	} {
+		for _, hasKeyFirst := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, "/", hasKeyFirst), func(t *testing.T) {
+				m := newPreloadedMember(t, disktest.New(), publish(files, nil))
+				m.applyPreference(PreferSkip, "a.srt")
+				if hasKeyFirst {
+					requireSuccess(t, m.receiveKeys(premiereKey))
+				}
+				for _, version := range test.versions {
+					m.switchVersion(publish(version, m.source.Source))
+					m.fetchSelection()
+					m.applyPreference(PreferFirst, ".")
+				}
+				requireSuccess(t, m.receiveKeys(premiereKey))
+				m.fetchSelection()
+				m.expectDelivered(test.expectedPaths...)
+				m.applyPreference(PreferRemove, test.expectedPaths[0])
+				m.expectDelivered(test.expectedPaths[1:]...)
+			})
+		}
+	}
+}
+
+func TestSkippedFileIsNotFetchedAfterItsTakedownIsCancelled(t *testing.T) {
+	for _, correctionCounts := range [][2]int{{0, 0}, {1, 0}, {1, 1}} {
+		m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
+		correct := func(count int) {
+			for range count {
+				m.followCorrection(changeFile(m.source.files, "z.mp4", append([]byte("+"), m.source.files["z.mp4"]...)))
+			}
+		}
+		m.applyPreference(PreferSkip, filmPath)
+		correct(correctionCounts[0])
+		m.takeDown(m.source.getDigest(filmPath))
+		requireSuccess(t, m.Flush())
+		correct(correctionCounts[1])
+		requireSuccess(t, errors.Join(SetTakedowns(m.settings.FS(), m.settings.StateDirectory, Takedowns{ID: 9}, nil), m.Flush()))
+		if actual := m.fetchSelection(); actual != 0 {
+			t.Errorf("with %v corrections before and after the takedown: fetched %d pieces, expected 0", correctionCounts, actual)
+		}
+	}
 }

@@ -42,6 +42,13 @@ type choice struct {
 	// IsDelivered means that the file had its final path, so that PreferSkip does not
 	// apply to those contents.
 	IsDelivered bool `json:"delivered,omitempty"`
+	// IsRenamed means that a correction renamed the file while it was embargoed, so that it is
+	// no replacement of a file that had its real path.
+	IsRenamed bool `json:"renamed,omitempty"`
+}
+
+func newDeliveredChoice(file manifest.File) choice {
+	return choice{Preference: PreferSkip, Size: file.Size, Digest: file.Digest, IsDelivered: true}
 }
 
 func (c choice) getContents() manifest.File { return manifest.File{Size: c.Size, Digest: c.Digest} }
@@ -96,7 +103,7 @@ func (s ruleSet) markDeliveredFiles(files []manifest.File, indexes iter.Seq[int]
 	for index := range indexes {
 		file := files[index]
 		if entry := s.findRule(file.Path); entry.getPreference(file) == PreferSkip {
-			entry.choice = choice{PreferSkip, file.Size, file.Digest, true}
+			entry.choice = newDeliveredChoice(file)
 			s[file.Path], added = entry, append(added, entry.rule)
 		}
 	}
@@ -135,8 +142,9 @@ func appendRules(rules, added []rule) []rule {
 			}
 		}
 		isReordered := next.Preference == PreferFirst && next.Path != old.Path
+		outlastsReordering := old.Preference.IsSkipped() || old.IsWithdrawn || old.IsRenamed
 		switch {
-		case next.number == 0 || isReordered && (old.Preference.IsSkipped() || old.IsWithdrawn):
+		case next.number == 0 || isReordered && outlastsReordering:
 			kept = append(kept, numberedRule{old, index + 1})
 		case isReordered && oldSet.findRule(path.Dir(old.Path)).Preference.IsSkipped():
 			kept = append(kept, numberedRule{rule{Path: old.Path, choice: next.choice}, len(rules) + next.number})
@@ -221,7 +229,7 @@ func (l *layout) readPreferences() []Preference {
 func (l *layout) readStoredRules() ([]rule, error) {
 	stored, err := l.readRulesFile()
 	if len(stored.Rules) == 0 || stored.Generation == l.generation {
-		return stored.Rules, err
+		return l.refreshRules(stored.Rules), err
 	}
 	others, err := l.listSuperseded()
 	if err != nil {

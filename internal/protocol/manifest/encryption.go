@@ -117,6 +117,12 @@ func (f File) encrypt(directory string, key *embargo.Key, contentHash [sha256.Si
 	return f, nil
 }
 
+// PlaceholderPath returns the file's Path in a table that is decoded without the key. It changes with the real path and the contents.
+func (e *Encryption) PlaceholderPath() string {
+	hash := sha256.Sum256(e.sealedEntry)
+	return fmt.Sprintf("%s%x", placeholderPrefix, hash[:12])
+}
+
 // appendEntry takes the place of appendPath. It starts with an empty path, which no file has.
 func (e *Encryption) appendEntry(encoded []byte) []byte {
 	encoded = binary.AppendUvarint(appendPath(encoded, "", ""), uint64(len(e.sealedEntry)))
@@ -134,8 +140,7 @@ func (d *tableDecoder) readEncryptedEntry() (path string, encryption *Encryption
 	encryption = &Encryption{Embargo: embargo.ID(d.readUint64("embargo ID"))}
 	encryption.sealedEntry, encryption.key = d.readBytes("encrypted entry", int(length)), d.keys[encryption.Embargo]
 	if encryption.key == nil {
-		hash := sha256.Sum256(encryption.sealedEntry)
-		return fmt.Sprintf("%s%x", placeholderPrefix, hash[:12]), encryption
+		return encryption.PlaceholderPath(), encryption
 	}
 	entry, openErr := encryption.key.Open(encryption.sealedEntry)
 	secretsSize, err := binary.Decode(entry, binary.BigEndian, &encryption.secrets)
