@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"pollen/internal/peer/store"
+	"pollen/internal/protocol/wire"
 )
 
 // OutputStatus describes the output directory.
@@ -32,8 +33,24 @@ func (p *Peer) moveOutput(ctx context.Context) error {
 	defer p.moveMutex.Unlock()
 	defer p.movedShare.Store(nil)
 	return store.MoveOutput(ctx, p.config.Host.FS(), p.config.StateDirectory, p.config.OutputDirectory, func(share float64) {
-		p.movedShare.Store(&share)
+		if p.movedShare.Swap(&share) == nil {
+			p.clearConflicts()
+		}
 	})
+}
+
+// clearConflicts withdraws each request to move a file away. A move that has begun has found none in its way,
+// and now puts the pack's files at those paths.
+func (p *Peer) clearConflicts() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, pack := range p.packs {
+		status := &pack.openStatus
+		if _, isConflict := errors.AsType[*store.ConflictError](status.StorageError); isConflict {
+			status.State, status.Stall, status.StorageError = wire.StateStarting, wire.StallNone, nil
+			p.statusChanged.Notify()
+		}
+	}
 }
 
 func (p *Peer) describeOutput(storageError error) OutputStatus {
