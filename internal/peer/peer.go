@@ -266,6 +266,8 @@ func (p *Peer) Run(ctx context.Context) error {
 	services.Wait()
 	p.receipts.recordExit(p.readProgress((*download.Download).Status))
 	p.receipts.saveFile()
+	// The member may save files while the peer is stopped. After an error the next start repeats it.
+	_ = store.EndAbsentFiles(p.config.Host.FS(), p.config.StateDirectory)
 	return errors.Join(err, p.closeResources())
 }
 

@@ -426,13 +426,22 @@ func (m *migration) handOverFile(fileIndex int, from *source) error {
 	}
 	if !isStaying {
 		if err := m.moveToPartial(path, fileIndex); disk.IsInaccessible(err) {
-			return nil // The load finds its pieces missing, and imports them.
+			return m.releaseUnmovedPieces(fileIndex)
 		} else if err != nil {
 			return err
 		}
 	}
 	from.applyEvent(oldIndex, eventHandedOver)
 	return nil
+}
+
+// releaseUnmovedPieces follows a hand-over that a lock has prevented. The load finds the file's pieces missing and
+// imports them, except that it would take another file of the right size at the final path for this one.
+func (m *migration) releaseUnmovedPieces(fileIndex int) error {
+	if !m.hasExpectedSize(fileIndex) {
+		return nil
+	}
+	return m.clearHeldPieces(m.appendPieces(nil, fileIndex))
 }
 
 // releaseFinalPaths durably retains the files that from still has at final paths, and

@@ -103,3 +103,49 @@ func TestFilmThatMovesToAnotherPackIsImportedByItsDigest(t *testing.T) {
 		requireSuccess(t, m.compareFiles(map[string][]byte{"Winners/first prize.mp4": film}))
 	}
 }
+
+func TestCopyThatIsSavedRightAfterItsPathWasVacatedIsTheMembersOwn(t *testing.T) {
+	for name, vacate := range map[string]func(*member){
+		"removal": func(m *member) {
+			m.setPreference(PreferRemove, filmPath)
+			requireSuccess(t, errors.Join(m.reloadSelection(), m.removeFiles()))
+		},
+		"withdrawal": func(m *member) {
+			m.switchVersion(m.source.publishChange(t, filmPath, nil))
+			requireSuccess(t, errors.Join(m.writePiece(0), m.commitPending(), m.reloadStorage()))
+		},
+		"deletion by hand before an exit": func(m *member) {
+			m.closeStore()
+			requireSuccess(t, errors.Join(m.version.Remove(m.getPath(filmPath)), EndAbsentFiles(m.settings.FS(), m.settings.StateDirectory)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			original := publishDefaultPack(t)
+			m := newCompleteMember(t, disktest.New(), original)
+			vacate(m)
+			m.closeStore()
+			m.saveFilmCopy(filmPath)
+			m.takeDown(original.getDigest(filmPath))
+			m.reopenStore()
+			requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
+			m.expectCopies(filmPath)
+		})
+	}
+}
+
+func TestOwnFileDoesNotStandInForALockedFileThatIsRenamedToItsPath(t *testing.T) {
+	const size = 8 * testPieceSize
+	fileSystem, files := disktest.New(), map[string][]byte{"own": generateBytes("own", size), "played": generateBytes("played", size)}
+	m := newMember(t, fileSystem, publishPack(t, files, manifest.BuildOptions{PieceSize: testPieceSize}))
+	m.reopenStore()
+	m.saveFile("own", files["own"])
+	m.completeDownload()
+	fileSystem.OpenElsewhere(m.getPath("played"), false)
+	var withdrawn []int
+	m.settings.OnWithdrawn = func(pieces []int) { withdrawn = slices.Concat(withdrawn, pieces) }
+	m.switchVersion(publishPack(t, renameFiles(files, "own", "played", "played", "own"), manifest.BuildOptions{Previous: m.source.Source}))
+	_ = m.deliverPieces(0) // The own file is in the way.
+	if err := m.checkHeldPieces(); err != nil || len(withdrawn) > 0 {
+		t.Errorf("withdrawn pieces %v and error %v, expected that only stored pieces are held", withdrawn, err)
+	}
+}

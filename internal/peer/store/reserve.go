@@ -113,7 +113,7 @@ func (l *layout) unlinkRemovedFiles(traceRemoval removalTracer) error {
 		l.traceDeletion(traceRemoval, index, record.held)
 		err = errors.Join(err, l.Remove(path), l.SyncDirectory(filepath.Dir(path)))
 	}
-	return errors.Join(err, l.endWrittenFiles(l.selectAbsentFiles(slices.DeleteFunc(written.listEntries(), func(entry writtenFile) bool { return entry.PackName != l.packName }))...))
+	return errors.Join(err, l.endAbsentFiles(func(entry writtenFile) bool { return entry.PackName == l.packName }))
 }
 
 // traceDeletion records the loss of all of a file's pieces in held.

@@ -228,6 +228,22 @@ func (l location) selectAbsentFiles(entries []writtenFile) (absent []writtenFile
 	return absent
 }
 
+// EndAbsentFiles ends the entries of the written list whose files are gone, so that a file which the member saves
+// at such a path is its own. No Store may be open.
+func EndAbsentFiles(fileSystem disk.FS, stateDirectory string) error {
+	output, err := readLocation(fileSystem, stateDirectory)
+	if err != nil {
+		return ignoreNotExist(err)
+	}
+	return output.endAbsentFiles(func(writtenFile) bool { return true })
+}
+
+func (l location) endAbsentFiles(isSelected func(writtenFile) bool) error {
+	written, err := l.readWrittenList()
+	selected := slices.DeleteFunc(written.listEntries(), func(entry writtenFile) bool { return !isSelected(entry) })
+	return cmp.Or(err, l.endWrittenFiles(l.selectAbsentFiles(selected)...))
+}
+
 // hasSizeOf reports whether a regular file of size bytes is at tablePath.
 func (l location) hasSizeOf(tablePath string, size int64) bool {
 	exists, _ := l.isFileAt(tablePath) // false after an error
