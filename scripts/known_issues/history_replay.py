@@ -26,9 +26,7 @@ def build_program(path: Path) -> None:
 def replay_history(program: Path, history: History) -> str:
     kind, seed = history
     command = [str(program), "-test.run", f"^Test{kind}Histories$", "-seed", str(seed)]
-    with (program.parent / f"{seed}.lock").open("w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)  # Histories with one seed have the same entry IDs, so they share the operator's markers.
-        result = subprocess.run(command, env=os.environ | {"GOMAXPROCS": "1", "GOGC": "off", "GOMEMLIMIT": "2GiB"}, capture_output=True, text=True)
+    result = subprocess.run(command, env=os.environ | {"GOMAXPROCS": "1", "GOGC": "off", "GOMEMLIMIT": "2GiB"}, capture_output=True, text=True)
     assert "no tests to run" not in result.stdout + result.stderr, f"there are no histories of kind {kind}"
     return result.stdout + result.stderr if result.returncode else ""
 

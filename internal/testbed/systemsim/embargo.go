@@ -74,9 +74,25 @@ func (s *swarm) planEmbargo(target *operator.PackOptions, files fileSet) (_ file
 	}
 	files = maps.Clone(files)
 	for number := range 1 + random.IntN(3) {
-		files[path.Join(formatTitle(index), fmt.Sprint("part", number))] = drawBytes(random, drawLogUniform(random, 1, s.plan.PackSize/2))
+		files[path.Join(formatTitle(index), fmt.Sprint("part", number))] = s.drawEmbargoedContents(random)
 	}
 	return files, release
+}
+
+// drawEmbargoedContents returns contents that no earlier embargo has, since "pollen publish" refuses those. Files of one byte can collide.
+func (s *swarm) drawEmbargoedContents(random *rand.Rand) []byte {
+	for {
+		data := drawBytes(random, drawLogUniform(random, 1, s.plan.PackSize/2))
+		isEmbargoed := false
+		for index, published := range s.publications {
+			isEmbargoed = isEmbargoed || slices.ContainsFunc(published.Table().Files, func(file manifest.File) bool {
+				return file.Encryption != nil && s.versions[index].hasFile(path.Join(published.packName, file.Path), data)
+			})
+		}
+		if !isEmbargoed {
+			return data
+		}
+	}
 }
 
 func formatTitle(embargoIndex int) string { return fmt.Sprint("premiere", embargoIndex) }
