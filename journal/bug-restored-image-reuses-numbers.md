@@ -11,9 +11,4 @@ The documents admitted it. A directory that does not know that it is a copy sign
 **A rolled-back bucket** went unnoticed while no server answered, because a directory with a bucket kept no checkpoint. It now records its last entry (`TestRolledBackBucketRefusesToSign`; also seen on SeaweedFS, by deleting the last entry).
 A directory that did not sign the lost entries has the same input as if they had never existed (`TestLimitRolledBackBucketWithoutAWitnessReusesAMemberNumber`).
 
-**Open: ranges run out.** Each first invitation after a reboot, or in a new container, starts a range (`TestKnownIssueInvitationsAfterRebootsExhaustTheRanges`). With 747 in use, `recover` failed too, so invitations now stop at 650
-(`TestInvitationsAfterRebootsLeaveRangesForRecoveries`). Closer ranges were rejected: `invite` on a mailed CSV fills the gaps between numbers within 2,000,000 of each other, and would invent that many members. Continuing a range because a server
-answers was rejected too: that server may run from the same image.
-
-**Open: macOS and Windows** have no directory in memory, so an image of the system volume restores the markers too (`TestKnownIssueDiskImageWithItsMarkersReusesAMemberNumber`, which recreates them on any system).
-A boot ID in the marker's name should end that on macOS, and has not been tried. Windows has no such ID.
+**Ranges ran out**, after 650 reboots, and on macOS and Windows an image had the markers. [Both are fixed](member-numbers.md). Continuing a range because a server answers was rejected: that server may run from the same image.

@@ -66,7 +66,7 @@ func (c *Coordinator) refreshCatalog() {
 }
 
 func (c *Coordinator) offerCatalog() {
-	if current := c.config.Catalogs.Current(); current != nil && current != c.documents.Snapshot().Catalog {
+	if current := c.config.Catalogs.Current().Published(); current != nil && current != c.documents.Snapshot().Catalog {
 		c.documents.ReplaceCatalog(current)
 	}
 }

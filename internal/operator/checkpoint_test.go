@@ -37,7 +37,7 @@ func TestRestoredDiskImageReusesNoMemberNumber(t *testing.T) {
 		if requireNoError(t, err); members[0] <= MaxMemberCount {
 			t.Errorf("actual member %d, expected one that the original cannot have issued", members[0])
 		}
-		if expectMembers(t, members[0]+1)(image.AddMembers(1)); image.Catalog().CountRecoveries() != 0 || image.Catalog().IsRecovered() {
+		if expectMembers(t, members[0]+1)(image.AddMembers(1)); image.Catalog().RecoveryCount != 0 || image.Catalog().IsRecovered() {
 			t.Error("the new range counts as a recovery")
 		}
 	}

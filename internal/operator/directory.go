@@ -21,6 +21,7 @@ import (
 	"pollen/internal/operator/config"
 	"pollen/internal/operator/state"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/host"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/embargo"
@@ -67,8 +68,7 @@ type Directory struct {
 	storage    changelog.Storage
 	keys       *changelog.Keys // nil without the private subdirectory
 	configText []byte          // that of Config
-	// volatileFileSystem is InitOptions.VolatileFileSystem.
-	volatileFileSystem disk.FS
+	machine    host.Host       // that keeps the markers
 
 	logMutex    sync.Mutex                 // orders the writes of own and highest
 	catalogFile []byte                     // as last read while there was no log

@@ -132,7 +132,7 @@ func (d *Directory) readReleasedFiles(id changelog.ID) (*state.View, error) {
 	if err != nil {
 		return nil, err
 	}
-	converted, err := new(state.State).Apply(d.Catalogs.OperatorKey(), state.Entry{ID: id, Change: change})
+	converted, err := new(state.State).Apply(d.Catalogs.OperatorKey(), state.Entry{Stamp: changelog.Stamp{ID: id}, Change: change})
 	if err != nil {
 		return nil, err
 	}

@@ -114,7 +114,7 @@ func Init(path string, options InitOptions) (_ *Directory, err error) {
 	}
 	directory := newDirectory(path, changelog.Directory{FS: disk.OS{}, Path: filepath.Join(path, logDirectoryName)}, authority.PublicKey())
 	directory.Config, directory.configText, directory.keys = configuration, text, changelog.NewOperatorKeys(authority)
-	directory.volatileFileSystem = options.VolatileFileSystem
+	directory.machine.VolatileFileSystem = options.VolatileFileSystem
 	if err := errors.Join(os.RemoveAll(directory.getPath(logDirectoryName)), directory.writeKeys(authority), directory.saveNamesKey()); err != nil {
 		return nil, err
 	}

@@ -2,9 +2,11 @@ package operator
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"pollen/internal/operator/state"
 	"pollen/internal/platform/disk"
@@ -12,18 +14,35 @@ import (
 	"pollen/internal/protocol/changelog"
 )
 
-// marker is an empty file outside the disk, which no restore brings back. It names an entry, and exists only
-// while nothing has followed that entry. A local log may be a restored disk image, which nothing on that disk
-// shows, so it continues its epoch and its range of member numbers only if it can delete their markers.
+const (
+	// maxBootTimeDifference allows for a slow reading of the two clocks, and is less than any restore takes.
+	maxBootTimeDifference = 2 * time.Second
+	markerSize            = 8
+)
+
+// marker is a file outside the operator directory. It names an entry, and exists only while nothing has followed that
+// entry. A local log may be a restored disk image, which nothing on that disk shows, so it continues its epoch and its range
+// of member numbers only if it can delete their markers.
+//
+// An image of the whole machine may have the markers too. So a marker has the wall clock minus the time since boot. A reboot
+// changes that, and so does the correction of the clock after a restore of the machine's memory.
 type marker struct {
+	machine    host.Host
 	fileSystem disk.FS
 	path       string
 }
 
 func (d *Directory) getMarker(purpose string, id changelog.ID) marker {
-	fileSystem, directory := host.Host{VolatileFileSystem: d.volatileFileSystem}.VolatileDirectory()
-	name := sha256.Sum256(fmt.Append(nil, id)) // Other users must not learn the ID.
-	return marker{fileSystem, filepath.Join(directory, fmt.Sprint("pollen-operator-", os.Geteuid()), fmt.Sprintf("%s-%x", purpose, name[:16]))}
+	fileSystem, directory := d.machine.VolatileDirectory()
+	name := sha256.Sum256(fmt.Append(nil, id, d.machine.ReadBootID())) // Other users must not learn the ID.
+	return marker{d.machine, fileSystem, filepath.Join(directory, fmt.Sprint("pollen-operator-", os.Geteuid()), fmt.Sprintf("%s-%x", purpose, name[:16]))}
+}
+
+func (m marker) readBootTime() time.Time {
+	if m.machine.VolatileFileSystem != nil && m.machine.Clock == nil { // A simulation has a wall clock of its own.
+		return time.Unix(0, 0)
+	}
+	return m.machine.WallTime().Add(-m.machine.LocalTime())
 }
 
 // getEpochMarker returns the marker that any entry after chain ends.
@@ -36,13 +55,20 @@ func (d *Directory) getRangeMarker(current *state.State) marker {
 	return d.getMarker("members", current.Revisions[state.MembersRevision])
 }
 
-// claim deletes the marker, and reports whether it existed.
-func (m marker) claim() bool { return m.fileSystem.Remove(m.path) == nil }
+// claim deletes the marker, and reports whether this boot has created it.
+func (m marker) claim() bool {
+	encoded, _ := disk.ReadFile(m.fileSystem, m.path, markerSize) // It is empty after an error.
+	if m.fileSystem.Remove(m.path) != nil || len(encoded) != markerSize {
+		return false
+	}
+	return m.readBootTime().Sub(time.UnixMilli(int64(binary.BigEndian.Uint64(encoded)))).Abs() < maxBootTimeDifference
+}
 
 // create ignores a failure, after which the next command starts an epoch or a range.
 func (m marker) create() {
 	_ = m.fileSystem.MakeDirectory(filepath.Dir(m.path), 0o700) // It usually exists.
-	if file, err := m.fileSystem.OpenFile(m.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
+	if file, err := m.fileSystem.OpenFile(m.path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err == nil {
+		_, _ = file.WriteAt(binary.BigEndian.AppendUint64(nil, uint64(m.readBootTime().UnixMilli())), 0)
 		_ = file.Close()
 	}
 }

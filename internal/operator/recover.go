@@ -67,8 +67,9 @@ func (d *Directory) Recover(now time.Time, silentServers ...catalogsync.Server) 
 			return err
 		}
 		t.Catalog.MinPackVersion = max(t.Catalog.MinPackVersion, uint64(laterTime.UnixMilli()))
+		t.Catalog.RecoveryCount = max(t.Catalog.RecoveryCount, len(t.Catalog.LaterRanges)) + 1 // Catalogs without it have a range for each.
 		notes = slices.Concat(joinNotes, d.holdReleases(t.Catalog, len(silentServers) > 0, serverTime, laterTime))
-		if err := roster.StartRange(t.Catalog, false); err != nil {
+		if _, err := roster.StartRange(t.Catalog, false); err != nil {
 			return err
 		}
 		for err = d.commit(t); errors.Is(err, catalog.ErrTooLarge); err = d.commit(t) {
@@ -76,7 +77,7 @@ func (d *Directory) Recover(now time.Time, silentServers ...catalogsync.Server) 
 			if len(t.Catalog.Groups[name]) == 0 {
 				break
 			}
-			state.ChangeSet(t.Catalog, name, state.SetChange{Removed: t.Catalog.Groups[name]}) // It gives nobody more.
+			t.Catalog.ChangeSet(name, catalog.SetChange{Removed: t.Catalog.Groups[name]}) // It gives nobody more.
 			notes = append(notes, fmt.Sprintf(`group %q is empty, because the catalog had no room for it; "pollen group" adds members`, name))
 		}
 		if err != nil {

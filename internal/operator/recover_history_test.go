@@ -117,7 +117,7 @@ func startOperatorHistory(t *testing.T, seed uint64) *operatorHistory {
 		}
 		requireNoError(t, h.runCommand(func(directory *Directory) ([]directive, error) {
 			return nil, directory.updateCatalog(func(next *catalog.Catalog) error {
-				state.ChangeSet(next, group, state.SetChange{Added: slices.Collect(next.Members())})
+				next.ChangeSet(group, catalog.SetChange{Added: slices.Collect(next.Members())})
 				return nil
 			})
 		}))

@@ -35,11 +35,16 @@ type transaction struct {
 	settings  settingsFile
 	// unstored is nil, or the version that the entry adds.
 	unstored *manifest.Source
+	// publishesMembers means that members get a new catalog even if theirs lacks only invitations.
+	publishesMembers bool
 }
 
 // Apply signs the settings in pollen.toml. Every other change does so too.
 func (d *Directory) Apply() error {
-	return d.update(func(*transaction) error { return nil })
+	return d.update(func(t *transaction) error {
+		t.publishesMembers = true
+		return nil
+	})
 }
 
 // ConfirmShares signs that the origins at addresses have saved the current catalog, so that no other waits for them. It signs nothing if none does.
@@ -191,39 +196,48 @@ func (d *Directory) migrate() error {
 	return d.appendEntry(draft, &converted.State)
 }
 
-// commit appends t. A local log starts an epoch unless it has the marker of the last, so that members prefer its catalog to any lost one.
+// commit appends t. A local log signs a catalog in a new epoch unless it has the marker of the last, so that members prefer it to any lost one.
 func (d *Directory) commit(t *transaction) error {
+	next, err := d.prepareCatalog(t)
+	if err != nil {
+		return err
+	}
 	parent := d.own.Load().Chain
 	if !d.isLogLocal() || parent == nil {
-		return d.signEntry(t)
+		return d.signEntry(t, next)
 	}
 	hasMarker := d.getEpochMarker(parent).claim()
-	if !hasMarker && t.draft.Position.Epoch == parent.Head().Position.Epoch {
+	if !hasMarker && next != nil && t.draft.Position.Epoch == parent.Head().Position.Epoch {
 		t.draft.StartEpoch(uint32(d.ClockOffsets.readLaterTime().Unix()))
 	}
-	err := d.signEntry(t)
-	if chain := d.own.Load().Chain; chain.Head().ID == t.draft.ID || hasMarker && chain == parent && !errors.Is(err, changelog.ErrUnknownOutcome) {
+	err = d.signEntry(t, next)
+	chain := d.own.Load().Chain
+	isOwnHead := chain.Head().ID == t.draft.ID || chain == parent && !errors.Is(err, changelog.ErrUnknownOutcome)
+	if isOwnHead && (hasMarker || chain.Head().Position.Epoch > parent.Head().Position.Epoch) {
 		d.getEpochMarker(chain).create()
 	}
 	return err
 }
 
-// signEntry signs a catalog only if it has changed, because every member fetches it, and appends nothing if nothing has.
-func (d *Directory) signEntry(t *transaction) error {
-	signed, err := d.signCatalog(t)
-	if err != nil {
-		return err
+// signEntry appends t with unsigned, the result of prepareCatalog. It appends nothing if nothing has changed.
+func (d *Directory) signEntry(t *transaction, unsigned *catalog.Catalog) (err error) {
+	var signed *catalog.Catalog
+	if unsigned != nil {
+		unsigned.Entry, unsigned.Sequence = t.draft.Stamp(), t.draft.Position.Sequence()
+		if signed, err = catalog.Sign(t.authority, *unsigned); err != nil {
+			return err
+		}
 	}
 	if keys := deriveEmbargoKeys(t.authority, t.Catalog); keys.Len() > 0 {
 		t.PutRecord(state.EmbargoKeysRecord, keys.Signed())
 	}
 	d.putReleaseRecords(t)
-	if signed == nil && t.ChangesOnlyCatalog() {
+	if signed == nil && t.IsEmpty() {
 		return errors.Join(d.writeCatalogFile(), d.writeSettings(t.settings))
 	}
 	operatorKey, draft := t.authority.PublicKey(), t.draft
 	change := t.BuildChange(d.ClockOffsets.readLaterTime().Unix(), signed)
-	next, err := t.Base.Apply(operatorKey, state.Entry{ID: draft.ID, Change: change})
+	next, err := t.Base.Apply(operatorKey, state.Entry{Stamp: draft.Stamp(), Change: change})
 	if err == nil {
 		draft.Payload, err = change.Encode()
 	}
@@ -269,19 +283,23 @@ func (d *Directory) appendEntry(draft *changelog.Draft, next *state.State) error
 	return d.setOwnViewLocked(&state.View{Chain: chain, State: *next})
 }
 
-// signCatalog makes every check that can refuse the catalog of t. It returns nil if that has not changed.
-func (d *Directory) signCatalog(t *transaction) (*catalog.Catalog, error) {
+// prepareCatalog returns the catalog of t for signing, or nil if members need no new one. Every member fetches it, so invitations alone give none.
+func (d *Directory) prepareCatalog(t *transaction) (*catalog.Catalog, error) {
 	current, next := t.Base.Catalog, d.Config.ApplyTo(*t.Catalog)
 	if err := d.assignEgressAccount(&next); err != nil {
 		return nil, err
 	}
-	if reflect.DeepEqual(&next, current) && !t.draft.IsSnapshot {
-		return nil, nil
+	if current != nil && !t.draft.IsSnapshot {
+		uninvited := next
+		uninvited.SetMemberRanges(current.ListMemberRanges())
+		isCountDue := current.Published().IsFarBelow(next.MemberCount) || t.publishesMembers && next.MemberCount != current.Published().MemberCount
+		if reflect.DeepEqual(&uninvited, current) && !isCountDue {
+			return nil, nil
+		}
 	}
 	if err := d.checkOrderHidesNames(&next, t.unstored); err != nil {
 		return nil, err
 	}
-	next.Entry, next.Sequence = t.draft.Stamp(), t.draft.Position.Sequence()
 	if current != nil && current.EgressLimit > 0 && next.Budget > current.Budget {
 		next.BudgetRaiseTime = time.Now().Unix()
 	}
@@ -289,5 +307,5 @@ func (d *Directory) signCatalog(t *transaction) (*catalog.Catalog, error) {
 	if d.AreServersSilent && current.NewestVersion() == 0 { // No origin runs, or has a piece to send at its former share.
 		next.ConfirmShareChanges(func(string) bool { return true })
 	}
-	return catalog.Sign(t.authority, next)
+	return &next, nil
 }

@@ -66,7 +66,7 @@ func (a *Account) chargePeriodLocked(end time.Time, period time.Duration, exampl
 	if a.state.Held.Ceiling = 0; period <= 0 {
 		return
 	}
-	charged := chargedPeriod{End: end.Unix(), Duration: period, RecoveryCount: current.CountRecoveries()}
+	charged := chargedPeriod{End: end.Unix(), Duration: period, RecoveryCount: current.RecoveryCount}
 	if current.EgressLimit > 0 { // Otherwise a total may have been signed in the period, which counts as a raise from zero.
 		charged.Budget = max(a.state.Budget, a.computeBudget(current))
 	}
@@ -84,7 +84,7 @@ func (a *Account) chargeMissedRaiseLocked(current *catalog.Catalog) {
 	}
 	a.state.ChargedPeriods = slices.DeleteFunc(a.state.ChargedPeriods, func(charged chargedPeriod) bool {
 		isRaisedLater := current.BudgetRaiseTime == 0 || current.BudgetRaiseTime >= charged.End
-		return current.Budget > charged.Budget && isRaisedLater && current.CountRecoveries() == charged.RecoveryCount
+		return current.Budget > charged.Budget && isRaisedLater && current.RecoveryCount == charged.RecoveryCount
 	})
 	for index := 0; index < len(a.state.ChargedPeriods); index++ { // A reset empties the list.
 		if charged := a.state.ChargedPeriods[index]; current.Budget > charged.Budget {

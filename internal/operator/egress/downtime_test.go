@@ -37,13 +37,13 @@ func TestRestoredServerDoesNotSpendALeaseThatItHasReturned(t *testing.T) {
 
 func TestDowntimeCountsAtABudgetThatWasRaisedDuringIt(t *testing.T) {
 	for name, test := range map[string]struct {
-		raiseOffset time.Duration
-		laterRanges []catalog.MemberRange
-		expected    int64
+		raiseOffset   time.Duration
+		recoveryCount int
+		expected      int64
 	}{
-		"during the downtime": {-time.Second, nil, 180 * testBudget},
-		"afterwards":          {time.Second, nil, 60 * testBudget},
-		"after a recovery":    {time.Second, []catalog.MemberRange{{First: 1 << 20}}, 180 * testBudget},
+		"during the downtime": {-time.Second, 0, 180 * testBudget},
+		"afterwards":          {time.Second, 0, 60 * testBudget},
+		"after a recovery":    {time.Second, 1, 180 * testBudget},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture(t)
@@ -53,7 +53,7 @@ func TestDowntimeCountsAtABudgetThatWasRaisedDuringIt(t *testing.T) {
 			first.volatileFileSystem = disktest.New()
 			f.checkError(f.startProcess(first).Close())
 			f.signCatalog(func(next *catalog.Catalog) {
-				next.Budget, next.BudgetRaiseTime, next.LaterRanges = 3*testBudget, time.Now().Add(test.raiseOffset).Unix(), test.laterRanges
+				next.Budget, next.BudgetRaiseTime, next.RecoveryCount = 3*testBudget, time.Now().Add(test.raiseOffset).Unix(), test.recoveryCount
 			})
 			for range 2 {
 				if actual := f.startProcess(first).Status().SentBytes; actual != test.expected {

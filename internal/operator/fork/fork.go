@@ -74,8 +74,13 @@ func (r *replay) hasOnlyLostChanged(key string) bool {
 
 func (r *replay) replayRecords() {
 	base := r.transaction.Base
+	isKept := map[string]bool{state.SettingsRecord: true}
+	for _, own := range base.Catalog.ListPacks() { // The other branch may have given its version number to other files.
+		lost, _ := r.Lost.Catalog.FindPack(own.Name)
+		isKept[state.FormatPackRecord(own.Manifest.Version)] = lost.Manifest.Version != own.Manifest.Version || lost.Manifest.ContentID() != own.Manifest.ContentID()
+	}
 	for name, data := range r.Lost.Records {
-		if _, exists := base.Records[name]; name != state.SettingsRecord && (!exists || r.hasOnlyLostChanged(state.FormatRecordRevision(name))) {
+		if _, exists := base.Records[name]; !exists || !isKept[name] && r.hasOnlyLostChanged(state.FormatRecordRevision(name)) {
 			r.transaction.PutRecord(name, data)
 		}
 	}

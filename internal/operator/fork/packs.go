@@ -83,8 +83,8 @@ func (r *replay) intersectAudiences(pack catalog.Pack, group string) string {
 		name = min(pack.Group, group) + " & " + max(pack.Group, group)
 		isOutside := func(member identity.MemberID) bool { return !r.next.Groups[group].Contains(member) }
 		members := slices.DeleteFunc(slices.Clone(r.next.Groups[pack.Group]), isOutside)
-		state.ChangeSet(r.next, name, state.SetChange{Removed: r.next.Groups[name]})
-		state.ChangeSet(r.next, name, state.SetChange{Added: members})
+		r.next.ChangeSet(name, catalog.SetChange{Removed: r.next.Groups[name]})
+		r.next.ChangeSet(name, catalog.SetChange{Added: members})
 	}
 	if pack.Group != group {
 		r.addNote(`pack %q is for %q, because one branch had it for %q and the other for %q; "pollen publish --group" changes that`,

@@ -131,12 +131,15 @@ func (e *Editor) findUnrevoked(members []identity.MemberID) identity.MemberID {
 }
 
 // addMember issues the next number.
-func (e *Editor) addMember() (identity.MemberID, error) {
+func (e *Editor) addMember() (_ identity.MemberID, err error) {
 	if e.catalog.MemberCount >= state.MaxMemberCount {
 		return 0, fmt.Errorf("the members would exceed the limit of %d", state.MaxMemberCount)
 	}
-	if e.MustStartRange || e.catalog.HasMember(e.catalog.NextMember()) {
-		if err := StartRange(e.catalog, true); err != nil {
+	next := e.catalog.NextMember()
+	if e.MustStartRange || slices.ContainsFunc(e.catalog.LaterRanges, func(other catalog.MemberRange) bool {
+		return other.First == next && other != e.catalog.LastMemberRange()
+	}) {
+		if _, err := StartRange(e.catalog, false); err != nil {
 			return 0, err
 		}
 		e.MustStartRange = false

@@ -30,7 +30,7 @@ const (
 
 // SetPriority adds the members that match selection to those that assist serves first, or removes them, and returns the new list.
 func (e *Editor) SetPriority(selection Selection, hasPriority bool) ([]identity.MemberID, error) {
-	_, err := e.changeSet(state.PrioritySet, selection, hasPriority)
+	_, err := e.changeSet(catalog.PrioritySet, selection, hasPriority)
 	if count := len(e.catalog.PriorityMembers); err == nil && count > MaxPriorityCount {
 		err = fmt.Errorf("%d members would have priority, more than the limit of %d", count, MaxPriorityCount)
 	}
@@ -66,15 +66,15 @@ func (e *Editor) changeSet(name string, selection Selection, isIncluded bool) (m
 
 // addToSet also drops the revoked members of the set.
 func (e *Editor) addToSet(name string, members []identity.MemberID) {
-	state.ChangeSet(e.catalog, name, state.SetChange{Added: members, Removed: e.catalog.Revoked})
+	e.catalog.ChangeSet(name, catalog.SetChange{Added: members, Removed: e.catalog.Revoked})
 }
 
 // removeMembers removes members from a set, or revokes them if that is state.ValidSet.
 func (e *Editor) removeMembers(set string, members []identity.MemberID) {
 	if set == state.ValidSet {
-		e.catalog.Revoked = state.UniteMembers(e.catalog.Revoked, members)
+		e.catalog.Revoked = catalog.UniteMembers(e.catalog.Revoked, members)
 	} else {
-		state.ChangeSet(e.catalog, set, state.SetChange{Removed: slices.Concat(members, e.catalog.Revoked)})
+		e.catalog.ChangeSet(set, catalog.SetChange{Removed: slices.Concat(members, e.catalog.Revoked)})
 	}
 }
 
@@ -103,7 +103,7 @@ func CheckGroupExists(current *catalog.Catalog, name string) error {
 
 // inheritMemberships gives each new member the priority and the groups of its predecessors.
 func (e *Editor) inheritMemberships(predecessors map[identity.MemberID][]identity.MemberID) {
-	for name, set := range state.ListSets(e.catalog) {
+	for name, set := range e.catalog.ListSets() {
 		var successors []identity.MemberID
 		for successor, members := range predecessors {
 			if slices.ContainsFunc(members, set.Contains) {

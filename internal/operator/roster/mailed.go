@@ -97,7 +97,7 @@ const orphanRecordPrefix = "orphan/"
 
 // recordOrphanMembers records the members of orphan that no entry has issued.
 func (e *Editor) recordOrphanMembers(orphan *catalog.Catalog) {
-	if members := state.UniteMembers(slices.DeleteFunc(slices.Collect(orphan.Members()), e.transaction.Base.Catalog.HasMember), nil); len(members) > 0 {
+	if members := catalog.UniteMembers(slices.DeleteFunc(slices.Collect(orphan.Members()), e.transaction.Base.Catalog.HasMember), nil); len(members) > 0 {
 		encoded, _ := members.MarshalCBOR() // It writes only to memory.
 		e.transaction.PutRecord(fmt.Sprint(orphanRecordPrefix, orphan.Sequence), encoded)
 	}

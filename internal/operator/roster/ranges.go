@@ -10,35 +10,31 @@ import (
 	"pollen/internal/protocol/identity"
 )
 
-// A new range starts at a random number below maxRangeStart, so two branches that know nothing of each other differ too.
 const (
-	maxRangeStart     = 2_000_000_000
-	rangeAttemptCount = 10_000
-	// maxAutomaticRangeCount leaves about 80 of the ranges that fit to recoveries, which cannot do without one.
-	maxAutomaticRangeCount = 650
+	// A new range starts at a random number below maxRangeStart, so two branches that know nothing of each other differ too.
+	maxRangeStart = 2_000_000_000
+	// maxGapSize is the most numbers between two mailed invitations that count as issued, such as those of revoked members.
+	maxGapSize = 1000
+	// attemptsPerDistance is how often StartRange draws before it halves the distance that it keeps from other ranges.
+	attemptsPerDistance = 16
 )
 
-// StartRange makes next issue numbers that none of its ranges can have grown to. next must be a shallow copy that has yet to be signed.
-func StartRange(next *catalog.Catalog, isAutomatic bool) error {
+// StartRange adds an empty range to next, as far from the others as it easily finds, and returns its first
+// number. next must be a shallow copy that has yet to be signed.
+func StartRange(next *catalog.Catalog, isDelegated bool) (identity.MemberID, error) {
 	known := next.ListMemberRanges()
-	if isAutomatic && len(known) >= maxAutomaticRangeCount {
-		return newRangesExhaustedError(len(known))
-	}
-	for range rangeAttemptCount {
-		first := 1 + rand.N[identity.MemberID](maxRangeStart)
-		isNear := func(other catalog.MemberRange) bool {
-			return max(first, other.First)-min(first, other.First) < state.MaxMemberCount
-		}
-		if !slices.ContainsFunc(known, isNear) {
-			next.SetMemberRanges(append(known, catalog.MemberRange{First: first, IsAutomatic: isAutomatic}))
-			return nil
+	for distance := identity.MemberID(state.MaxMemberCount); distance > 0; distance /= 2 {
+		for range attemptsPerDistance {
+			first := 1 + rand.N[identity.MemberID](maxRangeStart)
+			if !slices.ContainsFunc(known, func(other catalog.MemberRange) bool {
+				return first+distance > other.First && first < other.End()+distance
+			}) {
+				next.SetMemberRanges(append(known, catalog.MemberRange{First: first, IsDelegated: isDelegated}))
+				return first, nil
+			}
 		}
 	}
-	return newRangesExhaustedError(len(known))
-}
-
-func newRangesExhaustedError(rangeCount int) error {
-	return fmt.Errorf(`no member numbers are left beside the %d ranges in use; "pollen bucket" needs no further range`, rangeCount)
+	return 0, fmt.Errorf("no member number was found beside the %d ranges in use", len(known))
 }
 
 // findRangeIndex returns the index of the range that has issued member, or can have grown to it, or -1.
@@ -57,36 +53,44 @@ func mayBeIssued(current *catalog.Catalog, member identity.MemberID) bool {
 	if current.HasMember(member) || !current.IsRecovered() {
 		return current.HasMember(member)
 	}
-	return member > 0 && findRangeIndex(current.ListMemberRanges(), member) != len(current.LaterRanges)
+	ranges := current.ListMemberRanges()
+	index := findRangeIndex(ranges, member)
+	return member > 0 && (index < 0 || ranges[index] != current.LastMemberRange())
 }
 
-// includeMembers records that lost entries have issued the ascending members. It adds the numbers between two of one range,
-// such as those of revoked members, so that the catalog needs no range for each gap.
+// includeMembers records that lost entries have issued the ascending members, and the numbers in each gap of up to maxGapSize between two of one range.
 func includeMembers(next *catalog.Catalog, members []identity.MemberID) {
 	for len(members) > 0 {
-		ranges, first := next.ListMemberRanges(), members[0]
-		isApart := func(member identity.MemberID) bool {
-			return member-first >= state.MaxMemberCount || findRangeIndex(ranges, member) != findRangeIndex(ranges, first)
+		ranges, count := next.ListMemberRanges(), 1
+		rangeIndex := findRangeIndex(ranges, members[0])
+		for count < len(members) && members[count]-members[count-1] <= maxGapSize+1 && findRangeIndex(ranges, members[count]) == rangeIndex {
+			count++
 		}
-		count := slices.IndexFunc(members, isApart)
-		if count < 0 {
-			count = len(members)
-		}
-		includeRange(next, catalog.MemberRange{First: first, Count: int(members[count-1]-first) + 1})
+		includeRange(next, catalog.MemberRange{First: members[0], Count: int(members[count-1]-members[0]) + 1})
 		members = members[count:]
+	}
+}
+
+// includeRanges adds the ranges of other to next.
+func includeRanges(next, other *catalog.Catalog) {
+	isKnown := map[catalog.MemberRange]bool{}
+	for _, numbers := range next.ListMemberRanges() {
+		isKnown[numbers] = true
+	}
+	for _, numbers := range other.ListMemberRanges() {
+		if !isKnown[numbers] {
+			includeRange(next, numbers)
+		}
 	}
 }
 
 // includeRange adds numbers to next. A new range precedes those that may be younger, so the last stays in use.
 func includeRange(next *catalog.Catalog, numbers catalog.MemberRange) {
-	getEnd := func(numbers catalog.MemberRange) identity.MemberID {
-		return numbers.First + identity.MemberID(numbers.Count)
-	}
 	ranges := next.ListMemberRanges()
-	insertionIndex := max(min(findRangeIndex(ranges, numbers.First)+1, len(ranges)-1), 1)
+	insertionIndex := max(min(findRangeIndex(ranges, numbers.First)+1, slices.Index(ranges, next.LastMemberRange())), 1)
 	for index, known := range slices.Backward(ranges) {
-		if first, end := min(known.First, numbers.First), max(getEnd(known), getEnd(numbers)); int(end-first) <= known.Count+numbers.Count {
-			numbers, insertionIndex = catalog.MemberRange{First: first, Count: int(end - first)}, index
+		if first, end := min(known.First, numbers.First), max(known.End(), numbers.End()); int(end-first) <= known.Count+numbers.Count {
+			numbers, insertionIndex = catalog.MemberRange{First: first, Count: int(end - first), IsDelegated: known.IsDelegated}, index
 			ranges = slices.Delete(ranges, index, index+1)
 		}
 	}

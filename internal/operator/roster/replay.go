@@ -26,16 +26,14 @@ func (e *Editor) ReplayFork(fork state.Fork) (notes []string) {
 	if lost.Revisions == nil {
 		e.recordOrphanMembers(lost.Catalog)
 	}
-	for _, numbers := range lost.Catalog.ListMemberRanges() {
-		includeRange(e.catalog, numbers)
-	}
+	includeRanges(e.catalog, lost.Catalog)
 	for _, link := range lost.Links {
 		if _, exists := winner.FindLink(link.Member); !exists {
 			e.transaction.AddLink(link)
 		}
 	}
 	notes = e.replayLabels(winner, lost)
-	for name, members := range state.ListSets(lost.Catalog) {
+	for name, members := range lost.Catalog.ListSets() {
 		e.replayInheritance(name, members, winner, lost)
 	}
 	e.removeMembers(state.ValidSet, lost.Catalog.Revoked)
@@ -93,7 +91,7 @@ func (e *Editor) followAddressChanges(writer, changer side) {
 
 // replayInheritance takes a group that the winner lacks, and otherwise those of members that have inherited their membership.
 func (e *Editor) replayInheritance(name string, members catalog.MemberSet, winner, lost side) {
-	own, exists := state.ListSets(winner.Catalog)[name]
+	own, exists := winner.Catalog.ListSets()[name]
 	lacksInheritance := func(member identity.MemberID) bool {
 		for range lost.Links {
 			link, isLinked := lost.FindLink(member)
@@ -106,7 +104,7 @@ func (e *Editor) replayInheritance(name string, members catalog.MemberSet, winne
 		}
 		return exists
 	}
-	state.ChangeSet(e.catalog, name, state.SetChange{Added: slices.DeleteFunc(slices.Clone(members), lacksInheritance)})
+	e.catalog.ChangeSet(name, catalog.SetChange{Added: slices.DeleteFunc(slices.Clone(members), lacksInheritance)})
 }
 
 // applyMissedExclusions applies each exclusion of source that the other branch lacks, also to the members that only that branch has issued.
@@ -115,7 +113,7 @@ func (e *Editor) applyMissedExclusions(source side, isWinner bool) {
 	for _, link := range e.transaction.ListLinks() {
 		successors[link.Predecessor], predecessors[link.Member] = append(successors[link.Predecessor], link.Member), link.Predecessor
 	}
-	removed, sets := map[string][]identity.MemberID{}, state.ListSets(source.Catalog)
+	removed, sets := map[string][]identity.MemberID{}, source.Catalog.ListSets()
 	for key, exclusion := range source.Exclusions {
 		isOrdered := isWinner || key.Scope != state.ScopeEarlierInvitations // Only the winner's entries count as the later ones.
 		if !source.isMissed(exclusion.Revision) || !isOrdered {
@@ -178,13 +176,13 @@ func (e *Editor) renumberDevices(winner, lost side) {
 }
 
 func (e *Editor) listDroppedAdditions(lost side) (notes []string) {
-	sets, lostSets := state.ListSets(e.catalog), state.ListSets(lost.Catalog)
+	sets, lostSets := e.catalog.ListSets(), lost.Catalog.ListSets()
 	for _, name := range slices.Sorted(maps.Keys(lostSets)) {
 		isKept := func(member identity.MemberID) bool { return sets[name].Contains(member) || e.catalog.IsRevoked(member) }
 		dropped := slices.DeleteFunc(slices.Clone(lostSets[name]), isKept)
 		switch {
 		case len(dropped) == 0 || !lost.isMissed(lost.Revisions[state.FormatSetRevision(name)]):
-		case name == state.PrioritySet:
+		case name == catalog.PrioritySet:
 			notes = append(notes, fmt.Sprintf(`%d members that had priority in the other branch lack it, such as #%d; "pollen assist" adds them`, len(dropped), dropped[0]))
 		default:
 			notes = append(notes, fmt.Sprintf(`group %q lacks %d members that the other branch listed, such as #%d; "pollen group" adds them`, name, len(dropped), dropped[0]))

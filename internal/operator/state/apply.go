@@ -18,7 +18,7 @@ const MaxMemberCount = 2_000_000
 
 // Entry is a decoded entry of the log.
 type Entry struct {
-	ID changelog.ID
+	changelog.Stamp
 	// IsDelegated means that another key than the operator's has signed it.
 	IsDelegated bool
 	Change      Change
@@ -75,7 +75,7 @@ func (s *State) applyPublic(operatorKey ed25519.PublicKey, entry Entry) (err err
 	} else if s.Catalog == nil {
 		return errors.New("the first entry has no catalog")
 	}
-	s.Catalog = change.Membership.applyTo(s.Catalog)
+	s.Catalog = applyMembership(s.Catalog, change.Membership, entry.Stamp)
 	_, hasSettings := change.Records[SettingsRecord]
 	formerValues := listValues(former, hasSettings)
 	for key, value := range listValues(s.Catalog, hasSettings) {
@@ -83,7 +83,7 @@ func (s *State) applyPublic(operatorKey ed25519.PublicKey, entry Entry) (err err
 			s.Revisions[key] = entry.ID
 		}
 	}
-	for name, setChange := range diffMembership(former, s.Catalog).Sets {
+	for name, setChange := range catalog.DiffMembership(former, s.Catalog).Sets {
 		s.Revisions[FormatSetRevision(name)] = entry.ID
 		for _, member := range setChange.Added {
 			delete(s.Exclusions, ExclusionKey{Set: name, Member: member, Scope: ScopeNumber})
@@ -106,28 +106,48 @@ func (s *State) applyPublic(operatorKey ed25519.PublicKey, entry Entry) (err err
 	return nil
 }
 
+// applyMembership returns current with change, which the entry with stamp has made.
+func applyMembership(current *catalog.Catalog, change catalog.Membership, stamp changelog.Stamp) *catalog.Catalog {
+	next := change.ApplyTo(current)
+	if next != current && stamp.Position.Sequence() > next.Sequence {
+		next.Entry, next.Sequence = stamp, stamp.Position.Sequence()
+	}
+	return next
+}
+
 // checkDelegated returns an error unless change only issues the next numbers, replaces, revokes and changes groups.
 func checkDelegated(current *catalog.Catalog, change PublicChange) error {
 	if current == nil || change.Catalog != nil || len(change.Records)+len(change.RenewedRevisions) > 0 {
 		return errors.New("a catalog or a record needs the operator's key")
 	}
-	if _, hasPriority := change.Membership.Sets[PrioritySet]; hasPriority && !inheritsPriority(current, change) {
+	if _, hasPriority := change.Membership.Sets[catalog.PrioritySet]; hasPriority && !inheritsPriority(current, change) {
 		return errors.New("a change of priority needs the operator's key")
 	}
-	ranges := current.ListMemberRanges()
-	last, changed := len(ranges)-1, change.Membership.Ranges
-	if len(changed) > 0 {
-		if len(changed) != len(ranges) {
-			return errors.New("a new range of member numbers needs the operator's key")
-		}
-		addedCount := changed[last].Count - ranges[last].Count
-		ranges[last].Count += addedCount
-		if addedCount < 0 || addedCount > MaxMemberCount-current.MemberCount || !slices.Equal(ranges, changed) {
-			return fmt.Errorf("the ranges %v do not continue those of the log", changed)
-		}
+	if err := checkDelegatedRanges(current, change.Membership); err != nil {
+		return err
 	}
 	if slices.ContainsFunc(change.Links, func(link Link) bool { return current.HasMember(link.Member) }) {
 		return errors.New("a link of an existing member needs the operator's key")
+	}
+	return nil
+}
+
+// checkDelegatedRanges returns an error unless change only starts and extends delegated ranges that overlap no other.
+func checkDelegatedRanges(current *catalog.Catalog, change catalog.Membership) error {
+	ranges, memberCount := current.ListMemberRanges(), 0
+	isInvalid := func(grown catalog.MemberRange) bool {
+		isOfOperator := func(known catalog.MemberRange) bool { return known.First == grown.First && !known.IsDelegated }
+		return !grown.IsDelegated || grown.Count < 0 || grown.Count > MaxMemberCount || grown.First == 0 || grown.End() < grown.First || slices.ContainsFunc(ranges, isOfOperator)
+	}
+	if len(change.Ranges) > 0 || slices.ContainsFunc(change.GrownRanges, isInvalid) {
+		return errors.New("a range that is not delegated needs the operator's key")
+	}
+	ranges = catalog.GrowRanges(ranges, change.GrownRanges)
+	slices.SortFunc(ranges, func(left, right catalog.MemberRange) int { return cmp.Compare(left.First, right.First) })
+	for index, numbers := range ranges {
+		if memberCount += numbers.Count; memberCount > MaxMemberCount || index > 0 && ranges[index-1].End() > numbers.First {
+			return fmt.Errorf("the range %v overlaps another, or exceeds the limit of %d members", numbers, MaxMemberCount)
+		}
 	}
 	return nil
 }
@@ -140,8 +160,8 @@ func inheritsPriority(current *catalog.Catalog, change PublicChange) bool {
 			successors = append(successors, link.Member)
 		}
 	}
-	priority, revoked := change.Membership.Sets[PrioritySet], UniteMembers(current.Revoked, change.Membership.Revoked)
-	return len(subtractMembers(priority.Added, UniteMembers(successors, nil)))+len(subtractMembers(priority.Removed, revoked)) == 0
+	priority, revoked := change.Membership.Sets[catalog.PrioritySet], catalog.UniteMembers(current.Revoked, change.Membership.Revoked)
+	return len(catalog.SubtractMembers(priority.Added, catalog.UniteMembers(successors, nil)))+len(catalog.SubtractMembers(priority.Removed, revoked)) == 0
 }
 
 // cloneMap never returns nil.
@@ -150,4 +170,13 @@ func cloneMap[Key comparable, Value any](values map[Key]Value) map[Key]Value {
 		return map[Key]Value{}
 	}
 	return maps.Clone(values)
+}
+
+// putValue sets key in values, which may be nil, and returns the map.
+func putValue[Key comparable, Value any](values map[Key]Value, key Key, value Value) map[Key]Value {
+	if values == nil {
+		values = map[Key]Value{}
+	}
+	values[key] = value
+	return values
 }

@@ -24,7 +24,7 @@ type PublicChange struct {
 	FormatVersion int `cbor:"1,keyasint"`
 	// Time is the writer's, in Unix seconds.
 	Time       int64                          `cbor:"2,keyasint"`
-	Membership Membership                     `cbor:"3,keyasint,omitzero"`
+	Membership catalog.Membership             `cbor:"3,keyasint,omitzero"`
 	Links      []Link                         `cbor:"4,keyasint,omitempty"`
 	Exclusions []Exclusion                    `cbor:"5,keyasint,omitempty"`
 	Requests   map[string][]identity.MemberID `cbor:"6,keyasint,omitempty"`
@@ -36,6 +36,8 @@ type PublicChange struct {
 
 	// Revisions is set only in a snapshot.
 	Revisions map[string]changelog.ID `cbor:"20,keyasint,omitempty"`
+	// MembershipEntry is the last entry that has changed the catalog or its members. Only a snapshot has it.
+	MembershipEntry changelog.Stamp `cbor:"21,keyasint,omitzero"`
 }
 
 // PrivateChange is the part of a Change that only the operator reads.
@@ -47,19 +49,4 @@ type PrivateChange struct {
 type PersonalChange struct {
 	Labels          []Label                  `cbor:"1,keyasint,omitempty"`
 	FormerAddresses map[string]FormerAddress `cbor:"2,keyasint,omitempty"`
-}
-
-// Membership is a change of the issued numbers, the revocations and the sets of a catalog.
-type Membership struct {
-	// Ranges replaces the result of catalog.Catalog.ListMemberRanges, unless it is empty.
-	Ranges  []catalog.MemberRange `cbor:"1,keyasint,omitempty"`
-	Revoked catalog.MemberSet     `cbor:"2,keyasint,omitzero"`
-	// Sets is indexed by a group's name or PrioritySet.
-	Sets map[string]SetChange `cbor:"3,keyasint,omitempty"`
-}
-
-// SetChange is a change of one set of members. It creates a group that does not exist.
-type SetChange struct {
-	Added   catalog.MemberSet `cbor:"1,keyasint,omitzero"`
-	Removed catalog.MemberSet `cbor:"2,keyasint,omitzero"`
 }

@@ -66,7 +66,7 @@ func (s *State) ApplyRecords(operatorKey ed25519.PublicKey, records []changelog.
 		case err == nil && record.IsSnapshot:
 			s, err = restoreSnapshot(operatorKey, change)
 		case err == nil:
-			entries = append(entries, Entry{record.ID, record.Delegate != nil, change})
+			entries = append(entries, Entry{record.Stamp(), record.Delegate != nil, change})
 		}
 		if err != nil {
 			return nil, fmt.Errorf("decode entry %v of the change log: %w", record.Position, err)
@@ -82,8 +82,9 @@ func (s *State) EncodeSnapshot(operatorKey ed25519.PublicKey) (changelog.Payload
 		return changelog.Payload{}, err
 	}
 	public := PublicChange{
-		Time: s.Time, Catalog: signed.Signed(), Membership: diffMembership(signed, s.Catalog), Links: s.Links,
+		Time: s.Time, Catalog: signed.Signed(), Membership: catalog.DiffMembership(signed, s.Catalog), Links: s.Links,
 		Exclusions: slices.Collect(maps.Values(s.Exclusions)), Requests: s.Requests, Records: s.Records, Revisions: s.Revisions,
+		MembershipEntry: s.Catalog.Entry,
 	}
 	return Change{Public: public, Private: PrivateChange{s.PrivateRecords}, Personal: PersonalChange{s.Labels, s.FormerAddresses}}.Encode()
 }
@@ -95,7 +96,7 @@ func restoreSnapshot(operatorKey ed25519.PublicKey, snapshot Change) (*State, er
 		return nil, err
 	}
 	s := &State{
-		Time: public.Time, Catalog: public.Membership.applyTo(signed), Links: public.Links, Requests: public.Requests, Records: public.Records, Revisions: public.Revisions,
+		Time: public.Time, Catalog: applyMembership(signed, public.Membership, public.MembershipEntry), Links: public.Links, Requests: public.Requests, Records: public.Records, Revisions: public.Revisions,
 		PrivateRecords: snapshot.Private.Records, Labels: snapshot.Personal.Labels, FormerAddresses: snapshot.Personal.FormerAddresses,
 		Exclusions: make(map[ExclusionKey]Exclusion, len(public.Exclusions)),
 	}

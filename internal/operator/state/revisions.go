@@ -8,7 +8,7 @@ import (
 
 // Keys of State.Revisions.
 const (
-	// MembersRevision changes with every issued number and every new range.
+	// MembersRevision changes with catalog.Catalog.LastMemberRange.
 	MembersRevision = "members"
 	// LabelsRevision changes with every label. Only a reader of the labels has it.
 	LabelsRevision = "labels"
@@ -39,12 +39,12 @@ func FormatTakedownRevision(takedown catalog.Takedown) string {
 // FormatRecordRevision returns the key for the public record called name.
 func FormatRecordRevision(name string) string { return "record/" + name }
 
-// FormatSetRevision returns the key for the members of a group or of PrioritySet.
+// FormatSetRevision returns the key for the members of a group or of catalog.PrioritySet.
 func FormatSetRevision(name string) string { return "set/" + name }
 
 // listValues returns a comparable form of the values of current that have a revision, except the sets.
 func listValues(current *catalog.Catalog, includesLimits bool) map[string]string {
-	values := map[string]string{MembersRevision: fmt.Sprint(current.ListMemberRanges()), AccountRevision: fmt.Sprint(current.EgressAccount, current.EgressStart)}
+	values := map[string]string{MembersRevision: fmt.Sprint(current.LastMemberRange()), AccountRevision: fmt.Sprint(current.EgressAccount, current.EgressStart)}
 	if includesLimits {
 		values[BudgetRevision], values[AssistLimitRevision] = fmt.Sprint(current.Budget), fmt.Sprint(current.AssistLimit)
 		values[TotalRevision] = fmt.Sprint(current.EgressLimit)

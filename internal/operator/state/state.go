@@ -66,13 +66,8 @@ type FormerAddress struct {
 	Revision changelog.ID
 }
 
-// Besides a name in catalog.Catalog.Groups, a set of members is one of these. No group's name has a leading space.
-const (
-	// ValidSet has the members that are not revoked.
-	ValidSet = " valid"
-	// PrioritySet is catalog.Catalog.PriorityMembers.
-	PrioritySet = " priority"
-)
+// ValidSet stands, like catalog.PrioritySet, where a group's name is expected. It has the members that are not revoked.
+const ValidSet = " valid"
 
 // ExclusionKey names a set of members, and whom the operator has removed from it.
 type ExclusionKey struct {

@@ -49,7 +49,7 @@ func (l *testLog) appendAsOperator(unixTime int64, edit func(*Transaction)) {
 	edit(next)
 	signed, err := catalog.Sign(l.authority, *next.Catalog)
 	requireNoError(l, err)
-	applied, err := l.Apply(l.authority.PublicKey(), Entry{ID: draft.ID, Change: next.BuildChange(unixTime, signed)})
+	applied, err := l.Apply(l.authority.PublicKey(), Entry{Stamp: draft.Stamp(), Change: next.BuildChange(unixTime, signed)})
 	requireNoError(l, err)
 	draft.IsSnapshot = true
 	draft.SetDelegates([]ed25519.PublicKey{l.delegateKey})
@@ -83,13 +83,14 @@ func TestDelegatedBatchOfSalesNeedsNoCatalog(t *testing.T) {
 	l := newTestLog(t)
 	signed, columns := l.Catalog.Signed(), Columns(nil).Set("order", "A-16").Set("seat", "4").Set("order", "A-17")
 	l.appendAsDelegate(2, func(next *Transaction) {
-		next.SetLabel(Label{Member: next.Catalog.AddMember(), Text: "c@example.org", Columns: columns})
+		next.Catalog.SetMemberRanges(append(next.Catalog.ListMemberRanges(), catalog.MemberRange{First: 3, Count: 2, IsDelegated: true}))
+		next.SetLabel(Label{Member: 3, Text: "c@example.org", Columns: columns})
 		next.AddRequest("sale", []identity.MemberID{3})
-		next.AddLink(Link{Member: next.Catalog.AddMember(), Predecessor: 1, IsReplacement: true})
+		next.AddLink(Link{Member: 4, Predecessor: 1, IsReplacement: true})
 		next.AddRequest("replacement", []identity.MemberID{4})
 		next.Catalog.Revoked = catalog.MemberSet{1}
-		ChangeSet(next.Catalog, PrioritySet, SetChange{Added: catalog.MemberSet{4}, Removed: catalog.MemberSet{1}})
-		ChangeSet(next.Catalog, "jury", SetChange{Added: catalog.MemberSet{3}})
+		next.Catalog.ChangeSet(catalog.PrioritySet, catalog.SetChange{Added: catalog.MemberSet{4}, Removed: catalog.MemberSet{1}})
+		next.Catalog.ChangeSet("jury", catalog.SetChange{Added: catalog.MemberSet{3}})
 	})
 	if !slices.Equal(l.Catalog.Signed(), signed) {
 		t.Error("the sales have changed the signed catalog")
@@ -106,12 +107,18 @@ func TestDelegatedBatchOfSalesNeedsNoCatalog(t *testing.T) {
 
 func TestDelegatedEntryBeyondItsRightsHasNoEffect(t *testing.T) {
 	for name, edit := range map[string]func(*Transaction){
-		"settings":       func(next *Transaction) { next.PutRecord(SettingsRecord, []byte("budget = '1TB/s'")) },
-		"revision":       func(next *Transaction) { next.RenewRevision(BudgetRevision) },
-		"priority":       func(next *Transaction) { next.Catalog.PriorityMembers = []identity.MemberID{1, 2} },
-		"number reuse":   func(next *Transaction) { next.Catalog.MemberCount = 1 },
-		"too many":       func(next *Transaction) { next.Catalog.MemberCount = MaxMemberCount + 1 },
-		"new range":      func(next *Transaction) { next.Catalog.LaterRanges = []catalog.MemberRange{{First: 5000}} },
+		"settings":     func(next *Transaction) { next.PutRecord(SettingsRecord, []byte("budget = '1TB/s'")) },
+		"revision":     func(next *Transaction) { next.RenewRevision(BudgetRevision) },
+		"priority":     func(next *Transaction) { next.Catalog.PriorityMembers = []identity.MemberID{1, 2} },
+		"number reuse": func(next *Transaction) { next.Catalog.MemberCount = 1 },
+		"too many": func(next *Transaction) {
+			next.Catalog.SetMemberRanges([]catalog.MemberRange{{First: 1, Count: 2}, {First: 3, Count: MaxMemberCount, IsDelegated: true}})
+		},
+		"new range":        func(next *Transaction) { next.Catalog.LaterRanges = []catalog.MemberRange{{First: 5000}} },
+		"operator's range": func(next *Transaction) { next.Catalog.AddMember() },
+		"overlapping range": func(next *Transaction) {
+			next.Catalog.SetMemberRanges([]catalog.MemberRange{{First: 1, Count: 2}, {First: 2, Count: 1, IsDelegated: true}})
+		},
 		"existing link":  func(next *Transaction) { next.AddLink(Link{Member: 2, Predecessor: 1}) },
 		"existing label": func(next *Transaction) { next.SetLabel(Label{Member: 1, Text: "other@example.org"}) },
 	} {
@@ -126,7 +133,10 @@ func TestDelegatedEntryBeyondItsRightsHasNoEffect(t *testing.T) {
 
 func TestServerDerivesTheCatalogWithoutPersonalData(t *testing.T) {
 	l := newTestLog(t)
-	l.appendAsDelegate(2, func(next *Transaction) { next.SetLabel(Label{Member: next.Catalog.AddMember(), Text: "c@example.org"}) })
+	l.appendAsDelegate(2, func(next *Transaction) {
+		next.Catalog.SetMemberRanges([]catalog.MemberRange{{First: 1, Count: 2}, {First: 3, Count: 1, IsDelegated: true}})
+		next.SetLabel(Label{Member: 3, Text: "c@example.org"})
+	})
 	server, err := new(View).Advance(l.authority.PublicKey(), nil, l.Chain)
 	requireNoError(t, err)
 	if !reflect.DeepEqual(server.Catalog, l.Catalog) || len(server.Labels)+len(server.PrivateRecords) > 0 {
@@ -135,7 +145,7 @@ func TestServerDerivesTheCatalogWithoutPersonalData(t *testing.T) {
 }
 
 func FuzzDelegatedEntry(f *testing.F) {
-	payload, _ := Change{Public: PublicChange{Membership: Membership{Ranges: []catalog.MemberRange{{First: 1, Count: 3}}}}}.Encode()
+	payload, _ := Change{Public: PublicChange{Membership: catalog.Membership{Ranges: []catalog.MemberRange{{First: 1, Count: 3}}}}}.Encode()
 	f.Add(payload.Public, []byte{0xff})
 	f.Fuzz(func(t *testing.T, public, personal []byte) {
 		l := newTestLog(t)

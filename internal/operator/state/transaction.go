@@ -112,10 +112,10 @@ func putRecord(changed *map[string][]byte, base map[string][]byte, name string, 
 	}
 }
 
-// ChangesOnlyCatalog reports whether t changes nothing besides Catalog.
-func (t *Transaction) ChangesOnlyCatalog() bool {
+// IsEmpty reports whether BuildChange, without a signed catalog, would change nothing.
+func (t *Transaction) IsEmpty() bool {
 	public := t.change.Public
-	return t.links.count()+t.labels.count()+len(t.exclusions)+len(public.Requests)+len(public.Records)+
+	return catalog.DiffMembership(t.Base.Catalog, t.Catalog).IsEmpty() && t.links.count()+t.labels.count()+len(t.exclusions)+len(public.Requests)+len(public.Records)+
 		len(t.change.Private.Records)+len(t.change.Personal.FormerAddresses) == 0
 }
 
@@ -127,8 +127,11 @@ func (t *Transaction) BuildChange(unixTime int64, signed *catalog.Catalog) Chang
 	change.Public.Links, change.Personal.Labels = t.links.applyTo(nil), t.labels.applyTo(nil)
 	if signed != nil {
 		change.Public.Catalog = signed.Signed()
+		if len(signed.LaterRanges) < len(t.Catalog.LaterRanges) {
+			change.Public.Membership.Ranges = t.Catalog.ListMemberRanges()
+		}
 	} else {
-		change.Public.Membership = diffMembership(t.Base.Catalog, t.Catalog)
+		change.Public.Membership = catalog.DiffMembership(t.Base.Catalog, t.Catalog)
 	}
 	return change
 }
@@ -137,7 +140,7 @@ func (t *Transaction) BuildChange(unixTime int64, signed *catalog.Catalog) Chang
 func (t *Transaction) Preview(id changelog.ID) *State {
 	change := t.BuildChange(t.Base.Time, t.Catalog)
 	change.catalog = t.Catalog
-	next, _ := t.Base.Apply(nil, Entry{ID: id, Change: change}) // Only the decoding of a catalog can fail.
+	next, _ := t.Base.Apply(nil, Entry{Stamp: changelog.Stamp{ID: id}, Change: change}) // Only the decoding of a catalog can fail.
 	return next
 }
 

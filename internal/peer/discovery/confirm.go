@@ -3,6 +3,7 @@ package discovery
 import (
 	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"pollen/internal/platform/wait"
@@ -13,8 +14,11 @@ import (
 	"pollen/internal/transport"
 )
 
-// minOriginDelay gives a coordinator time to answer before an origin is asked.
-const minOriginDelay = time.Second
+const (
+	// minOriginDelay gives a coordinator time to answer before an origin is asked.
+	minOriginDelay         = time.Second
+	keptFormerCatalogCount = 4
+)
 
 // Catalog returns the newest catalog, which Config.OnCatalog may not have received yet, or nil.
 func (s *Service) Catalog() *catalog.Catalog { return s.documents.Snapshot().Catalog }
@@ -55,14 +59,29 @@ func (s *Service) reconcileDocuments(conn *transport.Conn, message wire.Message)
 			isAgreed = s.applyCatalogStatus(message)
 		}
 	}
-	// A new epoch may lack a hold or a removal from a group, which Supersedes cannot see. A server ignores a catalog that its log covers.
-	if former := s.documents.Snapshot().FormerEpochCatalog; former != nil && s.offeredFormerCatalog.Swap(former) != former {
-		if err := conn.Send(catalogsync.NewDocument(former)); err != nil {
-			return err
-		}
+	if err := s.offerFormerCatalogs(conn); err != nil {
+		return err
 	}
 	if own := s.Catalog(); !isAgreed && own != nil {
 		return conn.Send(catalogsync.NewDocument(own))
+	}
+	return nil
+}
+
+// offerFormerCatalogs sends each once after a start. A new epoch may lack a hold or a removal from a group, which
+// Supersedes cannot see. A server ignores a catalog that its log covers.
+func (s *Service) offerFormerCatalogs(conn *transport.Conn) error {
+	catalogs := s.documents.Snapshot().FormerCatalogs
+	unsent := catalogs[slices.Index(catalogs, s.offeredFormerCatalog.Load())+1:]
+	for _, former := range unsent {
+		if err := conn.Send(catalogsync.NewDocument(former)); err != nil {
+			return err
+		}
+		s.offeredFormerCatalog.Store(former)
+	}
+	// Nothing confirms an offer, so a catalog is dropped only when a later one is sent, and at least keptFormerCatalogCount stay.
+	if len(unsent) > 0 {
+		s.documents.DropFormerCatalogs(catalogs[:max(0, min(len(catalogs)-len(unsent), len(catalogs)-keptFormerCatalogCount))])
 	}
 	return nil
 }

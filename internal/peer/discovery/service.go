@@ -82,7 +82,7 @@ type Service struct {
 	searchResponses sync.Map
 	// isConfirmed is set while the last server to state its pack stated the member's.
 	isConfirmed atomic.Bool
-	// offeredFormerCatalog is the last metadata.Snapshot.FormerEpochCatalog that a coordinator was sent.
+	// offeredFormerCatalog is the last of metadata.Snapshot.FormerCatalogs that a coordinator was sent.
 	offeredFormerCatalog atomic.Pointer[catalog.Catalog]
 	// cutOffStatus is the coordinator's last status if that has IsCutOff, else nil.
 	cutOffStatus  atomic.Pointer[wire.CatalogStatus]

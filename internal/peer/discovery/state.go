@@ -29,8 +29,8 @@ type savedState struct {
 	Self          wire.Contact      `cbor:"3,keyasint"`
 	Contacts      []savedContact    `cbor:"4,keyasint"`
 	AddressProof  wire.AddressProof `cbor:"5,keyasint,omitempty"`
-	// FormerEpochCatalog may be the only record of a hold or of a removal from a group.
-	FormerEpochCatalog []byte `cbor:"6,keyasint,omitempty"`
+	// FormerCatalogs may have the only record of a hold or of a removal from a group.
+	FormerCatalogs [][]byte `cbor:"180,keyasint,omitempty"`
 }
 
 type savedContact struct {
@@ -46,8 +46,8 @@ func (s *Service) saveState() {
 	if s.config.StateDirectory == "" || len(state.Documents) == 0 {
 		return
 	}
-	if snapshot.FormerEpochCatalog != nil {
-		state.FormerEpochCatalog = snapshot.FormerEpochCatalog.Signed()
+	for _, former := range snapshot.FormerCatalogs {
+		state.FormerCatalogs = append(state.FormerCatalogs, former.Signed())
 	}
 	s.mutex.Lock()
 	state.Self, state.AddressProof = s.self, s.addressProof
@@ -115,8 +115,10 @@ func (s *Service) restoreState(data []byte) error {
 	for _, saved := range state.Contacts {
 		s.book.addContact(saved.Contact, 0, time.Now()).contents = saved.Contents
 	}
-	if state.FormerEpochCatalog == nil {
-		return nil
+	for _, signed := range state.FormerCatalogs {
+		if err := s.documents.RestoreFormerCatalog(signed); err != nil {
+			return err
+		}
 	}
-	return s.documents.RestoreFormerEpochCatalog(state.FormerEpochCatalog)
+	return nil
 }

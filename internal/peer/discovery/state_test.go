@@ -45,12 +45,12 @@ func TestNewCatalogIsSavedOnAFullDisk(t *testing.T) {
 	}
 }
 
-func TestFormerEpochCatalogSurvivesARestart(t *testing.T) {
+func TestEveryFormerEpochsCatalogSurvivesARestart(t *testing.T) {
 	t.Parallel()
 	authority := identitytest.NewAuthority(t)
 	config := Config{Identity: identitytest.NewMember(t, authority, 1), StateDirectory: t.TempDir()}
 	service := New(config)
-	for epoch := range uint32(2) {
+	for epoch := range uint32(7) {
 		next := catalog.Catalog{}
 		next.Entry.Position.Epoch = epoch + 1
 		next.Sequence = next.Entry.Position.Sequence()
@@ -62,7 +62,7 @@ func TestFormerEpochCatalogSurvivesARestart(t *testing.T) {
 	}
 	service.saveState()
 	restored := New(config).documents.Snapshot()
-	if former := restored.FormerEpochCatalog; former == nil || former.Entry.Position.Epoch != 1 || restored.Catalog.Entry.Position.Epoch != 2 {
-		t.Errorf("actual catalog %+v after %+v, expected epoch 2 after epoch 1", restored.Catalog, former)
+	if former := restored.FormerCatalogs; len(former) != 6 || former[0].Entry.Position.Epoch != 1 || restored.Catalog.Entry.Position.Epoch != 7 {
+		t.Errorf("actual catalog %+v after %+v, expected epoch 7 after all 6 earlier ones", restored.Catalog, former)
 	}
 }

@@ -52,6 +52,10 @@ type Catalog struct {
 	// LaterRanges holds the member numbers issued since the log may have lost
 	// entries, as at a recovery. The other members are numbered from 1.
 	LaterRanges []MemberRange `cbor:"10,keyasint,omitempty"`
+	// UnlistedCount is the part of MemberCount whose ranges only the change log has.
+	UnlistedCount int `cbor:"180,keyasint,omitempty"`
+	// RecoveryCount grows with each recovery.
+	RecoveryCount int `cbor:"181,keyasint,omitempty"`
 	// MinPackVersion is above every version that may have been used before a recovery.
 	MinPackVersion uint64 `cbor:"11,keyasint,omitempty"`
 	// Order lists patterns of the files that members fetch first, for manifest.RankFiles.
@@ -90,6 +94,8 @@ type Catalog struct {
 	Entry changelog.Stamp `cbor:"70,keyasint,omitzero"`
 
 	signed []byte
+	// published is nil, unless the change log has changed the members since signed.
+	published *Catalog
 }
 
 // Origin is one origin server and its fixed fraction of the budget.
@@ -100,6 +106,7 @@ type Origin struct {
 
 // Sign returns a signed copy of catalog.
 func Sign(authority *identity.Authority, catalog Catalog) (*Catalog, error) {
+	catalog.unlistSmallRanges()
 	encoder, _ := cbor.EncOptions{Sort: cbor.SortBytewiseLexical}.EncMode() // The options are valid.
 	payload, err := encoder.Marshal(catalog)
 	if err != nil {
@@ -130,7 +137,7 @@ func Decode(operatorKey ed25519.PublicKey, signed []byte) (*Catalog, error) {
 
 func (c *Catalog) validate() error {
 	isNegative := func(numbers MemberRange) bool { return numbers.Count < 0 }
-	if c.Budget < 0 || c.AssistLimit < 0 || min(c.EgressLimit, c.EgressStart.SpentBytes, c.EgressStart.AssistBytes) < 0 || slices.ContainsFunc(c.ListMemberRanges(), isNegative) {
+	if min(c.Budget, c.AssistLimit, int64(c.UnlistedCount), c.EgressLimit, c.EgressStart.SpentBytes, c.EgressStart.AssistBytes) < 0 || slices.ContainsFunc(c.ListMemberRanges(), isNegative) {
 		return errors.New("budget, assist limit, egress limit or member count is negative")
 	}
 	if !slices.IsSorted(c.Revoked) || !slices.IsSorted(c.PriorityMembers) {
@@ -153,6 +160,15 @@ func (c *Catalog) validate() error {
 
 // Signed returns the bytes to store or send. The caller must not modify them.
 func (c *Catalog) Signed() []byte { return c.signed }
+
+// Published returns what Signed encodes, which is what members follow. On a server, c also has the members that have been
+// invited since, and the Sequence and Entry of the last such invitation.
+func (c *Catalog) Published() *Catalog {
+	if c == nil || c.published == nil {
+		return c
+	}
+	return c.published
+}
 
 // IsRevoked reports whether the operator has revoked member. A nil catalog
 // revokes nobody.

@@ -21,14 +21,11 @@ func (c *Catalog) Supersedes(other *Catalog) bool {
 	if c.Sequence <= other.Sequence || slices.ContainsFunc(other.Takedowns, c.lacksTakedown) || len(c.listMissingEmbargoes(other)) > 0 {
 		return false
 	}
-	lacksRange := func(numbers MemberRange) bool {
-		return numbers.Count > 0 && !c.HasMember(numbers.First+identity.MemberID(numbers.Count-1))
-	}
 	lacksVersion := func(pack Pack) bool { return !c.hasVersion(pack) }
 	lacksRevocation := func(member identity.MemberID) bool { return !c.IsRevoked(member) }
 	lacksKey := func(key identity.DeviceKey) bool { return !c.IsKeyRevoked(key) }
 	return !slices.ContainsFunc(other.RevokedKeys, lacksKey) && !slices.ContainsFunc(other.ListPacks(), lacksVersion) &&
-		!slices.ContainsFunc(other.ListMemberRanges(), lacksRange) && !slices.ContainsFunc(other.Revoked, lacksRevocation)
+		!c.lacksMembers(other) && !slices.ContainsFunc(other.Revoked, lacksRevocation)
 }
 
 // compareHighestFirst is a total order, so that all servers follow the same one of two branches that are equally long.

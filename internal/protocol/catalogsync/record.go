@@ -63,7 +63,7 @@ func (r *Replica) SaveState() error {
 			r.saved.branches = branches
 		}
 	}
-	if catalogs, keyCount := r.Catalogs.List(), r.Catalogs.ReleasedKeys().Len(); !slices.Equal(catalogs, r.saved.catalogs) || keyCount != r.saved.keyCount {
+	if catalogs, keyCount := r.Catalogs.List(), r.Catalogs.ReleasedKeys().Len(); !slices.EqualFunc(catalogs, r.saved.catalogs, (*catalog.Catalog).IsSame) || keyCount != r.saved.keyCount {
 		if catalogsErr = r.Catalogs.SaveRecord(r.Host.FS(), r.StateDirectory); catalogsErr == nil {
 			r.saved.catalogs, r.saved.keyCount = catalogs, keyCount
 		}

@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 	"sync"
 
 	"pollen/internal/platform/wait"
@@ -24,8 +25,8 @@ type Snapshot struct {
 	Versions wire.Versions
 	// Catalog is nil until the first one arrives.
 	Catalog *catalog.Catalog
-	// FormerEpochCatalog is nil, or the last Catalog of an earlier epoch. It may be of a branch that no server has.
-	FormerEpochCatalog *catalog.Catalog
+	// FormerCatalogs has the last Catalog of earlier epochs, the oldest first. Each may be of a branch that no server has.
+	FormerCatalogs []*catalog.Catalog
 	// Stream is the verified payload of the stream announcement, or nil.
 	Stream       []byte
 	ReleasedKeys embargo.KeySet
@@ -106,7 +107,7 @@ func (c *Cache) keepCatalog(verified *catalog.Catalog, mayReplace func(previous 
 	c.replaceSnapshot(document, verified.Sequence, func(next *Snapshot) bool {
 		previous := next.Catalog
 		if next.Catalog = verified; previous != nil && previous.Entry.Position.Epoch != verified.Entry.Position.Epoch {
-			next.FormerEpochCatalog = previous
+			next.FormerCatalogs = append(slices.Clip(next.FormerCatalogs), previous)
 		}
 		if stream := next.documents[wire.StreamDocument]; stream != nil && verified.IsKeyRevoked(identity.ReadSigner(stream.Data)) {
 			next.Stream, next.documents[wire.StreamDocument], next.Versions[wire.StreamDocument] = nil, nil, 0
@@ -115,18 +116,27 @@ func (c *Cache) keepCatalog(verified *catalog.Catalog, mayReplace func(previous 
 	})
 }
 
-// RestoreFormerEpochCatalog verifies signed, and makes it Snapshot.FormerEpochCatalog.
-func (c *Cache) RestoreFormerEpochCatalog(signed []byte) error {
+// RestoreFormerCatalog verifies signed, and appends it to Snapshot.FormerCatalogs.
+func (c *Cache) RestoreFormerCatalog(signed []byte) error {
 	verified, err := catalog.Decode(c.operatorKey, signed)
 	if err != nil {
-		return fmt.Errorf("restore the former epoch's catalog: %w", err)
+		return fmt.Errorf("restore a former epoch's catalog: %w", err)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	next := *c.current
-	next.FormerEpochCatalog = verified
+	next.FormerCatalogs = append(slices.Clip(next.FormerCatalogs), verified)
 	c.current = &next
 	return nil
+}
+
+// DropFormerCatalogs removes dropped from Snapshot.FormerCatalogs.
+func (c *Cache) DropFormerCatalogs(dropped []*catalog.Catalog) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	next := *c.current
+	next.FormerCatalogs = slices.DeleteFunc(slices.Clone(next.FormerCatalogs), func(former *catalog.Catalog) bool { return slices.Contains(dropped, former) })
+	c.current = &next
 }
 
 // AddReleasedKeys adds verified to the released keys, which only grow.
