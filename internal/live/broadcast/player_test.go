@@ -10,6 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
 	"pollen/internal/live/hls"
 	"pollen/internal/platform/page/pagetest"
 	"pollen/internal/platform/wait"
@@ -138,11 +141,15 @@ func TestChromiumOffersSoundAndExplainsAFrozenPicture(t *testing.T) {
 	browser.WaitUntil("video.muted")
 	browser.CheckLayouts("player-muted")
 	browser.Click("#unmute")
-	browser.WaitUntil("!video.muted && !video.paused && unmute.hidden")
+	browser.WaitUntil("!video.muted && !video.paused && unmute.hidden && volume.value == 1")
+	browser.TypeText("#volume", kb.ArrowLeft)
+	browser.WaitUntil("video.volume > 0 && video.volume < 1")
+	pagetest.Run(browser, chromedp.SendKeys(chromedp.CSS("#fullscreen"), kb.Enter)) // Only a real key or click may enter fullscreen.
+	browser.WaitUntil("document.fullscreenElement?.contains(video) == true")
 
 	stopEncoder()
 	browser.WaitForText("#notice", "sending no picture")
-	browser.WaitUntil("video.textTracks[0].cues[0].text == notice.textContent")
+	browser.WaitUntil("video.textTracks[0].cues[0].text == notice.textContent && video.textTracks[0].mode == 'showing'")
 	pagetest.Evaluate[any](browser, `fetch = (_, {signal}) => new Promise((_, reject) => { signal.onabort = () => reject(signal.reason); }); null`)
 	browser.WaitForText("#state", "Not responding")
 }
@@ -165,7 +172,8 @@ func TestChromiumPlaysSeparateAudioAndSubtitlesThroughAChangeOfRendition(t *test
 
 		browser := pagetest.Open(s.T, v.Status().Live.PlayerURL)
 		browser.WaitUntil("video.currentTime > 1 && video.videoWidth == 320 && video.webkitAudioDecodedByteCount > 0")
-		browser.WaitUntil(`[...video.textTracks].some(track => track.kind == "subtitles" && (track.mode = "showing") && track.cues[0]?.text == "Welcome")`)
+		browser.WaitUntil(`!subtitles.hidden && (subtitles.selectedIndex = 1) && subtitles.dispatchEvent(new Event("change"))`)
+		browser.WaitUntil(`[...video.textTracks].some(track => track.kind == "subtitles" && track.mode == "showing" && track.cues[0]?.text == "Welcome")`)
 		source := pagetest.Evaluate[string](browser, "video.currentSrc")
 		s.startTask(func(ctx context.Context) error { // The feed can then send only the base.
 			for wait.Sleep(ctx, time.Millisecond) {

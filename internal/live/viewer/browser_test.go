@@ -282,14 +282,24 @@ func TestPageThatIsReloadedAfterARestartOfTheEncoderRepeatsNothing(t *testing.T)
 func TestSeekKeysChangeNothing(t *testing.T) {
 	p := startPageTest(t)
 	p.deliverUntilShown()
-	pagetest.Evaluate[any](p.browser, "video.focus(); globalThis.seekCount = 0; video.addEventListener('seeking', () => seekCount++); null")
+	pagetest.Evaluate[any](p.browser, `{
+		const { get, set } = Object.getOwnPropertyDescriptor(HTMLMediaElement.prototype, "currentTime");
+		let scriptSeekCount = Number(video.seeking);
+		Object.defineProperty(video, "currentTime", { get, set(time) { scriptSeekCount++; set.call(this, time); } });
+		globalThis.keySeekCount = 0;
+		addEventListener("seeking", () => scriptSeekCount > 0 ? scriptSeekCount-- : keySeekCount++, true);
+		video.tabIndex = 0;
+		video.focus();
+	}; null`)
 	for _, key := range []string{kb.End, kb.Home} {
 		p.deliverSegments(1)
 		time.Sleep(filmSegmentDuration / 4) // The page loads that segment.
 		pagetest.Run(p.browser, chromedp.KeyEvent(key))
 	}
-	p.browser.WaitUntil("seekCount >= 2")
 	p.deliverUntilShown()
+	if actual := pagetest.Evaluate[int](p.browser, "keySeekCount"); actual != 0 {
+		t.Errorf("the keys started %d seeks, expected none", actual)
+	}
 	p.checkRecording()
 	p.browser.WaitUntil(fmt.Sprint("possibleIndexes.size == ", p.publishedCount))
 	if status := p.Status(); status.MissedCount != 0 {
@@ -301,11 +311,12 @@ func TestPausedPageMissesNothingAndResumesLive(t *testing.T) {
 	const pausedCount = 8
 	p := startPageTest(t)
 	p.deliverUntilShown()
-	p.browser.WaitUntil("!video.paused && !video.pause()")
+	p.browser.WaitUntil("!video.paused && !pause.click()")
 	firstPaused := p.publishedCount
 	p.deliverSegments(pausedCount)
 	p.browser.WaitForText("#state", "Paused")
-	pagetest.Evaluate[any](p.browser, "video.play().catch(() => {}); null")
+	p.browser.WaitForText("#pause", "Play")
+	p.browser.Click("#pause")
 	p.deliverUntilShown()
 	shown := p.checkRecording()
 	const minSkippedCount = pausedCount - 5

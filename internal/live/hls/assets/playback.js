@@ -23,12 +23,6 @@ const CODEC_ERRORS = [
 
 const parseNumber = (fragment) => Number(/segments\/(\d+)/.exec(fragment.relurl)?.[1]);
 
-// Returns the end of the one of ranges that contains time, or else time.
-function findRangeEnd(ranges, time) {
-  const index = [...Array(ranges.length).keys()].find((index) => ranges.start(index) <= time && time <= ranges.end(index));
-  return index === undefined ? time : ranges.end(index);
-}
-
 // Where the audio of fMP4 has a gap at a discontinuity, Chromium detects that only after the video's keyframe,
 // and drops the video up to the next keyframe. abort() starts a new group of frames before the keyframe.
 function resetParserAtDiscontinuities(player) {
@@ -71,14 +65,12 @@ export class Playback {
   #isWaiting = true; // paused until a segment is buffered and due
   #isReachable = false; // Pollen answered the last poll
   #awaitedNumber = 0; // the segment at which playback last tried to continue
-  #position = 0; // of the video before the current seek
   #hasPlayed = false;
   #hasCodecError = false; // since playback last started
 
   constructor(video, schedule) {
     [this.#video, this.#schedule] = [video, schedule];
     video.addEventListener("error", () => this.#discardBuffer());
-    video.addEventListener("seeking", () => this.#undoSeek());
     video.addEventListener("waiting", () => {
       if (!video.seeking && this.#measureBuffer() < STALL_BUFFER_LENGTH) {
         this.#startWaiting();
@@ -105,6 +97,15 @@ export class Playback {
     return this.#video.paused && !this.#video.ended && !this.#isWaiting;
   }
 
+  // A video that waits for a segment is paused already, and starts by itself.
+  togglePause() {
+    if (this.isPausedByUser) {
+      this.#startVideo();
+    } else {
+      this.#video.pause();
+    }
+  }
+
   get isUnsupported() {
     return !Hls.isSupported() || this.#hasCodecError && this.#isWaiting;
   }
@@ -129,25 +130,7 @@ export class Playback {
     return buffered.length > 0 ? buffered.end(buffered.length - 1) - Math.max(currentTime, buffered.start(0)) : 0;
   }
 
-  // The controls and their keys can seek. Only hls.js may do so, across a hole in the buffer.
-  #undoSeek() {
-    const { buffered, currentTime, played } = this.#video;
-    const position = findRangeEnd(played, this.#position);
-    const isAtHole = currentTime > position && findRangeEnd(buffered, position) - position < STALL_BUFFER_LENGTH;
-    if (!this.#isWaiting && !isAtHole && Math.abs(currentTime - position) > BOUNDARY_TOLERANCE) {
-      this.#seek(position);
-    }
-  }
-
-  #seek(position) {
-    this.#video.currentTime = this.#position = position;
-  }
-
   #followSchedule() {
-    if (this.#video.seeking && Math.abs(this.#video.currentTime - this.#position) > BOUNDARY_TOLERANCE) {
-      this.#undoSeek(); // A timer can precede the event.
-    }
-    this.#position = this.#video.currentTime;
     this.#recordProgress();
     if (!this.#isWaiting && !this.isPausedByUser && this.#adjustRate()) {
       return;
@@ -169,7 +152,7 @@ export class Playback {
     if (next && !segment) {
       this.#loadSegment(next.number);
     } else if (next?.isDue) {
-      this.#seek(segment.start + Math.max(next.offset, SEEK_MARGIN));
+      this.#video.currentTime = segment.start + Math.max(next.offset, SEEK_MARGIN);
       this.#startVideo();
     }
   }
@@ -210,7 +193,7 @@ export class Playback {
     // hls.js loads from the current position on.
     const fragment = this.#player.latestLevelDetails?.fragments.find((listed) => parseNumber(listed) === number);
     if (fragment && this.#video.currentTime < fragment.start - STALL_BUFFER_LENGTH) {
-      this.#seek(fragment.start + BOUNDARY_TOLERANCE);
+      this.#video.currentTime = fragment.start + BOUNDARY_TOLERANCE;
     }
   }
 

@@ -1,5 +1,6 @@
 // Shows the viewer's status, and connects the page's controls.
 
+import { connectControls } from "./controls.js";
 import { Playback } from "./playback.js";
 import { Schedule } from "./schedule.js";
 
@@ -61,7 +62,7 @@ function applyVideoState(status) {
 }
 
 function showFullscreenMessage(text) {
-  messageTrack.mode = text && (document.fullscreenElement || video.webkitDisplayingFullscreen) ? "showing" : "hidden";
+  messageTrack.mode = text && document.fullscreenElement ? "showing" : "hidden";
   if (messageTrack.cues[0]?.text !== text) {
     [...messageTrack.cues].forEach((cue) => messageTrack.removeCue(cue));
     messageTrack.addCue(Object.assign(new VTTCue(0, Number.MAX_SAFE_INTEGER, text), { line: 0 }));
@@ -76,6 +77,7 @@ function renderStatus(status) {
     getElement("notice").textContent = status.message; // A screen reader announces every assignment.
   }
   getElement("unmute").hidden = !video.muted && (!video.paused || navigator.userActivation?.hasBeenActive !== false);
+  getElement("pause").textContent = playback.isPausedByUser ? "Play" : "Pause";
   showFullscreenMessage(status.state === "playing" ? "" : status.message);
   if (status.playlist) {
     getElement("counts").textContent = [
@@ -115,5 +117,5 @@ async function testUplink() {
 
 getElement("playlist").textContent = new URL("buffered.m3u8", location.href).href;
 getElement("uplink-test").addEventListener("click", testUplink);
-getElement("unmute").addEventListener("click", () => { [video.muted, getElement("unmute").hidden] = [false, true]; });
+connectControls(video, playback, messageTrack);
 pollStatus();
