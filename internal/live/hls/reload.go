@@ -17,9 +17,6 @@ const (
 	maxBacklog = 3
 	// maxKnownCount is the number of segments by which a stale playlist is recognized.
 	maxKnownCount = 1024
-	// maxCacheLag is the number of segments by which a media sequence may advance faster than
-	// time without being taken for a restart of the encoder.
-	maxCacheLag = 64
 )
 
 // divergence is a series of reloads whose playlists do not continue the current one.
@@ -37,24 +34,17 @@ func (i *Ingest) reloadPlaylist(ctx context.Context) error {
 		i.wasAbsent = err == nil || errors.Is(err, fs.ErrNotExist)
 		return err
 	}
-	// A sequence that went back or skipped ahead gives an index beyond the entries.
-	nextSequence := previous.firstSequence + uint64(i.nextIndex)
-	nextIndex, gap := nextSequence-playlist.firstSequence, playlist.firstSequence-nextSequence
-	maxLag := maxCacheLag
-	if len(playlist.entries) == 1 { // Its length cannot show a restart.
-		maxLag = maxBacklog
-	}
-	isAhead := gap > 0 && gap <= uint64(i.countDueSegments(playlist)+maxLag) && !playlist.mayBeNewRun(previous)
+	// A sequence that went back or skipped ahead gives an index beyond the entries. Nothing shows
+	// whether the encoder wrote the skipped numbers or restarted with higher ones, so both are a new run.
+	nextIndex := previous.firstSequence + uint64(i.nextIndex) - playlist.firstSequence
 	switch {
 	case len(previous.entries) == 0:
 		i.adoptFirstPlaylist(ctx, playlist)
 	case playlist.isUnchangedFrom(previous):
 	case i.isContinuation(ctx, playlist, nextIndex):
-		i.adoptPlaylist(playlist, int(nextIndex), 0)
-	case i.mayBeStale(ctx, playlist, isAhead):
+		i.adoptPlaylist(playlist, int(nextIndex))
+	case i.mayBeStale(ctx, playlist):
 		return nil
-	case isAhead:
-		i.adoptPlaylist(playlist, 0, int(gap))
 	default:
 		i.adoptNewRun(ctx, playlist)
 	}
@@ -72,12 +62,6 @@ func (p *loadedPlaylist) isUnchangedFrom(previous *loadedPlaylist) bool {
 // mayBeNewRun reports whether p is as short as after a restart of the encoder of previous.
 func (p *loadedPlaylist) mayBeNewRun(previous *loadedPlaylist) bool {
 	return len(p.entries) < min(maxBacklog, len(previous.entries))
-}
-
-// countDueSegments returns the number of segments of playlist that fit into the time since the last one.
-func (i *Ingest) countDueSegments(playlist *loadedPlaylist) int {
-	duration := max(cmp.Or(playlist.entries[0].duration, i.config.SegmentDuration), time.Millisecond)
-	return int((measureElapsed(i.last.writtenAt) + duration/2) / duration)
 }
 
 // measureElapsed includes a suspend, which Go's monotonic clock may omit.
@@ -101,8 +85,8 @@ func (i *Ingest) adoptFirstPlaylist(ctx context.Context, playlist *loadedPlaylis
 	}
 }
 
-// adoptPlaylist continues at nextIndex, which follows skippedCount segments that are no longer listed.
-func (i *Ingest) adoptPlaylist(playlist *loadedPlaylist, nextIndex, skippedCount int) {
+// adoptPlaylist continues at nextIndex, or later if those segments are stale.
+func (i *Ingest) adoptPlaylist(playlist *loadedPlaylist, nextIndex int) {
 	i.playlist, i.nextIndex, i.beforeOutage = playlist, nextIndex, lastSegment{}
 	if measureElapsed(i.last.writtenAt) > i.getStallTimeout() {
 		i.beforeOutage = i.last
@@ -114,14 +98,14 @@ func (i *Ingest) adoptPlaylist(playlist *loadedPlaylist, nextIndex, skippedCount
 		}
 		age += playlist.entries[index].duration
 	}
-	if skippedCount += i.nextIndex - nextIndex; skippedCount > 0 {
+	if skippedCount := i.nextIndex - nextIndex; skippedCount > 0 {
 		i.config.Logger.Warn("skipped segments that could not be read in time",
 			"count", skippedCount, "next_media_sequence", playlist.firstSequence+uint64(i.nextIndex))
 		i.isDiscontinuous = true
 	}
 }
 
-// adoptNewRun follows a restarted encoder.
+// adoptNewRun follows an encoder that has restarted, or whose playlist no longer reaches the last segment.
 func (i *Ingest) adoptNewRun(ctx context.Context, playlist *loadedPlaylist) {
 	nextIndex := max(0, len(playlist.entries)-maxBacklog)
 	// A renumbered playlist lists segments that have been read, and another one may cover their time.
@@ -136,7 +120,7 @@ func (i *Ingest) adoptNewRun(ctx context.Context, playlist *loadedPlaylist) {
 		}
 	}
 	i.run, i.isDiscontinuous = i.run+1, true
-	i.adoptPlaylist(playlist, nextIndex, 0)
+	i.adoptPlaylist(playlist, nextIndex)
 }
 
 func (i *Ingest) loadFollowed(ctx context.Context) (*loadedPlaylist, error) {
@@ -221,11 +205,11 @@ func (i *Ingest) findKnownVersion(version segmentVersion) (segmentVersion, bool)
 // copy from a cache, a late file transfer or an earlier run. A restarted encoder's playlist is
 // served again at the next reload, and it has new content. Content that was read before is
 // taken only if the encoder has evidently written it again.
-func (i *Ingest) mayBeStale(ctx context.Context, playlist *loadedPlaylist, isAhead bool) bool {
+func (i *Ingest) mayBeStale(ctx context.Context, playlist *loadedPlaylist) bool {
 	isFile := playlist.base.url == nil
 	if i.divergence == nil {
 		i.divergence = &divergence{playlist, time.Now()}
-		if !isFile && !isAhead {
+		if !isFile {
 			return true
 		}
 	}

@@ -1,17 +1,16 @@
 package hls
 
 import (
-	"strings"
 	"testing"
 	"time"
 )
 
 // The encoder restarts with higher numbers, as ffmpeg does with -hls_start_number_source epoch, while
-// the source is unreachable. The expected reads are "a0 a1 a40 a41 a42 a43", with a new run at a40.
-func TestKnownIssueEncoderRestartWithHigherNumbersDuringAnOutageCountsFalseMisses(t *testing.T) {
+// the source is unreachable.
+func TestEncoderRestartWithHigherNumbersDuringAnOutageCountsNoMiss(t *testing.T) {
 	runTimedSource(t, func(s *timedSource) {
 		s.openIngest(s.directory)
-		s.checkReads("a0 a1 "+strings.Repeat("- ", 38)+"a40 a41 a42 a43", func() {
+		s.checkReads("a0 a1 a40 a41 a42 a43", func() {
 			s.writeSegments(0, 1, "a")
 			text := playlistHeader + "#EXT-X-MEDIA-SEQUENCE:40\n"
 			for index, name := range []string{"a40", "a41", "a42", "a43"} {
@@ -22,6 +21,9 @@ func TestKnownIssueEncoderRestartWithHigherNumbersDuringAnOutageCountsFalseMisse
 				}
 			}
 		})
+		if actual, expected := s.lastRead.Run, 1; actual != expected {
+			t.Errorf("the last segment has run %d, expected %d", actual, expected)
+		}
 	})
 }
 

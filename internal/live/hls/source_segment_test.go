@@ -214,25 +214,34 @@ func TestLeftoverAudioPlaylistIsAwaited(t *testing.T) {
 	}
 }
 
-func TestSegmentsLostInAnOutageOfTheSourceAreCounted(t *testing.T) {
-	runTimedSource(t, func(s *timedSource) {
-		var isDown atomic.Bool
-		s.intercept = func(response http.ResponseWriter, _ *http.Request) bool {
-			if isDown.Load() {
-				response.WriteHeader(http.StatusServiceUnavailable)
+// The playlist has six segments. A gap that it no longer reaches may as well be a restart with higher numbers.
+func TestOutageOfTheSourceIsCountedOrStartsANewRun(t *testing.T) {
+	for _, test := range []struct {
+		lastHiddenIndex, expectedRun int
+		expectedReads                string
+	}{{7, 0, "a0 a1 - - - a5 a6 a7 a8 a9"}, {11, 1, "a0 a1 a9 a10 a11 a12 a13"}} {
+		runTimedSource(t, func(s *timedSource) {
+			var isDown atomic.Bool
+			s.intercept = func(response http.ResponseWriter, _ *http.Request) bool {
+				if isDown.Load() {
+					response.WriteHeader(http.StatusServiceUnavailable)
+				}
+				return isDown.Load()
 			}
-			return isDown.Load()
-		}
-		s.openURL("a.m3u8")
-		s.checkReads("a0 a1 - - - - - - - a9 a10 a11 a12", func() {
-			s.writeSegments(0, 1, "a")
-			time.Sleep(3900 * time.Millisecond)
-			isDown.Store(true)
-			s.writeSegments(2, 11, "a")
-			isDown.Store(false)
-			s.writeSegments(12, 12, "a")
+			s.openURL("a.m3u8")
+			s.checkReads(test.expectedReads, func() {
+				s.writeSegments(0, 1, "a")
+				time.Sleep(3900 * time.Millisecond)
+				isDown.Store(true)
+				s.writeSegments(2, test.lastHiddenIndex, "a")
+				isDown.Store(false)
+				s.writeSegments(test.lastHiddenIndex+1, test.lastHiddenIndex+2, "a")
+			})
+			if s.lastRead.Run != test.expectedRun {
+				t.Errorf("the last segment has run %d, expected %d", s.lastRead.Run, test.expectedRun)
+			}
 		})
-	})
+	}
 }
 
 func TestSegmentsStateTheirAgeAfterAPause(t *testing.T) {
