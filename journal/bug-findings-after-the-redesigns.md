@@ -11,7 +11,7 @@ and [another page](bug-operator-findings.md) has the fixes of the operator's fin
 | A named member that makes no swap has no rate, claims no assist, and lacks about 70% at the deadline | 8 of 8 simulated runs | With 84da29bd it lacks nothing in 40 runs. That commit also makes the test of two packs as strict as the script that it replaced |
 | A server state of e5322c3 in a machine image that is restored without `recover` resets the count of the total | Reading | Charging the time since the file's modification passed the account's tests. The commands' upgrade tests then timed out, probably on the fixture's old timestamp. Not kept |
 | `publish` accepts a correction without comparing clocks if no server answers within 2 s | One test failure under the race detector on one thread; the cause is from reading | None. Without an answer the offset is 0, where it should be unknown |
-| The player page showed segments 0 1 2 1 2 3 after the End key | One failure of `TestSeekKeysChangeNothing` on overloaded cores | None. `#undoSeek` reverses a seek only after it has started |
+| The player page showed segments 0 1 2 1 2 3 after the End key | One failure of `TestSeekKeysChangeNothing` on overloaded cores | `#undoSeek` reversed a seek only after it had started. [Fixed](live-unknown-counts.md#seeking) |
 | A purge of an unloaded pack does not wait for unanswered requests, so it can cause a write-off | Reading | [Fixed](bug-removal-ignores-superseded-request.md) |
 | `--outside-embargo` with an absolute path or `*.mkv` declares nothing, and the refusal does not say why | Real programs | None |
 | Windows and macOS have counters of retransmissions, so that part of the frozen server's limit is fixable | Reading | None |

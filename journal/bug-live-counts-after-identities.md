@@ -20,19 +20,10 @@ Real processes on loopback: ffmpeg with 2 s segments, an 8 s deadline and three 
 - **Two broadcasters on air across a restart of their encoder** gave four interruptions for two. Counting distinct runs would miss the second takeover by a standby with its own encoder.
   A change of run is therefore no interruption only if its first segment already has a number. `TestTallyCountsEachRestartOfTheEncoderOnce` has both cases.
 
-## Open
+Six more stayed open at first, and are in [live-unknown-counts.md](live-unknown-counts.md). What was learnt of them then:
 
-- **Live 9500039** (simulated) counted 59 on time where the player saw 58. It failed again in 2 of 15 replays, with a memory limit of 1,500 MiB. The segment was released at 55.63 s, 0.37 s before its true deadline, and was gone
-  at the next reload. The first guess, a history that ends before the player's last reload, was wrong: in four histories 747 ms or more lay between. An origin's clock had paused until 53.8 s. Viewers then
-  replace their estimate with the next sample, however slow, and take its whole round trip for lost time. A passing replay showed a withdrawal with 2.4 s of lost time at 55.633 s, with that segment next.
-  Recounting each release that follows its corrected deadline would count served, punctual segments as missed, up to two minutes of them after a new epoch. The estimate needs a second, faster
-  sample before it withdraws anything. The history's check is unchanged. `TestKnownIssueSlowClockReplyWithdrawsASegmentThatCountsAsOnTime`.
-- **A jump in the media sequence** is the same run if it exceeds the elapsed time by at most 64 segments. Taking every jump past the last segment for a new run was tried. It removes the false misses, but
-  a source that is down for longer than its playlist then reports an interruption in place of an exact count (`TestSegmentsLostInAnOutageOfTheSourceAreCounted`). That is the commoner fault: the other needs
-  an encoder that numbers by the clock, and an outage over its first two segments. `TestKnownIssueEncoderRestartWithHigherNumbersDuringAnOutageCountsFalseMisses`.
-- **A killed rehearsal** of 5 segments and a broadcast of 6 gave 11 on time and an interruption (real). A broadcaster that restarts with its encoder leaves the same records, so the operator would
-  have to declare a new stream. A flag in the checkpoint would cover only `--test-pattern`. `TestKnownIssueKilledRehearsalSharesItsCountsWithTheNextBroadcast`.
-- **Over 15 restarts while a viewer is offline.** A status has 16 ranges, so the viewer never learns of the earlier runs. After 20 restarts (real), a killed viewer counted 15 of 22 misses, a stopped one 18, and both 15 interruptions. More ranges only move the bound;
-  a running total of restarts in each range would remove it, and changes the signed formats. `TestKnownIssueOfflineViewerCountsOnlyTheLatestRestartsOfTheEncoder`.
-- **`TestSeekKeysChangeNothing`** failed once on overloaded cores: after the End and Home keys the page showed 0 1 2 1 2 3. It passed alone. The page may show frames at the
-  seek's target before it undoes the seek; that is not confirmed, and no test triggers it on purpose.
+- **Live 9500039** (simulated) counted 59 on time where the player saw 58. It failed again in 2 of 15 replays. The segment was released 0.37 s before its true deadline, and was gone
+  at the next reload. The first guess, a history that ends before the player's last reload, was wrong: in four histories 747 ms or more lay between. An origin's clock had paused, and viewers
+  took the whole round trip of their next sample for lost time.
+- **A killed rehearsal** of 5 segments and a broadcast of 6 gave 11 on time and an interruption (real).
+- **After 20 restarts of the encoder** (real), a killed viewer counted 15 of 22 misses, a stopped one 18, and both 15 interruptions.

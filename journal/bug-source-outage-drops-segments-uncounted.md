@@ -5,4 +5,4 @@
 - **Cause.** A skipped segment used up no number.
 - **Fix.** Each one does, also for the downtime of a restart. See [bug-segment-identity.md](bug-segment-identity.md).
 - **Cost.** None.
-- **Test.** `TestSegmentsLostInAnOutageOfTheSourceAreCounted`, `TestRestartedFeedCountsTheSegmentsOfItsDowntime`
+- **Test.** `TestOutageOfTheSourceIsCountedOrStartsANewRun` ([why](live-unknown-counts.md)), `TestRestartedFeedCountsTheSegmentsOfItsDowntime`

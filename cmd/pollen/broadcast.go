@@ -28,6 +28,7 @@ type broadcastOptions struct {
 	patternDuration, preRoll  config.Duration
 	sizeSpread                float64
 	allowSilent, isStandby    bool
+	isRehearsal               bool
 	listenAddress             string
 	traceDirectory            string
 }
@@ -69,7 +70,8 @@ With --standby, on a second machine, it takes over if the broadcaster on air fai
 	flags.Var(&options.budget, "budget", "the value of --budget that the origins were started with, if any")
 	flags.BoolVar(&options.allowSilent, "allow-silent", false, "accept video that has no audio track")
 	flags.BoolVar(&options.isStandby, "standby", false, "broadcast only if the broadcaster on air, its connection or its encoder fails")
-	flags.Var(&options.patternDuration, "test-pattern", "broadcast a built-in test pattern for this long, without an encoder")
+	flags.BoolVar(&options.isRehearsal, "rehearsal", false, "keep the viewers' counts apart from those of a real broadcast, even if this one is killed")
+	flags.Var(&options.patternDuration, "test-pattern", "rehearse with a built-in test pattern for this long, without an encoder")
 	flags.Var(&options.preRoll, "pre-roll", "time before the first segment of --test-pattern")
 	flags.Float64Var(&options.sizeSpread, "size-spread", 0, "vary the segment sizes of --test-pattern by this fraction")
 	flags.StringVar(&options.listenAddress, "listen", "", "local `HOST:PORT` from which to connect")
@@ -109,6 +111,7 @@ func runBroadcast(command *cobra.Command, arguments []string, options broadcastO
 		Catalog:        current,
 		ReloadCatalog:  func() *catalog.Catalog { directory.RefreshCatalog(); return directory.Catalog() },
 		IsStandby:      options.isStandby,
+		IsRehearsal:    options.isRehearsal || options.patternDuration > 0,
 		Budget:         computeOriginBudget(current, cmp.Or(int64(options.budget.Rate(current.TotalPackSize())), current.Budget)),
 		Rates:          rates,
 		ChunkDuration:  time.Duration(options.segmentDuration),

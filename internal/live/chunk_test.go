@@ -133,7 +133,7 @@ func TestStoredHeadersWithFewerFieldsAreRead(t *testing.T) {
 	expected := *newTestFeed(t, 4_000).signChunk(100, 16_000).Header
 	payload := expected.encodePayload()
 	expected.RenditionCount = 0
-	for _, omittedCount := range []int{10, 11} {
+	for _, omittedCount := range []int{12, 13} {
 		if header, err := decodeHeader(payload[:len(payload)-omittedCount]); err != nil || !bytes.Equal(header.encodePayload(), expected.encodePayload()) || header.Rendition() != 0 {
 			t.Errorf("without %d bytes: decoded %+v with error %v, expected %+v", omittedCount, header, err, expected)
 		}

@@ -52,11 +52,15 @@ type Follower struct {
 	resolvedDoubtCount int
 	// firstSampleTime is the lowest stream time sampled in this epoch.
 	firstSampleTime time.Duration
-	// firstReliableTime is LastJumpTime as of the first sample or the last local pause. Earlier
-	// chunks have an unknown age: no sample is free of both a local and an upstream pause.
+	// firstReliableTime is LastJumpTime as of the first sample, the last local pause or an unconfirmed
+	// sample. Earlier chunks have an unknown age: no sample is free of both of two pauses.
 	firstReliableTime time.Duration
 	// mayHavePaused reports that the current doubt includes the local clock.
 	mayHavePaused bool
+	// isUnconfirmed holds from the first sample, or one that set the estimate back, until a chunk published after its
+	// unconfirmedTime has arrived without a doubt. An origin that has yet to notice its own pause gives such samples.
+	isUnconfirmed   bool
+	unconfirmedTime time.Duration
 }
 
 // clockEvidence is what a Follower has learnt about its clock other than from samples.
@@ -72,8 +76,9 @@ type StatusEffect struct {
 	IsUpdated, IsNewEpoch bool
 	// HasClockJumped reports that the local or the upstream clock paused or stepped.
 	HasClockJumped bool
-	// LostTime is how much too late the local deadlines computed so far may be.
-	LostTime time.Duration
+	// The local deadlines computed so far are too late by between MinLostTime and MaxLostTime. The
+	// two differ by up to the round trip of the probe.
+	MinLostTime, MaxLostTime time.Duration
 }
 
 // Reconnect prepares for a new connection. The stream and the clock stay valid.
@@ -110,6 +115,7 @@ func (f *Follower) AddHeader(now time.Duration, header *Header) bool {
 	if header.Published > f.Clock.ToStreamTime(now)+clockTolerance {
 		f.DoubtClock()
 	}
+	f.isUnconfirmed = f.isUnconfirmed && (f.isInDoubt() || header.Published < f.unconfirmedTime)
 	return true
 }
 
@@ -184,15 +190,22 @@ func (f *Follower) addSample(now time.Duration, epoch uint64, reply *wire.LiveSt
 	if epoch != f.Stream.Epoch {
 		f.Clock, f.firstSampleTime, f.evidence.lastPublished = Clock{}, streamTime, 0
 		f.LastJumpTime, f.firstReliableTime = reply.LastJumpTime, reply.LastJumpTime
+		f.isUnconfirmed, f.unconfirmedTime = true, streamTime
 		f.Clock.AddSample(streamTime, f.sentAt, now)
 		if wasInDoubt {
-			effect.LostTime = maxDeadline // The previous epoch's clock can no longer be sampled.
+			effect.MaxLostTime = maxDeadline // The previous epoch's clock can no longer be sampled.
 		}
 		effect.IsNewEpoch = true
 		return effect
 	}
 	previousTime := f.Clock.ToStreamTime(now)
 	effect.HasClockJumped = f.Clock.isContradictedBy(streamTime, f.sentAt, now)
+	if f.mayHavePaused || f.isUnconfirmed {
+		f.firstReliableTime, f.mayHavePaused = max(f.firstReliableTime, reply.LastJumpTime), f.mayHavePaused && f.isInDoubt()
+	}
+	if effect.HasClockJumped && streamTime < previousTime {
+		f.isUnconfirmed, f.unconfirmedTime = true, streamTime
+	}
 	f.LastJumpTime = max(f.LastJumpTime, reply.LastJumpTime)
 	if effect.HasClockJumped {
 		f.LastJumpTime = streamTime
@@ -202,10 +215,8 @@ func (f *Follower) addSample(now time.Duration, epoch uint64, reply *wire.LiveSt
 	} else {
 		f.Clock.AddSample(streamTime, f.sentAt, now)
 	}
-	f.firstSampleTime, effect.LostTime = min(f.firstSampleTime, streamTime), max(0, f.Clock.ToStreamTime(now)-previousTime)
-	if f.mayHavePaused {
-		f.firstReliableTime, f.mayHavePaused = max(f.firstReliableTime, reply.LastJumpTime), f.isInDoubt()
-	}
+	f.firstSampleTime = min(f.firstSampleTime, streamTime)
+	effect.MinLostTime, effect.MaxLostTime = max(0, streamTime-previousTime), max(0, f.Clock.ToStreamTime(now)-previousTime)
 	return effect
 }
 

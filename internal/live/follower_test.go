@@ -72,3 +72,34 @@ func TestFollowerKeepsTheConnectionToASaturatedOrigin(t *testing.T) {
 		}
 	}
 }
+
+// The origin pauses from 6 s to 13 s and answers a probe before it notices that. The feed then pauses for about
+// as long, so no later sample shows the age of a chunk that was published at 8 s.
+func TestSampleFromAPausedOriginMakesChunksBeforeTheNextJumpUnreliable(t *testing.T) {
+	for _, sampleTimes := range [][]int{{1}, {1, 14}, {14}} {
+		var follower Follower
+		stream := newTestStream(4_000)
+		exchangeProbe := func(now, streamTime, lastJumpTime time.Duration) {
+			follower.RequestSample()
+			_, pollErr := follower.PollProbe(now)
+			_, statusErr := follower.HandleStatus(now, &wire.LiveStatus{Stream: stream.Encode(), IsReply: true, Time: streamTime, LastJumpTime: lastJumpTime})
+			if err := errors.Join(pollErr, statusErr); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for _, seconds := range sampleTimes {
+			exchangeProbe(time.Duration(seconds)*time.Second, time.Duration(min(seconds, 7))*time.Second, 0)
+			if seconds == 1 {
+				follower.AddHeader(5*time.Second, &Header{Epoch: stream.Epoch, Published: 4 * time.Second})
+			}
+		}
+		exchangeProbe(21*time.Second, 14*time.Second, 14*time.Second)
+		earlier, later := &Header{Epoch: stream.Epoch, Published: 8 * time.Second}, &Header{Epoch: stream.Epoch, Published: 16 * time.Second}
+		follower.AddHeader(23*time.Second, later)
+		isLate := follower.Clock.ToLocalTime(earlier.Published) > earlier.Published
+		if isReliable := follower.IsDeadlineReliable(earlier); isReliable == isLate || !follower.IsDeadlineReliable(later) {
+			t.Errorf("samples at %v s: the earlier deadline is late %v and reliable %v; the later is reliable %v",
+				sampleTimes, isLate, isReliable, follower.IsDeadlineReliable(later))
+		}
+	}
+}

@@ -30,7 +30,7 @@ func sortRanges(ranges []wire.SegmentRange) []wire.SegmentRange {
 func appendRanges(data []byte, ranges ...wire.SegmentRange) []byte {
 	data = wire.AppendUvarints(data, uint64(len(ranges)))
 	for _, r := range ranges {
-		data = wire.AppendUvarints(data, r.FirstSegment, r.NextSegment-r.FirstSegment, uint64(r.EncoderRun), r.FirstMediaSequence, r.LostCount)
+		data = wire.AppendUvarints(data, r.FirstSegment, r.NextSegment-r.FirstSegment, uint64(r.EncoderRun), r.FirstMediaSequence, r.LostCount, r.EarlierCount, uint64(r.RestartCount))
 	}
 	return data
 }
@@ -41,6 +41,7 @@ func readRanges(cursor *wire.Cursor) (ranges []wire.SegmentRange) {
 		ranges = append(ranges, wire.SegmentRange{
 			FirstSegment: first, NextSegment: first + count, EncoderRun: uint32(cursor.ReadUvarint(math.MaxUint32)),
 			FirstMediaSequence: cursor.ReadUvarint(math.MaxUint64), LostCount: cursor.ReadUvarint(count),
+			EarlierCount: cursor.ReadUvarint(first), RestartCount: uint32(cursor.ReadUvarint(math.MaxInt32)),
 		})
 	}
 	return ranges

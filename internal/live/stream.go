@@ -38,16 +38,17 @@ const (
 	minDeadlineChunks = 1.5
 	maxDeadlineChunks = 12
 
-	// streamFormatVersion 1, which a state directory may hold, has no HigherRates, and version 2 no ID.
+	// streamFormatVersion 1, which a state directory may hold, has no HigherRates, and version 2 no ID or IsRehearsal.
 	streamFormatVersion = 3
 )
 
 // Stream describes one run of the broadcaster. Its sizes and rates are those of the base
 // rendition; SelectRendition gives those of another.
 type Stream struct {
-	// ID is shared by all runs up to a signed end. It is the first epoch after the previous end, and so
-	// exceeds the segment numbers of every earlier stream. It is zero if the feed knows of no end.
-	ID uint64
+	// ID is shared by all runs up to a signed end or a change of IsRehearsal. It is the first epoch of those, and so
+	// exceeds the segment numbers of every earlier stream. It is zero if the feed knows of no earlier stream.
+	ID          uint64
+	IsRehearsal bool
 	// Epoch identifies the run and its clock. It is the run's first chunk sequence
 	// number and first segment number, and exceeds those of every earlier run.
 	Epoch uint64
@@ -134,7 +135,7 @@ func (s Stream) Encode() []byte {
 	for _, rate := range s.HigherRates {
 		data = wire.AppendUvarints(data, uint64(rate))
 	}
-	return wire.AppendUvarints(data, s.ID)
+	return wire.AppendUvarints(data, s.ID, encodeFlag(s.IsRehearsal))
 }
 
 // DecodeStream parses and validates an encoded Stream.
@@ -165,7 +166,7 @@ func readStream(cursor *wire.Cursor) (stream Stream, version uint64, err error) 
 		stream.HigherRates[index] = int64(cursor.ReadUvarint(maxRate))
 	}
 	if version > 2 {
-		stream.ID = cursor.ReadUvarint(stream.Epoch)
+		stream.ID, stream.IsRehearsal = cursor.ReadUvarint(stream.Epoch), cursor.ReadUvarint(1) == 1
 	}
 	return stream, version, stream.Validate()
 }

@@ -101,13 +101,14 @@ func (t *Tally) AddRanges(added ...wire.SegmentRange) bool {
 	if slices.Equal(all, t.ranges) {
 		return false
 	}
-	t.ranges = all[max(0, len(all)-MaxRangeCount):]
-	before := t.summarize(all)
-	// A replaced broadcaster's last numbers may become known only after later ones have had their outcomes.
-	t.numberCount = max(t.numberCount, t.settled.numberCount+before.numberCount)
-	if len(all) > MaxRangeCount {
-		t.settled = t.settled.addDifference(before, t.summarize(t.ranges))
+	droppedCount := max(0, len(all)-MaxRangeCount)
+	if droppedCount > 0 && t.nextSegment != 0 { // The difference that is settled must be final.
+		t.nextSegment = max(t.nextSegment, all[droppedCount].FirstSegment+1)
 	}
+	t.ranges = all[droppedCount:]
+	t.settled = t.settled.addDifference(t.summarize(all), t.summarize(t.ranges))
+	// A replaced broadcaster's last numbers may become known only after later ones have had their outcomes.
+	t.numberCount = max(t.numberCount, t.settled.numberCount+t.summarize(t.ranges).numberCount)
 	return true
 }
 
@@ -119,7 +120,7 @@ func (t *Tally) Advance(nextSegment uint64) {
 
 // AddMissed records the outcome of a number that was not played.
 func (t *Tally) AddMissed(segment uint64) {
-	if t.periodCount++; segment >= t.firstSegment {
+	if t.periodCount++; segment >= max(t.firstSegment, t.nextSegment) {
 		t.numberCount++
 	}
 	t.Advance(segment + 1)
@@ -127,8 +128,10 @@ func (t *Tally) AddMissed(segment uint64) {
 
 // AddPlayed records the release of the segment of header, which may just precede the owed ones.
 func (t *Tally) AddPlayed(header *Header) {
-	t.firstSegment = min(t.firstSegment, header.Segment)
-	t.numberCount, t.onTimeCount, t.periodCount = t.numberCount+1, t.onTimeCount+1, t.periodCount+1
+	if header.Segment < t.firstSegment || header.Segment >= t.nextSegment {
+		t.numberCount++
+	}
+	t.firstSegment, t.onTimeCount, t.periodCount = min(t.firstSegment, header.Segment), t.onTimeCount+1, t.periodCount+1
 	t.Advance(header.Segment + 1)
 	t.appendPlayed(header, true)
 }
@@ -222,10 +225,11 @@ func (t *Tally) summarize(ranges []wire.SegmentRange) (summary rangeSummary) {
 		summary.hasJoinedLate = summary.hasJoinedLate || segments.FirstSegment < t.firstSegment
 		first, next := max(segments.FirstSegment, t.firstSegment), min(segments.NextSegment, t.nextSegment)
 		isNewRun := previous.NextSegment != 0 && previous.EncoderRun != segments.EncoderRun
+		droppedCount, restartCount := t.countDropped(previous, segments)
 		if previous = segments; first >= next {
 			continue
 		}
-		summary.numberCount += int(next - first)
+		summary.numberCount, summary.interruptionCount = summary.numberCount+int(next-first+droppedCount), summary.interruptionCount+restartCount
 		isRenumbered := segments.EncoderRun != 0 && slices.ContainsFunc(spans, func(span mediaSpan) bool {
 			return span.encoderRun == segments.EncoderRun && segments.FirstMediaSequence < span.next
 		})
@@ -241,13 +245,28 @@ func (t *Tally) summarize(ranges []wire.SegmentRange) (summary rangeSummary) {
 			span.first, span.next = first, next
 		} else if len(spans) > 0 && !isNewRun {
 			span.first = min(span.first, spans[len(spans)-1].next)
+		} else {
+			summary.segmentCount += int(droppedCount)
 		}
 		if first < next {
 			spans = append(spans, span)
 		}
 	}
-	summary.segmentCount = countDistinct(spans)
+	summary.segmentCount += countDistinct(spans)
 	return summary
+}
+
+// countDropped returns the owed numbers and the interruptions of the unknown ranges between previous, which may be zero, and
+// segments. Only the numbers of one epoch are known to be distinct segments, so after another epoch there is just the change of run.
+func (t *Tally) countDropped(previous, segments wire.SegmentRange) (numberCount uint64, interruptionCount int) {
+	switch numberCount = segments.FirstSegment - min(segments.FirstSegment, max(segments.Epoch(), previous.NextSegment, t.firstSegment)); {
+	case previous.NextSegment == 0 && segments.FirstSegment > t.firstSegment:
+		return numberCount, int(segments.RestartCount)
+	case previous.FirstSegment >= segments.Epoch() && numberCount > 0:
+		return numberCount, max(0, int(segments.RestartCount)-int(previous.RestartCount)-1)
+	default:
+		return 0, 0
+	}
 }
 
 // countDistinct returns the size of the union of spans, which it sorts.

@@ -120,23 +120,51 @@ func TestTallyCountsEachRestartOfTheEncoderOnce(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOfflineViewerCountsOnlyTheLatestRestartsOfTheEncoder(t *testing.T) {
-	const restartCount, firstSegment = MaxRangeCount + 4, 100
-	ranges := []wire.SegmentRange{{FirstSegment: firstSegment, NextSegment: firstSegment + 1, EncoderRun: 1}}
+// The encoder restarts or loses segments, and the viewer opens the stream at any time and is offline for more ranges than a status has.
+func TestOfflineViewerCountsEverySegmentAndRestartOfAnEpoch(t *testing.T) {
+	const epoch, rangeCount = 100, 6 * MaxRangeCount
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var ranges []wire.SegmentRange
+		var tally Tally
+		var playout Playout
+		openingIndex, statusInterval := random.IntN(2)*random.IntN(2*MaxRangeCount), 1+random.IntN(3*MaxRangeCount)
+		current, expected := wire.SegmentRange{FirstSegment: epoch, NextSegment: epoch, EncoderRun: 1}, Counts{HasJoinedLate: openingIndex > 0}
+		for index := range rangeCount {
+			if index == openingIndex {
+				tally.AddRanges(ranges...)
+				tally.Advance(current.NextSegment)
+				playout, expected.MissedCount, expected.InterruptionCount = ResumePlayout(current.NextSegment), 0, 0
+			}
+			current.FirstSegment, current.FirstMediaSequence = current.NextSegment, current.MediaSequence(current.NextSegment)
+			if index > 0 && random.IntN(4) > 0 {
+				current.EncoderRun, current.FirstMediaSequence, current.RestartCount = current.EncoderRun+1, 0, current.RestartCount+1
+				expected.InterruptionCount++
+			}
+			current.NextSegment, current.EarlierCount = current.FirstSegment+1+random.Uint64N(3), current.FirstSegment-epoch
+			ranges, expected.MissedCount = MergeRanges(ranges, current), expected.MissedCount+int(current.NextSegment-current.FirstSegment)
+			if index < openingIndex || (index+1)%statusInterval != 0 {
+				continue
+			}
+			tally.AddRanges(ranges...)
+			playout.ExpectRanges(ranges, 0)
+			for _, outcome := range playout.Advance(1, nil) {
+				tally.AddMissed(outcome.Segment)
+			}
+			if actual := tally.Counts(); actual != expected {
+				t.Fatalf("seed %d, range %d: counts %+v, expected %+v", seed, index, actual, expected)
+			}
+		}
+	}
+}
+
+// The viewer has opened the stream in the pre-roll of epoch 100, of which no status tells it again.
+func TestEpochsThatNoStatusListsAreAnInterruption(t *testing.T) {
 	var tally Tally
-	tally.Advance(firstSegment)
-	tally.AddRanges(ranges...)
-	for index := range uint64(restartCount) {
-		ranges = MergeRanges(ranges, wire.SegmentRange{FirstSegment: firstSegment + 1 + index, NextSegment: firstSegment + 2 + index, EncoderRun: uint32(2 + index)})
-	}
-	tally.AddRanges(ranges...)
-	playout := ResumePlayout(firstSegment)
-	playout.ExpectRanges(ranges, 0)
-	for _, outcome := range playout.Advance(1, nil) {
-		tally.AddMissed(outcome.Segment)
-	}
-	if actual, known := tally.Counts(), (Counts{MissedCount: MaxRangeCount, InterruptionCount: MaxRangeCount - 1}); actual != known {
-		t.Errorf("counts %+v, expected the known %+v; with %d misses and %d interruptions, remove this issue from the README",
-			actual, known, 1+restartCount, restartCount)
+	tally.Advance(100)
+	tally.AddRanges(wire.SegmentRange{FirstSegment: 903, NextSegment: 905, EncoderRun: 1, FirstMediaSequence: 50, EarlierCount: 3, RestartCount: 1})
+	tally.Advance(905)
+	if actual, expected := tally.Counts(), (Counts{MissedCount: 5, InterruptionCount: 1}); actual != expected {
+		t.Errorf("counts %+v, expected %+v", actual, expected)
 	}
 }

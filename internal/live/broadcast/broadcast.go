@@ -47,8 +47,8 @@ type Source interface {
 	FindFingerprint(ctx context.Context, run int, sequence uint64) uint32
 }
 
-// Config describes one broadcast. Only ReloadCatalog, IsStandby, ListenAddress, Host and
-// Trace may be zero.
+// Config describes one broadcast. Only ReloadCatalog, IsStandby, IsRehearsal, ListenAddress,
+// Host and Trace may be zero.
 type Config struct {
 	Feed    *identity.Identity
 	Catalog *catalog.Catalog
@@ -56,6 +56,8 @@ type Config struct {
 	ReloadCatalog func() *catalog.Catalog
 	// IsStandby broadcasts only once another broadcaster has failed.
 	IsStandby bool
+	// IsRehearsal continues only a rehearsal, and no other broadcast continues it.
+	IsRehearsal bool
 	// Budget is that of all origins together, and Rates has the nominal media rate of each rendition.
 	// Both are in bytes per second.
 	Budget                  int64
@@ -95,7 +97,7 @@ type feed struct {
 // such as a revoked key, leaves the stream to a standby or a restart. If another broadcaster
 // takes over, Run returns ErrSuperseded. With IsStandby, or before its first segment, it stands by instead.
 func Run(ctx context.Context, config Config) error {
-	stream := live.Stream{Epoch: 1, NextSequence: 1, NextSegment: 1, ChunkDuration: config.ChunkDuration, Deadline: config.Deadline}
+	stream := live.Stream{Epoch: 1, NextSequence: 1, NextSegment: 1, ChunkDuration: config.ChunkDuration, Deadline: config.Deadline, IsRehearsal: config.IsRehearsal}
 	if err := stream.SetRates(config.Rates); err != nil {
 		return err
 	}

@@ -166,7 +166,7 @@ func (b *broadcaster) mergeCheckpoint(greeting *wire.LiveStatus) error {
 	defer b.mutex.Unlock()
 	b.mergeObservation(observed)
 	if b.stream.NextSegment == b.stream.Epoch && observed.checkpoint.Stream.Epoch < b.stream.Epoch {
-		b.stream.ID = max(b.stream.ID, b.history.chooseStreamID(b.stream.Epoch))
+		b.stream.ID = max(b.stream.ID, b.history.chooseStreamID(b.stream))
 	}
 	if greeting.IsPaddingRefused {
 		b.successor = observed.checkpoint

@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -78,17 +79,24 @@ func (f *feed) searchPlaylist(ctx context.Context, last position, segment queued
 	if f.encoder.isSourceOf(last, segment) || len(last.Fingerprints) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, f.config.ChunkDuration/4)
-	defer cancel()
-	if f.config.Source.FindFingerprint(ctx, segment.Run, last.FingerprintSequence) == last.Fingerprints[len(last.Fingerprints)-1] {
+	if f.findFingerprint(ctx, segment.Run, last.FingerprintSequence) == last.Fingerprints[len(last.Fingerprints)-1] {
 		f.encoder = encoderIdentity{segment.Run, last.EncoderRun, true}
 	}
 }
 
-// identifyEncoder returns the encoder run of segment. A new one is named after its first segment, so that broadcasters
-// without contact agree. An encoder that restarts can repeat that segment, so the name must not be among ranges.
-func (f *feed) identifyEncoder(segment queuedSegment, streamID uint64, ranges []wire.SegmentRange) uint32 {
+func (f *feed) findFingerprint(ctx context.Context, run int, sequence uint64) uint32 {
+	ctx, cancel := context.WithTimeout(ctx, f.config.ChunkDuration/4)
+	defer cancel()
+	return f.config.Source.FindFingerprint(ctx, run, sequence)
+}
+
+// identifyEncoder returns the encoder run of segment. A new one is named after media sequence zero if that is listed, and else after
+// the first that was read, so that broadcasters without contact agree. An encoder that restarts can repeat that segment, so the name must not be among ranges.
+func (f *feed) identifyEncoder(ctx context.Context, segment queuedSegment, streamID uint64, ranges []wire.SegmentRange) uint32 {
 	if f.encoder.encoderRun == 0 || f.encoder.sourceRun != segment.Run {
+		if segment.Sequence > 0 {
+			segment.firstFingerprint = cmp.Or(f.findFingerprint(ctx, segment.Run, 0), segment.firstFingerprint)
+		}
 		run := segment.firstFingerprint + uint32(streamID)
 		if run == uint32(streamID) || run == 0 || slices.ContainsFunc(ranges, func(segments wire.SegmentRange) bool { return segments.EncoderRun == run }) {
 			run = 1 + f.config.Host.NewRandom().Uint32N(math.MaxUint32)

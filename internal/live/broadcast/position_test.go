@@ -435,6 +435,19 @@ func TestBroadcastersThatStartWithOneEncoderAgreeOnItsRunWithoutContact(t *testi
 	}
 }
 
+func TestBroadcasterThatStartsLaterAgreesOnTheRunWithoutContact(t *testing.T) {
+	var runs []uint32
+	for _, firstSequence := range []int{0, 2} {
+		runVenue(t, ceremonyRate/10, func(v *venue) {
+			v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), openLate(*v.newPattern(4), firstSequence), false))
+			runs = append(runs, v.readCheckpoint().Position.EncoderRun)
+		})
+	}
+	if runs[0] != runs[1] {
+		t.Errorf("encoder runs %v, expected one", runs)
+	}
+}
+
 func TestRestartedEncoderWithTheSameOutputGetsAnotherRun(t *testing.T) {
 	runVenue(t, ceremonyRate/10, func(v *venue) {
 		v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), filteredSource{v.newPattern(6), func(segment *hls.SourceSegment) error {
@@ -540,6 +553,19 @@ func TestTakeoverByAnEncoderWithCloseNumbersCountsNoMiss(t *testing.T) {
 	}
 }
 
+// The checkpoint lists only the last live.MaxRangeCount runs.
+func TestViewerThatIsOfflineFromThePreRollCountsEveryRestartOfTheEncoder(t *testing.T) {
+	const runCount, runLength = live.MaxRangeCount + 5, 2
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		source := filteredSource{v.newPattern(runCount * runLength), func(segment *hls.SourceSegment) error {
+			segment.Run, segment.Sequence = int(segment.Sequence/runLength), segment.Sequence%runLength
+			return nil
+		}}
+		v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), source, false))
+		v.checkOutcomes(runCount*runLength, runCount-1)
+	})
+}
+
 func TestLargestCheckpointFitsItsMessage(t *testing.T) {
 	runVenue(t, ceremonyRate/10, func(v *venue) {
 		const number = 1 << 35
@@ -553,6 +579,7 @@ func TestLargestCheckpointFitsItsMessage(t *testing.T) {
 		for index := range uint64(live.MaxRangeCount) {
 			checkpoint.Ranges = append(checkpoint.Ranges, wire.SegmentRange{
 				FirstSegment: number/2 + index<<24, NextSegment: number/2 + (index+1)<<24, EncoderRun: 1 << 31, FirstMediaSequence: 1 << 63, LostCount: 1 << 23,
+				EarlierCount: 1 << 30, RestartCount: 1 << 22,
 			})
 		}
 		signer := identitytest.NewServer(v, v.authority, identity.RoleFeed)

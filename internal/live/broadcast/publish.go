@@ -85,7 +85,7 @@ func (p *publisher) takeSegment(ctx context.Context) queuedSegment {
 				continue
 			}
 		}
-		encoderRun := p.identifyEncoder(segment, p.getStream().ID, slices.Concat(p.getHistory().ranges, p.ranges))
+		encoderRun := p.identifyEncoder(ctx, segment, p.getStream().ID, slices.Concat(p.getHistory().ranges, p.ranges))
 		if first := p.position.MediaSequence + 1; isSameRun && first < segment.Sequence {
 			p.numberSegments(encoderRun, first, segment.Sequence-first, true)
 		}
@@ -98,10 +98,16 @@ func (p *publisher) takeSegment(ctx context.Context) queuedSegment {
 
 // numberSegments gives count segments from mediaSequence on the next numbers, and returns the one after those.
 func (p *publisher) numberSegments(encoderRun uint32, mediaSequence, count uint64, areLost bool) uint64 {
-	number, last := p.getStream().NextSegment+uint64(p.missedCount), p.getLastRange()
+	stream := p.getStream()
+	number, last := stream.NextSegment+uint64(p.missedCount), p.getLastRange()
 	isContinuous := last.EncoderRun == encoderRun && last.MediaSequence(number) == mediaSequence
 	if !isContinuous || areLost && last.FirstSegment+last.LostCount < number {
-		last = wire.SegmentRange{FirstSegment: number, EncoderRun: encoderRun, FirstMediaSequence: mediaSequence}
+		if last.EncoderRun != encoderRun && p.position.NextSegment > stream.ID {
+			last.RestartCount++
+		}
+		last = wire.SegmentRange{
+			FirstSegment: number, EncoderRun: encoderRun, FirstMediaSequence: mediaSequence, EarlierCount: number - stream.Epoch, RestartCount: last.RestartCount,
+		}
 	}
 	if last.NextSegment = number + count; areLost {
 		last.LostCount, p.missedCount = last.LostCount+count, p.missedCount+int(count)

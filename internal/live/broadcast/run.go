@@ -66,7 +66,7 @@ func newBroadcaster(f *feed) *broadcaster {
 	b.stream.Epoch, b.stream.NextSequence, b.stream.NextSegment = epoch, epoch, epoch
 	b.markSampled = sync.OnceFunc(func() { close(b.sampled) })
 	b.markEndDelivered = sync.OnceFunc(func() { close(b.endDelivered) })
-	b.stream.ID, b.previousEpoch, f.history.ownEpoch = f.history.chooseStreamID(epoch), f.history.ownEpoch, epoch
+	b.stream.ID, b.previousEpoch, f.history.ownEpoch = f.history.chooseStreamID(b.stream), f.history.ownEpoch, epoch
 	b.pauseDetector.MeasurePause(clock) // A pause may precede the first probe.
 	return b
 }

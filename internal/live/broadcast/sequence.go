@@ -38,7 +38,7 @@ type feedHistory struct {
 	ownEpoch uint64
 	// The run of latestEpoch, on any machine, belongs to streamID, and has signed its end if isEnded is set.
 	latestEpoch, streamID uint64
-	isEnded               bool
+	isEnded, isRehearsal  bool
 }
 
 // loadHistory returns the zero value if there is no file.
@@ -88,12 +88,12 @@ func (h feedHistory) chooseEpoch(now time.Time) uint64 {
 	return max(h.nextSequence, uint64(max(1, now.Unix()-epochOrigin)))
 }
 
-// chooseStreamID returns the live.Stream.ID for the run of epoch.
-func (h feedHistory) chooseStreamID(epoch uint64) uint64 {
-	if h.isEnded {
-		return epoch
+// chooseStreamID returns the live.Stream.ID for run.
+func (h feedHistory) chooseStreamID(run live.Stream) uint64 {
+	if h.isEnded || h.latestEpoch != 0 && h.isRehearsal != run.IsRehearsal {
+		return run.Epoch
 	}
-	return min(h.streamID, epoch)
+	return min(h.streamID, run.Epoch)
 }
 
 // isStreamRunning reports whether the stream has had a segment, and owes the viewers those that follow.
@@ -112,7 +112,7 @@ func (h feedHistory) mergeObservation(observed observation) feedHistory {
 
 func (h feedHistory) mergeRun(run live.Stream) feedHistory {
 	if run.Epoch > h.latestEpoch || run.Epoch == h.latestEpoch && run.IsEnded {
-		h.latestEpoch, h.streamID, h.isEnded = run.Epoch, cmp.Or(run.ID, h.streamID), run.IsEnded
+		h.latestEpoch, h.streamID, h.isEnded, h.isRehearsal = run.Epoch, cmp.Or(run.ID, h.streamID), run.IsEnded, run.IsRehearsal
 	}
 	return h
 }

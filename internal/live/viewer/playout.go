@@ -40,7 +40,8 @@ func (s *session) runPlayout(ctx context.Context) {
 // supplyPlayoutLocked passes on what stored pieces say about the clock and their segment.
 func (s *session) supplyPlayoutLocked(arrival live.Holding) {
 	v, header, stream := s.viewer, arrival.Header, s.follower.Stream
-	if header.Epoch == stream.Epoch {
+	if now := v.config.Host.LocalTime(); header.Epoch == stream.Epoch {
+		s.withdrawStaleLocked(now, max(0, header.Published-s.follower.Clock.ToStreamTime(now)))
 		s.playout.AddHeader(header, s.follower.Clock.ToLocalTime(header.Published)+stream.Deadline-releaseMargin)
 		if header.IsLast {
 			s.endedEpoch = max(s.endedEpoch, header.Epoch)
@@ -78,7 +79,11 @@ func (s *session) advancePlayoutLocked() time.Duration {
 	}
 	if previousNext == 0 {
 		s.selectStreamLocked(s.playout.NextOutcome())
-		if v.tally.Advance(s.playout.NextOutcome()); v.isSaving && v.tally.NextSegment() != 0 {
+		v.tally.Advance(s.playout.NextOutcome())
+	}
+	if previousNext == 0 && v.tally.NextSegment() != 0 {
+		v.config.Trace.Record(newSegmentEvent(trace.CountsOpened, v.tally.NextSegment(), 0))
+		if v.isSaving {
 			v.openingSaveDeadline = now + maxPlayoutInterval
 			v.countsChanged.Notify()
 		}

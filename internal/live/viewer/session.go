@@ -116,9 +116,10 @@ func (s *session) handleStatusLocked(now time.Duration, status *wire.LiveStatus)
 		return false, err
 	}
 	stream := s.follower.Stream
-	s.playout.ShortenDeadlines(effect.LostTime)
-	s.withdrawStaleLocked(now, effect.LostTime)
-	s.viewer.window.ShortenDeadlines(effect.LostTime)
+	// A pending segment must not be late, and a released one, which counts as on time, must not be withdrawn early.
+	s.playout.ShortenDeadlines(effect.MaxLostTime)
+	s.withdrawStaleLocked(now, effect.MinLostTime)
+	s.viewer.window.ShortenDeadlines(effect.MinLostTime)
 	s.isFeedLost = status.FeedIdleTime > live.FeedTimeout
 	if s.firstOwed == 0 {
 		s.openStreamLocked(stream)

@@ -22,7 +22,7 @@ func (s *session) detectSuspendLocked() {
 }
 
 // withdrawStaleLocked keeps the player from fetching segments that expired during a
-// suspend, of which local time omits lostTime.
+// suspend, of which local time is proved to omit lostTime.
 func (s *session) withdrawStaleLocked(now, lostTime time.Duration) {
 	v := s.viewer
 	if now-s.lastRunningAt+lostTime >= minSuspendDuration {

@@ -43,6 +43,7 @@ func TestSegmentThatExpiresDuringASuspendIsNotServed(t *testing.T) {
 			v.session.follower.RequestSample()
 			v.sampleClock(v.now + duration)
 		},
+		"all clocks stop and a chunk precedes the sample": func(v *testViewer) { v.deliverSegment(103, v.now+duration) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			v := releaseThreeSegments(t)
@@ -113,23 +114,39 @@ func TestChunkIsNotPlayedIfBothClocksPausedAfterItsPublication(t *testing.T) {
 	}
 }
 
-// No clock of the viewer or the feed has paused, so segment 101 should be served until 16 s, or be counted as missed.
-func TestKnownIssueSlowClockReplyWithdrawsASegmentThatCountsAsOnTime(t *testing.T) {
-	v := releaseThreeSegments(t)
-	advanceTo := func(end time.Duration) {
-		for ; v.now < end; v.now += maxPlayoutInterval {
-			v.session.detectSuspendLocked()
-		}
+// Segment 101 expires at 16 s and 102 at 20 s. The reply to a probe at 13 s takes 2 s.
+func TestSlowClockReplyWithdrawsOnlySegmentsThatItProvesExpired(t *testing.T) {
+	for name, test := range map[string]struct {
+		lostTime       time.Duration
+		isNewEpoch     bool
+		expectedStatus int
+	}{
+		"no pause":            {expectedStatus: http.StatusOK},
+		"new epoch":           {isNewEpoch: true, expectedStatus: http.StatusOK},
+		"pause of all clocks": {lostTime: 4 * time.Second, expectedStatus: http.StatusNotFound},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := releaseThreeSegments(t)
+			advanceTo := func(end time.Duration) {
+				for ; v.now < end; v.now += maxPlayoutInterval {
+					v.session.detectSuspendLocked()
+				}
+			}
+			advanceTo(13 * time.Second)
+			v.notifyClockJump()
+			if isDue, err := v.session.follower.PollProbe(v.now); !isDue || err != nil {
+				t.Fatalf("PollProbe returned %v and error %v, expected a probe", isDue, err)
+			}
+			advanceTo(15 * time.Second)
+			if test.isNewEpoch {
+				v.stream.Epoch, v.stream.NextSequence, v.stream.NextSegment = 200, 200, 200
+			}
+			if _, err := v.session.handleStatusLocked(v.now, &wire.LiveStatus{IsReply: true, Stream: v.stream.Encode(), Time: v.now + test.lostTime}); err != nil {
+				t.Fatal(err)
+			}
+			v.checkSegmentRequest(101, test.expectedStatus)
+			v.checkSegmentRequest(102, http.StatusOK)
+			v.checkCounts(3, 0)
+		})
 	}
-	advanceTo(13 * time.Second)
-	v.notifyClockJump()
-	if isDue, err := v.session.follower.PollProbe(v.now); !isDue || err != nil {
-		t.Fatalf("PollProbe returned %v and error %v, expected a probe", isDue, err)
-	}
-	advanceTo(15 * time.Second)
-	if _, err := v.session.handleStatusLocked(v.now, &wire.LiveStatus{IsReply: true, Stream: v.stream.Encode(), Time: v.now}); err != nil {
-		t.Fatal(err)
-	}
-	v.checkSegmentRequest(101, http.StatusNotFound)
-	v.checkCounts(3, 0)
 }

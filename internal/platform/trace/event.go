@@ -69,6 +69,9 @@ const (
 	KeyReceived
 	// SegmentNumbered precedes ChunkPublished, with the same identity. Viewers may count the segment even if none follows.
 	SegmentNumbered
+	// CountsOpened reports that a viewer owes the segments from Sequence on. Those that only a replaced
+	// broadcaster knew of may be counted later, without ChunkMissed.
+	CountsOpened
 
 	kindLimit
 )

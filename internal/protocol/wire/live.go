@@ -94,7 +94,15 @@ type SegmentRange struct {
 	FirstMediaSequence uint64 `cbor:"91,keyasint,omitempty"`
 	// LostCount segments at the start were lost before the feed could publish them, and have no chunk.
 	LostCount uint64 `cbor:"92,keyasint,omitempty"`
+	// EarlierCount numbers of the epoch precede FirstSegment. RestartCount is the number of changes of
+	// EncoderRun in the epoch up to this range, plus one if the stream had segments before the epoch. Both
+	// stand for the earlier ranges, which a list may have dropped.
+	EarlierCount uint64 `cbor:"140,keyasint,omitempty"`
+	RestartCount uint32 `cbor:"141,keyasint,omitempty"`
 }
+
+// Epoch returns the first segment number of the range's epoch.
+func (r SegmentRange) Epoch() uint64 { return r.FirstSegment - min(r.FirstSegment, r.EarlierCount) }
 
 // MediaSequence returns the encoder's number for segment.
 func (r SegmentRange) MediaSequence(segment uint64) uint64 {

@@ -41,8 +41,9 @@ func (p *player) checkCounts(publications audit.LiveEvidence, deadlines map[uint
 	}
 	p.checkCountsAtEachSegment(publications)
 
-	// It owes the whole stream, unless it says that it joined late. It may count from its first outcome.
-	firstOwed, firstCounted := status.StreamID, ^uint64(0)
+	// It owes the whole stream, unless it says that it joined late. It may count from its first outcome, and what
+	// follows both its first status and the opening of its player.
+	firstOwed, firstCounted, firstOpened := status.StreamID, ^uint64(0), ^uint64(0)
 	if status.HasJoinedLate {
 		firstOwed = ^uint64(0)
 		if index := slices.IndexFunc(p.listings, func(listed listing) bool { return listed.number >= status.StreamID }); index >= 0 {
@@ -53,9 +54,16 @@ func (p *player) checkCounts(publications audit.LiveEvidence, deadlines map[uint
 		if event.Kind == trace.ChunkPlayed || event.Kind == trace.ChunkMissed {
 			firstCounted = min(firstCounted, max(event.Sequence, status.StreamID))
 		}
+		if event.Kind == trace.CountsOpened {
+			firstOpened = min(firstOpened, max(event.Sequence, status.StreamID))
+		}
 	})
 	owed := slices.DeleteFunc(slices.Sorted(maps.Keys(deadlines)), func(number uint64) bool { return number < firstOwed })
-	countable := slices.DeleteFunc(slices.Sorted(maps.Keys(publications)), func(number uint64) bool { return number < min(firstOwed, firstCounted) })
+	countable := slices.DeleteFunc(slices.Sorted(maps.Keys(publications)), func(number uint64) bool {
+		publishedAt := time.Unix(0, publications[number].Deadline).Add(-m.swarm.plan.Stream.Deadline)
+		followsOpening := number >= firstOpened && publishedAt.After(m.swarm.start.Add(m.plan.Arrival))
+		return number < min(firstOwed, firstCounted) && !followsOpening
+	})
 	minCount, _ := countIdentities(publications, owed, runs, false)
 	if m.swarm.hasShortPlaylist() { // A run that a broadcaster cannot recognize counts as another.
 		runs = nil

@@ -18,14 +18,14 @@ func TestLiveHistories(t *testing.T) {
 	runSeeds(t, liveSeedCount, shortSeedCount, func(t *testing.T, seed uint64) {
 		playback := checkHistory(t, DrawLivePlan(seed)).Playback
 		t.Logf("on_time=%d missed=%d resume_seconds=%.0f", playback.OnTimeCount, playback.MissedCount, playback.ResumeTime.Seconds())
-	}, 807505, 5200078, 9400065, 9400384, 8300147, 8400077, 8400165, 9200130)
+	}, 807505, 5200078, 9400065, 9400384, 8300147, 8400077, 8400165, 9200130, 11000001)
 }
 
 func TestEncoderHistories(t *testing.T) {
 	runSeeds(t, liveSeedCount, slowShortSeedCount, func(t *testing.T, seed uint64) {
 		playback := checkHistory(t, DrawEncoderPlan(seed)).Playback
 		t.Logf("on_time=%d missed=%d interruptions=%d", playback.OnTimeCount, playback.MissedCount, playback.InterruptionCount)
-	}, 9100079)
+	}, 9100079, 10001012)
 }
 
 func TestUnevenHistories(t *testing.T) {
