@@ -19,7 +19,7 @@ and [another page](bug-operator-findings.md) has the fixes of the operator's fin
 ## The test bed
 
 - Simultaneous histories with one seed share the operator's markers, and crashed in 5 of 18 runs. With edd1a05a, which keeps
-  them in memory, none of 18 did. Until then `history_replay.py` runs each seed alone.
+  them in memory, none of 18 did.
 - f932c7fd has a script in which a server that stopped at its total misses a raise. eaf26037 fixed that fault independently; the script has not run on it.
 - The checks of members' own files excuse an unplugged drive, and wait 5 s before a member saves a file. Both hide cases
-  that the product gets wrong or cannot tell apart, and should go.
+  that the product gets wrong or cannot tell apart. They are [gone](bug-histories-after-the-redesigns.md#three-exemptions-of-the-checks-are-gone).

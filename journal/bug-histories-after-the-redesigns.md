@@ -1,14 +1,46 @@
-# Six histories that fail after the redesigns
+# Histories that failed after the redesigns
 
 3,974 new simulated histories, from seed 9700001 and in equal numbers of twelve kinds, ran on 99f29543. Six failed.
-None is diagnosed, and no fix has been tried. `scripts/known_issues/failing_histories.py` replays them.
+Five of them are explained here. In Encoder 9702152 [the check was wrong](live-unknown-counts.md#replaced-checks).
 
-| History | Violation |
+## Method
+
+The logs did not explain any of them. A listing of the member's disk at each start did, printed as differences beside the versions' tables and the trace.
+Walking the simulated disk draws from the seeded runtime's generator, so the listing saved and restored that state, and the runs stayed the same.
+The one lead from reading the plans ("skip ." after a move) was wrong.
+
+## Causes
+
+Each history passes on its own commit with only these fixes. Each test failed before its fix.
+
+| History | Cause | Fix | Test |
+|---|---|---|---|
+| Embargo 9700896, 9703296: a file never arrives | A correction renamed an embargoed file onto the path of a skipped one. With the key, that is a rename, and the file keeps its preference. Without it, the old rule stayed, and covered the file once its path was revealed | The rule of the hidden file records the rename, which shows in its placeholder | `TestEmbargoedFileTakesTheSkipOfItsPathOnlyAsAReplacement` |
+| OwnChoice 9701860: a skipped file is requested | A correction marks a finished, skipped file as delivered. The mark outlasted a takedown, so the cancellation fetched the file. Without a correction it did not | The mark does not apply to a file that has been removed | `TestSkippedFileIsNotFetchedAfterItsTakedownIsCancelled` |
+| OwnChoice 9702796: 9 pieces lost | The status went on asking the member to move a file away while the move put the pack's file at that path. The member obeyed | A move that has begun withdraws the request | `TestConflictIsNoLongerReportedOnceTheMoveHasBegun` |
+| OwnChoice 9700036: 25 pieces lost | The status named an imported copy for deletion at once, while the store waited up to a minute for an answer before it copied the shared and owed pieces out of it | The copy is named once no pack reads from it | `TestImportedCopyIsNamedOnlyOnceItHoldsNoPiece` |
+| OwnStorage 10000287: 9 pieces held, and then withdrawn | A player's lock kept a renamed file from moving. The record had its pieces, and the load took an own file of equal size at the new path for it | The migration releases those pieces | `TestOwnFileDoesNotStandInForALockedFileThatIsRenamedToItsPath` |
+
+Embargo 10001137 was a fault of the plan: two embargoes drew the same file of one byte, which `publish` rightly refuses.
+
+Options for the embargoed rename were to compare the superseded tables when the key arrives, which fails once they expire after 7 days, and to rewrite the rules then,
+which needs an order between two files. The stored mark is resolved whenever the rules are read, so it needs neither.
+
+Options for the imported copy:
+
+| Option | Why not |
 |---|---|
-| OwnChoice 9700036, 9702796 | `integrity`: a member loses 25 and 9 pieces in a restart |
-| OwnChoice 9701860 | `choices`: a member requests three pieces inside a skipped file |
-| Embargo 9700896, 9703296 | `completion`, `liveness`: a member ends as `partial` without one small file that it should have |
-| Encoder 9702152 | `live_order`: a viewer counts 36 on time and 4 missed, of 38 segments. [The check was wrong](live-unknown-counts.md#replaced-checks) |
+| Spool its shared pieces at once | The spool drains into any file at a final path, and an answer can name any piece |
+| Release it without waiting for answers | That writes off swaps that a minute would settle |
+| `delete-copies` hands the file to the store | The command would have to know whether a peer runs, and a deletion by hand would still lose pieces |
 
-The lost pieces appeared only in a kind of plan in which members save files of their own, which is new with the
-[written list](written-list.md). The Embargo failures have the symptom of seed 8400076, in which a new file inherited Remove.
+## Three exemptions of the checks are gone
+
+| Exemption | What it hid | Now |
+|---|---|---|
+| A member followed advice only after it had stood for 5 s | 9700036, whenever the store needed less than that | It follows every status at once |
+| A member waited 5 s before it stopped its peer and saved files | An entry of the written list whose file was gone | An orderly exit ends such entries: `TestCopyThatIsSavedRightAfterItsPathWasVacatedIsTheMembersOwn`. Its other two cases, a removal and a withdrawal, already passed |
+| Own files on an unplugged drive did not count against a confirmation | A [known copy](bug-search-for-copies.md), and a copy that nothing had read | A move records the sizes of the files that it leaves: `TestUnsearchedFileOfATakenDownSizeWithholdsTheConfirmationWhileItIsUnplugged` |
+
+The unread copy was listed as a limit, but the move can list the directory while it is present. Hashing what stays could take hours in a member's film collection.
+Withholding every confirmation while any former directory is absent would ask most members who have moved for a declaration. A size costs one `lstat`, and an unrelated film rarely has it.

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"sync"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/manifest"
@@ -95,7 +96,9 @@ type copySearch struct {
 	takedowns      Takedowns
 	earlierCuts    map[string]int64 // see listEarlierCuts
 	remainingBytes int64
-	// awaitsDeletion means that a store has yet to delete a written file.
+	// listImportedPaths is that of output, or nil. A match at one of those paths is not named yet.
+	listImportedPaths func() (map[string]bool, error)
+	// awaitsDeletion means that a store has yet to delete a written file, or to release an imported one.
 	awaitsDeletion bool
 }
 
@@ -106,6 +109,7 @@ func (f *CopyFinder) FindCopies(fileSystem disk.FS, stateDirectory, outputDirect
 		return SearchResult{}, err
 	}
 	search := copySearch{CopyFinder: f, output: output, remainingBytes: searchBatchSize}
+	search.listImportedPaths = sync.OnceValues(output.listImportedPaths)
 	if err = search.searchDirectories(); err == nil && search.awaitsDeletion {
 		err = ErrSearchUnfinished
 	}
@@ -183,12 +187,12 @@ func (s *copySearch) searchDirectories() (err error) {
 		if !slices.Contains(s.roots[1:], former.Directory) {
 			continue
 		}
-		foundCount, hadSentinel := len(s.Copies), s.output.hasSentinel(former)
+		foundCount, hadSentinel, hadFile := len(s.Copies), s.output.hasSentinel(former), s.hasUnsearchedFile(former)
 		// Its written files are leftovers, which are named like any copy.
 		if err := s.searchDirectory(s.output.selectOutput(former.Directory), nil, "."); err != nil {
 			return err
 		}
-		if err := s.recordKnownCopies(former, s.Copies[foundCount:], hadSentinel); err != nil {
+		if err := s.recordKnownCopies(former, s.Copies[foundCount:], hadSentinel, hadFile); err != nil {
 			return err
 		}
 	}
@@ -348,7 +352,7 @@ func (s *copySearch) examineFile(found Copy, tablePath string, entry writtenFile
 		}
 	}
 	if found.digests = s.takedowns.selectDigests(found.digests); len(found.digests) > 0 {
-		s.Copies = append(s.Copies, found)
+		return s.addMatch(found, isWritten)
 	} else if !isWritten {
 		s.HasUnidentifiedFile = true
 	}

@@ -28,6 +28,9 @@ type formerOutput struct {
 	// has seen, with 0 for unknown contents.
 	IsCleared       bool              `json:"cleared,omitempty"`
 	LeftoverDigests []manifest.Digest `json:"leftover_digests,omitempty"`
+	// FileSizes has the ascending sizes of the files that the move left. SearchedDigests has the digests of the takedowns at the last exhaustive search.
+	FileSizes       []int64           `json:"file_sizes,omitempty"`
+	SearchedDigests []manifest.Digest `json:"searched_digests,omitempty"`
 }
 
 type formerOutputsFile struct {
@@ -50,19 +53,31 @@ func (l location) readFormerOutputs() ([]formerOutput, error) {
 
 // saveFormerOutput durably replaces the entry of former.Directory.
 func (l location) saveFormerOutput(former formerOutput) error {
+	return l.updateFormerOutput(former.Directory, func(stored *formerOutput) { *stored = former })
+}
+
+// updateFormerOutput durably applies update to the entry of directory, or to a new one.
+func (l location) updateFormerOutput(directory string, update func(*formerOutput)) error {
 	return l.updateWrittenList(func(string) error { // for its lock
 		outputs, err := l.readFormerOutputs()
 		if err != nil {
 			return err
 		}
-		outputs = slices.DeleteFunc(outputs, func(other formerOutput) bool { return other.Directory == former.Directory })
-		return l.writeJSON(l.getFormerOutputsPath(), formerOutputsFile{formerOutputsFormat, append(outputs, former)})
+		index := slices.IndexFunc(outputs, func(other formerOutput) bool { return other.Directory == directory })
+		if index < 0 {
+			index, outputs = len(outputs), append(outputs, formerOutput{Directory: directory})
+		}
+		update(&outputs[index])
+		return l.writeJSON(l.getFormerOutputsPath(), formerOutputsFile{formerOutputsFormat, outputs})
 	})
 }
 
 // newFormerOutput describes the output directory of l, which has leftovers until removeLeftovers has found none.
-func (l location) newFormerOutput(leftoverDigests []manifest.Digest) formerOutput {
-	return formerOutput{l.outputDirectory, time.Now().Unix(), l.readMarker().outputDirectory, false, sortUnique(leftoverDigests)}
+func (l location) newFormerOutput(leftoverDigests []manifest.Digest, target location) formerOutput {
+	return formerOutput{
+		Directory: l.outputDirectory, Time: time.Now().Unix(), MarkerPath: l.readMarker().outputDirectory,
+		LeftoverDigests: sortUnique(leftoverDigests), FileSizes: l.listOwnFileSizes(target),
+	}
 }
 
 // selectOutput returns l with another output directory.
@@ -90,8 +105,8 @@ func (l location) removeLeftovers() (paths []string, delaysExit bool) {
 				continue
 			}
 		}
-		output.IsCleared, output.LeftoverDigests = true, nil
-		if l.saveFormerOutput(output) == nil && !isReused {
+		markCleared := func(stored *formerOutput) { stored.IsCleared, stored.LeftoverDigests = true, nil }
+		if l.updateFormerOutput(output.Directory, markCleared) == nil && !isReused {
 			former.removeEmptyDirectories()
 		}
 	}

@@ -82,21 +82,31 @@ func (l location) createSentinel(former formerOutput) {
 }
 
 // recordKnownCopies takes the copies that a pass has found in former, and names it if that pass cannot have seen every known one.
-func (s *copySearch) recordKnownCopies(former formerOutput, found []Copy, hadSentinel bool) error {
+// hadSentinel and hadFile are the results of hasSentinel and hasUnsearchedFile before the pass.
+func (s *copySearch) recordKnownCopies(former formerOutput, found []Copy, hadSentinel, hadFile bool) error {
 	var digests []manifest.Digest
-	isExhaustive := hadSentinel && s.output.hasSentinel(former)
+	areAllReadable := true
 	for _, copied := range found {
-		digests, isExhaustive = append(digests, copied.digests...), isExhaustive && copied.readErr == nil
+		digests, areAllReadable = append(digests, copied.digests...), areAllReadable && copied.readErr == nil
 	}
+	isExhaustive := areAllReadable && hadSentinel && s.output.hasSentinel(former)
 	isGone := func(digest manifest.Digest) bool { return isExhaustive && s.takedowns.hasDigest(digest) }
+	unsearched := former.listUnsearchedDigests(s.takedowns)
+	var err error
 	if isExhaustive || len(digests) > 0 {
-		if err := s.output.updateKnownCopies(former, isGone, digests); err != nil && !disk.IsFull(err) {
-			return err
+		err = s.output.updateKnownCopies(former, isGone, digests)
+	}
+	if len(unsearched) > 0 && areAllReadable && (isExhaustive || hadFile && s.hasUnsearchedFile(former)) {
+		if unsearched = nil; err == nil {
+			err = s.output.updateFormerOutput(former.Directory, func(stored *formerOutput) { stored.SearchedDigests = s.takedowns.Digests })
 		}
+	}
+	if err != nil && !disk.IsFull(err) {
+		return err
 	}
 	known, err := s.output.readKnownCopies()
 	if !isExhaustive && len(found) == 0 {
-		s.addAbsentDirectory(former.Directory, known[former.Directory])
+		s.addAbsentDirectory(former.Directory, append(unsearched, known[former.Directory]...))
 	}
 	return err
 }
@@ -126,8 +136,8 @@ func ForgetDirectories(fileSystem disk.FS, stateDirectory string, directories ..
 			return fmt.Errorf("%q is not a former output directory", directory)
 		}
 		former := formerOutputs[index]
-		former.LeftoverDigests = nil
-		if err := errors.Join(output.updateKnownCopies(former, func(manifest.Digest) bool { return true }, nil), output.saveFormerOutput(former)); err != nil {
+		forget := func(stored *formerOutput) { stored.LeftoverDigests, stored.FileSizes = nil, nil }
+		if err := errors.Join(output.updateKnownCopies(former, func(manifest.Digest) bool { return true }, nil), output.updateFormerOutput(former.Directory, forget)); err != nil {
 			return err
 		}
 	}

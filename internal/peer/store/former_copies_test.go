@@ -75,3 +75,27 @@ func TestUnpluggedCopyOfAnotherFilmWithholdsNoConfirmation(t *testing.T) {
 	unplugDirectory(t, former)
 	m.expectCopies()
 }
+
+func TestUnsearchedFileOfATakenDownSizeWithholdsTheConfirmationWhileItIsUnplugged(t *testing.T) {
+	for _, isCopy := range []bool{true, false} {
+		m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+		former, savedPath, contents := m.settings.OutputDirectory, m.getPath("saved"), m.source.files[filmPath]
+		if !isCopy {
+			contents = changeFourBytes(contents)
+		}
+		m.saveFile("saved", contents)
+		m.closeStore()
+		requireSuccess(t, m.moveOutput(t.TempDir()))
+		reconnect := unplugDirectory(t, former)
+		m.takeDown(m.source.getDigest(filmPath))
+		requireSuccess(t, m.applyTakedowns(m.settings.OutputDirectory))
+		m.expectCopies(former)
+		if reconnect(); isCopy {
+			m.expectCopies(savedPath)
+			requireSuccess(t, os.Remove(savedPath))
+		}
+		m.expectCopies()
+		unplugDirectory(t, former)
+		m.expectCopies()
+	}
+}

@@ -215,7 +215,7 @@ func (l location) moveFrom(ctx context.Context, involved []location, onProgress 
 		return err
 	}
 	for _, source := range sources {
-		former := source.newFormerOutput(listDigests(transfer.leftovers, source))
+		former := source.newFormerOutput(listDigests(transfer.leftovers, source), l)
 		ownFiles := slices.DeleteFunc(slices.Clone(transfer.files), func(file transferFile) bool { return !file.isOwn })
 		if err := cmp.Or(l.updateKnownCopies(former, nil, listDigests(ownFiles, source)), l.saveFormerOutput(former)); err != nil {
 			return err

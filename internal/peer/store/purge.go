@@ -211,16 +211,20 @@ func (p purge) trimPartialFiles(l *layout, files []int) error {
 	return errors.Join(err, l.removeFiles(l.partialDirectory, []string{l.getCopyPath()}))
 }
 
-// disownDeletedFiles makes a later file at the final path of one of files the member's own. It
+// disownDeletedFiles releases the final paths of files, except those of written files that remain. It
 // replaces the record, so the version must not be loaded.
 func (l *layout) disownDeletedFiles(files []int) error {
 	stored, isFound, err := l.readRecord()
 	if !isFound || l.isRetired() {
 		return err
 	}
+	written, err := l.readWrittenList()
+	if err != nil {
+		return err
+	}
 	isChanged, metadata := false, l.readMetadata()
 	for _, index := range files {
-		if exists, err := l.isRegularFile(l.getFinalPath(index)); err != nil || exists {
+		if exists, err := l.isRegularFile(l.getFinalPath(index)); err != nil || exists && written.hasFile(l.getFile(index)) {
 			continue
 		}
 		if isChanged = stored.owned.Clear(index) || isChanged; metadata[index].Size != removedSize {

@@ -77,7 +77,6 @@ func (m *member) unplugDrive(random *rand.Rand, duration time.Duration) {
 	time.Sleep(drawLogUniform(random, time.Millisecond, 3*time.Second))
 	m.isUnplugged.Store(true)
 	m.swarm.sleepThroughOutage(m.machine, duration)
-	m.own.reconnectionTime.Store(new(time.Now()))
 	m.isUnplugged.Store(false)
 }
 

@@ -40,6 +40,19 @@ func (m *member) readFinishedFiles() fileSet {
 	return files
 }
 
+// readAllVisibleFiles is readFinishedFiles by full path, so that no file hides one of another directory.
+func (m *member) readAllVisibleFiles() fileSet {
+	files, snapshot := fileSet{}, m.disk.Clone()
+	for _, directory := range listOutputDirectories() {
+		inDirectory := fileSet{}
+		_ = readOutput(snapshot, directory, "", inDirectory) // The directory may not exist.
+		for name, data := range inDirectory {
+			files[path.Join(directory, name)] = data
+		}
+	}
+	return files
+}
+
 // compareOutput is compareFiles for the output directory.
 func (m *member) compareOutput(fileSystem disk.FS, version fileSet, expect expectationFunc) error {
 	actual := fileSet{}

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"pollen/internal/peer"
@@ -29,19 +28,6 @@ const Ownership audit.Rule = "ownership"
 type ownFiles struct {
 	mutex sync.Mutex
 	files map[int64]ownFile // by disk.Info.Modified
-	// reconnectionTime is when externalVolume was last connected again.
-	reconnectionTime atomic.Pointer[time.Time]
-
-	// These belong to the running process's poller.
-	advice     shownAdvice
-	adviceTime time.Time // since when advice is unchanged
-}
-
-// shownAdvice is what a member sees in the status of one process.
-type shownAdvice struct {
-	node             *peer.Peer
-	version          uint64
-	state, copyPaths string
 }
 
 type ownFile struct {
@@ -68,8 +54,6 @@ func (p Plan) AddOwnFiles() Plan {
 // saveOwnFiles stops the peer and saves some published files: at their paths, under other names, or with another last byte.
 // It does so in the output directory, or in another one to which the member then moves.
 func (m *member) saveOwnFiles(random *rand.Rand, duration time.Duration) {
-	// An identical file at a path that the peer has just vacated, and has had no time to unlist, equals the peer's own.
-	time.Sleep(choiceAllowance)
 	m.stopForRelocation()
 	defer m.startProcess()
 	if !m.hasSettledOutput() {
@@ -190,13 +174,6 @@ func (m *member) allowRemoval(made choice) {
 
 // followAdvice does what status asks of the member: it moves away an own file that is in the way, and deletes the named copies of taken-down files.
 func (m *member) followAdvice(node *peer.Peer, status *peer.Status) {
-	// Until the store has applied the takedown, the copy holds pieces. The audit cannot tell that the member caused their loss.
-	advice := shownAdvice{node, status.Version, status.State, strings.Join(status.TakenDownCopies, "\n")}
-	if advice != m.own.advice {
-		m.own.advice, m.own.adviceTime = advice, time.Now()
-	}
-	isIdle := status.IsPartial() || status.IsComplete() || status.IsPreloaded()
-	isSettled := isIdle && time.Since(m.own.adviceTime) >= choiceAllowance
 	for _, directory := range listOutputDirectories() {
 		own := m.findOwnFiles(m.disk, directory)
 		for _, name := range slices.Sorted(maps.Keys(own)) {
@@ -206,7 +183,7 @@ func (m *member) followAdvice(node *peer.Peer, status *peer.Status) {
 			}
 			if named := slices.IndexFunc(status.TakenDownCopies, func(found string) bool {
 				return found == fullPath || found == name && directory == m.getOutputDirectory()
-			}); named >= 0 && isSettled {
+			}); named >= 0 {
 				m.deleteOwnCopy(node, status.TakenDownCopies[named], own[name])
 			}
 		}
@@ -269,26 +246,4 @@ func (m *member) listImportablePieces() (ranges []audit.PieceRange) {
 		}
 	}
 	return ranges
-}
-
-// readSearchableFiles is readFinishedFiles without the own files in a former output directory whose drive
-// was disconnected during the peer's last search. Nothing tells that directory from a deleted one.
-func (m *member) readSearchableFiles() fileSet {
-	const searchInterval = 6 * time.Second
-	reconnectionTime := m.own.reconnectionTime.Load()
-	wasUnplugged := m.isUnplugged.Load() || reconnectionTime != nil && time.Since(*reconnectionTime) < searchInterval
-	files, snapshot := fileSet{}, m.disk.Clone()
-	for _, directory := range listOutputDirectories() {
-		inDirectory := fileSet{}
-		_ = readOutput(snapshot, directory, "", inDirectory) // The directory may not exist.
-		if wasUnplugged && strings.HasPrefix(directory, externalVolume) && directory != m.getOutputDirectory() {
-			for name := range m.findOwnFiles(snapshot, directory) {
-				delete(inDirectory, name)
-			}
-		}
-		for name, data := range inDirectory {
-			files[path.Join(directory, name)] = data
-		}
-	}
-	return files
 }

@@ -106,7 +106,7 @@ func (m *member) checkConfirmations(appliedMask uint64) {
 		if signed.isCancelled || appliedMask&(1<<index) == 0 {
 			continue
 		}
-		for path, data := range m.readSearchableFiles() {
+		for path, data := range m.readAllVisibleFiles() {
 			if signed.contents.contains(data) {
 				m.swarm.evidence.addViolation(Choices, "%s at %v confirmed takedown %d, but has %q", m.name, time.Since(m.swarm.start), index+1, path)
 			}
