@@ -71,6 +71,10 @@ func (l location) updateKnownCopies(former formerOutput, isGone func(manifest.Di
 	})
 }
 
+func (l location) forgetKnownCopies(former formerOutput) error {
+	return l.updateKnownCopies(former, func(manifest.Digest) bool { return true }, nil)
+}
+
 // createSentinel ignores errors, as on a read-only drive. The copies then stay known until the member's declaration.
 func (l location) createSentinel(former formerOutput) {
 	directory := l.selectOutput(former.Directory)
@@ -137,7 +141,7 @@ func ForgetDirectories(fileSystem disk.FS, stateDirectory string, directories ..
 		}
 		former := formerOutputs[index]
 		forget := func(stored *formerOutput) { stored.LeftoverDigests, stored.FileSizes = nil, nil }
-		if err := errors.Join(output.updateKnownCopies(former, func(manifest.Digest) bool { return true }, nil), output.updateFormerOutput(former.Directory, forget)); err != nil {
+		if err := errors.Join(output.forgetKnownCopies(former), output.updateFormerOutput(former.Directory, forget)); err != nil {
 			return err
 		}
 	}

@@ -99,3 +99,14 @@ func TestUnsearchedFileOfATakenDownSizeWithholdsTheConfirmationWhileItIsUnplugge
 		m.expectCopies()
 	}
 }
+
+func TestKnownCopyThatIsMovedByHandWithTheOutputNeedsNoDeclaration(t *testing.T) {
+	m, former, _ := newMemberWithKnownCopy(t, true)
+	requireSuccess(t, m.applyTakedowns(former))
+	m.closeStore()
+	requireSuccess(t, os.Rename(former, former+"-renamed"))
+	requireSuccess(t, m.applyTakedowns(former+"-renamed"))
+	m.expectCopies(filmPath)
+	requireSuccess(t, os.Remove(m.getPath(filmPath)))
+	m.expectCopies()
+}

@@ -103,7 +103,8 @@ func (l location) bindDirectories() error {
 		return err
 	}
 	if previous := ReadOutputDirectory(l.FS, l.stateDirectory); previous != "" { // Its drive may return.
-		if err := l.saveFormerOutput(formerOutput{Directory: previous, IsCleared: true}); err != nil {
+		former := formerOutput{Directory: previous, IsCleared: true} // Copies that are known from an earlier move have come along.
+		if err := cmp.Or(l.forgetKnownCopies(former), l.saveFormerOutput(former)); err != nil {
 			return err
 		}
 	}
