@@ -1,6 +1,6 @@
 # Live counts: what is recorded, declared or unknown
 
-Six wrong answers remained after [segments got identities](live-identity.md), and new histories showed two more. They were taken for corner cases of one mechanism, but
+Six wrong answers remained after [segments got identities](live-identity.md), and new histories showed three more. They were taken for corner cases of one mechanism, but
 had five: the list of ranges, the naming of runs, the stream's ID, the clock and the browser's controls. Each test named here failed before its fix.
 
 ## Ranges that a viewer never receives
@@ -26,7 +26,7 @@ The price is an interruption in place of a number when the source is down for lo
 ## Two names for one run
 
 In Encoder 10001012 (simulated) a standby named a run after media sequence 0, and a restarted primary, cut off from the origin, after 1. A viewer played neither copy of the two segments that both numbered, so no fingerprint
-joined the names, and it counted 56 of 54. A run is now named after media sequence 0 while that is listed. `TestBroadcasterThatStartsLaterAgreesOnTheRunWithoutContact`.
+joined the names, and it counted 56 of 54. Live 10002163 counted 48 of 43 in the same way. A run is now named after media sequence 0 while that is listed. `TestBroadcasterThatStartsLaterAgreesOnTheRunWithoutContact`.
 
 ## A killed rehearsal
 
@@ -39,6 +39,10 @@ The stream now records whether it is a rehearsal, which `--test-pattern` implies
 
 A sample bounds the lost time from both sides, and one number served two purposes. Pending segments need the upper bound, so that none is late. Released ones count as on time, so they are now withdrawn only by the lower bound, which a signed publication
 time also gives. The earlier idea of waiting for a second, faster sample was not needed. `TestSlowClockReplyWithdrawsOnlySegmentsThatItProvesExpired`.
+
+A gain of the wall clock proves nothing either, but must withdraw at once, because it may be a suspend. In Encoder 11000052 (simulated, and not in each replay) a step came 14 ms after a release, and the
+segment counted as on time. Holding requests until the next sample would keep it, but needs a timeout with the same question. A segment that is withdrawn so before any fetch now counts as missed, which is true in both cases.
+`TestSegmentThatAWallClockStepWithdrawsBeforeAnyFetchIsMissed`.
 
 In Live 11000001 (simulated) an origin paused for 7.5 s and the feed then for 7.4 s. The origin answered probes in between, 7.5 s low, and its next sample of the feed nearly agreed. Twelve viewers released two segments about 2 s late.
 
@@ -55,6 +59,11 @@ In Live 11000001 (simulated) an origin paused for 7.5 s and the feed then for 7.
 No event cancels a seek, so the page undid it, and could show frames meanwhile. Swallowing keys and hiding the timeline works only in Chromium. The page now has its own four controls, and the undo is deleted.
 `TestSeekKeysChangeNothing` counts the seeks that no script started: 2 before, and 0 now. It no longer needs an overloaded computer to fail.
 
+## A real broadcast
+
+ffmpeg with 2 s segments and three viewers on loopback, one of them in Chromium with End and Home pressed every 5 s; one run on a busy machine. After a killed test pattern, all three counted 15 of 15 under a new stream ID.
+One was then killed during 20 restarts of the encoder, half of them with higher numbers. At the end all counted 63 of 63 segments and 21 of 21 interruptions, and the other two missed none.
+
 ## Replaced checks
 
 | Old | New | Why |
@@ -63,4 +72,4 @@ No event cancels a seek, so the page undid it, and could show frames meanwhile. 
 | `TestSegmentsLostInAnOutageOfTheSourceAreCounted`, and the script with an outage of 32 s and a playlist of 24 s | `TestOutageOfTheSourceIsCountedOrStartsANewRun` | Exact within the playlist, and an interruption beyond it |
 | `TestSeekKeysChangeNothing` waited for two seeks | It requires none | Its other checks are unchanged |
 
-The source grew by about 90 lines, half of them the page's controls. Only the ingest shrank.
+The source grew by about 100 lines, a third of them the page's controls. Only the ingest shrank.

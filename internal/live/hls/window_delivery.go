@@ -33,6 +33,10 @@ func (w *Window) RestoreReleases(numbers []uint64) {
 func (w *Window) recordSkip(first, last uint64) (numbers []uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	return w.recordSkipLocked(first, last)
+}
+
+func (w *Window) recordSkipLocked(first, last uint64) (numbers []uint64) {
 	for index, released := range w.releases {
 		if first <= released.number && released.number <= last && !released.isSkipped {
 			w.releases[index].isSkipped, numbers = true, append(numbers, released.number)
@@ -41,17 +45,22 @@ func (w *Window) recordSkip(first, last uint64) (numbers []uint64) {
 	return numbers
 }
 
-// WithdrawExpired removes the segments whose deadline precedes resumedAt, the end of a suspend.
-func (w *Window) WithdrawExpired(resumedAt time.Duration) {
+// WithdrawExpired removes the segments whose deadline precedes resumedAt, the end of a suspend. Unless isProved is set, those
+// that have not expired on the window's clock may be withdrawn early. It returns the ones among them that no player has fetched, as skipped.
+func (w *Window) WithdrawExpired(resumedAt time.Duration, isProved bool) (skipped []uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	var lastWithdrawn uint64
 	for len(w.entries) > 0 && w.entries[0].deadline < resumedAt {
+		if entry := w.entries[0]; !isProved && entry.number > w.lastServed && entry.deadline >= w.now() {
+			skipped = append(skipped, w.recordSkipLocked(entry.number, entry.number)...)
+		}
 		lastWithdrawn, w.entries = w.entries[0].number, w.entries[1:]
 	}
 	if lastWithdrawn > w.lastServed {
 		w.markGapLocked()
 	}
+	return skipped
 }
 
 // ShortenDeadlines moves every deadline earlier by lostTime, which the clock is known to have omitted.

@@ -41,7 +41,7 @@ func (s *session) runPlayout(ctx context.Context) {
 func (s *session) supplyPlayoutLocked(arrival live.Holding) {
 	v, header, stream := s.viewer, arrival.Header, s.follower.Stream
 	if now := v.config.Host.LocalTime(); header.Epoch == stream.Epoch {
-		s.withdrawStaleLocked(now, max(0, header.Published-s.follower.Clock.ToStreamTime(now)))
+		s.withdrawStaleLocked(now, max(0, header.Published-s.follower.Clock.ToStreamTime(now)), true)
 		s.playout.AddHeader(header, s.follower.Clock.ToLocalTime(header.Published)+stream.Deadline-releaseMargin)
 		if header.IsLast {
 			s.endedEpoch = max(s.endedEpoch, header.Epoch)

@@ -118,7 +118,7 @@ func (s *session) handleStatusLocked(now time.Duration, status *wire.LiveStatus)
 	stream := s.follower.Stream
 	// A pending segment must not be late, and a released one, which counts as on time, must not be withdrawn early.
 	s.playout.ShortenDeadlines(effect.MaxLostTime)
-	s.withdrawStaleLocked(now, effect.MinLostTime)
+	s.withdrawStaleLocked(now, effect.MinLostTime, true)
 	s.viewer.window.ShortenDeadlines(effect.MinLostTime)
 	s.isFeedLost = status.FeedIdleTime > live.FeedTimeout
 	if s.firstOwed == 0 {

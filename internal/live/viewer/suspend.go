@@ -18,15 +18,18 @@ func (s *session) detectSuspendLocked() {
 		s.follower.DoubtClock()
 		s.openedAt -= wallClockGain
 	}
-	s.withdrawStaleLocked(clock.LocalTime(), wallClockGain)
+	s.withdrawStaleLocked(clock.LocalTime(), wallClockGain, false)
 }
 
 // withdrawStaleLocked keeps the player from fetching segments that expired during a
-// suspend, of which local time is proved to omit lostTime.
-func (s *session) withdrawStaleLocked(now, lostTime time.Duration) {
+// suspend, of which local time omits lostTime. A user can set the wall clock, so its gain is not proved.
+func (s *session) withdrawStaleLocked(now, lostTime time.Duration, isProved bool) {
 	v := s.viewer
 	if now-s.lastRunningAt+lostTime >= minSuspendDuration {
-		v.window.WithdrawExpired(now + lostTime)
+		for _, segment := range v.window.WithdrawExpired(now+lostTime, isProved) {
+			v.tally.RecountAsMissed(segment)
+			v.countsChanged.Notify()
+		}
 	}
 	s.lastRunningAt = now
 }

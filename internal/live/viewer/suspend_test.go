@@ -150,3 +150,13 @@ func TestSlowClockReplyWithdrawsOnlySegmentsThatItProvesExpired(t *testing.T) {
 		})
 	}
 }
+
+// The step may be a suspend, so 101 and 102 are withdrawn. If it is none, that precedes their deadlines.
+func TestSegmentThatAWallClockStepWithdrawsBeforeAnyFetchIsMissed(t *testing.T) {
+	v := releaseThreeSegments(t)
+	v.wallTime = v.wallTime.Add(time.Hour)
+	v.checkSegmentRequest(102, http.StatusNotFound)
+	v.checkCounts(1, 2)
+	v.checkSkipReport("first=101&last=102", http.StatusNoContent)
+	v.checkCounts(1, 2)
+}
