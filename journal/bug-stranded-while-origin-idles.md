@@ -4,7 +4,7 @@
 - **Symptom.** Members behind symmetric NAT, or members that had all lost their ledgers, could not trade with each other. They shared 1/32 of
   the budget, or 1/n among n, and missed the deadline.
 - **Cause.** A free rider makes the same claim, and the origin had nothing by which to tell them apart.
-- **State.** Open. `TestKnownIssueStrandedMembersMissTheDeadline` shows it.
+- **State.** Fixed by [matched rescue](matched-rescue.md). `TestStrandedMembersMeetTheDeadline` and history NAT 8400036 failed before.
 
 ## The attempt: earned rescue
 

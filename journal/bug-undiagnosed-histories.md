@@ -2,7 +2,7 @@
 
 - **Found by** 13,200 new histories. None was diagnosed or tried on the real programs, so each may be a fault of the product or of its check.
 - **Earlier build.** Each fails in both of two replays. All but Uneven 8401056 also fail on beb8ac8f.
-- **Now.** Seven are fixed, each with a test of its cause, and `scripts/known_issues/regression_histories.py` replays them. NAT 8400036 is a case of [stranded members](bug-stranded-while-origin-idles.md), with the expected failure `stranded_members_miss_history.py`.
+- **Now.** All are fixed, each with a test of its cause, and `scripts/known_issues/regression_histories.py` replays them. NAT 8400036 was a case of [stranded members](bug-stranded-while-origin-idles.md).
 
 | History | Symptom |
 |---|---|

@@ -184,8 +184,8 @@ func (o *forecastOptions) planPacks(directory *operator.Directory) (packs []plan
 func (o *forecastOptions) describeRelease(directory *operator.Directory, pack catalog.Pack) (forecast.Release, error) {
 	release := forecast.Release{
 		PackSize: int64(o.packSize), Deadline: defaultDeadline, CostPerGB: directory.Config.CostPerGB,
-		UnevenSwapsPercent: directory.Config.UnevenSwapsPercent,
-		MemberCount:        cmp.Or(o.memberCount, directory.Catalog().CountAudience(pack)),
+		UnevenSwapsPercent: directory.Config.UnevenSwapsPercent, MatchedRescuePercent: directory.Config.MatchedRescuePercent,
+		MemberCount: cmp.Or(o.memberCount, directory.Catalog().CountAudience(pack)),
 	}
 	if header := pack.Manifest; header.Version > 0 {
 		release.Deadline = (time.Until(header.Deadline) - directory.ClockOffsets.EstimateOffset()).Round(time.Second)

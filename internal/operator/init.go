@@ -17,6 +17,7 @@ import (
 	"pollen/internal/operator/config"
 	"pollen/internal/operator/state"
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
 )
@@ -46,6 +47,10 @@ budget = %q
 # The total that may be spent on members who would narrowly miss the deadline:
 # "1copy", "50GB", or "0" for nothing.
 assist_limit = %q
+
+# The most that goes to members who find too few partners, in percent of the budget until
+# the deadline. They upload as much to the origin as they get from it.
+matched_rescue_percent = %d
 
 # The most that a member with time to spare uploads extra, in percent of the pack, to
 # members who would otherwise miss the deadline. With 0, every swap is one piece for one.
@@ -80,13 +85,14 @@ share = %v # of the budget; all shares add up to at most 1
 
 // InitOptions are the first values of pollen.toml. Every field has a default.
 type InitOptions struct {
-	Name               string
-	Budget             string   // as written in pollen.toml
-	AssistLimit        string   // as written in pollen.toml
-	Coordinators       []string // default: DefaultAddress
-	Origins            []string // with equal shares; default: the first coordinator's next port
-	Order              []string
-	UnevenSwapsPercent int
+	Name                 string
+	Budget               string   // as written in pollen.toml
+	AssistLimit          string   // as written in pollen.toml
+	Coordinators         []string // default: DefaultAddress
+	Origins              []string // with equal shares; default: the first coordinator's next port
+	Order                []string
+	UnevenSwapsPercent   int
+	MatchedRescuePercent *int
 	// Random supplies the 32 bytes from which every key is derived.
 	Random io.Reader
 	// VolatileFileSystem keeps the markers of the returned Directory instead of the machine.
@@ -181,7 +187,7 @@ func (o InitOptions) formatConfig() ([]byte, error) {
 		orderLine = "order = [" + formatStrings(o.Order) + "]"
 	}
 	text := fmt.Appendf(nil, configTemplate, o.Name, cmp.Or(o.Budget, DefaultBudget), cmp.Or(o.AssistLimit, "1copy"),
-		o.UnevenSwapsPercent, orderLine, formatStrings(o.Coordinators))
+		*cmp.Or(o.MatchedRescuePercent, new(catalog.DefaultMatchedRescuePercent)), o.UnevenSwapsPercent, orderLine, formatStrings(o.Coordinators))
 	for _, address := range o.Origins {
 		text = fmt.Appendf(text, originTemplate, address, 1/float64(len(o.Origins)))
 	}

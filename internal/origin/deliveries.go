@@ -20,10 +20,11 @@ const (
 	deliveryHeaderSize = len(deliveryMagic) + 8 // the magic and the content ID
 	deliveryRecordSize = 16
 
-	assistKey       uint64 = math.MaxUint64     // the value is bytes that deadline assist spent on unrecorded members
-	earlierPieceKey uint64 = math.MaxUint64 - 1 // the value is the hash prefix of a piece of an earlier version
-	firstAssistKey  uint64 = 1 << 62            // plus a member; the value is bytes that deadline assist gave it
-	firstAbsenceKey uint64 = 1 << 63            // plus a member; the value is an expiry in Unix seconds, or 0 after its return
+	assistKey         uint64 = math.MaxUint64     // the value is bytes that deadline assist spent on unrecorded members
+	earlierPieceKey   uint64 = math.MaxUint64 - 1 // the value is the hash prefix of a piece of an earlier version
+	firstUnmatchedKey uint64 = 1 << 61            // plus a member; the value is bytes that it got without an upload
+	firstAssistKey    uint64 = 1 << 62            // plus a member; the value is bytes that deadline assist gave it
+	firstAbsenceKey   uint64 = 1 << 63            // plus a member; the value is an expiry in Unix seconds, or 0 after its return
 
 	maxEarlierHashes = manifest.MaxPieceCount
 )
@@ -36,6 +37,8 @@ type deliveries struct {
 	earlierHashes []uint64
 	// assistedBytes has what each member got from deadline assist in any version, and under 0 what assistKey counts.
 	assistedBytes map[identity.MemberID]int64
+	// unmatchedBytes is superseed.Config.UnmatchedBytes, for all versions.
+	unmatchedBytes map[identity.MemberID]int64
 	// absenceExpiries says until when each released member counts as active. Such a
 	// member does not reconnect after a restart of the origin.
 	absenceExpiries map[identity.MemberID]time.Time
@@ -46,7 +49,10 @@ type deliveries struct {
 // the size of the change, and drops the absences, since every member reconnects.
 func decodeDeliveries(encoded []byte, source *manifest.Source) deliveries {
 	header := source.Header()
-	past := deliveries{pieces: bitmap.New(header.PieceCount()), assistedBytes: map[identity.MemberID]int64{}, absenceExpiries: map[identity.MemberID]time.Time{}}
+	past := deliveries{
+		pieces: bitmap.New(header.PieceCount()), assistedBytes: map[identity.MemberID]int64{},
+		unmatchedBytes: map[identity.MemberID]int64{}, absenceExpiries: map[identity.MemberID]time.Time{},
+	}
 	if len(encoded) < deliveryHeaderSize || !bytes.HasPrefix(encoded, []byte(deliveryMagic)) {
 		return past
 	}
@@ -56,7 +62,7 @@ func decodeDeliveries(encoded []byte, source *manifest.Source) deliveries {
 		switch key, value := binary.LittleEndian.Uint64(record), binary.LittleEndian.Uint64(record[8:]); {
 		case key == earlierPieceKey, !isSameVersion && key < manifest.MaxPieceCount:
 			past.earlierHashes = append(past.earlierHashes, value)
-		case key == assistKey, isMemberKey(key, firstAssistKey), isSameVersion:
+		case key == assistKey, isMemberKey(key, firstAssistKey), isMemberKey(key, firstUnmatchedKey), isSameVersion:
 			past.applyRecord(key, value, source)
 		}
 	}
@@ -80,6 +86,8 @@ func (d *deliveries) applyRecord(key, value uint64, source *manifest.Source) boo
 		return d.applyRecord(firstAssistKey, value, source)
 	case isMemberKey(key, firstAssistKey):
 		d.assistedBytes[member] = max(d.assistedBytes[member], d.assistedBytes[member]+int64(value))
+	case isMemberKey(key, firstUnmatchedKey):
+		d.unmatchedBytes[member] = max(d.unmatchedBytes[member], d.unmatchedBytes[member]+int64(value))
 	case !isMemberKey(key, firstAbsenceKey):
 		return key < uint64(d.pieces.Len()) && value == getHashPrefix(source, int(key)) && d.pieces.Set(int(key))
 	case value == 0:
@@ -113,6 +121,9 @@ func encodeDeliveries(past deliveries, source *manifest.Source) []byte {
 	encoded := binary.LittleEndian.AppendUint64([]byte(deliveryMagic), source.Header().ContentID())
 	for member, byteCount := range past.assistedBytes {
 		encoded = appendDeliveryRecord(encoded, firstAssistKey+uint64(member), uint64(byteCount))
+	}
+	for member, byteCount := range past.unmatchedBytes {
+		encoded = appendDeliveryRecord(encoded, firstUnmatchedKey+uint64(member), uint64(byteCount))
 	}
 	for _, hash := range past.earlierHashes {
 		encoded = appendDeliveryRecord(encoded, earlierPieceKey, hash)

@@ -61,7 +61,10 @@ func (l *deliveryLog) startVersion(source *manifest.Source) (_ deliveries, isFir
 	l.content = decodeDeliveries(l.readContentLocked(), source)
 	l.source, isFirst = source, l.source == nil
 	l.reportError(l.rewriteFileLocked())
-	return deliveries{pieces: l.content.pieces.Clone(), assistedBytes: maps.Clone(l.content.assistedBytes), absenceExpiries: maps.Clone(l.content.absenceExpiries)}, isFirst
+	return deliveries{
+		pieces: l.content.pieces.Clone(), assistedBytes: maps.Clone(l.content.assistedBytes),
+		unmatchedBytes: maps.Clone(l.content.unmatchedBytes), absenceExpiries: maps.Clone(l.content.absenceExpiries),
+	}, isFirst
 }
 
 func (l *deliveryLog) readContentLocked() []byte {
@@ -77,6 +80,10 @@ func (l *deliveryLog) readContentLocked() []byte {
 
 func (l *deliveryLog) recordPiece(source *manifest.Source, piece int) {
 	l.addRecord(uint64(piece), getHashPrefix(source, piece))
+}
+
+func (l *deliveryLog) recordUnmatched(member identity.MemberID, byteCount int) {
+	l.addRecord(firstUnmatchedKey+uint64(member), uint64(byteCount))
 }
 
 // recordAssist returns once the record is durable. Concurrent calls share a sync.

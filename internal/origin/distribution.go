@@ -67,6 +67,7 @@ type distribution struct {
 	takedownTime, announcedTakedownTime int64 // see wire.PackStatus
 	isInAudience                        func(identity.MemberID) bool
 	assistBytes                         int64 // its part of counters.newAssistBytes
+	accountedMatchedBytes               int64 // the part of counters.matchedEgressBytes that is its own, or from before its start
 	sessionLimit                        *superseed.SessionLimit
 }
 
@@ -78,6 +79,7 @@ func startDistribution(o *Origin, current *catalog.Catalog, pack catalog.Pack, s
 		o.counters.loggedAssistBytes.Add(past.sumAssistedBytes())
 	}
 	policy.Delivered, policy.AssistedBytes, policy.StartTime = past.pieces, past.assistedBytes, time.Now()
+	policy.UnmatchedBytes = past.unmatchedBytes
 	ctx, cancel := context.WithCancel(context.Background())
 	d := &distribution{
 		source: source, header: source.Header(), content: wire.ContentID(source.Header().ContentID()),
@@ -87,7 +89,8 @@ func startDistribution(o *Origin, current *catalog.Catalog, pack catalog.Pack, s
 		errorLog: rate.Sometimes{Interval: errorLogInterval}, wake: wait.NewSignal(), cancel: cancel,
 		superSeeder: superseed.NewSeeder(policy, o.config.Host.NewRandom()),
 		sessions:    make(map[identity.MemberID]*session), readErrors: make(map[int]error), withdrawn: bitmap.New(policy.PieceCount),
-		sessionLimit: superseed.NewSessionLimit(o.config.MaxSessions, policy.PieceSize),
+		sessionLimit:          superseed.NewSessionLimit(o.config.MaxSessions, policy.PieceSize),
+		accountedMatchedBytes: o.counters.matchedEgressBytes.Load(),
 	}
 	d.sessionLimit.RestoreAbsences(policy.StartTime, past.absenceExpiries)
 	d.superSeeder.SetAbsentCount(d.sessionLimit.CountAbsent(policy.StartTime))
@@ -114,7 +117,7 @@ func (d *distribution) setLimits(policy superseed.Config) {
 	d.pacer.SetBurst(1 + int(piecesPerSecond*assignmentBurst.Seconds()))
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.superSeeder.SetLimits(policy)
+	d.superSeeder.SetLimits(time.Now(), policy)
 	d.budgetRate = max(policy.Rate, 1)
 	d.wake.Notify()
 }
@@ -179,6 +182,7 @@ func (d *distribution) assignPiecesWithinBudget() (delay time.Duration, isPendin
 	d.superSeeder.SetRemainingEgress(d.computeRemainingEgress())
 	for d.hasBudgetForPieceLocked(now) {
 		d.superSeeder.SetOtherAssist(d.counters.sumAssistBytes() - d.assistBytes)
+		d.superSeeder.SetOtherMatched(d.counters.matchedEgressBytes.Load() - d.accountedMatchedBytes)
 		grant, ok := d.superSeeder.Next(now)
 		if !ok {
 			return demandPollInterval, d.superSeeder.HasDemand()
@@ -189,6 +193,8 @@ func (d *distribution) assignPiecesWithinBudget() (delay time.Duration, isPendin
 		if grant.Reason == superseed.GrantAssist {
 			d.assistBytes += int64(d.header.PieceSize)
 			d.counters.newAssistBytes.Add(int64(d.header.PieceSize))
+		} else if grant.Reason == superseed.GrantMatched {
+			d.countMatchedLocked()
 		}
 		s := d.sessions[grant.Member]
 		s.sendingCount++

@@ -152,7 +152,8 @@ func (o *Origin) Run(ctx context.Context) error {
 	err, status := group.Wait(), o.Status()
 	o.config.Logger.Info("origin stopped", "wire_bytes", status.WireBytes, "handshakes", status.HandshakeCount,
 		"first_piece_bytes", status.GrantedBytes[superseed.GrantBootstrap], "first_copy_bytes", status.GrantedBytes[superseed.GrantSeeding],
-		"rescue_bytes", status.GrantedBytes[superseed.GrantRescue], "assist_bytes", status.GrantedBytes[superseed.GrantAssist])
+		"rescue_bytes", status.GrantedBytes[superseed.GrantRescue], "assist_bytes", status.GrantedBytes[superseed.GrantAssist],
+		"matched_rescue_bytes", status.GrantedBytes[superseed.GrantMatched])
 	defer o.closePacks()
 	return errors.Join(err, o.endpoint.Close())
 }

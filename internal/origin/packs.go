@@ -106,6 +106,7 @@ func (o *Origin) buildSeederConfig(current *catalog.Catalog, pack catalog.Pack) 
 		Seed: header.ContentID(), ShareStart: start, ShareEnd: end, IsCorrection: header.Version > 1,
 		MemberCount: current.CountAudience(pack), Rate: o.computeRate(current), PriorityMembers: current.PriorityMembers,
 		Published: header.Published, Deadline: header.Deadline, AssistLimit: o.computeAssistLimit(current),
+		MatchedShare: float64(current.GetMatchedRescuePercent()) / 100, OtherPackBytes: current.TotalPackSize() - header.TotalSize,
 		IsFirstChoice: func(member identity.MemberID) bool {
 			return catalog.RankOrigins(member, current.Origins)[0].Address == o.config.Address
 		},

@@ -46,6 +46,8 @@ type session struct {
 	lastProgress   time.Time
 	demandLimit    *rate.Limiter
 	demandCredit   int
+	// The bytes of Block messages that the member has been asked for, and that have arrived.
+	requestedBytes, uploadedBytes int64
 }
 
 // serveMember handles one member's messages until the connection ends.
@@ -111,6 +113,8 @@ func (d *distribution) handleMessage(s *session, message wire.Message) error {
 		return d.applyDemandLocked(s, message)
 	case *wire.PackReceipt:
 		return d.applyReceiptLocked(s, message)
+	case *wire.Block:
+		return d.applyUploadLocked(s, message)
 	case *wire.Holdings:
 		return d.applyHoldingsLocked(s, message)
 	default:
@@ -131,7 +135,9 @@ func (d *distribution) applyDemandLocked(s *session, demand *wire.PackDemand) er
 	d.superSeeder.Update(time.Now(), s.member, superseed.Demand{
 		UploadRate: demand.UploadRate, MissingCount: demand.MissingCount, IsEmpty: demand.IsEmpty,
 		IsStarved: demand.IsStarved, Shortfall: demand.Shortfall, ConfirmedShortfall: demand.Ticket.PieceCount, Candidates: demand.Candidates,
+		Lag: demand.Lag, DeadlineLag: demand.DeadlineLag,
 	})
+	d.requestUploadLocked(s, time.Now())
 	return nil
 }
 

@@ -41,6 +41,9 @@ type counters struct {
 	// by the other origins. newAssistBytes is this process's.
 	loggedAssistBytes, reportedAssistBytes, newAssistBytes atomic.Int64
 
+	// matchedEgressBytes is what this process's matched rescue has cost on the wire.
+	matchedEgressBytes atomic.Int64
+
 	handshakeCount atomic.Int64
 	grantedBytes   [superseed.GrantReasonCount]atomic.Int64
 }

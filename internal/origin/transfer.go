@@ -39,6 +39,8 @@ func (d *distribution) sendPiece(s *session, grant superseed.Grant, proof, data 
 	d.counters.grantedBytes[grant.Reason].Add(int64(len(data)))
 	if grant.Reason == superseed.GrantAssist {
 		d.log.recordAssist(s.member, len(data))
+	} else if grant.IsUnmatched() {
+		d.log.recordUnmatched(s.member, len(data))
 	}
 	d.logger.Debug("granted", "member", s.member, "piece", grant.Piece, "reason", grant.Reason)
 

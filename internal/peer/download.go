@@ -222,11 +222,12 @@ func (m *memberPack) runOriginClient(ctx context.Context, header *manifest.Heade
 		config := originclient.Config{
 			Endpoint: p.endpoint, Member: p.identity.Member(), Catalog: current, Header: header, Host: p.config.Host,
 			Trace: p.trace, Consumer: plannedDownload{active, p}, OnBudget: active.SetBudgetRate, OnUnserved: m.deferTurn, Logger: p.config.Logger,
-			GetRegistrationTime: p.discovery.GetRegistrationTime, OnStatus: p.endOutageDeferrals,
+			GetRegistrationTime: p.discovery.GetRegistrationTime, OnStatus: p.endOutageDeferrals, AwaitUplink: p.viewer.AdmitPackBlock,
 		}
 		stopOriginClient := wait.StartTask(ctx, func(ctx context.Context) { originclient.Run(ctx, config) })
 		current, state = m.awaitState(ctx, func(next *catalog.Catalog, state packState) bool {
-			return !state.isCurrent || !state.hasVersion(header) || !slices.Equal(next.Origins, config.Catalog.Origins)
+			isUnchanged := slices.Equal(next.Origins, config.Catalog.Origins) && next.GetMatchedRescuePercent() == config.Catalog.GetMatchedRescuePercent()
+			return !state.isCurrent || !state.hasVersion(header) || !isUnchanged
 		})
 		stopOriginClient()
 	}

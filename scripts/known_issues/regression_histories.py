@@ -6,7 +6,7 @@ Expected: none has a violation. There is no trigger to leave out.
 import harness
 import history_replay
 
-HISTORIES = [("Uneven", 8401056), ("Pack", 8400893), ("Embargo", 8400893), ("Embargo", 8400076), ("Live", 8400077), ("Live", 8400165), ("Live", 8300147)]
+HISTORIES = [("Uneven", 8401056), ("Pack", 8400893), ("Embargo", 8400893), ("Embargo", 8400076), ("Live", 8400077), ("Live", 8400165), ("Live", 8300147), ("NAT", 8400036)]
 
 failures = history_replay.find_failures(HISTORIES)
 details = "".join(f"\n{kind} {seed}: {output[:500]}" for (kind, seed), output in failures.items())

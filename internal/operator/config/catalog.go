@@ -14,6 +14,7 @@ func (c Config) ApplyTo(next catalog.Catalog) catalog.Catalog {
 	next.Order = append([]string(nil), c.Order...) // nil if empty, as when decoded
 	next.EgressLimit = int64(c.ComputeEgressLimit())
 	next.DonorPercent = uint8(c.UnevenSwapsPercent)
+	next.SetMatchedRescuePercent(c.MatchedRescuePercent)
 	next.Notice = c.BuildNotice()
 	next.Packs = slices.Clone(next.Packs)
 	for index, pack := range next.Packs {

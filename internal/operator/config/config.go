@@ -41,6 +41,8 @@ type Config struct {
 	Budget Budget `toml:"budget"`
 	// AssistLimit caps the total that deadline assist spends; zero disables it.
 	AssistLimit Volume `toml:"assist_limit"`
+	// MatchedRescuePercent caps matched rescue, in percent of the budget and of the total; zero disables it.
+	MatchedRescuePercent int `toml:"matched_rescue_percent"`
 	// UnevenSwapsPercent caps a donor's extra upload, in percent of the pack; zero disables uneven swaps.
 	UnevenSwapsPercent int `toml:"uneven_swaps_percent"`
 	// EgressLimit caps what all servers together ever send, and CostLimit its price at
@@ -140,7 +142,7 @@ func Load(path string) (Config, error) {
 
 // Parse decodes and validates text. path appears in errors.
 func Parse(path string, text []byte) (Config, error) {
-	config := Config{Budget: Budget{CopiesPerSecond: 1.5 / 3600}, AssistLimit: Volume{Copies: 1}}
+	config := Config{Budget: Budget{CopiesPerSecond: 1.5 / 3600}, AssistLimit: Volume{Copies: 1}, MatchedRescuePercent: catalog.DefaultMatchedRescuePercent}
 	document, err := DecodeDocument(path, text, &config)
 	if err != nil {
 		return Config{}, err
@@ -184,6 +186,8 @@ func (c Config) validateSettings(document *Document) {
 		"cost_per_gb is %v; set it to a price of 0 or more", c.CostPerGB)
 	document.Require("uneven_swaps_percent", c.UnevenSwapsPercent >= 0 && c.UnevenSwapsPercent <= catalog.MaxDonorPercent,
 		"uneven_swaps_percent is %d; set it to a whole number from 0 to %d", c.UnevenSwapsPercent, catalog.MaxDonorPercent)
+	document.Require("matched_rescue_percent", c.MatchedRescuePercent >= 0 && c.MatchedRescuePercent <= 100,
+		"matched_rescue_percent is %d; set it to a whole number from 0 to 100", c.MatchedRescuePercent)
 	noticeKey, noticeErr := c.BuildNotice().Validate()
 	document.Require(noticeKey, noticeErr == nil, "%v", noticeErr)
 	orderErr := cmp.Or(manifest.CheckOrder(c.Order), manifest.CheckAlternatives(c.Order))

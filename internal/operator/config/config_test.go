@@ -29,7 +29,7 @@ func loadText(t *testing.T, text string) (Config, error) {
 
 func TestLoadAsEditorsSave(t *testing.T) {
 	expected := Config{
-		Name: "Ciné", Budget: Budget{BytesPerSecond: 20e6}, AssistLimit: Volume{Copies: 1},
+		Name: "Ciné", Budget: Budget{BytesPerSecond: 20e6}, AssistLimit: Volume{Copies: 1}, MatchedRescuePercent: 50,
 		Coordinators: []Coordinator{{Address: "pollen.example.org:7400"}}, Origins: []Origin{{Address: "[::1]:7401", Share: 1}},
 	}
 	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(validConfig)

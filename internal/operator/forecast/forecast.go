@@ -43,6 +43,7 @@ type Release struct {
 	AssistLimit int64
 	// BudgetPerPackByte and AssistPerPackByte are zero unless those limits are stated in copies.
 	BudgetPerPackByte, AssistPerPackByte float64
+	MatchedRescuePercent                 int
 	// UnevenSwapsPercent is zero without uneven swaps.
 	UnevenSwapsPercent int
 	// EgressLimit is zero for no limit.
@@ -51,8 +52,8 @@ type Release struct {
 	SpentEgress int64
 	CostPerGB   float64
 
-	earlierPacks []EarlierPack
-	spentAssist  int64
+	earlierPacks              []EarlierPack
+	spentAssist, spentMatched int64
 	// earlierEgress is what earlierPacks use of the budget.
 	earlierEgress int64
 }
@@ -66,11 +67,15 @@ type Forecast struct {
 	Assumptions []string `json:"assumptions,omitempty"`
 	// RequiredUpload is the least nominal upload rate, in bytes per second, that meets the deadline.
 	RequiredUpload config.Rate `json:"required_upload"`
-	// OriginCopies includes AssistCopies. Cost covers the egress of origins and coordinators.
+	// OriginCopies includes AssistCopies and MatchedCopies. Cost covers the egress of origins and coordinators.
 	OriginCopies report.Figure `json:"origin_copies"`
 	AssistCopies report.Figure `json:"assist_copies"`
 	EgressBytes  config.Size   `json:"egress_bytes"`
 	Cost         report.Figure `json:"cost"`
+	// MatchedCopies is matched rescue for members without any partner. MatchedLimitBytes is the most that it can take in all.
+	MatchedCopies     report.Figure `json:"matched_rescue_copies"`
+	MatchedLimitBytes config.Size   `json:"matched_rescue_limit_bytes"`
+	MatchedLimitCost  report.Figure `json:"matched_rescue_limit_cost"`
 	// ExceedsTotal reports that the origins would stop before they have sent EgressBytes.
 	ExceedsTotal bool     `json:"exceeds_total"`
 	Classes      []Group  `json:"classes"`
@@ -140,13 +145,16 @@ func evaluateRelease(release Release, audience scenario.Scenario) Forecast {
 	assistBytes := m.assistNarrowMisses(spareEgress*originEfficiency - seededBytes)
 
 	originBytes := (seededBytes + assistBytes) / originEfficiency
+	matchedBytes, matchedLimit := m.rescueUnpartnered(spareEgress-originBytes), m.computeMatchedLimit()
+	originBytes += matchedBytes
 	egressBytes := originBytes + m.computeControlBytes(release.Deadline) + introductionBytes
 	result := Forecast{
 		Group:          m.summarizeGroup("", func(*scenario.Member) bool { return true }),
 		RequiredUpload: config.Rate((m.computeSwappedBytes() + m.sumAllEarlierBytes()) / release.Deadline.Seconds() / swapEfficiency),
 		OriginCopies:   report.Figure(originBytes / packSize), AssistCopies: report.Figure(assistBytes / originEfficiency / packSize),
 		EgressBytes: config.Size(egressBytes), Cost: report.Figure(egressBytes / 1e9 * release.CostPerGB),
-		ExceedsTotal: release.EgressLimit > 0 && egressBytes > float64(release.EgressLimit-release.SpentEgress),
+		ExceedsTotal:  release.EgressLimit > 0 && egressBytes > float64(release.EgressLimit-release.SpentEgress),
+		MatchedCopies: report.Figure(matchedBytes / packSize), MatchedLimitBytes: config.Size(matchedLimit), MatchedLimitCost: report.Figure(matchedLimit / 1e9 * release.CostPerGB),
 		firstCopyEnd: m.firstCopyEnd,
 	}
 	for class, link := range audience.Links {
@@ -252,8 +260,7 @@ func (m *model) assistNarrowMisses(spareBytes float64) (byteCount float64) {
 	maxShortfall := float64(grants.ComputeMaxAssist(pieceCount, false)) * float64(m.PieceSize)
 	limit := min(float64(m.AssistLimit-m.spentAssist), spareBytes, m.BudgetRate*originEfficiency*(m.Deadline-m.firstCopyEnd).Seconds())
 	if m.EgressLimit > 0 {
-		origin := superseed.Config{PieceCount: pieceCount, PieceSize: m.PieceSize, MemberCount: m.MemberCount}
-		limit = min(limit, float64(origin.ComputeSpareEgress(m.EgressLimit-m.SpentEgress-m.PackSize, m.MemberCount, m.Deadline)))
+		limit = min(limit, float64(m.computeSpareTotal()))
 	}
 	slices.SortStableFunc(m.estimates, func(a, b estimate) int { return cmp.Compare(a.shortfall, b.shortfall) })
 	for index := range m.estimates {

@@ -38,6 +38,7 @@ func (f *Forecast) Print(output io.Writer, release Release) error {
 			fmt.Fprintf(table, ", since %v of it is sent already or for the packs above", config.Size(release.SpentEgress))
 		}
 	}
+	f.printMatchedRescue(table, release)
 	fmt.Fprint(table, ".\n\nuplink\tmembers\tfinish\thalf by\t90% by\n")
 	printGroup(table, "all", f.Group)
 	for _, class := range f.Classes {
@@ -54,6 +55,17 @@ func (f *Forecast) Print(output io.Writer, release Release) error {
 		fmt.Fprintf(table, "%s\t%.1f%%\t%v\t%s\n", remedy.Change, 100*remedy.CompleteShare, remedy.EgressBytes, cost)
 	}
 	return table.Flush()
+}
+
+func (f *Forecast) printMatchedRescue(output io.Writer, release Release) {
+	if f.MatchedLimitBytes == 0 {
+		return
+	}
+	fmt.Fprintf(output, ".\nMatched rescue of members with too few partners is %.2f of those copies. With matched_rescue_percent = %d it can grow to %v",
+		f.MatchedCopies, release.MatchedRescuePercent, f.MatchedLimitBytes)
+	if release.CostPerGB > 0 {
+		fmt.Fprintf(output, ", at a cost of %.2f", f.MatchedLimitCost)
+	}
 }
 
 func printGroup(table io.Writer, name string, group Group) {

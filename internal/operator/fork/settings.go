@@ -121,6 +121,7 @@ func (r *replay) noteDroppedSettings(own config.Config, lost settingsFile) {
 	}{
 		{"name", signed.Name, kept.Name}, {"coordinators", signed.Coordinators, kept.Coordinators}, {"origins", signed.Origins, kept.Origins},
 		{"server names", signed.ServerNames, kept.ServerNames}, {"uneven_swaps_percent", signed.DonorPercent, kept.DonorPercent},
+		{"matched_rescue_percent", signed.GetMatchedRescuePercent(), kept.GetMatchedRescuePercent()},
 		{"notice", signed.Notice, kept.Notice}, {"order", listOrders(signed), listOrders(&kept)},
 	} {
 		if value := fmt.Sprintf("%+v", setting.lost); value != fmt.Sprintf("%+v", setting.kept) {

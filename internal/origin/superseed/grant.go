@@ -11,6 +11,7 @@ const (
 	GrantSeeding                      // the swarm does not have the piece
 	GrantRescue                       // no partner can swap with the member
 	GrantAssist                       // the member would narrowly miss the deadline
+	GrantMatched                      // swaps leave the member's uplink idle, and it has uploaded as much to the origin
 
 	GrantReasonCount
 )
@@ -30,8 +31,15 @@ type Grant struct {
 	Member identity.MemberID
 	Piece  int
 	Reason GrantReason
+	// IsMatched is set if the member has uploaded as many bytes for it, which GrantRescue can require too.
+	IsMatched bool
 	// EndsDemand is set on the last grant for the member's latest Demand.
 	EndsDemand bool
+}
+
+// IsUnmatched reports whether g counts against what its member gets without an upload. Assist has its own limit.
+func (g Grant) IsUnmatched() bool {
+	return g.Reason == GrantSeeding || g.Reason == GrantRescue && !g.IsMatched
 }
 
 // Demand is a member's request to the origin. Only ConfirmedShortfall is verified.
@@ -50,6 +58,8 @@ type Demand struct {
 	Shortfall int
 	// ConfirmedShortfall is that of the member's wire.ShortfallTicket, which does not allow for assist so far.
 	ConfirmedShortfall int
+	// Lag is the number of pieces of matched rescue that it asks for, and DeadlineLag the part that the deadline requires.
+	Lag, DeadlineLag int
 	// Candidates are the member's rarest missing pieces, as many as
 	// grants.ChooseCandidateCount says. Rescue and assist choose among them. The
 	// Seeder takes ownership.

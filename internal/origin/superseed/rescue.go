@@ -28,7 +28,7 @@ func (s *Seeder) computeCredit(demand Demand) int {
 	}
 	batchSize := grants.ComputeBatchSize(len(demand.Candidates), demand.MissingCount)
 	partCount := (demand.MissingCount + s.countActive() - 1) / s.countActive()
-	return max(min(max(partCount, demand.Shortfall), batchSize), 1)
+	return max(min(max(partCount, demand.Shortfall, demand.Lag), batchSize), 1)
 }
 
 // rescueUntradablePieces starts a rescue that a full sample shows to be unavoidable. Each
@@ -73,9 +73,18 @@ func (s *Seeder) countActive() int { return len(s.present) + s.absentCount }
 
 // isWithinRescueShare bounds what false claims of starvation can cost: all active
 // members share one copy. The last member, or a lone one, gets all of it.
-func (s *Seeder) isWithinRescueShare(r *recipient) bool {
-	return r.rescuedCount < rescueAllowance+s.config.PieceCount/s.countActive()
+func (s *Seeder) isWithinRescueShare(r *recipient) bool { return s.countRescueShareRoom(r) > 0 }
+
+func (s *Seeder) countRescueShareRoom(r *recipient) int {
+	return rescueAllowance + s.config.PieceCount/max(s.countActive(), 1) - r.rescuedCount
 }
+
+// needsRescue is also true for a member that claims to be empty a second time.
+func (s *Seeder) needsRescue(r *recipient) bool {
+	return r.demand.IsEmpty && r.hasBootstrapPiece || r.demand.IsStarved && r.credit > 0
+}
+
+func (r *recipient) endDemand() { r.credit, r.demand.IsStarved, r.demand.Candidates = 0, false, nil }
 
 // chargeRescue counts a grant. A member beyond its share may be honest and
 // unable to reach the others, so it is slowed down and never refused.
@@ -111,7 +120,7 @@ func (s *Seeder) selectCandidate(r *recipient) (piece int, ok bool) {
 	}
 	r.credit--
 	if r.credit <= 0 || bestIndex < 0 {
-		r.credit, r.demand.IsStarved, r.demand.Candidates = 0, false, nil
+		r.endDemand()
 	}
 	return piece, bestIndex >= 0
 }

@@ -45,6 +45,12 @@ type Config struct {
 	IsCorrection bool
 	// AssistedBytes has what each member has received from assist before. It may be nil.
 	AssistedBytes map[identity.MemberID]int64
+	// UnmatchedBytes has the payload of the grants for which Grant.IsUnmatched was true before. It may be nil.
+	UnmatchedBytes map[identity.MemberID]int64
+	// MatchedShare is the part of Rate that GrantMatched may take until Deadline.
+	MatchedShare float64
+	// OtherPackBytes is the size of the other packs, whose first copies the operator's total has to cover too.
+	OtherPackBytes int64
 	// StartTime is when the origin started.
 	StartTime time.Time
 	// Deadline and AssistLimit, in bytes, bound deadline assist. A zero value
@@ -81,6 +87,7 @@ type Seeder struct {
 	fairQueue fairQueue
 	sample    availabilitySample
 	assist    assistAccount
+	matched   matchedAccount
 	// excessRescue paces, in pieces, the members that are beyond their rescue share.
 	excessRescue *rate.Limiter
 }
@@ -110,6 +117,7 @@ type recipient struct {
 	// assistCommitment is the number of pieces that assist has reserved for it.
 	assistCommitment        int
 	isCommitmentUnconfirmed bool
+	matchedState
 }
 
 // queueEntry is a recipient's state in the queue of one GrantReason.
@@ -124,9 +132,10 @@ func NewSeeder(config Config, random *rand.Rand) *Seeder {
 		config: config, random: random, seedQueue: newSeedQueue(config),
 		recipients:   make(map[identity.MemberID]*recipient),
 		assist:       assistAccount{remainingEgress: math.MaxInt64},
+		matched:      matchedAccount{earnedUntil: config.StartTime},
 		excessRescue: rate.NewLimiter(1, 1),
 	}
-	s.SetLimits(config)
+	s.SetLimits(config.StartTime, config)
 	for reason := range GrantReasonCount {
 		s.queues[reason] = indexheap.New(func(left, right *recipient) bool {
 			return cmp.Or(cmp.Compare(left.entries[reason].key, right.entries[reason].key), left.arrivalOrder-right.arrivalOrder) < 0
@@ -135,11 +144,12 @@ func NewSeeder(config Config, random *rand.Rand) *Seeder {
 	return s
 }
 
-// SetLimits adopts the Rate, MemberCount, Published, Deadline, AssistLimit, IsFirstChoice and PriorityMembers of config.
-func (s *Seeder) SetLimits(config Config) {
+// SetLimits adopts the Rate, MemberCount, Published, Deadline, AssistLimit, MatchedShare, OtherPackBytes, IsFirstChoice and PriorityMembers of config.
+func (s *Seeder) SetLimits(now time.Time, config Config) {
+	s.earnMatchedEgress(now)
 	s.config.Rate, s.config.MemberCount, s.config.Published = config.Rate, config.MemberCount, config.Published
 	s.config.Deadline, s.config.AssistLimit, s.config.PriorityMembers = config.Deadline, config.AssistLimit, config.PriorityMembers
-	s.config.IsFirstChoice = config.IsFirstChoice
+	s.config.IsFirstChoice, s.config.MatchedShare, s.config.OtherPackBytes = config.IsFirstChoice, config.MatchedShare, config.OtherPackBytes
 	s.fairQueue.setBudget(int64(float64(config.Rate) / s.config.computeShare())) // Members pass on the pieces of all origins.
 }
 
@@ -183,6 +193,7 @@ func (s *Seeder) Update(now time.Time, member identity.MemberID, demand Demand) 
 		s.detectNewCohort(now, demand.IsEmpty)
 		r = &recipient{member: member, arrivalOrder: len(s.recipients), presentIndex: -1}
 		r.assistedCount = int(math.Ceil(float64(s.config.AssistedBytes[member]) / float64(s.config.PieceSize)))
+		r.unmatchedCount = int(s.config.UnmatchedBytes[member] / int64(s.config.PieceSize))
 		s.recipients[member] = r
 		s.fairQueue.recordArrival(now, len(s.recipients) < s.config.MemberCount)
 	}
@@ -198,6 +209,8 @@ func (s *Seeder) Update(now time.Time, member identity.MemberID, demand Demand) 
 	r.lastUploadRate = demand.UploadRate
 	s.fairQueue.replaceRate(r.demand.UploadRate, demand.UploadRate)
 	demand.IsEmpty = demand.IsEmpty && len(r.outstanding) == 0
+	s.limitLag(now, &demand)
+	s.matched.reserveForDeadline(r, demand)
 	s.replaceDemand(r, demand)
 	s.assist.limitCommitment(r, demand.Shortfall)
 	s.updateQueues(r)
@@ -233,6 +246,7 @@ func (s *Seeder) Remove(member identity.MemberID) {
 	s.present = s.present[:len(s.present)-1]
 	s.fairQueue.replaceRate(r.demand.UploadRate, 0)
 	s.assist.limitCommitment(r, 0)
+	s.matched.reserveForDeadline(r, Demand{})
 	s.sample.isCurrent = false
 	r.presentIndex, r.demand, r.credit, r.outstanding = -1, Demand{}, 0, nil
 	s.updateQueues(r)
@@ -243,16 +257,18 @@ func (s *Seeder) Remove(member identity.MemberID) {
 func (s *Seeder) Next(now time.Time) (Grant, bool) {
 	s.seedQueue.retryUnreadable(now)
 	s.dequeueUnaffordable(now)
+	s.earnMatchedEgress(now)
 	for reason := range GrantReasonCount {
 		for r := s.queues[reason].Peek(); r != nil && s.admitGrant(now, r, reason); r = s.queues[reason].Peek() {
-			piece, ok := s.selectPiece(now, r, reason)
+			piece, ok := s.selectPiece(r, reason)
+			isMatched := ok && s.chargeGrant(now, r, reason)
 			if ok {
 				s.seedQueue.markAssigned(now, piece, r.member)
 				r.outstanding = append(r.outstanding, piece)
 			}
 			s.updateQueues(r)
 			if ok {
-				return Grant{Member: r.member, Piece: piece, Reason: reason, EndsDemand: r.credit == 0}, true
+				return Grant{Member: r.member, Piece: piece, Reason: reason, IsMatched: isMatched, EndsDemand: r.credit == 0}, true
 			}
 		}
 	}
@@ -262,7 +278,7 @@ func (s *Seeder) Next(now time.Time) (Grant, bool) {
 // HasDemand reports whether Next can return a grant without a further event.
 func (s *Seeder) HasDemand() bool {
 	hasPieces := s.seedQueue.hasPending() || len(s.seedQueue.unreadable) > 0
-	return hasPieces && s.queues[GrantSeeding].Len() > 0 || s.queues[GrantRescue].Len()+s.queues[GrantAssist].Len() > 0
+	return hasPieces && s.queues[GrantSeeding].Len() > 0 || s.queues[GrantRescue].Len()+s.queues[GrantAssist].Len()+s.queues[GrantMatched].Len() > 0
 }
 
 // RecordOutcome reports the outcome of a grant. It returns false if there is no such
@@ -305,6 +321,8 @@ func (s *Seeder) admitGrant(now time.Time, r *recipient, reason GrantReason) boo
 		return s.isWithinRescueShare(r) || s.excessRescue.TokensAt(now) >= 1
 	case GrantAssist:
 		return s.commitAssist(now, r)
+	case GrantMatched:
+		return s.admitMatched(now, r)
 	default:
 		return true
 	}
@@ -312,8 +330,9 @@ func (s *Seeder) admitGrant(now time.Time, r *recipient, reason GrantReason) boo
 
 // selectPiece chooses the piece and uses up that much of the demand of r. If no
 // piece fits, it cancels the demand.
-func (s *Seeder) selectPiece(now time.Time, r *recipient, reason GrantReason) (piece int, ok bool) {
+func (s *Seeder) selectPiece(r *recipient, reason GrantReason) (piece int, ok bool) {
 	switch {
+	case reason == GrantRescue && !s.canAffordRescue(r): // More members have become active since it was queued.
 	case reason == GrantSeeding:
 		piece, ok = s.selectSeedingPiece(r), true
 		s.fairQueue.recordAssignment(r, s.config.PieceSize)
@@ -326,23 +345,31 @@ func (s *Seeder) selectPiece(now time.Time, r *recipient, reason GrantReason) (p
 	default:
 		piece, ok = s.selectCandidate(r)
 	}
-	if ok && reason == GrantRescue {
-		s.chargeRescue(now, r)
-	} else if ok && reason == GrantAssist {
-		s.assist.chargeGrant(r)
-	}
 	return piece, ok
+}
+
+// chargeGrant counts one piece for r against the limits of reason.
+func (s *Seeder) chargeGrant(now time.Time, r *recipient, reason GrantReason) (isMatched bool) {
+	isMatched = s.chargeUpload(r, reason)
+	switch reason {
+	case GrantRescue:
+		s.chargeRescue(now, r)
+	case GrantAssist:
+		s.assist.chargeGrant(r)
+	case GrantMatched:
+		s.chargeMatched(r)
+	}
+	return isMatched
 }
 
 // updateQueues puts r in exactly the queues that it qualifies for.
 func (s *Seeder) updateQueues(r *recipient) {
 	isOpen := r.presentIndex >= 0 && len(r.outstanding) < r.window
-	// A member that claims to be empty a second time spends its rescue share.
-	needsRescue := r.demand.IsEmpty && r.hasBootstrapPiece || r.demand.IsStarved && r.credit > 0
 	s.updateQueue(GrantBootstrap, r, isOpen && r.demand.IsEmpty && !r.hasBootstrapPiece, -s.fairQueue.computeCreditedRate(r))
 	s.updateQueue(GrantSeeding, r, isOpen, s.fairQueue.computeVirtualFinish(r, s.config.PieceSize))
-	s.updateQueue(GrantRescue, r, isOpen && needsRescue, float64(r.rescuedCount))
+	s.updateQueue(GrantRescue, r, isOpen && s.needsRescue(r) && s.canAffordRescue(r), float64(r.rescuedCount))
 	s.updateQueue(GrantAssist, r, isOpen && r.credit > 0 && s.isWithinAssistLimit(r), s.computeAssistOrder(r))
+	s.updateQueue(GrantMatched, r, s.isMatchedQueued(r), s.computeMatchedOrder(r))
 }
 
 func (s *Seeder) updateQueue(reason GrantReason, r *recipient, isQueued bool, key float64) {

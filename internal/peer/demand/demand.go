@@ -47,6 +47,13 @@ type Progress struct {
 	Ticket wire.ShortfallTicket
 	// LaterPacks are the incomplete packs that the member trades after this one, earliest deadline first.
 	LaterPacks []LaterPack
+	// MatchedShare is the part of the budget that matched rescue may take, for a pack of MemberCount members.
+	MatchedShare float64
+	MemberCount  int
+	// GrantedCount counts the pieces from origins, before HeldCount does.
+	GrantedCount int
+	// Lag is the latest result of LagMeter.MeasureLag.
+	Lag Lag
 	// IsPaused reports that the member cannot store pieces at present.
 	IsPaused bool
 }
@@ -64,6 +71,7 @@ func Build(now time.Time, header *manifest.Header, progress Progress, isStalled,
 	}
 	demand.IsEmpty = progress.MissingCount == pieceCount
 	demand.IsStarved = progress.IsStarved && !demand.IsEmpty
+	demand.Lag, demand.DeadlineLag = progress.Lag.PieceCount, progress.Lag.DeadlineCount
 	if shortfall := computeAssistClaim(now, header, progress); shortfall > 0 {
 		demand.Shortfall, demand.Ticket = shortfall, progress.Ticket
 	}

@@ -21,6 +21,8 @@ const (
 	// An unanswered demand is repeated with fresh candidates, at doubling intervals:
 	// an origin that can grant none of them drops the demand without a message.
 	minRepeatInterval = time.Second
+	// A lag changes and its candidates are swapped for, so its interval stops doubling.
+	maxLagRepeatInterval = 8 * time.Second
 	// An upload rate is reported again once it has changed by rateChangeFactor.
 	rateChangeFactor      = 1.3
 	minRateUpdateInterval = 100 * time.Millisecond
@@ -63,6 +65,9 @@ func (s *Schedule) RecordStatus(status wire.PackStatus) {
 // RecordDemand records that demand was sent.
 func (s *Schedule) RecordDemand(now time.Time, demand *wire.PackDemand) {
 	s.repeatInterval *= 2
+	if demand.Lag > 0 {
+		s.repeatInterval = min(s.repeatInterval, maxLagRepeatInterval)
+	}
 	if !s.isOpen {
 		s.repeatInterval = minRepeatInterval
 	}
@@ -93,7 +98,7 @@ func (s *Schedule) IsDue(now time.Time, demand *wire.PackDemand, hasPartners boo
 	case s.isOpen && s.sent.IsEmpty:
 		// Bootstrap pieces go to the fastest members first, so a first measurement matters.
 		return demand.IsEmpty && s.sent.UploadRate == 0 && demand.UploadRate > 0
-	case s.isOpen && demand.HasNeed() && demand.IsStarved == s.sent.IsStarved:
+	case s.isOpen && demand.HasNeed() && demand.IsStarved == s.sent.IsStarved && (demand.Lag == 0 || s.sent.Lag > 0):
 		return !s.status.IsSeeding && age >= s.repeatInterval
 	case s.isOpen:
 		// During initial seeding a stale need costs nothing, so it is not withdrawn.

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pollen/internal/peer/demand"
 	"pollen/internal/peer/partners"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/trace"
@@ -33,7 +34,7 @@ type Config struct {
 	Endpoint *transport.Endpoint
 	Member   identity.MemberID
 	Host     host.Host
-	// Catalog names the origins.
+	// Catalog names the origins, and has the limit of matched rescue.
 	Catalog *catalog.Catalog
 	// Header is that of the pack. It defaults to Catalog.Manifest.
 	Header   *manifest.Header
@@ -48,6 +49,8 @@ type Config struct {
 	OnStatus func()
 	// GetRegistrationTime, if not nil, returns when the member's session with a coordinator began, or last announced an origin's restart.
 	GetRegistrationTime func() time.Time
+	// AwaitUplink, if not nil, blocks while something more urgent needs the uplink, or until cancel is closed.
+	AwaitUplink func(cancel <-chan struct{})
 	// Trace and Logger may be nil.
 	Trace  *trace.Recorder
 	Logger *slog.Logger
@@ -56,8 +59,9 @@ type Config struct {
 // client holds what the links to all origins share.
 type client struct {
 	Config
-	header manifest.Header
-	links  []*link // most preferred first
+	header      manifest.Header
+	links       []*link // most preferred first
+	memberCount int     // of the pack's audience
 	// storedCount is the number of granted pieces passed to the Consumer.
 	storedCount atomic.Int64
 	// isSwarmSmall is the latest statement of the primary origin, and false before it.
@@ -78,6 +82,7 @@ type link struct {
 	isReleased    bool
 	budgetRate    float64 // this origin's, in bytes per second
 	stallDetector partners.StallDetector
+	lagMeter      demand.LagMeter
 	// grantedCount is the number of pieces granted for candidates.
 	grantedCount int
 	// timeoutCount is the number of consecutive sessions that timed out.
@@ -92,6 +97,8 @@ type link struct {
 func Run(ctx context.Context, config Config) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &client{Config: config, header: *cmp.Or(config.Header, config.Catalog.Manifest), faultChanged: wait.NewSignal()}
+	pack, _ := config.Catalog.FindContent(c.header.ContentID())
+	c.memberCount = config.Catalog.CountAudience(pack)
 	for _, origin := range catalog.RankOrigins(config.Member, config.Catalog.Origins) {
 		budgetRate := max(float64(config.Catalog.Budget)*origin.Share, 1)
 		c.links = append(c.links, &link{client: c, origin: origin, budgetRate: budgetRate, wake: wait.NewSignal()})

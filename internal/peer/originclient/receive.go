@@ -63,6 +63,9 @@ func (s *session) receiveGrant(ctx context.Context) (*wire.PackGrant, error) {
 			return message, nil
 		case *wire.PackRelease:
 			return nil, &releaseError{*message}
+		case *wire.PackUploadRequest:
+			s.requestedBytes.Store(message.TotalBytes)
+			s.uploadRequested.Notify()
 		case *wire.PackStatus, *wire.PackHoldingsRequest:
 			s.postEvent(ctx, message)
 		default:

@@ -12,6 +12,7 @@ import (
 
 	"pollen/internal/peer/demand"
 	"pollen/internal/peer/partners"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
@@ -47,7 +48,7 @@ func (e *releaseError) Error() string {
 }
 
 // session is one connection to an origin. The goroutine of sendDemands owns it;
-// the receiver only sends to events and sets hasReceived.
+// the receiver and the uploader use only its channels, locks and atomics.
 type session struct {
 	*link
 	conn *transport.Conn
@@ -55,6 +56,9 @@ type session struct {
 	// piece is stored.
 	events      chan wire.Message
 	hasReceived atomic.Bool
+	// requestedBytes is from the last PackUploadRequest.
+	requestedBytes  atomic.Int64
+	uploadRequested wait.Signal
 	// demandLock keeps a receipt from overtaking a demand that names its piece,
 	// which would have the piece granted twice.
 	demandLock *semaphore.Weighted
@@ -71,7 +75,7 @@ type session struct {
 func (l *link) newSession(conn *transport.Conn) *session {
 	return &session{
 		link: l, conn: conn, events: make(chan wire.Message, 2*maxVerifierCount), schedule: demand.NewSchedule(l.header.PieceSize, l.header.PieceCount()),
-		demandLock: semaphore.NewWeighted(1), receiptSlots: semaphore.NewWeighted(maxVerifierCount),
+		demandLock: semaphore.NewWeighted(1), receiptSlots: semaphore.NewWeighted(maxVerifierCount), uploadRequested: wait.NewSignal(),
 	}
 }
 
@@ -84,13 +88,14 @@ func (l *link) runSession(ctx context.Context) error {
 		return err
 	}
 	l.isReleased = false // The origin counts the member as connected again, so it must reconnect after a failure.
-	var receiver sync.WaitGroup
-	defer receiver.Wait()
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { _ = conn.Close() }) // The receiver gets any error.
 	s := l.newSession(conn)
-	receiver.Go(func() { s.receiveMessages(ctx, cancel) })
+	goroutines.Go(func() { s.receiveMessages(ctx, cancel) })
+	goroutines.Go(func() { _ = s.sendUploads(ctx) }) // The receiver reports why the connection has ended, which may be a release.
 	if err := s.sendDemands(ctx); err != nil {
 		return err
 	}
@@ -191,7 +196,7 @@ func (s *session) updateDemand(next *wire.PackDemand, hasPartners bool) error {
 		return nil
 	}
 	defer acquireSlots(s.demandLock, 1)()
-	if next.IsStarved || next.Shortfall > 0 {
+	if next.NeedsCandidates() {
 		next.Candidates = s.chooseCandidates()
 	}
 	s.demandTime = time.Now()

@@ -76,6 +76,8 @@ type Catalog struct {
 	// percent of the pack. Zero disables uneven swaps.
 	DonorPercent uint8  `cbor:"21,keyasint,omitempty"`
 	Notice       Notice `cbor:"22,keyasint,omitzero"`
+	// MatchedRescuePercent is nil for DefaultMatchedRescuePercent.
+	MatchedRescuePercent *uint8 `cbor:"150,keyasint,omitempty"`
 	// Takedowns only grows, so that an index identifies one.
 	Takedowns []Takedown `cbor:"30,keyasint,omitempty"`
 	// Embargoes only grows, so that an index identifies one.

@@ -12,6 +12,8 @@ const (
 	typePackReceipt
 	typePackHoldingsRequest
 	typePackRelease
+
+	typePackUploadRequest Type = 150
 )
 
 func init() {
@@ -21,6 +23,7 @@ func init() {
 	register[PackReceipt](64)
 	register[PackHoldingsRequest](64)
 	register[PackRelease](64)
+	register[PackUploadRequest](64)
 }
 
 // PackDemand opens a session with an origin, and later replaces the member's
@@ -34,14 +37,19 @@ type PackDemand struct {
 	Shortfall    int       `cbor:"6,keyasint,omitempty"`
 	Candidates   []int     `cbor:"7,keyasint,omitempty"`
 	// Ticket accompanies a Shortfall.
-	Ticket ShortfallTicket `cbor:"8,keyasint,omitzero"`
+	Ticket      ShortfallTicket `cbor:"8,keyasint,omitzero"`
+	Lag         int             `cbor:"150,keyasint,omitempty"`
+	DeadlineLag int             `cbor:"151,keyasint,omitempty"`
 }
 
 // Type implements Message.
 func (*PackDemand) Type() Type { return typePackDemand }
 
 // HasNeed reports whether the member asks for a piece.
-func (m *PackDemand) HasNeed() bool { return m.IsEmpty || m.IsStarved || m.Shortfall > 0 }
+func (m *PackDemand) HasNeed() bool { return m.IsEmpty || m.IsStarved || m.Shortfall > 0 || m.Lag > 0 }
+
+// NeedsCandidates reports whether the member has to name the pieces that it asks for.
+func (m *PackDemand) NeedsCandidates() bool { return m.IsStarved || m.Shortfall > 0 || m.Lag > 0 }
 
 // PackStatus answers the first PackDemand, and is repeated when IsSeeding, IsDamaged or TakedownTime changes.
 type PackStatus struct {
@@ -91,6 +99,15 @@ type PackReceipt struct {
 
 // Type implements Message.
 func (*PackReceipt) Type() Type { return typePackReceipt }
+
+// PackUploadRequest asks for the upload that matches the pieces of a demand. The member sends Block messages with any data.
+type PackUploadRequest struct {
+	// TotalBytes counts that data from the start of the connection.
+	TotalBytes int64 `cbor:"1,keyasint"`
+}
+
+// Type implements Message.
+func (*PackUploadRequest) Type() Type { return typePackUploadRequest }
 
 // PackHoldingsRequest asks for a Holdings message with the member's encoded bitmap.
 type PackHoldingsRequest struct{}

@@ -32,8 +32,8 @@ func (m *machine) createOperatorDirectory(ctx context.Context) error {
 		Coordinators:       m.listAddresses(scenario.RoleCoordinator),
 		Origins:            m.listAddresses(scenario.RoleOrigin),
 		Order:              s.Pack.ListOrder(),
-		UnevenSwapsPercent: s.UnevenSwapsPercent,
-		Random:             s.NewSource("keys"),
+		UnevenSwapsPercent: s.UnevenSwapsPercent, MatchedRescuePercent: &s.Origin.MatchedRescuePercent,
+		Random: s.NewSource("keys"),
 	})
 	if err != nil {
 		return err

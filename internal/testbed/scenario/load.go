@@ -11,6 +11,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"pollen/internal/operator/config"
+	"pollen/internal/protocol/catalog"
 )
 
 // Load reads and validates the scenario file at path. Each override, such as
@@ -48,7 +49,7 @@ func newDefaultScenario(name string) *Scenario {
 		Name: name, Seed: 1, Regions: 1, Coordinators: 1,
 		Pack:    Pack{Files: 1},
 		Live:    Live{ChunkDuration: 4 * second, ChunkDeadline: 12 * second, ViewerShare: 1, MinOnTimeShare: 0.5},
-		Origin:  Origin{Count: 1, Budget: config.Budget{BytesPerSecond: 20e6}},
+		Origin:  Origin{Count: 1, Budget: config.Budget{BytesPerSecond: 20e6}, MatchedRescuePercent: catalog.DefaultMatchedRescuePercent},
 		Policy:  Policy{Matching: MatchingGroups, PieceChoice: PieceChoiceFiles, Rescue: true, LivePacing: true},
 		Network: Network{RateScale: 1, Queue: second / 10, GSOSize: 32 << 10, CongestionControl: "bbr", Shaped: true},
 		NAT:     NAT{Punching: true, PunchSuccess: 1, MembersPerRouter: 1},

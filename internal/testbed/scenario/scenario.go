@@ -102,6 +102,8 @@ type Origin struct {
 	Assist bool `toml:"assist"`
 	// AssistLimit caps the total that Assist spends; zero is no cap.
 	AssistLimit config.Size `toml:"assist_limit"`
+	// MatchedRescuePercent is the operator's setting of the same name.
+	MatchedRescuePercent int `toml:"matched_rescue_percent"`
 }
 
 // Matching selects how members are introduced to partners.

@@ -57,6 +57,7 @@ func (s *Scenario) validateKeys(v validator) error {
 	requireRange(v, "deadline", s.Deadline, minDuration, MaxDuration)
 	requireRange(v, "regions", s.Regions, 1, max(1, s.Members))
 	requireRange(v, "coordinators", s.Coordinators, 1, config.MaxServerCount)
+	requireRange(v, "origin.matched_rescue_percent", s.Origin.MatchedRescuePercent, 0, 100)
 	requireRange(v, "uneven_swaps_percent", s.UnevenSwapsPercent, 0, catalog.MaxDonorPercent)
 	requireRange(v, "origin.count", s.Origin.Count, 1, config.MaxServerCount)
 	v.Require("origin.budget", s.BudgetRate() > 0, `origin.budget is zero; without a pack, state it in bytes, like "20MB/s"`)

@@ -29,6 +29,8 @@ type behaviorModel struct {
 	claimsNeed       bool
 	withholdsGrants  bool
 	defectsAtHalf    bool
+	// uploadsNothing refuses an origin's requests too.
+	uploadsNothing bool
 	// restartsOften keeps every process too young to count as starved.
 	restartsOften bool
 }
@@ -58,6 +60,7 @@ func describeBehavior(behavior scenario.Behavior, pieceSize float64) behaviorMod
 	case scenario.Withholder:
 		model.withholdsGrants = true
 	}
+	model.uploadsNothing = model.byteLimit == firstByte
 	return model
 }
 

@@ -38,6 +38,7 @@ type origin struct {
 	sessionLimit *superseed.SessionLimit
 	connected    []*member
 	renewals     []renewal // by time
+	uploads      []upload  // by arrival
 
 	// controlBytes waits for budget. stepBytes has been sent in this step.
 	controlBytes, stepBytes int
@@ -65,8 +66,8 @@ func (o *origin) start() {
 	config := superseed.Config{
 		PieceCount: s.pieceCount, PieceSize: s.parameters.PieceSize, MemberCount: len(s.members), Rate: o.rate,
 		ShareStart: float64(o.index) / float64(settings.Count), ShareEnd: float64(o.index+1) / float64(settings.Count),
-		PieceRanks: s.rankPieces(),
-		Seed:       s.plan.Scenario.Seed, Delivered: o.held, StartTime: toTime(s.now), Published: s.header.Published, Deadline: s.header.Deadline,
+		PieceRanks: s.rankPieces(), MatchedShare: float64(settings.MatchedRescuePercent) / 100 / float64(s.scale),
+		Seed: s.plan.Scenario.Seed, Delivered: o.held, StartTime: toTime(s.now), Published: s.header.Published, Deadline: s.header.Deadline,
 	}
 	if settings.Assist {
 		config.AssistLimit = cmp.Or(int64(settings.AssistLimit), math.MaxInt64) / int64(settings.Count)
@@ -79,7 +80,7 @@ func (o *origin) stop() {
 	for len(o.connected) > 0 {
 		o.closeSession(o.connected[0])
 	}
-	o.isRunning, o.transfers, o.renewals, o.controlBytes = false, nil, nil, 0
+	o.isRunning, o.transfers, o.renewals, o.uploads, o.controlBytes = false, nil, nil, nil, 0
 }
 
 func (o *origin) corruptPiece() { o.damaged.Set(o.swarm.random.IntN(o.damaged.Len())) }
@@ -112,6 +113,7 @@ func (o *origin) runStep() {
 		for ; len(o.transfers) > 0 && o.transfers[0].arrival <= o.now; o.transfers = o.transfers[1:] {
 			o.settleTransfer(o.transfers[0])
 		}
+		o.settleUploads()
 		o.announceStatus()
 		o.renewDemands()
 		if o.now-maintainedAt >= maintenanceInterval {
@@ -143,6 +145,9 @@ func (o *origin) sendNext() (delay time.Duration) {
 	if len(o.renewals) > 0 {
 		delay = min(delay, o.renewals[0].time-o.now)
 	}
+	if len(o.uploads) > 0 {
+		delay = min(delay, o.uploads[0].arrival-o.now)
+	}
 	if len(o.transfers) > 0 {
 		delay = min(delay, o.transfers[0].arrival-o.now)
 	}
@@ -163,7 +168,7 @@ func (o *origin) startTransfer(grant superseed.Grant) {
 	}
 	wireBytes := s.pieceSize / originPayloadShare
 	o.chargeBytes(int(wireBytes))
-	if grant.Reason == superseed.GrantAssist {
+	if grant.Reason == superseed.GrantAssist || grant.Reason == superseed.GrantMatched {
 		o.bucket.Charge(toTime(o.now), (s.scale-1)*int(wireBytes))
 	}
 	s.counters.grants[grant.Reason]++
@@ -194,7 +199,7 @@ func (o *origin) settleTransfer(t transfer) {
 	lastSwap := m.client.stallDetector.LastProgress().Add(-o.swarm.step)
 	schedule.RecordGrant(toTime(o.now), t.EndsDemand, lastSwap)
 	// Whether a member with partners is still starved is known only after the next step's swaps.
-	if wasOpen && !schedule.IsOpen() && (!hasPartners || t.Reason == superseed.GrantAssist) {
+	if wasOpen && !schedule.IsOpen() && (!hasPartners || t.Reason >= superseed.GrantAssist) {
 		o.scheduleRenewal(m, o.now+schedule.ComputeTradeDelay(m.getReportedRate(), hasPartners))
 	}
 }

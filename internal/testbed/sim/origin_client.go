@@ -18,11 +18,14 @@ type originClient struct {
 	progress      demand.Progress
 	swapMeter     demand.SwapMeter
 	stallDetector partners.StallDetector
+	lagMeter      demand.LagMeter
 	isStalled     bool
 	// candidateGrantCount is the number of pieces granted for candidates.
 	candidateGrantCount int
 	// receivingUntil is when the last piece that an origin has sent arrives.
 	receivingUntil time.Duration
+	// uploadingUntil is when its uplink has carried all that origins have requested.
+	uploadingUntil time.Duration
 }
 
 // observeProgress updates the snapshot from which the demands of m are built.
@@ -32,8 +35,12 @@ func (s *swarm) observeProgress(m *member, now time.Duration) {
 		HeldCount: m.held.Count(), MissingCount: s.pieceCount - m.heldOrReserved.Count(), UploadRate: m.getReportedRate(),
 		IsStarved: allowsRescue && (m.behavior.claimsStarvation || m.partners.IsStarved(toTime(now), m.held.Count())),
 		SwapRate:  client.swapMeter.ReadRate(toTime(now), &s.header), Schedule: m.statedSchedule, HasStatedHours: s.statesHours,
-		Ticket: m.deliveries.ticket,
+		Ticket: m.deliveries.ticket, MemberCount: len(s.members) * s.scale, GrantedCount: m.grantedCount,
 	}
+	if allowsRescue {
+		client.progress.MatchedShare = float64(s.plan.Scenario.Origin.MatchedRescuePercent) / 100
+	}
+	client.progress.Lag = client.lagMeter.MeasureLag(toTime(now+m.clockOffset), &s.header, client.progress, s.parameters.BudgetRate)
 	client.isStalled = allowsRescue && !m.held.IsFull() && (client.stallDetector.DetectStall(toTime(now), partners.TradeState{
 		PieceCount: s.pieceCount, HeldCount: m.held.Count(), PartnerCount: len(m.links),
 		GrantedCount: m.grantedCount, IsStarved: client.progress.IsStarved, Timers: m.partners.Timers(),
@@ -66,7 +73,7 @@ func (o *origin) prepareDemand(m *member, now time.Duration) {
 	if !session.isDue {
 		return
 	}
-	if next.IsStarved || next.Shortfall > 0 {
+	if next.NeedsCandidates() {
 		next.Candidates = s.chooseCandidates(m)
 	}
 	session.demand = next

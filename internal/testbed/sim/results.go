@@ -117,7 +117,7 @@ func (s *swarm) collectMeasurements() *report.Measurements {
 	result.AddDetail("pieces_dealt_again", float64(s.counters.lostPieces))
 	for reason, name := range map[superseed.GrantReason]string{
 		superseed.GrantBootstrap: "first_piece_copies", superseed.GrantSeeding: "seeding_copies",
-		superseed.GrantRescue: "rescue_copies", superseed.GrantAssist: "assist_copies",
+		superseed.GrantRescue: "rescue_copies", superseed.GrantAssist: "assist_copies", superseed.GrantMatched: "matched_copies",
 	} {
 		result.AddDetail(name, float64(s.counters.grants[reason])/float64(s.pieceCount))
 	}

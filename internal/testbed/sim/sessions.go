@@ -23,6 +23,8 @@ type originSession struct {
 	// demand is the latest one. isDue is set until it has been sent.
 	demand wire.PackDemand
 	isDue  bool
+	// uploadingBytes have been requested, and have not arrived.
+	uploadingBytes int64
 	// A released member connects only with a need, and not before retryAt.
 	isReleased bool
 	retryAt    time.Duration
@@ -76,7 +78,9 @@ func (o *origin) updateSession(m *member) {
 	o.superSeeder.Update(toTime(o.now), m.plan.ID(), superseed.Demand{
 		UploadRate: next.UploadRate, MissingCount: next.MissingCount, IsEmpty: next.IsEmpty,
 		IsStarved: next.IsStarved, Shortfall: next.Shortfall, ConfirmedShortfall: next.Ticket.PieceCount, Candidates: next.Candidates,
+		Lag: next.Lag, DeadlineLag: next.DeadlineLag,
 	})
+	o.requestUpload(m)
 	if isNew {
 		o.sendStatus(m)
 	}
@@ -135,7 +139,7 @@ func (o *origin) closeSession(m *member) {
 	o.connected[session.index], last.client.sessions[o.index].index = last, session.index
 	o.connected = o.connected[:len(o.connected)-1]
 	o.superSeeder.Remove(m.plan.ID())
-	session.serial = 0
+	session.serial, session.uploadingBytes = 0, 0
 }
 
 func (o *origin) enforceSessionLimit() {

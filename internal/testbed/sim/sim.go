@@ -91,8 +91,8 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*report.Mea
 		return nil, fmt.Errorf("the session limit is %d, expected a positive number", options.MaxSessions)
 	}
 	scale := max(options.Scale, 1)
-	s := newSwarm(plan, step, max(cmp.Or(options.MaxSessions, superseed.DefaultMaxSessions)/scale, 1))
-	s.scale, s.statesHours = scale, options.StatesHours
+	s := newSwarm(plan, step, max(cmp.Or(options.MaxSessions, superseed.DefaultMaxSessions)/scale, 1), scale)
+	s.statesHours = options.StatesHours
 	if options.StatesHours {
 		for index := range s.members {
 			s.members[index].statedSchedule = plan.Members[index].BuildSchedule(toTime(0))
@@ -124,12 +124,12 @@ func chooseStep(deadline time.Duration) time.Duration {
 	return max(time.Duration(math.Sqrt(deadline.Seconds())*float64(stepPerRootSecond)), deadline/maxDefaultStepCount)
 }
 
-func newSwarm(plan *scenario.Plan, step time.Duration, maxSessions int) *swarm {
+func newSwarm(plan *scenario.Plan, step time.Duration, maxSessions, scale int) *swarm {
 	packSize := int64(plan.Scenario.Pack.Size)
 	pieceSize := choosePieceSize(plan.Scenario)
 	header := manifest.Header{TotalSize: packSize, PieceSize: pieceSize, Published: toTime(0), Deadline: toTime(plan.Deadline())}
 	s := &swarm{
-		plan: plan, scale: 1, step: step, maxSessions: maxSessions, random: rand.New(plan.Scenario.NewSource("sim")),
+		plan: plan, scale: scale, step: step, maxSessions: maxSessions, random: rand.New(plan.Scenario.NewSource("sim")),
 		parameters: partners.Parameters{PackSize: packSize, PieceSize: pieceSize, BudgetRate: plan.Scenario.BudgetRate()},
 		header:     header, content: wire.ContentID(header.ContentID()), pieceCount: header.PieceCount(), pieceSize: float64(pieceSize),
 		members:      make([]member, len(plan.Members)),

@@ -158,7 +158,7 @@ func TestReleasedMembersReturnForTheirFirstPiece(t *testing.T) {
 }
 
 func TestDemandExpiresWhileTheOriginIsUnreachable(t *testing.T) {
-	s := newSwarm(expandScenario(t), time.Second, superseed.DefaultMaxSessions)
+	s := newSwarm(expandScenario(t), time.Second, superseed.DefaultMaxSessions, 1)
 	s.applyEvents()
 	m := s.active[0]
 	s.observeProgress(m, 0)
@@ -172,7 +172,7 @@ func TestDemandExpiresWhileTheOriginIsUnreachable(t *testing.T) {
 }
 
 func TestOpenSwapsStayWithinTheBacklogLimit(t *testing.T) {
-	s := newSwarm(expandScenario(t, "network.rate_scale=0.04"), 500*time.Millisecond, superseed.DefaultMaxSessions)
+	s := newSwarm(expandScenario(t, "network.rate_scale=0.04"), 500*time.Millisecond, superseed.DefaultMaxSessions, 1)
 	mostOpen := 0
 	for range 100 {
 		s.runStep()
@@ -183,7 +183,7 @@ func TestOpenSwapsStayWithinTheBacklogLimit(t *testing.T) {
 }
 
 func TestStalledMemberTakesAReservedPieceFromTheOrigin(t *testing.T) {
-	s := newSwarm(expandScenario(t), time.Second, superseed.DefaultMaxSessions)
+	s := newSwarm(expandScenario(t), time.Second, superseed.DefaultMaxSessions, 1)
 	s.applyEvents()
 	m, grant := s.active[0], superseed.Grant{Piece: 7}
 	s.connectPair(m, s.active[1], 0)
@@ -248,7 +248,7 @@ func TestChecksReportPlantedViolations(t *testing.T) {
 		"piece balance": func(s *swarm) { s.active[0].swappedCount++ },
 		"budget":        func(s *swarm) { s.origins[0].stepBytes = 2 * int(s.origins[0].rate); s.origins[0].checkBudget() },
 	} {
-		s := newSwarm(expandScenario(t), time.Second, superseed.DefaultMaxSessions)
+		s := newSwarm(expandScenario(t), time.Second, superseed.DefaultMaxSessions, 1)
 		s.runStep()
 		plant(s)
 		if actual := s.collectMeasurements().Violations; len(actual) != 1 {

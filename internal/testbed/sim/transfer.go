@@ -41,7 +41,7 @@ func (s *swarm) allocateUplink(m *member, pass int) {
 		}
 		l.grant = min(l.demand, l.reverse.rateOffers[previousPass])
 	}
-	m.fairShare = computeFairShare(m.links, m.capacity*(1-s.computeUnevenShare(m)))
+	m.fairShare = computeFairShare(m.links, m.capacity*max(1-s.computeUnevenShare(m)-s.computeOriginUploadShare(m), 0))
 	for _, l := range m.links {
 		l.grant, l.rateOffers[pass] = min(l.grant, l.weight*m.fairShare), l.weight*m.fairShare
 	}

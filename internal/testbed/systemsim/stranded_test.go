@@ -23,11 +23,10 @@ func buildWipePlan(memberCount int, wipeTime time.Duration) Plan {
 	return plan
 }
 
-// The origin cannot tell these members from free riders, so each gets 1/36 of its budget.
-func TestKnownIssueStrandedMembersMissTheDeadline(t *testing.T) {
+func TestStrandedMembersMeetTheDeadline(t *testing.T) {
 	const wipeTime = 18 * time.Second
-	if actual := wipeTime + wipeDowntime + checkHistory(t, buildWipePlan(6, wipeTime)).RecoveryTime; actual <= strandedLifetime {
-		t.Errorf("the last member finished at %v, expected the known delay beyond %v; remove this issue from the README", actual, strandedLifetime)
+	if actual := wipeTime + wipeDowntime + checkHistory(t, buildWipePlan(6, wipeTime)).RecoveryTime; actual > strandedLifetime {
+		t.Errorf("the last member finished at %v, expected at most %v", actual, strandedLifetime)
 	}
 }
 

@@ -1,0 +1,183 @@
+package superseed
+
+import (
+	"time"
+
+	"pollen/internal/protocol/grants"
+	"pollen/internal/protocol/identity"
+)
+
+// A matched piece is one for which the member has first uploaded as many bytes to the origin. That upload
+// is the only evidence that an origin can verify, and it costs what a swap would. journal/matched-rescue.md
+// compares the alternatives.
+const (
+	// Among more than smallSwarmSize members, rescue is matched once a member has had 1/unmatchedDivisor
+	// of the pack for nothing. With assist that makes a fifth.
+	unmatchedDivisor = 10
+	// The egress for a matched piece, with headers, its proof and the acknowledgements of the upload.
+	matchedEgressFactor, matchedEgressOverhead = 1.08, 1000
+)
+
+// matchedAccount limits GrantMatched to Config.MatchedShare of the budget since Config.StartTime. It starts
+// empty, so no restart, lost disk, correction or replacement of an origin can raise the sum of all of them.
+type matchedAccount struct {
+	// All in bytes on the wire.
+	earnedBytes, spentBytes, otherBytes float64
+	earnedUntil                         time.Time
+	// reservedCount sums MissingCount over the members that have had a DeadlineLag.
+	reservedCount int
+}
+
+// matchedState is the part of a recipient that outlives its demands.
+type matchedState struct {
+	// uploadBalance is the bytes that it has uploaded and that no piece has used yet.
+	uploadBalance int64
+	// unmatchedCount counts its pieces of the first copy and of rescue that no upload has matched.
+	unmatchedCount int
+	reservedCount  int // its part of matchedAccount.reservedCount
+}
+
+// ComputeMatchedEgress returns the bytes on the wire that one matched piece of pieceSize bytes costs.
+func ComputeMatchedEgress(pieceSize int) float64 {
+	return matchedEgressFactor*float64(pieceSize) + matchedEgressOverhead
+}
+
+// SetOtherMatched states the egress that other Seeders have spent on GrantMatched since Config.StartTime.
+func (s *Seeder) SetOtherMatched(byteCount int64) { s.matched.otherBytes = float64(byteCount) }
+
+// RecordUpload records that member has uploaded byteCount bytes to this origin.
+func (s *Seeder) RecordUpload(member identity.MemberID, byteCount int) {
+	if r := s.recipients[member]; r != nil {
+		r.uploadBalance += int64(byteCount)
+		s.updateQueues(r)
+	}
+}
+
+// ComputeUploadDue returns the bytes that member has yet to upload for the rest of its demand.
+func (s *Seeder) ComputeUploadDue(now time.Time, member identity.MemberID) int64 {
+	r := s.recipients[member]
+	if r == nil || s.expectsAssist(now, r) {
+		return 0
+	}
+	pieceCount := 0
+	if s.needsRescue(r) {
+		pieceCount = max(r.credit, 1) - s.countUnmatchedRoom(r)
+	}
+	if s.isMatchedOpen(now) {
+		pieceCount = max(pieceCount, min(r.credit, r.demand.Lag))
+	}
+	return max(int64(pieceCount)*int64(s.config.PieceSize)-r.uploadBalance, 0)
+}
+
+// expectsAssist reports whether assist will serve the demand of r, which an upload over a slow link would only delay.
+func (s *Seeder) expectsAssist(now time.Time, r *recipient) bool {
+	if !s.isWithinAssistLimit(r) || !now.Before(s.config.Deadline) {
+		return false
+	}
+	affordableCount, _ := s.planAssist(now)
+	return r.assistCommitment > 0 && affordableCount > 0 || s.hasPriority(r) && s.assist.committedCount+r.demand.Shortfall <= affordableCount
+}
+
+func (s *Seeder) hasMatchedPiece(r *recipient) bool {
+	return r.uploadBalance >= int64(s.config.PieceSize)
+}
+
+func (s *Seeder) canAffordRescue(r *recipient) bool {
+	return s.hasMatchedPiece(r) || s.countUnmatchedRoom(r) > 0
+}
+
+// countUnmatchedRoom returns how many more pieces of rescue r gets without an upload. Each origin has
+// its share of that. In a small swarm the first copy alone gives each member more than a fifth.
+func (s *Seeder) countUnmatchedRoom(r *recipient) int {
+	limit := int(s.config.computeShare() * float64(s.config.PieceCount) / unmatchedDivisor)
+	room := max(limit, 1) - r.unmatchedCount
+	if s.countActive() <= smallSwarmSize {
+		room = max(room, s.countRescueShareRoom(r))
+	}
+	return max(room, 0)
+}
+
+// chargeUpload uses up the upload for one piece, unless the piece is given for nothing.
+func (s *Seeder) chargeUpload(r *recipient, reason GrantReason) (isMatched bool) {
+	isMatched = reason == GrantMatched || reason == GrantRescue && s.countUnmatchedRoom(r) == 0
+	if isMatched {
+		r.uploadBalance -= int64(s.config.PieceSize)
+	} else if (Grant{Reason: reason}).IsUnmatched() {
+		r.unmatchedCount++
+	}
+	return isMatched
+}
+
+// reserveForDeadline keeps the earned egress from members that are only slow while r may need it.
+func (a *matchedAccount) reserveForDeadline(r *recipient, demand Demand) {
+	pieceCount := 0
+	if demand.DeadlineLag > 0 || r.reservedCount > 0 {
+		pieceCount = demand.MissingCount
+	}
+	a.reservedCount += pieceCount - r.reservedCount
+	r.reservedCount = pieceCount
+}
+
+// computeMatchedOrder puts the members that risk the deadline first, and in either class the smallest lag.
+// So a limit that is too low for all completes those that need least, instead of nobody.
+func (s *Seeder) computeMatchedOrder(r *recipient) float64 {
+	if r.demand.DeadlineLag > 0 {
+		return -1 / float64(r.demand.DeadlineLag)
+	}
+	return float64(r.demand.Lag)
+}
+
+// isMatchedQueued allows a window that keeps up with the member's upload, which its receipts wait behind.
+func (s *Seeder) isMatchedQueued(r *recipient) bool {
+	window := int(min(windowDuration.Seconds()*float64(r.demand.UploadRate)/float64(s.config.PieceSize), maxGrantWindow))
+	return r.credit > 0 && r.demand.Lag > 0 && s.hasMatchedPiece(r) && len(r.outstanding) < max(r.window, window)
+}
+
+// isMatchedOpen reports whether the deadline and the operator's total allow GrantMatched. That takes
+// at most Config.MatchedShare of what the total leaves beyond the needs of every pack and member.
+func (s *Seeder) isMatchedOpen(now time.Time) bool {
+	config := &s.config
+	if config.MatchedShare == 0 || !now.Before(config.Deadline) {
+		return false
+	}
+	spareBytes := float64(config.ComputeSpareEgress(s.assist.remainingEgress, max(config.MemberCount-len(s.recipients), 0), config.Deadline.Sub(now)))
+	spareBytes -= config.computeShare() * float64(config.OtherPackBytes)
+	spentBytes := s.matched.spentBytes + s.matched.otherBytes
+	return spentBytes < config.MatchedShare*(spentBytes+spareBytes)
+}
+
+// earnMatchedEgress must precede a change of the limits.
+func (s *Seeder) earnMatchedEgress(now time.Time) {
+	a := &s.matched
+	if now.After(a.earnedUntil) {
+		a.earnedBytes += s.config.MatchedShare * float64(s.config.Rate) * now.Sub(a.earnedUntil).Seconds()
+		a.earnedUntil = now
+	}
+}
+
+func (s *Seeder) admitMatched(now time.Time, r *recipient) bool {
+	a, pieceCount := &s.matched, 1
+	if r.demand.DeadlineLag <= 0 {
+		pieceCount += a.reservedCount
+	}
+	return s.isMatchedOpen(now) && a.spentBytes+a.otherBytes+float64(pieceCount)*ComputeMatchedEgress(s.config.PieceSize) <= a.earnedBytes
+}
+
+// chargeMatched ends the demand with its lag, so that the member can state a new one.
+func (s *Seeder) chargeMatched(r *recipient) {
+	s.matched.spentBytes += ComputeMatchedEgress(s.config.PieceSize)
+	r.demand.DeadlineLag--
+	if r.demand.Lag--; r.demand.Lag <= 0 {
+		r.endDemand()
+	}
+}
+
+// limitLag drops the lag of a member whose stated rate could not finish the pack by the deadline.
+func (s *Seeder) limitLag(now time.Time, demand *Demand) {
+	demand.MissingCount = min(max(demand.MissingCount, 0), s.config.PieceCount)
+	demand.Lag = min(demand.Lag, demand.MissingCount)
+	if !grants.CanLinkFinish(int64(demand.MissingCount)*int64(s.config.PieceSize), demand.UploadRate, s.config.Deadline.Sub(now)) {
+		demand.Lag = 0
+	}
+	demand.DeadlineLag = min(demand.DeadlineLag, demand.Lag)
+}

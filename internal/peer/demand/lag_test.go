@@ -1,0 +1,50 @@
+package demand
+
+import (
+	"testing"
+	"time"
+
+	"pollen/internal/protocol/manifest"
+)
+
+func TestLagFindsOnlyMembersThatBarterDoesNotServe(t *testing.T) {
+	const pieceCount, pieceSize, budgetRate = 3600, 1 << 16, 100 << 16
+	start := time.Unix(1e9, 0)
+	header := &manifest.Header{TotalSize: pieceCount * pieceSize, PieceSize: pieceSize, Published: start, Deadline: start.Add(10 * time.Hour)}
+	for name, test := range map[string]struct {
+		linkRate, swapRate float64 // pieces per second
+		memberCount        int
+		offlineTime        time.Duration
+		isDisabled         bool
+		// The origin supplies each lag at once. A zero expectedFinish means that it is asked for nothing.
+		expectedFinish time.Duration
+	}{
+		"served":                       {linkRate: 1, swapRate: 0.9},
+		"served, with no time to lose": {linkRate: 0.11, swapRate: 0.1},
+		"served, after a night":        {linkRate: 1, swapRate: 0.9, offlineTime: 8*time.Hour + 45*time.Minute},
+		"link too slow":                {linkRate: 0.08},
+		"disabled":                     {linkRate: 1, isDisabled: true},
+		"no partners":                  {linkRate: 1, expectedFinish: 105 * time.Minute},
+		"slow partners":                {linkRate: 1, swapRate: 0.1, expectedFinish: 105 * time.Minute},
+		"large audience":               {linkRate: 1, memberCount: 1e6, expectedFinish: 465 * time.Minute},
+	} {
+		var meter LagMeter
+		progress := Progress{UploadRate: int64(test.linkRate * pieceSize), MatchedShare: 0.5, MemberCount: test.memberCount, GrantedCount: 1}
+		if test.isDisabled {
+			progress.MatchedShare = 0
+		}
+		now := start
+		for second := 0; progress.HeldCount < pieceCount && now.Before(header.Deadline); second++ {
+			progress.HeldCount = min(progress.GrantedCount+int(test.swapRate*float64(second)), pieceCount)
+			progress.MissingCount = pieceCount - progress.HeldCount
+			progress.GrantedCount += meter.MeasureLag(now, header, progress, budgetRate).PieceCount
+			if now = now.Add(time.Second); second == 60 {
+				now = now.Add(test.offlineTime)
+			}
+		}
+		hasAsked := progress.GrantedCount > 1
+		if hasAsked != (test.expectedFinish > 0) || hasAsked && (now.Sub(start)-test.expectedFinish).Abs() > 2*time.Minute {
+			t.Errorf("%s: actual %d pieces from the origin and a finish after %v, expected %v", name, progress.GrantedCount-1, now.Sub(start), test.expectedFinish)
+		}
+	}
+}

@@ -1,0 +1,42 @@
+package originclient
+
+import (
+	"context"
+	"time"
+
+	"pollen/internal/protocol/wire"
+)
+
+// uploadBlockTimeout ends a connection that has died during an upload, which also blocks the writes of demands.
+const uploadBlockTimeout = 2 * minReplyTimeout
+
+// sendUploads sends the data that the origin requests to match its pieces, until ctx is done or the connection fails.
+func (s *session) sendUploads(ctx context.Context) error {
+	var filler []byte
+	for sentBytes := int64(0); ; {
+		dueBytes := s.requestedBytes.Load() - sentBytes
+		if dueBytes <= 0 {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-s.uploadRequested:
+				continue
+			}
+		}
+		if filler == nil {
+			filler = make([]byte, wire.BlockSize)
+		}
+		if s.AwaitUplink != nil {
+			s.AwaitUplink(ctx.Done())
+		}
+		block := &wire.Block{Data: filler[:min(dueBytes, wire.BlockSize)]}
+		timeout := time.AfterFunc(uploadBlockTimeout, func() { _ = s.conn.Close() }) // The receiver gets any error.
+		err := s.conn.Send(block)
+		timeout.Stop()
+		if err != nil {
+			return err
+		}
+		sentBytes += int64(len(block.Data))
+		s.hasReceived.Store(true) // The origin is silent until the upload has arrived.
+	}
+}
