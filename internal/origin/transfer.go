@@ -31,7 +31,7 @@ func (d *distribution) transferPiece(s *session, grant superseed.Grant) {
 }
 
 func (d *distribution) sendPiece(s *session, grant superseed.Grant, proof, data []byte) {
-	messages := []wire.Message{&wire.PackGrant{Piece: grant.Piece, EndsDemand: grant.EndsDemand}}
+	messages := []wire.Message{&wire.PackGrant{Piece: grant.Piece, EndsDemand: grant.EndsDemand, IsMatchedRescue: grant.Reason == superseed.GrantMatched}}
 	for block := range slices.Chunk(data, wire.BlockSize) {
 		messages = append(messages, &wire.Block{Index: len(messages) - 1, Proof: proof, Data: block})
 		proof = nil

@@ -14,6 +14,8 @@ const (
 	// Among more than smallSwarmSize members, rescue is matched once a member has had 1/unmatchedDivisor
 	// of the pack for nothing. With assist that makes a fifth.
 	unmatchedDivisor = 10
+	// A member reserves at most maxReserveFactor times what it has matched, so that a false claim alone delays nobody.
+	maxReserveFactor = 8
 	// The egress for a matched piece, with headers, its proof and the acknowledgements of the upload.
 	matchedEgressFactor, matchedEgressOverhead = 1.08, 1000
 )
@@ -34,6 +36,7 @@ type matchedState struct {
 	uploadBalance int64
 	// unmatchedCount counts its pieces of the first copy and of rescue that no upload has matched.
 	unmatchedCount int
+	matchedCount   int // pieces of GrantMatched
 	reservedCount  int // its part of matchedAccount.reservedCount
 }
 
@@ -56,6 +59,7 @@ func (s *Seeder) RecordUpload(member identity.MemberID, byteCount int) {
 // ComputeUploadDue returns the bytes that member has yet to upload for the rest of its demand.
 func (s *Seeder) ComputeUploadDue(now time.Time, member identity.MemberID) int64 {
 	r := s.recipients[member]
+	s.earnMatchedEgress(now)
 	if r == nil || s.expectsAssist(now, r) {
 		return 0
 	}
@@ -87,11 +91,12 @@ func (s *Seeder) canAffordRescue(r *recipient) bool {
 }
 
 // countUnmatchedRoom returns how many more pieces of rescue r gets without an upload. Each origin has
-// its share of that. In a small swarm the first copy alone gives each member more than a fifth.
+// its share of that. In a small swarm the first copy alone gives each member more than a fifth. Just after
+// a restart, a swarm only looks small.
 func (s *Seeder) countUnmatchedRoom(r *recipient) int {
 	limit := int(s.config.computeShare() * float64(s.config.PieceCount) / unmatchedDivisor)
 	room := max(limit, 1) - r.unmatchedCount
-	if s.countActive() <= smallSwarmSize {
+	if s.countActive() <= smallSwarmSize && (s.isReconnectPeriodOver(s.matched.earnedUntil) || s.config.MemberCount <= smallSwarmSize) {
 		room = max(room, s.countRescueShareRoom(r))
 	}
 	return max(room, 0)
@@ -112,7 +117,7 @@ func (s *Seeder) chargeUpload(r *recipient, reason GrantReason) (isMatched bool)
 func (a *matchedAccount) reserveForDeadline(r *recipient, demand Demand) {
 	pieceCount := 0
 	if demand.DeadlineLag > 0 || r.reservedCount > 0 {
-		pieceCount = demand.MissingCount
+		pieceCount = min(demand.MissingCount, maxReserveFactor*r.matchedCount)
 	}
 	a.reservedCount += pieceCount - r.reservedCount
 	r.reservedCount = pieceCount
@@ -166,6 +171,7 @@ func (s *Seeder) admitMatched(now time.Time, r *recipient) bool {
 // chargeMatched ends the demand with its lag, so that the member can state a new one.
 func (s *Seeder) chargeMatched(r *recipient) {
 	s.matched.spentBytes += ComputeMatchedEgress(s.config.PieceSize)
+	r.matchedCount++
 	r.demand.DeadlineLag--
 	if r.demand.Lag--; r.demand.Lag <= 0 {
 		r.endDemand()

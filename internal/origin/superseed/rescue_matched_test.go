@@ -73,6 +73,24 @@ func TestUnmatchedPiecesOfAnEarlierProcessCount(t *testing.T) {
 	}
 }
 
+func TestFirstMemberToReturnAfterARestartIsNotALoneMember(t *testing.T) {
+	f := newSeederFixture(skipSeeding, func(config *Config) { config.MemberCount = 100 })
+	f.addMembers(1, Demand{})
+	f.runMatched(ReconnectPeriod/2, listEqualDemands(1, Demand{IsStarved: true}), 1)
+	earlyCount := f.held[1].Count()
+	if f.runMatched(ReconnectPeriod, listEqualDemands(1, Demand{IsStarved: true}), 1); earlyCount != fixturePieceCount/10 || !f.held[1].IsFull() {
+		t.Errorf("actual %d pieces while others may return and %d later, expected a tenth and all", earlyCount, f.held[1].Count())
+	}
+}
+
+func TestFalseDeadlineLagReservesNothing(t *testing.T) {
+	f := newSeederFixture(enableMatched)
+	f.addMembers(10, Demand{})
+	if grants, _ := f.runMatched(time.Second, map[identity.MemberID]Demand{1: {Lag: 20, DeadlineLag: 1}, 2: {Lag: 20}}, 1); len(grants) < 40 {
+		t.Errorf("actual %d grants, expected those of half a second's budget", len(grants))
+	}
+}
+
 func TestStarvedMemberThatUploadsFinishesWithoutMatchedRescue(t *testing.T) {
 	f := newSeederFixture(skipSeeding)
 	f.addMembers(6, Demand{})

@@ -102,7 +102,7 @@ func (s *session) storePiece(piece *grantedPiece) error {
 	isMissing := s.Consumer.Reserve(pieceIndex)
 	if isMissing || s.isStalled.Load() && !s.Consumer.CloneHeld().Has(pieceIndex) {
 		s.storedCount.Add(1)
-		s.Trace.Record(trace.Event{Kind: trace.PieceGranted, Content: s.header.ContentID(), Piece: uint64(pieceIndex)})
+		s.traceGrant(piece)
 		if err := s.Consumer.WritePiece(pieceIndex, piece.proof, piece.data); err != nil {
 			if isMissing {
 				s.Consumer.Release(pieceIndex)
@@ -112,6 +112,14 @@ func (s *session) storePiece(piece *grantedPiece) error {
 	}
 	defer acquireSlots(s.demandLock, 1)()
 	return s.conn.Send(s.buildReceipt(pieceIndex, !isMissing))
+}
+
+func (s *session) traceGrant(piece *grantedPiece) {
+	event := trace.Event{Kind: trace.PieceGranted, Content: s.header.ContentID(), Piece: uint64(piece.grant.Piece), Length: uint32(len(piece.data))}
+	if piece.grant.IsMatchedRescue {
+		event.Offset = trace.MatchedGrant
+	}
+	s.Trace.Record(event)
 }
 
 func (s *session) postEvent(ctx context.Context, event wire.Message) {

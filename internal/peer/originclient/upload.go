@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/wire"
 )
 
@@ -30,6 +31,7 @@ func (s *session) sendUploads(ctx context.Context) error {
 			s.AwaitUplink(ctx.Done())
 		}
 		block := &wire.Block{Data: filler[:min(dueBytes, wire.BlockSize)]}
+		s.Trace.Record(trace.Event{Kind: trace.UploadSent, Content: s.header.ContentID(), Length: uint32(len(block.Data))})
 		timeout := time.AfterFunc(uploadBlockTimeout, func() { _ = s.conn.Close() }) // The receiver gets any error.
 		err := s.conn.Send(block)
 		timeout.Stop()

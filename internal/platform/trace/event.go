@@ -45,7 +45,7 @@ const (
 	// PieceReceived reports the whole, verified Piece of Content from Partner in
 	// swap Sequence. It is recorded before the store or the ledger learns of it.
 	PieceReceived
-	// PieceGranted reports the whole, verified Piece of Content from an origin.
+	// PieceGranted reports the whole, verified Piece of Content, of Length bytes, from an origin.
 	// It is recorded before the store learns of it.
 	PieceGranted
 	// PartnerBanned reports that Partner sent invalid data.
@@ -72,9 +72,14 @@ const (
 	// CountsOpened reports that a viewer owes the segments from Sequence on. Those that only a replaced
 	// broadcaster knew of may be counted later, without ChunkMissed.
 	CountsOpened
+	// UploadSent is recorded before the write of Length bytes of Content's upload to an origin.
+	UploadSent
 
 	kindLimit
 )
+
+// MatchedGrant is the Offset of a PieceGranted from matched rescue.
+const MatchedGrant = 1
 
 // Event is one record of a trace.
 type Event struct {

@@ -80,6 +80,8 @@ type PackGrant struct {
 	Piece int `cbor:"1,keyasint"`
 	// EndsDemand reports that a member that still has a need must repeat it.
 	EndsDemand bool `cbor:"2,keyasint,omitempty"`
+	// IsMatchedRescue reports that the piece counts against the operator's limit of matched rescue.
+	IsMatchedRescue bool `cbor:"150,keyasint,omitempty"`
 }
 
 // Type implements Message.

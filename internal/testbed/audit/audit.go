@@ -44,7 +44,9 @@ func Check(directory string) (Result, error) {
 	for _, origin := range run.Origins {
 		result.Merge(checkBudget(origin))
 	}
-	return result, nil
+	rescue, err := checkRescue(directory, run)
+	result.Merge(rescue)
+	return result, err
 }
 
 // replayMembers replays the trace of each honest member, on all cores.

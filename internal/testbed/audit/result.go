@@ -20,6 +20,7 @@ const (
 	TradeRule  Rule = "trade_rule"
 	Exposure   Rule = "exposure"
 	DonorCap   Rule = "donor_cap"
+	Rescue     Rule = "rescue"
 	Audience   Rule = "audience"
 	// MissingEvidence means that a check had nothing to examine.
 	MissingEvidence Rule = "missing_evidence"
@@ -53,6 +54,9 @@ type Result struct {
 	// CompleteCount is the number of true reports of completion by the deadline.
 	CompleteCount     int  `json:"complete_members"`
 	RequireCompletion bool `json:"require_completion"`
+
+	// MatchedBytes is the payload that members got from matched rescue.
+	MatchedBytes int64 `json:"matched_rescue_bytes,omitempty"`
 
 	// MaxPairImbalance is the highest balance by member, without any exemption.
 	MaxPairImbalance int `json:"max_pair_imbalance"`
@@ -90,6 +94,7 @@ func (r *Result) Merge(other Result) {
 	r.ResidualExcessCount += other.ResidualExcessCount
 	r.MemberCount += other.MemberCount
 	r.EventCount += other.EventCount
+	r.MatchedBytes += other.MatchedBytes
 	r.GivenCount += other.GivenCount
 	r.CrossCheckedCount += other.CrossCheckedCount
 	r.SampleCount += other.SampleCount

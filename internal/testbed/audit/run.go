@@ -27,7 +27,8 @@ type Run struct {
 	// completion promise, so that under 90% by Deadline is a violation.
 	RequireCompletion bool `json:"require_completion"`
 	// UnevenSwapsPercent is the highest cap on a donor's extra pieces that the operator signed.
-	UnevenSwapsPercent int `json:"uneven_swaps_percent,omitempty"`
+	UnevenSwapsPercent int         `json:"uneven_swaps_percent,omitempty"`
+	Rescue             RescueLimit `json:"rescue,omitzero"`
 	// Files is the source of the default pack's last version.
 	Files []File `json:"files"`
 	// NamedPacks are the other packs. A member is complete once it has all that it may have.

@@ -159,6 +159,7 @@ func (m *machine) describeRun() audit.Run {
 	s := m.Plan.Scenario
 	run := audit.Run{Deadline: m.Start.Add(m.Plan.Deadline()), RequireCompletion: report.IsCompletionPromised(m.Plan), Files: m.sourceFiles}
 	run.UnevenSwapsPercent = s.UnevenSwapsPercent
+	run.Rescue = describeRescueLimit(m.Plan, m.Start.Add(-serverLeadTime))
 	run.Observed.Merge(m.checkpoint.state.Audit)
 	if s.HasLive() {
 		run.Stream = m.describeStream()
@@ -178,6 +179,9 @@ func (m *machine) describeRun() audit.Run {
 			run.Origins = append(run.Origins, audit.Origin{
 				Name: n.name, BytesPerSecond: originRate, Window: budget.ComputeLimits(int64(originRate)).Window, Samples: m.checkpoint.getNode(n.name).Samples,
 			})
+			if samples := m.checkpoint.getNode(n.name).Samples; len(samples) > 0 && samples[0].Before.Before(run.Rescue.Start) {
+				run.Rescue.Start = samples[0].Before
+			}
 		}
 	}
 	return run

@@ -34,6 +34,7 @@ type Swarm struct {
 
 	executable string
 	directory  string
+	start      time.Time
 	processes  []*Process
 }
 
@@ -61,7 +62,7 @@ func New(executable, directory, budget string) (*Swarm, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Swarm{Operator: operatorDirectory, executable: executable, directory: directory}, nil
+	return &Swarm{Operator: operatorDirectory, executable: executable, directory: directory, start: time.Now()}, nil
 }
 
 // Close kills every process that is still running.

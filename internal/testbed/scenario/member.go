@@ -24,6 +24,7 @@ const (
 	RateLiar       Behavior = "rate-liar"       // overstates its upload rate
 	StarvationLiar Behavior = "starvation-liar" // always tells the origin that it is starved
 	NeedLiar       Behavior = "need-liar"       // overstates its shortfall at the deadline
+	LagLiar        Behavior = "lag-liar"        // uploads nothing, and poses as a stranded member
 	Wiper          Behavior = "wiper"           // discards its ledger and device key
 	LateDefector   Behavior = "late-defector"   // earns trust, then stops giving
 	Withholder     Behavior = "withholder"      // never offers pieces assigned by the origin
@@ -33,9 +34,12 @@ const (
 func Misbehaviors() []Behavior {
 	return []Behavior{
 		FreeRider, Staller, Corrupter, HoldingsLiar, CounterLiar,
-		RateLiar, StarvationLiar, NeedLiar, Wiper, LateDefector, Withholder,
+		RateLiar, StarvationLiar, NeedLiar, LagLiar, Wiper, LateDefector, Withholder,
 	}
 }
+
+// UploadsNothing reports whether b sends no data to a partner or an origin.
+func (b Behavior) UploadsNothing() bool { return b == FreeRider || b == Wiper || b == LagLiar }
 
 // NATType is the kind of router in front of a member.
 type NATType uint8

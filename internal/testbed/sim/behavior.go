@@ -27,6 +27,7 @@ type behaviorModel struct {
 	claimsAllPieces  bool
 	claimsStarvation bool
 	claimsNeed       bool
+	claimsLag        bool
 	withholdsGrants  bool
 	defectsAtHalf    bool
 	// uploadsNothing refuses an origin's requests too.
@@ -57,10 +58,12 @@ func describeBehavior(behavior scenario.Behavior, pieceSize float64) behaviorMod
 		model.claimsStarvation = true
 	case scenario.NeedLiar:
 		model.claimsNeed = true
+	case scenario.LagLiar:
+		model.byteLimit, model.claimsStarvation, model.claimsLag = firstByte, true, true
 	case scenario.Withholder:
 		model.withholdsGrants = true
 	}
-	model.uploadsNothing = model.byteLimit == firstByte
+	model.uploadsNothing = behavior.UploadsNothing()
 	return model
 }
 

@@ -64,6 +64,9 @@ func (o *origin) prepareDemand(m *member, now time.Duration) {
 	} else if m.behavior.claimsNeed {
 		next.Shortfall, next.Ticket = min(1+s.pieceCount/falseAssistDivisor, next.MissingCount), m.deliveries.ticket
 	}
+	if m.behavior.claimsLag {
+		next.Lag, next.DeadlineLag = next.MissingCount, 1
+	}
 	if session.serial == 0 {
 		shouldOffer := !session.isReleased && (o == m.origins[0] || client.isSwarmSmall)
 		session.isDue = now >= session.retryAt && (shouldOffer || next.HasNeed())

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/audit"
@@ -83,6 +84,7 @@ func (s *swarm) describeRun() (run audit.Run, hiddenLossCount int) {
 	for path, data := range s.versions[len(s.versions)-1].selectPacks("") {
 		run.Files = append(run.Files, audit.File{Path: path, SHA256: fmt.Sprintf("%x", sha256.Sum256(data))})
 	}
+	run.Rescue = audit.RescueLimit{BytesPerSecond: float64(s.plan.Budget) * catalog.DefaultMatchedRescuePercent / 100, Start: s.start}
 	s.checkWriteOffs()
 	for _, m := range s.members {
 		m.visitEvents(m.checkLossEvent)

@@ -2,6 +2,7 @@ package systemsim
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 )
 
 const strandedLifetime, wipeDowntime = 200 * time.Second, time.Second
+
+const strandedSeedCount = 6
 
 // buildWipePlan returns a plan in which all members lose their disks at wipeTime, so that no two of them can trade again.
 func buildWipePlan(memberCount int, wipeTime time.Duration) Plan {
@@ -28,6 +31,20 @@ func TestStrandedMembersMeetTheDeadline(t *testing.T) {
 	if actual := wipeTime + wipeDowntime + checkHistory(t, buildWipePlan(6, wipeTime)).RecoveryTime; actual > strandedLifetime {
 		t.Errorf("the last member finished at %v, expected at most %v", actual, strandedLifetime)
 	}
+}
+
+func TestStrandedHistories(t *testing.T) {
+	var matchedBytes atomic.Int64
+	t.Cleanup(func() {
+		if matchedBytes.Load() == 0 && *selectedSeed == 0 && !testing.Short() {
+			t.Error("no history used matched rescue, expected some")
+		}
+	})
+	runSeeds(t, strandedSeedCount, slowShortSeedCount, func(t *testing.T, seed uint64) {
+		result := checkHistory(t, DrawStrandedPlan(seed))
+		t.Logf("matched_bytes=%d", result.MatchedBytes)
+		matchedBytes.Add(result.MatchedBytes)
+	})
 }
 
 func TestLimitViewersThatHaveAllLostTheirLedgersCannotPlay(t *testing.T) {

@@ -41,6 +41,7 @@ func NewInterceptor(behavior scenario.Behavior) (Interceptor, error) {
 		scenario.HoldingsLiar:   new(holdingsLiar).intercept,
 		scenario.StarvationLiar: new(starvationLiar).intercept,
 		scenario.NeedLiar:       new(needLiar).intercept,
+		scenario.LagLiar:        claimFalseLag,
 		scenario.LateDefector:   new(lateDefector).intercept,
 		scenario.Withholder:     new(withholder).intercept,
 	}[behavior]
