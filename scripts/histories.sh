@@ -52,6 +52,8 @@ for name in map runtime runtime_fast64; do
 done
 add_edit "$maps_source/table.go" "$replace_hasher" 's/^const maxTableCapacity = 1024/const maxTableCapacity = 8192/' \
 	'$a func hashWithoutAddress(typ *abi.MapType, key unsafe.Pointer, seed uintptr) uintptr { switch typ.Key.Kind() { case abi.Pointer, abi.Chan, abi.Interface: return 0 }; return typ.Hasher(key, seed) }'
+# Without garbage collection every allocation touches a new page. Huge pages save a fifth of the CPU time.
+add_edit "$go_source/runtime/mem_linux.go" 's/if debug.disablethp != 0 {/sysHugePageOS(v, n); &/'
 add_edit "$PWD/internal/testbed/systemsim/machine.go" 's/isRuntimeSeeded = false/isRuntimeSeeded = true/'
 
 (IFS=, && echo "{\"Replace\": {${replacements[*]}}}") >"$scratch_directory/overlay.json"
