@@ -126,4 +126,4 @@ break takedowns, and a delta against a base would need that base to survive a fo
 | The reproductions `correction_under_missed_embargo`, `missed_catalog_undoes_hold` and `recover_undoes_hold` | `TestMissedEmbargoOfTheSameFilmIsHeld`, `TestMissedCatalogKeepsALaterHoldWhateverTheClock`, `TestRecoveryHoldsReleasesThatASilentServerMayHaveHeld` | They publish without the declaration that new contents now need. With it, they pass |
 
 A review compared the histories' checks with the former ones, and found them stricter. One replacement is weaker, on purpose: if only a member's catalog survives, addresses come from the mailed CSV.
-`TestLimitAddressMissesAnInvitationThatNoCopyOfTheLogHas` shows that limit.
+`TestKnownIssueAddressMissesAnInvitationThatNoCopyOfTheLogHas` shows that [known issue](limits-audit.md).

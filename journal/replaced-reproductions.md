@@ -29,4 +29,4 @@ A second reader compared the deleted tests of bf0ac614 with their replacements, 
 | The dashboard's verdict | `TestOutcomeOfOneMember` has the scenarios, with "unknown" where a member's or a signer's clock decided. The tests of those clocks, and the coordinator's five of its delay estimator, were compared by name only | A change of a group, a restored audience, two replacements in a row, and a repetition of a takedown on each side of the deadline: `verdict_changes_test.go` |
 | `TestNoClaimDirectsAMemberIntoItsOwnNetwork`, `TestHoursAreReadAsMembersWriteThem`, three tests of the member's page | As strict or stricter | |
 | `TestAssistPlansForADeadlineThatTwoPacksShare` | It was weaker than its script, and since 14e3fd5f allows no missing byte | |
-| The viewer's and the broadcaster's | Compared by name only | |
+| The viewer's and the broadcaster's | Each scenario has a successor, except those of counting an external player's requests. Weaker as declared: where a count was estimated from time, the tests now expect an interruption or `joined_late`. The deleted expected failures were compared by name only | |

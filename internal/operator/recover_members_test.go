@@ -126,8 +126,8 @@ func TestMailedInvitationOfAnUnknownRangeIsRecorded(t *testing.T) {
 	}
 }
 
-// No copy of the log has the replacement, so nothing links its number to the address.
-func TestLimitAddressMissesAnInvitationThatNoCopyOfTheLogHas(t *testing.T) {
+// This is an expected failure: journal/limits-audit.md. No copy of the log has the replacement, so nothing links its number to the address.
+func TestKnownIssueAddressMissesAnInvitationThatNoCopyOfTheLogHas(t *testing.T) {
 	original := initWithTwoMembers(t)
 	backup := copyDirectory(t, original)
 	mailed := writeMailMerge(t, original, "a@example.org", func(list Selection) ([]identity.MemberID, error) { return original.ReplaceMembers(list, false) })

@@ -1,4 +1,4 @@
-"""Replays the simulated histories of journal/bug-undiagnosed-histories.md whose faults are fixed.
+"""Replays the simulated histories of journal/bug-undiagnosed-histories.md and bug-histories-after-the-redesigns.md.
 
 Expected: none has a violation. There is no trigger to leave out.
 """
@@ -7,6 +7,7 @@ import harness
 import history_replay
 
 HISTORIES = [("Uneven", 8401056), ("Pack", 8400893), ("Embargo", 8400893), ("Embargo", 8400076), ("Live", 8400077), ("Live", 8400165), ("Live", 8300147), ("NAT", 8400036)]
+HISTORIES += [("OwnChoice", 9700036), ("OwnChoice", 9702796), ("OwnChoice", 9701860), ("Embargo", 9700896), ("Embargo", 9703296), ("Encoder", 9702152)]
 
 failures = history_replay.find_failures(HISTORIES)
 details = "".join(f"\n{kind} {seed}: {output[:500]}" for (kind, seed), output in failures.items())

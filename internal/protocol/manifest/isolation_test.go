@@ -116,8 +116,8 @@ func TestPaddingOfTheFestivalPack(t *testing.T) {
 	}
 }
 
-// Pieces of their own would make this pack 160 times as large.
-func TestLimitManySmallFilesSharePieces(t *testing.T) {
+// This is an expected failure: journal/limits-audit.md. Pieces of their own would make this pack 160 times as large.
+func TestKnownIssueManySmallFilesSharePieces(t *testing.T) {
 	table := newSizedTable(slices.Repeat([]int64{100}, 1000)...)
 	if sharedSize := listSharedSizes(t, table, nil, 16<<10)[1]; sharedSize != 100 || table.Files[999].End() != 100_000 {
 		t.Errorf("a file shares %d bytes of a pack of %d, expected 100 of 100000", sharedSize, table.Files[999].End())

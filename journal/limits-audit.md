@@ -1,0 +1,26 @@
+# Are the limits proved?
+
+[limits.md](../docs/manual/limits.md) says that no change of the program removes its rows. A reader who wrote none of them tried, for each row, to describe a program that avoids the case.
+An argument of the form "the program has the same input" fails if the program could have collected more input, or could answer "unknown".
+
+## Not proofs
+
+| Row | The program that avoids it | Result |
+|---|---|---|
+| An unread own copy on an absent drive | The move lists the directory while it is present | [Fixed](bug-histories-after-the-redesigns.md#three-exemptions-of-the-checks-are-gone) |
+| An identical copy at the path of a download that is gone | An exit records the absence | Fixed for every orderly exit. A replacement between two scans, or after a crash, remains |
+| A small file shares a piece that outlasts its takedown | A tree of hashes for each file, with small files unpadded on the wire. The argument gave only the cost of [padding](file-alignment.md) | A known issue. It needs a new format of the pack and of the swap |
+| An address misses an invitation that every copy of the log has lost | The invitation carries a keyed hash of its address, and the catalog revokes hashes. The argument assumed that the catalog must list every member | A known issue. It needs a new format of the invitation, and helps no invitation that is already mailed |
+
+## Proofs that rest on a requirement
+
+| Row | Requirement |
+|---|---|
+| An isolated member stays "complete" | It could say "unconfirmed" after some time, as it does after a restart. No time is short enough to be always right, and the state names its version |
+| Members that never joined count as late after a lost first coordinator; the only server spends `assist_limit` again | A first start must give a verdict and must assist |
+| Restored disk images exceed the pair bound | Members must trade while no coordinator runs |
+| A frozen server's kernel retransmits | Some members have only TCP |
+| A copy on a drive that was absent when the member gave another directory | A move by hand must not need a declaration at every takedown |
+| Households complete 86.4% | The bound is 89.0%. It proves that 90% is out of reach, and not that 86.4% is the best |
+
+The other rows hold as written.
