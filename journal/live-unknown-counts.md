@@ -68,7 +68,7 @@ One was then killed during 20 restarts of the encoder, half of them with higher 
 
 | Old | New | Why |
 |---|---|---|
-| The histories' upper bound on counts began at a viewer's first outcome | It also allows numbers that follow the viewer's first status and were published after its player was opened | In Encoder 9702152 **the viewer was right**. Its first status came at 34.27 s, and a primary that was cut off published two segments at 34.74 s and 38.54 s. It learnt of them after later outcomes, and counted them as missed. On 99f29543 the new bound admits exactly those two |
+| The histories' upper bound on counts began at a viewer's first outcome | It also allows numbers that follow the viewer's first status and were assigned after its player was opened | In Encoder 9702152 **the viewer was right**. Its first status came at 34.27 s, and a primary that was cut off published two segments at 34.74 s and 38.54 s. It learnt of them after later outcomes, and counted them as missed. On 99f29543 the new bound admits exactly those two. In Encoder 10003580 it admits one whose feed was killed between numbering and publishing it |
 | `TestSegmentsLostInAnOutageOfTheSourceAreCounted`, and the script with an outage of 32 s and a playlist of 24 s | `TestOutageOfTheSourceIsCountedOrStartsANewRun` | Exact within the playlist, and an interruption beyond it |
 | `TestSeekKeysChangeNothing` waited for two seeks | It requires none | Its other checks are unchanged |
 

@@ -11,6 +11,7 @@ contract that changed on purpose.
 | `recovered_takedown_misses_correction` | The same | `TestCorrectionWaitsForTheLostPathsOfAScheduledTakedown` | None |
 | `member_without_pack_never_confirms` | A takedown lists its whole audience, also members that never joined | `TestDashboardListsThePresentAndFormerGroupOfATakedown` | Accepted |
 | `takeover_skips_segment_uncounted` | A gap between two encoder runs is an interruption, not a miss | `TestTakeoverByAnotherEncoderIsAnInterruptionWithoutFalseMisses`, `TestLimitTakeoverByAnUnrelatedEncoderIsOffByItsDelay` | Accepted |
+| `source_outage_drops_segments_uncounted` | An outage that outlasts the playlist [is an interruption](live-unknown-counts.md#a-playlist-that-jumps-ahead) | `TestOutageOfTheSourceIsCountedOrStartsANewRun` | None |
 | `second_suspend_counts_unfetched_as_on_time` | What an external player fetches is not counted | `TestRequestsOfAnExternalPlayerChangeNoCount`, `TestSegmentThatExpiresDuringASuspendIsNotServed`, `TestEverySegmentOfALongSuspendIsCounted` | Accepted |
 
 Outside that run, `viewer_sleep` fails for the last row's reason, and the control of `first_total_forgets_count` fails because a

@@ -26,6 +26,8 @@ type SegmentEvidence struct {
 	// EncoderRun and MediaSequence are the identity that the feed gave the segment. Only ReadPublications sets them.
 	EncoderRun    uint32 `json:"-"`
 	MediaSequence uint64 `json:"-"`
+	// NumberedAt is when the feed gave the segment its number, even if it was killed before the publication. Only ReadPublications sets it.
+	NumberedAt int64 `json:"-"`
 	// IsUnconfirmed reports that no origin acknowledged the segment's number to the feed.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 	// EpochEnd, if the run had a standby, exceeds the segments of this one's epoch. A viewer
@@ -59,7 +61,7 @@ func ReadPublications(directory string) (LiveEvidence, error) {
 				confirmedBelow[event.Piece], hasStandby = max(confirmedBelow[event.Piece], event.Sequence+1), index > 0
 			}
 			if event.Kind == trace.SegmentNumbered && evidence[event.Sequence].Deadline == 0 {
-				evidence[event.Sequence] = SegmentEvidence{EncoderRun: event.Offset, MediaSequence: event.OtherPiece}
+				evidence[event.Sequence] = SegmentEvidence{EncoderRun: event.Offset, MediaSequence: event.OtherPiece, NumberedAt: event.Time}
 			}
 			if event.Kind != trace.ChunkPublished {
 				return
@@ -70,6 +72,7 @@ func ReadPublications(directory string) (LiveEvidence, error) {
 			}
 			evidence[event.Sequence], epochs[event.Sequence] = SegmentEvidence{
 				Deadline: event.Time + int64(event.Length)*int64(time.Millisecond), EncoderRun: event.Offset, MediaSequence: event.OtherPiece,
+				NumberedAt: evidence[event.Sequence].NumberedAt,
 			}, event.Piece
 		})
 		if !errors.Is(err, fs.ErrNotExist) {

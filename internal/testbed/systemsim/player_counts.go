@@ -60,8 +60,7 @@ func (p *player) checkCounts(publications audit.LiveEvidence, deadlines map[uint
 	})
 	owed := slices.DeleteFunc(slices.Sorted(maps.Keys(deadlines)), func(number uint64) bool { return number < firstOwed })
 	countable := slices.DeleteFunc(slices.Sorted(maps.Keys(publications)), func(number uint64) bool {
-		publishedAt := time.Unix(0, publications[number].Deadline).Add(-m.swarm.plan.Stream.Deadline)
-		followsOpening := number >= firstOpened && publishedAt.After(m.swarm.start.Add(m.plan.Arrival))
+		followsOpening := number >= firstOpened && time.Unix(0, publications[number].NumberedAt).After(m.swarm.start.Add(m.plan.Arrival))
 		return number < min(firstOwed, firstCounted) && !followsOpening
 	})
 	minCount, _ := countIdentities(publications, owed, runs, false)
