@@ -12,6 +12,8 @@ An argument of the form "the program has the same input" fails if the program co
 | A small file shares a piece that outlasts its takedown | A tree of hashes for each file, with small files unpadded on the wire. The argument gave only the cost of [padding](file-alignment.md) | A known issue. It needs a new format of the pack and of the swap |
 | An address misses an invitation that every copy of the log has lost | The invitation carries a keyed hash of its address, and the catalog revokes hashes. The argument assumed that the catalog must list every member | A known issue. It needs a new format of the invitation, and helps no invitation that is already mailed |
 
+Neither of the last two gives a wrong answer: `takedown` prints the bytes that stay, and `revoke` says that it does not know whose the unnamed members are.
+
 ## Proofs that rest on a requirement
 
 | Row | Requirement |

@@ -89,6 +89,15 @@ func openForSigning(command *cobra.Command, path string) (*operator.Directory, e
 	return directory, err
 }
 
+// openForPublishing is openForSigning with a longer wait for a server's clock, once a pack can be corrected.
+func openForPublishing(command *cobra.Command, path string) (*operator.Directory, error) {
+	directory, err := openForSigning(command, path)
+	if err == nil && directory.AreServersSilent && directory.Catalog().NewestVersion() > 0 {
+		_, err = catchUp(command, directory, slowServerTimeout)
+	}
+	return directory, err
+}
+
 // confirmShares signs which origins have answered the delivery of replica.
 func confirmShares(directory *operator.Directory, replica *catalogsync.Replica) {
 	var addresses []string

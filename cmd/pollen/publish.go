@@ -50,8 +50,8 @@ the earlier files again.
 With --embargo, members receive the selected files encrypted, and learn their names
 and contents only at "pollen release" or at --release-at. Corrections keep an embargo.
 
-While an embargo is unreleased, and after a recovery, all contents that are new to the
-pack need --outside-embargo, --into-embargo or a new --embargo.`,
+While an embargo is unreleased, and after a recovery, all contents and added names that are
+new to the pack need --outside-embargo, --into-embargo or a new --embargo.`,
 		Args: cobra.MatchAll(cobra.ExactArgs(2), func(*cobra.Command, []string) error {
 			if pieceSize == 0 {
 				return nil
@@ -67,10 +67,7 @@ pack need --outside-embargo, --into-embargo or a new --embargo.`,
 			if target.ReleaseTime = releaseTime.Time; !releaseTime.IsZero() && len(target.Embargoes) == 0 {
 				return errors.New(`--release-at needs --embargo; "pollen release --at" changes the time of an existing embargo`)
 			}
-			directory, err := openForSigning(command, arguments[0])
-			if err == nil && directory.AreServersSilent && directory.Catalog().NewestVersion() > 0 {
-				_, err = catchUp(command, directory, slowServerTimeout)
-			}
+			directory, err := openForPublishing(command, arguments[0])
 			if err != nil {
 				return err
 			}
