@@ -78,7 +78,7 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(), newApplyCommand(), newPublishCommand(), newRecoverCommand(), newBucketCommand(), newForecastCommand(),
 		newInviteCommand(), newAddDeviceCommand(), newAddressCommand(), newGroupCommand(), newReleaseCommand(), newTakedownCommand(),
 		newLookupCommand(), newReplaceCommand(), newRevokeCommand(), newAssistCommand(),
-		newServeCommand(), newKeyCommand(), newOriginCommand(), newCoordinatorCommand(), newBroadcastCommand(),
+		newServeCommand(), newKeyCommand(), newShopCommand(), newOriginCommand(), newCoordinatorCommand(), newBroadcastCommand(),
 		defaultCommand, newJoinCommand(), newWatchCommand(), newVerifyCommand(), newFilesCommand(),
 	)
 	return root

@@ -29,7 +29,7 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -38,7 +38,7 @@ func requireNoError(t *testing.T, err error) {
 
 // runCommand executes a command line in this process, checks its exit code and
 // returns stdout followed by stderr.
-func runCommand(t *testing.T, expectedCode int, arguments ...string) string {
+func runCommand(t testing.TB, expectedCode int, arguments ...string) string {
 	t.Helper()
 	var stdout, stderr bytes.Buffer
 	root := newRootCommand()

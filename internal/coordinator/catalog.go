@@ -3,7 +3,9 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/catalogsync"
@@ -12,26 +14,45 @@ import (
 	"pollen/internal/transport"
 )
 
-// followCatalog passes each current catalog to c.documents. An orphan can revoke members without changing that.
+const (
+	// amendmentShare is the most of the budget that the shop's amendments take, each of which every member receives.
+	amendmentShare         = 0.05
+	amendmentRetryInterval = time.Second
+)
+
+var errAmendmentDeferred = errors.New("the amendment waits for its share of the budget")
+
+// followCatalog passes each current catalog to c.documents. An orphan or a deferred amendment can revoke members without changing that.
 func (c *Coordinator) followCatalog(ctx context.Context) {
-	c.config.Catalogs.Follow(ctx, 0, func(*catalog.Catalog) error {
-		c.offerCatalog()
+	var checked *catalog.Catalog
+	c.config.Catalogs.Follow(ctx, amendmentRetryInterval, func(current *catalog.Catalog) error {
+		err := c.offerCatalog()
 		c.documents.AddReleasedKeys(c.config.Catalogs.ReleasedKeys())
-		if len(c.config.Catalogs.List()) > 1 {
+		if len(c.config.Catalogs.List()) > 1 || err != nil && current.Published() != checked {
+			checked = current.Published()
 			for _, session := range c.directory.listSessions() {
 				c.removeIfRevoked(session)
 			}
 		}
-		return nil
+		return err
 	})
 }
 
 func (c *Coordinator) removeIfRevoked(session *session) {
 	if c.config.Catalogs.IsRevoked(session.member) {
-		session.pushDocuments(c.documents.Snapshot())
+		snapshot := c.documents.Snapshot()
+		session.pushDocuments(snapshot, c.listDeferredCatalog(snapshot)...)
 		c.directory.removeSession(session, false)
 		session.outbox.CloseWhenSent()
 	}
+}
+
+// listDeferredCatalog returns the message with the current catalog, unless snapshot has that.
+func (c *Coordinator) listDeferredCatalog(snapshot *metadata.Snapshot) []wire.Message {
+	if current := c.config.Catalogs.Current(); snapshot.Catalog == nil || !current.IsSame(snapshot.Catalog) {
+		return []wire.Message{catalogsync.NewDocument(current)}
+	}
+	return nil
 }
 
 // receiveRegistration returns a member's first message. A member that knows this server's key
@@ -62,13 +83,24 @@ func (c *Coordinator) refreshCatalog() {
 	if c.config.RefreshCatalog != nil {
 		c.config.RefreshCatalog()
 	}
-	c.offerCatalog() // followCatalog may run only after the CatalogStatus is sent.
+	_ = c.offerCatalog() // followCatalog may run only after the CatalogStatus is sent.
 }
 
-func (c *Coordinator) offerCatalog() {
-	if current := c.config.Catalogs.Current().Published(); current != nil && current != c.documents.Snapshot().Catalog {
-		c.documents.ReplaceCatalog(current)
+// offerCatalog returns errAmendmentDeferred if it must be called again.
+func (c *Coordinator) offerCatalog() error {
+	current, offered := c.config.Catalogs.Current().Published(), c.documents.Snapshot().Catalog
+	if current == nil || offered != nil && current.IsSame(offered) {
+		return nil
 	}
+	if offered != nil && current.Base().IsSame(offered.Base()) {
+		if time.Now().UnixNano() < c.nextAmendmentTime.Load() {
+			return errAmendmentDeferred
+		}
+		pause := catalogsync.ComputePause(current, len(c.directory.listSessions())*len(current.Coordinators)*len(current.Signed()), amendmentShare)
+		c.nextAmendmentTime.Store(time.Now().Add(pause).UnixNano())
+	}
+	c.documents.ReplaceCatalog(current)
+	return nil
 }
 
 // statedCatalog is what a member had been sent as of its last CatalogStatus.

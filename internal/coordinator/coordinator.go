@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -84,6 +85,8 @@ type Coordinator struct {
 	tasks          sync.WaitGroup
 	// shardLinks has the *shardLink of each other coordinator, by address.
 	shardLinks sync.Map
+	// nextAmendmentTime is in Unix nanoseconds.
+	nextAmendmentTime atomic.Int64
 }
 
 // New returns a Coordinator that serves once Run is called.
@@ -101,7 +104,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer c.tasks.Wait()
 	defer cancel()
-	c.offerCatalog()
+	_ = c.offerCatalog() // The first is never deferred.
 	if c.config.StateDirectory != "" {
 		c.persistDevices(ctx)
 	}

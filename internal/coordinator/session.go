@@ -141,7 +141,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	// The snapshot is taken after addSession, so that broadcastDocuments covers any later one.
 	snapshot := c.documents.Snapshot()
 	if c.config.Catalogs.IsRevoked(session.member) {
-		return conn.Send(snapshot.TakeNewer(&register.Versions)...)
+		return conn.Send(append(snapshot.TakeNewer(&register.Versions), c.listDeferredCatalog(snapshot)...)...)
 	}
 	registration := &wire.RegisterResponse{Versions: snapshot.Versions, ObservedAddress: conn.RemoteAddress()}
 	registration.Generation, registration.Device, registration.PositionInterval = generation, device, computePositionInterval(snapshot.Catalog)

@@ -128,6 +128,8 @@ func openWithStorage(path string, storage changelog.Storage) (*Directory, error)
 		directory.keys = changelog.NewOperatorKeys(authority)
 	} else if key, _ := os.ReadFile(directory.getPath(PrivateDirectoryName, namesKeyFileName)); len(key) == embargo.KeySize {
 		directory.keys = changelog.NewReaderKeys(embargo.Key(key))
+	} else if key, err := LoadShopKey(path); err == nil {
+		directory.keys = changelog.NewReaderKeys(key.personal)
 	}
 	if err := directory.readLog(); err != nil {
 		return nil, err

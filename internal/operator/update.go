@@ -35,7 +35,7 @@ type transaction struct {
 	settings  settingsFile
 	// unstored is nil, or the version that the entry adds.
 	unstored *manifest.Source
-	// publishesMembers means that members get a new catalog even if theirs lacks only invitations.
+	// publishesMembers means that members get a new catalog even if the operator's last one lacks only invitations or an amendment.
 	publishesMembers bool
 }
 
@@ -113,11 +113,23 @@ func (d *Directory) runWriter(write func(*identity.Authority) error) error {
 	}
 	defer lock.Close()
 	for maxDelay := minRetryDelay; ; maxDelay = min(2*maxDelay, maxRetryDelay) {
-		if err := write(authority); !errors.Is(err, changelog.ErrConflict) {
+		if err := d.writeInTurn(authority, write); !errors.Is(err, changelog.ErrConflict) {
 			return err
 		}
 		time.Sleep(rand.N(maxDelay))
 	}
+}
+
+// writeInTurn calls write while the shop, which would otherwise win every race, waits.
+func (d *Directory) writeInTurn(authority *identity.Authority, write func(*identity.Authority) error) error {
+	if len(d.own.Load().Chain.Head().Delegates) > 0 {
+		endTurn, err := changelog.WaitForTurn(context.Background(), d.storage)
+		if err != nil {
+			return err
+		}
+		defer endTurn()
+	}
+	return write(authority)
 }
 
 // begin starts a transaction after the newest entry that the storage or Log has.
@@ -164,17 +176,24 @@ func (d *Directory) catchUpStorage() (*state.View, error) {
 			return nil, err
 		}
 	}
+	if err := d.fastForwardStorage(); err != nil {
+		return nil, err
+	}
+	_ = os.Remove(d.getPath(incompleteFileName)) // Only an Init that was killed at its last step leaves it.
+	return d.own.Load(), errors.Join(d.saveNamesKey(), released.Remove(d.Path), d.restoreOwnKeys())
+}
+
+func (d *Directory) fastForwardStorage() error {
 	for _, branch := range d.listMissingBranches(d.own.Load()) {
 		isStored, err := changelog.FastForward(context.Background(), d.storage, d.own.Load().Chain, branch)
 		if isStored {
 			err = d.readLog()
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	_ = os.Remove(d.getPath(incompleteFileName)) // Only an Init that was killed at its last step leaves it.
-	return d.own.Load(), errors.Join(d.saveNamesKey(), released.Remove(d.Path), d.restoreOwnKeys())
+	return nil
 }
 
 // migrate keeps the signed catalog, so members notice nothing.
@@ -223,6 +242,7 @@ func (d *Directory) commit(t *transaction) error {
 func (d *Directory) signEntry(t *transaction, unsigned *catalog.Catalog) (err error) {
 	var signed *catalog.Catalog
 	if unsigned != nil {
+		t.draft.SetDelegates(listDelegates(unsigned))
 		unsigned.Entry, unsigned.Sequence = t.draft.Stamp(), t.draft.Position.Sequence()
 		if signed, err = catalog.Sign(t.authority, *unsigned); err != nil {
 			return err
@@ -259,7 +279,7 @@ func (d *Directory) signEntry(t *transaction, unsigned *catalog.Catalog) (err er
 }
 
 func (d *Directory) writeCatalogFile() error {
-	path, signed := d.getPath(catalogFileName), d.own.Load().Catalog.Signed()
+	path, signed := d.getPath(catalogFileName), d.own.Load().Catalog.Base().Signed()
 	if stored, _ := os.ReadFile(path); bytes.Equal(stored, signed) {
 		return nil
 	}
@@ -292,7 +312,7 @@ func (d *Directory) prepareCatalog(t *transaction) (*catalog.Catalog, error) {
 	if current != nil && !t.draft.IsSnapshot {
 		uninvited := next
 		uninvited.SetMemberRanges(current.ListMemberRanges())
-		isCountDue := current.Published().IsFarBelow(next.MemberCount) || t.publishesMembers && next.MemberCount != current.Published().MemberCount
+		isCountDue := current.Published().IsFarBelow(next.MemberCount) || t.publishesMembers && current != current.Base()
 		if reflect.DeepEqual(&uninvited, current) && !isCountDue {
 			return nil, nil
 		}

@@ -140,7 +140,7 @@ func (p *Peer) followCatalog(ctx context.Context) (err error) {
 		p.mutex.Lock()
 		current, packs, released := p.catalog, p.packs, p.releasedKeys
 		p.mutex.Unlock()
-		if current.IsRevoked(p.identity.Member()) {
+		if current.IsRevoked(p.identity.Member()) || current.IsKeyRevoked(p.identity.Issuer()) {
 			return ErrRevoked
 		}
 		if current != applied {

@@ -22,13 +22,13 @@ const (
 // ErrRevokedKey reports a server whose key was passed to SetRevokedKeys.
 var ErrRevokedKey = errors.New("the operator has revoked the server's key")
 
-// SetRevokedKeys ends and refuses the connections of the servers that have one of keys, which must not be modified.
+// SetRevokedKeys ends and refuses the connections of the servers that have one of keys, and of the members that one has invited. keys must not be modified.
 func (e *Endpoint) SetRevokedKeys(keys []identity.DeviceKey) {
 	e.mutex.Lock()
 	e.revokedKeys = keys
 	e.mutex.Unlock()
 	for _, conn := range e.listConns() {
-		if slices.Contains(keys, conn.remote.DeviceKey) {
+		if conn.remote.HasAnyKey(keys) {
 			conn.abortWithCause(ErrRevokedKey)
 		}
 	}
@@ -45,7 +45,7 @@ func (e *Endpoint) SetRevocationNotice(documents ...*wire.Document) {
 // refuseRevokedKey closes a registered conn and returns ErrRevokedKey if its key is revoked.
 func (e *Endpoint) refuseRevokedKey(conn *Conn) error {
 	e.mutex.Lock()
-	isRevoked := slices.Contains(e.revokedKeys, conn.remote.DeviceKey)
+	isRevoked := conn.remote.HasAnyKey(e.revokedKeys)
 	e.mutex.Unlock()
 	if !isRevoked {
 		return nil

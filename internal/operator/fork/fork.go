@@ -30,6 +30,7 @@ func Replay(transaction *state.Transaction, authority *identity.Authority, branc
 	r := &replay{Fork: branch, transaction: transaction, next: transaction.Catalog}
 	r.notes = roster.NewEditor(transaction, authority).ReplayFork(branch)
 	r.next.RevokedKeys = slices.Concat(r.next.RevokedKeys, slices.DeleteFunc(slices.Clone(r.Lost.Catalog.RevokedKeys), r.next.IsKeyRevoked))
+	r.replayShopKey()
 	r.replayRecords()
 	r.replayPacks()
 	r.replayEmbargoes()
@@ -70,6 +71,21 @@ func (r *replay) hasLostChanged(key string) bool {
 // hasOnlyLostChanged is hasLostChanged for a value that the winner has left as both knew it.
 func (r *replay) hasOnlyLostChanged(key string) bool {
 	return r.hasLostChanged(key) && !r.IsMissedByLost(r.transaction.Base.Revisions[key])
+}
+
+// replayShopKey keeps every revocation. Of two keys that are in force, it revokes that of the lost branch.
+func (r *replay) replayShopKey() {
+	for _, key := range r.Lost.Catalog.FormerShopKeys {
+		r.next.RevokeShopKey(catalog.ShopKey{PublicKey: key})
+	}
+	switch lost := r.Lost.Catalog.ShopKey; {
+	case lost == catalog.ShopKey{} || lost == r.next.ShopKey || slices.Contains(r.next.FormerShopKeys, lost.PublicKey):
+	case r.next.ShopKey == catalog.ShopKey{}:
+		r.next.ShopKey = lost
+	default:
+		r.next.RevokeShopKey(lost)
+		r.addNote(`the shop key of the other branch is revoked; "pollen shop issue-key" writes the one in force, and prints its token`)
+	}
 }
 
 func (r *replay) replayRecords() {

@@ -25,6 +25,12 @@ func splitLabel(label string) (address, suffix string) {
 	return label[:len(label)-len(suffix)], suffix
 }
 
+// ExtractLabelAddress returns the address in the label of any device.
+func ExtractLabelAddress(label string) string {
+	address, _ := splitLabel(label)
+	return address
+}
+
 // NormalizeAddress returns the NormalizeLabel of the address in the label of any device.
 func NormalizeAddress(label string) string {
 	address, _ := splitLabel(label)

@@ -22,6 +22,8 @@ type Editor struct {
 	index       *labelIndex // nil until getIndex
 	// MustStartRange means that a lost entry may have issued the next numbers of the last range.
 	MustStartRange bool
+	// delegatedRange is nil, or the range that a ShopEditor extends.
+	delegatedRange *catalog.MemberRange
 }
 
 // labelIndex finds members by normalized label. A label has several members after a
@@ -58,6 +60,18 @@ func (x *labelIndex) addLabel(member identity.MemberID, label string) {
 		x.laterDevices[address] = append(x.laterDevices[address], label)
 	}
 	x.byLabel[key] = append(x.byLabel[key], member)
+}
+
+// removeLabel undoes addLabel.
+func (x *labelIndex) removeLabel(member identity.MemberID, label string) {
+	key, address := NormalizeLabel(label), NormalizeAddress(label)
+	if x.byLabel[key] = slices.DeleteFunc(x.byLabel[key], func(other identity.MemberID) bool { return other == member }); len(x.byLabel[key]) > 0 {
+		return
+	}
+	delete(x.byLabel, key)
+	if x.laterDevices[address] = slices.DeleteFunc(x.laterDevices[address], func(other string) bool { return NormalizeLabel(other) == key }); len(x.laterDevices[address]) == 0 {
+		delete(x.laterDevices, address)
+	}
 }
 
 func (e *Editor) getLabel(member identity.MemberID) string {
@@ -134,6 +148,9 @@ func (e *Editor) findUnrevoked(members []identity.MemberID) identity.MemberID {
 func (e *Editor) addMember() (_ identity.MemberID, err error) {
 	if e.catalog.MemberCount >= state.MaxMemberCount {
 		return 0, fmt.Errorf("the members would exceed the limit of %d", state.MaxMemberCount)
+	}
+	if e.delegatedRange != nil {
+		return e.addDelegatedMember()
 	}
 	next := e.catalog.NextMember()
 	if e.MustStartRange || slices.ContainsFunc(e.catalog.LaterRanges, func(other catalog.MemberRange) bool {

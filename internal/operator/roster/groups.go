@@ -82,13 +82,21 @@ func (e *Editor) removeMembers(set string, members []identity.MemberID) {
 func (e *Editor) checkRevocationRoom() error {
 	next := *e.catalog
 	next.Revoked = nil
-	reservedSize := int(float64(min(next.MemberCount, maxRevocableCount)) * revocationBytesPerMember)
 	signed, err := catalog.Sign(e.authority, next)
-	if err == nil && len(signed.Signed())+reservedSize > catalog.MaxSize {
-		err = fmt.Errorf("the catalog would have %d of %d bytes, and %d are reserved for revocations", len(signed.Signed()), catalog.MaxSize, reservedSize)
+	if err == nil {
+		err = CheckRevocationRoom(signed)
 	}
 	if err != nil {
 		return fmt.Errorf("nothing was changed; use fewer or smaller groups: %w", err)
+	}
+	return nil
+}
+
+// CheckRevocationRoom returns an error that wraps catalog.ErrTooLarge unless signed leaves room to revoke any subset of its members.
+func CheckRevocationRoom(signed *catalog.Catalog) error {
+	reservedSize := int(float64(min(signed.MemberCount, maxRevocableCount)) * revocationBytesPerMember)
+	if size := len(signed.Signed()); size+reservedSize > catalog.MaxSize {
+		return fmt.Errorf("the catalog would have %d bytes, and %d are reserved for revocations, which is %w", size, reservedSize, catalog.ErrTooLarge)
 	}
 	return nil
 }

@@ -25,11 +25,17 @@ const (
 const invitationBatchSize = 10_000
 
 // IssueInvitations returns the encoded invitation of each member, signing on all cores. A member's
-// invitation is the same every time, as long as the coordinator addresses of current are.
+// invitation is the same every time, as long as the coordinator addresses and the shop key of current are.
 func IssueInvitations(authority *identity.Authority, current *catalog.Catalog, members []identity.MemberID) []string {
 	invitations := make([]string, len(members))
+	shop := authority.NewIssuer(current.ShopKey.Nonce)
 	_ = parallel.Run(runtime.GOMAXPROCS(0), len(members), func(_, index int) error {
-		invitations[index] = authority.Invite(members[index], current.Coordinators).Encode()
+		var inviter identity.Inviter = authority
+		isSold := func(numbers catalog.MemberRange) bool { return numbers.IsDelegated && numbers.Contains(members[index]) }
+		if shop.PublicKey() == current.ShopKey.PublicKey && slices.ContainsFunc(current.LaterRanges, isSold) {
+			inviter = shop // The buyer has had this text.
+		}
+		invitations[index] = inviter.Invite(members[index], current.Coordinators).Encode()
 		return nil
 	})
 	return invitations

@@ -32,6 +32,7 @@ func (e *Editor) ReplayFork(fork state.Fork) (notes []string) {
 			e.transaction.AddLink(link)
 		}
 	}
+	e.transaction.AddMissingRequests(lost.Requests)
 	notes = e.replayLabels(winner, lost)
 	for name, members := range lost.Catalog.ListSets() {
 		e.replayInheritance(name, members, winner, lost)

@@ -13,7 +13,7 @@ import (
 
 // FindMembers returns the unrevoked member of each entry of selection. It changes nothing.
 func (e *Editor) FindMembers(selection Selection) (members []identity.MemberID, err error) {
-	replacements := e.transaction.Base.ListReplacements()
+	replacements := e.transaction.ListReplacements()
 	err = selection.visitDevices(e, func(matches []identity.MemberID, _ state.Scope) error {
 		if member := e.findUnrevoked(matches); member != 0 {
 			members = append(members, member)
@@ -41,7 +41,7 @@ func (e *Editor) RevokeMembers(selection Selection) ([]identity.MemberID, error)
 
 // selectMembers returns every member that matches selection. Unless excludingSet is empty, it records their exclusion from that.
 func (e *Editor) selectMembers(selection Selection, excludingSet string) (members []identity.MemberID, err error) {
-	replacements := e.transaction.Base.ListReplacements()
+	replacements := e.transaction.ListReplacements()
 	err = selection.visitDevices(e, func(matches []identity.MemberID, scope state.Scope) error {
 		members = append(members, matches...)
 		if excludingSet != "" && (excludingSet != state.ValidSet || scope != state.ScopeNumber) { // The catalog records a revoked number.
@@ -58,7 +58,7 @@ func (e *Editor) selectMembers(selection Selection, excludingSet string) (member
 // members. The number of a member that was already replaced gives its successor. Any other revoked member is an error unless mayReadmit.
 func (e *Editor) ReplaceMembers(selection Selection, mayReadmit bool) (successors []identity.MemberID, err error) {
 	var replaced []identity.MemberID
-	replacements, predecessors := e.transaction.Base.ListReplacements(), map[identity.MemberID][]identity.MemberID{}
+	replacements, predecessors := e.transaction.ListReplacements(), map[identity.MemberID][]identity.MemberID{}
 	err = selection.visitDevices(e, func(matches []identity.MemberID, scope state.Scope) (err error) {
 		label, valid, successor := e.getLabel(matches[0]), e.findUnrevoked(matches), e.findReplacement(replacements, matches[0])
 		switch {

@@ -3,7 +3,6 @@ package state
 import (
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/changelog"
-	"pollen/internal/protocol/identity"
 )
 
 // formatVersion is that of a Change.
@@ -19,15 +18,16 @@ type Change struct {
 	catalog *catalog.Catalog
 }
 
-// PublicChange is the part of a Change that servers read. A delegated key may set only the fields up to Requests.
+// PublicChange is the part of a Change that servers read. A delegated key may set only the fields up to Amendment.
 type PublicChange struct {
 	FormatVersion int `cbor:"1,keyasint"`
 	// Time is the writer's, in Unix seconds.
-	Time       int64                          `cbor:"2,keyasint"`
-	Membership catalog.Membership             `cbor:"3,keyasint,omitzero"`
-	Links      []Link                         `cbor:"4,keyasint,omitempty"`
-	Exclusions []Exclusion                    `cbor:"5,keyasint,omitempty"`
-	Requests   map[string][]identity.MemberID `cbor:"6,keyasint,omitempty"`
+	Time       int64              `cbor:"2,keyasint"`
+	Membership catalog.Membership `cbor:"3,keyasint,omitzero"`
+	Links      []Link             `cbor:"4,keyasint,omitempty"`
+	Exclusions []Exclusion        `cbor:"5,keyasint,omitempty"`
+	// Amendment is the argument of catalog.Catalog.Amend, or nil if members need no new catalog.
+	Amendment []byte `cbor:"7,keyasint,omitempty"`
 
 	// Catalog is a signed catalog, or nil if members need no new one. Membership applies after it.
 	Catalog          []byte            `cbor:"10,keyasint,omitempty"`
@@ -49,4 +49,7 @@ type PrivateChange struct {
 type PersonalChange struct {
 	Labels          []Label                  `cbor:"1,keyasint,omitempty"`
 	FormerAddresses map[string]FormerAddress `cbor:"2,keyasint,omitempty"`
+	// Requests is the part of State.Requests that starts at RequestOffset.
+	Requests      []byte `cbor:"3,keyasint,omitempty"`
+	RequestOffset int    `cbor:"4,keyasint,omitempty"`
 }

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"runtime"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"pollen/internal/platform/parallel"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/changelog"
 )
@@ -22,7 +24,7 @@ func (c Change) Encode() (payload changelog.Payload, err error) {
 	if len(c.Private.Records) > 0 {
 		payload.Private, privateErr = cbor.Marshal(c.Private)
 	}
-	if len(c.Personal.Labels)+len(c.Personal.FormerAddresses) > 0 {
+	if len(c.Personal.Labels)+len(c.Personal.FormerAddresses)+len(c.Personal.Requests) > 0 {
 		payload.Personal, personalErr = cbor.Marshal(c.Personal)
 	}
 	if err := errors.Join(err, privateErr, personalErr); err != nil {
@@ -58,8 +60,13 @@ func decodeChange(record changelog.Record) (change Change, err error) {
 // ApplyRecords returns the state after records, which follow s or start with a snapshot.
 func (s *State) ApplyRecords(operatorKey ed25519.PublicKey, records []changelog.Record) (*State, error) {
 	var entries []Entry
-	for _, record := range records {
-		change, err := decodeChange(record)
+	changes, errs := make([]Change, len(records)), make([]error, len(records))
+	_ = parallel.Run(runtime.GOMAXPROCS(0), len(records), func(_, index int) error {
+		changes[index], errs[index] = decodeChange(records[index])
+		return nil
+	})
+	for index, record := range records {
+		change, err := changes[index], errs[index]
 		switch {
 		case err != nil && record.Delegate != nil:
 			continue
@@ -83,10 +90,11 @@ func (s *State) EncodeSnapshot(operatorKey ed25519.PublicKey) (changelog.Payload
 	}
 	public := PublicChange{
 		Time: s.Time, Catalog: signed.Signed(), Membership: catalog.DiffMembership(signed, s.Catalog), Links: s.Links,
-		Exclusions: slices.Collect(maps.Values(s.Exclusions)), Requests: s.Requests, Records: s.Records, Revisions: s.Revisions,
+		Exclusions: slices.Collect(maps.Values(s.Exclusions)), Records: s.Records, Revisions: s.Revisions,
 		MembershipEntry: s.Catalog.Entry,
 	}
-	return Change{Public: public, Private: PrivateChange{s.PrivateRecords}, Personal: PersonalChange{s.Labels, s.FormerAddresses}}.Encode()
+	personal := PersonalChange{Labels: s.Labels, FormerAddresses: s.FormerAddresses, Requests: slices.Concat(s.Requests.chunks...)}
+	return Change{Public: public, Private: PrivateChange{s.PrivateRecords}, Personal: personal}.Encode()
 }
 
 func restoreSnapshot(operatorKey ed25519.PublicKey, snapshot Change) (*State, error) {
@@ -96,7 +104,7 @@ func restoreSnapshot(operatorKey ed25519.PublicKey, snapshot Change) (*State, er
 		return nil, err
 	}
 	s := &State{
-		Time: public.Time, Catalog: applyMembership(signed, public.Membership, public.MembershipEntry), Links: public.Links, Requests: public.Requests, Records: public.Records, Revisions: public.Revisions,
+		Time: public.Time, Catalog: applyMembership(signed, public.Membership, public.MembershipEntry), Links: public.Links, Requests: Requests{}.extend(0, snapshot.Personal.Requests), Records: public.Records, Revisions: public.Revisions,
 		PrivateRecords: snapshot.Private.Records, Labels: snapshot.Personal.Labels, FormerAddresses: snapshot.Personal.FormerAddresses,
 		Exclusions: make(map[ExclusionKey]Exclusion, len(public.Exclusions)),
 	}

@@ -2,7 +2,7 @@
 //
 // A State is immutable and safe for concurrent use. A Transaction builds the Change of one entry, and Apply,
 // which does no I/O, gives the next State. A reader without keys derives the same State without Labels,
-// FormerAddresses and PrivateRecords.
+// FormerAddresses, Requests and PrivateRecords.
 //
 // Each value that an entry can replace has a revision: the ID of the entry that last set it. The package fork
 // uses revisions to find what one branch of the log has changed without the other's knowledge.
@@ -32,8 +32,8 @@ type State struct {
 	Exclusions      map[ExclusionKey]Exclusion
 	// Records are readable by servers, and PrivateRecords only by the operator.
 	Records, PrivateRecords map[string][]byte
-	// Requests has the members that each request with an idempotency key has returned.
-	Requests map[string][]identity.MemberID
+	// Requests has the result of each write through the shop.
+	Requests Requests
 	// Revisions is indexed by the results of the Format functions, and by the Revision constants.
 	Revisions map[string]changelog.ID
 }

@@ -34,7 +34,7 @@ func newTestLog(t *testing.T) *testLog {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	requireNoError(t, err)
 	keys := changelog.NewOperatorKeys(authority)
-	l := &testLog{t, &View{}, authority, keys, keys.NewDelegate(privateKey), publicKey}
+	l := &testLog{t, &View{}, authority, keys, changelog.NewDelegateKeys(authority.PublicKey(), privateKey, keys.PersonalKey()), publicKey}
 	l.appendAsOperator(1, func(next *Transaction) {
 		next.Catalog.MemberCount, next.Catalog.PriorityMembers = 2, []identity.MemberID{1}
 		next.SetLabel(Label{Member: 1, Text: "a@example.org"})
@@ -85,9 +85,9 @@ func TestDelegatedBatchOfSalesNeedsNoCatalog(t *testing.T) {
 	l.appendAsDelegate(2, func(next *Transaction) {
 		next.Catalog.SetMemberRanges(append(next.Catalog.ListMemberRanges(), catalog.MemberRange{First: 3, Count: 2, IsDelegated: true}))
 		next.SetLabel(Label{Member: 3, Text: "c@example.org", Columns: columns})
-		next.AddRequest("sale", []identity.MemberID{3})
+		next.AddRequest(Request{Key: RequestKey{1}, Members: []identity.MemberID{3}})
 		next.AddLink(Link{Member: 4, Predecessor: 1, IsReplacement: true})
-		next.AddRequest("replacement", []identity.MemberID{4})
+		next.AddRequest(Request{Key: RequestKey{2}, Members: []identity.MemberID{4}})
 		next.Catalog.Revoked = catalog.MemberSet{1}
 		next.Catalog.ChangeSet(catalog.PrioritySet, catalog.SetChange{Added: catalog.MemberSet{4}, Removed: catalog.MemberSet{1}})
 		next.Catalog.ChangeSet("jury", catalog.SetChange{Added: catalog.MemberSet{3}})
@@ -98,7 +98,7 @@ func TestDelegatedBatchOfSalesNeedsNoCatalog(t *testing.T) {
 	for range 2 {
 		label, _ := l.FindLabel(3)
 		hasMembership := l.Catalog.MemberCount == 4 && l.Catalog.IsRevoked(1) && l.Catalog.HasPriority(4) && l.Catalog.Groups["jury"].Contains(3)
-		if !hasMembership || label.Columns.Find("order")+label.Columns.Find("seat") != "A-174" || l.Requests["sale"][0] != 3 || l.ListReplacements()[1] != 4 {
+		if !hasMembership || label.Columns.Find("order")+label.Columns.Find("seat") != "A-174" || slices.Collect(l.Requests.ListFrom(0))[1].Members[0] != 4 || l.ListReplacements()[1] != 4 {
 			t.Errorf("actual state %+v with catalog %+v, expected both sales", l.State, l.Catalog)
 		}
 		l.appendAsOperator(3, func(*Transaction) {})
@@ -147,6 +147,11 @@ func TestServerDerivesTheCatalogWithoutPersonalData(t *testing.T) {
 func FuzzDelegatedEntry(f *testing.F) {
 	payload, _ := Change{Public: PublicChange{Membership: catalog.Membership{Ranges: []catalog.MemberRange{{First: 1, Count: 3}}}}}.Encode()
 	f.Add(payload.Public, []byte{0xff})
+	payload, _ = Change{
+		Public:   PublicChange{Membership: catalog.Membership{GrownRanges: []catalog.MemberRange{{First: 9, Count: 1, IsDelegated: true}}}, Amendment: []byte{1}},
+		Personal: PersonalChange{Labels: []Label{{Member: 9, Text: "c@example.org"}}, Requests: []byte{1}, RequestOffset: -1},
+	}.Encode()
+	f.Add(payload.Public, payload.Personal)
 	f.Fuzz(func(t *testing.T, public, personal []byte) {
 		l := newTestLog(t)
 		draft := l.Chain.NewDraft()

@@ -47,6 +47,9 @@ func (t *Transaction) FindLabel(member identity.MemberID) (Label, bool) {
 // ListLabels is State.Labels with the changes of t. The result is valid until the next change, and must not be modified.
 func (t *Transaction) ListLabels() []Label { return t.labels.applyTo(t.Base.Labels) }
 
+// ListChangedLabels returns the labels that t has set. The result is valid until the next change, and must not be modified.
+func (t *Transaction) ListChangedLabels() []Label { return t.labels.applyTo(nil) }
+
 // SetLabel changes nothing if the member has that text and those columns.
 func (t *Transaction) SetLabel(label Label) {
 	if former, exists := t.FindLabel(label.Member); !exists || former.Text != label.Text || !bytes.Equal(former.Columns, label.Columns) {
@@ -57,6 +60,11 @@ func (t *Transaction) SetLabel(label Label) {
 
 // ListLinks is State.Links with the changes of t. The result is valid until the next change, and must not be modified.
 func (t *Transaction) ListLinks() []Link { return t.links.applyTo(t.Base.Links) }
+
+// ListReplacements is State.ListReplacements with the changes of t.
+func (t *Transaction) ListReplacements() map[identity.MemberID]identity.MemberID {
+	return (&State{Links: t.ListLinks(), Catalog: t.Catalog}).ListReplacements()
+}
 
 // AddLink records link.
 func (t *Transaction) AddLink(link Link) { t.links.put(link) }
@@ -74,11 +82,6 @@ func (t *Transaction) AddExclusion(set string, member identity.MemberID, scope S
 // PutExclusion is AddExclusion for one that was made earlier.
 func (t *Transaction) PutExclusion(exclusion Exclusion) {
 	t.exclusions = putValue(t.exclusions, exclusion.Key, exclusion)
-}
-
-// AddRequest records the result of the request with the idempotency key. A writer first looks the key up in State.Requests.
-func (t *Transaction) AddRequest(key string, members []identity.MemberID) {
-	t.change.Public.Requests = putValue(t.change.Public.Requests, key, members)
 }
 
 // RenewRevision makes the entry the revision of the value with key, even if that stays the same.
@@ -115,7 +118,7 @@ func putRecord(changed *map[string][]byte, base map[string][]byte, name string, 
 // IsEmpty reports whether BuildChange, without a signed catalog, would change nothing.
 func (t *Transaction) IsEmpty() bool {
 	public := t.change.Public
-	return catalog.DiffMembership(t.Base.Catalog, t.Catalog).IsEmpty() && t.links.count()+t.labels.count()+len(t.exclusions)+len(public.Requests)+len(public.Records)+
+	return catalog.DiffMembership(t.Base.Catalog, t.Catalog).IsEmpty() && t.links.count()+t.labels.count()+len(t.exclusions)+len(t.change.Personal.Requests)+len(public.Records)+
 		len(t.change.Private.Records)+len(t.change.Personal.FormerAddresses) == 0
 }
 

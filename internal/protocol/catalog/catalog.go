@@ -88,6 +88,9 @@ type Catalog struct {
 	Groups map[string]MemberSet `cbor:"24,keyasint,omitempty"`
 	// RevokedKeys has the server keys that no node accepts any more.
 	RevokedKeys []identity.DeviceKey `cbor:"15,keyasint,omitempty"`
+	// ShopKey is zero while none is in force. FormerShopKeys has the revoked ones, whose invitations are valid unless RevokedKeys has them too.
+	ShopKey        ShopKey              `cbor:"182,keyasint,omitzero"`
+	FormerShopKeys []identity.DeviceKey `cbor:"183,keyasint,omitempty"`
 	// ServerNames has, by address, the name of each origin and coordinator whose name is not its address.
 	ServerNames map[string]string `cbor:"100,keyasint,omitempty"`
 	// ShareChanges is ascending by FormerSequence.
@@ -98,6 +101,8 @@ type Catalog struct {
 	signed []byte
 	// published is nil, unless the change log has changed the members since signed.
 	published *Catalog
+	// base is nil, unless signed has an amendment.
+	base *Catalog
 }
 
 // Origin is one origin server and its fixed fraction of the budget.
@@ -122,6 +127,7 @@ func Decode(operatorKey ed25519.PublicKey, signed []byte) (*Catalog, error) {
 	if len(signed) > MaxSize {
 		return nil, fmt.Errorf("catalog has %d bytes, %w", len(signed), ErrTooLarge)
 	}
+	signed, amendment := splitAmended(signed)
 	payload, err := identity.Verify(operatorKey, signatureDomain, signed)
 	if err != nil {
 		return nil, err
@@ -133,6 +139,9 @@ func Decode(operatorKey ed25519.PublicKey, signed []byte) (*Catalog, error) {
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode catalog: %w", err)
+	}
+	if amendment != nil {
+		return catalog.Amend(amendment)
 	}
 	return catalog, nil
 }

@@ -112,6 +112,9 @@ func (h *Holder) selectCatalogsLocked(candidates []*Catalog) bool {
 	var kept []*Catalog
 	hasOrphan := map[uint32]bool{}
 	for _, candidate := range slices.CompactFunc(candidates, (*Catalog).IsSame) {
+		if len(kept) > 0 {
+			candidate = candidate.removeAmendmentRevokedBy(kept[0])
+		}
 		epoch := candidate.Entry.Position.Epoch
 		isOrphan := h.log != nil && !h.log.CoversDocument(candidate.Entry)
 		if epoch == 0 { // No log names a catalog from before the log.

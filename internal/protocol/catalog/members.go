@@ -127,7 +127,7 @@ func (c *Catalog) IsRecovered() bool { return c.MinPackVersion > 0 }
 
 // CopySignature gives c the signature of source and the fields that each signature renews. c must be a shallow copy.
 func (c *Catalog) CopySignature(source *Catalog) {
-	c.signed, c.published, c.Sequence, c.Entry = source.signed, source.published, source.Sequence, source.Entry
+	c.signed, c.published, c.base, c.Sequence, c.Entry = source.signed, source.published, source.base, source.Sequence, source.Entry
 }
 
 // CopyEgressAccount makes c count its total as source does. c must be a shallow copy that has yet to be signed.

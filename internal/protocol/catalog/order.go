@@ -18,7 +18,8 @@ func (c *Catalog) Supersedes(other *Catalog) bool {
 	if other == nil {
 		return true
 	}
-	if c.Sequence <= other.Sequence || slices.ContainsFunc(other.Takedowns, c.lacksTakedown) || len(c.listMissingEmbargoes(other)) > 0 {
+	other = other.removeAmendmentRevokedBy(c)
+	if c.Sequence <= other.Sequence || c.Base().Sequence < other.Base().Sequence || slices.ContainsFunc(other.Takedowns, c.lacksTakedown) || len(c.listMissingEmbargoes(other)) > 0 {
 		return false
 	}
 	lacksVersion := func(pack Pack) bool { return !c.hasVersion(pack) }
@@ -29,6 +30,7 @@ func (c *Catalog) Supersedes(other *Catalog) bool {
 }
 
 // compareHighestFirst is a total order, so that all servers follow the same one of two branches that are equally long.
+// The operator's catalog decides first, so that no amendment of an earlier one can undo a hold.
 func compareHighestFirst(left, right *Catalog) int {
-	return cmp.Or(cmp.Compare(right.Sequence, left.Sequence), bytes.Compare(right.signed, left.signed))
+	return cmp.Or(cmp.Compare(right.Base().Sequence, left.Base().Sequence), cmp.Compare(right.Sequence, left.Sequence), bytes.Compare(right.signed, left.signed))
 }

@@ -68,10 +68,17 @@ func (r *Replica) ServeLog(conn *transport.Conn, first wire.Message) error {
 	if role := conn.Remote().Role; role != identity.RoleOrigin && role != identity.RoleCoordinator {
 		return fmt.Errorf("%w: %T from role %v", wire.ErrMalformed, first, role)
 	}
-	if offer, isOffer := first.(*wire.LogOffer); isOffer {
-		return r.receiveLog(conn, offer)
+	offer, isOffer := first.(*wire.LogOffer)
+	if !isOffer {
+		return r.sendLog(conn, pollTimeout)
 	}
-	return r.sendLog(conn, pollTimeout)
+	for offer != nil {
+		if err := r.receiveLog(conn, offer); err != nil {
+			return err
+		}
+		offer, _ = receiveMessage[*wire.LogOffer](conn, pollTimeout) // Only a Pusher sends another. Any other sender closes.
+	}
+	return nil
 }
 
 // runTransfer calls transfer with a connection to server, unless that takes longer than dialTimeout.

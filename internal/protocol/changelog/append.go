@@ -31,6 +31,9 @@ func Append(ctx context.Context, storage Storage, keys *Keys, draft *Draft) (*Ch
 	if err := storeEntry(ctx, storage, chain, chain.getHeadEntry()); err != nil {
 		return nil, err
 	}
+	if draft.summary != nil {
+		deleteOldHints(ctx, storage, draft.Position.Index)
+	}
 	return chain, nil
 }
 
@@ -44,7 +47,13 @@ func FastForward(ctx context.Context, storage Storage, stored, longer *Chain) (b
 			return false, nil
 		}
 	}
-	for _, added := range longer.entries[sharedCount:] {
+	missing := longer.entries[sharedCount:]
+	for offset, added := range missing { // In a gap, another writer could create an entry.
+		if added.Header.Position.Index != stored.NewDraft().Position.Index+uint32(offset) {
+			return false, nil
+		}
+	}
+	for _, added := range missing {
 		if err := storeEntry(ctx, storage, longer, added); err != nil {
 			return false, err
 		}
@@ -85,6 +94,12 @@ func storeEntry(ctx context.Context, storage Storage, chain *Chain, added *entry
 		if err := createObject(ctx, storage, formatSnapshotName(added), chain.snapshot.encoded); err != nil {
 			//nolint:errorlint // Without its entry the snapshot has no effect, so the outcome is known.
 			return fmt.Errorf("store the snapshot of entry %v, so nothing was changed: %v", added.Header.Position, err)
+		}
+	}
+	if added.Summary != nil {
+		if err := createObject(ctx, storage, formatHintName(added.Header.Position.Index), nil); err != nil {
+			//nolint:errorlint // Without its entry the hint has no effect, so the outcome is known.
+			return fmt.Errorf("store the hint of summary %v, so nothing was changed: %v", added.Header.Position, err)
 		}
 	}
 	err := createObject(ctx, storage, formatEntryName(added.Header.Position.Index), added.encoded)

@@ -3,7 +3,10 @@ package changelog
 import (
 	"crypto/ed25519"
 	"fmt"
+	"runtime"
 	"slices"
+
+	"pollen/internal/platform/parallel"
 )
 
 // A snapshot is due after this many changes or bytes, which bounds the reads of Load.
@@ -41,17 +44,26 @@ func (c *Chain) extend(changes ...*entry) (*Chain, error) {
 	if len(changes) == 0 {
 		return c, nil
 	}
-	next, previous := *c, c.getHeadEntry()
+	next := *c
+	next.entries, next.changesSize = slices.Clip(c.entries), 0
 	for _, change := range changes {
-		if err := previous.checkSuccessor(change); err != nil {
+		var err error
+		if change.Summary != nil {
+			next.entries, err = removeSummarized(next.entries, change)
+		} else {
+			err = next.getHeadEntry().checkSuccessor(change)
+		}
+		if err != nil {
 			return nil, err
 		}
 		if change.Snapshot != nil {
 			return nil, fmt.Errorf("%w: the snapshot of entry %v is missing", ErrInvalid, change.Header.Position)
 		}
-		previous, next.changesSize = change, next.changesSize+len(change.encoded)
+		next.entries = append(next.entries, change)
 	}
-	next.entries = slices.Concat(c.entries, changes)
+	for _, change := range next.entries[1:] {
+		next.changesSize += len(change.encoded)
+	}
 	if changeCount := len(next.entries) - 1; changeCount > MaxChangeCount || next.changesSize > MaxChangesSize {
 		return nil, fmt.Errorf("%w: %d changes of %d bytes follow the snapshot, more than the limits of %d and %d",
 			ErrInvalid, changeCount, next.changesSize, MaxChangeCount, MaxChangesSize)
@@ -69,9 +81,9 @@ func (c *Chain) Head() Header {
 	return c.getHeadEntry().Header
 }
 
-// Contains reports whether the entry with id is in c, precedes its snapshot or was merged into it.
+// Contains reports whether the entry with id is in c, was summarized, precedes its snapshot or was merged into it.
 func (c *Chain) Contains(id ID) bool {
-	return c != nil && (c.findEntry(id) >= 0 || c.snapshot.hasAncestor(id))
+	return c != nil && (c.findEntry(id) >= 0 || c.findSummary(id) >= 0 || c.snapshot.Ancestors.contains(id))
 }
 
 // Includes reports whether c has every entry of other. If neither of two chains includes the other, they are a fork.
@@ -105,39 +117,60 @@ func (c *Chain) findEntry(id ID) int {
 	return -1
 }
 
+// findSummary returns the index in c.entries of the summary that has replaced the entry with id, or -1.
+func (c *Chain) findSummary(id ID) int {
+	return slices.IndexFunc(c.entries, func(held *entry) bool { return held.Summary != nil && held.Summary.ReplacedIDs.contains(id) })
+}
+
+// FindOperatorEntry returns the ID of the last entry that the operator has signed.
+func (c *Chain) FindOperatorEntry() ID {
+	index := len(c.entries) - 1
+	for c.entries[index].Header.Delegate != nil {
+		index--
+	}
+	return c.entries[index].Header.ID
+}
+
 // NeedsSnapshot reports whether the operator should write the state after change as a snapshot instead.
 func (c *Chain) NeedsSnapshot(change Payload) bool {
 	return c == nil || len(c.entries) > snapshotChangeCount || c.changesSize+change.computeSize() > snapshotChangesSize
 }
 
 // ReadRecords decrypts what a reader of known lacks: the changes after the head of known if c has that
-// entry, and otherwise the snapshot and all changes. known may be nil.
+// entry, those from its summary if it has that, and otherwise the snapshot and all changes. known may be nil.
 func (c *Chain) ReadRecords(keys *Keys, known *Chain) ([]Record, error) {
 	if c == nil {
 		return nil, nil
 	}
-	var records []Record
-	for _, held := range c.entries[c.countSharedEntries(known):] {
+	return c.openEntries(keys, c.entries[c.countSharedEntries(known):])
+}
+
+func (c *Chain) openEntries(keys *Keys, entries []*entry) ([]Record, error) {
+	records := make([]Record, len(entries))
+	return records, parallel.Run(runtime.GOMAXPROCS(0), len(entries), func(_, index int) (err error) {
+		held := entries[index]
 		record, sealed := Record{Header: held.Header, IsSnapshot: held.Snapshot != nil}, held.Sealed
 		if record.IsSnapshot {
 			sealed = c.snapshot.Sealed
 		}
-		var err error
 		if record.Payload, err = keys.openPayload(sealed, c.snapshot.Salt, held.Header.ID); err != nil {
-			return nil, fmt.Errorf("read entry %v: %w", held.Header.Position, err)
+			return fmt.Errorf("read entry %v: %w", held.Header.Position, err)
 		}
-		records = append(records, record)
-	}
-	return records, nil
+		records[index] = record
+		return nil
+	})
 }
 
-// countSharedEntries returns how many of c.entries end with the head of known, or 0.
+// countSharedEntries returns how many of c.entries end with the head of known or precede its summary, or 0.
 func (c *Chain) countSharedEntries(known *Chain) int {
 	if known == nil {
 		return 0
 	}
 	index := c.findEntry(known.Head().ID)
-	if index < 0 || c.entries[index].hash != known.getHeadEntry().hash {
+	if index < 0 {
+		return max(c.findSummary(known.Head().ID), 0)
+	}
+	if c.entries[index].hash != known.getHeadEntry().hash {
 		return 0
 	}
 	return index + 1
@@ -147,11 +180,15 @@ func (c *Chain) appendIDs(ids []ID) []ID {
 	if c == nil {
 		return ids
 	}
-	for index := range c.snapshot.countAncestors() {
-		ids = append(ids, c.snapshot.getAncestor(index))
-	}
-	for _, held := range c.entries {
-		ids = append(ids, held.Header.ID)
+	return appendEntryIDs(c.snapshot.Ancestors.appendTo(ids), c.entries)
+}
+
+// appendEntryIDs also appends those that entries have summarized.
+func appendEntryIDs(ids []ID, entries []*entry) []ID {
+	for _, held := range entries {
+		if ids = append(ids, held.Header.ID); held.Summary != nil {
+			ids = held.Summary.ReplacedIDs.appendTo(ids)
+		}
 	}
 	return ids
 }

@@ -94,7 +94,7 @@ func listEncodings(entries []*entry) (encodings [][]byte) {
 func (c *Chain) EncodeDelta(heads []Stamp) ([]byte, error) {
 	sharedCount := 0
 	for _, head := range heads {
-		sharedCount = max(sharedCount, c.findEntry(head.ID)+1)
+		sharedCount = max(sharedCount, c.findEntry(head.ID)+1, c.findSummary(head.ID))
 	}
 	encoded := delta{Entries: listEncodings(c.entries[sharedCount:])}
 	if sharedCount == 0 {
@@ -148,8 +148,12 @@ func (c *Copy) acceptEntries(encodings [][]byte, readSnapshot func(owner *entry)
 
 // findParent returns the chain that change continues. It need not be a whole branch, which may have grown since its head was stated.
 func (c *Copy) findParent(change *entry) (*Chain, error) {
+	parentHash := change.Previous
+	if change.Summary != nil {
+		parentHash = change.Summary.Base
+	}
 	for _, branch := range c.ListBranches() {
-		if index := slices.IndexFunc(branch.entries, func(held *entry) bool { return held.hash == change.Previous }); index >= 0 {
+		if index := slices.IndexFunc(branch.entries, func(held *entry) bool { return held.hash == parentHash }); index >= 0 {
 			start := Chain{operatorKey: c.operatorKey, snapshot: branch.snapshot, entries: branch.entries[:1]}
 			return start.extend(branch.entries[1 : index+1]...)
 		}

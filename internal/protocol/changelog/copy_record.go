@@ -1,9 +1,11 @@
 package changelog
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"slices"
 
@@ -13,11 +15,13 @@ import (
 )
 
 const (
-	recordFileName = "branches"
-	maxRecordSize  = MaxBranchCount * (MaxChangesSize + MaxEntrySize)
+	recordFileName       = "branches"
+	maxRecordedEntrySize = 32 << 10
+	maxRecordSize        = MaxBranchCount * (MaxChangesSize + MaxEntrySize)
 )
 
-// record is the stored form of a Copy. Each snapshot is a file beside it, so that a change does not rewrite it.
+// record is the stored form of a Copy. Each snapshot is a file beside it, so that a change does not rewrite it. So is each large
+// entry, for which the record has its Hash.
 type record struct {
 	FormatVersion int        `cbor:"1,keyasint"`
 	Branches      [][][]byte `cbor:"2,keyasint"`
@@ -25,22 +29,40 @@ type record struct {
 
 func getSnapshotFileName(owner *entry) string { return fmt.Sprintf("%x", *owner.Snapshot) }
 
-// SaveBranches atomically and durably replaces the copy in directory with branches, and deletes all other snapshots there.
+// splitForRecord returns the element of record.Branches for c, and adds the rest to files.
+func (c *Chain) splitForRecord(files map[string][]byte) [][]byte {
+	files[getSnapshotFileName(c.entries[0])] = c.snapshot.encoded
+	encodings := listEncodings(c.entries)
+	for index, held := range c.entries {
+		if len(held.encoded) > maxRecordedEntrySize {
+			files[hex.EncodeToString(held.hash[:])], encodings[index] = held.encoded, held.hash[:]
+		}
+	}
+	return encodings
+}
+
+// SaveBranches atomically and durably replaces the copy in directory with branches, and deletes all other files there.
 // saved is the argument of the last call that returned nil, or nil. Calls for one directory must not overlap.
 func SaveBranches(fileSystem disk.FS, directory string, branches, saved []*Chain) error {
 	if err := disk.MakeDirectories(fileSystem, directory, 0o700); err != nil {
 		return err
 	}
 	next, keptNames := record{FormatVersion: formatVersion}, []string{recordFileName}
+	savedFiles := map[string][]byte{}
+	for _, branch := range saved {
+		branch.splitForRecord(savedFiles)
+	}
+	files := map[string][]byte{}
 	for _, branch := range branches {
-		name := getSnapshotFileName(branch.entries[0])
-		next.Branches, keptNames = append(next.Branches, listEncodings(branch.entries)), append(keptNames, name)
-		if slices.ContainsFunc(saved, func(other *Chain) bool { return getSnapshotFileName(other.entries[0]) == name }) {
+		next.Branches = append(next.Branches, branch.splitForRecord(files))
+	}
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		if keptNames = append(keptNames, name); savedFiles[name] != nil {
 			if _, err := fileSystem.Lstat(filepath.Join(directory, name)); err == nil {
 				continue
 			}
 		}
-		if err := disk.ReplaceFile(fileSystem, filepath.Join(directory, name), branch.snapshot.encoded, 0o600); err != nil {
+		if err := disk.ReplaceFile(fileSystem, filepath.Join(directory, name), files[name], 0o600); err != nil {
 			return err
 		}
 	}
@@ -74,6 +96,11 @@ func (c *Copy) LoadBranches(fileSystem disk.FS, directory string) error {
 		saved.Branches, err = nil, fmt.Errorf("format version is %d, expected %d", saved.FormatVersion, formatVersion)
 	}
 	for _, encodings := range saved.Branches {
+		for index, hash := range encodings {
+			if len(hash) == len(Hash{}) { // No entry is that short. An unreadable one is empty, and so invalid.
+				encodings[index], _ = disk.ReadFile(fileSystem, filepath.Join(directory, hex.EncodeToString(hash)), MaxEntrySize)
+			}
+		}
 		err = errors.Join(err, c.acceptEntries(encodings, func(owner *entry) ([]byte, error) {
 			return disk.ReadFile(fileSystem, filepath.Join(directory, getSnapshotFileName(owner)), MaxSnapshotSize)
 		}))

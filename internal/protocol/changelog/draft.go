@@ -25,6 +25,7 @@ type Draft struct {
 	mergedIDs []ID
 	covered   []Position
 	delegates []ed25519.PublicKey
+	summary   *summary
 }
 
 // NewDraft returns an empty entry to follow c. The first entry of a log is a snapshot.
@@ -82,7 +83,7 @@ func (d *Draft) Sign(keys *Keys) (*Chain, error) {
 	if !d.IsSnapshot && (d.parent == nil || len(d.mergedIDs)+len(d.covered) > 0) {
 		return nil, errors.New("the first entry of a log and a merge must be snapshots")
 	}
-	body := entryBody{Header: Header{Position: d.Position, ID: d.ID, Delegate: keys.delegate, Delegates: d.delegates}}
+	body := entryBody{Header: Header{Position: d.Position, ID: d.ID, Delegate: keys.delegate, Delegates: d.delegates}, Summary: d.summary}
 	var encodedSnapshot []byte
 	var err error
 	if d.IsSnapshot {
@@ -128,11 +129,7 @@ func (d *Draft) encodeSnapshot(keys *Keys) (encoded []byte, err error) {
 	}
 	slices.SortFunc(body.Covered, func(left, right Position) int { return cmp.Compare(right.Sequence(), left.Sequence()) })
 	body.Covered = slices.CompactFunc(body.Covered, func(left, right Position) bool { return left.Epoch == right.Epoch })
-	ids := d.parent.appendIDs(slices.Clone(d.mergedIDs))
-	slices.Sort(ids)
-	for _, id := range slices.Compact(ids) {
-		body.Ancestors = binary.BigEndian.AppendUint64(body.Ancestors, uint64(id))
-	}
+	body.Ancestors = newIDList(d.parent.appendIDs(slices.Clone(d.mergedIDs)))
 	if encoded, err = cbor.Marshal(body); err != nil {
 		return nil, fmt.Errorf("encode the snapshot of entry %v: %w", d.Position, err)
 	}

@@ -104,10 +104,11 @@ func (h Header) Stamp() Stamp { return Stamp{h.Position, h.ID} }
 
 // entryBody is what is signed. An encoded entry is formatVersion, the signature and the body.
 type entryBody struct {
-	Header   Header  `cbor:"1,keyasint"`
-	Previous Hash    `cbor:"2,keyasint"`
-	Snapshot *Hash   `cbor:"3,keyasint,omitempty"` // nil for a change
-	Sealed   Payload `cbor:"4,keyasint"`           // empty for a snapshot
+	Header   Header   `cbor:"1,keyasint"`
+	Previous Hash     `cbor:"2,keyasint"`
+	Snapshot *Hash    `cbor:"3,keyasint,omitempty"` // nil for a change
+	Sealed   Payload  `cbor:"4,keyasint"`           // empty for a snapshot
+	Summary  *summary `cbor:"5,keyasint,omitempty"`
 }
 
 // entry has a valid signature by the key that it names. checkSuccessor decides whether that key may sign it.
@@ -150,9 +151,15 @@ func decodeEntry(operatorKey ed25519.PublicKey, encoded []byte) (*entry, error) 
 func (e *entry) checkSuccessor(next *entry) error {
 	previous, header := e.Header, next.Header
 	isNextIndex := uint64(header.Position.Index) == uint64(previous.Position.Index)+1
-	switch {
-	case next.Previous != e.hash || !isNextIndex || header.Position.Epoch < previous.Position.Epoch:
+	if next.Previous != e.hash || !isNextIndex || header.Position.Epoch < previous.Position.Epoch {
 		return fmt.Errorf("%w: entry %v does not continue entry %v", ErrInvalid, header.Position, previous.Position)
+	}
+	return e.checkSigner(next)
+}
+
+// checkSigner returns an error unless the signer of next may sign it after e.
+func (e *entry) checkSigner(next *entry) error {
+	switch previous, header := e.Header, next.Header; {
 	case header.Delegate == nil:
 		return nil
 	case !containsKey(previous.Delegates, header.Delegate):

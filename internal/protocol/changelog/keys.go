@@ -26,10 +26,10 @@ func NewOperatorKeys(authority *identity.Authority) *Keys {
 	}
 }
 
-// NewDelegate returns keys that sign changes with key while Header.Delegates lists it. They neither read nor write Payload.Private.
-func (k *Keys) NewDelegate(key ed25519.PrivateKey) *Keys {
+// NewDelegateKeys returns keys that sign changes with key while Header.Delegates lists it. They neither read nor write Payload.Private.
+func NewDelegateKeys(operatorKey ed25519.PublicKey, key ed25519.PrivateKey, personal embargo.Key) *Keys {
 	return &Keys{
-		operatorKey: k.operatorKey, delegate: ed25519.PublicKey(key[ed25519.SeedSize:]), personal: k.personal,
+		operatorKey: operatorKey, delegate: ed25519.PublicKey(key[ed25519.SeedSize:]), personal: personal,
 		sign: func(domain string, payload []byte) []byte { return identity.Sign(key, domain, payload) },
 	}
 }

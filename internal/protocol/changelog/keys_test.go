@@ -55,7 +55,7 @@ func TestSnapshotErasesEarlierPersonalParts(t *testing.T) {
 func TestDelegateSignsOnlyChangesWhileListed(t *testing.T) {
 	keys := newKeys(t)
 	publicKey, privateKey, _ := ed25519.GenerateKey(nil) // crypto/rand never fails.
-	delegate := keys.NewDelegate(privateKey)
+	delegate := NewDelegateKeys(keys.operatorKey, privateKey, keys.personal)
 	sell := func(chain *Chain, edit func(*Draft)) (*Chain, error) {
 		draft := chain.NewDraft()
 		draft.Payload.Personal = []byte("sale")

@@ -37,7 +37,9 @@ func Load(ctx context.Context, storage Storage, operatorKey ed25519.PublicKey, k
 		if chain != nil && newer.Head().Position.Index <= chain.Head().Position.Index {
 			return nil, fmt.Errorf("%w: the snapshot of entry %d is missing from %v", ErrInvalid, chain.Head().Position.Index+1, storage)
 		}
-		chain = newer
+		if chain, err = reader.skipToSummary(ctx, newer); err != nil {
+			return nil, err
+		}
 	}
 }
 

@@ -1,9 +1,11 @@
 package changelog
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sort"
 
 	"github.com/fxamacker/cbor/v2"
@@ -17,8 +19,8 @@ const (
 // snapshotBody is stored apart from its entry, which has its hash, so that it can be deleted.
 type snapshotBody struct {
 	Salt []byte `cbor:"1,keyasint"`
-	// Ancestors has the ID of every earlier entry, merged branches included: big-endian and ascending.
-	Ancestors []byte  `cbor:"2,keyasint,omitempty"`
+	// Ancestors has the ID of every earlier entry, merged branches included.
+	Ancestors idList  `cbor:"2,keyasint,omitempty"`
 	Sealed    Payload `cbor:"3,keyasint"`
 	// Covered has the highest argument of Draft.Include in each epoch.
 	Covered []Position `cbor:"4,keyasint,omitempty"`
@@ -41,13 +43,28 @@ func decodeSnapshot(owner *entry, encoded []byte) (*snapshot, error) {
 	return decoded, nil
 }
 
-func (s *snapshot) countAncestors() int { return len(s.Ancestors) / idSize }
+// idList has IDs, big-endian and ascending.
+type idList []byte
 
-func (s *snapshot) getAncestor(index int) ID {
-	return ID(binary.BigEndian.Uint64(s.Ancestors[index*idSize:]))
+// newIDList sorts ids.
+func newIDList(ids []ID) (list idList) {
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		list = binary.BigEndian.AppendUint64(list, uint64(id))
+	}
+	return list
 }
 
-func (s *snapshot) hasAncestor(id ID) bool {
-	index := sort.Search(s.countAncestors(), func(index int) bool { return s.getAncestor(index) >= id })
-	return index < s.countAncestors() && s.getAncestor(index) == id
+func (l idList) getID(index int) ID { return ID(binary.BigEndian.Uint64(l[index*idSize:])) }
+
+func (l idList) contains(id ID) bool {
+	_, exists := sort.Find(len(l)/idSize, func(index int) int { return cmp.Compare(id, l.getID(index)) })
+	return exists
+}
+
+func (l idList) appendTo(ids []ID) []ID {
+	for index := range len(l) / idSize {
+		ids = append(ids, l.getID(index))
+	}
+	return ids
 }

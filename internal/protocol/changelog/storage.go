@@ -21,7 +21,7 @@ type Storage interface {
 	Read(ctx context.Context, name string, sizeLimit int64) ([]byte, error)
 	// List returns the sorted names, with their directory, of the objects directly in directory.
 	List(ctx context.Context, directory string) ([]string, error)
-	// Delete durably removes name, if it exists. Only snapshots are deleted.
+	// Delete durably removes name, if it exists. No entry is deleted.
 	Delete(ctx context.Context, name string) error
 }
 

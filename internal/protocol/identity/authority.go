@@ -75,7 +75,7 @@ func (a *Authority) issueCredential(role Role, member MemberID) (key ed25519.Pri
 	derivation := hmac.New(sha256.New, a.key.Seed())
 	derivation.Write(fmt.Appendf(nil, "pollen/key/1/%d/%d", role, member))
 	key = ed25519.NewKeyFromSeed(derivation.Sum(nil))
-	return key, a.Sign(credentialDomain, credential{role, member, getPublicKey(key)}.encodePayload())
+	return key, a.Sign(credentialDomain, credential{role: role, member: member, key: getPublicKey(key)}.encodePayload())
 }
 
 func generateKey(random io.Reader) (ed25519.PrivateKey, error) {

@@ -3,7 +3,7 @@
 //
 // The chain has two links. The operator signs a credential that binds a role
 // and a member number to a key, and that key signs the X.509 certificate of a
-// device. Nothing expires, so a wrong device clock cannot lock a member out;
+// device. A member's credential may have a third link, an Issuer. Nothing expires, so a wrong device clock cannot lock a member out;
 // revocation is the catalog's job.
 //
 // All values are immutable after construction and safe for concurrent use.
@@ -49,6 +49,8 @@ type credential struct {
 	role   Role
 	member MemberID
 	key    ed25519.PublicKey
+	// issuer has signed it instead of the operator, unless it is zero. Its certificate then follows the envelope.
+	issuer DeviceKey
 }
 
 func (c credential) encodePayload() []byte {
@@ -58,11 +60,15 @@ func (c credential) encodePayload() []byte {
 
 // decodeCredential reads a signed credential without checking its signature.
 func decodeCredential(envelope []byte) (credential, error) {
+	var issuer DeviceKey
+	if len(envelope) == credentialSize+issuerCertificateSize && Role(envelope[ed25519.SignatureSize]) == RoleMember {
+		issuer, envelope = DeviceKey(envelope[credentialSize+ed25519.SignatureSize:]), envelope[:credentialSize]
+	}
 	if len(envelope) != credentialSize {
 		return credential{}, fmt.Errorf("credential has %d bytes, expected %d", len(envelope), credentialSize)
 	}
 	payload := envelope[ed25519.SignatureSize:]
-	c := credential{role: Role(payload[0]), member: MemberID(binary.BigEndian.Uint32(payload[1:])), key: payload[5:]}
+	c := credential{role: Role(payload[0]), member: MemberID(binary.BigEndian.Uint32(payload[1:])), key: payload[5:], issuer: issuer}
 	if c.role < RoleMember || c.role > RoleFeed || (c.role == RoleMember) != (c.member != 0) {
 		return credential{}, fmt.Errorf("credential combines role %v with member %d", c.role, c.member)
 	}
@@ -70,7 +76,12 @@ func decodeCredential(envelope []byte) (credential, error) {
 }
 
 func verifyCredential(operatorKey ed25519.PublicKey, envelope []byte) (credential, error) {
-	if _, err := Verify(operatorKey, credentialDomain, envelope); err != nil {
+	signer, signed := operatorKey, envelope
+	if len(envelope) == credentialSize+issuerCertificateSize {
+		signer, _ = Verify(operatorKey, issuerDomain, envelope[credentialSize:]) // It is nil after an error, and verifies nothing.
+		signed = envelope[:credentialSize]
+	}
+	if _, err := Verify(signer, credentialDomain, signed); err != nil {
 		return credential{}, ErrWrongOperator
 	}
 	return decodeCredential(envelope)

@@ -24,6 +24,8 @@ const (
 	invitationSeedOffset         = invitationMemberOffset + 4
 	invitationSignatureOffset    = invitationSeedOffset + ed25519.SeedSize
 	invitationCoordinatorsOffset = invitationSignatureOffset + ed25519.SignatureSize
+	// issuerMarker, with which no address starts, precedes the certificate of an Issuer at invitationCoordinatorsOffset.
+	issuerMarker = 0
 )
 
 // ErrInvalidInvitation is wrapped by every error of ParseInvitation.
@@ -46,8 +48,11 @@ func (i *Invitation) Encode() string {
 		binary.BigEndian.AppendUint32(nil, uint32(i.Member)),
 		i.memberKey.Seed(),
 		i.credential[:ed25519.SignatureSize],
-		[]byte(strings.Join(i.Coordinators, " ")),
 	)
+	if certificate := i.credential[credentialSize:]; len(certificate) > 0 {
+		body = append(append(body, issuerMarker), certificate...)
+	}
+	body = append(body, strings.Join(i.Coordinators, " ")...)
 	body = binary.BigEndian.AppendUint32(body, crc32.ChecksumIEEE(body))
 	return invitationPrefix + newInvitationEncoding().EncodeToString(body)
 }
@@ -60,15 +65,20 @@ func ParseInvitation(text string) (*Invitation, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidInvitation, err)
 	}
+	certificate, coordinators := []byte(nil), body[invitationCoordinatorsOffset:]
+	if len(coordinators) > issuerCertificateSize && coordinators[0] == issuerMarker {
+		certificate, coordinators = coordinators[1:][:issuerCertificateSize], coordinators[1+issuerCertificateSize:]
+	}
 	invitation := &Invitation{
 		OperatorKey:  slices.Clone(body[:invitationMemberOffset]),
 		Member:       MemberID(binary.BigEndian.Uint32(body[invitationMemberOffset:])),
-		Coordinators: strings.Fields(string(body[invitationCoordinatorsOffset:])),
+		Coordinators: strings.Fields(string(coordinators)),
 		memberKey:    ed25519.NewKeyFromSeed(body[invitationSeedOffset:invitationSignatureOffset]),
 	}
 	invitation.credential = slices.Concat(
 		body[invitationSignatureOffset:invitationCoordinatorsOffset],
-		credential{RoleMember, invitation.Member, getPublicKey(invitation.memberKey)}.encodePayload(),
+		credential{role: RoleMember, member: invitation.Member, key: getPublicKey(invitation.memberKey)}.encodePayload(),
+		certificate,
 	)
 	if _, err := verifyCredential(invitation.OperatorKey, invitation.credential); err != nil {
 		return nil, fmt.Errorf("%w: %w; ask the operator for a new one", ErrInvalidInvitation, ErrBadSignature)

@@ -18,7 +18,7 @@ func (a *Authority) NewNamedServer(role Role, name string, generation int) (*Ide
 		return nil, fmt.Errorf("derive the %v key of %q: %w", role, name, err)
 	}
 	key := ed25519.NewKeyFromSeed(seed)
-	return certifyDevice(a.PublicKey(), a.Sign(credentialDomain, credential{role, 0, getPublicKey(key)}.encodePayload()), key, key, nil)
+	return certifyDevice(a.PublicKey(), a.Sign(credentialDomain, credential{role: role, key: getPublicKey(key)}.encodePayload()), key, key, nil)
 }
 
 // ReadSigner returns the key of the server that made envelope, which VerifyRole must have accepted.

@@ -24,6 +24,8 @@ type Remote struct {
 	Role      Role
 	Member    MemberID
 	DeviceKey DeviceKey
+	// Issuer is zero unless an Issuer has signed the member's invitation.
+	Issuer DeviceKey
 }
 
 // TLSConfig returns a new configuration for either side of a mutually
@@ -101,7 +103,7 @@ func newRemote(holder credential, certificate *x509.Certificate) (Remote, error)
 	if !ok {
 		return Remote{}, fmt.Errorf("device key has type %T, expected Ed25519", certificate.PublicKey)
 	}
-	return Remote{Role: holder.role, Member: holder.member, DeviceKey: DeviceKey(deviceKey)}, nil
+	return Remote{Role: holder.role, Member: holder.member, DeviceKey: DeviceKey(deviceKey), Issuer: holder.issuer}, nil
 }
 
 func findCredential(certificate *x509.Certificate) []byte {
