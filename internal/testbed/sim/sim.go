@@ -57,6 +57,7 @@ type swarm struct {
 	files       []manifest.File
 	fileRanks   []int
 	pieceCount  int
+	parityCount int
 	maxSessions int
 	statesHours bool
 	pieceSize   float64
@@ -135,6 +136,7 @@ func newSwarm(plan *scenario.Plan, step time.Duration, maxSessions, scale int) *
 		members:      make([]member, len(plan.Members)),
 		measurements: report.Measurements{Mode: report.ModeSimulated},
 	}
+	s.parityCount = int(float64(s.pieceCount) * knobParity / (1 + knobParity))
 	s.files = plan.Scenario.DrawFiles()
 	s.fileRanks = manifest.RankFiles(s.files, plan.Scenario.Pack.ListOrder())
 	for index := range plan.Scenario.Origin.Count {
@@ -153,6 +155,7 @@ func (s *swarm) runStep() {
 	s.maintainPartners()
 	s.reportDeliveries()
 	s.runUnevenSwaps()
+	s.findNeediest()
 	s.agreeSwaps()
 	s.transferPieces()
 	s.visitActive(s.prepareDemands)
