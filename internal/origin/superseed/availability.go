@@ -105,7 +105,6 @@ func (s *Seeder) FinishSample(now time.Time) (lostCount int) {
 	} else {
 		lostCount = s.returnLostPieces(now)
 		s.rescueUntradablePieces(now)
-		s.resendEndangered(now)
 	}
 	sample.isOpen, sample.pending, sample.replies = false, nil, nil
 	return lostCount
@@ -131,7 +130,7 @@ func (s *Seeder) isSampleDue(now time.Time) bool {
 	}
 	canConclude := len(s.present) > conclusiveHolderCount || s.absentCount == 0 && s.isReconnectPeriodOver(now)
 	needsSpreadTime := !s.canCompareShares() && s.countActive() > smallSwarmSize && now.Sub(s.seedQueue.lastSeedingTime) < interval
-	return (!s.sample.isCurrent || knobResend > 0) && canConclude && !s.seedQueue.hasPending() && !needsSpreadTime
+	return !s.sample.isCurrent && canConclude && !s.seedQueue.hasPending() && !needsSpreadTime
 }
 
 func (s *Seeder) computeSampleInterval() time.Duration {

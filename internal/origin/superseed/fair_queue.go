@@ -105,12 +105,6 @@ func (q *fairQueue) computeCreditedRate(r *recipient) float64 {
 func (q *fairQueue) computeWeight(r *recipient) float64 {
 	rate := min(q.computeCreditedRate(r), q.sufficientRate)
 	weight := rate * rate / min(wire.AssumedUploadRate, q.sufficientRate)
-	switch knobWeight {
-	case 1:
-		weight = q.sufficientRate
-	case 2:
-		weight = q.sufficientRate * math.Pow(float64(uint64(1)<<q.medianLog2)/max(float64(r.demand.UploadRate), float64(uint64(1)<<q.medianLog2)/2), 3)
-	}
 	if r.isDemoted {
 		weight /= demotionFactor
 	}

@@ -84,7 +84,6 @@ type Seeder struct {
 	mayBeNewCohort bool
 	queues         [GrantReasonCount]*indexheap.Heap[*recipient]
 
-	handovers []handover
 	fairQueue fairQueue
 	sample    availabilitySample
 	assist    assistAccount
@@ -259,15 +258,6 @@ func (s *Seeder) Next(now time.Time) (Grant, bool) {
 	s.seedQueue.retryUnreadable(now)
 	s.dequeueUnaffordable(now)
 	s.earnMatchedEgress(now)
-	for ; len(s.handovers) > 0; s.handovers = s.handovers[1:] {
-		if h := s.handovers[0]; h.r.presentIndex >= 0 {
-			s.handovers = s.handovers[1:]
-			s.seedQueue.markAssigned(now, h.piece, h.r.member)
-			h.r.outstanding = append(h.r.outstanding, h.piece)
-			s.updateQueues(h.r)
-			return Grant{Member: h.r.member, Piece: h.piece, Reason: GrantSeeding, EndsDemand: h.r.credit == 0}, true
-		}
-	}
 	for reason := range GrantReasonCount {
 		for r := s.queues[reason].Peek(); r != nil && s.admitGrant(now, r, reason); r = s.queues[reason].Peek() {
 			piece, ok := s.selectPiece(r, reason)

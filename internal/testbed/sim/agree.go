@@ -64,9 +64,6 @@ func (s *swarm) refillQueues(p *pair, buffers *choiceBuffers) {
 	if room := max(countBacklogRoom(l.owner, l.partner), countBacklogRoom(l.partner, l.owner)); swapCount > max(room, 0) {
 		swapCount, p.isDrained = room, false
 	}
-	if limit := min(s.limitSwaps(l), s.limitSwaps(l.reverse), s.countMissing(l.owner), s.countMissing(l.partner)); swapCount > limit {
-		swapCount, p.isDrained = limit, true
-	}
 	if swapCount <= 0 {
 		return
 	}

@@ -33,15 +33,7 @@ func (s *swarm) reservePieces(l *link, buffers *choiceBuffers, side, pieceCount 
 	}
 	l.queue = slices.Grow(l.queue, pieceCount)
 	queueLength := len(l.queue) + pieceCount
-	s.reserveEndangered(l, buffers, pieceCount)
-	if pieceCount != queueLength-len(l.queue) {
-		pieceCount = queueLength - len(l.queue)
-		l.sampleCandidates(sample, pieceCount)
-	}
 	rarestCount := pieceCount - m.fileOrder.CountOrderedPicks(pieceCount, buffers.possibleCounts[side], buffers.possibleCounts[1-side], m.random)
-	if float64(s.countMissing(m)) < knobRarest*float64(s.pieceCount) && m.findPrimaryOrigin() == nil {
-		rarestCount = pieceCount
-	}
 	if rarestCount > 0 {
 		buffers.selection = sample.SelectRarest(buffers.selection[:0], rarestCount, holders, m.random)
 		l.enqueuePieces(buffers.selection)

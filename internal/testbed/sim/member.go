@@ -38,7 +38,6 @@ type member struct {
 	assistedCount int
 	// The extra pieces of uneven swaps that it has given and taken, and its hole punches as a donor.
 	donatedCount, extraCount, unevenPunchCount int
-	neediest                                   int
 	isComplete                                 bool
 	completion                                 time.Duration
 	wholeFileShares                            report.WholeFileShares
@@ -142,7 +141,7 @@ func (s *swarm) updateBacklogLimits(m *member) {
 // finishIfComplete stops m and frees its holdings if it has the whole pack.
 func (s *swarm) finishIfComplete(m *member) bool {
 	m.wholeFileShares.ObserveHeld(m.held, &s.header, s.files)
-	if m.held.Count() < s.pieceCount-s.parityCount {
+	if !m.held.IsFull() {
 		return false
 	}
 	s.checkPieceBalance(m)

@@ -57,7 +57,6 @@ type swarm struct {
 	files       []manifest.File
 	fileRanks   []int
 	pieceCount  int
-	parityCount int
 	maxSessions int
 	statesHours bool
 	pieceSize   float64
@@ -136,7 +135,6 @@ func newSwarm(plan *scenario.Plan, step time.Duration, maxSessions, scale int) *
 		members:      make([]member, len(plan.Members)),
 		measurements: report.Measurements{Mode: report.ModeSimulated},
 	}
-	s.parityCount = int(float64(s.pieceCount) * knobParity / (1 + knobParity))
 	s.files = plan.Scenario.DrawFiles()
 	s.fileRanks = manifest.RankFiles(s.files, plan.Scenario.Pack.ListOrder())
 	for index := range plan.Scenario.Origin.Count {
@@ -155,7 +153,6 @@ func (s *swarm) runStep() {
 	s.maintainPartners()
 	s.reportDeliveries()
 	s.runUnevenSwaps()
-	s.findNeediest()
 	s.agreeSwaps()
 	s.transferPieces()
 	s.visitActive(s.prepareDemands)
