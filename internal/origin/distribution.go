@@ -58,6 +58,7 @@ type distribution struct {
 	isSeeding                           bool  // as last announced
 	isDamaged                           bool  // as last announced
 	budgetRate                          int64 // bytes per second
+	statusRepeatTime                    time.Time
 	isClosed                            bool
 	readErrors                          map[int]error // by piece
 	scanError                           error         // of the latest scan of the source

@@ -142,6 +142,7 @@ type memoryConsumer struct {
 	picker *picker.Picker
 
 	registrationTime time.Time
+	isOriginLost     bool
 }
 
 func (c *memoryConsumer) lock() (unlock func()) {
@@ -189,3 +190,8 @@ func (c *memoryConsumer) WritePiece(piece int, _, _ []byte) error {
 }
 
 func (c *memoryConsumer) isComplete() bool { return c.CloneHeld().IsFull() }
+
+func (c *memoryConsumer) SetOriginLost(isLost bool) {
+	defer c.lock()()
+	c.isOriginLost = isLost
+}

@@ -16,6 +16,12 @@ const (
 	// piece takes at minDownloadRate bytes per second.
 	receiptTimeout  = 5 * time.Second
 	minDownloadRate = 32 << 10
+	// A status takes statusBytes on the wire. It is repeated statusesPerCopy times while the budget could
+	// send one copy, unless that takes over statusBudgetShare of the budget.
+	statusBytes       = 130
+	statusesPerCopy   = 16
+	statusBudgetShare = 0.001
+	minStatusInterval = time.Second
 )
 
 // maintainSessions runs timeouts, the session limit and availability samples until ctx is done.
@@ -35,6 +41,7 @@ func (d *distribution) maintainSessions(ctx context.Context) {
 		d.dropStalledSessionsLocked(now)
 		d.releaseExcessSessionsLocked(now)
 		d.superSeeder.SetAbsentCount(d.sessionLimit.CountAbsent(now))
+		d.repeatStatusLocked(now)
 		if now.After(sampleDeadline) {
 			d.finishSampleLocked(now)
 		}
@@ -44,6 +51,18 @@ func (d *distribution) maintainSessions(ctx context.Context) {
 			sampleDeadline = now.Add(sampleTimeout)
 		}
 		d.mutex.Unlock()
+	}
+}
+
+// repeatStatusLocked lets members that need nothing notice a partition, or the loss of this machine.
+func (d *distribution) repeatStatusLocked(now time.Time) {
+	if now.Before(d.statusRepeatTime) {
+		return
+	}
+	budgetBytes := max(float64(len(d.sessions))*statusBytes/statusBudgetShare, float64(d.header.TotalSize)/statusesPerCopy)
+	d.statusRepeatTime = now.Add(max(time.Duration(budgetBytes/float64(d.budgetRate)*float64(time.Second)), minStatusInterval))
+	for _, s := range d.sessions {
+		d.sendStatus(s)
 	}
 }
 

@@ -202,6 +202,7 @@ func (d *distribution) buildStatusLocked(now time.Time) *wire.PackStatus {
 		IsDamaged:      d.isDamaged,
 		TakedownTime:   d.takedownTime,
 		UpdateInterval: time.Duration(updateSeconds * float64(time.Second)),
+		RepeatDelay:    max(d.statusRepeatTime.Sub(now), 0) + maintenanceInterval,
 		Rate:           d.budgetRate,
 		IsSwarmLarge:   d.superSeeder.IsSwarmLarge(),
 		QueueTime:      max(d.superSeeder.ComputeQueueTime(), d.sessionLimit.ComputeQueueTime(now)),

@@ -100,12 +100,16 @@ func (s *Seeder) FinishSample(now time.Time) (lostCount int) {
 	}
 	sample.lastTime = now
 	slices.SortStableFunc(sample.replies, func(left, right sampleReply) int { return right.held.Count() - left.held.Count() })
-	if s.IsSeeding() {
-		s.skipWidespreadPieces()
-	} else {
+	switch {
+	case !s.IsSeeding():
 		lostCount = s.returnLostPieces(now)
 		s.rescueUntradablePieces(now)
+	case sample.suspectsLostState:
+		s.skipWidespreadPieces()
+	default:
+		sample.isCurrent = false
 	}
+	s.planHandover(now)
 	sample.isOpen, sample.pending, sample.replies = false, nil, nil
 	return lostCount
 }
@@ -126,11 +130,11 @@ func (s *Seeder) isSampleDue(now time.Time) bool {
 		return false
 	}
 	if s.IsSeeding() {
-		return s.sample.suspectsLostState
+		return s.sample.suspectsLostState || s.isSeedingAboutToEnd()
 	}
 	canConclude := len(s.present) > conclusiveHolderCount || s.absentCount == 0 && s.isReconnectPeriodOver(now)
 	needsSpreadTime := !s.canCompareShares() && s.countActive() > smallSwarmSize && now.Sub(s.seedQueue.lastSeedingTime) < interval
-	return !s.sample.isCurrent && canConclude && !s.seedQueue.hasPending() && !needsSpreadTime
+	return (!s.sample.isCurrent || s.isHandoverCheckDue(now)) && canConclude && !s.seedQueue.hasPending() && !needsSpreadTime
 }
 
 func (s *Seeder) computeSampleInterval() time.Duration {

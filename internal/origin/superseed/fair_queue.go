@@ -105,7 +105,7 @@ func (q *fairQueue) computeCreditedRate(r *recipient) float64 {
 func (q *fairQueue) computeWeight(r *recipient) float64 {
 	rate := min(q.computeCreditedRate(r), q.sufficientRate)
 	weight := rate * rate / min(wire.AssumedUploadRate, q.sufficientRate)
-	if r.isDemoted {
+	if r.isDemoted || r.outrunsSeeding {
 		weight /= demotionFactor
 	}
 	return weight

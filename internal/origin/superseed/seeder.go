@@ -85,6 +85,7 @@ type Seeder struct {
 	queues         [GrantReasonCount]*indexheap.Heap[*recipient]
 
 	fairQueue fairQueue
+	handover  handover
 	sample    availabilitySample
 	assist    assistAccount
 	matched   matchedAccount
@@ -111,6 +112,7 @@ type recipient struct {
 	lastUploadRate    int64
 	virtualStart      float64 // see fairQueue
 	isDemoted         bool    // a piece assigned to it did not spread
+	outrunsSeeding    bool    // it would complete before a piece assigned to it now has spread
 	hasBootstrapPiece bool
 	rescuedCount      int
 	assistedCount     int
@@ -258,6 +260,9 @@ func (s *Seeder) Next(now time.Time) (Grant, bool) {
 	s.seedQueue.retryUnreadable(now)
 	s.dequeueUnaffordable(now)
 	s.earnMatchedEgress(now)
+	if grant, ok := s.grantHandover(now); ok {
+		return grant, true
+	}
 	for reason := range GrantReasonCount {
 		for r := s.queues[reason].Peek(); r != nil && s.admitGrant(now, r, reason); r = s.queues[reason].Peek() {
 			piece, ok := s.selectPiece(r, reason)

@@ -209,7 +209,8 @@ func TestSampleAssignsAgainExactlyThePiecesThatDidNotSpread(t *testing.T) {
 		t.Errorf("actual grants %v, expected pieces 0 to %d for members that withheld none", grants, withheldCount-1)
 	}
 	f.sendHoldings(0, 0.6)
-	if askedCount, _ := f.sendHoldings(0, 0.6); askedCount != 0 {
+	f.now = f.now.Add(3 * f.computeSampleInterval())
+	if askedCount, _ := f.sendHoldingsNow(0, 0.6); askedCount != 0 {
 		t.Errorf("%d members were asked after an availability sample that found no loss", askedCount)
 	}
 }

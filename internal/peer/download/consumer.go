@@ -29,6 +29,14 @@ func (d *Download) RarestMissing(pieceCount int) (pieces []int) {
 	return pieces
 }
 
+// SetOriginLost implements originclient.Consumer.
+func (d *Download) SetOriginLost(isLost bool) {
+	d.applyEvent(func() {
+		d.swarm.isOriginLost = isLost
+		d.swarm.picker.SetOriginLost(isLost)
+	})
+}
+
 // Reserve implements originclient.Consumer.
 func (d *Download) Reserve(piece int) (wasMissing bool) {
 	d.applyEvent(func() {

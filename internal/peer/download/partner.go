@@ -39,7 +39,7 @@ func (p *partner) Pick(now time.Time, isAnswer bool) (wire.PieceID, bool) {
 
 func (p *partner) pickPiece(now time.Time, isAnswer bool) (piece int, ok bool) {
 	s := p.swarm
-	if p.holdings == nil || !s.hasBacklogRoom(isAnswer) || !s.isTrading() || !s.partnerSet.MayTrade(p.record) {
+	if p.holdings == nil || !s.hasBacklogRoom(isAnswer) || !s.isTrading() || !p.mayAgreeSwap() {
 		return 0, false
 	}
 	if s.store.IsBacklogFull() {
@@ -93,7 +93,16 @@ func (p *partner) updateRecord(now time.Time) {
 	p.meteredBytes = p.stats.ReceivedBytes
 	tradable := p.stats.OpenCount > 0 || p.holdings != nil && p.holdings.PickableCount() > 0 && p.holdings.NeededCount() > 0
 	p.delivery.advanceTime(now, p.stats.OpenCount > 0 || tradable && !p.isDeferred)
-	p.swarm.partnerSet.Observe(now, p.record, tradable && p.swarm.partnerSet.MayTrade(p.record), p.stats.ReceivedBytes)
+	if p.holdings != nil {
+		p.record.SetNeed(p.swarm.picker.Held().Len()-p.holdings.Count(), tradable)
+	}
+	p.swarm.partnerSet.Observe(now, p.record, tradable && p.mayAgreeSwap(), p.stats.ReceivedBytes)
+}
+
+// mayAgreeSwap reports whether the quota and the reserve permit another swap.
+func (p *partner) mayAgreeSwap() bool {
+	set, missingCount := p.swarm.partnerSet, p.swarm.picker.MissingCount()
+	return set.MayTrade(p.record) && (missingCount == 0 || set.CountAllowedSwaps(p.record, missingCount) > 0)
 }
 
 // Remove implements trade.Partner.

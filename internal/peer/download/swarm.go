@@ -44,6 +44,8 @@ type swarm struct {
 	// The limits on the sum of the partners' UnsentCount, for a request and for an answer.
 	backlogLimit, answerBacklogLimit int
 
+	isOriginLost bool
+
 	swapMeter demand.SwapMeter
 	// tradingStart is since when the member has been trading with a piece to offer, or zero.
 	tradingStart time.Time
@@ -82,6 +84,7 @@ func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 	for _, p := range s.partners {
 		p.updateRecord(now)
 	}
+	s.partnerSet.UpdateReserve(now, partners.ReserveTerms{IsOriginLost: s.isOriginLost, MissingCount: s.picker.MissingCount(), TimeLeft: s.config.Header.Deadline.Sub(now)})
 	s.partnerSet.AdaptTarget(now, s.readBottleneckUtilization())
 	s.partnerSet.Rotate(now, s.config.Uplink.Utilization())
 	s.isStarved = s.isTrading() && s.partnerSet.IsStarved(now, s.picker.HeldOrSkipped().Count())

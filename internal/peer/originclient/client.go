@@ -65,8 +65,8 @@ type client struct {
 	// storedCount is the number of granted pieces passed to the Consumer.
 	storedCount atomic.Int64
 	// isSwarmSmall is the latest statement of the primary origin, and false before it.
-	isSwarmSmall atomic.Bool
-	faultChanged wait.Signal
+	isSwarmSmall                atomic.Bool
+	faultChanged, supplyChanged wait.Signal
 }
 
 // link is the relation to one origin, across connections.
@@ -96,13 +96,14 @@ type link struct {
 // origin, which is the most preferred one that is reachable and has the pack.
 func Run(ctx context.Context, config Config) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	c := &client{Config: config, header: *cmp.Or(config.Header, config.Catalog.Manifest), faultChanged: wait.NewSignal()}
+	c := &client{Config: config, header: *cmp.Or(config.Header, config.Catalog.Manifest), faultChanged: wait.NewSignal(), supplyChanged: wait.NewSignal()}
 	pack, _ := config.Catalog.FindContent(c.header.ContentID())
 	c.memberCount = config.Catalog.CountAudience(pack)
 	for _, origin := range catalog.RankOrigins(config.Member, config.Catalog.Origins) {
 		budgetRate := max(float64(config.Catalog.Budget)*origin.Share, 1)
 		c.links = append(c.links, &link{client: c, origin: origin, budgetRate: budgetRate, wake: wait.NewSignal()})
 	}
+	defer config.Consumer.SetOriginLost(false) // Nothing is known without a client.
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	for _, l := range c.links {
@@ -117,6 +118,8 @@ func Run(ctx context.Context, config Config) {
 			return
 		case <-config.Consumer.DemandChanged():
 			c.wakeLinks()
+		case <-c.supplyChanged:
+			config.Consumer.SetOriginLost(!c.hasWorkingOrigin())
 		}
 	}
 }
@@ -136,6 +139,7 @@ func (l *link) isPrimary() bool {
 func (l *link) setFailing(isFailing bool) {
 	if l.isFailing.Swap(isFailing) != isFailing {
 		l.faultChanged.Notify()
+		l.supplyChanged.Notify()
 		l.wakeLinks()
 	}
 }

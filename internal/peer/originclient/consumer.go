@@ -26,6 +26,8 @@ type Consumer interface {
 	CloneHeld() *bitmap.Bitmap
 	// RarestMissing returns up to pieceCount missing pieces without reserving them.
 	RarestMissing(pieceCount int) []int
+	// SetOriginLost states whether every origin is unreachable or cannot supply the pack.
+	SetOriginLost(isLost bool)
 	// Reserve reserves piece and reports whether it was missing.
 	Reserve(piece int) bool
 	// Release undoes Reserve after a failed transfer or a failed WritePiece.

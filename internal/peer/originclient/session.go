@@ -36,6 +36,8 @@ const (
 	// A member of a small swarm is connected to every origin, so its needs also go to the
 	// next one after only 1/earlyFailoverDivisor of the reply timeout.
 	earlyFailoverDivisor = 8
+	// minStatusGrace is the least time by which a repeated PackStatus may be late.
+	minStatusGrace = 2 * time.Second
 )
 
 var errReplyTimeout = errors.New("the origin did not answer a demand")
@@ -70,6 +72,8 @@ type session struct {
 	demandTime   time.Time // of the last demand
 	waitingSince time.Time
 	queueEnd     time.Time // until which the origin's queue explains its silence
+	// statusDeadline is when the next PackStatus is overdue, or zero.
+	statusDeadline time.Time
 }
 
 func (l *link) newSession(conn *transport.Conn) *session {
@@ -175,6 +179,9 @@ func (s *session) applyStatus(status *wire.PackStatus) {
 	}
 	s.schedule.RecordStatus(*status)
 	s.budgetRate = float64(max(status.Rate, 1))
+	if status.RepeatDelay > 0 {
+		s.statusDeadline = time.Now().Add(status.RepeatDelay + max(status.RepeatDelay/2, minStatusGrace))
+	}
 	s.queueEnd = time.Now().Add(queueTimeFactor * status.QueueTime)
 	if s.OnBudget != nil {
 		s.OnBudget(s.budgetRate / s.origin.Share)
@@ -187,6 +194,9 @@ func (s *session) applyGrant(grant *wire.PackGrant) {
 	}
 	s.schedule.RecordGrant(time.Now(), grant.EndsDemand, s.stallDetector.LastProgress())
 	s.timeoutCount = 0
+	if s.isStatusOverdue() { // It waits behind the pieces on a slow link.
+		s.statusDeadline = time.Now().Add(minReplyTimeout)
+	}
 	s.setFailing(s.schedule.Status().IsDamaged)
 }
 
@@ -206,8 +216,14 @@ func (s *session) updateDemand(next *wire.PackDemand, hasPartners bool) error {
 
 // mayBeHalfOpen reports whether the connection has been idle since before the member last registered. The fault that ended the
 // coordinator's session, such as a reboot, may have ended this one without a reset, which only a write reveals.
+// So may whatever keeps an overdue status from arriving.
 func (s *session) mayBeHalfOpen() bool {
-	return !s.schedule.IsOpen() && s.GetRegistrationTime != nil && s.GetRegistrationTime().After(s.demandTime)
+	hasRegistered := s.GetRegistrationTime != nil && s.GetRegistrationTime().After(s.demandTime)
+	return !s.schedule.IsOpen() && (hasRegistered || s.isStatusOverdue() && s.statusDeadline.After(s.demandTime))
+}
+
+func (s *session) isStatusOverdue() bool {
+	return !s.statusDeadline.IsZero() && time.Now().After(s.statusDeadline)
 }
 
 // checkReplyTimeout detects a connection that died silently, as after a change of address.
@@ -216,7 +232,7 @@ func (s *session) checkReplyTimeout() error {
 		s.waitingSince = time.Now()
 	}
 	silence, timeout := time.Since(s.waitingSince), s.computeReplyTimeout()<<min(s.timeoutCount, maxTimeoutDoublings)
-	if s.isSwarmSmall.Load() && silence >= timeout/earlyFailoverDivisor {
+	if s.isStatusOverdue() || s.isSwarmSmall.Load() && silence >= timeout/earlyFailoverDivisor {
 		s.setFailing(true)
 	}
 	if silence < timeout {

@@ -45,6 +45,7 @@ type Set struct {
 	firstHeld    time.Time // when the member was first seen with a piece to trade
 	lastStarved  time.Time
 	quota        quota
+	reserve      reserve
 	lastRotation time.Time
 	adaptation   adaptation
 	lastTradable time.Time
@@ -59,7 +60,12 @@ type Partner struct {
 	isRestricted bool
 	isSurplus    bool
 
+	// The arguments of SetNeed.
+	missingCount int
+	canSwap      bool
+
 	added         time.Time
+	lastDelivery  time.Time // or when it was added
 	receivedBytes int64
 	// The window over which the partner's rate is compared with the others'.
 	windowStart      time.Time
@@ -141,7 +147,7 @@ func (s *Set) refillTokens(tokenCount float64) {
 
 // Add starts tracking a partner, which counts as tradable until observed.
 func (s *Set) Add(now time.Time) *Partner {
-	partner := &Partner{tradable: true, lastTradable: now, added: now, windowStart: now}
+	partner := &Partner{tradable: true, lastTradable: now, added: now, lastDelivery: now, windowStart: now}
 	s.partners = append(s.partners, partner)
 	s.usedConnectionTokens = min(s.usedConnectionTokens+1, connectionBurst)
 	return partner
@@ -158,6 +164,9 @@ func (s *Set) Observe(now time.Time, partner *Partner, tradable bool, receivedBy
 	s.quota.recordDelivery(now, partner, receivedBytes-partner.receivedBytes)
 	if tradable || receivedBytes > partner.receivedBytes {
 		partner.lastTradable, s.lastTradable = now, now
+	}
+	if receivedBytes > partner.receivedBytes {
+		partner.lastDelivery = now
 	}
 	s.refillTokens(float64(receivedBytes-partner.receivedBytes) / bytesPerConnection)
 	partner.tradable, partner.receivedBytes = tradable, receivedBytes

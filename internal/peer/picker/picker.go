@@ -28,6 +28,7 @@ type Picker struct {
 	deferralEnds       map[int]time.Time // by piece
 	order              *FileOrder
 	tablePieceCount    int
+	isOriginLost       bool
 	random             *rand.Rand
 
 	partners      []*Holdings
@@ -172,6 +173,7 @@ func (p *Picker) RemovePartnerPiece(partner *Holdings, piece int) {
 func (p *Picker) Pick(partner *Holdings) (piece int, ok bool) {
 	p.sampleTable(partner)
 	if first, end := p.FindPreferredRange(); first == end {
+		p.sampleLeavingPieces(partner)
 		p.fillEmptySample(partner, p.excludedOrDeferred)
 	}
 	p.fillEmptySample(partner, p.excluded)

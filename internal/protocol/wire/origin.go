@@ -51,7 +51,7 @@ func (m *PackDemand) HasNeed() bool { return m.IsEmpty || m.IsStarved || m.Short
 // NeedsCandidates reports whether the member has to name the pieces that it asks for.
 func (m *PackDemand) NeedsCandidates() bool { return m.IsStarved || m.Shortfall > 0 || m.Lag > 0 }
 
-// PackStatus answers the first PackDemand, and is repeated when IsSeeding, IsDamaged or TakedownTime changes.
+// PackStatus answers the first PackDemand, and is repeated after RepeatDelay or when IsSeeding, IsDamaged or TakedownTime changes.
 type PackStatus struct {
 	// IsSeeding reports that the origin is assigning the first copy.
 	IsSeeding bool `cbor:"1,keyasint,omitempty"`
@@ -70,6 +70,8 @@ type PackStatus struct {
 	IsDamaged bool `cbor:"6,keyasint,omitempty"`
 	// TakedownTime is the latest time, in Unix seconds, of a scheduled takedown for which the origin withholds pieces of this pack.
 	TakedownTime int64 `cbor:"7,keyasint,omitempty"`
+	// RepeatDelay is the time until the origin repeats its status. A member that gets none has lost the origin.
+	RepeatDelay time.Duration `cbor:"170,keyasint,omitempty"`
 }
 
 // Type implements Message.

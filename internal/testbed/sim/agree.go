@@ -17,6 +17,7 @@ const (
 // agreeSwaps refills the swap queue of every pair. A pair reserves pieces of both members, so only
 // pairs of one color run in parallel. The order of the colors alternates, so that none has priority.
 func (s *swarm) agreeSwaps() {
+	s.visitActive(s.updateReserve)
 	colors := slices.All(s.pairsByColor)
 	if s.stepIndex%2 == 1 {
 		colors = slices.Backward(s.pairsByColor)
@@ -63,6 +64,9 @@ func (s *swarm) refillQueues(p *pair, buffers *choiceBuffers) {
 	p.isDrained = swapCount < neededCount
 	if room := max(countBacklogRoom(l.owner, l.partner), countBacklogRoom(l.partner, l.owner)); swapCount > max(room, 0) {
 		swapCount, p.isDrained = room, false
+	}
+	if allowedCount := min(s.countAllowedSwaps(l), s.countAllowedSwaps(l.reverse)); swapCount > allowedCount {
+		swapCount, p.isDrained = allowedCount, true
 	}
 	if swapCount <= 0 {
 		return

@@ -33,6 +33,7 @@ func (s *swarm) reservePieces(l *link, buffers *choiceBuffers, side, pieceCount 
 	}
 	l.queue = slices.Grow(l.queue, pieceCount)
 	queueLength := len(l.queue) + pieceCount
+	pieceCount -= s.reserveLeavingPieces(l, sample, choice, pieceCount)
 	rarestCount := pieceCount - m.fileOrder.CountOrderedPicks(pieceCount, buffers.possibleCounts[side], buffers.possibleCounts[1-side], m.random)
 	if rarestCount > 0 {
 		buffers.selection = sample.SelectRarest(buffers.selection[:0], rarestCount, holders, m.random)

@@ -1,0 +1,90 @@
+package superseed
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/identity"
+)
+
+const finishingMemberCount = 6
+
+// sampleTwoClasses answers a sample in which the first members hold every piece that has been
+// delivered, and the others their own and 40% of the rest, except exclusivePieces.
+func (f *seederFixture) sampleTwoClasses(exclusivePieces []int) {
+	f.now = f.now.Add(time.Second)
+	for _, member := range f.StartSample(f.now) {
+		held := f.held[member].Clone()
+		for piece := range f.seedQueue.delivered.All() {
+			if member <= finishingMemberCount || f.random.Float64() < 0.4 && !slices.Contains(exclusivePieces, piece) {
+				held.Set(piece)
+			}
+		}
+		f.AddSampleReply(member, held)
+	}
+	f.FinishSample(f.now)
+}
+
+func TestPiecesThatOnlyFinishingMembersHoldGoOnceToRemainingOnes(t *testing.T) {
+	f := newSeederFixture()
+	f.addMembers(40, Demand{})
+	f.deliverAll()
+	exclusivePieces := slices.Collect(f.held[1].All())
+	f.sampleTwoClasses(exclusivePieces)
+	granted, recipients := bitmap.New(fixturePieceCount), map[identity.MemberID]bool{}
+	for _, grant := range f.deliverAll() {
+		if !granted.Set(grant.Piece) || grant.Member <= finishingMemberCount || recipients[grant.Member] {
+			t.Errorf("grant %+v repeats a piece or a recipient, or is for a finishing member", grant)
+		}
+		recipients[grant.Member] = true
+	}
+	if actual := slices.Collect(granted.All()); !slices.Equal(actual, exclusivePieces) {
+		t.Errorf("granted pieces: actual %v, expected %v", actual, exclusivePieces)
+	}
+	f.sampleTwoClasses(exclusivePieces)
+	if grants := f.deliverAll(); len(grants) > 0 {
+		t.Errorf("actual grants %v after the handover, expected none", grants)
+	}
+}
+
+func TestFalseRepliesCostAtMostTheLimitOfHandovers(t *testing.T) {
+	f := newSeederFixture()
+	f.addMembers(40, Demand{})
+	f.deliverAll()
+	var exclusivePieces []int
+	for member := identity.MemberID(1); member <= finishingMemberCount; member++ {
+		exclusivePieces = slices.AppendSeq(exclusivePieces, f.held[member].All())
+	}
+	f.sampleTwoClasses(exclusivePieces)
+	if actual, limit := len(f.deliverAll()), fixturePieceCount/maxHandoverDivisor; len(exclusivePieces) <= limit || actual > limit {
+		t.Errorf("actual %d grants for %d pieces, expected at most %d", actual, len(exclusivePieces), limit)
+	}
+}
+
+func TestEndOfTheFirstCopyAvoidsMembersThatKeepUpWithIt(t *testing.T) {
+	f := newSeederFixture()
+	f.addMembers(20, Demand{})
+	f.deliverGrants(fixturePieceCount * 9 / 10)
+	f.sampleTwoClasses(nil)
+	grants := f.deliverAll()
+	if len(grants) < fixturePieceCount/10 || slices.ContainsFunc(grants, func(grant Grant) bool { return grant.Member <= finishingMemberCount }) {
+		t.Errorf("actual grants %v, expected the last tenth of the pack for members above %d", grants, finishingMemberCount)
+	}
+}
+
+func TestSamplesWithoutALossBecomeRarer(t *testing.T) {
+	f := newSeederFixture()
+	f.addMembers(sampleSize, Demand{})
+	f.deliverAll()
+	sampleCount := 0
+	for end := f.now.Add(time.Hour); f.now.Before(end); f.now = f.now.Add(time.Second) {
+		if askedCount, _ := f.sendHoldingsNow(0, 0.6); askedCount > 0 {
+			sampleCount++
+		}
+	}
+	if sampleCount < 50 || sampleCount > 110 {
+		t.Errorf("actual %d samples in an hour, expected 50 to 110", sampleCount)
+	}
+}

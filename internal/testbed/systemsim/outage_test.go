@@ -1,0 +1,75 @@
+package systemsim
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/testbed/audit"
+	"pollen/internal/testbed/simnet"
+)
+
+// outageDuration is several times what the slowest member of buildOutagePlan needs.
+const outageDuration = 4 * time.Minute
+
+// buildOutagePlan returns a plan with one server of each role, in which every sixth member is five times as fast as the others.
+func buildOutagePlan(memberCount int, faults ...Fault) Plan {
+	plan := Plan{
+		Seed: max(*onlySeed, 1), PackSize: 2 << 20, PieceSize: 8 << 10, FileCount: 1, EqualSizeFileCount: 16, Budget: 600e3,
+		Origins: make([]MachinePlan, 1), Coordinators: make([]MachinePlan, 1), Faults: faults,
+	}
+	for index := range memberCount {
+		link := simnet.Link{UplinkBytesPerSecond: 40e3, Delay: 5 * time.Millisecond}
+		if index%6 == 0 {
+			link.UplinkBytesPerSecond *= 5
+		}
+		plan.Members = append(plan.Members, MachinePlan{Link: link})
+	}
+	return plan
+}
+
+// listIncompleteMembers runs plan, and returns the members that had completed no version at the given time.
+func listIncompleteMembers(t *testing.T, plan Plan, offset time.Duration) (incomplete []identity.MemberID) {
+	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
+	if *printsLogs {
+		logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug}))
+	}
+	synctest.Test(t, func(t *testing.T) {
+		if result, err := Run(plan, directory, logger); err != nil || len(result.Violations) > 0 {
+			t.Errorf("error %v, violations %v", err, result.Violations)
+		}
+	})
+	for member := identity.MemberID(1); int(member) <= len(plan.Members); member++ {
+		var start int64
+		isComplete := false
+		err := trace.ReadDirectory(audit.MemberDirectory(directory, member), func(event trace.Event) {
+			start = cmp.Or(start, event.Time)
+			isComplete = isComplete || event.Kind == trace.Complete && time.Duration(event.Time-start) < offset
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !isComplete {
+			incomplete = append(incomplete, member)
+		}
+	}
+	return incomplete
+}
+
+// Each swap gives two members a piece, so one stays incomplete if the number of missing pieces is odd.
+func TestAllButOneMemberCompleteWithoutTheOrigin(t *testing.T) {
+	for _, fault := range []Fault{{Kind: Crash, Start: 12 * time.Second}, {Kind: Offline, Start: 5 * time.Second}} {
+		t.Run(fmt.Sprint(fault.Kind), func(t *testing.T) {
+			t.Parallel()
+			fault.Machine, fault.Duration = formatName(originRole, 0), outageDuration
+			if incomplete := listIncompleteMembers(t, buildOutagePlan(18, fault), outageDuration); len(incomplete) > 1 {
+				t.Errorf("members %v were incomplete when the origin returned, expected at most one", incomplete)
+			}
+		})
+	}
+}
