@@ -17,7 +17,7 @@ const (
 	// together. Below that, many pieces are absent from them by chance.
 	minRemainingCopies = 4
 	// Replies can be false, so at most 1/maxHandoverDivisor of the pack is handed over.
-	maxHandoverDivisor = 8
+	maxHandoverDivisor = 2
 	// Samples repeat at 1/samplesPerAge of the time since a piece was last seeded, so that
 	// about two fall into the last finishingMissingShare of a download that began then.
 	samplesPerAge = 16
@@ -64,10 +64,7 @@ func (s *Seeder) planHandover(now time.Time) {
 			s.handover.pieces = append(s.handover.pieces, piece)
 		}
 	}
-	// Part of a handover would save nobody.
-	if s.handover.grantCount+len(s.handover.pieces) > s.config.PieceCount/maxHandoverDivisor {
-		s.handover.pieces = nil
-	}
+	s.handover.pieces = s.handover.pieces[:min(len(s.handover.pieces), s.config.PieceCount/maxHandoverDivisor-s.handover.grantCount)]
 }
 
 // grantHandover returns the next piece of the handover, for each recipient in turn. First pieces precede it.

@@ -51,7 +51,8 @@ func TestPiecesThatOnlyFinishingMembersHoldGoOnceToRemainingOnes(t *testing.T) {
 
 func TestFalseRepliesCostAtMostTheLimitOfHandovers(t *testing.T) {
 	f := newSeederFixture()
-	f.addMembers(40, Demand{})
+	f.addMembers(finishingMemberCount, Demand{UploadRate: 2e6})
+	f.addMembers(34, Demand{UploadRate: 4e5})
 	f.deliverAll()
 	var exclusivePieces []int
 	for member := identity.MemberID(1); member <= finishingMemberCount; member++ {

@@ -3,6 +3,8 @@ package partners
 import (
 	"math"
 	"time"
+
+	"pollen/internal/peer/picker"
 )
 
 // A member can make only as many swaps as it lacks pieces. Without an origin, whoever is behind when the
@@ -15,8 +17,10 @@ const (
 	maxReserveShare = 0.1
 	// A pair may use the reserve if one of the two lacks over needyShare of what the neediest partner lacks.
 	needyShare = 0.9
+	// Partners choose their pieces themselves, so it takes swapsPerLeavingPiece to pass on a particular one.
+	swapsPerLeavingPiece = 2
 	// A member waits for at most maxWaitShare of the time that its uplink needs for the pack.
-	maxWaitShare = 0.25
+	maxWaitShare = 1
 	// reserveDeadlineMargin multiplies the time that the missing pieces need before it is compared with the deadline.
 	reserveDeadlineMargin = 4
 )
@@ -27,13 +31,16 @@ type ReserveTerms struct {
 	IsOriginLost bool
 	// MissingCount counts the pieces that are neither held nor reserved for a swap.
 	MissingCount int
+	// LeavingCount is the result of picker.Picker.CountLeavingPieces.
+	LeavingCount int
 	// TimeLeft is the time until the deadline, and negative after it.
 	TimeLeft time.Duration
 }
 
 // reserve is the state of UpdateReserve.
 type reserve struct {
-	swapCount int
+	// swapCount is kept for the neediest partner, and leavingSwapCount for those that the member is leaving behind.
+	swapCount, leavingSwapCount int
 	// neediestCount is the most pieces that a delivering partner lacks.
 	neediestCount int
 	waitTime      time.Duration
@@ -49,11 +56,11 @@ func (p *Partner) SetNeed(missingCount int, canSwap bool) {
 // waits for partners that do not deliver, or at the risk of missing the deadline itself.
 func (s *Set) UpdateReserve(now time.Time, terms ReserveTerms) {
 	r := &s.reserve
-	if r.swapCount > 0 && terms.MissingCount <= r.swapCount {
+	if terms.MissingCount > 0 && terms.MissingCount <= max(r.swapCount, r.leavingSwapCount) {
 		r.waitTime += min(now.Sub(r.updated), s.timers.Rotation)
 	}
-	r.swapCount, r.neediestCount, r.updated = 0, 0, now
-	jobSeconds, pieceCount := s.computeJobSeconds(s.parameters.UploadRate), float64(s.parameters.PackSize)/float64(s.parameters.PieceSize)
+	*r = reserve{waitTime: r.waitTime, updated: now}
+	jobSeconds, pieceCount := s.computeJobSeconds(s.parameters.UploadRate), float64(s.countPieces())
 	neededSeconds := jobSeconds*float64(terms.MissingCount)/pieceCount + s.timers.Rotation.Seconds()
 	isAtRisk := terms.TimeLeft > 0 && reserveDeadlineMargin*neededSeconds > terms.TimeLeft.Seconds()
 	if !terms.IsOriginLost || isAtRisk || r.waitTime.Seconds() > maxWaitShare*jobSeconds {
@@ -62,6 +69,9 @@ func (s *Set) UpdateReserve(now time.Time, terms ReserveTerms) {
 	partnerCount := 0.0
 	for _, partner := range s.partners {
 		isDelivering := partner.canSwap && now.Sub(partner.lastDelivery) < s.timers.Stall
+		if isDelivering && s.isLeavingBehind(partner, terms.MissingCount) {
+			r.leavingSwapCount = swapsPerLeavingPiece * terms.LeavingCount
+		}
 		if isDelivering && float64(partner.missingCount) <= maxNeedShare*pieceCount {
 			partnerCount++
 			r.neediestCount = max(r.neediestCount, partner.missingCount)
@@ -72,8 +82,21 @@ func (s *Set) UpdateReserve(now time.Time, terms ReserveTerms) {
 
 // CountAllowedSwaps returns how many more swaps with partner the reserve permits a member that lacks missingCount pieces.
 func (s *Set) CountAllowedSwaps(partner *Partner, missingCount int) int {
-	if float64(max(missingCount, partner.missingCount)) > needyShare*float64(s.reserve.neediestCount) {
-		return missingCount
+	reservedCount := 0
+	if s.reserve.leavingSwapCount > 0 && !s.isLeavingBehind(partner, missingCount) {
+		reservedCount = s.reserve.leavingSwapCount
 	}
-	return max(missingCount-s.reserve.swapCount, 0)
+	if float64(max(missingCount, partner.missingCount)) <= needyShare*float64(s.reserve.neediestCount) {
+		reservedCount = max(reservedCount, s.reserve.swapCount)
+	}
+	return max(missingCount-reservedCount, 0)
+}
+
+func (s *Set) isLeavingBehind(partner *Partner, missingCount int) bool {
+	pieceCount := s.countPieces()
+	return picker.IsLeaving(pieceCount-missingCount, pieceCount-partner.missingCount, pieceCount)
+}
+
+func (s *Set) countPieces() int {
+	return int(math.Ceil(float64(s.parameters.PackSize) / float64(s.parameters.PieceSize)))
 }

@@ -11,22 +11,23 @@ func (s *swarm) countMissing(m *member) int { return s.pieceCount - m.heldOrRese
 // updateReserve reads the holdings of other members. A member learns at once that it has lost every origin.
 func (s *swarm) updateReserve(m *member) {
 	isOriginLost := m.findPrimaryOrigin() == nil
+	var holders [][]uint64
 	for index := 0; isOriginLost && index < len(m.links); index++ {
 		l := m.links[index]
 		canSwap := len(l.queue) > 0 || hasExtraPiece(l.partner.announced, m.heldOrReserved) && hasExtraPiece(m.announced, l.partner.announced)
 		l.record.SetNeed(s.pieceCount-l.partner.announced.Count(), canSwap)
+		if picker.IsLeaving(m.held.Count(), l.partner.announced.Count(), s.pieceCount) {
+			holders = append(holders, l.partner.announced.Words())
+		}
 	}
-	m.partners.UpdateReserve(toTime(s.now), partners.ReserveTerms{IsOriginLost: isOriginLost, MissingCount: s.countMissing(m), TimeLeft: s.plan.Deadline() - s.now})
+	m.partners.UpdateReserve(toTime(s.now), partners.ReserveTerms{
+		IsOriginLost: isOriginLost, MissingCount: s.countMissing(m), LeavingCount: picker.CountUnheld(m.held, holders), TimeLeft: s.plan.Deadline() - s.now,
+	})
 }
 
 // hasExtraPiece reports whether offered has a piece outside excluded.
 func hasExtraPiece(offered, excluded *bitmap.Bitmap) bool {
-	for index, word := range offered.Words() {
-		if word&^excluded.Words()[index] != 0 {
-			return true
-		}
-	}
-	return false
+	return picker.CountUnheld(offered, [][]uint64{excluded.Words()}) > 0
 }
 
 func (s *swarm) countAllowedSwaps(l *link) int {

@@ -14,13 +14,13 @@ import (
 	"pollen/internal/testbed/simnet"
 )
 
-// outageDuration is several times what the slowest member of buildOutagePlan needs.
-const outageDuration = 4 * time.Minute
+// outageDuration is twice what the slowest member of buildOutagePlan needs.
+const outageDuration = 2 * time.Minute
 
 // buildOutagePlan returns a plan with one server of each role, in which every sixth member is five times as fast as the others.
 func buildOutagePlan(memberCount int, faults ...Fault) Plan {
 	plan := Plan{
-		Seed: max(*onlySeed, 1), PackSize: 2 << 20, PieceSize: 8 << 10, FileCount: 1, EqualSizeFileCount: 16, Budget: 600e3,
+		Seed: max(*selectedSeed, 1), PackSize: 2 << 20, PieceSize: 8 << 10, FileCount: 1, EqualSizeFileCount: 16, Budget: 600e3,
 		Origins: make([]MachinePlan, 1), Coordinators: make([]MachinePlan, 1), Faults: faults,
 	}
 	for index := range memberCount {
