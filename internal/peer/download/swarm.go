@@ -85,7 +85,7 @@ func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 		p.updateRecord(now)
 	}
 	s.partnerSet.UpdateReserve(now, partners.ReserveTerms{
-		IsOriginLost: s.isOriginLost, MissingCount: s.picker.MissingCount(), LeavingCount: s.picker.CountLeavingPieces(), TimeLeft: s.config.Header.Deadline.Sub(now),
+		IsOriginLost: s.isOriginLost, Held: s.picker.Held(), MissingCount: s.picker.MissingCount(), TimeLeft: s.config.Header.Deadline.Sub(now),
 	})
 	s.partnerSet.AdaptTarget(now, s.readBottleneckUtilization())
 	s.partnerSet.Rotate(now, s.config.Uplink.Utilization())

@@ -1,10 +1,6 @@
 package picker
 
-import (
-	"math/bits"
-
-	"pollen/internal/protocol/bitmap"
-)
+import "pollen/internal/protocol/bitmap"
 
 // A member is leaving another behind if it lacks at most leavingMissingShare of the pack, and the other lacks
 // leavingRatio times as many pieces (journal/lost-origin.md).
@@ -20,12 +16,13 @@ func IsLeaving(heldCount, otherCount, pieceCount int) bool {
 	return missingCount <= leavingMissingShare*float64(pieceCount) && leavingRatio*missingCount <= float64(pieceCount-otherCount)
 }
 
-// CountUnheld returns the number of pieces that none of holders contains, or 0 without a holder.
-func CountUnheld(pieces *bitmap.Bitmap, holders [][]uint64) (pieceCount int) {
-	for wordIndex := 0; wordIndex < len(pieces.Words()) && len(holders) > 0; wordIndex++ {
-		pieceCount += bits.OnesCount64(removeHeld(pieces.Words()[wordIndex], wordIndex, holders))
+// FindUnheld returns the part of pieces that none of holders contains. Each holder is the Words of a bitmap.
+func FindUnheld(pieces *bitmap.Bitmap, holders [][]uint64) *bitmap.Bitmap {
+	unheld := bitmap.New(pieces.Len())
+	for wordIndex, word := range pieces.Words() {
+		unheld.SetWord(wordIndex, removeHeld(word, wordIndex, holders))
 	}
-	return pieceCount
+	return unheld
 }
 
 func removeHeld(word uint64, wordIndex int, holders [][]uint64) uint64 {
@@ -35,23 +32,11 @@ func removeHeld(word uint64, wordIndex int, holders [][]uint64) uint64 {
 	return word
 }
 
-// CountLeavingPieces returns the number of held pieces that all of the partners lack which this member is
-// leaving behind. It is 0 while an origin can replace them.
-func (p *Picker) CountLeavingPieces() int {
-	if !p.isOriginLost {
-		return 0
-	}
-	return CountUnheld(p.held, p.listHolders(func(other *Holdings) bool { return IsLeaving(p.heldOrSkipped.Count(), other.Count(), p.held.Len()) }))
-}
+// Words returns the partner's pieces as a holder. The caller must not modify the result.
+func (h *Holdings) Words() []uint64 { return h.pieces.Words() }
 
-func (p *Picker) listHolders(isIncluded func(*Holdings) bool) (holders [][]uint64) {
-	for _, partner := range p.partners {
-		if isIncluded(partner) {
-			holders = append(holders, partner.pieces.Words())
-		}
-	}
-	return holders
-}
+// PeakCount returns the most pieces that the partner has announced at once. A leaving one withdraws those that others hold.
+func (h *Holdings) PeakCount() int { return max(h.formerPeakCount, h.Count()) }
 
 // SetOriginLost states whether no origin can replace a piece that leaves the swarm. While that is so, Pick
 // ignores the file order for the pieces that only leaving partners hold.
@@ -59,10 +44,17 @@ func (p *Picker) SetOriginLost(isLost bool) { p.isOriginLost = isLost }
 
 // sampleLeavingPieces adds to an empty sample the candidates that only leaving partners hold.
 func (p *Picker) sampleLeavingPieces(partner *Holdings) {
-	isStaying := func(other *Holdings) bool { return !IsLeaving(other.Count(), p.heldOrSkipped.Count(), p.held.Len()) }
-	if p.isOriginLost && p.sample.CandidateCount() == 0 && !isStaying(partner) {
-		p.sample.AddUnheld(1, p.listHolders(isStaying), p.buildChoice(partner.pieces, p.excluded))
+	isLeaving := func(other *Holdings) bool { return IsLeaving(other.PeakCount(), p.heldOrSkipped.Count(), p.held.Len()) }
+	if !p.isOriginLost || p.sample.CandidateCount() > 0 || !isLeaving(partner) {
+		return
 	}
+	var holders [][]uint64
+	for _, other := range p.partners {
+		if !isLeaving(other) {
+			holders = append(holders, other.Words())
+		}
+	}
+	p.sample.AddUnheld(1, holders, p.buildChoice(partner.pieces, p.excluded))
 }
 
 // AddUnheld adds the candidates, for a choice of pieceCount pieces, that none of holders contains.
