@@ -176,15 +176,12 @@ func (r *recipient) dependsOnRescue() bool { return r.rescuedCount > rescueAllow
 // isFullSample reports whether every active member has answered the open sample with all that it holds.
 // Without the file table, a member does not know which pieces it keeps from an earlier version.
 func (s *Seeder) isFullSample(now time.Time) bool {
-	lacksTable := func(reply sampleReply) bool {
-		for piece := range s.config.TablePieceCount {
-			if !reply.held.Has(piece) {
-				return true
-			}
-		}
-		return false
-	}
+	lacksTable := func(reply sampleReply) bool { return !s.hasTable(reply) }
 	return len(s.sample.replies) >= s.countActive() && s.isReconnectPeriodOver(now) && (!s.config.IsCorrection || !slices.ContainsFunc(s.sample.replies, lacksTable))
+}
+
+func (s *Seeder) hasTable(reply sampleReply) bool {
+	return reply.held.CountRange(0, s.config.TablePieceCount) == s.config.TablePieceCount
 }
 
 // returnLostPieces evaluates a sample taken after initial seeding.

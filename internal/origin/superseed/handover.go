@@ -2,6 +2,7 @@ package superseed
 
 import (
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -13,9 +14,15 @@ const (
 	// remaining if it lacks over remainingMissingShare.
 	finishingMissingShare = 0.15
 	remainingMissingShare = 2 * finishingMissingShare
-	// Unless every member has answered, the remaining respondents must hold minRemainingCopies
-	// together. Below that, many pieces are absent from them by chance.
-	minRemainingCopies = 4
+	// If most members hold under slowProgressRatio of the fullest one's pieces, and together under minTradedCopies
+	// times as many, swaps will not bring them every piece. The others then count as finishing at once.
+	slowProgressRatio = 0.6
+	minTradedCopies   = 6
+	// The remaining respondents must hold minRemainingCopies together, or many pieces are absent from them
+	// by chance. It suffices if they are 1/minRemainingDivisor of the swarm, and minReplyShare of it has answered.
+	minRemainingCopies  = 4
+	minRemainingDivisor = 4
+	minReplyShare       = 0.75
 	// Replies can be false, so at most 1/maxHandoverDivisor of the pack is handed over.
 	maxHandoverDivisor = 2
 	// Samples repeat at 1/samplesPerAge of the time since a piece was last seeded, so that
@@ -30,19 +37,35 @@ type handover struct {
 	grantCount int
 }
 
-// planHandover evaluates a sample taken after initial seeding. The replies must be sorted, fullest first.
+// splitReplies returns the replies of finishing and of remaining members. The replies must be sorted, fullest first.
+func (s *Seeder) splitReplies(now time.Time) (finishing, remaining []sampleReply) {
+	replies, pieceCount := s.sample.replies, float64(s.config.PieceCount)
+	countAbove := func(heldCount float64) int {
+		return sort.Search(len(replies), func(index int) bool { return float64(replies[index].held.Count()) < heldCount })
+	}
+	if len(replies) > 0 && !s.IsSeeding() && s.isSampleOfMostMembers(now) && 2*len(replies) > len(s.recipients) {
+		leadCount := float64(replies[0].held.Count())
+		split, slowCount := countAbove(slowProgressRatio*leadCount), 0
+		for _, reply := range replies[split:] {
+			slowCount += reply.held.Count()
+		}
+		if split < len(replies)/2 && float64(slowCount) < minTradedCopies*leadCount {
+			return replies[:split], replies[split:]
+		}
+	}
+	return replies[:countAbove((1-finishingMissingShare)*pieceCount)], replies[countAbove((1-remainingMissingShare)*pieceCount):]
+}
+
+// isSampleOfMostMembers is like isFullSample, but allows for slow uplinks, whose replies come too late.
+func (s *Seeder) isSampleOfMostMembers(now time.Time) bool {
+	haveAllConnected := s.isReconnectPeriodOver(now) || !s.seedQueue.lastSeedingTime.IsZero()
+	return haveAllConnected && float64(len(s.sample.replies)) >= minReplyShare*float64(s.countActive())
+}
+
+// planHandover evaluates a sample.
 func (s *Seeder) planHandover(now time.Time) {
 	replies := s.sample.replies
-	findFirstLacking := func(share float64) int {
-		index, _ := slices.BinarySearchFunc(replies, (1-share)*float64(s.config.PieceCount), func(reply sampleReply, heldCount float64) int {
-			if float64(reply.held.Count()) >= heldCount {
-				return -1
-			}
-			return 1
-		})
-		return index
-	}
-	finishing, remaining := replies[:findFirstLacking(finishingMissingShare)], replies[findFirstLacking(remainingMissingShare):]
+	finishing, remaining := s.splitReplies(now)
 	s.handover.pieces, s.handover.recipients = nil, nil
 	for index, reply := range replies {
 		reply.respondent.outrunsSeeding = s.IsSeeding() && index < len(finishing) && len(remaining) > 0
@@ -50,17 +73,21 @@ func (s *Seeder) planHandover(now time.Time) {
 	}
 	heldCount, isRemaining := 0, map[*recipient]bool{}
 	for _, reply := range remaining {
-		if r := reply.respondent; !r.dependsOnRescue() && !r.skipsPieces() {
+		if r := reply.respondent; !r.dependsOnRescue() && !r.skipsPieces() && (!s.config.IsCorrection || s.hasTable(reply)) {
 			heldCount, isRemaining[r] = heldCount+reply.held.Count(), true
 			s.handover.recipients = append(s.handover.recipients, r)
 		}
 	}
-	if len(finishing) == 0 || len(isRemaining) == 0 || heldCount < minRemainingCopies*s.config.PieceCount && !s.isFullSample(now) {
+	isConclusive := heldCount >= minRemainingCopies*s.config.PieceCount || s.isSampleOfMostMembers(now) && minRemainingDivisor*len(isRemaining) >= len(s.recipients)
+	if len(finishing) == 0 || len(isRemaining) == 0 || !isConclusive {
 		return
 	}
-	remainingCounts, finishingCounts := s.countHolders(remaining), s.countHolders(finishing)
+	remainingCounts := s.countHolders(remaining)
 	for piece, assignment := range s.seedQueue.lastAssignments {
-		if remainingCounts[piece] == 0 && finishingCounts[piece] > 0 && !isRemaining[s.recipients[assignment.member]] {
+		if remainingCounts[piece] > 0 || isRemaining[s.recipients[assignment.member]] {
+			continue
+		}
+		if slices.ContainsFunc(finishing, func(reply sampleReply) bool { return reply.held.Has(piece) }) {
 			s.handover.pieces = append(s.handover.pieces, piece)
 		}
 	}

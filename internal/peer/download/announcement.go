@@ -84,7 +84,7 @@ func (s *swarm) announceChanges(pieces []int, change uint64) {
 // announceSnapshot replaces every pending announcement with one shared encoding of the held pieces.
 func (s *swarm) announceSnapshot() {
 	marker := encodeSnapshotMarker(s.picker.Held().Len())
-	data := slices.Clip(encodeReplacement(s.picker.Held()))
+	data := slices.Clip(slices.Concat(marker, newSnapshot(s.picker.Held()).data))
 	for _, p := range s.partners {
 		p.announcement.data, p.announcement.isForced = data, true
 		if p.announcement.isFirst {
@@ -99,9 +99,6 @@ func encodeSnapshotMarker(pieceCount int) []byte {
 
 // Announce implements trade.Partner.
 func (p *partner) Announce() []byte {
-	if data, isHandled := p.announceOffer(); isHandled {
-		return data
-	}
 	if !p.announcement.isDue(p.holdings) {
 		return nil
 	}

@@ -9,7 +9,6 @@ import (
 	"pollen/internal/peer/partners"
 	"pollen/internal/peer/picker"
 	"pollen/internal/peer/trade"
-	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/wire"
 )
@@ -22,8 +21,7 @@ type partner struct {
 	record       *partners.Partner
 	holdings     *picker.Holdings // nil until the first announcement
 	announcement announcement
-	offer        *bitmap.Bitmap // all that the partner has been told of, or nil if that is every held piece
-	snapshotRate *rate.Limiter  // nil until the partner replaces its bitmap
+	snapshotRate *rate.Limiter // nil until the partner replaces its bitmap
 	receiveRate  completion.RateMeter
 	meteredBytes int64 // the part of stats.ReceivedBytes that receiveRate has counted
 	delivery     deliveryMeter
@@ -96,7 +94,7 @@ func (p *partner) updateRecord(now time.Time) {
 	tradable := p.stats.OpenCount > 0 || p.holdings != nil && p.holdings.PickableCount() > 0 && p.holdings.NeededCount() > 0
 	p.delivery.advanceTime(now, p.stats.OpenCount > 0 || tradable && !p.isDeferred)
 	if p.holdings != nil {
-		p.record.SetNeed(p.holdings.Words(), p.swarm.picker.Held().Len()-p.holdings.PeakCount(), tradable)
+		p.record.SetNeed(p.swarm.picker.Held().Len()-p.holdings.Count(), tradable)
 	}
 	p.swarm.partnerSet.Observe(now, p.record, tradable && p.mayAgreeSwap(), p.stats.ReceivedBytes)
 }

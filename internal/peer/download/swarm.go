@@ -84,9 +84,7 @@ func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 	for _, p := range s.partners {
 		p.updateRecord(now)
 	}
-	s.partnerSet.UpdateReserve(now, partners.ReserveTerms{
-		IsOriginLost: s.isOriginLost, Held: s.picker.Held(), MissingCount: s.picker.MissingCount(), TimeLeft: s.config.Header.Deadline.Sub(now),
-	})
+	s.partnerSet.UpdateReserve(now, partners.ReserveTerms{IsOriginLost: s.isOriginLost, MissingCount: s.picker.MissingCount(), TimeLeft: s.config.Header.Deadline.Sub(now)})
 	s.partnerSet.AdaptTarget(now, s.readBottleneckUtilization())
 	s.partnerSet.Rotate(now, s.config.Uplink.Utilization())
 	s.isStarved = s.isTrading() && s.partnerSet.IsStarved(now, s.picker.HeldOrSkipped().Count())

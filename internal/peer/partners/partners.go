@@ -54,12 +54,15 @@ type Set struct {
 // Partner is a Set's record of one partner.
 type Partner struct {
 	path
-	need
 	tradable     bool
 	lastTradable time.Time
 	retired      bool
 	isRestricted bool
 	isSurplus    bool
+
+	// The arguments of SetNeed.
+	missingCount int
+	canSwap      bool
 
 	added         time.Time
 	lastDelivery  time.Time // or when it was added

@@ -47,8 +47,6 @@ type Holdings struct {
 	pickableCount int
 	offeredCount  int
 	neededCount   int
-	// formerPeakCount is PeakCount before the last replacement of pieces.
-	formerPeakCount int
 }
 
 // Has reports whether the partner holds piece.
@@ -113,7 +111,6 @@ func (p *Picker) AddPartner(pieces *bitmap.Bitmap) *Holdings {
 
 // ReplacePartnerPieces takes ownership of pieces, which partner announced in place of all earlier ones.
 func (p *Picker) ReplacePartnerPieces(partner *Holdings, pieces *bitmap.Bitmap) {
-	partner.formerPeakCount = partner.PeakCount()
 	p.countHoldings(partner, pieces)
 	p.holders[slices.Index(p.partners, partner)] = pieces.Words()
 }
@@ -132,7 +129,7 @@ func (p *Picker) ApplyBatch(change func()) {
 
 // countHoldings resets partner to pieces, 64 of them per operation.
 func (p *Picker) countHoldings(partner *Holdings, pieces *bitmap.Bitmap) {
-	*partner = Holdings{pieces: pieces, pickableWords: bitmap.New(len(pieces.Words())), formerPeakCount: partner.formerPeakCount}
+	*partner = Holdings{pieces: pieces, pickableWords: bitmap.New(len(pieces.Words()))}
 	held, excluded := p.held.Words(), p.excluded.Words()
 	for wordIndex, word := range pieces.Words() {
 		partner.offeredCount += bits.OnesCount64(word &^ held[wordIndex])

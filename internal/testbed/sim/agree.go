@@ -99,7 +99,7 @@ func (l *link) sampleCandidates(sample *picker.PieceSample, pieceCount int) int 
 	if pieceCount == 0 || l.partner.announced.Count() == 0 {
 		return 0
 	}
-	offered, heldOrReserved := l.getOffered().Words(), l.owner.heldOrReserved.Words()
+	offered, heldOrReserved := l.partner.announced.Words(), l.owner.heldOrReserved.Words()
 	firstIndex, readCount := l.owner.random.IntN(len(offered)), 0
 	for _, part := range [2]struct{ start, end int }{{firstIndex, len(offered)}, {0, firstIndex}} {
 		heldOrReserved := heldOrReserved[part.start:part.end]

@@ -26,7 +26,7 @@ func (s *swarm) rankPieces() []uint8 {
 // reservePieces appends pieceCount pieces to the queue of l. The sample of side has at least as many.
 func (s *swarm) reservePieces(l *link, buffers *choiceBuffers, side, pieceCount int) {
 	m, sample := l.owner, &buffers.samples[side]
-	choice := picker.Choice{Held: m.held, Excluded: m.heldOrReserved, Offered: l.getOffered(), Random: m.random}
+	choice := picker.Choice{Held: m.held, Excluded: m.heldOrReserved, Offered: l.partner.announced, Random: m.random}
 	holders := m.holders
 	if s.plan.Scenario.Policy.PieceChoice == scenario.PieceChoiceRandom {
 		holders = nil

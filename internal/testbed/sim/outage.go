@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"cmp"
-
 	"pollen/internal/peer/partners"
 	"pollen/internal/peer/picker"
 	"pollen/internal/protocol/bitmap"
@@ -15,27 +13,24 @@ func (s *swarm) updateReserve(m *member) {
 	isOriginLost := m.findPrimaryOrigin() == nil
 	for index := 0; isOriginLost && index < len(m.links); index++ {
 		l := m.links[index]
-		pieces := l.partner.announced
-		canSwap := len(l.queue) > 0 || hasExtraPiece(pieces, m.heldOrReserved) && hasExtraPiece(m.announced, pieces)
-		l.record.SetNeed(pieces.Words(), s.pieceCount-pieces.Count(), canSwap)
+		canSwap := len(l.queue) > 0 || hasExtraPiece(l.partner.announced, m.heldOrReserved) && hasExtraPiece(m.announced, l.partner.announced)
+		l.record.SetNeed(s.pieceCount-l.partner.announced.Count(), canSwap)
 	}
-	m.partners.UpdateReserve(toTime(s.now), partners.ReserveTerms{
-		IsOriginLost: isOriginLost, Held: m.held, MissingCount: s.countMissing(m), TimeLeft: s.plan.Deadline() - s.now,
-	})
+	m.partners.UpdateReserve(toTime(s.now), partners.ReserveTerms{IsOriginLost: isOriginLost, MissingCount: s.countMissing(m), TimeLeft: s.plan.Deadline() - s.now})
 }
 
 // hasExtraPiece reports whether offered has a piece outside excluded.
 func hasExtraPiece(offered, excluded *bitmap.Bitmap) bool {
-	return picker.FindUnheld(offered, [][]uint64{excluded.Words()}).Count() > 0
+	for index, word := range offered.Words() {
+		if word&^excluded.Words()[index] != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *swarm) countAllowedSwaps(l *link) int {
 	return l.owner.partners.CountAllowedSwaps(l.record, s.countMissing(l.owner))
-}
-
-// getOffered returns the pieces that the partner announces to the owner.
-func (l *link) getOffered() *bitmap.Bitmap {
-	return cmp.Or(l.partner.partners.GetOffer(l.reverse.record), l.partner.announced)
 }
 
 // reserveLeavingPieces queues up to pieceCount pieces that only leaving partners hold, if the owner has lost

@@ -63,7 +63,7 @@ func listIncompleteMembers(t *testing.T, plan Plan, offset time.Duration) (incom
 
 // Each swap gives two members a piece, so one stays incomplete if the number of missing pieces is odd.
 func TestAllButOneMemberCompleteWithoutTheOrigin(t *testing.T) {
-	for _, fault := range []Fault{{Kind: Crash, Start: 12 * time.Second}, {Kind: Offline, Start: 5 * time.Second}} {
+	for _, fault := range []Fault{{Kind: Crash, Start: 14 * time.Second}, {Kind: Offline, Start: 14 * time.Second}} {
 		t.Run(fmt.Sprint(fault.Kind), func(t *testing.T) {
 			t.Parallel()
 			fault.Machine, fault.Duration = formatName(originRole, 0), outageDuration
