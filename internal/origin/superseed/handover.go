@@ -15,16 +15,17 @@ const (
 	finishingMissingShare = 0.15
 	remainingMissingShare = 2 * finishingMissingShare
 	// If most members hold under slowProgressRatio of the fullest one's pieces, and together under minTradedCopies
-	// times as many, swaps will not bring them every piece. The others then count as finishing at once.
-	slowProgressRatio = 0.6
-	minTradedCopies   = 6
+	// times as many, swaps will not bring them every piece. The others then count as finishing from earlyFinishingShare of the pack on.
+	earlyFinishingShare = 0.6
+	slowProgressRatio   = 0.6
+	minTradedCopies     = 6
 	// The remaining respondents must hold minRemainingCopies together, or many pieces are absent from them
 	// by chance. It suffices if they are 1/minRemainingDivisor of the swarm, and minReplyShare of it has answered.
 	minRemainingCopies  = 4
 	minRemainingDivisor = 4
 	minReplyShare       = 0.75
-	// Replies can be false, so at most 1/maxHandoverDivisor of the pack is handed over.
-	maxHandoverDivisor = 2
+	// Replies can be false, so at most maxHandoverShare of the pack is handed over.
+	maxHandoverShare = 0.75
 	// Samples repeat at 1/samplesPerAge of the time since a piece was last seeded, so that
 	// about two fall into the last finishingMissingShare of a download that began then.
 	samplesPerAge = 16
@@ -49,7 +50,7 @@ func (s *Seeder) splitReplies(now time.Time) (finishing, remaining []sampleReply
 		for _, reply := range replies[split:] {
 			slowCount += reply.held.Count()
 		}
-		if split < len(replies)/2 && float64(slowCount) < minTradedCopies*leadCount {
+		if leadCount >= earlyFinishingShare*pieceCount && split < len(replies)/2 && float64(slowCount) < minTradedCopies*leadCount {
 			return replies[:split], replies[split:]
 		}
 	}
@@ -91,7 +92,7 @@ func (s *Seeder) planHandover(now time.Time) {
 			s.handover.pieces = append(s.handover.pieces, piece)
 		}
 	}
-	s.handover.pieces = s.handover.pieces[:min(len(s.handover.pieces), s.config.PieceCount/maxHandoverDivisor-s.handover.grantCount)]
+	s.handover.pieces = s.handover.pieces[:min(len(s.handover.pieces), int(maxHandoverShare*float64(s.config.PieceCount))-s.handover.grantCount)]
 }
 
 // grantHandover returns the next piece of the handover, for each recipient in turn. First pieces precede it.

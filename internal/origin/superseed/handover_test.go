@@ -52,14 +52,14 @@ func TestPiecesThatOnlyFinishingMembersHoldGoOnceToRemainingOnes(t *testing.T) {
 func TestFalseRepliesCostAtMostTheLimitOfHandovers(t *testing.T) {
 	f := newSeederFixture()
 	f.addMembers(finishingMemberCount, Demand{UploadRate: 2e6})
-	f.addMembers(34, Demand{UploadRate: 4e5})
+	f.addMembers(34, Demand{UploadRate: 1e5})
 	f.deliverAll()
 	var exclusivePieces []int
 	for member := identity.MemberID(1); member <= finishingMemberCount; member++ {
 		exclusivePieces = slices.AppendSeq(exclusivePieces, f.held[member].All())
 	}
 	f.sampleTwoClasses(exclusivePieces)
-	if actual, limit := len(f.deliverAll()), fixturePieceCount/maxHandoverDivisor; len(exclusivePieces) <= limit || actual > limit {
+	if actual, limit := len(f.deliverAll()), int(maxHandoverShare*fixturePieceCount); len(exclusivePieces) <= limit || actual > limit {
 		t.Errorf("actual %d grants for %d pieces, expected at most %d", actual, len(exclusivePieces), limit)
 	}
 }
