@@ -54,11 +54,11 @@ type distribution struct {
 	mutex                               sync.Mutex
 	superSeeder                         *superseed.Seeder
 	sessions                            map[identity.MemberID]*session
-	sendingCount                        int   // transfers that have not finished writing
-	isSeeding                           bool  // as last announced
-	isDamaged                           bool  // as last announced
-	budgetRate                          int64 // bytes per second
-	statusRepeatTime                    time.Time
+	sendingCount                        int       // transfers that have not finished writing
+	isSeeding                           bool      // as last announced
+	isDamaged                           bool      // as last announced
+	budgetRate                          int64     // bytes per second
+	statusRepeatTime                    time.Time // zero while the status is not repeated
 	isClosed                            bool
 	readErrors                          map[int]error // by piece
 	scanError                           error         // of the latest scan of the source

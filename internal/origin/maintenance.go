@@ -55,12 +55,17 @@ func (d *distribution) maintainSessions(ctx context.Context) {
 }
 
 // repeatStatusLocked lets members that need nothing notice a partition, or the loss of this machine.
+// A lone member could do nothing about it.
 func (d *distribution) repeatStatusLocked(now time.Time) {
-	if now.Before(d.statusRepeatTime) {
+	isLone := len(d.sessions) < 2
+	if now.Before(d.statusRepeatTime) || isLone && d.statusRepeatTime.IsZero() {
 		return
 	}
 	budgetBytes := max(float64(len(d.sessions))*statusBytes/statusBudgetShare, float64(d.header.TotalSize)/statusesPerCopy)
 	d.statusRepeatTime = now.Add(max(time.Duration(budgetBytes/float64(d.budgetRate)*float64(time.Second)), minStatusInterval))
+	if isLone {
+		d.statusRepeatTime = time.Time{}
+	}
 	for _, s := range d.sessions {
 		d.sendStatus(s)
 	}

@@ -51,8 +51,9 @@ func TestPiecesThatOnlyFinishingMembersHoldGoOnceToRemainingOnes(t *testing.T) {
 
 func TestFalseRepliesCostAtMostTheLimitOfHandovers(t *testing.T) {
 	f := newSeederFixture()
-	f.addMembers(finishingMemberCount, Demand{UploadRate: 2e6})
-	f.addMembers(34, Demand{UploadRate: 1e5})
+	f.addMembers(finishingMemberCount, Demand{})
+	f.deliverGrants(fixturePieceCount * 4 / 5)
+	f.addMembers(34, Demand{})
 	f.deliverAll()
 	var exclusivePieces []int
 	for member := identity.MemberID(1); member <= finishingMemberCount; member++ {

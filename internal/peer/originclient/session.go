@@ -179,6 +179,7 @@ func (s *session) applyStatus(status *wire.PackStatus) {
 	}
 	s.schedule.RecordStatus(*status)
 	s.budgetRate = float64(max(status.Rate, 1))
+	s.statusDeadline = time.Time{}
 	if status.RepeatDelay > 0 {
 		s.statusDeadline = time.Now().Add(status.RepeatDelay + max(status.RepeatDelay/2, minStatusGrace))
 	}

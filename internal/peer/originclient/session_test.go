@@ -2,6 +2,7 @@ package originclient
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pollen/internal/protocol/wire"
@@ -44,5 +45,23 @@ func TestOriginThatIsAheadOfAScheduledTakedownCountsAsDamaged(t *testing.T) {
 		if actual := c.hasSourceFault(sourceDamaged); actual != expected || c.links[1].isPrimary() != expected {
 			t.Errorf("takedown in %v: actual fault %t and failover %t, expected %t", offset, actual, c.links[1].isPrimary(), expected)
 		}
+	}
+}
+
+func TestOriginFailsWhileItsStatusIsOverdue(t *testing.T) {
+	for repeatDelay, expected := range map[time.Duration]bool{0: false, time.Second: true, time.Minute: false} {
+		synctest.Test(t, func(t *testing.T) {
+			c := &client{}
+			c.links = []*link{{client: c}}
+			s := &session{link: c.links[0]}
+			s.applyStatus(&wire.PackStatus{RepeatDelay: repeatDelay})
+			time.Sleep(2 * minStatusGrace)
+			if err := s.checkReplyTimeout(); err != nil || c.hasWorkingOrigin() == expected || s.mayBeHalfOpen() != expected {
+				t.Errorf("RepeatDelay %v: error %v and working origin %t, expected a failure and a write: %t", repeatDelay, err, c.hasWorkingOrigin(), expected)
+			}
+			if s.applyStatus(&wire.PackStatus{RepeatDelay: repeatDelay}); !c.hasWorkingOrigin() {
+				t.Errorf("RepeatDelay %v: the origin fails after its next status", repeatDelay)
+			}
+		})
 	}
 }
