@@ -36,6 +36,7 @@ import (
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/metadata"
+	"pollen/internal/protocol/rendezvous"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )
@@ -45,6 +46,8 @@ const (
 	firstMessageTimeout = 10 * time.Second
 	// versionRetryInterval is how long a member waits if its version is not the origin's.
 	versionRetryInterval = 2 * time.Second
+	// maxStandInClientCount bounds the members that meet at this origin while no coordinator answers.
+	maxStandInClientCount = 1024
 )
 
 // Config configures an Origin.
@@ -91,6 +94,7 @@ type Origin struct {
 	endpoint *transport.Endpoint
 	logs     map[string]*deliveryLog // by pack name; only applyCatalog adds to it
 	live     *liveseed.Seeder
+	standIn  *rendezvous.Server
 	counters counters
 	patches  patchCache
 	reapply  wait.Signal
@@ -118,6 +122,7 @@ func New(config Config) (*Origin, error) {
 	if err := config.checkRate(current); err != nil && !config.IsResumed && !config.isAwaitingPack(current) {
 		return nil, err
 	}
+	o.standIn = rendezvous.NewServer(maxStandInClientCount, config.Directory.Catalog, config.Host.NewRandom())
 	o.limiter = cmp.Or(config.Limiter, budget.NewLimiter(0, nil))
 	self, err := config.Directory.LoadIdentity(identity.RoleOrigin)
 	if err != nil {
@@ -205,6 +210,9 @@ func (o *Origin) serveConnection(ctx context.Context, conn *transport.Conn) erro
 	}
 	if _, isLease := first.(*wire.LeaseRequest); isLease && o.config.Account != nil {
 		return o.config.Account.ServeLeases(conn, first)
+	}
+	if request, isRendezvous := first.(*wire.Rendezvous); isRendezvous {
+		return o.standIn.Serve(ctx, conn, request)
 	}
 	if request, isPatch := first.(*wire.PatchRequest); isPatch {
 		return o.patches.serveRequest(o.config, conn, request)

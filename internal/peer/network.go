@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"pollen/internal/peer/discovery"
 	"pollen/internal/peer/trade"
@@ -12,6 +13,9 @@ import (
 	"pollen/internal/transport"
 	"pollen/internal/transport/uplink"
 )
+
+// firstMessageTimeout limits the wait for the message that opens an inbound session.
+const firstMessageTimeout = 10 * time.Second
 
 var errPollAnswered = errors.New("the member has only polled for documents")
 
@@ -43,8 +47,26 @@ func (p *Peer) acceptPartners(ctx context.Context) {
 		}
 		partner, ok := p.admitConn(conn)
 		if ok {
-			sessions.Go(func() { p.engine.Serve(ctx, partner) })
+			sessions.Go(func() { p.serveInbound(ctx, partner) })
 		}
+	}
+}
+
+// serveInbound passes conn to the engine, unless the other member asks this one to stand in for the coordinators.
+func (p *Peer) serveInbound(ctx context.Context, conn *partnerConn) {
+	waitContext, cancel := context.WithTimeout(ctx, firstMessageTimeout)
+	defer cancel()
+	stopClosing := context.AfterFunc(waitContext, func() { conn.Close() })
+	first, err := conn.Conn.Receive()
+	stopClosing()
+	switch request, isRendezvous := first.(*wire.Rendezvous); {
+	case err != nil:
+		conn.Close()
+	case isRendezvous:
+		p.discovery.ServeRendezvous(ctx, conn.Conn, request)
+	default:
+		conn.first = first
+		p.engine.Serve(ctx, conn)
 	}
 }
 
@@ -63,8 +85,8 @@ type partnerConn struct {
 	peer   *Peer
 	link   *discovery.Link
 	urgent bool
-	// hasReceived belongs to the goroutine that calls Receive.
-	hasReceived bool
+	// first is the message that opened an inbound connection, until Receive has handled it.
+	first wire.Message
 }
 
 func (c *partnerConn) Member() identity.MemberID { return c.Remote().Member }
@@ -99,9 +121,11 @@ func (c *partnerConn) Admit(messages []wire.Message) ([]wire.Message, error) {
 
 func (c *partnerConn) Receive() (wire.Message, error) {
 	for {
-		message, err := c.Conn.Receive()
-		isFirst := !c.hasReceived
-		c.hasReceived = true
+		message, isFirst := c.first, c.first != nil
+		var err error
+		if c.first = nil; !isFirst {
+			message, err = c.Conn.Receive()
+		}
 		if info, ok := message.(*wire.PeerInfo); ok && isFirst {
 			if c.peer.discovery.AnswerPoll(c.Conn, info) {
 				return nil, errors.Join(errPollAnswered, c.Send(&wire.Close{}))

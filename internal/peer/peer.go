@@ -181,7 +181,7 @@ func (p *Peer) openResources() (err error) {
 		return err
 	}
 	p.recordLocation()
-	p.endpoint, err = transport.Listen(transport.Config{
+	p.endpoint, err = listenAtFormerPort(transport.Config{
 		Identity: p.identity, Host: config.Host, Address: config.ListenAddress, PortMapping: config.PortMapping, WrapSender: config.WrapSender,
 		StateDirectory: config.StateDirectory, EntryRateScale: config.EntryRateScale,
 	})

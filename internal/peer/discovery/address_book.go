@@ -34,7 +34,8 @@ type bookEntry struct {
 	// source is the partner that stated the route, or zero once a coordinator or the member itself has stated it.
 	source identity.MemberID
 
-	lastStreamAttempt time.Time
+	lastStreamAttempt   time.Time
+	standInFailureCount int
 }
 
 func (e *bookEntry) tradesContent(content wire.ContentID) bool {

@@ -34,11 +34,28 @@ type candidateQueue struct {
 	semaphore chan struct{}
 
 	// These fields are guarded by Service.mutex.
-	requested        time.Time // of the unanswered request, or zero
-	members          []identity.MemberID
-	expires          time.Time
+	requested time.Time // of the unanswered request, or zero
+	members   []identity.MemberID
+	expires   time.Time
+	requestPacer
+}
+
+// requestPacer spaces the requests for candidates, and more so after short answers.
+type requestPacer struct {
 	limiter          *rate.Limiter
 	shortAnswerCount int
+}
+
+func newRequestPacer() requestPacer {
+	return requestPacer{limiter: rate.NewLimiter(1, introductionBurst)}
+}
+
+func (p *requestPacer) recordAnswer(answer *wire.Candidates, uptime time.Duration) {
+	p.shortAnswerCount++
+	if len(answer.Contacts) >= match.CandidateBatchSize {
+		p.shortAnswerCount = 0
+	}
+	p.limiter.SetLimit(rate.Every(match.ComputeIntroductionInterval(uptime, p.shortAnswerCount)))
 }
 
 // selection is the input of one attempt to select a candidate.
@@ -53,7 +70,7 @@ func (s *Service) getQueue(content wire.ContentID) *candidateQueue {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.queues[content] == nil {
-		s.queues[content] = &candidateQueue{semaphore: make(chan struct{}, 1), limiter: rate.NewLimiter(1, introductionBurst)}
+		s.queues[content] = &candidateQueue{semaphore: make(chan struct{}, 1), requestPacer: newRequestPacer()}
 	}
 	return s.queues[content]
 }
@@ -74,6 +91,7 @@ func (s *Service) waitForCandidate(ctx context.Context, content wire.ContentID, 
 		}
 		if maximumAge := s.requestIntroductions(queue, selection); maximumAge > 0 {
 			s.requestGossip(content)
+			s.requestFromStandIn(selection)
 			if candidate, found := s.takeFromAddressBook(selection, maximumAge); found {
 				return candidate, nil
 			}
@@ -107,6 +125,11 @@ func (s *Service) prepareSelection(content wire.ContentID, skip func(identity.Me
 func (s selection) isEligible(member identity.MemberID) bool {
 	isExcluded, isKnown := s.excluded[member]
 	return isKnown && !isExcluded
+}
+
+func (s selection) buildRequest() *wire.CandidateRequest {
+	excluded := slices.DeleteFunc(slices.Collect(maps.Keys(s.excluded)), s.isEligible)
+	return &wire.CandidateRequest{Content: s.content, Count: match.CandidateBatchSize, Excluded: excluded}
 }
 
 func (s *Service) takeFromQueue(queue *candidateQueue, selection selection) (wire.Contact, bool) {
@@ -187,11 +210,7 @@ func (s *Service) requestIntroductions(queue *candidateQueue, selection selectio
 	}
 	s.mutex.Unlock()
 	if isDue {
-		session.sendRequest(&selection.report, &wire.CandidateRequest{
-			Content:  selection.content,
-			Count:    match.CandidateBatchSize,
-			Excluded: slices.DeleteFunc(slices.Collect(maps.Keys(selection.excluded)), selection.isEligible),
-		})
+		session.sendRequest(&selection.report, selection.buildRequest())
 	}
 	return maximumAge
 }
@@ -203,11 +222,7 @@ func (s *Service) acceptIntroductions(answer *wire.Candidates) {
 		if queue == nil {
 			return
 		}
-		queue.shortAnswerCount++
-		if len(answer.Contacts) >= match.CandidateBatchSize {
-			queue.shortAnswerCount = 0
-		}
-		queue.limiter.SetLimit(rate.Every(match.ComputeIntroductionInterval(uptime, queue.shortAnswerCount)))
+		queue.recordAnswer(answer, uptime)
 		queue.members, queue.requested, queue.expires = nil, time.Time{}, now.Add(match.ComputeCandidateLifetime(uptime))
 		for _, contact := range answer.Contacts {
 			s.book.addContact(contact, answer.Content, now)

@@ -22,7 +22,7 @@ const (
 	lowEntryCount = 32
 )
 
-var errNoSignalPath = errors.New("no coordinator or common partner can signal the member")
+var errNoSignalPath = errors.New("no coordinator, stand-in or common partner can signal the member")
 
 // Connect blocks until it has connected to one member that trades content and
 // for which skip returns false. It fails only when ctx is cancelled, and finishes
@@ -72,7 +72,7 @@ func (s *Service) connectCandidate(ctx context.Context, candidate wire.Contact) 
 }
 
 // newSignaller returns a function that sends signal, over another path at each
-// call: first the coordinator, then each common partner.
+// call: first the coordinator or its stand-in, then each common partner.
 func (s *Service) newSignaller(signal *wire.Signal) func() error {
 	callCount := 0
 	return func() error {
@@ -92,6 +92,9 @@ func (s *Service) newSignaller(signal *wire.Signal) func() error {
 func (s *Service) listSignalPathsLocked(target identity.MemberID) (paths []func(wire.Message)) {
 	if session := s.session; session != nil && !session.conn.IsClosed() {
 		paths = append(paths, session.sendSignal)
+	}
+	if s.standIn != nil && s.standIn.introduced[target] {
+		paths = append(paths, s.standIn.sendSignal)
 	}
 	for _, link := range s.links {
 		if slices.Contains(link.partners, target) {

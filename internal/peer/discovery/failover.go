@@ -109,6 +109,9 @@ func (s *Service) tryCoordinators(ctx context.Context, timeout *time.Duration) (
 			failure = err
 		}
 	}
+	if ctx.Err() == nil {
+		s.lacksCoordinator.Store(true)
+	}
 	if s.config.OnUnreachable != nil {
 		s.config.OnUnreachable()
 	}

@@ -53,11 +53,15 @@ func (s *Service) drawPollTargets() (targets []wire.Contact) {
 	return targets[:min(len(targets), maxPollAttemptCount)]
 }
 
+func (s *Service) dialPublicMember(ctx context.Context, contact wire.Contact) (*transport.Conn, error) {
+	return s.config.Endpoint.Connect(ctx, contact.Member, contact.Route, func() error { return errNoSignalPath })
+}
+
 // pollMember sends a PeerInfo without a contact, which the other member answers in AnswerPoll.
 func (s *Service) pollMember(ctx context.Context, contact wire.Contact) error {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	conn, err := s.config.Endpoint.Connect(ctx, contact.Member, contact.Route, func() error { return errNoSignalPath })
+	conn, err := s.dialPublicMember(ctx, contact)
 	if err != nil {
 		s.updateSources(func() { s.book.recordAttempt(contact.Member, false, time.Now()) })
 		return err

@@ -1,8 +1,8 @@
 // Package discovery finds partners for a member.
 //
 // Candidates come from the member's coordinator while one is reachable, and
-// otherwise from an address book of earlier candidates and partners' partners.
-// The same two paths carry the signed documents and the signals that start a
+// otherwise from a stand-in and an address book of earlier candidates and partners' partners.
+// The same paths carry the signed documents and the signals that start a
 // reverse dial or a hole punch, so the swarm keeps working with every
 // coordinator down.
 //
@@ -27,6 +27,7 @@ import (
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/metadata"
+	"pollen/internal/protocol/rendezvous"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 	"pollen/internal/transport/nat/entries"
@@ -80,6 +81,9 @@ type Service struct {
 	lowEntryDials *rate.Limiter
 	// searchResponses maps each member that was asked for a port search to a chan *wire.PortSearch.
 	searchResponses sync.Map
+	// lacksCoordinator is set from when every coordinator has failed until the next registration.
+	lacksCoordinator atomic.Bool
+	rendezvousServer *rendezvous.Server
 	// isConfirmed is set while the last server to state its pack stated the member's.
 	isConfirmed atomic.Bool
 	// offeredFormerCatalog is the last of metadata.Snapshot.FormerCatalogs that a coordinator was sent.
@@ -92,6 +96,7 @@ type Service struct {
 	mutex       sync.Mutex
 	self        wire.Contact
 	session     *session // nil unless registered with a coordinator
+	standIn     *standIn // or nil
 	links       map[identity.MemberID]*Link
 	book        *addressBook
 	answerQuota answerQuota
@@ -124,6 +129,7 @@ func New(config Config) *Service {
 		answerQuota:   answerQuota{},
 		queues:        map[wire.ContentID]*candidateQueue{},
 	}
+	s.rendezvousServer = rendezvous.NewServer(maxClientCount, s.Catalog, config.Host.NewRandom())
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	if err := s.loadState(); err != nil {
 		config.Logger.Warn("continuing without the saved addresses and catalog", "error", err)
@@ -149,6 +155,7 @@ func (s *Service) Run(ctx context.Context) error {
 	tasks.Go(func() { s.pollOrigins(ctx) })
 	tasks.Go(func() { s.pollFirstOrigin(ctx) })
 	tasks.Go(func() { s.requestKeys(ctx) })
+	tasks.Go(func() { s.maintainRendezvous(ctx) })
 	for ctx.Err() == nil {
 		if err := s.registerUntilNetworkChanges(ctx); err != nil {
 			return err

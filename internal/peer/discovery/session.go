@@ -61,6 +61,7 @@ func (s *Service) runSession(ctx context.Context, address string, timeout time.D
 		return 0, fmt.Errorf("register within %s: %w", timeout, cmp.Or(setupContext.Err(), err))
 	}
 
+	s.lacksCoordinator.Store(false)
 	defer s.addFallbackContacts(registration.Fallback)
 	registered := time.Now()
 	session := &session{

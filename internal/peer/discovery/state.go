@@ -31,6 +31,7 @@ type savedState struct {
 	AddressProof  wire.AddressProof `cbor:"5,keyasint,omitempty"`
 	// FormerCatalogs may have the only record of a hold or of a removal from a group.
 	FormerCatalogs [][]byte `cbor:"180,keyasint,omitempty"`
+	ListeningPort  uint16   `cbor:"170,keyasint,omitempty"`
 }
 
 type savedContact struct {
@@ -42,7 +43,7 @@ type savedContact struct {
 // saveState logs a failure and continues: all of the state can be fetched again.
 func (s *Service) saveState() {
 	snapshot := s.documents.Snapshot()
-	state := savedState{FormatVersion: stateFormatVersion, Documents: snapshot.Documents()}
+	state := savedState{FormatVersion: stateFormatVersion, Documents: snapshot.Documents(), ListeningPort: s.config.Endpoint.Address().Port()}
 	if s.config.StateDirectory == "" || len(state.Documents) == 0 {
 		return
 	}
@@ -77,6 +78,16 @@ func (s *Service) writeState(data []byte, versions wire.Versions) (err error) {
 		s.savedVersions = versions
 	}
 	return err
+}
+
+// ReadListeningPort returns the port of the last process that used stateDirectory, or 0 if that is unknown.
+func ReadListeningPort(fileSystem disk.FS, stateDirectory string) uint16 {
+	var state savedState
+	data, err := disk.ReadFile(fileSystem, filepath.Join(stateDirectory, stateFileName), maxStateFileSize)
+	if err != nil || cbor.Unmarshal(data, &state) != nil { // New logs the cause.
+		return 0
+	}
+	return state.ListeningPort
 }
 
 func (s *Service) loadState() error {

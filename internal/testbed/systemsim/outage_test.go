@@ -76,3 +76,39 @@ func TestSlowMembersCompleteWithoutTheOrigin(t *testing.T) {
 		})
 	}
 }
+
+// In each case the coordinator fails first, and then no member's saved addresses or partners are enough.
+func TestMembersMeetAgainWithoutACoordinator(t *testing.T) {
+	const memberCount, faultTime = 12, 24 * time.Second
+	for name, test := range map[string]struct {
+		kind FaultKind
+		// The members up to publicCount are public, and those from firstFaulty on have the fault.
+		publicCount, firstFaulty int
+		isOriginDown             bool
+	}{
+		"all restart behind NAT":                 {kind: Restart, firstFaulty: 1},
+		"all change their addresses":             {kind: AddressChange, publicCount: memberCount / 2, firstFaulty: 1},
+		"all restart and only a complete member": {kind: Restart, publicCount: 1, firstFaulty: 1, isOriginDown: true},
+		"most move and only a complete member":   {kind: AddressChange, publicCount: 1, firstFaulty: 2, isOriginDown: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			plan := buildOutagePlan(memberCount, Fault{Kind: Crash, Machine: formatName(coordinatorRole, 0), Start: faultTime - 4*time.Second, Duration: outageDuration})
+			plan.Budget = 300e3
+			if test.isOriginDown {
+				plan.Faults = append(plan.Faults, Fault{Kind: Crash, Machine: formatName(originRole, 0), Start: faultTime, Duration: outageDuration})
+			}
+			for number := 1; number <= memberCount; number++ {
+				if number > test.publicCount {
+					plan.Members[number-1].NAT = simnet.PortPreserving
+				}
+				if number >= test.firstFaulty {
+					plan.Faults = append(plan.Faults, Fault{Kind: test.kind, Machine: formatName(memberRole, number), Start: faultTime, Duration: time.Second})
+				}
+			}
+			if incomplete := listIncompleteMembers(t, plan, faultTime+outageDuration-5*time.Second); len(incomplete) > maxLeftoverCount {
+				t.Errorf("members %v were incomplete when the coordinator returned, expected at most %d", incomplete, maxLeftoverCount)
+			}
+		})
+	}
+}
