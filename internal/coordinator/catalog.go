@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"pollen/internal/protocol/catalog"
@@ -56,12 +57,17 @@ func (c *Coordinator) listDeferredCatalog(snapshot *metadata.Snapshot) []wire.Me
 }
 
 // receiveRegistration returns a member's first message. A member that knows this server's key
-// to be revoked sends its catalog instead, and the result is transport.ErrRevokedKey.
+// to be revoked sends its catalog instead, and the result is transport.ErrRevokedKey. After a request for a patch it is io.EOF.
 func (c *Coordinator) receiveRegistration(conn *transport.Conn) (*wire.Register, error) {
 	first, err := receiveWithin(conn, firstMessageTimeout)
 	switch first := first.(type) {
 	case *wire.Register:
 		return first, err
+	case *wire.PatchRequest:
+		if c.config.ServePatch != nil && !c.config.Catalogs.IsRevoked(conn.Remote().Member) {
+			return nil, cmp.Or(c.config.ServePatch(conn, first), io.EOF)
+		}
+		return nil, io.EOF
 	case *wire.Document:
 		if first.Kind == wire.CatalogDocument {
 			return nil, cmp.Or(c.acceptDocument(first), transport.ErrRevokedKey)

@@ -59,6 +59,8 @@ type Config struct {
 	DescribeServer func() wire.ServerStatus
 	// ServeLog, if not nil, answers a transfer of the change log.
 	ServeLog func(conn *transport.Conn, first wire.Message) error
+	// ServePatch, if not nil, answers a member that has lost every origin.
+	ServePatch func(conn *transport.Conn, request *wire.PatchRequest) error
 	// IsCutOff, if not nil, gives wire.CatalogStatus.IsCutOff.
 	IsCutOff func() bool
 	// OriginRestarts may be nil. Each value sends wire.OriginRestart to every member.

@@ -9,12 +9,9 @@ import (
 
 // BuildPatch returns manifest.Source.BuildPatch from baseVersion to the current version of pack.
 func (d *Directory) BuildPatch(pack catalog.Pack, baseVersion uint64) ([]byte, error) {
-	record, err := d.readPackRecord(baseVersion)
+	record, err := d.readBaseRecord(pack, baseVersion)
 	if err != nil {
 		return nil, err
-	}
-	if record.PackName != pack.Name {
-		return nil, fmt.Errorf("version %d belongs to another pack than %q", baseVersion, pack.Name)
 	}
 	base, err := manifest.DecodeTable(record.Header, record.Table, d.loadEmbargoKeys().Keys()...)
 	if err != nil {
@@ -25,4 +22,25 @@ func (d *Directory) BuildPatch(pack catalog.Pack, baseVersion uint64) ([]byte, e
 		return nil, err
 	}
 	return source.BuildPatch(base), nil
+}
+
+// BuildTablePatch is BuildPatch for a server without the files: the patch has only the file table, and may be larger.
+func (d *Directory) BuildTablePatch(pack catalog.Pack, baseVersion uint64) ([]byte, error) {
+	base, err := d.readBaseRecord(pack, baseVersion)
+	if err != nil {
+		return nil, err
+	}
+	next, err := d.readPackRecord(pack.Manifest.Version)
+	if err != nil {
+		return nil, err
+	}
+	return manifest.BuildTablePatch(base.Table, next.Table, pack.Manifest.ComputeTablePatchLimit(d.Catalog().MemberCount)), nil
+}
+
+func (d *Directory) readBaseRecord(pack catalog.Pack, baseVersion uint64) (packRecord, error) {
+	record, err := d.readPackRecord(baseVersion)
+	if err == nil && record.PackName != pack.Name {
+		err = fmt.Errorf("version %d belongs to another pack than %q", baseVersion, pack.Name)
+	}
+	return record, err
 }

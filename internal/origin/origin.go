@@ -96,7 +96,7 @@ type Origin struct {
 	live     *liveseed.Seeder
 	standIn  *rendezvous.Server
 	counters counters
-	patches  patchCache
+	patches  *PatchServer
 	reapply  wait.Signal
 
 	mutex         sync.Mutex
@@ -122,6 +122,7 @@ func New(config Config) (*Origin, error) {
 	if err := config.checkRate(current); err != nil && !config.IsResumed && !config.isAwaitingPack(current) {
 		return nil, err
 	}
+	o.patches = &PatchServer{Directory: config.Directory, BuildPatch: config.Directory.BuildPatch, Logger: config.Logger}
 	o.standIn = rendezvous.NewServer(maxStandInClientCount, config.Directory.Catalog, config.Host.NewRandom())
 	o.limiter = cmp.Or(config.Limiter, budget.NewLimiter(0, nil))
 	self, err := config.Directory.LoadIdentity(identity.RoleOrigin)
@@ -215,7 +216,7 @@ func (o *Origin) serveConnection(ctx context.Context, conn *transport.Conn) erro
 		return o.standIn.Serve(ctx, conn, request)
 	}
 	if request, isPatch := first.(*wire.PatchRequest); isPatch {
-		return o.patches.serveRequest(o.config, conn, request)
+		return o.patches.ServeRequest(conn, request)
 	}
 	demand, isPack := first.(*wire.PackDemand)
 	if !isPack {

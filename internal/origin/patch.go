@@ -1,8 +1,10 @@
 package origin
 
 import (
+	"log/slog"
 	"sync"
 
+	"pollen/internal/operator"
 	"pollen/internal/origin/budget"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -13,8 +15,13 @@ import (
 // maxPatchCount is how often one process sends a member a patch for one version.
 const maxPatchCount = 3
 
-// patchCache holds the patches to the current version of each pack. The zero value is empty.
-type patchCache struct {
+// PatchServer answers members' requests for patches, and holds those to the current version of each pack.
+type PatchServer struct {
+	Directory *operator.Directory
+	// BuildPatch is Directory.BuildPatch, or Directory.BuildTablePatch on a coordinator.
+	BuildPatch func(pack catalog.Pack, baseVersion uint64) ([]byte, error)
+	Logger     *slog.Logger
+
 	mutex    sync.Mutex
 	versions map[wire.ContentID]*versionPatches
 }
@@ -24,12 +31,16 @@ type versionPatches struct {
 	sentCounts    map[identity.MemberID]int
 }
 
-func (c *patchCache) serveRequest(config Config, conn *transport.Conn, request *wire.PatchRequest) error {
-	current, remote := config.Directory.Catalog(), conn.Remote()
+// ServeRequest sends the answer to request. It is safe for concurrent use.
+func (c *PatchServer) ServeRequest(conn *transport.Conn, request *wire.PatchRequest) error {
+	current, remote := c.Directory.Catalog(), conn.Remote()
 	pack, exists := current.FindContent(uint64(request.Content))
+	if exists { // The catalog can arrive before the change log.
+		_, exists = c.Directory.State().FindPackRecord(pack.Manifest.Version)
+	}
 	answer := &wire.Patch{LacksContent: !exists}
 	if exists && remote.Role == identity.RoleMember && current.IsInAudience(pack, remote.Member) && request.BaseVersion < pack.Manifest.Version {
-		answer.Data = c.findBuilder(config, pack, remote.Member, request)()
+		answer.Data = c.findBuilder(pack, remote.Member, request)()
 	}
 	if len(answer.Data) > 0 {
 		budget.SetPriority(conn.NetConn(), budget.Pack)
@@ -38,13 +49,13 @@ func (c *patchCache) serveRequest(config Config, conn *transport.Conn, request *
 }
 
 // findBuilder counts the request. Its result builds each patch once, and returns nil beyond maxPatchCount.
-func (c *patchCache) findBuilder(config Config, pack catalog.Pack, member identity.MemberID, request *wire.PatchRequest) func() []byte {
+func (c *PatchServer) findBuilder(pack catalog.Pack, member identity.MemberID, request *wire.PatchRequest) func() []byte {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.versions[request.Content] == nil {
 		versions := map[wire.ContentID]*versionPatches{request.Content: {map[uint64]func() []byte{}, map[identity.MemberID]int{}}}
 		for content, patches := range c.versions {
-			if _, isCurrent := config.Directory.Catalog().FindContent(uint64(content)); isCurrent {
+			if _, isCurrent := c.Directory.Catalog().FindContent(uint64(content)); isCurrent {
 				versions[content] = patches
 			}
 		}
@@ -56,8 +67,8 @@ func (c *patchCache) findBuilder(config Config, pack catalog.Pack, member identi
 	}
 	if patches.byBaseVersion[request.BaseVersion] == nil {
 		patches.byBaseVersion[request.BaseVersion] = sync.OnceValue(func() []byte {
-			patch, err := config.Directory.BuildPatch(pack, request.BaseVersion)
-			config.Logger.Info("patch", "from_version", request.BaseVersion, "to_version", pack.Manifest.Version, "bytes", len(patch), "error", err)
+			patch, err := c.BuildPatch(pack, request.BaseVersion)
+			c.Logger.Info("patch", "from_version", request.BaseVersion, "to_version", pack.Manifest.Version, "bytes", len(patch), "error", err)
 			return patch
 		})
 	}

@@ -158,7 +158,9 @@ func (m *memberPack) isStorageFaultTransient(err error) bool {
 // the agreed swaps finish.
 func (m *memberPack) runDownload(ctx context.Context, header *manifest.Header, active *download.Download) {
 	p := m.peer
-	p.applyPatch(ctx, header, active.Store())
+	ctx, reopen := context.WithCancel(ctx)
+	defer reopen()
+	defer m.startOutagePatch(ctx, m.applyPatch(ctx, header, active.Store()), header, active, reopen)()
 	m.setDownload(header, active)
 	p.selectCurrentPack()
 	defer wait.StartTask(context.WithoutCancel(ctx), active.Run)()

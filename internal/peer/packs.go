@@ -34,6 +34,7 @@ type memberPack struct {
 	purgeStart  time.Time      // of the first purgeClosedPack since one succeeded, or zero
 	purgedState *takedownState // of the last purgeClosedPack that succeeded
 	lastPurge   time.Time
+	outagePatch fetchedPatch // for the next runDownload
 
 	audience atomic.Pointer[func(identity.MemberID) bool]
 

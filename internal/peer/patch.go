@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
@@ -22,48 +23,111 @@ const (
 	patchRoundCount = 5
 )
 
-var errOriginLacksContent = errors.New("the origin lacks this version")
+// outagePatchBackoff separates the checks of startOutagePatch.
+var outagePatchBackoff = wait.Backoff{Initial: time.Second, Maximum: time.Minute, Jitter: 0.5}
+
+var (
+	errServerLacksContent = errors.New("the server lacks this version")
+	errServerUnreachable  = errors.New("the server is unreachable")
+)
 
 // applyPatch gets the file table of a correction from an origin, if it has a patch. Otherwise
-// the table is traded like other pieces.
-func (p *Peer) applyPatch(ctx context.Context, header *manifest.Header, target *store.Store) {
+// the table is traded like other pieces. The result is the request for a table that is still missing, or nil.
+func (m *memberPack) applyPatch(ctx context.Context, header *manifest.Header, target *store.Store) *wire.PatchRequest {
 	base, exists := target.FindPatchBase()
 	if !exists {
-		return
+		return nil
 	}
-	patch := p.fetchPatch(ctx, &wire.PatchRequest{Content: wire.ContentID(header.ContentID()), BaseVersion: base.Version})
+	request, outagePatch := &wire.PatchRequest{Content: wire.ContentID(header.ContentID()), BaseVersion: base.Version}, m.outagePatch
+	patch := outagePatch.data
+	if m.outagePatch = (fetchedPatch{}); outagePatch.request != *request {
+		patch = m.peer.fetchPatch(ctx, request)
+	}
 	if patch == nil {
-		return
+		return request
 	}
 	if err := target.ApplyPatch(patch); err != nil {
-		p.config.Logger.Info("fetching the whole file table", "error", err)
+		m.peer.config.Logger.Info("fetching the whole file table", "error", err)
 	}
+	return nil
 }
 
 func (p *Peer) fetchPatch(ctx context.Context, request *wire.PatchRequest) []byte {
 	current := p.getCatalog()
-	timeout := minPatchTimeout + time.Duration(int64(current.MemberCount)*manifest.MaxPatchSize/max(current.Budget, 1))*time.Second
+	timeout := computePatchTimeout(current, manifest.MaxPatchSize)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for range patchRoundCount {
+	for round := range patchRoundCount {
+		isOutage := true
 		for _, origin := range catalog.RankOrigins(p.identity.Member(), current.Origins) {
-			patch, err := p.requestPatch(ctx, origin.Address, request)
+			patch, err := p.requestPatch(ctx, identity.RoleOrigin, origin.Address, request)
 			if err == nil {
 				return patch
 			}
-			p.config.Logger.Debug("no patch from an origin", "address", origin.Address, "error", err)
+			isOutage = isOutage && errors.Is(err, errServerUnreachable)
 		}
-		if _, isCurrent := p.getCatalog().FindContent(uint64(request.Content)); !isCurrent || !wait.Sleep(ctx, p.config.Host.RandomDuration(timeout/patchRoundCount)) {
+		_, isCurrent := p.getCatalog().FindContent(uint64(request.Content))
+		if !isCurrent || isOutage && round > 0 || !wait.Sleep(ctx, p.config.Host.RandomDuration(timeout/patchRoundCount)) {
 			break
 		}
 	}
 	return nil
 }
 
-func (p *Peer) requestPatch(ctx context.Context, address string, request *wire.PatchRequest) ([]byte, error) {
-	conn, err := p.endpoint.DialServer(ctx, address, identity.RoleOrigin)
+func computePatchTimeout(current *catalog.Catalog, patchSize int) time.Duration {
+	return minPatchTimeout + time.Duration(int64(current.MemberCount)*int64(patchSize)/max(current.Budget, 1))*time.Second
+}
+
+// fetchedPatch is a server's answer to request.
+type fetchedPatch struct {
+	request wire.PatchRequest
+	data    []byte
+}
+
+// startOutagePatch asks the coordinators for the patch of request, which may be nil, if the member loses every origin while it lacks
+// the file table. Without that table it cannot trade. A store takes a patch only when it opens, so reopen is called once one has arrived.
+func (m *memberPack) startOutagePatch(ctx context.Context, request *wire.PatchRequest, header *manifest.Header, active *download.Download, reopen func()) (stop func()) {
+	lacksTable := func() bool {
+		return active.CloneHeld().CountRange(0, header.TablePieceCount()) < header.TablePieceCount()
+	}
+	return wait.StartTask(ctx, func(ctx context.Context) {
+		backoff := outagePatchBackoff
+		backoff.Entropy = m.peer.config.Host
+		for checkCount := 0; request != nil && wait.Sleep(ctx, backoff.DrawDelay(checkCount)) && lacksTable(); checkCount++ {
+			if !active.Status().IsOriginLost {
+				continue
+			}
+			if patch, hasAnswer := m.peer.askCoordinators(ctx, header, request); hasAnswer {
+				if patch != nil {
+					m.outagePatch = fetchedPatch{*request, patch}
+					reopen()
+				}
+				return
+			}
+		}
+	})
+}
+
+func (p *Peer) askCoordinators(ctx context.Context, header *manifest.Header, request *wire.PatchRequest) (patch []byte, hasAnswer bool) {
+	current := p.getCatalog()
+	for _, address := range catalog.RankCoordinators(p.identity.Member(), current.Coordinators) {
+		ctx, cancel := context.WithTimeout(ctx, computePatchTimeout(current, header.ComputeTablePatchLimit(current.MemberCount)))
+		patch, err := p.requestPatch(ctx, identity.RoleCoordinator, address, request)
+		cancel()
+		if err == nil {
+			return patch, true
+		}
+	}
+	return nil, false
+}
+
+func (p *Peer) requestPatch(ctx context.Context, role identity.Role, address string, request *wire.PatchRequest) (patch []byte, err error) {
+	defer func() {
+		p.config.Logger.Debug("asked a server for a patch", "address", address, "bytes", len(patch), "error", err)
+	}()
+	conn, err := p.endpoint.DialServer(ctx, address, role)
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(errServerUnreachable, err)
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
@@ -77,7 +141,7 @@ func (p *Peer) requestPatch(ctx context.Context, address string, request *wire.P
 	case !isPatch:
 		return nil, fmt.Errorf("%w: unexpected %T", wire.ErrMalformed, message)
 	case answer.LacksContent:
-		return nil, errOriginLacksContent
+		return nil, errServerLacksContent
 	default:
 		return answer.Data, nil
 	}

@@ -142,6 +142,7 @@ func (p *Process) runCoordinator(ctx context.Context, served *role, observer coo
 		Endpoint: endpoint, Address: served.getAddress(), OperatorKey: served.identity.OperatorKey(), Catalogs: config.Directory.Catalogs,
 		RefreshCatalog: config.Directory.RefreshCatalog, CheckCaughtUp: config.Directory.CheckCaughtUp, DescribeServer: p.describeServer, ServeLog: p.replica.ServeLog, StateDirectory: served.stateDirectory,
 		OriginRestarts: p.originRestarted,
+		ServePatch:     (&origin.PatchServer{Directory: config.Directory, BuildPatch: config.Directory.BuildTablePatch, Logger: config.Logger}).ServeRequest,
 		IsCutOff:       p.replica.IsCutOff, Match: config.Coordinator.Match, Observer: observer, Host: config.Host, Logger: config.Logger,
 	}).Run(ctx)
 }

@@ -34,6 +34,7 @@ func (d *Download) SetOriginLost(isLost bool) {
 	d.applyEvent(func() {
 		d.swarm.isOriginLost = isLost
 		d.swarm.picker.SetOriginLost(isLost)
+		d.swarm.publishProgress()
 	})
 }
 

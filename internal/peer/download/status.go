@@ -52,6 +52,8 @@ type Status struct {
 	IsImporting      bool
 	// See store.Status.
 	EmbargoedFileCount, UnlockingFileCount int
+	// IsOriginLost means that every origin is unreachable or cannot supply the pack.
+	IsOriginLost bool
 	// IsReceiving means that the next piece is not overdue.
 	IsReceiving bool
 	// Rates are in bytes per second. GuessedUploadRate is meaningful only while
@@ -100,6 +102,7 @@ func (d *Download) Status() Status {
 		TakedownsID:       stored.TakedownsID,
 		IsImporting:       stored.IsImporting,
 		IsReceiving:       now.Sub(stored.LastReceipt) < min(max(receiptTimeoutRatio*stored.ReceiptInterval, minReceiptTimeout), maxReceiptTimeout),
+		IsOriginLost:      snapshot.isOriginLost,
 		Fingerprint:       stored.Fingerprint,
 		PartnerCount:      snapshot.partnerCount,
 		GuessedUploadRate: snapshot.guessedRate,
@@ -150,10 +153,11 @@ func (d *Download) classifyState(stored store.Status, snapshot *progress) (wire.
 
 // progress is the part of a swarm that Status reads, from a copy.
 type progress struct {
-	storeStatus store.Status // as of the last OnStateChange
-	guessedRate float64      // replaces the upload rate until the uplink has been saturated
-	heldRate    completion.RateMeter
-	isStarved   bool
+	storeStatus  store.Status // as of the last OnStateChange
+	guessedRate  float64      // replaces the upload rate until the uplink has been saturated
+	heldRate     completion.RateMeter
+	isStarved    bool
+	isOriginLost bool
 	// publishProgress derives these.
 	rateWindow   time.Duration
 	heldBytes    int64

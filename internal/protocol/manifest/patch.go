@@ -43,22 +43,33 @@ type tableEdit struct {
 func (s *Source) BuildPatch(base *Table) []byte {
 	edits := compareTables(base.encoded, s.table.encoded)
 	for _, contents := range []map[int][]byte{s.readNewFiles(base), nil} {
-		if encoded := (patch{edits, contents}).encode(); encoded != nil {
+		if encoded := (patch{edits, contents}).encode(MaxPatchSize); encoded != nil {
 			return encoded
 		}
 	}
 	return nil
 }
 
-// encode returns nil if p is too large.
-func (p patch) encode() []byte {
+// ComputeTablePatchLimit returns the size of the largest patch that a coordinator sends to each of memberCount
+// members. That costs at most one copy of the pack, as much as their first pieces can.
+func (h Header) ComputeTablePatchLimit(memberCount int) int {
+	return int(max(min(h.TotalSize/int64(max(memberCount, 1)), maxDecodedPatchSize), MaxPatchSize))
+}
+
+// BuildTablePatch is Source.BuildPatch without files, from two encoded tables. It returns nil if the patch exceeds maxSize.
+func BuildTablePatch(base, next []byte, maxSize int) []byte {
+	return patch{Edits: compareTables(base, next)}.encode(maxSize)
+}
+
+// encode returns nil if p exceeds maxSize.
+func (p patch) encode(maxSize int) []byte {
 	decoded, err := cbor.Marshal(p)
 	if err != nil || len(decoded) > maxDecodedPatchSize {
 		return nil
 	}
 	var encoded bytes.Buffer
 	writer, _ := flate.NewWriter(&encoded, flate.BestCompression) // The level is valid.
-	if _, err = writer.Write(decoded); errors.Join(err, writer.Close()) != nil || encoded.Len() > MaxPatchSize {
+	if _, err = writer.Write(decoded); errors.Join(err, writer.Close()) != nil || encoded.Len() > maxSize {
 		return nil
 	}
 	return encoded.Bytes()

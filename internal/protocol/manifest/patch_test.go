@@ -31,7 +31,7 @@ func FuzzApplyPatch(f *testing.F) {
 	f.Add(uint32(1<<32-1), uint32(2), []byte("literal"))
 	f.Fuzz(func(t *testing.T, offset, length uint32, data []byte) {
 		edit := tableEdit{Literal: data, Offset: offset, Length: length}
-		for _, encoded := range [][]byte{data, patch{Edits: []tableEdit{edit, edit}}.encode()} {
+		for _, encoded := range [][]byte{data, patch{Edits: []tableEdit{edit, edit}}.encode(MaxPatchSize)} {
 			if table, _, _ := base.ApplyPatch(header, encoded); int64(len(table)) > header.TableSize {
 				t.Errorf("the table has %d bytes, expected at most %d", len(table), header.TableSize)
 			}

@@ -7,10 +7,10 @@ const (
 
 func init() {
 	register[PatchRequest](64)
-	register[Patch](96 << 10)
+	register[Patch](4<<20 + 64)
 }
 
-// PatchRequest asks an origin for the patch from the member's version of a pack to Content.
+// PatchRequest asks an origin, or without one a coordinator, for the patch from the member's version of a pack to Content.
 type PatchRequest struct {
 	Content     ContentID `cbor:"1,keyasint"`
 	BaseVersion uint64    `cbor:"2,keyasint"`
@@ -20,7 +20,7 @@ type PatchRequest struct {
 type Patch struct {
 	// Data is from manifest.Source.BuildPatch, or empty if there is no such patch.
 	Data []byte `cbor:"1,keyasint,omitempty"`
-	// LacksContent means that the origin's catalog does not name Content.
+	// LacksContent means that the server's catalog or change log does not have Content.
 	LacksContent bool `cbor:"2,keyasint,omitempty"`
 }
 

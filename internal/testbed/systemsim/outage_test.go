@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -108,6 +109,28 @@ func TestMembersMeetAgainWithoutACoordinator(t *testing.T) {
 			}
 			if incomplete := listIncompleteMembers(t, plan, faultTime+outageDuration-5*time.Second); len(incomplete) > maxLeftoverCount {
 				t.Errorf("members %v were incomplete when the coordinator returned, expected at most %d", incomplete, maxLeftoverCount)
+			}
+		})
+	}
+}
+
+// The members trade what the correction keeps, and fetch only its new bytes once the origin is back.
+func TestTradingGoesOnAfterACorrectionDuringAnOutageOfEveryOrigin(t *testing.T) {
+	const minTradeTime = 30 * time.Second
+	for _, kind := range []FaultKind{Crash, Offline} {
+		t.Run(fmt.Sprint(kind), func(t *testing.T) {
+			t.Parallel()
+			plan := Plan{
+				Seed: 1, PackSize: 3 << 20, PieceSize: 1 << 14, FileCount: 24, Budget: 1e6, PackLifetime: 24 * time.Hour,
+				Origins: make([]MachinePlan, 1), Coordinators: make([]MachinePlan, 1),
+				Members: slices.Repeat([]MachinePlan{{Link: simnet.Link{UplinkBytesPerSecond: 25e3}}}, 5),
+				Faults: []Fault{
+					{Kind: kind, Machine: "origin0", Start: 20 * time.Second, Duration: 5 * time.Minute},
+					{Kind: Correction, Start: 21 * time.Second, Seed: 1},
+				},
+			}
+			if actual := checkHistory(t, plan).RecoveryTime; actual >= minTradeTime {
+				t.Errorf("the last member finished %v after the outage, expected under %v", actual, minTradeTime)
 			}
 		})
 	}

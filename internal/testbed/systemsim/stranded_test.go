@@ -1,7 +1,6 @@
 package systemsim
 
 import (
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -63,22 +62,5 @@ func TestLimitViewersThatShareTwoPartnersCannotAllPlay(t *testing.T) {
 	plan.Stream = &StreamPlan{Rates: []int64{8500}, ChunkDuration: 4 * time.Second, Deadline: 16 * time.Second}
 	if actual := checkHistory(t, plan).Playback; actual.ResumeTime < resumeTimeout/2 {
 		t.Errorf("actual %+v, expected no steady playback, as docs/manual/limits.md states", actual)
-	}
-}
-
-// Without the correction, the members finish during the outage.
-func TestKnownIssueCorrectionDuringAnOutageOfEveryOriginStopsTrading(t *testing.T) {
-	const minTradeTime = 30 * time.Second
-	plan := Plan{
-		Seed: 1, PackSize: 3 << 20, PieceSize: 1 << 14, FileCount: 24, Budget: 1e6, PackLifetime: 24 * time.Hour,
-		Origins: make([]MachinePlan, 1), Coordinators: make([]MachinePlan, 1),
-		Members: slices.Repeat([]MachinePlan{{Link: simnet.Link{UplinkBytesPerSecond: 25e3}}}, 5),
-		Faults: []Fault{
-			{Kind: Crash, Machine: "origin0", Start: 20 * time.Second, Duration: 5 * time.Minute},
-			{Kind: Correction, Start: 21 * time.Second, Seed: 1},
-		},
-	}
-	if actual := checkHistory(t, plan).RecoveryTime; actual < minTradeTime {
-		t.Errorf("the last member finished %v after the outage, expected the known %v or more; remove this issue from the README", actual, minTradeTime)
 	}
 }
