@@ -1,7 +1,10 @@
-# A correction stops trading while every origin is down (open)
+# A correction stopped trading while every origin was down
 
 - **Found by** a model that tested the core and wrote none of the code.
 - **Symptom.** A coordinator announced a correction while the only origin was down. Members traded nothing of that pack until it returned. They lost nothing.
-- **Cause.** Only the new file table shows which pieces a correction keeps, and its first copy comes from an origin.
-- **Why it is open.** No fix was built. Trading the former version meanwhile would spread the files that the correction withdraws, which the members cannot yet identify.
-- **Expected failure.** `TestKnownIssueCorrectionDuringAnOutageOfEveryOriginStopsTrading`. The last member finishes 78 simulated seconds after the outage, and 4 s without the correction.
+- **Cause.** Only the new file table shows which pieces a correction keeps, and only an origin supplied it.
+- **Rejected.** Trading the former version meanwhile would spread the files that the correction withdraws or puts under embargo, which the members cannot yet identify.
+- **Fix.** Every server has the tables in its change log. A member that has lost every origin and lacks the table asks a coordinator for a patch without files.
+  A replaced film of 3.4 GB changes 420 kB of hashes, far above the usual 90 kB, so this patch may take up to one copy for the whole audience.
+  With 120,000 members and 48 GB that is 400 kB: a larger change still waits for an origin there.
+- **Test.** `TestTradingGoesOnAfterACorrectionDuringAnOutageOfEveryOrigin`, formerly an expected failure. The last member finished 78 simulated seconds after the outage, and now 6 to 21 s.

@@ -7,7 +7,7 @@ and [another page](bug-operator-findings.md) has the fixes of the operator's fin
 |---|---|---|
 | A clear file in a new directory of an embargo reveals that directory's name: an empty file after a rename, or a copy of a public logo under `--into-embargo 1:Dune` | Package tests | 9796fa0e refuses it until its path is declared |
 | A new empty file is published without a declaration, which reveals its name | `TestKnownContentsNeedNoDeclaration` requires it | None |
-| Two devices behind one router do not reconnect within 45 s if one restarts while no coordinator runs. bf0ac614 does; 47da34da drops the local address | Real programs in namespaces | With f6f2ff35 they reconnect. If the other device then restarts too, they stay apart in all three builds, which is not diagnosed |
+| Two devices behind one router do not reconnect within 45 s if one restarts while no coordinator runs. bf0ac614 does; 47da34da drops the local address | Real programs in namespaces | With f6f2ff35 they reconnect. If the other device then restarted too they stayed apart, because a restart [changed the port](stand-ins.md). That is fixed |
 | A named member that makes no swap has no rate, claims no assist, and lacks about 70% at the deadline | 8 of 8 simulated runs | With 84da29bd it lacks nothing in 40 runs. That commit also makes the test of two packs as strict as the script that it replaced |
 | A server state of e5322c3 in a machine image that is restored without `recover` resets the count of the total | Reading | Charging the time since the file's modification passed the account's tests. The commands' upgrade tests then timed out, probably on the fixture's old timestamp. Not kept |
 | `publish` accepts a correction without comparing clocks if no server answers within 2 s | One test failure under the race detector on one thread; the cause is from reading | None. Without an answer the offset is 0, where it should be unknown |

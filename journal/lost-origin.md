@@ -1,0 +1,73 @@
+# A swarm that loses its origin
+
+## Problem
+
+With 40 real members (20, 8 and 4 Mbit/s; 40 MB), the only origin was killed when the first member was complete. Only the 6 fast
+members finished. The other 34 all stopped at 98.3%: the fast class had left with 21 pieces that had never crossed to the others.
+Only the origin's resend repaired that, after the fact.
+
+One extinct piece strands everybody, so a method must leave none, and cost a healthy swarm at most 1% of stretch and 0.2 copies.
+
+## Options
+
+Simulated, 8 or 12 seeds. "40" is the swarm above. "Spread" has 100 members with uplinks of 5 to 200 Mbit/s, each ±30%, and 96 MB.
+The simulator loses fewer pieces than real processes do: without a change, 1 of 12 runs of "40" failed, and 9 of 12 of "spread".
+
+| Option | Complete after the loss: 40, spread | Healthy "spread": stretch p90, copies | Healthy "40": p90, copies, whole files at half |
+|---|---|---|---|
+| None | 90.6%, 31.9% | 1.191, 1.144 | 1.116, 1.065, 78% |
+| Equal shares of the first copy | 86.9%, 65.4% | 1.307, 1.180 | 1.218, 1.077, 73% |
+| The first copy mostly to slow members | 97.8%, 98.4% | 1.377, 1.306 | 1.435, 1.076, 68% |
+| 3% parity pieces, ideal code | 97.7%, 98.9% | 1.176, 1.188 | 1.107, 1.108, 73% |
+| Members always take first what only partners above 75% hold | 97.5%, 84.0% | 1.182, 1.121 | 1.118, 1.067, 68% |
+| The same from 50% | 97.5%, 98.8% | 1.174, 1.118 | 1.114, 1.066, 68% |
+| The origin hands such pieces over from 75% | 97.8%, 97.8% | 1.172, 1.268 | 1.115, 1.074, 76% |
+| The same from 85% | 97.5%, 97.5% | 1.174, 1.175 | 1.118, 1.067, 77% |
+| **That, and members change their choices only without an origin** | 98.1%, 99.3% | the same | the same |
+
+The code of these rows is in the commit "Try parity, slower seeding targets and handovers in the simulator".
+
+- **Seeding across rate groups** costs 10-29% of stretch, since the fast class then gets its pieces through slow uplinks.
+- **Parity** works as well as the handover here, for 0.04 copies. But it is a fixed margin: with 3 fast and 15 slow members, 14% of the
+  pieces left with the fast ones. The row also assumes one code over the whole pack, at no cost. A real one has stripes of at most
+  65,536 pieces, a decoding pass over 48 GB, parity on every member's disk, and files that are whole only at the end. It was not built.
+- **Always choosing for the swarm** takes 10 points from whole files, because a member with eight partners cannot tell an endangered
+  piece from one that its partners happen to lack. The origin can, from its samples.
+
+## What each later change gained
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| The last 15% of the first copy avoids members that keep up with it | "40" with a budget of 1.5 MB/s, where the fast class finishes with the first copy | 56% | 97.5% |
+| Taking exclusive pieces first without an origin | "40", origin lost 1 s after the first copy | 90.2% | 97.5% |
+| The reserve for the neediest partner | Pieces that the last member of "40" lacks | 2-21 | 0 or 1 |
+| The same, real, on overloaded cores | "40" | 39 of 40, the last at 94.6% | 40 of 40 in two runs |
+| Counting a piece that only its recipient holds | 10 members | 10% | 94% |
+| Beginning at 60% where slow members hold under six copies | 3 fast and 15 slow members in `systemsim`, origin lost at 75% | 2-3 of 18 | 16-18 of 18 |
+
+The reserve costs time only during an outage: stretch p90 of "spread" is then 1.28 instead of 1.19. A first version kept a quarter of
+the neediest partner's need and exempted any pair above half of it, and gained nothing. It has to be this member's part of that need.
+
+A member that needs nothing heard nothing from the origin, so it could not notice a partition. The origin now repeats its status.
+
+## Failures
+
+- **Keeping swaps for slower partners, and offering them only what none of them holds.** With 3 fast and 15 slow members and the origin
+  lost straight after the first copy, 4 to 17 pieces of 258 still left. The wrong guess was that the giver knows better than the taker. A
+  fast member had 4 to 6 slow partners, so half of its pieces looked endangered. The code is in the commits "Keep swaps for the partners
+  that a member leaves behind" and "Try offering only the pieces that slower partners lack". Such a swarm stays exposed from the end of the
+  first copy until its fastest member holds 60%.
+- **A handover whenever every member has answered** cost "spread" 1.40 copies, since the last few members always lack the same pieces.
+  It now needs a quarter of the swarm, or four copies, among the remaining members.
+- **A handover straight after the first copy** sent 88 of 258 pieces where 40 sufficed later.
+
+## The last member
+
+Each swap gives two members one piece. If the members together lack an odd number, one stays incomplete whatever they choose, so
+40 members end at 97.5% in about half of the runs and 100 members at 99%. Requesting a last piece from several partners at once would
+break that parity. It was rejected, because the second partner's piece would be paid for with a duplicate on purpose, which is a gift.
+
+## Replaced test
+
+`TestSampleAssignsAgainExactlyThePiecesThatDidNotSpread` expected no sample a minute after one without a loss. Samples now go on, so it
+expects none within three intervals, and `TestSamplesWithoutALossBecomeRarer` bounds their number.

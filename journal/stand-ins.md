@@ -1,0 +1,42 @@
+# Meeting without a coordinator
+
+## Problem
+
+With the coordinator down and the origin up, 40-58% of 40 real members completed after all had restarted, 85% of them behind NAT. When
+half changed their addresses, 55% did. Two devices of one household stayed apart once both had restarted. There were four causes:
+
+1. **A restarted member listened on a new random port**, so every saved address of it was wrong, and so was the route that it announced.
+   This was the undiagnosed cause in the household. The lab hid it, because it gives members behind NAT fixed ports.
+2. A member's route changed only at a registration, and after one change of address nothing watched for the next.
+3. A member behind NAT was reached only through a current common partner. After a restart it has none.
+4. Complete members and origins, which are the nodes that stay reachable, introduced nobody.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Partners state the address that they see | It repairs cause 2 only, and only for a member that already has a partner |
+| A whole coordinator in every origin | It needs device records, receipts and reports, and does nothing when `serve` is lost, which is the usual single server |
+| Gossip links to complete members | Two members behind NAT meet only if they choose the same one, so it needs a common ranking anyway |
+| **One small stand-in service in origins and public members, ranked alike by all** | Chosen. It states the address, introduces and relays signals |
+
+These were compared by argument. Only the last was built.
+
+A stand-in runs no tests of reachability. Those need a dial-back and two observers, and with one observer a symmetric NAT would be
+classed as restricted, which is worse than keeping the saved class.
+
+## Results
+
+`TestMembersMeetAgainWithoutACoordinator`, 12 simulated members, of which 2 finish before the fault:
+
+| Case | Complete before | After |
+|---|---|---|
+| All restart, all behind NAT | 2 | 9 or more |
+| All change their addresses | 1 | 9 or more |
+| All restart, the origin is down too, and the only public member is complete | 2 | 9 or more |
+| The same, and all others change their addresses | 2 | 9 or more |
+
+## Cost
+
+A client costs an origin a handshake, and then about what it costs a coordinator. Only members without partners or with room in their
+address books come, at times spread as for a restarted coordinator, and one that finds the origin full stays away for as long as between two polls for the catalog.
