@@ -133,7 +133,10 @@ func (s *swarm) isLatencyBound() bool {
 // AddPartner implements trade.Policy.
 func (s *swarm) AddPartner(now time.Time, stats *trade.PartnerStats) trade.Partner {
 	hasScarcePath := s.config.Topology.HasScarcePath(stats.Member)
-	if !s.mayTradeWith(stats.Member) || !s.partnerSet.HasRoomFor(hasScarcePath, stats.UploadRate) {
+	if !s.mayTradeWith(stats.Member) {
+		return nil
+	}
+	if !s.partnerSet.HasRoomFor(hasScarcePath, stats.UploadRate) && !(stats.IsOftenRefused && s.partnerSet.MakeRoom(now)) {
 		return nil
 	}
 	p := &partner{

@@ -47,6 +47,7 @@ type Set struct {
 	quota        quota
 	reserve      reserve
 	lastRotation time.Time
+	lastRoomMade time.Time
 	adaptation   adaptation
 	lastTradable time.Time
 }

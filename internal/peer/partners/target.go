@@ -119,16 +119,22 @@ func (s *Set) raiseTarget(now time.Time, utilization float64) {
 	s.adaptation.heldUntil = now.Add(holdTime)
 }
 
-// lowerTarget marks the slowest partners beyond the new limit as surplus, except new ones, whose rate is still rising.
+// listDroppable returns the partners, slowest first, except those with a scarce path and new ones, whose rate is still rising.
+func (s *Set) listDroppable(now time.Time) []*Partner {
+	droppable := slices.DeleteFunc(slices.Clone(s.partners), func(partner *Partner) bool {
+		return partner.hasScarcePath() || now.Sub(partner.added) < s.timers.Starvation
+	})
+	slices.SortStableFunc(droppable, func(a, b *Partner) int { return cmp.Compare(a.computeMeanRate(now), b.computeMeanRate(now)) })
+	return droppable
+}
+
+// lowerTarget marks the slowest partners beyond the new limit as surplus.
 func (s *Set) lowerTarget(now time.Time) {
 	s.setTarget(s.target - max(s.target/targetDecayDivisor, 1))
 	if s.countRoom() >= 0 {
 		return
 	}
-	droppable := slices.DeleteFunc(slices.Clone(s.partners), func(partner *Partner) bool {
-		return partner.hasScarcePath() || now.Sub(partner.added) < s.timers.Starvation
-	})
-	slices.SortStableFunc(droppable, func(a, b *Partner) int { return cmp.Compare(a.computeMeanRate(now), b.computeMeanRate(now)) })
+	droppable := s.listDroppable(now)
 	for _, partner := range droppable[:min(-s.countRoom(), len(droppable))] {
 		partner.isSurplus, s.adaptation.hasDropped = true, true
 	}

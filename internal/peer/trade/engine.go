@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"pollen/internal/peer/blocklist"
+	"pollen/internal/peer/partners"
 	"pollen/internal/peer/swap"
 	"pollen/internal/platform/ledger"
 	"pollen/internal/platform/trace"
@@ -130,6 +131,7 @@ type swarmState struct {
 	config       RoundConfig
 	isDraining   bool
 	dialCount    int
+	refusals     partners.RefusalMeter
 	lastFreeSlot time.Time
 	dialContext  context.Context
 	cancelDials  context.CancelFunc

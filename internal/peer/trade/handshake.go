@@ -27,7 +27,9 @@ func (e *Engine) Serve(ctx context.Context, conn Conn) {
 func (s *session) initiateHandshake(swarm *swarmState) error {
 	var own *wire.Handshake
 	err := s.updateState(func() (err error) {
-		own, err = s.prepareHandshakeLocked(swarm)
+		if own, err = s.prepareHandshakeLocked(swarm); err == nil {
+			own.IsOftenRefused = swarm.refusals.IsOftenRefused()
+		}
 		return err
 	})
 	if err != nil {
@@ -37,6 +39,9 @@ func (s *session) initiateHandshake(swarm *swarmState) error {
 		return err
 	}
 	remote, err := s.receiveHandshake()
+	if isRefused := errors.Is(err, errRefused); !s.isUneven && (isRefused || err == nil) {
+		s.engine.Submit(func() { swarm.refusals.RecordAnswer(isRefused) })
+	}
 	if err != nil {
 		return err
 	}
@@ -172,6 +177,7 @@ func (s *session) openSwapsLocked(own, remote *wire.Handshake) error {
 	}
 	now := time.Now()
 	s.lastProgress, s.stats.Member, s.stats.UploadRate = now, s.member, float64(remote.UploadRate)
+	s.stats.IsOftenRefused = remote.IsOftenRefused
 	switch policy, hasUnevenPolicy := s.swarm.Swarm.(UnevenPolicy); {
 	case s.swarm.isDraining:
 	case !s.isUneven:

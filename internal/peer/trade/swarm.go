@@ -129,6 +129,8 @@ type PartnerStats struct {
 	Member identity.MemberID
 	// IsInbound is true if the member asked for the session.
 	IsInbound bool
+	// IsOftenRefused is the member's unverified claim in wire.Handshake.
+	IsOftenRefused bool
 	// UploadRate is the unverified rate that the member advertises, in bytes per second, or zero.
 	UploadRate float64
 	// OpenCount is the number of pieces requested and not yet received.

@@ -54,6 +54,8 @@ type Handshake struct {
 	IsUnverified bool `cbor:"5,keyasint,omitempty"`
 	// IsUneven asks for a session of one uneven swap, whose donor is the initiator.
 	IsUneven bool `cbor:"6,keyasint,omitempty"`
+	// IsOftenRefused asks a member without a free slot to make room, because most others have refused the initiator.
+	IsOftenRefused bool `cbor:"170,keyasint,omitempty"`
 }
 
 // Type implements Message.

@@ -72,6 +72,7 @@ type process struct {
 	proposalLimit, answerLimit int
 
 	partners *partners.Set
+	refusals partners.RefusalMeter
 	// needsMaintenance is set if a partner is to be dropped or looked for.
 	needsMaintenance bool
 	// mayDropPartner is set if a partner was due to be dropped after the last step, or one has

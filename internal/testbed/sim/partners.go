@@ -165,7 +165,12 @@ func (s *swarm) attemptConnection(dialer, listener *member) (duration time.Durat
 	isRefused := slices.ContainsFunc(listener.backoffs, func(entry backoff) bool {
 		return entry.other == dialer && entry.refuseInbound && s.now < entry.until
 	})
-	return duration, !isRefused && dialer.canTradeWith(listener) && listener.partners.HasRoomFor(listener.route.HasScarcePath(dialer.route), float64(dialer.getReportedRate()))
+	if isAccepted = !isRefused && dialer.canTradeWith(listener); isAccepted {
+		hasRoom := listener.partners.HasRoomFor(listener.route.HasScarcePath(dialer.route), float64(dialer.getReportedRate()))
+		isAccepted = hasRoom || dialer.refusals.IsOftenRefused() && listener.partners.MakeRoom(toTime(s.now))
+	}
+	dialer.refusals.RecordAnswer(!isAccepted)
+	return duration, isAccepted
 }
 
 // isExcluded reports whether m would not dial other.

@@ -51,11 +51,15 @@ func runSeeds(t *testing.T, seedCount, shortCount uint64, check func(*testing.T,
 }
 
 // checkHistory runs plan in a bubble and fails t on any violation.
-func checkHistory(t *testing.T, plan Plan) (result Result) {
-	directory, logger := *recordsDirectory, slog.New(slog.DiscardHandler)
-	if directory == "" {
-		directory = t.TempDir()
+func checkHistory(t *testing.T, plan Plan) Result {
+	if *recordsDirectory == "" {
+		return checkHistoryIn(t, plan, t.TempDir())
 	}
+	return checkHistoryIn(t, plan, *recordsDirectory)
+}
+
+func checkHistoryIn(t *testing.T, plan Plan, directory string) (result Result) {
+	logger := slog.New(slog.DiscardHandler)
 	if *printsLogs {
 		logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}

@@ -3,10 +3,9 @@ package systemsim
 import (
 	"cmp"
 	"fmt"
-	"log/slog"
+	"math"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"pollen/internal/platform/trace"
@@ -34,28 +33,32 @@ func buildOutagePlan(memberCount int, faults ...Fault) Plan {
 	return plan
 }
 
-// listIncompleteMembers runs plan, and returns the members that had completed no version at the given time.
-func listIncompleteMembers(t *testing.T, plan Plan, offset time.Duration) (incomplete []identity.MemberID) {
-	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
-	if *printsLogs {
-		logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug}))
-	}
-	synctest.Test(t, func(t *testing.T) {
-		if result, err := Run(plan, directory, logger); err != nil || len(result.Violations) > 0 {
-			t.Errorf("error %v, violations %v", err, result.Violations)
+// runWithTraces is checkHistory, but returns the directory of the traces.
+func runWithTraces(t *testing.T, plan Plan) (directory string) {
+	directory = t.TempDir()
+	checkHistoryIn(t, plan, directory)
+	return directory
+}
+
+// findFirstEvent returns the time from the start of member's first process to its first event of kind, or math.MaxInt64.
+func findFirstEvent(t *testing.T, directory string, member identity.MemberID, kind trace.Kind) time.Duration {
+	start, offset := int64(0), time.Duration(math.MaxInt64)
+	err := trace.ReadDirectory(audit.MemberDirectory(directory, member), func(event trace.Event) {
+		if start = cmp.Or(start, event.Time); event.Kind == kind {
+			offset = min(offset, time.Duration(event.Time-start))
 		}
 	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return offset
+}
+
+// listIncompleteMembers runs plan, and returns the members that had completed no version at the given time.
+func listIncompleteMembers(t *testing.T, plan Plan, offset time.Duration) (incomplete []identity.MemberID) {
+	directory := runWithTraces(t, plan)
 	for member := identity.MemberID(1); int(member) <= len(plan.Members); member++ {
-		var start int64
-		isComplete := false
-		err := trace.ReadDirectory(audit.MemberDirectory(directory, member), func(event trace.Event) {
-			start = cmp.Or(start, event.Time)
-			isComplete = isComplete || event.Kind == trace.Complete && time.Duration(event.Time-start) < offset
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
-		if !isComplete {
+		if findFirstEvent(t, directory, member, trace.Complete) >= offset {
 			incomplete = append(incomplete, member)
 		}
 	}

@@ -1,0 +1,23 @@
+package systemsim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pollen/internal/platform/trace"
+	"pollen/internal/testbed/simnet"
+)
+
+// The job is long enough that the nine keep no spare slots, and their uplinks are full, so they replace nobody.
+func TestTenthMemberTradesWithinTenSeconds(t *testing.T) {
+	member := MachinePlan{Link: simnet.Link{UplinkBytesPerSecond: 20e3, Delay: 5 * time.Millisecond}}
+	plan := Plan{
+		Seed: max(*selectedSeed, 1), PackSize: 4 << 20, PieceSize: 16 << 10, FileCount: 4, Budget: 1e6,
+		Origins: make([]MachinePlan, 1), Coordinators: make([]MachinePlan, 1), Members: slices.Repeat([]MachinePlan{member}, 10),
+	}
+	plan.Members[9].Arrival = time.Minute
+	if offset := findFirstEvent(t, runWithTraces(t, plan), 10, trace.SwapAgreed); offset > 10*time.Second {
+		t.Errorf("the tenth member agreed its first swap after %v, expected at most 10s", offset)
+	}
+}
