@@ -91,6 +91,7 @@ type Service struct {
 	// cutOffStatus is the coordinator's last status if that has IsCutOff, else nil.
 	cutOffStatus  atomic.Pointer[wire.CatalogStatus]
 	cutOffChanged wait.Signal
+	listeningPort uint16        // set by Run
 	savedVersions wire.Versions // of the state file; owned by deliverDocuments
 
 	mutex       sync.Mutex
@@ -147,6 +148,7 @@ func New(config Config) *Service {
 func (s *Service) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, s.endLifetime)
+	s.listeningPort = s.config.Endpoint.Address().Port()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()

@@ -43,7 +43,7 @@ type savedContact struct {
 // saveState logs a failure and continues: all of the state can be fetched again.
 func (s *Service) saveState() {
 	snapshot := s.documents.Snapshot()
-	state := savedState{FormatVersion: stateFormatVersion, Documents: snapshot.Documents(), ListeningPort: s.config.Endpoint.Address().Port()}
+	state := savedState{FormatVersion: stateFormatVersion, Documents: snapshot.Documents(), ListeningPort: s.listeningPort}
 	if s.config.StateDirectory == "" || len(state.Documents) == 0 {
 		return
 	}

@@ -9,14 +9,14 @@ import (
 	"pollen/internal/testbed/simnet"
 )
 
-// The job is long enough that the nine keep no spare slots, and their uplinks are full, so they replace nobody.
+// The nine have eight slots each, and their uplinks are full, so they replace nobody.
 func TestTenthMemberTradesWithinTenSeconds(t *testing.T) {
-	member := MachinePlan{Link: simnet.Link{UplinkBytesPerSecond: 20e3, Delay: 5 * time.Millisecond}}
+	member := MachinePlan{Link: simnet.Link{UplinkBytesPerSecond: 80e3, QueueDuration: 300 * time.Millisecond, Delay: 5 * time.Millisecond}}
 	plan := Plan{
 		Seed: max(*selectedSeed, 1), PackSize: 4 << 20, PieceSize: 16 << 10, FileCount: 4, Budget: 1e6,
 		Origins: make([]MachinePlan, 1), Coordinators: make([]MachinePlan, 1), Members: slices.Repeat([]MachinePlan{member}, 10),
 	}
-	plan.Members[9].Arrival = time.Minute
+	plan.Members[9].Arrival = 25 * time.Second
 	if offset := findFirstEvent(t, runWithTraces(t, plan), 10, trace.SwapAgreed); offset > 10*time.Second {
 		t.Errorf("the tenth member agreed its first swap after %v, expected at most 10s", offset)
 	}
