@@ -7,4 +7,5 @@
 - **Fix.** Every server has the tables in its change log. A member that has lost every origin and lacks the table asks a coordinator for a patch without files.
   A replaced film of 3.4 GB changes 420 kB of hashes, far above the usual 90 kB, so this patch may take up to one copy for the whole audience.
   With 120,000 members and 48 GB that is 400 kB: a larger change still waits for an origin there.
-- **Test.** `TestTradingGoesOnAfterACorrectionDuringAnOutageOfEveryOrigin`, formerly an expected failure. The last member finished 78 simulated seconds after the outage, and now 6 to 21 s.
+- **Test.** `TestTradingGoesOnAfterACorrectionDuringAnOutageOfEveryOrigin`, formerly an expected failure. The last member finished 79 to 92 simulated seconds after the outage, and now 4 to 7 s (12 seeds). Its uplinks are 60 kB/s instead of 25, at which
+  the members stalled each other at the start and two of them never had the first table.

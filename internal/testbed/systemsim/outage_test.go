@@ -124,9 +124,9 @@ func TestTradingGoesOnAfterACorrectionDuringAnOutageOfEveryOrigin(t *testing.T) 
 		t.Run(fmt.Sprint(kind), func(t *testing.T) {
 			t.Parallel()
 			plan := Plan{
-				Seed: 1, PackSize: 3 << 20, PieceSize: 1 << 14, FileCount: 24, Budget: 1e6, PackLifetime: 24 * time.Hour,
+				Seed: 1, PackSize: 6 << 20, PieceSize: 1 << 14, FileCount: 24, Budget: 1e6, PackLifetime: 24 * time.Hour,
 				Origins: make([]MachinePlan, 1), Coordinators: make([]MachinePlan, 1),
-				Members: slices.Repeat([]MachinePlan{{Link: simnet.Link{UplinkBytesPerSecond: 25e3}}}, 5),
+				Members: slices.Repeat([]MachinePlan{{Link: simnet.Link{UplinkBytesPerSecond: 60e3, QueueDuration: 300 * time.Millisecond}}}, 5),
 				Faults: []Fault{
 					{Kind: kind, Machine: "origin0", Start: 20 * time.Second, Duration: 5 * time.Minute},
 					{Kind: Correction, Start: 21 * time.Second, Seed: 1},
