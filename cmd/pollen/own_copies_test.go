@@ -1,10 +1,15 @@
 package main
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
+
+	"pollen/internal/peer"
 )
 
 func TestOwnCopyOfATakenDownFilmStaysUntilTheMemberDeletesIt(t *testing.T) {
@@ -39,4 +44,27 @@ func TestOwnCopyOfATakenDownFilmStaysUntilTheMemberDeletesIt(t *testing.T) {
 	swarm.waitUntil("the takedown is confirmed", func() bool {
 		return member.ReadStatus().AppliedTakedowns == 1 && !member.ReadStatus().IsTakedownPending
 	})
+}
+
+func TestDownloadOfAReplacedInvitationIsDeletedAfterALossOfTheState(t *testing.T) {
+	t.Parallel()
+	const film = "Low Tide/film.mp4"
+	swarm := startTestSwarm(t, 1e6, 1)
+	member := swarm.Members[0]
+	completeWithNewState := func() (stateDirectory string) {
+		stateDirectory = filepath.Join(t.TempDir(), "state")
+		swarm.startMembers(swarm.Members, "--state", stateDirectory)
+		swarm.waitForStatus(stateDirectory, func(status peer.Status) bool { return status.IsComplete() })
+		return stateDirectory
+	}
+	lostDirectory := completeWithNewState()
+	member.Process.Kill()
+	invitation := regexp.MustCompile(`pollen1\w+`).FindString(runCommand(t, exitSuccess, "replace", swarm.Operator.Path, fmt.Sprint("#", member.ID)))
+	requireNoError(t, errors.Join(os.RemoveAll(lostDirectory), os.WriteFile(member.InvitationPath, []byte(invitation), 0o600)))
+	stateDirectory := completeWithNewState()
+	runCommand(t, exitSuccess, "takedown", swarm.Operator.Path, film, "--yes")
+	status := swarm.waitForStatus(stateDirectory, func(status peer.Status) bool { return status.AppliedTakedowns == 1 || len(status.TakenDownCopies) > 0 })
+	if len(status.TakenDownCopies) > 0 || !isAbsent(member.OutputDirectory, film) {
+		t.Errorf("actual copies %q, expected that %s is deleted", status.TakenDownCopies, film)
+	}
 }

@@ -61,6 +61,8 @@ type Config struct {
 	ServeLog func(conn *transport.Conn, first wire.Message) error
 	// ServePatch, if not nil, answers a member that has lost every origin.
 	ServePatch func(conn *transport.Conn, request *wire.PatchRequest) error
+	// ListPredecessors, if not nil, gives wire.RegisterResponse.Predecessors.
+	ListPredecessors func(identity.MemberID) []identity.MemberID
 	// IsCutOff, if not nil, gives wire.CatalogStatus.IsCutOff.
 	IsCutOff func() bool
 	// OriginRestarts may be nil. Each value sends wire.OriginRestart to every member.

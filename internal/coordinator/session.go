@@ -148,6 +148,9 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	if byteCount := computeProbeBytes(snapshot.Catalog); byteCount > 0 && register.Report.UploadRate == 0 {
 		session.probe, registration.ProbeBytes = &probe{roundTrip: conn.HandshakeDuration()}, byteCount
 	}
+	if c.config.ListPredecessors != nil {
+		registration.Predecessors = c.config.ListPredecessors(session.member)
+	}
 	registration.AddressProof = wire.SignAddress(c.config.Endpoint.Identity(), session.member, conn.RemoteAddress().Addr())
 	registration.Fallback = c.directory.pickFallbackContacts(snapshot.Catalog, session.member, conn.RemoteAddress().Addr(), register.ListenPort)
 	session.pushDocuments(snapshot, registration)

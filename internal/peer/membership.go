@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/identity"
 )
@@ -37,6 +38,13 @@ func switchMembership(fileSystem disk.FS, stateDirectory string, invitation *ide
 		renames = append(renames, rename{getInactivePath(path, invitation.Member), path})
 	}
 	return applyRenames(fileSystem, renames...)
+}
+
+// savePredecessors only logs an error, because the next registration repeats the call.
+func (p *Peer) savePredecessors(members []identity.MemberID) {
+	if err := store.AddPredecessors(p.config.Host.FS(), p.config.StateDirectory, members); err != nil {
+		p.config.Logger.Warn("the downloads of a replaced invitation count as the member's own files", "error", err)
+	}
 }
 
 func getInactivePath(path string, member identity.MemberID) string {

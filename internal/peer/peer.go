@@ -213,6 +213,7 @@ func (p *Peer) createServices() (err error) {
 		OnReleasedKeys: p.setReleasedKeys,
 		OnConfirmation: p.statusChanged.Notify,
 		OnReceipts:     func(receipts *wire.Receipts) { p.receipts.acceptReceipts(receipts); p.statusChanged.Notify() },
+		OnPredecessors: p.savePredecessors,
 		OnStream:       func(payload []byte) { p.viewer.SetAnnouncement(payload) },
 		OnRateEstimate: func(bytesPerSecond int64) { p.endpoint.Uplink().SetEstimate(float64(bytesPerSecond)) },
 		Logger:         config.Logger,

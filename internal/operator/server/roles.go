@@ -14,6 +14,7 @@ import (
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )
 
@@ -141,6 +142,9 @@ func (p *Process) runCoordinator(ctx context.Context, served *role, observer coo
 	return coordinator.New(coordinator.Config{
 		Endpoint: endpoint, Address: served.getAddress(), OperatorKey: served.identity.OperatorKey(), Catalogs: config.Directory.Catalogs,
 		RefreshCatalog: config.Directory.RefreshCatalog, CheckCaughtUp: config.Directory.CheckCaughtUp, DescribeServer: p.describeServer, ServeLog: p.replica.ServeLog, StateDirectory: served.stateDirectory,
+		ListPredecessors: func(member identity.MemberID) []identity.MemberID {
+			return config.Directory.State().ListPredecessors(member, wire.MaxPredecessorCount)
+		},
 		OriginRestarts: p.originRestarted,
 		ServePatch:     (&origin.PatchServer{Directory: config.Directory, BuildPatch: config.Directory.BuildTablePatch, Logger: config.Logger}).ServeRequest,
 		IsCutOff:       p.replica.IsCutOff, Match: config.Coordinator.Match, Observer: observer, Host: config.Host, Logger: config.Logger,

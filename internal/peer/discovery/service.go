@@ -59,6 +59,8 @@ type Config struct {
 	OnUnreachable func()
 	// OnReceipts receives the coordinator's answers to the periods in Report. It must not block.
 	OnReceipts func(*wire.Receipts)
+	// OnPredecessors receives the members that this one has replaced, at each registration.
+	OnPredecessors func([]identity.MemberID)
 	// OnRateEstimate receives the upload rate that a coordinator's probe measured.
 	OnRateEstimate func(bytesPerSecond int64)
 	Logger         *slog.Logger

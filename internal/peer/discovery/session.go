@@ -112,6 +112,9 @@ func (s *Service) sendRegistration(conn *transport.Conn) (*wire.RegisterResponse
 		message, err := conn.Receive()
 		switch message := message.(type) {
 		case *wire.RegisterResponse:
+			if s.config.OnPredecessors != nil && len(message.Predecessors) > 0 {
+				s.config.OnPredecessors(message.Predecessors)
+			}
 			return message, s.acceptGeneration(message)
 		case *wire.Document, *wire.CatalogStatus:
 			err = s.reconcileDocuments(conn, message)

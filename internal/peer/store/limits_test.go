@@ -9,7 +9,6 @@ import (
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
-	"pollen/internal/protocol/identity/identitytest"
 )
 
 // A download whose record is lost equals the member's own copy (docs/manual/limits.md).
@@ -41,24 +40,6 @@ func TestLimitEarlierDownloadOutlastsItsTakedown(t *testing.T) {
 	t.Parallel()
 	newUpgradedMember(t, publishDefaultPack(t)).expectFilmToOutlastItsTakedown()
 	newReinstalledMember(t).expectFilmToOutlastItsTakedown()
-}
-
-func TestLimitDownloadOfAReplacedInvitationOutlastsItsTakedown(t *testing.T) {
-	t.Parallel()
-	original, authority := publishDefaultPack(t), identitytest.NewAuthority(t)
-	withdrawal := original.publishChange(t, filmPath, nil)
-	for _, first := range []*testPack{original, withdrawal} {
-		m := newMember(t, disktest.New(), original)
-		m.saveIdentity(authority, 1)
-		m.reopenStore()
-		m.loseState()
-		m.saveIdentity(authority, 2)
-		requireSuccess(t, m.version.Remove(filepath.Join(m.version.stateDirectory, outputFileName)))
-		m.completeVersion(first)
-		m.completeVersion(withdrawal)
-		m.expectOutput(original.files)
-		m.expectKeptFilmAfterTakedown(true)
-	}
 }
 
 func TestLimitIdenticalReplacementCountsAsTheDownload(t *testing.T) {

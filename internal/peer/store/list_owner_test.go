@@ -73,3 +73,25 @@ func TestMoveLeavesAnEditAtThePathOfAKeptFile(t *testing.T) {
 	requireSuccess(t, m.moveOutput(m.settings.OutputDirectory+"-moved"))
 	m.expectOutput(m.source.files)
 }
+
+func TestDownloadOfAnotherMemberIsDeletedOnlyIfThatIsAPredecessor(t *testing.T) {
+	t.Parallel()
+	original, authority := publishDefaultPack(t), identitytest.NewAuthority(t)
+	withdrawal := original.publishChange(t, filmPath, nil)
+	for index, first := range []*testPack{original, withdrawal, original, withdrawal} {
+		isPredecessor := index < 2
+		m := newMember(t, disktest.New(), original)
+		m.saveIdentity(authority, 1)
+		m.reopenStore()
+		m.loseState()
+		m.saveIdentity(authority, 2)
+		requireSuccess(t, m.version.Remove(filepath.Join(m.version.stateDirectory, outputFileName)))
+		if isPredecessor {
+			requireSuccess(t, AddPredecessors(m.settings.FS(), m.settings.StateDirectory, []identity.MemberID{1}))
+		}
+		m.completeVersion(first)
+		m.completeVersion(withdrawal)
+		m.expectOutput(map[bool]*testPack{false: original, true: withdrawal}[isPredecessor].files)
+		m.expectKeptFilmAfterTakedown(!isPredecessor)
+	}
+}

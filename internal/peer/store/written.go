@@ -109,15 +109,14 @@ func (l location) readMember() identity.MemberID {
 }
 
 // readWrittenList omits the entries of other members, which a copy of their directory has. Those of a
-// replaced invitation count while its identity is stored.
+// replaced invitation count.
 func (l location) readWrittenList() (writtenList, error) {
 	list, _, err := l.decodeWrittenList()
 	member := l.readMember()
 	isOwn := map[identity.MemberID]bool{0: true, member: true}
 	maps.DeleteFunc(list, func(_ string, entry writtenFile) bool {
 		if _, isKnown := isOwn[entry.Member]; !isKnown {
-			isReplaced, _ := l.isRegularFile(fmt.Sprintf("%s-%d", l.getIdentityPath(), entry.Member)) // false after an error
-			isOwn[entry.Member] = isReplaced || member == 0
+			isOwn[entry.Member] = l.isPredecessor(entry.Member) || member == 0
 		}
 		return !isOwn[entry.Member]
 	})

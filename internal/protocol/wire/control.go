@@ -54,7 +54,7 @@ const (
 
 func init() {
 	register[Register](128 + maxReportBytes)
-	register[RegisterResponse](160 + maxAddressProofBytes + maxDeviceBytes + MaxFallbackCount*maxContactBytes)
+	register[RegisterResponse](164 + 5*MaxPredecessorCount + maxAddressProofBytes + maxDeviceBytes + MaxFallbackCount*maxContactBytes)
 	register[Document](maxDocumentBytes)
 	register[Report](maxReportBytes)
 	register[RouteUpdate](maxContactBytes)
@@ -127,7 +127,12 @@ type RegisterResponse struct {
 	PositionInterval time.Duration `cbor:"7,keyasint,omitempty"`
 	// AddressProof certifies the IP address of ObservedAddress.
 	AddressProof AddressProof `cbor:"8,keyasint,omitempty"`
+	// Predecessors has up to MaxPredecessorCount of the members that this one has replaced.
+	Predecessors []identity.MemberID `cbor:"120,keyasint,omitempty"`
 }
+
+// MaxPredecessorCount limits RegisterResponse.Predecessors.
+const MaxPredecessorCount = 16
 
 // RouteUpdate states how to connect to the sender. A coordinator introduces a
 // member only after its first RouteUpdate.
