@@ -2,8 +2,8 @@ package coordinator
 
 import "pollen/internal/protocol/wire"
 
-// quotaStepPercent is the smallest change of UploadQuota.Percent that is sent.
-const quotaStepPercent = 5
+// The smallest changes of an UploadQuota that are sent.
+const quotaStepPercent, minProgressStep = 5, wire.FullProgress / 100
 
 // computeQuota returns the zero value unless the member is public and listed for a pack.
 func (d *directory) computeQuota(session *session) wire.UploadQuota {
@@ -14,7 +14,11 @@ func (d *directory) computeQuota(session *session) wire.UploadQuota {
 	if matcher == nil || listing.Contact.Route.Reachability != wire.Public {
 		return wire.UploadQuota{}
 	}
-	return wire.UploadQuota{Content: listing.Pack, Percent: uint8(100 * matcher.ComputeQuotaShare(wire.Public))}
+	quota := wire.UploadQuota{Content: listing.Pack, Percent: uint8(100 * matcher.ComputeQuotaShare(wire.Public))}
+	if quota.Percent > 0 {
+		quota.MinProgress = uint16(matcher.ComputeMinProgress())
+	}
+	return quota
 }
 
 // pushQuota sends current if it differs enough from the last one sent. It
@@ -22,7 +26,9 @@ func (d *directory) computeQuota(session *session) wire.UploadQuota {
 // partner set full, so it may never send a second one.
 func (s *session) pushQuota(current wire.UploadQuota) {
 	change := max(current.Percent, s.quota.Percent) - min(current.Percent, s.quota.Percent)
-	if (current.Content != s.quota.Content || change >= quotaStepPercent) && s.outbox.Enqueue(&current) {
+	progressChange := max(current.MinProgress, s.quota.MinProgress) - min(current.MinProgress, s.quota.MinProgress)
+	hasChanged := current.Content != s.quota.Content || change >= quotaStepPercent || progressChange >= minProgressStep
+	if hasChanged && s.outbox.Enqueue(&current) {
 		s.quota = current
 	}
 }

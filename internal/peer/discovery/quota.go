@@ -5,15 +5,14 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
-// QuotaShare returns the share of this member's upload that a coordinator
-// last asked it to keep for restricted members.
-func (s *Service) QuotaShare(content wire.ContentID) float64 {
+// GetQuota returns what a coordinator last asked this member to keep for restricted members.
+func (s *Service) GetQuota(content wire.ContentID) wire.UploadQuota {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.quota.Content != content || s.self.Route.Reachability != wire.Public {
-		return 0
+		return wire.UploadQuota{}
 	}
-	return float64(s.quota.Percent) / 100
+	return s.quota
 }
 
 func (s *Service) setQuota(quota wire.UploadQuota) {

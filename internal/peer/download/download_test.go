@@ -34,7 +34,7 @@ func (fixedUplink) Utilization() float64 { return 1 }
 
 type publicSwarm struct{}
 
-func (publicSwarm) QuotaShare(wire.ContentID) float64                { return 0 }
+func (publicSwarm) GetQuota(wire.ContentID) wire.UploadQuota         { return wire.UploadQuota{} }
 func (publicSwarm) Reachability(identity.MemberID) wire.Reachability { return wire.Public }
 func (publicSwarm) IsSymmetric() bool                                { return false }
 func (publicSwarm) HasScarcePath(identity.MemberID) bool             { return false }

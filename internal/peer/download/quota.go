@@ -10,8 +10,8 @@ import (
 
 // Topology describes who can reach whom. Its methods must not call the Download.
 type Topology interface {
-	// QuotaShare returns the share of the upload to keep for restricted members.
-	QuotaShare(content wire.ContentID) float64
+	// GetQuota returns the upload to keep for restricted members.
+	GetQuota(content wire.ContentID) wire.UploadQuota
 	Reachability(partner identity.MemberID) wire.Reachability
 	// IsSymmetric reports whether this member is behind a symmetric NAT.
 	IsSymmetric() bool
@@ -20,12 +20,16 @@ type Topology interface {
 }
 
 func (s *swarm) updateQuota(now time.Time) {
+	header, quota := &s.config.Header, s.config.Topology.GetQuota(s.Info().Content)
 	for _, p := range s.partners {
 		p.record.SetReachability(s.config.Topology.Reachability(p.stats.Member))
+		if p.holdings != nil {
+			p.record.SetProgress(wire.FullProgress * p.holdings.Count() / header.PieceCount())
+		}
 	}
-	header := &s.config.Header
 	s.partnerSet.UpdateQuota(now, partners.QuotaTerms{
-		Share:        s.config.Topology.QuotaShare(s.Info().Content),
+		Share:        float64(quota.Percent) / 100,
+		MinProgress:  int(quota.MinProgress),
 		PackSize:     header.TotalSize,
 		MissingBytes: s.missingBytes,
 		DownloadRate: s.readDownloadRate(now),

@@ -60,6 +60,7 @@ type Partner struct {
 	retired      bool
 	isRestricted bool
 	isSurplus    bool
+	progress     int // see SetProgress
 
 	// The arguments of SetNeed.
 	missingCount int

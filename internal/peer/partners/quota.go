@@ -17,7 +17,9 @@ const (
 // QuotaTerms is what a member's quota depends on.
 type QuotaTerms struct {
 	// Share is a coordinator's last result of match.Matcher.ComputeQuotaShare.
-	Share                  float64
+	Share float64
+	// MinProgress is its last result of match.Matcher.ComputeMinProgress.
+	MinProgress            int
 	PackSize, MissingBytes int64
 	// DownloadRate is the recent rate in bytes per second.
 	DownloadRate float64
@@ -29,13 +31,20 @@ type QuotaTerms struct {
 type quota struct {
 	share       float64
 	excessBytes float64
-	// lastDelivery is when a restricted partner last sent data.
+	minProgress int
+	// lastDelivery is when a served partner last sent data.
 	lastDelivery time.Time
-	isEnforced   bool
+	// isActive is set while served partners deliver, and isEnforced while the others have also had more than their share.
+	isActive, isEnforced bool
+}
+
+// isServed reports whether the quota is for partner.
+func (q *quota) isServed(partner *Partner) bool {
+	return partner.isRestricted && partner.progress >= q.minProgress
 }
 
 func (q *quota) recordDelivery(now time.Time, partner *Partner, byteCount int64) {
-	if !partner.isRestricted {
+	if !q.isServed(partner) {
 		q.excessBytes += float64(byteCount) * q.share
 	} else if byteCount > 0 {
 		q.excessBytes, q.lastDelivery = max(0, q.excessBytes-float64(byteCount)*(1-q.share)), now
@@ -45,18 +54,24 @@ func (q *quota) recordDelivery(now time.Time, partner *Partner, byteCount int64)
 // SetReachability records the class that the partner claims.
 func (p *Partner) SetReachability(class wire.Reachability) { p.isRestricted = class == wire.Restricted }
 
+// SetProgress records the part of the pack that the partner has announced, from 0 to wire.FullProgress.
+func (p *Partner) SetProgress(progress int) { p.progress = progress }
+
 // UpdateQuota decides what MayTrade returns until the next call. A member
 // never waits for restricted partners that do not deliver, or at the risk of
 // missing the deadline itself.
 func (s *Set) UpdateQuota(now time.Time, terms QuotaTerms) {
 	q := &s.quota
 	isAtRisk := terms.TimeLeft > 0 && deadlineMargin*float64(terms.MissingBytes) > terms.DownloadRate*terms.TimeLeft.Seconds()
-	q.share = min(terms.Share, match.MaxQuotaShare)
-	q.isEnforced = q.share > 0 && !isAtRisk && now.Sub(q.lastDelivery) < s.timers.Rotation &&
-		q.excessBytes > quotaAllowance*float64(terms.PackSize)
+	q.share, q.minProgress = min(terms.Share, match.MaxQuotaShare), terms.MinProgress
+	q.isActive = q.share > 0 && !isAtRisk && now.Sub(q.lastDelivery) < s.timers.Rotation
+	q.isEnforced = q.isActive && q.excessBytes > quotaAllowance*float64(terms.PackSize)
 }
 
 // MayTrade reports whether the quota permits another swap with partner.
 func (s *Set) MayTrade(partner *Partner) bool {
-	return !s.quota.isEnforced || partner.isRestricted
+	if partner.isRestricted {
+		return !s.quota.isActive || s.quota.isServed(partner)
+	}
+	return !s.quota.isEnforced
 }

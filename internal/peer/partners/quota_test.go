@@ -46,3 +46,20 @@ func TestQuotaLimitsOtherPartners(t *testing.T) {
 		}
 	}
 }
+
+func TestQuotaServesOnlyAdvancedPartnersWhileTheyDeliver(t *testing.T) {
+	now, terms := time.Unix(0, 0), QuotaTerms{Share: 0.9, MinProgress: 300, PackSize: 1e9}
+	set := NewSet(now, Parameters{PackSize: terms.PackSize, PieceSize: 1 << 16, UploadRate: 1e7, BudgetRate: 1e7})
+	advanced, behind := set.Add(now), set.Add(now)
+	for partner, progress := range map[*Partner]int{advanced: 300, behind: 299} {
+		partner.SetReachability(wire.Restricted)
+		partner.SetProgress(progress)
+	}
+	set.Observe(now, advanced, true, 1e6)
+	if set.UpdateQuota(now, terms); !set.MayTrade(advanced) || set.MayTrade(behind) {
+		t.Errorf("MayTrade is %v for the advanced partner and %v for the other, expected true and false", set.MayTrade(advanced), set.MayTrade(behind))
+	}
+	if set.UpdateQuota(now.Add(set.Timers().Rotation), terms); !set.MayTrade(behind) {
+		t.Error("MayTrade is false although no served partner delivers, expected true")
+	}
+}

@@ -54,7 +54,8 @@ type Matcher struct {
 	routers  routerIndex
 	steering steering
 	// missing sums the missing part of the pack over each class.
-	missing [wire.ReachabilityCount]int
+	missing            [wire.ReachabilityCount]int
+	restrictedProgress progressHistogram
 }
 
 // NewMatcher returns an empty Matcher that samples with random.

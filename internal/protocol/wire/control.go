@@ -174,6 +174,8 @@ type Candidates struct {
 type UploadQuota struct {
 	Content ContentID `cbor:"1,keyasint"`
 	Percent uint8     `cbor:"2,keyasint,omitempty"`
+	// MinProgress, up to FullProgress, is the least of the restricted members that it is for.
+	MinProgress uint16 `cbor:"150,keyasint,omitempty"`
 }
 
 // Signal asks Target to dial or punch towards Source. It travels through a

@@ -41,6 +41,8 @@ func (s *swarm) refillQueues(p *pair, buffers *choiceBuffers) {
 		return
 	}
 	p.stalledFor = 0
+	l.record.SetProgress(l.partner.computeProgress())
+	l.reverse.record.SetProgress(l.owner.computeProgress())
 	if !l.owner.partners.MayTrade(l.record) || !l.partner.partners.MayTrade(l.reverse.record) {
 		p.isDrained = true
 		return

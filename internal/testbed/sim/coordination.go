@@ -53,6 +53,7 @@ type discovery struct {
 	shortAnswerCount int
 	candidates       []wire.Contact
 	quotaShare       float64
+	minProgress      int
 	expiry           time.Duration
 	// dialTime is when the member's failed connection attempts have ended.
 	dialTime time.Duration
@@ -107,8 +108,11 @@ func (c *coordination) updateRegistration(m *member) {
 		c.updateContact(m)
 	}
 	for ; state.nextReport <= s.now; state.nextReport += match.ComputeReportInterval(state.nextReport - m.started) {
-		c.matcher.SetProgress(m.plan.ID(), wire.FullProgress*m.announced.Count()/m.announced.Len())
+		c.matcher.SetProgress(m.plan.ID(), m.computeProgress())
 		state.quotaShare = c.matcher.ComputeQuotaShare(c.describeContact(m).Route.Reachability)
+		if state.quotaShare > 0 {
+			state.minProgress = c.matcher.ComputeMinProgress()
+		}
 		s.measurements.CoordinatorBytes += acknowledgementBytes
 	}
 }

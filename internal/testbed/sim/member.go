@@ -151,6 +151,11 @@ func (s *swarm) finishIfComplete(m *member) bool {
 	return true
 }
 
+// computeProgress returns what m announces, from 0 to wire.FullProgress.
+func (m *member) computeProgress() int {
+	return wire.FullProgress * m.announced.Count() / m.announced.Len()
+}
+
 func (m *member) countOpenSwaps() int { return m.heldOrReserved.Count() - m.held.Count() }
 
 // getReportedRate returns the upload rate that m states to servers.

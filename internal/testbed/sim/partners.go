@@ -34,7 +34,7 @@ func (s *swarm) observePartners(m *member) {
 	}
 	packSize := int64(s.plan.Scenario.Pack.Size)
 	m.partners.UpdateQuota(now, partners.QuotaTerms{
-		Share: m.discovery.quotaShare, PackSize: packSize, MissingBytes: packSize - int64(m.heldOrReserved.Count())*int64(s.pieceSize),
+		Share: m.discovery.quotaShare, MinProgress: m.discovery.minProgress, PackSize: packSize, MissingBytes: packSize - int64(m.heldOrReserved.Count())*int64(s.pieceSize),
 		DownloadRate: m.meanRate, TimeLeft: s.plan.Deadline() - s.now,
 	})
 	m.partners.AdaptTarget(now, rate/m.capacity)
