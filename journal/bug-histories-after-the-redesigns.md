@@ -21,6 +21,7 @@ Each history passes on its own commit with only these fixes. Each test failed be
 | OwnChoice 9700036: 25 pieces lost | The status named an imported copy for deletion at once, while the store waited up to a minute for an answer before it copied the shared and owed pieces out of it | The copy is named once no pack reads from it | `TestImportedCopyIsNamedOnlyOnceItHoldsNoPiece` |
 | OwnStorage 10000287: 9 pieces held, and then withdrawn | A player's lock kept a renamed file from moving. The record had its pieces, and the load took an own file of equal size at the new path for it | The migration releases those pieces | `TestOwnFileDoesNotStandInForALockedFileThatIsRenamedToItsPath` |
 | OwnStorage 10002795: a takedown is never confirmed | A directory with a known copy became the output again, and was then moved by hand. It counted as an absent drive with that copy | A move by hand takes the known copies along | `TestKnownCopyThatIsMovedByHandWithTheOutputNeedsNoDeclaration` |
+| Live 11000179: one piece lost | A crash fell between the creation of a directory and the sync of its name. Later processes found the directory and synced nothing, so a power loss took it with the file that had been renamed into it. The first guess was the spool, since the volume had no sparse files | A load syncs the names of the directories that await files | `TestFinishedFileOutlastsAPowerLossInADirectoryOfAKilledProcess` |
 
 Embargo 10001137 was a fault of the plan: two embargoes drew the same file of one byte, which `publish` rightly refuses.
 

@@ -106,8 +106,8 @@ func (l location) makeDirectories(directories []string) error {
 			err = l.MakeDirectory(l.getOutputPath(directory), 0o777)
 			parents = append(parents, path.Dir(directory))
 		}
-		if err != nil {
-			return err
+		if err != nil { // A later call would not sync those that exist by then.
+			return cmp.Or(l.syncDirectories(sortUnique(parents), 1), err)
 		}
 	}
 	return l.syncDirectories(sortUnique(parents), 1)

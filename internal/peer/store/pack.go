@@ -95,7 +95,7 @@ func openPack(layout *layout, renameLock sync.Locker, workerCount int) (*pack, e
 	if err := errors.Join(p.setOccupants(p.readOccupants()), p.locateFiles()); err != nil {
 		return nil, errors.Join(err, p.close())
 	}
-	if err := p.recoverDecryption(); err != nil {
+	if err := errors.Join(p.syncPendingDirectories(), p.recoverDecryption()); err != nil {
 		return nil, errors.Join(err, p.close())
 	}
 	p.needsExtension = p.needsGradualExtension()
@@ -105,6 +105,18 @@ func openPack(layout *layout, renameLock sync.Locker, workerCount int) (*pack, e
 	p.findUnreadableFiles()
 	p.renameLock = renameLock
 	return p, nil
+}
+
+// syncPendingDirectories makes the directories of the files that await their final paths durable. A killed process may
+// have created one without syncing its name, and a power loss would then lose each file that is renamed into it.
+func (p *pack) syncPendingDirectories() error {
+	var directories []string
+	for index, file := range p.table.Files {
+		if directory := path.Dir(file.Path); directory != "." && !p.files[index].isFinalized() {
+			directories = append(directories, directory)
+		}
+	}
+	return p.syncDeletions(sortUnique(directories)...) // It syncs the ancestors that exist.
 }
 
 // locateFiles finds each file at its partial or final path, without reading
