@@ -86,6 +86,7 @@ func (l salesLoad) measureSales(b *testing.B, swarm *localswarm.Swarm) {
 	}
 	var mutex sync.Mutex
 	var latencies []time.Duration
+	var lastAnswerTime time.Time
 	var saleCount atomic.Int64
 	var clients sync.WaitGroup
 	sold, start := map[identity.MemberID]string{}, time.Now()
@@ -96,16 +97,17 @@ func (l salesLoad) measureSales(b *testing.B, swarm *localswarm.Swarm) {
 				if l.rate > 0 {
 					dueTime = start.Add(time.Duration(index) * time.Second / time.Duration(l.rate))
 				}
-				if time.Sleep(time.Until(dueTime)); dueTime.Sub(start) > duration {
+				if dueTime.Sub(start) > duration {
 					return
 				}
+				time.Sleep(time.Until(dueTime))
 				address := fmt.Sprintf("buyer%d@example.org", index)
 				answer := shops[client%len(shops)].sendRequest(testTimeout, address, "invitations", fmt.Sprintf(`{"email": %q, "name": "Buyer %d"}`, address, index))
 				mutex.Lock()
 				if latencies = append(latencies, time.Since(dueTime)); answer.status != http.StatusOK || sold[answer.Member] != "" {
 					b.Errorf("actual answer %d %s, expected a new member", answer.status, answer.text)
 				}
-				sold[answer.Member] = address
+				sold[answer.Member], lastAnswerTime = address, time.Now()
 				mutex.Unlock()
 			}
 		})
@@ -118,7 +120,7 @@ func (l salesLoad) measureSales(b *testing.B, swarm *localswarm.Swarm) {
 		time.Sleep(time.Second)
 	}
 	clients.Wait()
-	b.ReportMetric(float64(len(latencies))/time.Since(start).Seconds(), "sales/s")
+	b.ReportMetric(float64(len(latencies))/lastAnswerTime.Sub(start).Seconds(), "sales/s")
 	slices.Sort(latencies)
 	for unit, latency := range map[string]time.Duration{
 		"p50-ms": latencies[len(latencies)/2], "p99-ms": latencies[len(latencies)*99/100], "max-ms": latencies[len(latencies)-1], "command-ms": slowestCommand,

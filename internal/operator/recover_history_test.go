@@ -58,7 +58,9 @@ type operatorHistory struct {
 	path   string
 	// hasWrongClocks sets the clock to a random time at each recovery.
 	hasWrongClocks bool
-	backups        []string
+	// hasShop makes the shop give half of the directives.
+	hasShop bool
+	backups []string
 	// servers is the copy that the servers have, and chains has every chain that a copy may have.
 	servers *changelog.Copy
 	chains  []*changelog.Chain
@@ -73,12 +75,14 @@ type operatorHistory struct {
 // historyCommand changes directory, and returns what it has said.
 type historyCommand func(directory *Directory) ([]directive, error)
 
-func TestOperatorHistoriesLoseNothing(t *testing.T) { runOperatorHistories(t, false) }
+func TestOperatorHistoriesLoseNothing(t *testing.T) { runOperatorHistories(t, false, false) }
 
-func TestOperatorHistoriesLoseNothingUnderWrongClocks(t *testing.T) { runOperatorHistories(t, true) }
+func TestOperatorHistoriesLoseNothingUnderWrongClocks(t *testing.T) {
+	runOperatorHistories(t, true, false)
+}
 
 // runOperatorHistories runs as many seeds as POLLEN_OPERATOR_HISTORIES says, if it is set.
-func runOperatorHistories(t *testing.T, hasWrongClocks bool) {
+func runOperatorHistories(t *testing.T, hasWrongClocks, hasShop bool) {
 	seedCount, err := strconv.ParseUint(os.Getenv("POLLEN_OPERATOR_HISTORIES"), 10, 64)
 	if err != nil {
 		seedCount = historySeedCount
@@ -87,7 +91,7 @@ func runOperatorHistories(t *testing.T, hasWrongClocks bool) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			h := startOperatorHistory(t, seed)
-			h.hasWrongClocks = hasWrongClocks
+			h.hasWrongClocks, h.hasShop = hasWrongClocks, hasShop
 			for range historyStepCount {
 				h.runStep()
 			}
@@ -294,6 +298,9 @@ func (h *operatorHistory) inviteConcurrently() {
 }
 
 func (h *operatorHistory) drawCommand() historyCommand {
+	if h.hasShop && h.random.IntN(2) == 0 {
+		return h.drawShopCommand()
+	}
 	return drawElement(h,
 		h.drawPublication, h.drawPublication, h.drawSchedule, h.drawSchedule, h.drawGroupChange, h.drawGroupChange, h.drawTakedown, h.drawCancellation,
 		h.drawInvitation, h.drawInvitation, h.drawSuccessor, h.drawSuccessor, h.drawRevocation, h.drawAddressChange, h.drawKeyRevocation, h.drawLimits)()
@@ -345,18 +352,22 @@ func (h *operatorHistory) drawSuccessor() historyCommand {
 			replaced = h.listMembers(directory.State(), person)
 			added, err = directory.ReplaceMembers(Reference(address), true)
 		}
-		for _, member := range added {
-			invitation := h.newInvitation(member, person)
-			invitation.mayRevoke = replaced
-			directives = append(directives, invitation)
-		}
-		if replaced != nil {
-			directives = append(directives, directive{description: fmt.Sprint("replace ", replaced), check: func(current *state.State) bool {
-				return !slices.ContainsFunc(replaced, func(member identity.MemberID) bool { return !current.Catalog.IsRevoked(member) })
-			}})
-		}
-		return directives, err
+		return h.listSuccessorDirectives(person, added, replaced), err
 	}
+}
+
+func (h *operatorHistory) listSuccessorDirectives(person string, added, replaced []identity.MemberID) (directives []directive) {
+	for _, member := range added {
+		invitation := h.newInvitation(member, person)
+		invitation.mayRevoke = replaced
+		directives = append(directives, invitation)
+	}
+	if replaced != nil {
+		directives = append(directives, directive{description: fmt.Sprint("replace ", replaced), check: func(current *state.State) bool {
+			return !slices.ContainsFunc(replaced, func(member identity.MemberID) bool { return !current.Catalog.IsRevoked(member) })
+		}})
+	}
+	return directives
 }
 
 func (h *operatorHistory) drawRevocation() historyCommand {
@@ -396,12 +407,16 @@ func (h *operatorHistory) drawGroupChange() historyCommand {
 	return func(directory *Directory) ([]directive, error) {
 		person, address := h.drawPerson(directory)
 		_, err := directory.SetGroup(group, Reference(address), isIncluded)
-		return []directive{{subject: person + " in " + group, description: fmt.Sprint(address, " in ", group, ": ", isIncluded), check: func(current *state.State) bool {
-			return isIncluded || !slices.ContainsFunc(current.Catalog.Groups[group], func(member identity.MemberID) bool {
-				return h.owners[member] == person && !current.Catalog.IsRevoked(member)
-			})
-		}}}, err
+		return []directive{h.newGroupDirective(person, group, isIncluded)}, err
 	}
+}
+
+func (h *operatorHistory) newGroupDirective(person, group string, isIncluded bool) directive {
+	return directive{subject: person + " in " + group, description: fmt.Sprint(person, " in ", group, ": ", isIncluded), check: func(current *state.State) bool {
+		return isIncluded || !slices.ContainsFunc(current.Catalog.Groups[group], func(member identity.MemberID) bool {
+			return h.owners[member] == person && !current.Catalog.IsRevoked(member)
+		})
+	}}
 }
 
 // drawLimits signs a budget and a total, and takes back the edit if that is refused.

@@ -91,6 +91,9 @@ func (s *ShopLog) Update(ctx context.Context, mayWrite bool, edit func(*ShopTran
 		if edit(t); t.IsEmpty() {
 			return nil
 		}
+		if err := own.Chain.CheckDelegateRoom(); err != nil {
+			return err
+		}
 		draft, change := own.Chain.NewDraft(), t.BuildChange(time.Now().Unix(), nil)
 		if change.Public.Amendment, err = signAmendment(t, change.Public.Membership, draft.Stamp()); err != nil {
 			return err

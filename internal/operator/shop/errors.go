@@ -37,13 +37,17 @@ func newFieldError(field, format string, arguments ...any) *apiError {
 	return &apiError{http.StatusBadRequest, "invalid_request", field, fmt.Sprintf(format, arguments...)}
 }
 
+func isLimit(err error) bool {
+	return errors.Is(err, catalog.ErrTooLarge) || errors.Is(err, changelog.ErrFull)
+}
+
 // newLogError describes a failure of a whole batch.
 func newLogError(err error) *apiError {
 	switch {
 	case errors.Is(err, changelog.ErrUnknownOutcome):
 		return &apiError{http.StatusServiceUnavailable, "outcome_unknown", "", fmt.Sprintf("%v; %s", err, retryAdvice)}
-	case errors.Is(err, catalog.ErrTooLarge):
-		return &apiError{http.StatusConflict, "limit_reached", "", fmt.Sprintf(`%v; "pollen apply" or smaller groups make room`, err)}
+	case isLimit(err):
+		return &apiError{http.StatusConflict, "limit_reached", "", fmt.Sprintf(`%v; "pollen apply", or else smaller groups, may make room`, err)}
 	case errors.Is(err, operator.ErrOutdated), errors.Is(err, operator.ErrCopied):
 		return &apiError{http.StatusServiceUnavailable, "log_outdated", "", err.Error()}
 	default:

@@ -116,7 +116,7 @@ func (s *Service) answerRequest(served *operation, key *operator.ShopKey, receiv
 		if result.err != nil {
 			return nil, result.err
 		}
-		s.config.WaitForCopies(received.Context(), result.view.Chain)
+		s.config.WaitForCopies(context.WithoutCancel(ctx), result.view.Chain)
 		return served.formatBody(result, func(member identity.MemberID) string {
 			return key.Invite(member, result.view.Catalog.Coordinators).Encode()
 		}), nil

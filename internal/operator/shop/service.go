@@ -15,7 +15,6 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/operator/state"
 	"pollen/internal/platform/wait"
-	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/changelog"
 )
 
@@ -108,7 +107,7 @@ func (s *Service) runBatch(ctx context.Context, batch []*call) (key *operator.Sh
 		}
 		key = t.Key
 	})
-	if errors.Is(err, catalog.ErrTooLarge) && len(batch) > 1 { // Only some of them need room in the catalog.
+	if isLimit(err) && len(batch) > 1 { // Only some of them need room.
 		for _, c := range batch {
 			s.runBatch(ctx, []*call{c})
 		}

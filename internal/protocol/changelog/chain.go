@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -134,6 +135,17 @@ func (c *Chain) FindOperatorEntry() ID {
 // NeedsSnapshot reports whether the operator should write the state after change as a snapshot instead.
 func (c *Chain) NeedsSnapshot(change Payload) bool {
 	return c == nil || len(c.entries) > snapshotChangeCount || c.changesSize+change.computeSize() > snapshotChangesSize
+}
+
+// ErrFull reports a log that a delegate must not extend.
+var ErrFull = errors.New("the change log has no room for further changes of a delegate")
+
+// CheckDelegateRoom returns ErrFull well before the limits of the changes and of the snapshot, so that the operator can always write the next snapshot.
+func (c *Chain) CheckDelegateRoom() error {
+	if changesSize, size := c.changesSize, c.changesSize+len(c.snapshot.encoded); changesSize > MaxChangesSize*3/4 || size > MaxSnapshotSize*3/4 {
+		return fmt.Errorf("%w: it has %d bytes, of which %d follow the snapshot", ErrFull, size, changesSize)
+	}
+	return nil
 }
 
 // ReadRecords decrypts what a reader of known lacks: the changes after the head of known if c has that

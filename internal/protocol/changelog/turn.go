@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -14,9 +15,10 @@ import (
 
 const (
 	// queueDirectory has an empty object for each writer that waits for its turn, or has it. The lowest name is first.
-	queueDirectory    = "queue"
-	queuePollInterval = 5 * time.Millisecond
-	// The writer that has the turn renames its object every renewalInterval. Another deletes it after maxSilence.
+	queueDirectory       = "queue"
+	queuePollInterval    = 5 * time.Millisecond
+	maxQueuePollInterval = 100 * time.Millisecond
+	// A writer renames its object every renewalInterval. Another deletes it after maxSilence.
 	renewalInterval = time.Second
 	maxSilence      = 3 * time.Second
 )
@@ -42,34 +44,41 @@ func WaitForTurn(ctx context.Context, storage Storage) (endTurn func(), err erro
 	if err := storage.Create(ctx, ownName, nil); err != nil {
 		return nil, fmt.Errorf("join the queue of writers, so nothing was changed: %v", err) //nolint:errorlint // The name has no effect, so the outcome is known.
 	}
-	for firstName, firstTime := "", time.Now(); ; {
-		if names, err = storage.List(ctx, queueDirectory); err != nil {
-			return nil, err
+	endTurn = keepInQueue(ctx, storage, ownName)
+	for start, listTimes := time.Now(), map[string]time.Time{}; ; {
+		if names, err = storage.List(ctx, queueDirectory); err != nil || ctx.Err() != nil {
+			endTurn()
+			return nil, cmp.Or(err, ctx.Err())
 		}
-		switch {
-		case len(names) == 0 || names[0] >= ownName:
-			return holdTurn(ctx, storage, ownName), nil
-		case names[0] != firstName:
-			firstName, firstTime = names[0], time.Now()
-		case time.Since(firstTime) > maxSilence:
-			if storage.Delete(ctx, firstName) != nil {
-				return holdTurn(ctx, storage, ownName), nil
+		isFirst := true
+		for _, name := range names {
+			if listTimes[name].IsZero() {
+				listTimes[name] = time.Now()
+			}
+			if name < ownName && time.Since(listTimes[name]) > maxSilence {
+				_ = storage.Delete(ctx, name) // Its writer has crashed. The next one tries again.
+			} else if name < ownName {
+				isFirst = false
 			}
 		}
+		if isFirst {
+			return endTurn, nil
+		}
 		// The interval grows, because a bucket charges for each request.
-		wait.Sleep(ctx, queuePollInterval+time.Since(firstTime)/8)
+		wait.Sleep(ctx, min(queuePollInterval+time.Since(start)/8, maxQueuePollInterval))
 	}
 }
 
-// holdTurn renews the object called firstName until endTurn deletes it. It ignores errors, after which another writer ends the turn.
-func holdTurn(ctx context.Context, storage Storage, firstName string) (endTurn func()) {
+// keepInQueue renews the object called firstName until leave deletes it. It ignores errors, after which another writer does.
+func keepInQueue(ctx context.Context, storage Storage, firstName string) (leave func()) {
 	ctx = context.WithoutCancel(ctx)
 	return wait.StartTask(ctx, func(turnContext context.Context) {
 		name := firstName
 		for renewalCount := 0; wait.Sleep(turnContext, renewalInterval); renewalCount++ {
-			renewed := fmt.Sprint(firstName, "-", renewalCount)
-			_, _ = storage.Create(ctx, renewed, nil), storage.Delete(ctx, name)
-			name = renewed
+			if renewed := fmt.Sprint(firstName, "-", renewalCount); storage.Create(ctx, renewed, nil) == nil {
+				_ = storage.Delete(ctx, name)
+				name = renewed
+			}
 		}
 		_ = storage.Delete(ctx, name)
 	})

@@ -1,6 +1,8 @@
 package changelog
 
 import (
+	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,12 +12,15 @@ import (
 	"pollen/internal/platform/disk/disktest"
 )
 
-func TestWritersTakeTurnsOfAnyLengthAndSkipACrashedOne(t *testing.T) {
+func TestWritersTakeTurnsOfAnyLengthAndSkipCrashedOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		storage := Directory{FS: disktest.New(), Path: "/log"}
-		if err := storage.Create(t.Context(), queueDirectory+"/0000000000000001-crashed", nil); err != nil {
-			t.Fatal(err)
+		for index := range 20 {
+			if err := storage.Create(t.Context(), fmt.Sprintf("%s/%016d-crashed", queueDirectory, index), nil); err != nil {
+				t.Fatal(err)
+			}
 		}
+		start := time.Now()
 		var startedCount, endedCount atomic.Int32
 		var writers sync.WaitGroup
 		for index := range int32(3) {
@@ -28,11 +33,20 @@ func TestWritersTakeTurnsOfAnyLengthAndSkipACrashedOne(t *testing.T) {
 				endedCount.Add(1)
 				endTurn()
 			})
-			synctest.Wait()
+			time.Sleep(renewalInterval / 10) // The lock of the file system in memory does not wait.
 		}
 		writers.Wait()
-		if hasQueue, err := HasQueue(t.Context(), storage); hasQueue || err != nil {
-			t.Errorf("actual queue %t, %v, expected none", hasQueue, err)
+		if hasQueue, err := HasQueue(t.Context(), storage); hasQueue || err != nil || time.Since(start) > 17*maxSilence {
+			t.Errorf("actual queue %t, %v after %v, expected none after one wait for all crashed writers", hasQueue, err, time.Since(start))
 		}
 	})
+}
+
+func TestDelegateLeavesRoomForTheNextSnapshot(t *testing.T) {
+	chain := *appendText(t, newDirectory(t), newKeys(t), nil, "0")
+	for changesSize, expected := range map[int]error{MaxChangesSize / 2: nil, MaxChangesSize - MaxEntrySize: ErrFull} {
+		if chain.changesSize = changesSize; !errors.Is(chain.CheckDelegateRoom(), expected) {
+			t.Errorf("actual error %v after %d bytes, expected %v", chain.CheckDelegateRoom(), changesSize, expected)
+		}
+	}
 }
