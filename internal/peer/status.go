@@ -88,6 +88,9 @@ type Status struct {
 	IsReceiving  bool `json:"receiving,omitempty"`
 	IsRegistered bool `json:"registered,omitempty"`
 	PartnerCount int  `json:"partners"`
+	// Obstacle is the name of a wire.Obstacle, and Reachability that of the member's wire.Reachability once it is known.
+	Obstacle     string `json:"obstacle,omitempty"`
+	Reachability string `json:"reachability,omitempty"`
 	// Rates are in bytes per second. UploadRate is the capacity of the uplink
 	// within the upload limit, or zero if it is unknown.
 	DownloadRate float64 `json:"download_rate"`
@@ -211,9 +214,7 @@ func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Statu
 	if !status.IsReceiving {
 		status.DownloadRate = 0
 	}
-	if progress.Stall == wire.StallNoPartners && !status.IsReceiving && !status.IsRegistered {
-		status.Cause = "no partners, and no server answers"
-	}
+	p.describeObstacle(&status, progress)
 	p.describeTakedowns(current, &status)
 	if status.IsComplete() && progress.AwaitsLeftover { // The reports stay complete, since the member has every file.
 		status.State = wire.StateVerifying.String()

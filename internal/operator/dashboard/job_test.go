@@ -92,3 +92,11 @@ func TestUnreadableSourceStopsTheEstimateUntilTheFirstCopyIsOut(t *testing.T) {
 		}
 	}
 }
+
+func TestObstacleReplacesTheCauseOfAMemberThatCannotSwap(t *testing.T) {
+	f := newFixture(t, 3)
+	for index, obstacle := range []wire.Obstacle{wire.ObstacleUnknown, wire.ObstacleNoOrigin, wire.ObstacleConnectionsFail} {
+		f.applyReport(firstSource, identity.MemberID(index+1), true, wire.Report{State: wire.StateDownloading, Stall: wire.StallNoPartners, Obstacle: obstacle})
+	}
+	f.expectExport(t, "cause=any", "1 no partners", "2 no origin is available", "3 connections to members fail")
+}

@@ -120,6 +120,9 @@ func classifyMember(member identity.MemberID, record *memberRecord, job *Job, no
 	// To a member, a blocked origin looks like a lack of partners. If the servers have stopped at the total, it also looks offline.
 	lacksPartners := result.cause == wire.StallNoPartners.String() || result.cause == wire.StallStarved.String()
 	if lacksPartners || job.LacksEgress && result.cause == string(StatusOffline) {
+		if lacksPartners && report.Obstacle != wire.ObstacleUnknown {
+			result.cause = report.Obstacle.String()
+		}
 		result.cause = cmp.Or(job.findBlockingCause(), result.cause)
 	}
 	return result

@@ -141,14 +141,15 @@ func (q *seedQueue) selectPending() int {
 
 // selectAny returns a piece for an empty member. Consecutive calls return
 // distinct pieces, so that their recipients can trade with each other.
-func (q *seedQueue) selectAny() (piece int, ok bool) {
+// After initial seeding it returns none below firstPiece.
+func (q *seedQueue) selectAny(firstPiece int) (piece int, ok bool) {
 	if q.hasPending() {
 		return q.selectPending(), true
 	}
 	for range q.permutation {
 		piece = int(q.permutation[q.cycleIndex%len(q.permutation)])
 		q.cycleIndex++
-		if q.isAssignable(piece) {
+		if piece >= firstPiece && q.isAssignable(piece) {
 			return piece, true
 		}
 	}

@@ -345,7 +345,7 @@ func (s *Seeder) selectPiece(r *recipient, reason GrantReason) (piece int, ok bo
 			r.demand.IsEmpty, r.demand.IsStarved, r.demand.Candidates = false, false, nil
 		}
 	case r.demand.IsEmpty:
-		piece, ok = s.seedQueue.selectAny()
+		piece, ok = s.selectBootstrapPiece()
 		r.demand.IsEmpty, r.demand.IsStarved, r.hasBootstrapPiece, r.credit = false, false, true, 0
 	default:
 		piece, ok = s.selectCandidate(r)
@@ -365,6 +365,17 @@ func (s *Seeder) chargeGrant(now time.Time, r *recipient, reason GrantReason) (i
 		s.chargeMatched(r)
 	}
 	return isMatched
+}
+
+// selectBootstrapPiece avoids the file table in a swarm that is trading: every partner has that, so it buys nothing.
+// After a correction, the table is all that an empty member may lack.
+func (s *Seeder) selectBootstrapPiece() (piece int, ok bool) {
+	if !s.config.IsCorrection && s.countActive() > 1 {
+		if piece, ok = s.seedQueue.selectAny(s.config.TablePieceCount); ok {
+			return piece, true
+		}
+	}
+	return s.seedQueue.selectAny(0)
 }
 
 // updateQueues puts r in exactly the queues that it qualifies for.

@@ -322,3 +322,13 @@ func BenchmarkFestivalInitialSeeding(b *testing.B) {
 		}
 	}
 }
+
+func TestJoinerOfATradingSwarmGetsNoPieceOfTheFileTable(t *testing.T) {
+	f := newSeederFixture()
+	f.addMembers(9, Demand{})
+	f.deliverAll()
+	f.addMembers(1, Demand{IsEmpty: true})
+	if grants := f.deliverAll(); len(grants) != 1 || grants[0].Piece < f.config.TablePieceCount {
+		t.Errorf("actual grants %v, expected one piece beyond the table", grants)
+	}
+}

@@ -1,6 +1,7 @@
 package discovery
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -96,6 +97,9 @@ func (s *Service) waitForCandidate(ctx context.Context, content wire.ContentID, 
 				return candidate, nil
 			}
 		}
+		s.mutex.Lock()
+		s.attempts.waitStart = cmp.Or(s.attempts.waitStart, time.Now())
+		s.mutex.Unlock()
 		select {
 		case <-ctx.Done():
 		case <-sourcesChanged:

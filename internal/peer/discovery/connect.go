@@ -39,6 +39,7 @@ func (s *Service) Connect(ctx context.Context, content wire.ContentID, skip func
 		isLocalFailure := ctx.Err() != nil || errors.Is(err, transport.ErrAlreadyConnected) || errors.Is(err, entries.ErrLimit)
 		s.mutex.Lock()
 		s.book.recordAttempt(candidate.Member, err == nil || isLocalFailure, time.Now())
+		s.attempts.recordAttempt(err, isLocalFailure)
 		s.mutex.Unlock()
 		if err == nil {
 			s.announceDependence(conn)

@@ -53,7 +53,7 @@ func (s *Service) addLink(partner identity.MemberID, content wire.ContentID, sen
 		limiter: rate.NewLimiter(linkMessagesPerSecond, linkMessageBurst),
 	}
 	s.mutex.Lock()
-	s.links[link.partner] = link
+	s.links[link.partner], s.attempts = link, attemptRecord{}
 	s.mutex.Unlock()
 	link.announcePeerInfo()
 	link.sendPartners(content)

@@ -103,6 +103,7 @@ type Service struct {
 	links       map[identity.MemberID]*Link
 	book        *addressBook
 	answerQuota answerQuota
+	attempts    attemptRecord
 	queues      map[wire.ContentID]*candidateQueue
 	// reportCount numbers the reports.
 	reportCount uint64

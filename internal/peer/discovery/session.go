@@ -210,7 +210,7 @@ func (s *Service) waitForReceipts(ctx context.Context, session *session) {
 }
 
 func isStateChange(before, after wire.Report) bool {
-	return before.Content != after.Content || before.State != after.State || before.Stall != after.Stall ||
+	return before.Content != after.Content || before.State != after.State || before.Stall != after.Stall || before.Obstacle != after.Obstacle ||
 		before.TradesPack != after.TradesPack || before.Stream != after.Stream || before.Takedowns != after.Takedowns || before.Keys != after.Keys ||
 		!slices.Equal(before.OtherPacks, after.OtherPacks) || before.SkipsFiles != after.SkipsFiles || before.OnlineHours != after.OnlineHours ||
 		before.WasComplete != after.WasComplete || before.TakedownList != after.TakedownList || before.EmbargoList != after.EmbargoList ||

@@ -144,7 +144,7 @@ func (d *Download) classifyState(stored store.Status, snapshot *progress) (wire.
 		return wire.StatePaused, wire.StallUserPaused
 	case snapshot.isStarved && snapshot.partnerCount == 0:
 		return wire.StateDownloading, wire.StallNoPartners
-	case snapshot.isStarved:
+	case snapshot.isStarved, snapshot.isOriginLost && snapshot.heldBytes == 0: // Only an origin gives a first piece.
 		return wire.StateDownloading, wire.StallStarved
 	default:
 		return wire.StateDownloading, wire.StallNone
@@ -176,7 +176,7 @@ func (s *swarm) publishProgress() {
 		s.swapRate = measured.BytesPerSecond
 	}
 	old := s.snapshot.Swap(new(s.progress))
-	if old != nil && (old.isStarved != s.isStarved || old.guessedRate != s.guessedRate || old.canStorePieces() != s.canStorePieces()) {
+	if old != nil && (old.isStarved != s.isStarved || old.isOriginLost != s.isOriginLost || old.guessedRate != s.guessedRate || old.canStorePieces() != s.canStorePieces()) {
 		s.notifyStatusChange()
 	}
 }

@@ -1,6 +1,7 @@
 package trade
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -106,6 +107,9 @@ func (e *Engine) recordBackoffLocked(now time.Time, s *session, cause error) {
 	}
 	next.refuseInbound = next.abortCount >= maxAbortCount || errors.Is(cause, errStalled) && !s.hasSlowPartner && s.stats.ReceivedBytes < int64(s.swarm.info.PieceSize)
 	isUnproductive := next.refuseInbound || errors.Is(cause, errInvalidData) || isPairUnusable(cause)
+	if isPairUnusable(cause) {
+		e.unusablePairTime.Store(&now)
+	}
 	redialInterval := config.RedialInterval
 	if s.swaps == nil && !s.stats.IsInbound && (errors.Is(cause, errRefused) || errors.Is(cause, swap.ErrUnverified)) {
 		next.refusalCount = previous.refusalCount + 1
@@ -117,6 +121,12 @@ func (e *Engine) recordBackoffLocked(now time.Time, s *session, cause error) {
 	next.until = now.Add(partners.ComputeRedialDelay(redialInterval, config.StallTimeout, isUnproductive))
 	next.expiry = now.Add(partners.ComputeRedialDelay(config.RedialInterval, config.StallTimeout, isUnproductive || next.abortCount+next.refusalCount > 0))
 	e.backoffs[s.member] = next
+}
+
+// GetUnusablePairTime returns when a session last failed because its pair is exhausted or has lost its history,
+// or the zero value. It never blocks.
+func (e *Engine) GetUnusablePairTime() time.Time {
+	return *cmp.Or(e.unusablePairTime.Load(), &time.Time{})
 }
 
 func (s *swarmState) stopDialingLocked() {

@@ -97,11 +97,12 @@ type Config struct {
 
 // Engine trades the pieces of its swarms with other members.
 type Engine struct {
-	config     Config
-	wake       wait.Signal  // starts a round once the round interval has passed
-	swarmAdded wait.Signal  // starts a round at once
-	roundEnded wait.Signal  // wakes the committer
-	timerDelay atomic.Int64 // mean, in nanoseconds
+	config           Config
+	wake             wait.Signal // starts a round once the round interval has passed
+	swarmAdded       wait.Signal // starts a round at once
+	roundEnded       wait.Signal // wakes the committer
+	unusablePairTime atomic.Pointer[time.Time]
+	timerDelay       atomic.Int64 // mean, in nanoseconds
 
 	eventMutex     sync.Mutex // no other mutex is taken while it is held
 	events         []func()

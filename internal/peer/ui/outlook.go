@@ -150,8 +150,10 @@ func judgeWait(status peer.Status) verdict {
 		return verdict{"offline", toneError, "No connection to the organizer's server or to another member. Check your internet connection. Pollen keeps trying by itself."}
 	case status.TotalBytes == 0:
 		return verdict{"unpublished", toneActive, "The files are not published yet. The download starts by itself when they are."}
+	case status.Obstacle == wire.ObstacleNoOrigin.String():
+		return verdict{"unsupplied", toneError, "Waiting." + explainObstacle(status) + " Pollen keeps trying by itself."}
 	case status.PartnerCount == 0:
-		return verdict{"no-partners", toneActive, "Looking for members to trade with. Pollen keeps trying by itself."}
+		return verdict{"no-partners", toneActive, "Looking for members to trade with." + explainObstacle(status) + " Pollen keeps trying by itself."}
 	}
 	message := "Waiting until the other members have something to trade. Pollen keeps trying by itself."
 	if !status.IsRegistered {
@@ -179,7 +181,7 @@ func judgeDeadline(status peer.Status, uploadLimit float64) verdict {
 	case status.DownloadRate >= alwaysOnline.RequiredRate():
 		return verdict{"too-few-hours", toneError, requirement + " Leave this computer on for more hours, and enter them below."}
 	case status.PartnerCount == 0:
-		return verdict{"late-without-partners", toneActive, "Too slow at the moment, because only the organizer's server is sending. Pollen is looking for members to trade with."}
+		return verdict{"late-without-partners", toneActive, "Too slow at the moment, because only the organizer's server is sending. Pollen is looking for members to trade with." + explainObstacle(status)}
 	}
 	return verdict{"too-slow", toneError, "Too slow at the moment. " + requirement + " Stop other uploads, use a network cable, or move to a faster connection."}
 }

@@ -18,6 +18,7 @@ import (
 	"pollen/internal/platform/ledger"
 	"pollen/internal/platform/page"
 	"pollen/internal/platform/page/pagetest"
+	"pollen/internal/protocol/wire"
 )
 
 type outlookCase struct {
@@ -66,6 +67,15 @@ func listOutlookCases() (cases []outlookCase) {
 	add("too-slow", "network cable", func(in *input) { in.OfflineSeconds, in.RemainingSeconds, in.DownloadRate = 3600, 1e6, 3600 })
 	add("late-without-partners", "server is sending", func(in *input) { in.PartnerCount, in.RemainingSeconds, in.DownloadRate = 0, 1e6, 3600 })
 	add("starved", "something to trade", func(in *input) { in.IsReceiving, in.IsRegistered, in.Cause = false, false, "waiting for origin" })
+	addObstacle := func(condition, text string, obstacle wire.Obstacle, class wire.Reachability) {
+		add(condition, text, func(in *input) {
+			in.IsReceiving, in.PartnerCount, in.HeldBytes, in.Obstacle, in.Reachability = false, 0, 0, obstacle.String(), class.String()
+		})
+	}
+	addObstacle("unsupplied", "needs a first piece", wire.ObstacleNoOrigin, wire.Public)
+	addObstacle("no-partners", "have all failed. Pollen keeps", wire.ObstacleConnectionsFail, wire.Punchable)
+	addObstacle("no-partners", "is known. Your router or provider changes ports", wire.ObstacleNoCandidates, wire.Symmetric)
+	addObstacle("no-partners", "swaps with them were lost", wire.ObstacleLostRecords, wire.Restricted)
 	add("no-partners", "Looking for members", func(in *input) { in.IsReceiving, in.PartnerCount = false, 0 })
 	add("offline", "No connection", func(in *input) { in.IsReceiving, in.IsRegistered, in.PartnerCount = false, false, 0 })
 	add("unpublished", "not published", func(in *input) { in.Status = peer.Status{State: "starting", IsRegistered: true} })

@@ -48,7 +48,7 @@ const (
 
 	maxDocumentBytes = 64 << 10
 	maxContactBytes  = 128
-	maxReportBytes   = 602 + (24+24)*maxOtherPackCount + maxReportPeriodCount*maxPeriodBytes
+	maxReportBytes   = 606 + (24+24)*maxOtherPackCount + maxReportPeriodCount*maxPeriodBytes
 	maxDeviceBytes   = 96
 )
 

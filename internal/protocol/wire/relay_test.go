@@ -66,7 +66,7 @@ func TestBatchOfTheLargestValidReportsCanBeSent(t *testing.T) {
 		strings.Repeat("x", maxOnlineHoursBytes), math.MinInt16, strings.Repeat("x", MaxClientVersionBytes), most32,
 		slices.Repeat([]PackReport{{Pack: most32, Content: most64, Progress: FullProgress, State: math.MaxUint8}}, maxOtherPackCount),
 		most64, most64, most32, most32, slices.Repeat([]PackDetail{{most32, math.MaxUint8, true}}, 1+maxOtherPackCount),
-		most64, most64, most63, most64, slices.Repeat([]Period{period}, maxReportPeriodCount), true, true,
+		most64, most64, most63, most64, slices.Repeat([]Period{period}, maxReportPeriodCount), true, true, math.MaxUint8,
 	}
 	batch := &StatusBatch{Rows: slices.Repeat([]StatusRow{{Member: most32, Report: report}}, MaxStatusBatchSize)}
 	if _, err := Append(nil, batch); err != nil || report.Validate() != nil {

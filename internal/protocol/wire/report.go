@@ -130,6 +130,8 @@ type Report struct {
 	HasExited bool `cbor:"41,keyasint,omitempty"`
 	// IsStreamInterrupted reports that the stream watched last had a gap which MissedChunkCount omits.
 	IsStreamInterrupted bool `cbor:"90,keyasint,omitempty"`
+	// Obstacle explains StallNoPartners and StallStarved.
+	Obstacle Obstacle `cbor:"170,keyasint,omitempty"`
 }
 
 // UnknownAge marks the empty report of a member of which a coordinator knows only that it has joined.

@@ -9,11 +9,11 @@ import (
 	"pollen/internal/testbed/simnet"
 )
 
-// The nine have eight slots each, and their uplinks are full, so they replace nobody.
+// The nine hold the file table, which the tenth once got as its first piece. Their uplinks are full, so they replace nobody.
 func TestTenthMemberTradesWithinTenSeconds(t *testing.T) {
 	member := MachinePlan{Link: simnet.Link{UplinkBytesPerSecond: 80e3, QueueDuration: 300 * time.Millisecond, Delay: 5 * time.Millisecond}}
 	plan := Plan{
-		Seed: max(*selectedSeed, 1), PackSize: 4 << 20, PieceSize: 16 << 10, FileCount: 4, Budget: 1e6,
+		Seed: max(*selectedSeed, 1), PackSize: 6 << 20, PieceSize: 64 << 10, FileCount: 4, Budget: 1e6,
 		Origins: make([]MachinePlan, 1), Coordinators: make([]MachinePlan, 1), Members: slices.Repeat([]MachinePlan{member}, 10),
 	}
 	plan.Members[9].Arrival = 25 * time.Second
