@@ -34,6 +34,6 @@ func TestMembersThatUploadNothingGetAtMostAFifth(t *testing.T) {
 
 func TestScarceReachableUploadCompletesSomeMembers(t *testing.T) {
 	skipInShortMode(t)
-	summary, _ := runSimulation(t, restrictedAudience, "members=200", "pack.size=16MB", "deadline=80s", "origin.budget=1MB/s", "origin.matched_rescue_percent=0")
-	assertBetween(t, "complete share", summary.CompleteShare, 0.78, 0.87)
+	summary, _ := runSimulation(t, restrictedAudience, "members=200", `pack={size="40MB", piece_size="64KiB"}`, "deadline=300s", "origin.budget=2MB/s")
+	assertBetween(t, "complete share", summary.CompleteShare, 0.8, 0.9)
 }
