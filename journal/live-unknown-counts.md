@@ -59,6 +59,10 @@ In Live 11000001 (simulated) an origin paused for 7.5 s and the feed then for 7.
 No event cancels a seek, so the page undid it, and could show frames meanwhile. Swallowing keys and hiding the timeline works only in Chromium. The page now has its own four controls, and the undo is deleted.
 `TestSeekKeysChangeNothing` counts the seeks that no script started: 2 before, and 0 now. It no longer needs an overloaded computer to fail.
 
+## New histories
+
+600 simulated Live and Encoder histories ran from seed 11000001, the first 171 before the last of these fixes. Three failed: the two above, and Live 11000179, which lost a piece of the pack.
+
 ## A real broadcast
 
 ffmpeg with 2 s segments and three viewers on loopback, one of them in Chromium with End and Home pressed every 5 s; one run on a busy machine. After a killed test pattern, all three counted 15 of 15 under a new stream ID.
