@@ -24,6 +24,11 @@ type linkScenario struct {
 	noise           time.Duration // mean scheduling delay of the receivers
 	interval        time.Duration // mean pause of the application after each write
 	duration        time.Duration
+	requiredRate    float64
+	// otherQueue is the queue at which another upload, which starts after a quarter of the run, loses a packet.
+	otherQueue time.Duration
+	// maxQueue, unless zero, is the queue at which the flows wait, as losses would make them.
+	maxQueue time.Duration
 }
 
 // simulatedLink records the second half of a run.
@@ -31,10 +36,11 @@ type simulatedLink struct {
 	linkScenario
 	pacer *Pacer
 
-	mutex   sync.Mutex
-	emptyAt time.Duration
-	busy    time.Duration
-	delays  []time.Duration
+	mutex             sync.Mutex
+	emptyAt           time.Duration
+	busy              time.Duration
+	delays            []time.Duration
+	lastContendedTime time.Duration
 }
 
 // transmitBlock returns the queueing delay of a new block.
@@ -48,10 +54,19 @@ func (l *simulatedLink) transmitBlock() time.Duration {
 	}
 	delay, transmission := max(l.emptyAt-now, 0), computeDuration(blockBytes, rate)
 	l.emptyAt = now + delay + transmission
+	if l.pacer.IsContended() {
+		l.lastContendedTime = now
+	}
 	if now > l.duration/2 {
 		l.busy, l.delays = l.busy+transmission, append(l.delays, delay+transmission)
 	}
 	return delay
+}
+
+func (l *simulatedLink) isQueueFull() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.maxQueue > 0 && l.emptyAt-l.pacer.readClock() > l.maxQueue
 }
 
 // runFlow keeps up to 32 blocks unanswered, like a pair with two pieces in flight.
@@ -63,7 +78,7 @@ func (l *simulatedLink) runFlow(ctx context.Context, random *rand.Rand) {
 	var arrival time.Duration
 	blockCount := max(200, int(cmp.Or(l.laterRate, l.rate)/blockBytes))
 	for index := range blockCount/2 + random.IntN(blockCount) {
-		for len(window) > min(index/4, cap(window)-1) {
+		for len(window) > min(index/4, cap(window)-1) || l.isQueueFull() {
 			time.Sleep(l.duration / 20_000)
 		}
 		separateEvents()
@@ -88,11 +103,26 @@ func (l *simulatedLink) runFlow(ctx context.Context, random *rand.Rand) {
 	}
 }
 
+// runOtherUpload keeps the queue between 70% and 100% of otherQueue, in cycles like those of CUBIC.
+func (l *simulatedLink) runOtherUpload(ctx context.Context) {
+	const cycle, burstDuration = 10 * time.Second, 10 * time.Millisecond
+	for time.Sleep(l.duration / 4); ctx.Err() == nil; time.Sleep(burstDuration) {
+		l.mutex.Lock()
+		now := l.pacer.readClock()
+		l.emptyAt = max(l.emptyAt, now+time.Duration(float64(l.otherQueue)*(0.7+0.3*float64(now%cycle)/float64(cycle))))
+		l.mutex.Unlock()
+	}
+}
+
 func simulateLink(scenario linkScenario) *simulatedLink {
 	link := &simulatedLink{linkScenario: scenario, pacer: NewPacer()}
 	ctx, cancel := context.WithTimeout(context.Background(), scenario.duration)
 	defer cancel()
 	var partners sync.WaitGroup
+	link.pacer.SetRequiredRate(scenario.requiredRate)
+	if scenario.otherQueue > 0 {
+		partners.Go(func() { link.runOtherUpload(ctx) })
+	}
 	for seed := range uint64(8) {
 		partners.Go(func() {
 			for random := rand.New(rand.NewPCG(seed, 0)); ctx.Err() == nil; {

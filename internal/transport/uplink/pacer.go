@@ -38,7 +38,7 @@ const (
 	headerShare          = 0.055 // of the bytes sent
 	acknowledgementShare = 0.03  // of the bytes received
 	writeOverheadBytes   = 100
-	handshakeBytes       = 2000
+	handshakeBytes       = 3000
 	// maxAcknowledgementLoad is the share of the limit that a download from an origin may take.
 	maxAcknowledgementLoad = 0.9
 	// limitBurst is how far the writes may run ahead of the limit.
@@ -74,6 +74,8 @@ type Pacer struct {
 
 	mutex            sync.Mutex
 	model            queueModel
+	contention       contention
+	requiredRate     float64
 	estimate         float64 // bytes per second, like limit and sendRate
 	limit            float64
 	limitPaidAt      time.Duration // when the limit has covered all writes so far
@@ -118,6 +120,7 @@ func (p *Pacer) Reset() {
 	defer p.mutex.Unlock()
 	p.estimate = cmp.Or(p.model.confirmedRate, p.estimate)
 	p.model = queueModel{period: p.model.period, offset: p.model.offset}
+	p.contention = contention{}
 	p.endDueWaitsLocked(p.readClock())
 }
 
@@ -183,6 +186,7 @@ func (p *Pacer) chargeWriteLocked(now time.Duration, byteCount int) SendRecord {
 	p.chargeLimitLocked(now, float64(byteCount)*(1+headerShare)+writeOverheadBytes+float64(p.receivedBytes.Swap(0))*acknowledgementShare)
 	p.updateSendRateLocked(now, byteCount)
 	p.sentBytes += int64(byteCount)
+	p.contention.chargeFloor(now, byteCount)
 	return p.model.enqueueWrite(now, byteCount)
 }
 
@@ -197,7 +201,7 @@ func (p *Pacer) computeAdmissionTimeLocked(flow *Flow) time.Duration {
 	if flow.hasFeedback && flow.drainCount != p.drainCount {
 		allowedDelay = timerSlack
 	}
-	return max(p.model.emptyAt-allowedDelay, p.limitPaidAt-limitBurst, p.drainEnd)
+	return max(min(max(p.model.emptyAt-allowedDelay, p.drainEnd), p.computeFloorTimeLocked()), p.limitPaidAt-limitBurst)
 }
 
 // scheduleDrainLocked briefly pauses a saturated uplink. A flow that never writes into an
@@ -232,7 +236,7 @@ func (p *Pacer) admitWaitersLocked(now time.Duration) (nextDeadline time.Duratio
 	for len(p.waiters) > 0 {
 		flow := p.waiters[0]
 		if earliest := p.computeAdmissionTimeLocked(flow); earliest > now {
-			return max(earliest+timerSlack, p.model.emptyAt-p.model.computeTarget()+admissionSlack)
+			return max(earliest+timerSlack, min(p.model.emptyAt-p.model.computeTarget()+admissionSlack, p.computeFloorTimeLocked()))
 		}
 		if p.model.emptyAt-now <= timerSlack && flow.drainCount != p.drainCount {
 			flow.drainCount = p.drainCount
@@ -249,6 +253,7 @@ func (p *Pacer) addSampleLocked(now time.Duration, measured sample) {
 	if !p.model.addSample(now, measured) {
 		return
 	}
+	p.contention.addPeriod(now, &p.model, p.requiredRate)
 	if p.model.confirmedRate == 0 && p.model.queueStart.delay == 0 && p.sendRate > p.estimate*estimateReachedShare {
 		p.estimate *= estimateGrowth // sendRate reached the estimate without queueing delay.
 	}
