@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,14 +17,21 @@ import (
 	"pollen/internal/platform/progress"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/transport/proxy"
 )
 
 const noPortSearchUsage = "do not search for the ports of members behind a carrier's NAT, which takes many router entries"
 
+const (
+	proxyUsage     = "connect only through this HTTP or SOCKS5 proxy `URL`, or \"none\" (default: HTTPS_PROXY or ALL_PROXY, where a direct connection fails)"
+	noPort443Usage = "do not listen on port 443 too, for members behind firewalls"
+)
+
 func newJoinCommand() *cobra.Command {
 	var options peer.Config
 	var uploadLimit config.Rate
-	var noPortMapping bool
+	var noPortMapping, noPort443 bool
+	var proxySetting string
 	command := &cobra.Command{
 		Use:   "join [INVITATION_FILE] --output DIR",
 		Short: "Download the pack by trading with other members",
@@ -39,7 +47,10 @@ corrections, unless --exit-on-complete is set.`,
 					return err
 				}
 			}
-			options.UploadLimit, options.PortMapping = float64(uploadLimit), !noPortMapping
+			if options.Proxy, err = proxy.ReadEnvironment(os.Getenv).ApplySetting(proxySetting); err != nil {
+				return fmt.Errorf("--proxy: %w", err)
+			}
+			options.UploadLimit, options.PortMapping, options.UsesPort443 = float64(uploadLimit), !noPortMapping, !noPort443
 			options.Logger, options.Version = newLogger(command), buildversion.Version(version)
 			if directory, err := ui.FindProfileDirectory(); err == nil {
 				options.ProfileDirectory = directory
@@ -55,6 +66,8 @@ corrections, unless --exit-on-complete is set.`,
 	flags.Var(&options.OnlineHours, "online-hours", "local times at which this computer is on, such as 07:00-23:30 (default: always)")
 	flags.BoolVar(&noPortMapping, "no-port-mapping", false, "do not ask the router to forward the port")
 	flags.BoolVar(&options.NoPortSearch, "no-port-search", false, noPortSearchUsage)
+	flags.BoolVar(&noPort443, "no-port-443", false, noPort443Usage)
+	flags.StringVar(&proxySetting, "proxy", "", proxyUsage)
 	flags.Float64Var(&options.EntryRateScale, "entry-rate-scale", 1, "for pollen-lab: multiply the limit of new router entries")
 	cobra.CheckErr(flags.MarkHidden("entry-rate-scale"))
 	flags.BoolVar(&options.ExitOnComplete, "exit-on-complete", false, "exit once the pack is complete")

@@ -25,6 +25,7 @@ func TestMain(m *testing.M) {
 		main()
 	}
 	os.Setenv(runMainVariable, "1")
+	os.Setenv("no_proxy", "*")
 	os.Setenv("GORACE", "halt_on_error=1 atexit_sleep_ms=0")
 	m.Run()
 }

@@ -13,6 +13,7 @@ import (
 	"pollen/internal/peer/ui"
 	"pollen/internal/platform/buildversion"
 	"pollen/internal/platform/power"
+	"pollen/internal/transport/proxy"
 )
 
 // launchTimeout is how long a browser or file manager has to report a failure.
@@ -21,7 +22,7 @@ const launchTimeout = time.Second
 // newStartCommand returns the command that also runs when none is given.
 func newStartCommand() *cobra.Command {
 	var options ui.Config
-	var noBrowser, noPortMapping bool
+	var noBrowser, noPortMapping, noPort443 bool
 	command := &cobra.Command{
 		Use:   "start",
 		Short: "Open the member's page and continue the download (the default command)",
@@ -33,6 +34,7 @@ func newStartCommand() *cobra.Command {
 				}
 			}
 			options.Peer.PortMapping, options.Logger = !noPortMapping, newLogger(command)
+			options.Peer.Proxy, options.Peer.UsesPort443 = proxy.ReadEnvironment(os.Getenv), !noPort443
 			options.Peer.Version = buildversion.Version(version)
 			if options.Desktop, err = describeProgram(options); err != nil {
 				return err
@@ -52,6 +54,8 @@ func newStartCommand() *cobra.Command {
 	flags.StringVar(&options.Peer.ListenAddress, "listen", "", "`HOST:PORT` for other members (default: a free port)")
 	flags.BoolVar(&noPortMapping, "no-port-mapping", false, "do not ask the router to forward the port")
 	flags.BoolVar(&options.Peer.NoPortSearch, "no-port-search", false, noPortSearchUsage)
+	flags.BoolVar(&noPort443, "no-port-443", false, noPort443Usage)
+	flags.StringVar(&options.ProxySetting, "proxy", "", proxyUsage+"; saved as the page's setting")
 	flags.BoolVar(&noBrowser, "no-browser", false, "only print the page's address")
 	return command
 }
@@ -62,7 +66,7 @@ func describeProgram(options ui.Config) (desktop.Program, error) {
 		ProfileDirectory: options.ProfileDirectory, Version: options.Peer.Version, Executable: executable, Power: power.System{},
 		LoginArguments: []string{
 			"start", "--no-browser", "--listen=" + options.Peer.ListenAddress, fmt.Sprintf("--no-port-mapping=%t", !options.Peer.PortMapping),
-			fmt.Sprintf("--no-port-search=%t", options.Peer.NoPortSearch),
+			fmt.Sprintf("--no-port-search=%t", options.Peer.NoPortSearch), fmt.Sprintf("--no-port-443=%t", !options.Peer.UsesPort443),
 		},
 	}, err
 }

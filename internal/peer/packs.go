@@ -84,6 +84,7 @@ func (p *Peer) setCatalog(next *catalog.Catalog) {
 	}
 	p.catalog, p.packs = next, packs
 	p.engine.SetRevoked(next.IsRevoked)
+	p.endpoint.SetCoordinators(next.Coordinators)
 	p.packsChanged.Notify()
 	p.statusChanged.Notify()
 }

@@ -38,6 +38,7 @@ import (
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
+	"pollen/internal/transport/proxy"
 )
 
 // ErrRevoked is returned by Run when the catalog revokes this member.
@@ -63,6 +64,9 @@ type Config struct {
 	PortMapping bool
 	// NoPortSearch stops the member from starting and answering port searches.
 	NoPortSearch bool
+	// Proxy and UsesPort443 are those of transport.Config.
+	Proxy       proxy.Selector
+	UsesPort443 bool
 	// EntryRateScale is transport.Config.EntryRateScale.
 	EntryRateScale float64
 	// ExitOnComplete makes Run return once the pack is complete and every agreed
@@ -183,7 +187,7 @@ func (p *Peer) openResources() (err error) {
 	p.recordLocation()
 	p.endpoint, err = listenAtFormerPort(transport.Config{
 		Identity: p.identity, Host: config.Host, Address: config.ListenAddress, PortMapping: config.PortMapping, WrapSender: config.WrapSender,
-		StateDirectory: config.StateDirectory, EntryRateScale: config.EntryRateScale,
+		StateDirectory: config.StateDirectory, EntryRateScale: config.EntryRateScale, Proxy: config.Proxy, UsesPort443: config.UsesPort443,
 	})
 	if err != nil {
 		return err

@@ -27,10 +27,15 @@ type Status struct {
 	Member identity.MemberID `json:"member"`
 	// State is the name of a wire.MemberState, StateStopped or StateUnconfirmed.
 	State string `json:"state"`
-	// Cause says why the peer is waiting. It is empty while it makes progress.
+	// Cause says why the peer is waiting. It is empty while it makes progress, unless SharesUplink is set.
 	Cause string `json:"cause,omitempty"`
 	// IsIncompatible reports that the servers have another wire version. Cause has the remedy.
 	IsIncompatible bool `json:"incompatible,omitempty"`
+
+	// ProxyError says why the proxy has not reached a coordinator, while none is reached otherwise.
+	ProxyError string `json:"proxy_error,omitempty"`
+	// SharesUplink reports that another upload in the household slows the download. A link that has just become much slower looks the same.
+	SharesUplink bool `json:"shares_uplink,omitempty"`
 
 	Name string `json:"name,omitempty"`
 	// Packs is empty if the member has only the default pack. The other fields cover all packs: Version
@@ -215,6 +220,7 @@ func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Statu
 		status.DownloadRate = 0
 	}
 	p.describeObstacle(&status, progress)
+	p.describePaths(&status, progress)
 	p.describeTakedowns(current, &status)
 	if status.IsComplete() && progress.AwaitsLeftover { // The reports stay complete, since the member has every file.
 		status.State = wire.StateVerifying.String()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"net"
 	"net/netip"
 	"runtime"
 	"sync"
@@ -59,27 +60,27 @@ func (l *inboundLimits) freeDescriptor() bool {
 	return l.awaitingHello.evictAbove(0) || l.awaitingFinished.evictAbove(0)
 }
 
-// acceptTCP runs until the endpoint closes. While the CPU or the budget is
+// acceptTCP runs until the endpoint or listener closes. While the CPU or the budget is
 // overloaded, new connections wait in the listener's backlog.
-func (e *Endpoint) acceptTCP() {
+func (e *Endpoint) acceptTCP(listener net.Listener) {
 	accepts := rate.NewLimiter(acceptsPerSecond, e.config.Limits.PendingSockets)
-	waiting := newBacklog(e.listener, e.config.Meter)
+	waiting := newBacklog(listener, e.config.Meter)
 	defer waiting.dropAll()
 	for accepts.Wait(e.ctx) == nil && waiting.acquireSlot(e.ctx, e.inbound.replySlots) == nil {
 		e.inbound.replySlots.release()
 		runtime.Gosched() // Established sessions run before the next handshake starts.
-		if !e.acceptSocket(waiting) && !e.inbound.freeDescriptor() {
+		socket, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if (err != nil || !e.startHandshake(socket, waiting)) && !e.inbound.freeDescriptor() {
 			wait.Sleep(e.ctx, acceptRetryInterval)
 		}
 	}
 }
 
-// acceptSocket starts the handshake of the next socket, and reports whether it could.
-func (e *Endpoint) acceptSocket(waiting *backlog) bool {
-	socket, err := e.listener.Accept()
-	if err != nil {
-		return false
-	}
+// startHandshake takes ownership of socket, and reports whether the descriptor limit has allowed its handshake.
+func (e *Endpoint) startHandshake(socket net.Conn, waiting *backlog) bool {
 	waiting.recordAccept()
 	stream := e.newTCPStream(socket.(host.TCPSocket))
 	if countLowerDescriptors(socket) >= e.inbound.firstReservedDescriptor {
@@ -98,7 +99,7 @@ func (e *Endpoint) acceptSocket(waiting *backlog) bool {
 		handshake.leavePool()
 		cancel()
 		if err == nil {
-			e.dispatchInbound(conn)
+			conn.endpoint.dispatchInbound(conn)
 		} else if header, ok := errors.AsType[recordHeaderError](err); ok {
 			e.dialBacks.DeliverValue(header, struct{}{})
 		}

@@ -34,8 +34,9 @@ type stream interface {
 	// interrupt makes blocked calls of Read and Write return.
 	interrupt()
 	// drain ends the outgoing direction, then discards input until the remote
-	// node has closed or deadline has passed.
-	drain(deadline time.Time)
+	// node has closed or deadline has passed. It returns the error of that wait.
+	drain(deadline time.Time) error
+	getKind() pathKind
 	// release frees the stream at once.
 	release()
 }
@@ -50,6 +51,7 @@ type Conn struct {
 	remoteAddress netip.AddrPort
 	established   time.Time
 	serverName    string // tells how the connection was dialled
+	path          pathEvidence
 	priority      atomic.Uint32
 	flow          *uplink.Flow // nil on a server
 
@@ -73,9 +75,9 @@ func (e *Endpoint) newConn(stream stream, state tls.ConnectionState, address net
 	if state.NegotiatedProtocol != wire.Protocol {
 		return nil, exchangeVersions(stream, state)
 	}
-	conn = &Conn{endpoint: e, stream: stream, remoteAddress: host.ConvertAddress(address), established: time.Now(), done: make(chan struct{})}
+	conn = &Conn{endpoint: e, stream: stream, remoteAddress: e.nat64.UnmapAddress(host.ConvertAddress(address)), established: time.Now(), done: make(chan struct{})}
 	conn.sendSlot = make(semaphore, 1)
-	conn.reader.conn, conn.serverName = conn, state.ServerName
+	conn.reader.conn, conn.serverName, conn.path.kind = conn, state.ServerName, stream.getKind()
 	conn.remote, err = identity.ParseRemote(state)
 	if err == nil {
 		if e.isMember() {
@@ -187,7 +189,7 @@ func (c *Conn) drainAndRelease() {
 	c.receiveMutex.Lock() // An interrupted Receive must return before drain moves the deadline.
 	deadline := time.Now().Add(lingerTimeout)
 	c.receiveMutex.Unlock()
-	c.stream.drain(deadline)
+	c.recordEnd(c.stream.drain(deadline))
 	c.stream.release()
 }
 
@@ -202,9 +204,13 @@ func (c *Conn) IsClosed() bool {
 }
 
 func (c *Conn) translateError(err error) error {
-	if err != nil && c.IsClosed() {
+	if err == nil {
+		return nil
+	}
+	if c.IsClosed() {
 		return c.closeCause
 	}
+	c.recordError(err)
 	return err
 }
 

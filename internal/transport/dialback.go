@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxDialBackCount per connection covers the listening port and a mapped one.
-	maxDialBackCount = 2
+	// maxDialBackCount per connection covers the listening port, a mapped one and port 443.
+	maxDialBackCount = 3
 	// dialBackSYNBytes pays for the SYN segments of an unanswered attempt.
 	dialBackSYNBytes = 200
 )
@@ -57,6 +57,6 @@ func (e *Endpoint) dialBack(source netip.Addr, request *wire.DialBack) {
 	defer stream.release()
 	defer context.AfterFunc(ctx, stream.interrupt)()
 	if _, err := stream.batcher.Write(request.Token[:]); err == nil {
-		stream.drain(time.Now().Add(lingerTimeout))
+		_ = stream.drain(time.Now().Add(lingerTimeout)) // The member has no use for a failure.
 	}
 }

@@ -41,7 +41,16 @@ func (e *Endpoint) admitAndDialQUIC(ctx context.Context, address netip.AddrPort)
 	return e.dialQUIC(ctx, address)
 }
 
-// listPunchTargets treats a public member, which punches only if QUIC is forced, as a permissive one.
+// switchToQUIC is punchAndDial after TCP has stalled. A failure makes the next attempt use TCP again.
+func (e *Endpoint) switchToQUIC(ctx context.Context, member identity.MemberID, remote wire.Route, signal func() error) (*Conn, error) {
+	conn, err := e.punchAndDial(ctx, member, remote, signal)
+	if err != nil && !errors.Is(err, context.Canceled) && !errors.Is(err, ErrAlreadyConnected) {
+		e.recordStall(remoteID{member: member}, pathQUIC)
+	}
+	return conn, err
+}
+
+// listPunchTargets treats a public member, which punches only if QUIC is forced or TCP has stalled, as a permissive one.
 func (e *Endpoint) listPunchTargets(remote wire.Route) []netip.AddrPort {
 	routes := [2]wire.Route{e.Route(), remote}
 	for index, route := range routes {
@@ -59,7 +68,7 @@ func (e *Endpoint) punchAndAccept(ctx context.Context, member identity.MemberID,
 		return ErrUnreachable
 	}
 	return e.expectHandshake(ctx, member, targets, func(ctx context.Context) error {
-		if !e.forcesQUIC && canPunchTCP(e.Route(), remote) {
+		if !e.forcesQUIC && !e.stalls.choosePath(remoteID{member: member}).prefersQUIC && canPunchTCP(e.Route(), remote) {
 			if conn, err := e.answerTCPPunch(ctx, remote); err == nil {
 				return e.acceptAnswered(conn, member)
 			} else if hasJustConnected(e.findOpenConn(remote.Public)) || ctx.Err() != nil {

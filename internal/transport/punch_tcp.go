@@ -39,7 +39,7 @@ func (e *Endpoint) punchBothAndDial(ctx context.Context, member identity.MemberI
 	var tcpErr error
 	isTCPConnected := func() bool { return tcpErr == nil || errors.Is(tcpErr, ErrAlreadyConnected) }
 	tcpPunch.Go(func() {
-		tcpConn, tcpErr = e.dialMemberTCP(ctx, entries.Dial, member, remote.Public, e.tlsConfig)
+		tcpConn, tcpErr = e.dialMemberTCP(ctx, member, remote.Public)
 		if isTCPConnected() {
 			cancel()
 		}
@@ -88,9 +88,9 @@ func (e *Endpoint) answerTCPPunch(ctx context.Context, remote wire.Route) (*Conn
 		return nil, err
 	}
 	tlsConfig := e.tlsConfig.Clone()
-	tlsConfig.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	tlsConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		timer.Stop()
-		return e.tlsConfig, nil
+		return e.selectTLSConfig(hello)
 	}
 	stream := e.newTCPStream(socket)
 	stream.Conn = tls.Server(&stream.batcher, tlsConfig)

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -40,7 +39,7 @@ func (e *Endpoint) punchTCPOnly(ctx context.Context, member identity.MemberID, a
 			reversed, reverseErr = e.awaitReverseDial(ctx, member, signal)
 		}
 	})
-	dialed, err := e.dialUntilPunched(ctx, entries.Dial, member, address, e.tlsConfig)
+	dialed, err := e.dialUntilPunched(ctx, entries.Dial, member, address, "")
 	cancel()
 	reverseDial.Wait()
 	switch {
@@ -57,11 +56,11 @@ func (e *Endpoint) punchTCPOnly(ctx context.Context, member identity.MemberID, a
 }
 
 // dialUntilPunched is dialMemberTCP for a member behind a router. It uses only the listening port.
-func (e *Endpoint) dialUntilPunched(ctx context.Context, purpose entries.Purpose, member identity.MemberID, address netip.AddrPort, tlsConfig *tls.Config) (*Conn, error) {
+func (e *Endpoint) dialUntilPunched(ctx context.Context, purpose entries.Purpose, member identity.MemberID, address netip.AddrPort, serverName string) (*Conn, error) {
 	for {
 		socket, err := e.openSocket(ctx, purpose, address, true)
 		if err == nil {
-			return e.negotiateHandshake(ctx, socket, member, tlsConfig)
+			return e.negotiateHandshake(ctx, e.newTCPStream(socket), member, e.cloneTLSConfig(serverName))
 		}
 		existing := e.findOpenConn(address)
 		isBeingDelivered := hasJustConnected(existing) && existing.serverName == reverseDialName // to awaitReverseDial

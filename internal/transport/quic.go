@@ -18,6 +18,8 @@ import (
 const (
 	// maxPendingStreams bounds the accepted connections whose stream has not started.
 	maxPendingStreams = 32
+	// initialQUICPacketBytes fits an MTU of 1,280 with either IP header. Path MTU discovery raises it.
+	initialQUICPacketBytes = 1200
 )
 
 func (e *Endpoint) newQUICConfig() *quic.Config {
@@ -25,6 +27,7 @@ func (e *Endpoint) newQUICConfig() *quic.Config {
 		Versions:              []quic.Version{quic.Version1},
 		MaxIdleTimeout:        partnerTimeout,
 		KeepAlivePeriod:       keepAliveInterval / 2,
+		InitialPacketSize:     initialQUICPacketBytes,
 		MaxIncomingStreams:    1,
 		MaxIncomingUniStreams: -1,
 
@@ -46,7 +49,7 @@ func (e *Endpoint) listenQUIC() error {
 	}
 	// The reset key survives a restart, so partners learn of one from their next packet.
 	resetKey := quic.StatelessResetKey(sha256.Sum256(e.config.Identity.Sign("quic stateless reset", nil)))
-	e.quic = &quic.Transport{Conn: newQUICSocket(e.udp, e.pacer), StatelessResetKey: &resetKey, ConnContext: e.quicPermits.admitHandshake}
+	e.quic = &quic.Transport{Conn: newQUICSocket(e.udp, e.pacer, e.nat64), StatelessResetKey: &resetKey, ConnContext: e.quicPermits.admitHandshake}
 	listener, err := e.quic.Listen(e.tlsConfig, e.newQUICConfig())
 	if err != nil {
 		return fmt.Errorf("start QUIC: %w", err)
@@ -118,14 +121,17 @@ type quicStream struct {
 	reportedLossCount uint64
 }
 
+func (s *quicStream) getKind() pathKind { return pathQUIC }
+
 // The errors below mean that the connection is already closed, which is the goal.
 
 func (s *quicStream) interrupt() { _ = s.SetDeadline(time.Unix(1, 0)) }
 
-func (s *quicStream) drain(deadline time.Time) {
+func (s *quicStream) drain(deadline time.Time) (err error) {
 	if s.Close() == nil && s.SetReadDeadline(deadline) == nil {
-		_, _ = io.Copy(io.Discard, s)
+		_, err = io.Copy(io.Discard, s)
 	}
+	return err
 }
 
 func (s *quicStream) release() { _ = s.session.CloseWithError(0, "") }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pollen/internal/platform/host"
+	"pollen/internal/transport/nat64"
 	"pollen/internal/transport/udpbatch"
 )
 
@@ -61,22 +62,23 @@ type quicSocket struct {
 	plainSocket
 	coalescer readCoalescer
 	writer    *udpbatch.Writer
+	nat64     *nat64.Network
 }
 
 // newQUICSocket returns a simulated socket unchanged.
-func newQUICSocket(socket net.PacketConn, uplink uplinkMeter) net.PacketConn {
+func newQUICSocket(socket net.PacketConn, uplink uplinkMeter, translator *nat64.Network) net.PacketConn {
 	udp, ok := socket.(*net.UDPConn)
 	if !ok {
 		return socket
 	}
-	return &quicSocket{plainSocket: udp, coalescer: readCoalescer{uplink: uplink}, writer: udpbatch.NewWriter(udp)}
+	return &quicSocket{plainSocket: udp, coalescer: readCoalescer{uplink: uplink}, writer: udpbatch.NewWriter(udp), nat64: translator}
 }
 
 func (s *quicSocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	defer s.coalescer.waitForBurst(time.Now())
-	return s.plainSocket.ReadFrom(buffer)
+	return s.nat64.UnmapDatagram(s.plainSocket.ReadFrom(buffer))
 }
 
 func (s *quicSocket) WriteTo(data []byte, target net.Addr) (int, error) {
-	return len(data), s.writer.WriteDatagram(data, host.ConvertAddress(target))
+	return len(data), s.writer.WriteDatagram(data, s.nat64.MapAddress(host.ConvertAddress(target)))
 }

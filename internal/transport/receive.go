@@ -127,6 +127,7 @@ func (r *frameReader) Read(buffer []byte) (int, error) {
 	count, err := r.conn.stream.Read(buffer)
 	if r.conn.flow != nil {
 		r.conn.flow.ChargeReceived(count)
+		r.conn.countReceived(count)
 		r.waitForUploadLimit(count)
 	}
 	return count, err

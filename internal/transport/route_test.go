@@ -36,9 +36,12 @@ func TestDialBackReachesOnlyTheRequester(t *testing.T) {
 	if member.requestDialBack(ctx, initiated, otherMember.Address().Port()) {
 		t.Error("another member's port counted as reachable")
 	}
+	if !member.requestDialBack(newTestContext(t), initiated, member.Address().Port()) {
+		t.Error("the third request, for port 443, was not served")
+	}
 	requireNoError(t, initiated.Send(&wire.DialBack{Port: member.Address().Port()}))
 	if err := <-result; !errors.Is(err, wire.ErrMalformed) {
-		t.Errorf("third request: error = %v, expected ErrMalformed", err)
+		t.Errorf("fourth request: error = %v, expected ErrMalformed", err)
 	}
 }
 

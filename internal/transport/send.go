@@ -107,6 +107,7 @@ func (c *Conn) sendBatch(messages []wire.Message) (err error) {
 		return c.translateError(c.stream.transmit(*buffer, nil))
 	}
 	c.fillFeedbackFrame(*buffer, record)
+	c.path.sentBytes.Add(int64(len(*buffer)))
 	return c.translateError(c.stream.transmit(*buffer, c.flow))
 }
 

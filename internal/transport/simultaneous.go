@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 
-	"pollen/internal/platform/host"
 	"pollen/internal/protocol/identity"
 )
 
@@ -19,13 +18,15 @@ import (
 
 var errSimultaneousOpen = errors.New("both ends sent a ClientHello")
 
-// negotiateHandshake takes ownership of a socket dialled to member. If this end becomes
+// negotiateHandshake takes ownership of a stream dialled to member. If this end becomes
 // the server of another call of Connect, it returns ErrAlreadyConnected and the connection comes out of Accept.
-func (e *Endpoint) negotiateHandshake(ctx context.Context, socket host.TCPSocket, member identity.MemberID, tlsConfig *tls.Config) (*Conn, error) {
-	stream := e.newTCPStream(socket)
+func (e *Endpoint) negotiateHandshake(ctx context.Context, stream *tcpStream, member identity.MemberID, tlsConfig *tls.Config) (*Conn, error) {
 	filter := &helloFilter{Conn: &stream.batcher, shouldYield: e.config.Identity.Member() > member}
-	stream.Conn = tls.Client(filter, tlsConfig)
+	stream.Conn = tls.Client(filter, padClientHello(ctx, tlsConfig))
 	isServer := false
+	// The retransmissions of a stalled handshake would block the address pair for minutes. It fails only on a closed socket.
+	_ = stream.socket.SetLinger(0)
+	defer func() { _ = stream.socket.SetLinger(-1) }()
 	conn, err := e.authenticateTCP(ctx, stream, func(ctx context.Context) error {
 		if err := stream.HandshakeContext(ctx); !errors.Is(err, errSimultaneousOpen) {
 			return err
@@ -33,6 +34,11 @@ func (e *Endpoint) negotiateHandshake(ctx context.Context, socket host.TCPSocket
 		stream.Conn, isServer = tls.Server(filter, e.tlsConfig), true
 		return stream.HandshakeContext(ctx)
 	})
+	if err == nil {
+		conn.path.recordDial(ctx, remoteID{member: member})
+	} else if errors.Is(err, context.DeadlineExceeded) {
+		e.recordStall(remoteID{member: member}, stream.getKind())
+	}
 	if err != nil || !isServer {
 		return conn, err
 	}

@@ -25,10 +25,10 @@ func openSimultaneously(t *testing.T, lower, higher *Endpoint, dialledMember ide
 
 	ctx, higherResult := newTestContext(t), make(chan error, 1)
 	go func() {
-		_, err := higher.negotiateHandshake(ctx, higherSocket, dialledMember, higher.tlsConfig)
+		_, err := higher.negotiateHandshake(ctx, higher.newTCPStream(higherSocket), dialledMember, higher.tlsConfig)
 		higherResult <- err
 	}()
-	initiated, err := lower.negotiateHandshake(ctx, lowerSocket, higher.config.Identity.Member(), lower.tlsConfig)
+	initiated, err := lower.negotiateHandshake(ctx, lower.newTCPStream(lowerSocket), higher.config.Identity.Member(), lower.tlsConfig)
 	requireNoError(t, err)
 	return initiated, <-higherResult
 }

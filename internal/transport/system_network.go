@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"syscall"
 	"time"
 
 	"pollen/internal/platform/host"
@@ -48,6 +49,15 @@ func listenSharedTCP(address string) (net.Listener, error) {
 	return config.Listen(context.Background(), "tcp", address)
 }
 
+// ListenTCP fails if another program listens at address, even one that shares its port.
+func (SystemNetwork) ListenTCP(address string) (net.Listener, error) {
+	config := net.ListenConfig{KeepAlive: -1, Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(descriptor uintptr) { avoidBBR(int(descriptor)) })
+	}}
+	config.SetMultipathTCP(false)
+	return config.Listen(context.Background(), "tcp", address)
+}
+
 // listenUDP waits briefly for a port that is in use. A socket that was just closed
 // stays bound while a child process that inherited it has not yet called exec.
 func listenUDP(address *net.UDPAddr) (*net.UDPConn, error) {
@@ -72,8 +82,14 @@ func (SystemNetwork) DialTCP(ctx context.Context, source, target netip.AddrPort)
 		local.IP = source.Addr().AsSlice()
 	}
 	dialer := net.Dialer{LocalAddr: local, KeepAlive: -1}
-	if local.Port != 0 {
-		dialer.Control = configureSocket
+	dialer.Control = func(network, address string, socket syscall.RawConn) (err error) {
+		if host.HasSmallSegments(ctx) {
+			err = socket.Control(func(descriptor uintptr) { setSystemSegments(descriptor, true) })
+		}
+		if err != nil || local.Port == 0 {
+			return err
+		}
+		return configureSocket(network, address, socket)
 	}
 	conn, err := dialer.DialContext(ctx, "tcp", target.String())
 	socket, _ := conn.(host.TCPSocket)

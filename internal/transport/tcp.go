@@ -27,21 +27,24 @@ const (
 	registrationIPv6Delay = 1500 * time.Millisecond
 )
 
+var errHandshake = errors.New("TLS handshake")
+
 // Dial connects over TCP to the node at address, a HOST:PORT. The caller checks
 // its role. A member's source port is its listening port, unless that one is
 // already connected to address.
 func (e *Endpoint) Dial(ctx context.Context, address string) (*Conn, error) {
-	return e.dialHost(ctx, address, dial.AttemptDelay)
+	return e.dialHost(ctx, false, address)
 }
 
 // DialServer is Dial for a node that must have role. It returns a *VersionError
 // only for a node that has proved that role.
 func (e *Endpoint) DialServer(ctx context.Context, address string, role identity.Role) (*Conn, error) {
-	ipv6Delay := dial.AttemptDelay
-	if e.isMember() && role == identity.RoleCoordinator {
-		ipv6Delay = registrationIPv6Delay
+	addresses := []string{address}
+	if e.isMember() && role == identity.RoleOrigin {
+		addresses = e.listOriginAddresses(address)
 	}
-	conn, err := e.dialHost(ctx, address, ipv6Delay)
+	conn, err := e.dialHost(ctx, e.isMember() && role == identity.RoleCoordinator, addresses...)
+	e.recordProxyFailure(role, err)
 	actualRole := role
 	if mismatch, ok := errors.AsType[*VersionError](err); ok {
 		actualRole = mismatch.Role
@@ -56,26 +59,43 @@ func (e *Endpoint) DialServer(ctx context.Context, address string, role identity
 	return conn, err
 }
 
-func (e *Endpoint) dialHost(ctx context.Context, address string, ipv6Delay time.Duration) (conn *Conn, err error) {
-	err = e.admitOutbound(ctx, func(ctx context.Context) error {
+// dialHost takes the address of a node and, optionally, that of a coordinator that accepts for it.
+func (e *Endpoint) dialHost(ctx context.Context, isRegistration bool, addresses ...string) (conn *Conn, err error) {
+	remote, ipv6Delay := remoteID{address: addresses[0]}, dial.AttemptDelay
+	if isRegistration {
+		ipv6Delay = registrationIPv6Delay
+	}
+	err = e.admitOutbound(ctx, remote, func(ctx context.Context) error {
+		if e.isMember() {
+			e.nat64.DiscoverPrefix(ctx)
+		}
 		dialer := dial.Dialer{IPv6Delay: ipv6Delay, OpenSocket: e.openServerSocket, LookupIP: e.config.Host.Network.LookupNetIP}
-		socket, err := dialer.DialTCP(ctx, address)
+		stream, address, err := e.openStream(ctx, dialPlan{entries.Server, remote, addresses, dialer.DialTCP, ipv6Delay + dial.AttemptDelay})
 		if err != nil {
 			return err
 		}
-		stream := e.newTCPStream(socket)
-		stream.Conn = tls.Client(&stream.batcher, e.tlsConfig)
-		conn, err = e.authenticateTCP(ctx, stream, stream.HandshakeContext)
+		tlsConfig := e.tlsConfig
+		if address != remote.address {
+			tlsConfig = e.cloneTLSConfig(originDialName)
+		} else if isRegistration {
+			tlsConfig = padClientHello(ctx, tlsConfig)
+		}
+		stream.Conn = tls.Client(&stream.batcher, tlsConfig)
+		if conn, err = e.authenticateTCP(ctx, stream, stream.HandshakeContext); err == nil {
+			conn.path.recordDial(ctx, remote)
+		} else if errors.Is(err, errHandshake) && !errors.Is(err, context.Canceled) {
+			e.recordStall(remote, stream.getKind()) // A firewall may accept every connection, and answer it itself.
+		}
 		return err
 	})
 	if err != nil {
-		return nil, fmt.Errorf("connect to %s: %w", address, err)
+		return nil, fmt.Errorf("connect to %s: %w", remote.address, err)
 	}
 	return conn, nil
 }
 
 // admitOutbound calls connect within the endpoint's limits and lifetime.
-func (e *Endpoint) admitOutbound(ctx context.Context, connect func(context.Context) error) error {
+func (e *Endpoint) admitOutbound(ctx context.Context, remote remoteID, connect func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(e.ctx, cancel)()
@@ -86,7 +106,7 @@ func (e *Endpoint) admitOutbound(ctx context.Context, connect func(context.Conte
 		return err
 	}
 	defer e.dialSlots.release()
-	return connect(ctx)
+	return connect(e.applySegmentSize(ctx, remote))
 }
 
 // openServerSocket uses the listening port only for a member. Two servers that dialed each
@@ -136,11 +156,17 @@ func (e *Endpoint) authenticateTCP(ctx context.Context, stream *tcpStream, hands
 	start := time.Now()
 	if err := handshake(ctx); err != nil {
 		stream.release()
-		return nil, fmt.Errorf("TLS handshake: %w", err)
+		return nil, fmt.Errorf("%w: %w", errHandshake, err)
 	}
 	stream.handshakeDuration = time.Since(start)
 	stream.expectBytes(0)
-	conn, err := e.newConn(stream, stream.ConnectionState(), stream.socket.RemoteAddr())
+	state := stream.ConnectionState()
+	owner, err := e.findOwner(state.ServerName)
+	if err != nil {
+		stream.release()
+		return nil, err
+	}
+	conn, err := owner.newConn(stream, state, stream.socket.RemoteAddr())
 	if err == nil && conn.isBetweenMembers() {
 		// Servers get no probes, because the ACKs would use their budget. The next Receive reports a failure.
 		_ = stream.socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveInterval, Interval: keepAliveInterval / 2, Count: 3})

@@ -21,6 +21,7 @@ type tcpStream struct {
 	socket            host.TCPSocket
 	batcher           recordBatcher
 	handshakeDuration time.Duration
+	isProxied         bool
 
 	// windowOpenTime, if not nil, is a time before which the last write keeps the window full.
 	windowOpenTime           atomic.Pointer[time.Time]
@@ -63,15 +64,23 @@ func (s *tcpStream) expectBytes(byteCount int) {
 	}
 }
 
+func (s *tcpStream) getKind() pathKind {
+	if s.isProxied {
+		return pathProxied
+	}
+	return pathDirect
+}
+
 // The errors below mean that the socket is already closed, which is the goal.
 
 func (s *tcpStream) interrupt() { _ = s.batcher.SetDeadline(time.Unix(1, 0)) }
 
-func (s *tcpStream) drain(deadline time.Time) {
+func (s *tcpStream) drain(deadline time.Time) (err error) {
 	// Frames carry their length, so a TLS close_notify alert would add nothing.
 	if s.socket.CloseWrite() == nil && s.socket.SetReadDeadline(deadline) == nil {
-		_, _ = io.Copy(io.Discard, s.socket)
+		_, err = io.Copy(io.Discard, s.socket)
 	}
+	return err
 }
 
 func (s *tcpStream) release() { _ = s.batcher.Close() }

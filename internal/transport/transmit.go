@@ -80,7 +80,7 @@ func (s *quicStream) transmit(data []byte, flow *uplink.Flow) error {
 		if s.socket == nil {
 			markTransmitted()
 		} else {
-			s.socket.writer.CallAtNextSend(host.ConvertAddress(s.session.RemoteAddr()), markTransmitted)
+			s.socket.writer.CallAtNextSend(s.socket.nat64.MapAddress(host.ConvertAddress(s.session.RemoteAddr())), markTransmitted)
 		}
 	})
 	_, err := s.WriteWithLimit(data, func(maxBytes int) int { handleFirstPacket(); return maxBytes })

@@ -26,7 +26,14 @@ const (
 var ErrNetworkChanged = fmt.Errorf("the local network changed: %w", net.ErrClosed)
 
 // Route returns the result of the last DiscoverRoute or SetRoute.
-func (e *Endpoint) Route() wire.Route { return e.traversal.Route() }
+// Behind a mandatory proxy it is restricted, whatever was saved.
+func (e *Endpoint) Route() wire.Route {
+	route := e.traversal.Route()
+	if e.config.Proxy.IsMandatory() {
+		return wire.Route{Reachability: wire.Restricted, Public: route.Public}
+	}
+	return route
+}
 
 // SetRoute restores a route from before a restart, for use until a coordinator answers.
 func (e *Endpoint) SetRoute(route wire.Route) { e.traversal.SetRoute(route) }
@@ -49,14 +56,20 @@ func (e *Endpoint) CountFreeEntries(purpose entries.Purpose) int { return e.entr
 // symmetric NAT.
 func (e *Endpoint) DiscoverRoute(ctx context.Context, coordinator *Conn, observed netip.AddrPort, otherServers ...string) wire.Route {
 	route, hasMoved := e.traversal.DiscoverRoute(ctx, nat.Registration{
-		Coordinator:     coordinator.remoteAddress,
-		LocalPort:       host.ConvertAddress(coordinator.NetConn().LocalAddr()).Port(),
-		Observed:        observed,
-		SharesPort:      !e.isPortExclusive.Load(),
-		OtherServers:    otherServers,
-		RequestDialBack: func(ctx context.Context, port uint16) bool { return e.requestDialBack(ctx, coordinator, port) },
-		IsClosed:        coordinator.IsClosed,
+		Coordinator:      coordinator.remoteAddress,
+		LocalPort:        host.ConvertAddress(coordinator.NetConn().LocalAddr()).Port(),
+		Observed:         observed,
+		SharesPort:       !e.isPortExclusive.Load(),
+		OtherServers:     otherServers,
+		RequestDialBack:  func(ctx context.Context, port uint16) bool { return e.requestDialBack(ctx, coordinator, port) },
+		OpenPort443:      func(ctx context.Context) bool { return e.openPort443(ctx, coordinator) },
+		IsProxied:        coordinator.path.kind == pathProxied,
+		IsProxyMandatory: e.config.Proxy.IsMandatory(),
+		IsClosed:         coordinator.IsClosed,
 	})
+	if !route.AcceptsPort443 {
+		e.replacePort443(nil)
+	}
 	if hasMoved {
 		e.abortConnections(func(conn *Conn) bool { return conn != coordinator })
 		e.pacer.Reset()
@@ -95,11 +108,14 @@ func (e traversalEndpoint) CountPartnerWrites() uint64 { return e.partnerWriteCo
 
 func (e traversalEndpoint) AbortConnections() {
 	e.abortConnections(func(*Conn) bool { return true })
+	e.stalls.reset()
 	e.pacer.Reset()
 }
 
 func (e traversalEndpoint) AbortIPv6Paths() {
-	e.abortConnections(func(conn *Conn) bool { return conn.NetConn() == nil && conn.remoteAddress.Addr().Is6() })
+	e.abortConnections(func(conn *Conn) bool {
+		return conn.NetConn() == nil && e.nat64.MapAddress(conn.remoteAddress).Addr().Is6()
+	})
 }
 
 // dispatchDatagrams runs on a member once QUIC owns its UDP socket.

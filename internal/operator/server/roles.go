@@ -130,7 +130,9 @@ func (p *Process) runOrigin(ctx context.Context, running *origin.Origin) error {
 
 func (p *Process) runCoordinator(ctx context.Context, served *role, observer coordinator.Observer) error {
 	config := p.config
-	endpoint, err := transport.Listen(transport.Config{Identity: served.identity, Host: config.Host, Address: served.getListenAddress(), Meter: p.limiter})
+	endpoint, err := transport.Listen(transport.Config{
+		Identity: served.identity, Host: config.Host, Address: served.getListenAddress(), Meter: p.limiter, FindOrigin: p.findOriginEndpoint,
+	})
 	if err != nil {
 		return fmt.Errorf("start the coordinator: %w", err)
 	}
@@ -149,6 +151,13 @@ func (p *Process) runCoordinator(ctx context.Context, served *role, observer coo
 		ServePatch:     (&origin.PatchServer{Directory: config.Directory, BuildPatch: config.Directory.BuildTablePatch, Logger: config.Logger}).ServeRequest,
 		IsCutOff:       p.replica.IsCutOff, Match: config.Coordinator.Match, Observer: observer, Host: config.Host, Logger: config.Logger,
 	}).Run(ctx)
+}
+
+func (p *Process) findOriginEndpoint() *transport.Endpoint {
+	if running := p.origin.Load(); running != nil {
+		return running.Endpoint()
+	}
+	return nil
 }
 
 func (p *Process) startRefusingKeys(ctx context.Context, endpoint *transport.Endpoint) (stop func()) {

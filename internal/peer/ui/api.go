@@ -34,6 +34,7 @@ type statusResponse struct {
 	IsLate       bool        `json:"late"`
 	RequiredRate float64     `json:"required_rate"`
 	Outlook      outlook     `json:"outlook"`
+	Proxy        proxyForm   `json:"proxy"`
 }
 
 func (a *api) getStatus(context.Context, struct{}) (any, error) {
@@ -45,7 +46,9 @@ func (a *api) getStatus(context.Context, struct{}) (any, error) {
 		status.Cause = failure.Error()
 	}
 	status.SentBytes = a.member.sumSentBytes(member, status.SentBytes)
-	return statusResponse{current, status, status.IsLate(), status.RequiredRate(), buildOutlook(status, current.preferences, failure)}, nil
+	form := describeProxy(current.Proxy)
+	current.Proxy = ""
+	return statusResponse{current, status, status.IsLate(), status.RequiredRate(), buildOutlook(status, current.preferences, failure), form}, nil
 }
 
 // setPreferences changes only the fields that change has.

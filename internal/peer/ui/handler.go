@@ -27,6 +27,7 @@ func newHandler(a *api, token string) http.Handler {
 	methods.Handle("/api/forget-directories", adaptMethod(a.forgetDirectories))
 	methods.Handle("/api/download-again", adaptMethod(a.downloadAgain))
 	methods.Handle("/api/preferences", adaptMethod(a.setPreferences))
+	methods.Handle("/api/proxy", adaptMethod(a.setProxy))
 	methods.Handle("/api/library", adaptMethod(a.listLibrary))
 	methods.Handle("/api/file-preference", a.requireMembership(adaptMethod(a.setFilePreference)))
 	a.addDesktopMethods(methods)

@@ -146,6 +146,8 @@ func judgeWait(status peer.Status) verdict {
 		return verdict{"starting", toneActive, "Starting."}
 	case status.Notice.HasEnded && !status.IsRegistered:
 		return verdict{"ended", toneActive, "The release has ended, so the remaining files may no longer be available."}
+	case status.ProxyError != "" && status.PartnerCount == 0:
+		return verdict{"offline", toneError, fmt.Sprintf("No connection to the organizer's server: %s. Check the proxy below. Pollen keeps trying by itself.", status.ProxyError)}
 	case !status.IsRegistered && status.PartnerCount == 0:
 		return verdict{"offline", toneError, "No connection to the organizer's server or to another member. Check your internet connection. Pollen keeps trying by itself."}
 	case status.TotalBytes == 0:
@@ -176,6 +178,10 @@ func judgeDeadline(status peer.Status, uploadLimit float64) verdict {
 		return verdict{"limit-too-low", toneError, requirement + " Raise or remove your upload limit below."}
 	case status.RemainingSeconds == 0:
 		return verdict{"measuring", toneActive, "Measuring your speed."}
+	case status.SharesUplink && status.IsLate():
+		return verdict{"too-slow", toneError, "Too slow at the moment, probably because another upload, such as a backup, shares your connection. " + requirement + " Pause that upload."}
+	case status.SharesUplink:
+		return verdict{"on-time", toneGood, "On time, but probably slowed by another upload, such as a backup, that shares your connection."}
 	case !status.IsLate():
 		return verdict{"on-time", toneGood, "On time. Keep this computer switched on and connected."}
 	case status.DownloadRate >= alwaysOnline.RequiredRate():

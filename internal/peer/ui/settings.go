@@ -11,6 +11,7 @@ import (
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/completion"
+	"pollen/internal/transport/proxy"
 )
 
 const (
@@ -27,6 +28,8 @@ type settings struct {
 	// ledger stays writable when a drive is unplugged.
 	StateName       string `json:"state_name"`
 	OutputDirectory string `json:"output_directory"`
+	// Proxy is for proxy.Selector.ApplySetting. The page never gets its password.
+	Proxy string `json:"proxy,omitempty"`
 	preferences
 }
 
@@ -81,6 +84,9 @@ func loadSettings(profileDirectory string) (settings, error) {
 	}
 	if err == nil && loaded.Format != settingsFormatVersion {
 		err = fmt.Errorf("format is %d, expected %d", loaded.Format, settingsFormatVersion)
+	}
+	if err == nil {
+		_, err = proxy.Selector{}.ApplySetting(loaded.Proxy)
 	}
 	if err != nil {
 		return loaded, fmt.Errorf("%s is unreadable; delete it and paste the invitation again: %w", path, err)

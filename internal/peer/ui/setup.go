@@ -67,12 +67,13 @@ func (a *api) fetchCatalog(ctx context.Context, invitation *identity.Invitation)
 	host, _, _ := net.SplitHostPort(a.config.Peer.ListenAddress) // a running peer may have the port
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	endpoint, err := transport.Listen(transport.Config{Identity: device, Address: net.JoinHostPort(host, "0")})
+	current, _, _ := a.member.getState()
+	endpoint, err := transport.Listen(transport.Config{Identity: device, Address: net.JoinHostPort(host, "0"), Proxy: a.member.selectProxy(current)})
 	if err != nil {
 		return nil, err
 	}
 	defer endpoint.Close()
-	timeoutErr := fmt.Errorf("%s did not answer; check your internet connection and try again", strings.Join(invitation.Coordinators, ", "))
+	timeoutErr := fmt.Errorf("%s did not answer; check your internet connection, or enter a proxy below, and try again", strings.Join(invitation.Coordinators, ", "))
 	ctx, cancel := context.WithTimeoutCause(ctx, previewTimeout, timeoutErr)
 	defer cancel()
 	var fetched *catalog.Catalog
@@ -84,11 +85,16 @@ func (a *api) fetchCatalog(ctx context.Context, invitation *identity.Invitation)
 		OnUnreachable: func() {
 			if err := endpoint.CheckServerVersions(); err != nil {
 				abort(err)
+			} else if err := endpoint.ProxyFailure(); err != nil && a.member.selectProxy(current).IsMandatory() {
+				abort(err)
 			}
 		},
 		Logger: a.config.Logger,
 	}).Run(ctx)
 	if fetched == nil {
+		if errors.Is(context.Cause(ctx), timeoutErr) {
+			return nil, errors.Join(err, timeoutErr, endpoint.ProxyFailure())
+		}
 		return nil, errors.Join(err, context.Cause(ctx))
 	}
 	return fetched, nil

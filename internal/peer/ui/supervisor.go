@@ -76,6 +76,7 @@ func (s *supervisor) runPeer(ctx context.Context, current settings, invitation *
 	config.Invitation, config.Logger = invitation, s.config.Logger
 	config.OutputDirectory = current.OutputDirectory
 	config.StateDirectory = filepath.Join(s.config.ProfileDirectory, current.StateName)
+	config.Proxy = s.selectProxy(current)
 	member, err := peer.New(config)
 	if err != nil {
 		return err
@@ -135,8 +136,8 @@ func (s *supervisor) getState() (settings, *peer.Peer, error) {
 	return s.settings, s.peer, s.failure
 }
 
-// updateSettings saves and applies a change. A non-nil invitation or another output
-// directory also replaces the peer.
+// updateSettings saves and applies a change. A non-nil invitation, another output
+// directory or another proxy also replaces the peer.
 func (s *supervisor) updateSettings(invitation *identity.Invitation, change func(*settings)) error {
 	s.saveMutex.Lock()
 	defer s.saveMutex.Unlock()
@@ -147,7 +148,7 @@ func (s *supervisor) updateSettings(invitation *identity.Invitation, change func
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if invitation != nil || next.OutputDirectory != s.settings.OutputDirectory {
+	if invitation != nil || next.OutputDirectory != s.settings.OutputDirectory || next.Proxy != s.settings.Proxy {
 		s.invitation, s.peer, s.failure = cmp.Or(invitation, s.invitation), nil, nil
 		s.restart()
 	}

@@ -26,8 +26,10 @@ type Config struct {
 	// ProfileDirectory holds the settings and the peer's state.
 	ProfileDirectory string
 	// Peer supplies the network options; the page sets the rest.
-	Peer    peer.Config
-	Desktop desktop.Program
+	Peer peer.Config
+	// ProxySetting, unless it is empty, replaces the saved one.
+	ProxySetting string
+	Desktop      desktop.Program
 	// OnReady receives the page's URL.
 	OnReady func(url string)
 	// OpenDirectory shows a directory in the file manager.
@@ -43,6 +45,9 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	if lock == nil && config.ProxySetting != "" {
+		return fmt.Errorf("another process has the profile; quit it, or enter the proxy on its page, %s", runningURL)
+	}
 	if lock == nil {
 		config.OnReady(runningURL)
 		return nil
@@ -51,6 +56,11 @@ func Run(ctx context.Context, config Config) error {
 	member, err := newSupervisor(config)
 	if err != nil {
 		return err
+	}
+	if config.ProxySetting != "" {
+		if err := member.saveProxy(config.ProxySetting); err != nil {
+			return err
+		}
 	}
 	ctx, quit := context.WithCancel(ctx)
 	defer quit()

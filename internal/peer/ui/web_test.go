@@ -104,7 +104,7 @@ func TestInvitationCheckNeedsOneCompatibleCoordinator(t *testing.T) {
 	for catalog.RankCoordinators(member, addresses)[0] != newer {
 		member++
 	}
-	a := &api{config: Config{Peer: peer.Config{ListenAddress: "127.0.0.1:0"}, Logger: slog.New(slog.DiscardHandler)}}
+	a := &api{config: Config{Peer: peer.Config{ListenAddress: "127.0.0.1:0"}, Logger: slog.New(slog.DiscardHandler)}, member: &supervisor{}}
 	if _, err := a.fetchCatalog(t.Context(), cluster.Authority.Invite(member, addresses)); err != nil {
 		t.Errorf("with a compatible second coordinator: actual %v, expected no error", err)
 	}

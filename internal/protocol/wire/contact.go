@@ -58,7 +58,12 @@ type Route struct {
 	Local netip.AddrPort
 	// IPv6 is a global IPv6 listening address, if it differs from Public.
 	IPv6 netip.AddrPort
+	// AcceptsPort443 reports that a public member is also reached at port 443 of Public.
+	AcceptsPort443 bool
 }
+
+// acceptsPort443Flag is in the optional byte after the addresses of an encoded route.
+const acceptsPort443Flag = 0x40
 
 // maxAddressBytes is an IPv6 address without a zone, and a port.
 const maxAddressBytes = 18
@@ -82,6 +87,9 @@ func (r Route) MarshalBinary() ([]byte, error) {
 		}
 		data = append(append(data, byte(len(encoded))), encoded...)
 	}
+	if r.AcceptsPort443 {
+		data = append(data, acceptsPort443Flag)
+	}
 	return data, nil
 }
 
@@ -100,7 +108,9 @@ func (r *Route) UnmarshalBinary(data []byte) error {
 			}
 		}
 	}
-	cursor.ReadBytes(cursor.Len())
+	if rest := cursor.ReadBytes(cursor.Len()); len(rest) > 0 {
+		r.AcceptsPort443 = rest[0]&acceptsPort443Flag != 0
+	}
 	return cursor.Finish()
 }
 

@@ -14,6 +14,7 @@ import (
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/lab/network"
 	"pollen/internal/testbed/scenario"
+	"pollen/internal/transport/proxy"
 )
 
 const invitationFileName = "invitation"
@@ -68,7 +69,7 @@ func (m *machine) newNode(id scenario.Node) *node {
 		settings := m.Plan.Scenario.Network
 		restrictions := host.Restrictions{IsPortable: settings.Portable, ForcesQUIC: settings.ForceQUIC}
 		// In a deployment, members do not share cores with the servers or the network.
-		n.arguments = slices.Concat([]string{"env"}, restrictions.FormatEnvironment(), []string{"nice", "-n", "10"}, n.arguments)
+		n.arguments = slices.Concat([]string{"env", proxy.DisablingVariable}, restrictions.FormatEnvironment(), []string{"nice", "-n", "10"}, n.arguments)
 	}
 	return n
 }

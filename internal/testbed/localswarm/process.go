@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"pollen/internal/transport/proxy"
 )
 
 const stopTimeout = 10 * time.Second
@@ -37,7 +39,7 @@ func (s *Swarm) Start(name string, arguments ...string) (*Process, error) {
 	defer log.Close()
 	process.command.Stdout, process.command.Stderr = log, log
 	if slices.Contains(arguments, "join") { // Without these variables it writes nothing to the user's profile.
-		process.command.Env = append(os.Environ(), "HOME=", "XDG_CONFIG_HOME=", "AppData=", "XDG_CACHE_HOME=", "LocalAppData=")
+		process.command.Env = append(os.Environ(), "HOME=", "XDG_CONFIG_HOME=", "AppData=", "XDG_CACHE_HOME=", "LocalAppData=", proxy.DisablingVariable)
 	}
 	process.command.SysProcAttr = newProcessAttributes()
 	if err := process.command.Start(); err != nil {

@@ -65,6 +65,15 @@ const (
 	AllocationRandom     PortAllocation = "random"
 )
 
+// ProxyScheme is the protocol of a router's proxy.
+type ProxyScheme string
+
+// The proxy schemes.
+const (
+	ProxyHTTP  ProxyScheme = "http"
+	ProxySOCKS ProxyScheme = "socks5"
+)
+
 // RouterClass is one kind of NAT.
 type RouterClass struct {
 	// Name labels the class in reports.
@@ -77,6 +86,8 @@ type RouterClass struct {
 	// packets of new ones. Zero is no limit.
 	TableSize  int  `toml:"table_size"`
 	UDPBlocked bool `toml:"udp_blocked"`
+	// Proxy, unless empty, is the scheme of a proxy on the router, which then forwards nothing.
+	Proxy ProxyScheme `toml:"proxy"`
 	// PortBlock, unless zero, is the number of consecutive ports from which a random
 	// allocation draws, as a carrier assigns them to a subscriber (RFC 7422).
 	PortBlock int `toml:"port_block"`
@@ -101,6 +112,9 @@ func (n NAT) applyDefaults(class RouterClass) RouterClass {
 	if class.PortBlock != 0 {
 		class.PortAllocation = cmp.Or(class.PortAllocation, AllocationRandom)
 		class.Name = cmp.Or(class.Name, fmt.Sprint("port-block-", class.PortBlock))
+	}
+	if class.Proxy != "" {
+		class.UDPBlocked, class.Name = true, cmp.Or(class.Name, fmt.Sprint(class.Proxy, "-proxy"))
 	}
 	class.UDPTimeout = cmp.Or(class.UDPTimeout, n.UDPTimeout, config.Duration(defaultUDPTimeout))
 	class.PortAllocation = cmp.Or(class.PortAllocation, AllocationPreserving)
@@ -166,6 +180,9 @@ func (v validator) requireRouterClass(key string, class RouterClass) {
 	requireChoice(v, key+".port_allocation", class.PortAllocation, AllocationPreserving, AllocationSequential, AllocationRandom)
 	requireChoice(v, key+".mapping", class.Mapping, EndpointIndependent, AddressDependent, AddressAndPortDependent)
 	requireChoice(v, key+".filtering", class.Filtering, EndpointIndependent, AddressDependent, AddressAndPortDependent)
+	if class.Proxy != "" {
+		requireChoice(v, key+".proxy", class.Proxy, ProxyHTTP, ProxySOCKS)
+	}
 	requireRange(v, key+".table_size", class.TableSize, 0, maxTableSize)
 	requireRange(v, key+".port_block", class.PortBlock, 0, maxPortBlockSize)
 	v.requireUDPTimeout(key, class)

@@ -12,7 +12,7 @@ func (p *Plan) DescribeRoute(m *Member) (route wire.Route) {
 		return wire.Route{Reachability: wire.Public}
 	}
 	class := p.Scenario.NAT.ListClasses()[m.RouterClass]
-	keepsTCPPort := class.PortAllocation == AllocationPreserving && !p.Scenario.NAT.RandomTCPPorts
+	keepsTCPPort := class.PortAllocation == AllocationPreserving && class.Proxy == "" && !p.Scenario.NAT.RandomTCPPorts
 	switch {
 	case m.NAT == NATUDPBlocked && keepsTCPPort && p.Scenario.NAT.Punching:
 		return wire.Route{Reachability: wire.TCPOnly}

@@ -16,11 +16,12 @@ import (
 
 // household is the network of one member.
 type household struct {
-	nat    simnet.NAT
-	filter simnet.Filter
+	nat            simnet.NAT
+	filter         simnet.Filter
+	afterDiscovery func(*simnet.Host) // or nil
 }
 
-var withoutUDP = household{simnet.PortPreserving, simnet.Filter{DropsUDP: true}}
+var withoutUDP = household{nat: simnet.PortPreserving, filter: simnet.Filter{DropsUDP: true}}
 
 // startHouseholds returns the coordinator, and a member in each household after it has discovered its route.
 func startHouseholds(t *testing.T, network *simnet.Network, households ...household) (coordinator *transport.Endpoint, members []*transport.Endpoint) {
@@ -35,13 +36,16 @@ func startHouseholds(t *testing.T, network *simnet.Network, households ...househ
 		expectError(t, "Listen", err, nil)
 		t.Cleanup(func() { expectError(t, "Close", member.Close(), nil) })
 		registerMember(t, member, coordinator, func() {})
+		if home.afterDiscovery != nil {
+			home.afterDiscovery(machine)
+		}
 		members = append(members, member)
 	}
 	return coordinator, members
 }
 
 func TestMemberWithoutUDPPunchesTCP(t *testing.T) {
-	resetting := household{simnet.PortPreserving, simnet.Filter{DropsUDP: true, ResetsSYNs: true}}
+	resetting := household{nat: simnet.PortPreserving, filter: simnet.Filter{DropsUDP: true, ResetsSYNs: true}}
 	for _, test := range []struct {
 		other    household
 		expected error
@@ -51,7 +55,7 @@ func TestMemberWithoutUDPPunchesTCP(t *testing.T) {
 		{household{nat: simnet.NoNAT}, nil},
 		{household{nat: simnet.PortPreserving}, nil},
 		{household{nat: simnet.PortTranslating}, transport.ErrUnreachable},
-		{household{simnet.Symmetric, withoutUDP.filter}, transport.ErrUnreachable},
+		{household{nat: simnet.Symmetric, filter: withoutUDP.filter}, transport.ErrUnreachable},
 	} {
 		for _, households := range [][]household{{withoutUDP, test.other}, {test.other, withoutUDP}, {resetting, test.other}} {
 			runInNetwork(t, func(t *testing.T, network *simnet.Network) {
@@ -108,7 +112,7 @@ func TestCrossedTCPPunchesGiveOneConnection(t *testing.T) {
 
 func TestMemberWhoseTCPPunchesAllFailBecomesRestricted(t *testing.T) {
 	runInNetwork(t, func(t *testing.T, network *simnet.Network) {
-		coordinator, members := startHouseholds(t, network, household{simnet.PortPreserving, simnet.Filter{DropsUDP: true, OnlyRemotePort: 7400}}, withoutUDP)
+		coordinator, members := startHouseholds(t, network, household{nat: simnet.PortPreserving, filter: simnet.Filter{DropsUDP: true, OnlyRemotePort: 7400}}, withoutUDP)
 		expectClass := func(expected wire.Reachability) {
 			t.Helper()
 			if actual := registerMember(t, members[0], coordinator, func() {}).Reachability; actual != expected {

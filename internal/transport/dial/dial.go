@@ -34,7 +34,8 @@ type Dialer struct {
 	LookupIP func(ctx context.Context, network, host string) ([]netip.Addr, error)
 }
 
-type attempt func(context.Context) (host.TCPSocket, error)
+// Attempt opens one connection.
+type Attempt func(context.Context) (host.TCPSocket, error)
 
 // DialTCP connects to address, a HOST:PORT.
 func (d Dialer) DialTCP(ctx context.Context, address string) (host.TCPSocket, error) {
@@ -42,7 +43,8 @@ func (d Dialer) DialTCP(ctx context.Context, address string) (host.TCPSocket, er
 		d.OpenSocket = openDefaultSocket
 	}
 	// Each family has its own lookup, because a resolver may drop one type of query.
-	return raceAttempts(ctx, cmp.Or(d.IPv6Delay, AttemptDelay), d.newFamilyAttempt("ip4", address), d.newFamilyAttempt("ip6", address))
+	socket, _, err := RaceAttempts(ctx, cmp.Or(d.IPv6Delay, AttemptDelay), d.newFamilyAttempt("ip4", address), d.newFamilyAttempt("ip6", address))
+	return socket, err
 }
 
 // ResolveAddress returns at least one socket address for a HOST:PORT. network is "ip4" or "ip6".
@@ -77,37 +79,40 @@ func openDefaultSocket(ctx context.Context, address netip.AddrPort) (host.TCPSoc
 	return (&net.Dialer{Timeout: defaultTimeout}).DialTCP(ctx, "tcp", netip.AddrPort{}, address)
 }
 
-func (d Dialer) newFamilyAttempt(network, address string) attempt {
+func (d Dialer) newFamilyAttempt(network, address string) Attempt {
 	return func(ctx context.Context) (host.TCPSocket, error) {
 		targets, err := d.ResolveAddress(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		var attempts []attempt
+		var attempts []Attempt
 		for _, target := range targets {
 			attempts = append(attempts, func(ctx context.Context) (host.TCPSocket, error) { return d.OpenSocket(ctx, target) })
 		}
-		return raceAttempts(ctx, AttemptDelay, attempts...)
+		socket, _, err := RaceAttempts(ctx, AttemptDelay, attempts...)
+		return socket, err
 	}
 }
 
-// raceAttempts starts each attempt after delay, or as soon as an earlier one has
-// failed, and returns the first socket.
-func raceAttempts(ctx context.Context, delay time.Duration, attempts ...attempt) (winner host.TCPSocket, failure error) {
+// RaceAttempts starts each attempt after delay, or as soon as an earlier one has
+// failed, and returns the first socket with the index of its attempt.
+func RaceAttempts(ctx context.Context, delay time.Duration, attempts ...Attempt) (winner host.TCPSocket, winnerIndex int, failure error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
 		socket host.TCPSocket
+		index  int
 		err    error
 	}
 	results := make(chan result)
-	for runningCount := 0; runningCount+len(attempts) > 0; {
+	for runningCount, startedCount := 0, 0; runningCount+len(attempts) > 0; {
 		var nextStart <-chan time.Time
 		if len(attempts) > 0 {
-			go func(connect attempt) {
+			go func(connect Attempt, index int) {
 				socket, err := connect(ctx)
-				results <- result{socket, err}
-			}(attempts[0])
+				results <- result{socket, index, err}
+			}(attempts[0], startedCount)
+			startedCount++
 			attempts, runningCount, nextStart = attempts[1:], runningCount+1, time.After(delay)
 		}
 		select {
@@ -116,7 +121,7 @@ func raceAttempts(ctx context.Context, delay time.Duration, attempts ...attempt)
 			runningCount--
 			switch {
 			case finished.err == nil && winner == nil:
-				winner, failure, attempts = finished.socket, nil, nil
+				winner, winnerIndex, failure, attempts = finished.socket, finished.index, nil, nil
 				cancel()
 			case finished.err == nil:
 				_ = finished.socket.Close() // It has carried no data.
@@ -125,7 +130,7 @@ func raceAttempts(ctx context.Context, delay time.Duration, attempts ...attempt)
 			}
 		}
 	}
-	return winner, failure
+	return winner, winnerIndex, failure
 }
 
 // isLookupError reports whether err only says that one family has no address.

@@ -41,7 +41,11 @@ type Registration struct {
 	OtherServers []string
 	// RequestDialBack reports whether the coordinator reaches the member at port before ctx ends.
 	RequestDialBack func(ctx context.Context, port uint16) bool
-	IsClosed        func() bool
+	// OpenPort443 is the same for an additional listener on port 443.
+	OpenPort443 func(ctx context.Context) bool
+	// IsProxied reports that Coordinator and Observed are the two sides of a proxy.
+	IsProxied, IsProxyMandatory bool
+	IsClosed                    func() bool
 }
 
 // location is what a member knows about its own addresses.
@@ -81,8 +85,10 @@ func (t *Traversal) DiscoverRoute(ctx context.Context, registration Registration
 	if next.source != next.route.Public.Addr() {
 		next.route.Local = netip.AddrPortFrom(next.source, port)
 	}
-	// A member in the coordinator's own private network needs no test.
-	if next.route.Local.IsValid() || isGlobal(next.source) {
+	switch {
+	case registration.IsProxied:
+		next.route, next.isInconclusive = wire.Route{Reachability: wire.Restricted, Public: next.route.Public}, !registration.IsProxyMandatory
+	case next.route.Local.IsValid() || isGlobal(next.source): // A member in the coordinator's own private network needs no test.
 		t.classifyRoute(ctx, registration, next)
 	}
 	if previous := t.Route(); previous.Public.IsValid() && (ctx.Err() != nil || registration.IsClosed()) {
@@ -113,6 +119,12 @@ func (t *Traversal) classifyRoute(ctx context.Context, registration Registration
 	var isReachable bool
 	if next.testedPort, isReachable = t.findReachablePort(ctx, registration, route.Local.IsValid(), isPermissive); isReachable {
 		route.Public = netip.AddrPortFrom(route.Public.Addr(), next.testedPort)
+		// A router's mapping serves only its own port, and a server on this machine may need port 443.
+		if t.forwarding.getPort() == 0 && route.Public.Addr() != next.coordinator.Addr() && registration.OpenPort443 != nil {
+			ctx, cancel := context.WithTimeout(ctx, unlikelyAnswerTimeout)
+			defer cancel()
+			route.AcceptsPort443 = registration.OpenPort443(ctx)
+		}
 		return
 	}
 	if next.ipv6Source.IsValid() {

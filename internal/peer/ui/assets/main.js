@@ -3,6 +3,7 @@ import { parseRate } from "./format.js";
 import { refreshLibrary } from "./library.js";
 import { callMethod, getElement, handleEvent, ignoreRequestError, isViewShown, RequestError, setTexts, showView } from "./page.js";
 import { renderProgress } from "./progress.js";
+import { renderProxy } from "./proxy.js";
 import { showLocationView } from "./setup.js";
 
 const refreshMilliseconds = 1000;
@@ -21,6 +22,7 @@ async function refreshStatus() {
     setTexts({ "stopped-title": status.status === forbiddenStatus ? "This page is from an earlier start of Pollen" : "Pollen is not running" });
     return showView("stopped");
   }
+  renderProxy(status.proxy);
   if (isViewShown("invitation") || isViewShown("setup")) return;
   const previous = isViewShown("progress") ? settings : undefined;
   settings = status.settings;

@@ -17,6 +17,7 @@ export const isViewShown = (name) => !getElement(`${name}-view`).hidden;
 export function showView(name) {
   for (const view of document.querySelectorAll(".view")) view.hidden = view.id !== `${name}-view`;
   getElement("quit").hidden = name === "stopped";
+  getElement("proxy-panel").hidden = name !== "invitation" && name !== "progress";
 }
 
 // RequestError is a refusal by the program, or its silence if status is undefined. Any other error is a fault of the page.

@@ -96,6 +96,7 @@ type Router struct {
 	// IPv6Address is the address of Home, and is invalid if it has none.
 	IPv6Address netip.Addr
 	class       scenario.RouterClass
+	proxy       *exec.Cmd // or nil
 }
 
 // Routers holds the routers of a Network. It is empty in a scenario without NAT.
@@ -117,7 +118,7 @@ func (r *Routers) AddNetworkArguments(node scenario.Node, arguments []string) []
 	address := r.network.topology.Address(node)
 	router := r.FindRouter(node)
 	if router != nil {
-		arguments = router.Home.WrapCommand(arguments...)
+		arguments = router.Home.WrapCommand(append(router.formatProxyPrefix(), arguments...)...)
 	}
 	if router != nil || r.network.topology.isDualStackServer(node) {
 		return append(arguments, "--listen", fmt.Sprint(":", address.Port()))
@@ -241,6 +242,9 @@ func (r *Routers) configureRouter(router *Router, blockedAddresses []netip.Addr)
 		waitUntilOperational(router.Device),
 		router.Gateway.runInside(func() error { return waitUntilOperational("wan", "lan") }),
 		router.Home.runInside(func() error { return waitUntilOperational("eth0") }))
+	if err == nil {
+		err = router.startProxy()
+	}
 	if err != nil || !router.IPv6Address.IsValid() {
 		return err
 	}
@@ -299,6 +303,7 @@ func countConntrackEntries() (int, error) {
 
 func (r *Routers) removeRouters() (err error) {
 	for _, router := range r.byNumber {
+		router.stopProxy()
 		err = errors.Join(err, router.Home.handle.Close(), router.Gateway.handle.Close())
 	}
 	r.byNumber = nil

@@ -1,0 +1,165 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"pollen/internal/platform/host"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/transport/dial"
+	"pollen/internal/transport/nat/entries"
+	"pollen/internal/transport/proxy"
+)
+
+// A firewall may allow only port 443, or only a proxy. A dial therefore tries a node's own
+// port, then its port 443 if it has one, and then both through the proxy (journal/closed-networks.md).
+
+// fallbackDelay outlasts one lost SYN. After a fallback has won, dial.AttemptDelay applies instead.
+const fallbackDelay = 1200 * time.Millisecond
+
+// ProxyFailure returns why the last dial to a coordinator has failed through the proxy, or nil if it has
+// succeeded by any path or had no proxy.
+func (e *Endpoint) ProxyFailure() error {
+	if err := e.proxyFailure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// proxyError is the failure of an attempt through a proxy.
+type proxyError struct{ error }
+
+func (e proxyError) Unwrap() error { return e.error }
+
+// dialPlan is one dial with its fallbacks.
+type dialPlan struct {
+	purpose entries.Purpose
+	remote  remoteID
+	// addresses are the node's own HOST:PORT and, optionally, its port 443.
+	addresses  []string
+	openDirect func(ctx context.Context, address string) (host.TCPSocket, error)
+	// minDelay is the least time for which each attempt runs alone.
+	minDelay time.Duration
+}
+
+// openStream returns the first connection of plan, without a TLS layer, and the address that it has reached.
+func (e *Endpoint) openStream(ctx context.Context, plan dialPlan) (*tcpStream, string, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	candidates := e.listCandidates(plan)
+	var attempts []dial.Attempt
+	var failures sync.Map // by pathKind, the first error
+	for _, candidate := range candidates {
+		attempts = append(attempts, func(ctx context.Context) (socket host.TCPSocket, err error) {
+			if socket, err = candidate.open(ctx, candidate.address); errors.Is(err, ErrAlreadyConnected) {
+				cancel()
+			}
+			if err != nil {
+				failures.LoadOrStore(candidate.kind, err)
+			}
+			return socket, err
+		})
+	}
+	delay := fallbackDelay
+	if e.needsFallback.Load() {
+		delay = dial.AttemptDelay
+	}
+	socket, index, err := dial.RaceAttempts(ctx, max(delay, plan.minDelay), attempts...)
+	if err != nil {
+		if proxied, ok := failures.Load(pathProxied); ok && proxied != err {
+			err = fmt.Errorf("%w; %w", err, proxied.(error))
+		} else if direct, ok := failures.Load(pathDirect); ok && direct != err {
+			err = fmt.Errorf("%w; %w", direct.(error), err)
+		}
+		return nil, "", err
+	}
+	if len(candidates) > 1 && plan.remote.address == "" {
+		e.needsFallback.Store(index > 0)
+	}
+	stream := e.newTCPStream(socket)
+	stream.isProxied = candidates[index].kind == pathProxied
+	return stream, candidates[index].address, nil
+}
+
+// dialCandidate is one attempt of a dialPlan.
+type dialCandidate struct {
+	kind    pathKind
+	address string
+	open    func(ctx context.Context, address string) (host.TCPSocket, error)
+}
+
+// listCandidates returns at least one attempt, in order of preference.
+func (e *Endpoint) listCandidates(plan dialPlan) []dialCandidate {
+	selector := e.config.Proxy
+	var direct, proxied []dialCandidate
+	for _, address := range plan.addresses {
+		if !selector.IsMandatory() {
+			direct = append(direct, dialCandidate{pathDirect, address, plan.openDirect})
+		}
+		if server, err := selector.SelectServer(address); err != nil {
+			proxied = append(proxied, dialCandidate{pathProxied, address, func(context.Context, string) (host.TCPSocket, error) { return nil, proxyError{err} }})
+		} else if server != nil {
+			proxied = append(proxied, dialCandidate{pathProxied, address, func(ctx context.Context, target string) (host.TCPSocket, error) {
+				return e.openTunnel(ctx, plan.purpose, server, target)
+			}})
+		}
+	}
+	if e.stalls.choosePath(plan.remote).prefersProxy {
+		return slices.Concat(proxied, direct)
+	}
+	return slices.Concat(direct, proxied)
+}
+
+func (e *Endpoint) openTunnel(ctx context.Context, purpose entries.Purpose, server *proxy.Server, target string) (host.TCPSocket, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	dialer := dial.Dialer{LookupIP: e.config.Host.Network.LookupNetIP, OpenSocket: func(ctx context.Context, address netip.AddrPort) (host.TCPSocket, error) {
+		return e.openSocket(ctx, purpose, address, false)
+	}}
+	socket, err := dialer.DialTCP(ctx, server.Address())
+	if err == nil {
+		socket, err = server.OpenTunnel(ctx, socket, target)
+	}
+	if err != nil {
+		return nil, proxyError{fmt.Errorf("the proxy %v did not connect to %s: %w", server, target, err)}
+	}
+	return socket, nil
+}
+
+// recordProxyFailure takes the result of a dial to a server.
+func (e *Endpoint) recordProxyFailure(role identity.Role, err error) {
+	if role != identity.RoleCoordinator || errors.Is(err, context.Canceled) {
+		return
+	}
+	if failure, ok := errors.AsType[proxyError](err); ok {
+		e.proxyFailure.Store(&failure.error)
+	} else {
+		e.proxyFailure.Store(nil)
+	}
+}
+
+// dialPublicMember is dialMemberTCP with every fallback that remote allows.
+func (e *Endpoint) dialPublicMember(ctx context.Context, purpose entries.Purpose, member identity.MemberID, remote wire.Route, serverName string) (*Conn, error) {
+	plan := dialPlan{purpose: purpose, remote: remoteID{member: member}, addresses: []string{remote.Public.String()}}
+	if remote.AcceptsPort443 {
+		plan.addresses = append(plan.addresses, netip.AddrPortFrom(remote.Public.Addr(), webPort).String())
+	}
+	plan.openDirect = func(ctx context.Context, address string) (host.TCPSocket, error) {
+		target, err := netip.ParseAddrPort(address)
+		if err != nil {
+			return nil, err
+		}
+		return e.openMemberSocket(ctx, purpose, target)
+	}
+	stream, _, err := e.openStream(ctx, plan)
+	if err != nil {
+		return nil, err
+	}
+	return e.negotiateHandshake(ctx, stream, member, e.cloneTLSConfig(serverName))
+}
