@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,19 +51,20 @@ type dialPlan struct {
 
 // openStream returns the first connection of plan, without a TLS layer, and the address that it has reached.
 func (e *Endpoint) openStream(ctx context.Context, plan dialPlan) (*tcpStream, string, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	candidates := e.listCandidates(plan)
 	var attempts []dial.Attempt
-	var failures sync.Map // by pathKind, the first error
+	var mutex sync.Mutex
+	failures := map[pathKind]error{} // the first of each kind
 	for _, candidate := range candidates {
 		attempts = append(attempts, func(ctx context.Context) (socket host.TCPSocket, err error) {
 			if socket, err = candidate.open(ctx, candidate.address); errors.Is(err, ErrAlreadyConnected) {
-				cancel()
+				cancel(err)
 			}
-			if err != nil {
-				failures.LoadOrStore(candidate.kind, err)
-			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			failures[candidate.kind] = cmp.Or(failures[candidate.kind], err)
 			return socket, err
 		})
 	}
@@ -72,10 +74,10 @@ func (e *Endpoint) openStream(ctx context.Context, plan dialPlan) (*tcpStream, s
 	}
 	socket, index, err := dial.RaceAttempts(ctx, max(delay, plan.minDelay), attempts...)
 	if err != nil {
-		if proxied, ok := failures.Load(pathProxied); ok && proxied != err {
-			err = fmt.Errorf("%w; %w", err, proxied.(error))
-		} else if direct, ok := failures.Load(pathDirect); ok && direct != err {
-			err = fmt.Errorf("%w; %w", direct.(error), err)
+		if errors.Is(context.Cause(ctx), ErrAlreadyConnected) {
+			err = ErrAlreadyConnected
+		} else if failures[pathDirect] != nil && failures[pathProxied] != nil {
+			err = fmt.Errorf("%w; %w", failures[pathDirect], failures[pathProxied])
 		}
 		return nil, "", err
 	}

@@ -67,7 +67,7 @@ func exchangeVersions(stream stream, state tls.ConnectionState) error {
 	if _, err := io.ReadFull(stream, version[:]); err != nil {
 		return fmt.Errorf("receive the wire version: %w", err)
 	}
-	stream.drain(time.Now().Add(lingerTimeout))
+	_ = stream.drain(time.Now().Add(lingerTimeout)) // The version has been read.
 	return &VersionError{Role: remote.Role, Version: int(version[0])}
 }
 

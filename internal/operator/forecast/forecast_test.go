@@ -124,7 +124,8 @@ func TestDownloadRateBoundsALoneMember(t *testing.T) {
 func TestReachableMembersBoundRestrictedOnes(t *testing.T) {
 	assertNear(t, "complete share", computeForAudience(t, festival, "nat = { symmetric = 0.8 }").CompleteShare, 0.4, 0.001)
 	assertNear(t, "with punchable members", computeForAudience(t, festival, "nat = { symmetric = 0.7, port_preserving = 0.2 }").CompleteShare, 0.6, 0.001)
-	assertNear(t, "without UDP", computeForAudience(t, festival, "nat = { udp_blocked = 0.7, port_preserving = 0.2 }").CompleteShare, 0.4, 0.001)
+	assertNear(t, "without UDP", computeForAudience(t, festival, "nat = { udp_blocked = 0.7, port_preserving = 0.2, random_tcp_ports = true }").CompleteShare, 0.4, 0.001)
+	assertNear(t, "with TCP punches", computeForAudience(t, festival, "nat = { udp_blocked = 0.7, port_preserving = 0.2 }").CompleteShare, 1, 0.001)
 }
 
 func TestParseAudienceNamesUnknownKey(t *testing.T) {
