@@ -18,7 +18,7 @@ const (
 	minDownloadRate = 32 << 10
 	// A status takes statusBytes on the wire. It is repeated statusesPerCopy times while the budget could
 	// send one copy, unless that takes over statusBudgetShare of the budget.
-	statusBytes       = 130
+	statusBytes       = 110
 	statusesPerCopy   = 16
 	statusBudgetShare = 0.001
 	minStatusInterval = time.Second
@@ -66,9 +66,17 @@ func (d *distribution) repeatStatusLocked(now time.Time) {
 	if isLone {
 		d.statusRepeatTime = time.Time{}
 	}
+	repetition := &wire.PackStatus{RepeatDelay: d.computeRepeatDelayLocked(now), IsRepetition: true}
 	for _, s := range d.sessions {
-		d.sendStatus(s)
+		s.enqueueWrite(func() { s.sendMessages(budget.Control, repetition) })
 	}
+}
+
+func (d *distribution) computeRepeatDelayLocked(now time.Time) time.Duration {
+	if d.statusRepeatTime.IsZero() {
+		return 0
+	}
+	return max(d.statusRepeatTime.Sub(now), 0) + maintenanceInterval
 }
 
 func (d *distribution) finishSampleLocked(now time.Time) {

@@ -197,16 +197,12 @@ func (d *distribution) sendStatus(s *session) {
 
 func (d *distribution) buildStatusLocked(now time.Time) *wire.PackStatus {
 	updateSeconds := float64(len(d.sessions)) * acknowledgementBytes / (updateBudgetShare * float64(d.budgetRate))
-	var repeatDelay time.Duration
-	if !d.statusRepeatTime.IsZero() {
-		repeatDelay = max(d.statusRepeatTime.Sub(now), 0) + maintenanceInterval
-	}
 	return &wire.PackStatus{
 		IsSeeding:      d.isSeeding,
 		IsDamaged:      d.isDamaged,
 		TakedownTime:   d.takedownTime,
 		UpdateInterval: time.Duration(updateSeconds * float64(time.Second)),
-		RepeatDelay:    repeatDelay,
+		RepeatDelay:    d.computeRepeatDelayLocked(now),
 		Rate:           d.budgetRate,
 		IsSwarmLarge:   d.superSeeder.IsSwarmLarge(),
 		QueueTime:      max(d.superSeeder.ComputeQueueTime(), d.sessionLimit.ComputeQueueTime(now)),

@@ -36,6 +36,8 @@ type handover struct {
 	pieces     []int
 	recipients []*recipient // the next one first
 	grantCount int
+	// outrunning has the members with recipient.outrunsSeeding.
+	outrunning []*recipient
 }
 
 // splitReplies returns the replies of finishing and of remaining members. The replies must be sorted, fullest first.
@@ -63,39 +65,55 @@ func (s *Seeder) isSampleOfMostMembers(now time.Time) bool {
 	return haveAllConnected && float64(len(s.sample.replies)) >= minReplyShare*float64(s.countActive())
 }
 
-// planHandover evaluates a sample.
+// planHandover evaluates a sample. The replies must be sorted, fullest first.
 func (s *Seeder) planHandover(now time.Time) {
-	replies := s.sample.replies
+	h := &s.handover
+	s.markOutrunning(h.outrunning, false)
+	*h = handover{grantCount: h.grantCount}
 	finishing, remaining := s.splitReplies(now)
-	s.handover.pieces, s.handover.recipients = nil, nil
-	for index, reply := range replies {
-		reply.respondent.outrunsSeeding = s.IsSeeding() && index < len(finishing) && len(remaining) > 0
-		s.updateQueues(reply.respondent)
-	}
-	heldCount, isRemaining := 0, map[*recipient]bool{}
+	remaining = slices.DeleteFunc(slices.Clone(remaining), func(reply sampleReply) bool { return !s.mayPassOnPieces(reply) })
+	heldCount := 0
 	for _, reply := range remaining {
-		if r := reply.respondent; !r.dependsOnRescue() && !r.skipsPieces() && (!s.config.IsCorrection || s.hasTable(reply)) {
-			heldCount, isRemaining[r] = heldCount+reply.held.Count(), true
-			s.handover.recipients = append(s.handover.recipients, r)
-		}
+		heldCount, h.recipients = heldCount+reply.held.Count(), append(h.recipients, reply.respondent)
 	}
-	isConclusive := heldCount >= minRemainingCopies*s.config.PieceCount || s.isSampleOfMostMembers(now) && minRemainingDivisor*len(isRemaining) >= len(s.recipients)
-	if len(finishing) == 0 || len(isRemaining) == 0 || !isConclusive {
+	isConclusive := heldCount >= minRemainingCopies*s.config.PieceCount || s.isSampleOfMostMembers(now) && minRemainingDivisor*len(remaining) >= len(s.recipients)
+	if len(finishing) == 0 || !isConclusive {
 		return
+	}
+	if s.IsSeeding() {
+		for _, reply := range finishing {
+			h.outrunning = append(h.outrunning, reply.respondent)
+		}
+		s.markOutrunning(h.outrunning, true)
 	}
 	remainingCounts := s.countHolders(remaining)
 	for piece, assignment := range s.seedQueue.lastAssignments {
-		if remainingCounts[piece] > 0 || isRemaining[s.recipients[assignment.member]] {
+		if remainingCounts[piece] > 0 || slices.Contains(h.recipients, s.recipients[assignment.member]) {
 			continue
 		}
 		if slices.ContainsFunc(finishing, func(reply sampleReply) bool { return reply.held.Has(piece) }) {
-			s.handover.pieces = append(s.handover.pieces, piece)
+			h.pieces = append(h.pieces, piece)
 		}
 	}
-	s.handover.pieces = s.handover.pieces[:min(len(s.handover.pieces), int(maxHandoverShare*float64(s.config.PieceCount))-s.handover.grantCount)]
+	h.pieces = h.pieces[:min(len(h.pieces), int(maxHandoverShare*float64(s.config.PieceCount))-h.grantCount)]
+}
+
+// mayPassOnPieces reports whether a respondent trades, and keeps every piece that it gets.
+func (s *Seeder) mayPassOnPieces(reply sampleReply) bool {
+	r := reply.respondent
+	isTrading := !r.dependsOnRescue() && r.matchedCount <= rescueAllowance
+	return isTrading && !r.skipsPieces() && (!s.config.IsCorrection || s.hasTable(reply))
+}
+
+func (s *Seeder) markOutrunning(recipients []*recipient, outrunsSeeding bool) {
+	for _, r := range recipients {
+		r.outrunsSeeding = outrunsSeeding
+		s.updateQueues(r)
+	}
 }
 
 // grantHandover returns the next piece of the handover, for each recipient in turn. First pieces precede it.
+// A free rider can pose as a remaining member, so these count towards the pieces that a member gets for nothing.
 func (s *Seeder) grantHandover(now time.Time) (Grant, bool) {
 	h := &s.handover
 	for len(h.pieces) > 0 && !s.seedQueue.isAssignable(h.pieces[0]) {
@@ -106,13 +124,15 @@ func (s *Seeder) grantHandover(now time.Time) (Grant, bool) {
 	}
 	piece := h.pieces[0]
 	index := slices.IndexFunc(h.recipients, func(r *recipient) bool {
-		return r.presentIndex >= 0 && len(r.outstanding) < r.window && !slices.Contains(r.outstanding, piece)
+		isOpen := r.presentIndex >= 0 && len(r.outstanding) < r.window
+		return isOpen && s.countUnmatchedRoom(r) > 0 && !slices.Contains(r.outstanding, piece)
 	})
 	if index < 0 {
 		return Grant{}, false
 	}
 	r := h.recipients[index]
 	h.pieces, h.recipients, h.grantCount = h.pieces[1:], append(slices.Delete(h.recipients, index, index+1), r), h.grantCount+1
+	s.chargeUpload(r, GrantSeeding)
 	s.seedQueue.markAssigned(now, piece, r.member)
 	r.outstanding = append(r.outstanding, piece)
 	s.updateQueues(r)

@@ -65,6 +65,31 @@ func TestFalseRepliesCostAtMostTheLimitOfHandovers(t *testing.T) {
 	}
 }
 
+func TestFreeRidersGetAtMostATenthFromAHandover(t *testing.T) {
+	f := newSeederFixture()
+	f.addMembers(finishingMemberCount, Demand{})
+	f.deliverAll()
+	f.addMembers(2, Demand{})
+	f.now = f.now.Add(ReconnectPeriod)
+	f.sampleTwoClasses(slices.Collect(f.seedQueue.delivered.All()))
+	f.deliverAll()
+	if actual, limit := f.held[finishingMemberCount+1].Count(), fixturePieceCount/unmatchedDivisor; actual == 0 || actual > limit {
+		t.Errorf("actual %d pieces, expected 1 to %d", actual, limit)
+	}
+}
+
+func TestOneSlowMemberDoesNotAttractTheEndOfTheFirstCopy(t *testing.T) {
+	f := newSeederFixture()
+	f.addMembers(finishingMemberCount+1, Demand{})
+	f.deliverGrants(fixturePieceCount * 9 / 10)
+	f.sampleTwoClasses(nil)
+	heldCount := f.held[finishingMemberCount+1].Count()
+	f.deliverAll()
+	if actual := f.held[finishingMemberCount+1].Count() - heldCount; actual > fixturePieceCount/50 {
+		t.Errorf("actual %d of the last %d pieces, expected an equal share", actual, fixturePieceCount/10)
+	}
+}
+
 func TestEndOfTheFirstCopyAvoidsMembersThatKeepUpWithIt(t *testing.T) {
 	f := newSeederFixture()
 	f.addMembers(20, Demand{})

@@ -57,7 +57,9 @@ func (s *session) receiveGrant(ctx context.Context) (*wire.PackGrant, error) {
 		if err != nil {
 			return nil, err
 		}
-		s.hasReceived.Store(true)
+		if status, isStatus := message.(*wire.PackStatus); !isStatus || !status.IsRepetition {
+			s.hasReceived.Store(true)
+		}
 		switch message := message.(type) {
 		case *wire.PackGrant:
 			return message, nil

@@ -161,6 +161,16 @@ func (s *session) applyEvent(event wire.Message) error {
 }
 
 func (s *session) applyStatus(status *wire.PackStatus) {
+	wasOverdue := s.isStatusOverdue()
+	if s.statusDeadline = (time.Time{}); status.RepeatDelay > 0 {
+		s.statusDeadline = time.Now().Add(status.RepeatDelay + max(status.RepeatDelay/2, minStatusGrace))
+	}
+	if status.IsRepetition {
+		if wasOverdue {
+			s.setFailing(s.schedule.Status().IsDamaged)
+		}
+		return
+	}
 	// The member would wait for pieces that the origin withholds, until its own clock reaches the takedown.
 	status.IsDamaged = status.IsDamaged || time.Unix(status.TakedownTime, 0).Sub(s.Host.WallTime()) > unservedTimeout
 	s.setFailing(status.IsDamaged)
@@ -179,10 +189,6 @@ func (s *session) applyStatus(status *wire.PackStatus) {
 	}
 	s.schedule.RecordStatus(*status)
 	s.budgetRate = float64(max(status.Rate, 1))
-	s.statusDeadline = time.Time{}
-	if status.RepeatDelay > 0 {
-		s.statusDeadline = time.Now().Add(status.RepeatDelay + max(status.RepeatDelay/2, minStatusGrace))
-	}
 	s.queueEnd = time.Now().Add(queueTimeFactor * status.QueueTime)
 	if s.OnBudget != nil {
 		s.OnBudget(s.budgetRate / s.origin.Share)

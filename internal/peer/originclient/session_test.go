@@ -30,6 +30,9 @@ func TestSmallSwarmAsksTheNextOriginWhileTheFirstIsSilent(t *testing.T) {
 		if err := first.checkReplyTimeout(); err != nil || c.links[1].isPrimary() != isSwarmSmall {
 			t.Errorf("isSwarmSmall = %t: error %v, and the second origin is primary = %t", isSwarmSmall, err, c.links[1].isPrimary())
 		}
+		if first.applyStatus(&wire.PackStatus{RepeatDelay: time.Second, IsRepetition: true}); c.links[1].isPrimary() != isSwarmSmall {
+			t.Errorf("isSwarmSmall = %t: a repeated status counts as an answer", isSwarmSmall)
+		}
 		first.applyGrant(&wire.PackGrant{})
 		if c.links[1].isPrimary() {
 			t.Errorf("isSwarmSmall = %t: the second origin is primary after a grant from the first", isSwarmSmall)
@@ -59,7 +62,7 @@ func TestOriginFailsWhileItsStatusIsOverdue(t *testing.T) {
 			if err := s.checkReplyTimeout(); err != nil || c.hasWorkingOrigin() == expected || s.mayBeHalfOpen() != expected {
 				t.Errorf("RepeatDelay %v: error %v and working origin %t, expected a failure and a write: %t", repeatDelay, err, c.hasWorkingOrigin(), expected)
 			}
-			if s.applyStatus(&wire.PackStatus{RepeatDelay: repeatDelay}); !c.hasWorkingOrigin() {
+			if s.applyStatus(&wire.PackStatus{RepeatDelay: repeatDelay, IsRepetition: true}); !c.hasWorkingOrigin() {
 				t.Errorf("RepeatDelay %v: the origin fails after its next status", repeatDelay)
 			}
 		})
