@@ -168,6 +168,8 @@ func (c *memoryConsumer) CloneHeld() *bitmap.Bitmap {
 	return c.picker.Held().Clone()
 }
 
+func (c *memoryConsumer) CloneReceived() *bitmap.Bitmap { return c.CloneHeld() }
+
 func (c *memoryConsumer) RarestMissing(pieceCount int) []int {
 	defer c.lock()()
 	return c.picker.RarestMissing(pieceCount)

@@ -91,6 +91,7 @@ func (d *distribution) dropStalledSessionsLocked(now time.Time) {
 	for _, s := range d.sessions {
 		if len(s.unacknowledged) > 0 && s.sendingCount == 0 && now.Sub(s.lastProgress) > timeout {
 			d.dropSessionLocked(s)
+			d.sessionLimit.RecordStall(now, s.member)
 		}
 	}
 }

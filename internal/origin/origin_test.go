@@ -204,6 +204,12 @@ func TestPiecesWithoutAReceiptGoToAnotherMember(t *testing.T) {
 	f := newFixture(t, smallPackSize, "100MB/s", 1)
 	server, _ := f.startOrigin(Config{})
 	f.exchangeMessages(1, f.newDemand())
+	d := server.listDistributions()[0]
+	d.mutex.Lock()
+	if actual := d.sessionLimit.CountAbsent(time.Now()); actual != 1 {
+		t.Errorf("%d members count as active without a session, expected the one whose receipt is late", actual)
+	}
+	d.mutex.Unlock()
 	f.waitUntil("the other member is complete", f.startMember(2, nil, originclient.Demand{}).isComplete)
 	f.checkCopies(1.001, 1.02, server)
 }

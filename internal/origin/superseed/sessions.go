@@ -126,6 +126,12 @@ func (l *SessionLimit) ComputeQueueTime(now time.Time) time.Duration {
 	return max(l.lastReturn.Sub(now), 0)
 }
 
+// RecordStall records that member's session was ended for a late receipt. It is more often overloaded than gone, and still has
+// its pieces. Unless it counted as active, a sample of the others would look full, and all of those pieces would be sent again.
+func (l *SessionLimit) RecordStall(now time.Time, member identity.MemberID) {
+	l.absenceExpiries[member] = now.Add(minAbsence)
+}
+
 // RecordConnection records that member is no longer absent.
 func (l *SessionLimit) RecordConnection(member identity.MemberID) { delete(l.absenceExpiries, member) }
 

@@ -138,3 +138,14 @@ func TestOnlyASwapsReservationCountsAsAnOpenSwap(t *testing.T) {
 		t.Errorf("HasOpenSwaps: actual %t after a grant and %t after a swap, expected false and true", afterGrant, afterSwap)
 	}
 }
+
+func TestGrantedPieceIsReportedToTheOriginBeforeItsSync(t *testing.T) {
+	source := buildSource(t)
+	download := openDownload(t, source)
+	download.Download.Reserve(3)
+	download.Reserve(4) // For a swap.
+	writePieces(t, download, source, 3)
+	if actual := download.CloneReceived(); !actual.Has(3) || actual.Count() != 1 || download.CloneHeld().Has(3) {
+		t.Errorf("actual %d received and %d held pieces, expected piece 3 and none", actual.Count(), download.CloneHeld().Count())
+	}
+}

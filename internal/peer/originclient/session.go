@@ -155,7 +155,7 @@ func (s *session) applyEvent(event wire.Message) error {
 	case *wire.PackGrant:
 		s.applyGrant(event)
 	case *wire.PackHoldingsRequest:
-		return s.conn.Send(&wire.Holdings{Data: s.Consumer.CloneHeld().Encode()})
+		return s.conn.Send(&wire.Holdings{Data: s.Consumer.CloneReceived().Encode()})
 	}
 	return nil
 }

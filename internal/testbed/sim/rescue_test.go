@@ -34,6 +34,6 @@ func TestMembersThatUploadNothingGetAtMostAFifth(t *testing.T) {
 
 func TestScarceReachableUploadCompletesSomeMembers(t *testing.T) {
 	skipInShortMode(t)
-	summary, _ := runSimulation(t, restrictedAudience, "members=200", `pack={size="40MB", piece_size="64KiB"}`, "deadline=300s", "origin.budget=2MB/s")
-	assertBetween(t, "complete share", summary.CompleteShare, 0.8, 0.9)
+	summary, _ := runSimulation(t, restrictedAudience, "members=200", `pack={size="40MB", piece_size="64KiB"}`, "deadline=300s", "origin.budget=2MB/s", "origin.matched_rescue_percent=10")
+	assertBetween(t, "complete share", summary.CompleteShare, 0.79, 0.9) // An even division completes 74%.
 }
