@@ -22,6 +22,8 @@ Each history passes on its own commit with only these fixes. Each test failed be
 | OwnStorage 10000287: 9 pieces held, and then withdrawn | A player's lock kept a renamed file from moving. The record had its pieces, and the load took an own file of equal size at the new path for it | The migration releases those pieces | `TestOwnFileDoesNotStandInForALockedFileThatIsRenamedToItsPath` |
 | OwnStorage 10002795: a takedown is never confirmed | A directory with a known copy became the output again, and was then moved by hand. It counted as an absent drive with that copy | A move by hand takes the known copies along | `TestKnownCopyThatIsMovedByHandWithTheOutputNeedsNoDeclaration` |
 | Live 11000179: one piece lost | A crash fell between the creation of a directory and the sync of its name. Later processes found the directory and synced nothing, so a power loss took it with the file that had been renamed into it. The first guess was the spool, since the volume had no sparse files | A load syncs the names of the directories that await files | `TestFinishedFileOutlastsAPowerLossInADirectoryOfAKilledProcess` |
+| OwnStorage 10200579: a false confirmation | The drive was unplugged at the end of a move, so the move listed no sizes | A move records its sources before it moves the first file | `TestDriveThatIsUnpluggedDuringAMoveHidesNoOwnCopy` |
+| OwnStorage 10200351: an own copy is deleted | The same unplugging left the entries of moved files in the former directory's list, and an exit ended only those of the output directory | It ends those of each directory of a move | `TestCopyAtThePathOfAVanishedLeftoverIsTheMembersOwn` |
 
 Embargo 10001137 was a fault of the plan: two embargoes drew the same file of one byte, which `publish` rightly refuses.
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"path/filepath"
 	"slices"
@@ -70,6 +71,25 @@ func (l location) updateFormerOutput(directory string, update func(*formerOutput
 		update(&outputs[index])
 		return l.writeJSON(l.getFormerOutputsPath(), formerOutputsFile{formerOutputsFormat, outputs})
 	})
+}
+
+// saveFormerOutputs precedes the move of the first file, since a source may be unplugged for good at any later time. Until
+// the move ends, each written file counts as a leftover.
+func (t *transfer) saveFormerOutputs(sources []location) error {
+	filesByOwnership := map[bool][]transferFile{}
+	for _, file := range t.files {
+		filesByOwnership[file.isOwn] = append(filesByOwnership[file.isOwn], file)
+	}
+	for _, source := range sources {
+		former := source.newFormerOutput(listDigests(filesByOwnership[false], source), t.location)
+		if err := source.findOutput(); err != nil { // The sizes of an unplugged drive are missing.
+			return err
+		}
+		if err := cmp.Or(t.updateKnownCopies(former, nil, listDigests(filesByOwnership[true], source)), t.saveFormerOutput(former)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // newFormerOutput describes the output directory of l, which has leftovers until removeLeftovers has found none.

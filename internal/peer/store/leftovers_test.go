@@ -197,3 +197,14 @@ func TestWithdrawnLeftoverLeavesAfterADownloadAgainIntoItsDirectory(t *testing.T
 	m.completeVersion(m.source)
 	m.expectOutput(m.source.files)
 }
+
+func TestCopyAtThePathOfAVanishedLeftoverIsTheMembersOwn(t *testing.T) {
+	m, former := newMemberWithLeftovers(t)
+	m.settings.FileSystem = disk.OS{}
+	copyPath := filepath.Join(former, filmPath)
+	requireSuccess(t, errors.Join(os.Remove(copyPath), EndAbsentFiles(disk.OS{}, m.settings.StateDirectory), os.WriteFile(copyPath, m.source.files[filmPath], 0o600)))
+	m.reopenStore()
+	if _, err := os.Lstat(copyPath); err != nil {
+		t.Errorf("Lstat = %v, expected the member's copy", err)
+	}
+}

@@ -206,18 +206,21 @@ func (l location) moveFrom(ctx context.Context, involved []location, onProgress 
 	if err := l.writeMoveFile(append(sources, l)); err != nil {
 		return err
 	}
+	if err := transfer.saveFormerOutputs(sources); err != nil {
+		return err
+	}
 	err = transfer.moveFiles(ctx, onProgress)
 	for _, directory := range append(sources, l) { // The member may save files at the free paths before the next call.
-		written, _ := directory.readWrittenList() // After an error the entries end later.
-		_ = directory.endWrittenFiles(directory.selectAbsentFiles(written.listEntries())...)
+		_ = directory.endAbsentFiles(selectEveryEntry) // After an error the entries end later.
 	}
 	if err != nil {
 		return err
 	}
 	for _, source := range sources {
-		former := source.newFormerOutput(listDigests(transfer.leftovers, source), l)
-		ownFiles := slices.DeleteFunc(slices.Clone(transfer.files), func(file transferFile) bool { return !file.isOwn })
-		if err := cmp.Or(l.updateKnownCopies(former, nil, listDigests(ownFiles, source)), l.saveFormerOutput(former)); err != nil {
+		setLeftovers := func(former *formerOutput) {
+			former.LeftoverDigests = sortUnique(listDigests(transfer.leftovers, source))
+		}
+		if err := l.updateFormerOutput(source.outputDirectory, setLeftovers); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/manifest"
 )
 
 // unpluggingDisk calls unplug before the Lstat or ListDirectory that ends the countdown.
@@ -84,4 +85,24 @@ func TestLeftoverWithholdsTheConfirmationOfAnEarlierTakedown(t *testing.T) {
 	fileSystem.OpenElsewhere("", false)
 	requireSuccess(t, m.Flush())
 	m.expectTakedown(true, true)
+}
+
+func TestDriveThatIsUnpluggedDuringAMoveHidesNoOwnCopy(t *testing.T) {
+	t.Parallel()
+	source := publishPack(t, map[string][]byte{filmPath: generateFiles()[filmPath]}, manifest.BuildOptions{})
+	for callNumber, isUnplugged := 1, true; isUnplugged; callNumber++ {
+		m := newCompleteMember(t, disk.OS{}, source)
+		m.saveFilmCopy("saved")
+		m.closeStore()
+		former, target := m.settings.OutputDirectory, t.TempDir()
+		isUnplugged = false
+		m.settings.FileSystem = unpluggingDisk{directory: former, countdown: new(callNumber), unplug: func() { unplugDirectory(t, former); isUnplugged = true }}
+		if m.moveOutput(target) != nil && m.moveOutput(target) != nil {
+			continue // It waits for the drive.
+		}
+		m.takeDown(source.getDigest(filmPath))
+		if err := m.applyTakedowns(target); err == nil && m.isConfirmed() {
+			t.Fatalf("unplugged at call %d: the takedown is confirmed beside the copy", callNumber)
+		}
+	}
 }

@@ -227,15 +227,29 @@ func (l location) selectAbsentFiles(entries []writtenFile) (absent []writtenFile
 	return absent
 }
 
-// EndAbsentFiles ends the entries of the written list whose files are gone, so that a file which the member saves
+// EndAbsentFiles ends the entries whose files are gone, also in the lists of a move's directories, so that a file which the member saves
 // at such a path is its own. No Store may be open.
 func EndAbsentFiles(fileSystem disk.FS, stateDirectory string) error {
 	output, err := readLocation(fileSystem, stateDirectory)
 	if err != nil {
 		return ignoreNotExist(err)
 	}
-	return output.endAbsentFiles(func(writtenFile) bool { return true })
+	directories, _ := output.readMoveFile() // none without a move
+	formerOutputs, err := output.readFormerOutputs()
+	for _, former := range formerOutputs {
+		if !former.IsCleared {
+			directories = append(directories, output.selectOutput(former.Directory))
+		}
+	}
+	for _, directory := range append(directories, output) {
+		if directory.findOtherState() == "" {
+			err = errors.Join(err, directory.endAbsentFiles(selectEveryEntry))
+		}
+	}
+	return err
 }
+
+func selectEveryEntry(writtenFile) bool { return true }
 
 func (l location) endAbsentFiles(isSelected func(writtenFile) bool) error {
 	written, err := l.readWrittenList()
