@@ -41,3 +41,5 @@ Wine 8 does not implement `SIO_TCP_INFO`. Windows reports no unsent bytes, so it
 Eight writers of one change log failed to read an entry that another had just renamed into place. `MoveFileEx` holds the file open for deletion until after the name is visible,
 and Go's `os.Open` does not pass `FILE_SHARE_DELETE`. Any reader of a replaced file could meet that, so the fix is in `disk.OS`, and not a retry in the log.
 A test that holds such a handle failed before it; the contract test then passed 60 of 60 runs.
+
+A second reader compared the tests that these fixes changed with their former versions, and accepted them.

@@ -76,4 +76,6 @@ One was then killed during 20 restarts of the encoder, half of them with higher 
 | `TestSegmentsLostInAnOutageOfTheSourceAreCounted`, and the script with an outage of 32 s and a playlist of 24 s | `TestOutageOfTheSourceIsCountedOrStartsANewRun` | Exact within the playlist, and an interruption beyond it |
 | `TestSeekKeysChangeNothing` waited for two seeks | It requires none | Its other checks are unchanged |
 
+A second reader accepted all three. The wider bound applies only to a viewer that joined late, and is cut at its true arrival and at the distinct published segments.
+
 The source grew by about 100 lines, a third of them the page's controls. Only the ingest shrank.

@@ -31,3 +31,8 @@ A second reader compared the deleted tests of bf0ac614 with their replacements, 
 | `TestNoClaimDirectsAMemberIntoItsOwnNetwork`, `TestHoursAreReadAsMembersWriteThem`, three tests of the member's page | As strict or stricter | |
 | `TestAssistPlansForADeadlineThatTwoPacksShare` | It was weaker than its script, and since 14e3fd5f allows no missing byte | |
 | The viewer's and the broadcaster's | Each scenario has a successor, except those of counting an external player's requests. Weaker as declared: where a count was estimated from time, the tests now expect an interruption or `joined_late`. The deleted expected failures were compared by name only | |
+
+## Late commits
+
+7412100f, 36e8e6a5, 21fe824a, 6e4695bc, 14e3fd5f and 85763c8f had no second reader. One has now read them and found no fault. 36e8e6a5 had no test;
+`TestOriginWhoseEntryHasMovedReportsNoZeroBudget` fails without it.
