@@ -59,6 +59,7 @@ type distribution struct {
 	isDamaged                           bool      // as last announced
 	budgetRate                          int64     // bytes per second
 	statusRepeatTime                    time.Time // zero while the status is not repeated
+	omittedBytes                        int       // see creditOmittedBytesLocked
 	isClosed                            bool
 	readErrors                          map[int]error // by piece
 	scanError                           error         // of the latest scan of the source
@@ -188,7 +189,9 @@ func (d *distribution) assignPiecesWithinBudget() (delay time.Duration, isPendin
 		if !ok {
 			return demandPollInterval, d.superSeeder.HasDemand()
 		}
-		if d.pacer.TokensAt(now) > 0 { // Aborted transfers leave a deficit of at most one piece.
+		if d.omittedBytes >= d.header.PieceSize {
+			d.omittedBytes -= d.header.PieceSize
+		} else if d.pacer.TokensAt(now) > 0 { // Aborted transfers leave a deficit of at most one piece.
 			d.pacer.ReserveN(now, 1)
 		}
 		if grant.Reason == superseed.GrantAssist {
@@ -201,7 +204,8 @@ func (d *distribution) assignPiecesWithinBudget() (delay time.Duration, isPendin
 		s.sendingCount++
 		d.sendingCount++
 		s.hasNeed = s.hasNeed && !grant.EndsDemand
-		d.goroutines.Go(func() { d.transferPiece(s, grant) })
+		isDelta := s.demand.IsDelta
+		d.goroutines.Go(func() { d.transferPiece(s, grant, isDelta) })
 	}
 	return max(d.computePieceTime()/4, time.Millisecond), true
 }
@@ -209,7 +213,8 @@ func (d *distribution) assignPiecesWithinBudget() (delay time.Duration, isPendin
 // hasBudgetForPieceLocked reports whether a transfer may start. The pacer and the backlog only keep
 // transfers from overlapping: one may always run, so that no pack waits for another's first copy.
 func (d *distribution) hasBudgetForPieceLocked(now time.Time) bool {
-	return d.sendingCount == 0 || d.pacer.TokensAt(now) >= 1 && d.limiter.CountWaiters(budget.Pack) < maxLimiterBacklog
+	isDue := d.pacer.TokensAt(now) >= 1 || d.omittedBytes >= d.header.PieceSize
+	return d.sendingCount == 0 || isDue && d.limiter.CountWaiters(budget.Pack) < maxLimiterBacklog
 }
 
 // computePieceTime returns how long the budget takes to emit one piece.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -37,6 +38,8 @@ type session struct {
 	member identity.MemberID
 	conn   *transport.Conn
 	writes *outbox.Queue[func()] // in turn, so that each keeps its budget priority
+	// deltaReplies has a channel for each piece whose wire.DeltaOffer awaits its reply.
+	deltaReplies sync.Map
 
 	// The distribution's mutex guards the rest.
 	demand         wire.PackDemand
@@ -115,6 +118,8 @@ func (d *distribution) handleMessage(s *session, message wire.Message) error {
 		return d.applyReceiptLocked(s, message)
 	case *wire.Block:
 		return d.applyUploadLocked(s, message)
+	case *wire.DeltaReply:
+		return d.applyDeltaReplyLocked(s, message)
 	case *wire.Holdings:
 		return d.applyHoldingsLocked(s, message)
 	default:
@@ -125,8 +130,8 @@ func (d *distribution) handleMessage(s *session, message wire.Message) error {
 func (d *distribution) applyDemandLocked(s *session, demand *wire.PackDemand) error {
 	if s.demandCredit > 0 {
 		s.demandCredit--
-	} else if !s.demandLimit.Allow() {
-		return fmt.Errorf("%w: over %d demands a second", wire.ErrMalformed, demandRate)
+	} else if err := s.checkMessageRate("demands"); err != nil {
+		return err
 	}
 	if len(demand.Candidates) > grants.MaxCandidateCount {
 		return fmt.Errorf("%w: %d candidates, limit %d", wire.ErrMalformed, len(demand.Candidates), grants.MaxCandidateCount)
@@ -138,6 +143,14 @@ func (d *distribution) applyDemandLocked(s *session, demand *wire.PackDemand) er
 		Lag: demand.Lag, DeadlineLag: demand.DeadlineLag,
 	})
 	d.requestUploadLocked(s, time.Now())
+	return nil
+}
+
+// checkMessageRate counts one message of kind.
+func (s *session) checkMessageRate(kind string) error {
+	if !s.demandLimit.Allow() {
+		return fmt.Errorf("%w: over %d %s a second", wire.ErrMalformed, demandRate, kind)
+	}
 	return nil
 }
 
@@ -160,8 +173,8 @@ func (d *distribution) applyReceiptLocked(s *session, receipt *wire.PackReceipt)
 }
 
 func (d *distribution) applyHoldingsLocked(s *session, holdings *wire.Holdings) error {
-	if !s.demandLimit.Allow() {
-		return fmt.Errorf("%w: over %d sample replies a second", wire.ErrMalformed, demandRate)
+	if err := s.checkMessageRate("sample replies"); err != nil {
+		return err
 	}
 	held, err := bitmap.Decode(holdings.Data, d.header.PieceCount())
 	if err == nil && d.superSeeder.AddSampleReply(s.member, held) {

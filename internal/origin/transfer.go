@@ -6,21 +6,18 @@ import (
 
 	"pollen/internal/origin/budget"
 	"pollen/internal/origin/superseed"
+	"pollen/internal/protocol/delta"
 	"pollen/internal/protocol/wire"
 )
 
 // transferPiece reads, verifies and sends one granted piece. Transfers to the
 // same member verify in parallel and send in turn.
-func (d *distribution) transferPiece(s *session, grant superseed.Grant) {
-	buffer, _ := d.buffers.Get().(*[]byte)
-	defer d.buffers.Put(buffer)
-	proof, data, err := d.readPiece(grant.Piece, *buffer)
-	if err == nil {
-		d.sendPiece(s, grant, proof, data)
-	}
+func (d *distribution) transferPiece(s *session, grant superseed.Grant, isDelta bool) {
+	omittedBytes, err := d.sendPiece(s, grant, isDelta)
 
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.creditOmittedBytesLocked(omittedBytes)
 	s.sendingCount--
 	d.sendingCount--
 	s.lastProgress = time.Now()
@@ -30,13 +27,32 @@ func (d *distribution) transferPiece(s *session, grant superseed.Grant) {
 	d.wake.Notify()
 }
 
-func (d *distribution) sendPiece(s *session, grant superseed.Grant, proof, data []byte) {
+// sendPiece fails only if the piece is unreadable.
+func (d *distribution) sendPiece(s *session, grant superseed.Grant, isDelta bool) (omittedBytes int, err error) {
+	var omitted delta.BlockSet
+	if isDelta {
+		if omitted, err = d.offerDelta(s, grant.Piece); err != nil {
+			return 0, err
+		}
+	}
+	buffer, _ := d.buffers.Get().(*[]byte)
+	defer d.buffers.Put(buffer)
+	proof, data, err := d.readPiece(grant.Piece, *buffer)
+	if err != nil {
+		return 0, err
+	}
+	if isDelta {
+		proof = nil
+	}
 	messages := []wire.Message{&wire.PackGrant{Piece: grant.Piece, EndsDemand: grant.EndsDemand, IsMatchedRescue: grant.Reason == superseed.GrantMatched}}
 	for block := range slices.Chunk(data, wire.BlockSize) {
+		if omitted.Has(len(messages) - 1) {
+			block, omittedBytes = nil, omittedBytes+len(block)
+		}
 		messages = append(messages, &wire.Block{Index: len(messages) - 1, Proof: proof, Data: block})
 		proof = nil
 	}
-	d.counters.grantedBytes[grant.Reason].Add(int64(len(data)))
+	d.counters.grantedBytes[grant.Reason].Add(int64(len(data) - omittedBytes))
 	if grant.Reason == superseed.GrantAssist {
 		d.log.recordAssist(s.member, len(data))
 	} else if grant.IsUnmatched() {
@@ -50,4 +66,5 @@ func (d *distribution) sendPiece(s *session, grant superseed.Grant, proof, data 
 		d.mutex.Unlock()
 		s.sendMessages(budget.Pack, messages...)
 	})
+	return omittedBytes, nil
 }

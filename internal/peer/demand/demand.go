@@ -54,6 +54,8 @@ type Progress struct {
 	GrantedCount int
 	// Lag is the latest result of LagMeter.MeasureLag.
 	Lag Lag
+	// HasDeltaBase reports that an earlier version may have blocks of missing pieces.
+	HasDeltaBase bool
 	// IsPaused reports that the member cannot store pieces at present.
 	IsPaused bool
 }

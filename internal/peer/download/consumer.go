@@ -82,6 +82,7 @@ func (s *swarm) computeDemand() originclient.Demand {
 		IsStarved:    s.isStarved,
 		PartnerCount: s.partnerSet.Len(),
 		UploadRate:   int64(s.config.Uplink.Rate()),
+		HasDeltaBase: s.store.HasAnyDeltaBase(),
 		// During an import, the origin could send pieces that are already on disk.
 		IsPaused: s.isUserPaused.Load() || s.storeStatus.State == store.Paused || s.storeStatus.IsImporting,
 	}

@@ -21,7 +21,7 @@ func (l *link) buildDemand(state Demand) *wire.PackDemand {
 	if l != l.links[0] && !state.HasPriority { // Only the first choice assists such a member.
 		next.Shortfall, next.Ticket = 0, wire.ShortfallTicket{}
 	}
-	next.Content = wire.ContentID(l.header.ContentID())
+	next.Content, next.IsDelta = wire.ContentID(l.header.ContentID()), state.HasDeltaBase
 	return &next
 }
 

@@ -63,6 +63,10 @@ func (s *session) receiveGrant(ctx context.Context) (*wire.PackGrant, error) {
 		switch message := message.(type) {
 		case *wire.PackGrant:
 			return message, nil
+		case *wire.DeltaOffer:
+			if err := s.answerOffer(message); err != nil {
+				return nil, err
+			}
 		case *wire.PackRelease:
 			return nil, &releaseError{*message}
 		case *wire.PackUploadRequest:
@@ -77,6 +81,8 @@ func (s *session) receiveGrant(ctx context.Context) (*wire.PackGrant, error) {
 }
 
 func (s *session) receiveBlocks(grant *wire.PackGrant, piece *grantedPiece) error {
+	offer := s.offers[grant.Piece]
+	delete(s.offers, grant.Piece)
 	piece.grant, piece.proof, piece.data = grant, piece.proof[:0], piece.data[:0]
 	for blockIndex := 0; blockIndex*wire.BlockSize < s.header.PieceLength(grant.Piece); blockIndex++ {
 		message, err := s.conn.Receive()
@@ -88,7 +94,13 @@ func (s *session) receiveBlocks(grant *wire.PackGrant, piece *grantedPiece) erro
 		if !ok || block.Index != blockIndex {
 			return fmt.Errorf("%w: expected block %d of piece %d", wire.ErrMalformed, blockIndex, grant.Piece)
 		}
-		piece.proof, piece.data = append(piece.proof, block.Proof...), append(piece.data, block.Data...)
+		piece.proof = append(piece.proof, block.Proof...)
+		if piece.data, err = offer.appendBlock(piece.data, block); err != nil {
+			return fmt.Errorf("read block %d of piece %d from an earlier version: %w", blockIndex, grant.Piece, err)
+		}
+	}
+	if len(piece.proof) == 0 {
+		piece.proof = offer.proof
 	}
 	return nil
 }

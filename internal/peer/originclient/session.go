@@ -61,6 +61,7 @@ type session struct {
 	// requestedBytes is from the last PackUploadRequest.
 	requestedBytes  atomic.Int64
 	uploadRequested wait.Signal
+	offers          map[int]acceptedOffer // by piece; belongs to the receiver
 	// demandLock keeps a receipt from overtaking a demand that names its piece,
 	// which would have the piece granted twice.
 	demandLock *semaphore.Weighted
@@ -80,6 +81,7 @@ func (l *link) newSession(conn *transport.Conn) *session {
 	return &session{
 		link: l, conn: conn, events: make(chan wire.Message, 2*maxVerifierCount), schedule: demand.NewSchedule(l.header.PieceSize, l.header.PieceCount()),
 		demandLock: semaphore.NewWeighted(1), receiptSlots: semaphore.NewWeighted(maxVerifierCount), uploadRequested: wait.NewSignal(),
+		offers: map[int]acceptedOffer{},
 	}
 }
 

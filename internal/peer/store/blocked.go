@@ -58,7 +58,7 @@ func (p *pack) retryBlockedFiles() {
 
 // listBlockingFiles returns Status.LockedFiles and Status.EditedFiles.
 func (p *pack) listBlockingFiles(leftoverPaths []string) (locked, edited []string) {
-	paths := slices.AppendSeq(append(p.occupants.listLockedPaths(), leftoverPaths...), maps.Values(p.unreadableFiles))
+	paths := slices.AppendSeq(append(p.listLockedOccupants(), leftoverPaths...), maps.Values(p.unreadableFiles))
 	paths = append(paths, p.blockedDirectories...)
 	for _, path := range sortUnique(slices.AppendSeq(paths, maps.Values(p.blocked))) {
 		if p.occupants.isEdit(path) {

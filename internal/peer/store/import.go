@@ -137,7 +137,9 @@ func (p *pack) countImportPieces() int {
 }
 
 // isImporting reports whether pieces from the disk are yet to be tried or committed.
-func (p *pack) isImporting() bool { return p != nil && p.countImportPieces()+len(p.imported) > 0 }
+func (p *pack) isImporting() bool {
+	return p != nil && (p.countImportPieces()+len(p.imported) > 0 || p.deltas.isPreparing())
+}
 
 // importBatch writes the next queued pieces that verify, as if they had been
 // received. The files that supply them are only read.
@@ -176,7 +178,10 @@ func (s *Store) importBatch() error {
 
 // takeImported splits committed pieces into the imported and the received ones.
 func (p *pack) takeImported(pieces []int) (imported, received []int) {
-	if p == nil || len(p.imported) == 0 {
+	if p == nil {
+		return nil, pieces
+	}
+	if p.imported = append(p.imported, p.deltas.takeRebuilt()...); len(p.imported) == 0 {
 		return nil, pieces
 	}
 	slices.Sort(p.imported)

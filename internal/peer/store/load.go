@@ -208,6 +208,10 @@ func (s *Store) closeStorage() error {
 func (s *Store) setStorage(storage pieceStorage) {
 	s.storage = storage
 	s.pack, _ = storage.(*pack)
+	s.deltaBase.Store(nil)
+	if _, isSpool := storage.(*spool); isSpool {
+		s.deltaBase.Store(s.version.newTableBase(s.listedLayout.Load()))
+	}
 }
 
 func subtractPieces(minuend, subtrahend *bitmap.Bitmap) []int {

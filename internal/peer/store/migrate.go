@@ -407,6 +407,9 @@ func (m *migration) moveFiles() error {
 			return err
 		}
 	}
+	if err := m.keepReplacedFiles(); err != nil {
+		return err
+	}
 	for _, from := range m.sources {
 		if err := m.releaseFinalPaths(from); err != nil {
 			return err

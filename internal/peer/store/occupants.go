@@ -117,7 +117,7 @@ func (s *Store) releaseOccupants() (isChanged bool, err error) {
 		return false, nil
 	}
 	for _, tablePath := range slices.Backward(slices.Sorted(maps.Keys(p.occupants))) { // children first
-		if p.isSkippedEdit(tablePath) {
+		if p.isSkippedEdit(tablePath) || p.isReplaced(tablePath) {
 			remaining[tablePath] = p.occupants[tablePath]
 		} else if err := p.addOccupantAfter(p.vacateOccupiedPath(tablePath), tablePath, remaining); err != nil {
 			return false, err

@@ -40,12 +40,14 @@ type pack struct {
 	syncedNames    *bitmap.Bitmap // the files whose partial path is known to be durable
 	changes        changeList
 	encryptedFiles []int
-	unhashed       []int     // the remaining pieces of the files in hashing
-	importer       *importer // nil without work
-	imported       []int     // pieces that await their commit
+	unhashed       []int      // the remaining pieces of the files in hashing
+	importer       *importer  // nil without work
+	imported       []int      // pieces that await their commit
+	deltas         *deltaPlan // nil unless a file that lacks pieces has a base
 	occupants      occupantList
-	occupiedPaths  map[string]bool // by manifest.FoldPath: true for an occupant, false for its ancestors
-	detector       *editDetector   // loaded on demand
+	replaced       map[string]replacedFile // the occupants that may keep their paths
+	occupiedPaths  map[string]bool         // by manifest.FoldPath: true for an occupant, false for its ancestors
+	detector       *editDetector           // loaded on demand
 	hashBuffers    [][]byte
 	recentFiles    []string // shared with Status, so replaced and never modified
 	needsExtension bool     // see maxGapPieceCount
@@ -95,6 +97,7 @@ func openPack(layout *layout, renameLock sync.Locker, workerCount int) (*pack, e
 	if err := errors.Join(p.setOccupants(p.readOccupants()), p.locateFiles()); err != nil {
 		return nil, errors.Join(err, p.close())
 	}
+	p.replaced = p.readReplacedFiles(p.occupants)
 	if err := errors.Join(p.syncPendingDirectories(), p.recoverDecryption()); err != nil {
 		return nil, errors.Join(err, p.close())
 	}

@@ -110,7 +110,7 @@ func (l location) removeUntilFree(requiredBytes int64, listFiles func() []string
 // yet import from its files, so those are deleted only for missing pieces.
 func (s *Store) keepSpaceReserve() error {
 	reserve := s.version.getSpaceReserve()
-	if s.mayUseRetainedFiles() {
+	if s.mayUseRetainedFiles() || s.pack.deltas != nil {
 		reserve = minSpaceReserve
 	}
 	if len(s.superseded) > 0 {

@@ -24,7 +24,7 @@ const (
 
 // needsHashing reports whether verifyBatch or importBatch has work. A nil pack has none.
 func (p *pack) needsHashing() bool {
-	return p != nil && p.queued.Count()+p.hashing.Count()+p.countImportPieces() > 0
+	return p != nil && (p.queued.Count()+p.hashing.Count()+p.countImportPieces() > 0 || p.deltas.hasWork())
 }
 
 // verifyBatch reads back the next part of the whole files, and returns the

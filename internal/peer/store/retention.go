@@ -87,6 +87,7 @@ func (l *layout) retainFile(fileIndex int) error {
 // longer need. It requires a pack.
 func (s *Store) maintainSuperseded() error {
 	s.pack.detector = nil
+	s.releaseUnusedDeltas()
 	s.pack.cache.addLayout(s.pack.layout)
 	return errors.Join(s.archive.unload(), s.expireVersions())
 }

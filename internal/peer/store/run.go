@@ -110,6 +110,9 @@ func (s *Store) scanOutput() error {
 	if err := s.updateConfirmingPieces(); err != nil {
 		return err
 	}
+	if err := s.reviewReplacedFiles(); err != nil {
+		return err
+	}
 	_ = s.pack.makeEmptyDirectories() // A failure must delay no file.
 	s.pack.retryBlockedFiles()
 	s.updateSuspendedPieces()
@@ -148,6 +151,9 @@ func (s *Store) runStep(commit bool) error {
 		return err
 	}
 	if err := s.importBatch(); err != nil {
+		return err
+	}
+	if err := s.runDeltaStep(); err != nil {
 		return err
 	}
 	if commit {
@@ -258,6 +264,9 @@ func (s *Store) isCommitUrgent() bool {
 }
 
 func (s *Store) commitPending() error {
+	if err := s.releaseReplacedFiles(func(fileIndex int, _ replacedFile) bool { return s.pack.verified.Has(fileIndex) }); err != nil {
+		return err
+	}
 	if err := s.writeDeferred(); err != nil {
 		return err
 	}
@@ -282,6 +291,9 @@ func (s *Store) commitPending() error {
 // pauseUntilReloaded discards the uncommitted pieces, because the kernel may
 // have dropped their pages after a failed write or sync.
 func (s *Store) pauseUntilReloaded(ctx context.Context, cause error) {
+	if disk.IsFull(cause) && s.version.checkPresent() == nil { // Only retained files can be reclaimed. The reload repeats what fails.
+		_ = s.releaseReplacedFiles(func(int, replacedFile) bool { return true })
+	}
 	for cause != nil {
 		if err := s.version.checkPresent(); err != nil {
 			cause = err

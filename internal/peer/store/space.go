@@ -27,6 +27,9 @@ func ExplainNoSpace(err error) error {
 // checkOutput finds in advance what would keep the download from finishing.
 func (s *Store) checkOutput() error {
 	if s.pack != nil {
+		if err := s.reviewReplacedFiles(); err != nil {
+			return err
+		}
 		if err := s.reconcileWrittenList(); err != nil {
 			return err
 		}
@@ -40,6 +43,7 @@ func (s *Store) checkOutput() error {
 		if err := s.pack.planImport(s.superseded, s.patchContents); err != nil {
 			return err
 		}
+		s.pack.planDeltas(s.superseded)
 		s.version.createReserveFile()
 	}
 	return s.checkRequiredSpace()
@@ -56,6 +60,7 @@ func (s *Store) checkRequiredSpace() (err error) {
 	}
 	if s.shortage = cmp.Or(s.pack.checkFileSizes(s.Selection()), err); s.shortage != nil && s.pack != nil {
 		s.pack.importer = nil
+		s.cancelDeltas()
 	}
 	return nil
 }

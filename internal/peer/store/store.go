@@ -131,6 +131,7 @@ type Store struct {
 	reloadCount  atomic.Int64 // calls of ReloadPreferences
 	selection    atomic.Pointer[Selection]
 	listedLayout atomic.Pointer[layout] // the previous one until the file table is whole
+	deltaBase    atomic.Pointer[deltaBase]
 
 	// Set by Open.
 	mayReuseFiles     bool

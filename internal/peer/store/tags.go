@@ -50,7 +50,7 @@ func (s *Store) ReadProof(pieceIndex int, buffer []byte) (proof []byte, _ error)
 // they match their tags. If not, only ReadPiece can tell whether the piece is damaged.
 func (s *Store) ReadBlocks(pieceIndex, blockIndex int, data []byte) (isVerified bool) {
 	s.useHeldPiece(pieceIndex, func(p *pack, entry blocktag.Entry) {
-		isVerified = p.readRange(pieceIndex, blockIndex*merkle.BlockSize, data) == nil && entry.MatchesBlocks(blockIndex, data)
+		isVerified = p.readRange(pieceIndex, blockIndex*merkle.BlockSize, data, p.readExtent) == nil && entry.MatchesBlocks(blockIndex, data)
 	})
 	return isVerified
 }
@@ -68,16 +68,16 @@ func (s *Store) useHeldPiece(pieceIndex int, use func(*pack, blocktag.Entry)) {
 }
 
 // readRange fills data from offset in a piece, with zeros for the bytes that are in no file.
-func (p *pack) readRange(pieceIndex, offset int, data []byte) error {
+func (l *layout) readRange(pieceIndex, offset int, data []byte, readExtent extentReader) error {
 	filledCount := 0
-	for extent := range p.table.Extents(p.header, pieceIndex) {
+	for extent := range l.table.Extents(l.header, pieceIndex) {
 		start, end := max(extent.PieceOffset-offset, 0), min(extent.PieceOffset+extent.Length-offset, len(data))
 		if start >= end {
 			continue
 		}
 		extent.FileOffset += int64(offset + start - extent.PieceOffset)
 		extent.PieceOffset, extent.Length = offset+start, end-start
-		if err := p.readExtent(extent, data[start:end]); err != nil {
+		if err := readExtent(extent, data[start:end]); err != nil {
 			return err
 		}
 		clear(data[filledCount:start])

@@ -201,7 +201,7 @@ func (p *pack) hasPendingTakedown(takedowns Takedowns) bool {
 			return true
 		}
 	}
-	return p.hasLockedOccupant()
+	return len(p.listLockedOccupants()) > 0
 }
 
 // confirmTakedowns sets takedownsID once the pack has no written or hidden file of selection's takedowns. It must follow their removal.

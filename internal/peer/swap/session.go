@@ -18,6 +18,8 @@ type Session struct {
 	// offers are the partner's unanswered requests, numbered from agreed+1.
 	// Only one side has unanswered requests at a time.
 	offers []wire.PieceID
+	// deltaRequests has the IsDelta of the partner's requests, by their number modulo MaxOpen.
+	deltaRequests [MaxOpen]bool
 
 	uncommitted   []wire.Message // wait for the next checkpoint
 	dirty         bool           // the ledger lacks something that they depend on
@@ -111,6 +113,7 @@ func (s *Session) HandleRequest(request *wire.Request) (Agreement, bool, error) 
 		request.Piece == NoPiece || request.IsUneven && isAnswer {
 		return Agreement{}, false, fmt.Errorf("%w: unexpected request for swap %d", ErrProtocol, request.Sequence)
 	}
+	s.deltaRequests[request.Sequence%MaxOpen] = request.IsDelta
 	if !isAnswer {
 		s.offers = append(s.offers, request.Piece)
 		if request.IsUneven {

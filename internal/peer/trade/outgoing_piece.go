@@ -5,6 +5,7 @@ import (
 
 	"pollen/internal/peer/swap"
 	"pollen/internal/platform/bufferpool"
+	"pollen/internal/protocol/delta"
 	"pollen/internal/protocol/wire"
 )
 
@@ -31,6 +32,10 @@ type outgoingPiece struct {
 	ranges  RangeStorage // nil if data stays in memory between writes
 	buffer  *[]byte      // holds data, or the blocks of one write
 	batched bool         // its last block is in the batch
+
+	isDelta      bool
+	fingerprints []delta.Fingerprint
+	omitted      delta.BlockSet
 }
 
 func (p *outgoingPiece) isRead() bool { return p.length > 0 }
@@ -39,13 +44,17 @@ func (p *outgoingPiece) needsRead() bool { return p.swarm != nil && !p.isRead() 
 
 // readProof sets proof and length, and data unless the piece can be read in parts.
 func (p *outgoingPiece) readProof() (err error) {
-	storage, ok := p.swarm.Swarm.(RangeStorage)
-	if !ok || p.swarm.info.PieceSize <= wire.BlockSize {
-		return p.readWhole()
+	if p.swarm.info.PieceSize > wire.BlockSize {
+		p.ranges, _ = p.swarm.Swarm.(RangeStorage)
 	}
-	p.ranges = storage
-	defer p.releaseBuffer()
-	p.proof, p.length, err = storage.ReadProof(p.id, p.replaceBuffer(p.swarm.info.PieceSize))
+	defer p.releaseBlocks()
+	if p.ranges == nil || p.isDelta {
+		if err = p.readWhole(); p.isDelta {
+			p.fingerprints = delta.ComputeFingerprints(p.data)
+		}
+		return err
+	}
+	p.proof, p.length, err = p.ranges.ReadProof(p.id, p.replaceBuffer(p.swarm.info.PieceSize))
 	p.proof = slices.Clone(p.proof)
 	return err
 }
@@ -58,18 +67,26 @@ func (p *outgoingPiece) readWhole() (err error) {
 
 // describeBlock returns the block at position. It must not be sent before loadBlocks.
 func (p *outgoingPiece) describeBlock(position swap.Position) wire.Block {
-	length := min(wire.BlockSize, p.length-position.Offset)
+	length := p.getBlockLength(position)
 	block := wire.Block{Sequence: position.Sequence, Index: position.Offset / wire.BlockSize, Data: unloadedData[:length]}
 	if block.Index == 0 {
 		block.Proof = p.proof
 	}
+	if p.omitted.Has(block.Index) {
+		block.Data = nil
+	}
 	return block
+}
+
+// getBlockLength also counts the data of an omitted block.
+func (p *outgoingPiece) getBlockLength(position swap.Position) int {
+	return min(wire.BlockSize, p.length-position.Offset)
 }
 
 // loadBlocks sets the Data of consecutive blocks, which is valid until they have been encoded.
 // If ReadBlocks cannot verify them, ReadPiece decides whether the piece is damaged.
 func (p *outgoingPiece) loadBlocks(blocks []wire.Block) error {
-	if len(blocks) == 0 {
+	if !slices.ContainsFunc(blocks, func(block wire.Block) bool { return len(block.Data) > 0 }) {
 		return nil
 	}
 	data, err := p.readBlocks(blocks[0].Index, len(blocks))

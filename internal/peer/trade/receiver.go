@@ -9,6 +9,7 @@ import (
 	"pollen/internal/peer/swap"
 	"pollen/internal/platform/bufferpool"
 	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/delta"
 	"pollen/internal/protocol/wire"
 )
 
@@ -24,6 +25,9 @@ type receiver struct {
 	blocks   blocklist.List
 	proof    []byte
 	verifier BlockVerifier
+	// isOffered means that a wire.DeltaOffer has set proof and local.
+	isOffered bool
+	local     delta.LocalBlocks
 }
 
 func (r *receiver) run() error {
@@ -36,6 +40,10 @@ func (r *receiver) run() error {
 		switch message := message.(type) {
 		case *wire.Block:
 			err = r.handleBlock(message)
+		case *wire.DeltaOffer:
+			err = r.handleDeltaOffer(message)
+		case *wire.DeltaReply:
+			err = r.updateState(func() error { return r.handleDeltaReplyLocked(message) })
 		case *wire.Confirm:
 			err = r.updateState(func() error { return r.swaps.HandleConfirm(message) })
 			r.sendable.Notify()
@@ -99,45 +107,72 @@ func (r *receiver) sampleAgreementDelayLocked(now time.Time) {
 	r.proposedAt = time.Time{}
 }
 
-func (r *receiver) handleBlock(block *wire.Block) error {
-	var position swap.Position
-	err := r.updateState(func() (err error) {
+// expectBlock checks that block is due, and sets source at the start of a piece.
+func (r *receiver) expectBlock(block *wire.Block) (position swap.Position, err error) {
+	err = r.updateState(func() (err error) {
 		position, err = r.swaps.ExpectBlock(block)
 		if err == nil && block.Index == 0 {
 			r.source, err = r.engine.findSwarmLocked(position.Content)
 		}
 		return err
 	})
+	return position, err
+}
+
+func (r *receiver) handleBlock(block *wire.Block) error {
+	position, err := r.expectBlock(block)
 	if err != nil {
 		return err
 	}
-	if err := r.verifyBlock(position.DownloadPiece, block); err != nil {
-		return fmt.Errorf("%w: block %d of piece %d: %w", errInvalidData, block.Index, position.DownloadPiece, err)
+	length, err := r.appendBlock(position.DownloadPiece, block)
+	if err != nil {
+		return err
 	}
-	r.blocks.AppendCopy(block.Data)
-	whole := position.Offset+len(block.Data) == r.verifier.Length()
+	whole := position.Offset+length == r.verifier.Length()
 
 	var reserved bool
 	err = r.updateState(func() error {
-		r.creditBlockLocked(position, len(block.Data), whole)
+		r.creditBlockLocked(position, length, whole)
+		r.engine.totals.ReceivedBytes += int64(len(block.Data))
 		reserved = whole && r.takeReservationLocked(position.Swap)
 		return nil
 	})
 	if err == nil && whole {
 		r.storePiece(position.DownloadPiece, reserved)
+		r.isOffered, r.local = false, delta.LocalBlocks{}
 	}
 	return err
 }
 
-func (r *receiver) verifyBlock(piece wire.PieceID, block *wire.Block) (err error) {
-	if block.Index == 0 {
-		r.proof = append(r.proof[:0], block.Proof...)
-		r.verifier, err = r.source.VerifyProof(piece, r.proof)
-		if err != nil {
-			return err
+// appendBlock verifies block and adds it to blocks.
+func (r *receiver) appendBlock(piece wire.PieceID, block *wire.Block) (length int, err error) {
+	if block.Index == 0 && !r.isOffered {
+		if err := r.verifyProof(piece, block.Proof); err != nil {
+			return 0, err
 		}
 	}
-	return r.verifier.VerifyBlock(block.Index, block.Data)
+	data := block.Data
+	if len(data) == 0 && r.local.Set.Has(block.Index) {
+		buffer := bufferpool.Get(wire.BlockSize)
+		defer bufferpool.Put(buffer)
+		// That is no fault of the partner. The next session repeats the transfer with all of its blocks.
+		if data, err = r.local.Read(block.Index, (*buffer)[:wire.BlockSize]); err != nil {
+			return 0, fmt.Errorf("read block %d of piece %d from an earlier version: %w", block.Index, piece, err)
+		}
+	}
+	if err := r.verifier.VerifyBlock(block.Index, data); err != nil {
+		return 0, fmt.Errorf("%w: block %d of piece %d: %w", errInvalidData, block.Index, piece, err)
+	}
+	r.blocks.AppendCopy(data)
+	return len(data), nil
+}
+
+func (r *receiver) verifyProof(piece wire.PieceID, proof []byte) (err error) {
+	r.proof = append(r.proof[:0], proof...)
+	if r.verifier, err = r.source.VerifyProof(piece, r.proof); err != nil {
+		return fmt.Errorf("%w: proof of piece %d: %w", errInvalidData, piece, err)
+	}
+	return nil
 }
 
 func (r *receiver) creditBlockLocked(position swap.Position, length int, whole bool) {
@@ -148,7 +183,6 @@ func (r *receiver) creditBlockLocked(position swap.Position, length int, whole b
 	}
 	r.swaps.MarkReceived(length, whole)
 	r.stats.ReceivedBytes += int64(length)
-	r.engine.totals.ReceivedBytes += int64(length)
 	r.lastProgress = time.Now()
 	if _, ok := r.swaps.NextBlock(); ok {
 		r.sendable.Notify()

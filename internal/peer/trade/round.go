@@ -168,6 +168,7 @@ func (s *session) buildProposal(piece wire.PieceID) swap.Swap {
 // recordRequestLocked takes over the reservation of the requested piece.
 func (s *session) recordRequestLocked(requested swap.Agreement, isAgreed bool) {
 	s.reserved = append(s.reserved, requested.DownloadPiece)
+	s.requestDeltaLocked(requested.DownloadPiece)
 	s.updateStatsLocked()
 	s.tracePiece(trace.SwapRequested, swap.Position{Agreement: requested}, requested.DownloadPiece, 0)
 	if isAgreed {

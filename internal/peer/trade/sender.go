@@ -95,8 +95,9 @@ func (s *sender) takeOutboxLocked() {
 	s.outbox = s.outbox[:0]
 }
 
+// takeBlocksLocked takes at most blockLimit blocks that have data.
 func (s *sender) takeBlocksLocked(blockLimit int) {
-	for index := 0; index < blockLimit && !s.piece.batched; index++ {
+	for index := 0; index < len(s.blocks) && blockLimit > 0 && !s.piece.batched; index++ {
 		position, ok := s.swaps.NextBlock()
 		if !ok {
 			return
@@ -104,15 +105,21 @@ func (s *sender) takeBlocksLocked(blockLimit int) {
 		if !s.piece.isRead() {
 			// A removed swarm leaves this nil, and the session stalls.
 			s.piece.swarm, s.piece.id = s.engine.swarms[position.Content], position.UploadPiece
+			s.piece.isDelta = s.swaps.IsDeltaRequested()
 			return
 		}
-		block := &s.blocks[index]
-		*block = s.piece.describeBlock(position)
+		if s.piece.isDelta && !s.takeOfferLocked(position) {
+			return
+		}
+		block, length := &s.blocks[index], s.piece.getBlockLength(position)
+		if *block = s.piece.describeBlock(position); len(block.Data) > 0 {
+			blockLimit--
+		}
 		s.batch, s.blockCount = append(s.batch, block), index+1
-		s.piece.batched = position.Offset+len(block.Data) == s.piece.length
+		s.piece.batched = position.Offset+length == s.piece.length
 		s.swaps.MarkSent(s.piece.batched)
 		s.writingLastBlock = s.piece.batched
-		s.tracePiece(trace.BlockSent, position, position.UploadPiece, len(block.Data))
+		s.tracePiece(trace.BlockSent, position, position.UploadPiece, length)
 		s.engine.totals.SentBytes += int64(len(block.Data))
 	}
 }

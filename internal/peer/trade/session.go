@@ -52,6 +52,7 @@ type session struct {
 	countedDonations  pairDonations  // the pair's part of Engine.totals
 	recordedBytes     int64          // the part of stats.ReceivedBytes that swarm.deliveries has had
 	outbox            []wire.Message
+	offered           deltaExchange
 	closeSent         bool
 	hasSentSlowSync   bool
 	hasSlowPartner    bool // it has sent wire.SlowSync

@@ -84,15 +84,30 @@ type Request struct {
 	Received uint64
 	// IsUneven also requests the next two numbers, in which the sender takes no piece.
 	IsUneven bool
+	// IsDelta asks for a DeltaOffer before the piece's blocks.
+	IsDelta bool
 }
+
+// The bits of a Request's last field, which is omitted if it is zero.
+const (
+	flagUneven = 1 << iota
+	flagDelta
+)
 
 // Type implements Message.
 func (*Request) Type() Type { return typeRequest }
 
 func (m *Request) appendPayload(buffer []byte) []byte {
 	buffer = AppendUvarints(buffer, m.Sequence, uint64(m.Piece), m.Received)
+	var flags byte
 	if m.IsUneven {
-		return append(buffer, 1)
+		flags |= flagUneven
+	}
+	if m.IsDelta {
+		flags |= flagDelta
+	}
+	if flags != 0 {
+		return append(buffer, flags)
 	}
 	return buffer
 }
@@ -101,7 +116,11 @@ func (m *Request) parsePayload(payload *Cursor) {
 	m.Sequence = payload.ReadUvarint(math.MaxUint64)
 	m.Piece = PieceID(payload.ReadUvarint(math.MaxUint64))
 	m.Received = payload.ReadUvarint(math.MaxUint64)
-	m.IsUneven = payload.Len() > 0 && payload.ReadUvarint(1) == 1
+	var flags uint64
+	if payload.Len() > 0 {
+		flags = payload.ReadUvarint(flagUneven | flagDelta)
+	}
+	m.IsUneven, m.IsDelta = flags&flagUneven != 0, flags&flagDelta != 0
 }
 
 // Reject refuses the partner's Request for Sequence and every later one.
@@ -130,7 +149,7 @@ func (m *Confirm) appendPayload(buffer []byte) []byte { return AppendUvarints(bu
 func (m *Confirm) parsePayload(payload *Cursor) { m.Sequence = payload.ReadUvarint(math.MaxUint64) }
 
 // Block carries part of the piece that the sender gives in swap number
-// Sequence. The block with Index zero carries the piece's proof.
+// Sequence. The block with Index zero carries the piece's proof, unless a DeltaOffer has.
 type Block struct {
 	Sequence uint64
 	Index    int

@@ -72,7 +72,7 @@ func stallSwaps(_ *transport.Conn, message wire.Message) wire.Message {
 // a bit of every block.
 func corruptBlocks(_ *transport.Conn, message wire.Message) wire.Message {
 	block, ok := message.(*wire.Block)
-	if !ok || block.Sequence == 1 {
+	if !ok || block.Sequence == 1 || len(block.Data) == 0 {
 		return message
 	}
 	return editCopy(block, func(corrupt *wire.Block) {

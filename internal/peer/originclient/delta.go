@@ -1,0 +1,44 @@
+package originclient
+
+import (
+	"fmt"
+	"slices"
+
+	"pollen/internal/protocol/delta"
+	"pollen/internal/protocol/wire"
+)
+
+// maxOfferCount bounds the offers that await their grants. An origin keeps fewer grants outstanding.
+const maxOfferCount = 1024
+
+// DeltaConsumer is a Consumer that can set Demand.HasDeltaBase.
+type DeltaConsumer interface {
+	// FindLocalBlocks keeps nothing of offer.
+	FindLocalBlocks(piece int, offer *wire.DeltaOffer) delta.LocalBlocks
+}
+
+// acceptedOffer is what the grant of a piece omits after a wire.DeltaOffer.
+type acceptedOffer struct {
+	proof []byte
+	local delta.LocalBlocks
+}
+
+func (s *session) answerOffer(offer *wire.DeltaOffer) error {
+	consumer, ok := s.Consumer.(DeltaConsumer)
+	if !ok || len(s.offers) >= maxOfferCount {
+		return fmt.Errorf("%w: unexpected delta offer of piece %d, after %d without a grant", wire.ErrMalformed, offer.Transfer, len(s.offers))
+	}
+	piece := wire.PieceID(offer.Transfer).PackIndex()
+	s.offers[piece] = acceptedOffer{slices.Clone(offer.Proof), consumer.FindLocalBlocks(piece, offer)}
+	return s.conn.Send(&wire.DeltaReply{Transfer: offer.Transfer, Local: s.offers[piece].local.Set})
+}
+
+// appendBlock appends the data of block, or else the local block, to data.
+func (o acceptedOffer) appendBlock(data []byte, block *wire.Block) ([]byte, error) {
+	if len(block.Data) > 0 || !o.local.Set.Has(block.Index) {
+		return append(data, block.Data...), nil
+	}
+	data = slices.Grow(data, wire.BlockSize)
+	local, err := o.local.Read(block.Index, data[len(data):][:wire.BlockSize])
+	return data[:len(data)+len(local)], err
+}
