@@ -74,6 +74,9 @@ func (d *Directory) buildVersion(ctx context.Context, embargoes embargoList, tar
 	_, plan.takenDown = catalog.FindDueTakedowns(d.Catalog().Takedowns, time.Now())
 	review := options.Review
 	options.SelectEmbargo = plan.selectKey
+	options.ExpectsEncryption = func(file manifest.File) bool {
+		return declarations.findDeclaration(file).embargo != nil || findFileAt(plan.previous, file.Path).Encryption != nil
+	}
 	options.Review = func(report *manifest.Report) error {
 		err := plan.checkVersion(report)
 		if err == nil && review != nil {

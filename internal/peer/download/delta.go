@@ -17,3 +17,6 @@ func (s *swarm) FindLocalBlocks(piece wire.PieceID, offer *wire.DeltaOffer) delt
 func (d *Download) FindLocalBlocks(piece int, offer *wire.DeltaOffer) delta.LocalBlocks {
 	return d.store.FindLocalBlocks(piece, offer.Proof, offer.Fingerprints)
 }
+
+// CountLocalPieces implements originclient.DeltaConsumer.
+func (d *Download) CountLocalPieces(piece int) int { return d.store.CountLocalPieces(piece) }

@@ -15,6 +15,8 @@ const maxOfferCount = 1024
 type DeltaConsumer interface {
 	// FindLocalBlocks keeps nothing of offer.
 	FindLocalBlocks(piece int, offer *wire.DeltaOffer) delta.LocalBlocks
+	// CountLocalPieces returns the number of consecutive stored pieces from piece on. It may wait for an import.
+	CountLocalPieces(piece int) int
 }
 
 // acceptedOffer is what the grant of a piece omits after a wire.DeltaOffer.
@@ -31,6 +33,19 @@ func (s *session) answerOffer(offer *wire.DeltaOffer) error {
 	piece := wire.PieceID(offer.Transfer).PackIndex()
 	s.offers[piece] = acceptedOffer{slices.Clone(offer.Proof), consumer.FindLocalBlocks(piece, offer)}
 	return s.conn.Send(&wire.DeltaReply{Transfer: offer.Transfer, Local: s.offers[piece].local.Set})
+}
+
+// countLocalPieces returns the number of pieces, from a delta transfer's on, that the first copy may leave out
+// like skipped ones. The member has probably imported them from an earlier version.
+func (s *session) countLocalPieces(piece *grantedPiece) int {
+	consumer, ok := s.Consumer.(DeltaConsumer)
+	if !ok || !piece.isDelta {
+		return 0
+	}
+	if pieceCount := consumer.CountLocalPieces(piece.grant.Piece); pieceCount > 1 {
+		return pieceCount
+	}
+	return 0
 }
 
 // appendBlock appends the data of block, or else the local block, to data.

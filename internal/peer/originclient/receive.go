@@ -20,6 +20,7 @@ const maxVerifierCount = 4
 type grantedPiece struct {
 	grant       *wire.PackGrant
 	proof, data []byte
+	isDelta     bool
 }
 
 // receiveMessages reads the connection until it fails, and passes the cause to cancel.
@@ -82,6 +83,7 @@ func (s *session) receiveGrant(ctx context.Context) (*wire.PackGrant, error) {
 
 func (s *session) receiveBlocks(grant *wire.PackGrant, piece *grantedPiece) error {
 	offer := s.offers[grant.Piece]
+	piece.isDelta = offer.local.Set != 0
 	delete(s.offers, grant.Piece)
 	piece.grant, piece.proof, piece.data = grant, piece.proof[:0], piece.data[:0]
 	for blockIndex := 0; blockIndex*wire.BlockSize < s.header.PieceLength(grant.Piece); blockIndex++ {
@@ -124,8 +126,10 @@ func (s *session) storePiece(piece *grantedPiece) error {
 			return fmt.Errorf("store piece %d: %w", pieceIndex, err)
 		}
 	}
+	receipt := s.buildReceipt(pieceIndex, !isMissing)
+	receipt.SkippedCount = max(receipt.SkippedCount, s.countLocalPieces(piece))
 	defer acquireSlots(s.demandLock, 1)()
-	return s.conn.Send(s.buildReceipt(pieceIndex, !isMissing))
+	return s.conn.Send(receipt)
 }
 
 func (s *session) traceGrant(piece *grantedPiece) {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"time"
 
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/delta"
@@ -14,8 +15,13 @@ import (
 	"pollen/internal/protocol/merkle"
 )
 
-// maxQueuedCandidateCount bounds deltaBase.candidates. A piece whose candidate is dropped is fetched as a delta.
-const maxQueuedCandidateCount = 1024
+const (
+	// maxQueuedCandidateCount bounds deltaBase.candidates. A piece whose candidate is dropped is fetched as a delta.
+	maxQueuedCandidateCount = 1024
+	// candidateTimeout is well below the time that an origin allows for a receipt.
+	candidateTimeout      = time.Second
+	candidatePollInterval = 5 * time.Millisecond
+)
 
 // baseFile is a file of a superseded version, or its file table.
 type baseFile struct {
@@ -111,9 +117,24 @@ func (s *Store) FindLocalBlocks(piece int, proof []byte, fingerprints []delta.Fi
 func (s *Store) queueCandidate(base *deltaBase, candidate pieceCandidate) {
 	select {
 	case base.candidates <- candidate:
+		s.hasCandidates.Store(true)
 		s.wakeup.Notify()
 	default:
 	}
+}
+
+// CountLocalPieces returns the number of consecutive written pieces from piece on. It first waits, for at most
+// candidateTimeout, until Run has imported the pieces around those that FindLocalBlocks has matched.
+func (s *Store) CountLocalPieces(piece int) (pieceCount int) {
+	for deadline := time.Now().Add(candidateTimeout); s.hasCandidates.Load() && s.HasAnyDeltaBase() && time.Now().Before(deadline); {
+		time.Sleep(candidatePollInterval)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.accepted.Has(piece + pieceCount) {
+		pieceCount++
+	}
+	return pieceCount
 }
 
 // move returns the candidate of the piece that is pieceCount pieces further on in both files.

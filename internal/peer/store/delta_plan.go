@@ -151,6 +151,7 @@ func (s *Store) runDeltaStep() error {
 	for range len(d.candidates) {
 		d.stack = append(d.stack, <-d.candidates)
 	}
+	defer func() { s.hasCandidates.Store(len(d.stack)+len(d.candidates) > 0) }()
 	switch {
 	case len(d.stack) > 0:
 		return s.importCandidates(d)

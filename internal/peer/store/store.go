@@ -126,12 +126,13 @@ type Store struct {
 
 	archive archive
 
-	order        atomic.Pointer[[]string]
-	embargoKeys  atomic.Pointer[[]embargo.Key]
-	reloadCount  atomic.Int64 // calls of ReloadPreferences
-	selection    atomic.Pointer[Selection]
-	listedLayout atomic.Pointer[layout] // the previous one until the file table is whole
-	deltaBase    atomic.Pointer[deltaBase]
+	order         atomic.Pointer[[]string]
+	embargoKeys   atomic.Pointer[[]embargo.Key]
+	reloadCount   atomic.Int64 // calls of ReloadPreferences
+	selection     atomic.Pointer[Selection]
+	listedLayout  atomic.Pointer[layout] // the previous one until the file table is whole
+	deltaBase     atomic.Pointer[deltaBase]
+	hasCandidates atomic.Bool // for CountLocalPieces
 
 	// Set by Open.
 	mayReuseFiles     bool

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"pollen/internal/platform/parallel"
@@ -40,6 +39,8 @@ type BuildOptions struct {
 	Exclude []string
 	// SelectEmbargo is nil for a pack without encrypted files.
 	SelectEmbargo EmbargoSelector
+	// ExpectsEncryption, unless nil, predicts SelectEmbargo for a file without a digest. A wrong answer only costs time.
+	ExpectsEncryption func(File) bool
 	// SettleTime is how long every file must have been unmodified. Build waits for the rest of it.
 	SettleTime time.Duration
 	// OnProgress, if not nil, is called concurrently with the bytes just hashed and
@@ -57,14 +58,20 @@ func (o BuildOptions) getPreviousHeader() Header {
 	return *cmp.Or(o.PreviousHeader, &Header{})
 }
 
-// newProgressReporter halves the counts, since each byte is hashed for a Digest and in a piece.
-func (o BuildOptions) newProgressReporter(totalSize int64) func(byteCount int) {
-	var hashedSize atomic.Int64
-	return func(byteCount int) {
-		if end := hashedSize.Add(int64(byteCount)); o.OnProgress != nil {
-			o.OnProgress(int(end/2-(end-int64(byteCount))/2), totalSize)
+// newProgressReporters returns one function for each read. A file that isDeferred counts half in each, and any other in the first.
+func (o BuildOptions) newProgressReporters(totalSize int64, isDeferred []bool) (first, second func(Extent)) {
+	getSecondShare := func(extent Extent) int {
+		if isDeferred[extent.FileIndex] { // The shares of any division into extents have the same sum.
+			return int((extent.FileOffset+int64(extent.Length))/2 - extent.FileOffset/2)
+		}
+		return 0
+	}
+	report := func(byteCount int) {
+		if o.OnProgress != nil && byteCount > 0 {
+			o.OnProgress(byteCount, totalSize)
 		}
 	}
+	return func(extent Extent) { report(extent.Length - getSecondShare(extent)) }, func(extent Extent) { report(getSecondShare(extent)) }
 }
 
 // Build checks and hashes directory on all cores. Unacceptable paths are
@@ -106,38 +113,39 @@ func hashFiles(ctx context.Context, directory string, table *Table, options Buil
 	if err := validateDataSize(table.sumSizes(), pieceSize); err != nil {
 		return nil, err
 	}
-	reportProgress := options.newProgressReporter(table.sumSizes())
-	contentHashes, err := table.computeDigests(ctx, directory, reportProgress)
+	// layOut returns a stream that holds only the files.
+	layOut := func(table *Table) (*Source, error) {
+		data := &Source{directory: directory, table: table, header: Header{
+			Version:   cmp.Or(options.Version, previous.Version+1),
+			PieceSize: pieceSize,
+			TotalSize: table.layOutFiles(history.listTables(pieceSize), pieceSize, options),
+			FileCount: len(table.Files),
+			Published: options.Published.Truncate(time.Second),
+			Deadline:  options.Deadline.Truncate(time.Second),
+		}}
+		return data, validateDataSize(data.header.TotalSize, pieceSize)
+	}
+	isDeferred := make([]bool, len(table.Files))
+	for index, file := range table.Files {
+		isDeferred[index] = options.ExpectsEncryption != nil && options.ExpectsEncryption(file)
+	}
+	reportFirstRead, reportSecondRead := options.newProgressReporters(table.sumSizes(), isDeferred)
+	provisional, _ := layOut(&Table{Files: slices.Clone(table.Files)}) // The final padding may be less.
+	read, err := provisional.readFiles(ctx, isDeferred, reportFirstRead)
 	if err != nil {
 		return nil, err
 	}
-	if err := table.encryptFiles(directory, contentHashes, options.SelectEmbargo); err != nil {
+	for index, hash := range read.contentHashes {
+		table.Files[index].Digest = newDigest(hash[:])
+	}
+	if err := table.encryptFiles(directory, read.contentHashes, options.SelectEmbargo); err != nil {
 		return nil, err
 	}
-	// The stream of data holds only the files.
-	data := &Source{directory: directory, table: table, header: Header{
-		Version:   cmp.Or(options.Version, previous.Version+1),
-		PieceSize: pieceSize,
-		TotalSize: table.layOutFiles(history.listTables(pieceSize), pieceSize, options),
-		FileCount: len(table.Files),
-		Published: options.Published.Truncate(time.Second),
-		Deadline:  options.Deadline.Truncate(time.Second),
-	}}
-	if err := validateDataSize(data.header.TotalSize, pieceSize); err != nil { // The padding depends on the digests.
+	data, err := layOut(table)
+	if err != nil {
 		return nil, err
 	}
-	hashes := make([]merkle.Hash, data.header.PieceCount())
-	err = data.visitPieces(ctx, func(index int, buffer []byte) error {
-		piece, err := data.readData(index, buffer)
-		if err != nil {
-			return err
-		}
-		hashes[index] = merkle.HashPiece(piece)
-		for extent := range table.Extents(data.header, index) {
-			reportProgress(extent.Length)
-		}
-		return nil
-	})
+	hashes, err := read.hashPieces(ctx, data, reportSecondRead)
 	if err != nil {
 		return nil, err
 	}

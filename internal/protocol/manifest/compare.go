@@ -26,12 +26,13 @@ func compareVersions(ctx context.Context, previous, next *Source) (*comparison, 
 		}
 	}
 	return c, previous.visitPieces(ctx, func(piece int, buffer []byte) error {
-		extents := c.listExtents(piece)
+		extents := previous.listExtents(piece)
 		if slices.ContainsFunc(extents, func(extent Extent) bool { return c.successors[extent.FileIndex] < 0 }) {
 			c.isPieceLost[piece] = true
 			return nil
 		}
-		if len(extents) == 1 && c.hasSameHash(piece, extents[0]) {
+		isChanged := slices.ContainsFunc(extents, func(extent Extent) bool { return !c.isUnchanged(extent) })
+		if !isChanged || len(extents) == 1 && c.hasSameHash(piece, extents[0]) {
 			return nil
 		}
 		_, _, err := relocated.ReadPiece(piece, buffer)
@@ -42,8 +43,9 @@ func compareVersions(ctx context.Context, previous, next *Source) (*comparison, 
 	})
 }
 
-func (c *comparison) listExtents(piece int) []Extent {
-	return slices.Collect(c.previous.table.Extents(c.previous.header, piece))
+// isUnchanged reports whether the digests show that the successor of the file of extent has its bytes.
+func (c *comparison) isUnchanged(extent Extent) bool {
+	return c.previous.table.Files[extent.FileIndex].HasSameDigest(c.next.table.Files[c.successors[extent.FileIndex]])
 }
 
 // hasSameHash reports whether next has an equal piece at the same offset of the
@@ -72,7 +74,7 @@ func (c *comparison) attributeDifferences() []fileDifference {
 		if !isLost {
 			continue
 		}
-		extents := c.listExtents(piece)
+		extents := c.previous.listExtents(piece)
 		lostPieces = append(lostPieces, extents)
 		if len(extents) == 1 {
 			differences[extents[0].FileIndex].isCertain = true

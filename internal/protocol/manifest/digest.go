@@ -1,18 +1,11 @@
 package manifest
 
 import (
-	"cmp"
-	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 	"io"
-	"path/filepath"
-	"runtime"
 	"slices"
 
-	"pollen/internal/platform/disk"
-	"pollen/internal/platform/parallel"
 	"pollen/internal/protocol/merkle"
 )
 
@@ -31,39 +24,6 @@ func (f File) HasSameDigest(other File) bool {
 // Differs reports whether the sizes or the digests show that the contents differ.
 func (f File) Differs(other File) bool {
 	return f.Size != other.Size || f.Digest != 0 && other.Digest != 0 && f.Digest != other.Digest
-}
-
-// computeDigests reads the files in directory on all cores, and returns the hash from which each
-// digest is taken. It calls onProgress concurrently.
-func (t *Table) computeDigests(ctx context.Context, directory string, onProgress func(byteCount int)) ([][sha256.Size]byte, error) {
-	var chunks []Extent
-	hashes := make([][]byte, len(t.Files))
-	for index, file := range t.Files {
-		hashes[index] = make([]byte, countPieces(file.Size, digestChunkSize)*sha256.Size)
-		for offset := int64(0); offset < file.Size; offset += digestChunkSize {
-			chunks = append(chunks, Extent{FileIndex: index, FileOffset: offset, Length: int(min(digestChunkSize, file.Size-offset))})
-		}
-	}
-	buffers := make([][]byte, disk.LimitOpenFiles(runtime.GOMAXPROCS(0)))
-	err := parallel.Run(len(buffers), len(chunks), func(worker, index int) error {
-		chunk := chunks[index]
-		buffers[worker] = slices.Grow(buffers[worker], chunk.Length)
-		data := buffers[worker][:chunk.Length]
-		err := readFileRange(filepath.Join(directory, t.Files[chunk.FileIndex].Path), chunk.FileOffset, data)
-		hash := sha256.Sum256(data)
-		copy(hashes[chunk.FileIndex][chunk.FileOffset/digestChunkSize*sha256.Size:], hash[:])
-		onProgress(chunk.Length)
-		return cmp.Or(ctx.Err(), err)
-	})
-	if err != nil {
-		return nil, fmt.Errorf("read source file: %w", err)
-	}
-	contentHashes := make([][sha256.Size]byte, len(t.Files))
-	for index := range t.Files {
-		contentHashes[index] = sha256.Sum256(hashes[index])
-		t.Files[index].Digest = newDigest(contentHashes[index][:])
-	}
-	return contentHashes, nil
 }
 
 func newDigest(hash []byte) Digest { return Digest(binary.LittleEndian.Uint64(hash) | 1) }

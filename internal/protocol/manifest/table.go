@@ -80,8 +80,12 @@ type Extent struct {
 
 // Extents yields the non-empty extents of a piece in order.
 func (t *Table) Extents(header Header, pieceIndex int) iter.Seq[Extent] {
-	start := header.PieceOffset(pieceIndex)
-	end := start + int64(header.PieceLength(pieceIndex))
+	return t.iterateExtents(header.PieceOffset(pieceIndex), header.PieceLength(pieceIndex))
+}
+
+// iterateExtents is Extents for length bytes from the stream offset start.
+func (t *Table) iterateExtents(start int64, length int) iter.Seq[Extent] {
+	end := start + int64(length)
 	return func(yield func(Extent) bool) {
 		index := sort.Search(len(t.Files), func(index int) bool { return t.Files[index].End() > start })
 		for ; index < len(t.Files) && t.Files[index].Offset < end; index++ {
@@ -106,8 +110,13 @@ func (h Header) PieceRange(file File) (first, end int) {
 
 // AssemblePiece fills data with a piece, calling readExtent for the part in each file.
 func (t *Table) AssemblePiece(header Header, pieceIndex int, data []byte, readExtent func(extent Extent, data []byte) error) error {
-	filled := copy(data, t.encoded[min(header.PieceOffset(pieceIndex), int64(len(t.encoded))):])
-	for extent := range t.Extents(header, pieceIndex) {
+	return t.assembleRange(header.PieceOffset(pieceIndex), data, readExtent)
+}
+
+// assembleRange is AssemblePiece from the stream offset start.
+func (t *Table) assembleRange(start int64, data []byte, readExtent func(extent Extent, data []byte) error) error {
+	filled := copy(data, t.encoded[min(start, int64(len(t.encoded))):])
+	for extent := range t.iterateExtents(start, len(data)) {
 		clear(data[filled:extent.PieceOffset])
 		filled = extent.PieceOffset + extent.Length
 		if err := readExtent(extent, data[extent.PieceOffset:filled]); err != nil {
