@@ -52,6 +52,9 @@ const (
 	ManualCopy     FaultKind = "manual-copy"
 	SharedContents FaultKind = "shared-contents"
 
+	// Only the remux plans have this.
+	Remux FaultKind = "remux"
+
 	// Only Plan.AddOwnFiles adds this.
 	OwnFile FaultKind = "own-file"
 
@@ -82,7 +85,7 @@ func (f Fault) getResource() string {
 		return f.Machine
 	case SlowDisk:
 		return f.Machine + " disk"
-	case Reorganization, NewPack, Takedown, SharedContents:
+	case Reorganization, Remux, NewPack, Takedown, SharedContents:
 		return string(Correction)
 	case Offline, DegradedLink, AddressChange, ClockPause:
 		return f.Machine + " link"
@@ -160,6 +163,8 @@ func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
 		s.pauseLocalTime(m, fault.Duration)
 	case Correction:
 		s.correctPack(random)
+	case Remux:
+		s.remuxFile(random)
 	case KeyRevocation:
 		s.revokeServerKeys()
 	case Pause:

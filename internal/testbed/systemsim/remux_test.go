@@ -1,0 +1,112 @@
+package systemsim
+
+import (
+	"bytes"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pollen/internal/testbed/simnet"
+)
+
+const remuxSeedCount, shortRemuxSeedCount = 18, 3
+
+func TestRemuxHistories(t *testing.T) {
+	runSeeds(t, remuxSeedCount, shortRemuxSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawRemuxPlan(seed)) })
+}
+
+// insertTrack returns data with a few bytes after each interval, so that no piece keeps its hash or its offset.
+func insertTrack(data []byte, interval int) []byte {
+	return bytes.Join(slices.Collect(slices.Chunk(data, interval)), []byte("subtitle"))
+}
+
+// TestCorrectionTransfersOnlyChangedBlocks counts every byte that the members and the origin send for a correction.
+func TestCorrectionTransfersOnlyChangedBlocks(t *testing.T) {
+	const memberCount, filmSize, pieceSize = 4, 6 << 20, 256 << 10
+	const correctionTime = time.Minute
+	film := drawBytes(rand.New(rand.NewPCG(1, 1)), filmSize)
+	withTrack := insertTrack(film, 200_000)
+	for name, test := range map[string]struct {
+		versions         []fileSet // after that with film
+		hasNewcomer      bool
+		maxSentPerMember float64 // share of the film
+		maxOriginCopies  float64
+	}{
+		"new title":           {versions: []fileSet{{"film": slices.Concat([]byte("title"), film)}}, maxSentPerMember: 0.03, maxOriginCopies: 0.1},
+		"edit in every piece": {versions: []fileSet{{"film": withTrack}}, maxSentPerMember: 0.15, maxOriginCopies: 0.25},
+		"new name":            {versions: []fileSet{{"renamed": withTrack}}, maxSentPerMember: 0.15, maxOriginCopies: 0.25},
+		"two versions behind": {versions: []fileSet{{"film": withTrack}, {"film": insertTrack(withTrack, 2<<20)}}, maxSentPerMember: 0.2, maxOriginCopies: 0.35},
+		"newcomer":            {versions: []fileSet{{"film": insertTrack(film, 2<<20)}}, hasNewcomer: true, maxSentPerMember: 0.4, maxOriginCopies: 1.3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				link := simnet.Link{Delay: 10 * time.Millisecond, UplinkBytesPerSecond: 1e6, QueueDuration: time.Second}
+				plan := Plan{
+					Seed: 3, PackSize: 1, PieceSize: pieceSize, FileCount: 1, Budget: 2e6, Origins: make([]MachinePlan, 1), Coordinators: make([]MachinePlan, 1),
+					Members: slices.Repeat([]MachinePlan{{Link: link, HasSparseFiles: true}}, memberCount),
+				}
+				for index := range plan.Members { // Each misses every version but the last.
+					plan.Faults = append(plan.Faults, Fault{Kind: Restart, Machine: formatName(memberRole, index+1), Start: correctionTime - time.Second, Duration: 5 * time.Second})
+				}
+				if test.hasNewcomer {
+					plan.Members = append(plan.Members, MachinePlan{Link: link, Arrival: correctionTime + 4*time.Second})
+				}
+				s, err := newSwarm(plan, t.TempDir(), slog.New(slog.DiscardHandler))
+				if err != nil {
+					t.Fatal(err)
+				}
+				s.publishVersion("", fileSet{"film": film})
+				var correction sync.WaitGroup
+				var formerSentBytes, formerOriginBytes int64
+				correction.Go(func() {
+					s.sleepUntil(correctionTime)
+					formerSentBytes, formerOriginBytes = s.sumSentBytes(), s.servers[0].network.SentBytes()
+					for _, files := range test.versions {
+						s.publishVersion("", files)
+					}
+					if expected, hasSamePath := test.versions[len(test.versions)-1]["film"]; hasSamePath {
+						checkFilmStaysUsable(t, s.members[0], film, expected)
+					}
+				})
+				recoveryTime := s.runHistory()
+				correction.Wait()
+				if result, err := s.auditHistory(); err != nil || len(result.Violations) > 0 {
+					t.Fatalf("violations %v, error %v", result.Violations, err)
+				}
+				sentShare := float64(s.sumSentBytes()-formerSentBytes) / memberCount / filmSize
+				originCopies := float64(s.servers[0].network.SentBytes()-formerOriginBytes) / filmSize
+				t.Logf("%.3f of the film for each member, %.3f origin copies, complete after %v", sentShare, originCopies, recoveryTime)
+				if sentShare > test.maxSentPerMember || originCopies > test.maxOriginCopies {
+					t.Errorf("expected at most %v for each member and %v origin copies", test.maxSentPerMember, test.maxOriginCopies)
+				}
+			})
+		})
+	}
+}
+
+func (s *swarm) sumSentBytes() (byteCount int64) {
+	for _, m := range s.machines {
+		byteCount += m.network.SentBytes()
+	}
+	return byteCount
+}
+
+// checkFilmStaysUsable requires that "film" is former until it is expected.
+func checkFilmStaysUsable(t *testing.T, m *member, former, expected []byte) {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		synctest.Wait()
+		actual := fileSet{}
+		if err := readOutput(m.disk, m.getOutputDirectory(), "film", actual); actual.hasFile("film", expected) {
+			return
+		} else if !actual.hasFile("film", former) {
+			t.Errorf("the film has %d bytes and the error %v, expected either version", len(actual["film"]), err)
+			return
+		}
+	}
+	t.Error("the corrected film did not arrive")
+}
