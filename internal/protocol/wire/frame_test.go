@@ -6,6 +6,8 @@ import (
 	"io"
 	"testing"
 
+	"pollen/internal/protocol/delta"
+
 	"github.com/google/go-cmp/cmp"
 )
 
@@ -14,6 +16,9 @@ func listPeerMessages() []Message {
 		&Handshake{Content: 1 << 63, Account: []byte{1, 2}, UploadRate: 625_000},
 		&Holdings{Data: bytes.Repeat([]byte{7}, 100_000)},
 		&Request{Sequence: 9, Piece: 183_105, Received: 7},
+		&Request{Sequence: 9, Piece: 1, IsDelta: true},
+		&DeltaOffer{Transfer: 9, Proof: []byte("proof"), Fingerprints: []delta.Fingerprint{{Offset: 2048, Value: 1 << 31}, {Offset: 1 << 20, Value: 7}}},
+		&DeltaReply{Transfer: 9, Local: 1<<63 | 1},
 		&Reject{Sequence: 300},
 		&Confirm{Sequence: 299},
 		&Block{Sequence: 2, Proof: []byte("proof"), Data: make([]byte, BlockSize)},
