@@ -152,7 +152,11 @@ func printPrice(command *cobra.Command, report *manifest.Report) error {
 	// The origin sends one copy of what is traded, and each member its patch and a first piece to trade with.
 	memberSize := int64(report.PatchSize) + min(report.TradedSize, int64(report.Header.PieceSize))
 	fmt.Fprintf(command.OutOrStdout(), "A complete member gets a patch of %v from the origin, and trades %v.\n"+
-		"For %d members the origin sends at least %v.\nNothing was published.\n", config.Size(report.PatchSize), config.Size(report.TradedSize),
+		"For %d members the origin sends at least %v.\n", config.Size(report.PatchSize), config.Size(report.TradedSize),
 		report.MemberCount, config.Size(max(int64(report.MemberCount)*memberSize, report.TradedSize)))
+	if report.TradedSize > 0 && len(report.Changes[manifest.Changed])+len(report.Changes[manifest.Withdrawn]) > 0 {
+		fmt.Fprintln(command.OutOrStdout(), "Both count whole pieces. Blocks that a member finds in its earlier files are not sent.")
+	}
+	fmt.Fprintln(command.OutOrStdout(), "Nothing was published.")
 	return errDryRun
 }

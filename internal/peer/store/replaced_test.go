@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 
 	"pollen/internal/platform/disk/disktest"
@@ -60,8 +61,8 @@ func TestEditOfAReplacedFileIsKept(t *testing.T) {
 func TestReplacedFileLeavesWhenItsSuccessorIsSkippedOrRemoved(t *testing.T) {
 	for _, preference := range []Preference{PreferSkip, PreferRemove} {
 		m, fileSystem, former := startReplacement(t)
-		m.setPreference("film", preference)
-		requireSuccess(t, m.Flush())
+		m.setPreference(preference, "film")
+		requireSuccess(t, errors.Join(m.Flush(), m.Flush())) // The deletion waits for an import, and for the next scan.
 		m.expectFormerFilm(former, false)
 		if path := findBytes(fileSystem, m.settings.OutputDirectory, former.files["film"][500_000:][:64]); (path == "") != (preference == PreferRemove) {
 			t.Errorf("%v: the former film is at %q", preference, path)
@@ -70,10 +71,11 @@ func TestReplacedFileLeavesWhenItsSuccessorIsSkippedOrRemoved(t *testing.T) {
 }
 
 func TestReplacedFileYieldsItsSpace(t *testing.T) {
-	m, fileSystem, former := startReplacement(t)
-	fileSystem.SetFreeSpace(deltaFilmSize / 2)
-	requireSuccess(t, m.Flush())
+	m, _, former := startReplacement(t)
+	m.limitFreeSpace(deltaFilmSize/2 - minSpaceReserve)
+	m.reopenStore()
 	m.expectFormerFilm(former, false)
+	m.completeDownload()
 }
 
 func TestTakedownReachesAReplacedFile(t *testing.T) {
@@ -95,7 +97,7 @@ func TestTakedownReachesAReplacedFile(t *testing.T) {
 		takedowns, err := PrepareTakedowns(fileSystem, m.settings.StateDirectory, digests, map[string]uint64{"": test.publishedVersion})
 		requireSuccess(t, err)
 		requireSuccess(t, SetTakedowns(fileSystem, m.settings.StateDirectory, takedowns, nil))
-		requireSuccess(t, m.Flush())
+		requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
 		path := findBytes(fileSystem, m.settings.OutputDirectory, former.files["film"][500_000:][:64])
 		if actual := m.Status().TakedownsID; actual != takedowns.ID || (path != "") != test.expectsFilm {
 			t.Errorf("takedown %s: confirmed %d with the former film at %q, expected %d and a film: %v", name, actual, path, takedowns.ID, test.expectsFilm)

@@ -38,7 +38,7 @@ func isBanned(t *testing.T, node, partner *testNode) bool {
 
 func TestDeltaTransfersOmitLocalBlocksAndStayOneForOne(t *testing.T) {
 	for local, expectedBytes := range map[delta.BlockSet]int64{0: testPieceSize, 0b101: wire.BlockSize, 0b011: 100, 0b111: 0} {
-		runPair(t, 0, func(t *testing.T, first, second *testNode) {
+		runPair(t, 100, func(t *testing.T, first, second *testNode) {
 			first.AddSwarm(deltaSwarm{first.pack, local, nil})
 			first.connectTo(second, packInfo.Content)
 			time.Sleep(time.Minute)
@@ -52,7 +52,7 @@ func TestDeltaTransfersOmitLocalBlocksAndStayOneForOne(t *testing.T) {
 }
 
 func TestLostLocalBlockBansNobodyAndItsTransferIsRepeatedWhole(t *testing.T) {
-	runPair(t, 0, func(t *testing.T, first, second *testNode) {
+	runPair(t, 100, func(t *testing.T, first, second *testNode) {
 		first.AddSwarm(deltaSwarm{first.pack, 0b111, fs.ErrNotExist})
 		first.connectTo(second, packInfo.Content)
 		time.Sleep(time.Second)
@@ -67,7 +67,7 @@ func TestLostLocalBlockBansNobodyAndItsTransferIsRepeatedWhole(t *testing.T) {
 }
 
 func TestOmittedBlockThatIsNotLocalBansThePartner(t *testing.T) {
-	runPair(t, 0, func(t *testing.T, first, second *testNode) {
+	runPair(t, 100, func(t *testing.T, first, second *testNode) {
 		first.AddSwarm(sizedSwarm{deltaSwarm{first.pack, 0b001, nil}})
 		second.intercept = func(block *wire.Block) bool { block.Data = nil; return true }
 		first.connectTo(second, packInfo.Content)

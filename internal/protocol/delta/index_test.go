@@ -75,7 +75,7 @@ func TestFullIndexKeepsASampleOfEveryFile(t *testing.T) {
 
 // Members of different releases must compute the same fingerprints.
 func TestFingerprintsAreStable(t *testing.T) {
-	expected := []Fingerprint{}
+	expected := []Fingerprint{{4835, 564652010}, {10934, 2542372130}}
 	if actual := ComputeFingerprints(generateBytes(1, 20_000)); !slices.Equal(actual, expected) {
 		t.Errorf("actual %v, expected %v", actual, expected)
 	}
