@@ -9,7 +9,7 @@ import (
 )
 
 // deltaReplyTimeout is how long a transfer waits for a wire.DeltaReply. It then sends every block.
-const deltaReplyTimeout = 5 * time.Second
+const deltaReplyTimeout = 3 * time.Second
 
 // offerDelta returns the blocks of piece that the member has on disk. It holds no piece in memory while it waits.
 func (d *distribution) offerDelta(s *session, piece int) (delta.BlockSet, error) {

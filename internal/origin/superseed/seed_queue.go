@@ -30,10 +30,11 @@ type seedQueue struct {
 	withdrawn  *bitmap.Bitmap // by a takedown
 	suspended  *bitmap.Bitmap // the pieces of unreadable
 
-	unreadable      []unreadablePiece // by retry time
-	lastAssignments []pieceAssignment
-	assignmentCount uint64
-	lastSeedingTime time.Time // when an unassigned or lost piece was last assigned
+	unreadable           []unreadablePiece // by retry time
+	lastAssignments      []pieceAssignment
+	assignmentCount      uint64
+	lastSeedingTime      time.Time // when an unassigned or lost piece was last assigned
+	hasReturnedInherited bool
 }
 
 type pieceAssignment struct {
@@ -176,6 +177,20 @@ func (q *seedQueue) markAssigned(now time.Time, piece int, member identity.Membe
 func (q *seedQueue) returnPiece(piece int) {
 	if !q.delivered.Has(piece) && q.isAssignable(piece) {
 		q.lost.Set(piece)
+	}
+}
+
+// returnInheritedPieces has those of the first pieceCount assigned that count as delivered only because an earlier
+// version had equal ones. A member keeps no piece of a file table, since it has no proof for it.
+func (q *seedQueue) returnInheritedPieces(pieceCount int) {
+	if q.hasReturnedInherited {
+		return
+	}
+	q.hasReturnedInherited = true
+	for piece := range pieceCount {
+		if q.lastAssignments[piece].number == 0 && q.delivered.Clear(piece) {
+			q.returnPiece(piece)
+		}
 	}
 }
 

@@ -211,6 +211,9 @@ func (s *Seeder) Update(now time.Time, member identity.MemberID, demand Demand) 
 	r.lastUploadRate = demand.UploadRate
 	s.fairQueue.replaceRate(r.demand.UploadRate, demand.UploadRate)
 	demand.IsEmpty = demand.IsEmpty && len(r.outstanding) == 0
+	if demand.IsEmpty && demand.HasEarlierVersion {
+		s.seedQueue.returnInheritedPieces(s.config.TablePieceCount)
+	}
 	s.limitLag(now, &demand)
 	s.matched.reserveForDeadline(r, demand)
 	s.replaceDemand(r, demand)

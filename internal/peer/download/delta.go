@@ -20,3 +20,6 @@ func (d *Download) FindLocalBlocks(piece int, offer *wire.DeltaOffer) delta.Loca
 
 // CountLocalPieces implements originclient.DeltaConsumer.
 func (d *Download) CountLocalPieces(piece int) int { return d.store.CountLocalPieces(piece) }
+
+// AwaitsDeltaBase implements originclient.DeltaConsumer.
+func (d *Download) AwaitsDeltaBase(piece int) bool { return d.store.AwaitsDeltaBase(piece) }

@@ -15,6 +15,8 @@ const maxOfferCount = 1024
 type DeltaConsumer interface {
 	// FindLocalBlocks keeps nothing of offer.
 	FindLocalBlocks(piece int, offer *wire.DeltaOffer) delta.LocalBlocks
+	// AwaitsDeltaBase reports whether piece has no base only because the file table or an import is unfinished.
+	AwaitsDeltaBase(piece int) bool
 	// CountLocalPieces returns the number of consecutive stored pieces from piece on. It may wait for an import.
 	CountLocalPieces(piece int) int
 }
@@ -31,8 +33,15 @@ func (s *session) answerOffer(offer *wire.DeltaOffer) error {
 		return fmt.Errorf("%w: unexpected delta offer of piece %d, after %d without a grant", wire.ErrMalformed, offer.Transfer, len(s.offers))
 	}
 	piece := wire.PieceID(offer.Transfer).PackIndex()
-	s.offers[piece] = acceptedOffer{slices.Clone(offer.Proof), consumer.FindLocalBlocks(piece, offer)}
-	return s.conn.Send(&wire.DeltaReply{Transfer: offer.Transfer, Local: s.offers[piece].local.Set})
+	accepted := acceptedOffer{proof: slices.Clone(offer.Proof)}
+	// Without a reply the origin sends the whole piece later, unless the import has ended this session by then.
+	if consumer.AwaitsDeltaBase(piece) {
+		s.offers[piece] = accepted
+		return nil
+	}
+	accepted.local = consumer.FindLocalBlocks(piece, offer)
+	s.offers[piece] = accepted
+	return s.conn.Send(&wire.DeltaReply{Transfer: offer.Transfer, Local: accepted.local.Set})
 }
 
 // countLocalPieces returns the number of pieces, from a delta transfer's on, that the first copy may leave out

@@ -67,6 +67,12 @@ func (s *Store) HasDeltaBase(piece int) bool {
 	return base != nil && base.pieces.Has(piece)
 }
 
+// AwaitsDeltaBase reports whether piece belongs to files, and the store has yet to find out what it keeps of them.
+func (s *Store) AwaitsDeltaBase(piece int) bool {
+	status := s.Status()
+	return piece >= s.config.Header.TablePieceCount() && (!status.hasTable || status.IsImporting)
+}
+
 // FindLocalBlocks returns the blocks of piece that are on disk and match proof. It keeps neither slice.
 func (s *Store) FindLocalBlocks(piece int, proof []byte, fingerprints []delta.Fingerprint) (local delta.LocalBlocks) {
 	verifier, err := s.config.Header.VerifyProof(piece, slices.Clone(proof))

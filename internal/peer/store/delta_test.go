@@ -134,7 +134,7 @@ func TestFalseFingerprintsAndProofsFindNothing(t *testing.T) {
 	}
 }
 
-func TestEncryptedFileHasNoBase(t *testing.T) {
+func TestEncryptedFileHasNoBaseButAReleasedOneIsABase(t *testing.T) {
 	key, film := embargo.Key{1}, generateBytes("film", deltaFilmSize)
 	options := manifest.BuildOptions{PieceSize: deltaPieceSize, SelectEmbargo: func(manifest.File) (*embargo.Key, error) { return &key, nil }}
 	m := newMember(t, disktest.New(), publishPack(t, map[string][]byte{"film": film}, options))
@@ -145,6 +145,14 @@ func TestEncryptedFileHasNoBase(t *testing.T) {
 	m.fetchTable()
 	if m.HasAnyDeltaBase() || m.Held().Count() != 1 {
 		t.Errorf("holds %d pieces and has a base: %v; expected only the table", m.Held().Count(), m.HasAnyDeltaBase())
+	}
+	m.settings.EmbargoKeys = []embargo.Key{key}
+	m.reopenStore()
+	m.completeDownload()
+	m.switchVersion(m.source.publishChange(t, "film", insertBytes(film, 1_000_000, 500_000)))
+	m.fetchTable()
+	if _, blockCount := m.fetchDeltas(); blockCount > 1 {
+		t.Errorf("fetched %d blocks for an edit after the release, expected 1", blockCount)
 	}
 }
 

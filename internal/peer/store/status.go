@@ -83,7 +83,8 @@ type Status struct {
 	// Fingerprint is that of the files as they were hashed, for State Complete.
 	Fingerprint Fingerprint
 
-	layout *layout // for State Complete
+	layout   *layout // for State Complete
+	hasTable bool
 }
 
 // Status returns the current progress.
@@ -99,7 +100,7 @@ func (s *Store) computeStatus(cause error) Status {
 	status := s.Status()
 	status.State, status.Cause = Downloading, cause
 	status.Fingerprint, status.layout = "", nil
-	status.TakedownsID = s.takedownsID
+	status.TakedownsID, status.hasTable = s.takedownsID, s.pack != nil
 	status.TakedownsAwaitTable = s.takedownsAwaitTable && s.pack == nil && cause == nil
 	switch {
 	case cause != nil:
