@@ -24,73 +24,77 @@ func insertTrack(data []byte, interval int) []byte {
 	return bytes.Join(slices.Collect(slices.Chunk(data, interval)), []byte("subtitle"))
 }
 
-// TestCorrectionTransfersOnlyChangedBlocks counts every byte that the members and the origin send for a correction.
+// correctionCase is a correction of one film that complete members miss while they restart.
+type correctionCase struct {
+	versions         []fileSet // after that with the film
+	hasNewcomer      bool
+	maxSentPerMember float64 // share of the film
+	maxOriginCopies  float64
+}
+
 func TestCorrectionTransfersOnlyChangedBlocks(t *testing.T) {
-	const memberCount, filmSize, pieceSize = 4, 6 << 20, 256 << 10
-	const correctionTime = time.Minute
-	film := drawBytes(rand.New(rand.NewPCG(1, 1)), filmSize)
+	film := drawBytes(rand.New(rand.NewPCG(1, 1)), 6<<20)
 	withTrack := insertTrack(film, 200_000)
-	for name, test := range map[string]struct {
-		versions         []fileSet // after that with film
-		hasNewcomer      bool
-		maxSentPerMember float64 // share of the film
-		maxOriginCopies  float64
-	}{
+	for name, test := range map[string]correctionCase{
 		"new title":           {versions: []fileSet{{"film": slices.Concat([]byte("title"), film)}}, maxSentPerMember: 0.03, maxOriginCopies: 0.1},
 		"edit in every piece": {versions: []fileSet{{"film": withTrack}}, maxSentPerMember: 0.15, maxOriginCopies: 0.25},
 		"new name":            {versions: []fileSet{{"renamed": withTrack}}, maxSentPerMember: 0.15, maxOriginCopies: 0.25},
 		"two versions behind": {versions: []fileSet{{"film": withTrack}, {"film": insertTrack(withTrack, 2<<20)}}, maxSentPerMember: 0.2, maxOriginCopies: 0.35},
-		"newcomer":            {versions: []fileSet{{"film": insertTrack(film, 2<<20)}}, hasNewcomer: true, maxSentPerMember: 0.4, maxOriginCopies: 1.3},
+		"newcomer":            {versions: []fileSet{{"film": insertTrack(film, 2<<20)}}, hasNewcomer: true, maxSentPerMember: 0.3, maxOriginCopies: 1.3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				link := simnet.Link{Delay: 10 * time.Millisecond, UplinkBytesPerSecond: 1e6, QueueDuration: time.Second}
-				plan := Plan{
-					Seed: 3, PackSize: 1, PieceSize: pieceSize, FileCount: 1, Budget: 2e6, Origins: make([]MachinePlan, 1), Coordinators: make([]MachinePlan, 1),
-					Members: slices.Repeat([]MachinePlan{{Link: link, HasSparseFiles: true}}, memberCount),
-				}
-				for index := range plan.Members { // Each misses every version but the last.
-					plan.Faults = append(plan.Faults, Fault{Kind: Restart, Machine: formatName(memberRole, index+1), Start: correctionTime - time.Second, Duration: 5 * time.Second})
-				}
-				if test.hasNewcomer {
-					plan.Members = append(plan.Members, MachinePlan{Link: link, Arrival: correctionTime + 4*time.Second})
-				}
-				s, err := newSwarm(plan, t.TempDir(), slog.New(slog.DiscardHandler))
-				if err != nil {
-					t.Fatal(err)
-				}
-				s.publishVersion("", fileSet{"film": film})
-				var correction sync.WaitGroup
-				var formerSentBytes, formerOriginBytes int64
-				correction.Go(func() {
-					s.sleepUntil(correctionTime)
-					formerSentBytes, formerOriginBytes = s.sumSentBytes(), s.servers[0].network.SentBytes()
-					for _, files := range test.versions {
-						s.publishVersion("", files)
-					}
-					if expected, hasSamePath := test.versions[len(test.versions)-1]["film"]; hasSamePath {
-						checkFilmStaysUsable(t, s.members[0], film, expected)
-					}
-				})
-				recoveryTime := s.runHistory()
-				correction.Wait()
-				if result, err := s.auditHistory(); err != nil || len(result.Violations) > 0 {
-					t.Fatalf("violations %v, error %v", result.Violations, err)
-				}
-				sentShare := float64(s.sumSentBytes()-formerSentBytes) / memberCount / filmSize
-				originCopies := float64(s.servers[0].network.SentBytes()-formerOriginBytes) / filmSize
-				t.Logf("%.3f of the film for each member, %.3f origin copies, complete after %v", sentShare, originCopies, recoveryTime)
-				if sentShare > test.maxSentPerMember || originCopies > test.maxOriginCopies {
-					t.Errorf("expected at most %v for each member and %v origin copies", test.maxSentPerMember, test.maxOriginCopies)
-				}
-			})
+			synctest.Test(t, func(t *testing.T) { test.checkTraffic(t, film) })
 		})
 	}
 }
 
-func (s *swarm) sumSentBytes() (byteCount int64) {
-	for _, m := range s.machines {
+// checkTraffic counts every byte that the complete members and the origin send after the correction.
+func (c correctionCase) checkTraffic(t *testing.T, film []byte) {
+	const memberCount, correctionTime = 4, time.Minute
+	link := simnet.Link{Delay: 10 * time.Millisecond, UplinkBytesPerSecond: 1e6, QueueDuration: time.Second}
+	plan := Plan{
+		Seed: 3, PackSize: 1, PieceSize: 256 << 10, FileCount: 1, Budget: 2e6, Origins: make([]MachinePlan, 1), Coordinators: make([]MachinePlan, 1),
+		Members: slices.Repeat([]MachinePlan{{Link: link, HasSparseFiles: true}}, memberCount),
+	}
+	for index := range plan.Members {
+		plan.Faults = append(plan.Faults, Fault{Kind: Restart, Machine: formatName(memberRole, index+1), Start: correctionTime - 3*time.Second, Duration: 7 * time.Second})
+	}
+	if c.hasNewcomer {
+		plan.Members = append(plan.Members, MachinePlan{Link: link, Arrival: correctionTime + 4*time.Second})
+	}
+	s, err := newSwarm(plan, t.TempDir(), slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.publishVersion("", fileSet{"film": film})
+	var correction sync.WaitGroup
+	var formerSentBytes, formerOriginBytes int64
+	correction.Go(func() {
+		s.sleepUntil(correctionTime)
+		formerSentBytes, formerOriginBytes = sumSentBytes(s.members[:memberCount]), s.servers[0].network.SentBytes()
+		for _, files := range c.versions {
+			s.publishVersion("", files)
+		}
+		if expected, hasSamePath := c.versions[len(c.versions)-1]["film"]; hasSamePath {
+			checkFilmStaysUsable(t, s.members[0], film, expected)
+		}
+	})
+	s.runHistory()
+	correction.Wait()
+	if result, err := s.auditHistory(); err != nil || len(result.Violations) > 0 {
+		t.Fatalf("violations %v, error %v", result.Violations, err)
+	}
+	sentShare := float64(sumSentBytes(s.members[:memberCount])-formerSentBytes) / memberCount / float64(len(film))
+	originCopies := float64(s.servers[0].network.SentBytes()-formerOriginBytes) / float64(len(film))
+	t.Logf("%.3f of the film for each member, %.3f origin copies", sentShare, originCopies)
+	if sentShare > c.maxSentPerMember || originCopies > c.maxOriginCopies {
+		t.Errorf("expected at most %v for each member and %v origin copies", c.maxSentPerMember, c.maxOriginCopies)
+	}
+}
+
+func sumSentBytes(members []*member) (byteCount int64) {
+	for _, m := range members {
 		byteCount += m.network.SentBytes()
 	}
 	return byteCount
