@@ -64,3 +64,21 @@ before each match gave 2.1 to 2.3 s and was removed again; the rest is presumabl
 
 Patterns are a key in `pollen.toml` and not a flag. A flag that is forgotten in one correction would send the excluded files
 to every member.
+
+## Reading the pack once
+
+`publish` read every file for its digest, and again for the piece hashes, because the layout of a renamed file and the key of an embargoed one depend on the digest. It now lays the files out without digests,
+computes both hashes in one read, and reads a piece again only if its extents then differ or a file in it is encrypted. A file that is declared for an embargo, or was encrypted before, is left out of the first piece hashing.
+The comparison with the previous version no longer reads files whose digests are equal.
+
+Real processes on a quiet machine with 32 cores, sparse files that are not in the page cache, three alternating runs:
+
+| | Before | After | libtorrent, SHA-1 |
+|---|---|---|---|
+| 48 GB in 6,000 files | 12.1-12.9 s | 9.8-10.3 s | 43 s (one run) |
+| Its CPU time | 292-300 s | 218-232 s | |
+| 8 GB on four cores | 4.6-4.9 s | 4.2-4.4 s | 7.2-7.3 s |
+| Bytes read, in copies | 2.06 | 1.06 | |
+
+The 0.06 is the check for an unfinished copy, which reads the last MiB of a file that ends in zeros, as these do. Sparse files cost the disk nothing, so these runs show only the CPU's part. On a disk that is the limit, and with a pack larger than memory, the time
+should halve; that was not measured. On four cores the limit is two passes of SHA-256 over each byte. Deriving the digest from the block hashes would save one, but takedowns and members' written lists store today's digests.
