@@ -77,7 +77,7 @@ func newRootCommand() *cobra.Command {
 		newDemoCommand(), newStatusCommand(),
 		newInitCommand(), newApplyCommand(), newPublishCommand(), newRecoverCommand(), newBucketCommand(), newForecastCommand(),
 		newInviteCommand(), newAddDeviceCommand(), newAddressCommand(), newGroupCommand(), newReleaseCommand(), newTakedownCommand(),
-		newLookupCommand(), newReplaceCommand(), newRevokeCommand(), newAssistCommand(),
+		newLookupCommand(), newSearchCommand(), newReplaceCommand(), newRevokeCommand(), newAssistCommand(),
 		newServeCommand(), newKeyCommand(), newShopCommand(), newOriginCommand(), newCoordinatorCommand(), newBroadcastCommand(),
 		defaultCommand, newJoinCommand(), newWatchCommand(), newVerifyCommand(), newFilesCommand(),
 	)

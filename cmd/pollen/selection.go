@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -21,6 +22,8 @@ const listMemoryLimit = 500 << 20
 // listOptions are the options of every command that reads a member list.
 type listOptions struct {
 	path, keyColumn, badRowsPath string
+	// status is nil, except for invite.
+	status *roster.StatusColumn
 }
 
 func (o *listOptions) addFlags(command *cobra.Command) {
@@ -29,14 +32,24 @@ func (o *listOptions) addFlags(command *cobra.Command) {
 }
 
 // processList loads the list, calls action and exports the bad rows of either step.
-func (o *listOptions) processList(action func(*roster.MemberList) error) error {
-	listInfo, _ := os.Stat(o.path) // SameFile is false after an error.
-	exportInfo, _ := os.Stat(o.badRowsPath)
-	if os.SameFile(listInfo, exportInfo) {
-		return fmt.Errorf("--bad-rows %s would overwrite the member list", o.badRowsPath)
+func (o *listOptions) processList(command *cobra.Command, action func(*roster.MemberList) error) error {
+	name, input := "standard input", command.InOrStdin()
+	if o.path != "-" {
+		file, err := os.Open(o.path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		name, input = o.path, file
+	}
+	if file, isFile := input.(*os.File); isFile {
+		listInfo, _ := file.Stat() // SameFile is false after an error.
+		if exportInfo, _ := os.Stat(o.badRowsPath); os.SameFile(listInfo, exportInfo) {
+			return fmt.Errorf("--bad-rows %s would overwrite the member list", o.badRowsPath)
+		}
 	}
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(listMemoryLimit))
-	list, err := roster.LoadMemberList(o.path, o.keyColumn)
+	list, err := roster.ReadMemberList(name, input, o.keyColumn, *cmp.Or(o.status, &roster.StatusColumn{}))
 	if err == nil {
 		err = action(list)
 	}
@@ -63,7 +76,7 @@ func addSelection(command *cobra.Command, action selectionAction) *cobra.Command
 func addSelectionWithOpener(command *cobra.Command, openDirectory func(*cobra.Command, string) (*operator.Directory, error), action selectionAction) *cobra.Command {
 	var options listOptions
 	options.addFlags(command)
-	command.Flags().StringVar(&options.path, "file", "", "read the members from `FILE`: a member list, or one address per line")
+	command.Flags().StringVar(&options.path, "file", "", "read the members from `FILE`: a member list, or one address per line; - is standard input")
 	command.Use += " DIR (MEMBER | --file MEMBERS.csv)"
 	command.Args = func(_ *cobra.Command, arguments []string) error {
 		if (len(arguments) == 1 && options.path != "") || (len(arguments) == 2 && options == listOptions{}) {
@@ -82,7 +95,7 @@ func addSelectionWithOpener(command *cobra.Command, openDirectory func(*cobra.Co
 		if len(arguments) == 2 {
 			return runAction(roster.Reference(arguments[1]))
 		}
-		return options.processList(func(list *roster.MemberList) error { return runAction(list) })
+		return options.processList(command, func(list *roster.MemberList) error { return runAction(list) })
 	}
 	return command
 }

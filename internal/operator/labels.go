@@ -45,3 +45,6 @@ func (d *Directory) LoadNames() (Names, error) {
 func (d *Directory) ReadRosterRevision() string {
 	return fmt.Sprint(d.State().Revisions[state.LabelsRevision])
 }
+
+// HasPersonalKey reports whether State can have labels.
+func (d *Directory) HasPersonalKey() bool { return d.keys != nil }

@@ -79,15 +79,24 @@ type InviteResult struct {
 	RevokedCount  int // left out
 }
 
-// InviteList is roster.Editor.InviteList as one entry, followed by WriteMailMerge.
-func (d *Directory) InviteList(list *roster.MemberList, areNewRowsConfirmed bool, output io.Writer) (result InviteResult, err error) {
+// InviteList is RegisterList, followed by WriteMailMerge.
+func (d *Directory) InviteList(list *roster.MemberList, areNewRowsConfirmed bool, output io.Writer) (InviteResult, error) {
+	members, result, err := d.RegisterList(list, areNewRowsConfirmed)
+	if err != nil {
+		return result, err
+	}
+	return result, d.WriteMailMerge(list, members, output)
+}
+
+// RegisterList is roster.Editor.InviteList as one entry. After roster.ErrUnconfirmedRefunds, result says what it would have done.
+func (d *Directory) RegisterList(list *roster.MemberList, areNewRowsConfirmed bool) (members []identity.MemberID, result InviteResult, err error) {
 	var previous *catalog.Catalog
-	members, err := EditRoster(d, func(e *roster.Editor) ([]identity.MemberID, error) {
+	members, err = EditRoster(d, func(e *roster.Editor) ([]identity.MemberID, error) {
 		previous = d.State().Catalog
 		return e.InviteList(list, areNewRowsConfirmed)
 	})
-	if err != nil {
-		return result, err
+	if err != nil && !errors.Is(err, roster.ErrUnconfirmedRefunds) {
+		return nil, result, err
 	}
 	for _, member := range members {
 		switch {
@@ -99,7 +108,7 @@ func (d *Directory) InviteList(list *roster.MemberList, areNewRowsConfirmed bool
 			result.ExistingCount++
 		}
 	}
-	return result, d.WriteMailMerge(list, members, output)
+	return members, result, err
 }
 
 // WriteMailMerge is roster.WriteMailMerge for the current catalog.

@@ -15,6 +15,7 @@ import (
 
 	"pollen/internal/operator"
 	"pollen/internal/operator/roster"
+	"pollen/internal/operator/state"
 	"pollen/internal/platform/page"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/completion"
@@ -52,7 +53,7 @@ type People map[identity.MemberID]person
 
 type person struct {
 	label, name string
-	// searchedLabel and searchedName are normalized.
+	// searchedLabel and searchedName, which also has the other columns, are normalized.
 	searchedLabel, searchedName string
 }
 
@@ -66,7 +67,17 @@ func NewPeople(labels operator.Roster, names operator.Names) People {
 	return people
 }
 
-// matchesText reports whether text is part of the label, or each of its foldedWords part of the name.
+// AddColumns makes every column of labels searchable. It must precede every other use of p.
+func (p People) AddColumns(labels []state.Label) {
+	for _, label := range labels {
+		if found, exists := p[label.Member]; exists && len(label.Columns) > 0 {
+			found.searchedName += " " + roster.FoldCells(label.Columns, "")
+			p[label.Member] = found
+		}
+	}
+}
+
+// matchesText reports whether text is part of the label, or each of its foldedWords part of the name or another column.
 func (p person) matchesText(text string, foldedWords []string) bool {
 	return strings.Contains(p.searchedLabel, text) || !slices.ContainsFunc(foldedWords, func(word string) bool { return !strings.Contains(p.searchedName, word) })
 }

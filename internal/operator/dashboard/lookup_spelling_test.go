@@ -1,9 +1,13 @@
 package dashboard
 
 import (
+	"errors"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/roster"
 )
 
 func TestFindMembersInAnySpelling(t *testing.T) {
@@ -13,5 +17,20 @@ func TestFindMembersInAnySpelling(t *testing.T) {
 		if actual, err := f.findMembers(memberQuery{text: text, rowLimit: 2}); len(actual.Rows) != 1 || actual.Rows[0].Member != 1 {
 			t.Errorf("%q: actual %+v, %v, expected member 1", text, actual, err)
 		}
+	}
+}
+
+func TestFindMembersByAnyColumn(t *testing.T) {
+	directory, err := operator.Init(filepath.Join(t.TempDir(), "festival"), operator.InitOptions{})
+	list, listErr := roster.ReadMemberList("list", strings.NewReader("Email,Name,Order\na@example.org,Ann,A-17\nb@example.org,Bo,A-18\n"), "", roster.StatusColumn{})
+	if err == nil && listErr == nil {
+		_, _, err = directory.RegisterList(list, false)
+	}
+	if err := errors.Join(err, listErr); err != nil {
+		t.Fatal(err)
+	}
+	people, _ := (&peopleCache{directory: directory}).loadPeople()
+	if actual := (memberQuery{text: "bo a-1"}).matchMembers(directory.Catalog(), people); len(actual) != 1 || actual[0] != 2 {
+		t.Errorf("actual members %v, expected 2", actual)
 	}
 }

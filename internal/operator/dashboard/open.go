@@ -197,6 +197,7 @@ func (c *peopleCache) loadPeople() (People, error) {
 			return nil, err
 		}
 		c.revision, c.people = revision, NewPeople(roster, names)
+		c.people.AddColumns(c.directory.State().Labels)
 	}
 	return c.people, nil
 }

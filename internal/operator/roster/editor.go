@@ -206,7 +206,7 @@ func (e *Editor) RegisterLabels(labels []string) (members []identity.MemberID, e
 	return members, nil
 }
 
-// InviteList is RegisterLabels for the rows of list, and records their names. areNewRowsConfirmed
+// InviteList is RegisterLabels for the rows of list, records their columns, and revokes its refunds. areNewRowsConfirmed
 // skips the checks that a new row is no existing member.
 func (e *Editor) InviteList(list *MemberList, areNewRowsConfirmed bool) (members []identity.MemberID, err error) {
 	if !areNewRowsConfirmed {
@@ -221,8 +221,9 @@ func (e *Editor) InviteList(list *MemberList, areNewRowsConfirmed bool) (members
 	if err == nil {
 		members, err = e.RegisterLabels(list.Labels())
 	}
-	if err == nil {
-		e.recordNames(list)
+	if err != nil {
+		return nil, err
 	}
-	return members, err
+	e.recordColumns(list)
+	return members, e.revokeRefunds(list)
 }

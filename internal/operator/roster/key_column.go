@@ -25,6 +25,9 @@ func (e *Editor) checkKeyColumn(list *MemberList) error {
 			delete(known.byLabel, keys[index])
 		}
 	}
+	for _, label := range list.listRefundedLabels() {
+		delete(known.byLabel, NormalizeLabel(label))
+	}
 	for _, index := range newRows {
 		if list.mayBeFooter(keys, index) {
 			return fmt.Errorf("nobody was invited, because %s seems to be a total or a footer; delete the row, or add --new-people if it is a member", list.describeKey(index))

@@ -3,8 +3,6 @@ package roster
 import (
 	"bytes"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -23,14 +21,10 @@ func TestMailMergeLimitAdmitsEveryMember(t *testing.T) {
 func TestOnlyAMailMergeMayExceedTheLimitsOfAMemberList(t *testing.T) {
 	const rowSize = 10_000
 	for cell, totalSize := range map[string]int{"a": maxMemberListSize, ",": maxSeparatorCount} {
-		path := filepath.Join(t.TempDir(), "members.csv")
 		text := bytes.Repeat([]byte(strings.Repeat(cell, rowSize)+"\n"), totalSize/rowSize+2)
 		for _, column := range []string{"name", invitationColumn} {
 			copy(text, "\uFEFFemail,"+column+"\n")
-			if err := os.WriteFile(path, text, 0o600); err != nil {
-				t.Fatal(err)
-			}
-			if _, err := readListText(path); (err == nil) != (column == invitationColumn) {
+			if _, err := readListText("members.csv", bytes.NewReader(text)); (err == nil) != (column == invitationColumn) {
 				t.Errorf("over %d of %q below the column %s: actual error %v", totalSize, cell, column, err)
 			}
 		}
@@ -54,5 +48,18 @@ func TestMailMergeOfAListAtTheLimitsCanBeRead(t *testing.T) {
 	requireNoError(t, WriteMailMerge(newAuthority(t), &catalog.Catalog{Coordinators: []string{"a.example.org:7400"}}, list, slices.Collect((&catalog.Catalog{MemberCount: rowCount}).Members()), &output))
 	if list, err = loadList(t, output.String(), ""); err != nil || len(list.rows) != rowCount {
 		t.Errorf("actual error %v, expected %d rows", err, rowCount)
+	}
+}
+
+func TestListBeyondTheRoomForColumnsKeepsItsNames(t *testing.T) {
+	list, err := loadList(t, "Email,Name,Order\na@example.org,Ann,A-17\n", "")
+	requireNoError(t, err)
+	for size, expected := range map[int]string{0: "A-17", MaxColumnsSize: ""} {
+		transaction := (&state.State{Catalog: &catalog.Catalog{MemberCount: 1}, Labels: []state.Label{{Member: 1, Columns: make(state.Columns, size)}}}).Begin()
+		_, err = NewEditor(transaction, newAuthority(t)).InviteList(list, true)
+		label, _ := transaction.FindLabel(2)
+		if requireNoError(t, err); label.Columns.Find(NameColumn) != "Ann" || label.Columns.Find("Order") != expected || list.HasUnrecordedColumns != (expected == "") {
+			t.Errorf("after %d bytes: actual columns %q, expected the name and the order %q", size, label.Columns, expected)
+		}
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"slices"
 	"strings"
 )
@@ -31,6 +33,10 @@ type MemberList struct {
 	invitations []string
 	// deviceInvitations has, by row, those of the further rows that a mail merge has for the other devices of an address.
 	deviceInvitations map[int][]string
+	// status is nil unless the list is a ticket export. rows then has the first valid row of each person.
+	status *statusReader
+	// HasUnrecordedColumns means that the last InviteList has recorded only the names, because of MaxColumnsSize.
+	HasUnrecordedColumns bool
 }
 
 // LoadMemberList reads a CSV file separated by commas, semicolons, tabs or
@@ -38,7 +44,27 @@ type MemberList struct {
 // empty, the email column does, and a file of one address per line needs no
 // header. Bad and duplicate rows give a *BadRowsError.
 func LoadMemberList(path, keyColumn string) (*MemberList, error) {
-	text, err := readListText(path)
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return ReadMemberList(path, file, keyColumn, StatusColumn{})
+}
+
+// NewAddressList returns the list with one row, or false if address is not one email address. name may be empty.
+func NewAddressList(address, name string) (*MemberList, bool) {
+	address, isAddress := ParseEmailAddress(address)
+	list := &MemberList{path: "ADDRESS", header: []string{"email"}, rows: [][]string{{address}}, lines: []int{1}, separator: ','}
+	if name != "" {
+		list.header, list.rows[0] = append(list.header, NameColumn), append(list.rows[0], name)
+	}
+	return list, isAddress
+}
+
+// ReadMemberList is LoadMemberList for input, which path names in messages, and which may be a ticket export.
+func ReadMemberList(path string, input io.Reader, keyColumn string, status StatusColumn) (*MemberList, error) {
+	text, err := readListText(path, input)
 	if err != nil {
 		return nil, err
 	}
@@ -58,10 +84,15 @@ func LoadMemberList(path, keyColumn string) (*MemberList, error) {
 	}
 	lineCount := bytes.Count(text, []byte("\n")) + 1
 	list.path, list.rows, list.lines = path, make([][]string, 0, lineCount), make([]int, 0, lineCount)
+	if status.Title != "" {
+		if list.status, err = newStatusReader(status, list); err != nil {
+			return nil, err
+		}
+	}
 	if err := list.readRows(newListReader(text, list.separator), headerRowCount); err != nil {
 		return nil, err
 	}
-	if len(list.rows) == 0 {
+	if len(list.rows) == 0 && list.status == nil {
 		return nil, fmt.Errorf("%s has no rows below its header", path)
 	}
 	list.removeGeneratedColumns()
@@ -97,7 +128,6 @@ func readTrimmedRow(reader *csv.Reader) ([]string, error) {
 func (l *MemberList) readRows(reader *csv.Reader, headerRowCount int) error {
 	badRows := l.skipHeader(reader, headerRowCount)
 	lineByLabel := make(map[string]int)
-	hasAddresses, invitationIndex := isEmailColumn(l.header[l.keyColumn]), slices.Index(l.header, invitationColumn)
 	for {
 		row, err := readTrimmedRow(reader)
 		if syntaxError, ok := errors.AsType[*csv.ParseError](err); ok {
@@ -112,18 +142,29 @@ func (l *MemberList) readRows(reader *csv.Reader, headerRowCount int) error {
 			row[l.keyColumn] = unescapeCell(row[l.keyColumn])
 		}
 		line, _ := reader.FieldPos(0)
-		if err := l.validateRow(row, line, lineByLabel); err != nil {
-			if errors.Is(err, errDuplicateRow) && l.addDeviceRow(row, lineByLabel[NormalizeLabel(row[l.keyColumn])], invitationIndex) {
-				continue
-			}
+		isTaken, err := l.status.takeRow(row, line)
+		if !isTaken {
+			err = l.addRow(row, line, lineByLabel)
+		}
+		if err != nil {
 			badRows = append(badRows, badRow{line, row, err})
-			continue
 		}
-		if hasAddresses {
-			row[l.keyColumn] = extractAddress(row[l.keyColumn])
-		}
-		l.rows, l.lines = append(l.rows, row), append(l.lines, line)
 	}
+}
+
+func (l *MemberList) addRow(row []string, line int, lineByLabel map[string]int) error {
+	err := l.validateRow(row, line, lineByLabel)
+	if errors.Is(err, errDuplicateRow) && (l.addDeviceRow(row, lineByLabel[NormalizeLabel(row[l.keyColumn])], slices.Index(l.header, invitationColumn)) || l.status != nil) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if isEmailColumn(l.header[l.keyColumn]) {
+		row[l.keyColumn] = extractAddress(row[l.keyColumn])
+	}
+	l.rows, l.lines = append(l.rows, row), append(l.lines, line)
+	return nil
 }
 
 func (l *MemberList) validateRow(row []string, line int, lineByLabel map[string]int) error {

@@ -4,7 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"fmt"
-	"os"
+	"io"
 	"unicode/utf8"
 
 	"pollen/internal/operator/config"
@@ -29,13 +29,8 @@ const (
 const listSeparators = ",;\t|"
 
 // readListText returns the text of a member list, with "\n" as its only line ending.
-func readListText(path string) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	reader := bufio.NewReaderSize(file, maxLineSize)
+func readListText(path string, input io.Reader) ([]byte, error) {
+	reader := bufio.NewReaderSize(input, maxLineSize)
 	sizeLimit, lineLimit, separatorLimit := int64(maxMemberListSize), maxLineSize, maxSeparatorCount
 	if isMailMerge(reader) {
 		sizeLimit, lineLimit, separatorLimit = maxMailMergeSize, maxMailMergeLineSize, maxMailMergeSeparatorCount

@@ -25,8 +25,6 @@ const (
 	maxBodySize           = 8 << 10
 	maxIdempotencyKeySize = 255
 	maxColumnCount        = 16
-	maxTitleSize          = 64
-	maxCellSize           = 256
 	maxGroupCount         = 32
 )
 
@@ -156,15 +154,15 @@ func isValidText(text string, maxSize int) bool {
 }
 
 func (r request) checkColumns() error {
-	if !isValidText(r.Name, maxCellSize) {
-		return newFieldError(fieldName, "name is %.80q, expected up to %d bytes without control characters", r.Name, maxCellSize)
+	if !isValidText(r.Name, roster.MaxCellSize) {
+		return newFieldError(fieldName, "name is %.80q, expected up to %d bytes without control characters", r.Name, roster.MaxCellSize)
 	}
 	if len(r.Columns) > maxColumnCount {
 		return newFieldError(fieldColumns, "there are %d columns, more than the limit of %d", len(r.Columns), maxColumnCount)
 	}
 	for title, cell := range r.Columns {
-		if title == "" || !isValidText(title, maxTitleSize) || !isValidText(cell, maxCellSize) {
-			return newFieldError(fieldColumns, "column %.80q is %.80q, expected a title of 1 to %d bytes and up to %d bytes, without control characters", title, cell, maxTitleSize, maxCellSize)
+		if title == "" || !isValidText(title, roster.MaxTitleSize) || !isValidText(cell, roster.MaxCellSize) {
+			return newFieldError(fieldColumns, "column %.80q is %.80q, expected a title of 1 to %d bytes and up to %d bytes, without control characters", title, cell, roster.MaxTitleSize, roster.MaxCellSize)
 		}
 	}
 	return nil

@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 )
 
 // Columns has cells by title, each title and cell after its varint length. A map for each of a million members would slow every command.
@@ -45,18 +46,26 @@ func (c Columns) Set(title, cell string) Columns {
 	if c.Find(title) == cell {
 		return c
 	}
-	var encoded []byte
+	return c.SetAll([]string{title}, []string{cell})
+}
+
+// SetAll is Set for each of titles, with the cell at the same index. Those columns come last.
+func (c Columns) SetAll(titles, cells []string) Columns {
+	var buffer [256]byte
+	encoded := buffer[:0]
 	appendColumn := func(title, cell string) {
 		encoded = append(binary.AppendUvarint(encoded, uint64(len(title))), title...)
 		encoded = append(binary.AppendUvarint(encoded, uint64(len(cell))), cell...)
 	}
-	for other, otherCell := range c.All() {
-		if other != title {
-			appendColumn(other, otherCell)
+	for title, cell := range c.All() {
+		if !slices.Contains(titles, title) {
+			appendColumn(title, cell)
 		}
 	}
-	if cell != "" {
-		appendColumn(title, cell)
+	for index, title := range titles {
+		if cells[index] != "" {
+			appendColumn(title, cells[index])
+		}
 	}
-	return encoded
+	return append(Columns(nil), encoded...)
 }
