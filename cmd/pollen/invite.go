@@ -103,13 +103,13 @@ func invitePerson(command *cobra.Command, path, address, name string, isNewConfi
 	if err != nil {
 		return err
 	}
-	if _, _, err := directory.RegisterList(list, isNewConfirmed); err != nil {
-		return explainKeyColumn(err)
-	}
 	reference := roster.Reference(list.Labels()[0])
-	members, err := directory.FindMembers(reference) // It refuses a revoked address.
+	members, result, err := directory.RegisterList(list, isNewConfirmed)
+	if err == nil && result.RevokedCount > 0 {
+		members, err = directory.FindMembers(reference) // It fails unless another device is valid.
+	}
 	if err != nil {
-		return err
+		return explainKeyColumn(err)
 	}
 	return printInvitations(command, directory, reference, members[:1])
 }

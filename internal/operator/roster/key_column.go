@@ -14,34 +14,34 @@ var ErrOtherKeyColumn = errors.New("nobody was invited, because earlier lists se
 // checkKeyColumn returns an error if inviting list could give an invitation to a row that is no
 // person, or a second one to a known person, even a revoked one.
 func (e *Editor) checkKeyColumn(list *MemberList) error {
-	known := labelIndex{byLabel: maps.Clone(e.getIndex().byLabel)}
 	// A member that has a row of its own is not also the person in a new row.
+	known, isListed := e.getIndex().byLabel, map[string]bool{}
 	var newRows []int
 	keys := list.Labels()
 	for index, label := range keys {
-		if keys[index] = NormalizeLabel(label); known.byLabel[keys[index]] == nil {
+		if keys[index] = NormalizeLabel(label); known[keys[index]] == nil {
 			newRows = append(newRows, index)
 		} else {
-			delete(known.byLabel, keys[index])
+			isListed[keys[index]] = true
 		}
 	}
 	for _, label := range list.listRefundedLabels() {
-		delete(known.byLabel, NormalizeLabel(label))
+		isListed[NormalizeLabel(label)] = true
 	}
 	for _, index := range newRows {
 		if list.mayBeFooter(keys, index) {
 			return fmt.Errorf("nobody was invited, because %s seems to be a total or a footer; delete the row, or add --new-people if it is a member", list.describeKey(index))
 		}
 	}
-	if len(newRows) == 0 || len(e.index.byLabel) == 0 {
+	if len(newRows) == 0 || len(known) == 0 {
 		return nil
 	}
-	earlier := newKeyIndex(slices.Sorted(maps.Keys(e.index.byLabel)), func(key string) bool { return known.byLabel[key] == nil })
+	earlier := newKeyIndex(maps.Keys(known), func(key string) bool { return isListed[key] })
 	for _, index := range newRows {
 		for column, cell := range list.rows[index] {
-			if members := known.byLabel[NormalizeLabel(cell)]; members != nil {
+			if key := NormalizeLabel(cell); known[key] != nil && !isListed[key] {
 				return fmt.Errorf("%w: %s:%d is new by column %q, but its column %q names %s",
-					ErrOtherKeyColumn, list.path, list.lines[index], list.header[list.keyColumn], list.header[column], e.describeMember(members[0]))
+					ErrOtherKeyColumn, list.path, list.lines[index], list.header[list.keyColumn], list.header[column], e.describeMember(known[key][0]))
 			}
 		}
 		if !earlier.hasKind(keys[index]) {

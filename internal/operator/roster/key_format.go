@@ -2,7 +2,9 @@ package roster
 
 import (
 	"cmp"
+	"iter"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -42,9 +44,18 @@ type keyIndex struct {
 }
 
 // newKeyIndex takes normalized keys. isListed reports whether the list still has one of them.
-func newKeyIndex(keys []string, isListed func(key string) bool) *keyIndex {
+func newKeyIndex(keys iter.Seq[string], isListed func(key string) bool) *keyIndex {
 	index := &keyIndex{formats: make(map[string]bool), byNumber: make(map[string]string)}
-	for _, key := range keys {
+	var otherKeys []string
+	for key := range keys {
+		if !isAddressKey(key) {
+			otherKeys = append(otherKeys, key)
+		} else if len(index.formats) == 0 {
+			index.formats[addressFormat] = true
+		}
+	}
+	slices.Sort(otherKeys)
+	for _, key := range otherKeys {
 		format := getKeyFormat(key)
 		index.formats[format] = true
 		if !strings.Contains(format, "9") {

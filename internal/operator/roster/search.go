@@ -5,24 +5,32 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 
 	"pollen/internal/operator/state"
 	"pollen/internal/platform/page"
+	"pollen/internal/platform/parallel"
 )
 
 // SearchLabels returns the labels in which each word of text is part of the address or of a cell, whatever its case and accents.
 // Unless title is empty, only that column counts.
 func SearchLabels(current *state.State, text, title string) (found []state.Label, err error) {
 	words, titles := strings.Fields(page.FoldText(NormalizeLabel(text))), map[string]bool{}
-	for _, label := range current.Labels {
+	isFound := make([]bool, len(current.Labels))
+	_ = parallel.Run(runtime.GOMAXPROCS(0), len(isFound), func(_, index int) error {
+		label := current.Labels[index]
 		searched := FoldCells(label.Columns, title)
 		if title == "" {
 			searched += " " + page.FoldText(NormalizeLabel(label.Text))
 		}
-		if len(words) > 0 && !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(searched, word) }) {
+		isFound[index] = len(words) > 0 && !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(searched, word) })
+		return nil
+	})
+	for index, label := range current.Labels {
+		if isFound[index] {
 			found = append(found, label)
 		}
 	}

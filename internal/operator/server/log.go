@@ -45,6 +45,13 @@ func (p *Process) openBucket(wrapConn func(*net.TCPConn) net.Conn) (*bucket.Stor
 // readBucket adds what storage has after p.bucketChain to the process's copy.
 func (p *Process) readBucket(ctx context.Context, storage *bucket.Storage) error {
 	directory := p.config.Directory
+	if own := directory.Log.Highest(); own != nil && own != p.bucketChain { // What a copy or a command has brought need not be read again.
+		if isStored, err := changelog.HasHead(ctx, storage, own); err != nil {
+			return err
+		} else if isStored {
+			p.bucketChain = own
+		}
+	}
 	chain, err := changelog.Load(ctx, storage, directory.Catalogs.OperatorKey(), p.bucketChain)
 	if errors.Is(err, changelog.ErrInvalid) {
 		p.bucketChain = nil // The bucket may have been replaced.

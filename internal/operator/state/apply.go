@@ -32,6 +32,7 @@ func (s *State) Apply(operatorKey ed25519.PublicKey, entries ...Entry) (*State, 
 	next.Exclusions, next.FormerAddresses = cloneMap(s.Exclusions), cloneMap(s.FormerAddresses)
 	var links rowChanges[Link]
 	var labels rowChanges[Label]
+	var soldRuns []labelRun
 	for _, entry := range entries {
 		if entry.IsDelegated && next.Catalog != nil {
 			entry.Change = restrictToDelegate(next.Catalog, entry.Change)
@@ -42,10 +43,14 @@ func (s *State) Apply(operatorKey ed25519.PublicKey, entries ...Entry) (*State, 
 		for _, link := range entry.Change.Public.Links {
 			links.put(link)
 		}
-		labels.ascending = slices.Grow(labels.ascending, len(entry.Change.Personal.Labels))
-		for _, label := range entry.Change.Personal.Labels {
-			label.Revision = entry.selectRevision(label.Revision)
-			labels.put(label)
+		if added := entry.Change.Personal.Labels; entry.IsDelegated {
+			soldRuns = appendRuns(soldRuns, added, entry.ID)
+		} else {
+			labels.ascending = slices.Grow(labels.ascending, len(added))
+			for _, label := range added {
+				label.Revision = entry.ID
+				labels.put(label)
+			}
 		}
 		if len(entry.Change.Personal.Labels) > 0 {
 			next.Revisions[LabelsRevision] = entry.ID
@@ -56,7 +61,7 @@ func (s *State) Apply(operatorKey ed25519.PublicKey, entries ...Entry) (*State, 
 		}
 		next.Requests = next.Requests.extend(entry.Change.Personal.RequestOffset, entry.Change.Personal.Requests)
 	}
-	next.Links, next.Labels = links.applyTo(s.Links), labels.applyTo(s.Labels)
+	next.Links, next.Labels = links.applyTo(s.Links), labels.applyTo(mergeRows(s.Labels, joinRuns(soldRuns)))
 	return &next, nil
 }
 

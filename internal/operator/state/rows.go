@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
 )
 
@@ -76,4 +77,40 @@ func mergeRows[Row memberRow](rows, changed []Row) []Row {
 		rows = rows[index:]
 	}
 	return append(merged, rows...)
+}
+
+// labelRun has the labels of consecutive new members from the delegated entry with id. A million of them in ranges
+// of any order are joined without a search or a map for each.
+type labelRun struct {
+	labels []Label
+	id     changelog.ID
+}
+
+func appendRuns(runs []labelRun, labels []Label, id changelog.ID) []labelRun {
+	for len(labels) > 0 {
+		count := 1
+		for count < len(labels) && labels[count].Member == labels[count-1].Member+1 {
+			count++
+		}
+		runs, labels = append(runs, labelRun{labels[:count], id}), labels[count:]
+	}
+	return runs
+}
+
+// joinRuns returns the ascending labels, each member once.
+func joinRuns(runs []labelRun) []Label {
+	slices.SortStableFunc(runs, func(left, right labelRun) int { return cmp.Compare(left.labels[0].Member, right.labels[0].Member) })
+	count := 0
+	for _, run := range runs {
+		count += len(run.labels)
+	}
+	joined := make([]Label, 0, count)
+	for _, run := range runs {
+		for _, label := range run.labels {
+			if label.Revision = cmp.Or(label.Revision, run.id); len(joined) == 0 || label.Member > joined[len(joined)-1].Member {
+				joined = append(joined, label)
+			}
+		}
+	}
+	return joined
 }

@@ -82,6 +82,16 @@ func SaveBranches(fileSystem disk.FS, directory string, branches, saved []*Chain
 	return err
 }
 
+// findEncoding returns nil unless a branch has the entry with hash.
+func (c *Copy) findEncoding(hash Hash) []byte {
+	for _, branch := range c.ListBranches() {
+		if index := slices.IndexFunc(branch.entries, func(held *entry) bool { return held.hash == hash }); index >= 0 {
+			return branch.entries[index].encoded
+		}
+	}
+	return nil
+}
+
 // LoadBranches verifies and adds what SaveBranches wrote to directory, if anything. A damaged branch does not hide the others.
 func (c *Copy) LoadBranches(fileSystem disk.FS, directory string) error {
 	encoded, err := disk.ReadFile(fileSystem, filepath.Join(directory, recordFileName), maxRecordSize)
@@ -97,7 +107,10 @@ func (c *Copy) LoadBranches(fileSystem disk.FS, directory string) error {
 	}
 	for _, encodings := range saved.Branches {
 		for index, hash := range encodings {
-			if len(hash) == len(Hash{}) { // No entry is that short. An unreadable one is empty, and so invalid.
+			if len(hash) != len(Hash{}) { // No entry is that short.
+				continue
+			}
+			if encodings[index] = c.findEncoding(Hash(hash)); encodings[index] == nil { // An unreadable one stays empty, and so is invalid.
 				encodings[index], _ = disk.ReadFile(fileSystem, filepath.Join(directory, hex.EncodeToString(hash)), MaxEntrySize)
 			}
 		}
