@@ -42,7 +42,7 @@ row, and revokes those who have a refunded row and no valid one.`,
 			if (hasCount && len(arguments) == 1) || (!hasCount && len(arguments) == 2) {
 				return checkInviteFlags(command, len(arguments) == 2 && isAddressArgument(arguments[1]))
 			}
-			return errors.New("expected DIR and either --count, an email address or a CSV file")
+			return errors.New("expected DIR and an email address, or DIR and either --count or a CSV file")
 		},
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) == 1 {

@@ -78,6 +78,8 @@ func (s *Service) Serve(ctx context.Context, listener net.Listener, certificate 
 	defer cancel()
 	_ = server.Shutdown(shutdownContext) // Close ends the rest.
 	err = server.Close()
-	_ = <-failures // It is http.ErrServerClosed.
+	if serveErr := <-failures; !errors.Is(serveErr, http.ErrServerClosed) {
+		return errors.Join(serveErr, err)
+	}
 	return err
 }
