@@ -60,8 +60,8 @@ type Demand struct {
 	Shortfall int
 	// ConfirmedShortfall is that of the member's wire.ShortfallTicket, which does not allow for assist so far.
 	ConfirmedShortfall int
-	// Lag is the number of pieces of matched rescue that it asks for, and DeadlineLag the part that the deadline requires.
-	Lag, DeadlineLag int
+	// Lag is the number of pieces of matched rescue that it asks for. SlowLag and DeadlineLag are the more urgent parts (demand.Lag).
+	Lag, SlowLag, DeadlineLag int
 	// Candidates are the member's rarest missing pieces, as many as
 	// grants.ChooseCandidateCount says. Rescue and assist choose among them. The
 	// Seeder takes ownership.

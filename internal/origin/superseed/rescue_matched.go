@@ -123,13 +123,17 @@ func (a *matchedAccount) reserveForDeadline(r *recipient, demand Demand) {
 	r.reservedCount = pieceCount
 }
 
-// computeMatchedOrder puts the members that risk the deadline first, and in either class the smallest lag.
+// computeMatchedOrder puts the members that risk the deadline first, then the slowest, and in each class the smallest lag.
 // So a limit that is too low for all completes those that need least, instead of nobody.
 func (s *Seeder) computeMatchedOrder(r *recipient) float64 {
-	if r.demand.DeadlineLag > 0 {
-		return -1 / float64(r.demand.DeadlineLag)
+	switch {
+	case r.demand.DeadlineLag > 0:
+		return float64(r.demand.DeadlineLag)
+	case r.demand.SlowLag > 0:
+		return float64(s.config.PieceCount + r.demand.SlowLag)
+	default:
+		return float64(2*s.config.PieceCount + r.demand.Lag)
 	}
-	return float64(r.demand.Lag)
 }
 
 // isMatchedQueued allows a window that keeps up with the member's upload, which its receipts wait behind.
@@ -173,6 +177,7 @@ func (s *Seeder) chargeMatched(r *recipient) {
 	s.matched.spentBytes += ComputeMatchedEgress(s.config.PieceSize)
 	r.matchedCount++
 	r.demand.DeadlineLag--
+	r.demand.SlowLag--
 	if r.demand.Lag--; r.demand.Lag <= 0 {
 		r.endDemand()
 	}
@@ -181,9 +186,9 @@ func (s *Seeder) chargeMatched(r *recipient) {
 // limitLag drops the lag of a member whose stated rate could not finish the pack by the deadline.
 func (s *Seeder) limitLag(now time.Time, demand *Demand) {
 	demand.MissingCount = min(max(demand.MissingCount, 0), s.config.PieceCount)
-	demand.Lag = min(demand.Lag, demand.MissingCount)
+	demand.Lag = min(max(demand.Lag, 0), demand.MissingCount)
 	if !grants.CanLinkFinish(int64(demand.MissingCount)*int64(s.config.PieceSize), demand.UploadRate, s.config.Deadline.Sub(now)) {
 		demand.Lag = 0
 	}
-	demand.DeadlineLag = min(demand.DeadlineLag, demand.Lag)
+	demand.SlowLag, demand.DeadlineLag = min(max(demand.SlowLag, 0), demand.Lag), min(max(demand.DeadlineLag, 0), demand.Lag)
 }

@@ -73,7 +73,7 @@ func Build(now time.Time, header *manifest.Header, progress Progress, isStalled,
 	}
 	demand.IsEmpty = progress.MissingCount == pieceCount
 	demand.IsStarved = progress.IsStarved && !demand.IsEmpty
-	demand.Lag, demand.DeadlineLag = progress.Lag.PieceCount, progress.Lag.DeadlineCount
+	demand.Lag, demand.SlowLag, demand.DeadlineLag = progress.Lag.PieceCount, progress.Lag.SlowCount, progress.Lag.DeadlineCount
 	if shortfall := computeAssistClaim(now, header, progress); shortfall > 0 {
 		demand.Shortfall, demand.Ticket = shortfall, progress.Ticket
 	}

@@ -11,16 +11,16 @@ import (
 )
 
 const (
-	// The link's plan starts after linkPlanDelay and lasts linkPlanDuration, both in units of the time that the link needs.
-	linkPlanDelay, linkPlanDuration = 0.4, 1.35
+	// The fast and the slow plan start after linkPlanDelay and last their durations, all in units of the time that the link needs.
+	linkPlanDelay, fastPlanDuration, slowPlanDuration = 0.3, 1.25, 2.3
 	// The deadline's plan leaves out these shares of the time that the link does not need, at its start and its end.
 	deadlineDelayShare, deadlineMarginShare = 0.15, 0.25
 	// Swaps that use more than maxSwapUtilization of the uplink leave too little for matched rescue.
 	maxSwapUtilization = 0.75
 	// minLinkPlanDelay keeps the search for partners in a short job from counting as lag.
 	minLinkPlanDelay = 30 * time.Second
-	// The link's plan applies if matched rescue could send the pack to 1/linkPlanAudienceDivisor of the members.
-	// In a larger audience it would spend the whole limit and hardly change anybody's time.
+	// The fast and the slow plan apply if matched rescue could send the pack to 1/linkPlanAudienceDivisor of the members.
+	// In a larger audience they would spend the whole limit and hardly change anybody's time.
 	linkPlanAudienceDivisor = 100
 	// The uplink counts as idle after 1/idleTimeDivisor of the time from publication to the deadline without a swap, at most maxIdleTime.
 	idleTimeDivisor, maxIdleTime = 64, 10 * time.Minute
@@ -33,20 +33,20 @@ const (
 
 // Lag is how many pieces a member is behind the plans of its LagMeter.
 type Lag struct {
-	// PieceCount is the larger of the two, and DeadlineCount that for the deadline.
-	PieceCount, DeadlineCount int
+	// PieceCount is the largest, SlowCount that of the slow plan and DeadlineCount that for the deadline.
+	PieceCount, SlowCount, DeadlineCount int
 }
 
-// LagMeter finds out whether barter serves a member. It compares the missing pieces with two plans, which
-// start with the member's first piece and decrease at a steady rate: one ends before the deadline, and one
-// at about twice the time that the member's link needs. The zero value is ready.
+// LagMeter finds out whether barter serves a member. It compares the missing pieces with three plans, which
+// start with the member's first piece and decrease at a steady rate: one ends before the deadline, and two
+// within twice and three times the time that the member's link needs. The zero value is ready.
 type LagMeter struct {
 	lastObservation time.Time
 	// onlineTime is the time since the start, without gaps.
 	onlineTime            time.Duration
 	startCount, lastCount int // missing pieces
-	// linkCount and deadlineCount are the pieces that each plan leaves missing.
-	linkCount, deadlineCount float64
+	// These are the pieces that each plan leaves missing.
+	fastCount, slowCount, deadlineCount float64
 	// idleSeconds grows while swaps use less than maxSwapUtilization of the uplink, and shrinks while they use more.
 	idleSeconds  float64
 	swappedCount int
@@ -63,13 +63,14 @@ func (m *LagMeter) MeasureLag(now time.Time, header *manifest.Header, progress P
 	duration := header.Deadline.Sub(header.Published)
 	elapsed := min(max(now.Sub(cmp.Or(m.lastObservation, now)), 0), max(maxPlanStep, duration/maxPlanStepDivisor))
 	addedCount := max(missingCount-m.lastCount, 0) // At the start, and when the member loses pieces or selects more.
-	m.startCount, m.linkCount, m.deadlineCount = m.startCount+addedCount, m.linkCount+float64(addedCount), m.deadlineCount+float64(addedCount)
+	m.startCount += addedCount
+	m.fastCount, m.slowCount, m.deadlineCount = m.fastCount+float64(addedCount), m.slowCount+float64(addedCount), m.deadlineCount+float64(addedCount)
 	m.lastObservation, m.lastCount, m.onlineTime = now, missingCount, m.onlineTime+elapsed
 
 	linkRate := float64(cmp.Or(progress.UploadRate, wire.AssumedUploadRate))
 	boundSeconds := float64(m.startCount) * float64(header.PieceSize) / min(linkRate, budgetRate)
 	timeLeft := progress.Schedule.ComputeOnlineTime(now, header.Deadline)
-	m.advanceLinkPlan(elapsed, boundSeconds)
+	m.advanceLinkPlans(elapsed, boundSeconds)
 	m.advanceDeadlinePlan(elapsed, boundSeconds, timeLeft, header)
 	isIdle := m.detectIdleUplink(elapsed, min(duration/idleTimeDivisor, maxIdleTime), progress.HeldCount-progress.GrantedCount, float64(header.PieceSize)/linkRate)
 	if !grants.CanLinkFinish(int64(missingCount)*int64(header.PieceSize), progress.UploadRate, timeLeft) {
@@ -79,7 +80,7 @@ func (m *LagMeter) MeasureLag(now time.Time, header *manifest.Header, progress P
 		lag.DeadlineCount = computeLag(progress, missingCount, m.deadlineCount)
 	}
 	if progress.MatchedShare*budgetRate*duration.Seconds()*linkPlanAudienceDivisor >= float64(progress.MemberCount)*float64(header.TotalSize) {
-		lag.PieceCount = computeLag(progress, missingCount, m.linkCount)
+		lag.PieceCount, lag.SlowCount = computeLag(progress, missingCount, m.fastCount), computeLag(progress, missingCount, m.slowCount)
 	}
 	lag.PieceCount = max(lag.PieceCount, lag.DeadlineCount)
 	return lag
@@ -93,9 +94,10 @@ func (m *LagMeter) detectIdleUplink(elapsed, threshold time.Duration, swappedCou
 	return m.idleSeconds > threshold.Seconds()
 }
 
-func (m *LagMeter) advanceLinkPlan(elapsed time.Duration, boundSeconds float64) {
-	if m.onlineTime.Seconds() > max(linkPlanDelay*boundSeconds, minLinkPlanDelay.Seconds()) && m.linkCount > 0 {
-		m.linkCount = max(m.linkCount-float64(m.startCount)*elapsed.Seconds()/(linkPlanDuration*boundSeconds), 0)
+func (m *LagMeter) advanceLinkPlans(elapsed time.Duration, boundSeconds float64) {
+	if m.onlineTime.Seconds() > max(linkPlanDelay*boundSeconds, minLinkPlanDelay.Seconds()) && boundSeconds > 0 {
+		pieceCount := float64(m.startCount) * elapsed.Seconds() / boundSeconds
+		m.fastCount, m.slowCount = max(m.fastCount-pieceCount/fastPlanDuration, 0), max(m.slowCount-pieceCount/slowPlanDuration, 0)
 	}
 }
 

@@ -24,8 +24,8 @@ func TestLagFindsOnlyMembersThatBarterDoesNotServe(t *testing.T) {
 		"served, after a night":        {linkRate: 1, swapRate: 0.9, offlineTime: 8*time.Hour + 45*time.Minute},
 		"link too slow":                {linkRate: 0.08},
 		"disabled":                     {linkRate: 1, isDisabled: true},
-		"no partners":                  {linkRate: 1, expectedFinish: 105 * time.Minute},
-		"slow partners":                {linkRate: 1, swapRate: 0.1, expectedFinish: 105 * time.Minute},
+		"no partners":                  {linkRate: 1, expectedFinish: 93 * time.Minute},
+		"slow partners":                {linkRate: 1, swapRate: 0.1, expectedFinish: 93 * time.Minute},
 		"large audience":               {linkRate: 1, memberCount: 1e6, expectedFinish: 465 * time.Minute},
 	} {
 		var meter LagMeter

@@ -40,6 +40,7 @@ type PackDemand struct {
 	Ticket      ShortfallTicket `cbor:"8,keyasint,omitzero"`
 	Lag         int             `cbor:"150,keyasint,omitempty"`
 	DeadlineLag int             `cbor:"151,keyasint,omitempty"`
+	SlowLag     int             `cbor:"152,keyasint,omitempty"`
 	// IsDelta asks for a DeltaOffer before each PackGrant.
 	IsDelta bool `cbor:"190,keyasint,omitempty"`
 }
