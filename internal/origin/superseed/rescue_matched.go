@@ -73,13 +73,13 @@ func (s *Seeder) ComputeUploadDue(now time.Time, member identity.MemberID) int64
 	return max(int64(pieceCount)*int64(s.config.PieceSize)-r.uploadBalance, 0)
 }
 
-// expectsAssist reports whether assist will serve the demand of r, which an upload over a slow link would only delay.
+// expectsAssist reports whether assist will complete r, which an upload over a slow link would only delay.
 func (s *Seeder) expectsAssist(now time.Time, r *recipient) bool {
-	if !s.isWithinAssistLimit(r) || !now.Before(s.config.Deadline) {
+	if r.assistCommitment == 0 && !s.hasPriority(r) || !now.Before(s.config.Deadline) {
 		return false
 	}
 	affordableCount, _ := s.planAssist(now)
-	return r.assistCommitment > 0 && affordableCount > 0 || s.hasPriority(r) && s.assist.committedCount+r.demand.Shortfall <= affordableCount
+	return r.assistCommitment > 0 && affordableCount > 0 || s.assist.committedCount+r.demand.MissingCount <= affordableCount
 }
 
 func (s *Seeder) hasMatchedPiece(r *recipient) bool {
@@ -94,6 +94,9 @@ func (s *Seeder) canAffordRescue(r *recipient) bool {
 // its share of that. In a small swarm the first copy alone gives each member more than a fifth. Just after
 // a restart, a swarm only looks small.
 func (s *Seeder) countUnmatchedRoom(r *recipient) int {
+	if s.hasPriority(r) { // The operator vouches for it.
+		return s.config.PieceCount
+	}
 	limit := int(s.config.computeShare() * float64(s.config.PieceCount) / unmatchedDivisor)
 	room := max(limit, 1) - r.unmatchedCount
 	if s.countActive() <= smallSwarmSize && (s.isReconnectPeriodOver(s.matched.earnedUntil) || s.config.MemberCount <= smallSwarmSize) {

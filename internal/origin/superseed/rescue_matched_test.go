@@ -118,6 +118,18 @@ func TestMatchedRescueServesTheSlowPlanBeforeTheFastOne(t *testing.T) {
 	}
 }
 
+func TestNamedMemberUploadsOnlyIfAssistCannotCompleteIt(t *testing.T) {
+	for assistCount, expected := range map[int64]bool{fixturePieceCount: false, fixturePieceCount / 2: true} {
+		f := newSeederFixture(enableMatched, func(config *Config) {
+			config.PriorityMembers, config.AssistLimit = []identity.MemberID{1}, assistCount*int64(config.PieceSize)
+		})
+		f.addMembers(10, Demand{})
+		if _, uploadedBytes := f.runMatched(10*time.Second, listEqualDemands(1, Demand{IsStarved: true, Lag: 20}), 0); uploadedBytes > 0 != expected {
+			t.Errorf("with %d pieces of assist: actual upload of %d bytes, expected one: %t", assistCount, uploadedBytes, expected)
+		}
+	}
+}
+
 func TestMatchedRescueIgnoresALinkThatCannotFinish(t *testing.T) {
 	f := newSeederFixture(enableMatched)
 	f.addMembers(2, Demand{})

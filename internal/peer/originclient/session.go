@@ -60,6 +60,7 @@ type session struct {
 	hasReceived atomic.Bool
 	// requestedBytes is from the last PackUploadRequest.
 	requestedBytes  atomic.Int64
+	needsUpload     atomic.Bool
 	uploadRequested wait.Signal
 	offers          map[int]acceptedOffer // by piece; belongs to the receiver
 	// demandLock keeps a receipt from overtaking a demand that names its piece,
@@ -133,6 +134,7 @@ func (s *session) sendDemands(ctx context.Context) error {
 			return err
 		}
 		next := s.buildDemand(state)
+		s.allowUpload(next)
 		if err := errors.Join(s.checkReplyTimeout(), s.updateDemand(next, state.PartnerCount > 0)); err != nil {
 			return err
 		}

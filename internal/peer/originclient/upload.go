@@ -11,12 +11,20 @@ import (
 // uploadBlockTimeout ends a connection that has died during an upload, which also blocks the writes of demands.
 const uploadBlockTimeout = 2 * minReplyTimeout
 
+// allowUpload stops an upload that the member's demand no longer needs, because it would delay swaps.
+func (s *session) allowUpload(next *wire.PackDemand) {
+	needsUpload := next.Lag > 0 || next.IsStarved || next.IsEmpty
+	if s.needsUpload.Swap(needsUpload) != needsUpload {
+		s.uploadRequested.Notify()
+	}
+}
+
 // sendUploads sends the data that the origin requests to match its pieces, until ctx is done or the connection fails.
 func (s *session) sendUploads(ctx context.Context) error {
 	var filler []byte
 	for sentBytes := int64(0); ; {
 		dueBytes := s.requestedBytes.Load() - sentBytes
-		if dueBytes <= 0 {
+		if dueBytes <= 0 || !s.needsUpload.Load() {
 			select {
 			case <-ctx.Done():
 				return nil
