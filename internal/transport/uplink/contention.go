@@ -42,31 +42,49 @@ type contention struct {
 	lastPeriodTime  time.Duration
 	leaseEnd        time.Duration // 0 without a finding
 	floorRate       float64
-	checkStart      sample        // of the interval over which checkFloor measures; zero before it
-	floorPaidAt     time.Duration // when the floor has covered all writes so far
+	checkStart      sample // of the interval over which checkFloor measures; zero before it
+	roundTrips      roundTripFilter
+	probe           linkProbe
+	// isElastic reports that a probe has found another upload, so that the long round trips are its queue.
+	isElastic   bool
+	floorPaidAt time.Duration // when the floor has covered all writes so far
 }
 
 // addPeriod takes the model at the end of a measurement period.
-func (c *contention) addPeriod(now time.Duration, model *queueModel, requiredRate float64) {
+func (c *contention) addPeriod(now time.Duration, model *queueModel, requiredRate, sendRate float64) {
 	elapsed := min(now-c.lastPeriodTime, minForeignDuration/2)
 	c.lastPeriodTime = now
 	if model.confirmedRate >= c.linkRate || now-max(c.linkRateTime, c.leaseEnd) > linkRateLifetime {
 		c.linkRate, c.linkRateTime = model.confirmedRate, now
 	}
-	hasQueue, hasYielded := model.previous.delay > foreignDelayFactor*model.computeTarget(), model.capacity < recoveredShare*c.linkRate
+	hasStandingQueue := c.roundTrips.suggestsQueue(model.computeTarget())
+	c.isElastic = c.isElastic && (hasStandingQueue || now < c.leaseEnd+reportMargin)
+	hasQueue := model.previous.delay > foreignDelayFactor*model.computeTarget()
+	hasYielded, isHidden := model.capacity < recoveredShare*c.linkRate, c.isElastic && hasStandingQueue
 	switch {
-	case !hasQueue && model.confirmedRate >= recoveredShare*c.linkRate:
+	case c.probe.rate > 0:
+		if linkRate := c.probe.addPeriod(now, model.previous); linkRate > 0 {
+			c.linkRate, c.linkRateTime, c.floorRate, c.isElastic = max(c.linkRate, linkRate), now, 0, true
+			c.startLease(now)
+		}
+	case hasStandingQueue && model.capacity > 0 && now >= c.probe.nextTime && requiredRate > max(fairShare*c.linkRate, sendRate):
+		c.probe.start(now, max(sendRate, model.confirmedRate))
+	case !hasQueue && !isHidden && model.confirmedRate >= recoveredShare*c.linkRate:
 		c.foreignDuration, c.leaseEnd, c.floorRate = 0, 0, 0
 	case now < c.leaseEnd:
 		c.checkFloor(model.previous, hasQueue && c.isAtRisk(requiredRate))
-	case hasQueue && hasYielded:
+	case (hasQueue || isHidden) && hasYielded:
 		if c.foreignDuration += elapsed; c.foreignDuration >= minForeignDuration {
-			c.foreignDuration, c.leaseEnd, c.checkStart = 0, now+leaseDuration, sample{}
-			c.floorRate = min(cmp.Or(c.floorRate*floorGrowth, c.linkRate), fairShare*c.linkRate)
+			c.startLease(now)
 		}
 	default:
 		c.foreignDuration = max(c.foreignDuration-elapsed, 0)
 	}
+}
+
+func (c *contention) startLease(now time.Duration) {
+	c.foreignDuration, c.leaseEnd, c.checkStart = 0, now+leaseDuration, sample{}
+	c.floorRate = min(cmp.Or(c.floorRate*floorGrowth, c.linkRate), fairShare*c.linkRate)
 }
 
 func (c *contention) isAtRisk(requiredRate float64) bool {
@@ -89,12 +107,12 @@ func (c *contention) checkFloor(latest sample, hasQueue bool) {
 
 // chargeFloor carries at most floorBurst of unused or of borrowed time over.
 func (c *contention) chargeFloor(now time.Duration, byteCount int) {
-	c.floorPaidAt = min(max(c.floorPaidAt, now-floorBurst), now+floorBurst) + computeDuration(float64(byteCount), c.floorRate)
+	c.floorPaidAt = min(max(c.floorPaidAt, now-floorBurst), now+floorBurst) + computeDuration(float64(byteCount), cmp.Or(c.probe.rate, c.floorRate))
 }
 
 // computeFloorTimeLocked returns when the next write is admitted despite the queue, or noDeadline.
 func (p *Pacer) computeFloorTimeLocked() time.Duration {
-	if c := &p.contention; c.floorPaidAt < c.leaseEnd && p.readClock() < c.leaseEnd && c.isAtRisk(p.requiredRate) {
+	if c, now := &p.contention, p.readClock(); c.probe.isRunning(now) || (now < c.leaseEnd && c.isAtRisk(p.requiredRate)) {
 		return c.floorPaidAt
 	}
 	return noDeadline

@@ -13,6 +13,8 @@ func TestMemberYieldsToAnotherUploadUnlessTheDeadlineIsAtRisk(t *testing.T) {
 		minShare, maxShare float64
 	}{
 		"at risk":             {linkScenario{requiredRate: rate / 3, otherQueue: time.Second}, 0.4, 0.6},
+		"other first":         {linkScenario{requiredRate: rate / 3, otherQueue: time.Second, isOtherFirst: true}, 0.33, 0.65},
+		"far and late":        {linkScenario{requiredRate: 2 * rate, roundTrip: 600 * millisecond}, 0.98, 1.01},
 		"short queue":         {linkScenario{requiredRate: rate / 3, otherQueue: 300 * millisecond}, 0.4, 0.6},
 		"not at risk":         {linkScenario{requiredRate: rate / 50, otherQueue: time.Second}, 0, 0.25},
 		"alone":               {linkScenario{requiredRate: rate}, 0.98, 1.01},
@@ -24,7 +26,7 @@ func TestMemberYieldsToAnotherUploadUnlessTheDeadlineIsAtRisk(t *testing.T) {
 				test.rate, test.duration, test.maxQueue = rate, duration, 2*time.Second
 				link := simulateLink(test.linkScenario)
 				share, delay := 2*link.busy.Seconds()/duration.Seconds(), link.delays[len(link.delays)*95/100]
-				t.Logf("share %.2f, delay p95 %v, last contended at %v", share, delay.Round(millisecond), link.lastContendedTime)
+				t.Logf("%s: share %.2f, delay p95 %v, last contended at %v", name, share, delay.Round(millisecond), link.lastContendedTime)
 				if share < test.minShare || share > test.maxShare {
 					t.Errorf("expected a share from %v to %v", test.minShare, test.maxShare)
 				}

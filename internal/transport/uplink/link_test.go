@@ -26,7 +26,8 @@ type linkScenario struct {
 	duration        time.Duration
 	requiredRate    float64
 	// otherQueue is the queue at which another upload, which starts after a quarter of the run, loses a packet.
-	otherQueue time.Duration
+	otherQueue   time.Duration
+	isOtherFirst bool // starts it before the member instead
 	// maxQueue, unless zero, is the queue at which the flows wait, as losses would make them.
 	maxQueue time.Duration
 }
@@ -106,7 +107,10 @@ func (l *simulatedLink) runFlow(ctx context.Context, random *rand.Rand) {
 // runOtherUpload keeps the queue between 70% and 100% of otherQueue, in cycles like those of CUBIC.
 func (l *simulatedLink) runOtherUpload(ctx context.Context) {
 	const cycle, burstDuration = 10 * time.Second, 10 * time.Millisecond
-	for time.Sleep(l.duration / 4); ctx.Err() == nil; time.Sleep(burstDuration) {
+	if !l.isOtherFirst {
+		time.Sleep(l.duration / 4)
+	}
+	for ; ctx.Err() == nil; time.Sleep(burstDuration) {
 		l.mutex.Lock()
 		now := l.pacer.readClock()
 		l.emptyAt = max(l.emptyAt, now+time.Duration(float64(l.otherQueue)*(0.7+0.3*float64(now%cycle)/float64(cycle))))
