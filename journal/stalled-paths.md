@@ -27,6 +27,8 @@ Three wrong guesses followed, each shown by real processes:
 2. **That the path to the coordinator is typical.** That server announced a small segment size itself, so the padded hello passed. Handshakes between members are now padded too.
 3. **That one direction is enough.** With only the downlink affected, the member's own hello passed, and the pair refused each other again. The answering member now pads its certificate. The origin also reset such a session after 15 s, before any timeout of the member, so an early reset by a server counts as a stall.
 
+One of 160 histories behind filters then failed: after a restart, a member dialled the origin before the coordinator had revealed the stall, and its upload for matched rescue hung for good. Every ClientHello of a member is now padded, and output to a server has a limit too.
+
 Padding costs 2.2 kB for each connection between members. A stalled handshake kept the pair's only address pair busy with retransmissions, so it now ends with a reset.
 
 ## NAT64

@@ -22,6 +22,8 @@ const (
 	keepAliveInterval = 10 * time.Second
 	// partnerTimeout ends a connection to a member whose packets have ceased for that long.
 	partnerTimeout = 25 * time.Second
+	// serverRetransmissionLimit ends a connection to a server on a path that has begun to drop a member's output.
+	serverRetransmissionLimit = 2 * time.Minute
 	// registrationIPv6Delay outlasts one lost SYN, so that a coordinator observes the
 	// IPv4 address, which every other member can reach.
 	registrationIPv6Delay = 1500 * time.Millisecond
@@ -77,7 +79,8 @@ func (e *Endpoint) dialHost(ctx context.Context, isRegistration bool, addresses 
 		tlsConfig := e.tlsConfig
 		if address != remote.address {
 			tlsConfig = e.cloneTLSConfig(originDialName)
-		} else if isRegistration {
+		}
+		if e.isMember() {
 			tlsConfig = padClientHello(ctx, tlsConfig)
 		}
 		stream.Conn = tls.Client(&stream.batcher, tlsConfig)
@@ -172,6 +175,8 @@ func (e *Endpoint) authenticateTCP(ctx context.Context, stream *tcpStream, hands
 		_ = stream.socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveInterval, Interval: keepAliveInterval / 2, Count: 3})
 		// No probe is sent while output is unacknowledged, and Linux retransmits that for 15 minutes.
 		setRetransmissionLimit(stream.socket, partnerTimeout)
+	} else if err == nil && e.isMember() {
+		setRetransmissionLimit(stream.socket, serverRetransmissionLimit)
 	}
 	return conn, err
 }

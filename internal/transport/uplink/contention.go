@@ -25,6 +25,11 @@ const (
 	minDeliveredShare = 0.85
 	backoffShare      = 0.8
 	floorGrowth       = 1.5
+	// Without the link's rate, the floor is deadlineMargin times what the deadline needs, up to maxHiddenGrowth times the
+	// most that the link has delivered. A probe's finding holds for hiddenLeaseDuration.
+	deadlineMargin      = 1.25
+	maxHiddenGrowth     = 3
+	hiddenLeaseDuration = 5 * time.Minute
 	// recoveredShare of the link without a queue shows that the other upload has ended.
 	recoveredShare = 0.75
 	// yieldedShare is a low estimate of the part of the link that a yielding member keeps.
@@ -45,8 +50,8 @@ type contention struct {
 	checkStart      sample // of the interval over which checkFloor measures; zero before it
 	roundTrips      roundTripFilter
 	probe           linkProbe
-	// isElastic reports that a probe has found another upload, so that the long round trips are its queue.
-	isElastic   bool
+	// Until hiddenEnd, a probe has shown that the long round trips are the queue of another upload, and that linkRate is too low.
+	hiddenEnd   time.Duration
 	floorPaidAt time.Duration // when the floor has covered all writes so far
 }
 
@@ -58,33 +63,28 @@ func (c *contention) addPeriod(now time.Duration, model *queueModel, requiredRat
 		c.linkRate, c.linkRateTime = model.confirmedRate, now
 	}
 	hasStandingQueue := c.roundTrips.suggestsQueue(model.computeTarget())
-	c.isElastic = c.isElastic && (hasStandingQueue || now < c.leaseEnd+reportMargin)
-	hasQueue := model.previous.delay > foreignDelayFactor*model.computeTarget()
-	hasYielded, isHidden := model.capacity < recoveredShare*c.linkRate, c.isElastic && hasStandingQueue
+	hasQueue, hasYielded := model.previous.delay > foreignDelayFactor*model.computeTarget(), model.capacity < recoveredShare*c.linkRate
 	switch {
 	case c.probe.rate > 0:
-		if linkRate := c.probe.addPeriod(now, model.previous); linkRate > 0 {
-			c.linkRate, c.linkRateTime, c.floorRate, c.isElastic = max(c.linkRate, linkRate), now, 0, true
-			c.startLease(now)
+		if c.probe.addPeriod(now, model.previous) > c.linkRate {
+			c.hiddenEnd = now + hiddenLeaseDuration
 		}
+	case hasStandingQueue && now < c.hiddenEnd:
+		c.leaseEnd, c.floorRate = now+probeStepDuration*2, min(deadlineMargin*requiredRate, maxHiddenGrowth*c.linkRate)
 	case hasStandingQueue && model.capacity > 0 && now >= c.probe.nextTime && requiredRate > max(fairShare*c.linkRate, sendRate):
 		c.probe.start(now, max(sendRate, model.confirmedRate))
-	case !hasQueue && !isHidden && model.confirmedRate >= recoveredShare*c.linkRate:
+	case !hasQueue && model.confirmedRate >= recoveredShare*c.linkRate:
 		c.foreignDuration, c.leaseEnd, c.floorRate = 0, 0, 0
 	case now < c.leaseEnd:
 		c.checkFloor(model.previous, hasQueue && c.isAtRisk(requiredRate))
-	case (hasQueue || isHidden) && hasYielded:
+	case hasQueue && hasYielded:
 		if c.foreignDuration += elapsed; c.foreignDuration >= minForeignDuration {
-			c.startLease(now)
+			c.foreignDuration, c.leaseEnd, c.checkStart = 0, now+leaseDuration, sample{}
+			c.floorRate = min(cmp.Or(c.floorRate*floorGrowth, c.linkRate), fairShare*c.linkRate)
 		}
 	default:
 		c.foreignDuration = max(c.foreignDuration-elapsed, 0)
 	}
-}
-
-func (c *contention) startLease(now time.Duration) {
-	c.foreignDuration, c.leaseEnd, c.checkStart = 0, now+leaseDuration, sample{}
-	c.floorRate = min(cmp.Or(c.floorRate*floorGrowth, c.linkRate), fairShare*c.linkRate)
 }
 
 func (c *contention) isAtRisk(requiredRate float64) bool {
@@ -110,12 +110,24 @@ func (c *contention) chargeFloor(now time.Duration, byteCount int) {
 	c.floorPaidAt = min(max(c.floorPaidAt, now-floorBurst), now+floorBurst) + computeDuration(float64(byteCount), cmp.Or(c.probe.rate, c.floorRate))
 }
 
-// computeFloorTimeLocked returns when the next write is admitted despite the queue, or noDeadline.
-func (p *Pacer) computeFloorTimeLocked() time.Duration {
-	if c, now := &p.contention, p.readClock(); c.probe.isRunning(now) || (now < c.leaseEnd && c.isAtRisk(p.requiredRate)) {
-		return c.floorPaidAt
+// computeFloorLocked returns the rate at which writes are admitted despite the queue, or 0.
+func (p *Pacer) computeFloorLocked() float64 {
+	switch c, now := &p.contention, p.readClock(); {
+	case c.probe.isRunning(now):
+		return c.probe.rate
+	case now < c.leaseEnd && c.isAtRisk(p.requiredRate):
+		return c.floorRate
+	default:
+		return 0
 	}
-	return noDeadline
+}
+
+// computeFloorTimeLocked returns when the floor admits the next write, or noDeadline.
+func (p *Pacer) computeFloorTimeLocked() time.Duration {
+	if p.computeFloorLocked() == 0 {
+		return noDeadline
+	}
+	return p.contention.floorPaidAt
 }
 
 // SetRequiredRate sets the rate, in bytes per second, that the deadline needs. If yielding

@@ -172,7 +172,8 @@ func (p *Pacer) CountWaiters(priority Priority) (count int) {
 func (p *Pacer) readClock() time.Duration { return time.Since(p.epoch) }
 
 func (p *Pacer) computeRateLocked() float64 {
-	capacity, limit := cmp.Or(p.model.confirmedRate, p.estimate), p.limit/(1+headerShare+acknowledgementShare)
+	// With the floor, the member seeks the partners that it needs to reach it.
+	capacity, limit := max(cmp.Or(p.model.confirmedRate, p.estimate), p.computeFloorLocked()), p.limit/(1+headerShare+acknowledgementShare)
 	return min(cmp.Or(capacity, limit), cmp.Or(limit, capacity))
 }
 
