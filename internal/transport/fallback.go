@@ -81,7 +81,7 @@ func (e *Endpoint) openStream(ctx context.Context, plan dialPlan) (*tcpStream, s
 		}
 		return nil, "", err
 	}
-	if len(candidates) > 1 && plan.remote.address == "" {
+	if len(candidates) > 1 {
 		e.needsFallback.Store(index > 0)
 	}
 	stream := e.newTCPStream(socket)

@@ -63,16 +63,16 @@ func (e *Endpoint) DialServer(ctx context.Context, address string, role identity
 
 // dialHost takes the address of a node and, optionally, that of a coordinator that accepts for it.
 func (e *Endpoint) dialHost(ctx context.Context, isRegistration bool, addresses ...string) (conn *Conn, err error) {
-	remote, ipv6Delay := remoteID{address: addresses[0]}, dial.AttemptDelay
-	if isRegistration {
-		ipv6Delay = registrationIPv6Delay
+	remote, ipv6Delay, minDelay := remoteID{address: addresses[0]}, dial.AttemptDelay, time.Duration(0)
+	if isRegistration { // The path to the coordinator decides the member's class, so every direct one has its chance.
+		ipv6Delay, minDelay = registrationIPv6Delay, registrationIPv6Delay+dial.AttemptDelay
 	}
 	err = e.admitOutbound(ctx, remote, func(ctx context.Context) error {
 		if e.isMember() {
 			e.nat64.DiscoverPrefix(ctx)
 		}
 		dialer := dial.Dialer{IPv6Delay: ipv6Delay, OpenSocket: e.openServerSocket, LookupIP: e.config.Host.Network.LookupNetIP}
-		stream, address, err := e.openStream(ctx, dialPlan{entries.Server, remote, addresses, dialer.DialTCP, ipv6Delay + dial.AttemptDelay})
+		stream, address, err := e.openStream(ctx, dialPlan{entries.Server, remote, addresses, dialer.DialTCP, minDelay})
 		if err != nil {
 			return err
 		}
