@@ -25,11 +25,6 @@ const (
 	minDeliveredShare = 0.85
 	backoffShare      = 0.8
 	floorGrowth       = 1.5
-	// Without the link's rate, the floor is deadlineMargin times what the deadline needs, up to maxHiddenGrowth times the
-	// most that the link has delivered. A probe's finding holds for hiddenLeaseDuration.
-	deadlineMargin      = 1.25
-	maxHiddenGrowth     = 3
-	hiddenLeaseDuration = 5 * time.Minute
 	// recoveredShare of the link without a queue shows that the other upload has ended.
 	recoveredShare = 0.75
 	// yieldedShare is a low estimate of the part of the link that a yielding member keeps.
@@ -48,36 +43,37 @@ type contention struct {
 	leaseEnd        time.Duration // 0 without a finding
 	floorRate       float64
 	checkStart      sample // of the interval over which checkFloor measures; zero before it
-	roundTrips      roundTripFilter
-	probe           linkProbe
-	// Until hiddenEnd, a probe has shown that the long round trips are the queue of another upload, and that linkRate is too low.
-	hiddenEnd   time.Duration
-	floorPaidAt time.Duration // when the floor has covered all writes so far
+	hidden          hiddenUpload
+	// isLinkRateSuspect reports that linkRate was measured behind a standing queue.
+	isLinkRateSuspect bool
+	reportEnd         time.Duration // of IsContended
+	floorPaidAt       time.Duration // when the floor has covered all writes so far
 }
 
 // addPeriod takes the model at the end of a measurement period.
-func (c *contention) addPeriod(now time.Duration, model *queueModel, requiredRate, sendRate float64) {
+func (c *contention) addPeriod(now time.Duration, model *queueModel, requiredRate float64) {
 	elapsed := min(now-c.lastPeriodTime, minForeignDuration/2)
 	c.lastPeriodTime = now
 	if model.confirmedRate >= c.linkRate || now-max(c.linkRateTime, c.leaseEnd) > linkRateLifetime {
-		c.linkRate, c.linkRateTime = model.confirmedRate, now
+		c.linkRate, c.linkRateTime, c.isLinkRateSuspect = model.confirmedRate, now, c.hidden.roundTrips.getRoundTrip() > minStandingRoundTrip
 	}
-	hasStandingQueue := c.roundTrips.suggestsQueue(model.computeTarget())
+	trialRate := 0.0
+	if c.isLinkRateSuspect && model.capacity > 0 && (requiredRate > fairShare*c.linkRate || c.hidden.floorRate > 0) {
+		trialRate = requiredRate
+	}
+	if c.hidden.addPeriod(now, elapsed, model, trialRate) {
+		c.reportEnd = now + reportMargin
+	}
 	hasQueue, hasYielded := model.previous.delay > foreignDelayFactor*model.computeTarget(), model.capacity < recoveredShare*c.linkRate
+	// Within a minute the flows' base delays have absorbed a queue that lasts.
+	hasLastingQueue := !c.isLinkRateSuspect && c.hidden.hasStandingQueue(model)
 	switch {
-	case c.probe.rate > 0:
-		if c.probe.addPeriod(now, model.previous) > c.linkRate {
-			c.hiddenEnd = now + hiddenLeaseDuration
-		}
-	case hasStandingQueue && now < c.hiddenEnd:
-		c.leaseEnd, c.floorRate = now+probeStepDuration*2, min(deadlineMargin*requiredRate, maxHiddenGrowth*c.linkRate)
-	case hasStandingQueue && model.capacity > 0 && now >= c.probe.nextTime && requiredRate > max(fairShare*c.linkRate, sendRate):
-		c.probe.start(now, max(sendRate, model.confirmedRate))
-	case !hasQueue && model.confirmedRate >= recoveredShare*c.linkRate:
+	case c.hidden.floorRate > 0:
+	case !hasQueue && !hasLastingQueue && model.confirmedRate >= recoveredShare*c.linkRate:
 		c.foreignDuration, c.leaseEnd, c.floorRate = 0, 0, 0
 	case now < c.leaseEnd:
 		c.checkFloor(model.previous, hasQueue && c.isAtRisk(requiredRate))
-	case hasQueue && hasYielded:
+	case (hasQueue || hasLastingQueue) && hasYielded:
 		if c.foreignDuration += elapsed; c.foreignDuration >= minForeignDuration {
 			c.foreignDuration, c.leaseEnd, c.checkStart = 0, now+leaseDuration, sample{}
 			c.floorRate = min(cmp.Or(c.floorRate*floorGrowth, c.linkRate), fairShare*c.linkRate)
@@ -107,14 +103,14 @@ func (c *contention) checkFloor(latest sample, hasQueue bool) {
 
 // chargeFloor carries at most floorBurst of unused or of borrowed time over.
 func (c *contention) chargeFloor(now time.Duration, byteCount int) {
-	c.floorPaidAt = min(max(c.floorPaidAt, now-floorBurst), now+floorBurst) + computeDuration(float64(byteCount), cmp.Or(c.probe.rate, c.floorRate))
+	c.floorPaidAt = min(max(c.floorPaidAt, now-floorBurst), now+floorBurst) + computeDuration(float64(byteCount), cmp.Or(c.hidden.floorRate, c.floorRate))
 }
 
 // computeFloorLocked returns the rate at which writes are admitted despite the queue, or 0.
 func (p *Pacer) computeFloorLocked() float64 {
 	switch c, now := &p.contention, p.readClock(); {
-	case c.probe.isRunning(now):
-		return c.probe.rate
+	case c.hidden.floorRate > 0 && now < c.lastPeriodTime+leaseDuration:
+		return c.hidden.floorRate
 	case now < c.leaseEnd && c.isAtRisk(p.requiredRate):
 		return c.floorRate
 	default:
@@ -142,5 +138,6 @@ func (p *Pacer) SetRequiredRate(bytesPerSecond float64) {
 func (p *Pacer) IsContended() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.contention.leaseEnd > 0 && p.readClock() < p.contention.leaseEnd+reportMargin
+	c, now := &p.contention, p.readClock()
+	return now < c.reportEnd || (c.leaseEnd > 0 && now < c.leaseEnd+reportMargin)
 }

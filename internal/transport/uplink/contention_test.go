@@ -14,6 +14,7 @@ func TestMemberYieldsToAnotherUploadUnlessTheDeadlineIsAtRisk(t *testing.T) {
 	}{
 		"at risk":             {linkScenario{requiredRate: rate / 3, otherQueue: time.Second}, 0.4, 0.6},
 		"other first":         {linkScenario{requiredRate: rate / 3, otherQueue: time.Second, isOtherFirst: true}, 0.33, 0.65},
+		"first, no risk":      {linkScenario{otherQueue: time.Second, isOtherFirst: true}, 0, 0.25},
 		"far and late":        {linkScenario{requiredRate: 2 * rate, roundTrip: 600 * millisecond}, 0.98, 1.01},
 		"short queue":         {linkScenario{requiredRate: rate / 3, otherQueue: 300 * millisecond}, 0.4, 0.6},
 		"not at risk":         {linkScenario{requiredRate: rate / 50, otherQueue: time.Second}, 0, 0.25},
@@ -30,7 +31,7 @@ func TestMemberYieldsToAnotherUploadUnlessTheDeadlineIsAtRisk(t *testing.T) {
 				if share < test.minShare || share > test.maxShare {
 					t.Errorf("expected a share from %v to %v", test.minShare, test.maxShare)
 				}
-				if test.otherQueue > 0 && link.lastContendedTime == 0 {
+				if test.otherQueue > 0 && !test.isOtherFirst && link.lastContendedTime < duration*9/10 {
 					t.Error("expected IsContended to report the other upload")
 				}
 				// A link that has just become slower resembles another upload.

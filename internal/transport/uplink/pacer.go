@@ -251,11 +251,11 @@ func (p *Pacer) admitWaitersLocked(now time.Duration) (nextDeadline time.Duratio
 }
 
 func (p *Pacer) addSampleLocked(now time.Duration, measured sample) {
-	p.contention.roundTrips.addSample(now, measured)
+	p.contention.hidden.roundTrips.addSample(now, measured)
 	if !p.model.addSample(now, measured) {
 		return
 	}
-	p.contention.addPeriod(now, &p.model, p.requiredRate, p.sendRate)
+	p.contention.addPeriod(now, &p.model, p.requiredRate)
 	if p.model.confirmedRate == 0 && p.model.queueStart.delay == 0 && p.sendRate > p.estimate*estimateReachedShare {
 		p.estimate *= estimateGrowth // sendRate reached the estimate without queueing delay.
 	}
