@@ -106,6 +106,7 @@ func (m *memberPack) setOpenError(err error, header manifest.Header) {
 func (p *Peer) notifyProgress() {
 	p.statusChanged.Notify()
 	p.packsChanged.Notify()
+	p.loadChanged.Notify()
 }
 
 // openDownload first completes any move of the output directory, whose errors are transient like that of a locked file.

@@ -109,6 +109,7 @@ type Peer struct {
 
 	packsChanged     wait.Signal
 	statusChanged    wait.Signal
+	loadChanged      wait.Signal // for TuneRuntime
 	isPausedByMember atomic.Bool
 	onlineHours      atomic.Pointer[completion.Hours]
 	takedowns        atomic.Pointer[takedownState] // nil before the first catalog
@@ -131,6 +132,7 @@ func New(config Config) (*Peer, error) {
 		config:        config,
 		packsChanged:  wait.NewSignal(),
 		statusChanged: wait.NewSignal(),
+		loadChanged:   wait.NewSignal(),
 		openPermit:    make(chan struct{}, 1),
 		observePermit: make(chan struct{}, 1),
 		random:        rand.New(&lockedSource{source: config.Host.NewRandom()}),

@@ -5,9 +5,11 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
+	"pollen/internal/peer/store"
 	"pollen/internal/platform/wait"
 )
 
@@ -17,7 +19,8 @@ const (
 	maxTuningInterval = time.Second
 	// parallelRate is the rate in bytes per second above which one core may
 	// become the limit.
-	parallelRate = 40e6
+	parallelRate  = 40e6
+	fastGCPercent = 100
 )
 
 // runtimeSettings holds the values of GOMAXPROCS and GOGC.
@@ -29,10 +32,12 @@ type runtimeSettings struct{ coreCount, gcPercent int }
 // emptying the buffer pools (journal/peer-cost.md).
 func chooseRuntimeSettings(rate float64) runtimeSettings {
 	if rate > parallelRate {
-		return runtimeSettings{coreCount: min(runtime.NumCPU(), 8), gcPercent: 100}
+		return runtimeSettings{coreCount: getMaxCoreCount(), gcPercent: fastGCPercent}
 	}
 	return runtimeSettings{coreCount: 1, gcPercent: 25}
 }
+
+func getMaxCoreCount() int { return min(runtime.NumCPU(), 8) }
 
 // applyToProcess skips the settings that the user has made in the environment.
 func (s runtimeSettings) applyToProcess() (previous runtimeSettings) {
@@ -45,26 +50,59 @@ func (s runtimeSettings) applyToProcess() (previous runtimeSettings) {
 	return previous
 }
 
-// TuneRuntime adapts the Go runtime to the link's rate until ctx is done. It changes
+// TuneRuntime adapts the Go runtime to the link's rate and the stores' work until ctx is done. It changes
 // process-wide settings, so only a command whose process runs nothing but this
 // peer should call it.
 func (p *Peer) TuneRuntime(ctx context.Context) {
 	current := chooseRuntimeSettings(0)
 	original := current.applyToProcess()
 	defer original.applyToProcess()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var fileRate fileRateMeter
 	for interval := minTuningInterval; ; interval = min(2*interval, maxTuningInterval) {
-		if !wait.Sleep(ctx, wait.UntilTick(interval)) {
+		timer.Reset(wait.UntilTick(interval))
+		select {
+		case <-ctx.Done():
 			return
+		case <-timer.C:
+		case <-p.loadChanged:
 		}
 		status := p.CachedStatus()
-		if next := chooseRuntimeSettings(max(status.DownloadRate, status.UploadRate)); next != current {
+		next := chooseRuntimeSettings(max(status.DownloadRate, status.UploadRate) + fileRate.measure(status.FinishedFileCount)*store.FileCost)
+		if next != current && next.gcPercent == fastGCPercent {
+			prepareThreads(2 * next.coreCount) // Half may be blocked in file operations.
+		}
+		if p.isStorageBusy() { // Its long tasks need neither short timers nor a larger heap.
+			next.coreCount = getMaxCoreCount()
+		}
+		if next != current {
 			current = next
-			if current.coreCount > 1 {
-				prepareThreads(2 * current.coreCount) // Half may be blocked in file operations.
-			}
 			current.applyToProcess()
 		}
 	}
+}
+
+func (p *Peer) isStorageBusy() bool {
+	_, states := p.getPackStates()
+	return slices.ContainsFunc(states, func(state packState) bool { return state.download != nil && state.download.Store().Status().IsBusy })
+}
+
+// fileRateMeter measures the files that are finished in a second. The zero value is ready for use.
+type fileRateMeter struct {
+	start     time.Time
+	fileCount int
+	rate      float64
+}
+
+// measure takes the number of finished files. The first that is not zero may be of an earlier process.
+func (m *fileRateMeter) measure(fileCount int) float64 {
+	if elapsed := time.Since(m.start); m.fileCount == 0 {
+		m.start, m.fileCount = time.Now(), fileCount
+	} else if elapsed >= maxTuningInterval/2 {
+		m.start, m.fileCount, m.rate = time.Now(), fileCount, float64(max(fileCount-m.fileCount, 0))/elapsed.Seconds()
+	}
+	return m.rate
 }
 
 // prepareThreads restores the default timer slack on threadCount of the scheduler's

@@ -68,6 +68,7 @@ func (d *Download) Release(piece int) {
 
 // WritePiece implements originclient.Consumer.
 func (d *Download) WritePiece(piece int, proof, data []byte) error {
+	d.store.WaitForBacklog()
 	return d.store.WritePiece(piece, proof, data)
 }
 

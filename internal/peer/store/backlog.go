@@ -9,6 +9,8 @@ const (
 	targetCommitDuration = time.Second
 	minBacklogLimit      = 2 << 20
 	maxBacklogLimit      = 64 << 20
+	// maxWaitingBacklog is the backlog at which WaitForBacklog blocks. As much again can be in a running commit.
+	maxWaitingBacklog = 48 << 20
 )
 
 // IsBacklogFull reports whether pieces arrive faster than the disk commits them or drains
@@ -23,6 +25,20 @@ func (s *Store) IsBacklogFull() bool {
 func (s *Store) isBacklogFullLocked() bool {
 	limit := min(max(s.commitRate*targetCommitDuration.Seconds(), minBacklogLimit), maxBacklogLimit)
 	return float64((len(s.pending)+len(s.deferred))*s.config.Header.PieceSize) >= limit
+}
+
+// WaitForBacklog blocks until Run has begun to commit a backlog of maxWaitingBacklog. A source that sends
+// without requests calls it before WritePiece, which bounds what a crash loses.
+func (s *Store) WaitForBacklog() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.mustWaitLocked() {
+		s.backlogTaken.Wait()
+	}
+}
+
+func (s *Store) mustWaitLocked() bool {
+	return len(s.pending)*s.config.Header.PieceSize >= maxWaitingBacklog
 }
 
 func (s *Store) recordCommitRate(pieceCount int, duration time.Duration) {

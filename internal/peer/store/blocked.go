@@ -23,7 +23,7 @@ func (p *pack) blockIfInaccessible(fileIndex int, err error) error {
 
 func (p *pack) blockFile(fileIndex int) {
 	p.queued.Clear(fileIndex)
-	p.hashing.Clear(fileIndex)
+	p.stopHashing(fileIndex)
 	p.verified.Clear(fileIndex)
 	p.blocked[fileIndex] = p.table.Files[fileIndex].Path
 }
@@ -33,7 +33,7 @@ func (p *pack) blockFile(fileIndex int) {
 func (p *pack) blockFilesOfPiece(piece, lockedIndex int) {
 	p.markUnreadable(lockedIndex)
 	for _, index := range p.listFiles([]int{piece}) {
-		if p.hashing.Has(index) {
+		if p.isHashing(index) {
 			p.blockFile(index)
 			p.blocked[index] = p.table.Files[lockedIndex].Path
 		}
@@ -50,7 +50,7 @@ func (p *pack) retryBlockedFiles() {
 			}
 		case !state.awaitsHashing():
 			delete(p.blocked, index) // The next removal or drain blocks it again.
-		case !p.hashing.Has(index):
+		case !p.isHashing(index):
 			p.queued.Set(index)
 		}
 	}

@@ -58,7 +58,7 @@ func (p *pack) mayHaveCiphertext(fileIndex int) bool {
 func (p *pack) decryptBatch(ranks []int) error {
 	var files []int
 	for _, index := range p.encryptedFiles {
-		if p.hashing.Has(index) && p.files[index].decryptedSize.Load() > 0 {
+		if p.partialBatch.files.Has(index) && p.files[index].decryptedSize.Load() > 0 {
 			return nil
 		}
 		if p.queued.Has(index) && p.mayHaveCiphertext(index) {

@@ -21,14 +21,12 @@ func (p *pack) listFileIndexes(selection *Selection) FileIndexes {
 		return FileIndexes{}
 	}
 	indexes := FileIndexes{Pending: *bitmap.NewFull(len(p.files)).Difference(p.intact), TakenDown: selection.takenDownIndexes}
-	if selection.skippedFileCount > 0 {
-		for index := range p.intact.Missing() {
-			if !p.files[index].isLackedByChoice() {
-				continue
-			}
-			if indexes.Pending.Clear(index); selection.ownPreferences[index].IsSkipped() {
-				indexes.Omitted = append(indexes.Omitted, index)
-			}
+	for _, index := range selection.skippedFiles {
+		if p.intact.Has(index) || !p.files[index].isLackedByChoice() {
+			continue
+		}
+		if indexes.Pending.Clear(index); selection.ownPreferences[index].IsSkipped() {
+			indexes.Omitted = append(indexes.Omitted, index)
 		}
 	}
 	for _, index := range p.encryptedFiles {

@@ -145,7 +145,7 @@ func (p *pack) isImporting() bool {
 // received. The files that supply them are only read.
 func (s *Store) importBatch() error {
 	p := s.pack
-	if p.countImportPieces() == 0 || p.importer.copiesUnownedFiles && p.queued.Count()+p.hashing.Count() > 0 {
+	if p.countImportPieces() == 0 || p.importer.copiesUnownedFiles && p.hasUnhashedPartialFile() {
 		return nil
 	}
 	// Only a commit lets a whole copy be hashed, and deletes a verified one.

@@ -201,6 +201,7 @@ func (s *Store) closeStorage() error {
 	s.setStorage(nil)
 	s.mutex.Lock()
 	s.pending, s.deferred, s.failedReadPieces, s.failure, s.drainableCount = nil, nil, nil, nil, 0
+	s.backlogTaken.Broadcast()
 	s.mutex.Unlock()
 	return errors.Join(storage.close(), s.archive.unload())
 }

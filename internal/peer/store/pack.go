@@ -33,14 +33,13 @@ type pack struct {
 
 	record        record
 	recordFile    disk.File
-	encodedRecord []byte
+	encodedRecord []byte // as it is durable, or nil
 
 	files []packFile
 	fileSets
 	syncedNames    *bitmap.Bitmap // the files whose partial path is known to be durable
 	changes        changeList
 	encryptedFiles []int
-	unhashed       []int      // the remaining pieces of the files in hashing
 	importer       *importer  // nil without work
 	imported       []int      // pieces that await their commit
 	deltas         *deltaPlan // nil unless a file that lacks pieces has a base
@@ -357,9 +356,27 @@ func (p *pack) writeBackFiles(files []int) (unsynced []int, err error) {
 	return unsynced, nil
 }
 
-func (p *pack) saveRecord() error {
-	p.encodedRecord = p.record.appendEncoding(p.encodedRecord[:0])
-	return disk.WriteAndSync(p.recordFile, p.encodedRecord, 0)
+// saveRecord writes only the pages that have changed since its last call.
+func (p *pack) saveRecord() (err error) {
+	var ranges [][2]int
+	if p.encodedRecord == nil {
+		p.encodedRecord = p.record.appendEncoding(nil)
+		ranges = [][2]int{{0, len(p.encodedRecord)}}
+	} else {
+		ranges = p.record.updateEncoding(p.encodedRecord)
+	}
+	for _, changed := range ranges {
+		if _, err = p.recordFile.WriteAt(p.encodedRecord[changed[0]:changed[1]], int64(changed[0])); err != nil {
+			break
+		}
+	}
+	if err == nil && len(ranges) > 0 {
+		err = p.recordFile.Sync()
+	}
+	if err != nil {
+		p.encodedRecord = nil
+	}
+	return err
 }
 
 func (p *pack) close() error {

@@ -37,17 +37,21 @@ func (f *packFile) isImportable() bool { return f.importInfo != disk.Info{} && !
 
 // fileSets indexes the files of a pack by their state.
 type fileSets struct {
-	queued, hashing *bitmap.Bitmap // together, those that await hashing
-	verified        *bitmap.Bitmap // await a commit
-	embargoed       *bitmap.Bitmap
-	intact          *bitmap.Bitmap
-	finished        *bitmap.Bitmap
-	blocked         map[int]string // the path of the locked file, which may be a neighbour
+	// Together, these have the files that await hashing.
+	queued                   *bitmap.Bitmap
+	partialBatch, finalBatch hashBatch
+
+	finalized *bitmap.Bitmap
+	verified  *bitmap.Bitmap // await a commit
+	embargoed *bitmap.Bitmap
+	intact    *bitmap.Bitmap
+	finished  *bitmap.Bitmap
+	blocked   map[int]string // the path of the locked file, which may be a neighbour
 }
 
 func newFileSets(fileCount int) fileSets {
 	newSet := func() *bitmap.Bitmap { return bitmap.New(fileCount) }
-	return fileSets{newSet(), newSet(), newSet(), newSet(), newSet(), newSet(), map[int]string{}}
+	return fileSets{newSet(), hashBatch{files: newSet()}, hashBatch{files: newSet()}, newSet(), newSet(), newSet(), newSet(), newSet(), map[int]string{}}
 }
 
 // applyEvent makes a transition, and then those that the file's preference and pieces imply.
@@ -97,7 +101,8 @@ func (p *pack) indexFile(fileIndex int, state fileState) {
 	}
 	delete(p.blocked, fileIndex)
 	assign(p.queued, state.awaitsHashing())
-	assign(p.hashing, false)
+	p.stopHashing(fileIndex)
+	assign(p.finalized, state.isFinalized())
 	assign(p.verified, state.awaitsCommit())
 	assign(p.embargoed, state == stateEmbargoed)
 	assign(p.intact, state.isIntact())

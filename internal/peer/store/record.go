@@ -20,6 +20,8 @@ const (
 	// blockSize divides every sector size, so a torn write leaves each block with
 	// its old or its new contents.
 	blockSize = 64
+	// pageSize is the unit in which a kernel writes a file back.
+	pageSize = 4 << 10
 )
 
 // record is the durable state of a pack: two bitmaps, overwritten in place.
@@ -89,6 +91,34 @@ func (r record) appendEncoding(encoded []byte) []byte {
 		}
 	}
 	return encoded
+}
+
+// updateEncoding makes an earlier result of appendEncoding current, and returns the start and the end of each run of changed pages.
+func (r record) updateEncoding(encoded []byte) (ranges [][2]int) {
+	offset := 0
+	for _, bits := range []*bitmap.Bitmap{r.held, r.owned} {
+		for words := range slices.Chunk(bits.Words(), blockWordCount) {
+			if !hasWords(encoded[offset:], words) {
+				r.appendBlock(encoded[:offset], offset/blockSize, words)
+				if last := len(ranges) - 1; last >= 0 && offset/pageSize <= (ranges[last][1]-1)/pageSize+1 {
+					ranges[last][1] = offset + blockSize
+				} else {
+					ranges = append(ranges, [2]int{offset, offset + blockSize})
+				}
+			}
+			offset += blockSize
+		}
+	}
+	return ranges
+}
+
+func hasWords(block []byte, words []uint64) bool {
+	for index, word := range words {
+		if decodeWord(block, index) != word {
+			return false
+		}
+	}
+	return true
 }
 
 func (r record) appendBlock(encoded []byte, blockIndex int, words []uint64) []byte {

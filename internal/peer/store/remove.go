@@ -35,7 +35,7 @@ const (
 // keeps only the pieces that it shares with another file or that a partner is owed.
 func (s *Store) removeFiles() error {
 	selection := s.Selection()
-	if !s.isRemovalDue || s.pack == nil || selection.skippedFileCount+len(selection.takedowns.Digests) == 0 {
+	if !s.isRemovalDue || s.pack == nil || len(selection.skippedFiles)+len(selection.takedowns.Digests) == 0 {
 		return nil
 	}
 	s.isRemovalDue = false

@@ -260,7 +260,7 @@ func (s *Store) getCommitDelay() (delay time.Duration, hasWork bool) {
 func (s *Store) isCommitUrgent() bool {
 	tablePieceCount := s.config.Header.TablePieceCount()
 	hasTablePiece := s.pack == nil && slices.ContainsFunc(s.pending, func(piece int) bool { return piece < tablePieceCount })
-	return hasTablePiece || s.accepted.IsFull() || s.isBacklogFullLocked() || len(s.pending)*urgentCommitRatio >= s.held.Count()
+	return hasTablePiece || s.accepted.IsFull() || s.isBacklogFullLocked() || s.mustWaitLocked() || len(s.pending)*urgentCommitRatio >= s.held.Count()
 }
 
 func (s *Store) commitPending() error {
@@ -273,6 +273,7 @@ func (s *Store) commitPending() error {
 	s.mutex.Lock()
 	pieces := s.pending
 	s.pending = nil
+	s.backlogTaken.Broadcast()
 	s.mutex.Unlock()
 	s.lastCommit = time.Now()
 	if err := s.storage.commitPieces(pieces); err != nil {

@@ -24,7 +24,7 @@ type Selection struct {
 	Skipped, Removed *bitmap.Bitmap
 
 	preferences      []Preference // by file index
-	skippedFileCount int
+	skippedFiles     []int        // ascending
 	takenDownFiles   []manifest.File
 	takenDownIndexes []int
 	ownPreferences   []Preference // preferences without the takedowns
@@ -59,7 +59,7 @@ func (l *layout) buildSelection(order []string, rules []rule) *Selection {
 		if preference == PreferFirst { // The operator's order still applies within one rule.
 			selection.Ranks[index] -= matched.findRule(files[index].Path).number * (len(order) + 1)
 		} else if preference.IsSkipped() {
-			selection.skippedFileCount++
+			selection.skippedFiles = append(selection.skippedFiles, index)
 		}
 	}
 	return selection
@@ -188,11 +188,11 @@ func (f *packFile) isLackedByChoice() bool { return f.preference.IsSkipped() && 
 // classifyProgress returns the state of a pack that is not complete, and the number of
 // skipped files that it lacks.
 func (p *pack) classifyProgress(selection *Selection) (state State, skippedCount int) {
-	if selection.skippedFileCount == 0 && !p.record.held.IsFull() {
+	if len(selection.skippedFiles) == 0 && !p.record.held.IsFull() {
 		return Downloading, 0
 	}
-	for index := range p.files {
-		if file := &p.files[index]; file.isLackedByChoice() {
+	for _, index := range selection.skippedFiles {
+		if p.files[index].isLackedByChoice() {
 			skippedCount++
 		}
 	}

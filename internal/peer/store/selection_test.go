@@ -397,7 +397,7 @@ func (m *member) takeRandomStep(random *rand.Rand, fileSystem *disktest.FS) {
 				expectedState = Partial
 			}
 		}
-		if state := m.Status().State; state != expectedState && (state != Partial || m.Selection().skippedFileCount == 0) {
+		if state := m.Status().State; state != expectedState && (state != Partial || len(m.Selection().skippedFiles) == 0) {
 			m.t.Fatalf("state = %s, expected %s", state, expectedState)
 		}
 	default:

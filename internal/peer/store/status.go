@@ -44,7 +44,9 @@ type Status struct {
 	CarriedSkippedBytes int64
 	Correction          Correction
 	// IsImporting means that missing pieces may yet be found on disk.
-	IsImporting       bool
+	IsImporting bool
+	// IsBusy means that so much awaits hashing or decryption that the cores are the limit.
+	IsBusy            bool
 	FinishedFileCount int
 	// SkippedFileCount counts the files that the member lacks because it skips or has removed them.
 	SkippedFileCount int
@@ -99,7 +101,7 @@ func (s *Store) Status() Status {
 func (s *Store) computeStatus(cause error) Status {
 	status := s.Status()
 	status.State, status.Cause = Downloading, cause
-	status.Fingerprint, status.layout = "", nil
+	status.Fingerprint, status.layout, status.IsBusy = "", nil, s.pack.isBusy()
 	status.TakedownsID, status.hasTable = s.takedownsID, s.pack != nil
 	status.TakedownsAwaitTable = s.takedownsAwaitTable && s.pack == nil && cause == nil
 	switch {
@@ -140,7 +142,7 @@ func (s *Store) computeStatus(cause error) Status {
 func (s *Store) publishStatus(cause error) {
 	status := s.computeStatus(cause)
 	changed := status.State != s.status.State || status.IsImporting != s.status.IsImporting || status.TakedownsID != s.status.TakedownsID ||
-		status.TakedownsAwaitTable != s.status.TakedownsAwaitTable || status.UnreadablePieces != s.status.UnreadablePieces
+		status.TakedownsAwaitTable != s.status.TakedownsAwaitTable || status.UnreadablePieces != s.status.UnreadablePieces || status.IsBusy != s.status.IsBusy
 	if status.State == Complete && s.status.State != Complete {
 		s.recordEvent(trace.Event{Kind: trace.Complete})
 	}

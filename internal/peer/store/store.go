@@ -93,7 +93,7 @@ type Config struct {
 	OnRestored func(pieces []int)
 	// OnWithdrawn receives held or written pieces that must be fetched again.
 	OnWithdrawn func(pieces []int)
-	// OnStateChange is called when Status.State, IsImporting, TakedownsID, TakedownsAwaitTable or UnreadablePieces has changed.
+	// OnStateChange is called when Status.State, IsImporting, IsBusy, TakedownsID, TakedownsAwaitTable or UnreadablePieces has changed.
 	OnStateChange func(Status)
 	// OnSelection receives, through ApplyChange, each Selection that follows the one of Open.
 	OnSelection func(*Selection)
@@ -148,6 +148,7 @@ type Store struct {
 	held             *bitmap.Bitmap
 	accepted         *bitmap.Bitmap // held, pending or being written
 	pending          []int          // written and not yet committed
+	backlogTaken     sync.Cond      // is signalled when pending is emptied
 	commitRate       float64        // of the last commit, in bytes per second
 	deferred         []deferredPiece
 	drainableCount   int   // of spooled extents, before the last drainSpool
@@ -212,6 +213,7 @@ func newStore(config Config) *Store {
 	config.CommitInterval = cmp.Or(config.CommitInterval, defaultCommitInterval)
 	config.WorkerCount = cmp.Or(config.WorkerCount, defaultWorkerCount)
 	store := &Store{config: config, wakeup: wait.NewSignal(), scanRequest: wait.NewSignal(), tracedRemovals: map[int]bool{}}
+	store.backlogTaken.L = &store.mutex
 	store.order.Store(&config.Order)
 	store.embargoKeys.Store(&config.EmbargoKeys)
 	return store

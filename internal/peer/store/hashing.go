@@ -1,0 +1,139 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/bitmap"
+)
+
+// A whole file is read back before it is finished. Files at their final paths, which are usable meanwhile and can be
+// the whole pack after a restart, are hashed only while no other file awaits that.
+
+const (
+	// busyByteCount is the work for which more cores are worth their start.
+	busyByteCount = 64 << 20
+	// FileCost is the number of bytes whose download takes as much CPU time as that of one empty file.
+	FileCost = 64 << 10
+)
+
+// hashBatch is a set of files that are hashed together, so that a piece which they share is hashed once.
+type hashBatch struct {
+	files  *bitmap.Bitmap // A file leaves it when its state changes.
+	pieces []int          // ascending, and not yet hashed
+}
+
+func (b *hashBatch) addPieces(first, end int) {
+	if count := len(b.pieces); count > 0 {
+		first = max(first, b.pieces[count-1]+1)
+	}
+	for piece := first; piece < end; piece++ {
+		b.pieces = append(b.pieces, piece)
+	}
+}
+
+func (p *pack) isHashing(fileIndex int) bool {
+	return p.partialBatch.files.Has(fileIndex) || p.finalBatch.files.Has(fileIndex)
+}
+
+func (p *pack) stopHashing(fileIndex int) {
+	p.partialBatch.files.Clear(fileIndex)
+	p.finalBatch.files.Clear(fileIndex)
+}
+
+// needsHashing reports whether verifyBatch or importBatch has work. A nil pack has none.
+func (p *pack) needsHashing() bool {
+	return p != nil && (p.queued.Count()+p.partialBatch.files.Count()+p.finalBatch.files.Count()+p.countImportPieces() > 0 || p.deltas.hasWork())
+}
+
+// hasUnhashedPartialFile reports whether a whole file that lacks its final path awaits its decryption or hashing.
+func (p *pack) hasUnhashedPartialFile() bool {
+	return p.partialBatch.files.Count() > 0 || p.queued.Difference(p.finalized).Count() > 0
+}
+
+// isBusy returns Status.IsBusy. A nil pack is not.
+func (p *pack) isBusy() bool {
+	if p == nil {
+		return false
+	}
+	var byteCount int64
+	for _, batch := range []hashBatch{p.partialBatch, p.finalBatch} {
+		if batch.files.Count() > 0 {
+			byteCount += p.header.PieceOffset(len(batch.pieces))
+		}
+	}
+	for index := range p.queued.All() {
+		if byteCount += p.table.Files[index].Size + FileCost; byteCount >= busyByteCount {
+			break
+		}
+	}
+	return byteCount >= busyByteCount
+}
+
+// verifyBatch reads back the next part of the whole files, and returns the
+// damaged pieces. Files finish only in a call that found no damage, so the
+// caller has withdrawn every damaged piece by then.
+func (p *pack) verifyBatch() (damaged []int, err error) {
+	batch := &p.finalBatch
+	if p.hasUnhashedPartialFile() {
+		batch = &p.partialBatch
+	}
+	if batch.files.Count() == 0 {
+		if damaged, err = p.startHashing(batch); len(damaged) > 0 || err != nil {
+			return damaged, err
+		}
+	}
+	count := min(len(batch.pieces), p.countBatchPieces())
+	damaged, err = p.findDamage(batch.pieces[:count])
+	batch.pieces = batch.pieces[count:]
+	if len(damaged)+len(batch.pieces) > 0 || err != nil {
+		return damaged, err
+	}
+	for index := range batch.files.Clone().All() {
+		if p.applyEvent(index, eventHashed); p.embargoed.Has(index) {
+			p.cache.hashedFiles[p.table.Files[index].Path] = hashedFile{}
+		}
+		if !p.finished.Has(index) {
+			continue
+		}
+		if err := p.recordFinishedFile(index); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+// startHashing fills batch with queued files. It returns the pieces of files that are gone.
+func (p *pack) startHashing(batch *hashBatch) (lost []int, err error) {
+	batch.pieces = nil
+	hasUnlockingFile := slices.ContainsFunc(p.encryptedFiles, func(index int) bool { return p.queued.Has(index) && p.isUnlocking(index) })
+	candidates := p.queued.Clone()
+	if batch == &p.partialBatch {
+		candidates = p.queued.Difference(p.finalized)
+	}
+	for index := range candidates.All() {
+		if len(batch.pieces) >= p.countBatchPieces() {
+			break
+		}
+		if p.mayHaveCiphertext(index) || hasUnlockingFile && !p.isUnlocking(index) { // A released film comes first.
+			continue
+		}
+		err := p.prepareFile(index)
+		p.queued.Clear(index)
+		batch.files.Set(index)
+		switch {
+		case err == nil && p.isAlreadyHashed(index):
+		case err == nil:
+			batch.addPieces(p.header.PieceRange(p.table.Files[index]))
+		case errors.Is(err, fs.ErrNotExist) && p.table.Files[index].Size > 0:
+			lost = p.appendPieces(lost, index)
+		case disk.IsInaccessible(err):
+			p.blockFile(index)
+		default:
+			return nil, err
+		}
+	}
+	return lost, nil
+}
