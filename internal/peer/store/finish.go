@@ -92,7 +92,8 @@ func (p *pack) acquireFinalPaths(files []int) error {
 	}
 	var duplicates []int
 	var written []writtenFile
-	for _, index := range files {
+	isFree := mapFiles(p, files, p.isFinalPathFree)
+	for position, index := range files {
 		var parentErr error
 		if directoryErr != nil {
 			parentErr = p.makeParents(index)
@@ -102,7 +103,10 @@ func (p *pack) acquireFinalPaths(files []int) error {
 			p.refusedPaths[p.table.Files[index].Path] = disk.IsNameRefused(parentErr)
 			continue
 		}
-		info, err := p.inspectFinalPath(index)
+		info, err := disk.Info{}, fs.ErrNotExist
+		if !isFree[position] {
+			info, err = p.inspectFinalPath(index)
+		}
 		if err == nil {
 			err = p.syncIdenticalFile(p.getFinalPath(index), info, p.getPartialPath(index), func(int64) error { return nil })
 		}
@@ -143,71 +147,6 @@ func (p *pack) relistDuplicates(files []int) error {
 	return cmp.Or(err, p.endWrittenFiles(ended...), p.addWrittenFiles(added...))
 }
 
-// finalizeVerifiedFiles renames the files that the last commit marked as owned to their final paths.
-func (p *pack) finalizeVerifiedFiles() error {
-	isRecordStale, hasDuplicate := false, false
-	for index := range p.verified.Clone().All() {
-		hasDuplicate = hasDuplicate || p.files[index].getState() == stateDuplicate
-		if err := p.blockIfInaccessible(index, p.finalizeFile(index)); err != nil {
-			return err
-		}
-		if !p.files[index].isFinalized() {
-			p.record.owned.Clear(index)
-			isRecordStale, p.isWrittenListStale = true, true
-		}
-	}
-	if hasDuplicate { // Its partial file has been deleted.
-		if err := p.SyncDirectory(p.partialDirectory); err != nil {
-			return err
-		}
-	}
-	if isRecordStale {
-		return p.saveRecord()
-	}
-	return nil
-}
-
-func (p *pack) finalizeFile(fileIndex int) error {
-	file := &p.files[fileIndex]
-	if !p.isUnchanged(fileIndex) {
-		p.applyEvent(fileIndex, eventModified)
-		return nil
-	}
-	verifiedInfo, isModified := file.info, false
-	if file.getState() == stateDuplicate {
-		info, _ := p.Lstat(p.getFinalPath(fileIndex)) // zero after an error
-		verifiedInfo, isModified = file.duplicateInfo, info != file.duplicateInfo
-	}
-	err := p.moveFile(fileIndex, eventFinalized, func(partialPath, finalPath string) error {
-		if file.getState() != stateDuplicate {
-			return p.renameOrCopy(p.RenameExclusive, partialPath, finalPath, p.getPermissions(fileIndex))
-		}
-		if p.table.Files[fileIndex].Executable {
-			_ = p.SetExecutable(finalPath, true) // FAT volumes have no such permission
-		}
-		return p.Remove(partialPath)
-	})
-	if err != nil {
-		return err
-	}
-	if err := p.readFileInfo(fileIndex); err != nil { // a rename sets the change time
-		return err
-	}
-	if isModified || file.info.Size != verifiedInfo.Size || file.info.Modified != verifiedInfo.Modified {
-		p.applyEvent(fileIndex, eventModified)
-		return nil
-	}
-	return p.recordFinishedFile(fileIndex)
-}
-
-// recordFinishedFile notes the ownership and the metadata of a file in stateFinished.
-func (p *pack) recordFinishedFile(fileIndex int) error {
-	p.record.owned.Set(fileIndex)
-	err := p.saveMetadata(fileIndex)
-	p.cache.hashedFiles[p.table.Files[fileIndex].Path] = hashedFile{p.files[fileIndex].metadata, p.getFile(fileIndex).findEdges()}
-	return err
-}
-
 // moveFunc changes the name of a file.
 type moveFunc func(partialPath, finalPath string) error
 
@@ -228,6 +167,10 @@ func (p *pack) releaseFinalPath(fileIndex int, event fileEvent, move moveFunc) e
 func (p *pack) moveFile(fileIndex int, event fileEvent, move moveFunc) error {
 	p.renameLock.Lock()
 	defer p.renameLock.Unlock()
+	return p.moveFileLocked(fileIndex, event, move)
+}
+
+func (p *pack) moveFileLocked(fileIndex int, event fileEvent, move moveFunc) error {
 	if err := p.handles.closeFile(fileIndex); err != nil {
 		return err
 	}

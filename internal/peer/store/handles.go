@@ -1,6 +1,7 @@
 package store
 
 import (
+	"container/list"
 	"errors"
 	"sync"
 
@@ -15,14 +16,14 @@ const maxOpenFiles = 256
 type handleCache struct {
 	mutex    sync.Mutex
 	handles  map[int]*handle // by file index
-	useCount uint64
-	capacity int // set with handles
+	order    list.List       // of their file indexes, least recently used first
+	capacity int             // set with handles
 }
 
 type handle struct {
 	file      disk.File
 	userCount int
-	lastUse   uint64
+	element   *list.Element // in order
 }
 
 // useFile calls use with the file, which it obtains from open unless it is cached.
@@ -65,10 +66,9 @@ func (c *handleCache) acquireHandle(fileIndex int, opened disk.File) (acquired *
 			c.handles, c.capacity = map[int]*handle{}, disk.LimitOpenFiles(maxOpenFiles)
 		}
 		acquired, surplus = &handle{file: opened}, c.evictHandleLocked()
-		c.handles[fileIndex] = acquired
+		c.handles[fileIndex], acquired.element = acquired, c.order.PushBack(fileIndex)
 	}
-	c.useCount++
-	acquired.lastUse = c.useCount
+	c.order.MoveToBack(acquired.element)
 	acquired.userCount++
 	return acquired, surplus
 }
@@ -93,24 +93,33 @@ func (c *handleCache) evictHandleLocked() disk.File {
 	if len(c.handles) < c.capacity {
 		return nil
 	}
-	oldestIndex, oldest := -1, &handle{lastUse: c.useCount + 1}
-	for fileIndex, candidate := range c.handles {
-		if candidate.userCount == 0 && candidate.lastUse < oldest.lastUse {
-			oldestIndex, oldest = fileIndex, candidate
+	for element := c.order.Front(); element != nil; element = element.Next() {
+		if fileIndex := element.Value.(int); c.handles[fileIndex].userCount == 0 {
+			return c.removeHandle(fileIndex)
 		}
 	}
-	delete(c.handles, oldestIndex)
-	return oldest.file
+	return nil
+}
+
+func (c *handleCache) removeHandle(fileIndex int) disk.File {
+	removed := c.handles[fileIndex]
+	delete(c.handles, fileIndex)
+	c.order.Remove(removed.element)
+	return removed.file
+}
+
+func (c *handleCache) isOpen(fileIndex int) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.handles[fileIndex] != nil
 }
 
 // closeFile closes a file, if it is open. It must not overlap any other call.
 func (c *handleCache) closeFile(fileIndex int) error {
-	cached := c.handles[fileIndex]
-	if cached == nil {
+	if c.handles[fileIndex] == nil {
 		return nil
 	}
-	delete(c.handles, fileIndex)
-	return cached.file.Close()
+	return c.removeHandle(fileIndex).Close()
 }
 
 // closeAll closes every file. It must not overlap any other call.

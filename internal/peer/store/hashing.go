@@ -91,18 +91,13 @@ func (p *pack) verifyBatch() (damaged []int, err error) {
 	if len(damaged)+len(batch.pieces) > 0 || err != nil {
 		return damaged, err
 	}
-	for index := range batch.files.Clone().All() {
+	files := slices.Collect(batch.files.All())
+	for _, index := range files {
 		if p.applyEvent(index, eventHashed); p.embargoed.Has(index) {
 			p.cache.hashedFiles[p.table.Files[index].Path] = hashedFile{}
 		}
-		if !p.finished.Has(index) {
-			continue
-		}
-		if err := p.recordFinishedFile(index); err != nil {
-			return nil, err
-		}
 	}
-	return nil, nil
+	return nil, p.recordFinishedFiles(slices.DeleteFunc(files, func(index int) bool { return !p.finished.Has(index) })...)
 }
 
 // startHashing fills batch with queued files. It returns the pieces of files that are gone.

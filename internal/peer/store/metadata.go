@@ -2,11 +2,13 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"io"
 	"os"
+	"slices"
 	"sync"
 
 	"pollen/internal/platform/disk"
@@ -99,13 +101,29 @@ func getMetadataOffset(fileIndex int) int64 {
 	return int64(len(metadataMagic) + fileIndex*metadataSize)
 }
 
-// saveMetadata stores the verifiedMetadata of a finished file, if it has changed.
-func (p *pack) saveMetadata(fileIndex int) (err error) {
-	file := &p.files[fileIndex]
-	if file.metadata.matchesInfo(file.info) {
+// saveMetadata stores the verifiedMetadata of ascending finished files, if it has changed.
+func (p *pack) saveMetadata(files []int) error {
+	files = slices.DeleteFunc(slices.Clone(files), func(index int) bool { return p.files[index].metadata.matchesInfo(p.files[index].info) })
+	if len(files) == 0 {
 		return nil
 	}
-	hashed := p.cache.hashedFiles[p.table.Files[fileIndex].Path]
+	readErr := cmp.Or(mapFiles(p, files, p.updateMetadata)...)
+	return cmp.Or(p.useMetadataFile(func(metadataFile disk.File) error {
+		_, err := metadataFile.WriteAt([]byte(metadataMagic), 0)
+		for start, end := 0, 0; start < len(files) && err == nil; start = end {
+			var run []verifiedMetadata // of consecutive files
+			for ; end < len(files) && files[end]-files[start] == end-start; end++ {
+				run = append(run, p.files[files[end]].metadata)
+			}
+			err = binary.Write(io.NewOffsetWriter(metadataFile, getMetadataOffset(files[start])), binary.LittleEndian, run)
+		}
+		return err
+	}), readErr)
+}
+
+// updateMetadata sets the verifiedMetadata of a finished file from its info. Calls for different files may be concurrent.
+func (p *pack) updateMetadata(fileIndex int) (err error) {
+	file, hashed := &p.files[fileIndex], p.cache.hashedFiles[p.table.Files[fileIndex].Path]
 	checksum := hashed.EdgeChecksum
 	if !hashed.matchesInfo(file.info) || hashed.edges != p.getFile(fileIndex).findEdges() {
 		checksum, err = p.getFile(fileIndex).computeEdgeChecksum()
@@ -116,7 +134,8 @@ func (p *pack) saveMetadata(fileIndex int) (err error) {
 	case err != nil && !disk.IsInaccessible(err): // A wrong checksum only makes piece hashes decide.
 		return err
 	}
-	return p.writeMetadata(fileIndex, verifiedMetadata{file.info.Size, file.info.Modified, file.info.Changed, checksum})
+	file.metadata = verifiedMetadata{file.info.Size, file.info.Modified, file.info.Changed, checksum}
+	return nil
 }
 
 func (p *pack) writeMetadata(fileIndex int, metadata verifiedMetadata) error {

@@ -73,6 +73,9 @@ func (p *pack) prepareFile(fileIndex int) (err error) {
 
 // closeFile closes a file's handle, since its name may now refer to another file.
 func (p *pack) closeFile(fileIndex int) error {
+	if !p.handles.isOpen(fileIndex) {
+		return nil
+	}
 	p.renameLock.Lock()
 	defer p.renameLock.Unlock()
 	return p.handles.closeFile(fileIndex)
@@ -109,11 +112,12 @@ func (p *pack) findDamage(pieces []int) ([]int, error) {
 
 // scanIntactFiles finds the files that were edited, replaced or deleted.
 func (p *pack) scanIntactFiles() (err error) {
-	for index := range p.intact.Union(p.embargoed).All() {
-		switch {
-		case p.isUnchanged(index):
+	files := slices.Collect(p.intact.Union(p.embargoed).All())
+	for position, isUnchanged := range mapFiles(p, files, p.isUnchanged) {
+		switch index := files[position]; {
+		case isUnchanged:
 		case p.finished.Has(index) && p.acceptAttributeChange(index) && !p.isUnreadable(index):
-			err = errors.Join(err, p.recordFinishedFile(index))
+			err = errors.Join(err, p.recordFinishedFiles(index))
 		default:
 			if p.embargoed.Has(index) {
 				delete(p.cache.hashedFiles, p.table.Files[index].Path)
