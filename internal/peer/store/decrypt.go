@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"pollen/internal/platform/bufferpool"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/parallel"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -23,6 +26,8 @@ const (
 	// A batch ends at either limit. It costs three syncs.
 	decryptionBatchSize      = 32 << 20
 	decryptionBatchFileCount = 128
+	// decryptionRunSize is the part of a batch for which piece I/O waits at once. The disk writes it during the next.
+	decryptionRunSize = 8 << 20
 )
 
 type decryptionLog struct {
@@ -66,58 +71,102 @@ func (p *pack) decryptBatch(ranks []int) error {
 		}
 	}
 	if len(files) == 0 {
+		p.nextDecryption = nil
 		return nil
 	}
 	slices.SortStableFunc(files, func(left, right int) int { return cmp.Compare(ranks[left], ranks[right]) })
-	log, decryptedSizes, err := p.planDecryption(files[:min(len(files), decryptionBatchFileCount)])
-	if err == nil && len(log.Extents) > 0 {
-		if err = p.writeDecryptionLog(log); err == nil {
-			err = p.applyDecryptionLog(log)
+	files = files[:min(len(files), decryptionBatchFileCount)]
+	batch := p.nextDecryption
+	if batch == nil || batch.err != nil || !slices.Equal(batch.files, files) {
+		batch = p.planDecryption(files, nil)
+	}
+	p.nextDecryption = nil
+	for _, index := range batch.lockedFiles {
+		p.blockFile(index)
+	}
+	if batch.err != nil || len(batch.lockedFiles) > 0 {
+		return batch.err
+	}
+	var planner sync.WaitGroup
+	defer planner.Wait()
+	if first := files[0]; batch.ends[first] < p.table.Files[first].Size {
+		planner.Go(func() { p.nextDecryption = p.planDecryption(files, batch.ends) })
+	}
+	if len(batch.Extents) > 0 {
+		if err := p.writeDecryptionLog(batch.decryptionLog); err != nil {
+			return err
+		}
+		if err := p.applyDecryptionLog(batch.decryptionLog); err != nil {
+			return err
 		}
 	}
-	if err != nil {
-		return err
-	}
-	for index, size := range decryptedSizes {
+	for index, size := range batch.ends {
 		p.files[index].decryptedSize.Store(size)
 	}
 	return nil
 }
 
-// planDecryption returns the log of the next batch, and the offset that it reaches in each file.
-// It passes over damaged extents, which the hashing then finds.
-func (p *pack) planDecryption(files []int) (log decryptionLog, ends map[int]int64, err error) {
-	log, ends = decryptionLog{Format: decryptionLogFormat}, map[int]int64{}
-	buffer, pieceSize, batchSize := make([]byte, p.header.PieceSize), int64(p.header.PieceSize), 0
-	for _, index := range files {
-		file, offset := p.table.Files[index], p.files[index].decryptedSize.Load()
-		for offset < file.Size && batchSize < decryptionBatchSize {
-			data := buffer[:min(file.Size-offset, pieceSize-(file.Offset+offset)%pieceSize)]
-			err := p.useFile(index, 0, readInto(data, offset))
-			if disk.IsInaccessible(err) {
-				p.blockFile(index)
-				break
-			}
-			if err != nil && !isDamage(err) {
-				return log, nil, err
-			}
-			if err == nil && p.isCiphertext(manifest.Extent{FileIndex: index, FileOffset: offset}, data) {
-				log.addExtent(index, offset, data)
-			}
-			offset, batchSize = offset+int64(len(data)), batchSize+len(data)
-		}
-		ends[index] = offset
-	}
-	return log, ends, nil
+// decryptionBatch is read while the previous one is written. That cannot outdate its log, which
+// changes no sector that has since been written as plaintext.
+type decryptionBatch struct {
+	decryptionLog
+	files       []int
+	ends        map[int]int64 // the offset that it reaches in each of files
+	lockedFiles []int
+	err         error
 }
 
-func (l *decryptionLog) addExtent(fileIndex int, fileOffset int64, ciphertext []byte) {
-	extent := encryptedExtent{FileIndex: uint32(fileIndex), FileOffset: uint64(fileOffset), Length: uint32(len(ciphertext))}
-	extent.Samples = make([]byte, 0, (len(ciphertext)/sectorSize+2)*manifest.SampleSize)
-	for start, end := range extent.splitSectors {
-		extent.Samples = append(extent.Samples, ciphertext[start:min(start+manifest.SampleSize, end)]...)
+// planDecryption returns the batch that starts in each of files at starts, or else where it is decrypted.
+// It passes over damaged extents, which the hashing then finds.
+func (p *pack) planDecryption(files []int, starts map[int]int64) *decryptionBatch {
+	batch := &decryptionBatch{decryptionLog: decryptionLog{Format: decryptionLogFormat}, files: files, ends: map[int]int64{}}
+	pieceSize, batchSize := int64(p.header.PieceSize), int64(0)
+	for _, index := range files {
+		file, offset := p.table.Files[index], max(starts[index], p.files[index].decryptedSize.Load())
+		for offset < file.Size && batchSize < decryptionBatchSize {
+			length := min(file.Size-offset, pieceSize-(file.Offset+offset)%pieceSize)
+			batch.Extents = append(batch.Extents, encryptedExtent{FileIndex: uint32(index), FileOffset: uint64(offset), Length: uint32(length)})
+			offset, batchSize = offset+length, batchSize+length
+		}
+		batch.ends[index] = offset
 	}
-	l.Extents = append(l.Extents, extent)
+	readErrors := make([]error, len(batch.Extents))
+	_ = p.runExtentTasks(batch.Extents, func(position int, data []byte) error {
+		readErrors[position] = p.sampleExtent(&batch.Extents[position], data)
+		return nil
+	})
+	for position, err := range readErrors {
+		if disk.IsInaccessible(err) {
+			batch.lockedFiles = append(batch.lockedFiles, int(batch.Extents[position].FileIndex))
+		} else if !isDamage(err) {
+			batch.err = cmp.Or(batch.err, err)
+		}
+	}
+	batch.Extents = slices.DeleteFunc(batch.Extents, func(extent encryptedExtent) bool { return extent.Samples == nil })
+	return batch
+}
+
+// runExtentTasks calls task concurrently for the position of each of extents, with a buffer of its length.
+func (p *pack) runExtentTasks(extents []encryptedExtent, task func(position int, buffer []byte) error) error {
+	workerCount := min(p.countHashWorkers(), 1+len(extents)*p.header.PieceSize/minWorkerShare)
+	return parallel.Run(disk.LimitOpenFiles(workerCount), len(extents), func(_, position int) error {
+		buffer := bufferpool.Get(p.header.PieceSize)
+		defer bufferpool.Put(buffer)
+		return task(position, (*buffer)[:extents[position].Length])
+	})
+}
+
+// sampleExtent reads an extent into data, and sets its Samples if that is ciphertext.
+func (p *pack) sampleExtent(extent *encryptedExtent, data []byte) error {
+	start := manifest.Extent{FileIndex: int(extent.FileIndex), FileOffset: int64(extent.FileOffset)}
+	if err := p.useFile(start.FileIndex, 0, readInto(data, start.FileOffset)); err != nil || !p.isCiphertext(start, data) {
+		return err
+	}
+	extent.Samples = make([]byte, 0, (len(data)/sectorSize+2)*manifest.SampleSize)
+	for start, end := range extent.splitSectors {
+		extent.Samples = append(extent.Samples, data[start:min(start+manifest.SampleSize, end)]...)
+	}
+	return nil
 }
 
 func (p *pack) writeDecryptionLog(log decryptionLog) error {
@@ -147,13 +196,15 @@ func (p *pack) recoverDecryption() error {
 // applyDecryptionLog durably decrypts the extents of log, and removes its file.
 func (p *pack) applyDecryptionLog(log decryptionLog) error {
 	var files []int
-	stored, decrypted := make([]byte, p.header.PieceSize), make([]byte, p.header.PieceSize)
-	for _, extent := range log.Extents {
-		if err := p.decryptInPlace(extent, stored[:extent.Length], decrypted[:extent.Length]); err == nil {
-			files = append(files, int(extent.FileIndex))
-		} else if !isDamage(err) {
+	for run := range slices.Chunk(log.Extents, max(1, decryptionRunSize/p.header.PieceSize)) {
+		written, err := p.decryptExtents(run)
+		if err == nil && len(run) < len(log.Extents) {
+			_, err = p.writeBackFiles(written)
+		}
+		if err != nil {
 			return err
 		}
+		files = append(files, written...)
 	}
 	if err := p.syncFiles(sortUnique(files)); err != nil {
 		return err
@@ -161,10 +212,30 @@ func (p *pack) applyDecryptionLog(log decryptionLog) error {
 	return p.removeFile(p.getStatePath(decryptionLogName))
 }
 
-// decryptInPlace takes two buffers of the extent's length. It locks out piece I/O, which would read both forms.
-func (p *pack) decryptInPlace(extent encryptedExtent, stored, decrypted []byte) error {
+// decryptExtents returns the ascending files that it has written. It locks out piece I/O, which would read both forms.
+func (p *pack) decryptExtents(extents []encryptedExtent) (files []int, err error) {
 	p.renameLock.Lock()
 	defer p.renameLock.Unlock()
+	isWritten := make([]bool, len(extents))
+	err = p.runExtentTasks(extents, func(position int, stored []byte) error {
+		decrypted := bufferpool.Get(p.header.PieceSize)
+		defer bufferpool.Put(decrypted)
+		err := p.decryptInPlace(extents[position], stored, (*decrypted)[:len(stored)])
+		if isWritten[position] = err == nil; isDamage(err) {
+			return nil
+		}
+		return err
+	})
+	for position, extent := range extents {
+		if isWritten[position] {
+			files = append(files, int(extent.FileIndex))
+		}
+	}
+	return sortUnique(files), err
+}
+
+// decryptInPlace takes two buffers of the extent's length.
+func (p *pack) decryptInPlace(extent encryptedExtent, stored, decrypted []byte) error {
 	return p.useFile(int(extent.FileIndex), 0, func(file disk.File) error {
 		offset, samples := int64(extent.FileOffset), extent.Samples
 		if _, err := file.ReadAt(stored, offset); err != nil {

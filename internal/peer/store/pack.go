@@ -40,9 +40,10 @@ type pack struct {
 	syncedNames    *bitmap.Bitmap // the files whose partial path is known to be durable
 	changes        changeList
 	encryptedFiles []int
-	importer       *importer  // nil without work
-	imported       []int      // pieces that await their commit
-	deltas         *deltaPlan // nil unless a file that lacks pieces has a base
+	nextDecryption *decryptionBatch // nil unless it has been read ahead
+	importer       *importer        // nil without work
+	imported       []int            // pieces that await their commit
+	deltas         *deltaPlan       // nil unless a file that lacks pieces has a base
 	occupants      occupantList
 	replaced       map[string]replacedFile // the occupants that may keep their paths
 	occupiedPaths  map[string]bool         // by manifest.FoldPath: true for an occupant, false for its ancestors
