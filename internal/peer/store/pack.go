@@ -18,6 +18,10 @@ import (
 	"pollen/internal/protocol/manifest"
 )
 
+// minVolumeSyncFileCount is the size of a commit from which one sync of the whole volume replaces one for each
+// file. That also waits for other programs' writes, so it is kept for what would take longer (journal/many-files.md).
+const minVolumeSyncFileCount = 256
+
 // pack stores pieces in the files of a layout. writePiece and readPiece are safe
 // for concurrent use while renameLock is held shared; all else belongs to Run.
 type pack struct {
@@ -32,6 +36,7 @@ type pack struct {
 	extensionMutex sync.RWMutex
 
 	record        record
+	volume        disk.File // see minVolumeSyncFileCount; nil unless a download can use it
 	recordFile    disk.File
 	encodedRecord []byte // as it is durable, or nil
 
@@ -98,6 +103,9 @@ func openPack(layout *layout, renameLock sync.Locker, workerCount int) (*pack, e
 		return nil, errors.Join(err, p.close())
 	}
 	p.replaced = p.readReplacedFiles(p.occupants)
+	if len(p.files) >= minVolumeSyncFileCount {
+		p.volume = disk.OpenVolume(p.FS, p.partialDirectory)
+	}
 	if err := errors.Join(p.syncPendingDirectories(), p.recoverDecryption()); err != nil {
 		return nil, errors.Join(err, p.close())
 	}
@@ -321,6 +329,12 @@ func (p *pack) commitPieces(pieces []int) error {
 // sync, the calls are concurrent, so that the kernel merges their flushes of the drive.
 func (p *pack) syncFiles(files []int) error {
 	files = slices.DeleteFunc(files, func(index int) bool { return p.files[index].isFinalized() })
+	if p.volume != nil && len(files) >= minVolumeSyncFileCount {
+		for _, index := range files {
+			p.syncedNames.Set(index)
+		}
+		return p.volume.Sync()
+	}
 	unsynced, err := p.writeBackFiles(files)
 	if err != nil {
 		return err
@@ -380,7 +394,16 @@ func (p *pack) saveRecord() (err error) {
 	return err
 }
 
+// closeVolume lets the drive be ejected. It ignores the error, since nothing was written through that handle.
+func (p *pack) closeVolume() {
+	if p.volume != nil {
+		_ = p.volume.Close()
+		p.volume = nil
+	}
+}
+
 func (p *pack) close() error {
+	p.closeVolume()
 	p.tags.RemoveFile()
 	return errors.Join(p.handles.closeAll(), p.recordFile.Close(), p.spool.close())
 }

@@ -197,6 +197,9 @@ func (s *Store) verifyFiles() error {
 		return err
 	}
 	state, _ := s.pack.classifyProgress(s.Selection())
+	if state != Downloading {
+		s.pack.closeVolume()
+	}
 	if isFinished := state.isQuiescent() || s.pack.finished.Count() == len(s.pack.files); isFinished && !s.pack.isSynced && s.pack.isWrittenListStale {
 		if err := s.reconcileWrittenList(); err != nil {
 			return err
