@@ -25,7 +25,9 @@ def measure(workspace: Workspace) -> Figures:
     if figures["read_mb"] * 1e6 < workspace.size:
         raise RuntimeError(f"the member was complete after reading {figures['read_mb']} MB, expected every file")
 
-    (member.output_directory / NEW_PATH).unlink()
+    partial_directory = member.state_directory / "partial-1"
+    partial_directory.mkdir(exist_ok=True)
+    (member.output_directory / NEW_PATH).rename(partial_directory / str(workspace.file_count))  # as if its last piece had just arrived
     evict_files(member.output_directory)
     member.start_peer()
     figures["new_file_seconds"] = workspace.wait_until((member.output_directory / NEW_PATH).exists)

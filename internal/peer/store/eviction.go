@@ -32,6 +32,7 @@ func (s *Store) reconcileWrittenList() error {
 			identified = append(identified, p.newWrittenFile(index))
 		}
 	}
+	p.hasOtherEntries = len(others) > 0
 	// After an error, as on a full disk, the next scan repeats both.
 	p.isWrittenListStale = errors.Join(p.endWrittenFiles(p.selectAbsentFiles(others)...), p.addWrittenFiles(identified...)) != nil
 	return s.evictFiles(p.selectWithdrawnFiles(others), nil)

@@ -70,6 +70,7 @@ type pack struct {
 	editedInfos    map[string]disk.Info // of those that were last found to differ from the pack's
 
 	isWrittenListStale bool // until reconcileWrittenList
+	hasOtherEntries    bool // That has found entries of the pack for other than its finalized files.
 }
 
 // openPack locates the files and moves the pieces of the spool into them.

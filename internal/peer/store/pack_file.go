@@ -67,8 +67,10 @@ func (p *pack) applyEvent(fileIndex int, event fileEvent) {
 	if p.table.Files[fileIndex].IsEmbargoed() {
 		state = state.getNextState(eventKeyMissing)
 	}
-	if file.state.Swap(uint32(state)) != uint32(state) {
+	if previous := fileState(file.state.Swap(uint32(state))); previous != state {
 		p.indexFile(fileIndex, state)
+		// The entry of a verified file has just been written, so it can outdate only those of other files.
+		p.isWrittenListStale = p.isWrittenListStale || state == stateFinished && (previous != stateVerified || p.hasOtherEntries)
 	}
 }
 
@@ -90,7 +92,7 @@ func (p *pack) indexFile(fileIndex int, state fileState) {
 	}
 	switch path := p.table.Files[fileIndex].Path; {
 	case state == stateFinished:
-		p.isSynced, p.isWrittenListStale = false, true
+		p.isSynced = false
 		p.recentFiles = append([]string{path}, p.recentFiles[:min(len(p.recentFiles), maxRecentFiles-1)]...)
 	case p.finished.Has(fileIndex):
 		p.complete = false

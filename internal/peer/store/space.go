@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
+	"strconv"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/units"
@@ -84,17 +87,32 @@ func (s *Store) measureRequiredSpace() (int64, error) {
 	if s.pack == nil {
 		return header.DataOffset() + header.TableSize, nil
 	}
-	occupied, err := s.measureOccupiedSpace()
+	getAllocatedSize := s.pack.newAllocationReader()
+	occupied, err := s.measureOccupiedSpace(getAllocatedSize)
 	removedCount := s.held.Count() - s.held.Difference(s.Selection().Removed).Count() // about to be deleted
-	return header.TotalSize - max(occupied, header.PieceOffset(s.held.Count())) - header.PieceOffset(removedCount) + s.pack.measureClusterWaste(), err
+	return header.TotalSize - max(occupied, header.PieceOffset(s.held.Count())) - header.PieceOffset(removedCount) + s.pack.measureClusterWaste(getAllocatedSize), err
+}
+
+// allocationReader is disk.FS.AllocatedSize for a file of the pack.
+type allocationReader func(fileIndex int) (int64, error)
+
+// newAllocationReader returns one that needs no system call for a file that has yet to be created.
+func (p *pack) newAllocationReader() allocationReader {
+	names, listErr := p.ListDirectory(p.partialDirectory)
+	return func(fileIndex int) (int64, error) {
+		if _, isListed := slices.BinarySearch(names, strconv.Itoa(fileIndex)); listErr == nil && !isListed && !p.files[fileIndex].isFinalized() {
+			return 0, fs.ErrNotExist
+		}
+		return p.AllocatedSize(p.getCurrentPath(fileIndex))
+	}
 }
 
 // measureOccupiedSpace can exceed the size of the held pieces: a volume without
 // sparse files allocates ahead, files may await their import, and skipped ones need no more space.
-func (s *Store) measureOccupiedSpace() (total int64, err error) {
+func (s *Store) measureOccupiedSpace(getAllocatedSize allocationReader) (total int64, err error) {
 	total = s.config.Header.TotalSize // The table and the padding need no more space.
 	for index := range s.pack.files {
-		size, err := s.pack.AllocatedSize(s.pack.getCurrentPath(index))
+		size, err := getAllocatedSize(index)
 		if ignoreNotExist(ignoreInaccessible(err)) != nil {
 			return 0, err
 		}
@@ -108,13 +126,13 @@ func (s *Store) measureOccupiedSpace() (total int64, err error) {
 
 // measureClusterWaste returns the space beyond their sizes that the unfinished files have yet to
 // take, because the volume allocates whole clusters.
-func (p *pack) measureClusterWaste() (total int64) {
+func (p *pack) measureClusterWaste(getAllocatedSize allocationReader) (total int64) {
 	unit := p.AllocationUnit(p.getReservedPath(markerFileName))
 	for index, file := range p.table.Files {
 		if state := &p.files[index]; file.Size%unit == 0 || state.isFinalized() || state.isImportable() || state.isOmitted() {
 			continue
 		}
-		if allocated, _ := p.AllocatedSize(p.getCurrentPath(index)); allocated < file.Size { // zero for an absent file
+		if allocated, _ := getAllocatedSize(index); allocated < file.Size { // zero for an absent file
 			total += unit - file.Size%unit
 		}
 	}
