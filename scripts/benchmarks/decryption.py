@@ -2,10 +2,11 @@
 
 import time
 
-from benchmarks.pack_files import evict_files, require_equal_files, write_sparse_file
+from benchmarks.pack_files import evict_files, require_equal_files, time_synced_rewrite, write_sparse_file
 from benchmarks.workspace import Figures, Member, Workspace, read_usage
 
 SIZE = 2 * 10**9
+BATCH_SIZE = 32 << 20
 FILM_NAME = "premiere.mkv"
 
 
@@ -27,4 +28,6 @@ def measure(workspace: Workspace) -> Figures:
     seconds = workspace.wait_until((member.output_directory / FILM_NAME).exists)
     usage = {key: value if key == "peak_memory_mb" else value - before[key] for key, value in read_usage(peer).items()}
     require_equal_files(workspace.source_directory, member.output_directory)
-    return {"seconds": seconds, "mb_per_second": workspace.size / 1e6 / seconds} | usage
+    workspace.close()
+    rewrite_seconds = time_synced_rewrite(member.output_directory / FILM_NAME, BATCH_SIZE)
+    return {"seconds": seconds, "mb_per_second": workspace.size / 1e6 / seconds, "disk_rewrite_mb_per_second": workspace.size / 1e6 / rewrite_seconds} | usage

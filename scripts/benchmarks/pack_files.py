@@ -67,3 +67,13 @@ def time_cold_read(directory: Path) -> float:
     with ThreadPoolExecutor(READER_COUNT) as pool:
         list(pool.map(read_range, starts))
     return time.monotonic() - start
+
+
+def time_synced_rewrite(path: Path, batch_size: int) -> float:
+    """Returns the seconds in which one thread writes a file's size over it, with a sync after each batch."""
+    batch, size, start = os.urandom(batch_size), path.stat().st_size, time.monotonic()
+    with path.open("r+b", buffering=0) as file:
+        for offset in range(0, size, batch_size):
+            file.write(memoryview(batch)[: size - offset])
+            os.fdatasync(file.fileno())
+    return time.monotonic() - start

@@ -5,7 +5,7 @@ import os
 import socket
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -115,10 +115,10 @@ class Member:
         self.state_directory, self.invitation_path = self.output_directory / ".pollen", workspace.directory / f"{name}.invitation"
         self.invitation_path.write_text(workspace.run_pollen("invite", workspace.operator_directory, "--count", 1))
 
-    def start_peer(self, *flags: object) -> Process:
+    def start_peer(self, *flags: object, prefix: Sequence[str] = ()) -> Process:
         (self.state_directory / "status.json").unlink(missing_ok=True)  # It describes the previous process.
         arguments = [self.invitation_path, "--output", self.output_directory, "--listen", "127.0.0.1:0", "--no-port-mapping", "--no-port-search", *flags]
-        return self.workspace.start_process(self.output_directory.name, self.workspace.program, "join", *arguments)
+        return self.workspace.start_process(self.output_directory.name, *prefix, self.workspace.program, "join", *arguments)
 
     def read_status(self) -> dict[str, Any]:
         """Returns the status file, or nothing while that is absent or being written."""
