@@ -205,6 +205,7 @@ func (m *memberPack) setDownload(header *manifest.Header, active *download.Downl
 	defer m.peer.mutex.Unlock()
 	if m.hasVersion(header) {
 		m.download = active
+		m.peer.loadChanged.Notify()
 		active.Store().SetOrder(m.published.Order)
 		active.Store().SetEmbargoKeys(m.peer.storeKeys)
 	}

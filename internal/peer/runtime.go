@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -19,8 +20,7 @@ const (
 	maxTuningInterval = time.Second
 	// parallelRate is the rate in bytes per second above which one core may
 	// become the limit.
-	parallelRate  = 40e6
-	fastGCPercent = 100
+	parallelRate = 40e6
 )
 
 // runtimeSettings holds the values of GOMAXPROCS and GOGC.
@@ -32,12 +32,10 @@ type runtimeSettings struct{ coreCount, gcPercent int }
 // emptying the buffer pools (journal/peer-cost.md).
 func chooseRuntimeSettings(rate float64) runtimeSettings {
 	if rate > parallelRate {
-		return runtimeSettings{coreCount: getMaxCoreCount(), gcPercent: fastGCPercent}
+		return runtimeSettings{coreCount: min(runtime.NumCPU(), 8), gcPercent: 100}
 	}
 	return runtimeSettings{coreCount: 1, gcPercent: 25}
 }
-
-func getMaxCoreCount() int { return min(runtime.NumCPU(), 8) }
 
 // applyToProcess skips the settings that the user has made in the environment.
 func (s runtimeSettings) applyToProcess() (previous runtimeSettings) {
@@ -69,15 +67,15 @@ func (p *Peer) TuneRuntime(ctx context.Context) {
 		case <-p.loadChanged:
 		}
 		status := p.CachedStatus()
-		next := chooseRuntimeSettings(max(status.DownloadRate, status.UploadRate) + fileRate.measure(status.FinishedFileCount)*store.FileCost)
-		if next != current && next.gcPercent == fastGCPercent {
-			prepareThreads(2 * next.coreCount) // Half may be blocked in file operations.
+		rate := max(status.DownloadRate, status.UploadRate) + fileRate.measure(status.FinishedFileCount)*store.FileCost
+		if p.isStorageBusy() {
+			rate = math.Inf(1)
 		}
-		if p.isStorageBusy() { // Its long tasks need neither short timers nor a larger heap.
-			next.coreCount = getMaxCoreCount()
-		}
-		if next != current {
+		if next := chooseRuntimeSettings(rate); next != current {
 			current = next
+			if current.coreCount > 1 {
+				prepareThreads(2 * current.coreCount) // Half may be blocked in file operations.
+			}
 			current.applyToProcess()
 		}
 	}

@@ -81,6 +81,8 @@ func (p *pack) decryptBatch(ranks []int) error {
 		batch = p.planDecryption(files, nil)
 	}
 	p.nextDecryption = nil
+	defer bufferpool.Put(batch.samples)
+	defer bufferpool.Put(batch.encoded)
 	for _, index := range batch.lockedFiles {
 		p.blockFile(index)
 	}
@@ -93,7 +95,7 @@ func (p *pack) decryptBatch(ranks []int) error {
 		planner.Go(func() { p.nextDecryption = p.planDecryption(files, batch.ends) })
 	}
 	if len(batch.Extents) > 0 {
-		if err := p.writeDecryptionLog(batch.decryptionLog); err != nil {
+		if err := disk.ReplaceFile(p, p.getStatePath(decryptionLogName), *batch.encoded, 0o600); err != nil {
 			return err
 		}
 		if err := p.applyDecryptionLog(batch.decryptionLog); err != nil {
@@ -110,10 +112,11 @@ func (p *pack) decryptBatch(ranks []int) error {
 // changes no sector that has since been written as plaintext.
 type decryptionBatch struct {
 	decryptionLog
-	files       []int
-	ends        map[int]int64 // the offset that it reaches in each of files
-	lockedFiles []int
-	err         error
+	files            []int
+	ends             map[int]int64 // the offset that it reaches in each of files
+	samples, encoded *[]byte       // of bufferpool; they hold the Samples of all extents, and the log
+	lockedFiles      []int
+	err              error
 }
 
 // planDecryption returns the batch that starts in each of files at starts, or else where it is decrypted.
@@ -130,6 +133,12 @@ func (p *pack) planDecryption(files []int, starts map[int]int64) *decryptionBatc
 		}
 		batch.ends[index] = offset
 	}
+	batch.samples = bufferpool.Get((int(batchSize)/sectorSize + 2*len(batch.Extents)) * manifest.SampleSize)
+	free := *batch.samples
+	for position, extent := range batch.Extents {
+		capacity := (int(extent.Length)/sectorSize + 2) * manifest.SampleSize
+		batch.Extents[position].Samples, free = free[:0:capacity], free[capacity:capacity]
+	}
 	readErrors := make([]error, len(batch.Extents))
 	_ = p.runExtentTasks(batch.Extents, func(position int, data []byte) error {
 		readErrors[position] = p.sampleExtent(&batch.Extents[position], data)
@@ -142,7 +151,11 @@ func (p *pack) planDecryption(files []int, starts map[int]int64) *decryptionBatc
 			batch.err = cmp.Or(batch.err, err)
 		}
 	}
-	batch.Extents = slices.DeleteFunc(batch.Extents, func(extent encryptedExtent) bool { return extent.Samples == nil })
+	batch.Extents = slices.DeleteFunc(batch.Extents, func(extent encryptedExtent) bool { return len(extent.Samples) == 0 })
+	batch.encoded = bufferpool.Get(cap(*batch.samples))
+	encoded := bytes.NewBuffer(*batch.encoded)
+	batch.err = cmp.Or(batch.err, cbor.MarshalToBuffer(batch.decryptionLog, encoded))
+	*batch.encoded = encoded.Bytes()
 	return batch
 }
 
@@ -156,25 +169,16 @@ func (p *pack) runExtentTasks(extents []encryptedExtent, task func(position int,
 	})
 }
 
-// sampleExtent reads an extent into data, and sets its Samples if that is ciphertext.
+// sampleExtent reads an extent into data, and appends to its Samples if that is ciphertext.
 func (p *pack) sampleExtent(extent *encryptedExtent, data []byte) error {
 	start := manifest.Extent{FileIndex: int(extent.FileIndex), FileOffset: int64(extent.FileOffset)}
 	if err := p.useFile(start.FileIndex, 0, readInto(data, start.FileOffset)); err != nil || !p.isCiphertext(start, data) {
 		return err
 	}
-	extent.Samples = make([]byte, 0, (len(data)/sectorSize+2)*manifest.SampleSize)
 	for start, end := range extent.splitSectors {
 		extent.Samples = append(extent.Samples, data[start:min(start+manifest.SampleSize, end)]...)
 	}
 	return nil
-}
-
-func (p *pack) writeDecryptionLog(log decryptionLog) error {
-	encoded, err := cbor.Marshal(log)
-	if err != nil {
-		return err
-	}
-	return disk.ReplaceFile(p, p.getStatePath(decryptionLogName), encoded, 0o600)
 }
 
 // recoverDecryption completes the batch that a crash interrupted. With a damaged log, its torn pieces are fetched again.

@@ -20,9 +20,6 @@ import (
 	"pollen/internal/protocol/merkle"
 )
 
-// hashRunSize is what one worker reads in sequence.
-const hashRunSize = 4 << 20
-
 // layout is a version whose file table is known. It is immutable.
 type layout struct {
 	*version
@@ -181,20 +178,17 @@ func (l *layout) assemblePiece(pieceIndex int, data []byte, readExtent extentRea
 func (l *layout) hashPieces(pieces []int, buffers [][]byte, tags *blocktag.Cache, readExtent extentReader) ([]int, error) {
 	var mutex sync.Mutex
 	var damaged []int
-	runs := slices.Collect(slices.Chunk(pieces, max(1, min(hashRunSize/l.header.PieceSize, len(pieces)/len(buffers)))))
-	err := parallel.Run(disk.LimitOpenFiles(len(buffers)), len(runs), func(worker, index int) error {
+	err := parallel.Run(disk.LimitOpenFiles(len(buffers)), len(pieces), func(worker, index int) error {
 		if buffers[worker] == nil {
 			buffers[worker] = make([]byte, l.header.PieceSize)
 		}
-		for _, piece := range runs[index] {
-			if err := l.checkPiece(piece, buffers[worker][:l.header.PieceLength(piece)], tags, readExtent); isDamage(err) {
-				mutex.Lock()
-				damaged = append(damaged, piece)
-				mutex.Unlock()
-			} else if err != nil {
-				return err
-			}
+		err := l.checkPiece(pieces[index], buffers[worker][:l.header.PieceLength(pieces[index])], tags, readExtent)
+		if !isDamage(err) {
+			return err
 		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		damaged = append(damaged, pieces[index])
 		return nil
 	})
 	return damaged, err
