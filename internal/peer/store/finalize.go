@@ -12,6 +12,8 @@ const (
 	minWorkerFileCount = 32
 	// lockedRenameCount is the number of renames for which piece I/O waits at once.
 	lockedRenameCount = 64
+	// maxFinalizedGroupSize is the number of files that are renamed before their verifiedMetadata is written.
+	maxFinalizedGroupSize = 2048
 )
 
 // mapFiles returns the result of get for each of files. Its calls are concurrent if there are many.
@@ -28,19 +30,14 @@ func mapFiles[T any](p *pack, files []int, get func(fileIndex int) T) []T {
 func (p *pack) finalizeVerifiedFiles() error {
 	files := slices.Collect(p.verified.All())
 	hasDuplicate := slices.ContainsFunc(files, func(index int) bool { return p.files[index].getState() == stateDuplicate })
-	for position, isUnchanged := range mapFiles(p, files, p.isUnchanged) {
-		if !isUnchanged {
-			p.applyEvent(files[position], eventModified)
-		}
+	groupSize := maxFinalizedGroupSize
+	if !p.hasDigests() { // Only its verifiedMetadata tells such a file from an edit, so a kill may leave only one without it.
+		groupSize = 1
 	}
-	verifiedInfos := make(map[int]disk.Info, len(files))
-	for chunk := range slices.Chunk(slices.Collect(p.verified.All()), lockedRenameCount) {
-		if err := p.renameVerifiedFiles(chunk, verifiedInfos); err != nil {
+	for group := range slices.Chunk(files, groupSize) {
+		if err := p.finalizeGroup(group); err != nil {
 			return err
 		}
-	}
-	if err := p.confirmRenamedFiles(slices.DeleteFunc(slices.Clone(files), func(index int) bool { return !p.finished.Has(index) }), verifiedInfos); err != nil {
-		return err
 	}
 	isRecordStale := false
 	for _, index := range files {
@@ -58,6 +55,24 @@ func (p *pack) finalizeVerifiedFiles() error {
 		return p.saveRecord()
 	}
 	return nil
+}
+
+func (p *pack) finalizeGroup(files []int) error {
+	var unchanged []int
+	for position, isUnchanged := range mapFiles(p, files, p.isUnchanged) {
+		if isUnchanged {
+			unchanged = append(unchanged, files[position])
+		} else {
+			p.applyEvent(files[position], eventModified)
+		}
+	}
+	verifiedInfos := make(map[int]disk.Info, len(files))
+	for chunk := range slices.Chunk(unchanged, lockedRenameCount) {
+		if err := p.renameVerifiedFiles(chunk, verifiedInfos); err != nil {
+			return err
+		}
+	}
+	return p.confirmRenamedFiles(slices.DeleteFunc(unchanged, func(index int) bool { return !p.finished.Has(index) }), verifiedInfos)
 }
 
 // renameVerifiedFiles adds to verifiedInfos what each file at its final path must match, unless it is a duplicate that has changed.
