@@ -4,10 +4,12 @@ import filecmp
 import os
 import random
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 RANDOM_STRIDE = 256 << 10
+CHUNK_FILE_COUNT = 100
 READ_SIZE, RANGE_SIZE, READER_COUNT = 1 << 20, 256 << 20, 8
 
 
@@ -26,8 +28,9 @@ def write_pack(directory: Path, size: int, file_count: int) -> None:
     generator = random.Random(file_count)
     weights = [generator.lognormvariate(0, 2) for _ in range(file_count)]
     scale = size / sum(weights)
-    for index, weight in enumerate(weights):
-        write_sparse_file(directory / f"{index // 100:04}" / f"{index:06}.bin", max(1, round(weight * scale)))
+    paths = [directory / f"{index // 100:04}" / f"{index:06}.bin" for index in range(file_count)]
+    with ProcessPoolExecutor() as pool:
+        list(pool.map(write_sparse_file, paths, [max(1, round(weight * scale)) for weight in weights], chunksize=CHUNK_FILE_COUNT))
 
 
 def list_files(directory: Path) -> list[Path]:
@@ -35,9 +38,12 @@ def list_files(directory: Path) -> list[Path]:
 
 
 def require_equal_files(source_directory: Path, output_directory: Path) -> None:
-    for path in list_files(source_directory):
-        if not filecmp.cmp(path, output_directory / path.relative_to(source_directory), shallow=False):
-            raise RuntimeError(f"{output_directory} has other bytes for {path}")
+    names = [os.path.relpath(path, source_directory) for path in list_files(source_directory)]
+    chunks = [names[start : start + CHUNK_FILE_COUNT] for start in range(0, len(names), CHUNK_FILE_COUNT)]
+    with ProcessPoolExecutor() as pool:
+        for _, different, unreadable in pool.map(partial(filecmp.cmpfiles, source_directory, output_directory, shallow=False), chunks):
+            if different or unreadable:
+                raise RuntimeError(f"{output_directory} has other bytes for {different + unreadable}")
 
 
 def evict_files(directory: Path) -> None:
