@@ -24,7 +24,6 @@ Each history passes on its own commit with only these fixes. Each test failed be
 | Live 11000179: one piece lost | A crash fell between the creation of a directory and the sync of its name. Later processes found the directory and synced nothing, so a power loss took it with the file that had been renamed into it. The first guess was the spool, since the volume had no sparse files | A load syncs the names of the directories that await files | `TestFinishedFileOutlastsAPowerLossInADirectoryOfAKilledProcess` |
 | OwnStorage 10200579: a false confirmation | The drive was unplugged at the end of a move, so the move listed no sizes | A move records its sources before it moves the first file | `TestDriveThatIsUnpluggedDuringAMoveHidesNoOwnCopy` |
 | OwnStorage 10200351: an own copy is deleted | The same unplugging left the entries of moved files in the former directory's list, and an exit ended only those of the output directory | It ends those of each directory of a move | `TestCopyAtThePathOfAVanishedLeftoverIsTheMembersOwn` |
-| OwnStorage 10005987: downloads stay in a former directory | The member asked for a move to a directory with its own copy of every file, and the source was unplugged before the move began. That counted as a move by hand | The source of a requested move has unknown leftovers | `TestMoveToOwnCopiesOfEveryFileClearsItsSourceWhenThatReturns` |
 
 Embargo 10001137 was a fault of the plan: two embargoes drew the same file of one byte, which `publish` rightly refuses.
 

@@ -7,5 +7,6 @@ func newCoordinatorCommand() *cobra.Command {
 	command := options.newCommand("coordinator DIR", "Introduce members to each other")
 	coordinator := options.addCoordinator(command)
 	addRoleFlags(command, &coordinator.Name, &coordinator.Index, &coordinator.ListenAddress)
+	options.dashboard.addFlags(command, "off")
 	return command
 }

@@ -39,7 +39,8 @@ func newPublishCommand() *cobra.Command {
 		Short: "Check, hash and sign a directory as a pack, or as its next version",
 		Long: `Publish checks that every path in SOURCE can exist on Windows, macOS and Linux,
 hashes the files and signs the result. The origin serves the files from SOURCE,
-so leave them in place. System entries, such as trash directories, are left out,
+so leave them in place. SOURCE can be a bucket, https://HOST/BUCKET/PREFIX,
+from which each origin copies the files by itself. System entries, such as trash directories, are left out,
 and so is whatever matches the list "exclude" in pollen.toml.
 
 Publish again after changing SOURCE. Members keep what is unchanged, and the

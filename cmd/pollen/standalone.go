@@ -12,10 +12,11 @@ import (
 	"pollen/internal/platform/page"
 )
 
-// standaloneOptions are the flags of a process with one role and no dashboard.
+// standaloneOptions are the flags of a process with one role. Only a coordinator can have a dashboard.
 type standaloneOptions struct {
 	serverOptions
 	healthAddress string
+	dashboard     dashboardOptions
 }
 
 func (o *standaloneOptions) newCommand(use, short string) *cobra.Command {
@@ -46,11 +47,16 @@ func addRoleFlags(command *cobra.Command, name *string, index *int, listenAddres
 }
 
 func (o *standaloneOptions) runProcess(ctx context.Context, process *server.Process) error {
-	if o.config.Coordinator != nil { // Members can now join, and a later dashboard will lack their reports.
-		o.config.Directory.ClaimFirstServe()
-	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return process.Run(ctx, nil) })
+	group.Go(func() error {
+		if o.config.Coordinator != nil {
+			if o.dashboard.address != "off" || o.dashboard.webhookURL != "" {
+				return o.dashboard.runWithDashboard(ctx, o.config, process)
+			}
+			o.config.Directory.ClaimFirstServe() // Members can now join, and a later dashboard will lack their reports.
+		}
+		return process.Run(ctx, nil)
+	})
 	if o.healthAddress != "" {
 		group.Go(func() error {
 			listener, err := net.Listen("tcp", o.healthAddress)

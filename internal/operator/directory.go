@@ -63,6 +63,8 @@ type Directory struct {
 	// AreServersSilent means that no server has answered the command, so Catalogs may lack released keys.
 	AreServersSilent bool
 	ClockOffsets     ClockOffsets
+	// MirrorParent, unless it is empty, replaces the subdirectory for state as the parent of the copies of buckets.
+	MirrorParent string
 
 	serverKey  *identity.Identity
 	storage    changelog.Storage

@@ -14,6 +14,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/changelog/bucket"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -31,7 +32,7 @@ var ErrNoPack = errors.New(`no pack is published; run "pollen publish" first`)
 type packRecord struct {
 	FormatVersion   int             `cbor:"1,keyasint"`
 	Header          manifest.Header `cbor:"2,keyasint"`
-	SourceDirectory []byte          `cbor:"3,keyasint"` // not necessarily UTF-8
+	SourceDirectory []byte          `cbor:"3,keyasint"` // a path, not necessarily UTF-8, or a URL
 	Table           []byte          `cbor:"4,keyasint"`
 	PackName        string          `cbor:"5,keyasint,omitempty"`
 	// FirstPublished is when the first publication of this version began, in Unix seconds, or 0 if that is Header.Published.
@@ -43,11 +44,19 @@ func (d *Directory) Publish(ctx context.Context, sourceDirectory string, options
 	return d.PublishPack(ctx, PackOptions{}, sourceDirectory, options)
 }
 
-// PublishPack checks, hashes and signs sourceDirectory as the next version of a pack. It sets
+// PublishPack checks, hashes and signs sourceDirectory, which may be the URL of a bucket, as the next version of a pack. It sets
 // the published versions and the exclusions in options, and defaults options.MemberCount to
 // the audience's size. If no file changed, the version stays and only the deadline, the
 // audience and the pack record are updated.
 func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceDirectory string, options manifest.BuildOptions) (*manifest.Source, error) {
+	if bucket.IsURL(sourceDirectory) {
+		return d.publishBucket(ctx, target, sourceDirectory, options)
+	}
+	return d.publishDirectory(ctx, target, sourceDirectory, "", options)
+}
+
+// publishDirectory records url, unless it is empty, as the location of the files in sourceDirectory.
+func (d *Directory) publishDirectory(ctx context.Context, target PackOptions, sourceDirectory, url string, options manifest.BuildOptions) (*manifest.Source, error) {
 	for _, name := range []string{PrivateDirectoryName, keyDirectoryName} {
 		if err := checkKeysOutside(sourceDirectory, d.getPath(name)); err != nil {
 			return nil, err
@@ -80,7 +89,7 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 				return err
 			}
 		}
-		record := d.buildPackRecord(pack, source)
+		record := d.buildPackRecord(pack, source, url)
 		if record.Header.Version != pack.Manifest.Version && record.Header.Published.After(options.Published) {
 			record.FirstPublished = options.Published.Unix()
 		}
@@ -99,8 +108,8 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 }
 
 // buildPackRecord returns the record of source, which replaces the current version of pack or has the same files.
-func (d *Directory) buildPackRecord(pack catalog.Pack, source *manifest.Source) packRecord {
-	record := packRecord{packFormatVersion, source.Header(), []byte(source.Directory()), source.Table().Encode(), pack.Name, 0}
+func (d *Directory) buildPackRecord(pack catalog.Pack, source *manifest.Source, url string) packRecord {
+	record := packRecord{packFormatVersion, source.Header(), []byte(cmp.Or(url, source.Directory())), source.Table().Encode(), pack.Name, 0}
 	if record.Header.Version == pack.Manifest.Version {
 		stored, _ := d.readPackRecord(record.Header.Version) // It may be lost.
 		record.FirstPublished = stored.FirstPublished
@@ -121,15 +130,7 @@ func (d *Directory) OpenSource(header *manifest.Header) (*manifest.Source, error
 	if err != nil {
 		return nil, err
 	}
-	configuration, err := d.LoadConfig() // A running origin follows a changed source_directory.
-	if err != nil {
-		configuration = d.Config
-	}
-	directory := cmp.Or(configuration.FindPack(record.PackName).SourceDirectory, string(record.SourceDirectory))
-	if !filepath.IsAbs(directory) {
-		directory = d.getPath(directory)
-	}
-	source, err := manifest.OpenSource(directory, *header, record.Table, d.loadEmbargoKeys().Keys()...)
+	source, err := manifest.OpenSource(d.resolveSource(d.findSourceLocation(record)), *header, record.Table, d.loadEmbargoKeys().Keys()...)
 	if err != nil {
 		return nil, fmt.Errorf("record of pack version %d: %w", header.Version, err)
 	}

@@ -23,21 +23,29 @@ const (
 // OpenStorage returns the storage of the change log of the operator directory at path: the bucket that
 // it names, or else a changelog.Directory inside it. It sends no request.
 func OpenStorage(path string) (changelog.Storage, error) {
+	location, err := readBucketFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if location == nil {
+		return changelog.Directory{FS: disk.OS{}, Path: filepath.Join(path, logDirectoryName)}, nil
+	}
+	storage, err := bucket.New(*location)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", filepath.Join(path, BucketFileName), err)
+	}
+	return storage, nil
+}
+
+// readBucketFile returns nil if the operator directory at path has no BucketFileName.
+func readBucketFile(path string) (location *bucket.Config, err error) {
 	bucketPath := filepath.Join(path, BucketFileName)
 	text, err := config.ReadTextFile(bucketPath, maxBucketFileSize)
 	if errors.Is(err, fs.ErrNotExist) {
-		return changelog.Directory{FS: disk.OS{}, Path: filepath.Join(path, logDirectoryName)}, nil
+		return location, nil
 	}
-	if err != nil {
-		return nil, err
+	if location = new(bucket.Config); err == nil {
+		_, err = config.DecodeDocument(bucketPath, text, location)
 	}
-	var location bucket.Config
-	if _, err := config.DecodeDocument(bucketPath, text, &location); err != nil {
-		return nil, err
-	}
-	storage, err := bucket.New(location)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", bucketPath, err)
-	}
-	return storage, nil
+	return location, err
 }

@@ -12,9 +12,12 @@ const (
 	totalAlertShare = 0.8
 	// minRestrictedCount keeps one member's firewall from raising an alert.
 	minRestrictedCount = 2
+	// A mass stall has at least minStalledCount members, and 1/massStallDivisor of those that are online.
+	minStalledCount  = 2
+	massStallDivisor = 4
 )
 
-// addAlerts sets Alert and ServerAlerts, once the members have been counted.
+// addAlerts sets Alert and ServerAlerts, once the verdict is set.
 func (s *Summary) addAlerts() {
 	if s.Problem != nil {
 		s.Alert = s.Problem.Error()
@@ -33,6 +36,31 @@ func (s *Summary) addAlerts() {
 	if text := s.describeRestriction(); text != "" {
 		addAlert("%s", text)
 	}
+	if s.Verdict == VerdictBehind {
+		addAlert("%s is behind: under %d%% of its members are expected to finish by the deadline", describePack(s.Pack.Name), targetPercent)
+	}
+	if s.stalledCount >= minStalledCount && massStallDivisor*s.stalledCount >= s.OnlineCount {
+		addAlert("%s has stalled for %d of %d online members; the dashboard lists the causes", describePack(s.Pack.Name), s.stalledCount, s.OnlineCount)
+	}
+}
+
+func describePack(name string) string {
+	if name == "" {
+		return "the pack"
+	}
+	return fmt.Sprintf("pack %q", name)
+}
+
+// listAlerts returns the alerts of shown and of every other pack whose deadline is ahead, sorted and without repetition.
+func (d *Dashboard) listAlerts(shown *Summary) []string {
+	alerts := append([]string{shown.Alert}, shown.ServerAlerts...)
+	for _, pack := range shown.Catalog.ListPacks() {
+		if pack.Name != shown.Pack.Name && pack.Manifest.Deadline.Unix() > shown.Now {
+			alerts = append(alerts, d.summarizePack(&pack.Name).ServerAlerts...)
+		}
+	}
+	slices.Sort(alerts)
+	return slices.DeleteFunc(slices.Compact(alerts), func(alert string) bool { return alert == "" })
 }
 
 // describeRestriction returns "" unless most online members are restricted.

@@ -51,7 +51,7 @@ func TestServerThatMaySendNothingCallsNoOtherDown(t *testing.T) {
 	for stopCause, expected := range map[error]ServerState{nil: ServerDown, egress.ErrSpent: ServerUnknown} {
 		job := Job{Catalog: &catalog.Catalog{Origins: []catalog.Origin{{}}, Coordinators: []string{""}}}
 		job.addServers(server.Status{Egress: egress.Status{StopCause: stopCause}, Others: []catalogsync.Result{{IsAsked: true}}})
-		if actual := job.Servers[2].State; actual != expected || len(job.Warnings) != countIf(stopCause == nil) {
+		if actual := job.Servers[len(job.Servers)-1].State; actual != expected || len(job.Warnings) != countIf(stopCause == nil) {
 			t.Errorf("stop cause %v: actual state %q and warnings %q, expected %q", stopCause, actual, job.Warnings, expected)
 		}
 	}

@@ -44,7 +44,7 @@ func countIf(condition bool) int {
 	return 0
 }
 
-func formatMetrics(summary *Summary) string {
+func formatMetrics(summary *Summary, alerts []string) string {
 	statuses := map[string]int{}
 	for _, status := range []Status{
 		StatusComplete, StatusProbablyComplete, StatusPreloaded, StatusRemoved, StatusTakenDown, StatusUnconfirmed, StatusPartial,
@@ -65,18 +65,21 @@ func formatMetrics(summary *Summary) string {
 	text.addValue("live_viewers", "Members that watch the live stream.", int64(summary.Live.ViewerCount))
 	text.addFamily("live_chunks", "Chunks that viewers reported, by outcome.", "outcome",
 		map[string]int{"on time": int(summary.Live.OnTimeChunkCount), "missed": int(summary.Live.MissedChunkCount)})
+	text.addAlerts(alerts)
 	text.addServers(summary)
 	return text.String()
 }
 
-func (t *metricsText) addServers(summary *Summary) {
-	alerts := map[string]int{}
-	for _, alert := range append([]string{summary.Alert}, summary.ServerAlerts...) {
-		alerts[alert] = 1
+func (t *metricsText) addAlerts(alerts []string) {
+	values := map[string]int{}
+	for _, alert := range alerts {
+		values[alert] = 1
 	}
-	delete(alerts, "")
-	t.addValue("alerts", "Number of alerts on the dashboard.", int64(len(alerts)))
-	t.addFamily("alert", "Each alert on the dashboard.", "text", alerts)
+	t.addValue("alerts", "Number of alerts on the dashboard, for all packs.", int64(len(alerts)))
+	t.addFamily("alert", "Each of those alerts.", "text", values)
+}
+
+func (t *metricsText) addServers(summary *Summary) {
 	t.addValue("budget_bytes_per_second", "Egress budget of all origins.", summary.BudgetRate)
 	t.addValue("egress_bytes_total", "Bytes on the wire from all servers, across restarts.", summary.EgressBytes)
 	t.addValue("egress_limit_bytes", "The signed egress total, or 0 without one.", summary.EgressLimit)

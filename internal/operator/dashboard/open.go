@@ -23,7 +23,7 @@ import (
 
 const stateFileName = "dashboard"
 
-// Open returns the Dashboard of an operator directory. process runs its first origin and its first coordinator.
+// Open returns the Dashboard of an operator directory. process runs a coordinator, with or without an origin.
 func Open(directory *operator.Directory, process *server.Process, machine host.Host, logger *slog.Logger) *Dashboard {
 	prices := &priceCache{directory: directory, config: directory.Config}
 	return New(Config{
@@ -50,8 +50,8 @@ func describeJob(directory *operator.Directory, prices *priceCache, status serve
 	}
 	job.PricePerGB, job.Currency = prices.loadPrice(current)
 	job.addServers(status)
-	share := current.Origins[0].Share
-	if status.Origin.Rate > 0 { // The command line may have replaced the budget.
+	share := catalog.FindShare(current.Origins, status.OriginAddress)
+	if status.Origin.Rate > 0 && share > 0 { // The command line may have replaced the budget.
 		job.BudgetRate = int64(float64(status.Origin.Rate) / share)
 	}
 	job.OwnBudgetRate, job.OwnEgressBytes = int64(float64(job.BudgetRate)*share), status.Egress.SentBytes
@@ -81,7 +81,7 @@ func (j *Job) addFirstCopies(packs []catalog.Pack, index int, status server.Stat
 		if position < index && pack.Manifest.Deadline.Before(now) {
 			continue
 		}
-		missing := float64(status.Origin.UnassignedBytes[wire.ContentID(pack.Manifest.ContentID())]) / j.Catalog.Origins[0].Share
+		missing := estimateUnsentBytes(j.Catalog, status, wire.ContentID(pack.Manifest.ContentID()))
 		firstCopy.Missing += missing
 		neededBytes += min(missing, float64(pack.Manifest.TotalSize))
 		if position == index {
@@ -93,6 +93,20 @@ func (j *Job) addFirstCopies(packs []catalog.Pack, index int, status server.Stat
 	if !j.LacksEgress && neededBytes > float64(status.Egress.RemainingBytes) {
 		j.addWarning(`the egress total does not cover the first copy of the later packs; raise it and run "pollen apply DIR"`)
 	}
+}
+
+// estimateUnsentBytes returns how much of the first copy of content is left. It extrapolates from this
+// process's origin, or else from the first other one that has answered.
+func estimateUnsentBytes(current *catalog.Catalog, status server.Status, content wire.ContentID) float64 {
+	if share := catalog.FindShare(current.Origins, status.OriginAddress); share > 0 {
+		return float64(status.Origin.UnassignedBytes[content]) / share
+	}
+	for _, other := range status.Others {
+		if share := catalog.FindShare(current.Origins, other.Server.Address); share > 0 && other.Status != nil {
+			return float64(other.Status.UnassignedBytes[content]) / share
+		}
+	}
+	return 0
 }
 
 // choosePack returns the index of the pack called name, or else of the one with the next deadline, or else of the last.
@@ -110,8 +124,12 @@ func (j *Job) addServers(status server.Status) {
 		ownState = ServerNotReady
 	}
 	j.Servers = []ServerSummary{
-		{identity.RoleOrigin.String(), cmp.Or(status.OriginAddress, j.Catalog.Origins[0].Address), ownState, status.Origin.SessionCount, status.Egress.SentBytes},
-		{Role: identity.RoleCoordinator.String(), Address: j.Catalog.Coordinators[0], State: ownState},
+		{identity.RoleOrigin.String(), status.OriginAddress, ownState, status.Origin.SessionCount, status.Egress.SentBytes},
+		{Role: identity.RoleCoordinator.String(), Address: status.CoordinatorAddress, State: ownState},
+	}
+	if status.OriginAddress == "" {
+		j.Servers = j.Servers[1:]
+		j.Servers[0].EgressBytes = status.Egress.SentBytes
 	}
 	j.addWarning(status.Origin.Live.Alert)
 	j.OtherAccountBytes = maps.Collect(maps.All(status.Egress.RecordedCounts))

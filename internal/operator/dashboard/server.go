@@ -100,5 +100,6 @@ func (d *Dashboard) serveMembers(response http.ResponseWriter, request *http.Req
 
 func (d *Dashboard) serveMetrics(response http.ResponseWriter, request *http.Request) {
 	response.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
-	_, _ = io.WriteString(response, formatMetrics(d.summarizePack(getPackName(request.URL.Query()))))
+	summary := d.summarizePack(getPackName(request.URL.Query()))
+	_, _ = io.WriteString(response, formatMetrics(summary, d.listAlerts(summary)))
 }

@@ -65,6 +65,8 @@ type Summary struct {
 
 	// Unlike OnlineCount, these cover the members outside the pack's audience too.
 	sessionCount, restrictedCount int
+	// stalledCount leaves out the members that their users have paused.
+	stalledCount int
 }
 
 // Summarize computes the Summary of the pack that is due next.
@@ -125,8 +127,8 @@ func (d *Dashboard) summarizePack(packName *string) *Summary {
 		summary.Servers[index].MemberCount += sessionCounts[server.Address]
 	}
 	summary.addCurves(knownTimes, future)
-	summary.addAlerts()
 	summary.addVerdict(outcomes, len(future.rates) > 0)
+	summary.addAlerts()
 	return summary
 }
 
@@ -142,6 +144,7 @@ func (s *Summary) addMember(record *memberRecord, result assessment) {
 		s.Histogram[min(int(result.progress)*histogramBinCount/wire.FullProgress, histogramBinCount-1)]++
 	}
 	s.OnlineCount += countIf(record.isOnline())
+	s.stalledCount += countIf(result.status == StatusStalled && record.Report.Stall != wire.StallUserPaused)
 }
 
 // addDevice counts what depends on no pack.

@@ -32,14 +32,18 @@ func (p *Process) openBucket(wrapConn func(*net.TCPConn) net.Conn) (*bucket.Stor
 	if !isBucket {
 		return remote, err
 	}
-	remote.SetDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
+	setDialer(remote, wrapConn)
+	return remote, nil
+}
+
+func setDialer(storage *bucket.Storage, wrapConn func(*net.TCPConn) net.Conn) {
+	storage.SetDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
 		return wrapConn(conn.(*net.TCPConn)), nil
 	})
-	return remote, nil
 }
 
 // readBucket adds what storage has after p.bucketChain to the process's copy.

@@ -123,6 +123,8 @@ type Process struct {
 	lastEntryCheck time.Time
 	// bucketChain is the chain that was last read from the bucket. Open and then pollBucket own it.
 	bucketChain *changelog.Chain
+	// mirrorError is why the copies of the packs in buckets are not complete.
+	mirrorError atomic.Pointer[error]
 	// originRestarted is for coordinator.Config.OriginRestarts.
 	originRestarted wait.Signal
 }
@@ -139,7 +141,7 @@ func Open(ctx context.Context, config Config) (*Process, error) {
 	configured := directory.Catalog()
 	recordDirectories := directory.ListStateDirectories()
 	if config.StateDirectory != "" {
-		recordDirectories = append(recordDirectories, config.StateDirectory)
+		recordDirectories, directory.MirrorParent = append(recordDirectories, config.StateDirectory), config.StateDirectory
 	}
 	sentBytes, err := p.catchUp(ctx, recordDirectories)
 	configured = cmp.Or(configured, directory.Catalog())
@@ -246,9 +248,9 @@ func (p *Process) Run(ctx context.Context, observer coordinator.Observer) (err e
 			}
 		}
 	})()
-	stopShare := func() {}
+	stopShare, stopMirrors := func() {}, func() {}
 	if p.config.Origin != nil {
-		stopShare = wait.StartTask(ctx, p.maintainShare)
+		stopShare, stopMirrors = wait.StartTask(ctx, p.maintainShare), wait.StartTask(ctx, p.maintainMirrors)
 	}
 	stopPolling := wait.StartTask(ctx, p.pollBucket)
 	stopCounts := wait.StartTask(ctx, func(ctx context.Context) { cancel(p.followOtherServers(ctx)) })
@@ -256,6 +258,7 @@ func (p *Process) Run(ctx context.Context, observer coordinator.Observer) (err e
 		err = p.runUntilMoved(ctx, observer)
 	}
 	stopShare()
+	stopMirrors()
 	stopCounts()
 	stopPolling()
 	if cause := context.Cause(ctx); errors.Is(cause, operator.ErrKeyRevoked) || errors.Is(cause, errEntryInUse) {

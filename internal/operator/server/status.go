@@ -16,6 +16,8 @@ type Status struct {
 	Egress  egress.Status
 	// OriginName is that of the process's origin. OriginAddress is its address, or its name if the catalog does not list it.
 	OriginName, OriginAddress string
+	// CoordinatorAddress is that of the process's coordinator, if it has one.
+	CoordinatorAddress string
 	// Origin is zero unless an origin listens.
 	Origin origin.Status
 	// Others has the last answer of each server in another process.
@@ -24,12 +26,12 @@ type Status struct {
 
 // Status returns a snapshot.
 func (p *Process) Status() Status {
-	status := Status{Egress: p.account.Status(), Others: p.replica.ListResults()}
+	status := Status{Egress: p.account.Status(), Others: p.replica.ListResults(), CoordinatorAddress: p.getCoordinatorAddress()}
 	if p.config.Origin != nil {
 		entry := p.roles[0].entry.Load()
 		status.OriginName, status.OriginAddress = entry.Name, cmp.Or(entry.Address, entry.Name)
 	}
-	status.Problem = cmp.Or(status.Egress.StopCause, p.config.Directory.CheckCaughtUp(), p.checkShare(), p.config.Directory.CheckCurrent())
+	status.Problem = cmp.Or(status.Egress.StopCause, p.config.Directory.CheckCaughtUp(), p.checkShare(), p.config.Directory.CheckCurrent(), p.getMirrorError())
 	if running := p.origin.Load(); running != nil {
 		status.Origin, status.Problem = running.Status(), cmp.Or(status.Problem, running.CheckReady())
 	}

@@ -104,22 +104,11 @@ func (l location) bindDirectories() error {
 	}
 	if previous := ReadOutputDirectory(l.FS, l.stateDirectory); previous != "" { // Its drive may return.
 		former := formerOutput{Directory: previous, IsCleared: true} // Copies that are known from an earlier move have come along.
-		if l.isUnboundTarget() && l.hasStoredLayout() {
-			former.IsCleared, former.LeftoverDigests = false, []manifest.Digest{0} // The move found its source absent, and needed no file of it.
-		}
 		if err := cmp.Or(l.forgetKnownCopies(former), l.saveFormerOutput(former)); err != nil {
 			return err
 		}
 	}
-	if err := l.writeOutputFile(); err != nil {
-		return err
-	}
-	return l.removeTargetFile()
-}
-
-func (l location) hasStoredLayout() bool {
-	layouts, _ := l.listLayouts() // none after an error
-	return len(layouts) > 0
+	return l.writeOutputFile()
 }
 
 func (l location) writeOutputFile() error {

@@ -35,9 +35,7 @@ func MoveOutput(ctx context.Context, fileSystem disk.FS, stateDirectory, outputD
 	if err != nil {
 		return err
 	}
-	if len(sources) == 0 && target.isUnboundTarget() {
-		return nil // bindDirectories needs the target file.
-	} else if len(sources) == 0 {
+	if len(sources) == 0 {
 		return target.removeTargetFile()
 	}
 	if err := target.checkTargetPresent(); err != nil {

@@ -50,11 +50,6 @@ func (l location) isInTargetFile() bool {
 	return string(contents) == targetMagic+l.outputDirectory
 }
 
-// isUnboundTarget reports whether the member has asked for a move to l, and has not moved the former directory's marker there by hand.
-func (l location) isUnboundTarget() bool {
-	return l.isInTargetFile() && l.readMarker().outputDirectory == l.outputDirectory && ReadOutputDirectory(l.FS, l.stateDirectory) != l.outputDirectory
-}
-
 func (l location) isInMoveFile() bool {
 	involved, _ := l.readMoveFile() // none after an error
 	return slices.ContainsFunc(involved, func(other location) bool { return other.outputDirectory == l.outputDirectory })

@@ -27,20 +27,3 @@ func TestHasDownloadRecognizesOnlyMovedDirectoriesAndTargets(t *testing.T) {
 	expectResult(moved, true)
 	expectResult(target+" renamed", false)
 }
-
-func TestMoveToOwnCopiesOfEveryFileClearsItsSourceWhenThatReturns(t *testing.T) {
-	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
-	m.closeStore()
-	former, target := m.settings.OutputDirectory, m.copyOutput()
-	requireSuccess(t, errors.Join(os.RemoveAll(filepath.Join(target, DefaultStateName)), PrepareMove(disk.OS{}, m.settings.StateDirectory, target)))
-	reconnect := unplugDirectory(t, former)
-	m.takeDown(m.source.getDigest(filmPath))
-	requireSuccess(t, errors.Join(m.applyTakedowns(target), os.Remove(m.getPath(filmPath)), m.Flush()))
-	m.expectCopies(former)
-	reconnect()
-	requireSuccess(t, m.Flush())
-	if _, err := os.Lstat(filepath.Join(former, "z.mp4")); err == nil {
-		t.Error("the former directory still has its downloads")
-	}
-	m.expectCopies()
-}

@@ -82,15 +82,25 @@ func countIfTrue(condition bool) int {
 }
 
 func TestVerdictIsExactWithoutFaults(t *testing.T) {
-	runSeeds(t, 12, 2, func(t *testing.T, seed uint64) { checkVerdict(t, seed, false) }, 104, 229)
+	runSeeds(t, 12, 2, func(t *testing.T, seed uint64) { checkVerdict(t, drawVerdictPlan(seed, false), false, false) }, 104, 229)
 }
 
 func TestVerdictIsNeverWrongUnderFaults(t *testing.T) {
-	runSeeds(t, 24, 3, func(t *testing.T, seed uint64) { checkVerdict(t, seed, true) }, 710)
+	runSeeds(t, 24, 3, func(t *testing.T, seed uint64) { checkVerdict(t, drawVerdictPlan(seed, true), true, false) }, 710)
 }
 
-func checkVerdict(t *testing.T, seed uint64, hasFaults bool) {
-	plan, logger := drawVerdictPlan(seed, hasFaults), slog.New(slog.DiscardHandler)
+func TestVerdictOfALoneCoordinatorIsNeverWrongUnderFaults(t *testing.T) {
+	runSeeds(t, 8, 1, func(t *testing.T, seed uint64) {
+		for len(DrawPlan(seed).Coordinators) < 2 {
+			seed += 1 << 32
+		}
+		checkVerdict(t, drawVerdictPlan(seed, true), true, true)
+	})
+}
+
+// checkVerdict reads the dashboard of the first server or, with readsSecond, one on the second coordinator.
+func checkVerdict(t *testing.T, plan Plan, hasFaults, readsSecond bool) {
+	seed, logger := plan.Seed, slog.New(slog.DiscardHandler)
 	if *printsLogs {
 		logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
@@ -101,7 +111,11 @@ func checkVerdict(t *testing.T, seed uint64, hasFaults bool) {
 			t.Fatal(err)
 		}
 		h := &verdictHistory{swarm: s, t: t, deadline: s.start.Add(plan.PackLifetime)}
-		h.replaceNodes()
+		if h.replaceNodes(); readsSecond {
+			second := h.servers[slices.IndexFunc(h.servers, func(m *serverMachine) bool { return m.name == formatName(coordinatorRole, 1) })]
+			h.addDashboard(h.servers[0], server.Config{Origin: &server.OriginConfig{}, Coordinator: &server.CoordinatorConfig{}}, new(atomic.Pointer[dashboard.Dashboard]))
+			h.addDashboard(second, server.Config{Coordinator: &server.CoordinatorConfig{Index: 1}}, &h.board)
+		}
 		var tasks sync.WaitGroup
 		tasks.Go(h.sampleTruth)
 		tasks.Go(func() { h.runOperator(rand.New(rand.NewPCG(seed, 2))) })
@@ -124,28 +138,31 @@ func checkVerdict(t *testing.T, seed uint64, hasFaults bool) {
 	}
 }
 
-// replaceNodes makes the first server "pollen serve", and lets each member follow its newest invitation.
-func (h *verdictHistory) replaceNodes() {
-	first := h.servers[0]
-	first.runNode = func(ctx context.Context, machine host.Host) error {
-		directory, err := operator.Open(h.operator.Path)
+// addDashboard makes m run the roles of config with a dashboard, which it stores in target.
+func (h *verdictHistory) addDashboard(m *serverMachine, config server.Config, target *atomic.Pointer[dashboard.Dashboard]) {
+	m.runNode = func(ctx context.Context, machine host.Host) (err error) {
+		config := config
+		if config.Directory, err = operator.Open(h.operator.Path); err != nil {
+			return err
+		}
+		config.StateDirectory, config.Host, config.Logger = stateDirectory, machine, m.logger
+		process, err := server.Open(ctx, config)
 		if err != nil {
 			return err
 		}
-		process, err := server.Open(ctx, server.Config{
-			Directory: directory, StateDirectory: stateDirectory, Host: machine, Logger: first.logger, Origin: &server.OriginConfig{}, Coordinator: &server.CoordinatorConfig{},
-		})
-		if err != nil {
-			return err
-		}
-		board := dashboard.Open(directory, process, machine, first.logger)
-		h.board.Store(board)
+		board := dashboard.Open(config.Directory, process, machine, m.logger)
+		target.Store(board)
 		stopBoard := wait.StartTask(ctx, board.Run)
 		err = process.Run(ctx, board)
 		stopBoard()
 		_ = board.Save() // It fails after a crash.
 		return err
 	}
+}
+
+// replaceNodes makes the first server "pollen serve", and lets each member follow its newest invitation.
+func (h *verdictHistory) replaceNodes() {
+	h.addDashboard(h.servers[0], server.Config{Origin: &server.OriginConfig{}, Coordinator: &server.CoordinatorConfig{}}, &h.board)
 	h.invitations = make([]atomic.Pointer[identity.Invitation], len(h.members))
 	for index, m := range h.members {
 		h.invitations[index].Store(m.invitation)

@@ -95,10 +95,11 @@ export function drawEgress(svg, { egress_curve: curve, own_budget_rate: budget, 
     const rate = Math.max(point.value - curve[index].value, 0) / (point.time - curve[index].time);
     return [[curve[index].time, rate], [point.time, rate]];
   });
-  const maximum = Math.max(budget, ...rates.map(([, rate]) => rate));
+  const maximum = Math.max(budget, 1, ...rates.map(([, rate]) => rate));
   const chart = new Chart(svg, [curve[0]?.time ?? now, now], maximum, (value) => `${formatBytes(value)}/s`);
   chart.addTimeAxis();
   chart.addArea(rates, "egress");
+  if (budget === 0) return; // This server has no origin.
   chart.addLine(chart.range.map((time) => [time, budget]), "limit");
   chart.addText(`Budget: ${formatBytes(budget)}/s`, chart.range[1], budget, { dy: -6, class: "limit", "text-anchor": "end" });
 }

@@ -1,5 +1,5 @@
 // Package bucket is the changelog.Storage in an S3-compatible bucket, which orders writers by
-// conditional PUT. It uses static credentials and the stated endpoint only: no proxy, no
+// conditional PUT. It also reads the files of a pack from one. It uses static credentials and the stated endpoint only: no proxy, no
 // redirect, no shared configuration file and no instance metadata.
 package bucket
 
@@ -74,10 +74,6 @@ func (s *Storage) SetDialer(dial func(ctx context.Context, network, address stri
 
 // CloseIdleConnections closes the connections that are kept for later requests.
 func (s *Storage) CloseIdleConnections() { s.transport.CloseIdleConnections() }
-
-func (s *Storage) String() string {
-	return strings.TrimSuffix(s.endpoint+"/"+s.bucket+"/"+s.prefix, "/")
-}
 
 func computeTimeout(byteCount int64) time.Duration {
 	return requestTimeout + time.Duration(byteCount/minTransferRate)*time.Second

@@ -24,6 +24,35 @@ type Config struct {
 	SecretAccessKey string `toml:"secret_access_key,omitempty"`
 }
 
+// WithURL returns the Config of another location. It keeps the credentials and the region only for the same host.
+func (c Config) WithURL(url string) Config {
+	other := Config{URL: url}
+	own, ownErr := c.parseURL()
+	if parsed, err := other.parseURL(); err != nil || ownErr != nil || parsed.endpoint != own.endpoint {
+		other.Region = os.Getenv("AWS_REGION")
+		return other
+	}
+	c.URL = url
+	return c
+}
+
+// NormalizeURL returns the same text for every spelling of one location. It leaves a malformed one for New to refuse.
+func NormalizeURL(url string) string {
+	if parsed, err := (Config{URL: url}).parseURL(); err == nil {
+		return parsed.String()
+	}
+	return url
+}
+
+func (l location) String() string {
+	return strings.TrimSuffix(l.endpoint+"/"+l.bucket+"/"+l.prefix, "/")
+}
+
+// Contains reports whether other is at or below the location of s.
+func (s *Storage) Contains(other *Storage) bool {
+	return strings.HasPrefix(other.String()+"/", s.String()+"/")
+}
+
 // location is a parsed Config.URL.
 type location struct {
 	endpoint, bucket string

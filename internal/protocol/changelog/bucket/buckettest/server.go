@@ -4,12 +4,14 @@
 package buckettest
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -97,6 +99,18 @@ func (s *Server) NewClient() *s3.Client {
 			return aws.Credentials{AccessKeyID: AccessKeyID, SecretAccessKey: SecretAccessKey}, nil
 		}),
 	})
+}
+
+// PutObject stores data at url, which is below one of NewConfig. With nil it deletes the object.
+func (s *Server) PutObject(url string, data []byte) {
+	bucket, key := new(bucketName), new(strings.TrimPrefix(url, s.endpoint+"/"+bucketName+"/"))
+	var err error
+	if data == nil {
+		_, err = s.NewClient().DeleteObject(context.Background(), &s3.DeleteObjectInput{Bucket: bucket, Key: key})
+	} else {
+		_, err = s.NewClient().PutObject(context.Background(), &s3.PutObjectInput{Bucket: bucket, Key: key, Body: bytes.NewReader(data)})
+	}
+	s.checkError(err)
 }
 
 // Kill ends the process with SIGKILL, if it runs.

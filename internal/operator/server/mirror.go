@@ -1,0 +1,113 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/changelog/bucket"
+	"pollen/internal/protocol/manifest"
+)
+
+const (
+	mirrorInterval = time.Second
+	// A copy that fails or leaves the origin unready is repeated after a delay that doubles between these.
+	minMirrorDelay = 2 * time.Second
+	maxMirrorDelay = time.Minute
+	// A fault that outlasts minRehashDelay makes the next copy hash every file. That delay doubles too.
+	minRehashDelay = 20 * time.Second
+)
+
+var errCopyingSource = errors.New("the origin is copying a pack's files from its bucket")
+
+// mirrorSchedule spaces the copies during one fault. The zero value allows one at once.
+type mirrorSchedule struct {
+	retryTime, rehashTime   time.Time
+	retryDelay, rehashDelay time.Duration
+}
+
+// recordCopy takes whether the copy has hashed every file, and whether it has ended an earlier error.
+func (s *mirrorSchedule) recordCopy(hasRehashed, hadError bool) {
+	s.retryDelay = min(max(2*s.retryDelay, minMirrorDelay), maxMirrorDelay)
+	s.retryTime = time.Now().Add(s.retryDelay)
+	if hasRehashed || hadError || s.rehashDelay == 0 {
+		if hasRehashed || s.rehashDelay == 0 {
+			s.rehashDelay = max(2*s.rehashDelay, minRehashDelay)
+		}
+		s.rehashTime = time.Now().Add(s.rehashDelay)
+	}
+}
+
+// maintainMirrors copies the packs' files from their buckets after each publication, and while the origin reports a fault, until ctx is done.
+func (p *Process) maintainMirrors(ctx context.Context) {
+	var copiedContent uint64
+	var schedule mirrorSchedule
+	for isFirst := true; isFirst || wait.Sleep(ctx, mirrorInterval); isFirst = false {
+		current, running, previous := p.config.Directory.Catalog(), p.origin.Load(), p.getMirrorError()
+		isNew, isHealthy := current.CombinedContentID() != copiedContent, previous == nil && (running == nil || running.CheckReady() == nil)
+		if isNew || isHealthy {
+			schedule = mirrorSchedule{}
+		}
+		if !isNew && isHealthy || time.Now().Before(schedule.retryTime) || p.findStopCause() != nil {
+			continue
+		}
+		isIndexSuspect := previous == nil && schedule.rehashDelay > 0 && time.Now().After(schedule.rehashTime)
+		err := p.copySources(ctx, current, isIndexSuspect)
+		if err != nil && previous == nil && ctx.Err() == nil {
+			p.config.Logger.Error("could not copy a pack's files from its bucket", "error", err)
+		}
+		p.mirrorError.Store(&err)
+		schedule.recordCopy(isIndexSuspect, previous != nil)
+		copiedContent = current.CombinedContentID()
+	}
+}
+
+func (p *Process) getMirrorError() error {
+	if stored := p.mirrorError.Load(); stored != nil {
+		return *stored
+	}
+	return nil
+}
+
+func (p *Process) copySources(ctx context.Context, current *catalog.Catalog, isIndexSuspect bool) (err error) {
+	filesByURL := map[string][]manifest.File{}
+	for _, pack := range current.ListPacks() {
+		if url := p.config.Directory.FindSourceURL(&pack.Manifest); url != "" {
+			source, err := p.config.Directory.OpenSource(&pack.Manifest)
+			if err != nil {
+				return err
+			}
+			url = bucket.NormalizeURL(url)
+			filesByURL[url] = append(filesByURL[url], source.Table().Files...)
+		}
+	}
+	if len(filesByURL) > 0 && p.getMirrorError() == nil {
+		p.mirrorError.Store(&errCopyingSource)
+	}
+	for url, files := range filesByURL {
+		err = errors.Join(err, p.copySource(ctx, current, url, files, isIndexSuspect))
+	}
+	return err
+}
+
+// copySource does nothing if current is outdated once it has the mirror, which a command may have filled with the next version.
+func (p *Process) copySource(ctx context.Context, current *catalog.Catalog, url string, files []manifest.File, isIndexSuspect bool) error {
+	storage, err := p.config.Directory.OpenSourceBucket(url)
+	if err != nil {
+		return fmt.Errorf("the pack's source: %w", err)
+	}
+	defer storage.CloseIdleConnections()
+	setDialer(storage, func(conn *net.TCPConn) net.Conn { return p.limiter.WrapTCP(conn) })
+	copied, err := p.config.Directory.OpenMirror(ctx, storage)
+	if err != nil {
+		return err
+	}
+	if p.config.Directory.RefreshCatalog(); p.config.Directory.Catalog().CombinedContentID() == current.CombinedContentID() {
+		err = copied.CopyFiles(ctx, files, isIndexSuspect)
+	}
+	return errors.Join(err, copied.Close())
+}
