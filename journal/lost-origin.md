@@ -61,6 +61,8 @@ A member that needs nothing heard nothing from the origin, so it could not notic
   It now needs a quarter of the swarm, or four copies, among the remaining members.
 - **Trusting the slow respondents.** Two free riders among eight members would each have got 37% of the pack, and one slow member most of the end of the first copy.
   Handovers now count towards a member's free tenth. A swarm of about five, whose first copy already exceeds that, gets none and does not outlive its origin.
+- **Trusting a receipt.** One run in ten of the history lost exactly one piece. Its recipient had discarded it as a duplicate of a piece requested in a swap, and that swap was
+  then rejected. The recipient's next reply now decides.
 - **A handover straight after the first copy** sent 88 of 258 pieces where 40 sufficed later.
 
 ## The last member

@@ -36,6 +36,8 @@ type handover struct {
 	pieces     []int
 	recipients []*recipient // the next one first
 	grantCount int
+	// lastRecipients has, by piece, the member to which it was last handed over.
+	lastRecipients map[int]*recipient
 	// outrunning has the members with recipient.outrunsSeeding.
 	outrunning []*recipient
 }
@@ -69,7 +71,7 @@ func (s *Seeder) isSampleOfMostMembers(now time.Time) bool {
 func (s *Seeder) planHandover(now time.Time) {
 	h := &s.handover
 	s.markOutrunning(h.outrunning, false)
-	*h = handover{grantCount: h.grantCount}
+	h.pieces, h.recipients, h.outrunning = nil, nil, nil
 	finishing, remaining := s.splitReplies(now)
 	remaining = slices.DeleteFunc(slices.Clone(remaining), func(reply sampleReply) bool { return !s.mayPassOnPieces(reply) })
 	heldCount := 0
@@ -86,16 +88,27 @@ func (s *Seeder) planHandover(now time.Time) {
 		}
 		s.markOutrunning(h.outrunning, true)
 	}
-	remainingCounts := s.countHolders(remaining)
-	for piece, assignment := range s.seedQueue.lastAssignments {
-		if remainingCounts[piece] > 0 || slices.Contains(h.recipients, s.recipients[assignment.member]) {
-			continue
-		}
-		if slices.ContainsFunc(finishing, func(reply sampleReply) bool { return reply.held.Has(piece) }) {
+	for piece, holderCount := range s.countHolders(remaining) {
+		isHeld := func(reply sampleReply) bool { return reply.held.Has(piece) }
+		if holderCount == 0 && slices.ContainsFunc(finishing, isHeld) && !s.hasRemainingRecipient(piece, remaining) {
 			h.pieces = append(h.pieces, piece)
 		}
 	}
 	h.pieces = h.pieces[:min(len(h.pieces), int(maxHandoverShare*float64(s.config.PieceCount))-h.grantCount)]
+}
+
+// hasRemainingRecipient reports whether the last recipient of piece, which countHolders leaves out, is a remaining
+// member that has it or may be about to. A member discards a granted piece that it has requested in a swap, which can fail.
+func (s *Seeder) hasRemainingRecipient(piece int, remaining []sampleReply) bool {
+	assignment := s.seedQueue.lastAssignments[piece]
+	r := s.recipients[assignment.member]
+	isOwn := func(reply sampleReply) bool { return reply.respondent == r }
+	if index := slices.IndexFunc(remaining, isOwn); index >= 0 {
+		isRecent := slices.Contains(r.outstanding, piece) || s.sample.startTime.Sub(assignment.time) < minSampleInterval
+		return isRecent || remaining[index].held.Has(piece)
+	}
+	// The reply of a member that is receiving a handover is often late.
+	return r != nil && s.handover.lastRecipients[piece] == r && r.presentIndex >= 0 && !slices.ContainsFunc(s.sample.replies, isOwn)
 }
 
 // mayPassOnPieces reports whether a respondent trades, and keeps every piece that it gets.
@@ -132,6 +145,7 @@ func (s *Seeder) grantHandover(now time.Time) (Grant, bool) {
 	}
 	r := h.recipients[index]
 	h.pieces, h.recipients, h.grantCount = h.pieces[1:], append(slices.Delete(h.recipients, index, index+1), r), h.grantCount+1
+	h.lastRecipients[piece] = r
 	s.chargeUpload(r, GrantSeeding)
 	s.seedQueue.markAssigned(now, piece, r.member)
 	r.outstanding = append(r.outstanding, piece)

@@ -1,6 +1,7 @@
 package superseed
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -13,7 +14,7 @@ const finishingMemberCount = 6
 
 // sampleTwoClasses answers a sample in which the first members hold every piece that has been
 // delivered, and the others their own and 40% of the rest, except exclusivePieces.
-func (f *seederFixture) sampleTwoClasses(exclusivePieces []int) {
+func (f *seederFixture) sampleTwoClasses(exclusivePieces []int, silentMembers ...identity.MemberID) {
 	f.now = f.now.Add(time.Second)
 	for _, member := range f.StartSample(f.now) {
 		held := f.held[member].Clone()
@@ -22,7 +23,9 @@ func (f *seederFixture) sampleTwoClasses(exclusivePieces []int) {
 				held.Set(piece)
 			}
 		}
-		f.AddSampleReply(member, held)
+		if !slices.Contains(silentMembers, member) {
+			f.AddSampleReply(member, held)
+		}
 	}
 	f.FinishSample(f.now)
 }
@@ -43,9 +46,23 @@ func TestPiecesThatOnlyFinishingMembersHoldGoOnceToRemainingOnes(t *testing.T) {
 	if actual := slices.Collect(granted.All()); !slices.Equal(actual, exclusivePieces) {
 		t.Errorf("granted pieces: actual %v, expected %v", actual, exclusivePieces)
 	}
-	f.sampleTwoClasses(exclusivePieces)
+	f.sampleTwoClasses(exclusivePieces, slices.Collect(maps.Keys(recipients))[:4]...)
 	if grants := f.deliverAll(); len(grants) > 0 {
 		t.Errorf("actual grants %v after the handover, expected none", grants)
+	}
+}
+
+func TestDiscardedPieceIsHandedOverAgain(t *testing.T) {
+	f := newSeederFixture()
+	f.addMembers(40, Demand{})
+	f.deliverAll()
+	exclusivePieces := []int{f.held[1].FindNext(fixturePieceCount / 2)}
+	f.sampleTwoClasses(exclusivePieces)
+	grant, _ := f.Next(f.now)
+	f.RecordOutcome(f.now, grant.Member, grant.Piece, GrantDuplicate)
+	f.sampleTwoClasses(exclusivePieces)
+	if grants := f.deliverAll(); len(grants) != 1 || grants[0].Piece != exclusivePieces[0] {
+		t.Errorf("actual grants %v, expected piece %d", grants, exclusivePieces[0])
 	}
 }
 

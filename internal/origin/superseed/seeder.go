@@ -136,6 +136,7 @@ func NewSeeder(config Config, random *rand.Rand) *Seeder {
 		assist:       assistAccount{remainingEgress: math.MaxInt64},
 		matched:      matchedAccount{earnedUntil: config.StartTime},
 		excessRescue: rate.NewLimiter(1, 1),
+		handover:     handover{lastRecipients: map[int]*recipient{}},
 	}
 	s.SetLimits(config.StartTime, config)
 	for reason := range GrantReasonCount {

@@ -17,7 +17,7 @@ func TestTenthMemberTradesWithinTenSeconds(t *testing.T) {
 		Origins: make([]MachinePlan, 1), Coordinators: make([]MachinePlan, 1), Members: slices.Repeat([]MachinePlan{member}, 10),
 	}
 	plan.Members[9].Arrival = 25 * time.Second
-	if offset := findFirstEvent(t, runWithTraces(t, plan), 10, trace.SwapAgreed); offset > 10*time.Second {
+	if offset := listEventOffsets(t, runWithTraces(t, plan), 10, trace.SwapAgreed)[0]; offset > 10*time.Second {
 		t.Errorf("the tenth member agreed its first swap after %v, expected at most 10s", offset)
 	}
 }

@@ -3,7 +3,6 @@ package systemsim
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -40,25 +39,25 @@ func runWithTraces(t *testing.T, plan Plan) (directory string) {
 	return directory
 }
 
-// findFirstEvent returns the time from the start of member's first process to its first event of kind, or math.MaxInt64.
-func findFirstEvent(t *testing.T, directory string, member identity.MemberID, kind trace.Kind) time.Duration {
-	start, offset := int64(0), time.Duration(math.MaxInt64)
+// listEventOffsets returns the times from the start of member's first process to its events of kind.
+func listEventOffsets(t *testing.T, directory string, member identity.MemberID, kind trace.Kind) (offsets []time.Duration) {
+	var start int64
 	err := trace.ReadDirectory(audit.MemberDirectory(directory, member), func(event trace.Event) {
 		if start = cmp.Or(start, event.Time); event.Kind == kind {
-			offset = min(offset, time.Duration(event.Time-start))
+			offsets = append(offsets, time.Duration(event.Time-start))
 		}
 	})
-	if err != nil {
-		t.Fatal(err)
+	if err != nil || len(offsets) == 0 {
+		t.Fatalf("member %d has %d events of kind %d, and the error %v", member, len(offsets), kind, err)
 	}
-	return offset
+	return offsets
 }
 
 // listIncompleteMembers runs plan, and returns the members that had completed no version at the given time.
 func listIncompleteMembers(t *testing.T, plan Plan, offset time.Duration) (incomplete []identity.MemberID) {
 	directory := runWithTraces(t, plan)
 	for member := identity.MemberID(1); int(member) <= len(plan.Members); member++ {
-		if findFirstEvent(t, directory, member, trace.Complete) >= offset {
+		if listEventOffsets(t, directory, member, trace.Complete)[0] >= offset {
 			incomplete = append(incomplete, member)
 		}
 	}
@@ -110,8 +109,12 @@ func TestMembersMeetAgainWithoutACoordinator(t *testing.T) {
 					plan.Faults = append(plan.Faults, Fault{Kind: test.kind, Machine: formatName(memberRole, number), Start: faultTime, Duration: time.Second})
 				}
 			}
-			if incomplete := listIncompleteMembers(t, plan, faultTime+outageDuration-5*time.Second); len(incomplete) > maxLeftoverCount {
-				t.Errorf("members %v were incomplete when the coordinator returned, expected at most %d", incomplete, maxLeftoverCount)
+			// The slow members hold under half of the pack at the fault. Without the origin, their last pieces can be lost.
+			directory, minCount := runWithTraces(t, plan), plan.PackSize/plan.PieceSize*4/5
+			for member := identity.MemberID(1); member <= memberCount; member++ {
+				if offsets := listEventOffsets(t, directory, member, trace.PieceHeld); offsets[minCount] > faultTime+outageDuration-5*time.Second {
+					t.Errorf("member %d held %d pieces only after %v, expected that during the outage", member, minCount, offsets[minCount])
+				}
 			}
 		})
 	}
