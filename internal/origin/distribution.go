@@ -34,6 +34,7 @@ const (
 
 // distribution serves one version of the pack.
 type distribution struct {
+	packName string
 	source   *manifest.Source
 	header   manifest.Header
 	content  wire.ContentID
@@ -81,7 +82,8 @@ func startDistribution(o *Origin, current *catalog.Catalog, pack catalog.Pack, s
 		o.counters.loggedAssistBytes.Add(past.sumAssistedBytes())
 	}
 	policy.Delivered, policy.AssistedBytes, policy.StartTime = past.pieces, past.assistedBytes, time.Now()
-	policy.UnmatchedBytes = past.unmatchedBytes
+	balance := o.getMatchedBalance(pack.Name)
+	policy.UnmatchedBytes, policy.UnspentMatchedBytes = past.unmatchedBytes, balance.unspentBytes
 	ctx, cancel := context.WithCancel(context.Background())
 	d := &distribution{
 		source: source, header: source.Header(), content: wire.ContentID(source.Header().ContentID()),
@@ -92,7 +94,7 @@ func startDistribution(o *Origin, current *catalog.Catalog, pack catalog.Pack, s
 		superSeeder: superseed.NewSeeder(policy, o.config.Host.NewRandom()),
 		sessions:    make(map[identity.MemberID]*session), readErrors: make(map[int]error), withdrawn: bitmap.New(policy.PieceCount),
 		sessionLimit:          superseed.NewSessionLimit(o.config.MaxSessions, policy.PieceSize),
-		accountedMatchedBytes: o.counters.matchedEgressBytes.Load(),
+		accountedMatchedBytes: balance.countedBytes, packName: pack.Name,
 	}
 	d.sessionLimit.RestoreAbsences(policy.StartTime, past.absenceExpiries)
 	d.superSeeder.SetAbsentCount(d.sessionLimit.CountAbsent(policy.StartTime))

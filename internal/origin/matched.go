@@ -9,6 +9,29 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
+// matchedBalance passes the limit of matched rescue from one version of a pack to the next.
+type matchedBalance struct {
+	// unspentBytes were left when counters.matchedEgressBytes was countedBytes.
+	unspentBytes, countedBytes int64
+}
+
+// getMatchedBalance returns an empty balance for a pack that this process has not served.
+func (o *Origin) getMatchedBalance(packName string) matchedBalance {
+	if balance, isServed := o.matchedBalances[packName]; isServed {
+		return balance
+	}
+	return matchedBalance{countedBytes: o.counters.matchedEgressBytes.Load()}
+}
+
+// computeMatchedBalance must follow close.
+func (d *distribution) computeMatchedBalance() matchedBalance {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	countedBytes := d.counters.matchedEgressBytes.Load()
+	d.superSeeder.SetOtherMatched(countedBytes - d.accountedMatchedBytes)
+	return matchedBalance{d.superSeeder.ComputeUnspentMatched(time.Now()), countedBytes}
+}
+
 // requestUploadLocked asks the member of s for the upload that its demand still requires.
 func (d *distribution) requestUploadLocked(s *session, now time.Time) {
 	totalBytes := s.uploadedBytes + d.superSeeder.ComputeUploadDue(now, s.member)

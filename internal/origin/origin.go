@@ -98,6 +98,8 @@ type Origin struct {
 	counters counters
 	patches  *PatchServer
 	reapply  wait.Signal
+	// matchedBalances is by pack name, and only applyCatalog uses it.
+	matchedBalances map[string]matchedBalance
 
 	mutex         sync.Mutex
 	connections   map[identity.MemberID][]*transport.Conn // oldest first
@@ -119,6 +121,7 @@ func New(config Config) (*Origin, error) {
 	config.StateDirectory = cmp.Or(config.StateDirectory, config.Directory.IndexedStateDirectory(identity.RoleOrigin, config.Index))
 	config.MaxSessions = cmp.Or(config.MaxSessions, superseed.DefaultMaxSessions)
 	o := &Origin{config: config, logs: map[string]*deliveryLog{}, connections: make(map[identity.MemberID][]*transport.Conn), reapply: wait.NewSignal()}
+	o.matchedBalances = map[string]matchedBalance{}
 	if err := config.checkRate(current); err != nil && !config.IsResumed && !config.isAwaitingPack(current) {
 		return nil, err
 	}

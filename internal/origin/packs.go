@@ -55,6 +55,7 @@ func (o *Origin) applyPacks(current *catalog.Catalog) (err error) {
 func (o *Origin) stopDistribution(running *distribution) {
 	o.setDistributions(slices.DeleteFunc(slices.Clone(o.listDistributions()), func(d *distribution) bool { return d == running }))
 	running.close()
+	o.matchedBalances[running.packName] = running.computeMatchedBalance()
 }
 
 // applyPack starts serving pack, or moves a running one whose source is damaged to the directory that is now configured.

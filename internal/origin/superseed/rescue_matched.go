@@ -20,8 +20,8 @@ const (
 	matchedEgressFactor, matchedEgressOverhead = 1.08, 1000
 )
 
-// matchedAccount limits GrantMatched to Config.MatchedShare of the budget since Config.StartTime. It starts
-// empty, so no restart, lost disk, correction or replacement of an origin can raise the sum of all of them.
+// matchedAccount limits GrantMatched to Config.MatchedShare of the budget since Config.StartTime. Each process
+// starts with an empty one, so no restart, lost disk or replacement of an origin can raise the sum of all of them.
 type matchedAccount struct {
 	// All in bytes on the wire.
 	earnedBytes, spentBytes, otherBytes float64
@@ -47,6 +47,12 @@ func ComputeMatchedEgress(pieceSize int) float64 {
 
 // SetOtherMatched states the egress that other Seeders have spent on GrantMatched since Config.StartTime.
 func (s *Seeder) SetOtherMatched(byteCount int64) { s.matched.otherBytes = float64(byteCount) }
+
+// ComputeUnspentMatched returns Config.UnspentMatchedBytes for the Seeder that replaces this one.
+func (s *Seeder) ComputeUnspentMatched(now time.Time) int64 {
+	s.earnMatchedEgress(now)
+	return int64(s.matched.earnedBytes - s.matched.spentBytes - s.matched.otherBytes)
+}
 
 // RecordUpload records that member has uploaded byteCount bytes to this origin.
 func (s *Seeder) RecordUpload(member identity.MemberID, byteCount int) {
@@ -162,7 +168,8 @@ func (s *Seeder) isMatchedOpen(now time.Time) bool {
 func (s *Seeder) earnMatchedEgress(now time.Time) {
 	a := &s.matched
 	if now.After(a.earnedUntil) {
-		a.earnedBytes += s.config.MatchedShare * float64(s.config.Rate) * now.Sub(a.earnedUntil).Seconds()
+		duration := max(min(now.Sub(a.earnedUntil), s.config.Deadline.Sub(a.earnedUntil)), 0)
+		a.earnedBytes += s.config.MatchedShare * float64(s.config.Rate) * duration.Seconds()
 		a.earnedUntil = now
 	}
 }

@@ -155,6 +155,19 @@ func TestMatchedRescueLeavesOtherPacksAndHalfOfTheTotal(t *testing.T) {
 	}
 }
 
+func TestCorrectionContinuesTheLimitOfMatchedRescue(t *testing.T) {
+	earlier := newSeederFixture(enableMatched)
+	unspentBytes := earlier.ComputeUnspentMatched(earlier.now.Add(2 * matchedDuration))
+	if expected := earlier.config.Rate * int64(matchedDuration.Seconds()) / 2; unspentBytes != expected {
+		t.Fatalf("actual %d unspent bytes, expected the %d until the deadline", unspentBytes, expected)
+	}
+	f := newSeederFixture(enableMatched, func(config *Config) { config.UnspentMatchedBytes = unspentBytes })
+	f.addMembers(10, Demand{})
+	if grants, _ := f.runMatched(100*time.Millisecond, listEqualDemands(10, Demand{Lag: 20}), 0); len(grants) != 200 {
+		t.Errorf("actual %d grants at the start, expected all 200", len(grants))
+	}
+}
+
 func TestPacksShareTheLimitOfMatchedRescue(t *testing.T) {
 	f := newSeederFixture(enableMatched)
 	f.addMembers(10, Demand{})

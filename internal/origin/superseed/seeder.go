@@ -49,6 +49,8 @@ type Config struct {
 	UnmatchedBytes map[identity.MemberID]int64
 	// MatchedShare is the part of Rate that GrantMatched may take until Deadline.
 	MatchedShare float64
+	// UnspentMatchedBytes is what an earlier version of the pack has left of that share.
+	UnspentMatchedBytes int64
 	// OtherPackBytes is the size of the other packs, whose first copies the operator's total has to cover too.
 	OtherPackBytes int64
 	// StartTime is when the origin started.
@@ -134,7 +136,7 @@ func NewSeeder(config Config, random *rand.Rand) *Seeder {
 		config: config, random: random, seedQueue: newSeedQueue(config),
 		recipients:   make(map[identity.MemberID]*recipient),
 		assist:       assistAccount{remainingEgress: math.MaxInt64},
-		matched:      matchedAccount{earnedUntil: config.StartTime},
+		matched:      matchedAccount{earnedBytes: float64(config.UnspentMatchedBytes), earnedUntil: config.StartTime},
 		excessRescue: rate.NewLimiter(1, 1),
 		handover:     handover{lastRecipients: map[int]*recipient{}},
 	}
