@@ -17,8 +17,13 @@ func TestShortSocketStatisticsGiveTheQueue(t *testing.T) {
 	for _, size := range []uint32{104, 144, 200} {
 		metered, _ := connectThrough(t, startLimiter(t, 1e9))
 		full := metered.(*meteredConn).socket.(systemSocket)
-		_ = full.SetWriteDeadline(time.Now().Add(100 * time.Millisecond)) // Write then ends with a full buffer.
-		writtenBytes, _ := full.Write(make([]byte, 64<<20))
+		writtenBytes, data := 0, make([]byte, 64<<20)
+		waittest.Until(t, "the receiver's window is full", func() bool {
+			_ = full.SetWriteDeadline(time.Now().Add(100 * time.Millisecond)) // It may pass before the write begins.
+			byteCount, _ := full.Write(data)
+			writtenBytes += byteCount
+			return writtenBytes > 0 && byteCount == 0 && full.ReadCounters(ipv4HeaderBytes).QueuedBytes > 0
+		})
 		waittest.Until(t, "the short statistics agree with the full ones", func() bool {
 			actual, expected := systemSocket{full.TCPConn, size}.ReadCounters(ipv4HeaderBytes), full.ReadCounters(ipv4HeaderBytes)
 			return actual.IsPartial && !expected.IsPartial && actual.QueuedBytes > 0 && actual.QueuedBytes == expected.QueuedBytes &&
