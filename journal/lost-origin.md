@@ -50,6 +50,30 @@ the neediest partner's need and exempted any pair above half of it, and gained n
 
 A member that needs nothing heard nothing from the origin, so it could not notice a partition. The origin now repeats its status.
 
+## Results
+
+Real, 15 swarms at once on 32 cores. "40" completed 40 members in six runs and 39 in six, where the last lacked one or two pieces.
+With 160 members, 160, 160 and 159 completed. A healthy "40" took 1.08-1.14 copies against 1.07-1.11 before, in six runs each.
+Its stretch p90 was 1.30-1.43 against 1.23-1.61, which is within the noise of that machine.
+
+| Simulated, healthy | Stretch p90 before, after | Origin copies before, after |
+|---|---|---|
+| `long-80`, 8 seeds | 1.114, 1.114 | 1.060, 1.071 |
+| `festival --scale 32`, one seed | 1.132, 1.133 | 1.066, 1.105 |
+| `lab-200-tight`, 8 seeds | 1.183, 1.196 | 1.192, 1.217 |
+
+## Partitions
+
+Simulated, six seeds: half of `origin-lost` is cut off from the rest and from the servers for good. The figure is the runs in which that half completes.
+
+| Members | At 18 s, as the first finish: before, after | At 30 s: before, after |
+|---|---|---|
+| 40 | 0, 2 | 4, 6 |
+| 100 | 6, 6 | 6, 6 |
+
+A half of 20 members lacks about 20 pieces at the cut, which no choice can bring back. The handover keeps one copy of each piece among the slow members,
+not one in every half of them. Here parity is better: with 3% the half completed in four of six runs at 18 s. A partition that heals always completes.
+
 ## Failures
 
 - **Keeping swaps for slower partners, and offering them only what none of them holds.** With 3 fast and 15 slow members and the origin

@@ -31,10 +31,15 @@ classed as restricted, which is worse than keeping the saved class.
 
 | Case | Complete before | After |
 |---|---|---|
-| All restart, all behind NAT | 2 | 9 or more |
-| All change their addresses | 1 | 9 or more |
-| All restart, the origin is down too, and the only public member is complete | 2 | 9 or more |
-| The same, and all others change their addresses | 2 | 9 or more |
+| All restart, all behind NAT | 2 | All trade on |
+| All change their addresses | 1 | The same |
+| All restart, the origin is down too, and the only public member is complete | 2 | The same |
+| The same, and all others change their addresses | 2 | The same |
+
+With 40 real members, all completed in five runs of the restart and in one of the change of address. A restarted member had a stand-in and its first
+connections within a second. It then waits 5 s for its [unverified ledger](../docs/design/protocol.md#lost-ledgers), in which it counts as starved, and
+lags for matched rescue. In a job of 80 s that cost 2.4 to 6.6 origin copies. The two devices of the household met again after each of four restarts, in 3 to 15 s;
+the former build failed at the second.
 
 ## Cost
 
