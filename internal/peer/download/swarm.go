@@ -136,7 +136,7 @@ func (s *swarm) AddPartner(now time.Time, stats *trade.PartnerStats) trade.Partn
 	if !s.mayTradeWith(stats.Member) {
 		return nil
 	}
-	if !s.partnerSet.HasRoomFor(hasScarcePath, stats.UploadRate) && !(stats.IsOftenRefused && s.partnerSet.MakeRoom(now)) {
+	if hasRoom := s.partnerSet.HasRoomFor(hasScarcePath, stats.UploadRate) || stats.IsOftenRefused && s.partnerSet.MakeRoom(now); !hasRoom {
 		return nil
 	}
 	p := &partner{
