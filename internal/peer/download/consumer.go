@@ -95,11 +95,15 @@ func (s *swarm) computeDemand() originclient.Demand {
 	return demand
 }
 
+// maxPiecesBeforeTable is enough to trade for the file table. Pieces without it form no file, and a correction cannot keep them.
+const maxPiecesBeforeTable = 8
+
 func (s *swarm) selectOriginCandidates(pieceCount int) []int {
 	tablePieceCount := s.config.Header.TablePieceCount()
 	pieces := manifest.ListMissingPieces(s.picker.Held(), tablePieceCount, tablePieceCount)
 	hasTable := len(pieces) == 0 || pieces[0] >= tablePieceCount
-	if hasTable || s.config.Header.Version == 1 && !s.store.MayReuseFiles() {
+	isNew := s.config.Header.Version == 1 && !s.store.MayReuseFiles()
+	if hasTable || isNew && s.picker.Held().Count() <= tablePieceCount+maxPiecesBeforeTable {
 		return s.picker.RarestMissing(pieceCount)
 	}
 	pieces = slices.DeleteFunc(pieces, s.picker.IsReserved)

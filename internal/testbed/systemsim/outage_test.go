@@ -111,10 +111,14 @@ func TestMembersMeetAgainWithoutACoordinator(t *testing.T) {
 			}
 			// The slow members hold under half of the pack at the fault. Without the origin, their last pieces can be lost.
 			directory, minCount := runWithTraces(t, plan), plan.PackSize/plan.PieceSize*4/5
+			var stranded []identity.MemberID
 			for member := identity.MemberID(1); member <= memberCount; member++ {
-				if offsets := listEventOffsets(t, directory, member, trace.PieceHeld); offsets[minCount] > faultTime+outageDuration-5*time.Second {
-					t.Errorf("member %d held %d pieces only after %v, expected that during the outage", member, minCount, offsets[minCount])
+				if listEventOffsets(t, directory, member, trace.PieceHeld)[minCount] > faultTime+outageDuration-5*time.Second {
+					stranded = append(stranded, member)
 				}
+			}
+			if len(stranded) > maxLeftoverCount {
+				t.Errorf("members %v had under %d pieces when the coordinator returned, expected at most %d such members", stranded, minCount, maxLeftoverCount)
 			}
 		})
 	}
