@@ -26,6 +26,8 @@ Each history passes on its own commit with only these fixes. Each test failed be
 | OwnStorage 10200351: an own copy is deleted | The same unplugging left the entries of moved files in the former directory's list, and an exit ended only those of the output directory | It ends those of each directory of a move | `TestCopyAtThePathOfAVanishedLeftoverIsTheMembersOwn` |
 
 Embargo 10001137 was a fault of the plan: two embargoes drew the same file of one byte, which `publish` rightly refuses.
+Live 10202028 ended too early. The history waits until every viewer shows the killed stream as interrupted and off air. One that had yet to reach the restarted origin did so after 2 s,
+because a step of the feed's clock made its announcement look expired, and was stopped before it could count the last two segments. The wait now also requires the message of a lost broadcast, within the same timeout.
 
 Options for the embargoed rename were to compare the superseded tables when the key arrives, which fails once they expire after 7 days, and to rewrite the rules then,
 which needs an order between two files. The stored mark is resolved whenever the rules are read, so it needs neither.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"pollen/internal/live"
@@ -119,8 +120,8 @@ func (s *swarm) finishStream() {
 	}
 	s.killFeedAndOrigins(onAir, random)
 	s.awaitPlayers("the interruption of the killed stream", live.AnnouncementLifetime+endTimeout, func(p *player) bool {
-		status := p.readStatus()
-		return status.State == viewer.StateInterrupted && !status.IsOnAir
+		status := p.readStatus() // A viewer that has yet to reach a restarted origin has this state too, with another message.
+		return status.State == viewer.StateInterrupted && !status.IsOnAir && strings.HasPrefix(status.Message, "The broadcast has been interrupted")
 	})
 }
 
