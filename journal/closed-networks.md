@@ -18,6 +18,8 @@ and `pollen serve` could put only one of its two roles on 443.
 
 `golang.org/x/net` has the SOCKS client and the rules of `NO_PROXY`; `net/http` writes and reads CONNECT. The socket is used unwrapped after either, so the window reports and batched reads still apply.
 
+At first every tunnel left from a free port, so each redial during an outage of the coordinators took a router entry from the partners. That tunnel now leaves from the listening port, as a direct dial does.
+
 ## Result
 
 Real processes on a busy machine, one run each. All have 40 members, 40 MB and a budget of 4 MB/s, and matched rescue is on.

@@ -38,6 +38,7 @@ The status names the cause only once competing has gained something.
 | Build | Members' rate | Other upload | Cause in the status |
 |---|---|---|---|
 | Before | 655 kbit/s | 4.1 Mbit/s | None |
-| With the floor | 2,150 kbit/s | 2.5 Mbit/s | All 8 |
+| With the floor, two runs | 2,150 and 1,906 kbit/s | 2.5 and 2.9 Mbit/s | Most |
+| Long round trips also renew the finding, since base delays absorb a lasting queue | 2,447 kbit/s | 2.2 Mbit/s | Yes |
 
-In virtual time the member has 50-53% with queues of 0.3 and 1 s, and 18% if its deadline needs little. A stream's viewer without a pack still yields.
+In virtual time the member has 54-57% with queues of 0.3 and 1 s, and 18% if its deadline needs little. A stream's viewer without a pack still yields.

@@ -41,6 +41,13 @@ connections within a second. It then waits 5 s for its [unverified ledger](../do
 lags for matched rescue. In a job of 80 s that cost 2.4 to 6.6 origin copies. The two devices of the household met again after each of four restarts, in 3 to 15 s;
 the former build failed at the second.
 
+Real processes, one run each, in later tests:
+
+| Case | Result |
+|---|---|
+| 16 members, 14 behind NAT. Both servers are killed as the first finishes, every router changes its address, then all members are killed and half of the routers move again | 15 held every file, and the last 99.9%. They traded again within 16 s of the move |
+| 40 members, with proxies, carrier NAT and no UDP among them. The coordinator is lost, and all are killed at once | 100%, but from 7.0 origin copies. After a kill, two [unverified](ledger-loss.md) members refuse each other for up to a minute, and matched rescue fills that gap |
+
 ## Cost
 
 A client costs an origin a handshake, and then about what it costs a coordinator. Only members without partners or with room in their

@@ -24,6 +24,8 @@ none finished. Yet most of their routers keep TCP source ports, and [the TCP pun
 | Before | 70% | 1.53 / never | 3.22 |
 | With the punch | 100% | 1.15 / 1.39 | 1.12 |
 
+With routers that also change TCP ports no punch is possible. Matched rescue then completed all of seed 2, from 13.6 copies and with a stretch p90 of 4.2.
+
 In the simulated network, crossed attempts at 41 offsets within 100 ms each give exactly one connection. The Windows and macOS stacks have not run a simultaneous open.
 
 `nat.punching = false` only dropped UDP, which now left TCP punches. It also changes TCP ports, so that it keeps its meaning.

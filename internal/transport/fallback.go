@@ -47,6 +47,8 @@ type dialPlan struct {
 	openDirect func(ctx context.Context, address string) (host.TCPSocket, error)
 	// minDelay is the least time for which each attempt runs alone.
 	minDelay time.Duration
+	// isRegistration gives a tunnel the listening port, so that the redials during an outage share one router entry.
+	isRegistration bool
 }
 
 // openStream returns the first connection of plan, without a TLS layer, and the address that it has reached.
@@ -108,7 +110,7 @@ func (e *Endpoint) listCandidates(plan dialPlan) []dialCandidate {
 			proxied = append(proxied, dialCandidate{pathProxied, address, func(context.Context, string) (host.TCPSocket, error) { return nil, proxyError{err} }})
 		} else if server != nil {
 			proxied = append(proxied, dialCandidate{pathProxied, address, func(ctx context.Context, target string) (host.TCPSocket, error) {
-				return e.openTunnel(ctx, plan.purpose, server, target)
+				return e.openTunnel(ctx, plan, server, target)
 			}})
 		}
 	}
@@ -118,11 +120,14 @@ func (e *Endpoint) listCandidates(plan dialPlan) []dialCandidate {
 	return slices.Concat(direct, proxied)
 }
 
-func (e *Endpoint) openTunnel(ctx context.Context, purpose entries.Purpose, server *proxy.Server, target string) (host.TCPSocket, error) {
+func (e *Endpoint) openTunnel(ctx context.Context, plan dialPlan, server *proxy.Server, target string) (host.TCPSocket, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	dialer := dial.Dialer{LookupIP: e.config.Host.Network.LookupNetIP, OpenSocket: func(ctx context.Context, address netip.AddrPort) (host.TCPSocket, error) {
-		return e.openSocket(ctx, purpose, address, false)
+		if plan.isRegistration {
+			return e.openServerSocket(ctx, address)
+		}
+		return e.openSocket(ctx, plan.purpose, address, false)
 	}}
 	socket, err := dialer.DialTCP(ctx, server.Address())
 	if err == nil {

@@ -72,7 +72,7 @@ func (e *Endpoint) dialHost(ctx context.Context, isRegistration bool, addresses 
 			e.nat64.DiscoverPrefix(ctx)
 		}
 		dialer := dial.Dialer{IPv6Delay: ipv6Delay, OpenSocket: e.openServerSocket, LookupIP: e.config.Host.Network.LookupNetIP}
-		stream, address, err := e.openStream(ctx, dialPlan{entries.Server, remote, addresses, dialer.DialTCP, minDelay})
+		stream, address, err := e.openStream(ctx, dialPlan{entries.Server, remote, addresses, dialer.DialTCP, minDelay, isRegistration})
 		if err != nil {
 			return err
 		}

@@ -37,7 +37,8 @@ func (s *Server) OpenTunnel(ctx context.Context, socket host.TCPSocket, target s
 		return nil, ctx.Err()
 	}
 	if err != nil {
-		_ = socket.Close() // err is the cause.
+		// A reset frees the address pair at once, for the next attempt. err is the cause.
+		_, _ = socket.SetLinger(0), socket.Close()
 		return nil, err
 	}
 	return tunnel, nil
