@@ -59,11 +59,12 @@ type Conn struct {
 	// admission holds the pacer's record from Admit until the next write of blocks.
 	admission atomic.Pointer[uplink.SendRecord]
 
-	receiveMutex  sync.Mutex
-	reader        frameReader
-	decoder       wire.Decoder
-	dialBackCount int
-	unknownBytes  *rate.Limiter // nil until an unknown frame arrives
+	receiveMutex   sync.Mutex
+	reader         frameReader
+	decoder        wire.Decoder
+	dialBackCount  int
+	uploadReceipts uploadReceipts
+	unknownBytes   *rate.Limiter // nil until an unknown frame arrives
 
 	closeMutex sync.Mutex
 	done       chan struct{}

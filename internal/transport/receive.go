@@ -35,6 +35,8 @@ func (c *Conn) Receive() (wire.Message, error) {
 		switch message := message.(type) {
 		case *wire.DialBack:
 			err = c.startDialBackLocked(message)
+		case *wire.UploadReceipt:
+			c.applyUploadReceipt(message)
 		case *wire.Unknown:
 			err = c.throttleUnknownLocked(message)
 		default:
@@ -54,6 +56,8 @@ func (c *Conn) readFrameLocked() (wire.Message, error) {
 	message, err := c.decoder.Decode(&c.reader)
 	if c.flow != nil && isBlock(message) {
 		c.endpoint.pacer.EndDueWaits()
+	} else if isBlock(message) {
+		c.confirmUploadLocked()
 	}
 	return message, err
 }

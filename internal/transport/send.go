@@ -103,6 +103,10 @@ func (c *Conn) sendBatch(messages []wire.Message) (err error) {
 	}
 	c.sendSlot <- struct{}{} // Close interrupts the write that holds it.
 	defer c.sendSlot.release()
+	if c.isUpload(messages) {
+		c.flow.WriteFeedback(new([uplink.FeedbackBytes]byte), record) // An origin needs none.
+		return c.translateError(c.stream.transmit(*buffer, c.flow))
+	}
 	if !c.isBetweenMembers() {
 		return c.translateError(c.stream.transmit(*buffer, nil))
 	}

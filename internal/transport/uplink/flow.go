@@ -28,12 +28,12 @@ const (
 
 // Flow is the pacing state of one connection.
 type Flow struct {
-	pacer       *Pacer
-	hasFeedback bool
-	waitSlot    chan struct{}   // admits one Wait at a time
-	admitted    chan SendRecord // receives the result of that Wait
+	pacer    *Pacer
+	waitSlot chan struct{}   // admits one Wait at a time
+	admitted chan SendRecord // receives the result of that Wait
 
 	// The fields below require pacer.mutex.
+	hasFeedback    bool
 	priority       Priority
 	overtakenCount int
 	pendingBytes   int
@@ -124,6 +124,7 @@ func (f *Flow) Wait(byteCount int, priority Priority, cancel <-chan struct{}) (S
 func (f *Flow) WriteFeedback(feedback *[FeedbackBytes]byte, record SendRecord) {
 	f.pacer.mutex.Lock()
 	defer f.pacer.mutex.Unlock()
+	f.hasFeedback = true
 	f.sentCount++
 	f.history[f.sentCount%historyLength] = sample{SendRecord: record, sent: f.pacer.readClock()}
 	binary.BigEndian.PutUint16(feedback[:], f.receivedCount)
