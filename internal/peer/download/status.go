@@ -52,7 +52,7 @@ type Status struct {
 	IsImporting      bool
 	// See store.Status.
 	EmbargoedFileCount, UnlockingFileCount int
-	// IsOriginLost means that every origin is unreachable or cannot supply the pack.
+	// IsOriginLost means that every origin is unreachable or lacks the pack.
 	IsOriginLost bool
 	// IsReceiving means that the next piece is not overdue.
 	IsReceiving bool

@@ -75,6 +75,7 @@ type link struct {
 	origin    catalog.Origin
 	wake      wait.Signal
 	isFailing atomic.Bool
+	isLost    atomic.Bool
 	fault     atomic.Int32 // a sourceFault
 	isStalled atomic.Bool  // see observeProgress
 
@@ -119,7 +120,7 @@ func Run(ctx context.Context, config Config) {
 		case <-config.Consumer.DemandChanged():
 			c.wakeLinks()
 		case <-c.supplyChanged:
-			config.Consumer.SetOriginLost(!c.hasWorkingOrigin())
+			config.Consumer.SetOriginLost(c.hasLostEveryOrigin())
 		}
 	}
 }
@@ -139,7 +140,6 @@ func (l *link) isPrimary() bool {
 func (l *link) setFailing(isFailing bool) {
 	if l.isFailing.Swap(isFailing) != isFailing {
 		l.faultChanged.Notify()
-		l.supplyChanged.Notify()
 		l.wakeLinks()
 	}
 }
@@ -165,7 +165,7 @@ func (l *link) runSessions(ctx context.Context) wait.Outcome {
 		switch err := l.runSession(ctx); {
 		case errors.As(err, &release) && release.LacksContent:
 			l.setSourceFault(sourceAbsent)
-			l.setFailing(true)
+			l.markLost()
 			wait.Sleep(ctx, max(release.RetryAfter, minRedialDelay)<<min(l.refusalCount, maxTimeoutDoublings))
 			l.refusalCount++
 		case release != nil:
@@ -173,6 +173,7 @@ func (l *link) runSessions(ctx context.Context) wait.Outcome {
 			wait.Sleep(ctx, max(release.RetryAfter, minRedialDelay))
 		case err != nil && ctx.Err() == nil:
 			l.Logger.Debug("origin session ended", "origin", l.origin.Address, "error", err)
+			l.setLost(l.isLost.Load() || !errors.Is(err, errReplyTimeout))
 			l.setFailing(true)
 			if time.Since(start) > stableSessionTime {
 				return wait.Stable

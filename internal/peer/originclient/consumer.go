@@ -28,7 +28,7 @@ type Consumer interface {
 	CloneReceived() *bitmap.Bitmap
 	// RarestMissing returns up to pieceCount missing pieces without reserving them.
 	RarestMissing(pieceCount int) []int
-	// SetOriginLost states whether every origin is unreachable or cannot supply the pack.
+	// SetOriginLost states whether every origin is unreachable or lacks the pack.
 	SetOriginLost(isLost bool)
 	// Reserve reserves piece and reports whether it was missing.
 	Reserve(piece int) bool

@@ -88,7 +88,7 @@ func (l *link) newSession(conn *transport.Conn) *session {
 
 // runSession returns nil when the consumer can receive nothing more.
 func (l *link) runSession(ctx context.Context) error {
-	failover := time.AfterFunc(failoverTimeout, func() { l.setFailing(true) })
+	failover := time.AfterFunc(failoverTimeout, l.markLost)
 	conn, err := l.Endpoint.DialServer(ctx, l.origin.Address, identity.RoleOrigin)
 	failover.Stop()
 	if err != nil {
@@ -166,6 +166,7 @@ func (s *session) applyEvent(event wire.Message) error {
 
 func (s *session) applyStatus(status *wire.PackStatus) {
 	wasOverdue := s.isStatusOverdue()
+	s.setLost(false)
 	if s.statusDeadline = (time.Time{}); status.RepeatDelay > 0 {
 		s.statusDeadline = time.Now().Add(status.RepeatDelay + max(status.RepeatDelay/2, minStatusGrace))
 	}
@@ -205,6 +206,7 @@ func (s *session) applyGrant(grant *wire.PackGrant) {
 	}
 	s.schedule.RecordGrant(time.Now(), grant.EndsDemand, s.stallDetector.LastProgress())
 	s.timeoutCount = 0
+	s.setLost(false)
 	if s.isStatusOverdue() { // It waits behind the pieces on a slow link.
 		s.statusDeadline = time.Now().Add(minReplyTimeout)
 	}
@@ -243,7 +245,9 @@ func (s *session) checkReplyTimeout() error {
 		s.waitingSince = time.Now()
 	}
 	silence, timeout := time.Since(s.waitingSince), s.computeReplyTimeout()<<min(s.timeoutCount, maxTimeoutDoublings)
-	if s.isStatusOverdue() || s.isSwarmSmall.Load() && silence >= timeout/earlyFailoverDivisor {
+	if s.isStatusOverdue() {
+		s.markLost()
+	} else if s.isSwarmSmall.Load() && silence >= timeout/earlyFailoverDivisor {
 		s.setFailing(true)
 	}
 	if silence < timeout {

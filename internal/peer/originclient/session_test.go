@@ -30,6 +30,9 @@ func TestSmallSwarmAsksTheNextOriginWhileTheFirstIsSilent(t *testing.T) {
 		if err := first.checkReplyTimeout(); err != nil || c.links[1].isPrimary() != isSwarmSmall {
 			t.Errorf("isSwarmSmall = %t: error %v, and the second origin is primary = %t", isSwarmSmall, err, c.links[1].isPrimary())
 		}
+		if c.links[0].isLost.Load() {
+			t.Errorf("isSwarmSmall = %t: an origin that is slow to grant counts as lost", isSwarmSmall)
+		}
 		if first.applyStatus(&wire.PackStatus{RepeatDelay: time.Second, IsRepetition: true}); c.links[1].isPrimary() != isSwarmSmall {
 			t.Errorf("isSwarmSmall = %t: a repeated status counts as an answer", isSwarmSmall)
 		}
@@ -59,10 +62,10 @@ func TestOriginFailsWhileItsStatusIsOverdue(t *testing.T) {
 			s := &session{link: c.links[0]}
 			s.applyStatus(&wire.PackStatus{RepeatDelay: repeatDelay})
 			time.Sleep(2 * minStatusGrace)
-			if err := s.checkReplyTimeout(); err != nil || c.hasWorkingOrigin() == expected || s.mayBeHalfOpen() != expected {
+			if err := s.checkReplyTimeout(); err != nil || c.hasWorkingOrigin() == expected || c.hasLostEveryOrigin() != expected || s.mayBeHalfOpen() != expected {
 				t.Errorf("RepeatDelay %v: error %v and working origin %t, expected a failure and a write: %t", repeatDelay, err, c.hasWorkingOrigin(), expected)
 			}
-			if s.applyStatus(&wire.PackStatus{RepeatDelay: repeatDelay, IsRepetition: true}); !c.hasWorkingOrigin() {
+			if s.applyStatus(&wire.PackStatus{RepeatDelay: repeatDelay, IsRepetition: true}); !c.hasWorkingOrigin() || c.hasLostEveryOrigin() {
 				t.Errorf("RepeatDelay %v: the origin fails after its next status", repeatDelay)
 			}
 		})

@@ -6,7 +6,7 @@ type Obstacle uint8
 const (
 	// ObstacleUnknown means that the member has recorded no such fact.
 	ObstacleUnknown Obstacle = iota
-	// ObstacleNoOrigin means that every origin is unreachable or cannot supply the pack.
+	// ObstacleNoOrigin means that every origin is unreachable or lacks the pack.
 	ObstacleNoOrigin
 	// ObstacleNoCandidates means that the member knows of no member that it could try to connect to.
 	ObstacleNoCandidates
