@@ -1,12 +1,16 @@
 package origin
 
 import (
+	"context"
 	"fmt"
 	"time"
 
 	"pollen/internal/origin/budget"
 	"pollen/internal/origin/superseed"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/transport"
 )
 
 // matchedBalance passes the limit of matched rescue from one version of a pack to the next.
@@ -38,6 +42,38 @@ func (d *distribution) requestUploadLocked(s *session, now time.Time) {
 	if totalBytes > s.requestedBytes {
 		s.requestedBytes = totalBytes
 		s.enqueueWrite(func() { s.sendMessages(budget.Control, &wire.PackUploadRequest{TotalBytes: totalBytes}) })
+	}
+}
+
+// serveUpload passes the blocks of conn to its member's session, for as long as that lasts.
+func (o *Origin) serveUpload(conn *transport.Conn, upload *wire.PackUpload) error {
+	d := o.findDistribution(upload.Content)
+	if d == nil || conn.Remote().Role != identity.RoleMember {
+		return errSessionEnded
+	}
+	d.mutex.Lock()
+	s := d.sessions[conn.Remote().Member]
+	d.mutex.Unlock()
+	if s == nil {
+		return errSessionEnded
+	}
+	defer wait.StartTask(context.Background(), func(ctx context.Context) {
+		select {
+		case <-ctx.Done():
+		case <-s.conn.Done():
+			closeConnection(conn)
+		}
+	})()
+	for {
+		message, err := conn.Receive()
+		if _, isBlock := message.(*wire.Block); err == nil && !isBlock {
+			err = fmt.Errorf("%w: unexpected %T in an upload", wire.ErrMalformed, message)
+		} else if err == nil {
+			err = d.handleMessage(s, message)
+		}
+		if err != nil {
+			return err
+		}
 	}
 }
 

@@ -221,6 +221,9 @@ func (o *Origin) serveConnection(ctx context.Context, conn *transport.Conn) erro
 	if request, isPatch := first.(*wire.PatchRequest); isPatch {
 		return o.patches.ServeRequest(conn, request)
 	}
+	if upload, isUpload := first.(*wire.PackUpload); isUpload {
+		return o.serveUpload(conn, upload)
+	}
 	demand, isPack := first.(*wire.PackDemand)
 	if !isPack {
 		return o.live.Serve(conn, first)

@@ -36,6 +36,7 @@ func TestProtocolViolationsEndTheSession(t *testing.T) {
 		"unexpected *wire.Close":    {f.newDemand(), &wire.Close{}},
 		"receipt for piece -1":      {f.newDemand(), &wire.PackReceipt{Piece: -1}},
 		"of which 0 were requested": {f.newDemand(), &wire.Block{Data: []byte{0}}},
+		"the session was replaced":  {&wire.PackUpload{Content: f.newDemand().Content}},
 		"malformed bitmap":          {f.newDemand(), &wire.Holdings{Data: []byte{0xff}}},
 		"candidates, limit":         {f.newDemand(), &wire.PackDemand{IsStarved: true, Candidates: make([]int, grants.MaxCandidateCount+1)}},
 		"demands a second":          slices.Repeat([]wire.Message{f.newDemand()}, 20*demandBurst),

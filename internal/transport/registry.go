@@ -87,9 +87,17 @@ func (e *Endpoint) addConn(conn *Conn) error {
 	}
 	displaced, err := e.insertConn(conn)
 	if displaced != nil {
-		displaced.abortWithCause(fmt.Errorf("%w of %d for member %d", ErrConnectionLimit, maxConnectionsPerMember, member))
+		displaced.abortWithCause(fmt.Errorf("%w of %d for member %d", ErrConnectionLimit, e.getMemberConnectionLimit(), member))
 	}
 	return err
+}
+
+// getMemberConnectionLimit allows for the further connections of an upload to an origin.
+func (e *Endpoint) getMemberConnectionLimit() int {
+	if e.Identity().Role() == identity.RoleOrigin {
+		return maxConnectionsPerMember + wire.MaxUploadConnections - 1
+	}
+	return maxConnectionsPerMember
 }
 
 func (e *Endpoint) insertConn(conn *Conn) (displaced *Conn, err error) {
@@ -107,7 +115,7 @@ func (e *Endpoint) insertConn(conn *Conn) (displaced *Conn, err error) {
 		return nil, nil
 	}
 	member := conn.remote.Member
-	if existing := e.connsByMember[member]; len(existing) == maxConnectionsPerMember {
+	if existing := e.connsByMember[member]; len(existing) == e.getMemberConnectionLimit() {
 		// One that only lingers goes first, and otherwise the oldest.
 		displaced = existing[max(slices.IndexFunc(existing, (*Conn).IsClosed), 0)]
 		e.removeMemberConnLocked(displaced)

@@ -3,7 +3,6 @@ package superseed
 import (
 	"time"
 
-	"pollen/internal/protocol/grants"
 	"pollen/internal/protocol/identity"
 )
 
@@ -193,12 +192,9 @@ func (s *Seeder) chargeMatched(r *recipient) {
 	}
 }
 
-// limitLag drops the lag of a member whose stated rate could not finish the pack by the deadline.
-func (s *Seeder) limitLag(now time.Time, demand *Demand) {
+// limitLag bounds the counts of demand, which come from the network.
+func (s *Seeder) limitLag(demand *Demand) {
 	demand.MissingCount = min(max(demand.MissingCount, 0), s.config.PieceCount)
 	demand.Lag = min(max(demand.Lag, 0), demand.MissingCount)
-	if !grants.CanLinkFinish(int64(demand.MissingCount)*int64(s.config.PieceSize), demand.UploadRate, s.config.Deadline.Sub(now)) {
-		demand.Lag = 0
-	}
 	demand.SlowLag, demand.DeadlineLag = min(max(demand.SlowLag, 0), demand.Lag), min(max(demand.DeadlineLag, 0), demand.Lag)
 }

@@ -130,16 +130,6 @@ func TestNamedMemberUploadsOnlyIfAssistCannotCompleteIt(t *testing.T) {
 	}
 }
 
-func TestMatchedRescueIgnoresALinkThatCannotFinish(t *testing.T) {
-	f := newSeederFixture(enableMatched)
-	f.addMembers(2, Demand{})
-	neededRate := int64(fixturePieceCount * f.config.PieceSize / int(matchedDuration.Seconds()))
-	f.runMatched(10*time.Second, map[identity.MemberID]Demand{1: {Lag: 20, UploadRate: neededRate / 2}, 2: {Lag: 20, UploadRate: 2 * neededRate}}, 0)
-	if f.held[1].Count() > 0 || f.held[2].Count() == 0 {
-		t.Errorf("actual %d pieces for the slow link and %d for the fast one, expected them only for the fast one", f.held[1].Count(), f.held[2].Count())
-	}
-}
-
 func TestMatchedRescueLeavesOtherPacksAndHalfOfTheTotal(t *testing.T) {
 	const packBytes = fixturePieceCount << 16
 	f := newSeederFixture(enableMatched, func(config *Config) { config.OtherPackBytes = packBytes })

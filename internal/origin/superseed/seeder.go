@@ -217,7 +217,7 @@ func (s *Seeder) Update(now time.Time, member identity.MemberID, demand Demand) 
 	if demand.IsEmpty && demand.HasEarlierVersion {
 		s.seedQueue.returnInheritedPieces(s.config.TablePieceCount)
 	}
-	s.limitLag(now, &demand)
+	s.limitLag(&demand)
 	s.matched.reserveForDeadline(r, demand)
 	s.replaceDemand(r, demand)
 	s.assist.limitCommitment(r, demand.Shortfall)

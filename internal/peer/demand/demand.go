@@ -52,6 +52,8 @@ type Progress struct {
 	MemberCount  int
 	// GrantedCount counts the pieces from origins, before HeldCount does.
 	GrantedCount int
+	// MayUploadFaster reports that no upload to an origin has confirmed UploadRate, which may come from a probe over a lossy path.
+	MayUploadFaster bool
 	// Lag is the latest result of LagMeter.MeasureLag.
 	Lag Lag
 	// HasDeltaBase reports that an earlier version may have blocks of missing pieces.

@@ -17,6 +17,8 @@ const (
 	deadlineDelayShare, deadlineMarginShare = 0.15, 0.25
 	// Swaps that use more than maxSwapUtilization of the uplink leave too little for matched rescue.
 	maxSwapUtilization = 0.75
+	// An uplink can be faster than its measurement by rateErrorFactor.
+	rateErrorFactor = 1.1
 	// minLinkPlanDelay keeps the search for partners in a short job from counting as lag.
 	minLinkPlanDelay = 30 * time.Second
 	// The fast and the slow plan apply if matched rescue could send the pack to 1/linkPlanAudienceDivisor of the members.
@@ -53,7 +55,7 @@ type LagMeter struct {
 }
 
 // MeasureLag advances the plans to now. budgetRate is that of all origins, in bytes per second. It
-// returns no lag for a member whose own link is too slow for the deadline.
+// returns no lag for a member whose own link is known to be too slow for the deadline.
 func (m *LagMeter) MeasureLag(now time.Time, header *manifest.Header, progress Progress, budgetRate float64) (lag Lag) {
 	missingCount := header.PieceCount() - progress.HeldCount
 	if progress.HeldCount == 0 || progress.MatchedShare == 0 {
@@ -73,7 +75,9 @@ func (m *LagMeter) MeasureLag(now time.Time, header *manifest.Header, progress P
 	m.advanceLinkPlans(elapsed, boundSeconds)
 	m.advanceDeadlinePlan(elapsed, boundSeconds, timeLeft, header)
 	isIdle := m.detectIdleUplink(elapsed, min(duration/idleTimeDivisor, maxIdleTime), progress.HeldCount-progress.GrantedCount, float64(header.PieceSize)/linkRate)
-	if !grants.CanLinkFinish(int64(missingCount)*int64(header.PieceSize), progress.UploadRate, timeLeft) {
+	isRateOpen := progress.UploadRate == 0 || progress.MayUploadFaster && isIdle
+	isLinkTooSlow := float64(missingCount)*float64(header.PieceSize) > rateErrorFactor*linkRate*timeLeft.Seconds()
+	if timeLeft <= 0 || isLinkTooSlow && !isRateOpen {
 		return Lag{}
 	}
 	if isIdle {

@@ -64,6 +64,8 @@ type client struct {
 	memberCount int     // of the pack's audience
 	// storedCount is the number of granted pieces passed to the Consumer.
 	storedCount atomic.Int64
+	// hasMeasuredUpload is set once an upload to an origin has shown what the uplink carries.
+	hasMeasuredUpload atomic.Bool
 	// isSwarmSmall is the latest statement of the primary origin, and false before it.
 	isSwarmSmall                atomic.Bool
 	faultChanged, supplyChanged wait.Signal

@@ -71,8 +71,7 @@ func (s *session) receiveGrant(ctx context.Context) (*wire.PackGrant, error) {
 		case *wire.PackRelease:
 			return nil, &releaseError{*message}
 		case *wire.PackUploadRequest:
-			s.requestedBytes.Store(message.TotalBytes)
-			s.uploadRequested.Notify()
+			s.uploads.setRequest(message)
 		case *wire.PackStatus, *wire.PackHoldingsRequest:
 			s.postEvent(ctx, message)
 		default:

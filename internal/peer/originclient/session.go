@@ -58,11 +58,8 @@ type session struct {
 	// piece is stored.
 	events      chan wire.Message
 	hasReceived atomic.Bool
-	// requestedBytes is from the last PackUploadRequest.
-	requestedBytes  atomic.Int64
-	needsUpload     atomic.Bool
-	uploadRequested wait.Signal
-	offers          map[int]acceptedOffer // by piece; belongs to the receiver
+	uploads     uploadQueue
+	offers      map[int]acceptedOffer // by piece; belongs to the receiver
 	// demandLock keeps a receipt from overtaking a demand that names its piece,
 	// which would have the piece granted twice.
 	demandLock *semaphore.Weighted
@@ -81,7 +78,7 @@ type session struct {
 func (l *link) newSession(conn *transport.Conn) *session {
 	return &session{
 		link: l, conn: conn, events: make(chan wire.Message, 2*maxVerifierCount), schedule: demand.NewSchedule(l.header.PieceSize, l.header.PieceCount()),
-		demandLock: semaphore.NewWeighted(1), receiptSlots: semaphore.NewWeighted(maxVerifierCount), uploadRequested: wait.NewSignal(),
+		demandLock: semaphore.NewWeighted(1), receiptSlots: semaphore.NewWeighted(maxVerifierCount), uploads: uploadQueue{changed: wait.NewSignal()},
 		offers: map[int]acceptedOffer{},
 	}
 }
@@ -102,7 +99,7 @@ func (l *link) runSession(ctx context.Context) error {
 	context.AfterFunc(ctx, func() { _ = conn.Close() }) // The receiver gets any error.
 	s := l.newSession(conn)
 	goroutines.Go(func() { s.receiveMessages(ctx, cancel) })
-	goroutines.Go(func() { _ = s.sendUploads(ctx) }) // The receiver reports why the connection has ended, which may be a release.
+	goroutines.Go(func() { s.sendUploads(ctx) })
 	if err := s.sendDemands(ctx); err != nil {
 		return err
 	}
@@ -134,7 +131,7 @@ func (s *session) sendDemands(ctx context.Context) error {
 			return err
 		}
 		next := s.buildDemand(state)
-		s.allowUpload(next)
+		s.uploads.setDemand(next)
 		if err := errors.Join(s.checkReplyTimeout(), s.updateDemand(next, state.PartnerCount > 0)); err != nil {
 			return err
 		}

@@ -22,9 +22,6 @@ const (
 	// false shortfall earns. A member that needs more gets nothing, unless it has priority.
 	maxAssistDivisor    = 10
 	marginPerRootSecond = time.Second / 3
-
-	// An uplink can be faster than its measurement by rateErrorFactor.
-	rateErrorFactor = 1.1
 )
 
 // ChooseCandidateCount returns how many candidates a member names after it has
@@ -61,10 +58,4 @@ func ComputeMaxAssist(pieceCount int, hasPriority bool) int {
 // deadline grows as the trading timers do: 5 s for a job of four minutes, and 2 min for 36 h.
 func ComputeAssistTarget(published, deadline time.Time) time.Time {
 	return deadline.Add(-time.Duration(math.Sqrt(max(deadline.Sub(published).Seconds(), 0)) * float64(marginPerRootSecond)))
-}
-
-// CanLinkFinish reports whether an uplink of uploadRate bytes per second may carry missingBytes in
-// onlineTime. An unknown rate may.
-func CanLinkFinish(missingBytes, uploadRate int64, onlineTime time.Duration) bool {
-	return onlineTime > 0 && (uploadRate <= 0 || float64(missingBytes) <= rateErrorFactor*float64(uploadRate)*onlineTime.Seconds())
 }

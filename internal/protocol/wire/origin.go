@@ -14,7 +14,11 @@ const (
 	typePackRelease
 
 	typePackUploadRequest Type = 150
+	typePackUpload        Type = 151
 )
+
+// MaxUploadConnections is how many connections can carry a member's upload to one origin, that of its session included.
+const MaxUploadConnections = 16
 
 func init() {
 	register[PackDemand](4 << 10)
@@ -24,6 +28,7 @@ func init() {
 	register[PackHoldingsRequest](64)
 	register[PackRelease](64)
 	register[PackUploadRequest](64)
+	register[PackUpload](64)
 }
 
 // PackDemand opens a session with an origin, and later replaces the member's
@@ -111,12 +116,20 @@ func (*PackReceipt) Type() Type { return typePackReceipt }
 
 // PackUploadRequest asks for the upload that matches the pieces of a demand. The member sends Block messages with any data.
 type PackUploadRequest struct {
-	// TotalBytes counts that data from the start of the connection.
+	// TotalBytes counts that data from the start of the session.
 	TotalBytes int64 `cbor:"1,keyasint"`
 }
 
 // Type implements Message.
 func (*PackUploadRequest) Type() Type { return typePackUploadRequest }
+
+// PackUpload opens a further connection for the Block messages that the member's session for Content is asked for.
+type PackUpload struct {
+	Content ContentID `cbor:"1,keyasint"`
+}
+
+// Type implements Message.
+func (*PackUpload) Type() Type { return typePackUpload }
 
 // PackHoldingsRequest asks for a Holdings message with the member's encoded bitmap.
 type PackHoldingsRequest struct{}

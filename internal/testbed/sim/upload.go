@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
+
+	"pollen/internal/protocol/wire"
 )
 
 // uploadAcknowledgementShare is the origin's egress for each byte that it receives.
@@ -29,13 +32,14 @@ func (o *origin) requestUpload(m *member) {
 	session.uploadingBytes += dueBytes
 	delay := s.plan.ServerDelay() + m.plan.Delay + queueingDelay
 	end, stepEnd := max(m.client.uploadingUntil, o.now+delay), s.now+s.step
-	spareRate := max(m.capacity-m.stepBytes/s.step.Seconds(), 0)
+	rate := min(m.capacity, wire.MaxUploadConnections*lossWindowBytes/math.Sqrt(m.loss)/(2*delay).Seconds())
+	spareRate := min(max(m.capacity-m.stepBytes/s.step.Seconds(), 0), rate)
 	for ; dueBytes > 0; dueBytes -= int64(s.pieceSize) {
 		byteCount := min(float64(dueBytes), s.pieceSize)
 		if spareBytes := spareRate * max(stepEnd-end, 0).Seconds(); byteCount <= spareBytes {
 			end += toDuration(byteCount / spareRate)
 		} else {
-			end = max(end, stepEnd) + toDuration((byteCount-spareBytes)/m.capacity)
+			end = max(end, stepEnd) + toDuration((byteCount-spareBytes)/rate)
 		}
 		index := sort.Search(len(o.uploads), func(index int) bool { return o.uploads[index].arrival > end+delay })
 		o.uploads = slices.Insert(o.uploads, index, upload{m, int64(byteCount), end + delay, session.serial})
