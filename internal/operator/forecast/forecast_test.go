@@ -89,11 +89,11 @@ func TestMatchedRescueCompletesMembersWithoutPartnersWithinItsLimit(t *testing.T
 	const text = "links = [{ upload = \"20Mbit/s\", share = 1.0 }]\nnat = { port_preserving = 0.6, udp_blocked = 0.3, random_tcp_ports = true }"
 	release := festival
 	release.MemberCount = 100 // Twenty have no partner, and the budget is 54 copies.
-	for percent, expectedCopies := range map[int]report.Figure{0: 0, 10: 5.4, 50: 20 * 1.084} {
+	for percent, expectedCopies := range map[int]report.Figure{0: 0, 10: 5.4, 50: 20 * 1.094} {
 		release.MatchedRescuePercent = percent
 		actual := computeForAudience(t, release, text)
 		assertNear(t, "matched copies", actual.MatchedCopies, expectedCopies, 0.1)
-		assertNear(t, "complete share", actual.CompleteShare, 0.8+expectedCopies/1.084/100, 0.005)
+		assertNear(t, "complete share", actual.CompleteShare, 0.8+expectedCopies/1.094/100, 0.005)
 		assertNear(t, "cost of the limit", actual.MatchedLimitCost, report.Figure(percent)/100*54*48*0.05, 0.01)
 	}
 }

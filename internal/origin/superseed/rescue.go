@@ -87,10 +87,14 @@ func (s *Seeder) needsRescue(r *recipient) bool {
 func (r *recipient) endDemand() { r.credit, r.demand.IsStarved, r.demand.Candidates = 0, false, nil }
 
 // chargeRescue counts a grant. A member beyond its share may be honest and
-// unable to reach the others, so it is slowed down and never refused.
-func (s *Seeder) chargeRescue(now time.Time, r *recipient) {
+// unable to reach the others, so it is slowed down and never refused. After the deadline, which ends
+// GrantMatched, one that uploads gets that share of the rate: a lower one would only postpone the same bytes.
+func (s *Seeder) chargeRescue(now time.Time, r *recipient, isMatched bool) {
 	if !s.isWithinRescueShare(r) {
 		interval := max(s.computeExcessDelay(1), 1)
+		if isMatched && s.config.MatchedShare > 0 && !now.Before(s.config.Deadline) {
+			interval = min(interval, max(time.Duration(float64(s.computeEmissionTime(1))/s.config.MatchedShare), 1))
+		}
 		s.excessRescue.SetLimitAt(now, rate.Every(interval))
 		s.excessRescue.SetBurstAt(now, 1+int(excessRescueBurst/interval))
 		s.excessRescue.ReserveN(now, 1)

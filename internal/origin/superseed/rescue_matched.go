@@ -16,7 +16,7 @@ const (
 	// A member reserves at most maxReserveFactor times what it has matched, so that a false claim alone delays nobody.
 	maxReserveFactor = 8
 	// The egress for a matched piece, with headers, its proof and the acknowledgements of the upload.
-	matchedEgressFactor, matchedEgressOverhead = 1.08, 1000
+	matchedEgressFactor, matchedEgressOverhead = 1.09, 1000
 )
 
 // matchedAccount limits GrantMatched to Config.MatchedShare of the budget since Config.StartTime. Each process

@@ -100,6 +100,16 @@ func TestStarvedMemberThatUploadsFinishesWithoutMatchedRescue(t *testing.T) {
 	}
 }
 
+func TestStarvedMembersThatUploadGetTheMatchedShareAfterTheDeadline(t *testing.T) {
+	f := newSeederFixture(enableMatched, func(config *Config) { config.Deadline = config.StartTime })
+	f.addMembers(20, Demand{})
+	demands := listEqualDemands(3, Demand{IsStarved: true})
+	f.runMatched(30*time.Second, demands, 0) // They use up what they get for nothing.
+	if grants, _ := f.runMatched(10*time.Second, demands, 0); len(grants) < 490 || len(grants) > 510 {
+		t.Errorf("actual %d grants in 10 s, expected the 500 of half of the budget", len(grants))
+	}
+}
+
 func TestMatchedRescueServesTheDeadlineAndThenTheSmallestLag(t *testing.T) {
 	f := newSeederFixture(enableMatched)
 	f.addMembers(4, Demand{})

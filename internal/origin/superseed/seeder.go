@@ -364,7 +364,7 @@ func (s *Seeder) chargeGrant(now time.Time, r *recipient, reason GrantReason) (i
 	isMatched = s.chargeUpload(r, reason)
 	switch reason {
 	case GrantRescue:
-		s.chargeRescue(now, r)
+		s.chargeRescue(now, r, isMatched)
 	case GrantAssist:
 		s.assist.chargeGrant(r)
 	case GrantMatched:

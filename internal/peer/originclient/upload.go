@@ -95,8 +95,11 @@ func (s *session) runUploadConnection(ctx context.Context) {
 	if err != nil {
 		return // The other connections send its part.
 	}
-	defer func() { _ = conn.Close() }()                         // Nothing waits for its data any more.
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })() // It ends a blocked write.
+	var receiver sync.WaitGroup
+	defer receiver.Wait()
+	receiver.Go(func() { _, _ = conn.Receive(); _ = conn.Close() }) // It passes the origin's delay feedback to the pacer, and expects nothing else.
+	defer func() { _ = conn.Close() }()                             // Nothing waits for its data any more.
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()     // It ends a blocked write.
 	if conn.Send(&wire.PackUpload{Content: wire.ContentID(s.header.ContentID())}) == nil {
 		s.sendBlocks(ctx, conn, func(int) {})
 	}
