@@ -56,6 +56,22 @@ A command reads the log, works for 30 ms or more and then writes, and the shop w
 
 The first queue gave a writer 3 s, which a large import exceeds, so writers renew their objects. The second let only the first writer renew; 20 crashed ones would have cost a minute.
 
+With two shops on SeaweedFS, two of three quiet runs had a p99 of 2 s: both had written at once. Two writers that drew the same number could each be first in their own listing (`TestSimultaneousWritersNeverShareATurn`), and
+at its first sale neither knew of the other. A writer now joins again behind any later name, and a shop queues after an idle period. Six runs on a busy machine then had 155-260 ms four times, and 1 s twice, which is not diagnosed.
+Queueing for every batch would be simpler, but takes eight requests instead of three, and a killed shop would nearly always stall the other for 3 s.
+
+## A million entries
+
+The worst log is a million single sales that no command has followed: about 50 summaries. On 4 cores of a busy machine `lookup` first took 2.9-4.4 s, and a server with a bucket over 2 s.
+
+| Change | Its own gain |
+|---|---|
+| Labels of sales are joined as runs, instead of by a search and a growing slice | That was 0.43 s of 1.4 s on the main thread, by the profile |
+| A server reads the bucket from the end of its own copy | It had read the whole chain again, until its timeout of 2 s |
+| The check for a changed key column sorts only keys that are no addresses | `invite` of one address, together with building the index only once: 2.8-3.0 s to 1.8 s |
+
+The rest is SHA-512 for the signatures, CBOR, and 0.5 s for the index of addresses. Each batch still copies the list of labels, which is why 200 sales a second keep about two cores busy across the shop and the server.
+
 ## What "confirmed" means
 
 The storage alone would satisfy "the storage or a server's copy" only while the storage survives. So an answer also waits for every server that answers, over connections that stay open, and for at most 2 s. The API is a process of its own
@@ -73,3 +89,10 @@ At the end everything is killed just after five sales, the storage and one serve
 | SeaweedFS | 880 | 787 | 264 | Linearizable |
 
 Both first failed in `recover`: the file `catalog` had an amendment, which the reader of former releases' directories could not parse. It now has the operator's catalog alone.
+
+The seeded histories of backups, restores and forks also run with a shop, its summaries and revocations of its key. 400 seeds passed.
+
+## Without the API
+
+`invite` follows a ticket export. Which statuses mean "paid" differs between shops, and a guess would admit or revoke people, so each must be declared. A person with a refund and a second purchase has two rows, which a member list
+would refuse as duplicates; here any valid row counts. A valid row does not readmit, because the operator may have revoked that person for another reason. A refund of an address that has been changed is refused instead of being missed.

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// contentionPeriod is how long the shop queues for each write after another shop server has written.
+	// contentionPeriod is how long the shop queues for each write after another shop server has written, or may be about to.
 	contentionPeriod = 2 * time.Second
 	// maxCheckCount allows for commands that end between the shop's reading of the log and of their checkpoint.
 	maxCheckCount = 3
@@ -31,7 +31,8 @@ type ShopLog struct {
 	chain         *changelog.Chain
 	requests      map[state.RequestKey]state.Request
 	requestOffset int
-	contentionEnd time.Time
+	// lastTurnTime is that of the last call that could write.
+	contentionEnd, lastTurnTime time.Time
 }
 
 // ShopTransaction is one entry of the shop before it is signed.
@@ -154,6 +155,12 @@ func (s *ShopLog) indexRequests(own *state.View) {
 
 // runTurn calls write with the newest view until it loses no race, and returns the view after that.
 func (s *ShopLog) runTurn(ctx context.Context, mayWrite bool, write func(own *state.View) error) (*state.View, error) {
+	if now := time.Now(); mayWrite {
+		if now.Sub(s.lastTurnTime) > contentionPeriod { // Only a server that writes steadily would have noticed another.
+			s.contentionEnd = now.Add(contentionPeriod)
+		}
+		s.lastTurnTime = now
+	}
 	for {
 		err := s.tryTurn(ctx, mayWrite, write)
 		if !errors.Is(err, changelog.ErrConflict) {

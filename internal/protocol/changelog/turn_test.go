@@ -50,3 +50,33 @@ func TestDelegateLeavesRoomForTheNextSnapshot(t *testing.T) {
 		}
 	}
 }
+
+func TestSimultaneousWritersNeverShareATurn(t *testing.T) {
+	storage := newDirectory(t)
+	var holderCount atomic.Int32
+	var isShared, isSlow atomic.Bool
+	var writers sync.WaitGroup
+	for range 4 {
+		writers.Go(func() {
+			for range 25 {
+				start := time.Now()
+				endTurn, err := WaitForTurn(t.Context(), storage)
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				if holderCount.Add(1) > 1 {
+					isShared.Store(true)
+				}
+				time.Sleep(time.Millisecond)
+				holderCount.Add(-1)
+				if endTurn(); time.Since(start) > renewalInterval {
+					isSlow.Store(true)
+				}
+			}
+		})
+	}
+	if writers.Wait(); isShared.Load() && !isSlow.Load() { // A slow writer can pass for a crashed one.
+		t.Error("two writers have had the turn")
+	}
+}
