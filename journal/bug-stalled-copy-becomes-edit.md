@@ -20,3 +20,5 @@ On macOS, exFAT and NFS a stalled copy equals an abandoned one, which must be re
 The file returns as the member's own, in place of the repaired one if that is finished, so no byte of the member's is deleted. What was fetched during the stall cannot be saved. Its entry in the written list ends before the rename, so a crash leaves a download unlisted rather than the member's file listed.
 
 **Tests.** `TestStalledCopyOverAFinishedFileIsNoEdit`. `TestStalledCopyOverAFinishedFileGetsItsPathBack` replaces `TestKnownIssueStalledCopyOverAFinishedFileBecomesAnEdit`.
+
+An independent review found the replacement test as strict as the expected failure: it has the same setup, and requires the right final files with and without an edit.

@@ -26,3 +26,5 @@ A lock changes no metadata, so only a read finds it, and the partner that had ca
 The piece counts as held again as soon as the lock, the debt or the download ends. A skipped piece is not fetched, so its partner still waits.
 
 **Tests.** `TestPiecesOfAnUnreadableFileAreNotOfferedAndFetchedOnlyIfOwed` and `TestSuspendedPieceIsNotLost`. `TestOwedPieceOfALockedFileIsFetchedAgainAndSent` replaces `TestKnownIssueLockedFileIsOfferedUntilAReadFails`, which asserted the offer: no program can withdraw that before it reads.
+
+An independent review accepted the replacement tests. The first offer before a failed read remains, and they require that the owed piece is sent during the lock, also after a restart.

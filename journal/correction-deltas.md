@@ -75,3 +75,6 @@ stay by choice, with the digest and version that a takedown needs. The limit of 
 ## Tests
 
 `TestRemuxHistories` adds such corrections to the histories. `TestCorrectionTransfersOnlyChangedBlocks` counts the bytes of five cases, and reads the film every 100 ms meanwhile.
+
+With real processes, five kills during one correction each left the former film at its path, and the member fetched 3.1 MB in all. A member that bf0ac614 or e5322c3 had completed fetched 2.0-2.2 MB for the subtitles.
+On a disk with 120 MB free the base was deleted once the new film had filled the disk, and a title cost 65 MB. Freeing the base piece by piece would avoid that, and was not built.
