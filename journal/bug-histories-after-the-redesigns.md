@@ -24,6 +24,7 @@ Each history passes on its own commit with only these fixes. Each test failed be
 | Live 11000179: one piece lost | A crash fell between the creation of a directory and the sync of its name. Later processes found the directory and synced nothing, so a power loss took it with the file that had been renamed into it. The first guess was the spool, since the volume had no sparse files | A load syncs the names of the directories that await files | `TestFinishedFileOutlastsAPowerLossInADirectoryOfAKilledProcess` |
 | OwnStorage 10200579: a false confirmation | The drive was unplugged at the end of a move, so the move listed no sizes | A move records its sources before it moves the first file | `TestDriveThatIsUnpluggedDuringAMoveHidesNoOwnCopy` |
 | OwnStorage 10200351: an own copy is deleted | The same unplugging left the entries of moved files in the former directory's list, and an exit ended only those of the output directory | It ends those of each directory of a move | `TestCopyAtThePathOfAVanishedLeftoverIsTheMembersOwn` |
+| Embargo 10202738: a file never arrives | The same as 9700896, for a file that was withdrawn in between. Its stored preference has the concealed digest, which no longer matched after the key | A returning file is matched by both digests | The case "withdrawn and renamed" of the first test |
 
 Embargo 10001137 was a fault of the plan: two embargoes drew the same file of one byte, which `publish` rightly refuses.
 Live 10202028 ended too early. The history waits until every viewer shows the killed stream as interrupted and off air. One that had yet to reach the restarted origin did so after 2 s,

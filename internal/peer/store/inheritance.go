@@ -90,18 +90,29 @@ func (i *inheritance) followRenames() {
 // exchangeWithdrawnRules applies the withdrawn rules whose contents have returned. It returns
 // the others, and one for the contents of each file that the current version lacks.
 func (i *inheritance) exchangeWithdrawnRules(rules []rule) (withdrawn []numberedRule) {
-	added := map[manifest.File][]string{}
+	added := map[manifest.File][]manifest.File{}
 	for index, file := range i.current.table.Files {
-		if contents := (manifest.File{Size: file.Size, Digest: file.Digest}); !i.isUnchanged(index) {
-			added[contents] = append(added[contents], file.Path)
+		if i.isUnchanged(index) {
+			continue
+		}
+		// The rule of a file that was withdrawn under embargo has its public digest.
+		for _, digest := range slices.Compact([]manifest.Digest{file.Digest, file.PublicDigest()}) {
+			contents := manifest.File{Size: file.Size, Digest: digest}
+			added[contents] = append(added[contents], file)
 		}
 	}
 	for index, entry := range rules {
 		if !entry.IsWithdrawn {
 			continue
 		}
-		for _, path := range added[entry.getContents()] {
-			i.rules.setRule(path, numberedRule{rule{choice: entry.choice}, index + 1})
+		for _, file := range added[entry.getContents()] {
+			hasSameHiddenPath := file.Encryption != nil && !entry.IsRenamed && entry.Path == file.Encryption.PlaceholderPath()
+			if hasSameHiddenPath && !entry.Preference.IsSkipped() {
+				continue // The rule of its real path applies, as if it had stayed.
+			}
+			restored := entry.choice
+			restored.IsRenamed = file.IsEmbargoed() && !hasSameHiddenPath
+			i.rules.setRule(file.Path, numberedRule{rule{choice: restored}, index + 1})
 		}
 		if added[entry.getContents()] == nil {
 			withdrawn = append(withdrawn, numberedRule{entry, index + 1})
@@ -111,7 +122,8 @@ func (i *inheritance) exchangeWithdrawnRules(rules []rule) (withdrawn []numbered
 	for oldIndex := range i.findUnchangedFiles().Missing() {
 		if file := i.previous.table.Files[oldIndex]; file.Digest != 0 && file.Size > 0 {
 			entry := i.oldRules.findRule(file.Path)
-			entry.choice, entry.IsWithdrawn = choice{Preference: entry.Preference, Size: file.Size, Digest: file.Digest, IsDelivered: entry.getPreference(file) != entry.Preference}, true
+			entry.IsDelivered = entry.getPreference(file) != entry.Preference
+			entry.Size, entry.Digest, entry.IsWithdrawn = file.Size, file.Digest, true
 			withdrawn = append(withdrawn, entry)
 		}
 	}

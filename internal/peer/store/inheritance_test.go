@@ -221,23 +221,27 @@ func TestEmbargoedFileTakesTheSkipOfItsPathOnlyAsAReplacement(t *testing.T) {
 			return &premiereKey, nil
 		}})
 	}
-	renamed := map[string][]byte{"a.srt": files[premierePath]}
+	renamed, withdrawn := map[string][]byte{"a.srt": files[premierePath]}, changeFile(files, premierePath, nil)
+	replaced, other := changeFile(files, "a.srt", generateBytes("new", 6000)), map[string][]byte{"b": generateBytes("b", 5000)}
 	for name, test := range map[string]struct {
 		versions      []map[string][]byte
 		expectedPaths []string
 	}{
 		"renamed":               {[]map[string][]byte{renamed}, []string{"a.srt"}},
 		"renamed and corrected": {[]map[string][]byte{renamed, changeFile(renamed, "b", []byte("added"))}, []string{"a.srt", "b"}},
-		"replaced":              {[]map[string][]byte{changeFile(files, "a.srt", generateBytes("new", 6000))}, []string{premierePath}},
+		"withdrawn and renamed": {[]map[string][]byte{withdrawn, renamed}, []string{"a.srt"}},
+		"renamed and restored":  {[]map[string][]byte{renamed, other, renamed}, []string{"a.srt"}},
+		"replaced and restored": {[]map[string][]byte{replaced, other, replaced}, []string{premierePath}},
+		"replaced":              {[]map[string][]byte{replaced}, []string{premierePath}},
 	} {
-		for _, hasKeyFirst := range []bool{true, false} {
-			t.Run(fmt.Sprint(name, "/", hasKeyFirst), func(t *testing.T) {
+		for keyIndex := range len(test.versions) + 1 { // of the version that the key precedes
+			t.Run(fmt.Sprint(name, "/", keyIndex), func(t *testing.T) {
 				m := newPreloadedMember(t, disktest.New(), publish(files, nil))
 				m.applyPreference(PreferSkip, "a.srt")
-				if hasKeyFirst {
-					requireSuccess(t, m.receiveKeys(premiereKey))
-				}
-				for _, version := range test.versions {
+				for index, version := range test.versions {
+					if index == keyIndex {
+						requireSuccess(t, m.receiveKeys(premiereKey))
+					}
 					m.switchVersion(publish(version, m.source.Source))
 					m.fetchSelection()
 					m.applyPreference(PreferFirst, ".")

@@ -42,7 +42,7 @@ type choice struct {
 	// IsDelivered means that the file had its final path, so that PreferSkip does not
 	// apply to those contents.
 	IsDelivered bool `json:"delivered,omitempty"`
-	// IsRenamed means that a correction renamed the file while it was embargoed, so that it is
+	// IsRenamed means that a correction renamed or restored the file while it was embargoed, so that it is
 	// no replacement of a file that had its real path.
 	IsRenamed bool `json:"renamed,omitempty"`
 }
