@@ -77,6 +77,9 @@ The rest is SHA-512 for the signatures, CBOR, and 0.5 s for the index of address
 The storage alone would satisfy "the storage or a server's copy" only while the storage survives. So an answer also waits for every server that answers, over connections that stay open, and for at most 2 s. The API is a process of its own
 for the same reason as a command is: a server's traffic is limited by a budget, which is zero before the first pack, when most tickets are sold.
 
+A shop on a restored disk whose servers were down at its start never learnt of their longer branch, and confirmed revocations that they did not follow. It now takes a server's log whenever that answers
+again, and refuses until a recovery (`TestShopOnARestoredDiskStopsWhenAServerShowsWhatItHasLost`).
+
 ## Linearizability
 
 Two tests run eight API clients and two loops of commands against two real `shop serve` and two servers, and check the history with Porcupine. Clients give up after 20 ms, 1 s or 15 s, and repeat at a random server.

@@ -4,6 +4,7 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -164,6 +165,32 @@ func TestShopRefusesToStartWithoutWhatItNeeds(t *testing.T) {
 	} {
 		if output := runCommand(t, exitFailure, append([]string{"shop"}, arguments...)...); !strings.Contains(output, expected) {
 			t.Errorf("pollen shop %q: actual output %q, expected %q", arguments, output, expected)
+		}
+	}
+}
+
+// A server follows the longer branch, so a revocation in the shop's own would have no effect.
+func TestShopOnARestoredDiskStopsWhenAServerShowsWhatItHasLost(t *testing.T) {
+	t.Parallel()
+	s := startTestSwarm(t, 1e5, 1)
+	runCommand(t, exitSuccess, "shop", "issue-key", s.Operator.Path)
+	logPath, statePath, sparePath := filepath.Join(s.Operator.Path, "log"), filepath.Join(s.Operator.Path, "state"), t.TempDir()
+	requireNoError(t, os.CopyFS(filepath.Join(sparePath, "log"), os.DirFS(logPath)))
+	shop := newShopServer(t, s.Swarm, s.Operator.Path)
+	shop.start()
+	sales := map[string]identity.MemberID{"a@example.org": s.sellTicket(shop, "a@example.org").ID, "b@example.org": s.sellTicket(shop, "b@example.org").ID}
+	shop.Kill()
+	s.Server.Stop()
+	requireNoError(t, errors.Join(os.RemoveAll(logPath), os.Rename(filepath.Join(sparePath, "log"), logPath), os.Rename(statePath, filepath.Join(sparePath, "state"))))
+	shop.start()
+	sales["c@example.org"] = s.sellTicket(shop, "c@example.org").ID
+	requireNoError(t, os.Rename(filepath.Join(sparePath, "state"), statePath))
+	requireNoError(t, s.StartServer(t.Context()))
+	s.waitUntil("the shop refuses", func() bool { return shop.sendRequest(testTimeout, "", "members?member=1", "").Code == "log_outdated" })
+	runCommand(t, exitSuccess, "recover", s.Operator.Path)
+	for address, expected := range sales {
+		if actual := s.sellTicket(shop, address).ID; actual != expected {
+			t.Errorf("actual member %d for %s after the recovery, expected %d", actual, address, expected)
 		}
 	}
 }

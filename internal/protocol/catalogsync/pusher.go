@@ -65,21 +65,17 @@ func (p *Pusher) Run(ctx context.Context, self *identity.Identity) error {
 
 // followServer connects whenever server lacks an entry. One failure does not make it silent: a restart ends the connection too.
 func (p *Pusher) followServer(ctx context.Context, endpoint *transport.Endpoint, server Server) {
-	for failureCount := 0; p.waitForMissingEntry(ctx, server); {
-		err := runTransfer(ctx, endpoint, server, copyTimeout, func(conn *transport.Conn) error {
-			for isNeeded := true; isNeeded; failureCount = 0 {
-				chain := p.Replica.Log.Highest()
-				if err := p.Replica.sendLog(conn, pollTimeout); err != nil {
-					return err
-				}
-				p.updateCopy(server, func(known *serverCopy) { *known = serverCopy{saved: chain} })
-				idleContext, cancel := context.WithTimeout(ctx, pushIdleTimeout)
-				isNeeded = p.waitForMissingEntry(idleContext, server)
-				cancel()
-			}
-			return nil
-		})
-		if err == nil || ctx.Err() != nil {
+	for failureCount, mayHaveOtherBranch := 0, true; p.waitForMissingEntry(ctx, server); {
+		var err error
+		if mayHaveOtherBranch { // The writer may run from a restored disk, which only this server shows.
+			err = p.Replica.pullLog(ctx, endpoint, server, copyTimeout)
+		}
+		if err == nil {
+			err = runTransfer(ctx, endpoint, server, copyTimeout, func(conn *transport.Conn) error {
+				return p.pushUntilIdle(ctx, conn, server, func() { failureCount = 0 })
+			})
+		}
+		if mayHaveOtherBranch = err != nil; err == nil || ctx.Err() != nil {
 			continue
 		}
 		if failureCount++; failureCount == 2 {
@@ -90,6 +86,22 @@ func (p *Pusher) followServer(ctx context.Context, endpoint *transport.Endpoint,
 			wait.Sleep(ctx, pushRetryInterval)
 		}
 	}
+}
+
+// pushUntilIdle calls onSaved after each transfer.
+func (p *Pusher) pushUntilIdle(ctx context.Context, conn *transport.Conn, server Server, onSaved func()) error {
+	for isNeeded := true; isNeeded; {
+		chain := p.Replica.Log.Highest()
+		if err := p.Replica.sendLog(conn, pollTimeout); err != nil {
+			return err
+		}
+		p.updateCopy(server, func(known *serverCopy) { *known = serverCopy{saved: chain} })
+		onSaved()
+		idleContext, cancel := context.WithTimeout(ctx, pushIdleTimeout)
+		isNeeded = p.waitForMissingEntry(idleContext, server)
+		cancel()
+	}
+	return nil
 }
 
 // waitForMissingEntry reports false once ctx is done.
