@@ -16,6 +16,9 @@ const (
 	// copyTimeout is the most that a server delays WaitForCopies. It then delays no other call until it has caught up.
 	copyTimeout       = 2 * time.Second
 	pushRetryInterval = time.Second
+	// pushBytes is about what a server sends for one transfer. Pauses of up to maxPushPause keep that within forwardShare of the budget.
+	pushBytes    = 400
+	maxPushPause = time.Second
 	// pushIdleTimeout ends a connection before the server's pollTimeout does.
 	pushIdleTimeout = pollTimeout / 2
 )
@@ -97,6 +100,7 @@ func (p *Pusher) pushUntilIdle(ctx context.Context, conn *transport.Conn, server
 		}
 		p.updateCopy(server, func(known *serverCopy) { *known = serverCopy{saved: chain} })
 		onSaved()
+		wait.Sleep(ctx, min(ComputePause(p.Replica.Catalogs.Current(), pushBytes*len(p.Replica.listRemoteServers()), forwardShare), maxPushPause))
 		idleContext, cancel := context.WithTimeout(ctx, pushIdleTimeout)
 		isNeeded = p.waitForMissingEntry(idleContext, server)
 		cancel()
