@@ -91,6 +91,8 @@ At the end everything is killed just after five sales, the storage and one serve
 | Directory | 802 | 396 | 3 | Linearizable |
 | SeaweedFS | 880 | 787 | 264 | Linearizable |
 
+A shop that confirmed without waiting for the servers, and sent to them once a second, failed the first test in both of two runs.
+
 Both first failed in `recover`: the file `catalog` had an amendment, which the reader of former releases' directories could not parse. It now has the operator's catalog alone.
 
 The seeded histories of backups, restores and forks also run with a shop, its summaries and revocations of its key. 400 seeds passed.

@@ -120,12 +120,17 @@ func (c *shopCluster) finishHistory(loseStorage func()) {
 	c.isEnded.Store(true)
 	c.clients.Wait()
 	c.servers[1].waitForLog(c.swarm.Operator.Path)
+	restartTime := time.Now()
 	for _, shop := range c.shops { // Each must find that "b" answers again.
 		shop.Kill()
 		shop.start()
 	}
 	for range 5 {
 		c.recordRequest(shopCall{"readmit", c.drawAddress()})
+	}
+	if time.Since(restartTime) >= 2*time.Second { // Only then may a shop have taken "b" for a server that does not answer.
+		c.t.Log("the last sales were too slow to show that they wait for every server")
+		c.servers[1].waitForLog(c.swarm.Operator.Path)
 	}
 	c.servers[1].Kill()
 	c.servers[0].loseState()

@@ -20,6 +20,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"pollen/internal/platform/wait/waittest"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 )
 
@@ -48,8 +49,10 @@ type addressState struct {
 
 // stepAddress is the sequential specification. Numbers are arbitrary, so a new one is taken from the result; checkHistory checks that it is new.
 func stepAddress(s addressState, call shopCall, result shopResult) (bool, addressState) {
-	if isShown := result.code == "" && !result.isNew && len(result.members) > 0; isShown && slices.Equal(s.valid, []identity.MemberID{unknownMember}) {
-		s.valid = result.members[:1]
+	for _, member := range result.members {
+		if !result.isNew && slices.Contains(s.valid, unknownMember) && !slices.Contains(s.valid, member) {
+			s.valid = catalog.UniteMembers(s.valid[:len(s.valid)-1], []identity.MemberID{member})
+		}
 	}
 	isInvitation := slices.Contains([]string{"invitations", "readmit", "pollen invite"}, call.kind)
 	switch {
@@ -73,8 +76,8 @@ func stepAddress(s addressState, call shopCall, result shopResult) (bool, addres
 		return false, s
 	case isInvitation:
 		return !result.isNew && slices.Contains(s.valid, result.members[0]), s
-	case call.kind == "devices" && s.valid[0] != unknownMember:
-		return result.isNew, addressState{slices.Sorted(slices.Values(slices.Concat(s.valid, result.members))), true, s.isJury}
+	case call.kind == "devices":
+		return result.isNew, addressState{catalog.UniteMembers(s.valid, result.members), true, s.isJury}
 	case call.kind == "replacements":
 		return result.isNew && len(result.members) == len(s.valid), addressState{result.members, true, s.isJury}
 	case call.kind == "add" || call.kind == "remove":
