@@ -58,7 +58,7 @@ func (e *Endpoint) openStream(ctx context.Context, plan dialPlan) (*tcpStream, s
 	candidates := e.listCandidates(plan)
 	var attempts []dial.Attempt
 	var mutex sync.Mutex
-	failures := map[pathKind]error{} // the first of each kind
+	failures := map[bool]error{} // the first with and without the proxy
 	for _, candidate := range candidates {
 		attempts = append(attempts, func(ctx context.Context) (socket host.TCPSocket, err error) {
 			if socket, err = candidate.open(ctx, candidate.address); errors.Is(err, ErrAlreadyConnected) {
@@ -66,7 +66,7 @@ func (e *Endpoint) openStream(ctx context.Context, plan dialPlan) (*tcpStream, s
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			failures[candidate.kind] = cmp.Or(failures[candidate.kind], err)
+			failures[candidate.kind.isProxied()] = cmp.Or(failures[candidate.kind.isProxied()], err)
 			return socket, err
 		})
 	}
@@ -78,8 +78,8 @@ func (e *Endpoint) openStream(ctx context.Context, plan dialPlan) (*tcpStream, s
 	if err != nil {
 		if errors.Is(context.Cause(ctx), ErrAlreadyConnected) {
 			err = ErrAlreadyConnected
-		} else if failures[pathDirect] != nil && failures[pathProxied] != nil {
-			err = fmt.Errorf("%w; %w", failures[pathDirect], failures[pathProxied])
+		} else if failures[false] != nil && failures[true] != nil {
+			err = fmt.Errorf("%w; %w", failures[false], failures[true])
 		}
 		return nil, "", err
 	}
@@ -87,7 +87,7 @@ func (e *Endpoint) openStream(ctx context.Context, plan dialPlan) (*tcpStream, s
 		e.needsFallback.Store(index > 0)
 	}
 	stream := e.newTCPStream(socket)
-	stream.isProxied = candidates[index].kind == pathProxied
+	stream.kind = candidates[index].kind
 	return stream, candidates[index].address, nil
 }
 
@@ -102,22 +102,26 @@ type dialCandidate struct {
 func (e *Endpoint) listCandidates(plan dialPlan) []dialCandidate {
 	selector := e.config.Proxy
 	var direct, proxied []dialCandidate
-	for _, address := range plan.addresses {
+	for index, address := range plan.addresses {
+		directKind, proxiedKind := pathDirect+pathKind(index), pathProxied+pathKind(index)
 		if !selector.IsMandatory() {
-			direct = append(direct, dialCandidate{pathDirect, address, plan.openDirect})
+			direct = append(direct, dialCandidate{directKind, address, plan.openDirect})
 		}
 		if server, err := selector.SelectServer(address); err != nil {
-			proxied = append(proxied, dialCandidate{pathProxied, address, func(context.Context, string) (host.TCPSocket, error) { return nil, proxyError{err} }})
+			proxied = append(proxied, dialCandidate{proxiedKind, address, func(context.Context, string) (host.TCPSocket, error) { return nil, proxyError{err} }})
 		} else if server != nil {
-			proxied = append(proxied, dialCandidate{pathProxied, address, func(ctx context.Context, target string) (host.TCPSocket, error) {
+			proxied = append(proxied, dialCandidate{proxiedKind, address, func(ctx context.Context, target string) (host.TCPSocket, error) {
 				return e.openTunnel(ctx, plan, server, target)
 			}})
 		}
 	}
-	if e.stalls.choosePath(plan.remote).prefersProxy {
-		return slices.Concat(proxied, direct)
+	choice := e.stalls.choosePath(plan.remote)
+	if choice.prefersPort443 {
+		slices.Reverse(direct)
 	}
-	return slices.Concat(direct, proxied)
+	candidates := slices.Concat(direct, proxied)
+	first := max(slices.IndexFunc(candidates, func(candidate dialCandidate) bool { return candidate.kind >= choice.firstKind }), 0)
+	return slices.Concat(candidates[first:], candidates[:first])
 }
 
 func (e *Endpoint) openTunnel(ctx context.Context, plan dialPlan, server *proxy.Server, target string) (host.TCPSocket, error) {

@@ -27,18 +27,23 @@ const (
 	// These numbers of TCP stalls in a row change the connections to all nodes. One counts from the start.
 	smallSegmentStallCount = 2
 	quicStallCount         = 6
-	// proxyStallCount direct connections to one node stall before the proxy is tried first.
-	proxyStallCount = 2
+	// From fallbackStallCount TCP stalls with one node on, each makes the next kind of path go first.
+	fallbackStallCount = 2
 )
 
 // pathKind is how a connection reaches its remote node.
 type pathKind uint8
 
+// The kinds before pathQUIC are in the order of a dial's attempts.
 const (
 	pathDirect pathKind = iota
+	pathPort443
 	pathProxied
+	pathProxiedPort443
 	pathQUIC
 )
+
+func (k pathKind) isProxied() bool { return k == pathProxied || k == pathProxiedPort443 }
 
 // remoteID names a member, or a server by its HOST:PORT.
 type remoteID struct {
@@ -46,7 +51,7 @@ type remoteID struct {
 	address string
 }
 
-// stall counts the latest stalls of one kind of path to one node.
+// stall counts the latest stalls over TCP, or over QUIC, with one node. kind is that of the last.
 type stall struct {
 	kind     pathKind
 	count    int
@@ -63,6 +68,9 @@ type stallHistory struct {
 	// segments has carried data, and of tcpCount since any TCP connection has.
 	lastTCPStall            time.Time
 	fullSizeCount, tcpCount int
+	// lastFallback is the latest handshake with a server that needed another kind of path after a stall. A firewall
+	// that resets connections leaves no stall with a member, so only this tells the dials to members.
+	lastFallback stall
 }
 
 // reset forgets everything, as in another network.
@@ -70,6 +78,7 @@ func (h *stallHistory) reset() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.byRemote, h.lastTCPStall, h.fullSizeCount, h.tcpCount = map[remoteID]stall{}, time.Time{}, 1, 0
+	h.lastFallback = stall{}
 }
 
 func (h *stallHistory) addStall(remote remoteID, kind pathKind) {
@@ -77,7 +86,7 @@ func (h *stallHistory) addStall(remote remoteID, kind pathKind) {
 	defer h.mutex.Unlock()
 	maps.DeleteFunc(h.byRemote, func(_ remoteID, other stall) bool { return !other.isCurrent() })
 	added := stall{kind, 1, time.Now()}
-	if previous := h.byRemote[remote]; previous.kind == kind {
+	if previous := h.byRemote[remote]; (previous.kind == pathQUIC) == (kind == pathQUIC) {
 		added.count += previous.count
 	}
 	h.byRemote[remote] = added
@@ -85,6 +94,14 @@ func (h *stallHistory) addStall(remote remoteID, kind pathKind) {
 		h.tcpCount = 0
 	} else {
 		h.lastTCPStall, h.fullSizeCount, h.tcpCount = added.lastTime, h.fullSizeCount+1, h.tcpCount+1
+	}
+}
+
+func (h *stallHistory) addHandshake(remote remoteID, kind pathKind) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if kind != pathDirect && h.byRemote[remote].isCurrent() {
+		h.lastFallback = stall{kind, 1, time.Now()}
 	}
 }
 
@@ -98,7 +115,11 @@ func (h *stallHistory) addTCPProof(isFullSize bool) {
 }
 
 // pathChoice is the form of the next connection to one node.
-type pathChoice struct{ hasSmallSegments, prefersQUIC, prefersProxy bool }
+type pathChoice struct {
+	hasSmallSegments, prefersQUIC, prefersPort443 bool
+	// firstKind is where the order of the attempts starts.
+	firstKind pathKind
+}
 
 // choosePath takes the zero remoteID for a node that is not known yet.
 func (h *stallHistory) choosePath(remote remoteID) (choice pathChoice) {
@@ -107,8 +128,16 @@ func (h *stallHistory) choosePath(remote remoteID) (choice pathChoice) {
 	if time.Since(h.lastTCPStall) < stallLifetime {
 		choice = pathChoice{hasSmallSegments: h.fullSizeCount >= smallSegmentStallCount, prefersQUIC: h.tcpCount >= quicStallCount}
 	}
+	if h.lastFallback.isCurrent() && !h.lastFallback.kind.isProxied() {
+		choice.prefersPort443 = true
+	} else if h.lastFallback.isCurrent() && remote.member != 0 { // A registration through the proxy would make the member restricted.
+		choice.firstKind = pathProxied
+	}
 	if last := h.byRemote[remote]; last.isCurrent() {
-		choice = pathChoice{true, last.kind != pathQUIC, last.kind == pathDirect && last.count >= proxyStallCount}
+		choice.hasSmallSegments, choice.prefersQUIC = true, last.kind != pathQUIC
+		if last.kind != pathQUIC && last.count >= fallbackStallCount {
+			choice.firstKind, choice.prefersPort443 = (last.kind+1)%pathQUIC, false
+		}
 	}
 	return choice
 }

@@ -86,6 +86,7 @@ func (e *Endpoint) dialHost(ctx context.Context, isRegistration bool, addresses 
 		stream.Conn = tls.Client(&stream.batcher, tlsConfig)
 		if conn, err = e.authenticateTCP(ctx, stream, stream.HandshakeContext); err == nil {
 			conn.path.recordDial(ctx, remote)
+			e.stalls.addHandshake(remote, stream.getKind())
 		} else if errors.Is(err, errHandshake) && !errors.Is(err, context.Canceled) {
 			e.recordStall(remote, stream.getKind()) // A firewall may accept every connection, and answer it itself.
 		}

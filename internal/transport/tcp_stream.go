@@ -21,7 +21,7 @@ type tcpStream struct {
 	socket            host.TCPSocket
 	batcher           recordBatcher
 	handshakeDuration time.Duration
-	isProxied         bool
+	kind              pathKind
 
 	// windowOpenTime, if not nil, is a time before which the last write keeps the window full.
 	windowOpenTime           atomic.Pointer[time.Time]
@@ -64,12 +64,7 @@ func (s *tcpStream) expectBytes(byteCount int) {
 	}
 }
 
-func (s *tcpStream) getKind() pathKind {
-	if s.isProxied {
-		return pathProxied
-	}
-	return pathDirect
-}
+func (s *tcpStream) getKind() pathKind { return s.kind }
 
 // The errors below mean that the socket is already closed, which is the goal.
 

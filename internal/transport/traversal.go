@@ -63,7 +63,7 @@ func (e *Endpoint) DiscoverRoute(ctx context.Context, coordinator *Conn, observe
 		OtherServers:     otherServers,
 		RequestDialBack:  func(ctx context.Context, port uint16) bool { return e.requestDialBack(ctx, coordinator, port) },
 		OpenPort443:      func(ctx context.Context) bool { return e.openPort443(ctx, coordinator) },
-		IsProxied:        coordinator.path.kind == pathProxied,
+		IsProxied:        coordinator.path.kind.isProxied(),
 		IsProxyMandatory: e.config.Proxy.IsMandatory(),
 		IsClosed:         coordinator.IsClosed,
 	})

@@ -33,6 +33,18 @@ func TestMemberTradesFromAClosedNetwork(t *testing.T) {
 		s.startMember(1, "", "")
 		s.waitUntilFirstMemberTrades()
 	})
+	runInNamespace(t, "port443AfterResets", nil, func(s *testSwarm) {
+		s.filterHome(1, "iifname link1 meta l4proto tcp accept")
+		s.runScript(0, `nft 'table inet inspection {
+			chain filter { iifname link1 tcp dport != 443 meta length > 100 reject with tcp reset; }
+			chain forwarded { type filter hook forward priority 0; jump filter; }
+			chain served { type filter hook input priority 0; jump filter; }
+		}'`)
+		s.startServer(443)
+		s.startOtherMembers()
+		s.startMember(1, "", "")
+		s.waitUntilFirstMemberTrades()
+	})
 	runInNamespace(t, "tinyproxy", []string{"tinyproxy"}, func(s *testSwarm) {
 		s.filterHome(1, onlyProxy)
 		s.startTinyproxy()
