@@ -33,19 +33,42 @@ func (s *Seeder) RecordSkip(member identity.MemberID, firstPiece, pieceCount int
 func (r *recipient) skipsPieces() bool { return r.skipped != pieceRange{} }
 
 // RecordPreference makes member's part of the first copy begin with the pieces in [first, end),
-// which may come from the network.
+// which may come from the network. The other members' parts follow, so that it can trade for the rest.
 func (s *Seeder) RecordPreference(member identity.MemberID, first, end int) {
-	if r := s.recipients[member]; r != nil {
-		r.preferred = pieceRange{max(first, 1), min(end, s.config.PieceCount)} // Piece 0 is the file table's.
+	r := s.recipients[member]
+	if r == nil {
+		return
+	}
+	r.preferred = pieceRange{max(first, 1), min(end, s.config.PieceCount)} // Piece 0 is the file table's.
+	if _, ok := s.findUnassigned(r.preferred); ok && !r.isPreferring {
+		r.isPreferring, s.preferring = true, append(s.preferring, r)
 	}
 }
 
-// selectSeedingPiece returns a piece that the swarm lacks. hasPending must be true.
+func (s *Seeder) findUnassigned(pieces pieceRange) (piece int, ok bool) {
+	if pieces.first >= pieces.end {
+		return 0, false
+	}
+	piece = s.seedQueue.unassigned.FindNext(pieces.first - 1)
+	return piece, pieces.first <= piece && piece < pieces.end
+}
+
+// selectSeedingPiece returns a piece that the swarm lacks. hasPending must be true. Another member's
+// preference overtakes no lost piece, and none that the operator's order puts earlier.
 func (s *Seeder) selectSeedingPiece(r *recipient) int {
-	if r.preferred.first < r.preferred.end {
-		if piece := s.seedQueue.unassigned.FindNext(r.preferred.first - 1); r.preferred.first <= piece && piece < r.preferred.end {
+	if piece, ok := s.findUnassigned(r.preferred); ok {
+		return piece
+	}
+	pending, ranks := s.seedQueue.selectPending(), s.config.PieceRanks
+	for ; len(s.preferring) > 0 && !s.seedQueue.lost.Has(pending); s.preferring = s.preferring[1:] {
+		oldest := s.preferring[0]
+		if piece, ok := s.findUnassigned(oldest.preferred); ok && oldest.presentIndex >= 0 {
+			if ranks != nil && ranks[pending] < ranks[piece] {
+				break
+			}
 			return piece
 		}
+		oldest.isPreferring = false
 	}
-	return s.seedQueue.selectPending()
+	return pending
 }

@@ -82,6 +82,7 @@ type Seeder struct {
 
 	recipients     map[identity.MemberID]*recipient // kept after Remove, so reconnecting resets no count
 	present        []*recipient
+	preferring     []*recipient // those whose preferred range may have unassigned pieces, oldest first
 	absentCount    int
 	mayBeNewCohort bool
 	queues         [GrantReasonCount]*indexheap.Heap[*recipient]
@@ -110,6 +111,7 @@ type recipient struct {
 	hasFullSampleRescue bool
 	// The arguments of the last RecordSkip and RecordPreference.
 	skipped, preferred pieceRange
+	isPreferring       bool // it is in Seeder.preferring
 
 	lastUploadRate    int64
 	virtualStart      float64 // see fairQueue

@@ -22,6 +22,13 @@ const (
 	changeLost   = 1
 )
 
+// Twice the piece count plus one of these values is no change, but states whether the sender waits
+// for pieces that the receiver holds.
+const (
+	waitEnded   = 1
+	waitStarted = 2
+)
+
 const (
 	// maxStaleDivisor bounds the unannounced part of the pieces that a partner needs.
 	maxStaleDivisor = 4
@@ -99,6 +106,14 @@ func encodeSnapshotMarker(pieceCount int) []byte {
 
 // Announce implements trade.Partner.
 func (p *partner) Announce() []byte {
+	if p.isWaitedFor != p.isWaitAnnounced {
+		p.isWaitAnnounced, p.announcement.isForced = p.isWaitedFor, true
+		signal := uint64(waitEnded)
+		if p.isWaitedFor {
+			signal = waitStarted
+		}
+		p.announcement.data = wire.AppendUvarints(p.announcement.data, 2*uint64(p.swarm.picker.Held().Len())+signal)
+	}
 	if !p.announcement.isDue(p.holdings) {
 		return nil
 	}
@@ -133,10 +148,14 @@ func (p *partner) ApplyAnnouncement(data []byte) error {
 	}
 	for cursor.Len() > 0 {
 		// After an error this applies one change to piece 0, and the session ends.
-		value := int(cursor.ReadUvarint(2*uint64(pieceCount) - 1))
-		if value%2 == changeGained {
+		switch value := int(cursor.ReadUvarint(2*uint64(pieceCount) + waitStarted)); {
+		case value == 2*pieceCount:
+			return errors.New("the partner's bitmap is not at the start of its announcement")
+		case value > 2*pieceCount:
+			p.isPartnerWaiting = value == 2*pieceCount+waitStarted
+		case value%2 == changeGained:
 			picker.AddPartnerPiece(p.holdings, value/2)
-		} else {
+		default:
 			picker.RemovePartnerPiece(p.holdings, value/2)
 		}
 	}

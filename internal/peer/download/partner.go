@@ -26,6 +26,12 @@ type partner struct {
 	meteredBytes int64 // the part of stats.ReceivedBytes that receiveRate has counted
 	delivery     deliveryMeter
 	isDeferred   bool // the last Pick left the missing pieces to faster partners
+
+	urgentPieces []int // that open swaps have requested
+	isSupplier   bool  // it has a missing urgent piece, or one of urgentPieces
+	isWaitedFor  bool  // it is a supplier, or the download is at its first or last pieces
+	// isPartnerWaiting is its claim that this member is its supplier. isWaitAnnounced is this member's last such claim.
+	isPartnerWaiting, isWaitAnnounced bool
 }
 
 // Pick implements trade.Partner.
@@ -39,7 +45,7 @@ func (p *partner) Pick(now time.Time, isAnswer bool) (wire.PieceID, bool) {
 
 func (p *partner) pickPiece(now time.Time, isAnswer bool) (piece int, ok bool) {
 	s := p.swarm
-	if p.holdings == nil || !s.hasBacklogRoom(isAnswer) || !s.isTrading() || !p.mayAgreeSwap() {
+	if p.holdings == nil || !s.hasBacklogRoom(isAnswer) && !(p.IsExpedited() && s.countUnsent() < 2*s.answerBacklogLimit) || !s.isTrading() || !p.mayAgreeSwap() {
 		return 0, false
 	}
 	if s.store.IsBacklogFull() {
@@ -52,25 +58,32 @@ func (p *partner) pickPiece(now time.Time, isAnswer bool) (piece int, ok bool) {
 	if !isAnswer && p.stats.OpenCount >= min(p.holdings.NeededCount(), p.computeDepth(now)) {
 		return 0, false
 	}
-	piece, ok = s.picker.Pick(p.holdings)
+	piece, ok = p.reservePiece()
 	p.isDeferred = ok && p.wouldDelayCompletion(piece, p.stats.OpenCount)
 	if p.isDeferred {
 		s.picker.Release(piece)
 		return 0, false
+	}
+	if ok {
+		p.countSwap(piece)
 	}
 	return piece, ok
 }
 
 // hasBacklogRoom reports whether one more piece may be added to the upload backlog.
 func (s *swarm) hasBacklogRoom(isAnswer bool) bool {
-	unsentCount := 0
+	unsentCount := s.countUnsent()
+	return unsentCount < s.backlogLimit || isAnswer && unsentCount < s.answerBacklogLimit
+}
+
+func (s *swarm) countUnsent() (unsentCount int) {
 	for _, p := range s.unevenPartners {
 		unsentCount += min(p.stats.UnsentCount, 1) // The other transfers are empty.
 	}
 	for _, p := range s.partners {
 		unsentCount += p.stats.UnsentCount
 	}
-	return unsentCount < s.backlogLimit || isAnswer && unsentCount < s.answerBacklogLimit
+	return unsentCount
 }
 
 // computeDepth returns the number of open swaps that keeps the pair busy.

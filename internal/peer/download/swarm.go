@@ -44,6 +44,7 @@ type swarm struct {
 	// The limits on the sum of the partners' UnsentCount, for a request and for an answer.
 	backlogLimit, answerBacklogLimit int
 
+	urgency   urgency
 	swapMeter demand.SwapMeter
 	// tradingStart is since when the member has been trading with a piece to offer, or zero.
 	tradingStart time.Time
@@ -82,6 +83,7 @@ func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 	for _, p := range s.partners {
 		p.updateRecord(now)
 	}
+	s.planUrgentSwaps(now)
 	s.partnerSet.UpdateReserve(now, partners.ReserveTerms{IsOriginLost: s.isOriginLost, MissingCount: s.picker.MissingCount(), TimeLeft: s.config.Header.Deadline.Sub(now)})
 	s.partnerSet.AdaptTarget(now, s.readBottleneckUtilization())
 	s.partnerSet.Rotate(now, s.config.Uplink.Utilization())
@@ -93,6 +95,9 @@ func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 	}
 	s.publishProgress()
 	timers := s.partnerSet.Timers()
+	if s.urgency.hasWaitingPair {
+		timers.Round = min(timers.Round, max(timers.Round/4, latencyBoundRound))
+	}
 	if s.isLatencyBound() {
 		timers.Round = min(timers.Round, latencyBoundRound)
 	}
@@ -104,6 +109,7 @@ func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 		MaxRetryInterval: timers.Idle,
 		RedialInterval:   timers.Idle,
 		StallTimeout:     timers.Stall,
+		IsSearching:      s.partnerSet.IsSearching(),
 	}
 	if s.config.Uplink.Rate() == 0 && s.guessedRate == 0 {
 		config.RoundInterval = min(config.RoundInterval, maxInitialRound)
@@ -136,7 +142,9 @@ func (s *swarm) AddPartner(now time.Time, stats *trade.PartnerStats) trade.Partn
 	if !s.mayTradeWith(stats.Member) {
 		return nil
 	}
-	if hasRoom := s.partnerSet.HasRoomFor(hasScarcePath, stats.UploadRate) || stats.IsOftenRefused && s.partnerSet.MakeRoom(now); !hasRoom {
+	hasRoom := s.partnerSet.HasRoomFor(hasScarcePath, stats.UploadRate)
+	isGuest := !hasRoom && stats.IsSearching && s.partnerSet.HasGuestRoom()
+	if hasRoom = hasRoom || isGuest || stats.IsOftenRefused && s.partnerSet.MakeRoom(now); !hasRoom {
 		return nil
 	}
 	p := &partner{
@@ -145,6 +153,7 @@ func (s *swarm) AddPartner(now time.Time, stats *trade.PartnerStats) trade.Partn
 		delivery:     newDeliveryMeter(now, s.config.Header.PieceSize, stats.UploadRate),
 	}
 	p.record.SetScarcePath(hasScarcePath)
+	p.record.SetGuest(isGuest)
 	s.partners = append(s.partners, p)
 	return p
 }

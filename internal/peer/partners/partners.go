@@ -46,6 +46,7 @@ type Set struct {
 	lastStarved  time.Time
 	quota        quota
 	reserve      reserve
+	urgency      urgency
 	lastRotation time.Time
 	lastRoomMade time.Time
 	adaptation   adaptation
@@ -60,6 +61,9 @@ type Partner struct {
 	retired      bool
 	isRestricted bool
 	isSurplus    bool
+	supply       Supply
+	isWaiting    bool // see SetSupply
+	isGuest      bool
 	progress     int // see SetProgress
 
 	// The arguments of SetNeed.
@@ -107,13 +111,13 @@ func (s *Set) HasRoomFor(hasScarcePath bool, uploadRate float64) bool {
 }
 
 func (s *Set) countRoom() int {
-	return min(s.extendTarget()+s.parameters.PartnerTarget(), maxPartnerCount) - len(s.partners)
+	return min(s.extendTarget()+s.parameters.PartnerTarget()+s.countSearchSlots(), maxPartnerCount) - len(s.partners)
 }
 
 // CountFreeSlots returns the number of partners to look for. An idle
 // partner leaves a free slot at once, though it stays in case it gains a piece.
 func (s *Set) CountFreeSlots() int {
-	return max(0, min(s.extendTarget()-s.countProductive(), s.countRoom()))
+	return max(0, min(max(s.extendTarget()-s.countProductive(), s.countSearchSlots()), s.countRoom()))
 }
 
 func (s *Set) countProductive() (partnerCount int) {
@@ -177,6 +181,9 @@ func (s *Set) Observe(now time.Time, partner *Partner, tradable bool, receivedBy
 // ShouldDrop reports whether to stop agreeing swaps with partner. A slow partner
 // is kept until its replacement has connected. A lowered target drops the slowest partners beyond the limit.
 func (s *Set) ShouldDrop(now time.Time, partner *Partner) bool {
+	if s.hasOverstayed(now, partner) {
+		return true
+	}
 	if now.Sub(partner.lastTradable) >= s.getIdleTimeout(partner) {
 		// In a small swarm there is no replacement, and it may gain a piece.
 		return len(s.partners) > s.target
@@ -223,7 +230,7 @@ func (s *Set) Rotate(now time.Time, utilization float64) {
 	}
 	for rank, partner := range measured {
 		slow := rank == 0 || rank < len(measured)/3 && partner.computeRate(now) < slowShare*meanRate
-		partner.retired = slow && !partner.hasScarcePath() && utilization < busyUtilization
+		partner.retired = slow && !partner.isIrreplaceable() && utilization < busyUtilization
 		partner.windowStart, partner.windowStartBytes = now, partner.receivedBytes
 	}
 }

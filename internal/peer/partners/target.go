@@ -119,10 +119,10 @@ func (s *Set) raiseTarget(now time.Time, utilization float64) {
 	s.adaptation.heldUntil = now.Add(holdTime)
 }
 
-// listDroppable returns the partners, slowest first, except those with a scarce path and new ones, whose rate is still rising.
+// listDroppable returns the partners, slowest first, except irreplaceable ones and new ones, whose rate is still rising.
 func (s *Set) listDroppable(now time.Time) []*Partner {
 	droppable := slices.DeleteFunc(slices.Clone(s.partners), func(partner *Partner) bool {
-		return partner.hasScarcePath() || now.Sub(partner.added) < s.timers.Starvation
+		return partner.isIrreplaceable() || now.Sub(partner.added) < s.timers.Starvation
 	})
 	slices.SortStableFunc(droppable, func(a, b *Partner) int { return cmp.Compare(a.computeMeanRate(now), b.computeMeanRate(now)) })
 	return droppable

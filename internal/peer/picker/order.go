@@ -30,6 +30,9 @@ type FileOrder struct {
 	minNeededCount int
 	// heldGroupCount counts the leading groups that are known to be held.
 	heldGroupCount int
+	// lateGroup is the result of Picker.ChooseFirstGroup, or zero. firstGroupSize is that of the group that was first before.
+	lateGroup      fileGroup
+	firstGroupSize int
 }
 
 // fileGroup is the pieces first <= index < end of adjacent files of one rank.
@@ -57,6 +60,9 @@ func NewFileOrder(header manifest.Header, files []manifest.File, ranks []int, he
 		return cmp.Or(min(a.rank, 0)-min(b.rank, 0), b.progress-a.progress, cmp.Compare(a.randomKey, b.randomKey))
 	})
 	order := &FileOrder{groups: interleaveRanks(groups)}
+	if len(groups) > 0 {
+		order.firstGroupSize = order.groups[0].end - order.groups[0].first
+	}
 	if slices.ContainsFunc(ranks, func(rank int) bool { return rank > 0 }) {
 		order.minNeededCount = header.PieceCount() / minNeededDivisor
 	}

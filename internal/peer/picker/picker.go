@@ -177,7 +177,12 @@ func (p *Picker) Pick(partner *Holdings) (piece int, ok bool) {
 		p.fillEmptySample(partner, p.excludedOrDeferred)
 	}
 	p.fillEmptySample(partner, p.excluded)
-	p.selection = p.sample.SelectRarest(p.selection[:0], 1, p.holders, p.random)
+	return p.reserveRarest(p.holders)
+}
+
+// reserveRarest reserves the piece of the sample that the fewest of holders contain, and empties the sample.
+func (p *Picker) reserveRarest(holders [][]uint64) (piece int, ok bool) {
+	p.selection = p.sample.SelectRarest(p.selection[:0], 1, holders, p.random)
 	for piece := range IteratePieces(p.selection) {
 		return piece, p.Reserve(piece)
 	}

@@ -52,7 +52,7 @@ func (s *Store) Run(ctx context.Context) {
 			}
 			scanTimer.Reset(interval)
 		case <-rulesTimer.C:
-			rulesTimer.Reset(wait.UntilTick(rulesPollInterval))
+			rulesTimer.Reset(wait.UntilTick(s.getRulesPollInterval()))
 			if s.isSelectionStale() {
 				scanTimer.Reset(0)
 			}

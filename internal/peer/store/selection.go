@@ -10,8 +10,19 @@ import (
 	"pollen/internal/protocol/manifest"
 )
 
-// rulesPollInterval separates the checks for a SetPreference of another process.
-const rulesPollInterval = 2 * time.Second
+// rulesPollInterval separates the checks for a SetPreference of another process. While pieces
+// arrive, the process is awake anyway, and a member may be waiting for a file.
+const (
+	rulesPollInterval     = 2 * time.Second
+	busyRulesPollInterval = 100 * time.Millisecond
+)
+
+func (s *Store) getRulesPollInterval() time.Duration {
+	if time.Since(s.Status().LastReceipt) < rulesPollInterval {
+		return busyRulesPollInterval
+	}
+	return rulesPollInterval
+}
 
 // Selection is the operator's order and the member's preferences, applied to a file table.
 // It is immutable.

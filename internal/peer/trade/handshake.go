@@ -28,7 +28,7 @@ func (s *session) initiateHandshake(swarm *swarmState) error {
 	var own *wire.Handshake
 	err := s.updateState(func() (err error) {
 		if own, err = s.prepareHandshakeLocked(swarm); err == nil {
-			own.IsOftenRefused = swarm.refusals.IsOftenRefused()
+			own.IsOftenRefused, own.IsSearching = swarm.refusals.IsOftenRefused(), swarm.config.IsSearching
 		}
 		return err
 	})
@@ -177,7 +177,7 @@ func (s *session) openSwapsLocked(own, remote *wire.Handshake) error {
 	}
 	now := time.Now()
 	s.lastProgress, s.stats.Member, s.stats.UploadRate = now, s.member, float64(remote.UploadRate)
-	s.stats.IsOftenRefused = remote.IsOftenRefused
+	s.stats.IsOftenRefused, s.stats.IsSearching = remote.IsOftenRefused, remote.IsSearching
 	switch policy, hasUnevenPolicy := s.swarm.Swarm.(UnevenPolicy); {
 	case s.swarm.isDraining:
 	case !s.isUneven:

@@ -41,10 +41,15 @@ type PacedConn interface {
 func (s *sender) run() error {
 	defer s.releasePiece()
 	s.conn.SetExpedited(s.isUneven && s.stats.IsInbound)
+	var isExpedited, wasExpedited bool
 	for {
 		blockLimit := s.computeBlockLimit(s.engine.config.Network.UploadRate())
-		if err := s.updateState(func() error { s.fillBatchLocked(blockLimit); return nil }); err != nil {
+		if err := s.updateState(func() error { s.fillBatchLocked(blockLimit); isExpedited = s.isExpedited; return nil }); err != nil {
 			return err
+		}
+		if isExpedited != wasExpedited {
+			s.conn.SetExpedited(isExpedited)
+			wasExpedited = isExpedited
 		}
 		var err error
 		switch {

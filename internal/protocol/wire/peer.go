@@ -56,6 +56,8 @@ type Handshake struct {
 	IsUneven bool `cbor:"6,keyasint,omitempty"`
 	// IsOftenRefused asks a member without a free slot to make room, because most others have refused the initiator.
 	IsOftenRefused bool `cbor:"170,keyasint,omitempty"`
+	// IsSearching asks a member without a free slot for its holdings, and for a slot if it has what the initiator waits for.
+	IsSearching bool `cbor:"210,keyasint,omitempty"`
 }
 
 // Type implements Message.
