@@ -47,7 +47,8 @@ func (s *swarm) planUrgentSwaps(now time.Time) {
 		}
 	}
 	s.partnerSet.UpdateUrgency(now, partners.UrgencyTerms{
-		IsMissing: !s.urgency.pieces.IsEmpty(), SpareCount: s.urgency.spareCount, Utilization: s.config.Uplink.Utilization(),
+		IsMissing: !s.urgency.pieces.IsEmpty(), IsUnoffered: s.picker.HasUnoffered(s.urgency.pieces),
+		SpareCount: s.urgency.spareCount, Utilization: s.config.Uplink.Utilization(),
 	})
 }
 

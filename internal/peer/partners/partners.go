@@ -117,7 +117,7 @@ func (s *Set) countRoom() int {
 // CountFreeSlots returns the number of partners to look for. An idle
 // partner leaves a free slot at once, though it stays in case it gains a piece.
 func (s *Set) CountFreeSlots() int {
-	return max(0, min(max(s.extendTarget()-s.countProductive(), s.countSearchSlots()), s.countRoom()))
+	return max(0, min(max(s.extendTarget()-s.countProductive(), min(s.countSearchSlots(), 2*searchSlotCount)), s.countRoom()))
 }
 
 func (s *Set) countProductive() (partnerCount int) {

@@ -24,6 +24,8 @@ const (
 type UrgencyTerms struct {
 	// IsMissing reports that an urgent piece is neither held nor reserved.
 	IsMissing bool
+	// IsUnoffered reports that no partner holds one of those.
+	IsUnoffered bool
 	// SpareCount is the number of open swaps for other pieces.
 	SpareCount int
 	// Utilization is the share of the uplink in use, or zero if unknown.
@@ -32,10 +34,13 @@ type UrgencyTerms struct {
 
 // urgency is the state of UpdateUrgency.
 type urgency struct {
-	spareLimit  float64
-	isLimiting  bool
-	isSearching bool
-	updated     time.Time
+	spareLimit    float64
+	isLimiting    bool
+	isSearching   bool
+	supplierCount int
+	updated       time.Time
+	// lastUnneeded is when the member last waited for no piece, or had a supplier.
+	lastUnneeded time.Time
 }
 
 // Supply is what a partner can contribute to the urgent pieces.
@@ -81,10 +86,18 @@ func (s *Set) hasOverstayed(now time.Time, partner *Partner) bool {
 func (s *Set) UpdateUrgency(now time.Time, terms UrgencyTerms) {
 	u := &s.urgency
 	elapsed, wasLimiting := now.Sub(u.updated), u.isLimiting
-	u.updated, u.isLimiting = now, false
+	u.updated, u.supplierCount = now, 0
 	for _, partner := range s.partners {
-		u.isLimiting = u.isLimiting || partner.supply == Supplier && terms.Utilization > 0
+		if partner.supply == Supplier {
+			u.supplierCount++
+		}
 	}
+	if !terms.IsMissing || u.supplierCount > 0 {
+		u.lastUnneeded = now
+	}
+	// Swaps with a future supplier would queue behind the spare ones, so the limit also applies for the first while without any.
+	expectsSupplier := terms.IsMissing && now.Sub(u.lastUnneeded) < s.timers.Rotation
+	u.isLimiting = terms.Utilization > 0 && (u.supplierCount > 0 || expectsSupplier)
 	switch {
 	case !u.isLimiting || !wasLimiting:
 		u.spareLimit = 0
@@ -98,7 +111,7 @@ func (s *Set) UpdateUrgency(now time.Time, terms UrgencyTerms) {
 	if terms.IsMissing && u.isSearching {
 		s.dropNonSuppliers()
 	}
-	u.isSearching = terms.IsMissing && (!u.isLimiting || u.spareLimit >= 1)
+	u.isSearching = terms.IsMissing && (terms.IsUnoffered || !u.isLimiting || u.spareLimit >= 1)
 }
 
 // MaySwapSpare reports whether a member with spareCount open swaps for pieces that are not urgent may agree another.
@@ -109,7 +122,7 @@ func (s *Set) MaySwapSpare(spareCount int) bool {
 // countSearchSlots returns the number of partners that the search adds to the limit.
 func (s *Set) countSearchSlots() int {
 	if s.urgency.isSearching {
-		return searchSlotCount
+		return searchSlotCount + min(s.urgency.supplierCount, s.parameters.PartnerTarget())
 	}
 	return 0
 }

@@ -1,6 +1,7 @@
 package picker
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 
@@ -9,10 +10,15 @@ import (
 
 // journal/first-films.md has the measurements behind these values.
 const (
-	// A member chooses its first group anew until it holds 1/firstGroupChoiceDivisor of that group.
-	firstGroupChoiceDivisor = 8
-	// It is late if minWholeHolderCount partners hold a whole group by then.
-	minWholeHolderCount = 2
+	// A member is late if minHolderCount partners each hold minHolderShare of one group before all its
+	// own pieces are maxLateShare of its first group. It chooses anew until they are maxChoosingShare.
+	minHolderCount   = 2
+	minHolderShare   = 0.75
+	maxLateShare     = 0.25
+	maxChoosingShare = 0.5
+	// A group's holders need pieces of other groups, and each takes such a piece once. One of them
+	// costs resaleCost swaps, because some holders already have it.
+	resaleCost = 2
 )
 
 // PieceRange is the pieces First <= index < End.
@@ -41,40 +47,48 @@ func (p *Picker) FindUrgentRange() PieceRange {
 	return PieceRange{}
 }
 
-// ChooseFirstGroup makes one group urgent for a member that has just begun among partners with whole
-// groups. Of those that have the rank and at least half the size of its first group, it takes the
-// one that most partners hold whole. It costs a pass over each partner's bitmap until the choice is final.
+// ChooseFirstGroup makes one group urgent for a member that has just begun among partners that are far
+// ahead. Of those with the rank and at least half the size of its first group, it takes the one that
+// needs the fewest swaps. It costs a pass over those partners' bitmaps until the choice is final.
 func (p *Picker) ChooseFirstGroup() {
-	if p.order == nil || len(p.order.groups) == 0 {
+	order := p.order
+	if order == nil || len(order.groups) == 0 || order.groups[0].rank < 0 {
 		return
 	}
-	groups := p.order.groups
-	front := groups[0]
-	if front.rank < 0 || p.held.Count()-p.tablePieceCount > (front.end-front.first)/firstGroupChoiceDivisor {
+	heldShare := float64(p.held.Count()-p.tablePieceCount) / float64(order.firstGroupSize)
+	if heldShare > maxChoosingShare || heldShare > maxLateShare && order.lateGroup == (fileGroup{}) {
 		return
 	}
-	bestIndex, bestCount := -1, minWholeHolderCount-1
-	for index, group := range groups {
-		size := group.end - group.first
-		if group.rank != front.rank || 2*size < p.order.firstGroupSize || p.skipped.CountRange(group.first, group.end) == size {
+	bestIndex, bestCost := -1, math.Inf(1)
+	for index, group := range order.groups {
+		if group.rank != order.groups[0].rank || 2*(group.end-group.first) < order.firstGroupSize {
 			continue
 		}
-		holderCount := 0
-		for _, partner := range p.partners {
-			if partner.Count() >= size && partner.pieces.CountRange(group.first, group.end) == size {
-				holderCount++
-			}
-		}
-		if holderCount > bestCount {
-			bestIndex, bestCount = index, holderCount
+		if cost := p.estimateGroupCost(group); cost < bestCost {
+			bestIndex, bestCost = index, cost
 		}
 	}
 	if bestIndex >= 0 {
-		best := groups[bestIndex]
-		p.order.groups = slices.Insert(slices.Delete(groups, bestIndex, bestIndex+1), 0, best)
-		p.order.lateGroup = best
-		p.order.Rewind()
+		order.lateGroup = order.groups[bestIndex]
+		order.groups = slices.Insert(slices.Delete(order.groups, bestIndex, bestIndex+1), 0, order.lateGroup)
+		order.Rewind()
 	}
+}
+
+// estimateGroupCost returns the swaps that complete group, as a share of its size. It is infinite
+// if the group has too few holders or needs no piece.
+func (p *Picker) estimateGroupCost(group fileGroup) float64 {
+	size, holderCount := float64(group.end-group.first), 0.0
+	for _, partner := range p.partners {
+		if float64(partner.Count()) >= size && float64(partner.pieces.CountRange(group.first, group.end)) >= minHolderShare*size {
+			holderCount++
+		}
+	}
+	missingShare := 1 - float64(p.heldOrSkipped.CountRange(group.first, group.end))/size
+	if holderCount < minHolderCount || missingShare == 0 {
+		return math.Inf(1)
+	}
+	return missingShare * (1 + resaleCost/holderCount)
 }
 
 // CountPickable returns the number of missing pieces in pieces that partner holds.
@@ -83,6 +97,20 @@ func (p *Picker) CountPickable(partner *Holdings, pieces PieceRange) (pieceCount
 		pieceCount += bits.OnesCount64(p.getPickableWord(partner, wordIndex) & bitmap.MaskRange(wordIndex, pieces.First, pieces.End))
 	}
 	return pieceCount
+}
+
+// HasUnoffered reports whether one of pieces is missing, and no partner holds it.
+func (p *Picker) HasUnoffered(pieces PieceRange) bool {
+	for wordIndex := pieces.First / bitmap.WordBits; wordIndex*bitmap.WordBits < pieces.End; wordIndex++ {
+		unoffered := bitmap.MaskRange(wordIndex, pieces.First, pieces.End) &^ p.excluded.Words()[wordIndex]
+		for _, holder := range p.holders {
+			unoffered &^= holder[wordIndex]
+		}
+		if unoffered != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // PickInRange is Pick for the file table and pieces only, deferred ones included.
