@@ -54,13 +54,13 @@ func (s *Seeder) findUnassigned(pieces pieceRange) (piece int, ok bool) {
 }
 
 // selectSeedingPiece returns a piece that the swarm lacks. hasPending must be true. Another member's
-// preference overtakes no lost piece, and none that the operator's order puts earlier.
+// preference overtakes no piece of the file table, no lost one, and none that the operator's order puts earlier.
 func (s *Seeder) selectSeedingPiece(r *recipient) int {
 	if piece, ok := s.findUnassigned(r.preferred); ok {
 		return piece
 	}
 	pending, ranks := s.seedQueue.selectPending(), s.config.PieceRanks
-	for ; len(s.preferring) > 0 && !s.seedQueue.lost.Has(pending); s.preferring = s.preferring[1:] {
+	for ; len(s.preferring) > 0 && pending >= s.config.TablePieceCount && !s.seedQueue.lost.Has(pending); s.preferring = s.preferring[1:] {
 		oldest := s.preferring[0]
 		if piece, ok := s.findUnassigned(oldest.preferred); ok && oldest.presentIndex >= 0 {
 			if ranks != nil && ranks[pending] < ranks[piece] {

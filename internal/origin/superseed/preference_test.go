@@ -66,3 +66,15 @@ func TestFirstCopyBeginsWithWhatAMemberPrefers(t *testing.T) {
 		t.Errorf("the first grants are %v, expected pieces 900 and up", grants[:100])
 	}
 }
+
+func TestOtherMembersAreSeededWithAPreferredRangeNext(t *testing.T) {
+	f := newSeederFixture()
+	f.addMembers(4, Demand{})
+	f.RecordPreference(1, 900, math.MaxInt)
+	f.now = f.now.Add(time.Minute)
+	grants := f.deliverAll()
+	checkOneCopy(t, grants)
+	if slices.ContainsFunc(grants[:100], func(grant Grant) bool { return grant.Piece >= f.config.TablePieceCount && grant.Piece < 900 }) {
+		t.Errorf("the first grants are %v, expected the file table and pieces 900 and up for all members", grants[:100])
+	}
+}

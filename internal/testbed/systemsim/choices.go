@@ -60,6 +60,9 @@ func (m *member) setPreference(random *rand.Rand) {
 		return
 	}
 	preferences := []store.Preference{store.PreferSkip, store.PreferSkip, store.PreferRemove, store.PreferRemove, store.PreferFirst, store.PreferNormal}
+	if m.swarm.plan.PutsFilesFirst {
+		preferences = []store.Preference{store.PreferFirst}
+	}
 	made := choice{preference: drawElement(random, preferences), path: drawElement(random, listed).Path, finishedFiles: fileSet{}}
 	packName := getPackName(made.path)
 	for random.IntN(3) == 0 {

@@ -33,6 +33,8 @@ type Plan struct {
 	Stream *StreamPlan
 	// SharesFirstServer runs the first origin and the first coordinator as "pollen serve" does.
 	SharesFirstServer bool
+	// PutsFilesFirst makes every file choice store.PreferFirst.
+	PutsFilesFirst bool
 	// Faults are in order of Start.
 	Faults []Fault
 }
