@@ -1,0 +1,44 @@
+# First films
+
+## Problem
+
+A film that a member put first took 1.9 to 6.5 times as long as its link needs, and a late joiner's first film 2.5 to 3.4 times (5 to 7 at bf0ac614).
+The preference applied only within what each partner offered. A member downloads no faster than it uploads, so every swap with a partner
+that lacked the film took its place. The slowest cases waited half a minute for five pieces whose only holder had no free slot.
+
+## Method
+
+Real processes on four shared cores: 24 members limited to 40 Mbit/s, and 20 films of 50 MB. Four members ask during the origin's first copy,
+four after it, and four join then. Figures are times divided by the missing bytes at the nominal rate, lowest and highest of a group, in one run each.
+The limit counts headers, so 1.085 is the floor.
+
+## Steps
+
+Each row adds to the one above.
+
+| | Early request | Later request | Late joiner |
+|---|---|---|---|
+| Before | 1.89-4.91 | 2.34-6.45 | 2.54-3.36 |
+| Other swaps only fill an idle uplink; both ends expedite a supplier's session; a search with two slots; the origin seeds the film next, to everybody; a late joiner chooses one film; the preference is polled every 100 ms instead of 2 s | 1.38-4.06 | 1.51 to over 3 | 1.44-1.48 |
+| Full members admit searching guests; shorter rounds and more backlog for waiting pairs; the first pieces count as urgent | 1.34-1.44 | 1.46-1.60 | 1.31-1.40 |
+| The search goes on until every piece is offered; the limit on other swaps applies before the first supplier | 1.25-1.33 | 1.37-1.60 | 1.28-**2.68** |
+| A late joiner counts partners with three quarters of a film, and may choose anew until half | 1.23-1.37 | 1.40-1.48 | 1.42-1.49 |
+
+- **A wrong guess** was that a full uplink needs no search. The film's last 30 pieces then came from three holders that were found last, at half the rate.
+- **Whole holders** were the wrong count. Most members hold 95% of several films, so one late joiner saw too few, and kept a film that it had drawn at random.
+- **A late joiner cannot pay with the film**, which its holders have. Each piece of another file buys one piece from each holder, so k holders cost 1/k more swaps.
+  That is why it takes the film with the most holders, and why its other swaps fetch what the suppliers lack.
+
+## What remains
+
+The traces of a later request show 191 pieces of the film, at 17.6 swaps a second, and about 75 others:
+
+- 45 to 50 swaps were agreed before the request, three with each of 16 partners. A pair's log is sent in order, and both ledgers have recorded it. That is 2.7 s for a film of any size.
+- 25 to 30 serve the other three requesters and the late joiners, for whom this member is the only holder of ten pieces each. Refusing them would only move the delay.
+
+## Not built
+
+- **Matching by holdings at the coordinator.** It would need every member's files in its reports, which are paid egress, and would not work in an outage.
+  A probe costs one handshake and a bitmap, and the existing connection tokens and introduction interval bound it. With 14 films and random orders, one member in 14 begins with each.
+- **A larger part of the first copy for the requester.** The film would then exist on one member only, and a false claim would earn bytes.
+- The fluid simulator does not model urgent pieces.
