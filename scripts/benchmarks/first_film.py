@@ -41,6 +41,13 @@ class Wait:
         return self.ratio > 0
 
 
+def has_file_table(workspace: Workspace, member: Member) -> bool:
+    try:
+        return bool(workspace.run_pollen("files", "list", member.output_directory))
+    except RuntimeError:
+        return False
+
+
 def request_film(workspace: Workspace, group: str, member: Member, excluded_paths: set[str]) -> Wait:
     """Asks for the last film of which member holds the least."""
     films = [film for film in json.loads(workspace.run_pollen("files", "list", member.output_directory, "--json")) if film["path"] not in excluded_paths]
@@ -59,7 +66,7 @@ def measure(workspace: Workspace) -> Figures:
     for member in members[:INITIAL_COUNT]:
         member.start_peer("--upload-limit", f"{UPLOAD_RATE}B/s")
     late_time = time.monotonic() + LATE_TIME_FACTOR * workspace.size / BUDGET_RATE
-    workspace.wait_until(lambda: all(member.read_status().get("held_bytes", 0) > 10**6 for member in members[:GROUP_SIZE]))
+    workspace.wait_until(lambda: all(has_file_table(workspace, member) for member in members[:GROUP_SIZE]))
 
     waits: list[Wait] = []
 

@@ -45,7 +45,7 @@ func (p *partner) Pick(now time.Time, isAnswer bool) (wire.PieceID, bool) {
 
 func (p *partner) pickPiece(now time.Time, isAnswer bool) (piece int, ok bool) {
 	s := p.swarm
-	if p.holdings == nil || !s.hasBacklogRoom(isAnswer) && !(p.IsExpedited() && s.countUnsent() < 2*s.answerBacklogLimit) || !s.isTrading() || !p.mayAgreeSwap() {
+	if p.holdings == nil || !p.hasBacklogRoom(isAnswer) || !s.isTrading() || !p.mayAgreeSwap() {
 		return 0, false
 	}
 	if s.store.IsBacklogFull() {
@@ -68,6 +68,14 @@ func (p *partner) pickPiece(now time.Time, isAnswer bool) (piece int, ok bool) {
 		p.countSwap(piece)
 	}
 	return piece, ok
+}
+
+// hasBacklogRoom has a higher limit for a pair that is waited for, whose swaps overtake the backlog.
+func (p *partner) hasBacklogRoom(isAnswer bool) bool {
+	if p.isSupplier || p.isPartnerWaiting {
+		return p.swarm.countUnsent() < 2*p.swarm.answerBacklogLimit
+	}
+	return p.swarm.hasBacklogRoom(isAnswer)
 }
 
 // hasBacklogRoom reports whether one more piece may be added to the upload backlog.

@@ -31,13 +31,14 @@ func (r PieceRange) IsEmpty() bool { return r.First >= r.End }
 func (r PieceRange) Has(piece int) bool { return r.First <= piece && piece < r.End }
 
 // FindUrgentRange returns the next pieces that somebody waits for, of which at least one is missing, or an
-// empty range. They are files that the member has moved to the front, or else those of ChooseFirstGroup.
+// empty range. They are files that the member has moved to the front, or else those of ChooseFirstGroup,
+// which yield to the pieces of leaving partners while the origin is lost.
 func (p *Picker) FindUrgentRange() PieceRange {
 	if p.order == nil {
 		return PieceRange{}
 	}
 	for _, group := range p.order.listRemainingGroups(p.heldOrSkipped) {
-		if group.rank >= 0 && group != p.order.lateGroup {
+		if group.rank >= 0 && (group != p.order.lateGroup || p.isOriginLost) {
 			break
 		}
 		if p.excluded.CountRange(group.first, group.end) < group.end-group.first {
@@ -131,6 +132,8 @@ func (p *Picker) PickForResale(partner *Holdings, buyers []*Holdings) (piece int
 	for index, buyer := range buyers {
 		holders[index] = buyer.pieces.Words()
 	}
-	p.samplePack(partner, p.excluded)
+	if p.samplePack(partner, p.excludedOrDeferred); p.sample.CandidateCount() == 0 {
+		p.samplePack(partner, p.excluded)
+	}
 	return p.reserveRarest(holders)
 }
