@@ -109,7 +109,6 @@ func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 		MaxRetryInterval: timers.Idle,
 		RedialInterval:   timers.Idle,
 		StallTimeout:     timers.Stall,
-		IsSearching:      s.partnerSet.IsSearching(),
 	}
 	if s.config.Uplink.Rate() == 0 && s.guessedRate == 0 {
 		config.RoundInterval = min(config.RoundInterval, maxInitialRound)
@@ -142,18 +141,19 @@ func (s *swarm) AddPartner(now time.Time, stats *trade.PartnerStats) trade.Partn
 	if !s.mayTradeWith(stats.Member) {
 		return nil
 	}
-	hasRoom := s.partnerSet.HasRoomFor(hasScarcePath, stats.UploadRate)
-	isGuest := !hasRoom && stats.IsSearching && s.partnerSet.HasGuestRoom()
-	if hasRoom = hasRoom || isGuest || stats.IsOftenRefused && s.partnerSet.MakeRoom(now); !hasRoom {
+	if hasRoom := s.partnerSet.HasRoomFor(hasScarcePath, stats.UploadRate) || stats.IsOftenRefused && s.partnerSet.MakeRoom(now); !hasRoom {
 		return nil
 	}
+	return s.admitPartner(now, stats)
+}
+
+func (s *swarm) admitPartner(now time.Time, stats *trade.PartnerStats) *partner {
 	p := &partner{
 		swarm: s, stats: stats, record: s.partnerSet.Add(now),
 		announcement: newSnapshot(s.picker.Held()),
 		delivery:     newDeliveryMeter(now, s.config.Header.PieceSize, stats.UploadRate),
 	}
-	p.record.SetScarcePath(hasScarcePath)
-	p.record.SetGuest(isGuest)
+	p.record.SetScarcePath(s.config.Topology.HasScarcePath(stats.Member))
 	s.partners = append(s.partners, p)
 	return p
 }

@@ -6,6 +6,7 @@ import (
 
 	"pollen/internal/peer/partners"
 	"pollen/internal/peer/picker"
+	"pollen/internal/peer/trade"
 )
 
 // A supplier is short of pieces to request if it needs fewer than minResaleCount beyond its open swaps.
@@ -79,3 +80,21 @@ func (p *partner) countSwap(piece int) {
 
 // IsExpedited implements trade.ExpeditingPartner.
 func (p *partner) IsExpedited() bool { return p.isWaitedFor || p.isPartnerWaiting }
+
+// IsSearching implements trade.SearchingPolicy.
+func (s *swarm) IsSearching() bool { return s.partnerSet.IsSearching() }
+
+// AddGuest implements trade.SearchingPolicy.
+func (s *swarm) AddGuest(now time.Time, stats *trade.PartnerStats) trade.Partner {
+	if !s.mayTradeWith(stats.Member) || !s.partnerSet.HasGuestRoom() {
+		return nil
+	}
+	p := s.admitPartner(now, stats)
+	p.record.MarkGuest()
+	return p
+}
+
+var (
+	_ trade.SearchingPolicy   = (*swarm)(nil)
+	_ trade.ExpeditingPartner = (*partner)(nil)
+)

@@ -73,8 +73,8 @@ func (s *Set) HasGuestRoom() bool {
 	return guestCount < maxGuestCount && len(s.partners) < maxPartnerCount
 }
 
-// SetGuest records whether the partner was added by HasGuestRoom.
-func (p *Partner) SetGuest(isGuest bool) { p.isGuest = isGuest }
+// MarkGuest records that the partner was added because of HasGuestRoom.
+func (p *Partner) MarkGuest() { p.isGuest = true }
 
 // hasOverstayed reports whether partner is a guest that neither side waits for, and that is still beyond the limit.
 func (s *Set) hasOverstayed(now time.Time, partner *Partner) bool {

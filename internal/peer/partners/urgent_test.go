@@ -60,7 +60,7 @@ func TestGuestsAreFewAndStayOnlyWhileTheyWait(t *testing.T) {
 	var guests []*Partner
 	for set.HasGuestRoom() {
 		guest := set.Add(now)
-		guest.SetGuest(true)
+		guest.MarkGuest()
 		guests = append(guests, guest)
 	}
 	if len(guests) != maxGuestCount || set.ShouldDrop(now, guests[1]) {

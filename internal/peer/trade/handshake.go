@@ -28,7 +28,7 @@ func (s *session) initiateHandshake(swarm *swarmState) error {
 	var own *wire.Handshake
 	err := s.updateState(func() (err error) {
 		if own, err = s.prepareHandshakeLocked(swarm); err == nil {
-			own.IsOftenRefused, own.IsSearching = swarm.refusals.IsOftenRefused(), swarm.config.IsSearching
+			own.IsOftenRefused, own.IsSearching = swarm.refusals.IsOftenRefused(), swarm.isSearchingLocked()
 		}
 		return err
 	})
@@ -177,11 +177,11 @@ func (s *session) openSwapsLocked(own, remote *wire.Handshake) error {
 	}
 	now := time.Now()
 	s.lastProgress, s.stats.Member, s.stats.UploadRate = now, s.member, float64(remote.UploadRate)
-	s.stats.IsOftenRefused, s.stats.IsSearching = remote.IsOftenRefused, remote.IsSearching
+	s.stats.IsOftenRefused = remote.IsOftenRefused
 	switch policy, hasUnevenPolicy := s.swarm.Swarm.(UnevenPolicy); {
 	case s.swarm.isDraining:
 	case !s.isUneven:
-		s.partner = s.swarm.AddPartner(now, &s.stats)
+		s.partner = s.swarm.addPartnerLocked(now, &s.stats, remote.IsSearching)
 	case hasUnevenPolicy && swaps.CanDonate():
 		s.partner = policy.AddUnevenPartner(now, &s.stats)
 	}

@@ -121,9 +121,6 @@ func (s *session) runRoundLocked(now time.Time) {
 		s.requestPiecesLocked(now)
 	}
 	s.swaps.RejectOffers()
-	if partner, ok := s.partner.(ExpeditingPartner); ok {
-		s.isExpedited = partner.IsExpedited()
-	}
 	if s.partner == nil {
 		s.swaps.QueueClose()
 	}

@@ -44,7 +44,11 @@ func (s *sender) run() error {
 	var isExpedited, wasExpedited bool
 	for {
 		blockLimit := s.computeBlockLimit(s.engine.config.Network.UploadRate())
-		if err := s.updateState(func() error { s.fillBatchLocked(blockLimit); isExpedited = s.isExpedited; return nil }); err != nil {
+		if err := s.updateState(func() error {
+			s.fillBatchLocked(blockLimit)
+			isExpedited = s.isExpeditedLocked(wasExpedited)
+			return nil
+		}); err != nil {
 			return err
 		}
 		if isExpedited != wasExpedited {

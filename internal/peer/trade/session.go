@@ -54,7 +54,6 @@ type session struct {
 	outbox            []wire.Message
 	offered           deltaExchange
 	closeSent         bool
-	isExpedited       bool // see ExpeditingPartner
 	hasSentSlowSync   bool
 	hasSlowPartner    bool // it has sent wire.SlowSync
 	mayHaveLostPieces bool // a resumed transfer is of a stream, whose pieces expire, or of another content

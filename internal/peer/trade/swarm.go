@@ -84,8 +84,6 @@ type DeferringPolicy interface {
 type RoundConfig struct {
 	// FreeSlots is the number of additional partners to connect to.
 	FreeSlots int
-	// IsSearching is the claim of that name in the wire.Handshake of each dial.
-	IsSearching bool
 	// RoundInterval is the shortest time between rounds. A round causes at
 	// most one ledger sync, so it trades the latency of agreement against CPU.
 	RoundInterval time.Duration
@@ -125,20 +123,14 @@ type Partner interface {
 	Remove()
 }
 
-// ExpeditingPartner is a Partner whose session can have more than an equal share of a busy uplink.
-type ExpeditingPartner interface {
-	// IsExpedited is called in every round.
-	IsExpedited() bool
-}
-
 // PartnerStats describes one session. The engine updates it at the start of each round
 // and after each request. A Policy may keep the pointer, and only reads through it.
 type PartnerStats struct {
 	Member identity.MemberID
 	// IsInbound is true if the member asked for the session.
 	IsInbound bool
-	// IsOftenRefused and IsSearching are the member's unverified claims in wire.Handshake.
-	IsOftenRefused, IsSearching bool
+	// IsOftenRefused is the member's unverified claim in wire.Handshake.
+	IsOftenRefused bool
 	// UploadRate is the unverified rate that the member advertises, in bytes per second, or zero.
 	UploadRate float64
 	// OpenCount is the number of pieces requested and not yet received.
