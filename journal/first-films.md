@@ -29,6 +29,13 @@ Each row adds to the one above.
 - **A late joiner cannot pay with the film**, which its holders have. Each piece of another file buys one piece from each holder, so k holders cost 1/k more swaps.
   That is why it takes the film with the most holders, and why its other swaps fetch what the suppliers lack.
 
+`scripts/benchmark.py first_film` asks for four different films each time. Median and highest of four members, one run each:
+
+| Films | Early request | Later request | Late joiner |
+|---|---|---|---|
+| 20 of 50 MB | 1.35, 1.67 | 1.42, 1.50 | 1.39, 1.52 |
+| 10 of 200 MB | 1.24, 1.35 | 1.22, 1.28 | 1.23, 1.24 |
+
 ## What remains
 
 The traces of a later request show 191 pieces of the film, at 17.6 swaps a second, and about 75 others:
