@@ -25,7 +25,7 @@ func TestAmendmentsWaitForTheBudgetButRevokeAtOnce(t *testing.T) {
 	for _, member := range []identity.MemberID{1, 2} {
 		revoked := registerMember(t, cluster, 0, member, tradingReport)
 		stamp.Position.Index++
-		envelope, _ := catalog.SignAmendment(issuer.PrivateKey(), *catalog.Membership{Revoked: catalog.MemberSet{member}}.ApplyTo(current), stamp)
+		envelope, _ := catalog.SignAmendment(issuer.PrivateKey(), current, *catalog.Membership{Revoked: catalog.MemberSet{member}}.ApplyTo(current), stamp)
 		if current, err = current.Amend(envelope); err != nil {
 			t.Fatal(err)
 		}

@@ -108,14 +108,14 @@ func (s *ShopLog) Update(ctx context.Context, mayWrite bool, edit func(*ShopTran
 
 // signAmendment returns nil if members need no new catalog for change.
 func signAmendment(t *ShopTransaction, change catalog.Membership, stamp changelog.Stamp) ([]byte, error) {
-	if len(change.Revoked)+len(change.Sets) == 0 && !t.Catalog.Published().IsFarBelow(t.Catalog.MemberCount) {
+	if len(change.Revoked)+len(change.Sets) == 0 && !t.Base.Catalog.Published().IsFarBelow(t.Catalog.MemberCount) {
 		return nil, nil
 	}
-	envelope, err := catalog.SignAmendment(t.Key.PrivateKey(), *t.Catalog, stamp)
+	envelope, err := catalog.SignAmendment(t.Key.PrivateKey(), t.Base.Catalog, *t.Catalog, stamp)
 	if err != nil {
 		return nil, err
 	}
-	amended, err := t.Catalog.Amend(envelope)
+	amended, err := t.Base.Catalog.Amend(envelope)
 	for _, set := range change.Sets {
 		if err == nil && len(set.Added) > len(set.Removed) {
 			err = roster.CheckRevocationRoom(amended)

@@ -198,6 +198,7 @@ func TestRecoveryKeepsTheSalesAndRequestsOfBothBranches(t *testing.T) {
 func TestRecoveryKeepsAShopKeyRevoked(t *testing.T) {
 	original := initDirectory(t)
 	first := openTestShop(t, original).key
+	openTestShop(t, original).sellTicket("b@example.org") // The next sale needs no amendment, so only the log checks its key.
 	backup := copyDirectory(t, original)
 	requireNoError(t, original.RevokeShopKey(false))
 	second, err := original.IssueShopKey()
@@ -249,11 +250,43 @@ func TestAmendmentOfARevokedKeyRevokesNobody(t *testing.T) {
 	requireNoError(t, directory.RevokeShopKey(false))
 	stamp := former.Entry
 	stamp.Position.Index += 1000
-	envelope, err := catalog.SignAmendment(key.PrivateKey(), *catalog.Membership{Revoked: catalog.MemberSet{1}}.ApplyTo(former), stamp)
+	envelope, err := catalog.SignAmendment(key.PrivateKey(), former, *catalog.Membership{Revoked: catalog.MemberSet{1}}.ApplyTo(former), stamp)
 	requireNoError(t, err)
 	forged, err := former.Amend(envelope)
 	requireNoError(t, err)
 	if directory.Catalogs.Add(forged); directory.Catalogs.IsRevoked(1) || directory.CheckCurrent() != nil {
 		t.Errorf("actual catalogs %v, expected only the operator's", directory.Catalogs.List())
+	}
+}
+
+func TestFirstAmendmentAfterACommandReachesMembers(t *testing.T) {
+	directory := initDirectory(t)
+	members, err := directory.RegisterLabels([]string{"a@example.org", "b@example.org", "c@example.org"})
+	requireNoError(t, err)
+	shop := openTestShop(t, directory)
+	for _, step := range []struct {
+		juror string
+		edit  func(*ShopTransaction) ([]identity.MemberID, error)
+	}{
+		{"a@example.org", func(t *ShopTransaction) ([]identity.MemberID, error) {
+			return t.Revoke(roster.Person{Member: members[1]})
+		}},
+		{"c@example.org", func(t *ShopTransaction) ([]identity.MemberID, error) {
+			return t.ChangeGroups(roster.Person{Member: members[2]}, nil, []string{"jury"})
+		}},
+	} {
+		_, err := directory.SetGroup("jury", Reference(step.juror), true)
+		requireNoError(t, err)
+		view, err := shop.Update(t.Context(), true, func(transaction *ShopTransaction) {
+			_, err := step.edit(transaction)
+			requireNoError(t, err)
+			transaction.Key = shop.key
+		})
+		requireNoError(t, err)
+		received, err := catalog.Decode(directory.Catalogs.OperatorKey(), view.Catalog.Signed())
+		requireNoError(t, err)
+		if !received.IsRevoked(members[1]) || !slices.Equal(received.Groups["jury"], members[:1]) {
+			t.Errorf("members get the revocations %v and the jury %v, expected %v and %v", received.Revoked, received.Groups["jury"], members[1:2], members[:1])
+		}
 	}
 }

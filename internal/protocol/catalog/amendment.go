@@ -47,9 +47,10 @@ func (c *Catalog) Base() *Catalog {
 	return c.base
 }
 
-// SignAmendment returns the envelope for Amend that gives members the membership of next, in the entry with stamp.
-func SignAmendment(shopKey ed25519.PrivateKey, next Catalog, stamp changelog.Stamp) ([]byte, error) {
-	base := next.Base()
+// SignAmendment returns the envelope for Amend that gives members the membership of next, which is an edited copy of current,
+// in the entry with stamp. Such a copy may be its own Base.
+func SignAmendment(shopKey ed25519.PrivateKey, current *Catalog, next Catalog, stamp changelog.Stamp) ([]byte, error) {
+	base := current.Base()
 	change := DiffMembership(base, &next)
 	next.unlistSmallRanges()
 	payload, err := cbor.Marshal(amendment{base.Entry, stamp, next.MemberCount, next.UnlistedCount, next.LaterRanges, change.Revoked, change.Sets})

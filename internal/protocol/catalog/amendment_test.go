@@ -38,7 +38,7 @@ func (f amendmentFixture) signBase(epoch, index uint32, edit func(*Catalog)) *Ca
 func (f amendmentFixture) amendBase(base *Catalog, issuer *identity.Issuer, stamp changelog.Stamp) (*Catalog, error) {
 	next := *Membership{Revoked: MemberSet{2}, Sets: map[string]SetChange{"jury": {Added: MemberSet{3}, Removed: MemberSet{1}}}}.ApplyTo(base)
 	next.Budget = 1
-	envelope, err := SignAmendment(issuer.PrivateKey(), next, stamp)
+	envelope, err := SignAmendment(issuer.PrivateKey(), base, next, stamp)
 	if err != nil {
 		f.Fatal(err)
 	}
