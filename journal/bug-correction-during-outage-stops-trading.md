@@ -9,3 +9,7 @@
   With 120,000 members and 48 GB that is 400 kB: a larger change still waits for an origin there.
 - **Test.** `TestTradingGoesOnAfterACorrectionDuringAnOutageOfEveryOrigin`, formerly an expected failure. The last member finished 79 to 92 simulated seconds after the outage, and now 4 to 7 s (12 seeds). Its uplinks are 60 kB/s instead of 25, at which
   the members stalled each other at the start and two of them never had the first table.
+- **Review,** by a model that wrote none of this. The replacement is weaker than the plan that it replaced: on that plan 7 of 60 runs still need 30 s or more after the outage. In the one examined, two members never asked for a patch.
+  A patch needs the former table, and so does the reuse of stored pieces, so such a member starts the new version empty. With 20 real members that all had the table, trading went on to 91% with both servers down, also across restarts.
+- **Open.** `TestKnownIssueMemberWithoutTheFormerTableWaitsForAnOrigin` shows the remainder: 23-39 s after the outage, against 9-16 s if the member has the table. A threefold stall timeout before a session's first piece,
+  while a rate is unknown, left 2 of 60 slow runs, but keeps a free rider three times as long, and was dropped. A fix needs a server to send the former table, which the member then has to verify against a header that it no longer follows.

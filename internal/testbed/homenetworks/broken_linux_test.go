@@ -5,8 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"pollen/internal/testbed/namespacetest"
 )
 
 // translateHome gives a home a NAT that changes TCP ports, so that two such homes need QUIC.
@@ -44,7 +42,7 @@ func (s *testSwarm) startNAT64() (commandPrefix string) {
 }
 
 func TestMemberTradesFromABrokenNetwork(t *testing.T) {
-	namespacetest.BuildPrograms(t)
+	buildPrograms(t)
 	expectTrading := func(s *testSwarm, commandPrefix string) {
 		s.startServer(7400)
 		s.startOtherMembers()

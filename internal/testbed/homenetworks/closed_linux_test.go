@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"pollen/internal/testbed/namespacetest"
 )
 
 const (
@@ -25,7 +23,7 @@ func (s *testSwarm) startTinyproxy() {
 }
 
 func TestMemberTradesFromAClosedNetwork(t *testing.T) {
-	namespacetest.BuildPrograms(t)
+	buildPrograms(t)
 	runInNamespace(t, "port443", nil, func(s *testSwarm) {
 		s.filterHome(1, "iifname link1 tcp dport 443 accept")
 		s.startServer(443)

@@ -33,6 +33,14 @@ type testSwarm struct {
 	homes     map[int]int // the process that holds each namespace
 }
 
+// buildPrograms skips a short run, because the race detector would not see the programs.
+func buildPrograms(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs real members")
+	}
+	namespacetest.BuildPrograms(t)
+}
+
 // runInNamespace runs test as a parallel subtest in a new namespace, unless one of programs is missing.
 func runInNamespace(t *testing.T, name string, programs []string, test func(*testSwarm)) {
 	t.Run(name, func(t *testing.T) {
