@@ -4,8 +4,10 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"sync"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/parallel"
 	"pollen/internal/protocol/bitmap"
 )
 
@@ -17,6 +19,8 @@ const (
 	busyByteCount = 64 << 20
 	// FileCost is the number of bytes whose download takes as much CPU time as that of one empty file.
 	FileCost = 64 << 10
+	// prefetchedStepCount is the number of steps in a batch that is prefetched. Only its first waits for the disk.
+	prefetchedStepCount = 16
 )
 
 // hashBatch is a set of files that are hashed together, so that a piece which they share is hashed once.
@@ -86,7 +90,12 @@ func (p *pack) verifyBatch() (damaged []int, err error) {
 		}
 	}
 	count := min(len(batch.pieces), p.countBatchPieces())
+	var prefetcher sync.WaitGroup
+	if workerCount := p.countPrefetchWorkers(batch); workerCount > 0 {
+		prefetcher.Go(func() { p.prefetchPieces(batch.pieces[count:min(2*count, len(batch.pieces))], workerCount) })
+	}
 	damaged, err = p.findDamage(batch.pieces[:count])
+	prefetcher.Wait()
 	batch.pieces = batch.pieces[count:]
 	if len(damaged)+len(batch.pieces) > 0 || err != nil {
 		return damaged, err
@@ -100,6 +109,25 @@ func (p *pack) verifyBatch() (damaged []int, err error) {
 	return nil, p.recordFinishedFiles(slices.DeleteFunc(files, func(index int) bool { return !p.finished.Has(index) })...)
 }
 
+// countPrefetchWorkers is zero for new files, which are still in the page cache.
+func (p *pack) countPrefetchWorkers(batch *hashBatch) int {
+	if !disk.SupportsPrefetch || batch != &p.finalBatch {
+		return 0
+	}
+	return p.countHashWorkers() / 2
+}
+
+func (p *pack) prefetchPieces(pieces []int, workerCount int) {
+	extents := p.listExtents(pieces...)
+	_ = parallel.Run(disk.LimitOpenFiles(workerCount), len(extents), func(_, position int) error { // The hashing meets any error again.
+		extent := extents[position]
+		return p.useFile(extent.FileIndex, 0, func(file disk.File) error {
+			disk.Prefetch(file, extent.FileOffset, int64(extent.Length))
+			return nil
+		})
+	})
+}
+
 // startHashing fills batch with queued files. It returns the pieces of files that are gone.
 func (p *pack) startHashing(batch *hashBatch) (lost []int, err error) {
 	batch.pieces = nil
@@ -108,8 +136,12 @@ func (p *pack) startHashing(batch *hashBatch) (lost []int, err error) {
 	if batch == &p.partialBatch {
 		candidates = p.queued.Difference(p.finalized)
 	}
+	pieceLimit := p.countBatchPieces()
+	if p.countPrefetchWorkers(batch) > 0 {
+		pieceLimit *= prefetchedStepCount
+	}
 	for index := range candidates.All() {
-		if len(batch.pieces) >= p.countBatchPieces() {
+		if len(batch.pieces) >= pieceLimit {
 			break
 		}
 		if p.mayHaveCiphertext(index) || hasUnlockingFile && !p.isUnlocking(index) { // A released film comes first.
