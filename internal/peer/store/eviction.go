@@ -95,12 +95,13 @@ func (s *Store) evictBlockingFiles() error {
 // listBlockingPaths returns the final paths of the unfinished, selected files that exist, and the directories of the table that are files.
 func (p *pack) listBlockingPaths() map[string]bool {
 	blocking := map[string]bool{}
-	for index, file := range p.table.Files {
-		if p.files[index].isFinalized() || p.files[index].isOmitted() || p.isOccupied(index) {
-			continue
-		}
-		if _, err := p.Lstat(p.getFinalPath(index)); err == nil {
-			blocking[file.Path] = true
+	files := p.listFilesAwaitingPaths()
+	for position, exists := range mapFiles(p, files, func(index int) bool {
+		_, err := p.Lstat(p.getFinalPath(index))
+		return err == nil
+	}) {
+		if exists {
+			blocking[p.table.Files[files[position]].Path] = true
 		}
 	}
 	for _, directory := range p.listDirectories() {

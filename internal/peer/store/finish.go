@@ -19,15 +19,15 @@ func (p *pack) inspectOutput() error {
 	if err := p.makeUsableDirectories(); err != nil {
 		return err
 	}
-	for index := range p.files {
-		if p.files[index].isFinalized() || p.files[index].isOmitted() || p.isOccupied(index) {
-			continue
-		}
-		if _, err := p.inspectFinalPath(index); ignoreNotExist(err) != nil && !disk.IsInaccessible(err) {
-			return err
-		}
-	}
-	return nil
+	return cmp.Or(mapFiles(p, p.listFilesAwaitingPaths(), func(index int) error {
+		_, err := p.inspectFinalPath(index)
+		return ignoreInaccessible(ignoreNotExist(err))
+	})...)
+}
+
+// listFilesAwaitingPaths returns the selected files that lack their final paths, unless an occupant has those.
+func (p *pack) listFilesAwaitingPaths() []int {
+	return slices.DeleteFunc(slices.Collect(p.finalized.Missing()), func(index int) bool { return p.files[index].isOmitted() || p.isOccupied(index) })
 }
 
 // makeUsableDirectories creates the pack's directories. It accepts one that permissions forbid, which later

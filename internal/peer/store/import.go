@@ -19,17 +19,24 @@ type importer struct {
 
 // findImportableFiles reports whether a file that lacks pieces has appeared or changed at
 // its final path since the last call, as when the member moves it back or undoes an edit.
-func (p *pack) findImportableFiles() (isFound bool) {
+func (p *pack) findImportableFiles() bool {
+	var files []int
 	for index := range p.files {
-		file, info := &p.files[index], disk.Info{}
-		if file.missingCount > 0 {
-			if current, err := p.inspectFinalPath(index); err == nil {
-				info, isFound = current, isFound || current != file.importInfo
-			}
+		if p.files[index].missingCount > 0 {
+			files = append(files, index)
+		} else {
+			p.files[index].importInfo = disk.Info{}
 		}
-		file.importInfo = info
 	}
-	return isFound
+	return slices.Contains(mapFiles(p, files, func(index int) bool {
+		info, err := p.inspectFinalPath(index)
+		if err != nil {
+			info = disk.Info{}
+		}
+		previous := p.files[index].importInfo
+		p.files[index].importInfo = info
+		return err == nil && info != previous
+	}), true)
 }
 
 // planImport sets importer if a missing piece may be on disk, or in the contents of a patch.
