@@ -140,7 +140,7 @@ func (d *distribution) applyDemandLocked(s *session, demand *wire.PackDemand) er
 	d.superSeeder.Update(time.Now(), s.member, superseed.Demand{
 		UploadRate: demand.UploadRate, MissingCount: demand.MissingCount, IsEmpty: demand.IsEmpty,
 		IsStarved: demand.IsStarved, Shortfall: demand.Shortfall, ConfirmedShortfall: demand.Ticket.PieceCount, Candidates: demand.Candidates,
-		Lag: demand.Lag, SlowLag: demand.SlowLag, DeadlineLag: demand.DeadlineLag, HasEarlierVersion: demand.IsDelta,
+		IsAtRisk: demand.IsAtRisk, Lag: demand.Lag, SlowLag: demand.SlowLag, DeadlineLag: demand.DeadlineLag, HasEarlierVersion: demand.IsDelta,
 	})
 	d.requestUploadLocked(s, time.Now())
 	return nil

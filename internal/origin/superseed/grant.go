@@ -62,6 +62,8 @@ type Demand struct {
 	ConfirmedShortfall int
 	// Lag is the number of pieces of matched rescue that it asks for. SlowLag and DeadlineLag are the more urgent parts (demand.Lag).
 	Lag, SlowLag, DeadlineLag int
+	// IsAtRisk states that swaps would not bring those pieces by the deadline either.
+	IsAtRisk bool
 	// Candidates are the member's rarest missing pieces, as many as
 	// grants.ChooseCandidateCount says. Rescue and assist choose among them. The
 	// Seeder takes ownership.

@@ -131,16 +131,18 @@ func (a *matchedAccount) reserveForDeadline(r *recipient, demand Demand) {
 	r.reservedCount = pieceCount
 }
 
-// computeMatchedOrder puts the members that risk the deadline first, then the slowest, and in each class the smallest lag.
-// So a limit that is too low for all completes those that need least, instead of nobody.
+// computeMatchedOrder follows the order of the plans. Members at risk go before the other slow ones, because they
+// need those pieces anyway. In each class the smallest lag goes first, so a limit that is too low for all completes those that need least, instead of nobody.
 func (s *Seeder) computeMatchedOrder(r *recipient) float64 {
 	switch {
 	case r.demand.DeadlineLag > 0:
 		return float64(r.demand.DeadlineLag)
-	case r.demand.SlowLag > 0:
+	case r.demand.SlowLag > 0 && r.demand.IsAtRisk:
 		return float64(s.config.PieceCount + r.demand.SlowLag)
+	case r.demand.SlowLag > 0:
+		return float64(2*s.config.PieceCount + r.demand.SlowLag)
 	default:
-		return float64(2*s.config.PieceCount + r.demand.Lag)
+		return float64(3*s.config.PieceCount + r.demand.Lag)
 	}
 }
 

@@ -119,6 +119,15 @@ func TestMatchedRescueServesTheDeadlineAndThenTheSmallestLag(t *testing.T) {
 	}
 }
 
+func TestMatchedRescueServesMembersAtRiskBeforeThoseThatAreOnlySlow(t *testing.T) {
+	f := newSeederFixture(enableMatched)
+	f.addMembers(4, Demand{})
+	f.runMatched(10*time.Second, map[identity.MemberID]Demand{1: {Lag: 10, SlowLag: 10}, 2: {Lag: 100, SlowLag: 50, IsAtRisk: true}}, 0)
+	if f.held[1].Count() > 0 || f.held[2].Count() == 0 {
+		t.Errorf("actual %d and %d pieces, expected them only for member 2", f.held[1].Count(), f.held[2].Count())
+	}
+}
+
 func TestMatchedRescueServesTheSlowPlanBeforeTheFastOne(t *testing.T) {
 	f := newSeederFixture(enableMatched)
 	f.addMembers(4, Demand{})

@@ -76,6 +76,7 @@ func Build(now time.Time, header *manifest.Header, progress Progress, isStalled,
 	demand.IsEmpty = progress.MissingCount == pieceCount
 	demand.IsStarved = progress.IsStarved && !demand.IsEmpty
 	demand.Lag, demand.SlowLag, demand.DeadlineLag = progress.Lag.PieceCount, progress.Lag.SlowCount, progress.Lag.DeadlineCount
+	demand.IsAtRisk = progress.Lag.IsAtRisk
 	if shortfall := computeAssistClaim(now, header, progress); shortfall > 0 {
 		demand.Shortfall, demand.Ticket = shortfall, progress.Ticket
 	}

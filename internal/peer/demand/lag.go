@@ -37,6 +37,8 @@ const (
 type Lag struct {
 	// PieceCount is the largest, SlowCount that of the slow plan and DeadlineCount that for the deadline.
 	PieceCount, SlowCount, DeadlineCount int
+	// IsAtRisk reports that swaps at their recent rate would miss the deadline.
+	IsAtRisk bool
 }
 
 // LagMeter finds out whether barter serves a member. It compares the missing pieces with three plans, which
@@ -87,6 +89,7 @@ func (m *LagMeter) MeasureLag(now time.Time, header *manifest.Header, progress P
 		lag.PieceCount, lag.SlowCount = computeLag(progress, missingCount, m.fastCount), computeLag(progress, missingCount, m.slowCount)
 	}
 	lag.PieceCount = max(lag.PieceCount, lag.DeadlineCount)
+	lag.IsAtRisk = lag.PieceCount > 0 && progress.SwapRate.BytesPerSecond*timeLeft.Seconds() < float64(missingCount)*float64(header.PieceSize)
 	return lag
 }
 

@@ -46,6 +46,7 @@ type PackDemand struct {
 	Lag         int             `cbor:"150,keyasint,omitempty"`
 	DeadlineLag int             `cbor:"151,keyasint,omitempty"`
 	SlowLag     int             `cbor:"152,keyasint,omitempty"`
+	IsAtRisk    bool            `cbor:"153,keyasint,omitempty"`
 	// IsDelta asks for a DeltaOffer before each PackGrant.
 	IsDelta bool `cbor:"190,keyasint,omitempty"`
 }

@@ -78,7 +78,7 @@ func (o *origin) updateSession(m *member) {
 	o.superSeeder.Update(toTime(o.now), m.plan.ID(), superseed.Demand{
 		UploadRate: next.UploadRate, MissingCount: next.MissingCount, IsEmpty: next.IsEmpty,
 		IsStarved: next.IsStarved, Shortfall: next.Shortfall, ConfirmedShortfall: next.Ticket.PieceCount, Candidates: next.Candidates,
-		Lag: next.Lag, SlowLag: next.SlowLag, DeadlineLag: next.DeadlineLag,
+		IsAtRisk: next.IsAtRisk, Lag: next.Lag, SlowLag: next.SlowLag, DeadlineLag: next.DeadlineLag,
 	})
 	o.requestUpload(m)
 	if isNew {
