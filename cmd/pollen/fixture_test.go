@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/peer"
 	"pollen/internal/platform/trace"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/demo"
@@ -58,6 +59,15 @@ func (s *testSwarm) startMembers(members []*localswarm.Member, flags ...string) 
 	for _, member := range members {
 		requireNoError(s.t, s.Join(member, flags...))
 	}
+}
+
+func (s *testSwarm) waitForStatus(stateDirectory string, condition func(peer.Status) bool) (status peer.Status) {
+	s.t.Helper()
+	s.waitUntil("the status has the expected value", func() bool {
+		status, _ = peer.ReadStatus(stateDirectory)
+		return condition(status)
+	})
+	return status
 }
 
 func (s *testSwarm) waitUntil(description string, condition func() bool) {

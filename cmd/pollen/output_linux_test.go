@@ -49,15 +49,6 @@ func startUnfinishedMember(t *testing.T, stateDirectory string) (swarm *testSwar
 	return swarm, status.HeldBytes
 }
 
-func (s *testSwarm) waitForStatus(stateDirectory string, condition func(peer.Status) bool) (status peer.Status) {
-	s.t.Helper()
-	s.waitUntil("the status has the expected value", func() bool {
-		status, _ = peer.ReadStatus(stateDirectory)
-		return condition(status)
-	})
-	return status
-}
-
 // expectHeldBytes starts member and checks what it holds, with the server down.
 func (s *testSwarm) expectHeldBytes(member *localswarm.Member, stateDirectory string, expected int64) {
 	s.t.Helper()
