@@ -2,8 +2,11 @@ package main
 
 import (
 	"context"
+	"encoding/json"
+	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -147,4 +150,18 @@ func (s *testSwarm) checkPromises() audit.Result {
 func (s *testSwarm) publishNamedPack(name, sourceDirectory string, flags ...string) {
 	s.t.Helper()
 	runCommand(s.t, exitSuccess, append([]string{"publish", s.Operator.Path, sourceDirectory, "--pack", name, "--yes"}, flags...)...)
+}
+
+// requestJSON decodes the response into result, and reports whether it could.
+func requestJSON(t *testing.T, method, url, token string, result any) bool {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader("{}"))
+	requireNoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return json.NewDecoder(response.Body).Decode(result) == nil
 }

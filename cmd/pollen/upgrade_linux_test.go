@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -54,20 +53,6 @@ func extractStoredRelease(t *testing.T, release string) *testSwarm {
 		s.Members = append(s.Members, &localswarm.Member{ID: id, InvitationPath: output + ".invitation", OutputDirectory: output})
 	}
 	return s
-}
-
-// requestJSON decodes the response into result, and reports whether it could.
-func requestJSON(t *testing.T, method, url, token string, result any) bool {
-	t.Helper()
-	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader("{}"))
-	requireNoError(t, err)
-	request.Header.Set("Authorization", "Bearer "+token)
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return false
-	}
-	defer response.Body.Close()
-	return json.NewDecoder(response.Body).Decode(result) == nil
 }
 
 // enterNamespace is needed because the stored addresses have fixed ports.
