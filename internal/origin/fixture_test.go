@@ -180,6 +180,11 @@ func (c *memoryConsumer) Reserve(piece int) bool {
 	return c.picker.Reserve(piece)
 }
 
+func (c *memoryConsumer) SupersedeSwap(piece int) bool {
+	defer c.lock()()
+	return c.picker.IsReserved(piece)
+}
+
 func (c *memoryConsumer) Release(piece int) {
 	defer c.lock()()
 	c.picker.Release(piece)

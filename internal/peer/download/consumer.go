@@ -61,6 +61,16 @@ func (d *Download) Reserve(piece int) (wasMissing bool) {
 	return wasMissing
 }
 
+// SupersedeSwap implements originclient.Consumer. Counted as a swap, the piece would make a member that swaps nothing look fast enough for the deadline.
+func (d *Download) SupersedeSwap(piece int) (isReserved bool) {
+	d.applyEvent(func() {
+		if isReserved = d.swarm.picker.IsReserved(piece); isReserved {
+			d.swarm.grantedPieces[piece] = true
+		}
+	})
+	return isReserved
+}
+
 // Release implements originclient.Consumer.
 func (d *Download) Release(piece int) {
 	d.applyEvent(func() { d.swarm.Release(wire.PieceID(piece)) })

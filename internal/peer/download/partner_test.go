@@ -149,3 +149,15 @@ func TestGrantedPieceIsReportedToTheOriginBeforeItsSync(t *testing.T) {
 		t.Errorf("actual %d received and %d held pieces, expected piece 3 and none", actual.Count(), download.CloneHeld().Count())
 	}
 }
+
+func TestGrantThatSupersedesASwapDoesNotCountAsOne(t *testing.T) {
+	download := openHolding(t, 0, 2)
+	download.Reserve(3)
+	if !download.SupersedeSwap(3) || download.SupersedeSwap(1) || download.SupersedeSwap(4) {
+		t.Error("expected only the reserved piece to be superseded")
+	}
+	download.markHeld([]int{3})
+	if actual := download.swapMeter.ReadRate(time.Now().Add(time.Second), &download.config.Header); actual.MeasuredTime > 0 {
+		t.Errorf("actual swap rate %+v, expected none", actual)
+	}
+}

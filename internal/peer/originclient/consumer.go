@@ -32,6 +32,8 @@ type Consumer interface {
 	SetOriginLost(isLost bool)
 	// Reserve reserves piece and reports whether it was missing.
 	Reserve(piece int) bool
+	// SupersedeSwap reports whether piece is reserved for a swap, and from then on counts it as granted.
+	SupersedeSwap(piece int) bool
 	// Release undoes Reserve after a failed transfer or a failed WritePiece.
 	Release(piece int)
 	// WritePiece stores a verified piece that the caller or a swap has reserved.

@@ -115,7 +115,7 @@ func (s *session) storePiece(piece *grantedPiece) error {
 	}
 	defer acquireSlots(s.receiptSlots, 1)()
 	isMissing := s.Consumer.Reserve(pieceIndex)
-	if isMissing || s.isStalled.Load() && !s.Consumer.CloneHeld().Has(pieceIndex) {
+	if isMissing || s.isStalled.Load() && s.Consumer.SupersedeSwap(pieceIndex) {
 		s.storedCount.Add(1)
 		s.traceGrant(piece)
 		if err := s.Consumer.WritePiece(pieceIndex, piece.proof, piece.data); err != nil {
