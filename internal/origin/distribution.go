@@ -196,10 +196,11 @@ func (d *distribution) assignPiecesWithinBudget() (delay time.Duration, isPendin
 		} else if d.pacer.TokensAt(now) > 0 { // Aborted transfers leave a deficit of at most one piece.
 			d.pacer.ReserveN(now, 1)
 		}
-		if grant.Reason == superseed.GrantAssist {
+		switch grant.Reason {
+		case superseed.GrantAssist:
 			d.assistBytes += int64(d.header.PieceSize)
 			d.counters.newAssistBytes.Add(int64(d.header.PieceSize))
-		} else if grant.Reason == superseed.GrantMatched {
+		case superseed.GrantMatched:
 			d.countMatchedLocked()
 		}
 		s := d.sessions[grant.Member]
