@@ -87,3 +87,11 @@ Without any help from the origin the chosen members end about a tenth short, bec
 ## Replaced tests
 
 `TestKnownIssueStrandedMembersMissTheDeadline` became `TestStrandedMembersMeetTheDeadline`, with the same plan. `stranded_members_miss_history.py` became a seed of `regression_histories.py`.
+
+## Independent test
+
+Two faults were found and fixed: [a missing file table](bug-rescued-member-lacks-table.md) and [a full router queue](bug-upload-to-origin-fills-queue.md). After that, five to seven
+real members that could reach only the servers all completed with correct files: with 0.5% loss, behind one shared router, with an upload limit, after an upgrade from the
+last release, and across a correction, a restart, a pause, an address change and the loss of an origin. The replaced tests are as strict as the former ones.
+
+Where the link is shaped on the member's own interface, the stated upload rate can stay at 1.5 to 2.3 times the true one. Behind a router it is 0.95 of it.
