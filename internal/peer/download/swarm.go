@@ -45,7 +45,6 @@ type swarm struct {
 	backlogLimit, answerBacklogLimit int
 
 	urgency   urgency
-	lastIdle  time.Time
 	swapMeter demand.SwapMeter
 	// tradingStart is since when the member has been trading with a piece to offer, or zero.
 	tradingStart time.Time

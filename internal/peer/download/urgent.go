@@ -2,7 +2,6 @@ package download
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"pollen/internal/peer/partners"
@@ -12,10 +11,6 @@ import (
 
 // A supplier is short of pieces to request if it needs fewer than minResaleCount beyond its open swaps.
 const minResaleCount = 8
-
-var Exp string
-
-func exp(s string) bool { return strings.Contains(Exp, s) }
 
 // urgency is what a round knows about the pieces that somebody waits for.
 type urgency struct {
@@ -33,12 +28,6 @@ func (s *swarm) planUrgentSwaps(now time.Time) {
 	s.picker.ChooseFirstGroup()
 	s.urgency = urgency{pieces: s.picker.FindUrgentRange(), shortSuppliers: s.urgency.shortSuppliers[:0]}
 	isLatencyBound := s.isLatencyBound()
-	if u := s.config.Uplink.Utilization(); u < 0.9 {
-		s.lastIdle = now
-	}
-	if exp("B") && now.Sub(s.lastIdle) < s.partnerSet.Timers().Rotation {
-		isLatencyBound = true
-	}
 	for _, p := range s.partners {
 		p.urgentPieces = slices.DeleteFunc(p.urgentPieces, func(piece int) bool { return !s.picker.IsReserved(piece) })
 		// Swaps finish in order, and a piece stays reserved until it is durable.
@@ -52,7 +41,7 @@ func (s *swarm) planUrgentSwaps(now time.Time) {
 			p.record.SetSupply(partners.NonSupplier, p.isPartnerWaiting)
 		}
 		p.isWaitedFor = p.isSupplier || isLatencyBound
-		s.urgency.hasWaitingPair = s.urgency.hasWaitingPair || p.isWaitedFor || p.isPartnerWaiting
+		s.urgency.hasWaitingPair = s.urgency.hasWaitingPair || p.IsExpedited()
 		s.urgency.spareCount += p.stats.OpenCount - len(p.urgentPieces)
 		if hasUrgentPiece && p.holdings.NeededCount()-p.stats.OpenCount < minResaleCount {
 			s.urgency.shortSuppliers = append(s.urgency.shortSuppliers, p.holdings)
@@ -90,11 +79,7 @@ func (p *partner) countSwap(piece int) {
 }
 
 // IsExpedited implements trade.ExpeditingPartner.
-func (p *partner) IsExpedited() bool {
-	return p.isWaitedFor || p.isPartnerWaiting ||
-		exp("A") && p.stats.UploadRate > 1.5*p.swarm.buildParameters().UploadRate ||
-		exp("N") && p.stats.ReceivedBytes < 2*int64(p.swarm.config.Header.PieceSize)
-}
+func (p *partner) IsExpedited() bool { return p.isWaitedFor || p.isPartnerWaiting }
 
 // IsSearching implements trade.SearchingPolicy.
 func (s *swarm) IsSearching() bool { return s.partnerSet.IsSearching() }
