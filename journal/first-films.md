@@ -29,7 +29,7 @@ Each row adds to the one above.
 - **A late joiner cannot pay with the film**, which its holders have. Each piece of another file buys one piece from each holder, so k holders cost 1/k more swaps.
   That is why it takes the film with the most holders, and why its other swaps fetch what the suppliers lack.
 
-`scripts/benchmark.py first_film` asks for four different films each time. Median and highest of four members, one run each:
+`scripts/benchmark.py first_film` asks for four different films each time. Median and highest of four members. [results.md](../docs/results.md#first-films) has three alternating runs, and [another page](fast-member-stretch.md) the cost in stretch. One run each:
 
 | Films | Early request | Later request | Late joiner |
 |---|---|---|---|
