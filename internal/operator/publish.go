@@ -71,6 +71,7 @@ func (d *Directory) publishDirectory(ctx context.Context, target PackOptions, so
 		}
 		options.Version, options.Exclude, options.PackName = next.NextPackVersion(), d.Config.Exclude, pack.Name
 		options.MemberCount, options.HasUnevenSwaps = cmp.Or(options.MemberCount, next.CountAudience(pack)), d.Config.UnevenSwapsPercent > 0
+		options.BudgetRate = int64(d.Config.Budget.BytesPerSecond)
 		options.Layout = cmp.Or(options.Layout, manifest.Isolated)
 		if previous := pack.Manifest; previous.Version > 0 {
 			options.PreviousHeader, options.Earlier = &previous, d.openEarlierVersions(pack)

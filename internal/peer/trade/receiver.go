@@ -45,7 +45,10 @@ func (r *receiver) run() error {
 		case *wire.DeltaReply:
 			err = r.updateState(func() error { return r.handleDeltaReplyLocked(message) })
 		case *wire.Confirm:
-			err = r.updateState(func() error { return r.swaps.HandleConfirm(message) })
+			err = r.updateState(func() error {
+				r.sampleAgreementDelayLocked(time.Now(), message.Sequence)
+				return r.swaps.HandleConfirm(message)
+			})
 			r.sendable.Notify()
 		default:
 			err = r.updateState(func() error { return r.handleControlLocked(time.Now(), message) })
@@ -69,7 +72,6 @@ func (r *receiver) handleControlLocked(now time.Time, message wire.Message) erro
 		if agreed {
 			r.retryInterval = 0
 			r.traceAgreement(agreement)
-			r.sampleAgreementDelayLocked(now)
 		}
 		return err
 	case *wire.Reject:
@@ -79,7 +81,9 @@ func (r *receiver) handleControlLocked(now time.Time, message wire.Message) erro
 				r.swarm.Release(entry.DownloadPiece)
 			}
 		}
-		r.sampleAgreementDelayLocked(now)
+		if message.Sequence <= r.timedSequence {
+			r.proposedAt = time.Time{}
+		}
 		r.retryInterval = max(r.swarm.config.RetryInterval, min(2*r.retryInterval, r.swarm.config.MaxRetryInterval))
 		r.retryAt = now.Add(r.retryInterval)
 		return err
@@ -97,8 +101,9 @@ func (r *receiver) handleControlLocked(now time.Time, message wire.Message) erro
 	}
 }
 
-func (r *receiver) sampleAgreementDelayLocked(now time.Time) {
-	if r.proposedAt.IsZero() {
+// sampleAgreementDelayLocked ends the timing if confirmedSequence covers the timed request. An earlier swap's confirmation would understate the delay.
+func (r *receiver) sampleAgreementDelayLocked(now time.Time, confirmedSequence uint64) {
+	if r.proposedAt.IsZero() || confirmedSequence < r.timedSequence {
 		return
 	}
 	delay := now.Sub(r.proposedAt)

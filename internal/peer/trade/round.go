@@ -154,9 +154,9 @@ func (s *session) requestPiecesLocked(now time.Time) {
 		if !ok {
 			return
 		}
-		s.recordRequestLocked(s.swaps.RequestPiece(s.buildProposal(piece)))
-		if !isAnswer && s.proposedAt.IsZero() {
-			s.proposedAt = now
+		requested, isAgreed := s.swaps.RequestPiece(s.buildProposal(piece))
+		if s.recordRequestLocked(requested, isAgreed); !isAnswer && s.proposedAt.IsZero() {
+			s.proposedAt, s.timedSequence = now, requested.Sequence
 		}
 	}
 }

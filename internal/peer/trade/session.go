@@ -58,7 +58,8 @@ type session struct {
 	hasSlowPartner    bool // it has sent wire.SlowSync
 	mayHaveLostPieces bool // a resumed transfer is of a stream, whose pieces expire, or of another content
 	lastProgress      time.Time
-	proposedAt        time.Time     // of the oldest request that is being timed
+	proposedAt        time.Time // of the request for timedSequence, or zero if none is being timed
+	timedSequence     uint64
 	writingLastBlock  bool          // a piece counts as sent but still waits for the uplink
 	retryInterval     time.Duration // zero unless the last request was rejected
 	retryAt           time.Time

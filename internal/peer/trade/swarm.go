@@ -140,6 +140,6 @@ type PartnerStats struct {
 	UnsentCount int
 	// ReceivedBytes is the verified payload received in this session.
 	ReceivedBytes int64
-	// AgreementDelay is the smoothed time from a request to its answer.
+	// AgreementDelay is the smoothed time from a request to the partner's confirmation, which includes a sync on each side.
 	AgreementDelay time.Duration
 }

@@ -35,6 +35,8 @@ type BuildOptions struct {
 	Deadline       time.Time
 	// Now, if not nil, is the clock of Published. It dates a correction whose build ends after the deadline.
 	Now func() time.Time
+	// BudgetRate, in bytes per second, lets a few members have larger pieces by default. It is zero if unknown.
+	BudgetRate int64
 	// Exclude lists patterns of the entries to leave out. It must pass CheckExclusions.
 	Exclude []string
 	// SelectEmbargo is nil for a pack without encrypted files.
@@ -109,7 +111,7 @@ func Build(ctx context.Context, directory string, options BuildOptions) (*Source
 func hashFiles(ctx context.Context, directory string, table *Table, options BuildOptions) (*Source, error) {
 	previous, history := options.getPreviousHeader(), rankVersions(table, options.Previous, options.Earlier)
 	pieceSize := cmp.Or(options.PieceSize, history.choosePieceSize(options.Previous), previous.PieceSize,
-		ChooseDefaultPieceSize(table.sumSizes(), options.MemberCount, options.HasUnevenSwaps))
+		table.growPieceSize(ChooseDefaultPieceSize(table.sumSizes(), options.MemberCount, options.HasUnevenSwaps), options))
 	if err := validateDataSize(table.sumSizes(), pieceSize); err != nil {
 		return nil, err
 	}
