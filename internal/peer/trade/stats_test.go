@@ -46,3 +46,21 @@ func TestUnsentCountIncludesEarlierRequestsOfTheRound(t *testing.T) {
 		}
 	})
 }
+
+// The request depth hides only as much delay as this reports.
+func TestAgreementDelayCoversASyncOnEachSide(t *testing.T) {
+	const syncDelay = 200 * time.Millisecond
+	runPair(t, 100, func(t *testing.T, first, second *testNode) {
+		first.ledger.syncDelay.Store(int64(syncDelay))
+		second.ledger.syncDelay.Store(int64(syncDelay))
+		first.connectTo(second, packInfo.Content)
+		for len(first.pack.listHeld()) < 160 {
+			time.Sleep(syncDelay)
+		}
+		first.mutex.Lock()
+		defer first.mutex.Unlock()
+		if actual := first.listOpenSessionsLocked()[0].stats.AgreementDelay; actual < 2*syncDelay {
+			t.Errorf("actual %v, expected at least %v", actual, 2*syncDelay)
+		}
+	})
+}
