@@ -68,12 +68,3 @@ func TestDownloadOfAReplacedInvitationIsDeletedAfterALossOfTheState(t *testing.T
 		t.Errorf("actual copies %q, expected that %s is deleted", status.TakenDownCopies, film)
 	}
 }
-
-func (s *testSwarm) waitForStatus(stateDirectory string, condition func(peer.Status) bool) (status peer.Status) {
-	s.t.Helper()
-	s.waitUntil("the status has the expected value", func() bool {
-		status, _ = peer.ReadStatus(stateDirectory)
-		return condition(status)
-	})
-	return status
-}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -66,18 +65,4 @@ func (r *remoteServer) applyUntilSaved() {
 		runCommand(r.swarm.t, exitSuccess, "apply", r.swarm.Operator.Path)
 		return r.hasSavedLog(r.swarm.Operator.Path)
 	})
-}
-
-// requestJSON decodes the response into result, and reports whether it could.
-func requestJSON(t *testing.T, method, url, token string, result any) bool {
-	t.Helper()
-	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader("{}"))
-	requireNoError(t, err)
-	request.Header.Set("Authorization", "Bearer "+token)
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return false
-	}
-	defer response.Body.Close()
-	return json.NewDecoder(response.Body).Decode(result) == nil
 }
