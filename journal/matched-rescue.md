@@ -95,3 +95,9 @@ real members that could reach only the servers all completed with correct files:
 last release, and across a correction, a restart, a pause, an address change and the loss of an origin. The replaced tests are as strict as the former ones.
 
 Where the link is shaped on the member's own interface, the stated upload rate can stay at 1.5 to 2.3 times the true one. Behind a router it is 0.95 of it.
+
+## Open
+
+- `TestAssistServesNamedMembersThatMakeNoSwap` still failed in 2 of about 140 runs. In the one with a log, no upload was requested: stalled swaps filled the 12 kB/s uplink, and the
+  origin's pieces took three times as long. One earlier cause is fixed: a grant that superseded a swap counted as a swap, so the member claimed a quarter of its shortfall.
+- Real `cgnat-200` completed 95% and 91% on four cores that were so overloaded that fast members had a stretch of 38 and 55. With half the members it completed 100%.
