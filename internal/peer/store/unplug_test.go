@@ -97,7 +97,8 @@ func TestDriveThatIsUnpluggedDuringAMoveHidesNoOwnCopy(t *testing.T) {
 		former, target := m.settings.OutputDirectory, t.TempDir()
 		isUnplugged = false
 		m.settings.FileSystem = unpluggingDisk{directory: former, countdown: new(callNumber), unplug: func() { unplugDirectory(t, former); isUnplugged = true }}
-		if m.moveOutput(target) != nil && m.moveOutput(target) != nil {
+		_ = m.moveOutput(target) // The next call continues it.
+		if m.moveOutput(target) != nil {
 			continue // It waits for the drive.
 		}
 		m.takeDown(source.getDigest(filmPath))
