@@ -43,6 +43,7 @@ type distribution struct {
 	logger   *slog.Logger
 
 	computeRemainingEgress func() int64
+	isMirrored             bool // source is a copy of a bucket
 
 	log        *deliveryLog
 	pacer      *rate.Limiter // in pieces
@@ -94,7 +95,7 @@ func startDistribution(o *Origin, current *catalog.Catalog, pack catalog.Pack, s
 		superSeeder: superseed.NewSeeder(policy, o.config.Host.NewRandom()),
 		sessions:    make(map[identity.MemberID]*session), readErrors: make(map[int]error), withdrawn: bitmap.New(policy.PieceCount),
 		sessionLimit:          superseed.NewSessionLimit(o.config.MaxSessions, policy.PieceSize),
-		accountedMatchedBytes: balance.countedBytes, packName: pack.Name,
+		accountedMatchedBytes: balance.countedBytes, packName: pack.Name, isMirrored: o.config.Directory.FindSourceURL(&pack.Manifest) != "",
 	}
 	d.sessionLimit.RestoreAbsences(policy.StartTime, past.absenceExpiries)
 	d.superSeeder.SetAbsentCount(d.sessionLimit.CountAbsent(policy.StartTime))

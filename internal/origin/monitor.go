@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,11 +25,16 @@ const (
 	maxScrubInterval = time.Second
 )
 
+// ErrCopyingSource is the fault of a pack whose files are in a bucket, from which the origin's process repairs any other.
+var ErrCopyingSource = errors.New("the origin is copying a pack's files from its bucket")
+
 // monitorSource alerts the operator to changed source files until ctx is done.
 func (d *distribution) monitorSource(ctx context.Context) {
 	monitor := manifest.NewMonitor(d.source)
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 		start := time.Now()
+		withdrawn := d.getWithdrawnPieces()
+		monitor.IsUnneeded = func(file manifest.File) bool { return isFileWithdrawn(d.header, withdrawn, file) }
 		var err error
 		if !d.isPackWithdrawn() {
 			err = monitor.ScanFiles(ctx, maxScanBytes)
@@ -71,7 +77,7 @@ func (d *distribution) readPiece(piece int, buffer []byte) (proof, data []byte, 
 		d.errorLog.Do(func() { d.logger.Error("raise the limit on open files (ulimit -n, LimitNOFILE)", "error", err) })
 		return nil, nil, err
 	}
-	if d.recordReadResult(piece, err) {
+	if d.recordReadResult(piece, err) && !d.isMirrored {
 		d.errorLog.Do(func() { d.logger.Error("the source is damaged; restore the file or publish again", "error", err) })
 	}
 	return proof, data, err
@@ -108,6 +114,8 @@ func (d *distribution) setScanError(err error) {
 	case fmt.Sprint(err) == fmt.Sprint(previous):
 	case err == nil:
 		d.logger.Info("the source matches the pack again")
+	case d.isMirrored:
+		d.logger.Info("waiting for files from the pack's bucket", "version", d.header.Version)
 	default:
 		d.logger.Warn("the source differs from the pack", "version", d.header.Version, "error", err)
 	}

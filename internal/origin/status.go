@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"pollen/internal/origin/liveseed"
@@ -31,6 +32,8 @@ type Status struct {
 	SourceError string
 	// BlockedContents has the packs whose first copy cannot end until then.
 	BlockedContents []wire.ContentID
+	// CopyingContents has those whose first copy waits for files from a bucket.
+	CopyingContents []wire.ContentID
 	// Live counts the viewers and the pieces of the live stream.
 	Live liveseed.Totals
 }
@@ -86,6 +89,15 @@ func (d *distribution) addStatus(status *Status) {
 	status.SessionCount += len(d.sessions)
 	status.UnassignedCount += unassignedCount
 	status.UnassignedBytes[d.content] = min(int64(unassignedCount)*int64(d.header.PieceSize), d.header.TotalSize)
+	if d.isMirrored {
+		if d.scanError != nil || len(d.readErrors) > 0 {
+			status.SourceError = cmp.Or(status.SourceError, ErrCopyingSource.Error())
+			if unassignedCount > 0 {
+				status.CopyingContents = append(status.CopyingContents, d.content)
+			}
+		}
+		return
+	}
 	isBlocked := d.scanError != nil && unassignedCount > 0
 	for piece, err := range d.readErrors {
 		isBlocked = isBlocked || d.superSeeder.IsAwaited(piece)

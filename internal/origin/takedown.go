@@ -22,11 +22,27 @@ func (d *distribution) applyTakedownsLocked(now time.Time) {
 	}
 }
 
+// ListNeededFiles returns the files of source that an origin may have to read, given the digests of the due takedowns.
+func ListNeededFiles(source *manifest.Source, digests []manifest.Digest) []manifest.File {
+	withdrawn := findWithdrawnPieces(source, digests)
+	return slices.DeleteFunc(slices.Clone(source.Table().Files), func(file manifest.File) bool { return isFileWithdrawn(source.Header(), withdrawn, file) })
+}
+
+// isFileWithdrawn is false for an empty file.
+func isFileWithdrawn(header manifest.Header, withdrawn *bitmap.Bitmap, file manifest.File) bool {
+	first, end := header.PieceRange(file)
+	return first < end && withdrawn.CountRange(first, end) == end-first
+}
+
+func (d *distribution) getWithdrawnPieces() *bitmap.Bitmap {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.withdrawn
+}
+
 // isPackWithdrawn reports whether takedowns cover every piece of every file, so that no source file is needed.
 func (d *distribution) isPackWithdrawn() bool {
-	d.mutex.Lock()
-	withdrawn := d.withdrawn
-	d.mutex.Unlock()
+	withdrawn := d.getWithdrawnPieces()
 	for _, file := range d.source.Table().Files {
 		for piece, end := d.header.PieceRange(file); piece < end; piece++ {
 			if !withdrawn.Has(piece) {

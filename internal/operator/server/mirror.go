@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"pollen/internal/origin"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/changelog/bucket"
@@ -22,7 +23,8 @@ const (
 	minRehashDelay = 20 * time.Second
 )
 
-var errCopyingSource = errors.New("the origin is copying a pack's files from its bucket")
+// mirrorTarget changes whenever the needed files do. A catalog can precede the log, which has its file tables.
+type mirrorTarget struct{ content, loggedContent, takedownMask uint64 }
 
 // mirrorSchedule spaces the copies during one fault. The zero value allows one at once.
 type mirrorSchedule struct {
@@ -44,11 +46,13 @@ func (s *mirrorSchedule) recordCopy(hasRehashed, hadError bool) {
 
 // maintainMirrors copies the packs' files from their buckets after each publication, and while the origin reports a fault, until ctx is done.
 func (p *Process) maintainMirrors(ctx context.Context) {
-	var copiedContent uint64
+	var copied mirrorTarget
 	var schedule mirrorSchedule
 	for isFirst := true; isFirst || wait.Sleep(ctx, mirrorInterval); isFirst = false {
 		current, running, previous := p.config.Directory.Catalog(), p.origin.Load(), p.getMirrorError()
-		isNew, isHealthy := current.CombinedContentID() != copiedContent, previous == nil && (running == nil || running.CheckReady() == nil)
+		takedownMask, _ := catalog.FindDueTakedowns(current.Takedowns, time.Now())
+		target := mirrorTarget{current.CombinedContentID(), p.config.Directory.State().Catalog.CombinedContentID(), takedownMask}
+		isNew, isHealthy := target != copied, previous == nil && (running == nil || running.CheckReady() == nil)
 		if isNew || isHealthy {
 			schedule = mirrorSchedule{}
 		}
@@ -62,7 +66,7 @@ func (p *Process) maintainMirrors(ctx context.Context) {
 		}
 		p.mirrorError.Store(&err)
 		schedule.recordCopy(isIndexSuspect, previous != nil)
-		copiedContent = current.CombinedContentID()
+		copied = target
 	}
 }
 
@@ -74,6 +78,7 @@ func (p *Process) getMirrorError() error {
 }
 
 func (p *Process) copySources(ctx context.Context, current *catalog.Catalog, isIndexSuspect bool) (err error) {
+	_, takenDown := catalog.FindDueTakedowns(current.Takedowns, time.Now())
 	filesByURL := map[string][]manifest.File{}
 	for _, pack := range current.ListPacks() {
 		if url := p.config.Directory.FindSourceURL(&pack.Manifest); url != "" {
@@ -82,11 +87,11 @@ func (p *Process) copySources(ctx context.Context, current *catalog.Catalog, isI
 				return err
 			}
 			url = bucket.NormalizeURL(url)
-			filesByURL[url] = append(filesByURL[url], source.Table().Files...)
+			filesByURL[url] = append(filesByURL[url], origin.ListNeededFiles(source, takenDown)...)
 		}
 	}
 	if len(filesByURL) > 0 && p.getMirrorError() == nil {
-		p.mirrorError.Store(&errCopyingSource)
+		p.mirrorError.Store(&origin.ErrCopyingSource)
 	}
 	for url, files := range filesByURL {
 		err = errors.Join(err, p.copySource(ctx, current, url, files, isIndexSuspect))

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"errors"
 
 	"pollen/internal/operator/egress"
 	"pollen/internal/origin"
@@ -34,6 +35,9 @@ func (p *Process) Status() Status {
 	status.Problem = cmp.Or(status.Egress.StopCause, p.config.Directory.CheckCaughtUp(), p.checkShare(), p.config.Directory.CheckCurrent(), p.getMirrorError())
 	if running := p.origin.Load(); running != nil {
 		status.Origin, status.Problem = running.Status(), cmp.Or(status.Problem, running.CheckReady())
+		if err := p.getMirrorError(); err != nil && !errors.Is(err, origin.ErrCopyingSource) {
+			status.Origin.BlockedContents = append(status.Origin.BlockedContents, status.Origin.CopyingContents...)
+		}
 	}
 	return status
 }

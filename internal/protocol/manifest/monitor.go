@@ -14,6 +14,9 @@ import (
 // their pieces are requested. It hashes a file only when its timestamps change. It
 // is not safe for concurrent use.
 type Monitor struct {
+	// IsUnneeded, unless it is nil, reports whether a file may be absent or different.
+	IsUnneeded func(File) bool
+
 	source *Source
 	files  []monitoredFile
 	buffer []byte
@@ -29,7 +32,7 @@ type monitoredFile struct {
 
 // NewMonitor returns a Monitor that trusts the files that are older than the version.
 func NewMonitor(source *Source) *Monitor {
-	return &Monitor{source, make([]monitoredFile, len(source.table.Files)), make([]byte, source.header.PieceSize)}
+	return &Monitor{source: source, files: make([]monitoredFile, len(source.table.Files)), buffer: make([]byte, source.header.PieceSize)}
 }
 
 // ScanFiles returns an error that names the files known to differ from the manifest.
@@ -38,6 +41,9 @@ func NewMonitor(source *Source) *Monitor {
 func (m *Monitor) ScanFiles(ctx context.Context, byteLimit int) error {
 	var changedPaths []string
 	for index, file := range m.source.table.Files {
+		if m.IsUnneeded != nil && m.IsUnneeded(file) {
+			continue
+		}
 		state := &m.files[index]
 		_, end := m.source.header.PieceRange(file)
 		isValid := m.refreshInfo(file, state)
