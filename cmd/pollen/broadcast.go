@@ -14,7 +14,6 @@ import (
 
 	"pollen/internal/live/broadcast"
 	"pollen/internal/live/hls"
-	"pollen/internal/operator"
 	"pollen/internal/operator/config"
 	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/catalog"
@@ -82,9 +81,12 @@ With --standby, on a second machine, it takes over if the broadcaster on air fai
 func runBroadcast(command *cobra.Command, arguments []string, options broadcastOptions) error {
 	// A shutdown of the machine must not end the stream. Every number is durable before it is used, so nothing needs saving.
 	signal.Reset(syscall.SIGTERM)
-	directory, err := operator.Open(arguments[0])
+	directory, bucketErr, err := openDespiteBucket(arguments[0])
 	if err != nil {
 		return err
+	}
+	if bucketErr != nil {
+		newLogger(command).Warn("using the catalog that this directory has saved", "error", bucketErr)
 	}
 	feed, err := directory.LoadIdentity(identity.RoleFeed)
 	if err == nil {
@@ -105,11 +107,15 @@ func runBroadcast(command *cobra.Command, arguments []string, options broadcastO
 	if err != nil {
 		return err
 	}
-	current := directory.Catalog()
+	current, reloadCatalog := directory.Catalog(), func() *catalog.Catalog { directory.RefreshCatalog(); return directory.Catalog() }
+	if directory.HasBucket() { // The stream must not wait for one that is silent.
+		go directory.WatchCatalog(command.Context(), newLogger(command))
+		reloadCatalog = directory.Catalog
+	}
 	err = broadcast.Run(command.Context(), broadcast.Config{
 		Feed:           feed,
 		Catalog:        current,
-		ReloadCatalog:  func() *catalog.Catalog { directory.RefreshCatalog(); return directory.Catalog() },
+		ReloadCatalog:  reloadCatalog,
 		IsStandby:      options.isStandby,
 		IsRehearsal:    options.isRehearsal || options.patternDuration > 0,
 		Budget:         computeOriginBudget(current, cmp.Or(int64(options.budget.Rate(current.TotalPackSize())), current.Budget)),

@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -28,6 +30,20 @@ func openForReading(command *cobra.Command, path string) (*operator.Directory, e
 	}
 	_, err = catchUp(command, directory, 0)
 	return directory, err
+}
+
+// openDespiteBucket is operator.Open for a command that only needs the servers. If it cannot read the log's
+// bucket, it returns the directory without the log, and that failure as bucketErr. Such a directory must not sign.
+func openDespiteBucket(path string) (directory *operator.Directory, bucketErr, err error) {
+	if directory, err = operator.Open(path); err == nil {
+		return directory, nil, nil
+	}
+	if _, absence := os.Stat(filepath.Join(path, operator.BucketFileName)); absence == nil {
+		if directory, localErr := operator.OpenWithoutBucket(path); localErr == nil && directory.Catalog() != nil {
+			return directory, err, nil
+		}
+	}
+	return nil, nil, err
 }
 
 func newReplica(command *cobra.Command, directory *operator.Directory) *catalogsync.Replica {

@@ -34,11 +34,7 @@ the embargoes.`,
 			if len(arguments) == 1 && (isScheduling || isConfirmed) {
 				return errors.New(`--at, --hold and --yes need the NUMBER of an embargo, which "pollen release DIR" lists`)
 			}
-			openDirectory := openForReading
-			if isScheduling {
-				openDirectory = openForSigning
-			}
-			directory, err := openDirectory(command, arguments[0])
+			directory, bucketErr, err := openForRelease(command, arguments[0], isScheduling)
 			if err != nil {
 				return err
 			}
@@ -55,7 +51,7 @@ the embargoes.`,
 			if isScheduling {
 				return scheduleRelease(command, directory, number, at.Time)
 			}
-			return releaseEmbargo(command, directory, number, isConfirmed)
+			return releaseEmbargo(command, directory, number, isConfirmed, bucketErr)
 		},
 	}
 	command.Flags().Var(&at, "at", `when the servers release the key: a time from now, or a local "2030-05-01 18:00"`)
@@ -65,7 +61,22 @@ the embargoes.`,
 	return command
 }
 
-func releaseEmbargo(command *cobra.Command, directory *operator.Directory, number int, isConfirmed bool) error {
+// openForRelease has the results of openDespiteBucket. Only a change of the schedule needs the log's storage.
+func openForRelease(command *cobra.Command, path string, isScheduling bool) (directory *operator.Directory, bucketErr, err error) {
+	if isScheduling {
+		directory, err = openForSigning(command, path)
+		return directory, nil, err
+	}
+	if directory, bucketErr, err = openDespiteBucket(path); err == nil {
+		_, err = catchUp(command, directory, 0)
+	}
+	if bucketErr != nil && directory.CheckCaughtUp() != nil {
+		err = fmt.Errorf("no server has given its copy of the change log: %w", bucketErr)
+	}
+	return directory, bucketErr, err
+}
+
+func releaseEmbargo(command *cobra.Command, directory *operator.Directory, number int, isConfirmed bool, recordErr error) error {
 	entry, err := operator.FindEmbargo(directory.Catalog(), number)
 	if err == nil && isConfirmed {
 		err = directory.ReleaseEmbargo(number)
@@ -78,8 +89,11 @@ func releaseEmbargo(command *cobra.Command, directory *operator.Directory, numbe
 		return errors.New("nothing was released; check the list, and repeat the command with --yes")
 	}
 	silent, serverCount, err := deliverToServers(command, directory, catalogsync.NewKeysDocument(directory.Catalogs))
-	if err := directory.RecordReleases(); err != nil { // The key is out, whatever the log's storage does.
-		fmt.Fprintf(command.ErrOrStderr(), "Warning: the change log lacks this release until the next command that signs: %v\n", err)
+	if recordErr == nil {
+		recordErr = directory.RecordReleases()
+	}
+	if recordErr != nil { // The key is out, whatever the log's storage does.
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: the change log lacks this release until the next command that signs: %v\n", recordErr)
 	}
 	if err == nil && len(silent) == serverCount {
 		return errors.New("no server answers; one that runs from this directory sends the key when it starts, and for any other repeat the command")
