@@ -2,6 +2,7 @@ package peer
 
 import (
 	"errors"
+	"slices"
 
 	"pollen/internal/peer/store"
 	"pollen/internal/protocol/bitmap"
@@ -53,4 +54,15 @@ func (p *Peer) findOwedPieces(header manifest.Header) (owed *bitmap.Bitmap, awai
 // hasUnansweredRequest is store.Config.HasUnansweredRequest.
 func (p *Peer) hasUnansweredRequest(header manifest.Header) bool {
 	return len(p.engine.FindOpenSwaps(wire.ContentID(header.ContentID())).Unanswered) > 0
+}
+
+// lacksSpace is store.Config.LacksSpace.
+func (p *Peer) lacksSpace() bool {
+	_, states := p.getPackStates()
+	return slices.ContainsFunc(states, func(state packState) bool {
+		if state.download == nil {
+			return state.openStatus.Stall == wire.StallDiskFull
+		}
+		return errors.Is(state.download.Store().Status().Cause, store.ErrNoSpace)
+	})
 }

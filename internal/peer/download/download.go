@@ -54,6 +54,7 @@ type Config struct {
 	EmbargoKeys          []embargo.Key
 	FindOwedPieces       store.OwedPieceFinder
 	HasUnansweredRequest func(manifest.Header) bool
+	LacksSpace           func() bool
 	Cache                *store.Cache
 	// IsInAudience, unless nil, reports whether a member may have the pack. It must not block.
 	IsInAudience func(identity.MemberID) bool
@@ -99,6 +100,7 @@ func Open(config Config) (*Download, error) {
 		EmbargoKeys:          config.EmbargoKeys,
 		FindOwedPieces:       config.FindOwedPieces,
 		HasUnansweredRequest: config.HasUnansweredRequest,
+		LacksSpace:           config.LacksSpace,
 		Cache:                config.Cache,
 		OnSelection:          s.applySelection,
 		OnHeld:               s.markHeld,

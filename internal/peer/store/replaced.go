@@ -11,7 +11,7 @@ import (
 )
 
 // A replaced file is an occupant by choice: it keeps its path, so that the member can use it, until its successor
-// has been read back. It leaves sooner, and is retained, if the successor is skipped, space is short or a takedown needs that.
+// has been read back. It leaves sooner, and is retained, if the successor is skipped, any pack lacks space or a takedown needs that.
 
 const (
 	replacedFileName = "replaced.json"
@@ -108,7 +108,7 @@ func (s *Store) reviewReplacedFiles() error {
 	}
 	selection := s.Selection()
 	missingCount := s.held.Len() - s.Held().Union(selection.Skipped).Count()
-	lacksSpace := s.checkSpace(s.config.Header.PieceOffset(missingCount)+s.version.getSpaceReserve()) != nil
+	lacksSpace := s.checkSpace(s.config.Header.PieceOffset(missingCount)+s.version.getSpaceReserve()) != nil || s.config.LacksSpace != nil && s.config.LacksSpace()
 	outdatedVersion := s.version.readTakedownVersions()[s.version.packName]
 	return s.releaseReplacedFiles(func(fileIndex int, file replacedFile) bool {
 		isTakenDown := selection.takedowns.hasDigest(file.Digest) || selection.takedowns.hasDigest(file.PublicDigest) || file.Version < outdatedVersion

@@ -73,7 +73,9 @@ type Config struct {
 	FindOwedPieces OwedPieceFinder
 	// HasUnansweredRequest, unless nil, reports whether a partner has yet to answer a request for a piece of a version.
 	HasUnansweredRequest func(manifest.Header) bool
-	Cache                *Cache
+	// LacksSpace, unless nil, reports whether any pack of the member is paused by ErrNoSpace.
+	LacksSpace func() bool
+	Cache      *Cache
 
 	// CommitInterval is the least time between two commits, except for the
 	// first and the last pieces of the pack.

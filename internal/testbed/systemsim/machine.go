@@ -121,7 +121,7 @@ func yieldFor(duration time.Duration) {
 }
 
 func (m *machine) getFileSystem() volumeFS {
-	return volumeFS{mountFS{m.disk, &m.isUnplugged}, m.plan.HasSparseFiles}
+	return volumeFS{mountFS{m.disk, &m.isUnplugged}, m.plan.HasSparseFiles, m.plan.Capacity}
 }
 
 // replaceDisk dates the fault after every event of the process that has just ended.

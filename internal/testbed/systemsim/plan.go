@@ -47,6 +47,8 @@ type MachinePlan struct {
 	// SyncLatency is the longest time that a sync takes, if isRuntimeSeeded.
 	SyncLatency    time.Duration
 	HasSparseFiles bool
+	// Capacity, unless zero, limits the free space that the disk reports, but no write.
+	Capacity int64
 	// These apply to members. HasSeparateState puts the state directory outside the output, and
 	// IsAlwaysOn states the online hours.
 	ExitsOnComplete, HasSeparateState, IsAlwaysOn bool

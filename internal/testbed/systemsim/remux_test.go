@@ -114,3 +114,48 @@ func checkFilmStaysUsable(t *testing.T, m *member, former, expected []byte) {
 	}
 	t.Error("the corrected film did not arrive")
 }
+
+// The urgent pack fits beside the corrected film, but not beside the former one.
+func TestReplacedFileYieldsItsSpaceToAPackWithAnEarlierDeadline(t *testing.T) {
+	const correctionTime, urgentTime = time.Minute, time.Minute + 3*time.Second
+	random := rand.New(rand.NewPCG(1, 1))
+	plan := Plan{
+		Seed: 4, PackSize: 1, PieceSize: 64 << 10, FileCount: 1, Budget: 200e3, Origins: make([]MachinePlan, 1), Coordinators: make([]MachinePlan, 1),
+		Members: []MachinePlan{{Link: simnet.Link{Delay: 10 * time.Millisecond}, HasSparseFiles: true, Capacity: 11 << 20}},
+		Faults:  []Fault{{Kind: Restart, Machine: formatName(coordinatorRole, 0), Start: 2 * time.Minute}}, // The history lasts until then.
+	}
+	directory := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		s, err := newSwarm(plan, directory, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		former, corrected, urgent := drawBytes(random, 4<<20), drawBytes(random, 2<<20), drawBytes(random, 8<<20)
+		s.publishVersion("", fileSet{"film": former})
+		var publications sync.WaitGroup
+		publications.Go(func() {
+			s.sleepUntil(correctionTime)
+			s.publishVersion("", fileSet{"film": corrected})
+			s.sleepUntil(urgentTime)
+			if !s.members[0].readFinishedFiles().hasFile("film", former) {
+				t.Error("the former film has left its path before the urgent pack is published")
+			}
+			s.plan.PackLifetime = 10 * time.Minute
+			s.publishVersion(publicPack, fileSet{"urgent": urgent})
+			for range 100 {
+				time.Sleep(time.Second)
+				if files := s.members[0].readFinishedFiles(); files.hasFile(publicPack+"/urgent", urgent) {
+					return
+				} else if files.hasFile("film", corrected) {
+					break
+				}
+			}
+			t.Error("the urgent pack is not complete before the corrected film")
+		})
+		s.runHistory()
+		publications.Wait()
+		if result, err := s.auditHistory(); err != nil || len(result.Violations) > 0 {
+			t.Errorf("violations %v, error %v", result.Violations, err)
+		}
+	})
+}

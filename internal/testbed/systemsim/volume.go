@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -24,6 +25,25 @@ var errCrossVolume = errors.New("the paths of a rename are on different volumes"
 type volumeFS struct {
 	disk.FS
 	hasSparseFiles bool
+	capacity       int64 // see MachinePlan.Capacity
+}
+
+func (f volumeFS) FreeSpace(directory string) (int64, error) {
+	byteCount, err := f.FS.FreeSpace(directory)
+	if f.capacity > 0 {
+		byteCount = min(byteCount, max(f.capacity-f.measureUsage(directory), 0))
+	}
+	return byteCount, err
+}
+
+// measureUsage ignores errors, because a file may be renamed meanwhile.
+func (f volumeFS) measureUsage(root string) (byteCount int64) {
+	byteCount, _ = f.AllocatedSize(root)
+	names, _ := f.ListDirectory(root)
+	for _, name := range names {
+		byteCount += f.measureUsage(path.Join(root, name))
+	}
+	return byteCount
 }
 
 func (f volumeFS) Rename(oldPath, newPath string) error {
