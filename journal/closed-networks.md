@@ -37,3 +37,8 @@ Real processes on a busy machine, one run each. All have 40 members, 40 MB and a
 | `only_port_443.py`, whose proxy only counted connections | `scenarios/proxies-40.toml` for completion, and `TestMemberTradesFromAClosedNetwork` | They run real proxies |
 | The third dial-back of `TestDialBackReachesOnlyTheRequester` was refused | The fourth is | Port 443 needs one |
 | A forecast of 40% with 70% of members without UDP | The same with `random_tcp_ports`, and 100% without | [They punch with TCP](tcp-punch.md) |
+
+## Review
+
+A model that wrote none of this found the four replaced tests as strict as their predecessors. It also found [one fault](bug-firewall-that-accepts-hides-port-443.md).
+Viewers behind both kinds of proxy played every chunk and got an embargo's key, with crashes and an outage of the coordinator.

@@ -29,7 +29,7 @@ At first each correction reset it too. In a real cluster in which most members l
 
 ## Who asks
 
-All figures are simulated, with one change at a time.
+Figures are simulated unless stated, with one change at a time.
 
 | Rule | Result |
 |---|---|
@@ -37,6 +37,7 @@ All figures are simulated, with one change at a time.
 | The second plan after 30 s | `cgnat-200`: stretch p99 14-35 became 9-11 |
 | "Idle" judged by the mean swap rate | `households --scale 32` spent 0.6 copies, 19 at full scale, for one member: just after a start, everybody with little slack looked idle |
 | "Idle" only after 10 minutes, and no second plan in an audience that the limit cannot affect | `households`: none |
+| The same plans during a live stream, real processes | Reachable viewers took 3 MB each from the origin, for a pack of 10 MB. The plans for the link now pause then: 4.9 origin copies instead of 6.5 |
 | Stop at half of the total | History NAT 8400036 failed: each doubling of the total leaves exactly half |
 | Take at most half of what the total leaves | It passes, 299 s after its last fault |
 

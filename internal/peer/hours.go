@@ -8,6 +8,7 @@ import (
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/originclient"
 	"pollen/internal/protocol/completion"
+	"pollen/internal/protocol/wire"
 )
 
 // SetOnlineHours replaces Config.OnlineHours. They change only estimates: the peer trades whenever it runs.
@@ -41,6 +42,9 @@ func (d plannedDownload) Demand() originclient.Demand {
 	demand.HasStatedHours = d.peer.onlineHours.Load().String() != ""
 	demand.HasPriority = d.peer.getCatalog().HasPriority(d.peer.identity.Member())
 	demand.Ticket = d.peer.discovery.ShortfallTicket()
+	var report wire.Report
+	d.peer.viewer.FillReport(&report)
+	demand.IsViewer = report.Stream != 0
 	d.addOtherPacks(&demand)
 	return demand
 }

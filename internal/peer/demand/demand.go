@@ -54,6 +54,8 @@ type Progress struct {
 	GrantedCount int
 	// MayUploadFaster reports that no upload to an origin has confirmed UploadRate, which may come from a probe over a lossy path.
 	MayUploadFaster bool
+	// IsViewer reports that a live stream goes before the pack on the uplink.
+	IsViewer bool
 	// Lag is the latest result of LagMeter.MeasureLag.
 	Lag Lag
 	// HasDeltaBase reports that an earlier version may have blocks of missing pieces.

@@ -74,7 +74,9 @@ func (m *LagMeter) MeasureLag(now time.Time, header *manifest.Header, progress P
 	linkRate := float64(cmp.Or(progress.UploadRate, wire.AssumedUploadRate))
 	boundSeconds := float64(m.startCount) * float64(header.PieceSize) / min(linkRate, budgetRate)
 	timeLeft := progress.Schedule.ComputeOnlineTime(now, header.Deadline)
-	m.advanceLinkPlans(elapsed, boundSeconds)
+	if !progress.IsViewer { // Its swaps are slow because of the stream, which would hold back an upload to an origin too.
+		m.advanceLinkPlans(elapsed, boundSeconds)
+	}
 	m.advanceDeadlinePlan(elapsed, boundSeconds, timeLeft, header)
 	isIdle := m.detectIdleUplink(elapsed, min(duration/idleTimeDivisor, maxIdleTime), progress.HeldCount-progress.GrantedCount, float64(header.PieceSize)/linkRate)
 	isRateOpen := progress.UploadRate == 0 || progress.MayUploadFaster && isIdle

@@ -16,6 +16,7 @@ func TestLagFindsOnlyMembersThatBarterDoesNotServe(t *testing.T) {
 		memberCount        int
 		offlineTime        time.Duration
 		mayUploadFaster    bool
+		isViewer           bool
 		isDisabled         bool
 		// The origin supplies each lag at once. A zero expectedFinish means that it is asked for nothing.
 		expectedFinish time.Duration
@@ -25,13 +26,14 @@ func TestLagFindsOnlyMembersThatBarterDoesNotServe(t *testing.T) {
 		"served, after a night":        {linkRate: 1, swapRate: 0.9, offlineTime: 8*time.Hour + 45*time.Minute},
 		"link too slow":                {linkRate: 0.08},
 		"rate only probed":             {linkRate: 0.08, mayUploadFaster: true, expectedFinish: 599 * time.Minute},
+		"viewer":                       {linkRate: 1, swapRate: 0.3, isViewer: true},
 		"disabled":                     {linkRate: 1, isDisabled: true},
 		"no partners":                  {linkRate: 1, expectedFinish: 93 * time.Minute},
 		"slow partners":                {linkRate: 1, swapRate: 0.1, expectedFinish: 93 * time.Minute},
 		"large audience":               {linkRate: 1, memberCount: 1e6, expectedFinish: 465 * time.Minute},
 	} {
 		var meter LagMeter
-		progress := Progress{UploadRate: int64(test.linkRate * pieceSize), MatchedShare: 0.5, MemberCount: test.memberCount, GrantedCount: 1, MayUploadFaster: test.mayUploadFaster}
+		progress := Progress{UploadRate: int64(test.linkRate * pieceSize), MatchedShare: 0.5, MemberCount: test.memberCount, GrantedCount: 1, IsViewer: test.isViewer, MayUploadFaster: test.mayUploadFaster}
 		if test.isDisabled {
 			progress.MatchedShare = 0
 		}
