@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
+	"net/url"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"pollen/internal/protocol/changelog"
@@ -146,7 +148,22 @@ func (s *Storage) wrapError(operation, name string, err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%s %v/%s: %w", operation, s, name, err)
+	return fmt.Errorf("%s %v/%s: %w", operation, s, name, requestError{err})
+}
+
+// requestError has only the cause of a failure as its text. That of the SDK has the ID of the request, and so never repeats.
+type requestError struct{ error }
+
+func (e requestError) Unwrap() error { return e.error }
+
+func (e requestError) Error() string {
+	if refusal, isRefusal := errors.AsType[smithy.APIError](e.error); isRefusal {
+		return strings.TrimSuffix(refusal.ErrorCode()+": "+refusal.ErrorMessage(), ": ")
+	}
+	if failure, isUnanswered := errors.AsType[*url.Error](e.error); isUnanswered {
+		return failure.Err.Error()
+	}
+	return e.error.Error()
 }
 
 // Read implements changelog.Storage. A missing bucket is not fs.ErrNotExist, so it never passes for an empty log.
