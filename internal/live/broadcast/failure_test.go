@@ -11,6 +11,7 @@ import (
 	"pollen/internal/live/hls"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
+	"pollen/internal/platform/host/hosttest"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/metadata"
@@ -287,5 +288,22 @@ func TestOriginTellsItsViewersThatItHasLostTheFeed(t *testing.T) {
 			}
 			return nil
 		}))
+	})
+}
+
+func TestNewMachineLearnsOfTheEndFromACoordinatorAfterTheOriginIsWiped(t *testing.T) {
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		_, useCoordinator := v.startCoordinator()
+		v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), v.newPattern(2), false, useCoordinator))
+		v.origin.kill()
+		v.waitForExit(v.origin)
+		v.originDisk = v.createStateDisk()
+		v.startOrigin()
+		clock := &hosttest.SteppedClock{}
+		clock.StepWallTime(time.Until(time.Unix(epochOrigin, 0)) + time.Hour) // The first epoch is 1.
+		v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), v.newPattern(2), false, useCoordinator, func(config *Config) { config.Host.Clock = clock }))
+		if stream := v.readCheckpoint().Stream; stream.ID != stream.Epoch {
+			v.Errorf("the new stream %+v lacks an ID of its own, so viewers add it to the counts of the ended one", stream)
+		}
 	})
 }

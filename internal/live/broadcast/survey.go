@@ -73,13 +73,16 @@ func (f *feed) surveyOrigins(ctx context.Context, knownVersion uint64) bool {
 	observations, stop := f.observeOrigins(ctx, refusals)
 	defer stop()
 	var logOnce sync.Once
-	hasAskedCoordinators := false
+	hasAskedCoordinators, hasAskedForEnd := false, false
 	survey := originSurvey{answeredOrigins: make(map[string]bool), stoppedOrigins: make(map[string]bool)}
 	for timeout := time.After(surveyTimeout); ; {
 		changed, isSourceEnded := f.backlog.changed.Changed(), f.backlog.isSourceEnded()
 		if origins := f.getCatalog().Origins; timeout == nil || survey.isComplete(origins, f.history) {
 			if !hasAskedCoordinators && len(survey.answeredOrigins) > 0 && !survey.hasEveryAnswer(origins) && !f.hasReceivedMedia() {
 				knownVersion, hasAskedCoordinators = max(knownVersion, f.fetchAnnouncedVersion(ctx)), true
+			}
+			if f.history.latestEpoch == 0 && !hasAskedForEnd && len(survey.answeredOrigins) > 0 { // The origins may have lost their checkpoints.
+				f.history.isEnded, hasAskedForEnd = live.IsEndVersion(max(knownVersion, f.fetchAnnouncedVersion(ctx))), true
 			}
 			switch {
 			case f.hasReceivedMedia():
