@@ -81,3 +81,13 @@ func TestSuspendedPieceIsNotLost(t *testing.T) {
 		}
 	}
 }
+
+// The partner can swap nothing else with this member until the lock ends.
+func TestKnownIssueOwedPieceOfALockedAndSkippedFileIsNeitherSentNorFetched(t *testing.T) {
+	m, _, owedPiece := newMemberWithLockedFilm(t)
+	m.applyPreference(PreferSkip, filmPath)
+	requireSuccess(t, m.Flush())
+	if _, _, err := m.ReadPiece(owedPiece, nil); err == nil || !m.Held().Has(owedPiece) {
+		t.Errorf("piece %d is readable or missing, expected the known issue; if it is fixed, make this an ordinary test", owedPiece)
+	}
+}
