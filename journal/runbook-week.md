@@ -32,7 +32,7 @@ Each server's `bucket.toml` was written by hand. The systemd units were read, no
 | The shop's key | `publish`, `apply`, `invite` and `release --hold` were refused on its machine. After `revoke-key` the next request got 401, and its buyers stayed |
 | A sale sends members nothing | A member received 0 bytes from the servers during 50 sales, and 1,740 for one refund |
 | Servers follow within 2 s | In 5 of 5 invitations, both dashboards had the member 10 ms after the command ended |
-| Bad input | 18 of 19 requests got a 4xx, with the field where one was the cause. Four were repeated while counting entries, and added none. A repeated JSON name is not refused: the last value counts |
+| Bad input | 18 of 19 requests got a 4xx, with the field where one was the cause. Four were repeated while counting entries, and added none. The nineteenth repeated a field, whose last value counted. That is now refused too |
 | The bucket is down | 503 or exit code 1, at once or after 10 s. A scheduled release and a server's restart went on |
 | Ticket exports | 46 of 50 ways to save one gave the same result, three were refused with their cause, and one had no rows |
 | Alerts | With a pack's object missing, both webhooks had "behind" and "stalled for 8 of 8". Both ended after the upload |

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/url"
@@ -58,10 +59,24 @@ func parseBody(body []byte) (values map[string]json.RawMessage, err error) {
 	if !utf8.Valid(body) {
 		return nil, newFieldError("", "the body is not in UTF-8")
 	}
-	if err := json.Unmarshal(bytes.TrimPrefix(body, []byte("\uFEFF")), &values); err != nil {
+	body = bytes.TrimPrefix(body, []byte("\uFEFF"))
+	if err := json.Unmarshal(body, &values); err != nil {
 		return nil, newFieldError("", "the body is not a JSON object: %v", err)
 	}
-	return values, nil
+	return values, checkRepeatedFields(body)
+}
+
+// checkRepeatedFields takes a valid JSON object. json.Unmarshal would keep only the last of two values.
+func checkRepeatedFields(object []byte) error {
+	decoder, isSeen := json.NewDecoder(bytes.NewReader(object)), map[json.Token]bool{}
+	for _, _ = decoder.Token(); decoder.More(); _ = decoder.Decode(new(json.RawMessage)) {
+		name, _ := decoder.Token()
+		if isSeen[name] {
+			return newFieldError(fmt.Sprint(name), "%.80s is repeated", name)
+		}
+		isSeen[name] = true
+	}
+	return nil
 }
 
 // parseQuery is parseBody for the parameters of a URL.

@@ -223,6 +223,7 @@ func TestBadRequestNamesItsFieldAndChangesNothing(t *testing.T) {
 		{"invitations", `{"email": "a@example.org"} {}`, 400, "invalid_request", ""},
 		{"invitations", "{\"email\": \"\xff@example.org\"}", 400, "invalid_request", ""},
 		{"invitations", `{"email": 5}`, 400, "invalid_request", "email"},
+		{"revocations", `{"email": "a@example.org", "email": "b@example.org"}`, 400, "invalid_request", "email"},
 		{"invitations", `{"email": "a@example.org, b@example.org"}`, 400, "invalid_request", "email"},
 		{"invitations", `{"email": "jury@example.org (device 2)"}`, 400, "invalid_request", "email"},
 		{"invitations", `{"email": "` + long + `@example.org"}`, 400, "invalid_request", "email"},
