@@ -34,6 +34,7 @@ Figures are simulated unless stated, with one change at a time.
 | Rule | Result |
 |---|---|
 | A plan for the deadline, and one for 1.9 times the link's time after 2 minutes | `cgnat-200` 100% in three seeds; `long-80` and `festival` unchanged to every digit. A real late member needed 95 s for a job of 16 |
+| Ask only for unreserved pieces | A real late member among slow ones had 94% after 52 s, and waited 42 s more for the rest. One that lags now asks for those too, and finishes after 52 s |
 | The second plan after 30 s | `cgnat-200`: stretch p99 14-35 became 9-11 |
 | "Idle" judged by the mean swap rate | `households --scale 32` spent 0.6 copies, 19 at full scale, for one member: just after a start, everybody with little slack looked idle |
 | "Idle" only after 10 minutes, and no second plan in an audience that the limit cannot affect | `households`: none |

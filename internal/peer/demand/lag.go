@@ -125,5 +125,5 @@ func computeLag(progress Progress, missingCount int, plannedCount float64) int {
 	if lag < min(minLag, missingCount) {
 		return 0
 	}
-	return min(lag, progress.MissingCount)
+	return min(lag, cmp.Or(progress.MissingCount, missingCount)) // See AreSwapsOverdue.
 }

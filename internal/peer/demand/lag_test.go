@@ -52,3 +52,21 @@ func TestLagFindsOnlyMembersThatBarterDoesNotServe(t *testing.T) {
 		}
 	}
 }
+
+func TestLaggingMemberAsksForItsLastPiecesThatSlowPartnersOwe(t *testing.T) {
+	const pieceCount, pieceSize, reservedCount = 1000, 1 << 16, 60
+	now := time.Unix(1e9, 0)
+	header := &manifest.Header{TotalSize: pieceCount * pieceSize, PieceSize: pieceSize, Published: now, Deadline: now.Add(time.Hour)}
+	progress := Progress{HeldCount: pieceCount - reservedCount, UploadRate: 100 * pieceSize, MatchedShare: 0.5}
+	var meter LagMeter
+	for second := range 40 {
+		now = now.Add(time.Second)
+		progress.Lag = meter.MeasureLag(now, header, progress, 100*pieceSize)
+		if second == 20 && AreSwapsOverdue(now, header, progress) {
+			t.Error("the swaps are overdue before the member lags")
+		}
+	}
+	if actual := Build(now, header, progress, AreSwapsOverdue(now, header, progress), true); actual.Lag != reservedCount {
+		t.Errorf("actual demand %+v, expected a lag of %d", actual, reservedCount)
+	}
+}

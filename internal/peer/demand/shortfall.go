@@ -109,8 +109,9 @@ func computeAssistClaim(now time.Time, header *manifest.Header, progress Progres
 	return claimCount
 }
 
-// AreSwapsOverdue reports whether the deadline is imminent and every missing piece is reserved for a
-// swap. The member then counts as stalled, so that one slow partner cannot make it late.
+// AreSwapsOverdue reports whether every missing piece is reserved for a swap, and the member lags or the deadline is
+// imminent. The member then counts as stalled, so that one slow partner cannot make it late.
 func AreSwapsOverdue(now time.Time, header *manifest.Header, progress Progress) bool {
-	return progress.MissingCount == 0 && now.Before(header.Deadline) && now.After(grants.ComputeAssistTarget(header.Published, header.Deadline))
+	isImminent := now.Before(header.Deadline) && now.After(grants.ComputeAssistTarget(header.Published, header.Deadline))
+	return progress.MissingCount == 0 && (isImminent || progress.Lag.PieceCount > 0)
 }

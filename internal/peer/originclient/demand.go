@@ -14,10 +14,10 @@ import (
 
 // buildDemand returns the demand for state, without its candidates.
 func (l *link) buildDemand(state Demand) *wire.PackDemand {
-	l.observeProgress(state)
 	state.MatchedShare, state.MemberCount, state.GrantedCount = float64(l.Catalog.GetMatchedRescuePercent())/100, l.memberCount, int(l.storedCount.Load())
 	state.MayUploadFaster = !l.hasMeasuredUpload.Load()
 	state.Lag = l.lagMeter.MeasureLag(time.Now(), &l.header, state, l.budgetRate/l.origin.Share)
+	l.observeProgress(state)
 	next := demand.Build(time.Now(), &l.header, state, l.isStalled.Load(), l.isPrimary())
 	if l != l.links[0] && !state.HasPriority { // Only the first choice assists such a member.
 		next.Shortfall, next.Ticket = 0, wire.ShortfallTicket{}
