@@ -51,3 +51,39 @@ Options for the imported copy:
 
 The unread copy was listed as a limit, but the move can list the directory while it is present. Hashing what stays could take hours in a member's film collection.
 Withholding every confirmation while any former directory is absent would ask most members who have moved for a declaration. A size costs one `lstat`, and an unrelated film rarely has it.
+
+## New seeds
+
+20,729 new histories, from seeds 10000001 and 10200001, ran on 28 successive commits while the product changed, and 16 failed.
+6,759 of them ran on 573c5f82 or later, which has every fix of this page, and 1 of those failed. No single commit ran more than 1,596.
+
+| Failures | Outcome |
+|---|---|
+| OwnStorage 10000287, 10002795, 10005987, 10200351, 10200579; Embargo 10202738 | Faults of the product, above |
+| Embargo 10001137, Live 10202028 | Faults of the plan and of the history's end, above |
+| Encoder 10001012, 10003580; Live 10002163 | [Live counts](live-unknown-counts.md). The first was fixed, and the second was the check's fault. The third ran before those fixes and passes on 14e4f625, but was not diagnosed by itself |
+| Stranded 10007490, 10007689, 10008756, 10202006 | Matched rescue ended at the deadline, so late members shared a twentieth of the budget. Fixed; all four pass on e8d88784 |
+| Live 10204797 | Not fixed. Eight of ten viewers were wiped, and one kept only the other two as partners, which supplied most of the rest too. That is [the limit](bug-viewers-share-too-few-partners.md) for too few partners, in a form that the check does not excuse |
+
+Live 11000179 came from another batch. For the first 8,500 the seed modulo 12 chose the kind, so each kind saw one parity, and no embargo ran on a choice plan. A hash chose it afterwards.
+
+| Kind | Run | Failed | Run from 573c5f82 | Failed |
+|---|---|---|---|---|
+| Choice | 1,495 | 0 | 423 | 0 |
+| Embargo | 1,485 | 2 | 417 | 0 |
+| Encoder | 1,516 | 2 | 429 | 0 |
+| FalseNeed | 1,486 | 0 | 423 | 0 |
+| Live | 1,469 | 3 | 428 | 1 |
+| NAT | 1,514 | 0 | 416 | 0 |
+| OwnChoice | 1,502 | 0 | 426 | 0 |
+| OwnStorage | 1,525 | 5 | 425 | 0 |
+| Pack | 1,496 | 0 | 424 | 0 |
+| Path | 764 | 0 | 424 | 0 |
+| Remux | 768 | 0 | 425 | 0 |
+| Server | 1,502 | 0 | 415 | 0 |
+| Storage | 1,478 | 0 | 425 | 0 |
+| Stranded | 784 | 4 | 420 | 0 |
+| Uneven | 1,521 | 0 | 415 | 0 |
+| Urgent | 424 | 0 | 424 | 0 |
+
+By commit, with the failures in parentheses: 85763c8f 1,596 (3), b1a49897 361, 3bb6592c 497 (1), 1efceda7 378 (1), 2b2cb55d 393, 8a9d5426 487 (1), c1b57fbe 462, 1372c2e9 652 (1), d07589a5 579, eb91a278 642 (1), 15c97d95 915, f1efc4ce 763 (1), efe0248b 854, fa71bf16 888 (1), ce1fa113 957 (3), 8557158d 774 (1), 27f305c2 984, c4b6cf7c 849 (1), 95911c47 939, 6c48b2e9 943, e8d88784 702, 35f54305 784, edbbbd12 623, f3b074d5 722, 73a38ad4 818, 992ad9e2 794, b2b1fc30 911 (1), 14e4f625 462.
