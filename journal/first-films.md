@@ -49,3 +49,23 @@ The traces of a later request show 191 pieces of the film, at 17.6 swaps a secon
   A probe costs one handshake and a bitmap, and the existing connection tokens and introduction interval bound it. With 14 films and random orders, one member in 14 begins with each.
 - **A larger part of the first copy for the requester.** The film would then exist on one member only, and a false claim would earn bytes.
 - The fluid simulator does not model urgent pieces.
+
+## Independent test
+
+Real programs at 992ad9e2 on loopback: 12 members (24 where marked) at 2 MB/s, 12 films of 2 or 3 MB, and pieces of 32 KiB. In each case every member got the right bytes of
+all that it had not skipped or lost to a takedown. `pollen-lab audit` found no violation in the members' traces; it had no counters of the origin, so the budget was not checked.
+
+- Everybody asks for the same film before anybody holds it, or for a different one (2, 12 and 24 members).
+- The film is then skipped or removed (24), corrected, or taken down, with two late joiners. Four members change their choices at random for 12 s.
+- An embargoed film cannot be named before its release, and no member has it; all ask for it afterwards (24).
+- Eight kills of requesters, four members stopped for 25 s, and a server that is killed for 20 s.
+- In Chromium: pause, resume and fullscreen by scripted clicks. A killed `--rehearsal` and a real broadcast on one encoder had separate counts, with no miss, also across a pause.
+
+**Open: first films make the loss of the origin worse.** No wrong byte results, but members wait for the origin's return.
+
+- Real, with the server killed when a member holds 70%: the last member stayed incomplete in 12 of 19 runs, by 2 to 24 of 1,106 pieces.
+  Without `files first` that was 2 of 18 runs, by 2 pieces. The cause is unknown, and no older program was compared.
+- Simulated, `buildOutagePlan(12)` with uplinks of 100 kB/s, a `FileChoice` with `PutsFilesFirst` for each member at 3 s, and a crash of the origin at 14 s:
+  in 2 of 14 runs (both of seed 2, which ran five times) **all 12 stayed incomplete**. In the one that was examined, 257 pieces had reached a member by 4.4 s, and the last reached none until the origin returned.
+
+The timing in 5b2cd4e4 showed no fault on reading. `pollen forecast` does not apply that commit's larger pieces to an unpublished pack.
