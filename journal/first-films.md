@@ -66,6 +66,8 @@ all that it had not skipped or lost to a takedown. `pollen-lab audit` found no v
 - Real, with the server killed when a member holds 70%: the last member stayed incomplete in 12 of 19 runs, by 2 to 24 of 1,106 pieces.
   Without `files first` that was 2 of 18 runs, by 2 pieces. The cause is unknown, and no older program was compared.
 - Simulated, `buildOutagePlan(12)` with uplinks of 100 kB/s, a `FileChoice` with `PutsFilesFirst` for each member at 3 s, and a crash of the origin at 14 s:
-  in 2 of 14 runs (both of seed 2, which ran five times) **all 12 stayed incomplete**. In the one that was examined, 257 pieces had reached a member by 4.4 s, and the last reached none until the origin returned.
+  **all 12 stayed incomplete** in 6 of 13 runs of seed 2, and in none of nine other seeds. One or two pieces had a `PieceGranted` up to 130 ms before the choice, and no `PieceHeld` anywhere until the origin returned;
+  the others were held by 4.5 s. A `FileChoice` can also stop the member or fill its disk, so the likely cause is a piece lost between its receipt and its commit, which the origin
+  did not assign again within 10 s. That would be independent of urgent pieces. It is not confirmed.
 
 The timing in 5b2cd4e4 showed no fault on reading. `pollen forecast` does not apply that commit's larger pieces to an unpublished pack.
