@@ -6,7 +6,8 @@ Expected: none has a violation. There is no trigger to leave out.
 import harness
 import history_replay
 
-HISTORIES = [("Uneven", 8401056), ("Pack", 8400893), ("Embargo", 8400893), ("Embargo", 8400076), ("Live", 8400077), ("Live", 8400165), ("Live", 8300147), ("NAT", 8400036)]
+HISTORIES = [("Uneven", 8401056), ("Pack", 8400893), ("Embargo", 8400893), ("Embargo", 8400076), ("Live", 8400077), ("Live", 8400165), ("Live", 8300147)]
+HISTORIES += [("NAT", 8400036)]
 HISTORIES += [("OwnChoice", 9700036), ("OwnChoice", 9702796), ("OwnChoice", 9701860), ("Embargo", 9700896), ("Embargo", 9703296), ("Encoder", 9702152)]
 
 failures = history_replay.find_failures(HISTORIES)
