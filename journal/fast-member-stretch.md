@@ -46,3 +46,34 @@ unchanged build. The one whole run shows what urgent pieces may cost:
 | Urgent | 1.124, 1.222, 1.320 | 1.111 | 22.2 | 56% |
 
 **A failed method.** Four swarms at once on eight virtual cores each were about 90% busy, and every variant took 44 s or more. This scenario needs about 13 cores.
+
+## Three seeds, before and after
+
+Did the changes from ab91d7e4 to e66fc886, urgent pieces among them, slow this job? Real processes on 32 virtual cores. The builds alternated, and each ran the two variants side by side on 16 cores each:
+
+```sh
+bin/pollen-lab run scenarios/long-80.toml --json --seed 1 --set members=48 --set pack.size=400MB \
+  --set network.portable=true --set deadline=210s    # without crashes: --set crashes.per_member=0
+```
+
+In all twelve runs every member completed, and there was no violation. Steal time is how long the 32 virtual cores waited for the host during both variants, which used about 2,650 CPU seconds.
+
+| Crashes | Seed | Build | Stretch p50, p90, p99 | Origin copies | CPU s/GB | Whole at 50% | Steal time, s |
+|---|---|---|---|---|---|---|---|
+| Yes | 1 | Before | 1.150, 1.298, 1.346 | 1.069 | 24.7 | 67% | 175 |
+| Yes | 1 | After | 1.121, 1.213, 1.267 | 1.104 | 21.9 | 55% | 9 |
+| Yes | 2 | Before | 1.129, 1.209, 1.286 | 1.076 | 20.3 | 58% | 6 |
+| Yes | 2 | After | 1.134, 1.196, 1.319 | 1.110 | 21.5 | 67% | 5 |
+| Yes | 3 | Before | 1.127, 1.226, 1.386 | 1.120 | 20.8 | 57% | 46 |
+| Yes | 3 | After | 1.146, 1.257, 1.407 | 1.080 | 22.6 | 55% | 123 |
+| No | 1 | Before | 1.137, 1.284, 1.380 | 1.081 | 23.9 | 68% | 175 |
+| No | 1 | After | 1.103, 1.217, 1.287 | 1.075 | 21.0 | 69% | 9 |
+| No | 2 | Before | 1.101, 1.177, 1.317 | 1.092 | 19.7 | 68% | 6 |
+| No | 2 | After | 1.108, 1.190, 1.242 | 1.076 | 20.7 | 69% | 5 |
+| No | 3 | Before | 1.109, 1.180, 1.258 | 1.105 | 20.1 | 68% | 46 |
+| No | 3 | After | 1.120, 1.273, 1.470 | 1.082 | 22.4 | 69% | 123 |
+
+- **No cost in stretch is visible, but the noise could hide a few percent.** In seeds 1 and 3 the build with more steal time is the slower one. In seed 2, where both were quiet, p90 differs by 0.013, once in each direction.
+- **CPU time per GB may have risen by 5-6%.** That is the difference in seed 2, and the medians differ by 5%. Steal time moves it by more, and the cause was not profiled.
+- The median of origin copies rose with crashes (1.076 to 1.104, inside the earlier range), and fell without (1.092 to 1.076).
+- Both builds miss both targets for p90 in every run.
