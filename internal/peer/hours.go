@@ -8,11 +8,20 @@ import (
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/originclient"
 	"pollen/internal/protocol/completion"
+	"pollen/internal/protocol/presence"
 	"pollen/internal/protocol/wire"
 )
 
 // SetOnlineHours replaces Config.OnlineHours. They change only estimates: the peer trades whenever it runs.
 func (p *Peer) SetOnlineHours(hours completion.Hours) { p.onlineHours.Store(&hours) }
+
+// describeHours returns what the member knows about its online hours.
+func (p *Peer) describeHours() (model presence.Model) {
+	if hours := p.onlineHours.Load(); hours.String() != "" {
+		model.Stated, model.StatedTrust = hours.BuildSchedule(time.Now()), 1
+	}
+	return model
+}
 
 // estimateDuration returns how long byteCount takes at rate, offline hours included, or zero without a rate.
 func (p *Peer) estimateDuration(byteCount int64, rate float64) time.Duration {
@@ -40,6 +49,7 @@ func (d plannedDownload) Demand() originclient.Demand {
 	demand := d.Download.Demand()
 	demand.Schedule = d.peer.onlineHours.Load().BuildSchedule(time.Now())
 	demand.HasStatedHours = d.peer.onlineHours.Load().String() != ""
+	demand.Hours = d.peer.describeHours()
 	demand.HasPriority = d.peer.getCatalog().HasPriority(d.peer.identity.Member())
 	demand.Ticket = d.peer.discovery.ShortfallTicket()
 	var report wire.Report

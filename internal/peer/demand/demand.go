@@ -10,6 +10,7 @@ import (
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/presence"
 	"pollen/internal/protocol/wire"
 )
 
@@ -41,6 +42,8 @@ type Progress struct {
 	Schedule completion.Schedule
 	// HasStatedHours tells a member that is always on from one that has stated nothing.
 	HasStatedHours bool
+	// Hours predicts the member's online time.
+	Hours presence.Model
 	// HasPriority reports that the catalog names the member for assist.
 	HasPriority bool
 	// Ticket is the coordinator's latest confirmation of a shortfall.

@@ -49,8 +49,8 @@ func (a Absence) findNextByClock(instant time.Time) (start, end time.Time) {
 // Schedule lists a member's absences, which may overlap. An empty one is always online.
 type Schedule []Absence
 
-// iterateOnline yields the start and length of each online interval between from and until.
-func (s Schedule) iterateOnline(from, until time.Time) iter.Seq2[time.Time, time.Duration] {
+// IterateOnline yields the start and length of each online interval between from and until.
+func (s Schedule) IterateOnline(from, until time.Time) iter.Seq2[time.Time, time.Duration] {
 	return func(yield func(time.Time, time.Duration) bool) {
 		for cursor := from; cursor.Before(until); {
 			nextStart, nextEnd := until, until
@@ -69,7 +69,7 @@ func (s Schedule) iterateOnline(from, until time.Time) iter.Seq2[time.Time, time
 
 // ComputeOnlineTime returns how much of the time between from and until is outside every absence.
 func (s Schedule) ComputeOnlineTime(from, until time.Time) (total time.Duration) {
-	for _, length := range s.iterateOnline(from, until) {
+	for _, length := range s.IterateOnline(from, until) {
 		total += length
 	}
 	return total
@@ -93,7 +93,7 @@ func (d Download) EstimateFinish(now time.Time) time.Time {
 		return now
 	}
 	seconds, limit := d.Missing/d.Rate, now.Add(horizon)
-	for start, length := range d.Schedule.iterateOnline(now, limit) {
+	for start, length := range d.Schedule.IterateOnline(now, limit) {
 		if seconds <= length.Seconds() {
 			return start.Add(time.Duration(seconds * float64(time.Second)))
 		}

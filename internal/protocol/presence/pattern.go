@@ -1,0 +1,90 @@
+// Package presence predicts how long a member will be online before a deadline, and how certain that is.
+//
+// It assumes only that habits tend to repeat daily. A time of day that the member has shown follows its
+// own History, any other follows members of the swarm with a similar history, and one that nobody has
+// shown is unknown: any share of it may be online. Stated hours count as far as the History agrees.
+//
+// The package performs no I/O and reads no clock, so members, coordinators, the simulator, the forecast
+// and the dashboard run the same code. Only a History is mutable, and it is not safe for concurrent use.
+// journal/learned-hours.md has the measurements.
+package presence
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"time"
+
+	"pollen/internal/protocol/completion"
+)
+
+// SlotCount is the number of slots in a day. The first begins at midnight UTC.
+const SlotCount = 128
+
+// Day is the length of a day. The zero value is 24 hours; only a test bed that compresses time sets another.
+type Day time.Duration
+
+// Length returns d, or 24 hours for zero.
+func (d Day) Length() time.Duration { return cmp.Or(time.Duration(d), completion.Day) }
+
+// SlotLength returns the resolution of all records.
+func (d Day) SlotLength() time.Duration { return max(d.Length()/SlotCount, 1) }
+
+// findSlot returns the number since the Unix epoch of the slot whose start is nearest to instant.
+func (d Day) findSlot(instant time.Time) int64 {
+	return int64(math.Round(float64(instant.UnixNano()) / float64(d.SlotLength())))
+}
+
+// Slots is a set of the slots of a day.
+type Slots [2]uint64
+
+// selectSlots returns the times of day of the slots from first to before end.
+func selectSlots(first, end int64) Slots {
+	count, offset := uint(min(max(end-first, 0), SlotCount)), uint(first&(SlotCount-1))
+	low, high := uint64(1)<<min(count, 64)-1, uint64(1)<<(max(count, 64)-64)-1
+	if offset >= 64 {
+		low, high, offset = high, low, offset-64
+	}
+	return Slots{low<<offset | high>>(64-offset), high<<offset | low>>(64-offset)}
+}
+
+func (s Slots) intersect(other Slots) Slots { return Slots{s[0] & other[0], s[1] & other[1]} }
+func (s Slots) unite(other Slots) Slots     { return Slots{s[0] | other[0], s[1] | other[1]} }
+func (s Slots) subtract(other Slots) Slots  { return Slots{s[0] &^ other[0], s[1] &^ other[1]} }
+
+// Count returns the size of the set.
+func (s Slots) Count() int { return bits.OnesCount64(s[0]) + bits.OnesCount64(s[1]) }
+
+// Pattern is one observed day. A slot in neither set is unknown, and none is in both.
+type Pattern struct {
+	_               struct{} `cbor:",toarray"`
+	Online, Offline Slots
+}
+
+// Known returns the observed slots.
+func (p Pattern) Known() Slots { return p.Online.unite(p.Offline) }
+
+// replace returns p with the state of other in slots.
+func (p Pattern) replace(slots Slots, other Pattern) Pattern {
+	return Pattern{
+		Online:  p.Online.subtract(slots).unite(other.Online.intersect(slots)),
+		Offline: p.Offline.subtract(slots).unite(other.Offline.intersect(slots)),
+	}
+}
+
+// fill returns p with its unknown slots taken from other.
+func (p Pattern) fill(other Pattern) Pattern { return other.replace(p.Known(), p) }
+
+// countConflicts returns the number of slots that are online in one pattern and offline in the other.
+func (p Pattern) countConflicts(other Pattern) int {
+	return p.Online.intersect(other.Offline).unite(p.Offline.intersect(other.Online)).Count()
+}
+
+// describeSchedule returns the day before now according to schedule.
+func (d Day) describeSchedule(schedule completion.Schedule, now time.Time) (pattern Pattern) {
+	for start, length := range schedule.IterateOnline(now.Add(-d.Length()), now) {
+		pattern.Online = pattern.Online.unite(selectSlots(d.findSlot(start), d.findSlot(start.Add(length))))
+	}
+	pattern.Offline = selectSlots(0, SlotCount).subtract(pattern.Online)
+	return pattern
+}
