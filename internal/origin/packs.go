@@ -102,12 +102,19 @@ func (o *Origin) getLog(pack catalog.Pack) *deliveryLog {
 func (o *Origin) buildSeederConfig(current *catalog.Catalog, pack catalog.Pack) superseed.Config {
 	header := &pack.Manifest
 	start, end := o.findShare(current)
+	assistLimit, otherPackBytes := o.computeAssistLimit(current), -header.TotalSize
+	if pack.IsEdition() { // The limit is for members that can still complete.
+		assistLimit = 0
+	}
+	for _, other := range current.ListPacks() {
+		otherPackBytes += other.Manifest.TotalSize
+	}
 	return superseed.Config{
 		PieceCount: header.PieceCount(), TablePieceCount: header.TablePieceCount(), PieceSize: header.PieceSize,
 		Seed: header.ContentID(), ShareStart: start, ShareEnd: end, IsCorrection: header.Version > 1,
 		MemberCount: current.CountAudience(pack), Rate: o.computeRate(current), PriorityMembers: current.PriorityMembers,
-		Published: header.Published, Deadline: header.Deadline, AssistLimit: o.computeAssistLimit(current),
-		MatchedShare: float64(current.GetMatchedRescuePercent()) / 100, OtherPackBytes: current.TotalPackSize() - header.TotalSize,
+		Published: header.Published, Deadline: header.Deadline, AssistLimit: assistLimit,
+		MatchedShare: float64(current.GetMatchedRescuePercent()) / 100, OtherPackBytes: otherPackBytes,
 		IsFirstChoice: func(member identity.MemberID) bool {
 			return catalog.RankOrigins(member, current.Origins)[0].Address == o.config.Address
 		},

@@ -20,6 +20,7 @@ func (c Config) ApplyTo(next catalog.Catalog) catalog.Catalog {
 	for index, pack := range next.Packs {
 		next.Packs[index].Order = append([]string(nil), c.FindPack(pack.Name).Order...)
 	}
+	next.AlignEditions()
 	next.Coordinators, next.Origins, next.ServerNames = nil, nil, c.BuildServerNames()
 	for _, coordinator := range c.Coordinators {
 		next.Coordinators = append(next.Coordinators, string(coordinator.Address))

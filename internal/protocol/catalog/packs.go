@@ -22,6 +22,8 @@ type Pack struct {
 	Order []string `cbor:"3,keyasint,omitempty"`
 	// Group names the audience in Catalog.Groups. It is empty for everybody.
 	Group string `cbor:"4,keyasint,omitempty"`
+	// Edition is nil unless this is the smaller edition of another pack.
+	Edition *Edition `cbor:"246,keyasint,omitempty"`
 }
 
 // ListPacks returns every published pack, the default one included, earliest deadline first. c may be nil.
@@ -74,11 +76,17 @@ func (c *Catalog) SetPack(pack Pack) {
 
 // IsInAudience reports whether member may have pack. It does not consider revocations.
 func (c *Catalog) IsInAudience(pack Pack, member identity.MemberID) bool {
+	if c.IsSuspended(pack) {
+		return false
+	}
 	return pack.Group == "" || c.Groups[pack.Group].Contains(member)
 }
 
 // CountAudience returns the number of unrevoked members that may have pack.
 func (c *Catalog) CountAudience(pack Pack) int {
+	if c.IsSuspended(pack) {
+		return 0
+	}
 	if pack.Group == "" {
 		return max(c.MemberCount-len(c.Revoked), 0)
 	}
@@ -93,9 +101,9 @@ func (c *Catalog) NewestVersion() (version uint64) {
 	return version
 }
 
-// TotalPackSize returns the size of one copy of all packs.
+// TotalPackSize returns the size of one copy of all packs. It omits editions, so that publishing one raises no limit that is stated in copies.
 func (c *Catalog) TotalPackSize() (size int64) {
-	for _, pack := range c.ListPacks() {
+	for _, pack := range c.ListFullPacks() {
 		size += pack.Manifest.TotalSize
 	}
 	return size
@@ -115,7 +123,7 @@ func (c *Catalog) validatePacks() error {
 		if pack.Group != "" && len(pack.Order) > 0 {
 			return fmt.Errorf("pack %q is for a group, so it can have no order: every member could read the names in it", pack.Name)
 		}
-		if err := cmp.Or(manifest.CheckPackName(pack.Name), manifest.CheckOrder(pack.Order), pack.Manifest.Validate()); err != nil {
+		if err := cmp.Or(manifest.CheckPackName(pack.Name), manifest.CheckOrder(pack.Order), pack.Manifest.Validate(), c.validateEdition(pack)); err != nil {
 			return err
 		}
 	}
