@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"pollen/internal/peer"
+	"pollen/internal/protocol/bitmap"
 )
 
 func TestOwnCopyOfATakenDownFilmStaysUntilTheMemberDeletesIt(t *testing.T) {
@@ -30,7 +31,7 @@ func TestOwnCopyOfATakenDownFilmStaysUntilTheMemberDeletesIt(t *testing.T) {
 		status := member.ReadStatus()
 		return status.IsPartial() && slices.Equal(status.TakenDownCopies, []string{film, backup})
 	})
-	if status := member.ReadStatus(); status.AppliedTakedowns != 0 || !status.IsTakedownPending {
+	if status := member.ReadStatus(); !status.AppliedTakedowns.IsZero() || !status.IsTakedownPending {
 		t.Errorf("actual status %+v, expected a pending takedown", status)
 	}
 	assertContains(t, runCommand(t, exitSuccess, "status", member.OutputDirectory), "delete-copies")
@@ -42,7 +43,7 @@ func TestOwnCopyOfATakenDownFilmStaysUntilTheMemberDeletesIt(t *testing.T) {
 	}
 	assertContains(t, runCommand(t, exitSuccess, "files", "delete-copies", member.OutputDirectory), film)
 	swarm.waitUntil("the takedown is confirmed", func() bool {
-		return member.ReadStatus().AppliedTakedowns == 1 && !member.ReadStatus().IsTakedownPending
+		return member.ReadStatus().AppliedTakedowns == bitmap.NewMask(0) && !member.ReadStatus().IsTakedownPending
 	})
 }
 
@@ -63,7 +64,9 @@ func TestDownloadOfAReplacedInvitationIsDeletedAfterALossOfTheState(t *testing.T
 	requireNoError(t, errors.Join(os.RemoveAll(lostDirectory), os.WriteFile(member.InvitationPath, []byte(invitation), 0o600)))
 	stateDirectory := completeWithNewState()
 	runCommand(t, exitSuccess, "takedown", swarm.Operator.Path, film, "--yes")
-	status := swarm.waitForStatus(stateDirectory, func(status peer.Status) bool { return status.AppliedTakedowns == 1 || len(status.TakenDownCopies) > 0 })
+	status := swarm.waitForStatus(stateDirectory, func(status peer.Status) bool {
+		return status.AppliedTakedowns == bitmap.NewMask(0) || len(status.TakenDownCopies) > 0
+	})
 	if len(status.TakenDownCopies) > 0 || !isAbsent(member.OutputDirectory, film) {
 		t.Errorf("actual copies %q, expected that %s is deleted", status.TakenDownCopies, film)
 	}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/testbed/localswarm"
 )
 
@@ -30,7 +31,7 @@ func TestMembersDeleteWhatIsTakenDown(t *testing.T) {
 	swarm.startMembers(swarm.Members[:1])
 	for _, member := range swarm.Members {
 		member.RemovesFiles = true
-		swarm.waitUntil("a member has applied two takedowns", func() bool { return member.ReadStatus().AppliedTakedowns == 0b11 })
+		swarm.waitUntil("a member has applied two takedowns", func() bool { return member.ReadStatus().AppliedTakedowns == bitmap.NewMask(0, 1) })
 		for name, expected := range map[string]bool{"Low Tide/film.mp4": false, "Night Ferry/film.mp4": false, "Night Ferry/en.srt": true} {
 			if _, err := os.Stat(filepath.Join(member.OutputDirectory, name)); (err == nil) != expected {
 				t.Errorf("member %d: Stat(%s) = %v, expected it to exist: %t", member.ID, name, err, expected)

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"errors"
-	"fmt"
 	"io"
 
 	"pollen/internal/operator/roster"
@@ -32,9 +31,6 @@ func EditRoster[Result any](d *Directory, edit func(*roster.Editor) (Result, err
 		}
 		if hasNewRange && err == nil || hasMarker && !errors.Is(err, changelog.ErrUnknownOutcome) {
 			d.getRangeMarker(&d.own.Load().State).create()
-		}
-		if errors.Is(err, catalog.ErrTooLarge) && len(t.Catalog.Revoked) > len(t.Base.Catalog.Revoked) {
-			return fmt.Errorf("cannot sign a catalog with %d revocations, so nothing was changed; removing members from groups and cancelling takedowns makes room: %w", len(t.Catalog.Revoked), err)
 		}
 		return err
 	})

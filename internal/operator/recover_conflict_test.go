@@ -254,17 +254,16 @@ func TestEmbargoThatWasOverdueAtARecoveryTakesNoNewFile(t *testing.T) {
 }
 
 func TestRecoveryOfCatalogsThatExceedTheSizeTogether(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 0))
 	original := initDirectory(t)
-	_, err := original.AddMembers(240_000)
-	requireNoError(t, err)
 	var digests []manifest.Digest
 	for index := range catalog.MaxTakedownDigestCount {
 		digests = append(digests, manifest.Digest(1<<63+uint64(index)))
 	}
 	fillCatalog := func(directory *Directory, group string) {
 		requireNoError(t, directory.updateCatalog(func(next *catalog.Catalog) error {
-			next.Groups = map[string]catalog.MemberSet{group: slices.DeleteFunc(slices.Collect(next.Members()), func(identity.MemberID) bool { return random.IntN(2) == 0 })}
+			next.Groups = map[string]catalog.MemberSet{group: drawSparseGroup(random, catalog.MaxSize/2)}
 			next.Takedowns = []catalog.Takedown{{ID: random.Uint32(), Digests: digests}}
 			return nil
 		}))

@@ -88,7 +88,17 @@ func TestAddressWithARevokedFirstDeviceGetsAnother(t *testing.T) {
 	expectMembers(t, 4)(directory.AddDevices(address))
 }
 
-func TestGroupsLeaveRoomForRevocations(t *testing.T) {
+// drawSparseGroup returns a set of about byteCount bytes, in few members.
+func drawSparseGroup(random *rand.Rand, byteCount int) (members catalog.MemberSet) {
+	const bytesPerMember, blockLength = 4, 1024
+	for block := range byteCount / bytesPerMember {
+		members = append(members, identity.MemberID((block+1)*blockLength+random.IntN(blockLength)))
+	}
+	return members
+}
+
+func TestGroupsLeaveRoomForRevocationsAndTakedowns(t *testing.T) {
+	t.Parallel()
 	const memberCount = 120_000
 	directory, random := initDirectory(t), rand.New(rand.NewPCG(1, 1))
 	_, err := directory.AddMembers(memberCount)
@@ -102,23 +112,27 @@ func TestGroupsLeaveRoomForRevocations(t *testing.T) {
 		requireNoError(t, err)
 		return list
 	}
-	for _, name := range []string{"drama", "documentary", "shorts"} {
-		_, err = directory.SetGroup(name, drawHalf(), true)
-		requireNoError(t, err)
-	}
-	_, err = directory.SetGroup("animation", drawHalf(), true)
-	assertErrorContains(t, err, "reserved for revocations")
-	requireNoError(t, directory.updateCatalog(func(next *catalog.Catalog) error { // It takes some of the reserved room.
-		takedown := catalog.Takedown{ID: 1}
-		for range 300 {
-			takedown.Digests = append(takedown.Digests, manifest.Digest(random.Uint64()))
-		}
-		next.Takedowns = []catalog.Takedown{takedown}
+	requireNoError(t, directory.updateCatalog(func(next *catalog.Catalog) error {
+		next.Groups = map[string]catalog.MemberSet{"filler": drawSparseGroup(random, 5<<19-20_000)}
 		return nil
 	}))
-	expectMembers(t, 7)(directory.SetGroup("jury", Reference("#7"), true))
+	_, err = directory.SetGroup("drama", drawHalf(), true)
+	requireNoError(t, err)
+	_, err = directory.SetGroup("animation", drawHalf(), true)
+	assertErrorContains(t, err, "reserved for revocations")
+	requireNoError(t, directory.updateCatalog(func(next *catalog.Catalog) error {
+		next.Takedowns = make([]catalog.Takedown, catalog.MaxTakedownCount)
+		for index := range catalog.MaxTakedownDigestCount {
+			takedown := &next.Takedowns[index%catalog.MaxTakedownCount]
+			takedown.ID, takedown.Digests, takedown.Sizes = random.Uint32(), append(takedown.Digests, manifest.Digest(random.Uint64())), append(takedown.Sizes, 1<<40)
+		}
+		return nil
+	}))
 	_, err = directory.RevokeMembers(drawHalf())
 	requireNoError(t, err)
+	if actual, needed := catalog.MaxSize-len(directory.Catalog().Signed()), 2*MaxMemberCount/8*104/100; actual < needed {
+		t.Errorf("actual %d free bytes, expected %d for the revocations of the largest audience", actual, needed)
+	}
 }
 
 func TestRevokedAddressLosesAReplacementThatIsRestoredLater(t *testing.T) {

@@ -116,10 +116,8 @@ func signAmendment(t *ShopTransaction, change catalog.Membership, stamp changelo
 		return nil, err
 	}
 	amended, err := t.Base.Catalog.Amend(envelope)
-	for _, set := range change.Sets {
-		if err == nil && len(set.Added) > len(set.Removed) {
-			err = roster.CheckRevocationRoom(amended)
-		}
+	if err == nil && len(change.Sets) > 0 {
+		err = roster.CheckRevocationRoom(amended)
 	}
 	return envelope, err
 }

@@ -64,7 +64,8 @@ func TestReplaceKeepsTheLabel(t *testing.T) {
 	expectMembers(t, 5)(directory.ReplaceMembers(address, true))
 }
 
-func TestReplaceOverTheRevocationLimitChangesNothing(t *testing.T) {
+func TestReplaceRevokesAnEighthOfAMillionMembers(t *testing.T) {
+	t.Parallel()
 	directory := initDirectory(t)
 	_, err := directory.AddMembers(MaxMemberCount / 2)
 	requireNoError(t, err)
@@ -77,9 +78,10 @@ func TestReplaceOverTheRevocationLimitChangesNothing(t *testing.T) {
 	first, err := directory.FindMembers(Reference(list.Labels()[0]))
 	requireNoError(t, err)
 	putLabels(t, directory, Roster{first[0]: "a@example.org"}) // Its successor would be in the roster.
-	_, err = directory.ReplaceMembers(list, false)
-	assertErrorContains(t, err, "120000 revocations")
-	expectMembers(t, MaxMemberCount/2+1)(directory.AddMembers(1))
+	successors, err := directory.ReplaceMembers(list, false)
+	if current := directory.Catalog().Published(); err != nil || len(successors) != 120_000 || len(current.Revoked) != len(successors) || !current.IsRevoked(first[0]) {
+		t.Errorf("actual %d successors and %s, %v, expected 120000 of both", len(successors), current.Describe(), err)
+	}
 }
 
 func TestReplacementSurvivesRecovery(t *testing.T) {

@@ -67,7 +67,7 @@ type distribution struct {
 	scanError                           error         // of the latest scan of the source
 	takedowns                           []catalog.Takedown
 	withdrawn                           *bitmap.Bitmap // by appliedTakedowns; replaced, never modified
-	appliedTakedowns                    uint64
+	appliedTakedowns                    bitmap.Mask
 	takedownTime, announcedTakedownTime int64 // see wire.PackStatus
 	isInAudience                        func(identity.MemberID) bool
 	assistBytes                         int64 // its part of counters.newAssistBytes

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/manifest"
@@ -53,17 +54,12 @@ func (p *Peer) getReleasedKeys() embargo.KeySet {
 }
 
 // findReceivedKeys returns a bit for each of the catalog's embargoes whose key the member has.
-func (p *Peer) findReceivedKeys(current *catalog.Catalog) (mask uint64) {
+func (p *Peer) findReceivedKeys(current *catalog.Catalog) bitmap.Mask {
 	released := p.getReleasedKeys()
 	if current == nil {
-		return 0
+		return bitmap.Mask{}
 	}
-	for index, entry := range current.Embargoes {
-		if released.Contains(entry.ID) {
-			mask |= 1 << index
-		}
-	}
-	return mask
+	return bitmap.SelectIndexes(current.Embargoes, func(entry catalog.Embargo) bool { return released.Contains(entry.ID) })
 }
 
 // getKeysFor returns no keys for a replaced version, which may have a film that was withdrawn before its release.

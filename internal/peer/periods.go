@@ -71,11 +71,11 @@ func (h *packHistory) classifyProgress(pack packProgress, takedowns []catalog.Ta
 		}
 	}
 	mask := catalog.FindListingMask(takedowns, takenDownFiles, wallTime, manifest.File.IsListedIn)
-	if mask == 0 && len(takenDownFiles) > 0 { // The store has yet to apply a cancellation.
+	if mask.IsZero() && len(takenDownFiles) > 0 { // The store has yet to apply a cancellation.
 		return period, true
 	}
 	for index, takedown := range takedowns {
-		if mask>>index&1 == 1 {
+		if mask.Has(index) {
 			period.TakedownIDs = append(period.TakedownIDs, takedown.ID)
 		}
 	}

@@ -83,7 +83,12 @@ func (p *Peer) buildProgressReport(signed *catalog.Catalog, packs []packProgress
 	var periods []wire.Period
 	for index, pack := range packs {
 		history := p.receipts.getHistory(pack.Key())
-		periods = append(periods, history.Periods...)
+		// Each later pack keeps room for its last period.
+		idLimit, own := wire.MaxTakedownIDCount-wire.CountTakedownIDs(periods)-(len(packs)-1-index)*len(signed.Takedowns), history.Periods
+		for len(own) > 0 && wire.CountTakedownIDs(own) > idLimit {
+			own = own[1:]
+		}
+		periods = append(periods, own...)
 		if detail := pack.buildDetail(history.getLastPeriod()); detail != (wire.PackDetail{Pack: pack.Key()}) {
 			details = append(details, detail)
 		}

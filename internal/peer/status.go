@@ -7,6 +7,7 @@ import (
 	"pollen/internal/live/viewer"
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
@@ -62,7 +63,7 @@ type Status struct {
 	// TakenDownBytes is their part of SkippedBytes.
 	TakenDownBytes int64 `json:"taken_down_bytes,omitempty"`
 	// AppliedTakedowns has a bit for each of the catalog's takedowns whose files are deleted.
-	AppliedTakedowns uint64 `json:"applied_takedowns,omitempty"`
+	AppliedTakedowns bitmap.Mask `json:"applied_takedowns,omitzero"`
 	// IsTakedownPending means that AppliedTakedowns lacks a due takedown, so a copy may remain, also in ".pollen".
 	IsTakedownPending bool `json:"takedown_pending,omitempty"`
 	// TakenDownCopies are the first files that keep a takedown from being confirmed, and that Pollen may not or cannot delete by itself.

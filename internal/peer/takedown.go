@@ -9,6 +9,7 @@ import (
 
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/manifest"
@@ -192,21 +193,21 @@ func appendTakedowns(saved []store.Takedowns, added store.Takedowns) (next []sto
 }
 
 // findAppliedTakedowns returns a bit for each due takedown of current, which may be nil, that no pack has a file of.
-func (p *Peer) findAppliedTakedowns(current *catalog.Catalog) uint64 {
+func (p *Peer) findAppliedTakedowns(current *catalog.Catalog) bitmap.Mask {
 	state := p.takedowns.Load()
 	if current == nil || state == nil || len(current.Takedowns) == 0 {
-		return 0
+		return bitmap.Mask{}
 	}
 	_, packs := p.readProgress((*download.Download).Status)
 	return state.findApplied(current.Takedowns, packs, p.config.Host.WallTime())
 }
 
-func (s *takedownState) findApplied(takedowns []catalog.Takedown, packs []packProgress, now time.Time) (mask uint64) {
+func (s *takedownState) findApplied(takedowns []catalog.Takedown, packs []packProgress, now time.Time) bitmap.Mask {
 	hasLeft := func(name string) bool {
 		return !slices.ContainsFunc(packs, func(pack packProgress) bool { return pack.Name == name })
 	}
 	if !s.isApplied || slices.ContainsFunc(s.packNames, hasLeft) {
-		return 0
+		return bitmap.Mask{}
 	}
 	applied := []store.Takedowns{s.saved[len(s.saved)-1]}
 	appliedIDs := []uint64{s.search.TakedownsID}
@@ -216,25 +217,22 @@ func (s *takedownState) findApplied(takedowns []catalog.Takedown, packs []packPr
 	for _, id := range appliedIDs {
 		index := slices.IndexFunc(s.saved, func(saved store.Takedowns) bool { return saved.ID == id })
 		if index < 0 {
-			return 0
+			return bitmap.Mask{}
 		}
 		applied = append(applied, s.saved[index])
 	}
-	for index, takedown := range takedowns {
+	return bitmap.SelectIndexes(takedowns, func(takedown catalog.Takedown) bool {
 		lacksTakedown := func(deleted store.Takedowns) bool {
 			return !deleted.Covers(takedown.Digests) || !slices.Contains(deleted.CatalogIDs, takedown.ID)
 		}
 		isCopy := func(found store.Copy) bool { return found.MayHaveContentsOf(takedown.Digests) }
-		if takedown.IsDue(now) && !slices.ContainsFunc(applied, lacksTakedown) && !slices.ContainsFunc(s.search.Copies, isCopy) {
-			mask |= 1 << index
-		}
-	}
-	return mask
+		return takedown.IsDue(now) && !slices.ContainsFunc(applied, lacksTakedown) && !slices.ContainsFunc(s.search.Copies, isCopy)
+	})
 }
 
 func (p *Peer) hasAppliedDueTakedowns(current *catalog.Catalog) bool {
 	dueMask, _ := catalog.FindDueTakedowns(current.Takedowns, p.config.Host.WallTime())
-	return dueMask&^p.findAppliedTakedowns(current) == 0
+	return p.findAppliedTakedowns(current).Includes(dueMask)
 }
 
 // describeTakedowns sets the fields of status that follow from its AppliedTakedowns, which the reports also have.
@@ -243,7 +241,7 @@ func (p *Peer) describeTakedowns(current *catalog.Catalog, status *Status) {
 		return
 	}
 	dueMask, _ := catalog.FindDueTakedowns(current.Takedowns, status.Time)
-	status.IsTakedownPending = dueMask&^status.AppliedTakedowns != 0
+	status.IsTakedownPending = !status.AppliedTakedowns.Includes(dueMask)
 	switch {
 	case status.Cause != "":
 	case len(status.TakenDownCopies) > 0:

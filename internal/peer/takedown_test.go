@@ -12,6 +12,7 @@ import (
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/identity/identitytest"
@@ -28,14 +29,14 @@ func TestTakedownIsAppliedOnlyWhenEveryPackHasDeletedItsDigests(t *testing.T) {
 		{Digests: []manifest.Digest{1, 4}}, {}, {Digests: []manifest.Digest{1}, Time: 2},
 		{ID: 1, Digests: []manifest.Digest{1}},
 	}
-	for id, expected := range map[uint64]uint64{0: 0, 1: 0b010, 2: 0b010, 3: 0b111} {
+	for id, expected := range map[uint64]bitmap.Mask{0: {}, 1: bitmap.NewMask(1), 2: bitmap.NewMask(1), 3: bitmap.NewMask(0, 1, 2)} {
 		packs := []packProgress{{Status: download.Status{TakedownsID: id}}}
 		if actual := state.findApplied(takedowns, packs, time.Unix(1, 0)); actual != expected {
-			t.Errorf("TakedownsID %d: actual mask %b, expected %b", id, actual, expected)
+			t.Errorf("TakedownsID %d: actual mask %v, expected %v", id, actual, expected)
 		}
 	}
-	if actual := state.findApplied(takedowns, nil, time.Unix(1, 0)); actual != 0 {
-		t.Errorf("before the purge of a former pack: actual mask %b, expected 0", actual)
+	if actual := state.findApplied(takedowns, nil, time.Unix(1, 0)); !actual.IsZero() {
+		t.Errorf("before the purge of a former pack: actual mask %v, expected 0", actual)
 	}
 }
 
@@ -47,15 +48,15 @@ func TestConfirmationThatReturnsAfterACorrectionCausesAReport(t *testing.T) {
 	}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	var reportedMask uint64
-	expectReport := func(step string, expected uint64) {
+	var reportedMask bitmap.Mask
+	expectReport := func(step string, expected bitmap.Mask) {
 		select {
 		case <-p.statusChanged: // publishStatus then causes a report.
 			reportedMask = p.findAppliedTakedowns(current)
 		default:
 		}
 		if reportedMask != expected {
-			t.Errorf("%s: actual reported mask %b, expected %b", step, reportedMask, expected)
+			t.Errorf("%s: actual reported mask %v, expected %v", step, reportedMask, expected)
 		}
 	}
 	p.saveTakedowns(current, timer)
@@ -63,9 +64,9 @@ func TestConfirmationThatReturnsAfterACorrectionCausesAReport(t *testing.T) {
 	p.saveTakedowns(current, timer)
 	p.moveMutex.Unlock()
 	p.statusChanged.Notify()
-	expectReport("at the completion of the correction", 0)
+	expectReport("at the completion of the correction", bitmap.Mask{})
 	p.checkTakedowns(current, timer)
-	expectReport("at the next check", 1)
+	expectReport("at the next check", bitmap.NewMask(0))
 }
 
 func TestFileOfALostPackWithholdsTheConfirmationUntilTheKeysArrive(t *testing.T) {
@@ -76,17 +77,17 @@ func TestFileOfALostPackWithholdsTheConfirmationUntilTheKeysArrive(t *testing.T)
 		}
 		config := Config{StateDirectory: t.TempDir(), OutputDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
 		p := &Peer{config: config, identity: identitytest.NewMember(t, identitytest.NewAuthority(t), 1), catalog: current, statusChanged: wait.NewSignal(), discovery: new(discovery.Service)}
-		directory, expected := filepath.Join(config.OutputDirectory, "jury"), uint64(1)
+		directory, expected := filepath.Join(config.OutputDirectory, "jury"), bitmap.NewMask(0)
 		err := os.Mkdir(directory, 0o700)
 		if hasFile {
-			err, expected = os.WriteFile(filepath.Join(directory, "film"), []byte("film"), 0o600), 0
+			err, expected = os.WriteFile(filepath.Join(directory, "film"), []byte("film"), 0o600), bitmap.Mask{}
 		}
 		if err != nil {
 			t.Fatal(err)
 		}
 		p.saveTakedowns(current, time.NewTimer(0))
 		if actual := p.findAppliedTakedowns(current); actual != expected {
-			t.Errorf("hasFile %v: actual mask %b, expected %b", hasFile, actual, expected)
+			t.Errorf("hasFile %v: actual mask %v, expected %v", hasFile, actual, expected)
 		}
 	}
 }
@@ -109,18 +110,18 @@ func TestRepeatedSearchCausesAReportOnlyIfItFindsAChange(t *testing.T) {
 	defer timer.Stop()
 	p.saveTakedowns(current, timer)
 	<-p.statusChanged
-	expectSearch := func(changeErr error, expectedMask uint64, expectedReportCount int) {
+	expectSearch := func(changeErr error, expectedMask bitmap.Mask, expectedReportCount int) {
 		t.Helper()
 		p.takedowns.Load().nextSearchTime = time.Time{}
 		p.checkTakedowns(current, timer)
 		if mask, count := p.findAppliedTakedowns(current), len(p.statusChanged); changeErr != nil || mask != expectedMask || count != expectedReportCount {
-			t.Fatalf("actual mask %b and %d reports after error %v, expected %b and %d", mask, count, changeErr, expectedMask, expectedReportCount)
+			t.Fatalf("actual mask %v and %d reports after error %v, expected %v and %d", mask, count, changeErr, expectedMask, expectedReportCount)
 		}
 		if expectedReportCount > 0 {
 			<-p.statusChanged
 		}
 	}
-	expectSearch(nil, 0b11, 0)
-	expectSearch(os.WriteFile(copyPath, []byte("film"), 0o600), 0b10, 1)
-	expectSearch(os.Remove(copyPath), 0b11, 1)
+	expectSearch(nil, bitmap.NewMask(0, 1), 0)
+	expectSearch(os.WriteFile(copyPath, []byte("film"), 0o600), bitmap.NewMask(1), 1)
+	expectSearch(os.Remove(copyPath), bitmap.NewMask(0, 1), 1)
 }

@@ -12,6 +12,7 @@ import (
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/manifest"
@@ -48,7 +49,7 @@ func TestBadSectorInTheStoredTakedownsHidesNoNewOne(t *testing.T) {
 	fileSystem.path = filepath.Join(p.config.StateDirectory, "takedowns.json")
 	current.Takedowns = append(current.Takedowns, catalog.Takedown{ID: 2, Digests: []manifest.Digest{2}})
 	p.saveTakedowns(current, time.NewTimer(0))
-	if mask, saved := p.findAppliedTakedowns(current), p.takedowns.Load().saved; mask != 0b11 || len(saved) != 2 {
-		t.Errorf("actual mask %b after saving %v, expected 11 after two distinct IDs", mask, saved)
+	if mask, saved := p.findAppliedTakedowns(current), p.takedowns.Load().saved; mask != bitmap.NewMask(0, 1) || len(saved) != 2 {
+		t.Errorf("actual mask %v after saving %v, expected 11 after two distinct IDs", mask, saved)
 	}
 }

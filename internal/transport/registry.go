@@ -71,7 +71,7 @@ func (e *Endpoint) takeNotice(key identity.DeviceKey) (notice []wire.Message) {
 	ctx, cancel := context.WithTimeout(e.ctx, maxNoticeDelay)
 	defer cancel()
 	for _, document := range documents {
-		if e.noticeBytes.WaitForTokens(ctx, key, len(document.Data)) == nil {
+		if e.noticeBytes.WaitForTokens(ctx, key, min(len(document.Data), copyBurstBytes)) == nil {
 			notice = append(notice, document)
 		}
 	}

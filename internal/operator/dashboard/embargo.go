@@ -3,6 +3,7 @@ package dashboard
 import (
 	"slices"
 
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 )
 
@@ -31,10 +32,10 @@ func (d *Dashboard) summarizeEmbargoesLocked(current *catalog.Catalog) (summarie
 		}
 		keys := record.Report.Keys
 		if record.Report.EmbargoList != current.ComputeEmbargoChecksum(keys) {
-			keys = 0
+			keys = bitmap.Mask{}
 		}
 		for index, pack := range packs {
-			if hasKey := keys>>index&1 == 1; current.IsInAudience(pack, member) {
+			if hasKey := keys.Has(index); current.IsInAudience(pack, member) {
 				summaries[index].KeyCount += countIf(hasKey)
 				summaries[index].WaitingCount += countIf(!hasKey && record.isOnline())
 			}

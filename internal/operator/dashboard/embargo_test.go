@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"pollen/internal/platform/page/pagetest"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
@@ -14,7 +15,7 @@ func TestPageShowsWhoIsPreloadedAndWhoHasTheKey(t *testing.T) {
 	f := newFixture(t, 4)
 	f.job.Catalog.Embargoes = []catalog.Embargo{{}, {Time: f.job.Deadline.Unix()}}
 	preloaded, unlocking, complete := buildReport(wire.FullProgress, 0), buildReport(wire.FullProgress, 0), buildReport(wire.FullProgress, 0)
-	preloaded.State, unlocking.State, complete.State, unlocking.Keys, complete.Keys = wire.StatePreloaded, wire.StateVerifying, wire.StateComplete, 1, 1
+	preloaded.State, unlocking.State, complete.State, unlocking.Keys, complete.Keys = wire.StatePreloaded, wire.StateVerifying, wire.StateComplete, bitmap.NewMask(0), bitmap.NewMask(0)
 	for index, next := range []wire.Report{{}, unlocking, complete} {
 		f.applyReport(firstSource, identity.MemberID(index+1), true, preloaded)
 		f.applyReport(firstSource, identity.MemberID(index+1), true, next)

@@ -19,6 +19,7 @@ import (
 	"pollen/internal/operator/server"
 	"pollen/internal/origin"
 	"pollen/internal/platform/page/pagetest"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
@@ -145,7 +146,7 @@ func TestViewersOutsideTheAudienceOfThePackAreCounted(t *testing.T) {
 
 func TestKeyCountLeavesOutRevokedMembersAndOtherEmbargoes(t *testing.T) {
 	f, report := newFixture(t, 2), completeReport
-	f.job.Catalog.Embargoes, f.job.Catalog.Revoked, report.Keys = []catalog.Embargo{{ID: 1}}, []identity.MemberID{1}, 1
+	f.job.Catalog.Embargoes, f.job.Catalog.Revoked, report.Keys = []catalog.Embargo{{ID: 1}}, []identity.MemberID{1}, bitmap.NewMask(0)
 	f.applyReport(firstSource, 1, false, report)
 	f.applyReport(firstSource, 2, false, report)
 	for expected := 1; expected >= 0; expected-- {
@@ -159,7 +160,7 @@ func TestKeyCountLeavesOutRevokedMembersAndOtherEmbargoes(t *testing.T) {
 func newTakedownFixture(t *testing.T, memberCount int) (_ *fixture, confirmation wire.Report) {
 	f := newFixture(t, memberCount)
 	f.job.Catalog.Takedowns = []catalog.Takedown{{ID: 1, Digests: []manifest.Digest{1}}}
-	return f, wire.Report{Takedowns: 1, TakedownList: f.job.Catalog.ComputeTakedownChecksum(1)}
+	return f, wire.Report{Takedowns: bitmap.NewMask(0), TakedownList: f.job.Catalog.ComputeTakedownChecksum(bitmap.NewMask(0))}
 }
 
 func TestConfirmationCountsOnlyForItsOwnTakedown(t *testing.T) {
@@ -198,7 +199,7 @@ func TestUnconfirmedListOmitsNobodyWhoseReportsMayBeLost(t *testing.T) {
 
 func TestRecordsOfTheEarlierReleaseKeepCompletionsAndConfirmations(t *testing.T) {
 	f, _ := newTakedownFixture(t, 1)
-	starting := []any{wire.Report{Progress: wire.FullProgress, Takedowns: 1}, 0, f.now.Unix(), f.now.Unix(), testContent}
+	starting := []any{wire.Report{Progress: wire.FullProgress, Takedowns: bitmap.NewMask(0)}, 0, f.now.Unix(), f.now.Unix(), testContent}
 	data, err := cbor.Marshal(map[int]any{1: 2, 2: map[int]any{1: starting}})
 	if err == nil {
 		err = f.restoreState(data)

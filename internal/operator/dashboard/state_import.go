@@ -143,7 +143,7 @@ func (f *formerState) importPack(state *savedState, job Job, saveTime int64) err
 func (r *memberRecord) importCompletion(held *wire.Period, current *catalog.Catalog, isLost bool) {
 	pack, _ := findPackReport(&r.Report, held.Pack)
 	for index, takedown := range current.Takedowns {
-		if pack.State == wire.StatePartial && !pack.SkipsFiles && r.Report.Takedowns>>index&1 == 1 && len(takedown.Digests) > 0 {
+		if pack.State == wire.StatePartial && !pack.SkipsFiles && r.Report.Takedowns.Has(index) && len(takedown.Digests) > 0 {
 			held.TakedownIDs = append(held.TakedownIDs, takedown.ID)
 		}
 	}

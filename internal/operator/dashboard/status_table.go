@@ -69,10 +69,10 @@ func (r *memberRecord) applyRow(source string, row wire.StatusRow, now, reported
 	if row.Online {
 		seenTime = now
 	}
-	if report.Content == 0 && report.Takedowns == 0 { // It is starting, and has yet to check its files.
+	if report.Content == 0 && report.Takedowns.IsZero() { // It is starting, and has yet to check its files.
 		report.Takedowns, report.TakedownList = r.Report.Takedowns, r.Report.TakedownList
 	}
-	if report.Content == 0 && report.Keys == 0 {
+	if report.Content == 0 && report.Keys.IsZero() {
 		report.Keys, report.EmbargoList = r.Report.Keys, r.Report.EmbargoList
 	}
 	r.mergePacks(&report, row.Online)

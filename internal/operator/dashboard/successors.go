@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 )
@@ -29,14 +30,14 @@ func (d *Dashboard) recordLocationLocked(member identity.MemberID, previousID ui
 }
 
 // findDeletedTakedownsLocked is findConfirmedTakedowns for member and, if it is revoked, those that have continued in its directories.
-func (d *Dashboard) findDeletedTakedownsLocked(current *catalog.Catalog, member identity.MemberID) uint64 {
+func (d *Dashboard) findDeletedTakedownsLocked(current *catalog.Catalog, member identity.MemberID) bitmap.Mask {
 	mask := d.state.Members[member].findConfirmedTakedowns(current)
 	for range len(d.state.Successors) {
 		successor, exists := d.state.Successors[member]
 		if !exists || !current.IsRevoked(member) {
 			break
 		}
-		member, mask = successor, mask|d.state.Members[successor].findConfirmedTakedowns(current)
+		member, mask = successor, mask.Union(d.state.Members[successor].findConfirmedTakedowns(current))
 	}
 	return mask
 }

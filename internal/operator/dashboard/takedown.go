@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pollen/internal/operator"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
@@ -84,9 +85,9 @@ func (r *takedownRecords) lacksRestoredFile(held wire.Period, current *catalog.C
 
 // findConfirmedTakedowns returns a bit for each takedown of current. After a recovery, the bits
 // of an earlier report may refer to other takedowns. r may be nil.
-func (r *memberRecord) findConfirmedTakedowns(current *catalog.Catalog) uint64 {
+func (r *memberRecord) findConfirmedTakedowns(current *catalog.Catalog) bitmap.Mask {
 	if r == nil || r.Report.TakedownList != current.ComputeTakedownChecksum(r.Report.Takedowns) {
-		return 0
+		return bitmap.Mask{}
 	}
 	return r.Report.Takedowns
 }
@@ -95,7 +96,7 @@ func (r *memberRecord) findConfirmedTakedowns(current *catalog.Catalog) uint64 {
 func (r *memberRecord) hasConfirmedOmissions(job *Job) bool {
 	ids, confirmed := r.getLastPeriod(job.Pack.Key).TakedownIDs, r.findConfirmedTakedowns(job.Catalog)
 	for index, takedown := range job.Catalog.Takedowns {
-		if len(takedown.Digests) > 0 && slices.Contains(ids, takedown.ID) && confirmed>>index&1 == 0 {
+		if len(takedown.Digests) > 0 && slices.Contains(ids, takedown.ID) && !confirmed.Has(index) {
 			return false
 		}
 	}
@@ -127,7 +128,7 @@ func (d *Dashboard) listUnconfirmedLocked(current *catalog.Catalog, index int, h
 		return holders
 	}
 	return slices.DeleteFunc(holders, func(member identity.MemberID) bool {
-		return d.findDeletedTakedownsLocked(current, member)>>index&1 == 1
+		return d.findDeletedTakedownsLocked(current, member).Has(index)
 	})
 }
 

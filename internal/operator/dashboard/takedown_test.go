@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pollen/internal/platform/page/pagetest"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
@@ -18,7 +19,7 @@ func TestPageAndExportShowWhoHasNotConfirmedATakedown(t *testing.T) {
 	f, digests := newFixture(t, 4), []manifest.Digest{1}
 	f.job.Catalog.Takedowns = []catalog.Takedown{{}, {Digests: digests}, {Digests: digests, Time: f.job.Deadline.Unix()}}
 	f.job.Catalog.Revoked = []identity.MemberID{3}
-	for index, mask := range []uint64{0b10, 0b01, 0} {
+	for index, mask := range []bitmap.Mask{bitmap.NewMask(1), bitmap.NewMask(0), {}} {
 		report := buildReport(wire.FullProgress, 0)
 		report.Takedowns = mask
 		f.applyReport(firstSource, identity.MemberID(index+1), false, buildReport(wire.FullProgress, 0))
@@ -35,7 +36,7 @@ func TestPageAndExportShowWhoHasNotConfirmedATakedown(t *testing.T) {
 func TestNobodyConfirmsATakedownThatLacksFiles(t *testing.T) {
 	f, report := newFixture(t, 1), buildReport(wire.FullProgress, 0)
 	f.job.Catalog.Takedowns = []catalog.Takedown{{Digests: []manifest.Digest{0}}, {Digests: []manifest.Digest{1}, MayLackFiles: true}}
-	report.Takedowns = 0b11
+	report.Takedowns = bitmap.NewMask(0, 1)
 	f.applyReport(firstSource, 1, false, report)
 	f.expectExport(t, "unconfirmed=1", "1")
 	f.expectExport(t, "unconfirmed=2", "1")

@@ -19,14 +19,9 @@ const (
 	maxGroupNameSize = 64
 )
 
-// The catalog has room to revoke any subset of maxRevocableCount members. A random half,
-// which compresses worst, takes just over one bit for each member that there is.
-const (
-	maxRevocableCount        = 250_000
-	revocationBytesPerMember = 1.02 / 8
-	// maxUnreservedCount is how many members a command can add to a group from that room, as it can invite some.
-	maxUnreservedCount = 100
-)
+// reservedSize is the part of the catalog that groups cannot use. It holds the revocation of any subset of state.MaxMemberCount
+// members, in the operator's catalog and again in the shop's amendment, and the most takedowns and embargoes.
+const reservedSize = 3 << 19
 
 // SetPriority adds the members that match selection to those that assist serves first, or removes them, and returns the new list.
 func (e *Editor) SetPriority(selection Selection, hasPriority bool) ([]identity.MemberID, error) {
@@ -47,7 +42,7 @@ func (e *Editor) SetGroup(name string, selection Selection, isIncluded bool) ([]
 	}
 	formerCount := len(e.catalog.Groups[name])
 	members, err := e.changeSet(name, selection, isIncluded)
-	if err == nil && len(e.catalog.Groups[name]) > formerCount+maxUnreservedCount {
+	if err == nil && len(e.catalog.Groups[name]) > formerCount {
 		err = e.checkRevocationRoom()
 	}
 	return members, err
@@ -80,9 +75,7 @@ func (e *Editor) removeMembers(set string, members []identity.MemberID) {
 
 // checkRevocationRoom refuses a catalog in which some subset of the members could no longer be revoked.
 func (e *Editor) checkRevocationRoom() error {
-	next := *e.catalog
-	next.Revoked = nil
-	signed, err := catalog.Sign(e.authority, next)
+	signed, err := catalog.Sign(e.authority, *e.catalog)
 	if err == nil {
 		err = CheckRevocationRoom(signed)
 	}
@@ -94,9 +87,8 @@ func (e *Editor) checkRevocationRoom() error {
 
 // CheckRevocationRoom returns an error that wraps catalog.ErrTooLarge unless signed leaves room to revoke any subset of its members.
 func CheckRevocationRoom(signed *catalog.Catalog) error {
-	reservedSize := int(float64(min(signed.MemberCount, maxRevocableCount)) * revocationBytesPerMember)
 	if size := len(signed.Signed()); size+reservedSize > catalog.MaxSize {
-		return fmt.Errorf("the catalog would have %d bytes, and %d are reserved for revocations, which is %w", size, reservedSize, catalog.ErrTooLarge)
+		return fmt.Errorf("the catalog would have %d bytes, and %d are reserved for revocations and takedowns, which is %w", size, reservedSize, catalog.ErrTooLarge)
 	}
 	return nil
 }

@@ -2,12 +2,10 @@ package roster
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
 	"pollen/internal/operator/state"
-	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 )
 
@@ -31,11 +29,6 @@ func (e *Editor) RevokeMembers(selection Selection) ([]identity.MemberID, error)
 		return nil, err
 	}
 	e.removeMembers(state.ValidSet, members)
-	if _, err := catalog.Sign(e.authority, *e.catalog); errors.Is(err, catalog.ErrTooLarge) {
-		for name := range e.catalog.Groups {
-			e.addToSet(name, nil)
-		}
-	}
 	return members, nil
 }
 

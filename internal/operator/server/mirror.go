@@ -9,6 +9,7 @@ import (
 
 	"pollen/internal/origin"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/changelog/bucket"
 	"pollen/internal/protocol/manifest"
@@ -24,7 +25,10 @@ const (
 )
 
 // mirrorTarget changes whenever the needed files do. A catalog can precede the log, which has its file tables.
-type mirrorTarget struct{ content, loggedContent, takedownMask uint64 }
+type mirrorTarget struct {
+	content, loggedContent uint64
+	takedownMask           bitmap.Mask
+}
 
 // mirrorSchedule spaces the copies during one fault. The zero value allows one at once.
 type mirrorSchedule struct {

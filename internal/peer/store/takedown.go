@@ -16,7 +16,7 @@ const (
 	takedownsFileName        = "takedowns.json"
 	takedownVersionsFileName = "takedown-versions.json"
 	takedownsFormat          = 1
-	maxTakedownsFileSize     = 1 << 20
+	maxTakedownsFileSize     = 8 << 20
 )
 
 // Takedowns lists the contents that the operator has taken down. They have PreferRemove in every

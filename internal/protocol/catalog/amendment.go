@@ -6,18 +6,22 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/crypto/cryptobyte"
 
 	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
 )
 
 // An amended catalog is amendedPrefix, the size of the operator's catalog in 2 bytes, that catalog, and the shop's envelope of an amendment.
+// If the size needs more, it has 4 bytes after largeAmendedPrefix.
 const (
-	amendedPrefix   = "\x00pollen amended 1\n"
-	amendmentDomain = "amendment/1"
+	amendedPrefix      = "\x00pollen amended 1\n"
+	largeAmendedPrefix = "\x00pollen amended 2\n"
+	amendmentDomain    = "amendment/1"
 )
 
 // ShopKey names the key of the ticket shop. It may invite members and amend the catalog.
@@ -63,7 +67,7 @@ func SignAmendment(shopKey ed25519.PrivateKey, current *Catalog, next Catalog, s
 // Amend verifies envelope, and returns Base with that amendment.
 func (c *Catalog) Amend(envelope []byte) (*Catalog, error) {
 	base := c.Base()
-	signed := slices.Concat(binary.BigEndian.AppendUint16([]byte(amendedPrefix), uint16(len(base.signed))), base.signed, envelope)
+	signed := joinAmended(base.signed, envelope)
 	if len(signed) > MaxSize {
 		return nil, fmt.Errorf("catalog has %d bytes, %w", len(signed), ErrTooLarge)
 	}
@@ -91,14 +95,29 @@ func (c *Catalog) Amend(envelope []byte) (*Catalog, error) {
 	return &next, nil
 }
 
+func joinAmended(base, envelope []byte) []byte {
+	if len(base) > math.MaxUint16 {
+		return slices.Concat(binary.BigEndian.AppendUint32([]byte(largeAmendedPrefix), uint32(len(base))), base, envelope)
+	}
+	return slices.Concat(binary.BigEndian.AppendUint16([]byte(amendedPrefix), uint16(len(base))), base, envelope)
+}
+
 // splitAmended returns a nil envelope for a catalog without an amendment.
 func splitAmended(signed []byte) (base, envelope []byte) {
-	rest, isAmended := bytes.CutPrefix(signed, []byte(amendedPrefix))
-	if !isAmended || len(rest) < 2 || len(rest)-2 <= int(binary.BigEndian.Uint16(rest)) {
+	input, size := cryptobyte.String(signed), uint32(0)
+	switch {
+	case bytes.HasPrefix(signed, []byte(amendedPrefix)):
+		input.Skip(len(amendedPrefix))
+		input.ReadUint16LengthPrefixed((*cryptobyte.String)(&base))
+	case bytes.HasPrefix(signed, []byte(largeAmendedPrefix)):
+		input.Skip(len(largeAmendedPrefix))
+		input.ReadUint32(&size)
+		input.ReadBytes(&base, int(size))
+	}
+	if len(base) == 0 || input.Empty() {
 		return signed, nil
 	}
-	size := int(binary.BigEndian.Uint16(rest))
-	return rest[2:][:size], rest[2+size:]
+	return base, input
 }
 
 // WithPublished returns c, whose members published must have, with published as its Published.

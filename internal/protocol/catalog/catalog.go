@@ -20,9 +20,8 @@ import (
 	"pollen/internal/protocol/manifest"
 )
 
-// MaxSize limits a signed catalog, in bytes. It allows revoking any
-// subset of 250,000 members.
-const MaxSize = 60 << 10
+// MaxSize limits a signed catalog, in bytes. A set of members takes at most about one bit for each member that there is.
+const MaxSize = 4 << 20
 
 // ErrTooLarge reports a catalog above MaxSize.
 var ErrTooLarge = fmt.Errorf("more than the limit of %d", MaxSize)

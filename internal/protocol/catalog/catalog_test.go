@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,17 +60,20 @@ func TestRoundTrip(t *testing.T) {
 	}
 }
 
-func TestRevocationLimit(t *testing.T) {
-	for count, isValid := range map[int]bool{250_000: true, 500_000: false} {
-		catalog, random := newCatalog(1, 1), rand.New(rand.NewPCG(1, 1))
-		for index := range count {
-			if random.IntN(2) == 0 { // A random half compresses least.
-				catalog.Revoked = append(catalog.Revoked, identity.MemberID(100_000+index))
-			}
-		}
-		if _, err := Sign(identitytest.NewAuthority(t), catalog); (err == nil) != isValid {
-			t.Errorf("half of %d members revoked: actual %v, expected valid = %t", count, err, isValid)
-		}
+func TestAnyShareOfTheMembersCanBeRevoked(t *testing.T) {
+	f, random := newAmendmentFixture(t), rand.New(rand.NewPCG(1, 1))
+	const memberCount = 2_000_000
+	revoked, group := drawMembers(random, memberCount, 0.5), drawMembers(random, memberCount, 0.05) // A random half compresses least.
+	base := f.signBase(1, 5, func(next *Catalog) {
+		next.MemberCount, next.Revoked, next.Groups["press"] = memberCount, revoked, group
+	})
+	amended, err := f.amendBase(base, f.issuer, newStamp(1, 6))
+	if err != nil || !slices.Equal(amended.Revoked, UniteMembers(revoked, MemberSet{2})) || !slices.Equal(amended.Groups["press"], group) || !amended.Base().IsSame(base) {
+		t.Errorf("the amended catalog differs from what was signed, error %v", err)
+	}
+	oversized := Catalog{Name: strings.Repeat("a", MaxSize)}
+	if _, err := Sign(f.authority, oversized); !errors.Is(err, ErrTooLarge) {
+		t.Errorf("actual %v, expected ErrTooLarge", err)
 	}
 }
 

@@ -15,13 +15,16 @@ import (
 )
 
 const (
-	memberSetFormat = 2
-	// maxMemberSetSize limits the decompressed differences, in bytes.
-	maxMemberSetSize = 4 << 20
+	deflatedSetFormat = 2
+	blockSetFormat    = 3
+	// maxSetLength limits the members of a decoded set.
+	maxSetLength = 4 << 20
 )
 
-// MemberSet is ascending. Format 1 is a CBOR array. Format 2 is a byte string: the format, then
-// the differences as varints under DEFLATE, which takes at most about one bit for each number up to the highest.
+var errDamagedSet = errors.New("member set is truncated or too large")
+
+// MemberSet is ascending. Format 1 is a CBOR array. The others are byte strings that start with the format. Format 2 has
+// the differences as varints under DEFLATE, and format 3 the blocks of appendBlocks.
 type MemberSet []identity.MemberID
 
 // Contains reports whether member is in s.
@@ -30,30 +33,18 @@ func (s MemberSet) Contains(member identity.MemberID) bool {
 	return found
 }
 
-// MarshalCBOR writes format 2.
+// MarshalCBOR writes format 3, or format 1 if s is not strictly ascending.
 func (s MemberSet) MarshalCBOR() ([]byte, error) {
-	var differences []byte
-	var previous identity.MemberID
-	for _, member := range s {
-		differences, previous = binary.AppendUvarint(differences, uint64(member-previous)), member
-	}
-	var shortest []byte
-	for _, level := range []int{flate.DefaultCompression, flate.HuffmanOnly} { // Matches shorten runs, but lengthen a random set by a quarter.
-		encoded := bytes.NewBuffer([]byte{memberSetFormat})
-		writer, _ := flate.NewWriter(encoded, level) // The level is valid.
-		_, err := writer.Write(differences)
-		if err := errors.Join(err, writer.Close()); err != nil {
-			return nil, err
-		}
-		if shortest == nil || encoded.Len() < len(shortest) {
-			shortest = encoded.Bytes()
+	for index := 1; index < len(s); index++ {
+		if s[index] <= s[index-1] {
+			return cbor.Marshal([]identity.MemberID(s))
 		}
 	}
-	return cbor.Marshal(shortest)
+	return cbor.Marshal(appendBlocks([]byte{blockSetFormat}, s))
 }
 
-// UnmarshalCBOR reads either format. The caller checks the order.
-func (s *MemberSet) UnmarshalCBOR(data []byte) error {
+// UnmarshalCBOR reads every format. The caller checks the order.
+func (s *MemberSet) UnmarshalCBOR(data []byte) (err error) {
 	if cbor.Unmarshal(data, (*[]identity.MemberID)(s)) == nil {
 		return nil
 	}
@@ -61,19 +52,26 @@ func (s *MemberSet) UnmarshalCBOR(data []byte) error {
 	if err := cbor.Unmarshal(data, &encoded); err != nil {
 		return err
 	}
-	compressed, hasFormat := bytes.CutPrefix(encoded, []byte{memberSetFormat})
-	if !hasFormat {
-		return fmt.Errorf("member set does not have format %d", memberSetFormat)
+	if blocks, hasFormat := bytes.CutPrefix(encoded, []byte{blockSetFormat}); hasFormat {
+		*s, err = decodeBlocks(blocks)
+	} else if compressed, hasFormat := bytes.CutPrefix(encoded, []byte{deflatedSetFormat}); hasFormat {
+		*s, err = inflateSet(compressed)
+	} else {
+		err = fmt.Errorf("member set has neither format %d nor %d; a newer program may have written it", deflatedSetFormat, blockSetFormat)
 	}
-	differences, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(compressed)), maxMemberSetSize+1))
+	return err
+}
+
+func inflateSet(compressed []byte) (members MemberSet, err error) {
+	differences, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(compressed)), maxSetLength+1))
 	var member identity.MemberID
 	for err == nil && len(differences) > 0 {
 		difference, size := binary.Uvarint(differences)
-		if size <= 0 || len(differences) > maxMemberSetSize {
-			return errors.New("member set is truncated or too large")
+		if size <= 0 || len(differences) > maxSetLength {
+			return nil, errDamagedSet
 		}
 		member += identity.MemberID(difference)
-		*s, differences = append(*s, member), differences[size:]
+		members, differences = append(members, member), differences[size:]
 	}
-	return err
+	return members, err
 }

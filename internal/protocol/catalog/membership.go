@@ -45,17 +45,30 @@ func (c *Catalog) ChangeSet(name string, change SetChange) {
 	c.Groups[name] = members
 }
 
-// UniteMembers returns the ascending union, or nil if it is empty.
-func UniteMembers(left, right []identity.MemberID) MemberSet {
-	members := slices.Concat(left, right)
+// UniteMembers returns the ascending union, or nil if it is empty. It takes linear time for ascending arguments.
+func UniteMembers(left, right []identity.MemberID) (members MemberSet) {
+	members = slices.Grow(members, len(left)+len(right))
+	for len(left) > 0 && len(right) > 0 {
+		if right[0] < left[0] {
+			left, right = right, left
+		}
+		members, left = append(members, left[0]), left[1:]
+	}
+	members = append(append(members, left...), right...)
 	slices.Sort(members)
 	return slices.Compact(members)
 }
 
-// SubtractMembers returns nil for an empty result, as a decoded catalog has.
+// SubtractMembers returns nil for an empty result, as a decoded catalog has. It searches only where the two differ.
 func SubtractMembers(members, removed MemberSet) (kept MemberSet) {
+	index := 0
 	for _, member := range members {
-		if !removed.Contains(member) {
+		if index > 0 && removed[index-1] >= member || index < len(removed) && removed[index] < member {
+			index, _ = slices.BinarySearch(removed, member)
+		}
+		if index < len(removed) && removed[index] == member {
+			index++
+		} else {
 			kept = append(kept, member)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 const (
 	recordFileName      = "catalogs"
 	recordFormatVersion = 1
-	maxRecordSize       = 64 * MaxSize
+	maxRecordSize       = (2 + maxOrphanCount) * MaxSize
 )
 
 // record is the stored form of a server's Holder.

@@ -84,8 +84,8 @@ func TestShareChangesLeaveRoomInTheCatalog(t *testing.T) {
 		}
 		current.RecordShareChange(&former)
 	}
-	if size := len(signCatalog(t, identitytest.NewAuthority(t), current)); size > MaxSize/4 {
-		t.Errorf("actual %d bytes, expected at most %d", size, MaxSize/4)
+	if size := len(signCatalog(t, identitytest.NewAuthority(t), current)); size > 15<<10 {
+		t.Errorf("actual %d bytes, expected at most %d", size, 15<<10)
 	}
 	if share, _ := current.FindUsableShare(current.Origins[63].Address, nil); share != 0 {
 		t.Errorf("the added origin has the share %v without a confirmation, expected 0", share)

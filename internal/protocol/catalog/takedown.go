@@ -6,13 +6,14 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
 )
 
-// Limits of Catalog.Takedowns. A member confirms each with one bit of a 64-bit word.
+// Limits of Catalog.Takedowns. A member confirms each with one bit of a bitmap.Mask.
 const (
-	MaxTakedownCount       = 64
-	MaxTakedownDigestCount = 2000 // in all
+	MaxTakedownCount       = bitmap.MaxMaskLength
+	MaxTakedownDigestCount = 20_000 // in all
 )
 
 // Takedown makes members delete files, in any pack and version, and not fetch them again.
@@ -59,10 +60,11 @@ func (t Takedown) IsDue(now time.Time) bool {
 }
 
 // FindDueTakedowns returns a bit for the index of each takedown that is due, and their ascending digests.
-func FindDueTakedowns(takedowns []Takedown, now time.Time) (mask uint64, digests []manifest.Digest) {
+func FindDueTakedowns(takedowns []Takedown, now time.Time) (mask bitmap.Mask, digests []manifest.Digest) {
+	mask = bitmap.SelectIndexes(takedowns, func(takedown Takedown) bool { return takedown.IsDue(now) })
 	for index, takedown := range takedowns {
-		if takedown.IsDue(now) {
-			mask, digests = mask|1<<index, append(digests, takedown.Digests...)
+		if mask.Has(index) {
+			digests = append(digests, takedown.Digests...)
 		}
 	}
 	slices.Sort(digests)
@@ -84,18 +86,13 @@ func FindDueSizes(takedowns []Takedown, now time.Time) (sizes []int64) {
 }
 
 // FindListingMask returns a bit for each takedown that is due at now and lists one of items, or zero if an item is in none.
-func FindListingMask[T any](takedowns []Takedown, items []T, now time.Time, isListed func(T, []manifest.Digest) bool) (mask uint64) {
+func FindListingMask[T any](takedowns []Takedown, items []T, now time.Time, isListed func(T, []manifest.Digest) bool) (mask bitmap.Mask) {
 	for _, item := range items {
-		var itemMask uint64
-		for index, takedown := range takedowns {
-			if takedown.IsDue(now) && isListed(item, takedown.Digests) {
-				itemMask |= 1 << index
-			}
+		itemMask := bitmap.SelectIndexes(takedowns, func(takedown Takedown) bool { return takedown.IsDue(now) && isListed(item, takedown.Digests) })
+		if itemMask.IsZero() {
+			return itemMask
 		}
-		if itemMask == 0 {
-			return 0
-		}
-		mask |= itemMask
+		mask = mask.Union(itemMask)
 	}
 	return mask
 }

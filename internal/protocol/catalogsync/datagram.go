@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"net"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
@@ -15,29 +18,31 @@ import (
 )
 
 // A server that has stopped sending accepts no connection. It takes a catalog in fragments at its UDP port, and answers nothing.
-// A fragment is fragmentPrefix, the first fragmentHashSize bytes of the catalog's SHA-256, its index, the number of fragments, and its data.
+// A fragment is fragmentPrefix, the first fragmentHashSize bytes of the catalog's SHA-256, its index and the number of fragments in 2 bytes each, and its data.
 const (
-	fragmentPrefix   = "\x00pollen catalog 1\n"
+	fragmentPrefix   = "\x00pollen catalog 2\n"
 	fragmentHashSize = 8
 	fragmentDataSize = 1100
 	maxFragmentCount = (catalog.MaxSize + fragmentDataSize - 1) / fragmentDataSize
 
 	fragmentRepeatCount    = 3
 	fragmentRepeatInterval = 100 * time.Millisecond
-	fragmentSendTimeout    = 2 * time.Second
+	resolveTimeout         = 2 * time.Second
+	// After a burst that fits a socket's buffer, fragments leave at 4.4 Mbit/s for all addresses together, which a home's uplink carries.
+	fragmentsPerSecond, fragmentBurst = 500, 64
 )
 
 // SendFragments sends signed to each address of servers fragmentRepeatCount times. It ignores errors, because only an exchange shows what has arrived.
 func SendFragments(ctx context.Context, signed *catalog.Catalog, servers []Server) {
-	ctx, cancel := context.WithTimeout(ctx, fragmentSendTimeout)
+	resolveContext, cancel := context.WithTimeout(ctx, resolveTimeout)
 	defer cancel()
-	fragments := splitCatalog(signed.Signed())
+	fragments, limiter := splitCatalog(signed.Signed()), rate.NewLimiter(fragmentsPerSecond, fragmentBurst)
 	var senders sync.WaitGroup
 	for _, server := range servers {
 		senders.Go(func() {
-			targets, _ := dial.Dialer{}.ResolveAddress(ctx, "ip", server.Address)
+			targets, _ := dial.Dialer{}.ResolveAddress(resolveContext, "ip", server.Address)
 			for _, target := range targets {
-				senders.Go(func() { repeatFragments(ctx, net.UDPAddrFromAddrPort(target), fragments) })
+				senders.Go(func() { repeatFragments(ctx, net.UDPAddrFromAddrPort(target), fragments, limiter) })
 			}
 		})
 	}
@@ -45,7 +50,7 @@ func SendFragments(ctx context.Context, signed *catalog.Catalog, servers []Serve
 }
 
 // repeatFragments ends early if the target's port is closed.
-func repeatFragments(ctx context.Context, target *net.UDPAddr, fragments [][]byte) {
+func repeatFragments(ctx context.Context, target *net.UDPAddr, fragments [][]byte, limiter *rate.Limiter) {
 	socket, err := net.DialUDP("udp", nil, target)
 	if err != nil {
 		return
@@ -53,7 +58,7 @@ func repeatFragments(ctx context.Context, target *net.UDPAddr, fragments [][]byt
 	defer socket.Close()
 	for range fragmentRepeatCount {
 		for _, fragment := range fragments {
-			if _, err := socket.Write(fragment); err != nil {
+			if _, err := socket.Write(fragment); err != nil || limiter.Wait(ctx) != nil {
 				return
 			}
 		}
@@ -66,7 +71,8 @@ func repeatFragments(ctx context.Context, target *net.UDPAddr, fragments [][]byt
 func splitCatalog(signed []byte) (fragments [][]byte) {
 	hash, chunks := sha256.Sum256(signed), slices.Collect(slices.Chunk(signed, fragmentDataSize))
 	for index, chunk := range chunks {
-		fragments = append(fragments, slices.Concat([]byte(fragmentPrefix), hash[:fragmentHashSize], []byte{byte(index), byte(len(chunks))}, chunk))
+		position := binary.BigEndian.AppendUint32(nil, uint32(index<<16|len(chunks)))
+		fragments = append(fragments, slices.Concat([]byte(fragmentPrefix), hash[:fragmentHashSize], position, chunk))
 	}
 	return fragments
 }
@@ -77,7 +83,8 @@ type FragmentReceiver struct {
 	Catalogs *catalog.Holder
 
 	hash   [fragmentHashSize]byte
-	chunks [][]byte
+	count  int
+	chunks map[int][]byte
 }
 
 // ReadFrom returns every datagram, fragments included.
@@ -99,21 +106,26 @@ func (r *FragmentReceiver) ReadUntilClosed() {
 }
 
 func (r *FragmentReceiver) addFragment(datagram []byte) {
-	const headerSize = fragmentHashSize + 2
+	const headerSize = fragmentHashSize + 4
 	body, hasPrefix := bytes.CutPrefix(datagram, []byte(fragmentPrefix))
 	if !hasPrefix || len(body) <= headerSize || len(body) > headerSize+fragmentDataSize {
 		return
 	}
-	hash, index, count := [fragmentHashSize]byte(body), int(body[fragmentHashSize]), int(body[fragmentHashSize+1])
+	hash, index, count := [fragmentHashSize]byte(body), int(binary.BigEndian.Uint16(body[fragmentHashSize:])), int(binary.BigEndian.Uint16(body[fragmentHashSize+2:]))
 	if index >= count || count > maxFragmentCount {
 		return
 	}
-	if hash != r.hash || count != len(r.chunks) {
-		r.hash, r.chunks = hash, make([][]byte, count)
+	if hash != r.hash || count != r.count {
+		r.hash, r.count, r.chunks = hash, count, map[int][]byte{}
 	}
 	r.chunks[index] = bytes.Clone(body[headerSize:])
-	if !slices.ContainsFunc(r.chunks, func(chunk []byte) bool { return chunk == nil }) {
-		_, _ = r.Catalogs.Accept(slices.Concat(r.chunks...)) // Anybody can send an invalid one.
-		r.chunks = nil
+	if len(r.chunks) < count {
+		return
 	}
+	var signed []byte
+	for index := range count {
+		signed = append(signed, r.chunks[index]...)
+	}
+	_, _ = r.Catalogs.Accept(signed) // Anybody can send an invalid one.
+	r.count, r.chunks = 0, nil
 }

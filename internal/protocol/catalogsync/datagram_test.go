@@ -12,7 +12,7 @@ import (
 
 func TestFragmentsGiveOnlyACompleteCatalogOfTheOperator(t *testing.T) {
 	signFragments := func(authority *identity.Authority) [][]byte {
-		large := catalog.Catalog{Sequence: 1, Coordinators: slices.Repeat([]string{strings.Repeat("a", 50) + ".example.org:7400"}, 64)}
+		large := catalog.Catalog{Sequence: 1, Coordinators: slices.Repeat([]string{strings.Repeat("a", 50) + ".example.org:7400"}, 6400)}
 		signed, err := catalog.Sign(authority, large)
 		if err != nil {
 			t.Fatal(err)

@@ -7,12 +7,13 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
 )
 
 const (
-	// MaxCount limits the embargoes of one operator. A member confirms each key with one bit of a 64-bit word.
-	MaxCount = 64
+	// MaxCount limits the embargoes of one operator. A member confirms each key with one bit of a bitmap.Mask.
+	MaxCount = bitmap.MaxMaskLength
 	// SignedKeySize is the size in bytes of one key in KeySet.Signed.
 	SignedKeySize = ed25519.SignatureSize + KeySize
 	// MaxKeySetSize limits KeySet.Signed, in bytes. It allows for the embargoes of conflicting catalogs.
@@ -25,13 +26,14 @@ const (
 // merge two sets. The zero value is empty.
 type KeySet struct {
 	signed []byte // envelopes, ascending
-	ids    []ID
+	// indexes has the index of each key's envelope.
+	indexes map[ID]int
 }
 
 func newKeySet(signed []byte) KeySet {
-	set := KeySet{signed: signed}
-	for _, key := range set.Keys() {
-		set.ids = append(set.ids, key.ID())
+	set := KeySet{signed: signed, indexes: map[ID]int{}}
+	for index, key := range set.Keys() {
+		set.indexes[key.ID()] = index
 	}
 	return set
 }
@@ -67,14 +69,17 @@ func (s KeySet) Union(other KeySet) KeySet {
 
 // Select returns the subset with the key of id, which may be empty.
 func (s KeySet) Select(id ID) KeySet {
-	if index := slices.Index(s.ids, id); index >= 0 {
-		return newKeySet(s.listEnvelopes()[index])
+	if index, exists := s.indexes[id]; exists {
+		return newKeySet(slices.Clip(s.signed[index*SignedKeySize:][:SignedKeySize]))
 	}
 	return KeySet{}
 }
 
 // Contains reports whether s has the key of id.
-func (s KeySet) Contains(id ID) bool { return slices.Contains(s.ids, id) }
+func (s KeySet) Contains(id ID) bool {
+	_, exists := s.indexes[id]
+	return exists
+}
 
 // Keys returns the keys without their signatures.
 func (s KeySet) Keys() (keys []Key) {
@@ -85,7 +90,7 @@ func (s KeySet) Keys() (keys []Key) {
 }
 
 // Len returns the number of keys.
-func (s KeySet) Len() int { return len(s.ids) }
+func (s KeySet) Len() int { return len(s.indexes) }
 
 // Signed returns the bytes to store or send. The caller must not modify them.
 func (s KeySet) Signed() []byte { return s.signed }

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
 )
 
@@ -46,9 +47,9 @@ const (
 	// ProbePaddingBytes is the largest Probe.Padding; with its framing it fits half a TLS record.
 	ProbePaddingBytes = 8000
 
-	maxDocumentBytes = 64 << 10
+	maxDocumentBytes = 4<<20 + 64
 	maxContactBytes  = 128
-	maxReportBytes   = 606 + (24+24)*maxOtherPackCount + maxReportPeriodCount*maxPeriodBytes
+	maxReportBytes   = 606 + 2*bitmap.MaxMaskLength/8 + (24+24)*maxOtherPackCount + maxReportPeriodCount*maxPeriodBytes + 5*MaxTakedownIDCount
 	maxDeviceBytes   = 96
 )
 

@@ -6,18 +6,20 @@ import (
 	"crypto/sha256"
 	"fmt"
 
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
 )
 
 const (
 	// MaxPeriodCount is the most periods that a Report has for one pack.
 	MaxPeriodCount = 8
+	// MaxTakedownIDCount limits the Period.TakedownIDs of one Report together. It allows every takedown in the last period of each pack.
+	MaxTakedownIDCount = (1 + maxOtherPackCount) * bitmap.MaxMaskLength
 
 	maxReportPeriodCount = MaxPeriodCount * (1 + maxOtherPackCount)
-	maxTakedownIDCount   = 64
 	maxReceiptProofBytes = 200
 	maxReceiptBytes      = 32 + maxReceiptProofBytes
-	maxPeriodBytes       = 64 + 5*maxTakedownIDCount + maxReceiptBytes
+	maxPeriodBytes       = 64 + maxReceiptBytes
 	receiptDomain        = "receipt/1"
 )
 
@@ -66,6 +68,14 @@ type Receipts struct {
 // Type implements Message.
 func (*Receipts) Type() Type { return typeReceipts }
 
+// CountTakedownIDs returns the total length of the TakedownIDs of periods.
+func CountTakedownIDs(periods []Period) (count int) {
+	for _, period := range periods {
+		count += len(period.TakedownIDs)
+	}
+	return count
+}
+
 // LacksReceipt reports whether p awaits its Receipt.
 func (p Period) LacksReceipt() bool { return p.Receipt.Time == 0 }
 
@@ -96,5 +106,5 @@ func (p Period) computeDigest(member identity.MemberID) []byte {
 }
 
 func (p Period) isOutOfRange() bool {
-	return len(p.TakedownIDs) > maxTakedownIDCount || len(p.Receipt.Proof) > maxReceiptProofBytes || min(p.Receipt.Time, p.LastTime) < 0
+	return len(p.Receipt.Proof) > maxReceiptProofBytes || min(p.Receipt.Time, p.LastTime) < 0
 }

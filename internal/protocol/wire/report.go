@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"pollen/internal/protocol/bitmap"
 )
 
 // MemberState is the phase of a member's download.
@@ -109,9 +111,9 @@ type Report struct {
 	Pack       uint32       `cbor:"22,keyasint,omitempty"`
 	OtherPacks []PackReport `cbor:"23,keyasint,omitempty"`
 	// Takedowns has a bit for the index of each of the catalog's takedowns that the member has carried out.
-	Takedowns uint64 `cbor:"14,keyasint,omitempty"`
+	Takedowns bitmap.Mask `cbor:"14,keyasint,omitzero"`
 	// Keys has a bit for the index of each of the catalog's embargoes whose key the member has.
-	Keys uint64 `cbor:"13,keyasint,omitempty"`
+	Keys bitmap.Mask `cbor:"13,keyasint,omitzero"`
 	// TakedownList and EmbargoList are the checksums of the catalog's entries to which those bits refer.
 	TakedownList uint32 `cbor:"24,keyasint,omitempty"`
 	EmbargoList  uint32 `cbor:"25,keyasint,omitempty"`
@@ -172,7 +174,7 @@ func (r *Report) Validate() error {
 		min(r.UploadRate, r.DownloadRate, r.SwapRate, int64(r.Age)) < 0 || len(r.OnlineHours) > maxOnlineHoursBytes || len(r.ClientVersion) > MaxClientVersionBytes {
 		return fmt.Errorf("%w: report %+v has a field out of range", ErrMalformed, *r)
 	}
-	if len(r.Periods) > maxReportPeriodCount || slices.ContainsFunc(r.Periods, Period.isOutOfRange) {
+	if len(r.Periods) > maxReportPeriodCount || slices.ContainsFunc(r.Periods, Period.isOutOfRange) || CountTakedownIDs(r.Periods) > MaxTakedownIDCount {
 		return fmt.Errorf("%w: the report has %d periods, of which the limit is %d, or one with a field out of range", ErrMalformed, len(r.Periods), maxReportPeriodCount)
 	}
 	return nil

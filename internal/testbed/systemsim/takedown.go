@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"pollen/internal/protocol/bitmap"
 )
 
 // takedown is one run of "pollen takedown".
@@ -101,9 +103,9 @@ func (m *member) computeFinalExpectation(path string, data []byte) expectation {
 }
 
 // checkConfirmations requires that no file of a takedown that m reports as applied is in its output.
-func (m *member) checkConfirmations(appliedMask uint64) {
+func (m *member) checkConfirmations(appliedMask bitmap.Mask) {
 	for index, signed := range m.swarm.listTakedowns() {
-		if signed.isCancelled || appliedMask&(1<<index) == 0 {
+		if signed.isCancelled || !appliedMask.Has(index) {
 			continue
 		}
 		for path, data := range m.readAllVisibleFiles() {
