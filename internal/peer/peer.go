@@ -222,6 +222,7 @@ func (p *Peer) createServices() (err error) {
 		OnPredecessors: p.savePredecessors,
 		OnStream:       func(payload []byte) { p.viewer.SetAnnouncement(payload) },
 		OnRateEstimate: func(bytesPerSecond int64) { p.endpoint.Uplink().SetEstimate(float64(bytesPerSecond)) },
+		Trace:          p.trace,
 		Logger:         config.Logger,
 	})
 	p.engine = trade.NewEngine(trade.Config{

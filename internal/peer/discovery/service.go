@@ -22,6 +22,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"pollen/internal/platform/host"
+	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/embargo"
@@ -63,6 +64,7 @@ type Config struct {
 	OnPredecessors func([]identity.MemberID)
 	// OnRateEstimate receives the upload rate that a coordinator's probe measured.
 	OnRateEstimate func(bytesPerSecond int64)
+	Trace          *trace.Recorder
 	Logger         *slog.Logger
 }
 

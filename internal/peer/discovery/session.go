@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
@@ -50,6 +51,7 @@ func (s *Service) runSession(ctx context.Context, address string, timeout time.D
 	setupContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	s.refuseRevokedKeys() // A saved catalog may not have been delivered yet.
+	dialTime := time.Now()
 	conn, err := s.config.Endpoint.DialServer(setupContext, address, identity.RoleCoordinator)
 	if err != nil {
 		return 0, err
@@ -61,6 +63,8 @@ func (s *Service) runSession(ctx context.Context, address string, timeout time.D
 		return 0, fmt.Errorf("register within %s: %w", timeout, cmp.Or(setupContext.Err(), err))
 	}
 
+	s.config.Trace.RecordDuration(trace.Registered, dialTime)
+	defer s.config.Trace.Record(trace.Event{Kind: trace.RegistrationEnded})
 	s.lacksCoordinator.Store(false)
 	defer s.addFallbackContacts(registration.Fallback)
 	registered := time.Now()

@@ -282,6 +282,7 @@ func (s *Store) commitPending() error {
 	if err := s.storage.commitPieces(pieces); err != nil {
 		return err
 	}
+	s.config.Trace.RecordDuration(trace.DiskSynced, s.lastCommit)
 	s.recordCommitRate(len(pieces), time.Since(s.lastCommit))
 	imported, received := s.pack.takeImported(pieces)
 	s.announceHeld(trace.PieceRestored, imported)

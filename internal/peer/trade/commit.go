@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pollen/internal/peer/swap"
+	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/wire"
 )
 
@@ -21,18 +22,24 @@ type commit struct {
 	sessions    []*session
 	checkpoints []swap.Checkpoint // checkpoints[i] is that of sessions[i]
 	needsSync   bool
+	state       trace.TradingState
 }
 
 // runCommitter makes the output of the rounds durable and then releases it, until ctx is done.
 func (e *Engine) runCommitter(ctx context.Context) {
 	slowSyncTimer := time.AfterFunc(slowSyncDuration, e.announceSlowSync)
 	slowSyncTimer.Stop()
+	tracedState := trace.NoPartner
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-e.roundEnded:
 			pending, startTime := e.prepareCommit(), time.Now()
+			if pending.state != tracedState {
+				tracedState = pending.state
+				e.config.Trace.Record(trace.Event{Kind: trace.TradingChanged, Offset: uint32(tracedState)})
+			}
 			slowSyncTimer.Reset(slowSyncDuration)
 			syncErr := e.syncCommit(pending)
 			slowSyncTimer.Stop()
@@ -66,6 +73,7 @@ func (e *Engine) prepareCommit() (pending commit) {
 			s.stopLocked(errStalled)
 			continue
 		}
+		pending.state = max(pending.state, s.getTradingStateLocked())
 		checkpoint, ok := s.swaps.TakeCheckpoint()
 		if ok {
 			pending.sessions, pending.checkpoints = append(pending.sessions, s), append(pending.checkpoints, checkpoint)
@@ -78,10 +86,21 @@ func (e *Engine) prepareCommit() (pending commit) {
 	return pending
 }
 
+func (s *session) getTradingStateLocked() trace.TradingState {
+	switch {
+	case s.stats.UnsentCount > 0:
+		return trace.HasUnsent
+	case s.stats.OpenCount > 0:
+		return trace.AllSent
+	}
+	return trace.NoSwap
+}
+
 func (e *Engine) syncCommit(pending commit) error {
 	if !pending.needsSync && e.config.Ledger.GetSyncError() == nil {
 		return nil
 	}
+	defer e.config.Trace.RecordDuration(trace.DiskSynced, time.Now())
 	return e.config.Ledger.Sync()
 }
 

@@ -74,12 +74,34 @@ const (
 	CountsOpened
 	// UploadSent is recorded before the write of Length bytes of Content's upload to an origin.
 	UploadSent
+	// Registered reports a session with a coordinator. Its dial began Sequence nanoseconds earlier.
+	Registered
+	// RegistrationEnded reports the end of that session.
+	RegistrationEnded
+	// TradingChanged reports that Offset is the new TradingState.
+	TradingChanged
+	// DiskSynced reports that a sync of the ledger or of received pieces began Sequence nanoseconds earlier.
+	DiskSynced
 
 	kindLimit
 )
 
 // MatchedGrant is the Offset of a PieceGranted from matched rescue.
 const MatchedGrant = 1
+
+// TradingState is the furthest that any session of a peer has got. The values are part of the file format.
+type TradingState uint32
+
+// The trading states. A process starts with NoPartner.
+const (
+	NoPartner TradingState = iota
+	// NoSwap means that no session has an open swap.
+	NoSwap
+	// AllSent means that only the partners' pieces of the open swaps are outstanding.
+	AllSent
+	// HasUnsent means that a requested or agreed swap has blocks left to send.
+	HasUnsent
+)
 
 // Event is one record of a trace.
 type Event struct {

@@ -68,6 +68,13 @@ func (r *Recorder) Record(event Event) {
 	r.err = r.writer.writeEvent(&event)
 }
 
+// RecordDuration appends an event of kind whose Sequence is the nanoseconds since startTime.
+func (r *Recorder) RecordDuration(kind Kind, startTime time.Time) {
+	if r != nil {
+		r.Record(Event{Kind: kind, Sequence: uint64(time.Since(startTime))})
+	}
+}
+
 // Close ends the trace and returns the first error of any Record call.
 func (r *Recorder) Close() error {
 	if r == nil {
