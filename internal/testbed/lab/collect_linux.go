@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io/fs"
 	"runtime"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,7 +25,7 @@ func (m *machine) collectResult() (*Result, error) {
 	state := &m.checkpoint.state
 	result := &Result{RunIdentity: state.Identity, Machine: m.Machine, Measurements: state.Measurements}
 	result.Measurements.Machines = []report.MachineLoad{state.Load}
-	outcomes, err := m.collectOutcomes()
+	outcomes, err := m.collectOutcomes(&result.Measurements)
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +46,8 @@ func (m *machine) collectResult() (*Result, error) {
 	return result, err
 }
 
-func (m *machine) collectOutcomes() ([]report.Outcome, error) {
+// collectOutcomes also adds the honest members' timeline and latencies to measurements.
+func (m *machine) collectOutcomes(measurements *report.Measurements) ([]report.Outcome, error) {
 	directory, err := operator.Open(m.getOperatorDirectory())
 	if err != nil {
 		return nil, err
@@ -53,13 +56,27 @@ func (m *machine) collectOutcomes() ([]report.Outcome, error) {
 	if err != nil && !errors.Is(err, operator.ErrNoPack) {
 		return nil, err
 	}
+	samples, err := m.readUplinkSamples()
+	if err != nil {
+		return nil, err
+	}
 	members := m.listMembers()
+	var mutex sync.Mutex
 	outcomes := make([]report.Outcome, len(members))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index, n := range members {
 		group.Go(func() (err error) {
-			outcomes[index], err = n.collectOutcome(pack)
+			timing := &timingReader{plan: m.Plan, member: n.member, interruptions: m.checkpoint.state.Interruptions, samples: samples, activity: report.Starting}
+			outcomes[index], err = n.collectOutcome(pack, timing)
+			if pack != nil && n.member.Behavior == scenario.Honest {
+				timing.finishReading()
+				outcomes[index].Timing = timing.timing
+				mutex.Lock()
+				defer mutex.Unlock()
+				measurements.Timeline.Merge(timing.timeline)
+				measurements.Latencies.Merge(timing.latencies)
+			}
 			return err
 		})
 	}
@@ -71,9 +88,9 @@ func (m *machine) collectOutcomes() ([]report.Outcome, error) {
 // collectOutcome takes the time of completion from the member's trace, and
 // accepts it only if the output is identical to the source. pack is nil
 // without a pack.
-func (n *node) collectOutcome(pack *manifest.Source) (report.Outcome, error) {
+func (n *node) collectOutcome(pack *manifest.Source, timing *timingReader) (report.Outcome, error) {
 	m, observed := n.machine, n.machine.checkpoint.getNode(n.name)
-	reader := outcomeReader{start: m.Start}
+	reader := outcomeReader{start: m.Start, timing: timing}
 	var publications []time.Duration
 	if n.member.Viewer {
 		publications = report.ListPublications(m.Plan.Scenario.Live)
@@ -82,6 +99,7 @@ func (n *node) collectOutcome(pack *manifest.Source) (report.Outcome, error) {
 	if pack != nil {
 		reader.header, reader.files = new(pack.Header()), pack.Table().Files
 		reader.contentID, reader.held = reader.header.ContentID(), bitmap.New(reader.header.PieceCount())
+		timing.tablePieceCount = reader.header.TablePieceCount()
 	}
 	if err := trace.ReadDirectory(n.recordDirectory, reader.addEvent); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return report.Outcome{}, err
@@ -123,6 +141,7 @@ type outcomeReader struct {
 	outcome   report.Outcome
 	files     []manifest.File
 	held      *bitmap.Bitmap
+	timing    *timingReader
 	// playTimes has one element per chunk, which is zero until it is played.
 	playTimes []time.Duration
 	releases  []report.Release
@@ -151,6 +170,9 @@ func (r *outcomeReader) addEvent(event trace.Event) {
 		r.outcome.Completion = 0
 	case event.Kind == trace.Complete && r.outcome.Completion == 0:
 		r.outcome.Completion = instant
+	}
+	if isPack || r.header != nil && slices.Contains(processKinds, event.Kind) {
+		r.timing.addEvent(event, instant, r.held)
 	}
 }
 

@@ -203,6 +203,7 @@ func (m *machine) runSwarm(parent context.Context, observers ...func(context.Con
 	group.Go(func() error { return m.runNetwork(ctx) })
 	group.Go(func() error { return m.sampleRouters(ctx) })
 	group.Go(func() error { return m.sampleLoad(ctx) })
+	group.Go(func() error { return m.sampleUplinks(ctx) })
 	group.Go(func() error { return m.sampleMemory(ctx) })
 	group.Go(func() error { return m.sampleOrigins(ctx) })
 	group.Go(func() error {

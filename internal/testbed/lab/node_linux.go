@@ -48,6 +48,9 @@ type node struct {
 	// verifiedProcess is the last process whose report of completion was checked.
 	// It belongs to observeMembers.
 	verifiedProcess *os.Process
+	// runQueueTime is the last sample of sampledProcess. Both belong to sampleMemory.
+	sampledProcess *os.Process
+	runQueueTime   time.Duration
 }
 
 // runTimeline executes the node's timeline until the node leaves or ctx is done.

@@ -31,7 +31,7 @@ type RunIdentity struct {
 	MachineCount int   `json:"machine_count"`
 }
 
-// Result is one machine's part of a run: about 200 bytes of JSON per member.
+// Result is one machine's part of a run: about 400 bytes of JSON per member.
 type Result struct {
 	RunIdentity
 	Machine      int                 `json:"machine"`

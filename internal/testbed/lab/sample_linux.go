@@ -157,7 +157,7 @@ func (m *machine) countRunningMembers() (count int) {
 	return count
 }
 
-// sampleMemory records each member's peak memory. It reads the members in turn,
+// sampleMemory records each member's peak memory and its wait for a core. It reads the members in turn,
 // because one pass over all of them would stall those on a crowded core.
 func (m *machine) sampleMemory(ctx context.Context) error {
 	members := m.listMembers()
@@ -179,8 +179,13 @@ func (n *node) recordMemory() {
 	if process == nil {
 		return
 	}
-	memory := readMemory(process.Pid)
+	if n.sampledProcess != process {
+		n.sampledProcess, n.runQueueTime = process, 0
+	}
+	memory, increase := readMemory(process.Pid), max(readRunQueueTime(process.Pid)-n.runQueueTime, 0)
+	n.runQueueTime += increase
 	n.machine.checkpoint.updateNode(n.name, func(observed *nodeObservations) {
+		observed.Usage.RunQueueTime += increase
 		observed.Usage.PSSBytes = max(observed.Usage.PSSBytes, int64(memory.Pss))
 		observed.Usage.AnonymousBytes = max(observed.Usage.AnonymousBytes, int64(memory.Anonymous))
 	})

@@ -50,6 +50,7 @@ type Outcome struct {
 	Interruptions []scenario.Interval `json:"interruptions,omitempty"`
 	Playback      Playback            `json:"playback,omitzero"`
 	Usage         Usage               `json:"usage,omitzero"`
+	Timing        Timing              `json:"timing,omitzero"`
 }
 
 // Usage is the cost of a real node: total CPU time and peak memory.
@@ -57,6 +58,8 @@ type Usage struct {
 	CPU            time.Duration `json:"cpu,omitzero"`
 	PSSBytes       int64         `json:"pss,omitzero"`
 	AnonymousBytes int64         `json:"anonymous,omitzero"`
+	// RunQueueTime is how long its threads together waited for a core, until each process's last sample.
+	RunQueueTime time.Duration `json:"run_queue,omitzero"`
 }
 
 // Measurements is the raw result of a run or of one machine's part of it.
@@ -73,6 +76,9 @@ type Measurements struct {
 	Violations []string `json:"violations,omitempty"`
 	// UploadBytes is what all members sent in each interval of the run.
 	UploadBytes [ThroughputIntervalCount]int64 `json:"upload_bytes"`
+	// Timeline and Latencies cover the honest members of a pack.
+	Timeline  Timeline  `json:"timeline,omitempty"`
+	Latencies Latencies `json:"latencies,omitempty"`
 	// Machines is empty for a simulation.
 	Machines []MachineLoad    `json:"machines,omitempty"`
 	Emulator EmulatorCounters `json:"emulator,omitzero"`
@@ -119,6 +125,8 @@ func (m *Measurements) Merge(other *Measurements) {
 	m.Outcomes = append(m.Outcomes, other.Outcomes...)
 	m.Machines = append(m.Machines, other.Machines...)
 	m.Emulator.Merge(&other.Emulator)
+	m.Timeline.Merge(other.Timeline)
+	m.Latencies.Merge(other.Latencies)
 	m.AddRouterEntries(other.PeakRouterEntries)
 	m.OriginBytes += other.OriginBytes
 	m.CoordinatorBytes += other.CoordinatorBytes

@@ -26,6 +26,9 @@ func (s *Summary) Print(output io.Writer, asJSON bool) error {
 	if s.LiveFigures != nil {
 		formatLiveTable(&text, groups)
 	}
+	if s.Timing != nil {
+		s.Timing.formatTables(&text)
+	}
 	s.formatTotals(&text)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	if _, err := text.WriteTo(table); err != nil {

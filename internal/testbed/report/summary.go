@@ -33,6 +33,7 @@ type Summary struct {
 	NATTypes   []Group           `json:"nat_types,omitempty"`
 	Behaviors  []Group           `json:"behaviors,omitempty"`
 	Throughput Throughput        `json:"throughput"`
+	Timing     *TimingFigures    `json:"timing,omitempty"`
 }
 
 // CostFigures summarizes the resource usage of honest members in a real run.
@@ -68,6 +69,7 @@ func Summarize(plan *scenario.Plan, measurements *Measurements) *Summary {
 		Violations:        measurements.Violations,
 		Details:           make(map[string]Figure),
 		Throughput:        summarizeThroughput(plan, measurements),
+		Timing:            summarizeTiming(plan, measurements, outcomes),
 	}
 	for name, value := range measurements.Details {
 		summary.Details[name] = Figure(value)

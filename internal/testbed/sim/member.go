@@ -41,6 +41,7 @@ type member struct {
 	isComplete                                 bool
 	completion                                 time.Duration
 	wholeFileShares                            report.WholeFileShares
+	timing                                     report.Timing
 	entries                                    entries.Table
 	refusedFlowCount                           int
 	searchedPortCount                          float64

@@ -103,8 +103,8 @@ func (s *swarm) collectMeasurements() *report.Measurements {
 		}
 		result.Outcomes = append(result.Outcomes, report.Outcome{
 			Member: index, Complete: m.isComplete, Completion: m.completion, Progress: float64(m.countHeld()) / float64(s.pieceCount),
-			WholeFileShares: m.wholeFileShares,
-			PeerBytes:       int64(m.swappedCount) * int64(s.parameters.PieceSize), OriginBytes: int64(m.grantedCount) * int64(s.parameters.PieceSize),
+			WholeFileShares: m.wholeFileShares, Timing: m.timing,
+			PeerBytes: int64(m.swappedCount) * int64(s.parameters.PieceSize), OriginBytes: int64(m.grantedCount) * int64(s.parameters.PieceSize),
 		})
 	}
 	result.AddDetail("step_seconds", s.step.Seconds())

@@ -159,6 +159,7 @@ func (s *swarm) runStep() {
 	// The origins' pieces arrive during the step, so they can be traded from the next one.
 	s.runOrigins()
 	s.recordUploads()
+	s.recordTiming()
 	s.now += s.step
 	s.stepIndex++
 	for _, m := range s.active {
