@@ -100,9 +100,13 @@ func assertCompleteRun(t *testing.T, output []byte, expectedDetails ...string) {
 		OriginCopies  float64 `json:"origin_copies"`
 		PeerPSSMB     float64 `json:"peer_pss_mb_p99"`
 		Details       map[string]float64
+		Timing        struct{ Phases, Requests []struct{ Name string } }
 	}
 	if err := json.Unmarshal(output, &summary); err != nil || summary.CompleteShare != 1 || summary.OriginCopies == 0 || summary.PeerPSSMB == 0 {
 		t.Errorf("actual %s, %v, expected all members complete, counted origin bytes and sampled memory", output, err)
+	}
+	if timing := summary.Timing; len(timing.Phases) != 8 || len(timing.Requests) < 3 {
+		t.Errorf("timing: actual %v, expected 8 phases, and registrations, swaps and syncs", timing)
 	}
 	for _, name := range expectedDetails {
 		if summary.Details[name] == 0 {
