@@ -24,7 +24,7 @@ func TestOnlineTimeIsDividedByTraceAndUplink(t *testing.T) {
 	}}
 	held := bitmap.New(2)
 	for _, step := range []struct {
-		second time.Duration
+		second int
 		event  trace.Event
 	}{
 		{1, trace.Event{Kind: trace.ProcessStarted}},
@@ -44,7 +44,7 @@ func TestOnlineTimeIsDividedByTraceAndUplink(t *testing.T) {
 		if step.event.Kind == trace.PieceHeld {
 			held.Set(int(step.event.Piece))
 		}
-		reader.addEvent(step.event, step.second*time.Second, held)
+		reader.addEvent(step.event, time.Duration(step.second)*time.Second, held)
 	}
 	reader.finishReading()
 	expected := report.Timing{Activities: report.ActivityTimes{

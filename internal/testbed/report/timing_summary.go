@@ -188,21 +188,16 @@ func summarizeCohorts(plan *scenario.Plan, outcomes []*Outcome) []CohortFigures 
 	feasible := slices.DeleteFunc(slices.Clone(members), func(m *memberTimes) bool { return math.IsNaN(m.stretch) })
 	slices.SortStableFunc(feasible, func(a, b *memberTimes) int { return cmp.Compare(a.stretch, b.stretch) })
 	getSeconds := func(m *memberTimes, part int) float64 { return m.parts[part] }
-	getStretchPart := func(m *memberTimes, part int) float64 {
-		if part < partActivities {
-			return 0
-		}
-		return m.parts[part] / m.bound
-	}
+	getStretchPart := func(m *memberTimes, part int) float64 { return m.parts[part] / m.bound }
 	return []CohortFigures{
-		summarizeCohort("first_90", members[:countFirst(members)], members, getSeconds),
-		summarizeCohort("last_10", members[countFirst(members):], members, getSeconds),
-		summarizeCohort("highest_stretch_10", feasible[countFirst(feasible):], feasible, getStretchPart),
+		summarizeCohort("first_90", members[:countFirst(members)], members, partArrival, getSeconds),
+		summarizeCohort("last_10", members[countFirst(members):], members, partArrival, getSeconds),
+		summarizeCohort("highest_stretch_10", feasible[countFirst(feasible):], feasible, partActivities, getStretchPart),
 	}
 }
 
-// summarizeCohort finds each member's cause by comparing its getValue with the medians of population.
-func summarizeCohort(name string, cohort, population []*memberTimes, getValue func(m *memberTimes, part int) float64) CohortFigures {
+// summarizeCohort finds each member's cause among the parts from firstCause on, by comparing its getValue with the medians of population.
+func summarizeCohort(name string, cohort, population []*memberTimes, firstCause int, getValue func(m *memberTimes, part int) float64) CohortFigures {
 	var medians [partFirstOverlapping]float64
 	values := make([]float64, len(population))
 	for part := range medians {
@@ -214,10 +209,10 @@ func summarizeCohort(name string, cohort, population []*memberTimes, getValue fu
 	var totals [partCount]float64
 	var causeCounts [partCount]int
 	for _, m := range cohort {
-		cause := 0
+		cause := firstCause
 		for part, seconds := range m.parts {
 			totals[part] += seconds
-			if part < len(medians) && getValue(m, part)-medians[part] > getValue(m, cause)-medians[cause] {
+			if isCandidate := part > firstCause && part < len(medians); isCandidate && getValue(m, part)-medians[part] > getValue(m, cause)-medians[cause] {
 				cause = part
 			}
 		}
