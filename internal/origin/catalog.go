@@ -13,6 +13,7 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/operator/config"
 	"pollen/internal/origin/budget"
+	"pollen/internal/origin/loan"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
@@ -22,10 +23,6 @@ import (
 
 // catalogRetryInterval is the wait after a catalog arrived before its pack's index.
 const catalogRetryInterval = 2 * time.Second
-
-// controlRate, in bytes per second, limits the process while it awaits a pack. It has to
-// accept members then, because they may have the only catalog that a restored backup lacks.
-const controlRate = 1_000_000
 
 // followCatalog applies each new catalog until ctx is done. While a pack cannot be opened or its source
 // is damaged, it repeats that, because the operator's remedy need not change the catalog.
@@ -101,10 +98,14 @@ func (o *Origin) applyCatalog(current *catalog.Catalog) error {
 func (o *Origin) applyRate() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if current := o.config.Directory.Catalog(); o.config.isAwaitingPack(current) {
-		o.limiter.SetRate(controlRate)
+	current, bytesPerSecond := o.config.Directory.Catalog(), int64(loan.ControlRate)
+	if !o.config.isAwaitingPack(current) {
+		bytesPerSecond = o.computeRate(current)
+	}
+	if o.config.Loans != nil {
+		o.config.Loans.SetOriginRate(bytesPerSecond)
 	} else {
-		o.limiter.SetRate(o.computeRate(current))
+		o.limiter.SetRate(bytesPerSecond)
 	}
 }
 

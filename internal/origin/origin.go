@@ -28,6 +28,7 @@ import (
 	"pollen/internal/operator/egress"
 	"pollen/internal/origin/budget"
 	"pollen/internal/origin/liveseed"
+	"pollen/internal/origin/loan"
 	"pollen/internal/origin/superseed"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
@@ -74,9 +75,10 @@ type Config struct {
 	IsResumed bool
 	// MaxSessions bounds the open pack sessions; zero means superseed.DefaultMaxSessions.
 	MaxSessions int
-	// Limiter is that of the whole process, and the caller runs it. The origin sets its
-	// rate. With nil, the origin runs one of its own.
+	// Limiter is that of the whole process, and the caller runs it. With nil, the origin runs one of its own.
 	Limiter *budget.Limiter
+	// Loans, if not nil, takes the origin's rate in place of Limiter, and divides it between the origin and the coordinators.
+	Loans *loan.Divider
 	// Account limits Limiter to the operator's total. With nil there is no total.
 	Account *egress.Account
 	// DescribeServer, if not nil, returns what other servers are told about the process.
@@ -214,6 +216,9 @@ func (o *Origin) serveConnection(ctx context.Context, conn *transport.Conn) erro
 	}
 	if _, isLease := first.(*wire.LeaseRequest); isLease && o.config.Account != nil {
 		return o.config.Account.ServeLeases(conn, first)
+	}
+	if link, isLink := first.(*wire.LoanLink); isLink && o.config.Loans != nil {
+		return o.config.Loans.ServeLink(conn, link)
 	}
 	if request, isRendezvous := first.(*wire.Rendezvous); isRendezvous {
 		return o.standIn.Serve(ctx, conn, request)

@@ -31,6 +31,13 @@ const (
 
 var errHandshake = errors.New("TLS handshake")
 
+type socketHookKey struct{}
+
+// WithSocketHook returns a context with which Dial and DialServer pass what Conn.NetConn will return to prepare, before the handshake.
+func WithSocketHook(ctx context.Context, prepare func(net.Conn)) context.Context {
+	return context.WithValue(ctx, socketHookKey{}, prepare)
+}
+
 // Dial connects over TCP to the node at address, a HOST:PORT. The caller checks
 // its role. A member's source port is its listening port, unless that one is
 // already connected to address.
@@ -75,6 +82,9 @@ func (e *Endpoint) dialHost(ctx context.Context, isRegistration bool, addresses 
 		stream, address, err := e.openStream(ctx, dialPlan{entries.Server, remote, addresses, dialer.DialTCP, minDelay, isRegistration})
 		if err != nil {
 			return err
+		}
+		if prepare, ok := ctx.Value(socketHookKey{}).(func(net.Conn)); ok {
+			prepare(stream.batcher.Conn)
 		}
 		tlsConfig := e.tlsConfig
 		if address != remote.address {

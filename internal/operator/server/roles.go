@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -73,16 +72,14 @@ func (p *Process) superviseOrigin(ctx context.Context, served *role, running *or
 	return err
 }
 
-// waitForShare holds the ports of served, the origin. Meanwhile only the coordinator sends, at most at the rate of the whole budget.
+// waitForShare holds the ports of served, the origin. Meanwhile only the coordinator sends.
 func (p *Process) waitForShare(ctx context.Context, served *role) {
 	cause := p.checkShare()
 	if cause == nil {
 		return
 	}
 	p.config.Logger.Error("the origin has stopped sending", "cause", cause)
-	defer p.startFollowing(ctx, func(current *catalog.Catalog) {
-		p.limiter.SetRate(cmp.Or(int64(p.config.Origin.Budget.Rate(current.TotalPackSize())), current.Budget, coordinatorRate))
-	})()
+	p.loans.SetOriginRate(0)
 	defer p.holdPorts(ctx, served)()
 	_ = p.waitForStopCause(ctx, p.checkShare, cause) // checkShare has only one kind of error.
 }
@@ -98,7 +95,7 @@ func (p *Process) openOrigin(served *role) (running *origin.Origin, err error) {
 	}
 	running, err = origin.New(origin.Config{
 		Directory: p.config.Directory, Address: address, ListenAddress: served.getListenAddress(), StateDirectory: served.stateDirectory,
-		Budget: p.config.Origin.Budget, Limiter: p.limiter, Account: p.account, DescribeServer: p.describeServer, ServeLog: p.replica.ServeLog,
+		Budget: p.config.Origin.Budget, Limiter: p.limiter, Loans: p.loans, Account: p.account, DescribeServer: p.describeServer, ServeLog: p.replica.ServeLog,
 		FindUsableShare:     func(current *catalog.Catalog) float64 { share, _ := p.findUsableShare(current); return share },
 		ComputeAssistExcess: p.computeAssistExcess,
 		IsResumed:           p.isResumed, Host: p.config.Host, Logger: p.config.Logger,
@@ -140,6 +137,7 @@ func (p *Process) runCoordinator(ctx context.Context, served *role, observer coo
 	p.storeName(served)
 	defer p.startRefusingKeys(ctx, endpoint)()
 	defer p.startPolling(ctx, endpoint)()
+	defer wait.StartTask(ctx, func(ctx context.Context) { p.loans.MaintainLinks(ctx, endpoint) })()
 	config.Logger.Info("coordinator listening", "address", endpoint.Address())
 	return coordinator.New(coordinator.Config{
 		Endpoint: endpoint, Address: served.getAddress(), OperatorKey: served.identity.OperatorKey(), Catalogs: config.Directory.Catalogs,

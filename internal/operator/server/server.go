@@ -25,6 +25,7 @@ import (
 	"pollen/internal/operator/egress"
 	"pollen/internal/origin"
 	"pollen/internal/origin/budget"
+	"pollen/internal/origin/loan"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/trace"
@@ -36,9 +37,6 @@ import (
 	"pollen/internal/protocol/match"
 	"pollen/internal/transport"
 )
-
-// coordinatorRate, in bytes per second, limits a coordinator that shares no origin's budget.
-const coordinatorRate = 125e6
 
 // Config configures a Process. It needs Directory, Logger, and Origin or Coordinator or both.
 type Config struct {
@@ -110,6 +108,7 @@ type Process struct {
 	id            uint64
 	roles         []*role // the origin first
 	limiter       *budget.Limiter
+	loans         *loan.Divider // sets the rate of limiter
 	account       *egress.Account
 	replica       *catalogsync.Replica
 	origin        atomic.Pointer[origin.Origin] // nil unless it listens
@@ -135,7 +134,7 @@ func Open(ctx context.Context, config Config) (*Process, error) {
 	directory := config.Directory
 	p := &Process{
 		config: config, id: rand.Uint64(), entryChanged: wait.NewSignal(), moved: wait.NewSignal(),
-		originRestarted: wait.NewSignal(), limiter: budget.NewLimiter(coordinatorRate, config.Trace),
+		originRestarted: wait.NewSignal(), limiter: budget.NewLimiter(0, config.Trace),
 	}
 	p.replica = &catalogsync.Replica{Catalogs: directory.Catalogs, Log: directory.Log, ApplyLog: directory.ApplyLog, Host: config.Host, Logger: config.Logger}
 	configured := directory.Catalog()
@@ -146,7 +145,6 @@ func Open(ctx context.Context, config Config) (*Process, error) {
 	sentBytes, err := p.catchUp(ctx, recordDirectories)
 	configured = cmp.Or(configured, directory.Catalog())
 	if err == nil && config.Origin != nil {
-		p.limiter = budget.NewLimiter(0, config.Trace) // The origin sets the rate.
 		err = p.addRole(configured, identity.RoleOrigin, config.Origin.Name, config.Origin.Index, config.Origin.ListenAddress)
 	}
 	if err == nil && config.Coordinator != nil {
@@ -166,6 +164,13 @@ func Open(ctx context.Context, config Config) (*Process, error) {
 	if config.Origin != nil {
 		accountConfig.Budget = config.Origin.Budget
 	}
+	p.loans = loan.NewDivider(loan.Config{
+		Catalogs: directory.Catalogs, Limiter: p.limiter, HasCoordinator: config.Coordinator != nil,
+		GetOriginAddress: p.getOriginAddress, GetCoordinatorAddress: p.getCoordinatorAddress,
+		ComputeBudget: func(current *catalog.Catalog) int64 {
+			return cmp.Or(int64(accountConfig.Budget.Rate(current.TotalPackSize())), current.Budget)
+		},
+	})
 	p.account = egress.Open(ctx, accountConfig)
 	p.assistCounts.byteCounts = p.loadAssistCounts()
 	p.recordPolledCounts()
@@ -215,6 +220,14 @@ func (p *Process) unlockDirectories() (err error) {
 	return err
 }
 
+// getOriginAddress returns "" if the process has no listed origin.
+func (p *Process) getOriginAddress() string {
+	if p.config.Origin == nil {
+		return ""
+	}
+	return p.roles[0].getAddress()
+}
+
 // getCoordinatorAddress returns "" if the process has no coordinator.
 func (p *Process) getCoordinatorAddress() string {
 	if p.config.Coordinator == nil {
@@ -236,12 +249,14 @@ func (p *Process) Run(ctx context.Context, observer coordinator.Observer) (err e
 	stopLimiter := wait.StartTask(context.WithoutCancel(ctx), p.limiter.Run)
 	stopAccount := wait.StartTask(context.WithoutCancel(ctx), p.account.Run)
 	defer wait.StartTask(ctx, func(ctx context.Context) { p.config.Directory.WatchCatalog(ctx, p.config.Logger) })()
+	defer wait.StartTask(context.WithoutCancel(ctx), p.loans.Run)()
 	defer wait.StartTask(ctx, p.replica.KeepSaved)()
 	defer wait.StartTask(ctx, p.releaseKeys)()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer p.startFollowing(ctx, func(current *catalog.Catalog) {
 		p.followEntries(current)
+		p.loans.ApplyCatalog()
 		for _, served := range p.roles {
 			if err := p.config.Directory.CheckKey(served.identity); err != nil {
 				cancel(err)

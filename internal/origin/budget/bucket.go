@@ -1,4 +1,4 @@
-// Package budget keeps an origin's egress under its budget.
+// Package budget keeps a server's egress under its budget.
 //
 // The invariant: in every interval at least Limits.Window long, the bytes on
 // the wire do not exceed the rate times the interval's length. A Bucket is the
@@ -46,17 +46,36 @@ type Limits struct {
 	Slack int
 }
 
-// ComputeLimits returns the Limits for a budget in bytes per second.
-func ComputeLimits(bytesPerSecond int64) Limits {
-	rate := float64(max(bytesPerSecond, 1))
-	seconds := min(max(preferredSlackBytes/slackShare/rate, minWindow.Seconds()), maxWindow.Seconds())
-	return Limits{
+// Portion is the part of a budget that one Limiter may use, in bytes per second. Limiters with the same window
+// keep that budget together as long as neither their Rate nor their BurstRate fields sum to more.
+type Portion struct {
+	// Budget determines Limits.Window, Rate determines Limits.RefillRate, and BurstRate the other limits.
+	Budget, Rate, BurstRate int64
+}
+
+// NewPortion returns all of a budget in bytes per second.
+func NewPortion(bytesPerSecond int64) Portion {
+	return Portion{bytesPerSecond, bytesPerSecond, bytesPerSecond}
+}
+
+// ComputeLimits returns the Limits that enforce p.
+func (p Portion) ComputeLimits() Limits {
+	seconds := min(max(preferredSlackBytes/slackShare/float64(max(p.Budget, 1)), minWindow.Seconds()), maxWindow.Seconds())
+	rate, burstRate := float64(max(p.Rate, 1)), float64(max(p.BurstRate, 1))
+	limits := Limits{
 		Window:     time.Duration(seconds * float64(time.Second)),
 		RefillRate: rate * refillShare,
-		Burst:      int(rate * seconds * burstShare),
-		Slack:      int(rate * seconds * slackShare),
+		Burst:      int(burstRate * seconds * burstShare),
+		Slack:      int(burstRate * seconds * slackShare),
 	}
+	if p.BurstRate < p.Budget { // A smaller bucket would never admit a segment.
+		limits.Burst, limits.Slack = max(limits.Burst, 2*minWriteCost), max(limits.Slack, 3*minWriteCost)
+	}
+	return limits
 }
+
+// ComputeLimits returns the Limits for a budget in bytes per second.
+func ComputeLimits(bytesPerSecond int64) Limits { return NewPortion(bytesPerSecond).ComputeLimits() }
 
 // Bucket is a token bucket in bytes. It is not safe for concurrent use.
 type Bucket struct {
@@ -74,10 +93,10 @@ func NewBucket(bytesPerSecond int64, now time.Time) *Bucket {
 // Limits returns the parameters in force.
 func (b *Bucket) Limits() Limits { return b.limits }
 
-// SetRate changes the budget. Negative tokens are kept.
-func (b *Bucket) SetRate(now time.Time, bytesPerSecond int64) {
+// SetPortion changes the limits. Negative tokens are kept.
+func (b *Bucket) SetPortion(now time.Time, portion Portion) {
 	b.refillTokens(now)
-	b.limits = ComputeLimits(bytesPerSecond)
+	b.limits = portion.ComputeLimits()
 }
 
 // Take removes byteCount tokens and reports whether there were enough.

@@ -22,6 +22,8 @@ const (
 	Pack // pieces and patches of all packs; each pack's superseed.Seeder orders its own grants
 
 	priorityCount
+	// LoanExchange does not wait for tokens, because it obtains them. Beyond the allowance it waits like Control.
+	LoanExchange
 )
 
 // Unlimited is the allowance of a Limiter that only its rate limits.
@@ -38,12 +40,18 @@ type Limiter struct {
 	// renewalDue signals that spentBytes has passed renewalThreshold.
 	renewalDue wait.Signal
 
+	// shortage is notified while a write waits for tokens or the bucket is in debt.
+	shortage wait.Broadcast
+
 	mutex      sync.Mutex
+	portion    Portion
 	bucket     *Bucket
 	waiters    [priorityCount][]*waiter // at most one for each connection
 	active     map[*meteredConn]struct{}
 	spentBytes int64
-	history    history
+	// liveSeedingBytes is the part of spentBytes that was admitted at priority LiveSeeding.
+	liveSeedingBytes int64
+	history          history
 	// reservedBytes is the wire size of all written data that is not acknowledged.
 	reservedBytes int64
 	// ceiling is the value of spentBytes that no retransmission may pass.
@@ -74,7 +82,8 @@ func NewLimiter(bytesPerSecond int64, recorder *trace.Recorder) *Limiter {
 		renewalDue: wait.NewSignal(),
 		allowance:  Unlimited,
 		ceiling:    Unlimited,
-		history:    newHistory(bytesPerSecond, time.Now(), 0, 0),
+		history:    newHistory(NewPortion(bytesPerSecond), time.Now(), 0, 0),
+		portion:    NewPortion(bytesPerSecond),
 		bucket:     NewBucket(bytesPerSecond, time.Now()),
 		active:     make(map[*meteredConn]struct{}),
 	}
@@ -103,15 +112,45 @@ func (l *Limiter) Run(ctx context.Context) {
 	}
 }
 
-// SetRate changes the budget.
-func (l *Limiter) SetRate(bytesPerSecond int64) {
+// SetRate gives the Limiter all of a budget in bytes per second.
+func (l *Limiter) SetRate(bytesPerSecond int64) { l.SetPortion(NewPortion(bytesPerSecond)) }
+
+// SetPortion applies portion to all later writes.
+func (l *Limiter) SetPortion(portion Portion) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
-	if l.bucket.SetRate(now, bytesPerSecond); float64(bytesPerSecond) != l.history.rate {
-		l.history = newHistory(bytesPerSecond, now, l.countSentLocked(), l.spentBytes+int64(min(l.bucket.tokens, float64(l.bucket.limits.Burst))))
+	if l.bucket.SetPortion(now, portion); portion.Budget != l.portion.Budget {
+		l.history = newHistory(portion, now, l.countSentLocked(), l.spentBytes+int64(min(l.bucket.tokens, float64(l.bucket.limits.Burst))))
 	}
+	l.portion = portion
+	l.recordHistoryLocked(now)
 }
+
+// Usage is a snapshot of the demand on a Limiter.
+type Usage struct {
+	// SpentBytes and LiveSeedingBytes, its part at priority LiveSeeding, count from the creation of the Limiter.
+	SpentBytes, LiveSeedingBytes int64
+	// BacklogBytes is the sum of the debt and of the writes that wait for tokens.
+	BacklogBytes int64
+}
+
+// MeasureUsage takes time in proportion to the number of waiting writes.
+func (l *Limiter) MeasureUsage() Usage {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.bucket.refillTokens(time.Now())
+	usage := Usage{l.spentBytes, l.liveSeedingBytes, int64(max(-l.bucket.tokens, 0))}
+	for _, queue := range l.waiters {
+		for _, pending := range queue {
+			usage.BacklogBytes += int64(pending.byteCount)
+		}
+	}
+	return usage
+}
+
+// Shortage returns a channel that is closed when a write next waits for tokens, or bytes are charged without them.
+func (l *Limiter) Shortage() <-chan struct{} { return l.shortage.Changed() }
 
 // Limits returns the parameters in force.
 func (l *Limiter) Limits() Limits {
@@ -184,7 +223,13 @@ func (l *Limiter) ChargeDatagram(payloadBytes int) bool {
 func (l *Limiter) requestTokens(conn *meteredConn, priority Priority, byteCount int) *waiter {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.countWaitersLocked(priority) == 0 && l.takeTokensLocked(time.Now(), conn, byteCount) {
+	if priority == LoanExchange {
+		if l.takeTokensLocked(time.Now(), conn, priority, byteCount) {
+			return nil
+		}
+		priority = Control
+	}
+	if l.countWaitersLocked(priority) == 0 && l.takeTokensLocked(time.Now(), conn, priority, byteCount) {
 		return nil
 	}
 	pending := &waiter{conn, byteCount, priority, make(chan struct{})}
@@ -209,9 +254,10 @@ func (l *Limiter) admitWaiters() (delay time.Duration, isBusy bool) {
 	for priority := range l.waiters {
 		for queue := &l.waiters[priority]; len(*queue) > 0; *queue = (*queue)[1:] {
 			head := (*queue)[0]
-			// SetRate may have lowered the burst since the write was queued, and the allowance may cover only a part.
+			// SetPortion may have lowered the burst since the write was queued, and the allowance may cover only a part.
 			head.byteCount = min(head.byteCount, int(max(min(int64(l.bucket.limits.Burst), l.allowance-l.spentBytes), minWriteCost)))
-			if !l.takeTokensLocked(now, head.conn, head.byteCount) {
+			if !l.takeTokensLocked(now, head.conn, head.priority, head.byteCount) {
+				l.shortage.Notify()
 				return min(max(l.bucket.ComputeDelay(now, head.byteCount), time.Millisecond), pollInterval), true
 			}
 			close(head.admitted)
@@ -220,9 +266,15 @@ func (l *Limiter) admitWaiters() (delay time.Duration, isBusy bool) {
 	return pollInterval, len(l.active) > 0
 }
 
-func (l *Limiter) takeTokensLocked(now time.Time, conn *meteredConn, byteCount int) bool {
-	if !l.admitBytesLocked(now, byteCount, byteCount) {
+func (l *Limiter) takeTokensLocked(now time.Time, conn *meteredConn, priority Priority, byteCount int) bool {
+	if priority == LoanExchange && l.spentBytes+int64(byteCount) <= l.allowance {
+		l.bucket.Charge(now, byteCount)
+		l.recordSpendLocked(now, byteCount)
+	} else if !l.admitBytesLocked(now, byteCount, byteCount) {
 		return false
+	}
+	if priority == LiveSeeding {
+		l.liveSeedingBytes += int64(byteCount)
 	}
 	conn.account.chargedBytes += int64(byteCount)
 	conn.account.writingBytes = byteCount
@@ -245,7 +297,9 @@ func (l *Limiter) admitBytesLocked(now time.Time, byteCount, reservedBytes int) 
 // countSentLocked returns the spent bytes that have left.
 func (l *Limiter) countSentLocked() int64 { return l.spentBytes - int64(l.bucket.queuedBytes) }
 
-func (l *Limiter) recordHistoryLocked(now time.Time) { l.history.recordCount(now, l.countSentLocked()) }
+func (l *Limiter) recordHistoryLocked(now time.Time) {
+	l.history.recordCount(now, l.countSentLocked(), l.portion.Rate)
+}
 
 func (l *Limiter) countWaitersLocked(priority Priority) (waiterCount int) {
 	for _, queue := range l.waiters[:priority+1] {
@@ -259,6 +313,9 @@ func (l *Limiter) recordSpendLocked(now time.Time, byteCount int) {
 	l.spentBytes += int64(byteCount)
 	if l.spentBytes > l.renewalThreshold {
 		l.renewalDue.Notify()
+	}
+	if l.bucket.tokens < 0 {
+		l.shortage.Notify()
 	}
 	l.recorder.Record(trace.Event{Kind: trace.OriginBytes, Length: uint32(byteCount)})
 }

@@ -44,6 +44,9 @@ func Check(directory string) (Result, error) {
 	for _, origin := range run.Origins {
 		result.Merge(checkBudget(origin))
 	}
+	if run.Servers.Name != "" {
+		result.Merge(checkBudget(run.Servers))
+	}
 	rescue, err := checkRescue(directory, run)
 	result.Merge(rescue)
 	return result, err

@@ -7,7 +7,7 @@ func checkBudget(origin Origin) Result {
 	samples := origin.Samples
 	result := Result{SampleCount: len(samples)}
 	if len(samples) < 2 {
-		result.AddViolation(MissingEvidence, "origin %s has %d counter samples, expected at least 2", origin.Name, len(samples))
+		result.AddViolation(MissingEvidence, "%s has %d counter samples, expected at least 2", origin.Name, len(samples))
 	}
 	getShare := func(start, end CounterSample) float64 {
 		span := max(end.After.Sub(start.Before), origin.Window)
@@ -19,7 +19,7 @@ func checkBudget(origin Origin) Result {
 	windowStart, lowestStart := 0, 0
 	for index, end := range samples {
 		if index > 0 && end.Bytes < samples[index-1].Bytes {
-			result.AddViolation(Budget, "origin %s: counter sample %d decreases, so egress is unaccounted for", origin.Name, index)
+			result.AddViolation(Budget, "%s: counter sample %d decreases, so egress is unaccounted for", origin.Name, index)
 		}
 		for ; windowStart < index && end.After.Sub(samples[windowStart].Before) > origin.Window; windowStart++ {
 			lowest, candidate := samples[lowestStart], samples[windowStart]
@@ -34,7 +34,7 @@ func checkBudget(origin Origin) Result {
 		share := getShare(start, end)
 		result.MaxBudgetShare = max(result.MaxBudgetShare, share)
 		if share > 1 {
-			result.AddViolation(Budget, "origin %s sent %d bytes in the %v before sample %d: %.4f times its budget",
+			result.AddViolation(Budget, "%s sent %d bytes in the %v before sample %d: %.4f times its budget",
 				origin.Name, end.Bytes-start.Bytes, end.After.Sub(start.Before), index, share)
 		}
 	}

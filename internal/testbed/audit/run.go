@@ -40,6 +40,8 @@ type Run struct {
 	Misbehaving []identity.MemberID `json:"misbehaving"`
 	// Origins are the origins on this machine.
 	Origins []Origin `json:"origins"`
+	// Servers is the whole budget, and the sum of the egress of all origins and coordinators on this machine.
+	Servers Origin `json:"servers,omitzero"`
 	// Stream is zero without a planned broadcast.
 	Stream Stream `json:"stream,omitzero"`
 	// Observed is the result of the checks that the test bed made during the run.

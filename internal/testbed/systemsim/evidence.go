@@ -110,7 +110,8 @@ func (s *swarm) describeRun() (run audit.Run, hiddenLossCount int) {
 		recordEgress(egress, 0)
 		run.Origins = append(run.Origins, *egress)
 	}
-	run.Observed = s.evidence.observed
+	recordEgress(s.serverEgress, 0)
+	run.Servers, run.Observed = *s.serverEgress, s.evidence.observed
 	return run, hiddenLossCount
 }
 

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,14 @@ type serverMachine struct {
 }
 
 func (s *swarm) addServers() {
+	sum := &audit.Origin{Name: "all servers", BytesPerSecond: float64(s.plan.Budget), Samples: []audit.CounterSample{{Before: s.start, After: s.start}}}
+	var sumMutex sync.Mutex
+	recordSum := func(wireBytes int) {
+		sumMutex.Lock()
+		defer sumMutex.Unlock()
+		recordEgress(sum, wireBytes)
+	}
+	s.serverEgress = sum
 	for index, plan := range s.plan.Origins {
 		rate := float64(s.plan.Budget) / float64(len(s.plan.Origins))
 		if s.plan.hasFault(Delisting) {
@@ -37,14 +46,14 @@ func (s *swarm) addServers() {
 		}
 		egress := &audit.Origin{Name: formatName(originRole, index), BytesPerSecond: rate, Window: budget.ComputeLimits(int64(rate)).Window}
 		egress.Samples = []audit.CounterSample{{Before: s.start, After: s.start}}
-		s.egress = append(s.egress, egress)
-		s.addServer(s.addMachine(originRole, index, plan, func(wireBytes int) { recordEgress(egress, wireBytes) }))
+		s.egress, sum.Window = append(s.egress, egress), egress.Window
+		s.addServer(s.addMachine(originRole, index, plan, func(wireBytes int) { recordEgress(egress, wireBytes); recordSum(wireBytes) }))
 	}
 	for index, plan := range s.plan.Coordinators {
 		if index == 0 && s.plan.SharesFirstServer {
 			s.servers[0].hasCoordinator = true
 		} else {
-			s.addServer(s.addMachine(coordinatorRole, index, plan, nil))
+			s.addServer(s.addMachine(coordinatorRole, index, plan, recordSum))
 		}
 	}
 }

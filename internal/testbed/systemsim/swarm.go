@@ -53,21 +53,22 @@ type Result struct {
 
 // swarm is the state of one history.
 type swarm struct {
-	plan       Plan
-	directory  string
-	start, end time.Time // end is when the processes begin to be stopped
-	logger     *slog.Logger
-	network    *simnet.Network
-	machines   []*machine
-	members    []*member
-	servers    []*serverMachine // the first origin first
-	total      total
-	egress     []*audit.Origin // guarded by the network until it is closed
-	evidence   evidence
-	feed       *machine     // nil without a stream, like encoders
-	encoders   []*encoder   // the feed's first
-	endCount   atomic.Int64 // of the operator's requests to end the stream
-	playback   Playback
+	plan         Plan
+	directory    string
+	start, end   time.Time // end is when the processes begin to be stopped
+	logger       *slog.Logger
+	network      *simnet.Network
+	machines     []*machine
+	members      []*member
+	servers      []*serverMachine // the first origin first
+	total        total
+	egress       []*audit.Origin // guarded by the network until it is closed
+	serverEgress *audit.Origin   // the sum over all origins and coordinators
+	evidence     evidence
+	feed         *machine     // nil without a stream, like encoders
+	encoders     []*encoder   // the feed's first
+	endCount     atomic.Int64 // of the operator's requests to end the stream
+	playback     Playback
 
 	operatorMutex sync.Mutex
 	operator      *operator.Directory
