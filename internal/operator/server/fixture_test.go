@@ -12,6 +12,7 @@ import (
 
 	"pollen/internal/operator"
 	"pollen/internal/operator/config"
+	"pollen/internal/origin/loan"
 	"pollen/internal/platform/wait"
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/manifest"
@@ -126,12 +127,15 @@ func (f *fixture) runProcess(process *Process) (stop func()) {
 	return stop
 }
 
-// waitForRate waits until process listens under the newest catalog with a limit of expected bytes per second.
+// waitForRate waits until process listens under the newest catalog with expected bytes per second, less what coordinators may use.
 func (f *fixture) waitForRate(process *Process, expected int64) {
 	f.Helper()
 	waittest.Until(f, "the origin has the expected rate", func() bool {
-		refillRate := process.limiter.Limits().RefillRate
+		portion, maxRate := process.limiter.Portion(), expected
+		if process.config.Coordinator != nil { // It has a part of the other origins' rates.
+			maxRate += int64(loan.BaseFraction * float64(max(testBudget-expected, 0)))
+		}
 		return process.config.Directory.Catalog().Sequence == f.directory.Catalog().Sequence && process.Status().Origin.Rate == expected &&
-			refillRate < float64(expected) && refillRate > 0.9*float64(expected)
+			portion.Budget == expected && portion.Rate <= maxRate && float64(portion.Rate) >= (1-loan.MaxFraction)*float64(expected)-1
 	})
 }

@@ -46,18 +46,6 @@ type Limits struct {
 	Slack int
 }
 
-// Portion is the part of a budget that one Limiter may use, in bytes per second. Limiters with the same window
-// keep that budget together as long as neither their Rate nor their BurstRate fields sum to more.
-type Portion struct {
-	// Budget determines Limits.Window, Rate determines Limits.RefillRate, and BurstRate the other limits.
-	Budget, Rate, BurstRate int64
-}
-
-// NewPortion returns all of a budget in bytes per second.
-func NewPortion(bytesPerSecond int64) Portion {
-	return Portion{bytesPerSecond, bytesPerSecond, bytesPerSecond}
-}
-
 // ComputeLimits returns the Limits that enforce p.
 func (p Portion) ComputeLimits() Limits {
 	seconds := min(max(preferredSlackBytes/slackShare/float64(max(p.Budget, 1)), minWindow.Seconds()), maxWindow.Seconds())

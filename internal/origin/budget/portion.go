@@ -1,0 +1,20 @@
+package budget
+
+// Portion is the part of a budget that one Limiter may use, in bytes per second. Limiters with the same window
+// keep that budget together as long as neither their Rate nor their BurstRate fields sum to more.
+type Portion struct {
+	// Budget determines Limits.Window, Rate determines Limits.RefillRate, and BurstRate the other limits.
+	Budget, Rate, BurstRate int64
+}
+
+// NewPortion returns all of a budget in bytes per second.
+func NewPortion(bytesPerSecond int64) Portion {
+	return Portion{bytesPerSecond, bytesPerSecond, bytesPerSecond}
+}
+
+// Portion returns the part of the budget in force.
+func (l *Limiter) Portion() Portion {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.portion
+}
