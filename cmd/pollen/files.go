@@ -22,6 +22,7 @@ func newFilesCommand() *cobra.Command {
 	}
 	command.AddCommand(
 		newListFilesCommand(),
+		newFileURLCommand(),
 		newPreferenceCommand("first", store.PreferFirst, "Get files before all others, in the order given"),
 		newPreferenceCommand("skip", store.PreferSkip, "Stop fetching files, and keep what is stored of them"),
 		newPreferenceCommand("remove", store.PreferRemove, "Delete files, and do not fetch them again"),

@@ -24,6 +24,7 @@ import (
 	"pollen/internal/peer/blocklist"
 	"pollen/internal/peer/discovery"
 	"pollen/internal/peer/download"
+	"pollen/internal/peer/playback"
 	"pollen/internal/peer/store"
 	"pollen/internal/peer/trade"
 	"pollen/internal/platform/buildversion"
@@ -76,6 +77,8 @@ type Config struct {
 	DownloadAgain bool
 	// Watch trades a live stream even while no player is open.
 	Watch bool
+	// Playback reads the files during Run. Peers that replace each other share one, so that its readers continue.
+	Playback *playback.Library
 	// Version is that of this build.
 	Version        buildversion.Version
 	TraceDirectory string
@@ -86,6 +89,7 @@ type Config struct {
 
 func (c *Config) applyDefaults() {
 	c.StateDirectory = cmp.Or(c.StateDirectory, filepath.Join(c.OutputDirectory, store.DefaultStateName))
+	c.Playback = cmp.Or(c.Playback, new(playback.Library))
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 }
 
@@ -249,6 +253,7 @@ func (p *Peer) closeResources() (err error) {
 // condition that waiting cannot resolve. It may be called once.
 func (p *Peer) Run(ctx context.Context) error {
 	p.shutdown = ctx.Done()
+	defer p.config.Playback.Attach(playbackMember{p})()
 	// The services outlive the download, whose last swaps need them.
 	serviceContext, stopServices := context.WithCancelCause(context.WithoutCancel(ctx))
 	downloadContext, stopDownload := context.WithCancelCause(ctx)

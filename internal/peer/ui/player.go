@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"pollen/internal/peer"
+	"pollen/internal/peer/playback"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/page"
 	"pollen/internal/platform/wait"
@@ -69,6 +70,7 @@ func mountPlayer(member *peer.Peer, host string, logger *slog.Logger) http.Handl
 	member.SetPlayerURL(location.String())
 	prefix := strings.TrimSuffix(location.Path, "/")
 	player := http.StripPrefix(prefix, member.Player())
+	files := page.Guard{}.Protect(http.StripPrefix(prefix, member.Playback()))
 	launches := &launcher{baseURL: "http://" + host + playerLaunchPrefix, targetURL: location.Path}
 	return func(response http.ResponseWriter, request *http.Request) {
 		switch path := request.URL.Path; {
@@ -78,6 +80,8 @@ func mountPlayer(member *peer.Peer, host string, logger *slog.Logger) http.Handl
 			http.NotFound(response, request)
 		case path == prefix+"/api/"+launchMethod:
 			launches.serveNewURL(response, request)
+		case strings.HasPrefix(path, prefix+playback.FilesPrefix), strings.HasPrefix(path, prefix+playback.ReadinessPrefix):
+			files.ServeHTTP(response, request)
 		default:
 			player.ServeHTTP(response, request)
 		}

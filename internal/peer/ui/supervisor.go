@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pollen/internal/peer"
+	"pollen/internal/peer/playback"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 )
@@ -22,6 +23,8 @@ type supervisor struct {
 	config Config
 	host   string                           // of the HTTP server, or empty if it could not start
 	player atomic.Pointer[http.HandlerFunc] // of the latest peer
+	// playback is shared by the peers, so that a film plays on when one is replaced.
+	playback playback.Library
 
 	saveMutex sync.Mutex // serializes updateSettings
 
@@ -76,7 +79,7 @@ func (s *supervisor) runPeer(ctx context.Context, current settings, invitation *
 	config.Invitation, config.Logger = invitation, s.config.Logger
 	config.OutputDirectory = current.OutputDirectory
 	config.StateDirectory = filepath.Join(s.config.ProfileDirectory, current.StateName)
-	config.Proxy = s.selectProxy(current)
+	config.Proxy, config.Playback = s.selectProxy(current), &s.playback
 	member, err := peer.New(config)
 	if err != nil {
 		return err

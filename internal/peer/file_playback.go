@@ -1,0 +1,36 @@
+package peer
+
+import (
+	"slices"
+
+	"pollen/internal/peer/playback"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
+)
+
+// Playback returns Config.Playback or its default, which reads this peer's files during Run.
+func (p *Peer) Playback() *playback.Library { return p.config.Playback }
+
+// playbackMember implements playback.Member.
+type playbackMember struct{ *Peer }
+
+func (m playbackMember) ListPacks() (packs []playback.Pack, isKnown bool) {
+	current, states := m.getPackStates()
+	for _, state := range states {
+		pack := playback.Pack{Header: state.published.Manifest, IsPaused: m.isPausedByMember.Load()}
+		if state.download != nil {
+			pack.Store = state.download.Store()
+		}
+		packs = append(packs, pack)
+	}
+	return packs, current != nil
+}
+
+func (m playbackMember) IsTakenDown(file manifest.File) bool {
+	current, now := m.getCatalog(), m.config.Host.WallTime()
+	return current != nil && slices.ContainsFunc(current.Takedowns, func(takedown catalog.Takedown) bool {
+		return takedown.IsDue(now) && file.IsListedIn(takedown.Digests)
+	})
+}
+
+func (m playbackMember) NotifyPositions() { m.engine.Wake() }

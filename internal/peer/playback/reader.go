@@ -1,0 +1,133 @@
+package playback
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"pollen/internal/platform/wait"
+)
+
+// Reader is an io.ReadSeekCloser for the contents of one File. Read waits for a missing piece, and makes the
+// pieces from its offset on urgent. A Reader is not safe for concurrent use.
+type Reader struct {
+	library  *Library
+	ctx      context.Context
+	file     File
+	offset   int64
+	position *position // nil once closed
+	// contents is the file's part of the last piece, which starts at contentsOffset. It aliases buffer.
+	buffer, contents []byte
+	contentsOffset   int64
+}
+
+// Open returns a reader whose calls fail once ctx is done. Without file.Version it takes the current
+// contents of file.Path. It waits up to 30 s for a member that is starting. The caller must close the reader.
+func (l *Library) Open(ctx context.Context, file File) (*Reader, error) {
+	found, err := l.awaitFile(ctx, file)
+	if err == nil && found.isSkipped() {
+		err = ErrSkipped
+	}
+	reader := &Reader{library: l, ctx: ctx, file: found.File}
+	if err == nil {
+		reader.position, err = l.openPosition(found.File)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open %q: %w", file.Path, err)
+	}
+	return reader, nil
+}
+
+// isSkipped reports whether the file is removed, or lacks a piece that will not be fetched.
+func (l location) isSkipped() bool {
+	first, end := l.pack.Header.PieceRange(l.getEntry())
+	if l.selection.IsRemoved(l.index) {
+		return true
+	}
+	return l.selection.Skipped.CountRange(first, end) > 0 && l.selection.Skipped.Difference(l.pack.Store.Held()).CountRange(first, end) > 0
+}
+
+// File returns the contents that r reads.
+func (r *Reader) File() File { return r.file }
+
+// Read implements io.Reader.
+func (r *Reader) Read(data []byte) (int, error) {
+	if r.position == nil {
+		return 0, fs.ErrClosed
+	}
+	if r.offset >= r.file.Size {
+		return 0, io.EOF
+	}
+	for r.ctx.Err() == nil {
+		isLoaded, err := r.loadContents()
+		if err != nil {
+			return 0, fmt.Errorf("read %q at offset %d: %w", r.file.Path, r.offset, err)
+		}
+		if isLoaded {
+			count := copy(data, r.contents[r.offset-r.contentsOffset:])
+			r.offset += int64(count)
+			return count, nil
+		}
+		wait.Sleep(r.ctx, pollInterval)
+	}
+	return 0, r.ctx.Err()
+}
+
+// loadContents reports whether r.contents includes r.offset, and may be served.
+func (r *Reader) loadContents() (isLoaded bool, err error) {
+	found, err := r.library.locateFile(r.file)
+	switch {
+	case errors.Is(err, ErrUnavailable):
+		return false, nil
+	case errors.Is(err, ErrNotFound):
+		return false, ErrReplaced
+	case err != nil:
+		return false, err
+	case found.selection.IsRemoved(found.index):
+		return false, ErrSkipped
+	case r.contentsOffset <= r.offset && r.offset < r.contentsOffset+int64(len(r.contents)):
+		return true, nil
+	}
+	r.library.movePosition(r.position, found, r.offset)
+	pieceIndex, entry := found.findPiece(r.offset), found.getEntry()
+	r.contents = nil
+	_, piece, err := found.pack.Store.ReadPiece(pieceIndex, r.buffer)
+	if err != nil && found.selection.Skipped.Has(pieceIndex) {
+		return false, ErrSkipped
+	} else if err != nil {
+		return false, nil // The store fetches a missing or damaged piece, and resumes after a fault of the disk.
+	}
+	pieceOffset := found.pack.Header.PieceOffset(pieceIndex)
+	start, end := max(entry.Offset, pieceOffset), min(entry.End(), pieceOffset+int64(len(piece)))
+	r.buffer, r.contents, r.contentsOffset = piece, piece[start-pieceOffset:end-pieceOffset], start-entry.Offset
+	if entry.IsUnlocked() {
+		entry.XORKeyStream(r.contents, r.contents, r.contentsOffset)
+	}
+	return true, nil
+}
+
+// Seek implements io.Seeker. It does not wait, and fetches nothing.
+func (r *Reader) Seek(offset int64, whence int) (int64, error) {
+	switch whence {
+	case io.SeekCurrent:
+		offset += r.offset
+	case io.SeekEnd:
+		offset += r.file.Size
+	}
+	if offset < 0 {
+		return r.offset, fmt.Errorf("seek %q: offset is %d, expected at least 0", r.file.Path, offset)
+	}
+	r.offset = offset
+	return offset, nil
+}
+
+// Close implements io.Closer. The pieces after the last read stay urgent for a while, since players reconnect.
+func (r *Reader) Close() error {
+	if r.position != nil {
+		r.library.closePosition(r.position)
+		r.position = nil
+	}
+	return nil
+}
