@@ -2,22 +2,27 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
 	"os/signal"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
 	"pollen/internal/live/broadcast"
 	"pollen/internal/live/hls"
 	"pollen/internal/operator/config"
+	"pollen/internal/platform/disk"
 	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
 )
 
 type broadcastOptions struct {
@@ -30,6 +35,7 @@ type broadcastOptions struct {
 	isRehearsal               bool
 	listenAddress             string
 	traceDirectory            string
+	recordingDirectory        string
 }
 
 func newBroadcastCommand() *cobra.Command {
@@ -70,6 +76,7 @@ With --standby, on a second machine, it takes over if the broadcaster on air fai
 	flags.BoolVar(&options.allowSilent, "allow-silent", false, "accept video that has no audio track")
 	flags.BoolVar(&options.isStandby, "standby", false, "broadcast only if the broadcaster on air, its connection or its encoder fails")
 	flags.BoolVar(&options.isRehearsal, "rehearsal", false, "keep the viewers' counts apart from those of a real broadcast, even if this one is killed")
+	flags.StringVar(&options.recordingDirectory, "record", "", "also save the highest rendition in `DIR`, ready for \"pollen publish\"")
 	flags.Var(&options.patternDuration, "test-pattern", "rehearse with a built-in test pattern for this long, without an encoder")
 	flags.Var(&options.preRoll, "pre-roll", "time before the first segment of --test-pattern")
 	flags.Float64Var(&options.sizeSpread, "size-spread", 0, "vary the segment sizes of --test-pattern by this fraction")
@@ -112,6 +119,14 @@ func runBroadcast(command *cobra.Command, arguments []string, options broadcastO
 		go directory.WatchCatalog(command.Context(), newLogger(command))
 		reloadCatalog = directory.Catalog
 	}
+	closeRecording := func() error { return nil }
+	if options.recordingDirectory != "" {
+		recording, err := hls.OpenRecording(disk.OS{}, options.recordingDirectory, formatRecordingName(current.Notice.CeremonyTitle), newLogger(command))
+		if err != nil {
+			return errors.Join(err, recorder.Close())
+		}
+		source, closeRecording = recordedSource{source, recording}, recording.Close
+	}
 	err = broadcast.Run(command.Context(), broadcast.Config{
 		Feed:           feed,
 		Catalog:        current,
@@ -128,7 +143,28 @@ func runBroadcast(command *cobra.Command, arguments []string, options broadcastO
 		Trace:          recorder,
 		Logger:         newLogger(command),
 	})
-	return errors.Join(err, recorder.Close())
+	return errors.Join(err, recorder.Close(), closeRecording())
+}
+
+// recordedSource records what the encoder delivers, also while the broadcaster stands by or reaches no origin.
+type recordedSource struct {
+	broadcast.Source
+	recording *hls.Recording
+}
+
+func (s recordedSource) ReadSegment(ctx context.Context) (hls.SourceSegment, bool, error) {
+	segment, ok, err := s.Source.ReadSegment(ctx)
+	s.recording.AddSegment(segment)
+	return segment, ok, err
+}
+
+// formatRecordingName returns a short name that a pack may contain.
+func formatRecordingName(title string) string {
+	words := strings.FieldsFunc(title, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`<>:"/\|?*.`, r) })
+	if name := strings.Join(words, " "); manifest.CheckPackName(name) == nil {
+		return name
+	}
+	return "Ceremony"
 }
 
 // computeOriginBudget returns the part of budget that the origins' shares add up to.

@@ -67,6 +67,9 @@ func readMemberStatus(directory string) (value any, text string, err error) {
 	if status.Notice.Message != "" {
 		text += "\nMessage from the organizer: " + status.Notice.Message
 	}
+	if ceremony := status.Live.Ceremony; ceremony.Start > time.Now().Unix() {
+		text += "\nAnnounced: " + describeCeremony(ceremony.Title, ceremony.Start)
+	}
 	if status.Notice.Support != "" {
 		text += "\nHelp: " + status.Notice.Support
 	}

@@ -1,9 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"net/http"
+	"strings"
+	"time"
 
 	"github.com/pkg/browser"
 	"github.com/spf13/cobra"
@@ -13,14 +18,20 @@ import (
 	"pollen/internal/peer/ui"
 )
 
+const (
+	reservationTimeout = 30 * time.Second
+	maxCauseSize       = 4 << 10
+)
+
 func newWatchCommand() *cobra.Command {
-	var skipsBrowser bool
+	var skipsBrowser, isReserved bool
 	command := &cobra.Command{
 		Use:   "watch [DIR]",
 		Short: "Play the live stream of a running member",
 		Long: `Watch opens the player page of the member whose output or state directory is DIR,
 and prints the address of its playlist for VLC, ffplay or Safari. The member trades
-the stream only while a player is open.
+the stream only while a player is open. With --reserve it connects ahead of the announced
+ceremony by itself, so a player that you open at the start need not wait in a queue.
 
 Without DIR it uses the member that joined through the page of "pollen".`,
 		Args: cobra.MaximumNArgs(1),
@@ -36,6 +47,9 @@ Without DIR it uses the member that joined through the page of "pollen".`,
 			if err != nil {
 				return err
 			}
+			if command.Flags().Changed("reserve") {
+				return setReservation(command, playerURL, isReserved)
+			}
 			fmt.Fprintf(command.OutOrStdout(), "Player page: %s\nPlaylist:    %s\n", playerURL, playerURL+hls.BufferedPlaylistName)
 			if !skipsBrowser && browser.OpenURL(ui.RequestLaunchURL(command.Context(), playerURL)) != nil {
 				fmt.Fprintln(command.ErrOrStderr(), "No browser could be started; open the player page yourself.")
@@ -44,7 +58,34 @@ Without DIR it uses the member that joined through the page of "pollen".`,
 		},
 	}
 	command.Flags().BoolVar(&skipsBrowser, "no-browser", false, "only print the addresses")
+	command.Flags().BoolVar(&isReserved, "reserve", false, "connect ahead of the announced ceremony; --reserve=false cancels that")
 	return command
+}
+
+func setReservation(command *cobra.Command, playerURL string, isReserved bool) error {
+	request, err := http.NewRequestWithContext(command.Context(), http.MethodPost, fmt.Sprint(playerURL, hls.ReservationName, "?reserved=", isReserved), nil)
+	if err != nil {
+		return err
+	}
+	response, err := (&http.Client{Timeout: reservationTimeout}).Do(request)
+	if err != nil {
+		return fmt.Errorf("the member does not answer: %w", errors.Unwrap(err)) // The outer error has the player's token.
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		cause, _ := io.ReadAll(io.LimitReader(response.Body, maxCauseSize)) // A part of it is enough.
+		return errors.New(strings.TrimSpace(string(cause)))
+	}
+	message := "The reservation is cancelled."
+	if isReserved {
+		message = "This device will connect ahead of the ceremony. Keep it on, with Pollen running."
+	}
+	fmt.Fprintln(command.OutOrStdout(), message)
+	return nil
+}
+
+func describeCeremony(title string, start int64) string {
+	return fmt.Sprintf("%q at %s", cmp.Or(title, "Live"), time.Unix(start, 0).Format(deadlineLayout))
 }
 
 // findPlayer returns the player page of the member that is running in directory.

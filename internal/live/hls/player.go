@@ -28,6 +28,9 @@ const (
 	// withheld until it is long enough to start with, and while the next segment is imminent.
 	BufferedPlaylistName = "buffered.m3u8"
 
+	// ReservationName takes a POST with the form value "reserved", which is "true" or "false".
+	ReservationName = "reservation"
+
 	statusName = "status.json"
 	// containerParameter names the container with which ffmpeg opened a playlist. It keeps that
 	// demuxer, so it would fetch the segments of another container and decode nothing. It also keeps
@@ -54,6 +57,8 @@ type Viewer interface {
 	DescribeStatus() any
 	// TestUplink measures the upload speed, and returns the result or the failure as sentences.
 	TestUplink(ctx context.Context) string
+	// SetReservation stores whether to connect ahead of the announced ceremony, even without a player.
+	SetReservation(isReserved bool) error
 }
 
 // Player is the http.Handler for a Window's playlists and segments, with the player
@@ -78,6 +83,7 @@ func NewPlayer(window *Window, viewer Viewer) *Player {
 	routes.HandleFunc("GET /"+statusName, p.serveStatus)
 	routes.HandleFunc("POST /skipped", p.serveSkipReport)
 	routes.HandleFunc("POST /uplink-test", p.serveUplinkTest)
+	routes.HandleFunc("POST /"+ReservationName, p.serveReservation)
 	for _, prefix := range []string{"GET /", "GET /tracks/{track}/"} {
 		routes.HandleFunc(prefix+PlaylistName, p.servePlaylist)
 		routes.HandleFunc(prefix+BufferedPlaylistName, p.servePlaylist)
@@ -122,6 +128,15 @@ func (p *Player) serveStatus(response http.ResponseWriter, _ *http.Request) {
 	p.viewer.KeepWatching()
 	p.pageRequestTime.Store(new(time.Now()))
 	page.WriteJSON(response, p.viewer.DescribeStatus())
+}
+
+func (p *Player) serveReservation(response http.ResponseWriter, request *http.Request) {
+	isReserved, err := strconv.ParseBool(request.FormValue("reserved"))
+	if err != nil {
+		http.Error(response, "reserved must be true or false", http.StatusBadRequest)
+	} else if err := p.viewer.SetReservation(isReserved); err != nil {
+		http.Error(response, err.Error(), http.StatusConflict)
+	}
 }
 
 // serveSkipReport accepts the page's statement that it did not show a range of segments.

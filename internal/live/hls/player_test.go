@@ -39,6 +39,8 @@ func (*testViewer) DescribeStatus() any { return "status" }
 
 func (*testViewer) TestUplink(context.Context) string { return "" }
 
+func (*testViewer) SetReservation(bool) error { return nil }
+
 // releaseSegment advances the clock to the deadline of segment number and adds it.
 func (v *testViewer) releaseSegment(number uint64, segment Segment) {
 	segment.Media, segment.Duration = fmt.Append(nil, "media ", number), 4*time.Second

@@ -38,8 +38,9 @@ type Status struct {
 	// InterruptionCount is the number of gaps of unknown length, such as a restart of the encoder.
 	InterruptionCount int `json:"interruption_count"`
 	// HasJoinedLate reports that the counts omit segments from before the player was opened.
-	HasJoinedLate bool `json:"joined_late"`
-	PartnerCount  int  `json:"partner_count"`
+	HasJoinedLate bool     `json:"joined_late"`
+	PartnerCount  int      `json:"partner_count"`
+	Ceremony      Ceremony `json:"ceremony,omitzero"`
 }
 
 // KeepOnlyCounts returns the part of s that still holds once its process has stopped.
@@ -50,11 +51,12 @@ func (s Status) KeepOnlyCounts() Status {
 
 // Status returns the current status.
 func (v *Viewer) Status() Status {
+	ceremony, _ := v.describeCeremony()
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	counts := v.tally.Counts()
 	status := Status{
-		State: StateIdle, PlayerURL: v.playerURL, StreamID: v.tally.StreamID(),
+		State: StateIdle, Ceremony: ceremony, PlayerURL: v.playerURL, StreamID: v.tally.StreamID(),
 		OnTimeCount: counts.OnTimeCount, MissedCount: counts.MissedCount, InterruptionCount: counts.InterruptionCount, HasJoinedLate: counts.HasJoinedLate,
 	}
 	if s := v.session; s != nil {

@@ -92,6 +92,10 @@ type Viewer struct {
 	isTestingUplink atomic.Bool
 	// testLimiter throttles the pack during an uplink test, in blocks.
 	testLimiter *rate.Limiter
+	// reservation is nil without one. reservationMutex serializes its changes, which wake followReservations.
+	reservation        atomic.Pointer[reservationRecord]
+	reservationMutex   sync.Mutex
+	reservationChanged wait.Signal
 
 	mutex       sync.Mutex
 	session     *session // nil while nobody watches
@@ -109,16 +113,18 @@ type Viewer struct {
 // Run, which releases the spool.
 func Open(config Config) (*Viewer, error) {
 	v := &Viewer{
-		config:         config,
-		verifier:       live.NewVerifier(config.OperatorKey),
-		playerOpened:   make(chan struct{}, 1),
-		playoutChanged: wait.NewSignal(),
-		countsChanged:  wait.NewSignal(),
-		testLimiter:    rate.NewLimiter(policy.MinPackRate, packBurst),
+		config:             config,
+		verifier:           live.NewVerifier(config.OperatorKey),
+		playerOpened:       make(chan struct{}, 1),
+		playoutChanged:     wait.NewSignal(),
+		countsChanged:      wait.NewSignal(),
+		reservationChanged: wait.NewSignal(),
+		testLimiter:        rate.NewLimiter(policy.MinPackRate, packBurst),
 	}
 	v.window = hls.NewWindow(config.Host.LocalTime)
 	v.loadCounts()
 	v.loadTimeline()
+	v.loadReservation()
 	var err error
 	if v.spool, err = live.OpenSpool(config.Host.FS(), filepath.Join(config.StateDirectory, spoolDirectoryName), v.verifier); err != nil {
 		return nil, err
@@ -149,6 +155,7 @@ func (v *Viewer) Run(ctx context.Context) error {
 	saver.Go(func() { v.saveCounts(saveContext, loadedCounts) })
 	defer saver.Wait()
 	defer stopSaving()
+	defer wait.StartTask(ctx, v.followReservations)()
 	idleTimer := time.After(playerTimeout)
 	for pruneTimer := time.After(maintenanceInterval); ctx.Err() == nil; {
 		select {

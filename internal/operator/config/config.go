@@ -66,6 +66,8 @@ type Config struct {
 	MinClientVersion  string  `toml:"min_client_version"`
 	ClientDownloadURL string  `toml:"client_download_url"`
 	ReleaseEnd        Instant `toml:"release_end"`
+	CeremonyTitle     string  `toml:"ceremony_title"`
+	CeremonyStart     Instant `toml:"ceremony_start"`
 
 	Coordinators []Coordinator `toml:"coordinators"`
 	Origins      []Origin      `toml:"origins"`
@@ -173,6 +175,7 @@ func (c Config) BuildNotice() catalog.Notice {
 	return catalog.Notice{
 		Message: strings.TrimSpace(strings.ReplaceAll(c.Message, "\r\n", "\n")), Support: strings.TrimSpace(c.Support),
 		MinVersion: buildversion.Version(strings.TrimSpace(c.MinClientVersion)), DownloadURL: strings.TrimSpace(c.ClientDownloadURL), End: int64(c.ReleaseEnd),
+		CeremonyTitle: strings.TrimSpace(c.CeremonyTitle), CeremonyStart: int64(c.CeremonyStart),
 	}
 }
 

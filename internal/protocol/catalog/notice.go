@@ -15,6 +15,7 @@ import (
 const (
 	MaxMessageSize = 1000
 	MaxLinkSize    = 200
+	MaxTitleSize   = 200
 )
 
 // Notice is what the operator tells every member. Every field is optional.
@@ -27,6 +28,9 @@ type Notice struct {
 	DownloadURL string               `cbor:"4,keyasint,omitempty" json:"download_url,omitempty"`
 	// End is when the release ends, in seconds since the Unix epoch.
 	End int64 `cbor:"5,keyasint,omitempty" json:"end,omitempty"`
+	// CeremonyTitle and CeremonyStart, in seconds since the Unix epoch, announce a live stream.
+	CeremonyTitle string `cbor:"6,keyasint,omitempty" json:"ceremony_title,omitempty"`
+	CeremonyStart int64  `cbor:"7,keyasint,omitempty" json:"ceremony_start,omitempty"`
 }
 
 // Validate returns an error, and the key of pollen.toml that causes it, unless n is safe
@@ -40,6 +44,10 @@ func (n Notice) Validate() (key string, err error) {
 		return "message", fmt.Errorf("message has %d bytes; shorten it to %d", len(n.Message), MaxMessageSize)
 	case strings.ContainsFunc(n.Message, isControl):
 		return "message", errors.New("message has a tab or another control character; remove it")
+	case len(n.CeremonyTitle) > MaxTitleSize:
+		return "ceremony_title", fmt.Errorf("ceremony_title has %d bytes; shorten it to %d", len(n.CeremonyTitle), MaxTitleSize)
+	case strings.ContainsFunc(n.CeremonyTitle, unicode.IsControl):
+		return "ceremony_title", errors.New("ceremony_title has a line break or another control character; remove it")
 	case n.Support != "" && !isAddress && !isWebAddress(n.Support):
 		return "support", fmt.Errorf("support is %.60q; write one email address or https:// URL of at most %d bytes", n.Support, MaxLinkSize)
 	case n.MinVersion != "" && (!n.MinVersion.IsValid() || len(n.MinVersion) > MaxLinkSize):

@@ -1,5 +1,6 @@
 // Shows the viewer's status, and connects the page's controls.
 
+import { connectReservation, renderCeremony } from "./ceremony.js";
 import { connectControls } from "./controls.js";
 import { Playback } from "./playback.js";
 import { Schedule } from "./schedule.js";
@@ -106,6 +107,7 @@ async function pollStatus() {
   setTimeout(pollStatus, POLL_INTERVAL_MS);
   playback.update(status.playlist);
   renderStatus(applyVideoState(status));
+  renderCeremony(status);
 }
 
 async function testUplink() {
@@ -118,4 +120,5 @@ async function testUplink() {
 getElement("playlist").textContent = new URL("buffered.m3u8", location.href).href;
 getElement("uplink-test").addEventListener("click", testUplink);
 connectControls(video, playback, messageTrack);
+connectReservation();
 pollStatus();
