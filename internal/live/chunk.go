@@ -45,13 +45,16 @@ func (p Payload) Size() int { return len(p.InitSection) + len(p.Media) + len(p.T
 
 // SignChunk codes content and signs it as feed. It fills in the counts, the sizes and the
 // root of header. A padding chunk gets the nominal size of header.Duration, if that is set, or
-// else of a whole chunk.
+// else of a whole chunk. If header.PieceSize is EntryPieceSize, it gets as many pieces of that size.
 func SignChunk(feed *identity.Identity, stream Stream, header Header, content Payload) (*Chunk, error) {
 	header.RenditionCount = stream.RenditionCount()
 	stream = stream.SelectRendition(header.Rendition())
 	payloadSize := cmp.Or(content.Size(), int(float64(stream.Rate)*min(header.Duration, stream.ChunkDuration).Seconds()), stream.NominalChunkSize())
 	header.InitSize, header.MediaSize, header.TracksSize = len(content.InitSection), len(content.Media), len(content.Tracks)
-	header.PieceSize, header.DataPieceCount = stream.PieceSize(), stream.CountDataPieces(payloadSize)
+	header.DataPieceCount = stream.CountDataPieces(payloadSize)
+	if header.PieceSize != EntryPieceSize || content.Size() > 0 {
+		header.PieceSize = stream.PieceSize()
+	}
 	if header.DataPieceCount > MaxDataPieceCount {
 		return nil, fmt.Errorf("segment has %d bytes, more than the limit of %d", payloadSize, MaxDataPieceCount*header.PieceSize)
 	}

@@ -229,6 +229,8 @@ type ChunkInfo struct {
 	Published      time.Duration
 	IsPadding      bool
 	IsLast         bool
+	// HasEntryPieces reports that the pieces have EntryPieceSize.
+	HasEntryPieces bool
 }
 
 // DescribeChunk returns what scheduling needs of header, in local time.
@@ -241,5 +243,6 @@ func (f *Follower) DescribeChunk(header *Header) ChunkInfo {
 		Published:      f.Clock.ToLocalTime(header.Published),
 		IsPadding:      header.IsPadding(),
 		IsLast:         header.IsLast,
+		HasEntryPieces: header.PieceSize == EntryPieceSize,
 	}
 }

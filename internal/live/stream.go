@@ -25,6 +25,10 @@ const (
 	// MaxDataPieceCount limits k.
 	MaxDataPieceCount = wire.MaxLiveChunkSize / MaxPieceSize
 
+	// EntryPieceSize is that of the padding with which a large audience is admitted. Each viewer needs a first
+	// piece from an origin, and any piece pays for any other (journal/viewer-admission.md).
+	EntryPieceSize = 64
+
 	// minPieceSize is a multiple of 64, which the erasure code requires.
 	minPieceSize = 1 << 10
 	// minNominalPieceCount is the least k at which pacing has enough steps.
@@ -69,7 +73,7 @@ type Stream struct {
 // NominalChunkSize returns the size in bytes of a chunk at the nominal rate.
 func (s Stream) NominalChunkSize() int { return int(float64(s.Rate) * s.ChunkDuration.Seconds()) }
 
-// PieceSize returns the size in bytes of every piece of the stream.
+// PieceSize returns the size in bytes of every piece of the stream, except those of EntryPieceSize.
 func (s Stream) PieceSize() int {
 	size := MaxPieceSize
 	for size > minPieceSize && s.NominalChunkSize() < minNominalPieceCount*size {
@@ -85,9 +89,12 @@ func (s Stream) CountDataPieces(payloadSize int) int {
 	return (size + s.PieceSize() - 1) / s.PieceSize()
 }
 
-// PieceCost estimates the bytes on the wire per piece, with its proof and the TLS
+// PieceCost returns EstimatePieceCost for PieceSize.
+func (s Stream) PieceCost() float64 { return EstimatePieceCost(s.PieceSize()) }
+
+// EstimatePieceCost returns the bytes on the wire for a piece, with its proof and the TLS
 // and packet headers.
-func (s Stream) PieceCost() float64 { return 1.05*float64(s.PieceSize()) + 700 }
+func EstimatePieceCost(pieceSize int) float64 { return 1.05*float64(pieceSize) + 700 }
 
 // RequiredUploadRate returns the bytes per second of uplink that a viewer needs.
 func (s Stream) RequiredUploadRate() float64 {

@@ -37,7 +37,7 @@ func TestConnectionsInTheBacklogAreCharged(t *testing.T) {
 	config := identitytest.NewMember(t, authority, 1).TLSConfig()
 	config.NextProtos = []string{wire.Protocol}
 	go tls.Client(dial(), config).Handshake() //nolint:errcheck // It gets no answer.
-	waittest.Until(t, "the reply waits for the budget", func() bool { return limiter.CountWaiters(budget.Control) == 1 })
+	waittest.Until(t, "the reply waits for the budget", func() bool { return limiter.CountWaiters(budget.Handshake) == 1 })
 	for range connectionCount {
 		dial()
 	}

@@ -310,7 +310,7 @@ func checkBudget(stream live.Stream, mediaRates []int64, budgetRate int64) error
 
 // estimatePreRoll returns the time in which every member can get a first piece.
 func estimatePreRoll(stream live.Stream, memberCount int, budgetRate int64) time.Duration {
-	const marginFactor = 1.5 // for handshakes and the share of the budget that grants never get
-	seconds := marginFactor * float64(memberCount) * stream.PieceCost() / budget.ComputeLimits(budgetRate).RefillRate
+	const admissionBytes = 5500 // for a viewer's notices, probes, first piece and introductions, if it is already connected
+	seconds := float64(memberCount) * admissionBytes / budget.ComputeLimits(budgetRate).RefillRate
 	return stream.Deadline + time.Duration(seconds)*time.Second
 }

@@ -191,6 +191,9 @@ func (p *publisher) publishChunks(ctx context.Context, segment queuedSegment, is
 		Duration: base.Duration, IsDiscontinuity: hasMedia && (base.IsDiscontinuity || p.isDiscontinuous || p.missedCount > 0), IsLast: isLast,
 		TargetDuration: min(max(base.TargetDuration, stream.ChunkDuration), getMaxSegmentDuration(stream)).Round(time.Second),
 	}
+	if !p.hasPublishedSegment {
+		header.PieceSize = live.EntryPieceSize
+	}
 	p.planNextChunk(stream, header, startTime, hasMedia)
 	p.ageTolerance = p.computeAgeTolerance(segment, published, history.position)
 	p.traceNumbers(trace.ChunkPublished, stream)

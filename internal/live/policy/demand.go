@@ -1,6 +1,9 @@
 package policy
 
-import "pollen/internal/protocol/bitmap"
+import (
+	"pollen/internal/live"
+	"pollen/internal/protocol/bitmap"
+)
 
 // Demand is what a viewer asks of the origin. The zero value asks for nothing.
 type Demand struct {
@@ -23,6 +26,8 @@ func (p *Picker) PollDemand() (Demand, bool) {
 	repeatInterval := 2 * p.parameters.ChunkDuration
 	if demand.Sequence != 0 {
 		repeatInterval = p.parameters.OverdueTimeout * 3 / 4
+	} else if p.IsAwaitingAdmission() {
+		repeatInterval = live.MaxProbeInterval
 	}
 	isUnchanged := demand.Rendition == p.demand.Rendition && demand.Sequence == p.demand.Sequence && (demand.Count == 0) == (p.demand.Count == 0)
 	if isUnchanged && (demand.Count == 0 || p.now-p.demandAt < repeatInterval) {
@@ -34,6 +39,10 @@ func (p *Picker) PollDemand() (Demand, bool) {
 	p.demand, p.demandAt = demand, p.now
 	return demand, true
 }
+
+// IsAwaitingAdmission reports that no piece has arrived yet. The viewer may be queued at the origin for
+// minutes, and frequent messages from all that wait would take the budget that admits them.
+func (p *Picker) IsAwaitingAdmission() bool { return !p.hasReceivedPiece }
 
 // ForgetDemand records that the origin no longer knows the last demand.
 func (p *Picker) ForgetDemand() { p.demand = Demand{} }

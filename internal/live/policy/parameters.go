@@ -15,6 +15,8 @@ type Parameters struct {
 	// Epoch and the number of Renditions give the rendition of each sequence number.
 	Epoch      uint64
 	Renditions []RenditionCost
+	// EntryPieceWeight is the RenditionCost.PieceWeight of a piece of live.EntryPieceSize.
+	EntryPieceWeight float64
 	// Deadline, Ramp, RescueAge and RequestCutoff are ages of a chunk.
 	Deadline time.Duration
 	// Ramp is when the quota reaches the whole chunk. A viewer that finished
@@ -77,6 +79,7 @@ func NewParameters(stream live.Stream) Parameters {
 	parameters, base := computeParameters(stream.ChunkDuration, stream.Deadline, totalCount), computeParameters(stream.ChunkDuration, stream.Deadline, baseCount)
 	parameters.StarvationTimeout, parameters.IdleTimeout = base.StarvationTimeout, base.IdleTimeout
 	parameters.Epoch, parameters.Renditions = stream.Epoch, costs
+	parameters.EntryPieceWeight = live.EstimatePieceCost(live.EntryPieceSize) / stream.PieceCost()
 	return parameters
 }
 

@@ -46,6 +46,8 @@ type Picker struct {
 
 	demand   Demand
 	demandAt time.Duration
+	// hasReceivedPiece includes a piece that was of no use.
+	hasReceivedPiece bool
 }
 
 type chunkState struct {
@@ -141,6 +143,7 @@ func (p *Picker) OldestSequence() uint64 {
 // MarkHeld records a stored piece of the chunk that info describes, and ends its
 // reservation, if any. It reports whether this piece made the chunk decodable.
 func (p *Picker) MarkHeld(info live.ChunkInfo, index int) bool {
+	p.hasReceivedPiece = true
 	if reservation := p.removeReservation(live.Piece{Sequence: info.Sequence, Index: index}); reservation.partner != nil {
 		reservation.partner.recordDelivery()
 		p.latency += (p.now - reservation.reservedAt - p.latency) / latencySampleCount
@@ -183,8 +186,11 @@ func (p *Picker) Reserve(piece live.Piece) bool {
 	return true
 }
 
-// Release cancels the reservation of piece, if any.
-func (p *Picker) Release(piece live.Piece) { p.removeReservation(piece) }
+// Release cancels the reservation of piece, if any. It is also called for a piece that arrived and was discarded.
+func (p *Picker) Release(piece live.Piece) {
+	p.hasReceivedPiece = true
+	p.removeReservation(piece)
+}
 
 func (p *Picker) findChunk(sequence uint64) *chunkState {
 	for _, chunk := range p.chunks {

@@ -161,11 +161,7 @@ func (s *Seeder) Acknowledge(now time.Duration, member identity.MemberID) {
 
 // Next returns the next piece to send, or false if there is no need or no budget.
 func (s *Seeder) Next(now time.Duration) (Assignment, bool) {
-	s.chunks = slices.DeleteFunc(s.chunks, func(chunk *seededChunk) bool {
-		return now-chunk.Published >= s.parameters.RequestCutoff
-	})
-	s.bucket.addTokens(now, s.pieceRate, s.parameters.ChunkDuration/32)
-	if len(s.chunks) == 0 || s.bucket.tokens < 1 {
+	if !s.canAssign(now) {
 		return Assignment{}, false
 	}
 	first, second := s.assignGrant, s.assignSeed
@@ -176,6 +172,23 @@ func (s *Seeder) Next(now time.Duration) (Assignment, bool) {
 		return assignment, true
 	}
 	return second(now)
+}
+
+// NextSeed is Next without grants.
+func (s *Seeder) NextSeed(now time.Duration) (Assignment, bool) {
+	if !s.canAssign(now) {
+		return Assignment{}, false
+	}
+	return s.assignSeed(now)
+}
+
+// canAssign expires chunks and adds budget, and reports whether both remain.
+func (s *Seeder) canAssign(now time.Duration) bool {
+	s.chunks = slices.DeleteFunc(s.chunks, func(chunk *seededChunk) bool {
+		return now-chunk.Published >= s.parameters.RequestCutoff
+	})
+	s.bucket.addTokens(now, s.pieceRate, s.parameters.ChunkDuration/32)
+	return len(s.chunks) > 0 && s.bucket.tokens >= 1
 }
 
 func (s *Seeder) findViewer(member identity.MemberID) *seededViewer {
@@ -200,7 +213,7 @@ func (s *Seeder) chooseSeededChunk(now time.Duration, isBlocked [live.MaxRenditi
 	extraBudget := extraSeedShare * s.pieceRate * s.parameters.ChunkDuration.Seconds() / float64(max(1, len(s.parameters.Renditions)))
 	for _, chunk := range slices.Backward(s.chunks) {
 		viewerCount := len(s.rings[chunk.Rendition].viewers)
-		extraCount := min(extraSeedFactor*viewerCount/chunk.DataPieceCount, int(extraBudget/s.getPieceWeight(chunk.Sequence)))
+		extraCount := min(extraSeedFactor*viewerCount/chunk.DataPieceCount, int(extraBudget/s.getRenditionWeight(chunk.Sequence)))
 		awaitsPieces := chunk.seedCount >= len(chunk.order) && len(chunk.order) < chunk.PieceCount
 		if awaitsPieces || isBlocked[chunk.Rendition] || chunk.seedCount >= min(chunk.PieceCount+extraCount, viewerCount*chunk.DataPieceCount) ||
 			isDelayed(chunk) && (best != nil || chunk.seedCount >= chunk.PieceCount) {
@@ -233,6 +246,13 @@ func (s *Seeder) assignSeed(now time.Duration) (Assignment, bool) {
 }
 
 func (s *Seeder) getPieceWeight(sequence uint64) float64 {
+	if position, isFound := s.findChunk(sequence); isFound && s.chunks[position].HasEntryPieces {
+		return s.parameters.EntryPieceWeight
+	}
+	return s.getRenditionWeight(sequence)
+}
+
+func (s *Seeder) getRenditionWeight(sequence uint64) float64 {
 	if rendition := s.parameters.findRendition(sequence); rendition > 0 {
 		return s.parameters.Renditions[rendition].PieceWeight
 	}

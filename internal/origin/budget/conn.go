@@ -82,7 +82,7 @@ func (l *Limiter) WrapTCP(tcp host.TCPSocket) net.Conn {
 	if address, ok := socket.RemoteAddr().(*net.TCPAddr); ok && address.IP.To4() != nil {
 		conn.headerBytes = ipv4HeaderBytes
 	}
-	conn.priority.Store(uint32(Control))
+	conn.priority.Store(uint32(Handshake))
 	conn.segmentSize.Store(assumedSegmentSize)
 	// These fail only on a socket that is already reset, which the first read reports.
 	_ = socket.SetKeepAliveConfig(keepAlive)
@@ -137,6 +137,7 @@ func (c *meteredConn) writePart(data []byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	c.priority.CompareAndSwap(uint32(Handshake), uint32(Control))
 	defer c.reconcileCounters(true)
 	payloadBytes := paidBytes - divideRoundingUp(paidBytes, packetSize)*c.headerBytes
 	writtenBytes, err := c.Conn.Write(data[:min(len(data), payloadBytes)])

@@ -17,14 +17,21 @@ type Priority uint32
 // The priorities, highest first.
 const (
 	LiveSeeding Priority = iota
-	Control              // handshakes and coordinator messages; the default
+	Control              // coordinator messages; the default
 	LiveGrant
+	// Handshake is the priority of a connection's first write. Under overload, the sessions that exist then get their
+	// answers within the members' timeouts. The newest handshake goes first, because the clients of the
+	// oldest have given up (journal/viewer-admission.md).
+	Handshake
 	Pack // pieces and patches of all packs; each pack's superseed.Seeder orders its own grants
 
 	priorityCount
 	// LoanExchange does not wait for tokens, because it obtains them. Beyond the allowance it waits like Control.
 	LoanExchange
 )
+
+// maxBytesBetweenHandshakes leaves handshakes a twentieth of an overloaded budget, so that a feed or another server can still connect.
+const maxBytesBetweenHandshakes = 32 << 10
 
 // Unlimited is the allowance of a Limiter that only its rate limits.
 const Unlimited = math.MaxInt64
@@ -52,6 +59,8 @@ type Limiter struct {
 	// liveSeedingBytes is the part of spentBytes that was admitted at priority LiveSeeding.
 	liveSeedingBytes int64
 	history          history
+	// lastHandshakeBytes is spentBytes as of the last handshake that had waited.
+	lastHandshakeBytes int64
 	// reservedBytes is the wire size of all written data that is not acknowledged.
 	reservedBytes int64
 	// ceiling is the value of spentBytes that no retransmission may pass.
@@ -245,25 +254,42 @@ func (l *Limiter) cancelWaiter(pending *waiter) {
 	*queue = slices.DeleteFunc(*queue, func(other *waiter) bool { return other == pending })
 }
 
-// admitWaiters admits writes in strict priority order, and returns when Run has
+// admitWaiters admits writes in priority order, and returns when Run has
 // work again.
 func (l *Limiter) admitWaiters() (delay time.Duration, isBusy bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
-	for priority := range l.waiters {
-		for queue := &l.waiters[priority]; len(*queue) > 0; *queue = (*queue)[1:] {
-			head := (*queue)[0]
-			// SetPortion may have lowered the burst since the write was queued, and the allowance may cover only a part.
-			head.byteCount = min(head.byteCount, int(max(min(int64(l.bucket.limits.Burst), l.allowance-l.spentBytes), minWriteCost)))
-			if !l.takeTokensLocked(now, head.conn, head.priority, head.byteCount) {
-				l.shortage.Notify()
-				return min(max(l.bucket.ComputeDelay(now, head.byteCount), time.Millisecond), pollInterval), true
-			}
-			close(head.admitted)
+	for queue := l.selectQueueLocked(); queue != nil; queue = l.selectQueueLocked() {
+		next, rest := (*queue)[0], (*queue)[1:]
+		if last := len(*queue) - 1; next.priority == Handshake {
+			next, rest = (*queue)[last], (*queue)[:last]
+		}
+		// SetPortion may have lowered the burst since the write was queued, and the allowance may cover only a part.
+		next.byteCount = min(next.byteCount, int(max(min(int64(l.bucket.limits.Burst), l.allowance-l.spentBytes), minWriteCost)))
+		if !l.takeTokensLocked(now, next.conn, next.priority, next.byteCount) {
+			l.shortage.Notify()
+			return min(max(l.bucket.ComputeDelay(now, next.byteCount), time.Millisecond), pollInterval), true
+		}
+		close(next.admitted)
+		if *queue = rest; next.priority == Handshake {
+			l.lastHandshakeBytes = l.spentBytes
 		}
 	}
 	return pollInterval, len(l.active) > 0
+}
+
+// selectQueueLocked returns nil if no write waits.
+func (l *Limiter) selectQueueLocked() *[]*waiter {
+	for priority := range priorityCount {
+		if priority == Control && len(l.waiters[Handshake]) > 0 && l.spentBytes-l.lastHandshakeBytes > maxBytesBetweenHandshakes {
+			return &l.waiters[Handshake]
+		}
+		if len(l.waiters[priority]) > 0 {
+			return &l.waiters[priority]
+		}
+	}
+	return nil
 }
 
 func (l *Limiter) takeTokensLocked(now time.Time, conn *meteredConn, priority Priority, byteCount int) bool {

@@ -50,17 +50,44 @@ func TestLimiterAdmitsInPriorityOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter := startLimiter(t, 1e6)
 		admitted := make(chan Priority)
-		for _, priority := range []Priority{Pack, Control, LiveSeeding, LiveGrant} {
+		priorities := []Priority{Pack, Handshake, Control, LiveSeeding, LiveGrant}
+		for _, priority := range priorities {
 			conn := &meteredConn{account: socketAccount{isClosed: true}}
 			pending := limiter.requestTokens(conn, priority, 10_000)
 			go func() { <-pending.admitted; admitted <- priority }()
 		}
 		var order []Priority
-		for range priorityCount {
+		for range priorities {
 			order = append(order, <-admitted)
 		}
 		if !slices.IsSorted(order) {
 			t.Errorf("order of admission: actual %v, expected ascending", order)
+		}
+	})
+}
+
+func TestLimiterAdmitsTheNewestHandshakeFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter, admitted := startLimiter(t, 1e6), make(chan int)
+		for index := range 3 {
+			pending := limiter.requestTokens(&meteredConn{account: socketAccount{isClosed: true}}, Handshake, 10_000)
+			go func() { <-pending.admitted; admitted <- index }()
+		}
+		if actual, expected := []int{<-admitted, <-admitted, <-admitted}, []int{2, 1, 0}; !slices.Equal(actual, expected) {
+			t.Errorf("order of admission: actual %v, expected %v", actual, expected)
+		}
+	})
+}
+
+func TestLimiterAdmitsAHandshakeBesideABacklogOfControlMessages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := startLimiter(t, 1e6)
+		for range 1000 {
+			limiter.requestTokens(&meteredConn{account: socketAccount{isClosed: true}}, Control, 1000)
+		}
+		<-limiter.requestTokens(&meteredConn{account: socketAccount{isClosed: true}}, Handshake, 1000).admitted
+		if actual := limiter.SpentBytes(); actual > 2*maxBytesBetweenHandshakes {
+			t.Errorf("%d bytes preceded the handshake, expected about %d", actual, maxBytesBetweenHandshakes)
 		}
 	})
 }

@@ -195,17 +195,3 @@ func (s *Seeder) offerPiecesLocked(chunk *feedChunk) {
 	chunk.unofferedIndexes = nil
 	s.piecesOffered.Notify()
 }
-
-func (s *Seeder) notifyViewersLocked(hasClockJumped bool) {
-	stream := s.follower.Stream
-	s.config.Logger.Info("live stream changed", "epoch", stream.Epoch, "ended", stream.IsEnded, "viewers", len(s.viewers),
-		"seeded_pieces", s.totals.SeededCount, "granted_pieces", s.totals.GrantedCount)
-	latest, _ := s.checkpoint.getLatest()
-	status := &wire.LiveStatus{HasClockJumped: hasClockJumped, Ranges: latest.Ranges, FeedIdleTime: s.describeIdleTimeLocked(latest.Stream)}
-	if stream.Epoch != 0 {
-		status.Stream = stream.Encode()
-	}
-	for _, viewer := range s.viewers {
-		viewer.enqueueControl(status)
-	}
-}

@@ -31,7 +31,7 @@ import (
 const (
 	assignmentInterval = 10 * time.Millisecond
 	// maxLimiterBacklog is the budget time that assigned pieces may wait for. Beyond it,
-	// handshakes are using the budget, and further assignments would expire unsent.
+	// other traffic is using the budget, and further assignments would expire unsent.
 	maxLimiterBacklog = 100 * time.Millisecond
 )
 
@@ -70,6 +70,7 @@ type Seeder struct {
 	checkpoint *checkpointStore
 	// piecesOffered wakes Run; it has capacity one and drops further signals.
 	piecesOffered wait.Signal
+	noticesQueued wait.Signal
 
 	mutex    sync.Mutex
 	feed     *session // the control connection
@@ -78,7 +79,9 @@ type Seeder struct {
 	policy   *policy.Seeder
 	chunks   []*feedChunk // unexpired
 	viewers  map[identity.MemberID]*session
-	totals   Totals
+	// unnotified has the viewers that have yet to be told of the last change of the stream.
+	unnotified []*session
+	totals     Totals
 }
 
 // New returns a Seeder without a stream.
@@ -90,6 +93,7 @@ func New(config Config) *Seeder {
 		checkpoint:    openCheckpointStore(config),
 		health:        feedHealth{repliedAt: now, completedAt: now},
 		piecesOffered: wait.NewSignal(),
+		noticesQueued: wait.NewSignal(),
 		policy:        policy.NewSeeder(policy.Parameters{}, config.Host.NewRandom()),
 		viewers:       map[identity.MemberID]*session{},
 	}
@@ -120,6 +124,7 @@ func (s *Seeder) Run(ctx context.Context) error {
 	tasks.Go(func() { s.checkpoint.saveChanges(ctx) })
 	tasks.Go(func() { s.monitorFeed(ctx) })
 	tasks.Go(func() { s.followAnnouncedVersion(ctx) })
+	tasks.Go(func() { s.sendQueuedNotices(ctx) })
 	var nextAssignment <-chan time.Time
 	for {
 		select {
@@ -146,7 +151,7 @@ func (s *Seeder) Totals() Totals {
 // assignPieces queues what the budget allows, and reports whether a chunk is unexpired.
 func (s *Seeder) assignPieces() bool {
 	refillRate, share := s.config.Limiter.Limits().RefillRate, s.config.Share()
-	waiterCount := s.config.Limiter.CountWaiters(budget.LiveGrant)
+	seedWaiterCount, grantWaiterCount := s.config.Limiter.CountWaiters(budget.LiveSeeding), s.config.Limiter.CountWaiters(budget.LiveGrant)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now, stream := s.config.Host.LocalTime(), s.follower.Stream
@@ -158,8 +163,12 @@ func (s *Seeder) assignPieces() bool {
 	s.chunks = slices.DeleteFunc(s.chunks, func(chunk *feedChunk) bool { return s.isExpiredLocked(now, chunk.Header) })
 	pieceRate := policy.ComputePieceRate(stream, refillRate, share)
 	s.policy.SetBudget(pieceRate, share)
-	for float64(waiterCount) <= pieceRate*maxLimiterBacklog.Seconds() {
-		assignment, ok := s.policy.Next(now)
+	maxWaiterCount, assignPiece := int(pieceRate*maxLimiterBacklog.Seconds()), s.policy.Next
+	if grantWaiterCount > maxWaiterCount {
+		assignPiece = s.policy.NextSeed // The whole audience depends on the seeds, which wait for no other traffic.
+	}
+	for seedWaiterCount <= maxWaiterCount {
+		assignment, ok := assignPiece(now)
 		if !ok {
 			break
 		}

@@ -6,6 +6,7 @@ import (
 	"pollen/internal/live/policy"
 	"pollen/internal/origin/budget"
 	"pollen/internal/platform/outbox"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )
@@ -39,8 +40,13 @@ func (s *session) receiveMessages(first wire.Message, idleTimeout time.Duration,
 	return err
 }
 
+// enqueueControl lets the feed's messages precede those of members, because the feed uploads only as its pieces are acknowledged.
 func (s *session) enqueueControl(message wire.Message) {
-	s.enqueueMessage(budget.Control, func() (wire.Message, error) { return message, nil })
+	priority := budget.Control
+	if s.conn.Remote().Role == identity.RoleFeed {
+		priority = budget.LiveSeeding
+	}
+	s.enqueueMessage(priority, func() (wire.Message, error) { return message, nil })
 }
 
 // enqueueMessage never blocks.

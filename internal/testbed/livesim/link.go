@@ -138,7 +138,7 @@ func (l *link) receivePiece() {
 	l.receivedCount++
 	position, err := l.swaps.ExpectBlock(&wire.Block{Sequence: l.receivedCount})
 	checkProtocol(err)
-	pieceSize := v.selectRendition(position.DownloadPiece).PieceSize()
+	pieceSize := v.getPieceSize(position.DownloadPiece)
 	l.swaps.MarkReceived(pieceSize, true)
 	l.balance--
 	l.lastProgressAt = v.now
@@ -252,7 +252,7 @@ func (l *link) sendPieces() {
 		l.lastPieceStart = v.uplinkFreeAt
 		l.balance++
 		v.measurements.MaxPairImbalance = max(v.measurements.MaxPairImbalance, l.balance)
-		l.sendMessage(message{kind: kindPiece}, v.selectRendition(position.UploadPiece).PieceCost())
+		l.sendMessage(message{kind: kindPiece}, live.EstimatePieceCost(v.getPieceSize(position.UploadPiece)))
 	}
 }
 

@@ -171,14 +171,18 @@ func (r *runState) planChunks() {
 				Published:      r.publications[0] + time.Duration(index)*r.stream.ChunkDuration,
 				IsPadding:      index < 0 || isLast,
 				IsLast:         isLast,
+				HasEntryPieces: index < 0,
 			})
 		}
 	}
 }
 
-// selectRendition returns the rendition to which piece belongs.
-func (r *runState) selectRendition(piece wire.PieceID) live.Stream {
-	return r.stream.SelectRendition(r.chunks[live.DecodePieceID(piece).Sequence-1].Rendition)
+func (r *runState) getPieceSize(piece wire.PieceID) int {
+	chunk := &r.chunks[live.DecodePieceID(piece).Sequence-1]
+	if chunk.HasEntryPieces {
+		return live.EntryPieceSize
+	}
+	return r.stream.SelectRendition(chunk.Rendition).PieceSize()
 }
 
 func (r *runState) publishChunks() {

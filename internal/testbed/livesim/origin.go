@@ -73,7 +73,7 @@ func (o *origin) assignPieces() {
 			break
 		}
 		piece := live.EncodePieceID(assignment.Piece)
-		o.spendBytes(o.selectRendition(piece).PieceCost())
+		o.spendBytes(live.EstimatePieceCost(o.getPieceSize(piece)))
 		if assignment.IsGrant {
 			o.measurements.AddDetail("granted_pieces", 1)
 		}

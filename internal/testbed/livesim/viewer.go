@@ -113,7 +113,7 @@ func (v *viewer) handleMessage(m message) {
 	case m.kind == kindDial:
 		v.acceptLink(m.source)
 	case m.link == nil:
-		v.outcome.OriginBytes += int64(v.selectRendition(m.piece).PieceSize())
+		v.outcome.OriginBytes += int64(v.getPieceSize(m.piece))
 		v.storePiece(m.piece)
 		v.notifyOrigin(originReceipt, policy.Demand{})
 	case !m.link.isClosed:

@@ -1,0 +1,83 @@
+package systemsim
+
+import (
+	"context"
+	"flag"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pollen/internal/platform/wait"
+	"pollen/internal/testbed/simnet"
+)
+
+var viewerCount = flag.Int("viewers", 0, "measure the admission of this `number` of viewers")
+
+const (
+	// budgetPerViewer is 20 MB/s for 600,000 viewers, and entrySeedingRate what the pre-roll's seeds add, which does not scale.
+	budgetPerViewer, entrySeedingRate = 33, 7e3
+	admissionLead, admissionPreRoll   = 10 * time.Minute, 3 * time.Minute
+)
+
+// drawAdmissionPlan has viewers that connect ahead of the pre-roll. Its stream has the fewest pieces, to save CPU time.
+func drawAdmissionPlan(seed uint64, count int) Plan {
+	server := MachinePlan{Link: simnet.Link{Delay: 10 * time.Millisecond}}
+	plan := Plan{
+		Seed: seed, PackSize: 1 << 10, PieceSize: 1 << 10, FileCount: 1, Budget: budgetPerViewer*count + entrySeedingRate, SharesFirstServer: true,
+		PackLifetime: 36 * time.Hour, Origins: []MachinePlan{server}, Coordinators: []MachinePlan{server},
+		Stream: &StreamPlan{
+			Feed: MachinePlan{Link: server.Link, Arrival: admissionLead}, Rates: []int64{4 << 10},
+			ChunkDuration: 4 * time.Second, Deadline: 12 * time.Second, PreRoll: admissionLead + admissionPreRoll,
+		},
+	}
+	for index := range count {
+		member := MachinePlan{Link: server.Link, NAT: simnet.PortPreserving, Arrival: admissionLead * 7 / 10 * time.Duration(index) / time.Duration(count)}
+		if member.Link.UplinkBytesPerSecond = 1e6; index%4 == 0 {
+			member.NAT = simnet.NoNAT
+		}
+		plan.Members = append(plan.Members, member)
+	}
+	return plan
+}
+
+// logAdmission logs the trading viewers and the servers' egress every 10 s of the pre-roll.
+func (s *swarm) logAdmission(ctx context.Context, t *testing.T) {
+	var firstBytes int64
+	for wait.Sleep(ctx, time.Until(s.start.Add(admissionLead-time.Minute))); ctx.Err() == nil; wait.Sleep(ctx, 10*time.Second) {
+		tradingCount, byteCount := 0, int64(0)
+		for _, m := range s.members {
+			tradingCount += min(1, m.player.readStatus().PartnerCount)
+			byteCount += s.servers[0].network.SentBytesTo(m.network.Address())
+		}
+		if firstBytes == 0 {
+			firstBytes = byteCount
+		}
+		t.Logf("%4.0f s: %d viewers have partners; %d bytes for each", (time.Since(s.start) - admissionLead).Seconds(), tradingCount, (byteCount-firstBytes)/int64(len(s.members)))
+	}
+}
+
+// TestViewerAdmission runs the product's own viewers and servers with the budget that each of 600,000 viewers has.
+func TestViewerAdmission(t *testing.T) {
+	if *viewerCount == 0 {
+		t.Skip("set -viewers to run this measurement; see docs/testing/simulated-network.md")
+	}
+	directory := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		s, err := newSwarm(drawAdmissionPlan(*selectedSeed, *viewerCount), directory, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		stopLogging := wait.StartTask(t.Context(), func(ctx context.Context) { s.logAdmission(ctx, t) })
+		s.runHistory()
+		stopLogging()
+		playback := s.checkPlayers()
+		for rule, violations := range s.evidence.observed.Violations {
+			t.Errorf("%d violations of %s: %v", violations.Count, rule, violations.Examples)
+		}
+		t.Logf("%d segments on time, %d missed", playback.OnTimeCount, playback.MissedCount)
+		if 1000*playback.MissedCount >= playback.OnTimeCount {
+			t.Error("expected at least 99.9% of the segments on time")
+		}
+	})
+}
