@@ -20,6 +20,8 @@ import (
 	"pollen/internal/transport/proxy"
 )
 
+const noDonationUsage = "give no extra pieces to slower members, even if the operator enables uneven swaps"
+
 const noPortSearchUsage = "do not search for the ports of members behind a carrier's NAT, which takes many router entries"
 
 const (
@@ -66,6 +68,7 @@ corrections, unless --exit-on-complete is set.`,
 	flags.Var(&options.OnlineHours, "online-hours", "local times at which this computer is on, such as 07:00-23:30 (default: always)")
 	flags.BoolVar(&noPortMapping, "no-port-mapping", false, "do not ask the router to forward the port")
 	flags.BoolVar(&options.NoPortSearch, "no-port-search", false, noPortSearchUsage)
+	flags.BoolVar(&options.DeclinesDonation, "no-donation", false, noDonationUsage)
 	flags.BoolVar(&noPort443, "no-port-443", false, noPort443Usage)
 	flags.StringVar(&proxySetting, "proxy", "", proxyUsage)
 	flags.Float64Var(&options.EntryRateScale, "entry-rate-scale", 1, "for pollen-lab: multiply the limit of new router entries")

@@ -54,6 +54,7 @@ func newStartCommand() *cobra.Command {
 	flags.StringVar(&options.Peer.ListenAddress, "listen", "", "`HOST:PORT` for other members (default: a free port)")
 	flags.BoolVar(&noPortMapping, "no-port-mapping", false, "do not ask the router to forward the port")
 	flags.BoolVar(&options.Peer.NoPortSearch, "no-port-search", false, noPortSearchUsage)
+	flags.BoolVar(&options.Peer.DeclinesDonation, "no-donation", false, noDonationUsage)
 	flags.BoolVar(&noPort443, "no-port-443", false, noPort443Usage)
 	flags.StringVar(&options.ProxySetting, "proxy", "", proxyUsage+"; saved as the page's setting")
 	flags.BoolVar(&noBrowser, "no-browser", false, "only print the page's address")
@@ -67,6 +68,7 @@ func describeProgram(options ui.Config) (desktop.Program, error) {
 		LoginArguments: []string{
 			"start", "--no-browser", "--listen=" + options.Peer.ListenAddress, fmt.Sprintf("--no-port-mapping=%t", !options.Peer.PortMapping),
 			fmt.Sprintf("--no-port-search=%t", options.Peer.NoPortSearch), fmt.Sprintf("--no-port-443=%t", !options.Peer.UsesPort443),
+			fmt.Sprintf("--no-donation=%t", options.Peer.DeclinesDonation),
 		},
 	}, err
 }

@@ -9,13 +9,15 @@ import (
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/presence"
 	"pollen/internal/protocol/wire"
 )
 
-// claimChecker holds the evidence about each current pack.
+// claimChecker holds the evidence about each current pack, and the members' hours.
 type claimChecker struct {
-	mutex sync.Mutex
-	packs map[wire.ContentID]*packEvidence
+	mutex  sync.Mutex
+	census presence.Census
+	packs  map[wire.ContentID]*packEvidence
 }
 
 type packEvidence struct {
@@ -38,7 +40,7 @@ func (c *claimChecker) useTable(current *catalog.Catalog, content wire.ContentID
 			return !isCurrent
 		})
 		known = new(packEvidence)
-		known.table, c.packs[content] = evidence.NewTable(&known.header), known
+		known.table, c.packs[content] = evidence.NewTable(&known.header, &c.census), known
 	}
 	known.header = pack.Manifest
 	use(known.table)

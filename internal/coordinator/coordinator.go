@@ -30,6 +30,7 @@ import (
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/match"
 	"pollen/internal/protocol/metadata"
+	"pollen/internal/protocol/presence"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )
@@ -97,7 +98,7 @@ type Coordinator struct {
 func New(config Config) *Coordinator {
 	return &Coordinator{
 		config: config, documents: metadata.NewCache(config.OperatorKey), directory: newDirectory(config.Match, config.Host.NewRandom()),
-		devices: newDeviceTable(), unevenSwaps: newUnevenSwaps(config.Host.NewRandom()),
+		devices: newDeviceTable(), unevenSwaps: newUnevenSwaps(presence.Day(config.Host.DayLength()), config.Host.NewRandom()),
 		memberMessages: keyedlimit.New[identity.MemberID](memberMessagesPerSecond, memberMessageBurst),
 	}
 }
@@ -114,7 +115,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	}
 	c.tasks.Go(func() { c.followCatalog(ctx) })
 	c.tasks.Go(func() { c.broadcastDocuments(ctx) })
-	c.tasks.Go(func() { c.unevenSwaps.introduceDonors(ctx, c.documents) })
+	c.tasks.Go(func() { c.introduceDonors(ctx) })
 	c.tasks.Go(func() { c.broadcastOriginRestarts(ctx) })
 	c.tasks.Go(func() { c.maintainShardLinks(ctx) })
 	if c.config.Observer != nil {

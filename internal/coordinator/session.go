@@ -52,6 +52,8 @@ type session struct {
 	probe    *probe
 	// reportTime is when report was read, and clockTime when the last wire.Receipts was sent.
 	reportTime, clockTime time.Time
+	// hoursTime is when the last wire.SwarmHours was sent.
+	hoursTime time.Time
 	// takeOver is called for each message after Register.
 	takeOver func()
 	// quota is the last one sent.
@@ -200,6 +202,7 @@ func (c *Coordinator) handleMemberMessage(ctx context.Context, session *session,
 			return err
 		}
 		c.directory.updateSession(session)
+		c.recordHours(session)
 		session.pushQuota(c.directory.computeQuota(session))
 	case *wire.LedgerReport:
 		c.handleLedgerReport(session, message)

@@ -143,6 +143,12 @@ func (c *Coordinator) handleShardMessage(link *shardLink, message wire.Message) 
 		}
 	case *wire.DeliveryReport:
 		c.routeDeliveries(message.Content, message.Deliveries, true)
+	case *wire.SharedRecipients:
+		c.unevenSwaps.addSharedRecipients(link, message)
+	case *wire.RelayedIntroductions:
+		if target := c.directory.findOutbox(message.Recipient, false); target != nil {
+			target.Enqueue(&message.Introductions)
+		}
 	case *wire.Signal:
 		if target := c.directory.findOutbox(message.Target, false); target != nil {
 			target.EnqueueRelayed(message)

@@ -20,13 +20,13 @@ func TestUnevenRoundInformsBothSidesWithinTheAudience(t *testing.T) {
 		TotalSize: 48e9, PieceSize: 1 << 20, Published: time.Now(), Deadline: time.Now().Add(36 * time.Hour),
 	}}
 	current := &catalog.Catalog{MemberCount: 100, Packs: []catalog.Pack{pack}, Groups: map[string]catalog.MemberSet{"jury": {donor, public, punchable, departed, liar}}}
-	swaps, content := newUnevenSwaps(rand.New(rand.NewPCG(1, 2))), wire.ContentID(pack.Manifest.ContentID())
+	swaps, content := newUnevenSwaps(0, rand.New(rand.NewPCG(1, 2))), wire.ContentID(pack.Manifest.ContentID())
 	for member := identity.MemberID(donor); member <= outsider; member++ {
 		registered := &session{member: member, hasRoute: true}
 		if member == punchable {
 			registered.route.Reachability = wire.Punchable
 		}
-		swaps.setTerms(registered, wire.UnevenTerms{Content: content, Shortfall: 1000 * uint32(member-donor), HourlyCount: 600})
+		swaps.setTerms(registered, wire.UnevenTerms{Content: content, Shortfall: 1000 * uint32(member-donor), HourlyCount: 600, Priority: 10 - uint32(member)})
 		if member != liar {
 			swaps.claims.useTable(current, content, func(table *evidence.Table) {
 				for _, age := range []time.Duration{20 * time.Minute, 10 * time.Minute, 0} {
@@ -42,7 +42,8 @@ func TestUnevenRoundInformsBothSidesWithinTheAudience(t *testing.T) {
 		}
 	}
 	actual := map[identity.MemberID][]identity.MemberID{}
-	for receiver, message := range swaps.planRound(current, pack) {
+	messages, _ := swaps.planRound(current, pack, 1)
+	for receiver, message := range messages {
 		for _, contact := range message.Contacts {
 			actual[receiver.contact.Member] = append(actual[receiver.contact.Member], contact.Member)
 		}

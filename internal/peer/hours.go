@@ -16,7 +16,8 @@ import (
 func (p *Peer) SetOnlineHours(hours completion.Hours) { p.onlineHours.Store(&hours) }
 
 // describeHours returns what the member knows about its online hours.
-func (p *Peer) describeHours() (model presence.Model) {
+func (p *Peer) describeHours() presence.Model {
+	model := presence.Model{Day: presence.Day(p.config.Host.DayLength()), History: *cmp.Or(p.history.Load(), new(presence.History)), Swarm: p.discovery.SwarmHours()}
 	if hours := p.onlineHours.Load(); hours.String() != "" {
 		model.Stated, model.StatedTrust = hours.BuildSchedule(time.Now()), 1
 	}
@@ -48,7 +49,6 @@ type plannedDownload struct {
 func (d plannedDownload) Demand() originclient.Demand {
 	demand := d.Download.Demand()
 	demand.Schedule = d.peer.onlineHours.Load().BuildSchedule(time.Now())
-	demand.HasStatedHours = d.peer.onlineHours.Load().String() != ""
 	demand.Hours = d.peer.describeHours()
 	demand.HasPriority = d.peer.getCatalog().HasPriority(d.peer.identity.Member())
 	demand.Ticket = d.peer.discovery.ShortfallTicket()

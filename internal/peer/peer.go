@@ -37,6 +37,7 @@ import (
 	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/presence"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 	"pollen/internal/transport/proxy"
@@ -62,7 +63,9 @@ type Config struct {
 	UploadLimit float64
 	// OnlineHours is when the member says that its computer is on.
 	OnlineHours completion.Hours
-	PortMapping bool
+	// DeclinesDonation keeps the member from giving extra pieces in uneven swaps.
+	DeclinesDonation bool
+	PortMapping      bool
 	// NoPortSearch stops the member from starting and answering port searches.
 	NoPortSearch bool
 	// Proxy and UsesPort443 are those of transport.Config.
@@ -116,6 +119,8 @@ type Peer struct {
 	loadChanged      wait.Signal // for TuneRuntime
 	isPausedByMember atomic.Bool
 	onlineHours      atomic.Pointer[completion.Hours]
+	history          atomic.Pointer[presence.History] // nil before Run
+	declinesDonation atomic.Bool
 	takedowns        atomic.Pointer[takedownState] // nil before the first catalog
 	copyFinder       store.CopyFinder              // guarded by moveMutex
 	movedShare       atomic.Pointer[float64]       // nil unless moveOutput is moving files
@@ -142,6 +147,7 @@ func New(config Config) (*Peer, error) {
 		random:        rand.New(&lockedSource{source: config.Host.NewRandom()}),
 	}
 	p.SetOnlineHours(config.OnlineHours)
+	p.SetDonation(!config.DeclinesDonation)
 	if err := p.openResources(); err != nil {
 		return nil, store.ExplainNoSpace(errors.Join(err, p.closeResources()))
 	}
@@ -262,6 +268,7 @@ func (p *Peer) Run(ctx context.Context) error {
 	services.Go(func() { stopDownload(p.discovery.WaitForReplacement(serviceContext)) })
 	services.Go(func() { p.engine.Run(serviceContext) })
 	services.Go(func() { stopDownload(p.viewer.Run(serviceContext)) })
+	services.Go(func() { p.recordHistory(serviceContext) })
 	services.Go(func() { p.acceptPartners(serviceContext) })
 	services.Go(func() { p.publishStatus(serviceContext, stopDownload) })
 

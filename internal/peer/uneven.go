@@ -35,6 +35,9 @@ func (p *Peer) startUnevenSwaps(ctx context.Context, header *manifest.Header, ac
 	})
 }
 
+// SetDonation replaces the negation of Config.DeclinesDonation. The swaps that are agreed still finish.
+func (p *Peer) SetDonation(isEnabled bool) { p.declinesDonation.Store(!isEnabled) }
+
 // computeCap returns the zero cap unless t.header is the current version of one of the member's packs.
 func (t unevenTrader) computeCap() trade.DonationCap {
 	current := t.peer.getCatalog()
@@ -55,6 +58,9 @@ func (t unevenTrader) ComputeTerms() wire.UnevenTerms {
 		return wire.UnevenTerms{}
 	}
 	donor := demand.Donor{DonatedBytes: t.peer.engine.Totals().DonatedBytes, RoomBytes: t.peer.engine.DonationRoom(limit)}
+	if t.peer.declinesDonation.Load() {
+		donor.RoomBytes = 0
+	}
 	for _, pack := range t.peer.getCatalog().ListPacksOf(t.peer.identity.Member()) {
 		if pack.Manifest.Version != t.header.Version && !pack.Manifest.Deadline.Before(t.header.Deadline) {
 			donor.LaterPacks = append(donor.LaterPacks, pack.Manifest)
@@ -64,7 +70,7 @@ func (t unevenTrader) ComputeTerms() wire.UnevenTerms {
 }
 
 func (t unevenTrader) CanDonate(recipient identity.MemberID) bool {
-	return t.peer.engine.CanDonate(recipient, t.content, t.computeCap())
+	return !t.peer.declinesDonation.Load() && t.peer.engine.CanDonate(recipient, t.content, t.computeCap())
 }
 
 func (t unevenTrader) Donate(ctx context.Context, conn *transport.Conn) error {

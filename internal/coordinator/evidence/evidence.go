@@ -18,6 +18,7 @@ import (
 	"pollen/internal/protocol/grants"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/presence"
 	"pollen/internal/protocol/uneven"
 	"pollen/internal/protocol/wire"
 )
@@ -36,6 +37,7 @@ const (
 // Table is the evidence about one version of a pack.
 type Table struct {
 	header  *manifest.Header
+	census  *presence.Census
 	records map[identity.MemberID]*record
 	// sentBytes is the sum over the records, and matchedBytes the part for which the sender has reported as much.
 	sentBytes, matchedBytes int64
@@ -47,11 +49,16 @@ type record struct {
 	gainedBytes, reportedBytes int64
 	// sentBytes and receivedBytes are their parts from one-for-one swaps, and equal if no report is missing.
 	sentBytes, receivedBytes int64
+	// admittedBytes is the most by which the member's own reports of progress have exceeded gainedBytes.
+	admittedBytes int64
+	// statedRate is the wire.Report.SwapRate of the last.
+	statedRate int64
 }
 
-// NewTable returns a Table without reports. It keeps header, whose deadline the caller may change between calls.
-func NewTable(header *manifest.Header) *Table {
-	return &Table{header: header, records: map[identity.MemberID]*record{}}
+// NewTable returns a Table without reports. It keeps header, whose deadline the caller may change between calls, and
+// records the members' hours in census.
+func NewTable(header *manifest.Header, census *presence.Census) *Table {
+	return &Table{header: header, census: census, records: map[identity.MemberID]*record{}}
 }
 
 func (t *Table) getRecord(member identity.MemberID) *record {
@@ -89,7 +96,24 @@ func (t *Table) AddDelivery(now time.Time, delivery wire.Delivery) {
 	r := t.getRecord(delivery.Partner)
 	r.meter.AddBytes(now, t.header, delivery.ByteCount)
 	r.gainedBytes += t.computeGain(delivery)
+	t.census.RecordTrade(now, delivery.Partner)
 	t.addSwappedBytes(r, &r.sentBytes, delivery)
+}
+
+// AddOwnReport counts member's report about the pack. Progress that it has admitted once stays counted, so
+// a member that understates its shortfall to be served first is served only that much.
+func (t *Table) AddOwnReport(now time.Time, member identity.MemberID, report *wire.Report) {
+	if !report.TradesPack {
+		if report.State != wire.StatePaused && report.State != wire.StateStarting {
+			t.census.EndDownload(member)
+		}
+		return
+	}
+	r, heldBytes := t.getRecord(member), t.header.TotalSize*int64(report.Progress)/wire.FullProgress
+	// The partners have yet to report up to one interval, in which each piece may have brought extra ones.
+	unreportedBytes := (1 + uneven.ExtraPieceCount) * r.meter.ReadRate(now, t.header).BytesPerSecond * uneven.ComputeDeliveryInterval(t.header).Seconds()
+	r.admittedBytes, r.statedRate = max(r.admittedBytes, heldBytes-int64(unreportedBytes)-r.gainedBytes), report.SwapRate
+	t.census.RecordOnline(now, member, report.EstimateRemainingTime(t.header.TotalSize))
 }
 
 // ResetRate starts a new measurement of member's rate, as its own process does at a start.
@@ -122,12 +146,15 @@ func (t *Table) LimitTerms(now time.Time, member identity.MemberID, terms wire.U
 	if terms.Shortfall == 0 {
 		return terms
 	}
-	var supported wire.UnevenTerms
-	if progress := t.estimateProgress(now, member, 1); progress.SwapRate.MeasuredTime >= minIntervalCount*uneven.ComputeDeliveryInterval(t.header) {
-		supported = new(demand.UnevenPlanner).BuildTerms(now, t.header, progress, demand.Donor{})
+	r := t.getRecord(member)
+	rate, pieceSize := r.meter.ReadRate(now, t.header), float64(t.header.PieceSize)
+	observed := uneven.Member{MissingCount: max(t.header.PieceCount()-int(float64(r.gainedBytes+r.admittedBytes)/pieceSize), 0), Hours: t.census.DescribeMember(now, member)}
+	if rate.MeasuredTime >= minIntervalCount*uneven.ComputeDeliveryInterval(t.header) {
+		// The member's own figure makes up for the partners that report nothing.
+		observed.SwapRate = min(max(float64(r.statedRate), rate.BytesPerSecond), rate.BytesPerSecond/minCoverage) / pieceSize
+		observed.MeasuredTime = rate.MeasuredTime
 	}
-	terms.Shortfall, terms.HourlyCount = min(terms.Shortfall, supported.Shortfall), min(terms.HourlyCount, supported.HourlyCount)
-	return terms
+	return observed.LimitRequest(now, t.header, terms)
 }
 
 // ComputeTicket returns the PieceCount of the member's wire.ShortfallTicket, or zero if it gets none.

@@ -9,6 +9,7 @@ import (
 
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/presence"
 	"pollen/internal/protocol/uneven"
 	"pollen/internal/protocol/wire"
 )
@@ -17,10 +18,10 @@ const pieceCount, pieceSize, claimant, partner = 36_000, 1 << 20, 1, 2
 
 var (
 	published = time.Unix(1e9, 0)
-	// header needs 1,000 pieces an hour, or 1,800 with the assumed night.
+	// header needs 1,000 pieces an hour.
 	header   = &manifest.Header{PieceSize: pieceSize, TotalSize: pieceCount * pieceSize, Published: published, Deadline: published.Add(36 * time.Hour)}
 	interval = uneven.ComputeDeliveryInterval(header)
-	maxClaim = wire.UnevenTerms{Shortfall: math.MaxUint32, HourlyCount: math.MaxUint32}
+	maxClaim = wire.UnevenTerms{Shortfall: math.MaxUint32, HourlyCount: math.MaxUint32, Priority: math.MaxUint32}
 )
 
 // reportDelivery reports one interval at hourlyRate pieces an hour.
@@ -34,13 +35,13 @@ func reportDelivery(table *Table, now time.Time, sender, reporter identity.Membe
 func TestClaimsAreLimitedToWhatTheRateImplies(t *testing.T) {
 	for _, test := range []struct{ hourlyRate, shortfall, hourlyCount, ticket float64 }{
 		{0, 0, 0, 0},
-		{600, 18_000, 450, 7200},
-		{950, 17_000, 713, 2160},
-		{1500, 6000, 1125, 0},
-		{1810, 0, 0, 0},
+		{600, 20_700, 600, 7200},
+		{950, 19_700, 950, 2160},
+		{1500, 19_000, 1500, 0},
+		{3500, 0, 0, 0},
 		{10_000, 0, 0, 0},
 	} {
-		table, now := NewTable(header), published
+		table, now := NewTable(header, new(presence.Census)), published
 		for now.Sub(published) < 4*time.Hour && test.hourlyRate > 0 {
 			now = now.Add(interval)
 			reportDelivery(table, now, claimant, partner, test.hourlyRate)
@@ -55,8 +56,36 @@ func TestClaimsAreLimitedToWhatTheRateImplies(t *testing.T) {
 	}
 }
 
+func TestAdmittedProgressStaysCounted(t *testing.T) {
+	table, now := NewTable(header, new(presence.Census)), published
+	for range 3 {
+		now = now.Add(interval)
+		reportDelivery(table, now, claimant, partner, 600)
+	}
+	for index, progress := range []uint16{0, 990, 0} {
+		table.AddOwnReport(now, claimant, &wire.Report{TradesPack: true, Progress: progress})
+		if actual := table.LimitTerms(now, claimant, maxClaim); (actual.Shortfall > 0) != (index == 0) {
+			t.Errorf("after report %d of progress %d: actual %+v, expected a shortfall only after the first", index, progress, actual)
+		}
+	}
+}
+
+func TestOwnRateCountsUpToTheShareThatCanBeUnreported(t *testing.T) {
+	for statedRate, expected := range map[float64]float64{0: 600, 700: 700, 5000: 800} {
+		table, now := NewTable(header, new(presence.Census)), published
+		for range 3 {
+			now = now.Add(interval)
+			reportDelivery(table, now, claimant, partner, 600)
+		}
+		table.AddOwnReport(now, claimant, &wire.Report{TradesPack: true, SwapRate: int64(statedRate * pieceSize / 3600)})
+		if actual := table.LimitTerms(now, claimant, maxClaim).HourlyCount; math.Abs(float64(actual)-expected) > 1 {
+			t.Errorf("stating %v pieces an hour: actual hourly count %d, expected %v", statedRate, actual, expected)
+		}
+	}
+}
+
 func TestClaimAwaitsTwoIntervalsOfEachMeasurement(t *testing.T) {
-	table, now := NewTable(header), published
+	table, now := NewTable(header, new(presence.Census)), published
 	for range 2 {
 		for index, expected := range []bool{false, false, true} {
 			now = now.Add(interval)
@@ -71,7 +100,7 @@ func TestClaimAwaitsTwoIntervalsOfEachMeasurement(t *testing.T) {
 
 func TestTicketAllowsForSilentPartners(t *testing.T) {
 	const silent, expected = 3, 2160
-	table, now := NewTable(header), published
+	table, now := NewTable(header, new(presence.Census)), published
 	for now.Sub(published) < 4*time.Hour {
 		now = now.Add(interval)
 		for member, other := range map[identity.MemberID]identity.MemberID{claimant: partner, partner: claimant} {
@@ -85,7 +114,7 @@ func TestTicketAllowsForSilentPartners(t *testing.T) {
 }
 
 func TestSmallerClaimsAndOffersAreUnchanged(t *testing.T) {
-	table := NewTable(header)
+	table := NewTable(header, new(presence.Census))
 	for index := range 3 {
 		table.AddDelivery(published.Add(time.Duration(index)*interval), wire.Delivery{Partner: claimant, ByteCount: 100 * pieceSize})
 	}
@@ -99,7 +128,7 @@ func TestSmallerClaimsAndOffersAreUnchanged(t *testing.T) {
 // runLiar returns the result of a member that uploads getHourlyRate pieces an hour and gets every introduction
 // that its limited terms allow. Its deliveries are reported half an interval late.
 func runLiar(getHourlyRate func(elapsed time.Duration) float64) (elapsed time.Duration, extraCount int) {
-	table, round := NewTable(header), interval/2
+	table, round := NewTable(header, new(presence.Census)), interval/2
 	var unreported []wire.Delivery
 	for heldCount := 0.0; heldCount < pieceCount; elapsed += round {
 		now, uploadCount := published.Add(elapsed), getHourlyRate(elapsed)*round.Hours()
@@ -140,7 +169,7 @@ func TestNoThrottlingLetsAFastLiarFinishSooner(t *testing.T) {
 
 func TestReporterIsBelievedForOnePackAndADonation(t *testing.T) {
 	const reporter = 2
-	table, total := NewTable(header), int64(0)
+	table, total := NewTable(header, new(presence.Census)), int64(0)
 	for range 100 {
 		report := []wire.Delivery{
 			{Partner: reporter, ByteCount: 1},

@@ -120,6 +120,8 @@ type estimate struct {
 	swapRate          float64
 	// What the member gives and takes in uneven swaps beyond one for one.
 	donatedBytes, extraBytes float64
+	// isFinished is set once the rounds of uneven swaps have seen the member complete.
+	isFinished bool
 	// completion is scenario.Never for a member that lacks shortfall bytes at the deadline.
 	completion time.Duration
 	shortfall  float64

@@ -171,8 +171,8 @@ func TestUnevenSwapsGainWithTheDonorsAndThePieceSize(t *testing.T) {
 		release.UnevenSwapsPercent = 10
 		return evaluateRelease(release, *LoadHouseholds()).CompleteShare - without.CompleteShare
 	}
-	assertNear(t, "gain with the default piece size", computeGain(120_000, 0), 0.06, 0.01)
-	assertNear(t, "gain with 256 KiB pieces", computeGain(120_000, 256<<10), 0.035, 0.01)
+	assertNear(t, "gain with the default piece size", computeGain(120_000, 0), 0.07, 0.01)
+	assertNear(t, "gain with 256 KiB pieces", computeGain(120_000, 256<<10), 0.045, 0.01)
 	// 1,000 members can give one recipient at most 1% of the pack.
 	assertNear(t, "gain with 1,000 members", computeGain(1000, 256<<10), 0.001, 0.001)
 }

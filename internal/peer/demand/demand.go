@@ -40,8 +40,6 @@ type Progress struct {
 	TradingStart time.Time
 	// Schedule holds the absences that the member has stated.
 	Schedule completion.Schedule
-	// HasStatedHours tells a member that is always on from one that has stated nothing.
-	HasStatedHours bool
 	// Hours predicts the member's online time.
 	Hours presence.Model
 	// HasPriority reports that the catalog names the member for assist.

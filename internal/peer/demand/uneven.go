@@ -35,13 +35,13 @@ func (p *UnevenPlanner) BuildTerms(now time.Time, header *manifest.Header, progr
 	if progress.IsPaused {
 		return wire.UnevenTerms{}
 	}
-	return uneven.Member{
-		MissingCount:   header.PieceCount() - progress.HeldCount,
-		SwapRate:       (progress.SwapRate.BytesPerSecond + max(p.donationMeter.ReadRate(now, window), 0)) / float64(header.PieceSize),
-		MeasuredTime:   progress.SwapRate.MeasuredTime,
-		HasStatedHours: progress.HasStatedHours,
-		Schedule:       progress.Schedule,
-		DonationRoom:   int(donor.RoomBytes / int64(header.PieceSize)),
-		LaterPacks:     donor.LaterPacks,
-	}.ComputeTerms(now, header)
+	member := uneven.Member{
+		MissingCount: header.PieceCount() - progress.HeldCount,
+		SwapRate:     (progress.SwapRate.BytesPerSecond + max(p.donationMeter.ReadRate(now, window), 0)) / float64(header.PieceSize),
+		MeasuredTime: progress.SwapRate.MeasuredTime,
+		Hours:        progress.Hours,
+		DonationRoom: int(donor.RoomBytes / int64(header.PieceSize)),
+		LaterPacks:   donor.LaterPacks,
+	}
+	return member.ComputeTerms(now, header)
 }

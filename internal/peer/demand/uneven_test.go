@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/presence"
 )
 
 func TestDonorDoesNotTakeItsDonationsForAShortfall(t *testing.T) {
 	start := time.Unix(1e9, 0)
 	header := &manifest.Header{TotalSize: 48e9, PieceSize: 1 << 20, Published: start, Deadline: start.Add(36 * time.Hour)}
-	progress := Progress{SwapRate: SwapRate{BytesPerSecond: 500e3, MeasuredTime: 2 * time.Hour}}
+	progress := Progress{SwapRate: SwapRate{BytesPerSecond: 300e3, MeasuredTime: 2 * time.Hour}, Hours: presence.Model{StatedTrust: 1}}
 	for donationRate, expectsShortfall := range map[int64]bool{0: true, 1e6: false} {
 		var planner UnevenPlanner
 		planner.BuildTerms(start, header, progress, Donor{DonatedBytes: 7e9})

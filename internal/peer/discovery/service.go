@@ -28,6 +28,7 @@ import (
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/metadata"
+	"pollen/internal/protocol/presence"
 	"pollen/internal/protocol/rendezvous"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
@@ -87,6 +88,7 @@ type Service struct {
 	searchResponses sync.Map
 	// lacksCoordinator is set from when every coordinator has failed until the next registration.
 	lacksCoordinator atomic.Bool
+	swarmHours       atomic.Pointer[presence.Swarm]
 	rendezvousServer *rendezvous.Server
 	// isConfirmed is set while the last server to state its pack stated the member's.
 	isConfirmed atomic.Bool

@@ -14,6 +14,7 @@ import (
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/match"
+	"pollen/internal/protocol/uneven"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )
@@ -70,7 +71,7 @@ func (s *Service) runSession(ctx context.Context, address string, timeout time.D
 	registered := time.Now()
 	session := &session{
 		conn: conn, registrationTime: registered, receiptsArrived: wait.NewSignal(),
-		estimates: make(chan int64, 1), unevenIntroductions: make(chan *wire.UnevenIntroductions, 1), closed: make(chan struct{}),
+		estimates: make(chan int64, 1), unevenIntroductions: make(chan *wire.UnevenIntroductions, uneven.MaxPoolSize), closed: make(chan struct{}),
 	}
 	go func() {
 		defer close(session.closed)
@@ -247,6 +248,8 @@ func (s *Service) receiveFromCoordinator(session *session) error {
 			s.setQuota(*message)
 		case *wire.UnevenIntroductions:
 			trySend(session.unevenIntroductions, message)
+		case *wire.SwarmHours:
+			s.swarmHours.Store(&message.Swarm)
 		case *wire.ShortfallTicket:
 			session.ticket.Store(message)
 		case *wire.Receipts:

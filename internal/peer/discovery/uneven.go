@@ -1,6 +1,7 @@
 package discovery
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/presence"
 	"pollen/internal/protocol/uneven"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
@@ -90,4 +92,9 @@ func (s *Service) donateTo(ctx context.Context, trader UnevenTrader, recipient w
 		return err
 	}
 	return trader.Donate(ctx, conn)
+}
+
+// SwarmHours returns the last sample from a coordinator, or nil.
+func (s *Service) SwarmHours() presence.Swarm {
+	return *cmp.Or(s.swarmHours.Load(), new(presence.Swarm))
 }

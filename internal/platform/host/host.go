@@ -8,10 +8,14 @@ package host
 import (
 	"cmp"
 	"math/rand/v2"
+	"os"
 	"time"
 
 	"pollen/internal/platform/disk"
 )
+
+// DayVariable is the environment variable with which pollen-lab sets Host.DayLength.
+const DayVariable = "POLLEN_DAY"
 
 // Host is one machine. A nil field means the operating system's, so the zero value is
 // the real machine. A Host and its fields are safe for concurrent use.
@@ -25,6 +29,8 @@ type Host struct {
 	BootID string
 	// Entropy is for scheduling decisions. Keys and tokens use crypto/rand.
 	Entropy rand.Source
+	// Day is the result of DayLength if it is not zero.
+	Day time.Duration
 }
 
 // Clock has the methods of the same names in Host.
@@ -51,6 +57,12 @@ func (h Host) LocalTime() time.Duration {
 		return readTimeSinceBoot()
 	}
 	return h.Clock.LocalTime()
+}
+
+// DayLength returns the period of members' habits if a test bed compresses time, and otherwise zero.
+func (h Host) DayLength() time.Duration {
+	length, _ := time.ParseDuration(os.Getenv(DayVariable)) // An error gives zero.
+	return cmp.Or(h.Day, max(length, 0))
 }
 
 // ReadBootID returns an identifier that no other boot of any machine has, or "" if there is none.

@@ -41,11 +41,7 @@ func (h *History) recordGap(endSlot int64) {
 	if !h.IsObserving || gap <= 0 || gap >= SlotCount {
 		return
 	}
-	slots := selectSlots(h.NextSlot, endSlot)
-	observed := Pattern{Online: slots}
-	if gap > maxOnlineGap {
-		observed = Pattern{Offline: slots}
-	}
+	slots, observed := selectSlots(h.NextSlot, endSlot), buildUniformPattern(gap <= maxOnlineGap)
 	for index, previous := range h.Days {
 		h.Days[index], observed = previous.replace(slots, observed), previous
 	}

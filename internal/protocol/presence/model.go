@@ -17,10 +17,13 @@ const (
 	conflictWeight = 0.7
 	// absentConflictCount is what it counts for that a pattern is offline when the member is online now.
 	absentConflictCount = 12
+	// minUnknownShare is the least share of the unknown slots in which a member is online.
+	minUnknownShare = 0.125
 	// In one of irregularPeriod futures a habit does not repeat, and up to half of the time is lost.
 	irregularPeriod = 4
 	// Every future loses up to maxLossShare and maxLossSlots to restarts and an inexact end of the hours.
-	maxLossShare, maxLossSlots = 0.02, 2
+	// The slots count for at most 1/shortLossDivisor of the time left.
+	maxLossShare, maxLossSlots, shortLossDivisor = 0.02, 2, 4
 )
 
 // conflictWeights has the powers of conflictWeight.
@@ -68,24 +71,30 @@ func (m *Model) Predict(now, deadline time.Time) (outlook Outlook) {
 	nowSlot, dayCount := m.Day.findSlot(now), int(timeLeft/m.Day.Length())
 	lastSlots := selectSlots(nowSlot, nowSlot+int64((timeLeft%m.Day.Length()+slotLength-1)/slotLength))
 	countSlots := func(slots Slots) float64 { return float64(dayCount*slots.Count() + slots.intersect(lastSlots).Count()) }
-	totalCount, references := countSlots(selectSlots(0, SlotCount)), m.drawReferences(nowSlot)
+	totalCount, references := countSlots(allSlots), m.drawReferences(nowSlot)
 	statedCount, statedTime := int(math.Round(SampleCount*m.computeTrust(now))), time.Duration(0)
 	if statedCount > 0 {
 		statedTime = m.Stated.ComputeOnlineTime(now, deadline)
 	}
+	ownDays := m.History.Days
+	for index := range ownDays {
+		ownDays[index] = ownDays[index].fill(ownDays[0])
+	}
 	for sample := range outlook {
 		onlineTime := float64(statedTime)
 		if permuteSample(sample, 5)*SampleCount >= float64(statedCount) {
-			pattern := m.History.Days[sample%historyDayCount].fill(m.History.Days[0]).fill(references[sample])
-			// Half of the futures are online in all unknown slots, and the others in a uniformly distributed share.
-			unknownShare := min(2*permuteSample(sample, 7), 1)
-			onlineTime = float64(timeLeft) * (countSlots(pattern.Online) + unknownShare*(totalCount-countSlots(pattern.Known()))) / totalCount
+			pattern := ownDays[sample%historyDayCount].fill(references[sample])
+			// Half of the futures are online in all unknown slots. The others leave after a uniformly distributed share of them.
+			unknown := allSlots.subtract(pattern.Known())
+			unknownCount := min(minUnknownShare+(1-minUnknownShare)*2*permuteSample(sample, 7), 1) * float64(unknown.Count())
+			unknownCount = float64(dayCount)*unknownCount + min(unknownCount, float64(unknown.intersect(lastSlots).Count()))
+			onlineTime = float64(timeLeft) * (countSlots(pattern.Online) + unknownCount) / totalCount
 			if sample%irregularPeriod == 1 {
 				onlineTime *= (1 + permuteSample(sample, 11)) / 2
 			}
 		}
-		loss := permuteSample(sample, 13) * (maxLossShare*onlineTime + maxLossSlots*float64(slotLength))
-		outlook[sample] = time.Duration(max(onlineTime-min(loss, onlineTime/2), 0))
+		loss := permuteSample(sample, 13) * (maxLossShare*onlineTime + float64(min(maxLossSlots*slotLength, timeLeft/shortLossDivisor)))
+		outlook[sample] = time.Duration(max(onlineTime-loss, 0))
 	}
 	slices.Sort(outlook[:])
 	return outlook

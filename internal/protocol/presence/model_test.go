@@ -1,6 +1,7 @@
 package presence
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -24,11 +25,11 @@ func buildHistory(hours ...float64) (history History) {
 func TestSelectSlotsWrapsAroundTheDay(t *testing.T) {
 	for first := int64(-SlotCount); first < 2*SlotCount; first++ {
 		for count := range int64(SlotCount + 2) {
-			var expected Slots
+			var expected [2]uint64
 			for slot := first; slot < first+count; slot++ {
 				expected[slot&(SlotCount-1)/64] |= 1 << (slot & 63)
 			}
-			if actual := selectSlots(first, first+count); actual != expected {
+			if actual := selectSlots(first, first+count); actual.Low != expected[0] || actual.High != expected[1] {
 				t.Fatalf("%d slots from %d: actual %x, expected %x", count, first, actual, expected)
 			}
 		}
@@ -75,5 +76,12 @@ func TestOutlookBounds(t *testing.T) {
 	outlook := model.Predict(atHour(0), atHour(3))
 	if none, all := outlook.ComputeChance(3*time.Hour+1), outlook.ComputeChance(0); none != 0 || all != 1 {
 		t.Errorf("the chances of more than the time left and of no time are %v and %v, expected 0 and 1", none, all)
+	}
+}
+
+func BenchmarkPredict(b *testing.B) {
+	model := Model{History: buildHistory(36, 42), Swarm: slices.Repeat(Swarm{buildHistory(18, 22, 42, 42).Days[0], buildHistory(0, 42).Days[0]}, MaxSwarmSize/2)}
+	for b.Loop() {
+		model.Predict(atHour(42), atHour(90))
 	}
 }

@@ -35,8 +35,13 @@ func (d Day) findSlot(instant time.Time) int64 {
 	return int64(math.Round(float64(instant.UnixNano()) / float64(d.SlotLength())))
 }
 
-// Slots is a set of the slots of a day.
-type Slots [2]uint64
+// Slots is a set of the slots of a day. The compiler keeps a struct in registers, but not an array.
+type Slots struct {
+	_         struct{} `cbor:",toarray"`
+	Low, High uint64
+}
+
+var allSlots = selectSlots(0, SlotCount)
 
 // selectSlots returns the times of day of the slots from first to before end.
 func selectSlots(first, end int64) Slots {
@@ -45,15 +50,26 @@ func selectSlots(first, end int64) Slots {
 	if offset >= 64 {
 		low, high, offset = high, low, offset-64
 	}
-	return Slots{low<<offset | high>>(64-offset), high<<offset | low>>(64-offset)}
+	return Slots{Low: low<<offset | high>>(64-offset), High: high<<offset | low>>(64-offset)}
 }
 
-func (s Slots) intersect(other Slots) Slots { return Slots{s[0] & other[0], s[1] & other[1]} }
-func (s Slots) unite(other Slots) Slots     { return Slots{s[0] | other[0], s[1] | other[1]} }
-func (s Slots) subtract(other Slots) Slots  { return Slots{s[0] &^ other[0], s[1] &^ other[1]} }
+func (s Slots) intersect(other Slots) Slots {
+	return Slots{Low: s.Low & other.Low, High: s.High & other.High}
+}
+func (s Slots) unite(other Slots) Slots {
+	return Slots{Low: s.Low | other.Low, High: s.High | other.High}
+}
+func (s Slots) subtract(other Slots) Slots {
+	return Slots{Low: s.Low &^ other.Low, High: s.High &^ other.High}
+}
+
+// Has reports whether the set contains slot, which is below SlotCount.
+func (s Slots) Has(slot int) bool {
+	return s.intersect(selectSlots(int64(slot), int64(slot)+1)) != Slots{}
+}
 
 // Count returns the size of the set.
-func (s Slots) Count() int { return bits.OnesCount64(s[0]) + bits.OnesCount64(s[1]) }
+func (s Slots) Count() int { return bits.OnesCount64(s.Low) + bits.OnesCount64(s.High) }
 
 // Pattern is one observed day. A slot in neither set is unknown, and none is in both.
 type Pattern struct {
@@ -64,6 +80,18 @@ type Pattern struct {
 // Known returns the observed slots.
 func (p Pattern) Known() Slots { return p.Online.unite(p.Offline) }
 
+// SetSlot records the state of slot, which is below SlotCount.
+func (p *Pattern) SetSlot(slot int, isOnline bool) {
+	*p = p.replace(selectSlots(int64(slot), int64(slot)+1), buildUniformPattern(isOnline))
+}
+
+func buildUniformPattern(isOnline bool) Pattern {
+	if isOnline {
+		return Pattern{Online: allSlots}
+	}
+	return Pattern{Offline: allSlots}
+}
+
 // replace returns p with the state of other in slots.
 func (p Pattern) replace(slots Slots, other Pattern) Pattern {
 	return Pattern{
@@ -73,7 +101,9 @@ func (p Pattern) replace(slots Slots, other Pattern) Pattern {
 }
 
 // fill returns p with its unknown slots taken from other.
-func (p Pattern) fill(other Pattern) Pattern { return other.replace(p.Known(), p) }
+func (p Pattern) fill(other Pattern) Pattern {
+	return Pattern{Online: p.Online.unite(other.Online.subtract(p.Offline)), Offline: p.Offline.unite(other.Offline.subtract(p.Online))}
+}
 
 // countConflicts returns the number of slots that are online in one pattern and offline in the other.
 func (p Pattern) countConflicts(other Pattern) int {
@@ -85,6 +115,6 @@ func (d Day) describeSchedule(schedule completion.Schedule, now time.Time) (patt
 	for start, length := range schedule.IterateOnline(now.Add(-d.Length()), now) {
 		pattern.Online = pattern.Online.unite(selectSlots(d.findSlot(start), d.findSlot(start.Add(length))))
 	}
-	pattern.Offline = selectSlots(0, SlotCount).subtract(pattern.Online)
+	pattern.Offline = allSlots.subtract(pattern.Online)
 	return pattern
 }

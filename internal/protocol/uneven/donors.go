@@ -70,7 +70,8 @@ func (p *donorPool) addDonor(donor *entry) {
 
 // takeDonors visits up to count donors that recipient has not met, and charges their credit. All
 // searches of a round begin at the same start, so that few donors get a message, and those a full one.
-func (p *donorPool) takeDonors(recipient *entry, count, start int, visit func(donor *entry)) (takenCount int) {
+func (p *donorPool) takeDonors(recipient *entry, count, start int, visit func(donor *entry)) {
+	takenCount := 0
 	for _, class := range reachableClasses[recipient.class] {
 		available := p.available[class]
 		recipient.metDonors = growWords(recipient.metDonors, len(available))
@@ -90,7 +91,6 @@ func (p *donorPool) takeDonors(recipient *entry, count, start int, visit func(do
 			}
 		}
 	}
-	return takenCount
 }
 
 func growWords(words []uint64, length int) []uint64 {

@@ -17,12 +17,6 @@ const (
 	PairBytes = 25
 	// memberBytes is the egress for introductions, per member. It is half of all control traffic's allowance.
 	memberBytes = 100_000
-	// A ticket covers the shortfall in 1/ticketLead of the time left, because donors become scarce.
-	ticketLead = 8
-	// maxGainShare of the pack bounds a member's extra pieces. One that needs more gets no ticket.
-	maxGainShare = 2.0 / 3
-	// receivedWeight is how much of what a member has received counts as shortfall in the order.
-	receivedWeight = 0.25
 )
 
 // ComputePairLimit returns how many pairs the coordinators may introduce among memberCount members.
@@ -32,7 +26,7 @@ func ComputePairLimit(memberCount int) int { return memberCount * (memberBytes /
 // remembers the pairs across packs and versions.
 type Scheduler struct {
 	random *rand.Rand
-	// entries keeps a member that has left, so that it cannot reset its count by reconnecting.
+	// entries keeps a member that has left, and with it the donors that it has met.
 	entries  []*entry
 	byMember map[identity.MemberID]*entry
 	donors   donorPool
@@ -51,9 +45,6 @@ type entry struct {
 	donorIndex int
 	// metDonors has a bit for the donorIndex of each of the member's donors.
 	metDonors []uint64
-	metCounts map[wire.ContentID]int
-	// order is lowest for the recipient to serve first in this round.
-	order float64
 }
 
 // NewScheduler returns a Scheduler without members.
@@ -65,7 +56,7 @@ func NewScheduler(random *rand.Rand) *Scheduler {
 func (s *Scheduler) SetTerms(member identity.MemberID, route wire.Route, terms wire.UnevenTerms) {
 	e := s.byMember[member]
 	if e == nil {
-		e = &entry{member: member, donorIndex: -1, metCounts: map[wire.ContentID]int{}, credit: s.random.Float64()}
+		e = &entry{member: member, donorIndex: -1, credit: s.random.Float64()}
 		s.entries, s.byMember[member] = append(s.entries, e), e
 	}
 	terms.HourlyCount = min(terms.HourlyCount, MaxHourlyCount)
@@ -73,7 +64,7 @@ func (s *Scheduler) SetTerms(member identity.MemberID, route wire.Route, terms w
 }
 
 // PlanRound calls introduce for each pair of the next ComputeInterval. No pair is introduced twice, and
-// all rounds from publication to the deadline introduce at most pairLimit. The smallest shortfalls come first.
+// all rounds from publication to the deadline introduce at most pairLimit. The highest priorities come first.
 func (s *Scheduler) PlanRound(now time.Time, header *manifest.Header, pairLimit int, introduce func(donor, recipient identity.MemberID)) {
 	interval, timeLeft := ComputeInterval(header), header.Deadline.Sub(now)
 	if timeLeft <= 0 {
@@ -89,22 +80,20 @@ func (s *Scheduler) PlanRound(now time.Time, header *manifest.Header, pairLimit 
 		}
 		count := float64(e.terms.HourlyCount) * interval.Hours()
 		if e.terms.Shortfall > 0 {
-			count = min(count, e.computeTicket(header.PieceCount())*min(ticketLead*float64(interval)/float64(timeLeft), 1))
+			count = min(count, math.Ceil(float64(e.terms.Shortfall)/ExtraPieceCount))
 		}
 		switch e.credit = min(e.credit-math.Floor(e.credit)+count, wire.MaxUnevenIntroductionCount); {
 		case e.credit < 1:
 		case e.terms.Shortfall > 0:
-			// Repeated small claims move a member back.
-			e.order = float64(e.terms.Shortfall) + receivedWeight*e.countReceived()
 			recipients = append(recipients, e)
 		default:
 			s.donors.addDonor(e)
 		}
 	}
-	slices.SortFunc(recipients, func(a, b *entry) int { return cmp.Compare(a.order, b.order) })
+	slices.SortFunc(recipients, func(a, b *entry) int { return cmp.Compare(b.terms.Priority, a.terms.Priority) })
 	start := s.random.IntN(len(s.donors.entries) + 1)
 	for _, recipient := range recipients {
-		recipient.metCounts[content] += s.donors.takeDonors(recipient, int(min(recipient.credit, s.pairCredit)), start, func(donor *entry) {
+		s.donors.takeDonors(recipient, int(min(recipient.credit, s.pairCredit)), start, func(donor *entry) {
 			s.pairCredit--
 			introduce(donor.member, recipient.member)
 		})
@@ -116,17 +105,4 @@ func (s *Scheduler) PlanRound(now time.Time, header *manifest.Header, pairLimit 
 func computeReservedShare(header *manifest.Header, timeLeft time.Duration) float64 {
 	share := float64(max(timeLeft, 0)) / float64(max(header.Deadline.Sub(header.Published), timeLeft, 1))
 	return share * share
-}
-
-// computeTicket returns the number of introductions to which a recipient is entitled until the deadline.
-func (e *entry) computeTicket(pieceCount int) float64 {
-	if float64(e.terms.Shortfall)+e.countReceived() > maxGainShare*float64(pieceCount) {
-		return 0
-	}
-	return math.Ceil(float64(e.terms.Shortfall) / ExtraPieceCount)
-}
-
-// countReceived returns the member's extra pieces of its present content, had every introduction led to a swap.
-func (e *entry) countReceived() float64 {
-	return ExtraPieceCount * float64(e.metCounts[e.terms.Content])
 }

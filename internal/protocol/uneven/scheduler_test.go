@@ -3,6 +3,7 @@ package uneven
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,14 +17,15 @@ var content = wire.ContentID(header.ContentID())
 
 const firstDonor = 100
 
-// newSchedulerWithDonors returns a Scheduler with public donors, and a public recipient for each shortfall.
-func newSchedulerWithDonors(donorCount int, hourlyCount uint32, shortfalls ...uint32) *Scheduler {
+// newSchedulerWithDonors returns a Scheduler with public donors, and a public recipient for each request.
+func newSchedulerWithDonors(donorCount int, hourlyCount uint32, requests ...wire.UnevenTerms) *Scheduler {
 	scheduler := NewScheduler(rand.New(rand.NewPCG(1, 2)))
 	for index := range identity.MemberID(donorCount) {
 		scheduler.SetTerms(firstDonor+index, wire.Route{}, wire.UnevenTerms{Content: content, HourlyCount: hourlyCount})
 	}
-	for index, shortfall := range shortfalls {
-		scheduler.SetTerms(identity.MemberID(index), wire.Route{}, wire.UnevenTerms{Content: content, Shortfall: shortfall, HourlyCount: math.MaxUint32})
+	for index, request := range requests {
+		request.Content = content
+		scheduler.SetTerms(identity.MemberID(index), wire.Route{}, request)
 	}
 	return scheduler
 }
@@ -35,24 +37,28 @@ func countIntroductions(scheduler *Scheduler, duration time.Duration, pairLimit 
 	return counts
 }
 
-func TestTicketBoundsEveryClaim(t *testing.T) {
-	shortfalls := []uint32{100, pieceCount / 10, pieceCount / 2, pieceCount, math.MaxUint32}
-	firstHour := countIntroductions(newSchedulerWithDonors(8000, 60, shortfalls...), time.Hour, math.MaxInt32)
-	whole := countIntroductions(newSchedulerWithDonors(13_000, 60, shortfalls...), 36*time.Hour, math.MaxInt32)
-	for index, shortfall := range shortfalls {
-		expected := float64(shortfall) / ExtraPieceCount * ticketLead / 35.5
-		if shortfall >= pieceCount {
-			expected = 0
-		}
-		if math.Abs(float64(firstHour[index])-expected) > 1+expected/100 || ExtraPieceCount*whole[index] > pieceCount*2/3 {
-			t.Errorf("shortfall %d: actual %d introductions in the first hour and %d in all, expected %.0f and at most %d", shortfall, firstHour[index], whole[index], expected, pieceCount/3)
-		}
+func TestShortfallAndHourlyCountBoundEveryRound(t *testing.T) {
+	requests := []wire.UnevenTerms{{Shortfall: 6, HourlyCount: math.MaxUint32}, {Shortfall: 9000, HourlyCount: 600}, {Shortfall: math.MaxUint32, HourlyCount: math.MaxUint32}}
+	counts := countIntroductions(newSchedulerWithDonors(8000, 60, requests...), time.Hour, math.MaxInt32)
+	if expected := []int{3 * 30, 600, MaxHourlyCount}; !slices.Equal(counts[:3], expected) {
+		t.Errorf("actual introductions %v in the 30 rounds of an hour, expected %v", counts[:3], expected)
 	}
 }
 
-func TestSmallestShortfallIsServedFirstWithinThePairLimit(t *testing.T) {
+func TestPoolHasTheNextLinkedCoordinators(t *testing.T) {
+	actual := ListPool([]int{0, 1, 2, 3, 4, 5}, 3, func(coordinator int) bool { return coordinator != 5 })
+	if expected := []int{3, 4, 0, 1}; !slices.Equal(actual, expected) {
+		t.Errorf("actual pool %v, expected %v", actual, expected)
+	}
+}
+
+func TestHighestPriorityIsServedFirstWithinThePairLimit(t *testing.T) {
 	const pairLimit = 1000
-	counts := countIntroductions(newSchedulerWithDonors(2000, 60, 9000, 3000, 6000), 37*time.Hour, pairLimit)
+	var requests []wire.UnevenTerms
+	for _, priority := range []uint32{10, 30, 20} {
+		requests = append(requests, wire.UnevenTerms{Shortfall: 9000, HourlyCount: MaxHourlyCount, Priority: priority})
+	}
+	counts := countIntroductions(newSchedulerWithDonors(2000, 60, requests...), 37*time.Hour, pairLimit)
 	if counts[0]+counts[2] > 0 || counts[1] > pairLimit || counts[1] < pairLimit-1 {
 		t.Errorf("actual introductions %v, expected all %d for the second recipient", counts[:3], pairLimit)
 	}
@@ -97,7 +103,7 @@ func TestPairsAreNewReachableAndWithinTheirTerms(t *testing.T) {
 func BenchmarkFestivalRound(b *testing.B) {
 	scheduler := newSchedulerWithDonors(40_000, 300)
 	for member := range identity.MemberID(20_000) {
-		scheduler.SetTerms(100_000+member, wire.Route{}, wire.UnevenTerms{Content: content, Shortfall: uint32(member), HourlyCount: 1500})
+		scheduler.SetTerms(100_000+member, wire.Route{}, wire.UnevenTerms{Content: content, Shortfall: uint32(member), HourlyCount: 1500, Priority: uint32(member)})
 	}
 	for b.Loop() {
 		scheduler.PlanRound(published, header, math.MaxInt32, func(_, _ identity.MemberID) {})

@@ -15,6 +15,7 @@ import (
 
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/presence"
 	"pollen/internal/protocol/wire"
 )
 
@@ -26,6 +27,7 @@ const (
 
 	intervalsPerJob    = 1024
 	intervalsPerReport = 4
+	swarmUpdatesPerDay = 8
 	minInterval        = time.Second
 	maxInterval        = 2 * time.Minute
 )
@@ -52,3 +54,6 @@ func ComputeDeliveryInterval(header *manifest.Header) time.Duration {
 func ComputeConnectDelay(header *manifest.Header, donor, recipient identity.MemberID) time.Duration {
 	return time.Duration(rand.NewPCG(uint64(donor), uint64(recipient)).Uint64() % uint64(ComputeInterval(header)))
 }
+
+// ComputeSwarmInterval returns the time between two wire.SwarmHours messages to a member.
+func ComputeSwarmInterval(day presence.Day) time.Duration { return day.Length() / swarmUpdatesPerDay }

@@ -32,6 +32,8 @@ type UnevenTerms struct {
 	Shortfall uint32 `cbor:"2,keyasint,omitempty"`
 	// HourlyCount is the most introductions that the member can use in an hour.
 	HourlyCount uint32 `cbor:"3,keyasint,omitempty"`
+	// Priority orders the recipients, highest first. It grows with the chance of completion that a piece adds.
+	Priority uint32 `cbor:"4,keyasint,omitempty"`
 }
 
 // UnevenIntroductions lists the members with which the receiver has one uneven swap each in the next
@@ -84,23 +86,27 @@ func appendCompactContact(buffer []byte, contact Contact) []byte {
 func (m *UnevenIntroductions) parsePayload(payload *Cursor) {
 	*m = UnevenIntroductions{Content: ContentID(payload.ReadUvarint(math.MaxUint64)), IsDonor: payload.ReadUvarint(1) == 1}
 	for range payload.ReadUvarint(uint64(min(MaxUnevenIntroductionCount, payload.Len()))) {
-		member, flags := payload.ReadUvarint(math.MaxUint32), payload.ReadUvarint(2*isPublicIPv6-1)
-		route := Route{Reachability: Reachability(flags & reachabilityMask), Public: readAddress(payload, flags&isPublicIPv6 != 0)}
-		if route.Reachability >= ReachabilityCount {
-			route.Reachability = Restricted
-		}
-		route.UDP = route.Public
-		if flags&hasUDPPort != 0 {
-			route.UDP = netip.AddrPortFrom(route.Public.Addr(), uint16(payload.ReadUvarint(math.MaxUint16)))
-		}
-		if flags&hasUDPAddress != 0 {
-			route.UDP = readAddress(payload, true)
-		}
-		if flags&hasIPv6 != 0 {
-			route.IPv6 = readAddress(payload, true)
-		}
-		m.Contacts = append(m.Contacts, Contact{Member: identity.MemberID(member), Route: route})
+		m.Contacts = append(m.Contacts, readCompactContact(payload))
 	}
+}
+
+func readCompactContact(payload *Cursor) Contact {
+	member, flags := payload.ReadUvarint(math.MaxUint32), payload.ReadUvarint(2*isPublicIPv6-1)
+	route := Route{Reachability: Reachability(flags & reachabilityMask), Public: readAddress(payload, flags&isPublicIPv6 != 0)}
+	if route.Reachability >= ReachabilityCount {
+		route.Reachability = Restricted
+	}
+	route.UDP = route.Public
+	if flags&hasUDPPort != 0 {
+		route.UDP = netip.AddrPortFrom(route.Public.Addr(), uint16(payload.ReadUvarint(math.MaxUint16)))
+	}
+	if flags&hasUDPAddress != 0 {
+		route.UDP = readAddress(payload, true)
+	}
+	if flags&hasIPv6 != 0 {
+		route.IPv6 = readAddress(payload, true)
+	}
+	return Contact{Member: identity.MemberID(member), Route: route}
 }
 
 func selectFlag(isSet bool, flag uint64) uint64 {

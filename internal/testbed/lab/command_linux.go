@@ -71,6 +71,9 @@ func (m *machine) newNode(id scenario.Node) *node {
 		// In a deployment, members do not share cores with the servers or the network.
 		n.arguments = slices.Concat([]string{"env", proxy.DisablingVariable}, restrictions.FormatEnvironment(), []string{"nice", "-n", "10"}, n.arguments)
 	}
+	if day := m.Plan.Scenario.Day; day > 0 {
+		n.arguments = append([]string{"env", fmt.Sprint(host.DayVariable, "=", time.Duration(day))}, n.arguments...)
+	}
 	return n
 }
 
@@ -96,6 +99,9 @@ func (n *node) configureMember(member *scenario.Member) {
 	}
 	n.arguments = append(n.arguments, filepath.Join(n.recordDirectory, invitationFileName), mode, "--no-port-mapping",
 		"--output", n.getOutputDirectory(), "--state", n.getStateDirectory(), "--trace", n.recordDirectory)
+	if member.DeclinesDonation && member.Behavior == scenario.Honest {
+		n.arguments = append(n.arguments, "--no-donation")
+	}
 	if scale := m.Plan.Scenario.NAT.EntryRateScale; scale > 1 {
 		n.arguments = append(n.arguments, fmt.Sprint("--entry-rate-scale=", scale))
 	}

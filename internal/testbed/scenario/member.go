@@ -94,7 +94,9 @@ type Member struct {
 	HasIPv6     bool
 	Behavior    Behavior
 	Viewer      bool
-	Arrival     time.Duration
+	// DeclinesDonation is the member's setting of the same name.
+	DeclinesDonation bool
+	Arrival          time.Duration
 	// Downtime lists the faults during which the member is not online, ordered
 	// by Start. They can overlap.
 	Downtime []Interval

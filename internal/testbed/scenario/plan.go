@@ -107,6 +107,7 @@ func (p *Plan) assignBehaviors() {
 	p.partitionMembers("misbehavior", p.Scenario.listMisbehaviorShares(), func(member *Member, group int, _ *rand.Rand) {
 		member.Behavior = p.Scenario.Misbehavior[group].Kind
 	})
+	p.partitionMembers("declining", []float64{p.Scenario.DecliningShare}, func(member *Member, _ int, _ *rand.Rand) { member.DeclinesDonation = true })
 }
 
 func (p *Plan) assignViewers() {

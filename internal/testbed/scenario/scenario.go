@@ -33,6 +33,10 @@ type Scenario struct {
 	Coordinators int `toml:"coordinators"`
 	// UnevenSwapsPercent is the operator's setting of the same name.
 	UnevenSwapsPercent int `toml:"uneven_swaps_percent"`
+	// DecliningShare is the share of members that decline to donate.
+	DecliningShare float64 `toml:"declining_share"`
+	// Day is the length of a day for members and servers, in a scenario that compresses time. Zero is 24 hours.
+	Day config.Duration `toml:"day"`
 
 	Pack        Pack          `toml:"pack"`
 	Live        Live          `toml:"live"`

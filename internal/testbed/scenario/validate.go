@@ -59,6 +59,8 @@ func (s *Scenario) validateKeys(v validator) error {
 	requireRange(v, "coordinators", s.Coordinators, 1, config.MaxServerCount)
 	requireRange(v, "origin.matched_rescue_percent", s.Origin.MatchedRescuePercent, 0, 100)
 	requireRange(v, "uneven_swaps_percent", s.UnevenSwapsPercent, 0, catalog.MaxDonorPercent)
+	requireRange(v, "declining_share", s.DecliningShare, 0, 1)
+	requireRange(v, "day", s.Day, 0, MaxDuration)
 	requireRange(v, "origin.count", s.Origin.Count, 1, config.MaxServerCount)
 	v.Require("origin.budget", s.BudgetRate() > 0, `origin.budget is zero; without a pack, state it in bytes, like "20MB/s"`)
 	requireChoice(v, "policy.matching", s.Policy.Matching, MatchingGroups, MatchingRandom, MatchingFixed)

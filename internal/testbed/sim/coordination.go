@@ -9,6 +9,7 @@ import (
 	"pollen/internal/coordinator/evidence"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/match"
+	"pollen/internal/protocol/presence"
 	"pollen/internal/protocol/uneven"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/scenario"
@@ -32,15 +33,17 @@ type coordination struct {
 	addressBook *match.Matcher
 }
 
-// coordinator arranges the uneven swaps among its own members.
+// coordinator arranges the uneven swaps of its own donors.
 type coordinator struct {
 	node
 	scheduler *uneven.Scheduler
 	evidence  *evidence.Table
+	census    *presence.Census
 }
 
 func (s *swarm) startCoordinator(c *coordinator) {
-	c.isRunning, c.scheduler, c.evidence = true, uneven.NewScheduler(s.random), evidence.NewTable(&s.header)
+	c.census = &presence.Census{Day: s.getDay()}
+	c.isRunning, c.scheduler, c.evidence = true, uneven.NewScheduler(s.random), evidence.NewTable(&s.header, c.census)
 }
 
 // discovery is a member's state for finding partners.
@@ -57,6 +60,7 @@ type discovery struct {
 	expiry           time.Duration
 	// dialTime is when the member's failed connection attempts have ended.
 	dialTime time.Duration
+	hours    hoursState
 }
 
 func newDiscovery() discovery { return discovery{limiter: rate.NewLimiter(1, introductionBurst)} }
@@ -104,6 +108,7 @@ func (c *coordination) updateRegistration(m *member) {
 	if state.coordinator == nil {
 		return
 	}
+	s.reportHours(m)
 	if state.registeredRate != m.getReportedRate() {
 		c.updateContact(m)
 	}
@@ -144,10 +149,7 @@ func (s *swarm) probeUplink(m *member) {
 }
 
 func (c *coordination) unregisterMember(m *member) {
-	if m.uneven.sentTerms != (wire.UnevenTerms{}) {
-		m.uneven.sentTerms = wire.UnevenTerms{}
-		m.discovery.coordinator.scheduler.SetTerms(m.plan.ID(), m.route, wire.UnevenTerms{})
-	}
+	c.swarm.withdrawUnevenTerms(m)
 	m.discovery.coordinator = nil
 	c.matcher.Remove(m.plan.ID())
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/presence"
 	"pollen/internal/testbed/scenario"
 )
 
@@ -22,6 +23,8 @@ type node struct {
 	held *bitmap.Bitmap
 	// lostCount is the number of pieces that disk faults removed from held.
 	lostCount int
+	// history is a member's record of its online hours.
+	history presence.History
 }
 
 func (n *node) countHeld() int {

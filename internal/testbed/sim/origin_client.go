@@ -34,8 +34,8 @@ func (s *swarm) observeProgress(m *member, now time.Duration) {
 	client.progress = demand.Progress{
 		HeldCount: m.held.Count(), MissingCount: s.pieceCount - m.heldOrReserved.Count(), UploadRate: m.getReportedRate(),
 		IsStarved: allowsRescue && (m.behavior.claimsStarvation || m.partners.IsStarved(toTime(now), m.held.Count())),
-		SwapRate:  client.swapMeter.ReadRate(toTime(now), &s.header), Schedule: m.statedSchedule, HasStatedHours: s.statesHours,
-		Ticket: m.deliveries.ticket, MemberCount: len(s.members) * s.scale, GrantedCount: m.grantedCount, Hours: s.describeHours(m),
+		SwapRate:  client.swapMeter.ReadRate(toTime(now), &s.header), Schedule: m.statedSchedule,
+		Ticket: m.deliveries.ticket, MemberCount: len(s.members) * s.scale, GrantedCount: m.grantedCount, Hours: s.observeHours(m, now),
 	}
 	if allowsRescue {
 		client.progress.MatchedShare = float64(s.plan.Scenario.Origin.MatchedRescuePercent) / 100

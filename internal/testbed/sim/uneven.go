@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -14,6 +15,12 @@ import (
 	"pollen/internal/testbed/scenario"
 	"pollen/internal/transport/nat/entries"
 )
+
+// sharedRecipientBytes is the usual size of an entry of wire.SharedRecipients.
+const sharedRecipientBytes = 20
+
+// A near miss lacks at most 1/nearMissDivisor of the pack at the deadline.
+const nearMissDivisor = 50
 
 // unevenSwap is one introduction of a donor to a recipient.
 type unevenSwap struct {
@@ -28,8 +35,9 @@ type unevenState struct {
 	planner          demand.UnevenPlanner
 	terms, sentTerms wire.UnevenTerms
 	swaps            []*unevenSwap
-	// lastMessage is the time of the last round that sent the member introductions.
+	// lastMessage is the time of the last round that sent the member introductions, from lastSource.
 	lastMessage time.Duration
+	lastSource  *coordinator
 	// received holds the pieces of this step's swapCount swaps.
 	received  link
 	swapCount int
@@ -68,9 +76,12 @@ func (s *swarm) runUnevenSwaps() {
 func (s *swarm) computeUnevenTerms(m *member) {
 	pieceSize := int64(s.header.PieceSize)
 	donor := demand.Donor{DonatedBytes: int64(m.donatedCount) * pieceSize, RoomBytes: int64(s.computeDonationCap()-m.donatedCount) * pieceSize}
+	if m.plan.DeclinesDonation {
+		donor.RoomBytes = 0
+	}
 	terms := m.uneven.planner.BuildTerms(toTime(s.now+m.clockOffset), &s.header, m.client.progress, donor)
 	if m.behavior.claimsNeed {
-		terms = wire.UnevenTerms{Shortfall: uint32(1 + s.pieceCount/falseUnevenDivisor), HourlyCount: uneven.MaxHourlyCount}
+		terms = wire.UnevenTerms{Shortfall: uint32(1 + s.pieceCount/falseUnevenDivisor), HourlyCount: uneven.MaxHourlyCount, Priority: math.MaxUint32}
 	}
 	terms.HourlyCount = min(terms.HourlyCount, uint32(uneven.MaxHourlyCount/s.scale))
 	terms.Content = s.content
@@ -87,8 +98,41 @@ func (s *swarm) sendUnevenTerms(m *member) {
 		state.sentTerms = state.terms
 		s.chargeUnevenControl(acknowledgementBytes)
 	}
-	if isDue || state.sentTerms.Shortfall > 0 {
-		c.scheduler.SetTerms(m.plan.ID(), m.route, c.evidence.LimitTerms(toTime(s.now), m.plan.ID(), state.sentTerms))
+	if !isDue && state.sentTerms.Shortfall == 0 {
+		return
+	}
+	terms, shared, pool := state.sentTerms, wire.UnevenTerms{}, s.listPool(c)
+	if terms.Shortfall > 0 {
+		if m.client.progress.SwapRate.MeasuredTime > 0 {
+			s.stateHours(c, m)
+		}
+		terms = uneven.DivideRequest(c.evidence.LimitTerms(toTime(s.now), m.plan.ID(), terms), len(pool))
+		shared = terms
+	}
+	c.scheduler.SetTerms(m.plan.ID(), m.route, terms)
+	if shared.HourlyCount > 0 {
+		s.chargeUnevenControl((len(pool) - 1) * sharedRecipientBytes)
+	}
+	for _, other := range pool[1:] {
+		other.scheduler.SetTerms(m.plan.ID(), m.route, shared)
+	}
+}
+
+// listPool returns c and the coordinators with which it shares its recipients.
+func (s *swarm) listPool(c *coordinator) []*coordinator {
+	var coordinators []*coordinator
+	for index := range s.coordination.nodes {
+		coordinators = append(coordinators, &s.coordination.nodes[index])
+	}
+	return uneven.ListPool(coordinators, c, func(other *coordinator) bool { return c.canReach(&other.node) })
+}
+
+func (s *swarm) withdrawUnevenTerms(m *member) {
+	if state := &m.uneven; state.sentTerms != (wire.UnevenTerms{}) {
+		state.sentTerms = wire.UnevenTerms{}
+		for _, c := range s.coordination.nodes {
+			c.scheduler.SetTerms(m.plan.ID(), m.route, wire.UnevenTerms{})
+		}
 	}
 }
 
@@ -105,11 +149,15 @@ func (s *swarm) introduceDonor(donor, recipient identity.MemberID) {
 		if m == swap.recipient && !uneven.NeedsDonorContact(m.route) {
 			continue
 		}
-		s.chargeUnevenControl(s.scale * compactContactBytes)
-		if m.uneven.lastMessage != s.nextUnevenRound {
-			m.uneven.lastMessage = s.nextUnevenRound
-			s.chargeUnevenControl(messageBytes)
+		byteCount := s.scale * compactContactBytes
+		if source := swap.donor.discovery.coordinator; m.uneven.lastMessage != s.nextUnevenRound || m.uneven.lastSource != source {
+			m.uneven.lastMessage, m.uneven.lastSource = s.nextUnevenRound, source
+			byteCount += messageBytes
 		}
+		if m.discovery.coordinator != m.uneven.lastSource {
+			byteCount *= 2 // The donor's coordinator sends it to the recipient's first.
+		}
+		s.chargeUnevenControl(byteCount)
 	}
 }
 
@@ -212,12 +260,21 @@ func (s *swarm) finishUnevenSwaps(m *member) {
 // addUnevenDetails states counts per member of the full job, and bytes as shares of the pack.
 func (s *swarm) addUnevenDetails(result *report.Measurements) {
 	var donatedShares []float64
-	var swapCount, punchCount, recipientCount int
+	var swapCount, punchCount, recipientCount, lateDonorCount, nearMissCount, ineffectiveCount int
 	for index := range s.members {
 		m := &s.members[index]
 		swapCount += m.donatedCount / uneven.ExtraPieceCount
 		punchCount += m.unevenPunchCount
 		recipientCount += cmp.Compare(m.extraCount, 0)
+		if missingCount := s.pieceCount - m.countHeld(); !m.isComplete {
+			ineffectiveCount += m.extraCount
+			if missingCount <= m.donatedCount-m.extraCount {
+				lateDonorCount++
+			}
+			if missingCount <= s.pieceCount/nearMissDivisor {
+				nearMissCount++
+			}
+		}
 		if m.donatedCount > 0 {
 			donatedShares = append(donatedShares, float64(m.donatedCount)/float64(s.pieceCount))
 		}
@@ -225,10 +282,11 @@ func (s *swarm) addUnevenDetails(result *report.Measurements) {
 	for name, total := range map[string]int{
 		"uneven_introductions_per_member": s.scale * s.counters.unevenIntroductions, "uneven_punches_per_member": s.scale * punchCount,
 		"uneven_swaps_per_member": s.scale * swapCount, "uneven_control_bytes_per_member": s.counters.unevenControlBytes,
-		"donor_share": len(donatedShares), "recipient_share": recipientCount,
+		"donor_share": len(donatedShares), "recipient_share": recipientCount, "late_donor_share": lateDonorCount, "near_miss_share": nearMissCount,
 	} {
 		result.AddDetail(name, float64(total)/float64(len(s.members)))
 	}
+	result.AddDetail("extra_pieces_to_incomplete_share", float64(ineffectiveCount)/float64(max(swapCount*uneven.ExtraPieceCount, 1)))
 	addDistribution(result, "donor_extra_upload", donatedShares)
 }
 

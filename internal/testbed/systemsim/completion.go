@@ -19,6 +19,9 @@ func (m *member) checkStatus(node *peer.Peer, fileSystem disk.FS, startVersion u
 	previous := m.status.Swap(&status)
 	m.swarm.evidence.countObservation(audit.StatusReports)
 	m.checkOwnFiles()
+	if m.plan.DeclinesDonation && status.DonatedBytes > 0 {
+		m.swarm.evidence.addViolation(audit.DonorCap, "%s declines to donate and has given %d extra bytes", m.name, status.DonatedBytes)
+	}
 	if previous == nil || previous.AppliedTakedowns != status.AppliedTakedowns {
 		m.checkConfirmations(status.AppliedTakedowns)
 	}

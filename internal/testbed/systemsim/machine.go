@@ -135,7 +135,7 @@ func (m *machine) replaceDisk(disk *disktest.FS, fault audit.DiskFault) {
 func (m *machine) startProcess() {
 	ctx, cancel := context.WithCancel(context.Background())
 	started := &process{sockets: m.network.NewProcess(), cancel: cancel, exited: make(chan struct{})}
-	nodeHost := host.Host{FileSystem: m.getFileSystem(), VolatileFileSystem: m.volatileFiles, Network: started.sockets, Clock: &m.clock, Entropy: &m.entropy}
+	nodeHost := host.Host{FileSystem: m.getFileSystem(), VolatileFileSystem: m.volatileFiles, Network: started.sockets, Clock: &m.clock, Entropy: &m.entropy, Day: m.swarm.plan.Day}
 	nodeHost.BootID = fmt.Sprintf("%s/%d", m.name, m.bootCount)
 	m.process = started
 	go func() {

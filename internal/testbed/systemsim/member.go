@@ -80,7 +80,7 @@ func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
 	}
 	node, err := peer.NewWithRetry(ctx, peer.Config{
 		Invitation: m.invitation, OutputDirectory: m.getOutputDirectory(), StateDirectory: m.getStateDirectory(),
-		OnlineHours: hours, ExitOnComplete: m.plan.ExitsOnComplete, TraceDirectory: m.traceDirectory, Host: nodeHost, Logger: m.logger,
+		OnlineHours: hours, DeclinesDonation: m.plan.DeclinesDonation, ExitOnComplete: m.plan.ExitsOnComplete, TraceDirectory: m.traceDirectory, Host: nodeHost, Logger: m.logger,
 	})
 	if err != nil && ctx.Err() != nil {
 		return nil // It was stopped while it waited for disk space.

@@ -27,6 +27,8 @@ type Plan struct {
 	// PackLifetime is the time from each publication to its deadline. The default is an hour.
 	PackLifetime       time.Duration
 	UnevenSwapsPercent int
+	// Day is host.Host.Day of every machine.
+	Day time.Duration
 	// Releases are the ascending times at which embargoes end. Each publication starts the next one.
 	Releases []time.Duration
 	// Stream is nil in a history without a live stream.
@@ -54,6 +56,7 @@ type MachinePlan struct {
 	ExitsOnComplete, HasSeparateState, IsAlwaysOn bool
 	// StatesFalseHours makes a member state that it will be offline until after the deadline.
 	StatesFalseHours bool
+	DeclinesDonation bool
 }
 
 // DrawPlan returns the plan of seed. Most plans take about a second of CPU time.

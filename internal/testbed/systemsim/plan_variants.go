@@ -40,7 +40,9 @@ func DrawUnevenPlan(seed uint64) Plan {
 		member.Link.UplinkBytesPerSecond = math.Round(slowRate * drawElement(random, []float64{1, 2.5, 3}) * drawLogUniform(random, 1.0, 1.3))
 		member.Link.QueueDuration, member.IsAlwaysOn = time.Second, random.IntN(4) > 0
 	}
-	plan.Members[0].StatesFalseHours = seed%2 == 0
+	// In the shorter day members save their hours, and coordinators draw the swarm's, several times.
+	plan.Members[0].StatesFalseHours, plan.Day = seed%2 == 0, time.Duration(seed%2)*5*time.Minute
+	plan.Members[1].DeclinesDonation = true
 	if random.IntN(4) == 0 {
 		plan.drawNATs(random, simnet.NoNAT, simnet.PortPreserving, simnet.PortTranslating)
 	}

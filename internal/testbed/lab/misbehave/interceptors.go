@@ -2,6 +2,7 @@ package misbehave
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -147,7 +148,7 @@ func (l *needLiar) intercept(_ *transport.Conn, message wire.Message) wire.Messa
 	pieceCount := l.observePieceCount(message)
 	switch message := message.(type) {
 	case *wire.UnevenTerms:
-		return &wire.UnevenTerms{Content: message.Content, Shortfall: uint32(1 + pieceCount/falseShortfallDivisor), HourlyCount: uneven.MaxHourlyCount}
+		return &wire.UnevenTerms{Content: message.Content, Shortfall: uint32(1 + pieceCount/falseShortfallDivisor), HourlyCount: uneven.MaxHourlyCount, Priority: math.MaxUint32}
 	case *wire.DeliveryReport:
 		return &wire.DeliveryReport{Content: message.Content}
 	}

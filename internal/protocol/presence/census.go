@@ -1,0 +1,138 @@
+package presence
+
+import (
+	"slices"
+	"time"
+
+	"pollen/internal/protocol/completion"
+	"pollen/internal/protocol/identity"
+)
+
+const (
+	// samplesPerDay is how often a Census draws its Swarm anew.
+	samplesPerDay = 48
+	// A Swarm prefers the patterns that cover at least minCoverage of what the longest covers.
+	minCoverage = 7.0 / 8
+	// unprovenTrust is the Model.StatedTrust of another member's statement.
+	unprovenTrust = 0.875
+)
+
+// Census is a server's record of its members' hours, from which it draws the Swarm. The zero value is ready.
+//
+// A member that has finished shows no more hours, and those with long hours finish first. So a member's hours
+// enter the Swarm only up to the time at which it would have finished had it always been online.
+type Census struct {
+	Day      Day
+	records  []*record
+	byMember map[identity.MemberID]*record
+	swarm    Swarm
+	nextDraw time.Time
+}
+
+type record struct {
+	history History
+	// reference is the last day before censorSlot, or before the last draw.
+	reference Pattern
+	// censorSlot is valid if hasRate. offlineCount is the number of offline slots since the download began.
+	censorSlot, offlineCount int64
+	hasRate                  bool
+	// statement is nil unless the member has stated its hours.
+	statement *statement
+}
+
+type statement struct {
+	schedule completion.Schedule
+	time     time.Time
+}
+
+func (c *Census) getRecord(member identity.MemberID) *record {
+	r := c.byMember[member]
+	if r == nil {
+		if c.byMember == nil {
+			c.byMember = map[identity.MemberID]*record{}
+		}
+		r = new(record)
+		c.records, c.byMember[member] = append(c.records, r), r
+	}
+	return r
+}
+
+// RecordOnline is History.RecordOnline for member. remaining is the online time that it needs to finish, or zero if unknown.
+func (c *Census) RecordOnline(now time.Time, member identity.MemberID, remaining time.Duration) {
+	r, slot := c.getRecord(member), c.Day.findSlot(now)
+	if gap := slot - r.history.NextSlot; r.history.IsObserving && gap > maxOnlineGap {
+		r.offlineCount += gap
+	}
+	r.history.RecordOnline(c.Day, now)
+	if remaining > 0 {
+		r.censorSlot, r.hasRate = slot+int64(remaining/c.Day.SlotLength())-r.offlineCount, true
+	}
+}
+
+// RecordTrade is RecordOnline on the word of a partner, which can arrive after EndDownload.
+func (c *Census) RecordTrade(now time.Time, member identity.MemberID) {
+	if r := c.byMember[member]; r != nil && r.history.IsObserving {
+		c.RecordOnline(now, member, 0)
+	}
+}
+
+// EndDownload records that member has nothing more to fetch, so that an absence shows no habit.
+func (c *Census) EndDownload(member identity.MemberID) {
+	if r := c.byMember[member]; r != nil {
+		r.history.EndObservation()
+		r.hasRate, r.offlineCount = false, 0
+	}
+}
+
+// SetStatement accepts one statement of member in a day, so that none is revised before it can be disproved.
+func (c *Census) SetStatement(now time.Time, member identity.MemberID, schedule completion.Schedule) {
+	if r := c.getRecord(member); r.statement == nil || now.Sub(r.statement.time).Abs() >= c.Day.Length() {
+		r.statement = &statement{schedule, now}
+	}
+}
+
+// DescribeMember returns what is known about the hours of member.
+func (c *Census) DescribeMember(now time.Time, member identity.MemberID) Model {
+	model := Model{Day: c.Day, Swarm: c.DrawSwarm(now)}
+	if r := c.byMember[member]; r != nil {
+		if model.History = r.history; r.statement != nil {
+			model.Stated, model.StatedTrust = r.statement.schedule, unprovenTrust
+		}
+	}
+	return model
+}
+
+// DrawSwarm returns the same Swarm for 1/samplesPerDay of a day. A new one takes time in proportion to the members.
+func (c *Census) DrawSwarm(now time.Time) Swarm {
+	interval := c.Day.Length() / samplesPerDay
+	if now.Before(c.nextDraw) && c.nextDraw.Sub(now) <= interval {
+		return c.swarm
+	}
+	var patternCounts [SlotCount + 1]int // by the number of known slots
+	longest, slot := 0, c.Day.findSlot(now)
+	for _, r := range c.records {
+		if r.hasRate && slot < r.censorSlot && slot-r.history.NextSlot < SlotCount {
+			r.reference = r.history.FindLastDay(c.Day, now)
+		}
+		length := r.reference.Known().Count()
+		patternCounts[length]++
+		longest = max(longest, length)
+	}
+	minLength, count := longest+1, 0
+	for minLength > 1 && (count < MaxSwarmSize || float64(minLength-1) >= minCoverage*float64(longest)) {
+		minLength--
+		count += patternCounts[minLength]
+	}
+	c.swarm, c.nextDraw = nil, now.Add(interval)
+	credit := 0 // The sample is evenly spaced in the order of arrival.
+	for _, r := range c.records {
+		if r.reference.Known().Count() >= minLength {
+			if credit += min(count, MaxSwarmSize); credit >= count {
+				c.swarm, credit = append(c.swarm, r.reference), credit-count
+			}
+		}
+	}
+	// Systematic samples of a sorted Swarm vary less.
+	slices.SortStableFunc(c.swarm, func(a, b Pattern) int { return a.Offline.Count() - b.Offline.Count() })
+	return c.swarm
+}
