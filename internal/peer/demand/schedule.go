@@ -21,6 +21,9 @@ const (
 	// An unanswered demand is repeated with fresh candidates, at doubling intervals:
 	// an origin that can grant none of them drops the demand without a message.
 	minRepeatInterval = time.Second
+	// An empty member may only be queued. But an origin states the upload that it requires only in answer to a demand,
+	// and may come to require one as more members become active.
+	minEmptyRepeatInterval = 30 * time.Second
 	// A lag changes and its candidates are swapped for, so its interval stops doubling.
 	maxLagRepeatInterval = 8 * time.Second
 	// An upload rate is reported again once it has changed by rateChangeFactor.
@@ -97,7 +100,8 @@ func (s *Schedule) IsDue(now time.Time, demand *wire.PackDemand, hasPartners boo
 		return true
 	case s.isOpen && s.sent.IsEmpty:
 		// Bootstrap pieces go to the fastest members first, so a first measurement matters.
-		return demand.IsEmpty && s.sent.UploadRate == 0 && demand.UploadRate > 0
+		hasFirstRate := s.sent.UploadRate == 0 && demand.UploadRate > 0
+		return demand.IsEmpty && (hasFirstRate || !s.status.IsSeeding && age >= max(s.repeatInterval, minEmptyRepeatInterval))
 	case s.isOpen && demand.HasNeed() && demand.IsStarved == s.sent.IsStarved && (demand.Lag == 0 || s.sent.Lag > 0):
 		return !s.status.IsSeeding && age >= s.repeatInterval
 	case s.isOpen:

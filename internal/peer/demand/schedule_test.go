@@ -50,3 +50,14 @@ func TestOnlyAClaimOfStarvationExpiresWithInitialSeeding(t *testing.T) {
 		}
 	}
 }
+
+func TestUnansweredDemandOfAnEmptyMemberIsRepeatedAfterSeeding(t *testing.T) {
+	for _, isSeeding := range []bool{false, true} {
+		schedule, now, empty := NewSchedule(1000, 1000), time.Unix(1, 0), &wire.PackDemand{IsEmpty: true, MissingCount: 1000}
+		schedule.RecordStatus(wire.PackStatus{IsSeeding: isSeeding})
+		schedule.RecordDemand(now, empty)
+		if schedule.IsDue(now.Add(minEmptyRepeatInterval-1), empty, false) || schedule.IsDue(now.Add(minEmptyRepeatInterval), empty, false) == isSeeding {
+			t.Errorf("isSeeding = %t: expected a repetition after exactly %v, and none during seeding", isSeeding, minEmptyRepeatInterval)
+		}
+	}
+}

@@ -40,7 +40,7 @@ func computeExpectation(versions []fileSet, choices []choice, path string, data 
 		for _, shown := range made.versions {
 			mayCover, mayMiss := made.matchFile(versions, shown, path, data)
 			if mayCover {
-				next = next.addAlternative(made.applyPreference(current, data))
+				next = next.addAlternative(made.applyPreference(current, shown, data))
 			}
 			if len(shown.findPaths(data)) == 0 && !isPathStable(versions, path) && made.coversAnyPath(versions, data) {
 				next = expectAnything // It ends the former preference of contents that were withdrawn.
@@ -54,13 +54,14 @@ func computeExpectation(versions []fileSet, choices []choice, path string, data 
 	return current
 }
 
-// applyPreference returns the expectation after c for a file with data that c covers.
-func (c choice) applyPreference(previous expectation, data []byte) expectation {
+// applyPreference returns the expectation after c for a file with data that c covers. A skip keeps a finished
+// file of the version shown, but not one that this version replaces and that only awaits its successor.
+func (c choice) applyPreference(previous expectation, shown fileSet, data []byte) expectation {
 	switch c.preference {
 	case store.PreferRemove:
 		return expectRemoved
 	case store.PreferSkip:
-		if previous == expectPresent && len(c.finishedFiles.findPaths(data)) == 1 {
+		if previous == expectPresent && len(c.finishedFiles.findPaths(data)) == 1 && len(shown.findPaths(data)) > 0 {
 			return expectPresent
 		}
 		return expectSkipped
