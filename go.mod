@@ -4,7 +4,9 @@ go 1.26.0
 
 require (
 	github.com/abema/go-mp4 v1.8.0
+	github.com/anacrolix/dms v1.8.0
 	github.com/anishathalye/porcupine v1.3.1
+	github.com/asticode/go-astisub v0.45.0
 	github.com/asticode/go-astits v1.17.0
 	github.com/at-wat/ebml-go v0.19.4
 	github.com/aws/aws-sdk-go-v2 v1.52.2
@@ -12,6 +14,7 @@ require (
 	github.com/aws/smithy-go v1.35.1
 	github.com/bluenviron/gohlslib/v2 v2.4.9
 	github.com/bmatcuk/doublestar/v4 v4.10.7
+	github.com/boombuler/barcode v1.2.0
 	github.com/chromedp/cdproto v0.162.7
 	github.com/chromedp/chromedp v0.25.0
 	github.com/fxamacker/cbor/v2 v2.10.0

@@ -79,7 +79,7 @@ func newRootCommand() *cobra.Command {
 		newInviteCommand(), newAddDeviceCommand(), newAddressCommand(), newGroupCommand(), newReleaseCommand(), newTakedownCommand(),
 		newLookupCommand(), newSearchCommand(), newReplaceCommand(), newRevokeCommand(), newAssistCommand(),
 		newServeCommand(), newKeyCommand(), newShopCommand(), newOriginCommand(), newCoordinatorCommand(), newBroadcastCommand(),
-		defaultCommand, newJoinCommand(), newWatchCommand(), newVerifyCommand(), newFilesCommand(),
+		defaultCommand, newJoinCommand(), newWatchCommand(), newScreensCommand(), newVerifyCommand(), newFilesCommand(),
 	)
 	return root
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -20,7 +21,7 @@ const runMainVariable = "POLLEN_TEST_RUN_MAIN"
 const versionVariable = "POLLEN_TEST_VERSION"
 
 func TestMain(m *testing.M) {
-	if os.Getenv(runMainVariable) != "" {
+	if os.Getenv(runMainVariable) != "" && !slices.Contains(os.Args, "-test.run") { // namespacetest runs a test again.
 		version = cmp.Or(os.Getenv(versionVariable), version)
 		main()
 	}

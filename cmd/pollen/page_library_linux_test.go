@@ -27,12 +27,17 @@ func TestPageKeepsTheNeighboursOfADeletedFilmReady(t *testing.T) {
 	})
 }
 
-func TestPageCoversAQueuedPack(t *testing.T) {
+func TestPageListsAQueuedPackExceptForItsEmbargo(t *testing.T) {
 	s, browser := joinSlowSwarm(t, "20m")
 	s.publishSlowPack("Day 2", "30h")
+	source := t.TempDir()
+	writeRandomFile(t, source, "Premiere.mp4", 1e5)
+	s.publishNamedPack("Day 3", source, "--deadline", "31h", "--embargo", "*")
 	browser.CheckAcrossReload(func() {
 		browser.WaitForText("#packs", "queued")
 		browser.TypeText("#search", "Day 2")
+		browser.WaitForText(`[data-path="Day 2/Day 2.mp4"] .tag`, "%")
+		browser.TypeText("#search", " Premiere")
 		browser.WaitUntil(`document.querySelector("#unlisted-hint").checkVisibility()`)
 		browser.WaitForText("#library-empty", "listed so far")
 		browser.WaitForText("#deadline", "for all packs")

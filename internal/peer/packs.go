@@ -50,12 +50,14 @@ type packState struct {
 	deferredUntil      time.Time
 	isDeferredByOutage bool
 	tableTurn          tableTurn
+	isTableRequested   bool // by RequestFileTables
 }
 
 // tableTurn is the state of claimTableTurnLocked.
 type tableTurn struct {
-	end       time.Time
-	heldCount int // of the file table's pieces when end was set
+	end           time.Time
+	heldCount     int // of the file table's pieces when end was set
+	isForTakedown bool
 }
 
 func (s packState) hasVersion(header *manifest.Header) bool {
@@ -94,7 +96,7 @@ func (m *memberPack) setPublishedLocked(next catalog.Pack) {
 		// The old version must not be reported complete again. Its progress stands
 		// in until the store has counted what the correction keeps.
 		progress := m.readProgress((*download.Download).Status)
-		m.deferredUntil, m.tableTurn = time.Time{}, tableTurn{}
+		m.deferredUntil, m.tableTurn, m.isTableRequested = time.Time{}, tableTurn{}, false
 		m.download, m.openStatus = nil, download.Status{
 			State:             wire.StateStarting,
 			NeedsPieces:       true,
@@ -235,15 +237,21 @@ func computeDeferral(now time.Time) time.Duration {
 	return now.Truncate(deferralTime).Add(deferralTime).Sub(now)
 }
 
-// claimTableTurnLocked reports whether the pack goes first because a takedown awaits its file table.
-// Each version gets one such turn, since it delays the earlier packs and nobody may be trading this one.
+// claimTableTurnLocked reports whether the pack goes first because a takedown or a library awaits its file table.
+// Each version gets one turn for each of those, since it delays the earlier packs and nobody may be trading this one.
 func (m *memberPack) claimTableTurnLocked() bool {
-	if m.download == nil || !m.download.Store().Status().TakedownsAwaitTable {
+	if m.download == nil {
+		return false
+	}
+	isForTakedown := m.download.Store().Status().TakedownsAwaitTable
+	isForLibrary := m.isTableRequested && m.download.Store().Selection() == nil
+	if !isForTakedown && !isForLibrary {
 		return false
 	}
 	now, heldCount := time.Now(), m.download.CloneHeld().CountRange(0, m.published.Manifest.TablePieceCount())
-	if m.tableTurn.end.IsZero() || !now.Before(m.tableTurn.end) && heldCount > m.tableTurn.heldCount {
-		m.tableTurn = tableTurn{now.Add(tableTurnTimeout), heldCount}
+	isFirst := m.tableTurn.end.IsZero() || isForTakedown && !m.tableTurn.isForTakedown
+	if isFirst || !now.Before(m.tableTurn.end) && heldCount > m.tableTurn.heldCount {
+		m.tableTurn = tableTurn{now.Add(tableTurnTimeout), heldCount, isForTakedown || m.tableTurn.isForTakedown}
 		time.AfterFunc(tableTurnTimeout, m.peer.packsChanged.Notify)
 	}
 	return now.Before(m.tableTurn.end)

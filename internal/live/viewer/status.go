@@ -79,10 +79,12 @@ func (v *Viewer) SetPlayerURL(url string) {
 
 // DescribeStatus implements hls.Viewer.
 func (v *Viewer) DescribeStatus() any {
+	status := v.Status()
+	status.PlayerURL = "" // Other devices get this status too.
 	return struct {
 		Status
 		Playlist hls.PlaylistState `json:"playlist"`
-	}{v.Status(), v.window.DescribePlaylist()}
+	}{status, v.window.DescribePlaylist()}
 }
 
 // FillReport sets the live fields of the member's report to its coordinator.

@@ -31,6 +31,7 @@ func newHandler(a *api, token string) http.Handler {
 	methods.Handle("/api/library", adaptMethod(a.listLibrary))
 	methods.Handle("/api/file-preference", a.requireMembership(adaptMethod(a.setFilePreference)))
 	a.addDesktopMethods(methods)
+	a.addFilmMethods(methods)
 	methods.Handle("/api/open", adaptMethod(a.openOutput))
 	methods.Handle("/api/quit", adaptMethod(a.quitProgram))
 

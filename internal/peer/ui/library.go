@@ -3,8 +3,6 @@ package ui
 import (
 	"context"
 	"errors"
-	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -157,12 +155,10 @@ func (q libraryQuery) newFilter() (isListed func(path string) bool) {
 	}
 }
 
-var numberPattern = regexp.MustCompile(`\d+`)
-
 // sortEntries puts directories first, and sorts numbers in paths by their value.
 func sortEntries(entries []*libraryEntry) {
 	for _, entry := range entries {
-		padded := numberPattern.ReplaceAllStringFunc(page.FoldText(entry.Path), func(number string) string { return fmt.Sprintf("%020s", number) })
+		padded := page.BuildSortKey(entry.Path)
 		entry.sortKey = "1" + padded
 		if entry.IsDirectory {
 			entry.sortKey = "0" + padded

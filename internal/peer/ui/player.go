@@ -34,7 +34,9 @@ func ServePlayer(member *peer.Peer, logger *slog.Logger) (stop func()) {
 		logger.Warn(listenerWarning, "error", err)
 		return func() {}
 	}
-	return startServer(listener, mountPlayer(member, listener.Addr().String(), logger), logger)
+	service := newScreenService(member)
+	stopScreens, stopServer := service.start(), startServer(listener, mountPlayer(service, listener.Addr().String(), logger), logger)
+	return func() { stopServer(); stopScreens() }
 }
 
 // listenOnLoopback prefers the port that stateDirectory records.
@@ -56,9 +58,10 @@ func startServer(listener net.Listener, handler http.Handler, logger *slog.Logge
 	})
 }
 
-// mountPlayer gives member's player a URL on host, and returns the handler for it. The
+// mountPlayer gives the member's player and library a URL on host, and returns the handler for it. The
 // path is a random token, so other web pages can neither read the stream nor start the upload.
-func mountPlayer(member *peer.Peer, host string, logger *slog.Logger) http.HandlerFunc {
+func mountPlayer(service *screenService, host string, logger *slog.Logger) http.HandlerFunc {
+	member := service.member
 	location, err := ReadPlayerURL(member.StateDirectory())
 	if err != nil || location.Host != host {
 		location = &url.URL{Scheme: "http", Host: host, Path: "/" + rand.Text() + "/"}
@@ -82,6 +85,10 @@ func mountPlayer(member *peer.Peer, host string, logger *slog.Logger) http.Handl
 			launches.serveNewURL(response, request)
 		case strings.HasPrefix(path, prefix+playback.FilesPrefix), strings.HasPrefix(path, prefix+playback.ReadinessPrefix):
 			files.ServeHTTP(response, request)
+		case path == prefix+"/api/"+screensMethod:
+			service.serveSwitches(response, request)
+		case strings.HasPrefix(path, prefix+"/"+LibraryPath):
+			http.StripPrefix(prefix, service.libraryPage).ServeHTTP(response, request)
 		default:
 			player.ServeHTTP(response, request)
 		}

@@ -20,9 +20,10 @@ const restartInterval = 3 * time.Second
 
 // supervisor keeps one peer running with the current settings.
 type supervisor struct {
-	config Config
-	host   string                           // of the HTTP server, or empty if it could not start
-	player atomic.Pointer[http.HandlerFunc] // of the latest peer
+	config  Config
+	host    string                           // of the HTTP server, or empty if it could not start
+	player  atomic.Pointer[http.HandlerFunc] // of the latest peer
+	screens atomic.Pointer[screenService]    // likewise
 	// playback is shared by the peers, so that a film plays on when one is replaced.
 	playback playback.Library
 
@@ -85,7 +86,10 @@ func (s *supervisor) runPeer(ctx context.Context, current settings, invitation *
 		return err
 	}
 	if s.host != "" {
-		player := mountPlayer(member, s.host, config.Logger)
+		service := newScreenService(member)
+		player := mountPlayer(service, s.host, config.Logger)
+		defer service.start()()
+		s.screens.Store(service)
 		s.player.Store(&player)
 	}
 	s.setPeer(member, nil)

@@ -1,6 +1,7 @@
 package page
 
 import (
+	"context"
 	"crypto/sha256"
 	"crypto/subtle"
 	"net/http"
@@ -27,6 +28,8 @@ func (g Guard) Protect(next http.Handler) http.Handler {
 		header.Set("Cache-Control", "no-store")
 		_, password, _ := request.BasicAuth()
 		switch {
+		case request.Context().Value(admittedKey{}) != nil:
+			next.ServeHTTP(response, request)
 		case g.Password == "" && !IsLoopback(request.Host):
 			http.Error(response, "the Host header must name a loopback address", http.StatusForbidden)
 		case g.Password != "" && !MatchesSecret(password, g.Password):
@@ -36,6 +39,13 @@ func (g Guard) Protect(next http.Handler) http.Handler {
 			next.ServeHTTP(response, request)
 		}
 	})
+}
+
+type admittedKey struct{}
+
+// MarkAdmitted returns a request that every Guard admits. The caller must have checked a secret in it.
+func MarkAdmitted(request *http.Request) *http.Request {
+	return request.WithContext(context.WithValue(request.Context(), admittedKey{}, true))
 }
 
 // MatchesSecret compares digests, so that its duration reveals nothing about secret.

@@ -1,6 +1,8 @@
 package page
 
 import (
+	"fmt"
+	"regexp"
 	"strings"
 	"unicode"
 
@@ -20,4 +22,11 @@ func FoldText(text string) string {
 		}
 		return unicode.ToLower(r)
 	}, norm.NFKD.String(text)))
+}
+
+var numberPattern = regexp.MustCompile(`\d+`)
+
+// BuildSortKey returns a key that sorts as FoldText does, and numbers by their value.
+func BuildSortKey(text string) string {
+	return numberPattern.ReplaceAllStringFunc(FoldText(text), func(number string) string { return fmt.Sprintf("%020s", number) })
 }

@@ -24,6 +24,13 @@ export function formatDuration(seconds) {
   return minutes < 60 ? `${minutes} min` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
 }
 
+// formatPosition returns a time in a film, such as 1:05:09.
+export function formatPosition(seconds) {
+  const [hours, minutes, rest] = [seconds / 3600, (seconds / 60) % 60, seconds % 60].map(Math.floor);
+  const pad = (value) => String(value).padStart(2, "0");
+  return hours ? `${hours}:${pad(minutes)}:${pad(rest)}` : `${minutes}:${pad(rest)}`;
+}
+
 // parseDecimal takes a point or a comma as the separator, and an empty text as zero.
 function parseDecimal(text) {
   if (!/^(\d*([.,]\d{1,2})?|0[.,]\d+)$/.test(text)) throw new Error(`"${text}" is not a number such as 20 or 1.5, with at most two decimals`);

@@ -1,7 +1,7 @@
 // The list of the pack's files and directories.
 
 import { formatCount, formatSize } from "./format.js";
-import { callMethod, createElement, getElement, handleEvent, setTexts } from "./page.js";
+import { callMethod, createElement, getElement, handleEvent, replaceChildren, setTexts } from "./page.js";
 
 const actionLabels = { open: "Open", first: "Get first", "undo-first": "Usual order", skip: "Skip", normal: "Get", remove: "Remove" };
 const stateTones = { ready: "good", first: "active" };
@@ -50,10 +50,9 @@ function describeEmptyList(hasUnlistedFiles) {
 }
 
 function renderLibrary({ entries, page, pages, unlisted }) {
-  const list = getElement("library");
   rowsByPath = new Map(entries.map((entry) => [entry.path, updateRow(rowsByPath.get(entry.path) ?? createRow(), entry)]));
   const rows = [...rowsByPath.values()];
-  if (rows.length !== list.children.length || rows.some((row, index) => row !== list.children[index])) list.replaceChildren(...rows);
+  replaceChildren(getElement("library"), rows);
   query.page = page;
   setTexts({
     "library-path": query.directory,

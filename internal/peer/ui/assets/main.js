@@ -1,6 +1,7 @@
 import "./desktop.js";
 import { parseRate } from "./format.js";
 import { refreshLibrary } from "./library.js";
+import { setPlayerURL } from "./member_films.js";
 import { callMethod, getElement, handleEvent, ignoreRequestError, isViewShown, RequestError, setTexts, showView } from "./page.js";
 import { renderProgress } from "./progress.js";
 import { renderProxy } from "./proxy.js";
@@ -39,6 +40,7 @@ async function refreshStatus() {
   getElement("setup-autostart").checked = false;
   renderProgress(status);
   showView("progress");
+  setPlayerURL(status.peer.live.player_url);
   const { state, version, held_bytes, finished_files, skipped_files, taken_down_files, embargo, packs } = status.peer;
   const progress = JSON.stringify([state, version, held_bytes, finished_files, skipped_files, taken_down_files, embargo, packs]);
   nextRefreshTime = state === "complete" ? performance.now() + completeRefreshMilliseconds : 0;

@@ -1,6 +1,9 @@
 // Access to the document and to the program's API. Text from outside is only
 // ever assigned to textContent.
 
+// Another device gets no error from a computer that sleeps.
+const requestTimeoutMilliseconds = 20_000;
+
 export const getElement = (id) => document.getElementById(id);
 
 export function setTexts(textById) {
@@ -11,6 +14,14 @@ export function setTexts(textById) {
 }
 
 export const createElement = (tag, properties) => Object.assign(document.createElement(tag), properties);
+
+// appendMarkup takes only constants of the program.
+export const appendMarkup = (parent, markup) => parent.insertAdjacentHTML("beforeend", markup);
+
+// replaceChildren leaves an unchanged list alone, which keeps the focus and any click in progress.
+export function replaceChildren(parent, children) {
+  if (children.length !== parent.children.length || children.some((child, index) => child !== parent.children[index])) parent.replaceChildren(...children);
+}
 
 export const isViewShown = (name) => !getElement(`${name}-view`).hidden;
 
@@ -41,29 +52,28 @@ addEventListener("unhandledrejection", ({ reason }) => showScriptError(reason));
 
 const rejectAsSilence = () => Promise.reject(new RequestError("Pollen does not answer"));
 
-export async function callMethod(name, input = {}) {
-  const response = await fetch(`/api/${name}`, {
-    method: "POST",
-    headers: { Authorization: `Bearer ${location.hash.slice(1)}` },
-    body: JSON.stringify(input),
-  }).catch(rejectAsSilence);
+export async function fetchJSON(url, options) {
+  const response = await fetch(url, { signal: AbortSignal.timeout(requestTimeoutMilliseconds), ...options }).catch(rejectAsSilence);
   if (!response.ok) throw new RequestError(await response.text().catch(rejectAsSilence), response.status);
   return response.json().catch(rejectAsSilence);
 }
 
-// handleEvent runs action for an event and shows its error. A form takes no
+export const callMethod = (name, input = {}) =>
+  fetchJSON(`/api/${name}`, { method: "POST", headers: { Authorization: `Bearer ${location.hash.slice(1)}` }, body: JSON.stringify(input), signal: null });
+
+// handleEvent runs action for an event and shows its error in the element errorID. A form takes no
 // input while it is being submitted.
-export function handleEvent(id, type, action) {
+export function handleEvent(id, type, action, errorID = "error") {
   const element = getElement(id);
   element.addEventListener(type, async (event) => {
     if (type === "submit") event.preventDefault();
     element.inert = type === "submit";
     try {
+      setTexts({ [errorID]: "" });
       await action(event);
-      setTexts({ error: "" });
     } catch (error) {
-      setTexts({ error: error.message });
-      getElement("error").scrollIntoView({ block: "nearest" });
+      setTexts({ [errorID]: error.message });
+      getElement(errorID).scrollIntoView({ block: "nearest" });
       // A refusal or a wrong input has the plain name.
       if (error.name !== "Error") reportError(error);
     }

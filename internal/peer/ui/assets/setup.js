@@ -28,7 +28,7 @@ async function showFreeSpace() {
     return setTexts({ "free-space": `There is no directory ${missing_parent}.` });
   }
   const shortage = directory === continuedDirectory || free_bytes === null ? 0 : packSize - free_bytes;
-  const advice = shortage > 0 ? ` Free another ${formatSize(shortage)}, or choose another drive, or start and then skip files.` : "";
+  const advice = shortage > 0 ? ` Free another ${formatSize(shortage)}, or choose another drive, or start and then choose what fits.` : "";
   setTexts({ "free-space": free_bytes === null ? "That drive does not say how much space is free." : `${formatSize(free_bytes)} is free there.${advice}` });
   if (!locationMethod) setTexts({ start: shortage > 0 ? "Start and choose files" : "Start download" });
   getElement("free-space").className = shortage > 0 ? "notice error" : "muted";

@@ -34,7 +34,7 @@ type Browser struct {
 }
 
 // Open starts Chromium at url, or skips the test if chromium is not on PATH. An
-// uncaught JavaScript exception fails the test. Only loopback is resolvable.
+// uncaught JavaScript exception fails the test. Only loopback and namespacetest.NeighborAddress are resolvable.
 func Open(t testing.TB, url string) *Browser {
 	t.Helper()
 	if testing.Short() {
@@ -49,7 +49,7 @@ func Open(t testing.TB, url string) *Browser {
 		chromedp.WSURLReadTimeout(waitTimeout),
 		chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("autoplay-policy", "no-user-gesture-required"),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE localhost"))
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE localhost, EXCLUDE 192.168.1.20"))
 	allocator, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
 	t.Cleanup(stopBrowser)
 	tab, closeTab := chromedp.NewContext(allocator)

@@ -1,0 +1,127 @@
+package library
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"pollen/internal/peer/store"
+	"pollen/internal/platform/page"
+)
+
+const (
+	// pageSize fills rows of 2, 3, 4 and 6 posters.
+	pageSize        = 24
+	maxSearchLength = 800
+)
+
+// The values of filmSummary.State.
+const (
+	stateReady       = "ready"
+	stateSkipped     = "skipped"
+	stateQueued      = "queued"
+	stateFirst       = "first"
+	stateDownloading = "downloading"
+)
+
+type listing struct {
+	Films     []filmSummary `json:"films"`
+	Page      int           `json:"page"` // from 0
+	PageCount int           `json:"pages"`
+	// FilmCount ignores the search.
+	FilmCount int         `json:"film_count"`
+	Packs     []packEntry `json:"packs"`
+	// MissingBytes is what the member has yet to download of the listed files.
+	MissingBytes int64 `json:"missing_bytes"`
+	// IsIncomplete means that a repeated request will have more titles.
+	IsIncomplete bool `json:"incomplete"`
+}
+
+type packEntry struct {
+	Name       string    `json:"name"`
+	Deadline   time.Time `json:"deadline"`
+	IsUnlisted bool      `json:"unlisted"`
+}
+
+// filmSummary is one poster of the page. Its URLs are relative to the library's root.
+type filmSummary struct {
+	ID             string  `json:"id"`
+	Pack           string  `json:"pack"`
+	Title          string  `json:"title"`
+	Year           int     `json:"year,omitempty"`
+	RuntimeMinutes int     `json:"runtime_minutes,omitempty"`
+	PosterURL      string  `json:"poster_url,omitempty"`
+	State          string  `json:"state"`
+	Size           int64   `json:"bytes"`
+	HeldShare      float64 `json:"held_share"`
+}
+
+type filmDetails struct {
+	filmSummary
+	Description Description `json:"description"`
+	Problem     string      `json:"problem,omitempty"`
+	Path        string      `json:"path"`
+	Links
+	Extras []filmSummary `json:"extras"`
+}
+
+func (h *handler) serveListing(response http.ResponseWriter, request *http.Request) {
+	search := request.FormValue("search")
+	if len(search) > maxSearchLength {
+		http.Error(response, "search is longer than the limit of "+strconv.Itoa(maxSearchLength)+" bytes", http.StatusBadRequest)
+		return
+	}
+	h.member.RequestFileTables()
+	current, words := h.getSnapshot(maxSnapshotAge), strings.Fields(page.FoldText(search))
+	matches := slices.DeleteFunc(slices.Clone(current.films), func(film *Film) bool {
+		return slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(film.searchText, word) })
+	})
+	result := listing{
+		Films: []filmSummary{}, Packs: []packEntry{}, PageCount: (len(matches) + pageSize - 1) / pageSize,
+		FilmCount: len(current.films), MissingBytes: current.missingBytes, IsIncomplete: current.isIncomplete,
+	}
+	requestedPage, _ := strconv.Atoi(request.FormValue("page")) // The default is the first.
+	result.Page = max(min(requestedPage, result.PageCount-1), 0)
+	for _, film := range matches[result.Page*pageSize : min((result.Page+1)*pageSize, len(matches))] {
+		result.Films = append(result.Films, h.summarizeFilm(current, film))
+	}
+	for _, pack := range current.packs {
+		result.Packs = append(result.Packs, packEntry{pack.Name, pack.Manifest.Deadline, pack.isUnlisted})
+	}
+	page.WriteJSON(response, result)
+}
+
+func (h *handler) serveDetails(response http.ResponseWriter, request *http.Request) {
+	current := h.getSnapshot(maxSnapshotAge)
+	film := current.byID[request.PathValue("id")]
+	if film == nil {
+		http.Error(response, errNotListed.Error(), http.StatusNotFound)
+		return
+	}
+	details := filmDetails{h.summarizeFilm(current, film), film.Description, film.Problem, film.Video.Path, h.BuildLinks(film, ".vtt"), []filmSummary{}}
+	for _, extra := range film.Extras {
+		details.Extras = append(details.Extras, h.summarizeFilm(current, extra))
+	}
+	page.WriteJSON(response, details)
+}
+
+func (l *Library) summarizeFilm(current *snapshot, film *Film) filmSummary {
+	video := film.Video
+	summary := filmSummary{
+		ID: film.ID, Pack: film.Pack, Title: film.FormatTitle(), Year: film.Year, RuntimeMinutes: film.RuntimeMinutes,
+		PosterURL: l.buildPosterURL(film), State: stateDownloading, Size: video.Size, HeldShare: float64(video.HeldBytes) / float64(max(video.Size, 1)),
+	}
+	switch {
+	case video.IsReady:
+		summary.State = stateReady
+	case video.Preference.IsSkipped():
+		summary.State = stateSkipped
+	case slices.ContainsFunc(current.packs, func(pack packSummary) bool { return pack.Name == film.Pack && pack.IsQueued }):
+		summary.State = stateQueued
+	case video.Preference == store.PreferFirst:
+		summary.State = stateFirst
+	}
+	return summary
+}

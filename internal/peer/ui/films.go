@@ -1,0 +1,59 @@
+package ui
+
+import (
+	"context"
+	"net/http"
+
+	"pollen/internal/peer/library"
+	"pollen/internal/peer/store"
+	"pollen/internal/platform/disk"
+)
+
+// spaceMarginDivisor keeps that part of the free space for the pieces and clusters that files fill only in part.
+const spaceMarginDivisor = 50
+
+// filmChoices is what a member needs to choose films that fit.
+type filmChoices struct {
+	Choices []library.Choice `json:"choices"`
+	// AvailableBytes is the space for the chosen ones, or nil if the volume does not say.
+	AvailableBytes *int64 `json:"available_bytes"`
+}
+
+type filmPreferenceRequest struct {
+	IDs        []string         `json:"ids"`
+	Preference store.Preference `json:"preference"`
+}
+
+func (a *api) addFilmMethods(methods *http.ServeMux) {
+	methods.Handle("/api/film-choices", adaptMethod(a.listFilmChoices))
+	methods.Handle("/api/film-preference", a.requireMembership(adaptMethod(a.setFilmPreference)))
+}
+
+func (a *api) listFilmChoices(context.Context, struct{}) (any, error) {
+	current, member, _ := a.member.getState()
+	service := a.member.screens.Load()
+	if member == nil || service == nil {
+		return nil, errNotRunning
+	}
+	choices, artworkBytes := service.library.ListChoices()
+	result := filmChoices{Choices: choices}
+	if freeBytes, err := (disk.OS{}).FreeSpace(current.OutputDirectory); err == nil && freeBytes != disk.UnknownSpace {
+		result.AvailableBytes = new(max(freeBytes-freeBytes/spaceMarginDivisor-artworkBytes, 0))
+	}
+	return result, nil
+}
+
+// setFilmPreference applies to the unfinished videos, subtitles and extras of films.
+func (a *api) setFilmPreference(_ context.Context, request filmPreferenceRequest) (any, error) {
+	_, member, _ := a.member.getState()
+	service := a.member.screens.Load()
+	if member == nil || service == nil {
+		return nil, errNotRunning
+	}
+	paths, err := service.library.ListPaths(request.IDs)
+	if err != nil || len(paths) == 0 {
+		return nil, err
+	}
+	defer service.library.Refresh()
+	return nil, member.SetPreference(request.Preference, paths...)
+}

@@ -1,0 +1,174 @@
+package ui
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+
+	"pollen/internal/peer"
+	"pollen/internal/peer/dlna"
+	"pollen/internal/peer/library"
+	"pollen/internal/peer/screens"
+	"pollen/internal/platform/page"
+	"pollen/internal/platform/wait"
+)
+
+const (
+	// LibraryPath is the library's page, relative to the player's URL and to that for other devices.
+	LibraryPath   = "library/"
+	screensMethod = "screens"
+)
+
+// The names of the switches.
+const (
+	BrowserSwitch    = "browser"
+	TelevisionSwitch = "dlna"
+)
+
+// The values of ScreensRequest.Action. The empty one changes nothing.
+const (
+	ActionTurnOn  = "on"
+	ActionTurnOff = "off"
+	ActionRevoke  = "revoke"
+)
+
+// ScreensRequest changes one switch.
+type ScreensRequest struct {
+	Switch string `json:"switch"`
+	Action string `json:"action"`
+}
+
+// ScreensStatus has the state of each switch, by its name.
+type ScreensStatus map[string]SwitchStatus
+
+// SwitchStatus is the state of one switch.
+type SwitchStatus struct {
+	IsOn bool `json:"on"`
+	// Link and QRCode are set while BrowserSwitch answers, and ServerName while TelevisionSwitch does.
+	Link       string `json:"link,omitempty"`
+	QRCode     string `json:"qr_code,omitempty"`
+	ServerName string `json:"server_name,omitempty"`
+	Problem    string `json:"problem,omitempty"`
+}
+
+// screenService is the library of one peer, and the switches that share it with other devices.
+type screenService struct {
+	member      *peer.Peer
+	library     *library.Library
+	libraryPage http.Handler // for paths that begin with "/" and LibraryPath
+	switches    map[string]*screens.Switch
+}
+
+func newScreenService(member *peer.Peer) *screenService {
+	s := &screenService{member: member, library: library.New(member), switches: map[string]*screens.Switch{}}
+	routes := page.NewRoutes(assets, "screen.html")
+	routes.HandleFunc("GET /status", s.serveStatus)
+	films := s.library.NewHandler(library.AllPacks)
+	routes.Handle("GET /", films)
+	routes.Handle("POST /", films)
+	s.libraryPage = page.Guard{}.Protect(http.StripPrefix(strings.TrimSuffix("/"+LibraryPath, "/"), routes))
+	for name, serve := range map[string]func(context.Context, screens.Endpoint) error{BrowserSwitch: s.serveBrowsers, TelevisionSwitch: s.serveTelevisions} {
+		s.switches[name] = screens.NewSwitch(screens.Config{StateDirectory: member.StateDirectory(), Name: name, Networks: screens.SystemNetworks{}, Serve: serve})
+	}
+	return s
+}
+
+// start resumes the switches that are on. stop closes every socket that they have opened.
+func (s *screenService) start() (stop func()) {
+	return wait.StartTask(context.Background(), func(ctx context.Context) {
+		var running sync.WaitGroup
+		for _, current := range s.switches {
+			running.Go(func() { current.Run(ctx) })
+		}
+		running.Wait()
+	})
+}
+
+// serveStatus tells the library's page of a broadcast. Unlike the player's status, it does not start trading the stream.
+func (s *screenService) serveStatus(response http.ResponseWriter, _ *http.Request) {
+	status := s.member.CachedStatus()
+	page.WriteJSON(response, map[string]any{"name": status.Name, "on_air": status.Live.IsOnAir, "live_message": status.Live.Message})
+}
+
+// serveBrowsers serves the library and the live player below the token. The player is the
+// member's own, so the same deadlines apply.
+func (s *screenService) serveBrowsers(ctx context.Context, endpoint screens.Endpoint) error {
+	routes := http.NewServeMux()
+	routes.Handle("GET /"+LibraryPath, s.libraryPage)
+	routes.Handle("POST /"+LibraryPath, s.libraryPage)
+	routes.Handle("GET /", s.member.Player())
+	routes.Handle("POST /skipped", s.member.Player())
+	routes.HandleFunc("POST /", func(response http.ResponseWriter, _ *http.Request) {
+		http.Error(response, "This works only on the computer that runs Pollen.", http.StatusForbidden)
+	})
+	prefix := "/" + endpoint.Token
+	return page.Serve(ctx, endpoint.Listener, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if path := request.URL.Path; !page.MatchesSecret(path[:min(len(path), len(prefix)+1)], prefix+"/") {
+			response.Header().Set("Connection", "close")
+			http.Error(response, `This link is incomplete or has been revoked. Scan the code under "Watch on another device" again.`, http.StatusForbidden)
+			return
+		}
+		http.StripPrefix(prefix, routes).ServeHTTP(response, page.MarkAdmitted(request))
+	}))
+}
+
+func (s *screenService) serveTelevisions(ctx context.Context, endpoint screens.Endpoint) error {
+	return dlna.Serve(ctx, dlna.Config{Library: s.library, GetName: s.getServerName}, endpoint)
+}
+
+func (s *screenService) getServerName() string {
+	return cmp.Or(s.member.CachedStatus().Name, "Films") + " (Pollen)"
+}
+
+// serveSwitches is on loopback only. It refuses other users, who can read the player's token in the arguments of VLC.
+func (s *screenService) serveSwitches(response http.ResponseWriter, request *http.Request) {
+	if request.Method != http.MethodPost || !page.IsLoopback(request.Host) || page.IsFromAnotherUser(request) {
+		http.Error(response, "only the user who started Pollen can share its films", http.StatusForbidden)
+		return
+	}
+	adaptMethod(s.changeSwitch)(response, request)
+}
+
+func (s *screenService) changeSwitch(_ context.Context, request ScreensRequest) (_ any, err error) {
+	switch changed := s.switches[request.Switch]; {
+	case request.Action == "":
+	case changed == nil:
+		err = fmt.Errorf("switch is %.40q, expected %s or %s", request.Switch, BrowserSwitch, TelevisionSwitch)
+	case request.Action == ActionTurnOn:
+		err = changed.TurnOn()
+	case request.Action == ActionTurnOff:
+		err = changed.TurnOff()
+	case request.Action == ActionRevoke:
+		err = changed.RevokeToken()
+	default:
+		err = fmt.Errorf("action is %.40q, expected on, off or revoke", request.Action)
+	}
+	return ScreensStatus{BrowserSwitch: s.describeSwitch(BrowserSwitch), TelevisionSwitch: s.describeSwitch(TelevisionSwitch)}, err
+}
+
+func (s *screenService) describeSwitch(name string) SwitchStatus {
+	status := s.switches[name].Status()
+	described := SwitchStatus{IsOn: status.IsOn}
+	switch {
+	case status.Problem != nil:
+		described.Problem = describeError(status.Problem)
+	case status.Address == "":
+	case name == TelevisionSwitch:
+		described.ServerName = s.getServerName()
+	default:
+		described.Link = "http://" + status.Address + "/" + status.Token + "/" + LibraryPath
+		if code, err := screens.NewQRCode(described.Link); err == nil {
+			described.QRCode = code.FormatDataURL()
+		}
+	}
+	return described
+}
+
+// RequestScreens sends request to the member with playerURL.
+func RequestScreens(ctx context.Context, playerURL string, request ScreensRequest) (status ScreensStatus, err error) {
+	err = requestJSON(ctx, http.MethodPost, playerURL+"api/"+screensMethod, request, &status)
+	return status, err
+}
