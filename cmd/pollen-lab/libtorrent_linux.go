@@ -33,6 +33,7 @@ func newLibtorrentCommand() *cobra.Command {
 	flags.IntVar(&options.OriginSlots, "origin-slots", 32, "number of members that the origin unchokes")
 	flags.BoolVar(&options.SuperSeeding, "super-seeding", false, "make the origin avoid sending a piece twice")
 	flags.BoolVar(&options.Encrypted, "encrypt", false, "require RC4 on every connection")
+	flags.BoolVar(&options.UsesDeadlines, "deadlines", false, "play a film with piece deadlines instead of the sequential mode")
 	return command
 }
 

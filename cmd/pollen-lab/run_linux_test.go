@@ -23,6 +23,7 @@ func TestRun(t *testing.T) {
 	namespacetest.BuildPrograms(t)
 	for name, test := range map[string]func(*testing.T){
 		"faults": testRunInjectsFaultsAndKeepsRecords, "interrupt": testInterruptLeavesNothingBehind, "resume": testKilledMachineResumes,
+		"viewing": testMembersPlayAFilm,
 	} {
 		t.Run(name, func(t *testing.T) {
 			if namespacetest.Enter(t) {
@@ -120,6 +121,11 @@ func testRunInjectsFaultsAndKeepsRecords(t *testing.T) {
 	assertCompleteRun(t, runLab(t, "run", smallScenario, "--json", "--records", records),
 		"audited_transfers", "status_reports", "census_rows", "faults_crash", "faults_wipe", "faults_rollback", "faults_pause", "faults_disk-full")
 	runLab(t, "audit", records)
+}
+
+func testMembersPlayAFilm(t *testing.T) {
+	output := runLab(t, "run", smallScenario, "--json", "--set", "pack.films=1", "--set", `viewing={share=0.5, bitrate="8Mbit/s", seeks=1, index_size="10kB"}`)
+	assertCompleteRun(t, output, "film_viewers", "film_bytes", "film_start_seconds_p90", "film_seek_seconds_p90")
 }
 
 func testInterruptLeavesNothingBehind(t *testing.T) {

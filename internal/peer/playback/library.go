@@ -54,7 +54,7 @@ type Pack struct {
 	Header manifest.Header
 	// Store is nil while it is closed.
 	Store *store.Store
-	// Rate is the expected download rate in bytes per second, or zero if it is unknown.
+	// Rate is that at which a film is expected to arrive, in bytes per second, or zero if it is unknown.
 	Rate float64
 	// IsPaused means that the member has paused the download.
 	IsPaused bool
@@ -70,6 +70,8 @@ type File struct {
 
 // Library gives access to the files of whichever peer is attached. The zero value has none.
 type Library struct {
+	timelines timelineCache
+
 	mutex     sync.Mutex
 	member    Member // nil between two peers
 	indexes   map[uint64]*fileIndex

@@ -18,9 +18,7 @@ type Reader struct {
 	file     File
 	offset   int64
 	position *position // nil once closed
-	// contents is the file's part of the last piece, which starts at contentsOffset. It aliases buffer.
-	buffer, contents []byte
-	contentsOffset   int64
+	buffer   contentsBuffer
 }
 
 // Open returns a reader whose calls fail once ctx is done. Without file.Version it takes the current
@@ -66,7 +64,7 @@ func (r *Reader) Read(data []byte) (int, error) {
 			return 0, fmt.Errorf("read %q at offset %d: %w", r.file.Path, r.offset, err)
 		}
 		if isLoaded {
-			count := copy(data, r.contents[r.offset-r.contentsOffset:])
+			count := copy(data, r.buffer.getFrom(r.offset))
 			r.offset += int64(count)
 			return count, nil
 		}
@@ -75,7 +73,7 @@ func (r *Reader) Read(data []byte) (int, error) {
 	return 0, r.ctx.Err()
 }
 
-// loadContents reports whether r.contents includes r.offset, and may be served.
+// loadContents reports whether r.buffer includes r.offset, and may be served.
 func (r *Reader) loadContents() (isLoaded bool, err error) {
 	found, err := r.library.locateFile(r.file)
 	switch {
@@ -87,25 +85,16 @@ func (r *Reader) loadContents() (isLoaded bool, err error) {
 		return false, err
 	case found.selection.IsRemoved(found.index):
 		return false, ErrSkipped
-	case r.contentsOffset <= r.offset && r.offset < r.contentsOffset+int64(len(r.contents)):
+	case len(r.buffer.getFrom(r.offset)) > 0:
 		return true, nil
 	}
 	r.library.movePosition(r.position, found, r.offset)
-	pieceIndex, entry := found.findPiece(r.offset), found.getEntry()
-	r.contents = nil
-	_, piece, err := found.pack.Store.ReadPiece(pieceIndex, r.buffer)
-	if err != nil && found.selection.Skipped.Has(pieceIndex) {
+	// After an error the store fetches a missing or damaged piece, or resumes from a fault of the disk.
+	isLoaded = r.buffer.loadPiece(found, r.offset) == nil
+	if !isLoaded && found.selection.Skipped.Has(found.findPiece(r.offset)) {
 		return false, ErrSkipped
-	} else if err != nil {
-		return false, nil // The store fetches a missing or damaged piece, and resumes after a fault of the disk.
 	}
-	pieceOffset := found.pack.Header.PieceOffset(pieceIndex)
-	start, end := max(entry.Offset, pieceOffset), min(entry.End(), pieceOffset+int64(len(piece)))
-	r.buffer, r.contents, r.contentsOffset = piece, piece[start-pieceOffset:end-pieceOffset], start-entry.Offset
-	if entry.IsUnlocked() {
-		entry.XORKeyStream(r.contents, r.contents, r.contentsOffset)
-	}
-	return true, nil
+	return isLoaded, nil
 }
 
 // Seek implements io.Seeker. It does not wait, and fetches nothing.

@@ -42,8 +42,9 @@ type nodeObservations struct {
 	DiskFaults          []audit.DiskFault     `json:",omitempty"`
 	Samples             []audit.CounterSample `json:",omitempty"`
 	// HasStatus means that "pollen status" has answered for the member.
-	HasStatus bool         `json:",omitzero"`
-	Player    audit.Player `json:",omitzero"`
+	HasStatus bool           `json:",omitzero"`
+	Player    audit.Player   `json:",omitzero"`
+	Viewing   report.Viewing `json:",omitzero"`
 }
 
 // checkpoint keeps the observations in a file, so that a run can resume after

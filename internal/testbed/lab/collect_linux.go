@@ -106,6 +106,7 @@ func (n *node) collectOutcome(pack *manifest.Source, timing *timingReader) (repo
 	}
 	outcome := reader.outcome
 	outcome.Member, outcome.Usage, outcome.Interruptions = n.member.Index, observed.Usage, m.checkpoint.state.Interruptions
+	outcome.Viewing = observed.Viewing
 	if outcome.Completion > 0 {
 		outcome.Complete = observed.IsVerified || n.describeMember().CompareOutput(m.sourceFiles) == nil
 		m.checkpoint.updateNode(n.name, func(observed *nodeObservations) { observed.IsVerified = outcome.Complete })

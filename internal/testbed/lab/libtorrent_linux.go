@@ -35,6 +35,8 @@ type LibtorrentOptions struct {
 	OriginSlots  int    `json:"origin_slots"`
 	SuperSeeding bool   `json:"super_seeding"`
 	Encrypted    bool   `json:"encrypted"`
+	// UsesDeadlines makes a player set deadlines on its next pieces, instead of the sequential mode.
+	UsesDeadlines bool `json:"deadlines"`
 }
 
 // libtorrentSettings is the class Settings of libtorrent_node.py.
@@ -45,6 +47,7 @@ type libtorrentSettings struct {
 	TorrentPath      string        `json:"torrent_path"`
 	TrackerDirectory string        `json:"tracker_directory"`
 	CompletionPath   string        `json:"completion_path"`
+	StateDirectory   string        `json:"state_directory"`
 	Address          string        `json:"address"`
 	OriginAddress    string        `json:"origin_address"`
 	MemberCount      int           `json:"member_count"`
@@ -59,8 +62,8 @@ func (s libtorrentSettings) buildArguments() []string {
 // RunLibtorrent distributes the scenario's pack with libtorrent instead of Pollen, on the same links,
 // disks and cores as Run, and measures it in the same way. It needs a network namespace of its own.
 func RunLibtorrent(ctx context.Context, config Config, options LibtorrentOptions) (_ *report.Measurements, err error) {
-	if s := config.Plan.Scenario; s.HasLive() || s.HasNAT() || len(config.Plan.Faults)+len(s.Misbehavior) > 0 || s.Origin.Count > 1 {
-		return nil, errors.New("a libtorrent run supports a pack from one origin, without live, NAT, crashes, faults or misbehavior")
+	if s := config.Plan.Scenario; s.HasLive() || s.HasNAT() || len(config.Plan.Faults)+len(s.Misbehavior) > 0 || s.Origin.Count > 1 || s.Viewing.Wait {
+		return nil, errors.New("a libtorrent run supports a pack from one origin, without live, NAT, crashes, faults, misbehavior or viewing.wait")
 	}
 	m, err := newMachine(config)
 	if err != nil {
@@ -73,7 +76,7 @@ func RunLibtorrent(ctx context.Context, config Config, options LibtorrentOptions
 	if err := m.substituteLibtorrent(ctx, options); err != nil {
 		return nil, err
 	}
-	if err := m.runSwarm(ctx); err != nil {
+	if err := m.runSwarm(ctx, m.observeViewers); err != nil {
 		return nil, err
 	}
 	return m.collectLibtorrentMeasurements()
@@ -97,11 +100,15 @@ func (m *machine) substituteLibtorrent(ctx context.Context, options LibtorrentOp
 		return fmt.Errorf("create the torrent with %s, which needs the module libtorrent: %w\n%s", options.Python, err, output)
 	}
 	m.nodes = slices.DeleteFunc(m.nodes, func(n *node) bool { return n.id.Role == scenario.RoleCoordinator })
+	viewingStarts := m.Plan.ListViewingStarts()
 	for _, n := range m.nodes {
 		own := settings
 		own.Role, own.Address = n.id.Role, m.topology.Address(n.id).String()
 		if n.member != nil {
 			own.PackDirectory, own.CompletionPath = n.getOutputDirectory(), filepath.Join(n.recordDirectory, completionFileName)
+		}
+		if _, isViewer := viewingStarts[n.id.Index]; isViewer && n.member != nil {
+			own.StateDirectory = n.getStateDirectory()
 		}
 		n.arguments = own.buildArguments()
 	}
@@ -121,7 +128,7 @@ func (m *machine) collectLibtorrentMeasurements() (*report.Measurements, error) 
 			measurements.OriginBytes += getLastCount(observed.Samples)
 			continue
 		}
-		outcome := report.Outcome{Member: n.member.Index, Usage: observed.Usage}
+		outcome := report.Outcome{Member: n.member.Index, Usage: observed.Usage, Viewing: observed.Viewing}
 		if observed.IsVerified {
 			var completion libtorrentCompletion
 			text, err := os.ReadFile(filepath.Join(n.recordDirectory, completionFileName))
@@ -134,5 +141,7 @@ func (m *machine) collectLibtorrentMeasurements() (*report.Measurements, error) 
 		}
 		measurements.Outcomes = append(measurements.Outcomes, outcome)
 	}
+	addViewingDetails(measurements)
+	addVerdict(measurements, &state.Audit)
 	return measurements, nil
 }

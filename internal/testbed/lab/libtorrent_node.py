@@ -8,8 +8,10 @@ import json
 import os
 import random
 import sys
+import threading
 import time
 from dataclasses import dataclass
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import libtorrent
@@ -19,6 +21,10 @@ CONNECTION_TARGET = 40
 MAX_OPEN_FILE_COUNT = 8192
 ANNOUNCE_INTERVAL_SECONDS = 15.0
 ALERT_TIMEOUT_MILLISECONDS = 1000
+PIECE_POLL_SECONDS = 0.025
+DEFAULT_PRIORITY, HIGH_PRIORITY = 4, 7
+DEADLINE_PIECE_COUNT = 32
+DEADLINE_STEP_MILLISECONDS = 500
 
 
 @dataclass(frozen=True)
@@ -28,6 +34,7 @@ class Settings:
     torrent_path: str
     tracker_directory: str
     completion_path: str
+    state_directory: str  # empty unless the member plays a film
     address: str
     origin_address: str
     member_count: int
@@ -35,6 +42,7 @@ class Settings:
     origin_slots: int
     super_seeding: bool
     encrypted: bool
+    deadlines: bool
     shaped: bool
 
 
@@ -134,10 +142,54 @@ def write_completion(settings: Settings, torrent: libtorrent.torrent_handle) -> 
     Path(settings.completion_path).write_text(json.dumps(completion))
 
 
+def serve_films(settings: Settings, torrent: libtorrent.torrent_handle) -> None:
+    """Answer the two requests of the lab's players as a Pollen member does, on a daemon thread."""
+    info = libtorrent.torrent_info(settings.torrent_path)
+    files, piece_size = info.files(), settings.piece_size
+    file_indexes = {files.file_name(index): index for index in range(files.num_files())}
+
+    class FilmHandler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            name = self.path.rpartition("/")[2]
+            start, size = files.file_offset(file_indexes[name]), files.file_size(file_indexes[name])
+            pieces = range(start // piece_size, (start + size - 1) // piece_size + 1)
+            is_read = "Range" in self.headers
+            self.send_response(206 if is_read else 200)
+            self.end_headers()
+            if not is_read:
+                missing_bytes = piece_size * sum(not torrent.have_piece(piece) for piece in pieces)
+                readiness = {"file": {"path": name, "version": "1"}, "missing_bytes": missing_bytes}
+                self.wfile.write(json.dumps(readiness).encode())
+                return
+            offset = int(self.headers["Range"].removeprefix("bytes=").rstrip("-"))
+            rest = range((start + offset) // piece_size, pieces.stop)
+            torrent.clear_piece_deadlines()
+            if not settings.deadlines:
+                torrent.set_flags(libtorrent.torrent_flags.sequential_download)
+                torrent.prioritize_pieces([(piece, HIGH_PRIORITY if piece in rest else DEFAULT_PRIORITY) for piece in pieces])
+            for piece in rest:
+                if settings.deadlines:
+                    for step, later in enumerate(range(piece, min(piece + DEADLINE_PIECE_COUNT, rest.stop))):
+                        torrent.set_piece_deadline(later, step * DEADLINE_STEP_MILLISECONDS)
+                while not torrent.have_piece(piece):
+                    time.sleep(PIECE_POLL_SECONDS)
+                end = min((piece + 1) * piece_size - start, size)
+                with Path(settings.pack_directory, name).open("rb") as film:
+                    self.wfile.write(os.pread(film.fileno(), end - offset, offset))
+                offset = end
+
+    server = ThreadingHTTPServer(("127.0.0.1", 0), FilmHandler)
+    Path(settings.state_directory).mkdir(exist_ok=True)
+    Path(settings.state_directory, "player.url").write_text(f"http://127.0.0.1:{server.server_port}/film/")
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+
+
 def run_node(settings: Settings) -> None:
     """Return when a member is complete. An origin runs until it is killed."""
     session, torrent = start_session(settings)
     is_member = settings.role == "member"
+    if settings.state_directory:
+        serve_films(settings, torrent)
     tracker_entry = Path(settings.tracker_directory, settings.address)
     next_announce = float("inf")
     while True:

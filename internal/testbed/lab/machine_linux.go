@@ -81,7 +81,7 @@ func Run(ctx context.Context, config Config) (_ *Result, err error) {
 			err = errors.Join(err, m.removeDisks())
 		}
 	}()
-	if err := m.runSwarm(ctx, m.observeMembers, m.observeDashboard, m.observePlayers, m.observeSecrecy, m.compareClocks); err != nil {
+	if err := m.runSwarm(ctx, m.observeMembers, m.observeDashboard, m.observePlayers, m.observeViewers, m.observeSecrecy, m.compareClocks); err != nil {
 		return nil, err
 	}
 	return m.collectResult()
@@ -158,6 +158,9 @@ func (m *machine) createRun(ctx context.Context) error {
 		return fmt.Errorf("record directory %s is not empty", m.RecordDirectory)
 	}
 	if err := writePack(ctx, m.getSourceDirectory(), m.Plan.Scenario); err != nil {
+		return err
+	}
+	if err := writeFilmHeader(m.getSourceDirectory(), m.Plan.Scenario); err != nil {
 		return err
 	}
 	if err := m.publishBeforeStart(func() error { return m.createOperatorDirectory(ctx) }); err != nil {

@@ -70,6 +70,7 @@ func Merge(plan *scenario.Plan, results []*Result, lossTimes map[int]time.Durati
 	verdict.CheckWholeRun()
 	checkShares(plan, report.Summarize(plan, measurements), &verdict)
 	addReleaseDetails(measurements, plan, &verdict)
+	addViewingDetails(measurements)
 	addVerdict(measurements, &verdict)
 	addUnevenDetails(measurements, plan, &verdict)
 	return measurements, nil

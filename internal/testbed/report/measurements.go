@@ -49,6 +49,7 @@ type Outcome struct {
 	// loss of the member's machine.
 	Interruptions []scenario.Interval `json:"interruptions,omitempty"`
 	Playback      Playback            `json:"playback,omitzero"`
+	Viewing       Viewing             `json:"viewing,omitzero"`
 	Usage         Usage               `json:"usage,omitzero"`
 	Timing        Timing              `json:"timing,omitzero"`
 }

@@ -15,6 +15,7 @@ func (s *Scenario) ListEmulationKeys() []string {
 		"nat.routers":      len(s.NAT.Routers) > 0,
 		"nat.table_size":   s.NAT.TableSize > 0,
 		"nat.ipv6_share":   s.HasIPv6(),
+		"viewing":          s.Viewing.Share > 0,
 	}
 	addImpairment := func(table string, impairment Impairment) {
 		isUsed[table+".loss"] = impairment.Loss > 0

@@ -40,6 +40,7 @@ type Scenario struct {
 
 	Pack        Pack          `toml:"pack"`
 	Live        Live          `toml:"live"`
+	Viewing     Viewing       `toml:"viewing"`
 	Origin      Origin        `toml:"origin"`
 	Policy      Policy        `toml:"policy"`
 	Network     Network       `toml:"network"`

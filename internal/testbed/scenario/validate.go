@@ -69,6 +69,7 @@ func (s *Scenario) validateKeys(v validator) error {
 	requireRange(v, "disk.flush_delay", s.Disk.FlushDelay, 0, maxDelay)
 	requireRange(v, "pack.release", s.Pack.Release, 0, s.Deadline)
 	s.validateContent(v)
+	s.validateViewing(v)
 	s.validateNetwork(v)
 	s.validateBroadcaster(v)
 	s.validateNAT(v)
