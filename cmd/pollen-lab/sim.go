@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"runtime/debug"
 	"slices"
@@ -27,7 +28,7 @@ func newSimCommand() *cobra.Command {
 		Short: "Simulate a scenario with the product's scheduling code over modelled links",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			plan, err := loadScaledPlan(options, arguments[0], packOptions.Scale)
+			plan, err := loadScaledPlan(options, arguments[0], packOptions)
 			if err != nil {
 				return err
 			}
@@ -48,16 +49,17 @@ func newSimCommand() *cobra.Command {
 	command.Flags().Var((*config.Duration)(&packOptions.Step), "step", "time resolution for the pack; 0 derives it from the deadline")
 	command.Flags().IntVar(&packOptions.MaxSessions, "max-sessions", superseed.DefaultMaxSessions, "pack sessions per origin")
 	command.Flags().IntVar(&packOptions.Scale, "scale", 1, "model a pack with 1/`N` of its members and pieces; a power of two")
+	command.Flags().IntVar(&packOptions.PieceScale, "piece-scale", 0, "with entry swaps, keep 1/`N` of the pieces instead; a divisor of --scale")
 	command.Flags().BoolVar(&packOptions.StatesHours, "stated-hours", false, "members state their offline hours in advance")
 	return command
 }
 
-func loadScaledPlan(options scenarioOptions, path string, scale int) (*scenario.Plan, error) {
+func loadScaledPlan(options scenarioOptions, path string, packOptions sim.Options) (*scenario.Plan, error) {
 	plan, err := options.loadPlan(path)
-	if err != nil || scale == 1 {
+	if err != nil || packOptions.Scale == 1 && packOptions.PieceScale == 0 {
 		return plan, err
 	}
-	overrides, err := sim.ListScaleOverrides(plan.Scenario, scale)
+	overrides, err := sim.ListScaleOverrides(plan.Scenario, packOptions.Scale, cmp.Or(packOptions.PieceScale, packOptions.Scale))
 	if err != nil {
 		return nil, err
 	}

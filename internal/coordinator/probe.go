@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/match"
 	"pollen/internal/protocol/wire"
 )
@@ -28,6 +29,10 @@ func computeProbeBytes(current *catalog.Catalog) (byteCount int) {
 		byteCount = max(byteCount, match.ComputeProbeBytes(header.TotalSize, float64(current.Budget), current.MemberCount, header.Deadline.Sub(header.Published)))
 	}
 	return byteCount
+}
+
+func isProbed(current *catalog.Catalog, member identity.MemberID, byteCount int) bool {
+	return match.IsProbed(member, byteCount, float64(current.Budget), current.MemberCount)
 }
 
 // probe estimates an upload rate from the arrival times of padding.

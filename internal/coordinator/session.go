@@ -147,7 +147,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	}
 	registration := &wire.RegisterResponse{Versions: snapshot.Versions, ObservedAddress: conn.RemoteAddress()}
 	registration.Generation, registration.Device, registration.PositionInterval = generation, device, computePositionInterval(snapshot.Catalog)
-	if byteCount := computeProbeBytes(snapshot.Catalog); byteCount > 0 && register.Report.UploadRate == 0 {
+	if byteCount := computeProbeBytes(snapshot.Catalog); isProbed(snapshot.Catalog, session.member, byteCount) && register.Report.UploadRate == 0 {
 		session.probe, registration.ProbeBytes = &probe{roundTrip: conn.HandshakeDuration()}, byteCount
 	}
 	if c.config.ListPredecessors != nil {

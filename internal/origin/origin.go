@@ -226,6 +226,9 @@ func (o *Origin) serveConnection(ctx context.Context, conn *transport.Conn) erro
 	if request, isPatch := first.(*wire.PatchRequest); isPatch {
 		return o.patches.ServeRequest(conn, request)
 	}
+	if request, isSeed := first.(*wire.SeedRequest); isSeed {
+		return o.serveSeed(conn, request)
+	}
 	if upload, isUpload := first.(*wire.PackUpload); isUpload {
 		return o.serveUpload(conn, upload)
 	}

@@ -113,7 +113,7 @@ func (o *Origin) buildSeederConfig(current *catalog.Catalog, pack catalog.Pack) 
 		PieceCount: header.PieceCount(), TablePieceCount: header.TablePieceCount(), PieceSize: header.PieceSize,
 		Seed: header.ContentID(), ShareStart: start, ShareEnd: end, IsCorrection: header.Version > 1,
 		MemberCount: current.CountAudience(pack), Rate: o.computeRate(current), PriorityMembers: current.PriorityMembers,
-		Published: header.Published, Deadline: header.Deadline, AssistLimit: assistLimit,
+		Published: header.Published, Deadline: header.Deadline, AssistLimit: assistLimit, UsesEntrySwaps: current.UsesEntrySwaps(pack),
 		MatchedShare: float64(current.GetMatchedRescuePercent()) / 100, OtherPackBytes: otherPackBytes,
 		IsFirstChoice: func(member identity.MemberID) bool {
 			return catalog.RankOrigins(member, current.Origins)[0].Address == o.config.Address

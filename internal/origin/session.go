@@ -138,7 +138,7 @@ func (d *distribution) applyDemandLocked(s *session, demand *wire.PackDemand) er
 	}
 	s.demand, s.hasNeed = *demand, demand.HasNeed()
 	d.superSeeder.Update(time.Now(), s.member, superseed.Demand{
-		UploadRate: demand.UploadRate, MissingCount: demand.MissingCount, IsEmpty: demand.IsEmpty,
+		UploadRate: demand.UploadRate, MissingCount: demand.MissingCount, IsEmpty: demand.IsEmpty, IsBartering: demand.IsBartering,
 		IsStarved: demand.IsStarved, Shortfall: demand.Shortfall, ConfirmedShortfall: demand.Ticket.PieceCount, Candidates: demand.Candidates,
 		IsAtRisk: demand.IsAtRisk, Lag: demand.Lag, SlowLag: demand.SlowLag, DeadlineLag: demand.DeadlineLag, HasEarlierVersion: demand.IsDelta,
 	})

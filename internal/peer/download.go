@@ -132,6 +132,7 @@ func (m *memberPack) openDownload(ctx context.Context, current *catalog.Catalog,
 		Cache:                &m.cache,
 		IsInAudience:         func(member identity.MemberID) bool { return (*m.audience.Load())(member) },
 		BudgetRate:           float64(current.Budget),
+		UsesEntrySwaps:       current.UsesEntrySwaps(published),
 		Uplink:               p.endpoint.Uplink(),
 		Topology:             p.discovery,
 		Trace:                p.trace,
@@ -228,6 +229,7 @@ func (m *memberPack) runOriginClient(ctx context.Context, header *manifest.Heade
 			Endpoint: p.endpoint, Member: p.identity.Member(), Catalog: current, Header: header, Host: p.config.Host,
 			Trace: p.trace, Consumer: plannedDownload{active, p}, OnBudget: active.SetBudgetRate, OnUnserved: m.deferTurn, Logger: p.config.Logger,
 			GetRegistrationTime: p.discovery.GetRegistrationTime, OnStatus: p.endOutageDeferrals, AwaitUplink: p.viewer.AdmitPackBlock,
+			SeedRequests: active.SeedRequests(),
 		}
 		stopOriginClient := wait.StartTask(ctx, func(ctx context.Context) { originclient.Run(ctx, config) })
 		current, state = m.awaitState(ctx, func(next *catalog.Catalog, state packState) bool {

@@ -131,7 +131,7 @@ func evaluateRelease(release Release, audience scenario.Scenario) Forecast {
 	// The crash rate per hour is a property of the audience, not of the deadline.
 	audience.Crashes.PerMember *= float64(release.Deadline) / float64(audience.Deadline)
 	audience.Deadline = config.Duration(release.Deadline)
-	release.PieceSize = cmp.Or(release.PieceSize, manifest.ChooseDefaultPieceSize(release.PackSize, release.MemberCount, release.UnevenSwapsPercent > 0))
+	release.PieceSize = cmp.Or(release.PieceSize, manifest.ChooseDefaultPieceSize(release.PackSize, release.MemberCount, release.BudgetRate, release.UnevenSwapsPercent > 0))
 	m := model{Release: release, plan: audience.Expand(), weight: float64(release.MemberCount) / sampleSize}
 	packSize := float64(release.PackSize)
 	m.sortByStart()
@@ -218,6 +218,9 @@ func (m *model) findFirstTime(condition func(time.Duration) bool) time.Duration 
 // assignFirstPieces queues the members for their first piece. It returns the payload of the first copy
 // plus that of the first pieces assigned after it.
 func (m *model) assignFirstPieces() (byteCount float64) {
+	if (manifest.Header{TotalSize: m.PackSize, PieceSize: m.PieceSize}).UsesEntrySwaps(m.MemberCount, m.BudgetRate) {
+		return m.assignSeeds()
+	}
 	pieceBytes := m.weight * float64(min(int64(m.PieceSize), m.PackSize))
 	var queueEnd time.Duration
 	for index := range m.estimates {

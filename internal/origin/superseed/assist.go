@@ -29,7 +29,11 @@ const (
 // ComputeSpareEgress returns the payload that assist may take from egressBytes. It leaves one copy
 // for rescue, the first pieces of unseenCount members, and everybody's control traffic for remainingTime.
 func (c *Config) ComputeSpareEgress(egressBytes int64, unseenCount int, remainingTime time.Duration) int64 {
-	pieceBytes := c.computeShare() * float64(c.PieceCount+unseenCount) * float64(c.PieceSize)
+	pieceCount := c.PieceCount + unseenCount
+	if c.UsesEntrySwaps { // JoinBytes covers a seed, because few of so many members send a probe.
+		pieceCount = c.PieceCount
+	}
+	pieceBytes := c.computeShare() * float64(pieceCount) * float64(c.PieceSize)
 	controlBytes := float64(unseenCount)*JoinBytes + float64(c.MemberCount)*ControlRate*remainingTime.Seconds()
 	return int64(max((float64(egressBytes)-controlBytes)*assistPayloadShare-pieceBytes, 0))
 }

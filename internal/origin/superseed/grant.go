@@ -52,6 +52,8 @@ type Demand struct {
 	MissingCount int
 	// IsEmpty asks for a bootstrap piece.
 	IsEmpty bool
+	// IsBartering replaces IsEmpty while the member tries entry swaps.
+	IsBartering bool
 	// HasEarlierVersion with IsEmpty means that the member awaits the file table to learn what it keeps.
 	HasEarlierVersion bool
 	// IsStarved asks for rescue. It is ignored during initial seeding, and must be repeated afterwards.

@@ -29,6 +29,8 @@ type Config struct {
 	PieceSize       int
 	// MemberCount is the size of the roster.
 	MemberCount int
+	// UsesEntrySwaps is the result of that method of manifest.Header.
+	UsesEntrySwaps bool
 	// Rate is this origin's budget in bytes per second.
 	Rate int64
 	// Seed selects the permutation. All origins of a pack use the same one.
@@ -81,6 +83,7 @@ type Seeder struct {
 	seedQueue *seedQueue
 
 	recipients     map[identity.MemberID]*recipient // kept after Remove, so reconnecting resets no count
+	seedCounts     map[identity.MemberID]uint8
 	present        []*recipient
 	preferring     []*recipient // those whose preferred range may have unassigned pieces, oldest first
 	absentCount    int
@@ -137,6 +140,7 @@ func NewSeeder(config Config, random *rand.Rand) *Seeder {
 	s := &Seeder{
 		config: config, random: random, seedQueue: newSeedQueue(config),
 		recipients:   make(map[identity.MemberID]*recipient),
+		seedCounts:   make(map[identity.MemberID]uint8),
 		assist:       assistAccount{remainingEgress: math.MaxInt64},
 		matched:      matchedAccount{earnedBytes: float64(config.UnspentMatchedBytes), earnedUntil: config.StartTime},
 		excessRescue: rate.NewLimiter(1, 1),
@@ -151,10 +155,11 @@ func NewSeeder(config Config, random *rand.Rand) *Seeder {
 	return s
 }
 
-// SetLimits adopts the Rate, MemberCount, Published, Deadline, AssistLimit, MatchedShare, OtherPackBytes, IsFirstChoice and PriorityMembers of config.
+// SetLimits adopts the Rate, MemberCount, UsesEntrySwaps, Published, Deadline, AssistLimit, MatchedShare, OtherPackBytes, IsFirstChoice and PriorityMembers of config.
 func (s *Seeder) SetLimits(now time.Time, config Config) {
 	s.earnMatchedEgress(now)
 	s.config.Rate, s.config.MemberCount, s.config.Published = config.Rate, config.MemberCount, config.Published
+	s.config.UsesEntrySwaps = config.UsesEntrySwaps
 	s.config.Deadline, s.config.AssistLimit, s.config.PriorityMembers = config.Deadline, config.AssistLimit, config.PriorityMembers
 	s.config.IsFirstChoice, s.config.MatchedShare, s.config.OtherPackBytes = config.IsFirstChoice, config.MatchedShare, config.OtherPackBytes
 	s.fairQueue.setBudget(int64(float64(config.Rate) / s.config.computeShare())) // Members pass on the pieces of all origins.
@@ -197,8 +202,8 @@ func (s *Seeder) ComputeQueueTime() time.Duration {
 func (s *Seeder) Update(now time.Time, member identity.MemberID, demand Demand) {
 	r := s.recipients[member]
 	if r == nil {
-		s.detectNewCohort(now, demand.IsEmpty)
-		r = &recipient{member: member, arrivalOrder: len(s.recipients), presentIndex: -1}
+		s.detectNewCohort(now, demand.IsEmpty || demand.IsBartering)
+		r = &recipient{member: member, arrivalOrder: len(s.recipients), presentIndex: -1, hasBootstrapPiece: s.seedCounts[member] > 0}
 		r.assistedCount = int(math.Ceil(float64(s.config.AssistedBytes[member]) / float64(s.config.PieceSize)))
 		r.unmatchedCount = int(s.config.UnmatchedBytes[member] / int64(s.config.PieceSize))
 		s.recipients[member] = r

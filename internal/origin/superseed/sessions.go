@@ -54,7 +54,8 @@ type SessionLimit struct {
 	absenceExpiries map[identity.MemberID]time.Time
 	lastScan        time.Time
 	// lastReturn is the latest time at which a member was told to connect again.
-	lastReturn time.Time
+	lastReturn    time.Time
+	minRetryAfter time.Duration
 }
 
 // NewSessionLimit returns a limit of maxSessions for a pack with pieces of pieceSize bytes.
@@ -69,6 +70,9 @@ func (l *SessionLimit) RestoreAbsences(now time.Time, expiries map[identity.Memb
 	}
 }
 
+// SetMinRetryAfter sets the RetryAfter of every release to the result of Seeder.ComputeReturnDelay, unless that is zero.
+func (l *SessionLimit) SetMinRetryAfter(delay time.Duration) { l.minRetryAfter = delay }
+
 // IsExceeded reports whether sessionCount is above the limit.
 func (l *SessionLimit) IsExceeded(sessionCount int) bool { return sessionCount > l.maxSessions }
 
@@ -76,8 +80,8 @@ func (l *SessionLimit) IsExceeded(sessionCount int) bool { return sessionCount >
 // this origin's, in bytes per second.
 func (l *SessionLimit) ReleaseExcess(now time.Time, sessions []SessionState, budgetRate int64) (releases []SessionRelease) {
 	for _, session := range l.chooseExcess(sessions) {
-		release := SessionRelease{Member: session.Member}
-		if session.HasNeed {
+		release := SessionRelease{Member: session.Member, RetryAfter: l.minRetryAfter}
+		if session.HasNeed && l.minRetryAfter == 0 {
 			release.RetryAfter = l.scheduleReturn(now, budgetRate)
 		}
 		uploadRate := cmp.Or(session.UploadRate, wire.AssumedUploadRate)

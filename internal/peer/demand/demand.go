@@ -61,6 +61,8 @@ type Progress struct {
 	Lag Lag
 	// HasDeltaBase reports that an earlier version may have blocks of missing pieces.
 	HasDeltaBase bool
+	// MayBarter reports that the member expects its first pieces from entry swaps.
+	MayBarter bool
 	// IsPaused reports that the member cannot store pieces at present.
 	IsPaused bool
 }
@@ -74,6 +76,10 @@ func Build(now time.Time, header *manifest.Header, progress Progress, isStalled,
 	}
 	demand := wire.PackDemand{UploadRate: progress.UploadRate, MissingCount: progress.MissingCount}
 	if progress.MissingCount == 0 || !isPrimary {
+		return demand
+	}
+	if progress.MayBarter {
+		demand.IsBartering = true
 		return demand
 	}
 	demand.IsEmpty = progress.MissingCount == pieceCount

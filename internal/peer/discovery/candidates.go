@@ -51,12 +51,12 @@ func newRequestPacer() requestPacer {
 	return requestPacer{limiter: rate.NewLimiter(1, introductionBurst)}
 }
 
-func (p *requestPacer) recordAnswer(answer *wire.Candidates, uptime time.Duration) {
+func (p *requestPacer) recordAnswer(answer *wire.Candidates, uptime, minInterval time.Duration) {
 	p.shortAnswerCount++
 	if len(answer.Contacts) >= match.CandidateBatchSize {
 		p.shortAnswerCount = 0
 	}
-	p.limiter.SetLimit(rate.Every(match.ComputeIntroductionInterval(uptime, p.shortAnswerCount)))
+	p.limiter.SetLimit(rate.Every(max(match.ComputeIntroductionInterval(uptime, p.shortAnswerCount), minInterval)))
 }
 
 // selection is the input of one attempt to select a candidate.
@@ -220,13 +220,17 @@ func (s *Service) requestIntroductions(queue *candidateQueue, selection selectio
 }
 
 func (s *Service) acceptIntroductions(answer *wire.Candidates) {
-	now, uptime := time.Now(), time.Since(s.started)
+	now, uptime, current := time.Now(), time.Since(s.started), s.documents.Snapshot().Catalog
+	var minInterval time.Duration
+	if pack, isPack := current.FindContent(uint64(answer.Content)); isPack && current.UsesEntrySwaps(pack) {
+		minInterval = match.ComputeIntroductionFloor(current.CountAudience(pack), float64(current.Budget))
+	}
 	s.updateSources(func() {
 		queue := s.queues[answer.Content]
 		if queue == nil {
 			return
 		}
-		queue.recordAnswer(answer, uptime)
+		queue.recordAnswer(answer, uptime, minInterval)
 		queue.members, queue.requested, queue.expires = nil, time.Time{}, now.Add(match.ComputeCandidateLifetime(uptime))
 		for _, contact := range answer.Contacts {
 			s.book.addContact(contact, answer.Content, now)

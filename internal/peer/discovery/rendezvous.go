@@ -281,7 +281,7 @@ func (s *Service) acceptStandInCandidates(source *standIn, answer *wire.Candidat
 		if s.queues[answer.Content] == nil {
 			return
 		}
-		source.requests.recordAnswer(answer, time.Since(s.started))
+		source.requests.recordAnswer(answer, time.Since(s.started), 0)
 		for _, contact := range answer.Contacts[:min(len(answer.Contacts), wire.MaxCandidateCount)] {
 			switch {
 			case contact.Member == s.self.Member:

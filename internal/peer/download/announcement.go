@@ -29,6 +29,13 @@ const (
 	waitStarted = 2
 )
 
+// Twice the piece count plus one of these values is followed by the piece that a newcomer offers in entry swaps.
+const (
+	barterProposed = waitStarted + 1 + iota
+	barterAccepted
+	barterEnded
+)
+
 const (
 	// maxStaleDivisor bounds the unannounced part of the pieces that a partner needs.
 	maxStaleDivisor = 4
@@ -38,6 +45,8 @@ const (
 	// A bitmap of a few bytes can cost a pass over all pieces. An unmodified member sends at most 24
 	// while it gains or loses the whole pack.
 	maxSnapshotsPerSecond, maxSnapshotBurst = 10, 200
+	// maxBarterSignalBytes bounds the answers of one round to a partner that floods this member with proposals.
+	maxBarterSignalBytes = 256
 )
 
 // announcement holds the changes that one partner has not been told. In a packet
@@ -114,12 +123,22 @@ func (p *partner) Announce() []byte {
 		}
 		p.announcement.data = wire.AppendUvarints(p.announcement.data, 2*uint64(p.swarm.picker.Held().Len())+signal)
 	}
+	if len(p.barterSignals) > 0 { // They are kept apart because a snapshot replaces the pending announcement.
+		p.announcement.data, p.announcement.isForced, p.barterSignals = append(p.announcement.data, p.barterSignals...), true, nil
+	}
 	if !p.announcement.isDue(p.holdings) {
 		return nil
 	}
 	data := p.announcement.data
 	p.announcement = announcement{}
 	return data
+}
+
+func (p *partner) announceBarter(signal uint64, piece int) {
+	if len(p.barterSignals) < maxBarterSignalBytes {
+		p.barterSignals = wire.AppendUvarints(p.barterSignals, 2*uint64(p.swarm.picker.Held().Len())+signal, uint64(piece))
+	}
+	p.swarm.config.Engine.Wake()
 }
 
 // ApplyAnnouncement implements trade.Partner.
@@ -148,9 +167,11 @@ func (p *partner) ApplyAnnouncement(data []byte) error {
 	}
 	for cursor.Len() > 0 {
 		// After an error this applies one change to piece 0, and the session ends.
-		switch value := int(cursor.ReadUvarint(2*uint64(pieceCount) + waitStarted)); {
+		switch value := int(cursor.ReadUvarint(2*uint64(pieceCount) + barterEnded)); {
 		case value == 2*pieceCount:
 			return errors.New("the partner's bitmap is not at the start of its announcement")
+		case value >= 2*pieceCount+barterProposed:
+			p.applyBarterSignal(uint64(value-2*pieceCount), int(cursor.ReadUvarint(uint64(pieceCount-1))))
 		case value > 2*pieceCount:
 			p.isPartnerWaiting = value == 2*pieceCount+waitStarted
 		case value%2 == changeGained:

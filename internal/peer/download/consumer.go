@@ -97,6 +97,7 @@ func (s *swarm) computeDemand() originclient.Demand {
 		// During an import, the origin could send pieces that are already on disk.
 		IsPaused: s.isUserPaused.Load() || s.storeStatus.State == store.Paused || s.storeStatus.IsImporting,
 	}
+	demand.MayBarter = s.mayBarter(now)
 	demand.HasOpenSwaps = s.picker.Held().Len()-demand.HeldCount-demand.MissingCount > len(s.grantedPieces)
 	demand.PreferredFirst, demand.PreferredEnd = s.picker.FindPreferredRange()
 	if remaining := s.estimateRemainingTime(now); remaining > 0 {

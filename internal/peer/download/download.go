@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pollen/internal/peer/originclient"
 	"pollen/internal/peer/partners"
 	"pollen/internal/peer/picker"
 	"pollen/internal/peer/store"
@@ -58,6 +59,8 @@ type Config struct {
 	Cache                *store.Cache
 	// IsInAudience, unless nil, reports whether a member may have the pack. It must not block.
 	IsInAudience func(identity.MemberID) bool
+	// UsesEntrySwaps is the result of that method of Header.
+	UsesEntrySwaps bool
 	// BudgetRate is the origins' total budget in bytes per second.
 	BudgetRate float64
 	Uplink     Uplink
@@ -76,13 +79,14 @@ type Download struct {
 	store         *store.Store
 	swarm         *swarm // owned by the engine
 	demandChanged wait.Signal
+	seedRequests  chan originclient.SeedRequest
 	isUserPaused  atomic.Bool
 	snapshot      atomic.Pointer[progress]
 }
 
 // Open opens the store. The caller must call Run and then Close.
 func Open(config Config) (*Download, error) {
-	d := &Download{config: config, demandChanged: wait.NewSignal()}
+	d := &Download{config: config, demandChanged: wait.NewSignal(), seedRequests: make(chan originclient.SeedRequest, 1)}
 	s := &swarm{Download: d, budgetRate: config.BudgetRate, grantedPieces: map[int]bool{}}
 	var err error
 	d.store, err = store.Open(store.Config{

@@ -27,6 +27,10 @@ type partner struct {
 	delivery     deliveryMeter
 	isDeferred   bool // the last Pick left the missing pieces to faster partners
 
+	leg           *leg // nil unless the session is part of a barter
+	barterSignals []byte
+	proposalTime  time.Time // before which no barter is proposed
+
 	urgentPieces []int // that open swaps have requested
 	isSupplier   bool  // it has a missing urgent piece, or one of urgentPieces
 	isWaitedFor  bool  // it is a supplier, or the download is at its first or last pieces
@@ -106,7 +110,7 @@ func (p *partner) computeDepth(now time.Time) int {
 
 // ShouldDrain implements trade.Partner.
 func (p *partner) ShouldDrain(now time.Time) bool {
-	return !p.swarm.mayTradeWith(p.stats.Member) || p.swarm.partnerSet.ShouldDrop(now, p.record)
+	return !p.swarm.mayTradeWith(p.stats.Member) || p.leg == nil && p.swarm.partnerSet.ShouldDrop(now, p.record)
 }
 
 func (p *partner) updateRecord(now time.Time) {
@@ -117,7 +121,7 @@ func (p *partner) updateRecord(now time.Time) {
 	if p.holdings != nil {
 		p.record.SetNeed(p.swarm.picker.Held().Len()-p.holdings.Count(), tradable)
 	}
-	p.swarm.partnerSet.Observe(now, p.record, tradable && p.mayAgreeSwap(), p.stats.ReceivedBytes)
+	p.swarm.partnerSet.Observe(now, p.record, tradable && p.mayAgreeSwap() || p.leg != nil, p.stats.ReceivedBytes)
 }
 
 // mayAgreeSwap reports whether the quota and the reserve permit another swap.
@@ -130,6 +134,7 @@ func (p *partner) mayAgreeSwap() bool {
 func (p *partner) Remove() {
 	s := p.swarm
 	s.partners = slices.DeleteFunc(s.partners, func(other *partner) bool { return other == p })
+	p.dropLeg()
 	s.partnerSet.Remove(p.record)
 	if p.holdings != nil {
 		s.picker.RemovePartner(p.holdings)

@@ -45,6 +45,7 @@ type swarm struct {
 	backlogLimit, answerBacklogLimit int
 
 	urgency   urgency
+	newcomer  newcomer
 	swapMeter demand.SwapMeter
 	// tradingStart is since when the member has been trading with a piece to offer, or zero.
 	tradingStart time.Time
@@ -83,6 +84,7 @@ func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 	for _, p := range s.partners {
 		p.updateRecord(now)
 	}
+	s.planBarters(now)
 	s.planUrgentSwaps(now)
 	s.partnerSet.UpdateReserve(now, partners.ReserveTerms{IsOriginLost: s.isOriginLost, MissingCount: s.picker.MissingCount(), TimeLeft: s.config.Header.Deadline.Sub(now)})
 	s.partnerSet.AdaptTarget(now, s.readBottleneckUtilization())
@@ -98,7 +100,7 @@ func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 	if s.urgency.hasWaitingPair {
 		timers.Round = min(timers.Round, max(timers.Round/4, latencyBoundRound))
 	}
-	if s.isLatencyBound() {
+	if s.isLatencyBound() || s.countLegs() > 0 {
 		timers.Round = min(timers.Round, latencyBoundRound)
 	}
 	s.store.SetCommitInterval(2 * timers.Round)
@@ -114,7 +116,7 @@ func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 		config.RoundInterval = min(config.RoundInterval, maxInitialRound)
 	}
 	if s.isTrading() {
-		config.FreeSlots = s.partnerSet.CountDials(now, s.picker.HeldOrSkipped().Count())
+		config.FreeSlots = s.countDials(now)
 	} else {
 		config.PollInterval = timers.Stall
 	}

@@ -39,6 +39,8 @@ type Config struct {
 	// Header is that of the pack. It defaults to Catalog.Manifest.
 	Header   *manifest.Header
 	Consumer Consumer
+	// SeedRequests may be nil.
+	SeedRequests <-chan SeedRequest
 	// OnBudget, if not nil, is called with the budget of all origins in bytes per
 	// second whenever an origin states its own, which may differ from Catalog's.
 	OnBudget func(bytesPerSecond float64)
@@ -112,6 +114,7 @@ func Run(ctx context.Context, config Config) {
 	for _, l := range c.links {
 		goroutines.Go(func() { l.maintainConnection(ctx) })
 	}
+	goroutines.Go(func() { c.serveSeedRequests(ctx) })
 	if config.OnUnserved != nil {
 		goroutines.Go(func() { c.watchSupply(ctx) })
 	}

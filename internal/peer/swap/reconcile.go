@@ -29,6 +29,7 @@ func Open(ownStatement, partnerStatement Statement) (*Session, error) {
 	if (own.stale || ownStatement.IsUnverified) && (partner.stale || partnerStatement.IsUnverified) {
 		return nil, ErrUnverified
 	}
+	own.abandoned, partner.abandoned = own.abandoned || own.awaitsFragment(), partner.abandoned || partner.awaitsFragment()
 	isResumed := own.canResume(&partner) && partner.canResume(&own)
 	if isResumed {
 		own.adoptWriteOffs(&partner)

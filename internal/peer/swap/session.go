@@ -110,7 +110,7 @@ func (s *Session) HandleRequest(request *wire.Request) (Agreement, bool, error) 
 	}
 	isAnswer := s.lastRequested() > s.agreed
 	if request.Sequence < expected || request.Sequence > s.acknowledged+MaxOpen || s.closeReceived ||
-		request.Piece == NoPiece || request.IsUneven && isAnswer {
+		request.Piece == NoPiece || request.IsUneven && isAnswer || isAnswer && !s.hasSameUnit(request.Piece) {
 		return Agreement{}, false, fmt.Errorf("%w: unexpected request for swap %d", ErrProtocol, request.Sequence)
 	}
 	s.deltaRequests[request.Sequence%MaxOpen] = request.IsDelta

@@ -177,7 +177,7 @@ func (s *session) openSwapsLocked(own, remote *wire.Handshake) error {
 	}
 	now := time.Now()
 	s.lastProgress, s.stats.Member, s.stats.UploadRate = now, s.member, float64(remote.UploadRate)
-	s.stats.IsOftenRefused = remote.IsOftenRefused
+	s.stats.IsOftenRefused, s.stats.IsNewPair = remote.IsOftenRefused, swaps.IsUnused()
 	switch policy, hasUnevenPolicy := s.swarm.Swarm.(UnevenPolicy); {
 	case s.swarm.isDraining:
 	case !s.isUneven:

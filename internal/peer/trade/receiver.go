@@ -117,7 +117,7 @@ func (r *receiver) expectBlock(block *wire.Block) (position swap.Position, err e
 	err = r.updateState(func() (err error) {
 		position, err = r.swaps.ExpectBlock(block)
 		if err == nil && block.Index == 0 {
-			r.source, err = r.engine.findSwarmLocked(position.Content)
+			r.source, err = r.findSourceLocked(position.Content, position.DownloadPiece)
 		}
 		return err
 	})

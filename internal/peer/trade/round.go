@@ -145,6 +145,10 @@ func (s *session) announceHoldingsLocked() {
 // requestPiecesLocked answers the partner's requests, then makes new ones, for as long
 // as the swarm picks pieces.
 func (s *session) requestPiecesLocked(now time.Time) {
+	if partner, ok := s.partner.(BarteringPartner); ok && partner.IsBartering() {
+		s.requestFragmentLocked(now, partner)
+		return
+	}
 	for s.swaps.CanRequest() {
 		offer, isAnswer := s.swaps.Offer()
 		if isAnswer && !s.swarm.Holds(offer) || !isAnswer && now.Before(s.retryAt) {
@@ -169,6 +173,10 @@ func (s *session) buildProposal(piece wire.PieceID) swap.Swap {
 func (s *session) recordRequestLocked(requested swap.Agreement, isAgreed bool) {
 	s.reserved = append(s.reserved, requested.DownloadPiece)
 	s.requestDeltaLocked(requested.DownloadPiece)
+	s.traceRequestLocked(requested, isAgreed)
+}
+
+func (s *session) traceRequestLocked(requested swap.Agreement, isAgreed bool) {
 	s.updateStatsLocked()
 	s.tracePiece(trace.SwapRequested, swap.Position{Agreement: requested}, requested.DownloadPiece, 0)
 	if isAgreed {
@@ -178,6 +186,7 @@ func (s *session) recordRequestLocked(requested swap.Agreement, isAgreed bool) {
 
 func (s *session) updateStatsLocked() {
 	s.stats.OpenCount, s.stats.UnsentCount = len(s.swaps.Outstanding()), s.swaps.CountUnsent()
+	s.stats.IsNewPair = s.swaps.IsUnused()
 	if s.writingLastBlock {
 		s.stats.UnsentCount++
 	}

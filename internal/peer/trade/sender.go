@@ -113,7 +113,8 @@ func (s *sender) takeBlocksLocked(blockLimit int) {
 		}
 		if !s.piece.isRead() {
 			// A removed swarm leaves this nil, and the session stalls.
-			s.piece.swarm, s.piece.id = s.engine.swarms[position.Content], position.UploadPiece
+			s.piece.swarm, _ = s.findSourceLocked(position.Content, position.UploadPiece)
+			s.piece.id = position.UploadPiece
 			s.piece.isDelta = s.swaps.IsDeltaRequested()
 			return
 		}

@@ -53,6 +53,7 @@ type session struct {
 	recordedBytes     int64          // the part of stats.ReceivedBytes that swarm.deliveries has had
 	outbox            []wire.Message
 	offered           deltaExchange
+	fragments         *swarmState // of the latest entry swap, or nil
 	closeSent         bool
 	hasSentSlowSync   bool
 	hasSlowPartner    bool // it has sent wire.SlowSync

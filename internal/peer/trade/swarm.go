@@ -131,6 +131,8 @@ type PartnerStats struct {
 	IsInbound bool
 	// IsOftenRefused is the member's unverified claim in wire.Handshake.
 	IsOftenRefused bool
+	// IsNewPair is true until the pair's first swap is requested.
+	IsNewPair bool
 	// UploadRate is the unverified rate that the member advertises, in bytes per second, or zero.
 	UploadRate float64
 	// OpenCount is the number of pieces requested and not yet received.

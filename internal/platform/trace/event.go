@@ -82,6 +82,9 @@ const (
 	TradingChanged
 	// DiskSynced reports that a sync of the ledger or of received pieces began Sequence nanoseconds earlier.
 	DiskSynced
+	// PieceAssembled reports that Piece of Content, of Length bytes, is whole after its fragments arrived. It is
+	// recorded before the store learns of it. The events of swaps and grants name a fragment by its wire.PieceID.
+	PieceAssembled
 
 	kindLimit
 )

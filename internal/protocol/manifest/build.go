@@ -111,7 +111,7 @@ func Build(ctx context.Context, directory string, options BuildOptions) (*Source
 func hashFiles(ctx context.Context, directory string, table *Table, options BuildOptions) (*Source, error) {
 	previous, history := options.getPreviousHeader(), rankVersions(table, options.Previous, options.Earlier)
 	pieceSize := cmp.Or(options.PieceSize, history.choosePieceSize(options.Previous), previous.PieceSize,
-		table.growPieceSize(ChooseDefaultPieceSize(table.sumSizes(), options.MemberCount, options.HasUnevenSwaps), options))
+		table.growPieceSize(ChooseDefaultPieceSize(table.sumSizes(), options.MemberCount, float64(options.BudgetRate), options.HasUnevenSwaps), options))
 	if err := validateDataSize(table.sumSizes(), pieceSize); err != nil {
 		return nil, err
 	}

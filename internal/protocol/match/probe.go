@@ -1,6 +1,10 @@
 package match
 
-import "time"
+import (
+	"time"
+
+	"pollen/internal/protocol/identity"
+)
 
 const (
 	// MaxProbeBytes is the most padding with which a member has its upload rate measured.
@@ -11,6 +15,10 @@ const (
 	// Ingress is free but its acknowledgements, about 1/40 of it, are not. All
 	// probes together may be this many times what the budget emits by the deadline.
 	probeBudgetFactor = 2
+	// The acknowledgements of all probes delay the first copy by at most maxProbeEgressTime.
+	maxProbeEgressTime = 3 * time.Minute
+	// AcknowledgementDivisor is the size of a probe divided by that of its acknowledgements.
+	AcknowledgementDivisor = 40
 	// probeMinMemberCount is the size below which every member meets every other anyway.
 	probeMinMemberCount = 16
 )
@@ -27,4 +35,11 @@ func ComputeProbeBytes(packSize int64, budgetRate float64, memberCount int, dura
 		return 0
 	}
 	return byteCount
+}
+
+// IsProbed reports whether member is in the sample that sends probeBytes. A shorter probe for all would end within
+// slow start. The sample has enough fast members for the first copy, and the others measure their rate by trading.
+func IsProbed(member identity.MemberID, probeBytes int, budgetRate float64, memberCount int) bool {
+	egressSeconds := float64(memberCount) * float64(probeBytes) / AcknowledgementDivisor / budgetRate
+	return probeBytes > 0 && int(member)%(1+int(egressSeconds/maxProbeEgressTime.Seconds())) == 0
 }

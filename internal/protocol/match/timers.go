@@ -32,3 +32,10 @@ func ComputeCandidateLifetime(uptime time.Duration) time.Duration {
 func ComputeReportInterval(uptime time.Duration) time.Duration {
 	return min(max(uptime/8, 2*time.Second), MaximumControlInterval)
 }
+
+// ComputeIntroductionFloor returns the least sustained interval between the requests for candidates of an audience that
+// barters. Its members replace partners often until the first copy has spread, and find most of them through gossip.
+func ComputeIntroductionFloor(memberCount int, budgetRate float64) time.Duration {
+	const introductionBytes, budgetShare = 300, 0.05
+	return time.Duration(float64(memberCount) * introductionBytes / (budgetShare * budgetRate) * float64(time.Second))
+}

@@ -49,6 +49,8 @@ type PackDemand struct {
 	IsAtRisk    bool            `cbor:"153,keyasint,omitempty"`
 	// IsDelta asks for a DeltaOffer before each PackGrant.
 	IsDelta bool `cbor:"190,keyasint,omitempty"`
+	// IsBartering replaces IsEmpty while the member tries entry swaps.
+	IsBartering bool `cbor:"238,keyasint,omitempty"`
 }
 
 // Type implements Message.

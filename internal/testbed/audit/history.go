@@ -31,6 +31,7 @@ type history struct {
 	swapTimes            map[identity.MemberID][]time.Time // of the events with each partner, before the last disk fault
 
 	pieces       map[pieceKey]pieceFlags
+	fragments    map[pieceKey]bool         // verified by this process
 	heldSince    map[pieceKey]time.Time    // kept until the last disk fault
 	lossTimes    map[pieceKey]time.Time    // of the last removal, wipe or rollback that took each piece
 	requestTimes map[transferKey]time.Time // of the requests without an agreement
@@ -55,6 +56,7 @@ func newHistory(run *Run, member Member) *history {
 		member:               member,
 		result:               Result{MemberCount: 1, TracedCompletions: CompletionTimes{member.ID: math.MaxInt64}},
 		pieces:               map[pieceKey]pieceFlags{},
+		fragments:            map[pieceKey]bool{},
 		heldSince:            map[pieceKey]time.Time{},
 		lossTimes:            map[pieceKey]time.Time{},
 		requestTimes:         map[transferKey]time.Time{},
@@ -90,6 +92,7 @@ func (h *history) applyEvent(event trace.Event) {
 	h.now = time.Unix(0, event.Time)
 	h.applyDiskFaults()
 	h.applyPieceEvent(event)
+	h.applyFragmentEvent(event)
 	h.applyRollbackEvent(event)
 	h.recordSwapTime(event)
 	h.applyUnevenEvent(event)

@@ -47,10 +47,12 @@ type Result struct {
 	EventCount  int `json:"events"`
 	// GivenCount is the number of pieces sent from peer to peer, and
 	// CrossCheckedCount how many of them were also found in the taker's trace.
-	GivenCount        int              `json:"pieces_given"`
-	CrossCheckedCount int              `json:"pieces_cross_checked"`
-	SampleCount       int              `json:"counter_samples"`
-	EvidenceCounts    map[Evidence]int `json:"evidence,omitempty"`
+	GivenCount        int `json:"pieces_given"`
+	CrossCheckedCount int `json:"pieces_cross_checked"`
+	SampleCount       int `json:"counter_samples"`
+	// AssembledCount is the number of pieces that arrived in the fragments of entry swaps.
+	AssembledCount int              `json:"pieces_assembled,omitempty"`
+	EvidenceCounts map[Evidence]int `json:"evidence,omitempty"`
 	// CompleteCount is the number of true reports of completion by the deadline.
 	CompleteCount     int  `json:"complete_members"`
 	RequireCompletion bool `json:"require_completion"`
@@ -96,6 +98,7 @@ func (r *Result) Merge(other Result) {
 	r.EventCount += other.EventCount
 	r.MatchedBytes += other.MatchedBytes
 	r.GivenCount += other.GivenCount
+	r.AssembledCount += other.AssembledCount
 	r.CrossCheckedCount += other.CrossCheckedCount
 	r.SampleCount += other.SampleCount
 	r.CompleteCount += other.CompleteCount

@@ -87,6 +87,9 @@ func (h *history) agreeSwap(given transferKey, takenPiece uint64) {
 // canGive allows for pieces that were damaged, or expired from the live stream,
 // between the decision and its event.
 func (h *history) canGive(key pieceKey) bool {
+	if key.isFragment() {
+		return h.fragments[key] || h.canGive(key.getWholePiece())
+	}
 	if _, isPack := h.packs[key.content]; isPack && !h.corrupted {
 		return h.pieces[key]&pieceHeld != 0
 	}

@@ -38,7 +38,7 @@ func (m *machine) createOperatorDirectory(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err := directory.AddMembers(s.Members); err != nil || !s.HasPack() {
+	if _, err := directory.AddMembers(s.Members + s.AbsentMembers); err != nil || !s.HasPack() {
 		return err
 	}
 	_, err = directory.PublishPack(ctx, m.buildPackOptions(), m.getSourceDirectory(), manifest.BuildOptions{

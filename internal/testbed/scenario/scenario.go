@@ -23,6 +23,8 @@ type Scenario struct {
 	Name    string `toml:"-"`
 	Seed    uint64 `toml:"seed"`
 	Members int    `toml:"members"`
+	// AbsentMembers are invited besides Members, and never arrive.
+	AbsentMembers int `toml:"absent_members"`
 	// Deadline ends the run. It defaults to the end of the live stream.
 	Deadline config.Duration `toml:"deadline"`
 	// RequireCompletion makes under 90% complete a violation, however few

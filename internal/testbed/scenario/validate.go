@@ -55,6 +55,7 @@ func (v validator) requireShareSum(key string, sum float64) {
 func (s *Scenario) validateKeys(v validator) error {
 	requireRange(v, "members", s.Members, 1, MaxMembers)
 	requireRange(v, "deadline", s.Deadline, minDuration, MaxDuration)
+	requireRange(v, "absent_members", s.AbsentMembers, 0, MaxMembers)
 	requireRange(v, "regions", s.Regions, 1, max(1, s.Members))
 	requireRange(v, "coordinators", s.Coordinators, 1, config.MaxServerCount)
 	requireRange(v, "origin.matched_rescue_percent", s.Origin.MatchedRescuePercent, 0, 100)

@@ -18,19 +18,17 @@ const (
 // pairs of one color run in parallel. The order of the colors alternates, so that none has priority.
 func (s *swarm) agreeSwaps() {
 	s.visitActive(s.updateReserve)
-	colors := slices.All(s.pairsByColor)
+	colors := slices.Clone(s.pairsByColor)
 	if s.stepIndex%2 == 1 {
-		colors = slices.Backward(s.pairsByColor)
+		slices.Reverse(colors)
 	}
-	for _, pairs := range colors {
-		visitChunks(pairs, func(chunk []*pair) {
-			buffers := s.pool.takeBuffers()
-			defer s.pool.returnBuffers(buffers)
-			for _, p := range chunk {
-				s.refillQueues(p, buffers)
-			}
-		})
-	}
+	visitPhases(colors, func(_ int, pairs []*pair) {
+		buffers := s.pool.takeBuffers()
+		defer s.pool.returnBuffers(buffers)
+		for _, p := range pairs {
+			s.refillQueues(p, buffers)
+		}
+	})
 }
 
 // refillQueues agrees enough swaps to keep the pair busy for this step, if both have the pieces.

@@ -142,9 +142,11 @@ func (c *coordination) registerMember(m *member) {
 
 // probeUplink measures the upload rate of m, if it is unknown and the job allows a probe.
 func (s *swarm) probeUplink(m *member) {
-	if byteCount := match.ComputeProbeBytes(s.parameters.PackSize, s.parameters.BudgetRate, len(s.members), s.plan.Deadline()); byteCount > 0 && m.measuredRate == 0 {
+	memberCount := len(s.members) * s.scale
+	byteCount := match.ComputeProbeBytes(s.parameters.PackSize, s.parameters.BudgetRate, memberCount, s.plan.Deadline())
+	if m.measuredRate == 0 && match.IsProbed(m.plan.ID(), byteCount, s.parameters.BudgetRate, memberCount) {
 		s.setMeasuredRate(m, m.capacity)
-		s.measurements.CoordinatorBytes += int64(byteCount / acknowledgementDivisor)
+		s.measurements.CoordinatorBytes += int64(byteCount / match.AcknowledgementDivisor)
 	}
 }
 
@@ -188,7 +190,7 @@ func (c *coordination) requestIntroductions(m *member, skip func(identity.Member
 		state.shortAnswerCount = 0
 	}
 	uptime := s.now - m.started
-	state.limiter.SetLimitAt(toTime(s.now), rate.Every(match.ComputeIntroductionInterval(uptime, state.shortAnswerCount)))
+	state.limiter.SetLimitAt(toTime(s.now), rate.Every(max(match.ComputeIntroductionInterval(uptime, state.shortAnswerCount), s.computeIntroductionFloor())))
 	state.expiry = s.now + match.ComputeCandidateLifetime(uptime)
 	s.measurements.CoordinatorBytes += introductionBytes
 }

@@ -27,6 +27,7 @@ type pair struct {
 	stalledFor time.Duration
 	// isDrained is set if the pair could not agree as many swaps as its rate allows.
 	isDrained bool
+	barter    *barter // nil unless the pair makes entry swaps
 	// The pair is swarm.pairsByColor[color][index]. Pairs of one color have no member in common.
 	color, index int
 }
@@ -39,12 +40,11 @@ type link struct {
 	reverse        *link
 	record         *partners.Partner
 
-	// rateOffers is the owner's fair share in bytes per second, by allocation pass.
-	rateOffers [allocationPassCount]float64
+	// rateOffer is the owner's fair share in the last step, and grant its allocation, in bytes per second.
+	rateOffer, grant float64
+	partnerIndex     int
 	// weight multiplies the owner's fair share.
 	weight float64
-	// demand is the rate that the pair could use in this step, and grant is the owner's allocation.
-	demand, grant float64
 
 	// queue holds the pieces that the owner takes in the agreed swaps, oldest first.
 	queue []int32
@@ -77,7 +77,7 @@ func (s *swarm) connectPair(dialer, listener *member, readyAt time.Duration) {
 		if owner.route.HasScarcePath(partner.route) || partner.capacity > expediteRatio*owner.capacity {
 			end.weight = expeditedWeight
 		}
-		end.rateOffers[allocationPassCount-1] = owner.fairShare
+		end.rateOffer, end.partnerIndex = owner.fairShare, partner.index
 		owner.links, owner.holders = append(owner.links, end), append(owner.holders, partner.announced.Words())
 		owner.edges = append(owner.edges, edge{partner, p.color})
 		owner.mayDropPartner = true
@@ -103,6 +103,9 @@ func (s *swarm) findFreeColor(members [2]*member) int {
 
 // disconnectPair removes p. Its agreed swaps are abandoned, and the bytes of a half-done swap are lost.
 func (s *swarm) disconnectPair(p *pair) {
+	if p.barter != nil {
+		s.cancelBarter(p.barter)
+	}
 	for side := range p.ends {
 		end, owner := &p.ends[side], p.ends[side].owner
 		s.recordDelivery(end)

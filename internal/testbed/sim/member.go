@@ -20,6 +20,7 @@ import (
 type member struct {
 	node
 	process
+	index    int // in swarm.members
 	plan     *scenario.Member
 	behavior behaviorModel
 	route    wire.Route
@@ -82,6 +83,7 @@ type process struct {
 	formerPartners []*member // most recent first
 	discovery      discovery
 	client         originClient
+	entry          entryState
 	uneven         unevenState
 	deliveries     deliveryState
 }
@@ -89,7 +91,7 @@ type process struct {
 func (s *swarm) newMember(plan *scenario.Member) member {
 	loss := s.plan.Scenario.Links[plan.Class].Impairment.ApplyDefaults(s.plan.Scenario.Network.Impairment).Loss
 	return member{
-		plan: plan, route: s.plan.DescribeRoute(plan), behavior: describeBehavior(plan.Behavior, s.pieceSize), origins: s.rankOrigins(plan.ID()),
+		index: plan.Index, plan: plan, route: s.plan.DescribeRoute(plan), behavior: describeBehavior(plan.Behavior, s.pieceSize), origins: s.rankOrigins(plan.ID()),
 		entries: entries.Table{Scale: s.plan.Scenario.NAT.EntryRateScale}, searchedPortCount: s.countSearchedPorts(plan),
 		random:   rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64())),
 		capacity: min(plan.Upload, plan.Download) * payloadShare * (1 - loss), loss: loss, bound: s.plan.Bound(plan),

@@ -35,7 +35,4 @@ const (
 
 	// handshakeBytes is what each side of a new session sends, apart from its bitmap.
 	handshakeBytes = 5000
-
-	// acknowledgementDivisor is the size of a rate probe divided by that of its acknowledgements.
-	acknowledgementDivisor = 40
 )

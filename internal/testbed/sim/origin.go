@@ -64,7 +64,7 @@ func (o *origin) start() {
 	s, settings := o.swarm, o.swarm.plan.Scenario.Origin
 	o.isRunning, o.held = true, cmp.Or(o.held, bitmap.New(s.pieceCount))
 	config := superseed.Config{
-		PieceCount: s.pieceCount, PieceSize: s.parameters.PieceSize, MemberCount: len(s.members), Rate: o.rate,
+		PieceCount: s.pieceCount, PieceSize: s.parameters.PieceSize, MemberCount: len(s.members), UsesEntrySwaps: s.usesEntrySwaps, Rate: o.rate,
 		ShareStart: float64(o.index) / float64(settings.Count), ShareEnd: float64(o.index+1) / float64(settings.Count),
 		PieceRanks: s.rankPieces(), MatchedShare: float64(settings.MatchedRescuePercent) / 100 / float64(s.scale),
 		Seed: s.plan.Scenario.Seed, Delivered: o.held, StartTime: toTime(s.now), Published: s.header.Published, Deadline: s.header.Deadline,
@@ -170,6 +170,8 @@ func (o *origin) startTransfer(grant superseed.Grant) {
 	o.chargeBytes(int(wireBytes))
 	if grant.Reason == superseed.GrantAssist || grant.Reason == superseed.GrantMatched {
 		o.bucket.Charge(toTime(o.now), (s.scale-1)*int(wireBytes))
+	} else if grant.Reason != superseed.GrantSeeding { // Each member gets those by the piece.
+		o.chargeBytes((s.scale/s.pieceScale - 1) * int(wireBytes))
 	}
 	s.counters.grants[grant.Reason]++
 	firstByte := o.now + s.plan.ServerDelay() + m.plan.Delay + queueingDelay
@@ -232,7 +234,7 @@ func (o *origin) sampleHoldings() {
 // checkBudget allows the bucket's burst, and one piece because a piece is charged as a whole.
 func (o *origin) checkBudget() {
 	s := o.swarm
-	limit := float64(o.rate)*s.step.Seconds() + float64(o.bucket.Limits().Burst) + s.pieceSize/originPayloadShare
+	limit := float64(o.rate)*s.step.Seconds() + float64(o.bucket.Limits().Burst) + float64(s.scale/s.pieceScale)*s.pieceSize/originPayloadShare
 	if float64(o.stepBytes) > limit {
 		s.measurements.AddViolation(fmt.Sprintf("origin %d sent %d bytes in the step at %v, over its limit of %.0f", o.index, o.stepBytes, s.now, limit))
 	}

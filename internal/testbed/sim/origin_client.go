@@ -37,6 +37,7 @@ func (s *swarm) observeProgress(m *member, now time.Duration) {
 		SwapRate:  client.swapMeter.ReadRate(toTime(now), &s.header), Schedule: m.statedSchedule,
 		Ticket: m.deliveries.ticket, MemberCount: len(s.members) * s.scale, GrantedCount: m.grantedCount, Hours: s.observeHours(m, now),
 	}
+	client.progress.MayBarter = s.mayBarter(m, now)
 	if allowsRescue {
 		client.progress.MatchedShare = float64(s.plan.Scenario.Origin.MatchedRescuePercent) / 100
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -9,22 +10,36 @@ import (
 )
 
 // chunkSize is the number of items that a goroutine takes at a time in a parallel phase.
-const chunkSize = 64
+const chunkSize = 32
 
-// visitChunks divides items among all cores and returns when every chunk has been visited.
-func visitChunks[T any](items []T, visit func(chunk []T)) {
-	var takenCount atomic.Int64
+// visitPhases divides the items of each phase among all cores, and starts a phase when the previous one has ended.
+// The workers spin between phases, most of which are shorter than the time that it takes to wake a thread.
+func visitPhases[T any](phases [][]T, visit func(phase int, chunk []T)) {
+	type task struct {
+		phase, earlierCount int // earlierCount tasks belong to earlier phases
+		items               []T
+	}
+	var tasks []task
+	widestCount := 0
+	for phase, items := range phases {
+		earlierCount := len(tasks)
+		for chunk := range slices.Chunk(items, chunkSize) {
+			tasks = append(tasks, task{phase, earlierCount, chunk})
+		}
+		widestCount = max(widestCount, len(items)/chunkSize)
+	}
+	var takenCount, finishedCount atomic.Int64
 	visitRemaining := func() {
-		for {
-			start := int(takenCount.Add(chunkSize)) - chunkSize
-			if start >= len(items) {
-				return
+		for index := int(takenCount.Add(1)) - 1; index < len(tasks); index = int(takenCount.Add(1)) - 1 {
+			for int(finishedCount.Load()) < tasks[index].earlierCount {
+				runtime.Gosched()
 			}
-			visit(items[start:min(start+chunkSize, len(items))])
+			visit(tasks[index].phase, tasks[index].items)
+			finishedCount.Add(1)
 		}
 	}
 	var workers sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), len(items)/chunkSize) - 1 {
+	for range min(runtime.GOMAXPROCS(0), widestCount) - 1 {
 		workers.Go(visitRemaining)
 	}
 	visitRemaining()
@@ -34,9 +49,14 @@ func visitChunks[T any](items []T, visit func(chunk []T)) {
 // visitActive calls visit for every active member, in parallel. visit may write only the member's
 // own state, and only the parts that no other call of the same phase reads.
 func (s *swarm) visitActive(visit func(*member)) {
-	visitChunks(s.active, func(members []*member) {
+	s.visitActiveRepeatedly(1, func(m *member, _ int) { visit(m) })
+}
+
+// visitActiveRepeatedly is passCount calls of visitActive.
+func (s *swarm) visitActiveRepeatedly(passCount int, visit func(m *member, pass int)) {
+	visitPhases(slices.Repeat([][]*member{s.active}, passCount), func(pass int, members []*member) {
 		for _, m := range members {
-			visit(m)
+			visit(m, pass)
 		}
 	})
 }

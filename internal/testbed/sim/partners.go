@@ -30,7 +30,7 @@ func (s *swarm) observePartners(m *member) {
 	}
 	m.meanRate += (m.swapBytes/s.step.Seconds() - m.meanRate) * min(1, float64(s.step)/float64(m.partners.Timers().Rotation))
 	for _, l := range m.links {
-		m.partners.Observe(now, l.record, len(l.queue) > 0 || !l.isDrained, int64(l.receivedBytes))
+		m.partners.Observe(now, l.record, len(l.queue) > 0 || !l.isDrained || l.barter != nil, int64(l.receivedBytes))
 	}
 	packSize := int64(s.plan.Scenario.Pack.Size)
 	m.partners.UpdateQuota(now, partners.QuotaTerms{
@@ -67,7 +67,7 @@ func (s *swarm) shouldDrop(l *link, now time.Time) bool {
 	if l.stalledFor > 0 && (l.stalledFor >= l.owner.partners.Timers().Stall || l.partner.behavior.isDetected || l.owner.diskFullCount > 0) {
 		return true
 	}
-	return l.owner.neighbors == nil && l.owner.partners.ShouldDrop(now, l.record)
+	return l.owner.neighbors == nil && l.barter == nil && l.owner.partners.ShouldDrop(now, l.record)
 }
 
 func (s *swarm) dropPartners(m *member) {
@@ -115,7 +115,7 @@ func (s *swarm) fillFreeSlots(m *member) {
 		s.connectNeighbors(m)
 		return
 	}
-	freeSlotCount := m.partners.CountDials(toTime(s.now), m.held.Count())
+	freeSlotCount := s.countDials(m)
 	m.discovery.dialTime = max(m.discovery.dialTime, s.now)
 	for attempts := attemptsPerFreeSlot * freeSlotCount; attempts > 0 && freeSlotCount > 0 && m.discovery.dialTime < s.now+s.step; attempts-- {
 		candidate := s.coordination.findCandidate(m)

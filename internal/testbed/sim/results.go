@@ -18,6 +18,7 @@ type counters struct {
 	portSearches                            int
 	originHandshakes                        int
 	halfDoneSwaps                           int
+	seeds                                   int
 	lostPieces                              int
 	unevenIntroductions, unevenControlBytes int
 	// memberSteps counts the active members of every step, and partnerSteps their partners.
@@ -125,6 +126,7 @@ func (s *swarm) collectMeasurements() *report.Measurements {
 	if s.plan.Scenario.UnevenSwapsPercent > 0 {
 		s.addUnevenDetails(result)
 	}
+	s.addEntryDetails(result)
 	s.addLiarDetails(result)
 	return result
 }

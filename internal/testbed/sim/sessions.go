@@ -76,7 +76,7 @@ func (o *origin) updateSession(m *member) {
 	session.schedule.RecordDemand(toTime(o.now), next)
 	o.controlBytes += acknowledgementBytes
 	o.superSeeder.Update(toTime(o.now), m.plan.ID(), superseed.Demand{
-		UploadRate: next.UploadRate, MissingCount: next.MissingCount, IsEmpty: next.IsEmpty,
+		UploadRate: next.UploadRate, MissingCount: next.MissingCount, IsEmpty: next.IsEmpty, IsBartering: next.IsBartering,
 		IsStarved: next.IsStarved, Shortfall: next.Shortfall, ConfirmedShortfall: next.Ticket.PieceCount, Candidates: next.Candidates,
 		IsAtRisk: next.IsAtRisk, Lag: next.Lag, SlowLag: next.SlowLag, DeadlineLag: next.DeadlineLag,
 	})
@@ -125,7 +125,7 @@ func (o *origin) openSession(m *member) {
 	session.serial, session.index = o.swarm.counters.originHandshakes, len(o.connected)
 	o.connected = append(o.connected, m)
 	o.sessionLimit.RecordConnection(m.plan.ID())
-	o.controlBytes += superseed.ReconnectBytes
+	o.controlBytes += o.swarm.scale * superseed.ReconnectBytes
 	session.schedule = demand.NewSchedule(o.swarm.parameters.PieceSize, o.swarm.pieceCount)
 }
 
@@ -144,6 +144,7 @@ func (o *origin) closeSession(m *member) {
 
 func (o *origin) enforceSessionLimit() {
 	if o.sessionLimit.IsExceeded(len(o.connected)) {
+		o.sessionLimit.SetMinRetryAfter(o.superSeeder.ComputeReturnDelay())
 		for _, release := range o.sessionLimit.ReleaseExcess(toTime(o.now), o.describeSessions(), o.rate) {
 			o.releaseSession(o.swarm.getMember(release.Member), release.RetryAfter)
 		}

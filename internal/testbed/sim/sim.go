@@ -42,6 +42,8 @@ type Options struct {
 	MaxSessions int
 	// Scale is the argument of ListScaleOverrides, if the plan has those. It divides MaxSessions.
 	Scale int
+	// PieceScale is the other argument of ListScaleOverrides. Zero means Scale.
+	PieceScale int
 	// StatesHours makes every member state its offline hours in advance.
 	StatesHours bool
 	// OnProgress, if set, is called report.ThroughputIntervalCount times over the run.
@@ -60,9 +62,10 @@ type swarm struct {
 	maxSessions int
 	statesHours bool
 	pieceSize   float64
-	// scale is the number of the full job's members, and of its pieces, that each simulated one stands for.
-	scale  int
-	random *rand.Rand // for the serial phases only
+	// Each simulated member stands for scale of the full job's, and each piece for pieceScale.
+	scale, pieceScale int
+	usesEntrySwaps    bool
+	random            *rand.Rand // for the serial phases only
 
 	now, step       time.Duration
 	stepIndex       int
@@ -76,6 +79,7 @@ type swarm struct {
 	origins      []*origin
 	coordination coordination
 
+	uplinks
 	pool         bufferPool
 	counters     counters
 	measurements report.Measurements
@@ -91,7 +95,7 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*report.Mea
 		return nil, fmt.Errorf("the session limit is %d, expected a positive number", options.MaxSessions)
 	}
 	scale := max(options.Scale, 1)
-	s := newSwarm(plan, step, max(cmp.Or(options.MaxSessions, superseed.DefaultMaxSessions)/scale, 1), scale)
+	s := newSwarm(plan, step, max(cmp.Or(options.MaxSessions, superseed.DefaultMaxSessions)/scale, 1), scale, cmp.Or(options.PieceScale, scale))
 	s.statesHours = options.StatesHours
 	if options.StatesHours {
 		for index := range s.members {
@@ -124,17 +128,19 @@ func chooseStep(deadline time.Duration) time.Duration {
 	return max(time.Duration(math.Sqrt(deadline.Seconds())*float64(stepPerRootSecond)), deadline/maxDefaultStepCount)
 }
 
-func newSwarm(plan *scenario.Plan, step time.Duration, maxSessions, scale int) *swarm {
+func newSwarm(plan *scenario.Plan, step time.Duration, maxSessions, scale, pieceScale int) *swarm {
 	packSize := int64(plan.Scenario.Pack.Size)
 	pieceSize := choosePieceSize(plan.Scenario)
 	header := manifest.Header{TotalSize: packSize, PieceSize: pieceSize, Published: toTime(0), Deadline: toTime(plan.Deadline())}
 	s := &swarm{
-		plan: plan, scale: scale, step: step, maxSessions: maxSessions, random: rand.New(plan.Scenario.NewSource("sim")),
+		plan: plan, scale: scale, pieceScale: pieceScale, step: step, maxSessions: maxSessions, random: rand.New(plan.Scenario.NewSource("sim")),
 		parameters: partners.Parameters{PackSize: packSize, PieceSize: pieceSize, BudgetRate: plan.Scenario.BudgetRate()},
 		header:     header, content: wire.ContentID(header.ContentID()), pieceCount: header.PieceCount(), pieceSize: float64(pieceSize),
 		members:      make([]member, len(plan.Members)),
 		measurements: report.Measurements{Mode: report.ModeSimulated},
 	}
+	fullHeader := manifest.Header{TotalSize: packSize, PieceSize: pieceSize / pieceScale}
+	s.usesEntrySwaps = fullHeader.UsesEntrySwaps(len(s.members)*scale+plan.Scenario.AbsentMembers, s.parameters.BudgetRate)
 	s.files = plan.Scenario.DrawFiles()
 	s.fileRanks = manifest.RankFiles(s.files, plan.Scenario.Pack.ListOrder())
 	for index := range plan.Scenario.Origin.Count {
@@ -152,6 +158,7 @@ func (s *swarm) runStep() {
 	s.applyEvents()
 	s.maintainPartners()
 	s.reportDeliveries()
+	s.runBarters()
 	s.runUnevenSwaps()
 	s.agreeSwaps()
 	s.transferPieces()

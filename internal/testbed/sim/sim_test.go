@@ -158,7 +158,7 @@ func TestReleasedMembersReturnForTheirFirstPiece(t *testing.T) {
 }
 
 func TestDemandExpiresWhileTheOriginIsUnreachable(t *testing.T) {
-	s := newSwarm(expandScenario(t), time.Second, superseed.DefaultMaxSessions, 1)
+	s := newSwarm(expandScenario(t), time.Second, superseed.DefaultMaxSessions, 1, 1)
 	s.applyEvents()
 	m := s.active[0]
 	s.observeProgress(m, 0)
@@ -172,7 +172,7 @@ func TestDemandExpiresWhileTheOriginIsUnreachable(t *testing.T) {
 }
 
 func TestOpenSwapsStayWithinTheBacklogLimit(t *testing.T) {
-	s := newSwarm(expandScenario(t, "network.rate_scale=0.04"), 500*time.Millisecond, superseed.DefaultMaxSessions, 1)
+	s := newSwarm(expandScenario(t, "network.rate_scale=0.04"), 500*time.Millisecond, superseed.DefaultMaxSessions, 1, 1)
 	mostOpen := 0
 	for range 100 {
 		s.runStep()
@@ -183,7 +183,7 @@ func TestOpenSwapsStayWithinTheBacklogLimit(t *testing.T) {
 }
 
 func TestStalledMemberTakesAReservedPieceFromTheOrigin(t *testing.T) {
-	s := newSwarm(expandScenario(t), time.Second, superseed.DefaultMaxSessions, 1)
+	s := newSwarm(expandScenario(t), time.Second, superseed.DefaultMaxSessions, 1, 1)
 	s.applyEvents()
 	m, grant := s.active[0], superseed.Grant{Piece: 7}
 	s.connectPair(m, s.active[1], 0)
@@ -248,7 +248,7 @@ func TestChecksReportPlantedViolations(t *testing.T) {
 		"piece balance": func(s *swarm) { s.active[0].swappedCount++ },
 		"budget":        func(s *swarm) { s.origins[0].stepBytes = 2 * int(s.origins[0].rate); s.origins[0].checkBudget() },
 	} {
-		s := newSwarm(expandScenario(t), time.Second, superseed.DefaultMaxSessions, 1)
+		s := newSwarm(expandScenario(t), time.Second, superseed.DefaultMaxSessions, 1, 1)
 		s.runStep()
 		plant(s)
 		if actual := s.collectMeasurements().Violations; len(actual) != 1 {
@@ -259,15 +259,15 @@ func TestChecksReportPlantedViolations(t *testing.T) {
 
 func TestComputeFairShare(t *testing.T) {
 	for expected, grants := range map[float64][]float64{12: nil, 4: {9, 9, 9}, 6: {1, 5, 50}, 11: {1, 2}} {
-		var links []*link
+		var flows []flow
 		for _, grant := range grants {
-			links = append(links, &link{grant: grant, weight: 1})
+			flows = append(flows, flow{grant: grant, weight: 1})
 		}
-		if actual := computeFairShare(links, 12); actual != expected {
+		if actual := computeFairShare(flows, 12); actual != expected {
 			t.Errorf("computeFairShare(%v, 12) = %v, expected %v", grants, actual, expected)
 		}
 	}
-	if actual := computeFairShare([]*link{{grant: 50, weight: 4}, {grant: 50, weight: 1}, {grant: 2, weight: 4}}, 12); actual != 2 {
+	if actual := computeFairShare([]flow{{grant: 50, weight: 4}, {grant: 50, weight: 1}, {grant: 2, weight: 4}}, 12); actual != 2 {
 		t.Errorf("with weights of 4, 1 and 4: actual share %v, expected 2", actual)
 	}
 }

@@ -13,7 +13,7 @@ import (
 func (s *swarm) recordTiming() {
 	var mutex sync.Mutex
 	var total report.ActivityTimes
-	visitChunks(s.active, func(members []*member) {
+	visitPhases([][]*member{s.active}, func(_ int, members []*member) {
 		var chunkTotal report.ActivityTimes
 		for _, m := range members {
 			if m.isOnline() && m.plan.Behavior == scenario.Honest {

@@ -15,10 +15,36 @@ const (
 
 // transferPieces divides every uplink among its pairs and delivers what they exchange in this step.
 func (s *swarm) transferPieces() {
-	for pass := range allocationPassCount {
-		s.visitActive(func(m *member) { s.allocateUplink(m, pass) })
+	if s.allocations == nil {
+		s.allocations, s.fairShares = make([]allocation, len(s.members)), [2][]float64{make([]float64, len(s.members)), make([]float64, len(s.members))}
 	}
-	s.visitActive(s.receivePieces)
+	s.visitActiveRepeatedly(allocationPassCount+1, func(m *member, pass int) {
+		if pass < allocationPassCount {
+			s.allocateUplink(m, pass)
+		} else {
+			s.receivePieces(m)
+		}
+	})
+}
+
+// uplinks is the state of the allocation, by member index. It repeats fields of members and links
+// in dense arrays, so that only the first and the last pass take a cache miss for each link.
+type uplinks struct {
+	allocations []allocation
+	fairShares  [2][]float64 // by the parity of the pass
+}
+
+// allocation is one member's uplink in this step.
+type allocation struct {
+	capacity float64
+	flows    []flow // one for each link
+}
+
+// flow is one link in the allocation. demand is the rate that the pair could use in this step.
+type flow struct {
+	demand, grant         float64
+	weight, partnerWeight float32
+	partnerIndex          int
 }
 
 // computeDemand returns the mean rate over this step that the pair could reach on idle links.
@@ -32,38 +58,53 @@ func (s *swarm) computeDemand(l *link) float64 {
 	return (1 + min(queuedBytes, l.byteLimit-l.receivedBytes, l.computeWindowLimit(duration, s.pieceSize))) / s.step.Seconds()
 }
 
-// allocateUplink reads the partners' offers of the previous pass and writes those of m for this one.
+// allocateUplink reads the partners' fair shares of the previous pass and writes that of m for this one.
 func (s *swarm) allocateUplink(m *member, pass int) {
-	previousPass := (pass + allocationPassCount - 1) % allocationPassCount
-	for _, l := range m.links {
-		if pass == 0 {
-			l.demand = s.computeDemand(l)
+	a := &s.allocations[m.index]
+	if pass == 0 {
+		a.capacity, a.flows = m.capacity*max(1-s.computeUnevenShare(m)-s.computeOriginUploadShare(m), 0), a.flows[:0]
+		for _, l := range m.links {
+			demand := s.computeDemand(l)
+			a.flows = append(a.flows, flow{demand, min(demand, l.reverse.rateOffer), float32(l.weight), float32(l.reverse.weight), l.partnerIndex})
 		}
-		l.grant = min(l.demand, l.reverse.rateOffers[previousPass])
+	} else {
+		previousShares := s.fairShares[(pass-1)%2]
+		for index := range a.flows {
+			f := &a.flows[index]
+			f.grant = min(f.demand, float64(f.partnerWeight)*previousShares[f.partnerIndex])
+		}
 	}
-	m.fairShare = computeFairShare(m.links, m.capacity*max(1-s.computeUnevenShare(m)-s.computeOriginUploadShare(m), 0))
-	for _, l := range m.links {
-		l.grant, l.rateOffers[pass] = min(l.grant, l.weight*m.fairShare), l.weight*m.fairShare
+	share := computeFairShare(a.flows, a.capacity)
+	s.fairShares[pass%2][m.index] = share
+	if pass == allocationPassCount-1 {
+		m.fairShare = share
+		for index, l := range m.links {
+			l.grant, l.rateOffer = min(a.flows[index].grant, l.weight*share), l.weight*share
+		}
 	}
 }
 
 // computeFairShare returns the cap on each link's grant, for a weight of 1, at which the grants add up
 // to capacity. If they add up to less, it returns the largest grant plus the spare capacity.
-func computeFairShare(links []*link, capacity float64) float64 {
+func computeFairShare(flows []flow, capacity float64) float64 {
 	var previousWeight float64
-	for _, l := range links {
-		previousWeight += l.weight
+	for index := range flows {
+		previousWeight += float64(flows[index].weight)
 	}
 	for share := capacity / max(previousWeight, 1); ; {
-		spare, largest, cappedWeight := capacity, 0.0, 0.0
-		for _, l := range links {
-			if l.grant > share*l.weight {
-				cappedWeight += l.weight
+		spare, cappedWeight := capacity, 0.0
+		for index := range flows {
+			if grant, weight := flows[index].grant, float64(flows[index].weight); grant > share*weight {
+				cappedWeight += weight
 			} else {
-				spare, largest = spare-l.grant, max(largest, l.grant/l.weight)
+				spare -= grant
 			}
 		}
 		if cappedWeight == 0 {
+			var largest float64
+			for _, f := range flows {
+				largest = max(largest, f.grant/float64(f.weight))
+			}
 			return largest + spare
 		}
 		if cappedWeight >= previousWeight {

@@ -63,7 +63,7 @@ func (s *swarm) runUnevenSwaps() {
 	for ; s.nextUnevenRound <= s.now; s.nextUnevenRound += uneven.ComputeInterval(&s.header) {
 		for index := range s.coordination.nodes {
 			if c := &s.coordination.nodes[index]; c.isOnline() {
-				pairLimit := uneven.ComputePairLimit(len(s.members)) / len(s.coordination.nodes) / s.scale
+				pairLimit := uneven.ComputePairLimit(len(s.members)) / len(s.coordination.nodes) / s.pieceScale
 				c.scheduler.PlanRound(toTime(s.nextUnevenRound), &s.header, pairLimit, s.introduceDonor)
 			}
 		}
@@ -83,7 +83,7 @@ func (s *swarm) computeUnevenTerms(m *member) {
 	if m.behavior.claimsNeed {
 		terms = wire.UnevenTerms{Shortfall: uint32(1 + s.pieceCount/falseUnevenDivisor), HourlyCount: uneven.MaxHourlyCount, Priority: math.MaxUint32}
 	}
-	terms.HourlyCount = min(terms.HourlyCount, uint32(uneven.MaxHourlyCount/s.scale))
+	terms.HourlyCount = min(terms.HourlyCount, uint32(uneven.MaxHourlyCount/s.pieceScale))
 	terms.Content = s.content
 	m.uneven.terms = terms
 }
@@ -149,7 +149,7 @@ func (s *swarm) introduceDonor(donor, recipient identity.MemberID) {
 		if m == swap.recipient && !uneven.NeedsDonorContact(m.route) {
 			continue
 		}
-		byteCount := s.scale * compactContactBytes
+		byteCount := s.pieceScale * compactContactBytes
 		if source := swap.donor.discovery.coordinator; m.uneven.lastMessage != s.nextUnevenRound || m.uneven.lastSource != source {
 			m.uneven.lastMessage, m.uneven.lastSource = s.nextUnevenRound, source
 			byteCount += messageBytes
@@ -218,9 +218,9 @@ func (s *swarm) reserveUnevenPieces(m *member) {
 	}
 	buffers := s.pool.takeBuffers()
 	defer s.pool.returnBuffers(buffers)
-	// A piece stands for s.scale of the full job's, each with a session of its own.
-	recipientBytes := s.pieceSize + float64(s.scale*handshakeBytes)
-	donorBytes := recipientBytes + uneven.ExtraPieceCount*s.pieceSize + float64(s.scale*bitmap.MaxEncodedSize(s.scale*s.pieceCount))
+	// A piece stands for s.pieceScale of the full job's, each with a session of its own.
+	recipientBytes := s.pieceSize + float64(s.pieceScale*handshakeBytes)
+	donorBytes := recipientBytes + uneven.ExtraPieceCount*s.pieceSize + float64(s.pieceScale*bitmap.MaxEncodedSize(s.pieceScale*s.pieceCount))
 	for _, swap := range state.swaps {
 		if !swap.isAgreed {
 			continue
@@ -243,9 +243,9 @@ func (s *swarm) reserveUnevenPieces(m *member) {
 }
 
 // computeUnevenShare returns the part of the link of m that uneven swaps take in this step. A scaled
-// swap stands for s.scale that are spread over time, and would otherwise interrupt the member's partners.
+// swap stands for s.pieceScale that are spread over time, and would otherwise interrupt the member's partners.
 func (s *swarm) computeUnevenShare(m *member) float64 {
-	return min(float64(m.uneven.linkTime)/float64(s.step)/max(float64(s.scale)/2, 1), 1)
+	return min(float64(m.uneven.linkTime)/float64(s.step)/max(float64(s.pieceScale)/2, 1), 1)
 }
 
 // finishUnevenSwaps delivers the pieces of this step. The extra ones are not part of swapBytes.
@@ -280,8 +280,8 @@ func (s *swarm) addUnevenDetails(result *report.Measurements) {
 		}
 	}
 	for name, total := range map[string]int{
-		"uneven_introductions_per_member": s.scale * s.counters.unevenIntroductions, "uneven_punches_per_member": s.scale * punchCount,
-		"uneven_swaps_per_member": s.scale * swapCount, "uneven_control_bytes_per_member": s.counters.unevenControlBytes,
+		"uneven_introductions_per_member": s.pieceScale * s.counters.unevenIntroductions, "uneven_punches_per_member": s.pieceScale * punchCount,
+		"uneven_swaps_per_member": s.pieceScale * swapCount, "uneven_control_bytes_per_member": s.counters.unevenControlBytes,
 		"donor_share": len(donatedShares), "recipient_share": recipientCount, "late_donor_share": lateDonorCount, "near_miss_share": nearMissCount,
 	} {
 		result.AddDetail(name, float64(total)/float64(len(s.members)))

@@ -58,12 +58,12 @@ func TestLossRaisesThePartnerCount(t *testing.T) {
 
 func TestScaleOverrides(t *testing.T) {
 	full := expandScenario(t, "members=120000", "pack.size=48GB", "origin.assist=true", "origin.assist_limit=32GB").Scenario
-	actual, err := ListScaleOverrides(full, 16)
+	actual, err := ListScaleOverrides(full, 16, 16)
 	if expected := []string{"members=7500", "pack.piece_size=4194304B", "origin.assist_limit=2000000000B"}; err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("actual %q and error %v, expected %q", actual, err, expected)
 	}
 	for _, scale := range []int{0, -1, 1024} {
-		if _, err := ListScaleOverrides(full, scale); err == nil {
+		if _, err := ListScaleOverrides(full, scale, scale); err == nil {
 			t.Errorf("scale %d: no error", scale)
 		}
 	}

@@ -44,7 +44,7 @@ type member struct {
 }
 
 func (s *swarm) addMembers() error {
-	numbers, err := s.operator.AddMembers(len(s.plan.Members))
+	numbers, err := s.operator.AddMembers(len(s.plan.Members) + s.plan.AbsentMemberCount)
 	if err != nil {
 		return err
 	}
@@ -52,7 +52,7 @@ func (s *swarm) addMembers() error {
 	if err != nil {
 		return err
 	}
-	for index, number := range numbers {
+	for index, number := range numbers[:len(s.plan.Members)] {
 		added := &member{
 			machine:    s.addMachine(memberRole, int(number), s.plan.Members[index], nil),
 			invitation: authority.Invite(number, s.operator.Catalog().Coordinators),

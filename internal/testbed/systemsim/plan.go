@@ -22,6 +22,8 @@ type Plan struct {
 	// Budget is that of all origins, in bytes per second.
 	Budget                         int
 	Origins, Coordinators, Members []MachinePlan
+	// AbsentMemberCount further members are invited and never arrive.
+	AbsentMemberCount int
 	// EgressLimit is the first total of all servers in bytes, or zero.
 	EgressLimit int64
 	// PackLifetime is the time from each publication to its deadline. The default is an hour.
