@@ -27,6 +27,7 @@ func newFilesCommand() *cobra.Command {
 		newPreferenceCommand("skip", store.PreferSkip, "Stop fetching files, and keep what is stored of them"),
 		newPreferenceCommand("remove", store.PreferRemove, "Delete files, and do not fetch them again"),
 		newPreferenceCommand("get", store.PreferNormal, "Get files in the usual order; this undoes first, skip and remove"),
+		newEditionCommand(),
 		newDeleteCopiesCommand(),
 		newForgetCommand(),
 	)

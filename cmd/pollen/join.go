@@ -16,6 +16,7 @@ import (
 	"pollen/internal/platform/buildversion"
 	"pollen/internal/platform/progress"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/edition"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/transport/proxy"
 )
@@ -34,6 +35,7 @@ func newJoinCommand() *cobra.Command {
 	var uploadLimit config.Rate
 	var noPortMapping, noPort443 bool
 	var proxySetting string
+	var editionChoice edition.Choice
 	command := &cobra.Command{
 		Use:   "join [INVITATION_FILE] --output DIR",
 		Short: "Download the pack by trading with other members",
@@ -52,6 +54,9 @@ corrections, unless --exit-on-complete is set.`,
 			if options.Proxy, err = proxy.ReadEnvironment(os.Getenv).ApplySetting(proxySetting); err != nil {
 				return fmt.Errorf("--proxy: %w", err)
 			}
+			if command.Flags().Changed("edition") {
+				options.EditionChoice = &editionChoice
+			}
 			options.UploadLimit, options.PortMapping, options.UsesPort443 = float64(uploadLimit), !noPortMapping, !noPort443
 			options.Logger, options.Version = newLogger(command), buildversion.Version(version)
 			if directory, err := ui.FindProfileDirectory(); err == nil {
@@ -66,6 +71,7 @@ corrections, unless --exit-on-complete is set.`,
 	flags.StringVar(&options.ListenAddress, "listen", "", "`HOST:PORT` for other members (default: a free port)")
 	flags.Var(&uploadLimit, "upload-limit", "limit on all traffic sent, such as 5Mbit/s")
 	flags.Var(&options.OnlineHours, "online-hours", "local times at which this computer is on, such as 07:00-23:30 (default: always)")
+	flags.Var(&editionChoice, "edition", "get a smaller edition first: always, never, or auto if the pack would be late; it is remembered")
 	flags.BoolVar(&noPortMapping, "no-port-mapping", false, "do not ask the router to forward the port")
 	flags.BoolVar(&options.NoPortSearch, "no-port-search", false, noPortSearchUsage)
 	flags.BoolVar(&options.DeclinesDonation, "no-donation", false, noDonationUsage)

@@ -52,7 +52,11 @@ With --embargo, members receive the selected files encrypted, and learn their na
 and contents only at "pollen release" or at --release-at. Corrections keep an embargo.
 
 While an embargo is unreleased, and after a recovery, all contents and added names that are
-new to the pack need --outside-embargo, --into-embargo or a new --embargo.`,
+new to the pack need --outside-embargo, --into-embargo or a new --embargo.
+
+With --edition, SOURCE has the pack's films at a lower bitrate, for members who cannot
+finish the pack in time. Each file has the path of its original, for video and audio with
+any extension, and gets its embargo and takedowns.`,
 		Args: cobra.MatchAll(cobra.ExactArgs(2), func(*cobra.Command, []string) error {
 			if pieceSize == 0 {
 				return nil
@@ -107,6 +111,7 @@ new to the pack need --outside-embargo, --into-embargo or a new --embargo.`,
 	}
 	command.Flags().StringVar(&target.Name, "pack", "", "`NAME` of the pack, and of its directory on members' computers (default: the unnamed pack)")
 	command.Flags().StringVar(&target.Group, "group", "", "give a named pack only to this `GROUP`, or to \"everybody\" (default: as before)")
+	command.Flags().BoolVar(&target.IsEdition, "edition", false, "publish SOURCE as the smaller edition of the pack, with its group, deadline and embargoes")
 	command.Flags().Var(&deadline, "deadline", `when members should have the pack: a time from now (default --release-at, or 36h), or a local "2030-05-01 18:00"`)
 	command.Flags().StringArrayVar(&target.Embargoes, "embargo", nil, "encrypt the files that `PATTERN` selects until their release; \"*\" is the whole pack; repeat it for separate releases")
 	command.Flags().Var(&releaseTime, "release-at", `when the servers end each new --embargo (default: at "pollen release")`)
@@ -115,6 +120,7 @@ new to the pack need --outside-embargo, --into-embargo or a new --embargo.`,
 	command.Flags().Var(&pieceSize, "piece-size", "a power of two from 1KiB to 1MiB; 0 derives it from pack size and member count")
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "confirm a large withdrawal or replacement, or a file that looks unfinished")
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "list the changes and what they cost, and publish nothing")
+	command.MarkFlagsMutuallyExclusive("edition", "deadline")
 	return command
 }
 
@@ -173,6 +179,9 @@ func publishPack(command *cobra.Command, directory *operator.Directory, target o
 	printList(command, "Warning: members do not get these, because their contents are taken down", directory.ListTakenDownPaths(source, time.Now()), strconv.Quote)
 	printAmendedTakedowns(command, directory, formerTakedowns)
 	printPackOrder(command.OutOrStdout(), directory, pack)
+	if edition, exists := directory.Catalog().FindEdition(pack.Name); exists && directory.Catalog().IsSuspended(edition) {
+		fmt.Fprintf(command.OutOrStdout(), "Warning: %s.\n", operator.DescribeSuspension(edition))
+	}
 	if len(directory.Catalog().Embargoes) == 0 {
 		return nil
 	}

@@ -113,6 +113,7 @@ func printReport(command *cobra.Command, report *manifest.Report) {
 	printList(command, "Warning: exclude patterns that match nothing", report.UnusedPatterns, strconv.Quote)
 	printList(command, "Warning: files that start and end with zeros", report.BlankPaths, strconv.Quote)
 	printList(command, "Warning: the embargo does not hide these from members who have another pack's readable copy", report.PublicCopies, formatProblem)
+	printList(command, "Named differently from the full pack", report.Originals, formatProblem)
 	for kind, changes := range report.Changes {
 		printList(command, changeTitles[kind], changes, func(change manifest.FileChange) string {
 			if change.PreviousPath != "" {

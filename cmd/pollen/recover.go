@@ -93,7 +93,9 @@ func printRecovery(output io.Writer, directory *operator.Directory) {
 	fmt.Fprintln(output, directory.DescribeTotal())
 	for _, pack := range current.ListPacks() {
 		arguments := "its files"
-		if pack.Name != "" {
+		if pack.IsEdition() {
+			arguments += " and " + operator.FormatEditionFlags(pack.Edition.FullName)
+		} else if pack.Name != "" {
 			arguments += fmt.Sprintf(" and --pack %q", pack.Name)
 		}
 		if _, err := directory.OpenSource(&pack.Manifest); err != nil {

@@ -129,6 +129,7 @@ func describeMember(status peer.Status) string {
 	} else if status.IsLate() && required > 0 {
 		text += fmt.Sprintf("; the deadline needs %s of upload", config.Rate(required))
 	}
+	text += describeEditions(status.Editions)
 	if live := status.Live; live.IsOnAir {
 		text += fmt.Sprintf(`; live now ("pollen watch"): %s, %d chunks on time, %d missed, %d interruptions. %s`,
 			live.State, live.OnTimeCount, live.MissedCount, live.InterruptionCount, live.Message)
@@ -193,6 +194,9 @@ func readOperatorStatus(path string) (value any, text string, err error) {
 		status.Packs = append(status.Packs, operatorPackStatus{pack.Name, pack.Group, header.Version, header.FileCount, header.TotalSize, header.Deadline})
 		text += fmt.Sprintf("\npack %q for %s, version %d: %d files, %s, deadline %s", pack.Name, cmp.Or(pack.Group, operator.Everybody),
 			header.Version, header.FileCount, config.Size(header.TotalSize), header.Deadline.Local().Format(deadlineLayout))
+		if current.IsSuspended(pack) {
+			text += "\n" + operator.DescribeSuspension(pack)
+		}
 	}
 	if status.EmbargoCount = len(current.Embargoes); status.EmbargoCount > 0 {
 		text += fmt.Sprintf("\n%d embargoes, which \"pollen release\" lists", status.EmbargoCount)

@@ -100,7 +100,7 @@ func printTakedowns(command *cobra.Command, directory *operator.Directory) {
 		fmt.Fprintf(output, "Takedown %d: %s.\n", index+1, description)
 		printList(command, "Its paths", paths[takedown.ID], strconv.Quote)
 		printList(command, sparedTitle, exceptions[takedown.ID].SparedPaths, strconv.Quote)
-		printList(command, "Members also delete, because the contents are the same", exceptions[takedown.ID].OutsidePaths, strconv.Quote)
+		printList(command, "Members also delete, because the contents are the same or their smaller edition", exceptions[takedown.ID].OutsidePaths, strconv.Quote)
 		if takedown.MayLackFiles {
 			fmt.Fprintf(output, "It %s.\n", operator.IncompleteTakedownNotice)
 		}

@@ -15,7 +15,12 @@ func (c *Coordinator) recordHours(session *session) {
 	isDue := session.report.TradesPack && current.PredictsHours() && now.Sub(session.hoursTime) >= uneven.ComputeSwarmInterval(claims.census.Day)
 	var message wire.SwarmHours
 	claims.useTable(current, session.report.Content, func(table *evidence.Table) {
-		if table.AddOwnReport(now, session.member, &session.report); isDue {
+		if pack, _ := current.FindContent(uint64(session.report.Content)); pack.IsEdition() { // Its end is not that of the member's download.
+			claims.census.RecordOnline(now, session.member, 0)
+		} else {
+			table.AddOwnReport(now, session.member, &session.report)
+		}
+		if isDue {
 			message.Swarm = claims.census.DrawSwarm(now)
 		}
 	})

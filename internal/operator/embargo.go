@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -198,6 +199,9 @@ func (d *Directory) checkOrderHidesNames(next *catalog.Catalog, unstored *manife
 			continue
 		}
 		if signed, isSigned := d.Catalog().FindContent(pack.Manifest.ContentID()); isSigned && slices.Equal(signed.Order, pack.Order) {
+			continue
+		}
+		if full, _ := next.FindPack(cmp.Or(pack.Edition, new(catalog.Edition)).FullName); pack.IsEdition() && slices.Equal(full.Order, pack.Order) {
 			continue
 		}
 		source := unstored

@@ -37,10 +37,12 @@ type declarationSet struct {
 	embargoes    embargoList
 	outsidePaths pathSet
 	joinedPaths  map[string]*plannedEmbargo
+	// findInheritedEmbargo is that of PackOptions.
+	findInheritedEmbargo func(path string) *plannedEmbargo
 }
 
 func newDeclarationSet(embargoes embargoList, target PackOptions) (declarationSet, error) {
-	set := declarationSet{embargoes, newPathSet(target.OutsidePaths), map[string]*plannedEmbargo{}}
+	set := declarationSet{embargoes, newPathSet(target.OutsidePaths), map[string]*plannedEmbargo{}, target.findInheritedEmbargo}
 	delete(set.outsidePaths, ".") // Existing scripts pass it, and rely on its opening no file.
 	for _, joined := range target.JoinedPaths {
 		planned := embargoes.findEmbargo(func(e *plannedEmbargo) bool { return e.number == joined.Number && !e.isNew })
@@ -66,6 +68,11 @@ func newDeclarationSet(embargoes embargoList, target PackOptions) (declarationSe
 // findDeclaration prefers the longest path, and an embargo to --outside-embargo at the same path. A new
 // pattern yields only to a path of --into-embargo. The pattern of an existing embargo declares nothing.
 func (s declarationSet) findDeclaration(file manifest.File) (found declaration) {
+	if s.findInheritedEmbargo != nil {
+		if inherited := s.findInheritedEmbargo(file.Path); inherited != nil {
+			return declaration{embargo: inherited, isExplicit: true, isNamed: true}
+		}
+	}
 	found.isNamed = s.outsidePaths.covers(file.Path)
 	found.isOutside = found.isNamed || s.outsidePaths[AllPaths]
 	isWholePath, isBelowOutsidePath := true, false
@@ -118,6 +125,10 @@ func listOccupiedPaths(files []plannedFile) pathSet {
 
 // newUndeclaredError names the flags that can declare files. cause says why they are needed.
 func (s declarationSet) newUndeclaredError(files []manifest.PathProblem, cause string) error {
+	if s.findInheritedEmbargo != nil {
+		return fmt.Errorf("nothing was published; %q %s. %s, so %w. Check that each listed file is the public film that its name says, and add --outside-embargo %q",
+			files[0].Path, files[0].Reason, cause, ErrUndeclared, AllPaths)
+	}
 	var flags strings.Builder
 	for _, planned := range s.embargoes {
 		if planned.pattern != "" && !planned.isNew && !planned.isReleased {

@@ -104,6 +104,9 @@ func (p *embargoPlan) selectKey(file manifest.File) (*embargo.Key, error) {
 		return nil, fmt.Errorf("%q %w; remove the file, or cancel the takedown", file.Path, ErrTakenDown)
 	}
 	if planned.declaration.isExplicit && planned.declaration.embargo != planned.embargo {
+		if p.declarations.findInheritedEmbargo != nil {
+			return nil, fmt.Errorf("%q stands for a file of embargo %d, but the edition already has these contents without it; remove the file, or encode the new original", file.Path, planned.declaration.embargo.number)
+		}
 		if planned.isHidden() {
 			return nil, fmt.Errorf("%q %w; postpone that release, or narrow the pattern", file.Path, ErrOtherEmbargo)
 		}

@@ -3,6 +3,7 @@ package operator
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"path"
 	"slices"
@@ -30,6 +31,8 @@ type versionFile struct {
 	manifest.File
 	publicDigest manifest.Digest
 	sharedSize   int64
+	// original is the digest of the plaintext that a file of an edition stands for. It is zero in any other pack.
+	original manifest.Digest
 	// predecessor is the file with its contents, or else its path, in the pack's previous version, or nil.
 	predecessor *versionFile
 	// successorVersion is the version in which a file has it as predecessor, or 0.
@@ -78,6 +81,9 @@ func newPackVersion(record packRecord, table *manifest.Table) *packVersion {
 			File:         manifest.File{Path: path.Join(record.PackName, file.Path), Size: file.Size, Digest: file.Digest},
 			publicDigest: file.PublicDigest(), sharedSize: table.MeasureSharedSize(record.Header, index),
 		})
+		if index < len(record.Originals) {
+			version.files[index].original = record.Originals[index]
+		}
 	}
 	return version
 }
@@ -96,6 +102,19 @@ func (v *packVersion) linkPredecessors(previous *packVersion) {
 	for index, former := range previous.table.Files {
 		if !former.HasSameDigest(findFileAt(v.table, former.Path)) {
 			v.departed = append(v.departed, previous.files[index])
+		}
+	}
+}
+
+// iterateFiles yields the files of each of versions.
+func iterateFiles(versions []*packVersion) iter.Seq[*versionFile] {
+	return func(yield func(*versionFile) bool) {
+		for _, version := range versions {
+			for _, file := range version.files {
+				if !yield(file) {
+					return
+				}
+			}
 		}
 	}
 }

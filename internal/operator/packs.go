@@ -33,6 +33,11 @@ type PackOptions struct {
 	OutsidePaths []string
 	// JoinedPaths add new contents to existing embargoes of the pack.
 	JoinedPaths []EmbargoPath
+	// IsEdition selects the smaller edition of the pack called Name. That pack decides its audience, deadline and embargoes.
+	IsEdition bool
+
+	// findInheritedEmbargo, unless nil, returns the embargo that the file at path must have, or nil.
+	findInheritedEmbargo func(path string) *plannedEmbargo
 }
 
 // SelectPack returns the pack that target names in any letter case, with target's audience.
@@ -43,6 +48,12 @@ func SelectPack(current *catalog.Catalog, target PackOptions) (catalog.Pack, err
 		if manifest.IsSameName(existing.Name, pack.Name) {
 			pack = existing
 		}
+	}
+	if err := checkFullPackName(pack); err != nil {
+		return pack, err
+	}
+	if target.IsEdition {
+		return selectEdition(current, pack, target)
 	}
 	group := roster.NormalizeLabel(target.Group)
 	switch {

@@ -37,6 +37,8 @@ type packRecord struct {
 	PackName        string          `cbor:"5,keyasint,omitempty"`
 	// FirstPublished is when the first publication of this version began, in Unix seconds, or 0 if that is Header.Published.
 	FirstPublished int64 `cbor:"7,keyasint,omitempty"`
+	// Originals has, for each file of an edition, the digest of the plaintext of the file that it stands for.
+	Originals []manifest.Digest `cbor:"246,keyasint,omitempty"`
 }
 
 // Publish is PublishPack for the default pack.
@@ -70,7 +72,7 @@ func (d *Directory) publishDirectory(ctx context.Context, target PackOptions, so
 			return err
 		}
 		options.Version, options.Exclude, options.PackName = next.NextPackVersion(), d.Config.Exclude, pack.Name
-		options.MemberCount, options.HasUnevenSwaps = cmp.Or(options.MemberCount, next.CountAudience(pack)), d.Config.UnevenSwapsPercent > 0
+		options.MemberCount, options.HasUnevenSwaps = cmp.Or(options.MemberCount, next.CountAudience(pack)), d.Config.UnevenSwapsPercent > 0 && !pack.IsEdition()
 		options.BudgetRate = int64(d.Config.Budget.BytesPerSecond)
 		options.Layout = cmp.Or(options.Layout, manifest.Isolated)
 		if previous := pack.Manifest; previous.Version > 0 {
@@ -82,7 +84,13 @@ func (d *Directory) publishDirectory(ctx context.Context, target PackOptions, so
 		if err != nil {
 			return err
 		}
-		if source, err = d.buildVersion(ctx, embargoes, target, pack.Group, sourceDirectory, options); err != nil {
+		var originals []manifest.Digest
+		if pack.IsEdition() {
+			source, originals, err = d.buildEdition(ctx, embargoes, target, pack, sourceDirectory, options)
+		} else {
+			source, err = d.buildVersion(ctx, embargoes, target, pack.Group, sourceDirectory, options)
+		}
+		if err != nil {
 			return err
 		}
 		if target.Group == "" {
@@ -90,12 +98,17 @@ func (d *Directory) publishDirectory(ctx context.Context, target PackOptions, so
 				return err
 			}
 		}
+		if err := d.checkNotEditionSource(pack, source); err != nil {
+			return err
+		}
 		record := d.buildPackRecord(pack, source, url)
+		record.Originals = originals
 		if record.Header.Version != pack.Manifest.Version && record.Header.Published.After(options.Published) {
 			record.FirstPublished = options.Published.Unix()
 		}
 		pack.Manifest = source.Header()
 		next.SetPack(pack)
+		d.rebindEdition(next, pack, source)
 		if err := d.amendScheduledTakedowns(t, options.Published, record); err != nil {
 			return err
 		}
@@ -110,7 +123,7 @@ func (d *Directory) publishDirectory(ctx context.Context, target PackOptions, so
 
 // buildPackRecord returns the record of source, which replaces the current version of pack or has the same files.
 func (d *Directory) buildPackRecord(pack catalog.Pack, source *manifest.Source, url string) packRecord {
-	record := packRecord{packFormatVersion, source.Header(), []byte(cmp.Or(url, source.Directory())), source.Table().Encode(), pack.Name, 0}
+	record := packRecord{packFormatVersion, source.Header(), []byte(cmp.Or(url, source.Directory())), source.Table().Encode(), pack.Name, 0, nil}
 	if record.Header.Version == pack.Manifest.Version {
 		stored, _ := d.readPackRecord(record.Header.Version) // It may be lost.
 		record.FirstPublished = stored.FirstPublished

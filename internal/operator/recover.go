@@ -86,6 +86,9 @@ func (d *Directory) Recover(now time.Time, silentServers ...catalogsync.Server) 
 		d.markNewest()
 		return d.writeCheckpoint(draft.Stamp())
 	})
+	if err == nil {
+		notes = append(notes, d.recoverEditions()...)
+	}
 	return notes, err
 }
 

@@ -84,8 +84,9 @@ func (t takedownTarget) listFiles(isSelected map[*versionFile]bool) map[*version
 }
 
 // listOtherFiles returns the last files of versions that none of targets has selected with their present contents.
+// It omits those of editions, which spare nothing.
 func listOtherFiles(versions []*packVersion, targets []takedownTarget) []*versionFile {
-	files := listLastFiles(versions)
+	files := slices.DeleteFunc(listLastFiles(versions), func(file *versionFile) bool { return file.original != 0 })
 	for _, target := range targets {
 		selection := target.selectFiles(versions)
 		files = slices.DeleteFunc(files, func(file *versionFile) bool {
@@ -110,7 +111,9 @@ func planTakedown(versions []*packVersion, target takedownTarget, earlier []take
 	}
 	files, isListed, isPublished := map[manifest.File]bool{}, map[manifest.Digest]bool{}, map[manifest.Digest]bool{}
 	isUnidentified := map[manifest.File]bool{}
-	for file := range target.listFiles(isSelected) {
+	listedFiles := target.listFiles(isSelected)
+	sparedEditionFiles := addEditionFiles(listedFiles, versions, hasOtherFile)
+	for file := range listedFiles {
 		if file.Digest == 0 {
 			isUnidentified[file.File] = file.Size > 0
 			continue
@@ -142,13 +145,14 @@ func planTakedown(versions []*packVersion, target takedownTarget, earlier []take
 	for _, file := range listLastFiles(covered) {
 		isPublished[file.Digest] = isPublished[file.Digest] || isSelected[file]
 	}
-	for _, version := range versions {
-		for _, file := range version.files {
-			if isListed[file.Digest] && hasOtherFile[file.Digest] {
-				plan.isShared[file.publicDigest] = isPublished[file.Digest]
-			} else if isListed[file.Digest] {
-				plan.sizes[file.publicDigest] = file.Size
-			}
+	for _, file := range slices.DeleteFunc(sparedEditionFiles, func(file *versionFile) bool { return isListed[file.Digest] }) {
+		plan.isShared[file.publicDigest] = isPublished[file.original]
+	}
+	for file := range iterateFiles(versions) {
+		if isListed[file.Digest] && hasOtherFile[file.Digest] {
+			plan.isShared[file.publicDigest] = isPublished[file.Digest]
+		} else if isListed[file.Digest] {
+			plan.sizes[file.publicDigest] = file.Size
 		}
 	}
 	return plan
@@ -187,10 +191,8 @@ func checkTakedownPaths(versions []*packVersion, paths []string) error {
 			return fmt.Errorf("%q was published by an earlier release of Pollen; first publish any correction of its pack that still has this file", file.Path)
 		}
 	}
-	for _, version := range versions {
-		for _, file := range version.files {
-			hasPath[file.Path] = true
-		}
+	for file := range iterateFiles(versions) {
+		hasPath[file.Path] = true
 	}
 	for filePath := range hasPath {
 		for ancestor := range listAncestors(filePath) {

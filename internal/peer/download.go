@@ -171,7 +171,9 @@ func (m *memberPack) runDownload(ctx context.Context, header *manifest.Header, a
 
 	stopUnevenSwaps := func() {}
 	for m.awaitTurn(ctx, header) {
-		stopUnevenSwaps = p.startUnevenSwaps(ctx, header, active)
+		if !m.isEdition {
+			stopUnevenSwaps = p.startUnevenSwaps(ctx, header, active)
+		}
 		if !m.runOriginClient(ctx, header, active) {
 			break
 		}

@@ -13,13 +13,17 @@ import (
 // ListFiles returns the files of each pack whose file table is whole, ascending by path.
 func (p *Peer) ListFiles() (all []store.FileProgress, err error) {
 	_, states := p.getPackStates()
-	for _, state := range states {
+	var previous []store.FileProgress
+	for index, state := range states {
 		if state.download == nil {
 			all, _ = store.ListFiles(p.config.Host.FS(), p.config.StateDirectory) // The status names any fault.
 			return all, nil
 		}
 		files, listErr := state.download.Store().ListFiles()
-		all, err = append(all, files...), errors.Join(err, listErr)
+		if index > 0 && states[index-1].published.IsEdition() { // It precedes its full pack.
+			store.LinkOriginals(all[len(all)-len(previous):], states[index-1].published.Name, files, state.published.Name)
+		}
+		all, previous, err = append(all, files...), files, errors.Join(err, listErr)
 	}
 	return all, err
 }

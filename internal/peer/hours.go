@@ -66,7 +66,7 @@ func (d plannedDownload) addOtherPacks(progress *demand.Progress) {
 		switch {
 		case state.download == d.Download:
 			isLater = true
-		case state.download == nil:
+		case state.download == nil || state.published.IsEdition():
 		case isLater:
 			if pack := (packProgress{Pack: state.published, Status: state.download.Status()}); pack.NeedsPieces && pack.countMissingBytes() > 0 {
 				progress.LaterPacks = append(progress.LaterPacks, demand.LaterPack{Header: &pack.Manifest, MissingBytes: pack.countMissingBytes()})

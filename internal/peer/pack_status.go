@@ -40,6 +40,9 @@ type packProgress struct {
 	catalog.Pack
 	download.Status
 	isCurrent bool
+	// edition is nil unless the pack has a smaller edition that is open.
+	edition     *packProgress
+	editionPlan editionPlan
 }
 
 func (p packProgress) countMissingBytes() int64 {
@@ -54,15 +57,15 @@ func (p packProgress) rankState() int {
 	return slices.Index([]bool{p.StorageError != nil, p.isCurrent && !isFinished, !isFinished, p.State == wire.StatePreloaded, p.State == wire.StatePartial, true}, true)
 }
 
-// readProgress returns the catalog, which may be nil, and the member's packs in it, earliest deadline first.
+// readProgress returns the catalog, which may be nil, and the member's full packs in it, earliest deadline first.
 func (p *Peer) readProgress(getStatus func(*download.Download) download.Status) (current *catalog.Catalog, packs []packProgress) {
 	current, states := p.getPackStates()
 	currentIndex := max(0, slices.IndexFunc(states, func(state packState) bool { return state.isCurrent }))
 	for index, state := range states {
-		packs = append(packs, packProgress{Pack: state.published, Status: state.readProgress(getStatus), isCurrent: index == currentIndex})
+		packs = append(packs, packProgress{Pack: state.published, Status: state.readProgress(getStatus), isCurrent: index == currentIndex, editionPlan: state.editionPlan})
 		packs[index].applyLedgerError(p.ledger.GetSyncError())
 	}
-	return current, packs
+	return current, attachEditions(packs)
 }
 
 // applyLedgerError pauses a downloading pack unless err is nil, because every swap needs a sync of the ledger.

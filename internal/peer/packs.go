@@ -25,10 +25,12 @@ const tableTurnTimeout = 15 * time.Second
 // memberPack is one pack that the member gets. All are open at once, but only the current one
 // agrees swaps and asks the origins. The others maintain their files and settle open swaps.
 type memberPack struct {
-	peer    *Peer
-	name    string
-	changed wait.Signal
-	cache   store.Cache // owned by the open download
+	peer *Peer
+	name string
+	// isEdition marks the smaller edition of the next of Peer.packs.
+	isEdition bool
+	changed   wait.Signal
+	cache     store.Cache // owned by the open download
 
 	// Owned by followVersions.
 	purgeStart  time.Time      // of the first purgeClosedPack since one succeeded, or zero
@@ -51,6 +53,7 @@ type packState struct {
 	isDeferredByOutage bool
 	tableTurn          tableTurn
 	isTableRequested   bool // by RequestFileTables
+	editionPlan        editionPlan
 }
 
 // tableTurn is the state of claimTableTurnLocked.
@@ -72,13 +75,19 @@ func (s packState) readProgress(getStatus func(*download.Download) download.Stat
 }
 
 func (p *Peer) setCatalog(next *catalog.Catalog) {
+	editionNames := p.listStoredEditions(next)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.setCatalogLocked(next, editionNames)
+}
+
+// setCatalogLocked takes the editionNames of listPacksLocked.
+func (p *Peer) setCatalogLocked(next *catalog.Catalog, editionNames []string) {
 	var packs []*memberPack
-	for _, published := range next.ListPacksOf(p.identity.Member()) {
-		pack := &memberPack{peer: p, name: published.Name, changed: wait.NewSignal()}
-		if index := slices.IndexFunc(p.packs, func(other *memberPack) bool { return other.name == pack.name }); index >= 0 {
-			pack = p.packs[index]
+	for _, published := range p.listPacksLocked(next, editionNames) {
+		pack := p.findPackLocked(published.Name)
+		if pack == nil {
+			pack = &memberPack{peer: p, name: published.Name, isEdition: published.IsEdition(), changed: wait.NewSignal()}
 		}
 		pack.audience.Store(new(func(member identity.MemberID) bool { return next.IsInAudience(published, member) }))
 		pack.setPublishedLocked(published)
@@ -147,7 +156,8 @@ func (p *Peer) followCatalog(ctx context.Context) (err error) {
 		if current.IsRevoked(p.identity.Member()) || current.IsKeyRevoked(p.identity.Issuer()) {
 			return ErrRevoked
 		}
-		if current != applied {
+		if editionNames := listEditionNames(packs); current != applied || !slices.Equal(editionNames, p.followedEditions) {
+			p.followedEditions = editionNames
 			if err := p.stopFormerPacks(running, packs); err != nil {
 				return err
 			}
@@ -257,7 +267,7 @@ func (m *memberPack) claimTableTurnLocked() bool {
 	return now.Before(m.tableTurn.end)
 }
 
-// selectCurrentPack chooses a pack of claimTableTurnLocked, or else the earliest one that needs
+// selectCurrentPack chooses a pack of claimTableTurnLocked, or else the first of findTurnLocked that needs
 // pieces, preferably one that is not deferred. It pauses the others.
 func (p *Peer) selectCurrentPack() {
 	p.mutex.Lock()
@@ -266,13 +276,16 @@ func (p *Peer) selectCurrentPack() {
 	needsPieces := func(pack *memberPack) bool { return pack.readProgress((*download.Download).Status).NeedsPieces }
 	currentIndex := slices.IndexFunc(p.packs, func(pack *memberPack) bool { return !isPaused && pack.claimTableTurnLocked() })
 	if currentIndex < 0 {
-		currentIndex = slices.IndexFunc(p.packs, func(pack *memberPack) bool { return !time.Now().Before(pack.deferredUntil) && needsPieces(pack) })
+		currentIndex = p.findTurnLocked(func(pack *memberPack) bool { return !time.Now().Before(pack.deferredUntil) && needsPieces(pack) })
 	}
 	if currentIndex < 0 {
-		currentIndex = slices.IndexFunc(p.packs, needsPieces)
+		currentIndex = p.findTurnLocked(needsPieces)
 	}
 	if currentIndex < 0 {
 		currentIndex = max(0, slices.IndexFunc(p.packs, func(pack *memberPack) bool { return pack.isCurrent }))
+		if currentIndex < len(p.packs) && p.packs[currentIndex].isEdition {
+			currentIndex++
+		}
 	}
 	for index, pack := range p.packs {
 		if pack.isCurrent != (index == currentIndex) {

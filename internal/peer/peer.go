@@ -35,6 +35,7 @@ import (
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/completion"
+	"pollen/internal/protocol/edition"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/presence"
@@ -63,6 +64,8 @@ type Config struct {
 	UploadLimit float64
 	// OnlineHours is when the member says that its computer is on.
 	OnlineHours completion.Hours
+	// EditionChoice, unless nil, replaces the stored one.
+	EditionChoice *edition.Choice
 	// DeclinesDonation keeps the member from giving extra pieces in uneven swaps.
 	DeclinesDonation bool
 	PortMapping      bool
@@ -125,12 +128,14 @@ type Peer struct {
 	copyFinder       store.CopyFinder              // guarded by moveMutex
 	movedShare       atomic.Pointer[float64]       // nil unless moveOutput is moving files
 	moveMutex        sync.Mutex                    // keeps takedowns from running during a move
+	// followedEditions has the names of the editions that followCatalog runs, which owns it.
+	followedEditions []string
 
 	mutex        sync.Mutex
 	catalog      *catalog.Catalog
 	releasedKeys embargo.KeySet
 	storeKeys    []embargo.Key // see passKeysToStores
-	packs        []*memberPack // the member's packs in catalog, earliest deadline first
+	packs        []*memberPack // the member's packs in catalog, in the order of listPacksLocked
 }
 
 // New opens the state directory and the listening port. The caller must call
@@ -207,6 +212,11 @@ func (p *Peer) openResources() (err error) {
 	p.closers = append(p.closers, p.endpoint)
 	p.endpoint.SetPortSearch(!config.NoPortSearch)
 	p.SetUploadLimit(config.UploadLimit)
+	if config.EditionChoice != nil {
+		if err := p.SetEditionChoice(*config.EditionChoice); err != nil {
+			return err
+		}
+	}
 	if config.DownloadAgain {
 		if err := p.DownloadAgain(); err != nil {
 			return err

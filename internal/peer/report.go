@@ -100,6 +100,11 @@ func (p *Peer) buildProgressReport(signed *catalog.Catalog, packs []packProgress
 		progress = packs[index]
 		packs = slices.Delete(packs, index, index+1)
 	}
+	if small := progress.edition; small != nil && small.isCurrent && small.lacksPieces() { // The coordinator matches partners by Content.
+		progress.isCurrent = false
+		packs, progress = append(packs, progress), *small
+		progress.WasComplete, progress.SkippedFileCount = false, 0
+	}
 	current := progress.buildReport()
 	report := wire.Report{
 		Pack: current.Pack, Content: current.Content, Progress: current.Progress, State: progress.getReportedState(),
@@ -114,6 +119,7 @@ func (p *Peer) buildProgressReport(signed *catalog.Catalog, packs []packProgress
 
 func (p packProgress) buildDetail(lastPeriod wire.Period) wire.PackDetail {
 	detail := wire.PackDetail{Pack: p.Key(), IsOverdue: lastPeriod.Content == 0 && lastPeriod.LastTime >= p.Manifest.Deadline.Unix()}
+	detail.Edition, detail.HasOrderedFiles = p.getEditionState(), p.HasOrderedFiles && !p.hasSelectedFiles()
 	if stall := p.getReportedStall(); !p.isCurrent && stall.IsStorageFault() {
 		detail.Stall = stall
 	}

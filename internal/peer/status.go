@@ -44,6 +44,8 @@ type Status struct {
 	Packs    []PackStatus `json:"packs,omitempty"`
 	Version  uint64       `json:"version"`
 	Deadline time.Time    `json:"deadline,omitzero"`
+	// Editions has the smaller edition of each unfinished pack that has one.
+	Editions []EditionStatus `json:"editions,omitempty"`
 	// LaterBytes are missing from packs that are due after Deadline.
 	LaterBytes int64 `json:"later_bytes,omitempty"`
 	// OfflineSeconds is the time before Deadline that is outside the member's online hours.
@@ -242,10 +244,11 @@ func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Statu
 	nextRelease, _ := current.FindNextRelease(status.Member, p.getReleasedKeys())
 	status.Embargo = EmbargoStatus{progress.EmbargoedFileCount, progress.UnlockingFileCount, nextRelease}
 	status.addPacks(packs, p.discovery.IsConfirmed(current), *p.onlineHours.Load())
-	if remaining := p.estimateDuration(status.countDueBytes(), status.DownloadRate); remaining < download.MaxEstimate {
+	status.Editions = p.describeEditions(current, packs)
+	if remaining := p.estimateDuration(status.countDueBytes()+status.countEditionBytes(), status.DownloadRate); remaining < download.MaxEstimate {
 		status.RemainingSeconds = remaining.Seconds()
 	}
-	if remaining := p.estimateDuration(status.countDueBytes()+status.LaterBytes, status.DownloadRate); status.LaterBytes > 0 {
+	if remaining := p.estimateDuration(status.countDueBytes()+status.countEditionBytes()+status.LaterBytes, status.DownloadRate); status.LaterBytes > 0 {
 		status.TotalRemainingSeconds = min(remaining, download.MaxEstimate).Seconds()
 	}
 	for _, pack := range packs {

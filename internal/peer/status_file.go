@@ -50,6 +50,7 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 	defer timer.Stop()
 	for writtenState, isRefreshDue := "", false; ; {
 		current, packs := p.observePacks()
+		p.planEditions(current, packs)
 		status := p.buildStatus(current, packs)
 		p.endpoint.Uplink().SetRequiredRate(computeUrgentRate(status))
 		if p.config.ExitOnComplete && p.isReadyToExit(status) {
@@ -84,7 +85,7 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 // because a server sends its catalog before its confirmation.
 func (p *Peer) isReadyToExit(cached Status) bool {
 	isFinished := cached.IsPartial() && p.discovery.IsConfirmed(p.getCatalog()) || cached.IsComplete() && p.Status().IsComplete()
-	return isFinished && p.hasAppliedDueTakedowns(p.discovery.Catalog())
+	return isFinished && !p.hasReplacedFiles() && p.hasAppliedDueTakedowns(p.discovery.Catalog())
 }
 
 // lockStatusFile replaces the status of the previous process, and only then marks the

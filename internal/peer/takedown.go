@@ -103,6 +103,7 @@ func (p *Peer) saveTakedowns(current *catalog.Catalog, timer *time.Timer) {
 	for _, pack := range current.ListPacksOf(p.identity.Member()) {
 		next.packNames = append(next.packNames, pack.Name)
 	}
+	next.packNames = append(next.packNames, p.followedEditions...)
 	err := errors.New("the files are being moved")
 	if p.moveMutex.TryLock() {
 		released := p.getReleasedKeys()
@@ -199,7 +200,7 @@ func (p *Peer) findAppliedTakedowns(current *catalog.Catalog) bitmap.Mask {
 		return bitmap.Mask{}
 	}
 	_, packs := p.readProgress((*download.Download).Status)
-	return state.findApplied(current.Takedowns, packs, p.config.Host.WallTime())
+	return state.findApplied(current.Takedowns, appendEditions(packs), p.config.Host.WallTime())
 }
 
 func (s *takedownState) findApplied(takedowns []catalog.Takedown, packs []packProgress, now time.Time) bitmap.Mask {

@@ -54,7 +54,7 @@ func describePack(name string) string {
 // listAlerts returns the alerts of shown and of every other pack whose deadline is ahead, sorted and without repetition.
 func (d *Dashboard) listAlerts(shown *Summary) []string {
 	alerts := append([]string{shown.Alert}, shown.ServerAlerts...)
-	for _, pack := range shown.Catalog.ListPacks() {
+	for _, pack := range shown.Catalog.ListFullPacks() {
 		if pack.Name != shown.Pack.Name && pack.Manifest.Deadline.Unix() > shown.Now {
 			alerts = append(alerts, d.summarizePack(&pack.Name).ServerAlerts...)
 		}

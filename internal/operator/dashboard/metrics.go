@@ -65,6 +65,7 @@ func formatMetrics(summary *Summary, alerts []string) string {
 	text.addValue("live_viewers", "Members that watch the live stream.", int64(summary.Live.ViewerCount))
 	text.addFamily("live_chunks", "Chunks that viewers reported, by outcome.", "outcome",
 		map[string]int{"on time": int(summary.Live.OnTimeChunkCount), "missed": int(summary.Live.MissedChunkCount)})
+	text.addFallbacks(summary)
 	text.addAlerts(alerts)
 	text.addServers(summary)
 	return text.String()

@@ -55,7 +55,7 @@ func describeJob(directory *operator.Directory, prices *priceCache, status serve
 		job.BudgetRate = int64(float64(status.Origin.Rate) / share)
 	}
 	job.OwnBudgetRate, job.OwnEgressBytes = int64(float64(job.BudgetRate)*share), status.Egress.SentBytes
-	packs := current.ListPacks()
+	packs := current.ListFullPacks()
 	if len(packs) == 0 {
 		job.Problem = cmp.Or(job.Problem, operator.ErrNoPack)
 		return job

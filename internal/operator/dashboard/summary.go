@@ -62,6 +62,9 @@ type Summary struct {
 	Live        LiveSummary       `json:"live"`
 	Takedowns   []TakedownSummary `json:"takedowns"`
 	Embargoes   []EmbargoSummary  `json:"embargoes"`
+	// Edition is nil for a pack without a smaller edition, and OrderedFilesCount for one without an order. That includes CompletedCount.
+	Edition           *EditionSummary `json:"edition,omitempty"`
+	OrderedFilesCount *int            `json:"ordered_files_count,omitempty"`
 
 	// Unlike OnlineCount, these cover the members outside the pack's audience too.
 	sessionCount, restrictedCount int
@@ -76,6 +79,7 @@ func (d *Dashboard) summarizePack(packName *string) *Summary {
 	summary := &Summary{Job: d.getJob(packName), Now: d.config.Host.WallTime().Unix(), CauseCounts: map[string]int{}, ClientCounts: map[string]int{}}
 	memberCount, revokedCount := summary.countAudience()
 	summary.StatusCounts = map[Status]int{StatusRevoked: revokedCount}
+	summary.prepareFallbacks()
 	var knownTimes []int64
 	sessionCounts, future := map[string]int{}, newEstimator(&summary.Job, memberCount, summary.Now)
 	replacements, err := d.loadReplacements(&summary.Job, summary.Now)
@@ -143,6 +147,7 @@ func (s *Summary) addMember(record *memberRecord, result assessment) {
 	} else {
 		s.Histogram[min(int(result.progress)*histogramBinCount/wire.FullProgress, histogramBinCount-1)]++
 	}
+	s.addFallbacks(record, result)
 	s.OnlineCount += countIf(record.isOnline())
 	s.stalledCount += countIf(result.status == StatusStalled && record.Report.Stall != wire.StallUserPaused)
 }

@@ -112,6 +112,9 @@ func (d *Dashboard) listPossibleHoldersLocked(current *catalog.Catalog, takedown
 	}
 	isForEverybody := len(names) == 0 || d.state.Takedowns.mayLackFiles(takedown)
 	for _, name := range names {
+		if pack, _ := current.FindPack(name); pack.IsEdition() {
+			name = pack.Edition.FullName
+		}
 		audience, isRestricted := d.state.Takedowns.Audiences[name]
 		members, isForEverybody = append(members, audience...), isForEverybody || !isRestricted
 	}

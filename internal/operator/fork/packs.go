@@ -27,7 +27,8 @@ func (r *replay) replayPacks() {
 			continue
 		}
 		isHigher, revision := lost.Manifest.Version > own.Manifest.Version, state.FormatPackRevision(lost)
-		if r.hasLostChanged(state.FormatAudienceRevision(lost)) || isHigher { // A version's files were published for its audience.
+		// A version's files were published for its audience. An edition always has that of its full pack.
+		if !own.IsEdition() && (r.hasLostChanged(state.FormatAudienceRevision(lost)) || isHigher) {
 			own.Group = r.intersectAudiences(own, lost.Group)
 		}
 		switch kept, dropped := own.Manifest, lost.Manifest; {
@@ -54,7 +55,7 @@ func (r *replay) adoptVersion(pack, lost catalog.Pack) {
 	isOwnVersion := func(other catalog.Pack) bool { return other.Manifest.Version == version }
 	ownPack, _ := own.Catalog.FindPack(pack.Name)
 	isUsed := hasOwnRecord && !bytes.Equal(ownRecord, record) || slices.ContainsFunc(own.Catalog.ListPacks(), isOwnVersion)
-	if pack.Manifest = lost.Manifest; isUsed && !isOwnVersion(ownPack) {
+	if pack.Manifest, pack.Edition = lost.Manifest, lost.Edition; isUsed && !isOwnVersion(ownPack) {
 		pack.Manifest.Version = max(r.next.NextPackVersion(), r.Lost.Catalog.NextPackVersion())
 		record, hasRecord = replaceRecordHeader(record, pack.Manifest)
 		r.addNote("version %d of pack %q is now version %d, because both branches had used that number", version, pack.Name, pack.Manifest.Version)
@@ -173,6 +174,7 @@ func (r *replay) replayTakedowns() {
 		}
 		if len(takedown.Digests) > 0 && (ownIndex < 0 && isWinnerAhead || lostIndex < 0 && isLostAhead) {
 			r.next.Takedowns[index].MayLackFiles, takedown.MayLackFiles = true, true
+			r.next.SuspendEditions()
 			r.addNote("takedown %d was signed without knowledge of a version, so it may lack files; repeat it with its paths, and then cancel it", index+1)
 		}
 		if lostIndex < 0 || len(takedown.Digests) == 0 || !r.hasLostChanged(state.FormatTakedownRevision(takedown)) {

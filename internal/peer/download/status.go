@@ -48,6 +48,7 @@ type Status struct {
 	TakenDownCount   int
 	TakenDownFiles   []manifest.File
 	FileIndexes      store.FileIndexes
+	HasOrderedFiles  bool
 	TakedownsID      uint64
 	IsImporting      bool
 	// See store.Status.
@@ -99,6 +100,7 @@ func (d *Download) Status() Status {
 		TakenDownCount:    stored.TakenDownCount,
 		TakenDownFiles:    stored.TakenDownFiles,
 		FileIndexes:       stored.FileIndexes,
+		HasOrderedFiles:   stored.HasOrderedFiles,
 		TakedownsID:       stored.TakedownsID,
 		IsImporting:       stored.IsImporting,
 		IsReceiving:       now.Sub(stored.LastReceipt) < min(max(receiptTimeoutRatio*stored.ReceiptInterval, minReceiptTimeout), maxReceiptTimeout),

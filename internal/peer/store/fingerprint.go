@@ -16,7 +16,7 @@ type Fingerprint string
 // Matches reports whether f is the current fingerprints of packNames, or else of all packs,
 // joined by JoinFingerprints. It writes nothing, so it can run beside a peer.
 func (f Fingerprint) Matches(fileSystem disk.FS, stateDirectory string, packNames ...string) bool {
-	versions, listErr := listNewestVersions(fileSystem, stateDirectory, "")
+	versions, listErr := listFullVersions(fileSystem, stateDirectory, "")
 	versions = slices.DeleteFunc(versions, func(v *version) bool { return len(packNames) > 0 && !slices.Contains(packNames, v.packName) })
 	layouts, err := readLayouts(versions)
 	var fingerprints []Fingerprint

@@ -22,6 +22,9 @@ type FileProgress struct {
 	IsTakenDown bool       `json:"taken_down,omitempty"`
 	// IsEmbargoed means that Path is a placeholder until the key arrives.
 	IsEmbargoed bool `json:"embargoed,omitempty"`
+	// IsEdition marks a file of a smaller edition. Original is the Path of the file that it stands for, or empty while that is unknown.
+	IsEdition bool   `json:"edition,omitempty"`
+	Original  string `json:"original,omitempty"`
 }
 
 // ListFiles returns the files of each pack in stateDirectory, ascending by path: those of the
@@ -29,9 +32,16 @@ type FileProgress struct {
 // it can run beside a peer.
 func ListFiles(fileSystem disk.FS, stateDirectory string) (all []FileProgress, err error) {
 	layouts, err := readActiveLayouts(fileSystem, stateDirectory)
+	filesByPack := map[string][]FileProgress{}
 	for _, layout := range layouts {
 		files, readErr := layout.readFileProgress()
-		all, err = append(all, files...), errors.Join(err, ignoreNotExist(readErr))
+		filesByPack[layout.packName], err = files, errors.Join(err, ignoreNotExist(readErr))
+	}
+	for _, layout := range layouts {
+		if fullName, isEdition := layout.readFullName(); isEdition {
+			LinkOriginals(filesByPack[layout.packName], layout.packName, filesByPack[fullName], fullName)
+		}
+		all = append(all, filesByPack[layout.packName]...)
 	}
 	return all, err
 }
@@ -77,7 +87,7 @@ func (l *layout) readFileProgress() ([]FileProgress, error) {
 		if !isReady && chosen.Preference == PreferRemove {
 			heldBytes = 0 // What remains is kept for other files or for partners.
 		}
-		list[index] = FileProgress{file.Path, file.Size, heldBytes, isReady, chosen.Preference, changes.Files[index], takedowns.contains(file), file.IsEmbargoed()}
+		list[index] = FileProgress{file.Path, file.Size, heldBytes, isReady, chosen.Preference, changes.Files[index], takedowns.contains(file), file.IsEmbargoed(), false, ""}
 	}
 	return list, nil
 }

@@ -46,6 +46,15 @@ func (p Preference) validate() error {
 // ListFiles; "." is all of them. It can run beside a peer, which applies the change within
 // seconds. A stopped peer applies it when it starts.
 func SetPreference(fileSystem disk.FS, stateDirectory string, preference Preference, paths ...string) error {
+	return setPreference(fileSystem, stateDirectory, preference, paths, (*layout).applyRules)
+}
+
+// SetDerivedPreference is SetPreference for files that the member has not named, so PreferRemove deletes only what Pollen has written.
+func SetDerivedPreference(fileSystem disk.FS, stateDirectory string, preference Preference, paths ...string) error {
+	return setPreference(fileSystem, stateDirectory, preference, paths, (*layout).addRules)
+}
+
+func setPreference(fileSystem disk.FS, stateDirectory string, preference Preference, paths []string, addRules func(*layout, []rule) error) error {
 	if err := preference.validate(); err != nil {
 		return err
 	}
@@ -70,7 +79,7 @@ func SetPreference(fileSystem disk.FS, stateDirectory string, preference Prefere
 	}
 	for index, layout := range layouts {
 		if len(added[index]) > 0 {
-			err = errors.Join(err, layout.applyRules(added[index]))
+			err = errors.Join(err, addRules(layout, added[index]))
 		}
 	}
 	return ExplainNoSpace(err)

@@ -36,6 +36,7 @@ type Selection struct {
 
 	preferences      []Preference // by file index
 	skippedFiles     []int        // ascending
+	orderedFiles     []int        // see listOrderedFiles
 	takenDownFiles   []manifest.File
 	takenDownIndexes []int
 	ownPreferences   []Preference // preferences without the takedowns
@@ -58,7 +59,7 @@ func (l *layout) buildSelection(order []string, rules []rule) *Selection {
 	matched := newRuleSet(rules)
 	preferences := matched.listPreferences(files)
 	selection := &Selection{
-		Files: files, Ranks: l.rankFiles(order), preferences: preferences, created: time.Now(),
+		Files: files, Ranks: l.rankFiles(order), orderedFiles: l.listOrderedFiles(order), preferences: preferences, created: time.Now(),
 		Skipped: l.findExclusivePieces(func(index int) bool { return preferences[index].IsSkipped() }),
 		Removed: l.findExclusivePieces(func(index int) bool { return preferences[index] == PreferRemove }),
 	}

@@ -68,6 +68,8 @@ type Status struct {
 	// TakenDownFiles are those of TakenDownCount. The caller must not modify them.
 	TakenDownFiles []manifest.File
 	FileIndexes    FileIndexes
+	// HasOrderedFiles means that the operator's order selects files, and that each is whole or taken down.
+	HasOrderedFiles bool
 	// LastReceipt is when a piece from the network was last committed, and ReceiptInterval the time before that.
 	LastReceipt     time.Time
 	ReceiptInterval time.Duration
@@ -131,6 +133,7 @@ func (s *Store) computeStatus(cause error) Status {
 	}
 	status.WasComplete = status.SkippedFileCount > 0 && (s.version.hasMarker(completedMarkerName) || status.State == Partial && s.pack.hadLackedFiles())
 	status.FileIndexes = s.pack.listFileIndexes(s.Selection())
+	status.HasOrderedFiles = s.pack != nil && s.Selection().hasOrderedFiles(status.FileIndexes)
 	if s.shortage != nil {
 		status.State, status.Cause = Paused, s.shortage
 	}

@@ -53,7 +53,7 @@ const (
 // that stateDirectory knows. It trusts no record and writes nothing, so it can
 // run beside a peer. An empty outputDirectory stands for the store's own.
 func Verify(ctx context.Context, fileSystem disk.FS, stateDirectory, outputDirectory string) (Report, error) {
-	versions, err := listNewestVersions(fileSystem, stateDirectory, outputDirectory)
+	versions, err := listFullVersions(fileSystem, stateDirectory, outputDirectory)
 	if err != nil {
 		return Report{}, err
 	}
@@ -78,7 +78,7 @@ func (r *Report) addDamagedPacks(root location) error {
 	packs, err := root.listPacks()
 	for _, pack := range packs {
 		_, isDamaged, readErr := pack.readVersions()
-		if err = errors.Join(err, readErr); isDamaged && !pack.isInactive() {
+		if err = errors.Join(err, readErr); isDamaged && !pack.isInactive() && !pack.isEdition() {
 			r.Problems = append(r.Problems, Problem{cmp.Or(pack.packName, "."), reasonNoHeader})
 		}
 	}

@@ -3,7 +3,9 @@ package catalog
 import (
 	"fmt"
 	"slices"
+	"strings"
 
+	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/merkle"
 )
 
@@ -16,12 +18,19 @@ type Edition struct {
 	FullRoot merkle.Hash `cbor:"2,keyasint"`
 }
 
+const defaultEditionName, editionNameSuffix = "Smaller edition", " (smaller edition)"
+
+// IsEditionName reports whether a file system would take name for a result of FormatEditionName.
+func IsEditionName(name string) bool {
+	return manifest.IsSameName(name, defaultEditionName) || strings.HasSuffix(manifest.FoldPath(name), editionNameSuffix)
+}
+
 // FormatEditionName returns the Pack.Name of the edition of the pack called fullName.
 func FormatEditionName(fullName string) string {
 	if fullName == "" {
-		return "Smaller edition"
+		return defaultEditionName
 	}
-	return fullName + " (smaller edition)"
+	return fullName + editionNameSuffix
 }
 
 // IsEdition reports whether p is the smaller edition of another pack.
@@ -46,6 +55,16 @@ func (c *Catalog) IsSuspended(pack Pack) bool {
 	return !slices.ContainsFunc(c.Packs, func(full Pack) bool {
 		return full.Name == pack.Edition.FullName && full.Manifest.Root == pack.Edition.FullRoot
 	})
+}
+
+// SuspendEditions suspends each edition until it is published again. c must be a shallow copy that has yet to be signed.
+func (c *Catalog) SuspendEditions() {
+	for _, pack := range c.Packs {
+		if pack.IsEdition() {
+			pack.Edition = &Edition{FullName: pack.Edition.FullName}
+			c.SetPack(pack)
+		}
+	}
 }
 
 // AlignEditions gives each edition the group and the deadline of its full pack, and its order unless it has one.

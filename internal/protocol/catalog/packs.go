@@ -41,9 +41,9 @@ func (c *Catalog) ListPacks() []Pack {
 	return packs
 }
 
-// ListPacksOf is ListPacks without the packs whose audience lacks member.
+// ListPacksOf is ListFullPacks without the packs whose audience lacks member.
 func (c *Catalog) ListPacksOf(member identity.MemberID) []Pack {
-	return slices.DeleteFunc(c.ListPacks(), func(pack Pack) bool { return !c.IsInAudience(pack, member) })
+	return slices.DeleteFunc(c.ListFullPacks(), func(pack Pack) bool { return !c.IsInAudience(pack, member) })
 }
 
 // FindPack returns the pack called name, or the zero Pack and false.

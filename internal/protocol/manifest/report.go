@@ -31,6 +31,7 @@ type FileChange struct {
 type Report struct {
 	Omissions
 	Header      Header
+	Table       *Table
 	MemberCount int // of BuildOptions
 	// Previous is the zero Header for the first version.
 	Previous Header
@@ -57,11 +58,13 @@ type Report struct {
 	MayUseReleasedKey bool
 	// PublicCopies, which the caller also sets, lists the new files under embargo whose contents another pack has made readable.
 	PublicCopies []PathProblem
+	// Originals, which the caller also sets, lists the files of an edition that stand for a file with another path.
+	Originals []PathProblem
 }
 
 // reviewSource passes the report on source to options.Review.
 func reviewSource(ctx context.Context, source *Source, omissions Omissions, options BuildOptions) error {
-	report := &Report{Omissions: omissions, Header: source.header, MemberCount: options.MemberCount, Previous: options.getPreviousHeader()}
+	report := &Report{Omissions: omissions, Header: source.header, Table: source.table, MemberCount: options.MemberCount, Previous: options.getPreviousHeader()}
 	var newFiles []File
 	switch {
 	case source.header.Root == report.Previous.Root:

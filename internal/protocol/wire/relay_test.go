@@ -68,7 +68,7 @@ func TestBatchOfTheLargestValidReportsCanBeSent(t *testing.T) {
 		most64, FullProgress, math.MaxUint8, math.MaxUint8, most63, true, most64, most32, most32, true, most63, most63, true,
 		strings.Repeat("x", maxOnlineHoursBytes), math.MinInt16, strings.Repeat("x", MaxClientVersionBytes), most32,
 		slices.Repeat([]PackReport{{Pack: most32, Content: most64, Progress: FullProgress, State: math.MaxUint8}}, maxOtherPackCount),
-		fullMask, fullMask, most32, most32, slices.Repeat([]PackDetail{{most32, math.MaxUint8, true}}, 1+maxOtherPackCount),
+		fullMask, fullMask, most32, most32, slices.Repeat([]PackDetail{{most32, math.MaxUint8, true, math.MaxUint8, true}}, 1+maxOtherPackCount),
 		most64, most64, most63, most64, slices.Repeat([]Period{period}, maxReportPeriodCount), true, true, math.MaxUint8,
 	}
 	batch := &StatusBatch{Rows: slices.Repeat([]StatusRow{{Member: most32, Report: report}}, MaxStatusBatchSize)}

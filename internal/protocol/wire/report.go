@@ -146,7 +146,22 @@ type PackDetail struct {
 	Stall StallCause `cbor:"2,keyasint,omitempty"`
 	// IsOverdue is set if the member has lacked the pack at or after its deadline, so that this is reported at once.
 	IsOverdue bool `cbor:"40,keyasint,omitempty"`
+	// Edition concerns the pack's smaller edition, which is otherwise in a Report only while the member trades it, and never as finished.
+	Edition EditionState `cbor:"246,keyasint,omitempty"`
+	// HasOrderedFiles is set if the member lacks the pack, but has every file that the operator's order selects.
+	HasOrderedFiles bool `cbor:"247,keyasint,omitempty"`
 }
+
+// EditionState is what a member that lacks a pack has of its smaller edition.
+type EditionState uint8
+
+// The states of an edition.
+const (
+	EditionUnused EditionState = iota
+	EditionDownloading
+	// EditionHeld means that the member has each file of the edition, or the file that it stands for.
+	EditionHeld
+)
 
 // FindDetail returns the zero value if the pack with key has none.
 func (r *Report) FindDetail(key uint32) PackDetail {

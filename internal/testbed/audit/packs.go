@@ -9,6 +9,9 @@ import (
 	"pollen/internal/protocol/identity"
 )
 
+// HeldEditions counts the reports of a held edition that were compared with the disk.
+const HeldEditions Evidence = "held_editions"
+
 // NamedPack is a pack other than the default one.
 type NamedPack struct {
 	Name string `json:"name"`
@@ -19,6 +22,8 @@ type NamedPack struct {
 	Files []File `json:"files"`
 	// Audience lists the members that could have the pack at any time. It is nil for all.
 	Audience []identity.MemberID `json:"audience"`
+	// IsEdition marks a smaller edition. It is no part of a completion, and a member deletes its files as their originals arrive.
+	IsEdition bool `json:"edition,omitempty"`
 }
 
 func (p NamedPack) admits(member identity.MemberID) bool {
@@ -35,7 +40,7 @@ func (r *Run) findPack(content uint64) NamedPack {
 
 // listPacksOf includes the default pack, unless the run has only named ones.
 func (r *Run) listPacksOf(member identity.MemberID) []NamedPack {
-	packs := slices.DeleteFunc(slices.Clone(r.NamedPacks), func(p NamedPack) bool { return !p.admits(member) })
+	packs := slices.DeleteFunc(slices.Clone(r.NamedPacks), func(p NamedPack) bool { return !p.admits(member) || p.IsEdition })
 	if len(r.Files) > 0 || len(r.NamedPacks) == 0 {
 		packs = append(packs, NamedPack{Deadline: r.Deadline, Files: r.Files})
 	}
@@ -113,7 +118,9 @@ func (h *history) reportComplete(content uint64) {
 			return
 		}
 	}
-	h.result.TracedCompletions.Merge(CompletionTimes{h.member.ID: h.now.UnixMilli()})
+	if !h.run.findPack(content).IsEdition {
+		h.result.TracedCompletions.Merge(CompletionTimes{h.member.ID: h.now.UnixMilli()})
+	}
 	if content != pack.newestContent {
 		return
 	}

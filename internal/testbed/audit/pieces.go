@@ -52,7 +52,7 @@ func (h *history) applyPieceEvent(event trace.Event) {
 		if isPack {
 			h.getPackState(event.Content).lastComplete = time.Time{}
 		}
-		isRequested := event.Kind == trace.PieceRemoved && h.member.RemovesFiles
+		isRequested := event.Kind == trace.PieceRemoved && (h.member.RemovesFiles || h.run.findPack(event.Content).IsEdition)
 		if isRequested {
 			h.pieces[key] |= pieceRemoved
 			h.lossTimes[key] = h.now

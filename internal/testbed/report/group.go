@@ -41,6 +41,9 @@ type PackFigures struct {
 	FromPeersMean  Figure `json:"from_peers_mean"`
 	FromPeersMax   Figure `json:"from_peers_max"`
 	FromOriginMean Figure `json:"from_origin_mean"`
+	*EditionFigures
+	// OrderedFilesShare holds every file of the operator's order at the deadline. It is nil without an order.
+	OrderedFilesShare *Figure `json:"ordered_files_share,omitempty"`
 }
 
 // Group summarizes a set of members. A pointer is nil if the scenario has no
@@ -135,6 +138,8 @@ func summarizePack(plan *scenario.Plan, outcomes []*Outcome) *PackFigures {
 	}
 	packSize := float64(plan.Scenario.Pack.Size)
 	return &PackFigures{
+		EditionFigures:        summarizeEdition(plan, outcomes),
+		OrderedFilesShare:     computeOrderedFilesShare(plan, outcomes),
 		CompleteShare:         computeRatio(completeCount, len(outcomes)),
 		FeasibleMembers:       len(stretches),
 		FeasibleCompleteShare: computeRatio(len(stretches)-len(strandedProgress), len(stretches)),

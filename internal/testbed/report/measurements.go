@@ -42,6 +42,12 @@ type Outcome struct {
 	// Progress is the share of the pack that an incomplete member holds.
 	Progress        float64         `json:"progress,omitzero"`
 	WholeFileShares WholeFileShares `json:"whole_file_shares,omitempty"`
+	// HasEdition and HasOrderedFiles are what an incomplete member held at the deadline: each file of the
+	// smaller edition or its original, and each file of the operator's order.
+	HasEdition      bool `json:"has_edition,omitzero"`
+	HasOrderedFiles bool `json:"has_ordered_files,omitzero"`
+	// EditionBytes is the payload received for the edition.
+	EditionBytes int64 `json:"edition_bytes,omitzero"`
 	// PeerBytes and OriginBytes are the payload received from each source.
 	PeerBytes   int64 `json:"peer_bytes,omitzero"`
 	OriginBytes int64 `json:"origin_bytes,omitzero"`

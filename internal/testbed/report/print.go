@@ -60,6 +60,7 @@ func (s *Summary) formatTotals(text *bytes.Buffer) {
 	fmt.Fprintf(text, "origin copies\t%.3f\ncoordinator copies\t%.4f\n", s.OriginCopies, s.CoordinatorCopies)
 	if s.PackFigures != nil {
 		fmt.Fprintf(text, "in whole files at 50%% / 80%%\t%.1f%% / %.1f%%\n", 100*s.WholeFileShareAt50, 100*s.WholeFileShareAt80)
+		s.formatFallbacks(text)
 	}
 	if s.MaxPairImbalance.IsFinite() {
 		fmt.Fprintf(text, "max pair imbalance\t%.0f\n", s.MaxPairImbalance)

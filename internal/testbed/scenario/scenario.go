@@ -66,6 +66,8 @@ type Pack struct {
 	Films int `toml:"films"`
 	// OrderedFiles is the number of files, from the first, in the operator's order.
 	OrderedFiles int `toml:"ordered_files"`
+	// EditionSize, unless it is zero, is the size of a smaller edition that has the same files in the same proportions.
+	EditionSize config.Size `toml:"edition_size"`
 	// PieceSize is zero to use the size that publishing would choose.
 	PieceSize config.Size `toml:"piece_size"`
 	// Release, unless it is zero, puts the pack under an embargo until that time. The simulator ignores it.

@@ -88,6 +88,7 @@ func (s *Scenario) validateContent(v validator) {
 	v.Require("pack.size", s.HasPack() || s.HasLive(), "there is nothing to distribute; set pack.size or live.bitrate")
 	if s.HasPack() {
 		requireRange(v, "pack.files", int64(s.Pack.Files), 1, min(MaxFiles, int64(s.Pack.Size)))
+		v.Require("pack.edition_size", s.Pack.EditionSize == 0 || int64(s.Pack.Files) <= int64(s.Pack.EditionSize) && s.Pack.EditionSize < s.Pack.Size, "it must be below pack.size, with a byte for each file")
 		requireRange(v, "pack.films", s.Pack.Films, 0, s.Pack.Files)
 		requireRange(v, "pack.ordered_files", s.Pack.OrderedFiles, 0, min(s.Pack.Files, manifest.MaxOrderLength))
 	}

@@ -93,9 +93,12 @@ func (s *swarm) applyEvents() {
 			s.events[0].apply(target)
 		}
 	}
-	if len(s.events) == previousCount {
-		return
+	if len(s.events) < previousCount {
+		s.listActive()
 	}
+}
+
+func (s *swarm) listActive() {
 	s.active = s.active[:0]
 	for index := range s.members {
 		if m := &s.members[index]; m.isRunning && !m.isPaused {

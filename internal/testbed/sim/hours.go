@@ -31,7 +31,9 @@ func (s *swarm) observeHours(m *member, now time.Duration) presence.Model {
 }
 
 // predictsHours reports whether the coordinators send their members the swarm's hours.
-func (s *swarm) predictsHours() bool { return s.plan.Scenario.UnevenSwapsPercent > 0 }
+func (s *swarm) predictsHours() bool {
+	return s.plan.Scenario.UnevenSwapsPercent > 0 || s.plan.Scenario.Pack.EditionSize > 0
+}
 
 // reportHours passes the report of m to its coordinator, once in each round. A need liar admits no progress and no rate.
 func (s *swarm) reportHours(m *member) {

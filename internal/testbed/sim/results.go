@@ -104,7 +104,7 @@ func (s *swarm) collectMeasurements() *report.Measurements {
 		}
 		result.Outcomes = append(result.Outcomes, report.Outcome{
 			Member: index, Complete: m.isComplete, Completion: m.completion, Progress: float64(m.countHeld()) / float64(s.pieceCount),
-			WholeFileShares: m.wholeFileShares, Timing: m.timing,
+			WholeFileShares: m.wholeFileShares, HasOrderedFiles: s.hasOrderedFiles(m), Timing: m.timing,
 			PeerBytes: int64(m.swappedCount) * int64(s.parameters.PieceSize), OriginBytes: int64(m.grantedCount) * int64(s.parameters.PieceSize),
 		})
 	}

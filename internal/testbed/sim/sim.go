@@ -103,16 +103,20 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*report.Mea
 		}
 	}
 	stepsPerReport := max(1, int(plan.Deadline()/step)/report.ThroughputIntervalCount)
-	for s.now+step <= plan.Deadline() && len(s.active)+len(s.events) > 0 && s.hasIncompleteHonestMember() {
+	editions := newEditionRun(s)
+	for s.now+step <= plan.Deadline() && (len(s.active)+len(s.events) > 0 || editions.isActive()) && s.hasIncompleteHonestMember() {
 		if err := ctx.Err(); err != nil {
 			return nil, fmt.Errorf("simulation stopped at %v: %w", s.now, err)
 		}
+		editions.runStep()
 		s.runStep()
 		if options.OnProgress != nil && s.stepIndex%stepsPerReport == 0 {
 			options.OnProgress(s.measureProgress())
 		}
 	}
-	return s.collectMeasurements(), nil
+	result := s.collectMeasurements()
+	editions.addOutcomes(result)
+	return result, nil
 }
 
 func (s *swarm) hasIncompleteHonestMember() bool {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pollen/internal/operator/roster"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/testbed/audit"
 )
@@ -59,10 +60,11 @@ func (s *swarm) setJuror(m *member, isJuror bool) {
 		m.wasJuror.Store(true)
 		if !isJuror {
 			m.juryAbsences = append(m.juryAbsences, audit.GroupAbsence{Pack: juryPack, Start: time.Now()})
-		} else if count := len(m.juryAbsences); count > 0 {
-			m.juryAbsences[count-1].End = time.Now()
+		} else if index := slices.IndexFunc(m.juryAbsences, func(absence audit.GroupAbsence) bool { return absence.Pack == juryPack && absence.End.IsZero() }); index >= 0 {
+			m.juryAbsences[index].End = time.Now()
 		}
 		_, err := s.operator.SetGroup(juryPack, roster.Reference(fmt.Sprint(m.number)), isJuror)
+		s.recordSuspensionsLocked()
 		return err
 	})
 }
@@ -76,14 +78,15 @@ func (m *member) listPackNames() []string {
 }
 
 func (s *swarm) describeNamedPacks() (packs []audit.NamedPack) {
-	for _, name := range []string{publicPack, juryPack} {
-		described := audit.NamedPack{Name: name, Deadline: s.end}
+	juryEdition := catalog.FormatEditionName(juryPack)
+	for _, name := range []string{publicPack, juryPack, catalog.FormatEditionName(""), catalog.FormatEditionName(publicPack), juryEdition} {
+		described := audit.NamedPack{Name: name, Deadline: s.end, IsEdition: catalog.IsEditionName(name)}
 		for _, published := range s.publications {
 			if published.packName == name {
 				described.Contents = append(described.Contents, published.Header().ContentID())
 			}
 		}
-		if name == juryPack {
+		if name == juryPack || name == juryEdition {
 			described.Audience = []identity.MemberID{}
 			for _, m := range s.members {
 				if m.wasJuror.Load() {
@@ -107,7 +110,7 @@ func (m *member) recordPartialFiles(fullDiskStart time.Time) {
 		pieceSize := int64(published.Header().PieceSize)
 		for _, file := range published.Table().Files {
 			name := path.Join(published.packName, file.Path)
-			if published.packName == juryPack && file.Size > 0 && !finished.hasFile(name, m.swarm.versions[index][name]) {
+			if (published.packName == juryPack || catalog.IsEditionName(published.packName)) && file.Size > 0 && !finished.hasFile(name, m.swarm.versions[index][name]) {
 				m.partialFiles = append(m.partialFiles, audit.PartialFile{
 					Time: fullDiskStart, Content: published.Header().ContentID(),
 					FirstPiece: uint64(file.Offset / pieceSize), LastPiece: uint64((file.End() - 1) / pieceSize),

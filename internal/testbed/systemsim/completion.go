@@ -25,6 +25,7 @@ func (m *member) checkStatus(node *peer.Peer, fileSystem disk.FS, startVersion u
 	if previous == nil || previous.AppliedTakedowns != status.AppliedTakedowns {
 		m.checkConfirmations(status.AppliedTakedowns)
 	}
+	m.checkHeldEditions(previous, &status)
 	if !status.IsComplete() || isSameCompletion(previous, &status) {
 		return
 	}
@@ -67,7 +68,7 @@ func (m *member) isFinished() bool {
 	if len(m.choices)+len(m.swarm.listTakedowns()) > 0 { // The status may precede the last choice.
 		return (status.IsComplete() || status.IsPartial()) && m.compareWithChoices() == nil && m.findRemovedData() == nil && m.hasConfirmedTakedowns(status)
 	}
-	return status.IsComplete() && m.plan.ExitsOnComplete == m.awaitExit(time.Nanosecond)
+	return status.IsComplete() && m.findStaleEditionFile() == nil && m.plan.ExitsOnComplete == m.awaitExit(time.Nanosecond)
 }
 
 // awaitMembers checks liveness. It starts again the members that exited with an earlier catalog.

@@ -125,10 +125,12 @@ func (s *swarm) listSecretContents(id embargo.ID) (secrets audit.Secrets) {
 	var others contentList
 	for index, published := range s.publications {
 		for _, file := range published.Table().Files {
-			if data := s.versions[index][path.Join(published.packName, file.Path)]; file.Encryption != nil && file.Encryption.Embargo == id {
-				secrets.AddContents(data)
-			} else {
-				others = append(others, data)
+			for _, data := range s.appendEncodings(contentList{s.versions[index][path.Join(published.packName, file.Path)]}) {
+				if file.Encryption != nil && file.Encryption.Embargo == id {
+					secrets.AddContents(data)
+				} else {
+					others = append(others, data)
+				}
 			}
 		}
 	}
@@ -163,6 +165,7 @@ func (s *swarm) checkKeyTimes() {
 // listFiles is store.ListFiles with the true path of each embargoed file.
 func (m *member) listFiles() []store.FileProgress {
 	listed, _ := store.ListFiles(m.disk, m.getStateDirectory())
+	listed = slices.DeleteFunc(listed, func(file store.FileProgress) bool { return isEditionPath(file.Path) }) // A choice for "." reaches them.
 	m.swarm.operatorMutex.Lock()
 	defer m.swarm.operatorMutex.Unlock()
 	for _, published := range m.swarm.publications {

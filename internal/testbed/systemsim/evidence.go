@@ -88,7 +88,8 @@ func (s *swarm) describeRun() (run audit.Run, hiddenLossCount int) {
 	s.checkWriteOffs()
 	for _, m := range s.members {
 		m.visitEvents(m.checkLossEvent)
-		if m.removesFiles() {
+		m.checkEditionUse()
+		if m.removesFiles() || s.plan.hasFault(Edition) {
 			m.checkRemovals()
 		}
 		if len(m.choices) > 0 {

@@ -52,6 +52,9 @@ const (
 	ManualCopy     FaultKind = "manual-copy"
 	SharedContents FaultKind = "shared-contents"
 
+	// Only the edition plans have this.
+	Edition FaultKind = "edition"
+
 	// Only the remux plans have this.
 	Remux FaultKind = "remux"
 
@@ -85,7 +88,7 @@ func (f Fault) getResource() string {
 		return f.Machine
 	case SlowDisk:
 		return f.Machine + " disk"
-	case Reorganization, Remux, NewPack, Takedown, SharedContents:
+	case Reorganization, Remux, NewPack, Takedown, SharedContents, Edition:
 		return string(Correction)
 	case Offline, DegradedLink, AddressChange, ClockPause:
 		return f.Machine + " link"
@@ -163,6 +166,8 @@ func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
 		s.pauseLocalTime(m, fault.Duration)
 	case Correction:
 		s.correctPack(random)
+	case Edition:
+		s.publishEditions(random)
 	case Remux:
 		s.remuxFile(random)
 	case KeyRevocation:

@@ -12,6 +12,7 @@ import (
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/completion"
+	"pollen/internal/protocol/edition"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/testbed/audit"
 )
@@ -78,8 +79,12 @@ func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
 			return err
 		}
 	}
+	var editionChoice *edition.Choice
+	if m.plan.EditionChoice != edition.ChoiceAuto {
+		editionChoice = &m.plan.EditionChoice
+	}
 	node, err := peer.NewWithRetry(ctx, peer.Config{
-		Invitation: m.invitation, OutputDirectory: m.getOutputDirectory(), StateDirectory: m.getStateDirectory(),
+		Invitation: m.invitation, OutputDirectory: m.getOutputDirectory(), StateDirectory: m.getStateDirectory(), EditionChoice: editionChoice,
 		OnlineHours: hours, DeclinesDonation: m.plan.DeclinesDonation, ExitOnComplete: m.plan.ExitsOnComplete, TraceDirectory: m.traceDirectory, Host: nodeHost, Logger: m.logger,
 	})
 	if err != nil && ctx.Err() != nil {

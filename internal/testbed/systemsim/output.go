@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path"
 	"slices"
 	"time"
@@ -72,6 +73,7 @@ func (m *member) compareFiles(actual, version fileSet, expect expectationFunc) e
 	if m.wasJuror.Load() && len(version.selectPacks(juryPack)) == 0 { // A member that leaves a group keeps its files.
 		actual = actual.selectPacks("", publicPack)
 	}
+	maps.DeleteFunc(actual, m.swarm.isEditionFile) // findStaleEditionFile checks them.
 	for _, path := range version.listPaths() {
 		expected := expect(path, version[path])
 		switch data, isPresent := actual[path]; {
@@ -98,7 +100,7 @@ func (m *member) compareWithChoices() error {
 		}
 	}
 	versions := m.swarm.listVersions()
-	return m.compareOutput(m.disk, versions[len(versions)-1].selectPacks(m.listPackNames()...), m.computeFinalExpectation)
+	return errors.Join(m.compareOutput(m.disk, versions[len(versions)-1].selectPacks(m.listPackNames()...), m.computeFinalExpectation), m.findStaleEditionFile())
 }
 
 func (f fileSet) hasFile(path string, data []byte) bool {
@@ -120,7 +122,7 @@ func (s *swarm) checkFinishedFiles(m *machine) {
 			}
 		}
 		for _, path := range actual.listPaths() {
-			if !slices.ContainsFunc(s.listVersions(), func(version fileSet) bool { return version.hasFile(path, actual[path]) }) {
+			if !slices.ContainsFunc(s.listVersions(), func(version fileSet) bool { return version.hasFile(path, actual[path]) }) && !s.isEditionFile(path, actual[path]) {
 				s.evidence.addViolation(audit.Integrity, "%s at %v: %q differs from that file in every version", m.name, time.Since(s.start), path)
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/host/hosttest"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/audit"
@@ -42,7 +43,8 @@ func (s *swarm) runOutsider(ctx context.Context) {
 	defer endpoint.Close()
 	for o := (outsider{s, endpoint, map[identity.MemberID]wire.Route{}}); wait.Sleep(ctx, outsiderInterval); {
 		o.collectRoutes(ctx)
-		o.requestJuryPack(ctx)
+		o.requestPack(ctx, juryPack)
+		o.requestPack(ctx, catalog.FormatEditionName(juryPack))
 	}
 }
 
@@ -73,9 +75,9 @@ func (o *outsider) collectRoutes(ctx context.Context) {
 	}
 }
 
-func (o *outsider) requestJuryPack(ctx context.Context) {
+func (o *outsider) requestPack(ctx context.Context, name string) {
 	current, evidence := o.swarm.operator.Catalog(), &o.swarm.evidence
-	pack, isPublished := current.FindPack(juryPack)
+	pack, isPublished := current.FindPack(name)
 	if !isPublished {
 		return
 	}
@@ -86,10 +88,10 @@ func (o *outsider) requestJuryPack(ctx context.Context) {
 		dial := o.newServerDialer(origin.Address, identity.RoleOrigin)
 		requests.Go(func() {
 			if _, isAdmitted := exchangeMessages[wire.PackStatus](ctx, dial, &wire.PackDemand{Content: content}); isAdmitted {
-				evidence.addViolation(audit.Audience, "%s opened a session of pack %q with the outsider", origin.Address, juryPack)
+				evidence.addViolation(audit.Audience, "%s opened a session of pack %q with the outsider", origin.Address, name)
 			}
 			if patch, _ := exchangeMessages[wire.Patch](ctx, dial, &wire.PatchRequest{Content: content, BaseVersion: pack.Manifest.Version - 1}); len(patch.Data) > 0 {
-				evidence.addViolation(audit.Audience, "%s sent the outsider a patch of pack %q", origin.Address, juryPack)
+				evidence.addViolation(audit.Audience, "%s sent the outsider a patch of pack %q", origin.Address, name)
 			}
 		})
 	}
@@ -100,7 +102,7 @@ func (o *outsider) requestJuryPack(ctx context.Context) {
 		requests.Go(func() {
 			// A member answers some refusals with its Handshake, but announces holdings only to a partner.
 			if _, isAdmitted := exchangeMessages[wire.Holdings](ctx, dial, &wire.Handshake{Content: content}); isAdmitted {
-				evidence.addViolation(audit.Audience, "member %d opened a session of pack %q with the outsider", member, juryPack)
+				evidence.addViolation(audit.Audience, "member %d opened a session of pack %q with the outsider", member, name)
 			}
 		})
 	}

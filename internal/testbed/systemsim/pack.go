@@ -98,6 +98,7 @@ func (s *swarm) publishVersion(packName string, files fileSet) {
 		}
 	}
 	s.versions, s.publications = append(s.versions, output), append(s.publications, publication{source, packName})
+	s.recordSuspensionsLocked()
 	if !release.IsZero() {
 		s.startEmbargo(release)
 	}
@@ -106,6 +107,9 @@ func (s *swarm) publishVersion(packName string, files fileSet) {
 
 func (s *swarm) publishFiles(target operator.PackOptions, files fileSet) (*manifest.Source, error) {
 	sourceDirectory, source := filepath.Join(s.directory, fmt.Sprint("source", len(s.versions)+1)), fstest.MapFS{}
+	if target.IsEdition { // It may keep its version, and then moves to this directory.
+		sourceDirectory = filepath.Join(s.directory, fmt.Sprint("edition of ", target.Name, len(s.versions), "-", time.Now().UnixNano()))
+	}
 	for path, data := range files {
 		source[path] = &fstest.MapFile{Data: data}
 	}
@@ -113,7 +117,7 @@ func (s *swarm) publishFiles(target operator.PackOptions, files fileSet) (*manif
 		return nil, err
 	}
 	lifetime := cmp.Or(s.plan.PackLifetime, time.Hour)
-	if target.Name == juryPack { // It interrupts the other packs.
+	if target.Name == juryPack && !target.IsEdition { // It interrupts the other packs.
 		target.Group, lifetime = juryPack, lifetime/2
 	}
 	options := manifest.BuildOptions{PieceSize: s.plan.PieceSize, Published: time.Now(), Deadline: time.Now().Add(lifetime)}

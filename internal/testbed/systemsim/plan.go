@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"pollen/internal/protocol/edition"
 	"pollen/internal/testbed/simnet"
 )
 
@@ -59,6 +60,7 @@ type MachinePlan struct {
 	// StatesFalseHours makes a member state that it will be offline until after the deadline.
 	StatesFalseHours bool
 	DeclinesDonation bool
+	EditionChoice    edition.Choice
 }
 
 // DrawPlan returns the plan of seed. Most plans take about a second of CPU time.

@@ -108,8 +108,9 @@ func (m *member) checkConfirmations(appliedMask bitmap.Mask) {
 		if signed.isCancelled || !appliedMask.Has(index) {
 			continue
 		}
+		contents := m.swarm.appendEncodings(signed.contents)
 		for path, data := range m.readAllVisibleFiles() {
-			if signed.contents.contains(data) {
+			if contents.contains(data) {
 				m.swarm.evidence.addViolation(Choices, "%s at %v confirmed takedown %d, but has %q", m.name, time.Since(m.swarm.start), index+1, path)
 			}
 		}

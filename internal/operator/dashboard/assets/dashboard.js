@@ -114,6 +114,15 @@ function createEmbargoLine({ number, pack, release_time: releaseTime, key_count:
   return createElement("p", {}, `Embargo ${number}${pack && ` in ${pack}`}: ${state}.`);
 }
 
+function createFallbackLines({ edition, ordered_files_count: orderedCount, completed_count: completedCount, member_count: memberCount }) {
+  const formatMembers = (count) => `${formatShare(count, memberCount)} (${formatCount(count)} members)`;
+  return [
+    orderedCount !== undefined && `First films: ${formatMembers(orderedCount)} now have every file of your order.`,
+    edition && `${edition.name}, ${formatBytes(edition.bytes)}: ${formatCount(edition.held_count)} incomplete members have it, and ${formatCount(edition.downloading_count)} are fetching it. ` +
+      `${formatMembers(completedCount + edition.held_count)} now have the pack or this edition.`,
+  ].filter(Boolean).map((text) => createElement("p", {}, text));
+}
+
 function renderCharts() {
   if (summary.version > 0) drawCompletion(getElement("completion-chart"), summary);
   drawHistogram(getElement("histogram"), summary);
@@ -128,6 +137,7 @@ async function refreshPage() {
     renderEgress();
     renderCounts();
     updateChildren(getElement("servers"), (summary.servers ?? []).map(createServerRow));
+    updateChildren(getElement("fallbacks"), createFallbackLines(summary));
     updateChildren(getElement("embargoes"), (summary.embargoes ?? []).map(createEmbargoLine));
     updateChildren(getElement("takedowns"), (summary.takedowns ?? []).map(createTakedownLine));
     renderCharts();

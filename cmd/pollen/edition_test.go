@@ -1,0 +1,49 @@
+package main
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pollen/internal/peer"
+	"pollen/internal/testbed/audit"
+)
+
+func TestEditionComesFirstAndGivesWayToTheFullFilms(t *testing.T) {
+	t.Parallel()
+	swarm := createTestSwarm(t, 1e6, 2)
+	fullPath, smallDirectory := filepath.Join(swarm.sourceDirectory, "Moth.mkv"), t.TempDir()
+	requireNoError(t, os.WriteFile(fullPath, bytes.Repeat([]byte("full"), 2e5), 0o600))
+	requireNoError(t, os.WriteFile(filepath.Join(smallDirectory, "Moth.mp4"), bytes.Repeat([]byte("small"), 2e4), 0o600))
+	swarm.publishSource()
+	assertContains(t, runCommand(t, exitSuccess, "publish", swarm.Operator.Path, smallDirectory, "--edition"), `"Moth.mp4" stands for "Moth.mkv"`)
+	requireNoError(t, os.Rename(fullPath, fullPath+".lost")) // Nobody can finish the pack without it.
+	requireNoError(t, swarm.StartServer(t.Context()))
+	chooser, other := swarm.Members[0], swarm.Members[1]
+	swarm.startMembers(swarm.Members)
+	hasState := func(status peer.Status, state string) bool {
+		return len(status.Editions) == 1 && status.Editions[0].State == state
+	}
+	swarm.waitUntil("the edition is offered", func() bool { return hasState(chooser.ReadStatus(), peer.EditionOffered) })
+	assertContains(t, runCommand(t, exitFailure, "files", "edition", chooser.OutputDirectory, "small"), "expected auto, always or never")
+	assertContains(t, runCommand(t, exitSuccess, "files", "edition", chooser.OutputDirectory, "always"), "always")
+	swarm.waitUntil("the edition is held", func() bool { return hasState(chooser.ReadStatus(), peer.EditionHeld) })
+	if status := chooser.ReadStatus(); status.IsComplete() || status.IsPartial() || len(status.Packs) > 0 {
+		t.Errorf("actual status %+v, expected one unfinished pack", status)
+	}
+	assertContains(t, runCommand(t, exitSuccess, "status", chooser.OutputDirectory), `"Smaller edition" has the files that are missing`)
+	assertContains(t, runCommand(t, exitSuccess, "files", "list", chooser.OutputDirectory), `"Smaller edition/Moth.mp4"`)
+	runCommand(t, exitFailure, "verify", chooser.OutputDirectory)
+
+	requireNoError(t, os.Rename(fullPath+".lost", fullPath))
+	for _, member := range swarm.Members {
+		swarm.waitUntil("a member has exactly the full pack", func() bool {
+			return member.ReadStatus().IsComplete() && audit.CompareOutput(member.OutputDirectory, swarm.hashSource()) == nil
+		})
+		runCommand(t, exitSuccess, "verify", member.OutputDirectory)
+	}
+	if _, err := os.Stat(filepath.Join(other.OutputDirectory, "Smaller edition")); err == nil {
+		t.Error("a member that could finish has begun the edition")
+	}
+}
