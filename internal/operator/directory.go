@@ -71,6 +71,7 @@ type Directory struct {
 	keys       *changelog.Keys // nil without the private subdirectory
 	configText []byte          // that of Config
 	machine    host.Host       // that keeps the markers
+	entryIDs   func() uint64   // see InitOptions
 
 	logMutex    sync.Mutex                 // orders the writes of own and highest
 	catalogFile []byte                     // as last read while there was no log

@@ -95,6 +95,9 @@ type InitOptions struct {
 	MatchedRescuePercent *int
 	// Random supplies the 32 bytes from which every key is derived.
 	Random io.Reader
+	// EntryIDs, if set, supplies the IDs of the entries that the returned Directory writes. Equal
+	// commands then yield one log on every machine of a test bed, and not forks.
+	EntryIDs func() uint64
 	// VolatileFileSystem keeps the markers of the returned Directory instead of the machine.
 	VolatileFileSystem disk.FS
 }
@@ -120,7 +123,7 @@ func Init(path string, options InitOptions) (_ *Directory, err error) {
 	}
 	directory := newDirectory(path, changelog.Directory{FS: disk.OS{}, Path: filepath.Join(path, logDirectoryName)}, authority.PublicKey())
 	directory.Config, directory.configText, directory.keys = configuration, text, changelog.NewOperatorKeys(authority)
-	directory.machine.VolatileFileSystem = options.VolatileFileSystem
+	directory.machine.VolatileFileSystem, directory.entryIDs = options.VolatileFileSystem, options.EntryIDs
 	if err := errors.Join(os.RemoveAll(directory.getPath(logDirectoryName)), directory.writeKeys(authority), directory.saveNamesKey()); err != nil {
 		return nil, err
 	}

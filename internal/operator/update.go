@@ -240,6 +240,9 @@ func (d *Directory) commit(t *transaction) error {
 
 // signEntry appends t with unsigned, the result of prepareCatalog. It appends nothing if nothing has changed.
 func (d *Directory) signEntry(t *transaction, unsigned *catalog.Catalog) (err error) {
+	if d.entryIDs != nil {
+		t.draft.ID = changelog.ID(d.entryIDs())
+	}
 	var signed *catalog.Catalog
 	if unsigned != nil {
 		t.draft.SetDelegates(listDelegates(unsigned))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 
@@ -17,7 +18,7 @@ import (
 func (m *machine) getSourceDirectory() string   { return filepath.Join(m.RecordDirectory, "source") }
 func (m *machine) getOperatorDirectory() string { return filepath.Join(m.RecordDirectory, "operator") }
 
-// createOperatorDirectory yields the same keys and catalog on every machine.
+// createOperatorDirectory yields the same keys, entry IDs and catalog on every machine.
 // Anyone who knows the seed has those keys, so they protect nothing.
 func (m *machine) createOperatorDirectory(ctx context.Context) error {
 	s := m.Plan.Scenario
@@ -33,7 +34,7 @@ func (m *machine) createOperatorDirectory(ctx context.Context) error {
 		Origins:            m.listAddresses(scenario.RoleOrigin),
 		Order:              s.Pack.ListOrder(),
 		UnevenSwapsPercent: s.UnevenSwapsPercent, MatchedRescuePercent: &s.Origin.MatchedRescuePercent,
-		Random: s.NewSource("keys"),
+		Random: s.NewSource("keys"), EntryIDs: rand.New(s.NewSource("entries")).Uint64,
 	})
 	if err != nil {
 		return err
