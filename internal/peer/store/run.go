@@ -34,6 +34,7 @@ func (s *Store) Run(ctx context.Context) {
 	defer scrubTicker.Stop()
 	rulesTimer := time.NewTimer(wait.UntilTick(rulesPollInterval))
 	defer rulesTimer.Stop()
+	rulesPollTime := time.Now()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for ctx.Err() == nil {
@@ -52,14 +53,17 @@ func (s *Store) Run(ctx context.Context) {
 			}
 			scanTimer.Reset(interval)
 		case <-rulesTimer.C:
-			rulesTimer.Reset(wait.UntilTick(s.getRulesPollInterval()))
-			if s.isSelectionStale() {
-				scanTimer.Reset(0)
-			}
+			rulesTimer.Reset(wait.UntilTick(rulesPollInterval))
 		case <-scrubTicker.C:
 			err = s.scrubBatch()
 		case <-s.wakeup:
 		case <-timer.C:
+		}
+		if time.Since(rulesPollTime) >= minRulesPollInterval {
+			rulesPollTime = time.Now()
+			if s.isSelectionStale() {
+				scanTimer.Reset(0)
+			}
 		}
 		if err == nil {
 			delay, hasWork := s.getCommitDelay()

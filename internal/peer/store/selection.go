@@ -10,19 +10,13 @@ import (
 	"pollen/internal/protocol/manifest"
 )
 
-// rulesPollInterval separates the checks for a SetPreference of another process. While pieces
-// arrive, the process is awake anyway, and a member may be waiting for a file.
+// rulesPollInterval separates the checks for a SetPreference of another process. A member may be
+// waiting for a file, so a store that is awake anyway checks after minRulesPollInterval. A timer
+// of that length would cause most of a slow member's wake-ups (journal/where-the-time-goes.md).
 const (
-	rulesPollInterval     = 2 * time.Second
-	busyRulesPollInterval = 100 * time.Millisecond
+	rulesPollInterval    = 2 * time.Second
+	minRulesPollInterval = 100 * time.Millisecond
 )
-
-func (s *Store) getRulesPollInterval() time.Duration {
-	if time.Since(s.Status().LastReceipt) < rulesPollInterval {
-		return busyRulesPollInterval
-	}
-	return rulesPollInterval
-}
 
 // Selection is the operator's order and the member's preferences, applied to a file table.
 // It is immutable.
