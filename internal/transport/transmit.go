@@ -17,6 +17,9 @@ import (
 // fraction of the wait so far.
 const pollBackoffDivisor = 32
 
+// pollsPerRoundTrip limits the polls on a path with a long queue, where only the next acknowledgement can open the window.
+const pollsPerRoundTrip = 8
+
 // waitForWindow blocks until a write would begin to leave at once, so that the socket holds
 // little that a control message must wait behind. It polls, because Windows has no notification
 // for that, and therefore does not wait on a path whose round trip is shorter than a tick.
@@ -27,6 +30,8 @@ func (s *tcpStream) waitForWindow(pacer *uplink.Pacer, cancel <-chan struct{}) {
 			pause = openTime.Sub(start)
 		} else if window := sendqueue.ReadWindow(s.socket); !window.IsFull() || window.RoundTrip < uplink.TickInterval {
 			return
+		} else {
+			pause = max(pause, window.RoundTrip/pollsPerRoundTrip-uplink.TickInterval)
 		}
 		if !pacer.Sleep(pause, cancel) {
 			return
