@@ -30,9 +30,7 @@ func TestAmendmentsWaitForTheBudgetButRevokeAtOnce(t *testing.T) {
 			t.Fatal(err)
 		}
 		sender.sendMessages(catalogsync.NewDocument(current))
-		for string(receiveNext[*wire.Document](revoked).Data) != string(current.Signed()) {
-			t.Log("an earlier catalog has arrived")
-		}
+		revoked.waitForCatalog(current.Sequence)
 		revoked.expectDisconnection()
 	}
 	other := dialCoordinator(t, cluster, 0, 3)

@@ -1,36 +1,36 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io"
+	"slices"
 	"time"
 
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/catalogsync"
-	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
-	"pollen/internal/transport"
 )
 
 const (
-	// amendmentShare is the most of the budget that the shop's amendments take, each of which every member receives.
+	// The shop's amendments, of which each costs a member up to about amendmentBytes, take at most amendmentShare
+	// of the budget, unless that would delay one by over maxAmendmentDelay.
+	amendmentBytes         = 350
 	amendmentShare         = 0.05
+	maxAmendmentDelay      = 50 * time.Second
 	amendmentRetryInterval = time.Second
 )
 
 var errAmendmentDeferred = errors.New("the amendment waits for its share of the budget")
 
-// followCatalog passes each current catalog to c.documents. An orphan or a deferred amendment can revoke members without changing that.
+// followCatalog passes each current catalog to c.documents, and disconnects whom that, an orphan or a deferred amendment revokes.
 func (c *Coordinator) followCatalog(ctx context.Context) {
-	var checked *catalog.Catalog
-	c.config.Catalogs.Follow(ctx, amendmentRetryInterval, func(current *catalog.Catalog) error {
+	var checked []*catalog.Catalog
+	c.config.Catalogs.Follow(ctx, amendmentRetryInterval, func(*catalog.Catalog) error {
+		held := c.config.Catalogs.List()
 		err := c.offerCatalog()
 		c.documents.AddReleasedKeys(c.config.Catalogs.ReleasedKeys())
-		if len(c.config.Catalogs.List()) > 1 || err != nil && current.Published() != checked {
-			checked = current.Published()
+		if !slices.EqualFunc(held, checked, (*catalog.Catalog).IsSame) {
+			checked = held
 			for _, session := range c.directory.listSessions() {
 				c.removeIfRevoked(session)
 			}
@@ -39,41 +39,10 @@ func (c *Coordinator) followCatalog(ctx context.Context) {
 	})
 }
 
-func (c *Coordinator) removeIfRevoked(session *session) {
-	if c.config.Catalogs.IsRevoked(session.member) {
-		snapshot := c.documents.Snapshot()
-		session.pushDocuments(snapshot, c.listDeferredCatalog(snapshot)...)
-		c.directory.removeSession(session, false)
-		session.outbox.CloseWhenSent()
-	}
-}
-
-// listDeferredCatalog returns the message with the current catalog, unless snapshot has that.
-func (c *Coordinator) listDeferredCatalog(snapshot *metadata.Snapshot) []wire.Message {
-	if current := c.config.Catalogs.Current(); snapshot.Catalog == nil || !current.IsSame(snapshot.Catalog) {
-		return []wire.Message{catalogsync.NewDocument(current)}
-	}
-	return nil
-}
-
-// receiveRegistration returns a member's first message. A member that knows this server's key
-// to be revoked sends its catalog instead, and the result is transport.ErrRevokedKey. After a request for a patch it is io.EOF.
-func (c *Coordinator) receiveRegistration(conn *transport.Conn) (*wire.Register, error) {
-	first, err := receiveWithin(conn, firstMessageTimeout)
-	switch first := first.(type) {
-	case *wire.Register:
-		return first, err
-	case *wire.PatchRequest:
-		if c.config.ServePatch != nil && !c.config.Catalogs.IsRevoked(conn.Remote().Member) {
-			return nil, cmp.Or(c.config.ServePatch(conn, first), io.EOF)
-		}
-		return nil, io.EOF
-	case *wire.Document:
-		if first.Kind == wire.CatalogDocument {
-			return nil, cmp.Or(c.acceptDocument(first), transport.ErrRevokedKey)
-		}
-	}
-	return nil, cmp.Or(err, fmt.Errorf("%w: the first message is %T, expected a registration", wire.ErrMalformed, first))
+// acceptUpdate ignores a delta that does not apply, because servers also exchange their catalogs and keys.
+func (c *Coordinator) acceptUpdate(update *wire.DocumentUpdate) error {
+	_, err := c.documents.ResolveUpdate(update, c.acceptDocument)
+	return err
 }
 
 // acceptDocument passes a catalog or released keys to Config.Catalogs, which also keeps an orphan.
@@ -102,32 +71,9 @@ func (c *Coordinator) offerCatalog() error {
 		if time.Now().UnixNano() < c.nextAmendmentTime.Load() {
 			return errAmendmentDeferred
 		}
-		pause := catalogsync.ComputePause(current, len(c.directory.listSessions())*len(current.Coordinators)*len(current.Signed()), amendmentShare)
-		c.nextAmendmentTime.Store(time.Now().Add(pause).UnixNano())
+		pause := catalogsync.ComputePause(current, len(c.directory.listSessions())*len(current.Coordinators)*amendmentBytes, amendmentShare)
+		c.nextAmendmentTime.Store(time.Now().Add(min(pause, maxAmendmentDelay)).UnixNano())
 	}
 	c.documents.ReplaceCatalog(current)
 	return nil
-}
-
-// statedCatalog is what a member had been sent as of its last CatalogStatus.
-type statedCatalog struct {
-	sequence uint64
-	content  wire.ContentID
-	isCutOff bool
-}
-
-// takeCatalogStatusLocked returns the status if it or the member's catalog has
-// changed. Coordinator.documents follows s.catalogs, so a status can precede its catalog.
-func (s *session) takeCatalogStatusLocked() []wire.Message {
-	current := statedCatalog{s.versions[wire.CatalogDocument], wire.ContentID(s.catalogs.Current().CombinedContentID()), s.isCutOff != nil && s.isCutOff()}
-	if s.stated == current {
-		return nil
-	}
-	s.stated = current
-	return []wire.Message{&wire.CatalogStatus{Content: current.content, IsCutOff: current.isCutOff}}
-}
-
-// answerKeyRequest queues any document that the member lacks, and then an empty set of keys.
-func (s *session) answerKeyRequest(snapshot *metadata.Snapshot) {
-	s.pushDocuments(snapshot, &wire.Document{Kind: wire.KeysDocument})
 }

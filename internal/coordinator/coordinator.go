@@ -21,8 +21,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/keyedlimit"
 	"pollen/internal/protocol/catalog"
@@ -38,9 +36,6 @@ import (
 const (
 	// firstMessageTimeout limits the wait for the message that opens a session.
 	firstMessageTimeout = 30 * time.Second
-	// documentPushesPerSecond spreads a new document over time, so that it does
-	// not take the whole budget from a live stream. Partners pass it on meanwhile.
-	documentPushesPerSecond = 4000
 )
 
 // Config holds the dependencies of a Coordinator.
@@ -82,6 +77,7 @@ type Config struct {
 type Coordinator struct {
 	config      Config
 	documents   *metadata.Cache
+	sources     *documentSources
 	directory   *directory
 	unevenSwaps *unevenSwaps
 	devices     *deviceTable
@@ -99,6 +95,7 @@ func New(config Config) *Coordinator {
 	return &Coordinator{
 		config: config, documents: metadata.NewCache(config.OperatorKey), directory: newDirectory(config.Match, config.Host.NewRandom()),
 		devices: newDeviceTable(), unevenSwaps: newUnevenSwaps(presence.Day(config.Host.DayLength()), config.Host.NewRandom()),
+		sources:        &documentSources{random: config.Host.NewRandom()},
 		memberMessages: keyedlimit.New[identity.MemberID](memberMessagesPerSecond, memberMessageBurst),
 	}
 }
@@ -182,20 +179,6 @@ func (c *Coordinator) answerDocument(conn *transport.Conn, document *wire.Docume
 		}
 	}
 	return conn.Send(&wire.RegisterResponse{Versions: c.documents.Snapshot().Versions})
-}
-
-// broadcastDocuments sends each new document to every member, and disconnects the revoked ones.
-func (c *Coordinator) broadcastDocuments(ctx context.Context) {
-	limiter := rate.NewLimiter(documentPushesPerSecond, documentPushesPerSecond/10)
-	c.documents.Follow(ctx, func(snapshot *metadata.Snapshot) {
-		for _, session := range c.directory.listSessions() {
-			if limiter.Wait(ctx) != nil {
-				return
-			}
-			session.pushDocuments(snapshot)
-			c.removeIfRevoked(session)
-		}
-	})
 }
 
 func (c *Coordinator) broadcastOriginRestarts(ctx context.Context) {

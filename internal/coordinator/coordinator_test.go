@@ -15,6 +15,7 @@ import (
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )
@@ -32,6 +33,8 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 type client struct {
 	t    *testing.T
 	conn *transport.Conn
+	// documents has those that receiveNext has seen.
+	documents *metadata.Cache
 }
 
 func dialCoordinator(t *testing.T, cluster *coordinatortest.Cluster, index int, member identity.MemberID) client {
@@ -44,7 +47,7 @@ func dialCoordinator(t *testing.T, cluster *coordinatortest.Cluster, index int, 
 	if err != nil {
 		t.Fatal(err)
 	}
-	return client{t, conn}
+	return client{t, conn, metadata.NewCache(cluster.Authority.PublicKey())}
 }
 
 func registerMember(t *testing.T, cluster *coordinatortest.Cluster, index int, member identity.MemberID, report wire.Report) client {
@@ -66,6 +69,12 @@ func receiveNext[M wire.Message](c client) M {
 	c.t.Helper()
 	for {
 		message, err := c.conn.Receive()
+		switch message := message.(type) {
+		case *wire.Document:
+			err = c.documents.Accept(message)
+		case *wire.DocumentUpdate:
+			_, err = c.documents.ResolveUpdate(message, c.documents.Accept)
+		}
 		if err != nil {
 			c.t.Fatal(err)
 		}
@@ -73,6 +82,14 @@ func receiveNext[M wire.Message](c client) M {
 			return expected
 		}
 	}
+}
+
+// waitForCatalog returns once the client has the catalog with sequence.
+func (c client) waitForCatalog(sequence uint64) *catalog.Catalog {
+	for c.t.Helper(); c.documents.Snapshot().Versions[wire.CatalogDocument] != sequence; {
+		receiveNext[wire.Message](c)
+	}
+	return c.documents.Snapshot().Catalog
 }
 
 func (c client) requestCandidates(content wire.ContentID, excluded ...identity.MemberID) []identity.MemberID {
@@ -150,9 +167,8 @@ func TestRevokedMemberGetsTheCatalogAndNoSession(t *testing.T) {
 	cluster := coordinatortest.StartCluster(t, 2)
 	other, connected := registerMember(t, cluster, 1, 1, tradingReport), registerMember(t, cluster, 1, 2, tradingReport)
 	expectRevocation := func(revoked client) {
-		received, err := catalog.Decode(cluster.Authority.PublicKey(), receiveNext[*wire.Document](revoked).Data)
-		if err != nil || !received.IsRevoked(2) {
-			t.Errorf("catalog = %+v, error = %v, expected the revocation of member 2", received, err)
+		if received := revoked.waitForCatalog(2); !received.IsRevoked(2) {
+			t.Errorf("catalog = %+v, expected the revocation of member 2", received)
 		}
 		revoked.expectDisconnection()
 	}

@@ -15,6 +15,7 @@ import (
 	"pollen/internal/platform/ledger"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/simnet"
 	"pollen/internal/transport"
@@ -109,7 +110,7 @@ func dialAsMember(t *testing.T, cluster *coordinatortest.Cluster, network *simne
 	if err != nil {
 		t.Fatal(err)
 	}
-	return client{t, conn}
+	return client{t, conn, metadata.NewCache(cluster.Authority.PublicKey())}
 }
 
 func TestVersion1DeviceRecordOpens(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
@@ -38,7 +37,6 @@ type session struct {
 	outbox   *outbox.Queue[wire.Message]
 	started  time.Time
 	catalogs *catalog.Holder
-	isCutOff func() bool // may be nil
 	// generation is zero for a process without a ledger.
 	generation    uint64
 	initialDevice wire.DeviceRecord
@@ -62,9 +60,8 @@ type session struct {
 	ticketContent wire.ContentID
 	ticketCount   int
 
-	mutex    sync.Mutex
-	versions wire.Versions
-	stated   statedCatalog
+	mutex     sync.Mutex
+	documents memberDocuments
 }
 
 func (s *session) getContact() wire.Contact {
@@ -76,16 +73,6 @@ func (s *session) mayTrade(content wire.ContentID) bool {
 	current := s.catalogs.Current()
 	pack, isPack := current.FindContent(uint64(content))
 	return !isPack || current.IsInAudience(pack, s.member)
-}
-
-// pushDocuments queues the documents of snapshot that the member lacks, and then trailer.
-func (s *session) pushDocuments(snapshot *metadata.Snapshot, trailer ...wire.Message) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	messages := slices.Concat(snapshot.TakeNewer(&s.versions), s.takeCatalogStatusLocked(), trailer)
-	if len(messages) > 0 && !s.outbox.Enqueue(messages...) {
-		s.outbox.CloseWhenSent() // The member gets the documents when it registers again.
-	}
 }
 
 // computeSilenceTimeout allows for two lost reports.
@@ -123,9 +110,8 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 		started:       time.Now(),
 		generation:    generation,
 		initialDevice: device,
-		versions:      register.Versions,
+		documents:     memberDocuments{versions: register.Versions},
 		catalogs:      c.config.Catalogs,
-		isCutOff:      c.config.IsCutOff,
 	}
 	defer session.outbox.Close()
 	if err := c.acceptReport(ctx, session, register.Report); err != nil {
@@ -143,7 +129,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	// The snapshot is taken after addSession, so that broadcastDocuments covers any later one.
 	snapshot := c.documents.Snapshot()
 	if c.config.Catalogs.IsRevoked(session.member) {
-		return conn.Send(append(snapshot.TakeNewer(&register.Versions), c.listDeferredCatalog(snapshot)...)...)
+		return conn.Send(c.listRevocation(register.Versions, metadata.AnySize)...)
 	}
 	registration := &wire.RegisterResponse{Versions: snapshot.Versions, ObservedAddress: conn.RemoteAddress()}
 	registration.Generation, registration.Device, registration.PositionInterval = generation, device, computePositionInterval(snapshot.Catalog)
@@ -155,7 +141,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	}
 	registration.AddressProof = wire.SignAddress(c.config.Endpoint.Identity(), session.member, conn.RemoteAddress().Addr())
 	registration.Fallback = c.directory.pickFallbackContacts(snapshot.Catalog, session.member, conn.RemoteAddress().Addr(), register.ListenPort)
-	session.pushDocuments(snapshot, registration)
+	c.pushDocuments(session, metadata.AnySize, registration)
 	c.queryDeviceRecords(session)
 	c.unevenSwaps.claims.resetRates(session.member)
 	err = c.receiveMemberMessages(ctx, session)
@@ -209,6 +195,7 @@ func (c *Coordinator) handleMemberMessage(ctx context.Context, session *session,
 	case *wire.RouteUpdate:
 		session.route, session.hasRoute = message.Route.LimitToObserved(session.address), true
 		c.directory.updateSession(session)
+		c.addDocumentSource(session)
 	case *wire.CandidateRequest:
 		session.outbox.Enqueue(c.directory.pickCandidates(session, message))
 	case *wire.UnevenTerms:
@@ -220,11 +207,9 @@ func (c *Coordinator) handleMemberMessage(ctx context.Context, session *session,
 			target.EnqueueRelayed(&wire.Signal{Target: message.Target, Source: session.getContact(), Search: message.Search})
 		}
 	case *wire.Document:
-		if message.Kind == wire.KeysDocument && len(message.Data) == 0 {
-			session.answerKeyRequest(c.documents.Snapshot())
-			return nil
-		}
-		return c.acceptDocument(message)
+		return c.handleMemberDocument(session, message)
+	case *wire.DocumentVersions:
+		c.handleDocumentVersions(session, message)
 	case *wire.Probe:
 		return session.handleProbe(len(message.Padding))
 	default:

@@ -107,7 +107,7 @@ func (c *Coordinator) sendShardUpdates(ctx context.Context, conn *transport.Conn
 	sample := &shardSample{listings: map[identity.MemberID]wire.Listing{}}
 	var lastSent time.Time
 	for active := true; active; active = wait.Sleep(ctx, shardUpdateInterval) {
-		documents := c.documents.Snapshot().TakeNewer(&versions)
+		documents, _ := c.documents.Snapshot().TakeUpdate(&versions, metadata.AnySize)
 		update := c.directory.refreshSample(sample)
 		if len(documents)+len(update.Listed)+len(update.Removed) == 0 && time.Since(lastSent) < shardHeartbeatInterval {
 			continue
@@ -159,6 +159,8 @@ func (c *Coordinator) handleShardMessage(link *shardLink, message wire.Message) 
 		}
 	case *wire.Document:
 		return c.acceptDocument(message)
+	case *wire.DocumentUpdate:
+		return c.acceptUpdate(message)
 	default:
 		return fmt.Errorf("%w: unexpected %T from a coordinator", wire.ErrMalformed, message)
 	}

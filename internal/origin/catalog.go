@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -193,8 +192,8 @@ func (o *Origin) registerConnection(conn *transport.Conn) error {
 func (o *Origin) sendRevocation(conn *transport.Conn) {
 	first, _ := receiveFirstMessage(conn) // It is nil after an error.
 	offer, isExchange := first.(*wire.Document)
-	if current := o.config.Directory.Catalog(); isExchange && current.IsRevoked(conn.Remote().Member) && !bytes.Equal(offer.Data, current.Signed()) {
-		_ = conn.Send(catalogsync.NewDocument(current)) // The member repeats the exchange.
+	if current := o.config.Directory.Catalog(); isExchange && current.IsRevoked(conn.Remote().Member) {
+		_ = conn.Send(catalogsync.EncodeAnswer(o.config.Directory.Catalogs, offer, current)...) // The member repeats the exchange.
 	}
 }
 

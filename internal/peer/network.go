@@ -2,7 +2,6 @@ package peer
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -16,8 +15,6 @@ import (
 
 // firstMessageTimeout limits the wait for the message that opens an inbound session.
 const firstMessageTimeout = 10 * time.Second
-
-var errPollAnswered = errors.New("the member has only polled for documents")
 
 // network gives the engine the partners that the discovery service finds.
 type network struct{ *Peer }
@@ -45,28 +42,31 @@ func (p *Peer) acceptPartners(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		partner, ok := p.admitConn(conn)
-		if ok {
-			sessions.Go(func() { p.serveInbound(ctx, partner) })
-		}
+		sessions.Go(func() { p.serveInbound(ctx, conn) })
 	}
 }
 
-// serveInbound passes conn to the engine, unless the other member asks this one to stand in for the coordinators.
-func (p *Peer) serveInbound(ctx context.Context, conn *partnerConn) {
-	waitContext, cancel := context.WithTimeout(ctx, firstMessageTimeout)
-	defer cancel()
-	stopClosing := context.AfterFunc(waitContext, func() { conn.Close() })
-	first, err := conn.Conn.Receive()
-	stopClosing()
-	switch request, isRendezvous := first.(*wire.Rendezvous); {
-	case err != nil:
+// serveInbound passes conn to the engine, unless the other member polls for documents, as a revoked
+// one may, or asks this one to stand in for the coordinators.
+func (p *Peer) serveInbound(ctx context.Context, conn *transport.Conn) {
+	stopClosing := context.AfterFunc(ctx, func() { conn.Close() })
+	timer := time.AfterFunc(firstMessageTimeout, func() { conn.Close() })
+	first, err := conn.Receive()
+	timer.Stop()
+	info, isInfo := first.(*wire.PeerInfo)
+	isPoll := isInfo && conn.Remote().Role == identity.RoleMember && p.discovery.AnswerPoll(conn, info)
+	if stopClosing(); isPoll || err != nil {
 		conn.Close()
+		return
+	}
+	partner, isAdmitted := p.admitConn(conn)
+	switch request, isRendezvous := first.(*wire.Rendezvous); {
+	case !isAdmitted:
 	case isRendezvous:
-		p.discovery.ServeRendezvous(ctx, conn.Conn, request)
+		p.discovery.ServeRendezvous(ctx, conn, request)
 	default:
-		conn.first = first
-		p.engine.Serve(ctx, conn)
+		partner.first = first
+		p.engine.Serve(ctx, partner)
 	}
 }
 
@@ -127,9 +127,6 @@ func (c *partnerConn) Receive() (wire.Message, error) {
 			message, err = c.Conn.Receive()
 		}
 		if info, ok := message.(*wire.PeerInfo); ok && isFirst {
-			if c.peer.discovery.AnswerPoll(c.Conn, info) {
-				return nil, errors.Join(errPollAnswered, c.Send(&wire.Close{}))
-			}
 			c.peer.discovery.RecordContact(c.Member(), info.Contact)
 		} else if err != nil || c.link == nil || !c.link.Handle(message) {
 			return message, err

@@ -121,6 +121,9 @@ func (m *memberPack) setPublishedLocked(next catalog.Pack) {
 	m.changed.Notify()
 }
 
+// Catalog returns the one that the member enforces, or nil before the first.
+func (p *Peer) Catalog() *catalog.Catalog { return p.getCatalog() }
+
 func (p *Peer) getCatalog() *catalog.Catalog {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -59,10 +59,12 @@ type Conn struct {
 	// admission holds the pacer's record from Admit until the next write of blocks.
 	admission atomic.Pointer[uplink.SendRecord]
 
-	receiveMutex   sync.Mutex
-	reader         frameReader
-	decoder        wire.Decoder
-	dialBackCount  int
+	receiveMutex  sync.Mutex
+	reader        frameReader
+	decoder       wire.Decoder
+	dialBackCount int
+	// isSession is set once a message has arrived that no poll for documents has.
+	isSession      bool
 	uploadReceipts uploadReceipts
 	unknownBytes   *rate.Limiter // nil until an unknown frame arrives
 

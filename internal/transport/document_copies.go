@@ -12,7 +12,7 @@ import (
 // pays for each copy from its budget. These limit the copies of one of them for one member.
 const (
 	copyBytesPerSecond = 2 << 10
-	// copyBurstBytes fits four of the largest document, and two of the largest patch.
+	// copyBurstBytes fits two of the largest patch. A larger document counts as that many bytes.
 	copyBurstBytes = 256 << 10
 )
 
@@ -36,16 +36,17 @@ func (c *Conn) waitForDocumentCopies(messages []wire.Message) bool {
 		case *wire.Patch:
 			data = message.Data
 		}
-		if len(data) > 0 && !c.waitForCopy(data) {
+		// A member can choose among many deltas, so all of them count as copies of one document.
+		if byteCount := max(len(data), wire.CountDocumentBytes(message)); byteCount > 0 && !c.waitForCopy(crc32.ChecksumIEEE(data), byteCount) {
 			return false
 		}
 	}
 	return true
 }
 
-func (c *Conn) waitForCopy(data []byte) bool {
+func (c *Conn) waitForCopy(checksum uint32, byteCount int) bool {
 	ctx, cancel := c.BindContext(context.Background())
 	defer cancel()
-	key := documentCopy{c.remote.Member, crc32.ChecksumIEEE(data)}
-	return c.endpoint.documentCopies.WaitForTokens(ctx, key, min(len(data), copyBurstBytes)) == nil
+	key := documentCopy{c.remote.Member, checksum}
+	return c.endpoint.documentCopies.WaitForTokens(ctx, key, min(byteCount, copyBurstBytes)) == nil
 }

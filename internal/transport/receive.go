@@ -54,6 +54,10 @@ func (c *Conn) readFrameLocked() (wire.Message, error) {
 		return nil, err
 	}
 	message, err := c.decoder.Decode(&c.reader)
+	if err == nil && !c.isSession && c.isBetweenMembers() && !wire.IsPartOfPoll(message) {
+		c.isSession = true
+		c.endpoint.partnerWriteCount.Add(1)
+	}
 	if c.flow != nil && isBlock(message) {
 		c.endpoint.pacer.EndDueWaits()
 	} else if isBlock(message) {
@@ -118,7 +122,9 @@ func (r *frameReader) consumeFeedback() error {
 	if tcp, ok := r.conn.stream.(*tcpStream); ok {
 		tcp.expectBytes(int(binary.BigEndian.Uint32(r.lookahead[writeLengthOffset:])))
 	}
-	r.conn.endpoint.partnerWriteCount.Add(1)
+	if r.conn.isSession { // The end of a poll is no sign of a changed address, and checking that costs egress.
+		r.conn.endpoint.partnerWriteCount.Add(1)
+	}
 	r.conn.flow.ReadFeedback((*[uplink.FeedbackBytes]byte)(r.lookahead[1:]))
 	return nil
 }

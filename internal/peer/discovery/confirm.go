@@ -39,17 +39,17 @@ func (s *Service) applyCatalogStatus(status *wire.CatalogStatus) bool {
 	return isConfirmed
 }
 
-// reconcileDocuments handles a coordinator's Document or CatalogStatus. If that
-// disagrees with the member's catalog, the coordinator may run from a restored
-// directory, so it is sent the member's.
+// reconcileDocuments follows acceptFromCoordinator. If message disagrees with the member's
+// catalog, the coordinator may run from a restored directory, so it is offered the member's.
 func (s *Service) reconcileDocuments(conn *transport.Conn, message wire.Message) error {
 	isAgreed := true
 	switch message := message.(type) {
 	case *wire.Document:
-		if err := s.documents.Accept(message); err != nil {
-			return err
-		}
 		isAgreed = message.Kind != wire.CatalogDocument || bytes.Equal(message.Data, s.Catalog().Signed())
+	case *wire.DocumentUpdate:
+		isAgreed = !slices.ContainsFunc(message.Parts, func(part wire.DocumentPart) bool {
+			return part.Kind == wire.CatalogDocument && part.Version != s.documents.Snapshot().Versions[part.Kind]
+		})
 	case *wire.CatalogStatus:
 		if message.IsCutOff && uint64(message.Content) == s.Catalog().CombinedContentID() {
 			s.cutOffStatus.Store(message)
@@ -63,18 +63,18 @@ func (s *Service) reconcileDocuments(conn *transport.Conn, message wire.Message)
 		return err
 	}
 	if own := s.Catalog(); !isAgreed && own != nil {
-		return conn.Send(catalogsync.NewDocument(own))
+		return conn.Send(catalogsync.NewOffer(own))
 	}
 	return nil
 }
 
-// offerFormerCatalogs sends each once after a start. A new epoch may lack a hold or a removal from a group, which
+// offerFormerCatalogs offers each once in a session. A new epoch may lack a hold or a removal from a group, which
 // Supersedes cannot see. A server ignores a catalog that its log covers.
 func (s *Service) offerFormerCatalogs(conn *transport.Conn) error {
 	catalogs := s.documents.Snapshot().FormerCatalogs
 	unsent := catalogs[slices.Index(catalogs, s.offeredFormerCatalog.Load())+1:]
 	for _, former := range unsent {
-		if err := conn.Send(catalogsync.NewDocument(former)); err != nil {
+		if err := conn.Send(catalogsync.NewOffer(former)); err != nil {
 			return err
 		}
 		s.offeredFormerCatalog.Store(former)
@@ -142,7 +142,7 @@ func (s *Service) askOrigins(ctx context.Context, current *catalog.Catalog, orig
 	for _, origin := range origins {
 		server := catalogsync.Server{Role: identity.RoleOrigin, Address: origin.Address}
 		exchangeContext, cancel := context.WithTimeout(ctx, answerTimeout)
-		status, err := catalogsync.Exchange(exchangeContext, s.config.Endpoint, server, catalogsync.NewDocument(current), s.documents.Accept)
+		status, err := catalogsync.Exchange(exchangeContext, s.config.Endpoint, server, catalogsync.NewDocument(current), s.documents.Accept, s.ReleasedKeys().Signed())
 		cancel()
 		if err != nil {
 			s.config.Logger.Debug("no catalog from an origin", "error", err)

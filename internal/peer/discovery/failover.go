@@ -95,7 +95,7 @@ func (s *Service) tryCoordinators(ctx context.Context, timeout *time.Duration) (
 			return 0, ErrReplaced
 		}
 		duration, err := s.runSession(ctx, address, roundTimeout)
-		if errors.Is(err, errGenerationOutdated) { // Two devices may be trading, so there is no backoff.
+		if errors.Is(err, errGenerationOutdated) || errors.Is(err, errOtherBranch) { // The coordinator answers, and two devices may be trading.
 			duration, err = s.runSession(ctx, address, roundTimeout)
 		}
 		s.config.Logger.Debug("no session with a coordinator", "address", address, "error", err)

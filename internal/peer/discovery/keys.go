@@ -6,27 +6,27 @@ import (
 
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/wire"
 )
 
 const (
-	// minKeyRequestInterval separates the requests around the time of a release.
+	// The answers to requests, of about keyRequestBytes with their packets' headers, take at most livenessBudgetShare of the budget,
+	// and releaseBudgetShare around a release, unless that would separate them by over idleReportInterval.
+	keyRequestBytes       = 165
+	livenessBudgetShare   = 0.001
+	minLivenessInterval   = 30 * time.Second
+	releaseBudgetShare    = 0.2
 	minKeyRequestInterval = 6 * time.Second
-	// At other times the answers, of about keyRequestBytes with their packets' headers, take at most
-	// livenessBudgetShare of the budget, unless that would separate them by over idleReportInterval.
-	minLivenessInterval = 30 * time.Second
-	keyRequestBytes     = 165
-	livenessBudgetShare = 0.001
 )
 
 // ReleasedKeys returns the keys that have arrived, which Config.OnReleasedKeys may not have received yet.
 func (s *Service) ReleasedKeys() embargo.KeySet { return s.documents.Snapshot().ReleasedKeys }
 
-// ComputeKeyRequestInterval returns the mean time between two requests for the released keys. A release
-// that is overdue has a negative timeUntilRelease.
-func ComputeKeyRequestInterval(timeUntilRelease time.Duration) time.Duration {
-	return min(max(timeUntilRelease.Abs()/2, minKeyRequestInterval), idleReportInterval)
+// computeRequestInterval returns the mean time between two requests of each member that makes all of them take budgetShare.
+func computeRequestInterval(current *catalog.Catalog, budgetShare float64, minInterval time.Duration) time.Duration {
+	return min(max(catalogsync.ComputePause(current, current.MemberCount*keyRequestBytes, budgetShare), minInterval), idleReportInterval)
 }
 
 // computeLivenessInterval returns the mean time between two requests of a member that expects no release.
@@ -34,8 +34,18 @@ func computeLivenessInterval(current *catalog.Catalog) time.Duration {
 	if current == nil || current.Budget == 0 {
 		return idleReportInterval
 	}
-	seconds := float64(current.MemberCount) * keyRequestBytes / (livenessBudgetShare * float64(current.Budget))
-	return max(minLivenessInterval, time.Duration(min(seconds, idleReportInterval.Seconds())*float64(time.Second)))
+	return computeRequestInterval(current, livenessBudgetShare, minLivenessInterval)
+}
+
+// findScheduledRelease returns the time until the next one whose key the member lacks. It is negative if that is overdue.
+func (s *Service) findScheduledRelease() (untilRelease time.Duration, isScheduled bool) {
+	snapshot := s.documents.Snapshot()
+	release, _ := snapshot.Catalog.FindNextRelease(s.config.Identity.Member(), snapshot.ReleasedKeys)
+	return release.Sub(s.config.Host.WallTime()), !release.IsZero()
+}
+
+func (s *Service) drawDelay(meanDelay time.Duration) time.Duration {
+	return meanDelay/2 + s.config.Host.RandomDuration(meanDelay)
 }
 
 // requestKeys asks the coordinator for the released keys until ctx is done, most often around a release. The
@@ -43,13 +53,15 @@ func computeLivenessInterval(current *catalog.Catalog) time.Duration {
 // would not notice that it has stopped. The member's clock affects only when it asks.
 func (s *Service) requestKeys(ctx context.Context) {
 	defer wait.StartTask(ctx, s.pollMembers)()
-	drawDelay := func(interval time.Duration) time.Duration { return interval/2 + s.config.Host.RandomDuration(interval) }
-	for requested := time.Now(); ctx.Err() == nil; {
-		changed, snapshot := s.documents.Changed(), s.documents.Snapshot()
-		delay := drawDelay(computeLivenessInterval(snapshot.Catalog)) - time.Since(requested)
-		if release, isPending := snapshot.Catalog.FindNextRelease(s.config.Identity.Member(), snapshot.ReleasedKeys); isPending {
-			delay = min(delay, drawDelay(ComputeKeyRequestInterval(release.Sub(s.config.Host.WallTime()))))
+	// One draw serves until the next request. Another at each document would make a quarter of all members ask at once.
+	random := s.config.Host.NewRandom()
+	for requested, factor := time.Now(), 0.5+random.Float64(); ctx.Err() == nil; {
+		changed, current := s.documents.Changed(), s.Catalog()
+		interval, elapsed := computeLivenessInterval(current), time.Since(requested)
+		if untilRelease, isScheduled := s.findScheduledRelease(); isScheduled && current != nil {
+			interval = min(interval, max((untilRelease+elapsed).Abs()/2, computeRequestInterval(current, releaseBudgetShare, minKeyRequestInterval)))
 		}
+		delay := time.Duration(factor*float64(interval)) - elapsed
 		select {
 		case <-ctx.Done():
 		case <-changed:
@@ -57,7 +69,7 @@ func (s *Service) requestKeys(ctx context.Context) {
 			if current := s.getSession(); current != nil {
 				current.sendRequest(&wire.Document{Kind: wire.KeysDocument})
 			}
-			requested = time.Now()
+			requested, factor = time.Now(), 0.5+random.Float64()
 		}
 	}
 }

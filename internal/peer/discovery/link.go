@@ -33,6 +33,7 @@ type Link struct {
 	// These fields are guarded by discovery.mutex.
 	contact     wire.Contact        // zero until the partner's first PeerInfo
 	versions    wire.Versions       // the newest that the partner has stated or been sent
+	requested   wire.Versions       // versions, when the partner was last asked
 	partners    []identity.MemberID // as the partner last listed them
 	hasVersions bool
 	announced   wire.PeerInfo
@@ -82,7 +83,11 @@ func (l *Link) Handle(message wire.Message) bool {
 	case *wire.Signal:
 		handle = func() { l.handleSignal(message) }
 	case *wire.Document:
-		handle = func() { l.handleDocument(message) }
+		handle = func() { l.logDocumentError(l.discovery.documents.Accept(message)) }
+	case *wire.DocumentUpdate:
+		handle = func() { l.handleUpdate(message) }
+	case *wire.DocumentVersions:
+		handle = func() { l.handleRequest(message.Versions) }
 	default:
 		return false
 	}
@@ -94,10 +99,7 @@ func (l *Link) Handle(message wire.Message) bool {
 
 func (l *Link) handlePeerInfo(info *wire.PeerInfo) {
 	l.discovery.updateSources(func() {
-		for kind, version := range info.Versions {
-			l.versions[kind] = max(l.versions[kind], version)
-		}
-		l.hasVersions = true
+		l.versions, l.hasVersions = l.versions.Union(info.Versions), true
 		if info.Contact.Member == l.partner && info.Contact.Route.Public.IsValid() {
 			l.contact = info.Contact
 			contact := l.contact
@@ -109,10 +111,29 @@ func (l *Link) handlePeerInfo(info *wire.PeerInfo) {
 		}
 	})
 	l.announcePeerInfo()
+	if l.discovery.documents.Snapshot().Versions.Lacks(info.Versions) {
+		l.discovery.partnerIsAhead.Notify()
+	}
 }
 
-func (l *Link) handleDocument(document *wire.Document) {
-	if err := l.discovery.documents.Accept(document); err != nil {
+func (l *Link) handleUpdate(update *wire.DocumentUpdate) {
+	retry, err := l.discovery.documents.ResolveUpdate(update, l.discovery.documents.Accept)
+	if l.logDocumentError(err); retry != nil {
+		l.send(retry)
+	}
+}
+
+func (l *Link) handleRequest(versions wire.Versions) {
+	for _, message := range l.discovery.takeUpdateFor(l.partner, &versions) {
+		l.send(message)
+	}
+	l.discovery.mutex.Lock()
+	defer l.discovery.mutex.Unlock()
+	l.versions = l.versions.Union(versions)
+}
+
+func (l *Link) logDocumentError(err error) {
+	if err != nil {
 		l.discovery.config.Logger.Debug("ignored a partner's document", "member", l.partner, "error", err)
 	}
 }
@@ -168,7 +189,7 @@ func (l *Link) sendPartners(content wire.ContentID) {
 }
 
 // announcePeerInfo sends the member's contact and versions if they have changed,
-// and the documents that the partner lacks.
+// and the documents that the partner lacks. It must request large ones, or it would get them from every partner.
 func (l *Link) announcePeerInfo() {
 	var messages []wire.Message
 	l.discovery.mutex.Lock()
@@ -177,7 +198,8 @@ func (l *Link) announcePeerInfo() {
 		l.announced, messages = info, append(messages, &info)
 	}
 	if l.hasVersions {
-		messages = append(messages, snapshot.TakeNewer(&l.versions)...)
+		update, _ := snapshot.TakeUpdate(&l.versions, wire.MaxPushBytes)
+		messages = append(messages, update...)
 	}
 	l.discovery.mutex.Unlock()
 	for _, message := range messages {

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"pollen/internal/platform/host"
+	"pollen/internal/platform/keyedlimit"
 	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
@@ -84,6 +85,12 @@ type Service struct {
 	signals       chan receivedSignal
 	gossipLimiter *rate.Limiter
 	lowEntryDials *rate.Limiter
+	// partnerIsAhead wakes fetchFromPartners, and hasNews wakes relayDocuments.
+	partnerIsAhead, hasNews wait.Signal
+	// largeUpdates limits those that each member gets from this one.
+	largeUpdates *keyedlimit.Limiter[identity.MemberID]
+	// registrationRetry, unless it is nil, has the versions that the next registration states.
+	registrationRetry atomic.Pointer[wire.DocumentVersions]
 	// searchResponses maps each member that was asked for a port search to a chan *wire.PortSearch.
 	searchResponses sync.Map
 	// lacksCoordinator is set from when every coordinator has failed until the next registration.
@@ -122,20 +129,23 @@ type Service struct {
 // New returns a Service with the state that an earlier process saved, if any.
 func New(config Config) *Service {
 	s := &Service{
-		config:        config,
-		documents:     metadata.NewCache(config.Identity.OperatorKey()),
-		started:       time.Now(),
-		device:        newDeviceState(),
-		reportChanged: wait.NewSignal(),
-		cutOffChanged: wait.NewSignal(),
-		signals:       make(chan receivedSignal, signalQueueCapacity),
-		gossipLimiter: rate.NewLimiter(gossipRequestsPerSecond, gossipRequestsPerSecond),
-		lowEntryDials: rate.NewLimiter(rate.Every(entries.Lifetime/lowEntryCount), lowEntryCount/4),
-		self:          wire.Contact{Member: config.Identity.Member()},
-		links:         map[identity.MemberID]*Link{},
-		book:          newAddressBook(config.Host.NewRandom()),
-		answerQuota:   answerQuota{},
-		queues:        map[wire.ContentID]*candidateQueue{},
+		config:         config,
+		documents:      metadata.NewCache(config.Identity.OperatorKey()),
+		started:        time.Now(),
+		device:         newDeviceState(),
+		reportChanged:  wait.NewSignal(),
+		cutOffChanged:  wait.NewSignal(),
+		partnerIsAhead: wait.NewSignal(),
+		hasNews:        wait.NewSignal(),
+		largeUpdates:   keyedlimit.New[identity.MemberID](largeUpdatesPerSecond, largeUpdateBurst),
+		signals:        make(chan receivedSignal, signalQueueCapacity),
+		gossipLimiter:  rate.NewLimiter(gossipRequestsPerSecond, gossipRequestsPerSecond),
+		lowEntryDials:  rate.NewLimiter(rate.Every(entries.Lifetime/lowEntryCount), lowEntryCount/4),
+		self:           wire.Contact{Member: config.Identity.Member()},
+		links:          map[identity.MemberID]*Link{},
+		book:           newAddressBook(config.Host.NewRandom()),
+		answerQuota:    answerQuota{},
+		queues:         map[wire.ContentID]*candidateQueue{},
 	}
 	s.rendezvousServer = rendezvous.NewServer(maxClientCount, s.Catalog, config.Host.NewRandom())
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
@@ -160,6 +170,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer tasks.Wait()
 	defer cancel()
 	tasks.Go(func() { s.deliverDocuments(ctx) })
+	tasks.Go(func() { s.fetchFromPartners(ctx) })
 	tasks.Go(func() { s.answerSignals(ctx) })
 	tasks.Go(func() { s.pollOrigins(ctx) })
 	tasks.Go(func() { s.pollFirstOrigin(ctx) })
@@ -226,6 +237,9 @@ func (s *Service) deliverDocuments(ctx context.Context) {
 		}
 		if snapshot.Versions[wire.StreamDocument] > delivered[wire.StreamDocument] && s.config.OnStream != nil {
 			s.config.OnStream(snapshot.Stream)
+		}
+		if delivered.Lacks(snapshot.Versions) && s.lacksCoordinator.Load() {
+			s.hasNews.Notify()
 		}
 		delivered = snapshot.Versions
 		s.announcePeerInfo()

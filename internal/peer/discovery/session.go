@@ -44,6 +44,9 @@ type session struct {
 	err                 error
 	receiptsArrived     wait.Signal
 	ticket              atomic.Pointer[wire.ShortfallTicket]
+	documents           *coordinatorDocuments
+	// fallback is that of the registration. It joins the address book when the session ends.
+	fallback []wire.Contact
 }
 
 // runSession registers at address within timeout and reports until the session
@@ -58,10 +61,16 @@ func (s *Service) runSession(ctx context.Context, address string, timeout time.D
 		return 0, err
 	}
 	defer conn.Close()
-	endSetup := context.AfterFunc(setupContext, func() { conn.Close() })
-	registration, err := s.sendRegistration(conn)
-	if err != nil || !endSetup() {
-		return 0, fmt.Errorf("register within %s: %w", timeout, cmp.Or(setupContext.Err(), err))
+	registration, offer, err := s.sendRegistration(setupContext, conn)
+	if offer != nil {
+		s.fetchOffer(ctx, offer) // The coordinator sends what is still missing.
+		timeout += wire.ComputeTransferTimeout(int(offer.ByteCount))
+		setupContext, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+		registration, _, err = s.sendRegistration(setupContext, conn)
+	}
+	if registration == nil || err != nil {
+		return 0, fmt.Errorf("register within %s: %w", timeout, cmp.Or(setupContext.Err(), err, wire.ErrMalformed))
 	}
 
 	s.config.Trace.RecordDuration(trace.Registered, dialTime)
@@ -70,7 +79,7 @@ func (s *Service) runSession(ctx context.Context, address string, timeout time.D
 	defer s.addFallbackContacts(registration.Fallback)
 	registered := time.Now()
 	session := &session{
-		conn: conn, registrationTime: registered, receiptsArrived: wait.NewSignal(),
+		conn: conn, registrationTime: registered, receiptsArrived: wait.NewSignal(), documents: newCoordinatorDocuments(registration.Versions), fallback: registration.Fallback,
 		estimates: make(chan int64, 1), unevenIntroductions: make(chan *wire.UnevenIntroductions, uneven.MaxPoolSize), closed: make(chan struct{}),
 	}
 	go func() {
@@ -83,11 +92,13 @@ func (s *Service) runSession(ctx context.Context, address string, timeout time.D
 	positions.Go(func() { s.sendPositions(session, registration.PositionInterval) })
 	if s.publishRoute(ctx, session, registration) == nil {
 		s.setSession(session)
+		stopConfirming := wait.StartTask(ctx, func(ctx context.Context) { s.confirmDocuments(ctx, session) })
 		if session.isDistant() && wait.Sleep(ctx, conn.HandshakeDuration()) { // The first CandidateRequest precedes the padding.
 			s.measureUploadRate(ctx, session, registration.ProbeBytes)
 		}
 		s.sendReports(ctx, session)
 		s.setSession(nil)
+		defer stopConfirming() // It may be sending until conn is closed.
 	}
 	s.sendLastLedgerReport(ctx, session)
 	s.waitForReceipts(ctx, session)
@@ -102,16 +113,21 @@ func (s *Service) refuseRevokedKeys() {
 	}
 }
 
-// sendRegistration sends Register and accepts documents until RegisterResponse arrives.
-func (s *Service) sendRegistration(conn *transport.Conn) (*wire.RegisterResponse, error) {
+// sendRegistration sends Register and accepts documents until RegisterResponse arrives, or an offer, which another Register must follow.
+func (s *Service) sendRegistration(ctx context.Context, conn *transport.Conn) (*wire.RegisterResponse, *wire.DocumentOffer, error) {
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	s.offeredFormerCatalog.Store(nil)
 	report, _ := s.describeSelf()
 	register := &wire.Register{
 		Versions: s.documents.Snapshot().Versions, Report: report, ListenPort: s.config.Endpoint.Address().Port(),
-		HasLedger: s.config.Ledger != nil,
+		HasLedger: s.config.Ledger != nil, AcceptsOffer: true,
+	}
+	if retry := s.registrationRetry.Load(); retry != nil {
+		register.Versions = retry.Versions
 	}
 	register.FirstGeneration, register.Generation = s.device.getGenerations()
 	if err := conn.Send(register); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for {
 		message, err := conn.Receive()
@@ -120,14 +136,16 @@ func (s *Service) sendRegistration(conn *transport.Conn) (*wire.RegisterResponse
 			if s.config.OnPredecessors != nil && len(message.Predecessors) > 0 {
 				s.config.OnPredecessors(message.Predecessors)
 			}
-			return message, s.acceptGeneration(message)
-		case *wire.Document, *wire.CatalogStatus:
-			err = s.reconcileDocuments(conn, message)
+			return message, nil, s.acceptGeneration(message)
+		case *wire.DocumentOffer:
+			return nil, message, nil
+		case *wire.Document, *wire.DocumentUpdate, *wire.CatalogStatus:
+			err = s.acceptDuringRegistration(conn, message)
 		case *wire.Receipts:
 			s.deliverReceipts(message)
 		}
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 }
@@ -232,8 +250,12 @@ func (s *Service) receiveFromCoordinator(session *session) error {
 	for {
 		message, err := session.conn.Receive()
 		switch message := message.(type) {
-		case *wire.Document, *wire.CatalogStatus:
-			err = s.reconcileDocuments(session.conn, message)
+		case *wire.DocumentOffer:
+			trySend(session.documents.offers, message)
+		case *wire.DocumentRequest:
+			err = s.sendRequestedCatalog(session.conn, message)
+		case *wire.Document, *wire.DocumentUpdate, *wire.CatalogStatus:
+			err = s.acceptPush(session, message)
 			if document, ok := message.(*wire.Document); ok && document.Kind == wire.KeysDocument && err == nil {
 				err = session.recordAnswer()
 			}

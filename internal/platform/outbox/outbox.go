@@ -50,6 +50,13 @@ func (q *Queue[T]) enqueueBelow(limit int, items ...T) bool {
 	return true
 }
 
+// IsSending reports whether an item has yet to be sent.
+func (q *Queue[T]) IsSending() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.isSending
+}
+
 // CloseWhenSent closes the connection after the queued items. It does not wait for them.
 func (q *Queue[T]) CloseWhenSent() {
 	q.mutex.Lock()

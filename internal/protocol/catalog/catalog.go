@@ -18,10 +18,11 @@ import (
 	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/wire"
 )
 
 // MaxSize limits a signed catalog, in bytes. A set of members takes at most about one bit for each member that there is.
-const MaxSize = 4 << 20
+const MaxSize = wire.MaxDocumentBytes
 
 // ErrTooLarge reports a catalog above MaxSize.
 var ErrTooLarge = fmt.Errorf("more than the limit of %d", MaxSize)

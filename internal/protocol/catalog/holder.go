@@ -12,6 +12,7 @@ import (
 	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/revision"
 )
 
 // maxOrphanCount limits the catalogs of a Holder besides the current one.
@@ -23,6 +24,7 @@ const maxOrphanCount = 8
 // branch. They reach the operator's next command, and meanwhile their revocations and holds apply.
 type Holder struct {
 	operatorKey ed25519.PublicKey
+	history     revision.History[revision.Digest]
 
 	mutex        sync.Mutex
 	catalogs     []*Catalog // the highest first; replaced, never modified
@@ -30,6 +32,8 @@ type Holder struct {
 	log          *changelog.Chain
 	releasedKeys embargo.KeySet
 	changed      wait.Broadcast
+	// seen has the catalogs that were added since log last changed its branch.
+	seen map[revision.Digest]bool
 }
 
 // NewHolder returns an empty holder that trusts operatorKey.
@@ -95,6 +99,7 @@ func (h *Holder) Accept(signed []byte) (bool, error) {
 func (h *Holder) Add(candidate *Catalog) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	h.markSeenLocked(candidate)
 	return h.selectCatalogsLocked(append(slices.Clone(h.catalogs), candidate))
 }
 
@@ -102,6 +107,9 @@ func (h *Holder) Add(candidate *Catalog) bool {
 func (h *Holder) SetLog(chain *changelog.Chain) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if h.log == nil || chain == nil || !chain.Includes(h.log) {
+		h.seen = nil
+	}
 	h.log = chain
 	h.selectCatalogsLocked(slices.Clone(h.catalogs))
 }
@@ -128,6 +136,7 @@ func (h *Holder) selectCatalogsLocked(candidates []*Catalog) bool {
 		return false
 	}
 	h.catalogs, h.current = kept, kept[0]
+	h.history.Add(revision.ComputeDigest(h.current.signed), h.current.signed)
 	h.changed.Notify()
 	return true
 }

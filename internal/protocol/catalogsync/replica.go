@@ -272,9 +272,13 @@ func (r *Replica) askServers(ctx context.Context, endpoint *transport.Endpoint, 
 func (r *Replica) askServer(ctx context.Context, endpoint *transport.Endpoint, server Server, offer *wire.Document, timeout time.Duration) (answer *wire.ServerStatus) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	var held [][]byte
+	for _, known := range r.Catalogs.List() {
+		held = append(held, known.Signed())
+	}
 	status, err := Exchange(ctx, endpoint, server, offer, func(document *wire.Document) error {
 		return AcceptDocument(r.Catalogs, document)
-	})
+	}, append(held, r.Catalogs.ReleasedKeys().Signed())...)
 	if err != nil {
 		r.Logger.Debug("no catalog exchange", "error", err)
 	} else {

@@ -7,6 +7,7 @@
 package metadata
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -32,6 +33,7 @@ type Snapshot struct {
 	ReleasedKeys embargo.KeySet
 
 	documents [wire.DocumentKindCount]*wire.Document
+	histories *histories
 }
 
 // Documents returns every document in its signed form.
@@ -45,7 +47,7 @@ func (s *Snapshot) Documents() []wire.Document {
 	return documents
 }
 
-// TakeNewer returns the documents that a node with the given versions lacks,
+// TakeNewer returns the whole documents that a node with the given versions lacks,
 // and raises versions as if they had been delivered.
 func (s *Snapshot) TakeNewer(versions *wire.Versions) []wire.Message {
 	var messages []wire.Message
@@ -61,6 +63,7 @@ func (s *Snapshot) TakeNewer(versions *wire.Versions) []wire.Message {
 // Cache holds the newest verified documents of one operator.
 type Cache struct {
 	operatorKey ed25519.PublicKey
+	histories   *histories
 
 	mutex   sync.Mutex
 	current *Snapshot
@@ -69,7 +72,8 @@ type Cache struct {
 
 // NewCache returns an empty Cache that trusts operatorKey.
 func NewCache(operatorKey ed25519.PublicKey) *Cache {
-	return &Cache{operatorKey: operatorKey, current: &Snapshot{}}
+	shared := &histories{}
+	return &Cache{operatorKey: operatorKey, histories: shared, current: &Snapshot{histories: shared}}
 }
 
 // Snapshot returns the current documents.
@@ -154,6 +158,9 @@ func (c *Cache) AddReleasedKeys(verified embargo.KeySet) {
 func (c *Cache) Accept(document *wire.Document) error {
 	switch document.Kind {
 	case wire.CatalogDocument:
+		if current := c.Snapshot().Catalog; current != nil && bytes.Equal(current.Signed(), document.Data) {
+			return nil
+		}
 		verified, err := catalog.Decode(c.operatorKey, document.Data)
 		if err != nil {
 			return fmt.Errorf("accept catalog: %w", err)
@@ -194,6 +201,9 @@ func (c *Cache) replaceSnapshot(document *wire.Document, version uint64, setCont
 func (c *Cache) publishLocked(next Snapshot, document *wire.Document, version uint64) {
 	next.Versions[document.Kind] = version
 	next.documents[document.Kind] = document
+	if document.Kind != wire.StreamDocument {
+		c.histories[document.Kind].Add(version, document.Data)
+	}
 	c.current = &next
 	c.changed.Notify()
 }

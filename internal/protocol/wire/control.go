@@ -47,16 +47,14 @@ const (
 	// ProbePaddingBytes is the largest Probe.Padding; with its framing it fits half a TLS record.
 	ProbePaddingBytes = 8000
 
-	maxDocumentBytes = 4<<20 + 64
-	maxContactBytes  = 128
-	maxReportBytes   = 606 + 2*bitmap.MaxMaskLength/8 + (24+24)*maxOtherPackCount + maxReportPeriodCount*maxPeriodBytes + 5*MaxTakedownIDCount
-	maxDeviceBytes   = 96
+	maxContactBytes = 128
+	maxReportBytes  = 606 + 2*bitmap.MaxMaskLength/8 + (24+24)*maxOtherPackCount + maxReportPeriodCount*maxPeriodBytes + 5*MaxTakedownIDCount
+	maxDeviceBytes  = 96
 )
 
 func init() {
 	register[Register](128 + maxReportBytes)
 	register[RegisterResponse](164 + 5*MaxPredecessorCount + maxAddressProofBytes + maxDeviceBytes + MaxFallbackCount*maxContactBytes)
-	register[Document](maxDocumentBytes)
 	register[Report](maxReportBytes)
 	register[RouteUpdate](maxContactBytes)
 	register[Probe](ProbePaddingBytes + 1)
@@ -92,12 +90,6 @@ const (
 // Versions holds the version of each kind of document that a node has, or 0.
 type Versions [DocumentKindCount]uint64
 
-// Document carries a signed document, in any direction.
-type Document struct {
-	Kind DocumentKind `cbor:"1,keyasint"`
-	Data []byte       `cbor:"2,keyasint"`
-}
-
 // Register opens a member's session with a coordinator.
 type Register struct {
 	Versions Versions `cbor:"1,keyasint"`
@@ -110,6 +102,8 @@ type Register struct {
 	ListenPort uint16 `cbor:"5,keyasint,omitempty"`
 	// FirstGeneration is that of the process's first RegisterResponse, or zero.
 	FirstGeneration uint64 `cbor:"6,keyasint,omitempty"`
+	// AcceptsOffer allows a DocumentOffer as the answer, after which the member sends Register again.
+	AcceptsOffer bool `cbor:"232,keyasint,omitempty"`
 }
 
 // RegisterResponse answers Register, after any Document that the member lacks.

@@ -55,6 +55,9 @@ const (
 	// Only the edition plans have this.
 	Edition FaultKind = "edition"
 
+	// Only the catalog plans have this.
+	BulkRevocation FaultKind = "bulk-revocation"
+
 	// Only the remux plans have this.
 	Remux FaultKind = "remux"
 
@@ -182,7 +185,9 @@ func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
 		m.allowPieceLoss() // A former member of a group sends none of its pack.
 		s.setJuror(s.findMember(m), !s.findMember(m).isJuror.Load())
 	case Revocation:
-		s.revokeMember(s.findMember(m))
+		s.revokeMembers(s.findMember(m).invitation.Member)
+	case BulkRevocation:
+		s.revokeAbsentMembers(random)
 	case Reorganization:
 		s.reorganizePack(random, fault.Duration)
 	case OrderChange:

@@ -95,7 +95,8 @@ func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
 	pollContext, stopPolling := context.WithCancel(ctx)
 	var poller sync.WaitGroup
 	poller.Go(func() {
-		for wait.Sleep(pollContext, pollInterval) {
+		for processStart, checkedCount := time.Now(), 0; wait.Sleep(pollContext, pollInterval); {
+			checkedCount = m.checkRevocations(node, processStart, checkedCount)
 			m.checkStatus(node, nodeHost.FS(), startVersion)
 			m.followAdvice(node, m.status.Load())
 		}

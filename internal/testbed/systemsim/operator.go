@@ -31,13 +31,6 @@ func (s *swarm) applySettings(changed map[string]any, sign func() error) {
 	s.runCommand(fmt.Sprint("apply ", changed), func() error { return errors.Join(s.editConfig(changed), sign()) })
 }
 
-func (s *swarm) revokeMember(revoked *member) {
-	s.runCommand("revoke "+revoked.name, func() error {
-		_, err := s.operator.Revoke(fmt.Sprint(revoked.invitation.Member))
-		return err
-	})
-}
-
 func (s *swarm) editConfig(changed map[string]any) error {
 	configPath, settings := filepath.Join(s.operator.Path, operator.ConfigFileName), map[string]any{}
 	text, err := os.ReadFile(configPath)

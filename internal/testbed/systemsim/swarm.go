@@ -76,6 +76,7 @@ type swarm struct {
 	versions      []fileSet            // the files of all packs after each publication, by their paths in the output
 	packVersions  map[string][]fileSet // the versions of each pack, which only corrections use
 	takedowns     []takedown
+	revocations   atomic.Pointer[[]revocation]
 	embargoes     embargoState
 }
 
@@ -149,6 +150,9 @@ func (s *swarm) runHistory() (recoveryTime time.Duration) {
 		s.finishStream()
 	}
 	s.awaitMembers()
+	if s.plan.hasFault(BulkRevocation) {
+		s.revokeDuringOutage()
+	}
 	s.end = time.Now()
 	stopOperator()
 	stopOutsider()
