@@ -193,6 +193,9 @@ func (m *machine) describeRun() audit.Run {
 		}
 	}
 	originRate := s.BudgetRate() / float64(s.Origin.Count)
+	if samples := m.checkpoint.getNode(serverSumName).Samples; len(samples) > 0 {
+		run.Servers = audit.Origin{Name: serverSumName, BytesPerSecond: s.BudgetRate(), Window: budget.ComputeLimits(int64(originRate)).Window, Samples: samples}
+	}
 	for _, n := range m.nodes {
 		if n.member != nil {
 			member := n.describeMember()

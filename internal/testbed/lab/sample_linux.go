@@ -27,7 +27,10 @@ const (
 	maxMemorySampleRate = 10
 )
 
-// sampleOrigins records the kernel's count of each local origin's egress for
+// serverSumName stands for all of a machine's origins and coordinators in the checkpoint and the audit.
+const serverSumName = "all servers"
+
+// sampleOrigins records the kernel's count of each local origin's egress, and of all local servers', for
 // the audit of the budget. A resumed run continues from the last saved count.
 func (m *machine) sampleOrigins(ctx context.Context) error {
 	baseBytes := make(map[*node]int64)
@@ -36,15 +39,22 @@ func (m *machine) sampleOrigins(ctx context.Context) error {
 			baseBytes[n] = getLastCount(m.checkpoint.getNode(n.name).Samples)
 		}
 	}
-	if len(baseBytes) == 0 {
+	servers := slices.DeleteFunc(slices.Clone(m.nodes), func(n *node) bool { return n.id.Role != scenario.RoleOrigin && n.id.Role != scenario.RoleCoordinator })
+	if len(servers) == 0 {
 		return nil
 	}
+	sumBaseBytes := getLastCount(m.checkpoint.getNode(serverSumName).Samples)
 	return repeatUntilDone(ctx, m.Start.Add(-serverLeadTime-originSampleInterval), originSampleInterval, func() error {
 		before := time.Now()
 		counters, err := m.network.ReadCounters()
 		if err != nil {
 			return err
 		}
+		sum := audit.CounterSample{Before: before, After: time.Now(), Bytes: sumBaseBytes}
+		for _, n := range servers {
+			sum.Bytes += counters[n.id]
+		}
+		m.checkpoint.updateNode(serverSumName, func(observed *nodeObservations) { observed.Samples = append(observed.Samples, sum) })
 		for n, base := range baseBytes {
 			sample := audit.CounterSample{Before: before, After: time.Now(), Bytes: base + counters[n.id]}
 			m.checkpoint.updateNode(n.name, func(observed *nodeObservations) { observed.Samples = append(observed.Samples, sample) })

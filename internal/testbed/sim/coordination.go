@@ -128,7 +128,9 @@ func (c *coordination) updateContact(m *member) {
 }
 
 func (c *coordination) registerMember(m *member) {
-	c.unregisterMember(m)
+	if c.unregisterMember(m); c.swarm.areCoordinatorsSaturated() {
+		return
+	}
 	for offset := range c.nodes {
 		if coordinator := &c.nodes[(m.plan.Index+offset)%len(c.nodes)]; m.canReach(&coordinator.node) {
 			m.discovery.coordinator, m.discovery.nextReport = coordinator, c.swarm.now

@@ -97,11 +97,13 @@ func (s *swarm) runOrigins() {
 			o.updateSession(m)
 		}
 	}
+	s.divideBudget()
 	for _, o := range s.origins {
 		if o.isOnline() {
 			o.runStep()
 		}
 	}
+	s.checkServerSum()
 }
 
 func (o *origin) runStep() {

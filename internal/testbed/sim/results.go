@@ -122,6 +122,7 @@ func (s *swarm) collectMeasurements() *report.Measurements {
 	} {
 		result.AddDetail(name, float64(s.counters.grants[reason])/float64(s.pieceCount))
 	}
+	result.AddDetail("first_copy_seconds", s.coordinatorBudget.firstCopyTime.Seconds())
 	result.AddDetail("coordinator_bytes_per_member", float64(result.CoordinatorBytes)/float64(len(s.members)))
 	if s.plan.Scenario.UnevenSwapsPercent > 0 {
 		s.addUnevenDetails(result)

@@ -74,10 +74,11 @@ type swarm struct {
 
 	members []member
 	// active lists the members that are running, not paused and incomplete.
-	active       []*member
-	pairsByColor [][]*pair
-	origins      []*origin
-	coordination coordination
+	active            []*member
+	pairsByColor      [][]*pair
+	origins           []*origin
+	coordination      coordination
+	coordinatorBudget coordinatorBudget
 
 	uplinks
 	pool         bufferPool
