@@ -6,7 +6,7 @@
 // as members reconnect. A member is introduced only while its session is open and
 // its last report accepts partners. A lost or wrong introduction costs time only.
 //
-// The coordinators also share, and keep on disk, each member's newest process and
+// Three coordinators also keep, on disk, each member's newest process and
 // last ledger position. From them a member learns that it has lost ledger records,
 // or that another device has taken over its invitation.
 package coordinator
@@ -107,6 +107,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	defer c.tasks.Wait()
 	defer cancel()
 	_ = c.offerCatalog() // The first is never deferred.
+	c.devices.setCoordinators(c.documents.Snapshot().Catalog.Coordinators, c.config.Address)
 	if c.config.StateDirectory != "" {
 		c.persistDevices(ctx)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pollen/internal/platform/host"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
@@ -15,14 +16,29 @@ import (
 // takeoverLifetime is how long a coordinator passes on a wire.Takeover. Its process may have ended since.
 const takeoverLifetime = 2 * time.Second
 
-// deviceTable holds a wire.DeviceRecord for every member that has registered with
-// any coordinator. Records merge to the same result in any order.
+// deviceTable holds the wire.DeviceRecord of each member of which this coordinator is a replica, and any
+// other until its replicas have it. Records merge to the same result in any order.
 type deviceTable struct {
 	mutex   sync.Mutex
-	records map[identity.MemberID]wire.DeviceRecord
+	entries map[identity.MemberID]deviceEntry
 	readers map[*deviceReader]struct{}
 	// displaced holds possible evidence of a loss, until the member next registers here.
 	displaced map[identity.MemberID]displacedRecord
+	// joined has the member of each entry that was ever added. It only grows.
+	joined []identity.MemberID
+
+	placement placement
+	// pinCounts has the number of each member's registrations and sessions at this coordinator.
+	pinCounts    map[identity.MemberID]int
+	linksChanged wait.Broadcast
+}
+
+type deviceEntry struct {
+	record wire.DeviceRecord
+	// replicas are the coordinators that keep record. If this one is not among them, released are those that have confirmed it.
+	replicas, released coordinatorSet
+	// source is the link that brought the last change, or nil.
+	source *deviceReader
 }
 
 // displacedRecord has a position that a merge has replaced with one of the process of generation.
@@ -38,18 +54,32 @@ type deviceReader struct {
 	restarted, advanced map[identity.MemberID]struct{}
 	// displaced has, for each member, the first position that a later process replaced before it was taken.
 	displaced map[identity.MemberID]wire.DeviceRecord
+	// link is nil for a reader of every change.
+	link *deviceLink
 }
 
 func newDeviceTable() *deviceTable {
 	return &deviceTable{
-		records: map[identity.MemberID]wire.DeviceRecord{}, readers: map[*deviceReader]struct{}{}, displaced: map[identity.MemberID]displacedRecord{},
+		entries: map[identity.MemberID]deviceEntry{}, readers: map[*deviceReader]struct{}{}, displaced: map[identity.MemberID]displacedRecord{},
+		pinCounts: map[identity.MemberID]int{},
 	}
+}
+
+func newDeviceReader(link *deviceLink) *deviceReader {
+	return &deviceReader{map[identity.MemberID]struct{}{}, map[identity.MemberID]struct{}{}, map[identity.MemberID]wire.DeviceRecord{}, link}
 }
 
 func (t *deviceTable) getRecord(member identity.MemberID) wire.DeviceRecord {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.records[member]
+	return t.entries[member].record
+}
+
+// listJoinedMembers returns the members that were added after the first skippedCount. The caller must not modify them.
+func (t *deviceTable) listJoinedMembers(skippedCount int) []identity.MemberID {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Clip(t.joined[skippedCount:])
 }
 
 // assignGeneration returns the generation of a registering process and the member's
@@ -64,11 +94,17 @@ func (t *deviceTable) assignGeneration(member identity.MemberID, register *wire.
 	return max(uint64(machine.WallTime().UnixNano()), known.Generation+1) + uint64(machine.RandomDuration(time.Millisecond)), known
 }
 
-// mergeRecord returns the result.
+// mergeRecord takes a record that has originated at this coordinator, and returns the result.
 func (t *deviceTable) mergeRecord(record wire.DeviceRecord) wire.DeviceRecord {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	known := t.records[record.Member]
+	return t.mergeRecordLocked(record, nil)
+}
+
+// mergeRecordLocked passes a change on to the links that subscribe to the member and, if source is nil, to its replicas.
+func (t *deviceTable) mergeRecordLocked(record wire.DeviceRecord, source *deviceReader) wire.DeviceRecord {
+	entry, exists := t.entries[record.Member]
+	known := entry.record
 	if record.Generation <= known.Generation {
 		record.Generation, record.Takeover = known.Generation, known.Takeover
 	} else if record.Takeover != (wire.Takeover{}) {
@@ -88,10 +124,16 @@ func (t *deviceTable) mergeRecord(record wire.DeviceRecord) wire.DeviceRecord {
 	if record == known {
 		return record
 	}
-	t.records[record.Member] = record
+	if !exists {
+		entry.replicas, t.joined = t.placement.findReplicas(record.Member), append(t.joined, record.Member)
+	}
+	t.entries[record.Member] = deviceEntry{record: record, replicas: entry.replicas, source: source}
 	for reader := range t.readers {
 		if record.Position.Run != known.Position.Run && known.PositionGeneration != 0 {
 			reader.keepIfUntaken(known)
+		}
+		if link := reader.link; link != nil && (reader == source || !link.needsChange(record.Member, entry.replicas, source == nil)) {
+			continue
 		}
 		if record.Generation == known.Generation && record.PositionGeneration == known.PositionGeneration &&
 			record.IsFinal == known.IsFinal && record.HasExited == known.HasExited {
@@ -112,12 +154,10 @@ func (r *deviceReader) keepIfUntaken(record wire.DeviceRecord) {
 	}
 }
 
-// keepDisplacedRecord must precede mergeRecord for a record from another coordinator. The later of
+// keepDisplacedRecordLocked must precede mergeRecordLocked for a record from another coordinator. The later of
 // two processes may have registered where the earlier one's position was unknown.
-func (t *deviceTable) keepDisplacedRecord(remote wire.DeviceRecord) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	earlier, later := t.records[remote.Member], remote
+func (t *deviceTable) keepDisplacedRecordLocked(remote wire.DeviceRecord) {
+	earlier, later := t.entries[remote.Member].record, remote
 	if earlier.PositionGeneration > later.PositionGeneration {
 		earlier, later = later, earlier
 	}
@@ -139,46 +179,44 @@ func (t *deviceTable) takeDisplacedRecord(member identity.MemberID, generation u
 func (t *deviceTable) expireTakeover(member identity.MemberID, generation uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if record := t.records[member]; record.Generation == generation {
-		record.Takeover = wire.Takeover{}
-		t.records[member] = record
+	if entry, exists := t.entries[member]; exists && entry.record.Generation == generation {
+		entry.record.Takeover = wire.Takeover{}
+		t.entries[member] = entry
 	}
 }
 
-// addReader returns a reader to which every record is new.
+// addReader returns a reader of every later change.
 func (t *deviceTable) addReader() *deviceReader {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	reader := &deviceReader{
-		restarted: map[identity.MemberID]struct{}{}, advanced: map[identity.MemberID]struct{}{}, displaced: map[identity.MemberID]wire.DeviceRecord{},
-	}
-	for member := range t.records {
-		reader.restarted[member] = struct{}{}
-	}
+	reader := newDeviceReader(nil)
 	t.readers[reader] = struct{}{}
 	return reader
 }
 
-func (t *deviceTable) removeReader(reader *deviceReader) {
+// takeRecords returns the records of processes that began or ended and, with
+// includeAdvanced, those with a new position. A deleted record has only its Member.
+func (t *deviceTable) takeRecords(reader *deviceReader, includeAdvanced bool) []wire.DeviceRecord {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	delete(t.readers, reader)
+	return t.takeRecordsLocked(reader, includeAdvanced)
 }
 
-// takeRecords returns the records of processes that began or ended and, with
-// includeAdvanced, those with a new position.
-func (t *deviceTable) takeRecords(reader *deviceReader, includeAdvanced bool) (records []wire.DeviceRecord) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+func (t *deviceTable) takeRecordsLocked(reader *deviceReader, includeAdvanced bool) (records []wire.DeviceRecord) {
 	if includeAdvanced {
 		maps.Copy(reader.restarted, reader.advanced)
 		clear(reader.advanced)
 	}
 	for member := range reader.restarted {
-		records = append(records, t.records[member])
+		record := t.entries[member].record
+		record.Member = member
+		records = append(records, record)
+		delete(reader.advanced, member)
 	}
 	records = slices.AppendSeq(records, maps.Values(reader.displaced)) // last, so that a merge keeps the Takeover
-	reader.restarted = map[identity.MemberID]struct{}{}
+	if len(reader.restarted) > 0 {
+		reader.restarted = map[identity.MemberID]struct{}{} // clear would keep the memory of a burst.
+	}
 	clear(reader.displaced)
 	return records
 }

@@ -42,7 +42,11 @@ func (f *deviceFile) loadRecords() (err error) {
 		return err
 	}
 	for _, member := range f.records.Members() {
-		record, err := decodeDeviceRecord(f.records.Get(member))
+		encoded := f.records.Get(member)
+		if len(encoded) == 0 { // It was handed to its replicas.
+			continue
+		}
+		record, err := decodeDeviceRecord(encoded)
 		if err != nil {
 			return fmt.Errorf("%s: record of member %d: %w", f.path, member, err)
 		}
@@ -77,9 +81,13 @@ func (f *deviceFile) saveRecords(reader *deviceReader) error {
 	if err := f.loadRecords(); err != nil {
 		return err
 	}
-	for _, record := range f.table.takeRecords(reader, true) {
-		record = f.table.getRecord(record.Member) // not a displaced one
-		record.Takeover = wire.Takeover{}         // It would outlast takeoverLifetime.
+	for _, changed := range f.table.takeRecords(reader, true) {
+		record := f.table.getRecord(changed.Member) // not a displaced one
+		if record.Member == 0 {
+			f.records.Put(changed.Member, nil)
+			continue
+		}
+		record.Takeover = wire.Takeover{} // It would outlast takeoverLifetime.
 		encoded, err := cbor.Marshal(record)
 		if err != nil {
 			return err

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"slices"
 	"time"
 
 	"pollen/internal/platform/wait"
@@ -24,6 +23,8 @@ const (
 	// positionReplicationFactor is the number of position intervals between two
 	// transfers of the changed positions to another coordinator.
 	positionReplicationFactor = 4
+	// queryBatchDelay lets the queries and answers of many registrations share a packet.
+	queryBatchDelay = 50 * time.Millisecond
 )
 
 // computePositionInterval returns the least time between two LedgerReport
@@ -87,33 +88,44 @@ func isClosedByMember(cause error) bool {
 	return !os.IsTimeout(cause) && !errors.Is(cause, net.ErrClosed) && !errors.Is(cause, context.Canceled)
 }
 
-// sendDeviceRecords sends records to another coordinator, and then the changes that reader lists.
-func (c *Coordinator) sendDeviceRecords(ctx context.Context, conn *transport.Conn, records []wire.DeviceRecord, reader *deviceReader) error {
+// sendDevicePages sends what reader has for another coordinator, until conn fails or ctx is done.
+func (c *Coordinator) sendDevicePages(ctx context.Context, conn *transport.Conn, reader *deviceReader) error {
 	for positionsSent := time.Now(); ; {
-		for page := range slices.Chunk(records, wire.MaxDevicePageSize) {
-			if err := conn.Send(&wire.DevicePage{Records: page}); err != nil {
-				return err
-			}
-		}
-		if !wait.Sleep(ctx, shardUpdateInterval) {
-			return ctx.Err()
-		}
-		arePositionsDue := time.Since(positionsSent) >= positionReplicationFactor*computePositionInterval(c.documents.Snapshot().Catalog)
+		current := c.documents.Snapshot().Catalog
+		arePositionsDue := time.Since(positionsSent) >= positionReplicationFactor*computePositionInterval(current)
 		if arePositionsDue {
 			positionsSent = time.Now()
 		}
-		records = c.devices.takeRecords(reader, arePositionsDue)
+		pages, hasBacklog := c.devices.takePages(reader, arePositionsDue)
+		for _, page := range pages {
+			if err := conn.Send(page); err != nil {
+				return err
+			}
+		}
+		if hasBacklog {
+			continue
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(computeShardInterval(current)):
+		case <-reader.link.isUrgent:
+			wait.Sleep(ctx, queryBatchDelay)
+		}
 	}
 }
 
 // applyDevicePage merges another coordinator's records. A member that registered
 // here before they arrived still learns what they say of its other processes.
-func (c *Coordinator) applyDevicePage(page *wire.DevicePage) {
+func (c *Coordinator) applyDevicePage(reader *deviceReader, page *wire.DevicePage) error {
+	if err := page.Validate(); err != nil {
+		return err
+	}
+	c.devices.mergePage(reader, page)
 	for _, record := range page.Records {
-		c.devices.keepDisplacedRecord(record)
-		c.devices.mergeRecord(record)
 		c.forwardDeviceRecord(record)
 	}
+	return c.devices.recordAnswers(reader, page.AnswerCount) // Only now has a session seen the evidence.
 }
 
 // forwardDeviceRecord offers record to its member's latest session, if there is one.

@@ -1,72 +1,83 @@
 package coordinator
 
 import (
-	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"pollen/internal/protocol/wire"
+	"pollen/internal/transport"
+)
+
+const (
+	// linkTimeout is how long after its start, or a new list of coordinators, a coordinator waits for its links before it answers a member.
+	linkTimeout = 2 * time.Second
+	// queryTimeout is the most that a silent coordinator delays a registration.
+	queryTimeout = time.Second
 )
 
 // A process that ends unverified leaves the next one unverified. So that a member that restarts
 // every few seconds does not stay so, the wait is shorter if no coordinator has further evidence.
 
-// ledgerCheck is a session's search for evidence beyond its RegisterResponse.
+// ledgerCheck is a session's search for evidence of a loss.
 type ledgerCheck struct {
-	mutex sync.Mutex
-	// answered has the address of each coordinator that has sent its record since the registration.
-	answered []string
+	// query is nil if the replicas were not asked.
+	query *deviceQuery
+	// isRecordUnknown gives wire.RegisterResponse.IsDeviceUnknown.
+	isRecordUnknown bool
 	// hasLateEvidence reports a pushed position, which the process may not have read.
-	hasLateEvidence bool
+	hasLateEvidence atomic.Bool
+}
+
+// catchUpDevice brings the record of the member on conn up to date, unless this coordinator is a replica that is known to have
+// every change. It returns nil in that case. The member must be pinned.
+func (c *Coordinator) catchUpDevice(conn *transport.Conn) *deviceQuery {
+	for changed, deadline := c.devices.awaitLinks(); changed != nil; changed, deadline = c.devices.awaitLinks() {
+		select {
+		case <-changed:
+		case <-time.After(time.Until(deadline)):
+		case <-conn.Done():
+			return nil
+		}
+	}
+	if c.devices.isAuthoritative(conn.Remote().Member) {
+		return nil
+	}
+	query := c.devices.startQuery(conn.Remote().Member)
+	select {
+	case <-query.answered:
+	case <-time.After(queryTimeout):
+	case <-conn.Done():
+	}
+	return query
 }
 
 func (s *session) wasVerifiedAtStart() bool {
 	previous := s.initialDevice
-	return previous.IsFinal || previous.PositionGeneration == 0 || previous.PositionGeneration == s.generation
+	return !s.ledgerCheck.isRecordUnknown && (previous.IsFinal || previous.PositionGeneration == 0 || previous.PositionGeneration == s.generation)
 }
 
 // hasVerifiedLedger reports whether the session's process has waited long enough for the proof of a loss.
 func (c *Coordinator) hasVerifiedLedger(s *session) bool {
-	check, timeout := &s.ledgerCheck, wire.ShortVerificationTimeout
-	check.mutex.Lock()
-	defer check.mutex.Unlock()
-	isUnanswered := func(address string) bool {
-		return address != c.config.Address && !slices.Contains(check.answered, address)
+	if s.wasVerifiedAtStart() {
+		return true
 	}
-	if check.hasLateEvidence || slices.ContainsFunc(s.catalogs.Current().Coordinators, isUnanswered) {
+	timeout := wire.ShortVerificationTimeout
+	if s.ledgerCheck.hasLateEvidence.Load() || !c.devices.hasAllEvidence(s.ledgerCheck.query) {
 		timeout = wire.VerificationTimeout
 	}
-	return s.wasVerifiedAtStart() || time.Since(s.started) >= timeout
+	return time.Since(s.started) >= timeout
 }
 
-// queryDeviceRecords asks the other coordinators for their records of an unverified member.
+// queryDeviceRecords asks the replicas for their records of an unverified member, unless its registration has.
 func (c *Coordinator) queryDeviceRecords(s *session) {
-	if s.wasVerifiedAtStart() {
-		return
-	}
-	for _, link := range c.shardLinks.Range {
-		link.(*shardLink).outbox.Enqueue(&wire.DevicePage{Query: &wire.DeviceQuery{Member: s.member, Generation: s.generation}})
-	}
-}
-
-// handleDeviceQuery must follow the records of the page that has query.
-func (c *Coordinator) handleDeviceQuery(link *shardLink, query wire.DeviceQuery) {
-	if !query.IsAnswer {
-		record := c.devices.getRecord(query.Member)
-		record.Member, record.Takeover, query.IsAnswer = query.Member, wire.Takeover{}, true
-		link.outbox.Enqueue(&wire.DevicePage{Records: []wire.DeviceRecord{record}, Query: &query})
-	} else if s := c.directory.findSession(query.Member); s != nil && s.generation == query.Generation {
-		s.ledgerCheck.mutex.Lock()
-		defer s.ledgerCheck.mutex.Unlock()
-		s.ledgerCheck.answered = append(s.ledgerCheck.answered, link.address)
+	if !s.wasVerifiedAtStart() && s.ledgerCheck.query == nil {
+		s.ledgerCheck.query = c.devices.startQuery(s.member)
 	}
 }
 
 // recordPushedPosition ignores a position that the RegisterResponse covered.
 func (s *session) recordPushedPosition(position wire.LedgerPosition) {
 	if known := s.initialDevice.Position; position.Sequence > 0 && (position.Run != known.Run || position.Sequence > known.Sequence) {
-		s.ledgerCheck.mutex.Lock()
-		defer s.ledgerCheck.mutex.Unlock()
-		s.ledgerCheck.hasLateEvidence = true
+		s.ledgerCheck.hasLateEvidence.Store(true)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"net/netip"
 	"sync"
 	"time"
@@ -96,7 +97,15 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	}
 	var generation uint64
 	var device wire.DeviceRecord
+	var query *deviceQuery
+	c.devices.pinRecord(conn.Remote().Member)
+	defer c.devices.unpinRecord(conn.Remote().Member)
+	isRecordUnknown := false
 	if register.HasLedger {
+		if query = c.catchUpDevice(conn); conn.IsClosed() {
+			return net.ErrClosed
+		}
+		isRecordUnknown = c.devices.isRecordUnknown(query)
 		generation, device = c.devices.assignGeneration(conn.Remote().Member, register, c.config.Host)
 	}
 	if generation < device.Generation {
@@ -110,6 +119,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 		started:       time.Now(),
 		generation:    generation,
 		initialDevice: device,
+		ledgerCheck:   ledgerCheck{query: query, isRecordUnknown: isRecordUnknown},
 		documents:     memberDocuments{versions: register.Versions},
 		catalogs:      c.config.Catalogs,
 	}
@@ -133,6 +143,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	}
 	registration := &wire.RegisterResponse{Versions: snapshot.Versions, ObservedAddress: conn.RemoteAddress()}
 	registration.Generation, registration.Device, registration.PositionInterval = generation, device, computePositionInterval(snapshot.Catalog)
+	registration.IsDeviceUnknown = isRecordUnknown
 	if byteCount := computeProbeBytes(snapshot.Catalog); isProbed(snapshot.Catalog, session.member, byteCount) && register.Report.UploadRate == 0 {
 		session.probe, registration.ProbeBytes = &probe{roundTrip: conn.HandshakeDuration()}, byteCount
 	}

@@ -10,6 +10,7 @@ import (
 
 	"pollen/internal/platform/outbox"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
@@ -17,7 +18,11 @@ import (
 )
 
 const (
-	shardUpdateInterval    = 200 * time.Millisecond
+	// Up to maxFastLinkCount links, counted in each direction, get an update every minShardInterval.
+	minShardInterval = 200 * time.Millisecond
+	maxShardInterval = time.Second
+	maxFastLinkCount = 30
+
 	shardHeartbeatInterval = 5 * time.Second
 	shardSilenceTimeout    = 3 * shardHeartbeatInterval
 	shardRedialInterval    = time.Second
@@ -29,15 +34,22 @@ const (
 type shardLink struct {
 	address string
 	outbox  *outbox.Queue[wire.Message]
+	devices *deviceReader
 }
 
-// maintainShardLinks dials the coordinators in the catalog whose address sorts
-// after this one's. The others dial this one, so each pair has one link.
+// computeShardInterval returns the time between two updates on a link. It grows with the number of links, so that their packets' headers cost about the same.
+func computeShardInterval(current *catalog.Catalog) time.Duration {
+	count := time.Duration(len(current.Coordinators))
+	return min(max(count*(count-1)*minShardInterval/maxFastLinkCount, minShardInterval), maxShardInterval)
+}
+
+// maintainShardLinks follows the catalog's list of coordinators.
 func (c *Coordinator) maintainShardLinks(ctx context.Context) {
 	isDialed := map[string]bool{}
 	c.documents.Follow(ctx, func(snapshot *metadata.Snapshot) {
+		c.devices.setCoordinators(snapshot.Catalog.Coordinators, c.config.Address)
 		for _, address := range snapshot.Catalog.Coordinators {
-			if address > c.config.Address && !isDialed[address] {
+			if !isDialed[address] && c.shouldDial(address) {
 				isDialed[address] = true
 				c.tasks.Go(func() { c.redialShard(ctx, address) })
 			}
@@ -45,10 +57,17 @@ func (c *Coordinator) maintainShardLinks(ctx context.Context) {
 	})
 }
 
+// shouldDial is true for a listed coordinator whose address sorts after this one's, so each pair has one link.
+// Nobody dials a removed coordinator, so that one dials all, to hand over its device records.
+func (c *Coordinator) shouldDial(address string) bool {
+	listed := c.documents.Snapshot().Catalog.Coordinators
+	return slices.Contains(listed, address) && (address > c.config.Address || !slices.Contains(listed, c.config.Address))
+}
+
 func (c *Coordinator) redialShard(ctx context.Context, address string) {
 	backoff := wait.Backoff{Initial: shardRedialInterval, Maximum: shardRedialInterval, Jitter: 1, Entropy: c.config.Host}
 	wait.Retry(ctx, backoff.DrawDelay, func(int) wait.Outcome {
-		if !slices.Contains(c.documents.Snapshot().Catalog.Coordinators, address) {
+		if _, isLinked := c.shardLinks.Load(address); isLinked || !c.shouldDial(address) {
 			return wait.Failed
 		}
 		dialContext, cancel := context.WithTimeout(ctx, shardHeartbeatInterval)
@@ -73,6 +92,8 @@ func (c *Coordinator) serveShardLink(ctx context.Context, conn *transport.Conn, 
 	}
 	link := &shardLink{address: subscription.Address, outbox: outbox.New(conn, shardOutboxCapacity, conn.Send)}
 	defer link.outbox.Close()
+	link.devices = c.devices.addLink(link.address)
+	defer c.devices.removeLink(link.devices)
 	defer c.directory.removeShardLink(link)
 	c.shardLinks.Store(link.address, link)
 	defer func() {
@@ -84,17 +105,11 @@ func (c *Coordinator) serveShardLink(ctx context.Context, conn *transport.Conn, 
 	c.config.Logger.Info("linked to another coordinator", "address", link.address)
 	defer c.config.Logger.Info("the link to another coordinator ended", "address", link.address)
 
-	// The other side's records can replace a position that proves a member's loss, so
-	// this side's are copied before any is received.
-	reader := c.devices.addReader()
-	defer c.devices.removeReader(reader)
-	initialRecords := c.devices.takeRecords(reader, true)
-
 	group, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	group.Go(func() error { return c.receiveShardMessages(conn, link) })
 	group.Go(func() error { return c.sendShardUpdates(ctx, conn, subscription.Versions) })
-	group.Go(func() error { return c.sendDeviceRecords(ctx, conn, initialRecords, reader) })
+	group.Go(func() error { return c.sendDevicePages(ctx, conn, link.devices) })
 	if subscription.IncludeStatuses {
 		group.Go(func() error {
 			return c.streamStatuses(ctx, func(page *wire.StatusBatch) error { return conn.Send(page) })
@@ -106,7 +121,7 @@ func (c *Coordinator) serveShardLink(ctx context.Context, conn *transport.Conn, 
 func (c *Coordinator) sendShardUpdates(ctx context.Context, conn *transport.Conn, versions wire.Versions) error {
 	sample := &shardSample{listings: map[identity.MemberID]wire.Listing{}}
 	var lastSent time.Time
-	for active := true; active; active = wait.Sleep(ctx, shardUpdateInterval) {
+	for active := true; active; active = wait.Sleep(ctx, computeShardInterval(c.documents.Snapshot().Catalog)) {
 		documents, _ := c.documents.Snapshot().TakeUpdate(&versions, metadata.AnySize)
 		update := c.directory.refreshSample(sample)
 		if len(documents)+len(update.Listed)+len(update.Removed) == 0 && time.Since(lastSent) < shardHeartbeatInterval {
@@ -137,10 +152,7 @@ func (c *Coordinator) handleShardMessage(link *shardLink, message wire.Message) 
 	case *wire.ShardUpdate:
 		c.directory.applyShardUpdate(link, message)
 	case *wire.DevicePage:
-		c.applyDevicePage(message)
-		if message.Query != nil {
-			c.handleDeviceQuery(link, *message.Query)
-		}
+		return c.applyDevicePage(link.devices, message)
 	case *wire.DeliveryReport:
 		c.routeDeliveries(message.Content, message.Deliveries, true)
 	case *wire.SharedRecipients:
@@ -154,9 +166,7 @@ func (c *Coordinator) handleShardMessage(link *shardLink, message wire.Message) 
 			target.EnqueueRelayed(message)
 		}
 	case *wire.StatusBatch:
-		if c.config.Observer != nil {
-			c.config.Observer.ApplyPage(link.address, message)
-		}
+		c.applyStatusBatch(link.address, message)
 	case *wire.Document:
 		return c.acceptDocument(message)
 	case *wire.DocumentUpdate:

@@ -85,18 +85,27 @@ func (d *directory) takeStatusRows(revision *uint64) []wire.StatusRow {
 	return rows
 }
 
-// streamStatuses calls deliver with the changed rows every statusInterval, and
-// once more when ctx is cancelled. With no changes it delivers one empty page.
+// streamStatuses calls deliver with the changed rows every statusInterval, and once more when ctx is cancelled. With no
+// changes it delivers one empty page. It also names the members that have a device record. Those are kept on
+// disk and replicated, so they cover a member whose reports a coordinator lost in a restart before it could pass them on.
 func (c *Coordinator) streamStatuses(ctx context.Context, deliver func(*wire.StatusBatch) error) error {
 	var revision uint64
+	joinedCount := 0
 	for isFirst, isLast := true, false; ; isLast = !wait.Sleep(ctx, statusInterval) {
 		now := c.config.Host.WallTime().Unix()
-		pages := slices.Collect(slices.Chunk(c.directory.takeStatusRows(&revision), wire.MaxStatusBatchSize))
-		if len(pages) == 0 {
-			pages = append(pages, nil)
+		var pages []*wire.StatusBatch
+		for rows := range slices.Chunk(c.directory.takeStatusRows(&revision), wire.MaxStatusBatchSize) {
+			pages = append(pages, &wire.StatusBatch{Rows: rows})
 		}
-		for index, rows := range pages {
-			if err := deliver(&wire.StatusBatch{Rows: rows, Time: now, IsFirst: isFirst, IsPartial: index < len(pages)-1}); err != nil {
+		for members := range slices.Chunk(c.devices.listJoinedMembers(joinedCount), wire.MaxDevicePageSize) {
+			pages, joinedCount = append(pages, &wire.StatusBatch{Joined: members}), joinedCount+len(members)
+		}
+		if len(pages) == 0 {
+			pages = append(pages, &wire.StatusBatch{})
+		}
+		for index, page := range pages {
+			page.Time, page.IsFirst, page.IsPartial = now, isFirst, index < len(pages)-1
+			if err := deliver(page); err != nil {
 				return err
 			}
 			isFirst = false
@@ -107,17 +116,21 @@ func (c *Coordinator) streamStatuses(ctx context.Context, deliver func(*wire.Sta
 	}
 }
 
-// feedObserver also names the members that have only a device record. Those are kept on disk and shared between
-// the coordinators, so they cover a member whose reports a coordinator lost in a restart before it could pass them on.
+// applyStatusBatch gives the observer, if there is one, an empty row for each member that page only names.
+func (c *Coordinator) applyStatusBatch(source string, page *wire.StatusBatch) {
+	if c.config.Observer == nil {
+		return
+	}
+	for _, member := range page.Joined {
+		page.Rows = append(page.Rows, wire.StatusRow{Member: member, Report: wire.Report{Age: wire.UnknownAge}})
+	}
+	c.config.Observer.ApplyPage(source, page)
+}
+
 func (c *Coordinator) feedObserver(ctx context.Context) {
 	defer c.config.Observer.DropSource(c.config.Address)
-	reader := c.devices.addReader()
-	defer c.devices.removeReader(reader)
 	_ = c.streamStatuses(ctx, func(page *wire.StatusBatch) error { // It fails only if this function does.
-		for _, record := range c.devices.takeRecords(reader, false) {
-			page.Rows = append(page.Rows, wire.StatusRow{Member: record.Member, Report: wire.Report{Age: wire.UnknownAge}})
-		}
-		c.config.Observer.ApplyPage(c.config.Address, page)
+		c.applyStatusBatch(c.config.Address, page)
 		return nil
 	})
 }

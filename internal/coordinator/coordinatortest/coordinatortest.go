@@ -39,6 +39,8 @@ type Cluster struct {
 	Machines []*simnet.Host
 	// IsCutOff is what every coordinator tells its members.
 	IsCutOff atomic.Bool
+	// DevicePageBytes is the size of all frames with device records that a simulated cluster has sent.
+	DevicePageBytes atomic.Int64
 
 	t         testing.TB
 	endpoints []*transport.Endpoint
@@ -94,7 +96,9 @@ func (c *Cluster) Stop(index int) { c.stops[index]() }
 // PublishCatalog signs content and gives it to the coordinator at index only.
 func (c *Cluster) PublishCatalog(index int, content catalog.Catalog) {
 	c.t.Helper()
-	content.Coordinators = c.Addresses
+	if content.Coordinators == nil {
+		content.Coordinators = c.Addresses
+	}
 	signed, err := catalog.Sign(c.Authority, content)
 	if err == nil {
 		_, err = c.catalogs[index].Accept(signed.Signed())
@@ -104,7 +108,7 @@ func (c *Cluster) PublishCatalog(index int, content catalog.Catalog) {
 	}
 }
 
-// WaitForDevice waits until the coordinator at index has stored a record of member that satisfies condition.
+// WaitForDevice waits until the coordinator at index has stored a record of member that satisfies condition. A missing one is zero.
 func (c *Cluster) WaitForDevice(index int, member identity.MemberID, condition func(wire.DeviceRecord) bool) {
 	c.t.Helper()
 	WaitUntil(c.t, "the coordinator has stored the expected device record", func() bool {
@@ -115,7 +119,7 @@ func (c *Cluster) WaitForDevice(index int, member identity.MemberID, condition f
 		}
 		var record wire.DeviceRecord
 		records, err := ledger.Open(memory, "/devices")
-		return err == nil && cbor.Unmarshal(records.Get(member), &record) == nil && condition(record)
+		return err == nil && (len(records.Get(member)) == 0 || cbor.Unmarshal(records.Get(member), &record) == nil) && condition(record)
 	})
 }
 

@@ -28,6 +28,7 @@ type deviceState struct {
 	mutex                       sync.Mutex
 	firstGeneration, generation uint64            // zero until the first RegisterResponse
 	firstRecord                 wire.DeviceRecord // of that response
+	isFirstRecordUnknown        bool              // its wire.RegisterResponse.IsDeviceUnknown
 	lastReport                  wire.LedgerReport // in the current session
 	// The ledger lacks a position of each of these runs, none of which has reported a swap that it lacks.
 	awaitedExits map[uint64]wire.LedgerPosition
@@ -70,6 +71,7 @@ func (s *Service) acceptGeneration(registration *wire.RegisterResponse) error {
 	s.device.mutex.Lock()
 	if s.device.generation == 0 {
 		s.device.firstGeneration, s.device.firstRecord = registration.Generation, registration.Device
+		s.device.isFirstRecordUnknown = registration.IsDeviceUnknown
 	}
 	s.device.generation, s.device.lastReport = registration.Generation, wire.LedgerReport{}
 	s.device.mutex.Unlock()

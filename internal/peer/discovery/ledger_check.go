@@ -94,7 +94,7 @@ func (s *Service) updateVerification() (isCovered bool) {
 	if runCount := len(history.Runs); runCount > 1 {
 		isCovered = record.IsFinal && record.Position.Run == history.Runs[runCount-2].Run && !history.Lacks(record.Position)
 	}
-	if isCovered {
+	if isCovered = isCovered && !s.device.isFirstRecordUnknown; isCovered {
 		s.device.isLedgerVerified.Store(true)
 	}
 	return isCovered

@@ -12,9 +12,13 @@ import (
 
 // RankCoordinators returns addresses in the order in which member tries them.
 func RankCoordinators(member identity.MemberID, addresses []string) []string {
-	return slices.SortedFunc(slices.Values(addresses), func(left, right string) int {
-		return cmp.Compare(computeRendezvousScore(member, left), computeRendezvousScore(member, right))
-	})
+	scores, ranking := make([]float64, 0, len(addresses)), make([]string, 0, len(addresses))
+	for _, address := range addresses { // An insertion sort hashes each address once.
+		score := computeRendezvousScore(member, address)
+		index, _ := slices.BinarySearch(scores, score)
+		scores, ranking = slices.Insert(scores, index, score), slices.Insert(ranking, index, address)
+	}
+	return ranking
 }
 
 // RankOrigins returns origins in the order in which member tries them. Each is

@@ -54,7 +54,7 @@ const (
 
 func init() {
 	register[Register](128 + maxReportBytes)
-	register[RegisterResponse](164 + 5*MaxPredecessorCount + maxAddressProofBytes + maxDeviceBytes + MaxFallbackCount*maxContactBytes)
+	register[RegisterResponse](167 + 5*MaxPredecessorCount + maxAddressProofBytes + maxDeviceBytes + MaxFallbackCount*maxContactBytes)
 	register[Report](maxReportBytes)
 	register[RouteUpdate](maxContactBytes)
 	register[Probe](ProbePaddingBytes + 1)
@@ -118,6 +118,8 @@ type RegisterResponse struct {
 	// Generation is that of the registering process. Like Device, it is zero without Register.HasLedger.
 	Generation uint64       `cbor:"5,keyasint,omitempty"`
 	Device     DeviceRecord `cbor:"6,keyasint"`
+	// IsDeviceUnknown is true if no coordinator that keeps the member's record could be asked. Device may then be empty or old.
+	IsDeviceUnknown bool `cbor:"227,keyasint,omitempty"`
 	// PositionInterval is the least time between two LedgerPosition messages that no Report accompanies.
 	PositionInterval time.Duration `cbor:"7,keyasint,omitempty"`
 	// AddressProof certifies the IP address of ObservedAddress.
@@ -228,6 +230,8 @@ type StatusBatch struct {
 	// IsFirst marks the first batch of a link or a process, and IsPartial one that further batches of the same Time follow.
 	IsFirst   bool `cbor:"41,keyasint,omitempty"`
 	IsPartial bool `cbor:"42,keyasint,omitempty"`
+	// Joined has up to MaxDevicePageSize members of which the sender has a device record, in a batch without Rows.
+	Joined []identity.MemberID `cbor:"226,keyasint,omitempty"`
 }
 
 // Type implements Message.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -117,18 +118,48 @@ func (t Takeover) Replaces(firstGeneration, generation uint64) bool {
 	return generation != 0 && t.PreviousGeneration == generation && t.FirstGeneration > firstGeneration
 }
 
-// DevicePage carries changed records from one coordinator to another.
+// DevicePage carries records and requests from one coordinator to another. Its fields apply in this order.
 type DevicePage struct {
-	Records []DeviceRecord `cbor:"1,keyasint"`
-	Query   *DeviceQuery   `cbor:"2,keyasint,omitempty"`
+	Records  []DeviceRecord  `cbor:"1,keyasint,omitempty"`
+	Requests []DeviceRequest `cbor:"3,keyasint,omitempty"`
+	// SyncedList, unless zero, is the checksum of a list of coordinators under which the sender has sent all records that the receiver keeps.
+	SyncedList uint32 `cbor:"4,keyasint,omitempty"`
+	// AnswerCount answers that many of the receiver's oldest requests of the kinds QueryDevice and SubscribeDevice.
+	AnswerCount int `cbor:"5,keyasint,omitempty"`
 }
 
-// DeviceQuery asks for the record of Member, on behalf of its process of Generation. The answer repeats it.
-type DeviceQuery struct {
-	_          struct{} `cbor:",toarray"`
-	Member     identity.MemberID
-	Generation uint64
-	IsAnswer   bool
+// Validate returns an error that wraps ErrMalformed for member 0 or an unknown kind of request.
+func (m *DevicePage) Validate() error {
+	for _, record := range m.Records {
+		if record.Member == 0 {
+			return fmt.Errorf("%w: a device record of member 0", ErrMalformed)
+		}
+	}
+	for _, request := range m.Requests {
+		if request.Member == 0 || request.Kind > ConfirmDeviceRelease {
+			return fmt.Errorf("%w: a device request of kind %d for member %d", ErrMalformed, request.Kind, request.Member)
+		}
+	}
+	return nil
+}
+
+// DeviceRequestKind says what a DeviceRequest asks for.
+type DeviceRequestKind uint8
+
+// The kinds of DeviceRequest.
+const (
+	QueryDevice          DeviceRequestKind = iota // the record, unless it has the stated checksum
+	SubscribeDevice                               // that, and each later change until ReleaseDevice
+	ReleaseDevice                                 // a confirmation that the receiver keeps the record
+	ConfirmDeviceRelease                          // nothing; it is that confirmation
+)
+
+// DeviceRequest is about the record of Member. Checksum is that of the sender's copy.
+type DeviceRequest struct {
+	_        struct{} `cbor:",toarray"`
+	Member   identity.MemberID
+	Kind     DeviceRequestKind
+	Checksum uint32
 }
 
 // Type implements Message.
