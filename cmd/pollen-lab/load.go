@@ -16,7 +16,7 @@ func newLoadCommand() *cobra.Command {
 	var config load.Config
 	command := &cobra.Command{
 		Use:   "load (coordinator|origin) DIR",
-		Short: "Connect every invited member of DIR to its running server, and print the latencies as JSON",
+		Short: "Connect every invited member of DIR to its running servers, and print the latencies as JSON",
 		Args:  cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if err := completeLoadConfig(&config, arguments[0], arguments[1]); err != nil {
@@ -28,6 +28,8 @@ func newLoadCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.DurationVar(&config.ArrivalPeriod, "over", 10*time.Minute, "period over which the members arrive")
 	flags.DurationVar(&config.HoldPeriod, "hold", 10*time.Second, "how long the members stay after the last has arrived")
+	flags.IntVar(&config.MemberCount, "count", 0, "number of members to connect (default: all after --offset)")
+	flags.IntVar(&config.MemberOffset, "offset", 0, "number of members to skip, which other processes connect")
 	flags.IntVar(&config.OnlineLimit, "online", operator.MaxMemberCount, "most members connected at once; keep it below the open-file limit")
 	flags.DurationVar(&config.RequestInterval, "request-interval", time.Minute, "time between a member's requests for candidates")
 	return command
@@ -47,6 +49,9 @@ func completeLoadConfig(config *load.Config, target, path string) error {
 	}
 	if config.Catalog = directory.Catalog(); config.Catalog.Manifest == nil {
 		return operator.ErrNoPack
+	}
+	if min(config.MemberCount, config.MemberOffset) < 0 || config.MemberOffset+max(config.MemberCount, 1) > config.Catalog.MemberCount {
+		return fmt.Errorf("--offset %d and --count %d select no range of the %d invited members", config.MemberOffset, config.MemberCount, config.Catalog.MemberCount)
 	}
 	config.Authority, err = directory.LoadAuthority()
 	return err

@@ -1,10 +1,11 @@
-// Package load measures one coordinator or one origin under the connections of
+// Package load measures the coordinators or one origin under the connections of
 // many members. Each emulated member has its own credential, device key, TCP
 // connection and TLS handshake, and speaks the real protocol, but it has no
 // store and no partners, so one process can emulate a whole festival.
 package load
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -38,6 +39,8 @@ type Config struct {
 	ArrivalPeriod time.Duration
 	// HoldPeriod is how long the members stay after the last has arrived.
 	HoldPeriod time.Duration
+	// MemberCount members arrive, numbered from MemberOffset+1. Zero means all later members of Catalog.
+	MemberCount, MemberOffset int
 	// OnlineLimit is the most members connected at once; the earliest leave first.
 	OnlineLimit int
 	// RequestInterval is the time between one member's requests for candidates.
@@ -50,7 +53,7 @@ func Run(ctx context.Context, config Config) Result {
 	var members sync.WaitGroup
 	var recorded recorder
 	departures := make(chan context.CancelFunc, config.OnlineLimit)
-	start, memberCount := time.Now(), config.Catalog.MemberCount
+	start, memberCount := time.Now(), cmp.Or(config.MemberCount, config.Catalog.MemberCount-config.MemberOffset)
 	for index := 0; index < memberCount && ctx.Err() == nil; index++ {
 		wait.Sleep(ctx, time.Until(start.Add(config.ArrivalPeriod/time.Duration(memberCount)*time.Duration(index))))
 		if len(departures) == cap(departures) {
@@ -58,7 +61,7 @@ func Run(ctx context.Context, config Config) Result {
 		}
 		memberContext, leave := context.WithCancel(ctx)
 		departures <- leave
-		emulated := &member{config: &config, id: identity.MemberID(index + 1), recorder: &recorded}
+		emulated := &member{config: &config, id: identity.MemberID(config.MemberOffset + index + 1), recorder: &recorded}
 		members.Go(func() { emulated.run(memberContext) })
 	}
 	wait.Sleep(ctx, config.HoldPeriod)
@@ -76,6 +79,10 @@ type member struct {
 	decoder    wire.Decoder
 	heldPieces []int
 	retryAfter time.Duration
+	// A member keeps these when it reconnects.
+	uploadRate                  int64 // bytes per second, or zero before the first registration
+	firstGeneration, generation uint64
+	position                    wire.LedgerPosition
 }
 
 // run reconnects after a failure with the product's backoff.
@@ -91,15 +98,26 @@ func (m *member) run(ctx context.Context) {
 			return
 		}
 		m.recorder.addFailure(err)
-		wait.Sleep(ctx, m.retryAfter+discovery.DrawReconnectDelay(host.Host{}, m.config.Catalog.MemberCount, failureCount))
+		wait.Sleep(ctx, m.retryAfter+discovery.DrawReconnectDelay(host.Host{}, m.config.Catalog.MemberCount/len(m.config.Catalog.Coordinators), failureCount))
 	}
 }
 
 func (m *member) runSession(ctx context.Context, device *identity.Identity) error {
-	address, runProtocol := m.config.Catalog.Coordinators[0], m.requestCandidates
 	if m.config.Target == identity.RoleOrigin {
-		address, runProtocol = m.config.Catalog.Origins[0].Address, m.receivePieces
+		return m.connectToServer(ctx, device, m.config.Catalog.Origins[0].Address, m.receivePieces)
 	}
+	var err error
+	for _, address := range catalog.RankCoordinators(m.id, m.config.Catalog.Coordinators) {
+		m.conn = nil
+		if err = m.connectToServer(ctx, device, address, m.requestCandidates); m.conn != nil {
+			break
+		}
+	}
+	return err
+}
+
+// connectToServer sets m.conn once the handshake has succeeded.
+func (m *member) connectToServer(ctx context.Context, device *identity.Identity, address string, runProtocol func(context.Context) error) error {
 	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: answerTimeout, KeepAlive: -1}, Config: device.TLSConfig()}
 	dialer.Config.NextProtos = []string{wire.Protocol}
 	if server, _ := netip.ParseAddrPort(address); server.Addr().Is4() && server.Addr().IsLoopback() {

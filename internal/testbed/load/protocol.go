@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -15,6 +16,11 @@ import (
 
 // One member in assistedDivisor states a shortfall.
 const assistedDivisor = 10
+
+// probeDuration is that of a real probe on a short path.
+const probeDuration = 100 * time.Millisecond
+
+var probePadding [wire.ProbePaddingBytes]byte
 
 var errReleased = errors.New("the origin released the member")
 
@@ -37,19 +43,25 @@ func sendAndReceive[M wire.Message](m *member, messages ...wire.Message) (answer
 // requestCandidates registers, reports as often as the product does, and times one introduction every RequestInterval.
 func (m *member) requestCandidates(ctx context.Context) error {
 	content := wire.ContentID(m.config.Catalog.Manifest.ContentID())
-	report := wire.Report{Content: content, State: wire.StateDownloading, UploadRate: drawUploadRate(), TradesPack: true}
-	registration, err := sendAndReceive[*wire.RegisterResponse](m, &wire.Register{Report: report, HasLedger: true})
+	report := wire.Report{Content: content, State: wire.StateDownloading, UploadRate: m.uploadRate, TradesPack: true}
+	registration, err := sendAndReceive[*wire.RegisterResponse](m, &wire.Register{Report: report, HasLedger: true, FirstGeneration: m.firstGeneration, Generation: m.generation})
 	if err != nil {
 		return err
 	}
-	if err := m.sendMessages(&wire.RouteUpdate{Route: wire.Route{Public: registration.ObservedAddress}}); err != nil {
+	m.firstGeneration, m.generation = cmp.Or(m.firstGeneration, registration.Generation), registration.Generation
+	if m.uploadRate == 0 {
+		m.uploadRate, m.position.Run = drawUploadRate(), rand.Uint64()
+		report.UploadRate = m.uploadRate
+		err = m.probeUplink(ctx, registration.ProbeBytes)
+	}
+	if err := cmp.Or(err, m.sendMessages(&wire.RouteUpdate{Route: wire.Route{Public: registration.ObservedAddress}})); err != nil {
 		return err
 	}
-	position, registered := wire.LedgerPosition{Run: rand.Uint64()}, time.Now()
+	registered := time.Now()
 	for nextRequest := registered; ctx.Err() == nil; {
-		position.Sequence++
+		m.position.Sequence++
 		report.Progress = (report.Progress + 1) % wire.FullProgress
-		updates := []wire.Message{&report, &wire.LedgerReport{Position: position, LastChange: position}}
+		updates := []wire.Message{&report, &wire.LedgerReport{Position: m.position, LastChange: m.position}}
 		if time.Now().Before(nextRequest) {
 			err = errors.Join(m.conn.SetDeadline(time.Now().Add(answerTimeout)), m.sendMessages(updates...))
 		} else {
@@ -61,6 +73,22 @@ func (m *member) requestCandidates(ctx context.Context) error {
 		wait.Sleep(ctx, min(time.Until(nextRequest), match.ComputeReportInterval(time.Since(registered))))
 	}
 	return nil
+}
+
+// probeUplink sends padding at the member's upload rate for probeDuration, or up to byteLimit bytes.
+func (m *member) probeUplink(ctx context.Context, byteLimit int) error {
+	if byteLimit == 0 {
+		return nil
+	}
+	start := time.Now()
+	for sentBytes := wire.ProbePaddingBytes; sentBytes <= min(byteLimit, int(float64(m.uploadRate)*probeDuration.Seconds())); sentBytes += wire.ProbePaddingBytes {
+		if err := m.sendMessages(&wire.Probe{Padding: probePadding[:]}); err != nil {
+			return err
+		}
+		wait.Sleep(ctx, time.Until(start.Add(time.Duration(sentBytes)*time.Second/time.Duration(m.uploadRate))))
+	}
+	_, err := sendAndReceive[*wire.RateEstimate](m, &wire.Probe{})
+	return err
 }
 
 func (m *member) timeIntroduction(content wire.ContentID, updates []wire.Message) error {
