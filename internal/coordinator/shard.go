@@ -39,8 +39,8 @@ type shardLink struct {
 
 // computeShardInterval returns the time between two updates on a link. It grows with the number of links, so that their packets' headers cost about the same.
 func computeShardInterval(current *catalog.Catalog) time.Duration {
-	count := time.Duration(len(current.Coordinators))
-	return min(max(count*(count-1)*minShardInterval/maxFastLinkCount, minShardInterval), maxShardInterval)
+	linkCount := len(current.Coordinators) * (len(current.Coordinators) - 1)
+	return min(max(time.Duration(linkCount)*minShardInterval/maxFastLinkCount, minShardInterval), maxShardInterval)
 }
 
 // maintainShardLinks follows the catalog's list of coordinators.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -83,7 +84,7 @@ func newFixture(t *testing.T, originCount, coordinatorCount int, delay time.Dura
 }
 
 func (f *fixture) listServers() []*server {
-	return append(f.origins[:len(f.origins):len(f.origins)], f.coordinators...)
+	return slices.Concat(f.origins, f.coordinators)
 }
 
 func (f *fixture) startSink() *simnet.Host {

@@ -62,7 +62,7 @@ func (s *swarm) checkServerSum() {
 	sentBytes, limit := s.coordinatorBudget.stepBytes, s.parameters.BudgetRate*s.step.Seconds()
 	for _, o := range s.origins {
 		sentBytes += float64(o.stepBytes)
-		limit += float64(o.bucket.Limits().Burst) + s.pieceSize/originPayloadShare
+		limit += o.computeExcessLimit()
 	}
 	if sentBytes > limit {
 		s.measurements.AddViolation(fmt.Sprintf("all servers sent %.0f bytes in the step at %v, over their limit of %.0f", sentBytes, s.now, limit))

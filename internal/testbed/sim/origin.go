@@ -236,8 +236,13 @@ func (o *origin) sampleHoldings() {
 // checkBudget allows the bucket's burst, and one piece because a piece is charged as a whole.
 func (o *origin) checkBudget() {
 	s := o.swarm
-	limit := float64(o.rate)*s.step.Seconds() + float64(o.bucket.Limits().Burst) + float64(s.scale/s.pieceScale)*s.pieceSize/originPayloadShare
+	limit := float64(o.rate)*s.step.Seconds() + o.computeExcessLimit()
 	if float64(o.stepBytes) > limit {
 		s.measurements.AddViolation(fmt.Sprintf("origin %d sent %d bytes in the step at %v, over its limit of %.0f", o.index, o.stepBytes, s.now, limit))
 	}
+}
+
+func (o *origin) computeExcessLimit() float64 {
+	s := o.swarm
+	return float64(o.bucket.Limits().Burst) + float64(s.scale/s.pieceScale)*s.pieceSize/originPayloadShare
 }
