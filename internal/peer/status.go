@@ -110,6 +110,7 @@ type Status struct {
 	// DonorCapBytes limits the first, and is zero unless the operator enables them.
 	DonatedBytes          int64 `json:"donated_bytes,omitempty"`
 	DonationReceivedBytes int64 `json:"donation_received_bytes,omitempty"`
+	DeclinesDonation      bool  `json:"declines_donation,omitempty"`
 	DonorCapBytes         int64 `json:"donor_cap_bytes,omitempty"`
 
 	Embargo EmbargoStatus `json:"embargo,omitzero"`
@@ -215,6 +216,7 @@ func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Statu
 		IsRegistered:          p.discovery.IsRegistered(),
 		DonatedBytes:          totals.DonatedBytes,
 		DonationReceivedBytes: totals.DonationReceivedBytes,
+		DeclinesDonation:      p.declinesDonation.Load(),
 		StorageError:          progress.StorageError,
 		Notice:                p.Notice(),
 		fingerprint:           progress.Fingerprint,

@@ -55,7 +55,10 @@ func buildOutlook(status peer.Status, chosen preferences, failure error) outlook
 	}
 	result.Takedown = describeTakedown(status)
 	result.Embargo = describeEmbargo(status)
-	if status.DonorCapBytes > 0 {
+	if status.DonorCapBytes > 0 && status.DeclinesDonation {
+		result.Donations = fmt.Sprintf("The organizer lets fast computers help slow ones, and you have chosen not to give. You have given %s extra and received %s extra.",
+			units.FormatSize(status.DonatedBytes), units.FormatSize(status.DonationReceivedBytes))
+	} else if status.DonorCapBytes > 0 {
 		result.Donations = fmt.Sprintf("The organizer lets fast computers help slow ones. You have given %s extra (at most %s, and only while you are on time) and received %s extra.",
 			units.FormatSize(status.DonatedBytes), units.FormatSize(status.DonorCapBytes), units.FormatSize(status.DonationReceivedBytes))
 	}

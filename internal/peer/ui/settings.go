@@ -35,10 +35,11 @@ type settings struct {
 
 // preferences are the settings that the page changes while the peer runs.
 type preferences struct {
-	UploadLimit  float64          `json:"upload_limit"` // bytes per second; 0 is no limit
-	IsPaused     bool             `json:"paused"`
-	OnlineHours  completion.Hours `json:"online_hours,omitzero"`
-	NoPortSearch bool             `json:"no_port_search,omitempty"`
+	UploadLimit      float64          `json:"upload_limit"` // bytes per second; 0 is no limit
+	IsPaused         bool             `json:"paused"`
+	OnlineHours      completion.Hours `json:"online_hours,omitzero"`
+	NoPortSearch     bool             `json:"no_port_search,omitempty"`
+	DeclinesDonation bool             `json:"no_donation,omitempty"`
 }
 
 // FindProfileDirectory returns the current user's default profile directory.

@@ -131,6 +131,7 @@ func (s *supervisor) applyPreferencesLocked() {
 	if s.peer != nil {
 		s.peer.SetUploadLimit(s.settings.UploadLimit)
 		s.peer.SetOnlineHours(s.settings.OnlineHours)
+		s.peer.SetDonation(!s.settings.DeclinesDonation && !s.config.Peer.DeclinesDonation)
 		s.peer.SetPortSearch(!s.settings.NoPortSearch && !s.config.Peer.NoPortSearch)
 		s.peer.SetPaused(s.settings.IsPaused)
 	}

@@ -32,6 +32,7 @@ async function refreshStatus() {
   const isChanged = (name) => !previous || previous[name] !== settings[name];
   if (isChanged("upload_limit")) getElement("limit").value = settings.upload_limit / bytesPerMegabit || "";
   if (isChanged("online_hours")) getElement("hours").value = settings.online_hours ?? "";
+  if (isChanged("no_donation")) getElement("donation").checked = !settings.no_donation;
   if (isChanged("no_port_search")) getElement("port-search").checked = !settings.no_port_search;
   if (isChanged("output_directory")) getElement("directory").value = settings.output_directory;
   getElement("cancel").hidden = false;
@@ -65,6 +66,7 @@ handleEvent("hours-form", "submit", async () => {
   await changePreferences({ online_hours: getElement("hours").value });
   setTexts({ "hours-saved": `Saved: ${settings.online_hours ?? "always"}` });
 });
+handleEvent("donation", "change", ({ target }) => changePreferences({ no_donation: !target.checked }));
 handleEvent("port-search", "change", ({ target }) => changePreferences({ no_port_search: !target.checked }));
 handleEvent("open", "click", () => callMethod("open"));
 handleEvent("change", "click", () => showView("invitation"));
