@@ -54,7 +54,7 @@ func listOutlookCases() (cases []outlookCase) {
 	add("on-time", "cannot use a.mp4", func(in *input) { in.LockedFiles = []string{"a.mp4"} })
 	add("on-time", "taken down the contents of a.mp4", func(in *input) { in.TakenDownCopies = []string{"a.mp4"} })
 	add("on-time", "may not read saved", func(in *input) { in.UnsearchedDirectories = []string{"saved"} })
-	add("on-time", "chosen not to give", func(in *input) { in.DeclinesDonation, in.DonorCapBytes = true, 4e8 })
+	add("on-time", "chosen not to give", func(in *input) { in.Status.DeclinesDonation, in.DonorCapBytes = true, 4e8 })
 	add("on-time", "given 12 MB extra (at most 400 MB", func(in *input) { in.DonatedBytes, in.DonorCapBytes = 12e6, 4e8 })
 	add("blocked", "keeps changing a.mp4", func(in *input) { in.State, in.EditedFiles = "verifying", []string{"a.mp4"} })
 	addFault("storage-fault", "a file has the name of a directory", wrap(syscall.ENOTDIR))
