@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -18,6 +17,7 @@ import (
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/testbed/report"
 	"pollen/internal/testbed/scenario"
 )
 
@@ -47,7 +47,7 @@ func newForecastCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.audiencePath, "audience", "", "TOML `file` with the members' links, arrivals and offline hours")
+	flags.StringVar(&options.audiencePath, "audience", "", "TOML `file` with the members' links, arrivals and offline hours (default: DIR/"+forecast.AudienceFileName+", or households)")
 	flags.StringVar(&options.packName, "pack", "", "`name` of the pack to which --size, --members and --deadline apply")
 	flags.Var(&options.packSize, "size", "pack size, instead of the published pack's")
 	flags.IntVar(&options.memberCount, "members", 0, "member `count`, instead of the number invited")
@@ -76,7 +76,7 @@ func (o *forecastOptions) printForecasts(command *cobra.Command, directory *oper
 	if err != nil {
 		return err
 	}
-	audience, _, err := o.loadAudience(packs[len(packs)-1].release.Deadline)
+	audience, _, err := forecast.LoadAudience(directory.Path, o.audiencePath, packs[len(packs)-1].release.Deadline)
 	if err != nil {
 		return err
 	}
@@ -85,28 +85,36 @@ func (o *forecastOptions) printForecasts(command *cobra.Command, directory *oper
 		fmt.Fprintf(command.ErrOrStderr(), "warning: the forecast does not model %s\n", key)
 	}
 	for index := range packs {
-		pack := &packs[index]
-		audience, assumptions, err := o.loadAudience(pack.release.Deadline)
-		if err != nil {
-			return err
-		}
-		pack.release.SpentEgress += sentBytes
-		result := forecast.Compute(pack.release, audience)
-		result.Pack, result.Assumptions = pack.Name, assumptions
+		packs[index].release.SpentEgress += sentBytes
+	}
+	results, err := o.computeForecasts(directory, packs, func(*plannedPack) report.Figure { return 1 })
+	for index, result := range results {
 		if o.useJSON {
-			err = json.NewEncoder(command.OutOrStdout()).Encode(result)
+			err = cmp.Or(err, json.NewEncoder(command.OutOrStdout()).Encode(result))
 		} else {
-			err = result.Print(command.OutOrStdout(), pack.release)
+			err = cmp.Or(err, result.Print(command.OutOrStdout(), packs[index].release))
 		}
+	}
+	return err
+}
+
+// computeForecasts adds each pack to the releases of the later ones. getTarget gives the share below which a pack gets remedies.
+func (o *forecastOptions) computeForecasts(directory *operator.Directory, packs []plannedPack, getTarget func(*plannedPack) report.Figure) (results []forecast.Forecast, _ error) {
+	for index := range packs {
+		pack := &packs[index]
+		audience, assumptions, err := forecast.LoadAudience(directory.Path, o.audiencePath, pack.release.Deadline)
 		if err != nil {
-			return err
+			return nil, err
 		}
+		result := forecast.ComputeForTarget(pack.release, audience, getTarget(pack))
+		result.Pack, result.Assumptions = pack.Name, assumptions
+		results = append(results, result)
 		pack.Manifest.TotalSize = pack.release.PackSize
 		for later := index + 1; later < len(packs); later++ {
 			packs[later].release.AddEarlierPack(forecast.DescribeEarlierPack(directory.Catalog(), pack.Pack, packs[later].Pack), &result)
 		}
 	}
-	return nil
+	return results, nil
 }
 
 // countSentEgress returns what the servers have sent of the total in pollen.toml, less what they have sent of the
@@ -212,20 +220,25 @@ func (o *forecastOptions) describeRelease(directory *operator.Directory, pack ca
 	return release, nil
 }
 
-func (o *forecastOptions) loadAudience(deadline time.Duration) (_ *scenario.Scenario, assumptions []string, _ error) {
-	if o.audiencePath == "" {
-		return forecast.LoadHouseholds(), []string{forecast.HouseholdsAssumption}, nil
+// printPublishedForecast prints the forecast of a pack whose release begins, after the packs that are due earlier.
+func printPublishedForecast(command *cobra.Command, directory *operator.Directory, published catalog.Pack) error {
+	if directory.Catalog().CountAudience(published) == 0 || time.Until(published.Manifest.Deadline) > time.Duration(scenario.MaxDuration) {
+		return nil
 	}
-	text, err := config.ReadTextFile(o.audiencePath, config.MaxTOMLSize)
+	options := forecastOptions{packName: published.Name}
+	packs, err := options.planPacks(directory)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	if len(bytes.TrimSpace(text)) == 0 {
-		return nil, nil, fmt.Errorf("%s is empty; describe the members in it, or omit --audience to assume households", o.audiencePath)
-	}
-	audience, err := forecast.ParseAudience(o.audiencePath, text, deadline)
+	packs = packs[:1+slices.IndexFunc(packs, func(pack plannedPack) bool { return pack.Name == published.Name })]
+	results, err := options.computeForecasts(directory, packs, func(pack *plannedPack) report.Figure {
+		if pack.Name != published.Name {
+			return 0
+		}
+		return forecast.TargetShare
+	})
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	return audience, forecast.ListAssumptions(audience), nil
+	return results[len(packs)-1].PrintSummary(command.OutOrStdout(), packs[len(packs)-1].release)
 }

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/forecast"
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/demo"
@@ -80,4 +82,24 @@ func TestForecastReadsTheDeadlineByTheServersClock(t *testing.T) {
 	path := startServerWithClock(t, clock)
 	runCommand(t, exitSuccess, "publish", path, writeSource(t, map[string]string{"Moth": "film"}), "--deadline", "4h")
 	assertContains(t, runCommand(t, exitSuccess, "forecast", path, "--members", "7"), "in 4.0 h")
+}
+
+func TestPublishShowsTheForecastOfANewRelease(t *testing.T) {
+	t.Parallel()
+	directory, source := filepath.Join(t.TempDir(), "operator"), t.TempDir()
+	runCommand(t, exitSuccess, "init", directory, "--address", findServerAddresses(t)[0])
+	runCommand(t, exitSuccess, "invite", directory, "--count", "50")
+	requireNoError(t, demo.WriteSample(source, 1<<20))
+	output := runCommand(t, exitSuccess, "publish", directory, source)
+	assertContains(t, output, "Forecast: 100.0% of 50 members can finish.\nThat assumes a household audience")
+	if output += runCommand(t, exitSuccess, "publish", directory, source); strings.Count(output, "Forecast") != 1 || strings.Contains(output, "change\t") {
+		t.Errorf("actual %q, expected one forecast without remedies", output)
+	}
+	audiencePath := filepath.Join(directory, forecast.AudienceFileName)
+	requireNoError(t, os.WriteFile(audiencePath, []byte(`arrivals = [{ share = 0.2, start = "65m" }]`), 0o600))
+	output = runCommand(t, exitSuccess, "publish", directory, source, "--pack", "short", "--deadline", "1h")
+	assertContains(t, output, "80.0% of 50 members can finish, which misses the target of 90%")
+	assertContains(t, output, "extend the deadline to")
+	requireNoError(t, os.WriteFile(audiencePath, []byte("arivals = 1"), 0o600))
+	assertContains(t, runCommand(t, exitSuccess, "publish", directory, source, "--pack", "third"), "there is no forecast")
 }

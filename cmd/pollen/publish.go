@@ -160,6 +160,7 @@ func checkNewTimes(current *catalog.Catalog, previous catalog.Pack, deadline, re
 
 func publishPack(command *cobra.Command, directory *operator.Directory, target operator.PackOptions, sourceDirectory string, options manifest.BuildOptions) error {
 	nextVersion, formerTakedowns := directory.Catalog().NextPackVersion(), directory.Catalog().Takedowns
+	previous, _ := operator.SelectPack(directory.Catalog(), target) // PublishPack returns the same error.
 	bar := progress.NewBar(command.ErrOrStderr())
 	var hashedSize atomic.Int64
 	options.OnProgress = func(byteCount int, totalSize int64) {
@@ -181,6 +182,12 @@ func publishPack(command *cobra.Command, directory *operator.Directory, target o
 	printPackOrder(command.OutOrStdout(), directory, pack)
 	if edition, exists := directory.Catalog().FindEdition(pack.Name); exists && directory.Catalog().IsSuspended(edition) {
 		fmt.Fprintf(command.OutOrStdout(), "Warning: %s.\n", operator.DescribeSuspension(edition))
+	}
+	// A forecast assumes that the members have nothing yet, so a correction gets none.
+	if isNewRelease := previous.Manifest.Deadline.Before(options.Published) && pack.Manifest.Deadline.After(options.Published); isNewRelease && !pack.IsEdition() {
+		if err := printPublishedForecast(command, directory, pack); err != nil {
+			fmt.Fprintf(command.ErrOrStderr(), "warning: the pack is published, but there is no forecast: %v\n", err)
+		}
 	}
 	if len(directory.Catalog().Embargoes) == 0 {
 		return nil

@@ -27,6 +27,8 @@ import (
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/presence"
+	"pollen/internal/testbed/scenario"
 )
 
 const (
@@ -57,9 +59,11 @@ type Config struct {
 	FindFirstPublished func(job *Job) time.Time
 	// AdoptEgressCount receives the count from a file of format 1, which was the only one of the first release.
 	AdoptEgressCount func(byteCount int64)
-	LoadPeople       func() (People, error)
-	Host             host.Host
-	Logger           *slog.Logger
+	// LoadAudience returns a sample of the members that the operator expects, in random order. It may be nil.
+	LoadAudience func(job *Job) []scenario.Member
+	LoadPeople   func() (People, error)
+	Host         host.Host
+	Logger       *slog.Logger
 }
 
 // Dashboard adds up the reports of every coordinator.
@@ -67,6 +71,8 @@ type Dashboard struct {
 	config Config
 	// bootID is that of the machine, or else of this process.
 	bootID string
+	day    presence.Day
+	gains  gainCache
 
 	mutex sync.Mutex
 	state savedState
@@ -82,7 +88,10 @@ type Dashboard struct {
 // New returns a Dashboard with the state that an earlier process saved, if any.
 func New(config Config) *Dashboard {
 	d := &Dashboard{config: config, bootID: cmp.Or(config.Host.ReadBootID(), rand.Text()), state: newSavedState(), locationMembers: map[uint64]identity.MemberID{}}
-	d.takedownPacks = map[uint32][]string{}
+	if config.LoadAudience == nil {
+		d.config.LoadAudience = func(*Job) []scenario.Member { return nil }
+	}
+	d.takedownPacks, d.day = map[uint32][]string{}, presence.Day(config.Host.DayLength())
 	now := config.Host.WallTime().Unix()
 	switch err := d.loadState(); {
 	case errors.Is(err, fs.ErrNotExist) && !config.MayHaveServed:

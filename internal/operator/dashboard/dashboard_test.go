@@ -22,6 +22,7 @@ import (
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/testbed/scenario"
 )
 
 const (
@@ -48,6 +49,7 @@ type fixture struct {
 	periodCount uint32
 	// republicationDelay is the time from the first publication of the version to job.Published.
 	republicationDelay time.Duration
+	audience           []scenario.Member
 	names              map[string]string
 	roster             operator.Roster
 }
@@ -61,6 +63,7 @@ func newFixture(t testing.TB, memberCount int) *fixture {
 		BudgetRate: 20e6, OwnBudgetRate: 20e6, EgressLimit: 2.5e12, PricePerGB: 0.08, Currency: "EUR",
 		Servers: []ServerSummary{{"origin", "one.example:7401", ServerReady, 0, 0}, {"coordinator", firstSource, ServerReady, 0, 0}, {"coordinator", secondSource, ServerReady, 0, 0}},
 	}}
+	f.audience = loadHouseholds()
 	f.coordinator = identitytest.NewServer(t, identitytest.NewAuthority(t), identity.RoleCoordinator)
 	f.openDashboard(t, filepath.Join(t.TempDir(), "dashboard"))
 	return f
@@ -73,6 +76,7 @@ func (f *fixture) openDashboard(t testing.TB, statePath string) {
 		GetJob:             f.selectJob,
 		AdoptEgressCount:   func(byteCount int64) { f.job.EgressBytes = byteCount },
 		LoadPeople:         func() (People, error) { return NewPeople(f.roster, f.names), nil },
+		LoadAudience:       func(*Job) []scenario.Member { return f.audience },
 		Host:               host.Host{Clock: f, BootID: f.bootID},
 		MayHaveServed:      f.mayHaveServed,
 		OperatorKey:        f.coordinator.OperatorKey(),

@@ -25,7 +25,8 @@ type Job struct {
 	Catalog *catalog.Catalog `json:"-"`
 	// FirstCopyEnd is the earliest time by which the origins can have sent every piece once.
 	FirstCopyEnd time.Time `json:"-"`
-	// HasUnevenSwaps reports that more members may finish than the estimate says.
+	PieceSize    int       `json:"-"`
+	// HasUnevenSwaps reports that the estimate includes their gain.
 	HasUnevenSwaps bool `json:"has_uneven_swaps"`
 	// LacksEgress reports that the servers have stopped at the total, or will before the first copy is out.
 	LacksEgress bool `json:"lacks_egress"`

@@ -58,6 +58,7 @@ func formatMetrics(summary *Summary, alerts []string) string {
 	text.addFamily("members_by_client", "Members that have joined, by the version of their program.", "version", summary.ClientCounts)
 	text.addValue("members_online", "Members with a coordinator session.", int64(summary.OnlineCount))
 	text.addValue("members_forecast", "Estimated completions at the deadline.", summary.ForecastCount)
+	text.addValue("members_uneven_gain", "Completions that uneven swaps are yet to bring, or would if they were on.", summary.UnevenGainCount)
 	text.addFamily("verdict", "The estimate against the target of 90%.", "verdict", map[string]int{string(summary.Verdict): 1})
 	text.addFamily("members_at_deadline", "Members by outcome, once the deadline has passed.", "outcome", summary.countOutcomes())
 	text.addValue("pack_bytes", "Size of the current pack.", summary.PackBytes)

@@ -35,6 +35,7 @@ func Open(directory *operator.Directory, process *server.Process, machine host.H
 		GetJob:             func(packName *string) Job { return describeJob(directory, prices, process.Status(), packName) },
 		AdoptEgressCount:   process.AdoptEgressCount,
 		LoadPeople:         (&peopleCache{directory: directory}).loadPeople,
+		LoadAudience:       (&audienceCache{directory: directory, logger: logger}).loadMembers,
 		LoadReplacements:   directory.LoadReplacements,
 		Host:               machine,
 		Logger:             logger,
@@ -67,7 +68,7 @@ func describeJob(directory *operator.Directory, prices *priceCache, status serve
 	header := &packs[index].Manifest
 	job.Pack = job.Packs[index]
 	job.Content, job.Version = wire.ContentID(header.ContentID()), header.Version
-	job.PackBytes, job.FileCount = header.TotalSize, header.FileCount
+	job.PackBytes, job.FileCount, job.PieceSize = header.TotalSize, header.FileCount, header.PieceSize
 	job.Published, job.Deadline = header.Published, header.Deadline
 	job.addFirstCopies(packs, index, status, time.Now())
 	return job

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pollen/internal/protocol/completion"
+	"pollen/internal/protocol/presence"
 	"pollen/internal/protocol/wire"
 )
 
@@ -23,6 +24,8 @@ type memberRecord struct {
 	ReportedMilli int64 `cbor:"6,keyasint,omitempty"`
 	// Absence is the latest time that the member spent offline for between minAbsence and a day.
 	Absence timeRange `cbor:"7,keyasint,omitzero"`
+	// Hours reaches up to LastSeen.
+	Hours presence.History `cbor:"242,keyasint,omitzero"`
 
 	// queuedBytes is what the member fetches before the pack of Report; selectPack sets it.
 	queuedBytes float64
@@ -31,8 +34,6 @@ type memberRecord struct {
 	// The baseline is the first report of the current run of downloading.
 	baselineTime     int64
 	baselineProgress uint16
-	// firstSeen is the time of the first report to this process.
-	firstSeen int64
 	// statedSchedule is that of Report.OnlineHours.
 	statedSchedule completion.Schedule
 	// hasLeft is set if a coordinator saw the member disconnect, which an outage of the servers does not imply.
@@ -64,11 +65,12 @@ func (r *memberRecord) isNewerThan(source string, row wire.StatusRow, reportedMi
 	}
 }
 
-func (r *memberRecord) applyRow(source string, row wire.StatusRow, now, reportedMilli int64) {
+func (r *memberRecord) applyRow(source string, row wire.StatusRow, day presence.Day, now, reportedMilli int64) {
 	report, seenTime := row.Report, reportedMilli/1000
 	if row.Online {
 		seenTime = now
 	}
+	r.recordHours(day, time.Unix(seenTime, 0))
 	if report.Content == 0 && report.Takedowns.IsZero() { // It is starting, and has yet to check its files.
 		report.Takedowns, report.TakedownList = r.Report.Takedowns, r.Report.TakedownList
 	}
@@ -79,7 +81,7 @@ func (r *memberRecord) applyRow(source string, row wire.StatusRow, now, reported
 	if offlineTime := time.Duration(seenTime-r.LastSeen) * time.Second; r.hasLeft && offlineTime >= minAbsence && offlineTime < completion.Day {
 		r.Absence = timeRange{Start: r.LastSeen, End: seenTime}
 	}
-	r.firstSeen, r.hasLeft = cmp.Or(r.firstSeen, seenTime), !row.Online
+	r.hasLeft = !row.Online
 	if !r.isOnline() || report.Content != r.Report.Content || r.Report.State != wire.StateDownloading || report.Progress < r.Report.Progress {
 		r.baselineTime, r.baselineProgress = now, report.Progress
 	}
@@ -93,11 +95,8 @@ func (r *memberRecord) applyRow(source string, row wire.StatusRow, now, reported
 
 // buildStatedSchedule returns nil unless report has valid hours.
 func buildStatedSchedule(report *wire.Report, now int64) completion.Schedule {
-	var hours completion.Hours
-	if report.OnlineHours == "" || hours.Set(report.OnlineHours) != nil {
-		return nil
-	}
-	return hours.BuildSchedule(time.Unix(now, 0).In(time.FixedZone("", 60*int(report.UTCOffsetMinutes))))
+	schedule, _ := report.BuildStatedSchedule(time.Unix(now, 0))
+	return schedule
 }
 
 // ApplyPage implements coordinator.Observer.
@@ -123,7 +122,7 @@ func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
 		isNewest := row.Report.Age != wire.UnknownAge && !record.isNewerThan(source, row, reportedMilli)
 		if d.mergeReportLocked(row.Member, record, &row.Report, isNewest, max(reportedMilli, record.ReportedMilli)/1000); isNewest {
 			previousLocationID := record.Report.LocationID
-			record.applyRow(source, row, now.Unix(), reportedMilli)
+			record.applyRow(source, row, d.day, now.Unix(), reportedMilli)
 			d.recordLocationLocked(row.Member, previousLocationID)
 		}
 	}
@@ -136,6 +135,7 @@ func (d *Dashboard) DropSource(source string) {
 	defer d.mutex.Unlock()
 	for _, record := range d.state.Members {
 		if record.source == source {
+			record.recordHours(d.day, time.Unix(now, 0))
 			record.source, record.LastSeen = "", now
 		}
 	}

@@ -52,9 +52,11 @@ type Summary struct {
 	OnTimeCount  int `json:"on_time_count"`
 	UnknownCount int `json:"unknown_count"`
 	// ForecastCount estimates the completions at the deadline, and is OnTimeCount after it.
-	ForecastCount int64   `json:"forecast_count"`
-	ReportedCurve []Point `json:"reported_curve"`
-	ForecastCurve []Point `json:"forecast_curve"`
+	ForecastCount int64 `json:"forecast_count"`
+	// UnevenGainCount is how many of those uneven swaps are yet to bring or, while they are off, how many more they would.
+	UnevenGainCount int64   `json:"uneven_gain_count"`
+	ReportedCurve   []Point `json:"reported_curve"`
+	ForecastCurve   []Point `json:"forecast_curve"`
 	// Histogram counts the incomplete members that have joined, by progress.
 	Histogram [histogramBinCount]int `json:"histogram"`
 	// EgressCurve is the cumulative egress of this server.
@@ -81,10 +83,11 @@ func (d *Dashboard) summarizePack(packName *string) *Summary {
 	summary.StatusCounts = map[Status]int{StatusRevoked: revokedCount}
 	summary.prepareFallbacks()
 	var knownTimes []int64
-	sessionCounts, future := map[string]int{}, newEstimator(&summary.Job, memberCount, summary.Now)
+	sessionCounts, assumed := map[string]int{}, d.config.LoadAudience(&summary.Job)
 	replacements, err := d.loadReplacements(&summary.Job, summary.Now)
 
 	d.mutex.Lock()
+	future := newEstimator(&summary.Job, memberCount, len(d.state.Members), summary.Now, d.day, assumed)
 	outcomes := d.listOutcomesLocked(&summary.Job, replacements, summary.Now)
 	if err != nil {
 		summary.addWarning("the verdict cannot count the receipts of replaced invitations: " + err.Error())
@@ -130,8 +133,8 @@ func (d *Dashboard) summarizePack(packName *string) *Summary {
 	for index, server := range summary.Servers {
 		summary.Servers[index].MemberCount += sessionCounts[server.Address]
 	}
-	summary.addCurves(knownTimes, future)
-	summary.addVerdict(outcomes, len(future.rates) > 0)
+	summary.addCurves(knownTimes, future, &d.gains)
+	summary.addVerdict(outcomes, future.hasRates)
 	summary.addAlerts()
 	return summary
 }
@@ -171,13 +174,23 @@ func (s *Summary) addDevice(record *memberRecord) {
 }
 
 // addCurves combines the finish times of the members that hold every piece with those that future draws.
-func (s *Summary) addCurves(knownTimes []int64, future *estimator) {
-	drawnTimes := future.drawFinishTimes()
+func (s *Summary) addCurves(knownTimes []int64, future *estimator, gains *gainCache) {
+	futures := future.drawFutures()
+	drawnTimes := future.listFinishTimes(futures)
 	slices.Sort(knownTimes)
 	slices.Sort(drawnTimes)
 	countKnown := func(limit int64) int64 { return countUpTo(knownTimes, limit) }
+	countEven := func(limit int64) int64 {
+		return min(countKnown(limit)+int64(math.Round(float64(countUpTo(drawnTimes, limit))*future.weight)), int64(s.MemberCount))
+	}
+	s.UnevenGainCount = min(gains.estimateGain(future, futures), int64(s.MemberCount)-countEven(s.Deadline.Unix()))
 	countExpected := func(limit int64) int64 {
-		return countKnown(limit) + int64(math.Round(float64(countUpTo(drawnTimes, limit))/float64(future.drawCount)))
+		if !s.HasUnevenSwaps || s.UnevenGainCount == 0 {
+			return countEven(limit)
+		}
+		// The curve spreads the gain evenly over the time left. After the deadline those members would have finished anyway.
+		deadline := s.Deadline.Unix()
+		return max(countEven(limit), countEven(min(limit, deadline))+s.UnevenGainCount*(min(limit, deadline)-s.Now)/max(deadline-s.Now, 1))
 	}
 	s.ForecastCount = countExpected(s.Deadline.Unix())
 	s.ReportedCurve = buildCurve(countKnown, min(s.Published.Unix(), s.Now), s.Now)

@@ -1,11 +1,17 @@
 package forecast
 
 import (
+	"bytes"
+	"cmp"
 	_ "embed"
+	"errors"
 	"fmt"
+	"io/fs"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"pollen/internal/operator/config"
 	"pollen/internal/testbed/scenario"
 )
 
@@ -24,6 +30,30 @@ const HouseholdsAssumption = "a household audience: uplinks of 1 to 200 Mbit/s, 
 
 // LoadHouseholds returns the audience that is assumed unless the operator describes another.
 func LoadHouseholds() *scenario.Scenario { return mustParseAudience(householdsText) }
+
+// AudienceFileName is the file in the operator's directory that describes the members unless a command is given another.
+const AudienceFileName = "audience.toml"
+
+// LoadAudience returns the audience in the file at path and what it assumes. With an empty path it reads AudienceFileName
+// in directory, and assumes households if that is absent.
+func LoadAudience(directory, path string, deadline time.Duration) (_ *scenario.Scenario, assumptions []string, _ error) {
+	isOptional, path := path == "", cmp.Or(path, filepath.Join(directory, AudienceFileName))
+	text, err := config.ReadTextFile(path, config.MaxTOMLSize)
+	if isOptional && errors.Is(err, fs.ErrNotExist) {
+		return LoadHouseholds(), []string{HouseholdsAssumption}, nil
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(bytes.TrimSpace(text)) == 0 {
+		return nil, nil, fmt.Errorf("%s is empty; describe the members in it, or omit it to assume households", path)
+	}
+	audience, err := ParseAudience(path, text, deadline)
+	if err != nil {
+		return nil, nil, err
+	}
+	return audience, ListAssumptions(audience), nil
+}
 
 func mustParseAudience(text []byte) *scenario.Scenario {
 	audience, err := ParseAudience("built-in audience", text, householdsDeadline)

@@ -20,6 +20,9 @@ import (
 	"pollen/internal/testbed/scenario"
 )
 
+// TargetShare is the share of the members that a release is to complete.
+const TargetShare = 0.9
+
 const (
 	sampleSize = 5000
 	// firstCopyResolution bounds the iterations of findFirstCopyEnd.
@@ -96,8 +99,15 @@ type Group struct {
 // Compute returns the forecast of release for an audience from ParseAudience. The pack size, member
 // count, deadline and budget must be positive.
 func Compute(release Release, audience *scenario.Scenario) Forecast {
+	return ComputeForTarget(release, audience, 1)
+}
+
+// ComputeForTarget is Compute, but looks for remedies only if under targetShare of the members finish.
+func ComputeForTarget(release Release, audience *scenario.Scenario, targetShare report.Figure) Forecast {
 	result := evaluateRelease(release, *audience)
-	result.Remedies = findRemedies(release, audience, &result)
+	if result.Remedies = []Remedy{}; result.CompleteShare < targetShare {
+		result.Remedies = findRemedies(release, audience, &result)
+	}
 	return result
 }
 
@@ -114,14 +124,9 @@ type model struct {
 
 // estimate is the outcome for one sampled member.
 type estimate struct {
-	*scenario.Member
+	trader
 	// start is when the member has arrived and finished its earlier packs.
-	start, firstPiece time.Duration
-	swapRate          float64
-	// What the member gives and takes in uneven swaps beyond one for one.
-	donatedBytes, extraBytes float64
-	// isFinished is set once the rounds of uneven swaps have seen the member complete.
-	isFinished bool
+	start time.Duration
 	// completion is scenario.Never for a member that lacks shortfall bytes at the deadline.
 	completion time.Duration
 	shortfall  float64
@@ -199,7 +204,7 @@ func (m *model) computeSwappedBytes() float64 {
 func (m *model) sortByStart() {
 	for index := range m.plan.Members {
 		member := &m.plan.Members[index]
-		m.estimates = append(m.estimates, estimate{Member: member, start: m.findStart(member), completion: scenario.Never})
+		m.estimates = append(m.estimates, estimate{trader: trader{Member: member}, start: m.findStart(member), completion: scenario.Never})
 	}
 	slices.SortStableFunc(m.estimates, func(a, b estimate) int { return cmp.Compare(a.start, b.start) })
 }

@@ -25,7 +25,7 @@ func (f *Forecast) Print(output io.Writer, release Release) error {
 		for _, assumption := range f.Assumptions {
 			fmt.Fprintf(table, "Assuming %s.\n", assumption)
 		}
-		fmt.Fprint(table, "Describe your own members in a file for --audience.\n\n")
+		fmt.Fprint(table, "Describe your own members in "+AudienceFileName+" in the operator's directory, or in a file for --audience.\n\n")
 	}
 	fmt.Fprintf(table, "%.1f%% can finish. A member that is always online needs %v of upload.\n", 100*f.CompleteShare, f.RequiredUpload)
 	fmt.Fprintf(table, "The origin sends %.2f copies; with control traffic the egress is %v", f.OriginCopies, f.EgressBytes)
@@ -44,6 +44,26 @@ func (f *Forecast) Print(output io.Writer, release Release) error {
 	for _, class := range f.Classes {
 		printGroup(table, class.Name, class)
 	}
+	f.printRemedies(table, release)
+	return table.Flush()
+}
+
+// PrintSummary writes the share that can finish, and any remedies.
+func (f *Forecast) PrintSummary(output io.Writer, release Release) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Forecast: %.1f%% of %d members can finish", math.Floor(1000*float64(f.CompleteShare)+1e-6)/10, release.MemberCount)
+	if f.CompleteShare < TargetShare {
+		fmt.Fprintf(table, ", which misses the target of %.0f%%", 100*TargetShare)
+	}
+	fmt.Fprint(table, ".\n")
+	for _, assumption := range f.Assumptions {
+		fmt.Fprintf(table, "That assumes %s.\n", assumption)
+	}
+	f.printRemedies(table, release)
+	return table.Flush()
+}
+
+func (f *Forecast) printRemedies(table io.Writer, release Release) {
 	if len(f.Remedies) > 0 {
 		fmt.Fprint(table, "\nchange\tfinish\tegress\tcost\n")
 	}
@@ -54,7 +74,6 @@ func (f *Forecast) Print(output io.Writer, release Release) error {
 		}
 		fmt.Fprintf(table, "%s\t%.1f%%\t%v\t%s\n", remedy.Change, 100*remedy.CompleteShare, remedy.EgressBytes, cost)
 	}
-	return table.Flush()
 }
 
 func (f *Forecast) printMatchedRescue(output io.Writer, release Release) {

@@ -3,17 +3,20 @@ package forecast
 import (
 	"cmp"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"pollen/internal/operator/config"
+	"pollen/internal/platform/parallel"
 	"pollen/internal/testbed/report"
 	"pollen/internal/testbed/scenario"
 )
 
 const (
 	// minRemedyGain is the least gain in complete share for which a remedy is listed.
-	minRemedyGain               = 0.002
-	suggestedUnevenSwapsPercent = 10
+	minRemedyGain = 0.002
+	// SuggestedUnevenSwapsPercent is the setting whose gain is shown while uneven swaps are off.
+	SuggestedUnevenSwapsPercent = 10
 )
 
 // Remedy is one change, evaluated by itself, that would raise the complete share.
@@ -29,22 +32,25 @@ type change func(*Release, *scenario.Scenario) string
 
 // findRemedies returns the changes that improve on baseline, best first.
 func findRemedies(release Release, audience *scenario.Scenario, baseline *Forecast) []Remedy {
-	remedies := []Remedy{}
-	for _, alternatives := range [][]change{
+	changes := [][]change{
 		{extendDeadline(1.25), extendDeadline(1.5), extendDeadline(2), extendDeadline(4)},
 		{shrinkPack(0.75), shrinkPack(0.5), shrinkPack(0.25)},
 		{enableUnevenSwaps}, {raiseAssistLimit}, {doubleBudget}, {removeArrivalDelay}, {removeOfflineHours},
-	} {
+	}
+	remedies := make([]Remedy, len(changes))
+	_ = parallel.Run(runtime.GOMAXPROCS(0), len(changes), func(_, index int) error { // No task fails.
 		// Only the smallest effective alternative is listed.
-		for _, apply := range alternatives {
+		for _, apply := range changes[index] {
 			changedRelease, changedAudience := release, *audience
 			description := apply(&changedRelease, &changedAudience)
 			if changed := evaluateRelease(changedRelease, changedAudience); changed.CompleteShare >= baseline.CompleteShare+minRemedyGain {
-				remedies = append(remedies, Remedy{description, changed.CompleteShare, changed.EgressBytes, changed.Cost})
+				remedies[index] = Remedy{description, changed.CompleteShare, changed.EgressBytes, changed.Cost}
 				break
 			}
 		}
-	}
+		return nil
+	})
+	remedies = slices.DeleteFunc(remedies, func(remedy Remedy) bool { return remedy.Change == "" })
 	slices.SortStableFunc(remedies, func(a, b Remedy) int { return cmp.Compare(b.CompleteShare, a.CompleteShare) })
 	return remedies
 }
@@ -81,10 +87,12 @@ func raiseAssistLimit(release *Release, _ *scenario.Scenario) string {
 }
 
 func enableUnevenSwaps(release *Release, _ *scenario.Scenario) string {
-	release.UnevenSwapsPercent = max(release.UnevenSwapsPercent, suggestedUnevenSwapsPercent)
+	release.UnevenSwapsPercent = max(release.UnevenSwapsPercent, SuggestedUnevenSwapsPercent)
 	description := fmt.Sprint("set uneven_swaps_percent to ", release.UnevenSwapsPercent)
 	if release.PieceSize == 0 {
 		description += " before publishing"
+	} else {
+		description += ` and run "pollen apply"`
 	}
 	return description
 }

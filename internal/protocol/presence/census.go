@@ -108,31 +108,39 @@ func (c *Census) DrawSwarm(now time.Time) Swarm {
 	if now.Before(c.nextDraw) && c.nextDraw.Sub(now) <= interval {
 		return c.swarm
 	}
-	var patternCounts [SlotCount + 1]int // by the number of known slots
-	longest, slot := 0, c.Day.findSlot(now)
-	for _, r := range c.records {
+	patterns, slot := make([]Pattern, len(c.records)), c.Day.findSlot(now)
+	for index, r := range c.records {
 		if r.hasRate && slot < r.censorSlot && slot-r.history.NextSlot < SlotCount {
 			r.reference = r.history.FindLastDay(c.Day, now)
 		}
-		length := r.reference.Known().Count()
+		patterns[index] = r.reference
+	}
+	c.swarm, c.nextDraw = SelectSwarm(patterns), now.Add(interval)
+	return c.swarm
+}
+
+// SelectSwarm returns an evenly spaced sample of those of patterns that cover the most of a day.
+func SelectSwarm(patterns []Pattern) (swarm Swarm) {
+	var patternCounts [SlotCount + 1]int // by the number of known slots
+	longest := 0
+	for _, pattern := range patterns {
+		length := pattern.Known().Count()
 		patternCounts[length]++
 		longest = max(longest, length)
 	}
-	minLength, count := longest+1, 0
+	minLength, count, credit := longest+1, 0, 0
 	for minLength > 1 && (count < MaxSwarmSize || float64(minLength-1) >= minCoverage*float64(longest)) {
 		minLength--
 		count += patternCounts[minLength]
 	}
-	c.swarm, c.nextDraw = nil, now.Add(interval)
-	credit := 0 // The sample is evenly spaced in the order of arrival.
-	for _, r := range c.records {
-		if r.reference.Known().Count() >= minLength {
+	for _, pattern := range patterns {
+		if pattern.Known().Count() >= minLength {
 			if credit += min(count, MaxSwarmSize); credit >= count {
-				c.swarm, credit = append(c.swarm, r.reference), credit-count
+				swarm, credit = append(swarm, pattern), credit-count
 			}
 		}
 	}
 	// Systematic samples of a sorted Swarm vary less.
-	slices.SortStableFunc(c.swarm, func(a, b Pattern) int { return a.Offline.Count() - b.Offline.Count() })
-	return c.swarm
+	slices.SortStableFunc(swarm, func(a, b Pattern) int { return a.Offline.Count() - b.Offline.Count() })
+	return swarm
 }

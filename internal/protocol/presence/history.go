@@ -21,9 +21,19 @@ type History struct {
 // RecordOnline records that the member is online at now. The caller repeats it at least once in
 // day.SlotLength, so a longer gap was offline. A gap of a whole day shows no daily habit and is left out.
 func (h *History) RecordOnline(day Day, now time.Time) {
-	slot := day.findSlot(now)
-	h.recordGap(slot)
-	h.NextSlot, h.IsObserving = slot, true
+	h.RecordUntil(day, now, day.findSlot(now)-h.NextSlot <= maxOnlineGap)
+}
+
+// RecordUntil records that the member has been online, or offline, from the previous record to now.
+func (h *History) RecordUntil(day Day, now time.Time, isOnline bool) {
+	endSlot := day.findSlot(now)
+	if gap := endSlot - h.NextSlot; h.IsObserving && gap > 0 && (isOnline || gap < SlotCount) {
+		slots, observed := selectSlots(h.NextSlot, endSlot), buildUniformPattern(isOnline)
+		for index, previous := range h.Days {
+			h.Days[index], observed = previous.replace(slots, observed), previous
+		}
+	}
+	h.NextSlot, h.IsObserving = endSlot, true
 }
 
 // EndObservation leaves out the time until the next RecordOnline, as when the member has no reason to run.
@@ -32,17 +42,6 @@ func (h *History) EndObservation() { h.IsObserving = false }
 // FindLastDay returns the newest observation of each time of day, including an absence that lasts until now.
 func (h *History) FindLastDay(day Day, now time.Time) Pattern {
 	current := *h
-	current.recordGap(day.findSlot(now))
+	current.RecordOnline(day, now)
 	return current.Days[0]
-}
-
-func (h *History) recordGap(endSlot int64) {
-	gap := endSlot - h.NextSlot
-	if !h.IsObserving || gap <= 0 || gap >= SlotCount {
-		return
-	}
-	slots, observed := selectSlots(h.NextSlot, endSlot), buildUniformPattern(gap <= maxOnlineGap)
-	for index, previous := range h.Days {
-		h.Days[index], observed = previous.replace(slots, observed), previous
-	}
 }

@@ -37,6 +37,14 @@ var conflictWeights = func() (weights [SlotCount + absentConflictCount + 1]float
 // Swarm is an unbiased sample of the members' last days. Its users do not modify it.
 type Swarm []Pattern
 
+// getPattern returns an unknown day if s is empty.
+func (s Swarm) getPattern(index int) Pattern {
+	if len(s) == 0 {
+		return Pattern{}
+	}
+	return s[index]
+}
+
 // Model is what is known about the hours of one member. The zero value knows nothing.
 type Model struct {
 	Day     Day
@@ -71,7 +79,7 @@ func (m *Model) Predict(now, deadline time.Time) (outlook Outlook) {
 	nowSlot, dayCount := m.Day.findSlot(now), int(timeLeft/m.Day.Length())
 	lastSlots := selectSlots(nowSlot, nowSlot+int64((timeLeft%m.Day.Length()+slotLength-1)/slotLength))
 	countSlots := func(slots Slots) float64 { return float64(dayCount*slots.Count() + slots.intersect(lastSlots).Count()) }
-	totalCount, references := countSlots(allSlots), m.drawReferences(nowSlot)
+	totalCount, references := countSlots(allSlots), m.drawIndexes(m.Swarm, selectSlots(nowSlot, nowSlot+1))
 	statedCount, statedTime := int(math.Round(SampleCount*m.computeTrust(now))), time.Duration(0)
 	if statedCount > 0 {
 		statedTime = m.Stated.ComputeOnlineTime(now, deadline)
@@ -83,10 +91,9 @@ func (m *Model) Predict(now, deadline time.Time) (outlook Outlook) {
 	for sample := range outlook {
 		onlineTime := float64(statedTime)
 		if permuteSample(sample, 5)*SampleCount >= float64(statedCount) {
-			pattern := ownDays[sample%historyDayCount].fill(references[sample])
-			// Half of the futures are online in all unknown slots. The others leave after a uniformly distributed share of them.
+			pattern := ownDays[sample%historyDayCount].fill(m.Swarm.getPattern(references[sample]))
 			unknown := allSlots.subtract(pattern.Known())
-			unknownCount := min(minUnknownShare+(1-minUnknownShare)*2*permuteSample(sample, 7), 1) * float64(unknown.Count())
+			unknownCount := computeUnknownShare(permuteSample(sample, 7)) * float64(unknown.Count())
 			unknownCount = float64(dayCount)*unknownCount + min(unknownCount, float64(unknown.intersect(lastSlots).Count()))
 			onlineTime = float64(timeLeft) * (countSlots(pattern.Online) + unknownCount) / totalCount
 			if sample%irregularPeriod == 1 {
@@ -98,6 +105,12 @@ func (m *Model) Predict(now, deadline time.Time) (outlook Outlook) {
 	}
 	slices.Sort(outlook[:])
 	return outlook
+}
+
+// computeUnknownShare returns a quantile of the share of the unknown slots in which a member stays online. Half of
+// the members stay for all, and the others leave after a uniformly distributed share.
+func computeUnknownShare(quantile float64) float64 {
+	return min(minUnknownShare+(1-minUnknownShare)*2*quantile, 1)
 }
 
 // permuteSample spreads the samples evenly over (0, 1), in an order that differs with the odd multiplier.
@@ -115,11 +128,12 @@ func (m *Model) computeTrust(now time.Time) float64 {
 	return m.StatedTrust * max(1-float64(conflictCount)/(SlotCount/4), 0)
 }
 
-// drawReferences samples the swarm's patterns systematically, by their agreement with the member's.
-func (m *Model) drawReferences(nowSlot int64) (references [SampleCount]Pattern) {
-	swarm, own, current := m.Swarm[:min(len(m.Swarm), MaxSwarmSize)], m.History.Days[0], selectSlots(nowSlot, nowSlot+1)
-	if len(swarm) == 0 || own.Known().Count() == SlotCount {
-		return references
+// drawIndexes samples swarm systematically, by its agreement with the member's last day and with current,
+// in which the member is online. A member that has shown a whole day needs no sample.
+func (m *Model) drawIndexes(swarm Swarm, current Slots) (indexes [SampleCount]int) {
+	swarm, own := swarm[:min(len(swarm), MaxSwarmSize)], m.History.Days[0]
+	if len(swarm) == 0 || own.Known() == allSlots {
+		return indexes
 	}
 	var weightSums [MaxSwarmSize]float64
 	total := 0.0
@@ -128,11 +142,11 @@ func (m *Model) drawReferences(nowSlot int64) (references [SampleCount]Pattern) 
 		weightSums[index] = total
 	}
 	index := 0
-	for sample := range references {
+	for sample := range indexes {
 		for index < len(swarm)-1 && weightSums[index] < total*permuteSample(sample, 1) {
 			index++
 		}
-		references[sample] = swarm[index]
+		indexes[sample] = index
 	}
-	return references
+	return indexes
 }

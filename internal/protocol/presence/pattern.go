@@ -63,9 +63,9 @@ func (s Slots) subtract(other Slots) Slots {
 	return Slots{Low: s.Low &^ other.Low, High: s.High &^ other.High}
 }
 
-// Has reports whether the set contains slot, which is below SlotCount.
-func (s Slots) Has(slot int) bool {
-	return s.intersect(selectSlots(int64(slot), int64(slot)+1)) != Slots{}
+// Has reports whether the set contains the time of day of slot.
+func (s Slots) Has(slot int64) bool {
+	return s.Low>>(slot&(SlotCount-1))&1 != 0 || slot&64 != 0 && s.High>>(slot&63)&1 != 0
 }
 
 // Count returns the size of the set.
@@ -80,9 +80,9 @@ type Pattern struct {
 // Known returns the observed slots.
 func (p Pattern) Known() Slots { return p.Online.unite(p.Offline) }
 
-// SetSlot records the state of slot, which is below SlotCount.
-func (p *Pattern) SetSlot(slot int, isOnline bool) {
-	*p = p.replace(selectSlots(int64(slot), int64(slot)+1), buildUniformPattern(isOnline))
+// SetSlot records the state of the time of day of slot.
+func (p *Pattern) SetSlot(slot int64, isOnline bool) {
+	*p = p.replace(selectSlots(slot, slot+1), buildUniformPattern(isOnline))
 }
 
 func buildUniformPattern(isOnline bool) Pattern {

@@ -34,10 +34,10 @@ func (*SwarmHours) Type() Type { return typeSwarmHours }
 func (m *SwarmHours) appendPayload(buffer []byte) []byte {
 	buffer = AppendUvarints(buffer, uint64(len(m.Swarm)))
 	for _, pattern := range m.Swarm {
-		getState := func(slot int) uint64 {
+		getState := func(slot int64) uint64 {
 			return selectFlag(pattern.Online.Has(slot), slotOnline) | selectFlag(pattern.Offline.Has(slot), slotOffline)
 		}
-		for first, end := 0, 1; end <= presence.SlotCount; end++ {
+		for first, end := int64(0), int64(1); end <= presence.SlotCount; end++ {
 			if end == presence.SlotCount || getState(end) != getState(first) {
 				buffer, first = AppendUvarints(buffer, uint64(end-first-1)*slotStateCount+getState(first)), end
 			}
@@ -50,7 +50,7 @@ func (m *SwarmHours) parsePayload(payload *Cursor) {
 	*m = SwarmHours{}
 	for range payload.ReadUvarint(uint64(min(presence.MaxSwarmSize, payload.Len()))) {
 		var pattern presence.Pattern
-		for slot := 0; slot < presence.SlotCount; {
+		for slot := int64(0); slot < presence.SlotCount; {
 			run := payload.ReadUvarint(uint64(presence.SlotCount-slot)*slotStateCount - 1)
 			for range run/slotStateCount + 1 {
 				if state := run % slotStateCount; state != slotUnknown {

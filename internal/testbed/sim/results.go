@@ -60,9 +60,9 @@ func (s *swarm) measureProgress() Progress {
 func (s *swarm) listStatusRows() (rows []wire.StatusRow) {
 	for index := range s.members {
 		m := &s.members[index]
-		row := wire.StatusRow{Member: m.plan.ID(), Online: m.isOnline(), Report: wire.Report{
+		row := wire.StatusRow{Member: m.plan.ID(), Online: m.isOnline(), Reachability: m.route.Reachability, Report: wire.Report{
 			State: wire.StateDownloading, Progress: uint16(m.countHeld() * wire.FullProgress / s.pieceCount),
-			UploadRate: int64(m.plan.Upload * m.behavior.rateFactor), DownloadRate: int64(m.meanRate),
+			UploadRate: int64(m.plan.Upload * m.behavior.rateFactor), DownloadRate: int64(m.meanRate), SwapRate: int64(m.client.progress.SwapRate.BytesPerSecond),
 		}}
 		if m.isComplete {
 			row.Report.State, row.Report.Progress = wire.StateComplete, wire.FullProgress

@@ -58,6 +58,9 @@ const (
 	// Only the catalog plans have this.
 	BulkRevocation FaultKind = "bulk-revocation"
 
+	// Only the uneven plans have this. It switches uneven swaps off for its duration.
+	UnevenPause FaultKind = "uneven-pause"
+
 	// Only the remux plans have this.
 	Remux FaultKind = "remux"
 
@@ -192,6 +195,10 @@ func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
 		s.reorganizePack(random, fault.Duration)
 	case OrderChange:
 		s.changeOrder(random)
+	case UnevenPause:
+		s.applySettings(map[string]any{"uneven_swaps_percent": 0}, s.operator.Apply)
+		time.Sleep(fault.Duration)
+		s.applySettings(map[string]any{"uneven_swaps_percent": s.plan.UnevenSwapsPercent}, s.operator.Apply)
 	case Delisting:
 		s.delistServer(fault, random)
 	case ServerMove:

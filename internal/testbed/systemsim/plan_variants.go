@@ -3,6 +3,7 @@ package systemsim
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"pollen/internal/protocol/catalog"
@@ -49,6 +50,9 @@ func DrawUnevenPlan(seed uint64) Plan {
 	plan.addUserActions()
 	plan.PackSize, plan.PieceSize = pieceCount*pieceSize, pieceSize
 	plan.PackLifetime, plan.UnevenSwapsPercent = 70*time.Second, drawElement(random, []int{1, 10, catalog.MaxDonorPercent})
+	if seed%3 == 2 { // The operator enables them during the release.
+		plan.Faults = slices.Insert(plan.Faults, 0, Fault{Kind: UnevenPause, Duration: 10 * time.Second})
+	}
 	return plan
 }
 

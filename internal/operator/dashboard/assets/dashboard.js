@@ -40,9 +40,16 @@ function renderHeader() {
   }
 }
 
+function describeUnevenGain() {
+  const { uneven_gain_count: gainCount, verdict_member_count: memberCount } = summary;
+  if (gainCount === 0) return "";
+  if (summary.has_uneven_swaps) return `, ${formatCount(gainCount)} of them through uneven swaps from now on`;
+  return `\nWith uneven_swaps_percent = 10 from now on: about ${formatCount(gainCount)} more, or ${formatShare(summary.forecast_count + gainCount, memberCount)}`;
+}
+
 function describeForecast() {
   const { forecast_count: forecastCount, unknown_count: unknownCount, verdict_member_count: memberCount } = summary;
-  if (summary.now <= Date.parse(summary.deadline) / 1000) return `About ${formatCount(forecastCount)} members${summary.has_uneven_swaps ? ", without future uneven swaps" : ""}`;
+  if (summary.now <= Date.parse(summary.deadline) / 1000) return `About ${formatCount(forecastCount)} members${describeUnevenGain()}`;
   return `${formatCount(forecastCount)} of ${formatCount(memberCount)} members on time${unknownCount > 0 ? `, ${formatCount(unknownCount)} unknown` : ""}`;
 }
 
