@@ -50,6 +50,7 @@ func newSimCommand() *cobra.Command {
 	command.Flags().IntVar(&packOptions.MaxSessions, "max-sessions", superseed.DefaultMaxSessions, "pack sessions per origin")
 	command.Flags().IntVar(&packOptions.Scale, "scale", 1, "model a pack with 1/`N` of its members and pieces; a power of two")
 	command.Flags().IntVar(&packOptions.PieceScale, "piece-scale", 0, "with entry swaps, keep 1/`N` of the pieces instead; a divisor of --scale")
+	command.Flags().DurationVar(&packOptions.UnevenStart, "uneven-start", 0, "enable the scenario's uneven swaps only after this `time`")
 	command.Flags().BoolVar(&packOptions.StatesHours, "stated-hours", false, "members state their offline hours in advance")
 	return command
 }

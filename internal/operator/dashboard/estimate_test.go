@@ -53,7 +53,7 @@ func followSimulation(t *testing.T, name string, unevenPercent int) (outcome flo
 	parsed, err := scenario.Parse(path, text, overrides...)
 	if err == nil {
 		var scaled []string
-		if scaled, err = sim.ListScaleOverrides(parsed, *estimateScale); err == nil {
+		if scaled, err = sim.ListScaleOverrides(parsed, *estimateScale, *estimateScale); err == nil {
 			parsed, err = scenario.Parse(path, text, append(overrides, scaled...)...)
 		}
 	}

@@ -15,7 +15,7 @@ type deliveryState struct {
 }
 
 func (s *swarm) checksClaims() bool {
-	return s.plan.Scenario.UnevenSwapsPercent > 0 || s.plan.Scenario.Origin.Assist
+	return s.plan.Scenario.UnevenSwapsPercent > 0 && s.now >= s.unevenStart || s.plan.Scenario.Origin.Assist
 }
 
 // recordDelivery moves the unreported bytes of l to its owner's next report.

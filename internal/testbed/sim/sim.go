@@ -46,6 +46,8 @@ type Options struct {
 	PieceScale int
 	// StatesHours makes every member state its offline hours in advance.
 	StatesHours bool
+	// UnevenStart is when the operator enables the plan's uneven swaps.
+	UnevenStart time.Duration
 	// OnProgress, if set, is called report.ThroughputIntervalCount times over the run.
 	OnProgress func(Progress)
 }
@@ -70,6 +72,7 @@ type swarm struct {
 	now, step       time.Duration
 	stepIndex       int
 	nextUnevenRound time.Duration
+	unevenStart     time.Duration
 	events          []event // not yet applied, by time
 
 	members []member
@@ -97,7 +100,7 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*report.Mea
 	}
 	scale := max(options.Scale, 1)
 	s := newSwarm(plan, step, max(cmp.Or(options.MaxSessions, superseed.DefaultMaxSessions)/scale, 1), scale, cmp.Or(options.PieceScale, scale))
-	s.statesHours = options.StatesHours
+	s.statesHours, s.unevenStart, s.nextUnevenRound = options.StatesHours, options.UnevenStart, options.UnevenStart
 	if options.StatesHours {
 		for index := range s.members {
 			s.members[index].statedSchedule = plan.Members[index].BuildSchedule(toTime(0))
