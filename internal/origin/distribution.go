@@ -62,6 +62,7 @@ type distribution struct {
 	budgetRate                          int64     // bytes per second
 	statusRepeatTime                    time.Time // zero while the status is not repeated
 	omittedBytes                        int       // see creditOmittedBytesLocked
+	memberCount                         int       // of the audience
 	isClosed                            bool
 	readErrors                          map[int]error // by piece
 	scanError                           error         // of the latest scan of the source
@@ -123,7 +124,7 @@ func (d *distribution) setLimits(policy superseed.Config) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.superSeeder.SetLimits(time.Now(), policy)
-	d.budgetRate = max(policy.Rate, 1)
+	d.budgetRate, d.memberCount = max(policy.Rate, 1), policy.MemberCount
 	d.wake.Notify()
 }
 

@@ -9,6 +9,8 @@ import (
 // maxSeedCount is the number of fragments with which one member may start entry swaps. Together they are at most half a piece.
 const maxSeedCount = 8
 
+const returnBudgetShare = 0.1
+
 // GrantSeed reports whether member may have another fragment for entry swaps, and counts it. The fragments replace its
 // first piece: one that has had that gets none, and a later claim to be empty counts as rescue.
 func (s *Seeder) GrantSeed(member identity.MemberID) bool {
@@ -27,9 +29,11 @@ func (s *Seeder) GrantSeed(member identity.MemberID) bool {
 
 // ComputeReturnDelay returns the least time until the first copy is assigned if members barter, and otherwise zero.
 // No rescue is granted before then, and the handshakes of a large audience that asks for it would take the whole budget.
-func (s *Seeder) ComputeReturnDelay() time.Duration {
-	if !s.config.UsesEntrySwaps {
+// So the delay is also long enough for memberCount members to return within returnBudgetShare.
+func (s *Seeder) ComputeReturnDelay(memberCount int) time.Duration {
+	if !s.config.UsesEntrySwaps || !s.IsSeeding() {
 		return 0
 	}
-	return s.computeEmissionTime(s.UnassignedCount())
+	handshakeBytes := s.config.computeShare() * float64(memberCount) * ReconnectBytes
+	return s.computeEmissionTime(max(s.UnassignedCount(), int(handshakeBytes/returnBudgetShare)/s.config.PieceSize))
 }

@@ -144,8 +144,9 @@ func (o *origin) closeSession(m *member) {
 
 func (o *origin) enforceSessionLimit() {
 	if o.sessionLimit.IsExceeded(len(o.connected)) {
-		o.sessionLimit.SetMinRetryAfter(o.superSeeder.ComputeReturnDelay())
-		for _, release := range o.sessionLimit.ReleaseExcess(toTime(o.now), o.describeSessions(), o.rate) {
+		s := o.swarm
+		o.sessionLimit.SetMinRetryAfter(o.superSeeder.ComputeReturnDelay(len(s.members) * s.scale))
+		for _, release := range o.sessionLimit.ReleaseExcess(toTime(o.now), o.describeSessions(), max(o.rate/int64(s.scale/s.pieceScale), 1)) {
 			o.releaseSession(o.swarm.getMember(release.Member), release.RetryAfter)
 		}
 	}
