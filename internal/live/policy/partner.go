@@ -55,6 +55,13 @@ type Partner struct {
 	isRemoved    bool
 }
 
+// In the pre-roll a viewer opens fewer connections, because later viewers will connect to it, and each introduction
+// costs budget. It opens the rest at a random time within fullTargetPeriod, or when the programme lags (journal/viewer-admission.md).
+const (
+	entryPartnerShare = 0.625
+	fullTargetPeriod  = 2 * time.Minute
+)
+
 // CountFreeSlots returns the number of further partners to connect to now. The rate is
 // limited, because a handshake costs as much CPU time as several swaps, and half of
 // the partners connect inbound.
@@ -62,7 +69,11 @@ func (p *Picker) CountFreeSlots() int {
 	if !p.IsActive() {
 		return 0
 	}
-	return max(0, min(p.parameters.TargetPartnerCount-p.trustedCount, int(p.dialLimiter.TokensAt(p.getTime()))))
+	targetCount := p.parameters.TargetPartnerCount
+	if p.now < p.fullTargetAt && (p.chunks[0].HasEntryPieces || !p.isBaseBehind()) {
+		targetCount = int(entryPartnerShare * float64(targetCount))
+	}
+	return max(0, min(targetCount-p.trustedCount, int(p.dialLimiter.TokensAt(p.getTime()))))
 }
 
 // ComputeStallTimeout grows with the latency of all swaps. If they are all slow, the

@@ -43,6 +43,8 @@ type Picker struct {
 	trustedCount  int
 	lastRetiredAt time.Duration
 	dialLimiter   *rate.Limiter
+	// fullTargetAt is the time until which entryPartnerShare applies.
+	fullTargetAt time.Duration
 
 	demand   Demand
 	demandAt time.Duration
@@ -211,6 +213,9 @@ func (p *Picker) findOrAddChunk(info live.ChunkInfo) *chunkState {
 		if reservation.piece.Sequence == info.Sequence {
 			chunk.countReservation(&reservation, 1)
 		}
+	}
+	if info.HasEntryPieces {
+		p.fullTargetAt = p.now + 2*p.parameters.ChunkDuration + time.Duration(p.random.Int64N(int64(fullTargetPeriod)))
 	}
 	p.updateQuotas(chunk)
 	p.chunks = append(p.chunks, chunk)

@@ -5,7 +5,8 @@
 // through messages, which keep their order on a connection and take the sender's
 // upload queue and delay, rounded up to a tick. A crashed viewer closes nothing, so
 // its partners time out. NAT only decides which pairs can connect. Packet loss and
-// download limits are not modelled.
+// download limits are not modelled. Viewers that arrive before the stream's start are taken to be
+// connected by then.
 //
 // Viewers are divided into a fixed number of shards that run in parallel, so the
 // result depends on the seed and not on the number of cores.
@@ -45,6 +46,8 @@ type runState struct {
 	firstMeasuredIndex int
 	publications       []time.Duration
 
+	// start is when the pre-roll and the simulation begin.
+	start   time.Duration
 	tick    int
 	now     time.Duration
 	viewers []*viewer
@@ -110,7 +113,8 @@ func newRunState(plan *scenario.Plan) (*runState, error) {
 	if err := errors.Join(r.stream.Validate(), checkModelled(plan)); err != nil {
 		return nil, err
 	}
-	r.parameters = policy.NewParameters(r.stream)
+	r.parameters, r.start = policy.NewParameters(r.stream), time.Duration(settings.Start)
+	r.now = r.start
 	if !plan.Scenario.Policy.LivePacing {
 		r.parameters.Ramp = 0
 	}

@@ -14,8 +14,10 @@ import (
 const (
 	originJoinBytes      = 2000 // a handshake and the stream's description
 	coordinatorJoinBytes = 4000 // a handshake and the catalog
-	introductionBytes    = 60
-	probeBytes           = 200
+	// The rest was measured with the product's code, by TestViewerAdmission of systemsim.
+	startBytes           = 780 // the announcement, the notice of the stream and the probe that follows
+	introductionBytes    = 190 // with the signal for a hole punch
+	probeBytes           = 240
 	acknowledgementBytes = 66
 )
 
@@ -67,8 +69,12 @@ func (o *origin) refillCredit() {
 
 func (o *origin) assignPieces() {
 	pieceCost := o.stream.PieceCost()
-	for o.credit >= pieceCost {
-		assignment, ok := o.seeder.Next(o.now)
+	for {
+		assignPiece := o.seeder.Next
+		if o.credit < pieceCost {
+			assignPiece = o.seeder.NextSeed // Seeds precede all other egress.
+		}
+		assignment, ok := assignPiece(o.now)
 		if !ok {
 			break
 		}
@@ -91,6 +97,10 @@ func (o *origin) handleMessage(m originMessage) {
 		o.seeder.AddViewer(member)
 		o.spendBytes(originJoinBytes)
 		o.spendCoordinatorBytes(coordinatorJoinBytes)
+		if o.tick == 1 && m.sender.member.Arrival < o.start {
+			o.credit += originJoinBytes + coordinatorJoinBytes // The budget before the stream has paid for those.
+			o.spendBytes(startBytes)
+		}
 	case originDemand:
 		o.seeder.SetDemand(member, m.demand)
 		o.spendBytes(acknowledgementBytes)
