@@ -164,7 +164,7 @@ func (s *Seeder) Next(now time.Duration) (Assignment, bool) {
 	if !s.canAssign(now) {
 		return Assignment{}, false
 	}
-	first, second := s.assignGrant, s.assignSeed
+	first, second := s.assignGrant, func(now time.Duration) (Assignment, bool) { return s.assignSeed(now, false) }
 	if s.isSeedingBehind(now) {
 		first, second = second, first
 	}
@@ -174,12 +174,13 @@ func (s *Seeder) Next(now time.Duration) (Assignment, bool) {
 	return second(now)
 }
 
-// NextSeed is Next without grants.
+// NextSeed is Next for a congested origin. It omits the grants and the extra seeds of a pre-roll,
+// which would admit further viewers.
 func (s *Seeder) NextSeed(now time.Duration) (Assignment, bool) {
 	if !s.canAssign(now) {
 		return Assignment{}, false
 	}
-	return s.assignSeed(now)
+	return s.assignSeed(now, true)
 }
 
 // canAssign expires chunks and adds budget, and reports whether both remain.
@@ -208,12 +209,15 @@ func (s *Seeder) isSeedingBehind(now time.Duration) bool {
 
 // chooseSeededChunk returns the chunk of which the smallest share is out, or nil. A chunk
 // that an outage has delayed comes last, because it may be too late to spread.
-func (s *Seeder) chooseSeededChunk(now time.Duration, isBlocked [live.MaxRenditionCount]bool) (best *seededChunk) {
+func (s *Seeder) chooseSeededChunk(now time.Duration, isCongested bool, isBlocked [live.MaxRenditionCount]bool) (best *seededChunk) {
 	isDelayed := func(chunk *seededChunk) bool { return now-chunk.Published > s.parameters.ChunkDuration*3/2 }
 	extraBudget := extraSeedShare * s.pieceRate * s.parameters.ChunkDuration.Seconds() / float64(max(1, len(s.parameters.Renditions)))
 	for _, chunk := range slices.Backward(s.chunks) {
 		viewerCount := len(s.rings[chunk.Rendition].viewers)
 		extraCount := min(extraSeedFactor*viewerCount/chunk.DataPieceCount, int(extraBudget/s.getRenditionWeight(chunk.Sequence)))
+		if isCongested && chunk.HasEntryPieces {
+			extraCount = 0
+		}
 		awaitsPieces := chunk.seedCount >= len(chunk.order) && len(chunk.order) < chunk.PieceCount
 		if awaitsPieces || isBlocked[chunk.Rendition] || chunk.seedCount >= min(chunk.PieceCount+extraCount, viewerCount*chunk.DataPieceCount) ||
 			isDelayed(chunk) && (best != nil || chunk.seedCount >= chunk.PieceCount) {
@@ -226,9 +230,9 @@ func (s *Seeder) chooseSeededChunk(now time.Duration, isBlocked [live.MaxRenditi
 	return best
 }
 
-func (s *Seeder) assignSeed(now time.Duration) (Assignment, bool) {
+func (s *Seeder) assignSeed(now time.Duration, isCongested bool) (Assignment, bool) {
 	for isBlocked := [live.MaxRenditionCount]bool{}; ; {
-		chunk := s.chooseSeededChunk(now, isBlocked)
+		chunk := s.chooseSeededChunk(now, isCongested, isBlocked)
 		if chunk == nil {
 			return Assignment{}, false
 		}

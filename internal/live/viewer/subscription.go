@@ -38,7 +38,14 @@ var errOriginBehind = errors.New("the origin does not receive the stream")
 func (s *session) maintainSubscription(ctx context.Context) {
 	backoff := wait.Backoff{Initial: minRedialDelay, Maximum: maxRedialDelay, Jitter: 2.0 / 3, Entropy: s.viewer.config.Host}
 	attemptCount, search := 0, &originSearch{}
-	wait.Retry(ctx, backoff.DrawDelay, func(int) wait.Outcome {
+	drawDelay := func(failureCount int) time.Duration {
+		current := s.viewer.config.Catalog()
+		if spread := current.ComputeRetrySpread(); spread > maxRedialDelay && failureCount >= len(current.Origins) {
+			return s.viewer.config.Host.RandomDuration(spread)
+		}
+		return backoff.DrawDelay(failureCount)
+	}
+	wait.Retry(ctx, drawDelay, func(int) wait.Outcome {
 		conn, err := s.viewer.dialOrigin(ctx, attemptCount)
 		attemptCount++
 		connectedAt := time.Now()

@@ -61,7 +61,11 @@ func (s *Service) registerUntilNetworkChanges(ctx context.Context) error {
 func (s *Service) maintainRegistration(ctx context.Context) (permanentErr error) {
 	drawDelay := func(failedRoundCount int) time.Duration {
 		_, membersPerCoordinator := s.listCoordinators()
-		return DrawReconnectDelay(s.config.Host, membersPerCoordinator, failedRoundCount)
+		delay := DrawReconnectDelay(s.config.Host, membersPerCoordinator, failedRoundCount)
+		if spread := s.Catalog().ComputeRetrySpread(); failedRoundCount > 0 && spread > maximumBackoff {
+			return max(delay, s.config.Host.RandomDuration(spread))
+		}
+		return delay
 	}
 	hasWarned, timeout := false, firstRegistrationTimeout
 	wait.Retry(ctx, drawDelay, func(int) wait.Outcome {
