@@ -3,6 +3,15 @@
 import { formatCount, formatDuration, formatRate, formatSize, formatTime } from "./format.js";
 import { createElement, getElement, setTexts } from "./page.js";
 
+function describeBroadcast({ on_air: isOnAir, message, ceremony }) {
+  const seconds = (ceremony?.start ?? 0) - Date.now() / 1000;
+  if (seconds > 0) {
+    const advice = ceremony.reserved ? "This device will connect ahead of it." : "Open the player to connect ahead of it.";
+    return `${ceremony.title || "A live broadcast"} starts in ${formatDuration(seconds)}, on ${formatTime(1000 * ceremony.start)}. ${advice}`;
+  }
+  return isOnAir ? message || "A live broadcast has started." : "The player starts by itself when a live broadcast does, and can test your upload speed.";
+}
+
 const FINISHED_STATES = ["complete", "partial", "preloaded"];
 
 function createPackRow({ name, state, deadline, held_bytes, carried_bytes, total_bytes, skipped_bytes }) {
@@ -47,7 +56,7 @@ export function renderProgress(status) {
     sent: formatSize(peer.sent_bytes),
     finished: isAmountKnown ? `${peer.finished_files.toLocaleString()} of ${formatCount(peer.files, "file")} finished` : "Files",
     output: moving || unavailable || outlook.condition === "move-failed" ? "" : `Saved in ${settings.output_directory}`,
-    "live-message": peer.live.on_air ? peer.live.message || "A live broadcast has started." : "The player starts by itself when a live broadcast does, and can test your upload speed.",
+    "live-message": describeBroadcast(peer.live),
     watch: peer.live.on_air ? "Watch live" : "Open the live player",
   });
   getElement("packs").replaceChildren(...(peer.packs ?? []).map(createPackRow));
