@@ -10,6 +10,7 @@ import (
 
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/originclient"
+	"pollen/internal/peer/picker"
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
@@ -138,6 +139,7 @@ func (m *memberPack) openDownload(ctx context.Context, current *catalog.Catalog,
 		Trace:                p.trace,
 		Engine:               p.engine,
 		Random:               p.random,
+		ListPositions:        func() []picker.PieceRange { return p.config.Playback.ListPositions(published.Manifest.ContentID()) },
 		OnStatusChange:       p.notifyProgress,
 	})
 	return active, err != nil && m.isStorageFaultTransient(err), err

@@ -16,8 +16,14 @@ type playbackMember struct{ *Peer }
 
 func (m playbackMember) ListPacks() (packs []playback.Pack, isKnown bool) {
 	current, states := m.getPackStates()
+	var rate float64 // of the current pack, which a played one becomes
 	for _, state := range states {
-		pack := playback.Pack{Header: state.published.Manifest, IsPaused: m.isPausedByMember.Load()}
+		if state.isCurrent && state.download != nil {
+			rate = state.download.EstimatePlayRate()
+		}
+	}
+	for _, state := range states {
+		pack := playback.Pack{Header: state.published.Manifest, Rate: rate, IsPaused: m.isPausedByMember.Load()}
 		if state.download != nil {
 			pack.Store = state.download.Store()
 		}

@@ -69,6 +69,8 @@ type Config struct {
 	Engine     Engine
 	// Random is used by Open and in the engine's rounds and events, which may run concurrently.
 	Random *rand.Rand
+	// ListPositions, unless nil, is playback.Library.ListPositions for Header. It is called in each round.
+	ListPositions func() []picker.PieceRange
 	// OnStatusChange is called when the state or the stall cause has changed. It must not block.
 	OnStatusChange func()
 }

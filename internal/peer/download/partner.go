@@ -32,8 +32,9 @@ type partner struct {
 	proposalTime  time.Time // before which no barter is proposed
 
 	urgentPieces []int // that open swaps have requested
-	isSupplier   bool  // it has a missing urgent piece, or one of urgentPieces
-	isWaitedFor  bool  // it is a supplier, or the download is at its first or last pieces
+	isOvertaken  bool
+	isSupplier   bool // it has a missing urgent piece, or one of urgentPieces
+	isWaitedFor  bool // it is a supplier, or the download is at its first or last pieces
 	// isPartnerWaiting is its claim that this member is its supplier. isWaitAnnounced is this member's last such claim.
 	isPartnerWaiting, isWaitAnnounced bool
 }
@@ -58,8 +59,21 @@ func (p *partner) pickPiece(now time.Time, isAnswer bool) (piece int, ok bool) {
 	if !isAnswer && s.storeStatus.IsImporting {
 		return 0, false // The piece may be on disk.
 	}
+	if isAnswer || p.stats.OpenCount < p.holdings.NeededCount() {
+		if piece, ok = p.pickHedge(now); ok {
+			p.countSwap(piece)
+			return piece, true
+		}
+	}
+	if p.isQueueFull() && !(isAnswer && p.isPartnerWaiting && kRefuse == 0) {
+		return 0, false
+	}
 	// The partner already downloads one of NeededCount pieces in each open swap.
-	if !isAnswer && p.stats.OpenCount >= min(p.holdings.NeededCount(), p.computeDepth(now)) {
+	depth := p.computeDepth(now)
+	if kDepth > 0 && s.play.isLow && len(p.urgentPieces) == 0 && s.picker.CountPickable(p.holdings, s.urgency.pieces) > 0 {
+		depth = 100
+	}
+	if !isAnswer && p.stats.OpenCount >= min(p.holdings.NeededCount(), depth) {
 		return 0, false
 	}
 	piece, ok = p.reservePiece()

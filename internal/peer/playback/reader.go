@@ -6,9 +6,14 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
+	"time"
 
 	"pollen/internal/platform/wait"
 )
+
+var bufferTime, _ = time.ParseDuration(os.Getenv("PLAY_HOLD"))
+var maxBufferingTime, _ = time.ParseDuration(os.Getenv("PLAY_MAXHOLD"))
 
 // Reader is an io.ReadSeekCloser for the contents of one File. Read waits for a missing piece, and makes the
 // pieces from its offset on urgent. A Reader is not safe for concurrent use.
@@ -19,6 +24,9 @@ type Reader struct {
 	offset   int64
 	position *position // nil once closed
 	buffer   contentsBuffer
+	// bufferingStart is the time of the first Read since Open or a Seek to another offset. isBuffered ends that wait.
+	bufferingStart time.Time
+	isBuffered     bool
 }
 
 // Open returns a reader whose calls fail once ctx is done. Without file.Version it takes the current
@@ -47,6 +55,12 @@ func (l location) isSkipped() bool {
 	return l.selection.Skipped.CountRange(first, end) > 0 && l.selection.Skipped.Difference(l.pack.Store.Held()).CountRange(first, end) > 0
 }
 
+// hasBuffer reports whether the pieces from offset on that take bufferTime to download are held, or will not be fetched.
+func (l location) hasBuffer(offset int64) bool {
+	first, end := l.findPiece(offset), l.findPiece(min(offset+int64(l.pack.Rate*bufferTime.Seconds()), l.Size-1))+1
+	return l.pack.IsPaused || l.pack.Store.Held().Union(l.selection.Skipped).CountRange(first, end) == end-first
+}
+
 // File returns the contents that r reads.
 func (r *Reader) File() File { return r.file }
 
@@ -57,6 +71,9 @@ func (r *Reader) Read(data []byte) (int, error) {
 	}
 	if r.offset >= r.file.Size {
 		return 0, io.EOF
+	}
+	if r.bufferingStart.IsZero() {
+		r.bufferingStart = time.Now()
 	}
 	for r.ctx.Err() == nil {
 		isLoaded, err := r.loadContents()
@@ -89,6 +106,9 @@ func (r *Reader) loadContents() (isLoaded bool, err error) {
 		return true, nil
 	}
 	r.library.movePosition(r.position, found, r.offset)
+	if r.isBuffered = r.isBuffered || time.Since(r.bufferingStart) >= maxBufferingTime || found.hasBuffer(r.offset); !r.isBuffered {
+		return false, nil
+	}
 	// After an error the store fetches a missing or damaged piece, or resumes from a fault of the disk.
 	isLoaded = r.buffer.loadPiece(found, r.offset) == nil
 	if !isLoaded && found.selection.Skipped.Has(found.findPiece(r.offset)) {
@@ -108,7 +128,9 @@ func (r *Reader) Seek(offset int64, whence int) (int64, error) {
 	if offset < 0 {
 		return r.offset, fmt.Errorf("seek %q: offset is %d, expected at least 0", r.file.Path, offset)
 	}
-	r.offset = offset
+	if offset != r.offset {
+		r.offset, r.bufferingStart, r.isBuffered = offset, time.Time{}, false
+	}
 	return offset, nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pollen/internal/peer"
+	"pollen/internal/peer/playback"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
@@ -34,7 +35,8 @@ type member struct {
 	partialFiles      []audit.PartialFile  // guarded by swarm.operatorMutex
 	juryAbsences      []audit.GroupAbsence // guarded by swarm.operatorMutex
 
-	own ownFiles
+	own        ownFiles
+	playedFile playback.File // owned by playFiles
 
 	// These belong to the goroutine that starts the processes.
 	locationIndex   int  // into listOutputDirectories
@@ -103,6 +105,9 @@ func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
 	})
 	if m.player != nil {
 		defer wait.StartTask(context.WithoutCancel(ctx), func(ctx context.Context) { m.player.playStream(ctx, node.Player()) })()
+	}
+	if m.swarm.plan.PlaysFiles {
+		poller.Go(func() { m.playFiles(pollContext, node) })
 	}
 	m.node.Store(node)
 	err = node.Run(ctx)

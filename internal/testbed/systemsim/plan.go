@@ -40,6 +40,8 @@ type Plan struct {
 	SharesFirstServer bool
 	// PutsFilesFirst makes every file choice store.PreferFirst.
 	PutsFilesFirst bool
+	// PlaysFiles makes every member read its files as a player does.
+	PlaysFiles bool
 	// Faults are in order of Start.
 	Faults []Fault
 }

@@ -69,6 +69,7 @@ type swarm struct {
 	encoders     []*encoder   // the feed's first
 	endCount     atomic.Int64 // of the operator's requests to end the stream
 	playback     Playback
+	served       servedContents
 
 	operatorMutex sync.Mutex
 	operator      *operator.Directory
