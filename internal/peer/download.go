@@ -10,7 +10,6 @@ import (
 
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/originclient"
-	"pollen/internal/peer/picker"
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
@@ -139,7 +138,7 @@ func (m *memberPack) openDownload(ctx context.Context, current *catalog.Catalog,
 		Trace:                p.trace,
 		Engine:               p.engine,
 		Random:               p.random,
-		ListPositions:        func() []picker.PieceRange { return p.config.Playback.ListPositions(published.Manifest.ContentID()) },
+		ListPositions:        func() []download.Position { return p.config.Playback.ListPositions(published.Manifest.ContentID()) },
 		OnStatusChange:       p.notifyProgress,
 	})
 	return active, err != nil && m.isStorageFaultTransient(err), err

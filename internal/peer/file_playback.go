@@ -2,7 +2,9 @@ package peer
 
 import (
 	"slices"
+	"time"
 
+	"pollen/internal/peer/download"
 	"pollen/internal/peer/playback"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
@@ -10,6 +12,12 @@ import (
 
 // Playback returns Config.Playback or its default, which reads this peer's files during Run.
 func (p *Peer) Playback() *playback.Library { return p.config.Playback }
+
+// isPlayedLocked reports whether a player needs pieces of the pack, and somebody may supply them.
+func (m *memberPack) isPlayedLocked() bool {
+	status := m.readProgress((*download.Download).Status)
+	return status.IsPlaying && status.NeedsPieces && !time.Now().Before(m.deferredUntil)
+}
 
 // playbackMember implements playback.Member.
 type playbackMember struct{ *Peer }

@@ -270,7 +270,7 @@ func (m *memberPack) claimTableTurnLocked() bool {
 	return now.Before(m.tableTurn.end)
 }
 
-// selectCurrentPack chooses a pack of claimTableTurnLocked, or else the first of findTurnLocked that needs
+// selectCurrentPack chooses a pack of claimTableTurnLocked, one that is played, or else the first of findTurnLocked that needs
 // pieces, preferably one that is not deferred. It pauses the others.
 func (p *Peer) selectCurrentPack() {
 	p.mutex.Lock()
@@ -278,6 +278,9 @@ func (p *Peer) selectCurrentPack() {
 	isPaused := p.isPausedByMember.Load() || p.getNoticeLocked().IsOutdated
 	needsPieces := func(pack *memberPack) bool { return pack.readProgress((*download.Download).Status).NeedsPieces }
 	currentIndex := slices.IndexFunc(p.packs, func(pack *memberPack) bool { return !isPaused && pack.claimTableTurnLocked() })
+	if currentIndex < 0 {
+		currentIndex = slices.IndexFunc(p.packs, (*memberPack).isPlayedLocked)
+	}
 	if currentIndex < 0 {
 		currentIndex = p.findTurnLocked(func(pack *memberPack) bool { return !time.Now().Before(pack.deferredUntil) && needsPieces(pack) })
 	}

@@ -70,7 +70,7 @@ type Config struct {
 	// Random is used by Open and in the engine's rounds and events, which may run concurrently.
 	Random *rand.Rand
 	// ListPositions, unless nil, is playback.Library.ListPositions for Header. It is called in each round.
-	ListPositions func() []picker.PieceRange
+	ListPositions func() []Position
 	// OnStatusChange is called when the state or the stall cause has changed. It must not block.
 	OnStatusChange func()
 }

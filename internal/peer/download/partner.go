@@ -32,9 +32,8 @@ type partner struct {
 	proposalTime  time.Time // before which no barter is proposed
 
 	urgentPieces []int // that open swaps have requested
-	isOvertaken  bool
-	isSupplier   bool // it has a missing urgent piece, or one of urgentPieces
-	isWaitedFor  bool // it is a supplier, or the download is at its first or last pieces
+	isSupplier   bool  // it has a missing urgent piece, or one of urgentPieces
+	isWaitedFor  bool  // it is a supplier, or the download is at its first or last pieces
 	// isPartnerWaiting is its claim that this member is its supplier. isWaitAnnounced is this member's last such claim.
 	isPartnerWaiting, isWaitAnnounced bool
 }
@@ -59,21 +58,14 @@ func (p *partner) pickPiece(now time.Time, isAnswer bool) (piece int, ok bool) {
 	if !isAnswer && s.storeStatus.IsImporting {
 		return 0, false // The piece may be on disk.
 	}
-	if isAnswer || p.stats.OpenCount < p.holdings.NeededCount() {
-		if piece, ok = p.pickHedge(now); ok {
-			p.countSwap(piece)
-			return piece, true
-		}
-	}
-	if p.isQueueFull() && !(isAnswer && p.isPartnerWaiting && kRefuse == 0) {
+	// The partner already downloads one of NeededCount pieces in each open swap.
+	if !isAnswer && p.stats.OpenCount >= p.holdings.NeededCount() {
 		return 0, false
 	}
-	// The partner already downloads one of NeededCount pieces in each open swap.
-	depth := p.computeDepth(now)
-	if kDepth > 0 && s.play.isLow && len(p.urgentPieces) == 0 && s.picker.CountPickable(p.holdings, s.urgency.pieces) > 0 {
-		depth = 100
+	if piece, ok = p.pickOverduePiece(now); ok {
+		return piece, true
 	}
-	if !isAnswer && p.stats.OpenCount >= min(p.holdings.NeededCount(), depth) {
+	if p.isQueueFull(now, isAnswer) {
 		return 0, false
 	}
 	piece, ok = p.reservePiece()
@@ -86,6 +78,17 @@ func (p *partner) pickPiece(now time.Time, isAnswer bool) (piece int, ok bool) {
 		p.countSwap(piece)
 	}
 	return piece, ok
+}
+
+// isQueueFull reports whether the pair has enough open swaps. With a low buffer a supplier owes one urgent
+// piece at a time, since a second would wait behind it while another supplier is free.
+func (p *partner) isQueueFull(now time.Time, isAnswer bool) bool {
+	if s := p.swarm; s.play.isBufferLow() && p.isSupplier {
+		if len(p.urgentPieces) > 0 || s.picker.CountPickable(p.holdings, s.play.getNearRange()) > 0 {
+			return len(p.urgentPieces) > 0
+		}
+	}
+	return !isAnswer && p.stats.OpenCount >= p.computeDepth(now)
 }
 
 // hasBacklogRoom has a higher limit for a pair that is waited for, whose swaps overtake the backlog.

@@ -1,174 +1,148 @@
 package download
 
 import (
-	"fmt"
-	"os"
-	"strconv"
+	"slices"
 	"time"
 
 	"pollen/internal/peer/picker"
+	"pollen/internal/protocol/completion"
 )
 
-func knob(name string, value float64) float64 {
-	if parsed, err := strconv.ParseFloat(os.Getenv("PLAY_"+name), 64); err == nil {
-		return parsed
-	}
-	return value
+// The buffer is the held pieces after a player's position. The longer it is, the more freely the next ones are
+// chosen, so that members which play the same film have different pieces to swap (journal/playing.md).
+const (
+	// Below lowBufferCount pieces, the member requests the next nearCount in order, one from each supplier at a time,
+	// and serves first the pairs that owe one of the next expeditedCount.
+	lowBufferCount = 54
+	nearCount      = 8
+	expeditedCount = 5
+	// Above, it requests the rarest of as many pieces as its buffer has, and at most of maxWindowCount.
+	maxWindowCount = 160
+	// With a low buffer it searches until minHolderCount partners each hold half of its window.
+	minHolderCount = 6
+	// Below overdueBufferCount pieces, the next one is also requested from another partner once it has taken as long
+	// as overdueCount pieces at the uplink's rate, and at least minOverdueTime.
+	overdueBufferCount = 16
+	overdueCount       = 8
+	minOverdueTime     = 3 * time.Second
+)
+
+// A film is expected at assumedPlayShare of the download rate. Once its own rate has been measured
+// for playRateWindow, it is expected at measuredPlayShare of that.
+const (
+	assumedPlayShare  = 0.8
+	measuredPlayShare = 0.9
+	playRateWindow    = time.Minute
+)
+
+// Position is the pieces that a player will read in order.
+type Position struct {
+	picker.PieceRange
+	// IsIdle means that nobody reads it now. It is fetched only once the positions before it are held.
+	IsIdle bool
 }
-
-var (
-	kMode      = knob("MODE", 3) // 0 none, 1 whole film rarest first, 2 sequential, 3 window
-	kLow       = knob("LOW", 20)
-	kMaxBand   = knob("BAND", 60)
-	kOpen      = knob("OPEN", 0)
-	kDepth     = knob("DEPTH", 0)
-	kRound     = knob("ROUND", 0)
-	kRefuse    = knob("REFUSE", 0)
-	kHedge     = knob("HEDGE", 0)
-	kExpedite  = knob("EXPEDITE", 0)
-	kSpareFilm = knob("SPAREFILM", 0)
-	kRelax     = knob("RELAX", 0)
-	kPackScale = knob("PACKSCALE", 1)
-	kStrict    = knob("STRICT", 0)
-	kCoop      = knob("COOP", 0)
-	kClaim     = knob("CLAIM", 0)
-	kNear      = knob("NEAR", 0)
-	kNarrow    = knob("NARROW", 0)
-	kSearch    = knob("SEARCH", 0)
-	kRetry     = knob("RETRY", 0)
-)
 
 // playPlan is what a round knows about the position with the shortest buffer.
 type playPlan struct {
-	// rest is empty unless a piece after a position is not held. It starts at the first such piece.
-	rest picker.PieceRange
+	// rest is that position from the end of its buffer on. It is empty if every position is held.
+	rest        picker.PieceRange
+	bufferCount int
 	// window has the next pieces to request.
 	window picker.PieceRange
-	// bufferTime is how long the uplink would take for the held pieces between the position and rest.
-	bufferTime time.Duration
-	isLow      bool
-	openCount  int
-	headSince  time.Time
-	hedged     map[int]time.Time
+	// awaitedSince is when rest last changed, or its first piece was requested again.
+	awaitedSince time.Time
 }
 
-func (s *swarm) countPieces(seconds float64) int {
-	return max(1, int(seconds*s.buildParameters().UploadRate)/s.config.Header.PieceSize)
+func (p playPlan) isBufferLow() bool { return !p.rest.IsEmpty() && p.bufferCount < lowBufferCount }
+
+func (p playPlan) getNearRange() picker.PieceRange {
+	return picker.PieceRange{First: p.window.First, End: min(p.window.First+nearCount, p.window.End)}
 }
 
+// planPlayback updates s.play for one round.
 func (s *swarm) planPlayback(now time.Time) {
-	old := s.play
-	s.play = playPlan{hedged: old.hedged, headSince: now}
-	if s.play.hedged == nil {
-		s.play.hedged = map[int]time.Time{}
-	}
-	if s.config.ListPositions == nil || kMode == 0 {
+	if s.config.ListPositions == nil {
 		return
 	}
-	bufferCount := 0
+	next := playPlan{awaitedSince: now}
 	for _, position := range s.config.ListPositions() {
-		rest := picker.PieceRange{First: s.picker.FindUnheld(position), End: position.End}
-		if !rest.IsEmpty() && (s.play.rest.IsEmpty() || rest.First-position.First < bufferCount) {
-			s.play.rest, bufferCount = rest, rest.First-position.First
+		rest := picker.PieceRange{First: s.picker.FindUnheld(position.PieceRange), End: position.End}
+		bufferCount := rest.First - position.First
+		if isPreferred := next.rest.IsEmpty() || !position.IsIdle && bufferCount < next.bufferCount; isPreferred && !rest.IsEmpty() {
+			next.rest, next.bufferCount = rest, bufferCount
 		}
 	}
-	if s.play.rest.IsEmpty() {
-		return
+	if next.rest == s.play.rest {
+		next.awaitedSince = s.play.awaitedSince
 	}
-	if s.play.rest.First == old.rest.First {
-		s.play.headSince = old.headSince
+	first := s.picker.FindMissing(next.rest)
+	next.window = picker.PieceRange{First: first, End: min(first+min(max(next.bufferCount, lowBufferCount), maxWindowCount), next.rest.End)}
+	if s.play, s.isPlaying = next, !next.rest.IsEmpty(); !s.isPlaying {
+		s.playRate = completion.RateMeter{}
 	}
-	s.play.bufferTime = time.Duration(float64(bufferCount*s.config.Header.PieceSize) / s.buildParameters().UploadRate * float64(time.Second))
-	s.play.isLow = bufferCount < s.countPieces(kLow)
-	first := s.picker.FindMissing(s.play.rest)
-	s.play.window = picker.PieceRange{First: first, End: min(first+min(max(bufferCount, s.countPieces(kLow)), s.countPieces(kMaxBand)), s.play.rest.End)}
-	if kNarrow > 0 && s.play.isLow {
-		s.play.window.End = min(s.play.window.End, first+s.countPieces(kNarrow))
+}
+
+// lacksHolders reports whether a member with a low buffer should search, even if its uplink is full.
+func (s *swarm) lacksHolders() bool {
+	if !s.play.isBufferLow() {
+		return false
 	}
-	if kMode < 3 {
-		s.play.window = s.play.rest
-	}
-	if kRelax > 0 && bufferCount > s.countPieces(kRelax) {
-		s.play.window, s.play.rest = picker.PieceRange{}, picker.PieceRange{}
-	}
+	holderCount, window := 0, s.play.window
 	for _, p := range s.partners {
-		s.play.openCount += min(len(p.urgentPieces), p.stats.OpenCount)
+		if p.holdings != nil && 2*s.picker.CountPickable(p.holdings, window) > window.End-window.First {
+			holderCount++
+		}
 	}
+	return holderCount < minHolderCount
 }
 
-func (d *Download) EstimatePlayRate() float64 {
-	return 0.85 * d.snapshot.Load().readDownloadRate(time.Now())
-}
-
-func (p *partner) pickUrgent() (int, bool) {
+// pickUrgentPiece reserves a piece of the urgent range, or of the file table before that is whole.
+func (p *partner) pickUrgentPiece() (piece int, ok bool) {
 	s := p.swarm
-	if kNear > 0 && s.play.isLow {
-		near := s.urgency.pieces
-		near.End = min(near.End, near.First+s.countPieces(kNear))
-		return s.picker.PickFirst(p.holdings, near)
-	}
-	if kMode == 2 && !s.play.rest.IsEmpty() || kMode == 3 && s.play.isLow {
-		return s.picker.PickFirst(p.holdings, s.urgency.pieces)
+	if s.play.isBufferLow() && !s.play.window.IsEmpty() {
+		return s.picker.PickFirst(p.holdings, s.play.getNearRange())
 	}
 	return s.picker.PickInRange(p.holdings, s.urgency.pieces)
 }
 
-func (p *partner) pickHedge(now time.Time) (int, bool) {
-	s := p.swarm
-	head := s.play.rest.First
-	if kHedge == 0 || !s.play.isLow || s.play.bufferTime.Seconds() > 2*kHedge || now.Sub(s.play.headSince).Seconds() < kHedge || now.Sub(s.play.hedged[head]).Seconds() < kHedge {
+// pickOverduePiece returns the piece that a player is about to wait for, if another source is slow with it or has
+// failed. Both swaps are completed and paid for.
+func (p *partner) pickOverduePiece(now time.Time) (piece int, ok bool) {
+	s, piece := p.swarm, p.swarm.play.rest.First
+	if !s.play.isBufferLow() || s.play.bufferCount >= overdueBufferCount || !s.picker.IsReserved(piece) {
 		return 0, false
 	}
-	if !s.picker.IsReserved(head) || !p.holdings.Has(head) || p.stats.OpenCount > 1 || p.hasRequested(head) {
+	overdueSeconds := max(float64(overdueCount*s.config.Header.PieceSize)/s.buildParameters().UploadRate, minOverdueTime.Seconds())
+	canDeliverSoon := p.holdings.Has(piece) && p.stats.OpenCount <= 1 && !slices.Contains(p.urgentPieces, piece)
+	if !canDeliverSoon || now.Sub(s.play.awaitedSince).Seconds() < overdueSeconds {
 		return 0, false
 	}
-	s.play.hedged[head] = now
-	return head, true
+	s.play.awaitedSince, p.urgentPieces = now, append(p.urgentPieces, piece)
+	return piece, true
 }
 
-func (p *partner) hasRequested(piece int) bool {
-	for _, other := range p.urgentPieces {
-		if other == piece {
-			return true
+// isOvertaken reports whether a low buffer needs the uplink for other pairs first.
+func (p *partner) isOvertaken() bool {
+	play := p.swarm.play
+	next := picker.PieceRange{First: play.rest.First, End: play.rest.First + expeditedCount}
+	return play.isBufferLow() && !slices.ContainsFunc(p.urgentPieces, next.Has)
+}
+
+// recordPlayRate takes the pieces that have become held.
+func (s *swarm) recordPlayRate(now time.Time, pieces []int) {
+	s.recentRate.AddBytes(now, int64(len(pieces)*s.config.Header.PieceSize), playRateWindow)
+	for _, piece := range pieces {
+		if s.play.rest.Has(piece) {
+			s.playRate.AddBytes(now, int64(s.config.Header.PieceSize), playRateWindow)
 		}
 	}
-	return false
 }
 
-func (p *partner) isQueueFull() bool {
-	s := p.swarm
-	return s.play.isLow && (kDepth > 0 && float64(len(p.urgentPieces)) >= kDepth || kOpen > 0 && s.play.openCount >= s.countPieces(kOpen) && (len(p.urgentPieces) > 0 || kStrict > 0))
-}
-
-// hasNextPiece reports whether the partner owes one of the next pieces.
-func (p *partner) hasNextPiece() bool {
-	for _, piece := range p.urgentPieces {
-		if first := p.swarm.play.rest.First; piece >= first && piece < first+p.swarm.countPieces(kExpedite) {
-			return true
-		}
+// EstimatePlayRate returns the rate at which a played film is expected, in bytes per second, or zero if it is unknown.
+func (d *Download) EstimatePlayRate() float64 {
+	snapshot, now := d.snapshot.Load(), time.Now()
+	if snapshot.playRate.ComputeAge(now) >= playRateWindow {
+		return measuredPlayShare * snapshot.playRate.ReadRate(now, playRateWindow)
 	}
-	return false
-}
-
-var kDebug = knob("DEBUG", 0)
-
-func (s *swarm) debugPlayback(now time.Time) {
-	if kDebug == 0 || s.play.rest.IsEmpty() || now.Unix() == s.debugTime {
-		return
-	}
-	s.debugTime = now.Unix()
-	text := ""
-	for _, p := range s.partners {
-		if p.holdings != nil && (p.isSupplier || p.stats.OpenCount > 0) {
-			mark := ""
-			if p.hasRequested(s.play.rest.First) {
-				mark = "*"
-			}
-			if p.isPartnerWaiting {
-				mark += "w"
-			}
-			text += fmt.Sprintf(" %d%s:o%d/u%d/p%d/n%d", p.stats.Member, mark, p.stats.OpenCount, len(p.urgentPieces), s.picker.CountPickable(p.holdings, s.play.window), p.holdings.NeededCount())
-		}
-	}
-	fmt.Printf("DBG m%d t%d head %d miss %d buf %.0f util %.2f partners %d search %v spare %d |%s\n", s.config.Member, now.Unix()%86400, s.play.rest.First, s.play.window.First, s.play.bufferTime.Seconds(), s.config.Uplink.Utilization(), len(s.partners), s.IsSearching(), s.urgency.spareCount, text)
+	return assumedPlayShare * snapshot.recentRate.ReadRate(now, playRateWindow)
 }

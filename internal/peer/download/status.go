@@ -55,6 +55,8 @@ type Status struct {
 	EmbargoedFileCount, UnlockingFileCount int
 	// IsOriginLost means that every origin is unreachable or lacks the pack.
 	IsOriginLost bool
+	// IsPlaying means that a piece of a Position is not held.
+	IsPlaying bool
 	// IsReceiving means that the next piece is not overdue.
 	IsReceiving bool
 	// Rates are in bytes per second. GuessedUploadRate is meaningful only while
@@ -104,6 +106,7 @@ func (d *Download) Status() Status {
 		TakedownsID:       stored.TakedownsID,
 		IsImporting:       stored.IsImporting,
 		IsReceiving:       now.Sub(stored.LastReceipt) < min(max(receiptTimeoutRatio*stored.ReceiptInterval, minReceiptTimeout), maxReceiptTimeout),
+		IsPlaying:         snapshot.isPlaying,
 		IsOriginLost:      snapshot.isOriginLost,
 		Fingerprint:       stored.Fingerprint,
 		PartnerCount:      snapshot.partnerCount,
@@ -160,6 +163,9 @@ type progress struct {
 	heldRate     completion.RateMeter
 	isStarved    bool
 	isOriginLost bool
+	isPlaying    bool
+	// recentRate counts all pieces, and playRate those of a position, over playRateWindow.
+	recentRate, playRate completion.RateMeter
 	// publishProgress derives these.
 	rateWindow   time.Duration
 	heldBytes    int64
@@ -178,6 +184,9 @@ func (s *swarm) publishProgress() {
 		s.swapRate = measured.BytesPerSecond
 	}
 	old := s.snapshot.Swap(new(s.progress))
+	if old != nil && old.isPlaying != s.isPlaying { // It decides which pack is the current one.
+		s.config.OnStatusChange()
+	}
 	if old != nil && (old.isStarved != s.isStarved || old.isOriginLost != s.isOriginLost || old.guessedRate != s.guessedRate || old.canStorePieces() != s.canStorePieces()) {
 		s.notifyStatusChange()
 	}

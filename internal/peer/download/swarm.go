@@ -45,9 +45,8 @@ type swarm struct {
 	backlogLimit, answerBacklogLimit int
 
 	urgency   urgency
-	newcomer  newcomer
 	play      playPlan
-	debugTime int64
+	newcomer  newcomer
 	swapMeter demand.SwapMeter
 	// tradingStart is since when the member has been trading with a piece to offer, or zero.
 	tradingStart time.Time
@@ -88,7 +87,6 @@ func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 	}
 	s.planBarters(now)
 	s.planUrgentSwaps(now)
-	s.debugPlayback(now)
 	s.partnerSet.UpdateReserve(now, partners.ReserveTerms{IsOriginLost: s.isOriginLost, MissingCount: s.picker.MissingCount(), TimeLeft: s.config.Header.Deadline.Sub(now)})
 	s.partnerSet.AdaptTarget(now, s.readBottleneckUtilization())
 	s.partnerSet.Rotate(now, s.config.Uplink.Utilization())
@@ -103,10 +101,7 @@ func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 	if s.urgency.hasWaitingPair {
 		timers.Round = min(timers.Round, max(timers.Round/4, latencyBoundRound))
 	}
-	if kRound > 0 && s.play.isLow {
-		timers.Round = min(timers.Round, time.Duration(kRound*1e9))
-	}
-	if s.isLatencyBound() || s.countLegs() > 0 {
+	if s.isLatencyBound() || s.countLegs() > 0 || s.play.isBufferLow() {
 		timers.Round = min(timers.Round, latencyBoundRound)
 	}
 	s.store.SetCommitInterval(2 * timers.Round)
@@ -117,9 +112,6 @@ func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 		MaxRetryInterval: timers.Idle,
 		RedialInterval:   timers.Idle,
 		StallTimeout:     timers.Stall,
-	}
-	if kRetry > 0 && s.play.isLow {
-		config.RetryInterval, config.MaxRetryInterval = time.Duration(kRetry*1e9), time.Duration(4*kRetry*1e9)
 	}
 	if s.config.Uplink.Rate() == 0 && s.guessedRate == 0 {
 		config.RoundInterval = min(config.RoundInterval, maxInitialRound)
@@ -193,7 +185,7 @@ func (s *swarm) DeferPiece(now time.Time, piece wire.PieceID) {
 
 func (s *swarm) buildParameters() partners.Parameters {
 	return partners.Parameters{
-		PackSize:   s.config.Header.TotalSize * int64(kPackScale),
+		PackSize:   s.config.Header.TotalSize,
 		PieceSize:  s.config.Header.PieceSize,
 		UploadRate: cmp.Or(s.config.Uplink.Rate(), max(s.guessedRate, wire.AssumedUploadRate)),
 		BudgetRate: s.budgetRate,
@@ -219,6 +211,7 @@ func (s *swarm) markHeld(pieces []int) {
 		delete(s.grantedPieces, piece)
 	}
 	s.offerPieces(pieces)
+	s.recordPlayRate(time.Now(), pieces)
 	s.heldRate.AddBytes(time.Now(), int64(len(pieces)*s.config.Header.PieceSize), s.rateWindow)
 	s.publishProgress()
 }

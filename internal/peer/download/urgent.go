@@ -44,31 +44,14 @@ func (s *swarm) planUrgentSwaps(now time.Time) {
 			p.record.SetSupply(partners.NonSupplier, p.isPartnerWaiting)
 		}
 		p.isWaitedFor = p.isSupplier || isLatencyBound
-		if kExpedite > 0 && s.play.isLow {
-			p.isOvertaken = !p.hasNextPiece() && !(kCoop > 0 && p.isPartnerWaiting)
-			if kClaim > 0 {
-				p.isWaitedFor = p.hasNextPiece() || isLatencyBound
-			}
-		} else {
-			p.isOvertaken = false
-			if kClaim > 1 && !s.play.rest.IsEmpty() {
-				p.isWaitedFor = isLatencyBound
-			}
-		}
 		s.urgency.hasWaitingPair = s.urgency.hasWaitingPair || p.IsExpedited()
 		s.urgency.spareCount += p.stats.OpenCount - len(p.urgentPieces)
 		if hasUrgentPiece && p.holdings.NeededCount()-p.stats.OpenCount < minResaleCount {
 			s.urgency.shortSuppliers = append(s.urgency.shortSuppliers, p.holdings)
 		}
 	}
-	holderCount := 0
-	for _, p := range s.partners {
-		if p.holdings != nil && s.play.isLow && 2*s.picker.CountPickable(p.holdings, s.urgency.pieces) > s.urgency.pieces.End-s.urgency.pieces.First {
-			holderCount++
-		}
-	}
 	s.partnerSet.UpdateUrgency(now, partners.UrgencyTerms{
-		IsMissing: !s.urgency.pieces.IsEmpty(), IsUnoffered: s.picker.HasUnoffered(s.urgency.pieces) || s.play.isLow && float64(holderCount) < kSearch,
+		IsMissing: !s.urgency.pieces.IsEmpty(), IsUnoffered: s.picker.HasUnoffered(s.urgency.pieces) || s.lacksHolders(),
 		SpareCount: s.urgency.spareCount, Utilization: s.config.Uplink.Utilization(),
 	})
 }
@@ -76,17 +59,17 @@ func (s *swarm) planUrgentSwaps(now time.Time) {
 // reservePiece returns an urgent piece if the partner has one, and otherwise another if the uplink has room for it.
 func (p *partner) reservePiece() (piece int, ok bool) {
 	s := p.swarm
-	if piece, ok = p.pickUrgent(); ok {
+	if piece, ok = p.pickUrgentPiece(); ok {
 		return piece, true
 	}
-	// A refusal would withhold from the partner what it waits for.
-	if (!p.isPartnerWaiting || kRefuse > 0 && s.play.isLow) && !s.partnerSet.MaySwapSpare(s.urgency.spareCount) {
+	// A refusal would withhold from the partner what it waits for. Only a player that is about to stall goes before that.
+	if (!p.isPartnerWaiting || s.play.isBufferLow()) && !s.partnerSet.MaySwapSpare(s.urgency.spareCount) {
 		return 0, false
 	}
 	if len(s.urgency.shortSuppliers) > 0 {
 		return s.picker.PickForResale(p.holdings, s.urgency.shortSuppliers)
 	}
-	if kSpareFilm > 0 {
+	if !s.play.rest.IsEmpty() {
 		if piece, ok = s.picker.PickInRange(p.holdings, s.play.rest); ok {
 			return piece, true
 		}
@@ -96,16 +79,15 @@ func (p *partner) reservePiece() (piece int, ok bool) {
 
 // countSwap records that piece is requested from the partner.
 func (p *partner) countSwap(piece int) {
-	if p.swarm.urgency.pieces.Has(piece) || piece == p.swarm.play.rest.First && !p.swarm.play.rest.IsEmpty() {
+	if p.swarm.urgency.pieces.Has(piece) {
 		p.urgentPieces = append(p.urgentPieces, piece)
-		p.swarm.play.openCount++
 	} else {
 		p.swarm.urgency.spareCount++
 	}
 }
 
 // IsExpedited implements trade.ExpeditingPartner.
-func (p *partner) IsExpedited() bool { return !p.isOvertaken && (p.isWaitedFor || p.isPartnerWaiting) }
+func (p *partner) IsExpedited() bool { return p.isWaitedFor && !p.isOvertaken() || p.isPartnerWaiting }
 
 // IsSearching implements trade.SearchingPolicy.
 func (s *swarm) IsSearching() bool { return s.partnerSet.IsSearching() }

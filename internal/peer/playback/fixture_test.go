@@ -10,7 +10,7 @@ import (
 	"testing/fstest"
 	"time"
 
-	"pollen/internal/peer/picker"
+	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/platform/host"
@@ -147,7 +147,7 @@ func (f *fixture) openReader(path string) *Reader {
 	return reader
 }
 
-func (f *fixture) listPositions() []picker.PieceRange {
+func (f *fixture) listPositions() []download.Position {
 	return f.ListPositions(f.config.Header.ContentID())
 }
 

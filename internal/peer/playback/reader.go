@@ -6,14 +6,17 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"time"
 
 	"pollen/internal/platform/wait"
 )
 
-var bufferTime, _ = time.ParseDuration(os.Getenv("PLAY_HOLD"))
-var maxBufferingTime, _ = time.ParseDuration(os.Getenv("PLAY_MAXHOLD"))
+// The first Read at an offset waits for startPieceCount pieces, or for up to maxBufferingTime if it has the first. About that many are in flight
+// and arrive out of order, and a player starts with less, so it would stall at once (journal/playing.md).
+const (
+	startPieceCount  = 12
+	maxBufferingTime = 9 * time.Second
+)
 
 // Reader is an io.ReadSeekCloser for the contents of one File. Read waits for a missing piece, and makes the
 // pieces from its offset on urgent. A Reader is not safe for concurrent use.
@@ -55,9 +58,10 @@ func (l location) isSkipped() bool {
 	return l.selection.Skipped.CountRange(first, end) > 0 && l.selection.Skipped.Difference(l.pack.Store.Held()).CountRange(first, end) > 0
 }
 
-// hasBuffer reports whether the pieces from offset on that take bufferTime to download are held, or will not be fetched.
+// hasBuffer reports whether startPieceCount pieces from offset on are held, or will not be fetched.
 func (l location) hasBuffer(offset int64) bool {
-	first, end := l.findPiece(offset), l.findPiece(min(offset+int64(l.pack.Rate*bufferTime.Seconds()), l.Size-1))+1
+	first := l.findPiece(offset)
+	end := min(first+startPieceCount, l.findPiece(l.Size-1)+1)
 	return l.pack.IsPaused || l.pack.Store.Held().Union(l.selection.Skipped).CountRange(first, end) == end-first
 }
 

@@ -9,7 +9,9 @@ import (
 	"slices"
 	"testing"
 	"testing/iotest"
+	"time"
 
+	"pollen/internal/peer/download"
 	"pollen/internal/peer/picker"
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/wait/waittest"
@@ -45,12 +47,12 @@ func startReading(t *testing.T, reader io.Reader) (check func(expected []byte, e
 	}
 }
 
-// startHalfReading returns once a reader of the film waits for its eleventh piece.
+// startHalfReading returns once a reader of the film waits for its piece at index startPieceCount.
 func (f *fixture) startHalfReading() (check func(expected []byte, expectedErr error)) {
 	first, _ := f.getPieces(filmPath)
-	f.deliverPieces(first, first+10)
+	f.deliverPieces(first, first+startPieceCount)
 	check = startReading(f.t, f.openReader(filmPath))
-	f.awaitPosition(first + 10)
+	f.awaitPosition(first + startPieceCount)
 	return check
 }
 
@@ -130,14 +132,16 @@ func TestSkippingEndsAReaderThatNeedsAPiece(t *testing.T) {
 func TestDamagedPieceIsFetchedAgainAndNeverServed(t *testing.T) {
 	f := startFilmFixture(t)
 	first, _ := f.getPieces(filmPath)
-	f.deliverPieces(first, first+10)
+	f.deliverPieces(first, first+startPieceCount)
 	partialPaths, _ := filepath.Glob(filepath.Join(f.config.OutputDirectory, ".pollen", "partial-1", "2"))
 	damaged, err := os.OpenFile(partialPaths[0], os.O_WRONLY, 0)
 	f.requireSuccess(err)
 	_, err = damaged.WriteAt([]byte("damage"), 5*testPieceSize)
 	f.requireSuccess(errors.Join(err, damaged.Close()))
 	check := startReading(t, f.openReader(filmPath))
-	waittest.Until(t, "the piece is withdrawn", func() bool { return f.getPack().Store.Held().CountRange(first, first+10) < 10 })
+	waittest.Until(t, "the piece is withdrawn", func() bool {
+		return f.getPack().Store.Held().CountRange(first, first+startPieceCount) < startPieceCount
+	})
 	f.deliverAll()
 	check(film, nil)
 }
@@ -151,9 +155,27 @@ func TestPositionOutlastsItsReaderUntilTheNextSeek(t *testing.T) {
 		_, seekErr := reader.Seek(int64(pieceCount*testPieceSize), io.SeekStart)
 		_, err := reader.Read(make([]byte, 1))
 		f.requireSuccess(errors.Join(seekErr, err, reader.Close()))
-		if actual, expected := f.listPositions(), []picker.PieceRange{{First: first + pieceCount, End: end}}; !slices.Equal(actual, expected) {
+		if actual, expected := f.listPositions(), []download.Position{{PieceRange: picker.PieceRange{First: first + pieceCount, End: end}, IsIdle: true}}; !slices.Equal(actual, expected) {
 			t.Errorf("actual %v, expected %v", actual, expected)
 		}
+	}
+}
+
+func TestFirstReadWaitsForABufferOrItsTimeout(t *testing.T) {
+	f := startFilmFixture(t)
+	first, _ := f.getPieces(filmPath)
+	f.deliverPieces(first, first+startPieceCount-1)
+	reader := f.openReader(filmPath)
+	for _, expected := range []bool{false, true} {
+		if reader.bufferingStart = time.Now().Add(time.Hour); expected {
+			reader.bufferingStart = time.Now().Add(-maxBufferingTime)
+		}
+		if actual, err := reader.loadContents(); actual != expected || err != nil {
+			t.Errorf("served with a short buffer: actual %v and error %v, expected %v", actual, err, expected)
+		}
+	}
+	if f.requireSuccess(reader.Close()); !f.IsInUse(filmPath) || f.IsInUse("a.txt") {
+		t.Error("expected only the film to be in use")
 	}
 }
 

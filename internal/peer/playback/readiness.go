@@ -101,7 +101,7 @@ func (l *Library) computeReadiness(file File, start time.Duration) (readiness Re
 	case film.err != nil:
 		readiness.Text = "The wait is unknown, because " + film.err.Error()
 	default:
-		readiness.setWait(computeWaitSeconds(found, film.index, held, first, start))
+		readiness.setWait(l.computeWaitSeconds(found, film.index, held, first, start))
 	}
 	if isDamage(found.Path, film.err) {
 		readiness.IsDamaged, readiness.Text = true, fmt.Sprintf("The film is damaged as the organizer published it, and may not play: %v", film.err)
@@ -117,11 +117,18 @@ func isDamage(filePath string, err error) bool {
 }
 
 // computeWaitSeconds returns the least delay with which every missing piece from first on, fetched in order, arrives
-// leadTime before it is played. It is infinite without a download rate.
-func computeWaitSeconds(found location, index *filmindex.Index, held *bitmap.Bitmap, first int, start time.Duration) (waitSeconds float64) {
+// leadTime before it is played. Other files that are being read go first. It is infinite without a download rate.
+func (l *Library) computeWaitSeconds(found location, index *filmindex.Index, held *bitmap.Bitmap, first int, start time.Duration) (waitSeconds float64) {
 	header, entry := found.pack.Header, found.getEntry()
 	_, end := header.PieceRange(entry)
 	arrivalSeconds := leadTime.Seconds()
+	earlier := held.Clone()
+	for _, pieces := range l.listOtherReads(found) {
+		earlier.SetRange(pieces.First, pieces.End)
+	}
+	if earlierCount := earlier.Count() - held.Count(); earlierCount > 0 {
+		arrivalSeconds += float64(earlierCount) * float64(header.PieceSize) / found.pack.Rate
+	}
 	for piece := first; piece < end; piece++ {
 		if !held.Has(piece) {
 			arrivalSeconds += float64(header.PieceSize) / found.pack.Rate
