@@ -21,6 +21,9 @@ const (
 	minPatchTimeout = 5 * time.Second
 	// patchRoundCount bounds its requests to each origin, which may get the catalog after it.
 	patchRoundCount = 5
+	// The range of the pause between two rounds grows by patchPauseFactor, up to their share of the timeout.
+	firstPatchPause  = 2 * time.Second
+	patchPauseFactor = 5
 )
 
 // outagePatchBackoff separates the checks of startOutagePatch.
@@ -57,7 +60,7 @@ func (p *Peer) fetchPatch(ctx context.Context, request *wire.PatchRequest) []byt
 	timeout := computePatchTimeout(current, manifest.MaxPatchSize)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for round := range patchRoundCount {
+	for round, pause := 0, firstPatchPause; ; round, pause = round+1, pause*patchPauseFactor {
 		isOutage := true
 		for _, origin := range catalog.RankOrigins(p.identity.Member(), current.Origins) {
 			patch, err := p.requestPatch(ctx, identity.RoleOrigin, origin.Address, request)
@@ -67,11 +70,11 @@ func (p *Peer) fetchPatch(ctx context.Context, request *wire.PatchRequest) []byt
 			isOutage = isOutage && errors.Is(err, errServerUnreachable)
 		}
 		_, isCurrent := p.getCatalog().FindContent(uint64(request.Content))
-		if !isCurrent || isOutage && round > 0 || !wait.Sleep(ctx, p.config.Host.RandomDuration(timeout/patchRoundCount)) {
-			break
+		isLast := !isCurrent || isOutage && round > 0 || round == patchRoundCount-1
+		if isLast || !wait.Sleep(ctx, p.config.Host.RandomDuration(min(pause, timeout/patchRoundCount))) {
+			return nil
 		}
 	}
-	return nil
 }
 
 func computePatchTimeout(current *catalog.Catalog, patchSize int) time.Duration {

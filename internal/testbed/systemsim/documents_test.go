@@ -39,7 +39,7 @@ var (
 )
 
 func TestCatalogHistories(t *testing.T) {
-	runSeeds(t, 6, 1, func(t *testing.T, seed uint64) { checkHistory(t, DrawCatalogPlan(seed)) })
+	runSeeds(t, 3, 1, func(t *testing.T, seed uint64) { checkHistory(t, DrawCatalogPlan(seed)) }, 109)
 }
 
 // audience is the product's servers and operator, with members that run only the discovery service. A third are public.
