@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"sync"
 	"time"
 
 	"pollen/internal/operator/state"
@@ -32,7 +33,7 @@ func (d *Directory) HasEmbargoEnded(entry catalog.Embargo, now time.Time) bool {
 func (d *Directory) ReleaseEmbargo(number int) error {
 	entry, err := FindEmbargo(d.Catalog(), number)
 	if err == nil {
-		err = d.releaseKey(entry, nil)
+		err = d.releaseKeys(nil, entry)
 	}
 	if err != nil {
 		return err
@@ -88,17 +89,22 @@ func (d *Directory) lockReleasedKeys() (io.Closer, error) {
 	return disk.OS{}.LockFile(path, true)
 }
 
-// releaseKey takes the schedule of catalog.Holder.ReleaseKeys.
-func (d *Directory) releaseKey(entry catalog.Embargo, schedule *catalog.Catalog) error {
-	if d.Catalogs.ReleasedKeys().Contains(entry.ID) {
-		return nil
+// releaseKeys ends entries as one change. It takes the schedule of catalog.Holder.ReleaseKeys.
+func (d *Directory) releaseKeys(schedule *catalog.Catalog, entries ...catalog.Embargo) (err error) {
+	var selected []embargo.KeySet
+	loadKeys := sync.OnceValue(d.loadEmbargoKeys)
+	for _, entry := range entries {
+		if d.Catalogs.ReleasedKeys().Contains(entry.ID) {
+			continue
+		}
+		if selected = append(selected, loadKeys().Select(entry.ID)); !loadKeys().Contains(entry.ID) {
+			err = d.newMissingKeyError()
+		}
 	}
-	keys := d.loadEmbargoKeys().Select(entry.ID)
-	if keys.Len() == 0 {
-		return d.newMissingKeyError()
+	if len(selected) > 0 {
+		d.Catalogs.ReleaseKeys(embargo.KeySet{}.Union(selected...), schedule)
 	}
-	d.Catalogs.ReleaseKeys(keys, schedule)
-	return nil
+	return err
 }
 
 // ScheduleRelease signs the time at which the servers end an embargo. With the zero time, only ReleaseEmbargo does.
@@ -163,13 +169,14 @@ func (d *Directory) newMissingKeyError() error {
 	return fmt.Errorf("the change log in %v lacks the key of an embargo; run \"pollen apply\" on the machine that has the operator key, and copy the log to the servers", d.storage)
 }
 
-func deriveEmbargoKeys(authority *identity.Authority, current *catalog.Catalog) (keys embargo.KeySet) {
+func deriveEmbargoKeys(authority *identity.Authority, current *catalog.Catalog) embargo.KeySet {
+	var keys []embargo.KeySet
 	for _, entry := range current.Embargoes {
 		if !entry.IsRetired {
-			keys = keys.Union(embargo.SignKey(authority, authority.DeriveEmbargoKey(entry.Salt)))
+			keys = append(keys, embargo.SignKey(authority, authority.DeriveEmbargoKey(entry.Salt)))
 		}
 	}
-	return keys
+	return embargo.KeySet{}.Union(keys...)
 }
 
 func (d *Directory) loadReleasedKeys() error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/embargo"
 )
 
@@ -35,6 +36,7 @@ func (d *Directory) NewReleaseSchedule() *ReleaseSchedule {
 // that was overdue when it was first seen needs a command.
 func (s *ReleaseSchedule) ReleaseDueKeys(wallTime time.Time) (err error) {
 	s.startWallTime = cmp.Or(s.startWallTime, wallTime)
+	var due []catalog.Embargo
 	current := s.directory.Catalog()
 	for index, entry := range current.Embargoes {
 		if !entry.IsDue(wallTime) {
@@ -53,8 +55,8 @@ func (s *ReleaseSchedule) ReleaseDueKeys(wallTime time.Time) (err error) {
 		case (isCopy || entry.IsDue(s.startWallTime)) && time.Since(s.start) < ReleaseDelay:
 			err = errors.Join(err, fmt.Errorf("embargo %d waits until this server has listened for %v, because it may have missed a hold", index+1, ReleaseDelay))
 		default:
-			err = errors.Join(err, s.directory.releaseKey(entry, current))
+			due = append(due, entry)
 		}
 	}
-	return err
+	return errors.Join(err, s.directory.releaseKeys(current, due...))
 }

@@ -60,9 +60,12 @@ func (s KeySet) Merge(operatorKey ed25519.PublicKey, signed []byte) (KeySet, err
 	return s.Union(KeySet{signed: signed}), nil
 }
 
-// Union returns the keys of both sets.
-func (s KeySet) Union(other KeySet) KeySet {
-	envelopes := append(s.listEnvelopes(), other.listEnvelopes()...)
+// Union returns the keys of all sets.
+func (s KeySet) Union(others ...KeySet) KeySet {
+	envelopes := s.listEnvelopes()
+	for _, other := range others {
+		envelopes = append(envelopes, other.listEnvelopes()...)
+	}
 	slices.SortFunc(envelopes, bytes.Compare)
 	return newKeySet(slices.Concat(slices.CompactFunc(envelopes, bytes.Equal)...))
 }
