@@ -41,7 +41,7 @@ func TestHoldThatArrivesDuringAReleasePreventsIt(t *testing.T) {
 	publishFiles(t, directory, PackOptions{Embargoes: []string{"film"}, ReleaseTime: distantTime}, sourceFiles{"film": "A"})
 	scheduled := directory.Catalog()
 	requireNoError(t, directory.ScheduleRelease(1, time.Time{}))
-	if requireNoError(t, directory.releaseKey(scheduled.Embargoes[0], scheduled)); directory.Catalogs.ReleasedKeys().Len() > 0 {
+	if requireNoError(t, directory.releaseKeys(scheduled, scheduled.Embargoes[0])); directory.Catalogs.ReleasedKeys().Len() > 0 {
 		t.Error("the key is released by a catalog that a hold has replaced")
 	}
 }

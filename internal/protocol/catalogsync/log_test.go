@@ -4,8 +4,10 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/platform/host"
@@ -180,4 +182,39 @@ func TestMembersAndFeedsGetNoLog(t *testing.T) {
 		}))
 		f.checkBranches(replica.Log)
 	}
+}
+
+func TestExchangeCarriesOnlyWhatEitherSideLacks(t *testing.T) {
+	f := newFixture(t, 1)
+	server, client := f.servers[0], f.newReplica()
+	signLarge := func(sequence uint64) *catalog.Catalog {
+		signed, err := catalog.Sign(f.authority, catalog.Catalog{Sequence: sequence, Coordinators: f.catalog.Coordinators, Name: strings.Repeat("large", 20_000)})
+		f.checkError(err)
+		return signed
+	}
+	endpoint, err := transport.Listen(transport.Config{Identity: f.newKey(identity.RoleOrigin), Address: "127.0.0.1:0"})
+	f.checkError(err)
+	defer endpoint.Close()
+	expectExchange := func(expectedCount int) {
+		t.Helper()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		count := 0
+		_, err := Exchange(ctx, endpoint, ListServers(f.catalog, identity.RoleCoordinator)[0], NewDocument(client.Catalogs.Current()), func(document *wire.Document) error {
+			count++
+			return AcceptDocument(client.Catalogs, document)
+		})
+		if err != nil || count != expectedCount || !client.Catalogs.Current().IsSame(server.Catalogs.Current()) {
+			t.Fatalf("actual %d documents, %v, expected %d and equal catalogs", count, err, expectedCount)
+		}
+	}
+	client.Catalogs.Add(signLarge(2))
+	expectExchange(0)
+	expectExchange(0)
+	offer := NewOffer(client.Catalogs.Current())
+	server.Catalogs.Add(signLarge(3))
+	if answer := EncodeAnswer(server.Catalogs, offer, server.Catalogs.Current()); RequestUnseen(server.Catalogs, offer) != nil || wire.CountDocumentBytes(answer[0]) > 200 {
+		t.Errorf("the server asks for a catalog that it had, or answers with %d bytes", wire.CountDocumentBytes(answer[0]))
+	}
+	expectExchange(1)
 }

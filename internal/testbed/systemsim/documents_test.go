@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/roster"
 	"pollen/internal/peer/discovery"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/outbox"
@@ -337,6 +338,40 @@ func TestOneRevocationCostsLittleEgress(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The second amendment waits for the first one's share of the budget.
+func TestShopsRevocationCostsLittleEgress(t *testing.T) {
+	var key *operator.ShopKey
+	runAudience(t, func(a *audience) {
+		var err error
+		a.addLargeSets()
+		key, err = a.operator.IssueShopKey()
+		a.requireNoError(err)
+	}, func(a *audience) {
+		a.startListeners(true)
+		shop := a.operator.NewShopLog()
+		members := slices.DeleteFunc(a.drawMembers(0.02, false), a.operator.Catalog().IsRevoked)
+		revoke := func(members ...identity.MemberID) {
+			_, err := shop.Update(a.ctx, true, func(transaction *operator.ShopTransaction) {
+				transaction.Key = key
+				for _, member := range members {
+					_, err := transaction.Revoke(roster.Person{Member: member})
+					a.requireNoError(err)
+				}
+			})
+			a.requireNoError(err)
+		}
+		revoke(members[2:min(len(members), 2000)]...)
+		addedBytes, _ := a.measureChange(func() {
+			revoke(members[0])
+			time.Sleep(2 * time.Second)
+			revoke(members[1])
+		})
+		if a.expectAtMost(addedBytes, 1000); !a.listeners[0].Catalog().IsRevoked(members[1]) {
+			t.Error("the amendment lacks the revocation")
+		}
+	})
 }
 
 // The servers send a few copies for each coordinator, whatever the number of members.
