@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -89,7 +90,9 @@ func TestLibraryPlaysThroughCrashCorrectionAndTakedown(t *testing.T) {
 	s.publishNamedPack("Day 1", source, "--embargo", "Premiere*")
 	s.startMembers(s.Members)
 	s.waitUntil("the member has the pack", func() bool { return s.Members[0].ReadStatus().State == "preloaded" })
-	browser := pagetest.Open(t, s.Members[0].ReadStatus().Live.PlayerURL+ui.LibraryPath)
+	playerURL := s.Members[0].ReadStatus().Live.PlayerURL
+	expectStatus(t, http.StatusForbidden, "POST", playerURL+"api/screens", nil) // The player's token controls nothing.
+	browser := pagetest.Open(t, playerURL+ui.LibraryPath)
 	browser.WaitUntil(selectCard(hostileTitle) + `?.querySelector("img").naturalWidth === 200`)
 	browser.WaitUntil("!" + selectCard("Premiere"))
 	browser.CheckLayouts("library")

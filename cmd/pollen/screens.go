@@ -54,7 +54,9 @@ func newSwitchCommand(name, action, summary string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			status, err := ui.RequestScreens(command.Context(), playerURL, request)
+			status, err := readMemberState(arguments[0], func(stateDirectory string) (ui.ScreensStatus, error) {
+				return ui.RequestScreens(command.Context(), stateDirectory, playerURL, request)
+			})
 			if err != nil {
 				return err
 			}

@@ -222,6 +222,9 @@ func browseTelevision(t *testing.T, client *av1.ContentDirectory1, parentID stri
 			Entries []televisionEntry `xml:",any"`
 		}
 		requireNoError(t, xml.Unmarshal([]byte(result), &listing))
+		if strings.Contains(result, `xmlns=""`) {
+			t.Fatalf("an element is outside the namespace of DIDL-Lite: %s", result)
+		}
 		for _, entry := range listing.Entries {
 			entries[entry.Title] = entry
 			maps.Copy(entries, browseTelevision(t, client, entry.ID))
@@ -261,9 +264,17 @@ func TestTelevisionGetsOnlyPublicFilms(t *testing.T) {
 	}
 	film := entries[hostileTitle]
 	runPlayer(t, "ffmpeg", "-v", "error", "-xerror", "-ss", "590", "-i", film.URLs[0], "-i", film.PosterURL, "-map", "0", "-map", "1", "-f", "null", "-")
+	if _, err := exec.LookPath("cvlc"); err == nil { // VLC does not run as root.
+		const options = "--user --map-user=1000 cvlc -vv --no-dbus --no-media-library --no-metadata-network-access --vout dummy --aout dummy --start-time 599 --play-and-exit"
+		output, _ := runPlayer(t, "unshare", append(strings.Fields(options), film.URLs[0])...)
+		assertContains(t, output, "Received first picture")
+	}
 	assertContains(t, readBody(t, expectStatus(t, http.StatusOK, "GET", film.URLs[2], nil)), "Marée basse")
 	if _, _, _, _, err := television.BrowseCtx(t.Context(), "absent", "BrowseMetadata", "*", 0, 0, ""); err == nil || !strings.Contains(err.Error(), "No such object") {
 		t.Errorf("an unknown object: actual %v, expected error 701", err)
+	}
+	if description := readBody(t, expectStatus(t, http.StatusOK, "GET", location.String(), nil)); strings.Contains(description, `xmlns=""`) {
+		t.Errorf("an element is outside the namespace of the device: %s", description)
 	}
 	expectStatus(t, http.StatusForbidden, "GET", location.String(), http.Header{"Host": {"other.example"}})
 

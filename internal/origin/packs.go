@@ -8,8 +8,8 @@ import (
 
 	"pollen/internal/origin/superseed"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/films"
 	"pollen/internal/protocol/identity"
-	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
 
@@ -80,7 +80,7 @@ func (o *Origin) applyPack(current *catalog.Catalog, pack catalog.Pack) error {
 		return err
 	}
 	files := source.Table().Files
-	policy.PieceRanks = source.Header().RankPieces(files, manifest.RankFiles(files, pack.Order))
+	policy.PieceRanks = source.Header().RankPieces(files, films.RankFiles(files, pack.Order))
 	policy.GetPieceHash = func(piece int) uint64 { return getHashPrefix(source, piece) }
 	started := startDistribution(o, current, pack, source, policy)
 	o.setDistributions(append(o.listDistributions(), started))

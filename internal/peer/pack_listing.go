@@ -10,20 +10,28 @@ type PackListing struct {
 	catalog.Pack
 	// IsQueued means that the pack waits for another.
 	IsQueued bool
+	// IsPreferredEdition means that the pack is an edition that goes before its full pack.
+	IsPreferredEdition bool
+	// Selection is replaced whenever the file table, an embargo, a takedown or a preference changes. It may be nil.
+	Selection *store.Selection
 	// ListFiles returns nothing until the file table is whole, and while the store is closed or has a fault.
 	ListFiles func() []store.FileProgress
 }
 
-// ListPacks returns the member's packs, earliest deadline first. It does no I/O.
+// ListPacks returns the member's packs, earliest deadline first, each after any edition of it. It does no I/O.
 func (p *Peer) ListPacks() (packs []PackListing) {
 	_, states := p.getPackStates()
-	for _, state := range states {
-		packs = append(packs, PackListing{state.published, !state.isCurrent, func() (files []store.FileProgress) {
-			if state.download != nil {
-				files, _ = state.download.Store().ListFiles() // The status names any fault.
+	for index, state := range states {
+		pack := PackListing{Pack: state.published, IsQueued: !state.isCurrent, ListFiles: func() []store.FileProgress { return nil }}
+		pack.IsPreferredEdition = pack.IsEdition() && states[index+1].editionPlan.isPreferred
+		if state.download != nil {
+			pack.Selection = state.download.Store().Selection()
+			pack.ListFiles = func() []store.FileProgress {
+				files, _ := state.download.Store().ListFiles() // The status names any fault.
+				return files
 			}
-			return files
-		}})
+		}
+		packs = append(packs, pack)
 	}
 	return packs
 }

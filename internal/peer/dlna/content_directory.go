@@ -30,10 +30,12 @@ type object struct {
 
 // didlDocument and didlObject take the place of upnpav's types, which have no description and always have a date.
 type didlDocument struct {
-	XMLName       xml.Name `xml:"urn:schemas-upnp-org:metadata-1-0/DIDL-Lite/ DIDL-Lite"`
-	DCNamespace   string   `xml:"xmlns:dc,attr"`
-	UPnPNamespace string   `xml:"xmlns:upnp,attr"`
-	SecNamespace  string   `xml:"xmlns:sec,attr"`
+	XMLName xml.Name `xml:"DIDL-Lite"`
+	// As a part of XMLName, the namespace would not apply to the objects.
+	Namespace     string `xml:"xmlns,attr"`
+	DCNamespace   string `xml:"xmlns:dc,attr"`
+	UPnPNamespace string `xml:"xmlns:upnp,attr"`
+	SecNamespace  string `xml:"xmlns:sec,attr"`
 	Objects       []didlObject
 }
 
@@ -128,7 +130,10 @@ func (s *server) browseObjects(inputs map[string]string) ([]string, error) {
 	} else if flag != "BrowseMetadata" {
 		return nil, upnp.Errorf(upnp.ArgumentValueInvalidErrorCode, "BrowseFlag is %.40q, expected BrowseMetadata or BrowseDirectChildren", flag)
 	}
-	document := didlDocument{DCNamespace: "http://purl.org/dc/elements/1.1/", UPnPNamespace: "urn:schemas-upnp-org:metadata-1-0/upnp/", SecNamespace: "http://www.sec.co.kr/"}
+	document := didlDocument{
+		Namespace: "urn:schemas-upnp-org:metadata-1-0/DIDL-Lite/", DCNamespace: "http://purl.org/dc/elements/1.1/",
+		UPnPNamespace: "urn:schemas-upnp-org:metadata-1-0/upnp/", SecNamespace: "http://www.sec.co.kr/",
+	}
 	total := uint64(len(matches))
 	for _, entry := range matches[min(start, total):min(start+min(cmp.Or(count, total), maxBrowseCount), total)] {
 		document.Objects = append(document.Objects, s.describeObject(entry))

@@ -21,7 +21,8 @@ type Choice struct {
 // ListChoices returns a Choice for each unfinished film and one for the other files, and the
 // space that the posters and .nfo files need whatever is chosen.
 func (l *Library) ListChoices() (choices []Choice, artworkBytes int64) {
-	current := l.getSnapshot(0)
+	l.Refresh()
+	current := l.getSnapshot()
 	artworkBytes = current.missingBytes
 	addChoice := func(id, title string, files []*store.FileProgress) {
 		missing, selected := sumMissingBytes(files)
@@ -38,7 +39,7 @@ func (l *Library) ListChoices() (choices []Choice, artworkBytes int64) {
 
 // ListPaths returns the unfinished files of the films or choices with ids.
 func (l *Library) ListPaths(ids []string) (paths []string, err error) {
-	current := l.getSnapshot(maxSnapshotAge)
+	current := l.getSnapshot()
 	for _, id := range ids {
 		files := current.otherFiles
 		if film := current.byID[id]; film != nil {
@@ -54,9 +55,6 @@ func (l *Library) ListPaths(ids []string) (paths []string, err error) {
 	}
 	return paths, nil
 }
-
-// Refresh makes the next listing show every earlier change.
-func (l *Library) Refresh() { l.getSnapshot(0) }
 
 // sumMissingBytes returns the sum for all of files, and that for the ones that are not skipped.
 func sumMissingBytes(files []*store.FileProgress) (all, selected int64) {

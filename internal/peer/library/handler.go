@@ -1,9 +1,9 @@
 package library
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"net/http"
 	"net/url"
 	"path"
@@ -16,10 +16,7 @@ import (
 	"pollen/internal/protocol/films"
 )
 
-const (
-	maxPosterSize = 20_000_000
-	anyAge        = time.Duration(math.MaxInt64)
-)
+const maxPosterSize = 20_000_000
 
 var errNotListed = errors.New("the library has no such film; the organizer may have renamed, withdrawn or taken it down")
 
@@ -101,32 +98,39 @@ type fileHandler func(response http.ResponseWriter, request *http.Request, film 
 func (h *handler) resolveFile(serve fileHandler) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
 		version, _, _ := strings.Cut(request.PathValue("name"), ".")
-		film, file, err := h.findFile(h.getSnapshot(anyAge), request.PathValue("id"), version)
+		// A seek must not wait for a new snapshot. findFile checks the scope and the contents anew.
+		film, file, err := h.findFile(cmp.Or(h.snapshot.Load(), new(snapshot)), request.PathValue("id"), version)
 		if err != nil {
-			film, file, err = h.findFile(h.getSnapshot(maxSnapshotAge), request.PathValue("id"), version)
+			film, file, err = h.findFile(h.getSnapshot(), request.PathValue("id"), version)
 		}
 		if err != nil {
 			writeError(response, err)
 			return
 		}
-		serve(scopedWriter{response, func() bool { return h.listVisiblePacks(h.scope)[film.Pack] }}, request, film, file)
+		serve(fileWriter{response, h, film.Pack, films.GetVideoType(request.URL.Path) != ""}, request, film, file)
 	}
 }
 
-type scopedWriter struct {
+// fileWriter checks the scope before each write, and records the time of one for a video.
+type fileWriter struct {
 	http.ResponseWriter
-	isInScope func() bool
+	handler *handler
+	pack    string
+	isVideo bool
 }
 
-func (w scopedWriter) Write(data []byte) (int, error) {
-	if !w.isInScope() {
+func (w fileWriter) Write(data []byte) (int, error) {
+	if !w.handler.listVisiblePacks(w.handler.scope)[w.pack] {
 		return 0, errNotListed
+	}
+	if w.isVideo {
+		w.handler.lastPlayTime.Store(new(time.Now()))
 	}
 	return w.ResponseWriter.Write(data)
 }
 
 // Unwrap is for http.ResponseController.
-func (w scopedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+func (w fileWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // findFile returns the contents with version, and a listed film that has them. That is the one with id, unless a correction has renamed it.
 func (h *handler) findFile(current *snapshot, id, version string) (*Film, playback.File, error) {

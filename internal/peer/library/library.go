@@ -11,7 +11,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pollen/internal/peer"
@@ -19,8 +21,15 @@ import (
 	"pollen/internal/platform/units"
 )
 
-// maxSnapshotAge bounds both the staleness of a listing and the rate at which clients can make it be rebuilt.
-const maxSnapshotAge = 500 * time.Millisecond
+// A snapshot's progress may be stale for minSnapshotLifetime, or for lifetimeFactor times the time that it took to
+// build, so that an open page takes 5% of a core at any number of files.
+const (
+	minSnapshotLifetime = 500 * time.Millisecond
+	lifetimeFactor      = 20
+)
+
+// playTimeout exceeds the time for which players buffer.
+const playTimeout = 10 * time.Minute
 
 // Member is the running peer.
 type Member interface {
@@ -42,9 +51,11 @@ const (
 // Library is the films of one member.
 type Library struct {
 	member Member
+	// lastPlayTime is when a player last got bytes of a video, or nil.
+	lastPlayTime atomic.Pointer[time.Time]
 
-	mutex        sync.Mutex // held while a snapshot is built, so that concurrent requests share it
-	snapshot     *snapshot
+	mutex        sync.Mutex               // held while a snapshot is built, so that concurrent requests share it
+	snapshot     atomic.Pointer[snapshot] // Players read it without the mutex.
 	layouts      map[string]packLayout
 	descriptions map[string]cachedDescription
 }
@@ -52,14 +63,32 @@ type Library struct {
 // New returns a Library that reads nothing until its first request.
 func New(member Member) *Library { return &Library{member: member} }
 
-// getSnapshot returns one that is at most maxAge old.
-func (l *Library) getSnapshot(maxAge time.Duration) *snapshot {
+// IsPlaying reports whether a player has read a video within playTimeout.
+func (l *Library) IsPlaying() bool {
+	last := l.lastPlayTime.Load()
+	return last != nil && time.Since(*last) < playTimeout
+}
+
+// getSnapshot returns one with the current packs, embargoes, takedowns and preferences.
+func (l *Library) getSnapshot() *snapshot {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.snapshot == nil || time.Since(l.snapshot.time) > maxAge {
-		l.snapshot = l.buildSnapshotLocked()
+	packs := l.member.ListPacks()
+	if current := l.snapshot.Load(); current == nil || time.Now().After(current.expiry) || !slices.EqualFunc(current.listings, packs, isSameRevision) {
+		l.snapshot.Store(l.buildSnapshotLocked(packs))
 	}
-	return l.snapshot
+	return l.snapshot.Load()
+}
+
+func isSameRevision(a, b peer.PackListing) bool {
+	return a.Name == b.Name && a.Selection == b.Selection && a.IsQueued == b.IsQueued && a.IsPreferredEdition == b.IsPreferredEdition
+}
+
+// Refresh makes the next listing show every earlier change.
+func (l *Library) Refresh() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.snapshot.Store(l.buildSnapshotLocked(l.member.ListPacks()))
 }
 
 // listVisiblePacks returns the names of the packs in scope, by the current catalog.
@@ -73,7 +102,7 @@ func (l *Library) listVisiblePacks(scope Scope) map[string]bool {
 
 // ListFilms returns the films in scope, by the deadlines of their packs and then by title.
 func (l *Library) ListFilms(scope Scope) (films []*Film) {
-	current := l.getSnapshot(maxSnapshotAge)
+	current := l.getSnapshot()
 	isVisible := l.listVisiblePacks(scope)
 	for _, film := range current.films {
 		if isVisible[film.Pack] {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/page"
@@ -31,18 +30,12 @@ type listing struct {
 	Page      int           `json:"page"` // from 0
 	PageCount int           `json:"pages"`
 	// FilmCount ignores the search.
-	FilmCount int         `json:"film_count"`
-	Packs     []packEntry `json:"packs"`
+	FilmCount int           `json:"film_count"`
+	Packs     []packSummary `json:"packs"`
 	// MissingBytes is what the member has yet to download of the listed files.
 	MissingBytes int64 `json:"missing_bytes"`
 	// IsIncomplete means that a repeated request will have more titles.
 	IsIncomplete bool `json:"incomplete"`
-}
-
-type packEntry struct {
-	Name       string    `json:"name"`
-	Deadline   time.Time `json:"deadline"`
-	IsUnlisted bool      `json:"unlisted"`
 }
 
 // filmSummary is one poster of the page. Its URLs are relative to the library's root.
@@ -55,6 +48,7 @@ type filmSummary struct {
 	PosterURL      string  `json:"poster_url,omitempty"`
 	State          string  `json:"state"`
 	Size           int64   `json:"bytes"`
+	IsSmallEdition bool    `json:"small_edition,omitempty"`
 	HeldShare      float64 `json:"held_share"`
 }
 
@@ -74,12 +68,12 @@ func (h *handler) serveListing(response http.ResponseWriter, request *http.Reque
 		return
 	}
 	h.member.RequestFileTables()
-	current, words := h.getSnapshot(maxSnapshotAge), strings.Fields(page.FoldText(search))
+	current, words := h.getSnapshot(), strings.Fields(page.FoldText(search))
 	matches := slices.DeleteFunc(slices.Clone(current.films), func(film *Film) bool {
-		return slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(film.searchText, word) })
+		return slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(film.getSearchText(), word) })
 	})
 	result := listing{
-		Films: []filmSummary{}, Packs: []packEntry{}, PageCount: (len(matches) + pageSize - 1) / pageSize,
+		Films: []filmSummary{}, Packs: current.packs, PageCount: (len(matches) + pageSize - 1) / pageSize,
 		FilmCount: len(current.films), MissingBytes: current.missingBytes, IsIncomplete: current.isIncomplete,
 	}
 	requestedPage, _ := strconv.Atoi(request.FormValue("page")) // The default is the first.
@@ -87,14 +81,11 @@ func (h *handler) serveListing(response http.ResponseWriter, request *http.Reque
 	for _, film := range matches[result.Page*pageSize : min((result.Page+1)*pageSize, len(matches))] {
 		result.Films = append(result.Films, h.summarizeFilm(current, film))
 	}
-	for _, pack := range current.packs {
-		result.Packs = append(result.Packs, packEntry{pack.Name, pack.Manifest.Deadline, pack.isUnlisted})
-	}
 	page.WriteJSON(response, result)
 }
 
 func (h *handler) serveDetails(response http.ResponseWriter, request *http.Request) {
-	current := h.getSnapshot(maxSnapshotAge)
+	current := h.getSnapshot()
 	film := current.byID[request.PathValue("id")]
 	if film == nil {
 		http.Error(response, errNotListed.Error(), http.StatusNotFound)
@@ -111,14 +102,16 @@ func (l *Library) summarizeFilm(current *snapshot, film *Film) filmSummary {
 	video := film.Video
 	summary := filmSummary{
 		ID: film.ID, Pack: film.Pack, Title: film.FormatTitle(), Year: film.Year, RuntimeMinutes: film.RuntimeMinutes,
-		PosterURL: l.buildPosterURL(film), State: stateDownloading, Size: video.Size, HeldShare: float64(video.HeldBytes) / float64(max(video.Size, 1)),
+		PosterURL: l.buildPosterURL(film), State: stateDownloading, IsSmallEdition: video.IsEdition,
+		Size: video.Size, HeldShare: float64(video.HeldBytes) / float64(max(video.Size, 1)),
 	}
+	pack := current.packs[slices.IndexFunc(current.packs, func(pack packSummary) bool { return pack.Name == film.Pack })]
 	switch {
 	case video.IsReady:
 		summary.State = stateReady
 	case video.Preference.IsSkipped():
 		summary.State = stateSkipped
-	case slices.ContainsFunc(current.packs, func(pack packSummary) bool { return pack.Name == film.Pack && pack.IsQueued }):
+	case video.IsEdition && pack.isEditionQueued, !video.IsEdition && pack.isQueued:
 		summary.State = stateQueued
 	case video.Preference == store.PreferFirst:
 		summary.State = stateFirst

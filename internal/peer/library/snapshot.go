@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"pollen/internal/peer"
@@ -16,7 +17,7 @@ import (
 
 // Film is one video with its sidecar files. It is immutable.
 type Film struct {
-	// ID depends only on the video's path.
+	// ID depends only on the path of the video in the full pack.
 	ID   string
 	Pack string
 	Description
@@ -30,7 +31,10 @@ type Film struct {
 	Subtitles   []Subtitle
 	Extras      []*Film
 
-	sortKey, searchText string
+	// counterpartFiles are those of the edition that does not play.
+	counterpartFiles []*store.FileProgress
+	sortKey          string
+	getSearchText    func() string
 }
 
 // Subtitle is one subtitle file of a Film.
@@ -49,7 +53,7 @@ func (f *Film) FormatTitle() string {
 
 // ListFiles returns what a choice of the film applies to. That omits the poster and the .nfo file, which describe a skipped film too.
 func (f *Film) ListFiles() []*store.FileProgress {
-	files := []*store.FileProgress{f.Video}
+	files := append([]*store.FileProgress{f.Video}, f.counterpartFiles...)
 	for _, subtitle := range f.Subtitles {
 		files = append(files, subtitle.File)
 	}
@@ -61,9 +65,10 @@ func (f *Film) ListFiles() []*store.FileProgress {
 
 // snapshot is immutable.
 type snapshot struct {
-	time  time.Time
-	packs []packSummary
-	films []*Film
+	listings []peer.PackListing
+	expiry   time.Time
+	packs    []packSummary
+	films    []*Film
 	// byID has the films and their extras, and owners the one to which each servable path belongs.
 	byID, owners map[string]*Film
 	// otherFiles belong to no film.
@@ -75,9 +80,11 @@ type snapshot struct {
 }
 
 type packSummary struct {
-	peer.PackListing
-	// isUnlisted means that the file table has yet to arrive.
-	isUnlisted bool
+	Name       string    `json:"name"`
+	Deadline   time.Time `json:"deadline"`
+	IsUnlisted bool      `json:"unlisted"`
+
+	isQueued, isEditionQueued bool
 }
 
 // packLayout caches the result of films.FindFilms.
@@ -86,36 +93,69 @@ type packLayout struct {
 	films []films.Film
 }
 
-func (l *Library) buildSnapshotLocked() *snapshot {
-	next := &snapshot{byID: map[string]*Film{}, owners: map[string]*Film{}}
+// packContents are the files of one pack that are not embargoed, and its films.
+type packContents struct {
+	peer.PackListing
+	files []store.FileProgress
+	films []*Film
+	// isUnlisted means that the file table has yet to arrive.
+	isUnlisted bool
+}
+
+func (l *Library) buildSnapshotLocked(listings []peer.PackListing) *snapshot {
+	start := time.Now()
+	next := &snapshot{listings: listings, packs: []packSummary{}, byID: map[string]*Film{}, owners: make(map[string]*Film, len(cmp.Or(l.snapshot.Load(), new(snapshot)).owners))}
 	layouts, reader := map[string]packLayout{}, l.newDescriptionReaderLocked()
-	for _, pack := range l.member.ListPacks() {
-		files := pack.ListFiles()
-		next.packs = append(next.packs, packSummary{pack, len(files) == 0 && pack.Manifest.FileCount > 0})
-		files = slices.DeleteFunc(files, func(file store.FileProgress) bool { return file.IsEmbargoed })
-		layouts[pack.Name] = l.layouts[pack.Name].update(pack.Name, files)
-		var listed []*Film
+	var edition packContents
+	for _, listing := range listings {
+		pack := packContents{PackListing: listing, files: listing.ListFiles()}
+		pack.isUnlisted = len(pack.files) == 0 && pack.Manifest.FileCount > 0
+		if pack.files = store.OmitEmbargoed(pack.files); pack.IsEdition() && !pack.IsPreferredEdition {
+			pack.files = omitUnfetchedFiles(pack.files)
+		}
+		layouts[pack.Name] = l.layouts[pack.Name].update(pack.Name, pack.files)
 		for _, found := range layouts[pack.Name].films {
-			listed = appendFilm(listed, pack.Name, files, found)
+			pack.films = appendFilm(pack.films, pack.Name, pack.files, found)
 		}
-		for _, film := range listed {
-			next.indexFilm(film, reader)
-		}
-		slices.SortStableFunc(listed, func(a, b *Film) int { return strings.Compare(a.sortKey, b.sortKey) })
-		next.films = append(next.films, listed...)
-		for index := range files {
-			file := &files[index]
-			if next.owners[file.Path] == nil && !file.IsTakenDown {
-				next.otherFiles = append(next.otherFiles, file)
-			}
-			if !file.Preference.IsSkipped() {
-				next.missingBytes += file.Size - file.HeldBytes
-			}
+		if pack.IsEdition() {
+			edition = pack
+		} else {
+			next.addPack(pack, edition, reader)
+			edition = packContents{}
 		}
 	}
 	l.layouts, l.descriptions = layouts, reader.next
-	next.time, next.isIncomplete = time.Now(), reader.isIncomplete
+	lifetime := minSnapshotLifetime
+	if next.isIncomplete = reader.isIncomplete; !next.isIncomplete {
+		lifetime = max(lifetime, lifetimeFactor*(time.Since(start)-reader.elapsedTime))
+	}
+	next.expiry = time.Now().Add(lifetime)
 	return next
+}
+
+// addPack takes the zero value for an edition that the member does not have.
+func (s *snapshot) addPack(full, edition packContents, reader *descriptionReader) {
+	s.packs = append(s.packs, packSummary{full.Name, full.Manifest.Deadline, full.isUnlisted, full.IsQueued, edition.IsQueued})
+	if len(edition.files) > 0 {
+		store.LinkOriginals(edition.files, edition.Name, full.files, full.Name)
+		full.films = mergeEdition(full.Name, full.films, edition.films)
+	}
+	for _, film := range full.films {
+		s.indexFilm(film, reader)
+	}
+	slices.SortStableFunc(full.films, func(a, b *Film) int { return strings.Compare(a.sortKey, b.sortKey) })
+	s.films = append(s.films, full.films...)
+	for _, files := range [][]store.FileProgress{edition.files, full.files} {
+		for index := range files {
+			file := &files[index]
+			if s.owners[file.Path] == nil && !file.IsTakenDown {
+				s.otherFiles = append(s.otherFiles, file)
+			}
+			if !file.Preference.IsSkipped() {
+				s.missingBytes += file.Size - file.HeldBytes
+			}
+		}
+	}
 }
 
 // update returns the layout of files, which is l if their paths are unchanged.
@@ -169,7 +209,9 @@ func (s *snapshot) indexFilm(film *Film, reader *descriptionReader) {
 		film.Description, film.Problem = described.Description, described.problem
 	}
 	film.sortKey = page.BuildSortKey(cmp.Or(film.SortTitle, film.Title))
-	film.searchText = page.FoldText(strings.Join([]string{film.FormatTitle(), film.Directors, film.Genres, film.Countries, film.Video.Path}, "\n"))
+	film.getSearchText = sync.OnceValue(func() string {
+		return page.FoldText(strings.Join([]string{film.FormatTitle(), film.Directors, film.Genres, film.Countries, film.Video.Path}, "\n"))
+	})
 	s.byID[film.ID] = film
 	for _, file := range append(film.ListFiles(), film.Poster, film.NFO) {
 		if file != nil {

@@ -51,6 +51,8 @@ type Readiness struct {
 	MissingBytes int64   `json:"missing_bytes"`
 	// DurationSeconds is that of the whole film, or zero if it is unknown.
 	DurationSeconds float64 `json:"duration_seconds"`
+	// AwaitsIndex means that State is StateUnknown only until Prepare has fetched the film's index.
+	AwaitsIndex bool `json:"awaits_index,omitempty"`
 	// IsDamaged means that the organizer has published a film whose container is invalid. Text names the fault.
 	IsDamaged bool `json:"damaged,omitempty"`
 	// Text is a sentence for the member, such as "Ready to play in 12 minutes".
@@ -97,7 +99,7 @@ func (l *Library) computeReadiness(file File, start time.Duration) (readiness Re
 	case found.pack.IsPaused:
 		readiness.State, readiness.Text = StatePaused, "The download is paused"
 	case errors.Is(film.err, errIndexMissing):
-		readiness.Text = "The wait is unknown until the film's index has arrived"
+		readiness.AwaitsIndex, readiness.Text = true, "The wait is unknown until the film's index has arrived"
 	case film.err != nil:
 		readiness.Text = "The wait is unknown, because " + film.err.Error()
 	default:

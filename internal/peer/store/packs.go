@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/films"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -145,5 +146,5 @@ func (l *layout) rankFiles(order []string) []int {
 	for index, file := range files {
 		files[index].Path = strings.TrimPrefix(file.Path, l.packName+"/")
 	}
-	return manifest.RankFiles(files, order)
+	return films.RankFiles(files, order)
 }

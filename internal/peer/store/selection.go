@@ -63,7 +63,7 @@ func (l *layout) buildSelection(order []string, rules []rule) *Selection {
 			selection.overlapsRemoved.SetRange(l.header.PieceRange(files[index]))
 		}
 		if preference == PreferFirst { // The operator's order still applies within one rule.
-			selection.Ranks[index] -= matched.findRule(files[index].Path).number * (len(order) + 1)
+			selection.Ranks[index] -= matched.findRule(files[index].Path).number * (len(order) + 2)
 		} else if preference.IsSkipped() {
 			selection.skippedFiles = append(selection.skippedFiles, index)
 		}

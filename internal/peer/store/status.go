@@ -145,7 +145,8 @@ func (s *Store) computeStatus(cause error) Status {
 func (s *Store) publishStatus(cause error) {
 	status := s.computeStatus(cause)
 	changed := status.State != s.status.State || status.IsImporting != s.status.IsImporting || status.TakedownsID != s.status.TakedownsID ||
-		status.TakedownsAwaitTable != s.status.TakedownsAwaitTable || status.UnreadablePieces != s.status.UnreadablePieces || status.IsBusy != s.status.IsBusy
+		status.TakedownsAwaitTable != s.status.TakedownsAwaitTable || status.UnreadablePieces != s.status.UnreadablePieces || status.IsBusy != s.status.IsBusy ||
+		status.hasTable != s.status.hasTable
 	if status.State == Complete && s.status.State != Complete {
 		s.recordEvent(trace.Event{Kind: trace.Complete})
 	}

@@ -95,7 +95,7 @@ type Config struct {
 	OnRestored func(pieces []int)
 	// OnWithdrawn receives held or written pieces that must be fetched again.
 	OnWithdrawn func(pieces []int)
-	// OnStateChange is called when Status.State, IsImporting, IsBusy, TakedownsID, TakedownsAwaitTable or UnreadablePieces has changed.
+	// OnStateChange is called when Status.State, IsImporting, IsBusy, TakedownsID, TakedownsAwaitTable or UnreadablePieces has changed, and when the file table is whole.
 	OnStateChange func(Status)
 	// OnSelection receives, through ApplyChange, each Selection that follows the one of Open.
 	OnSelection func(*Selection)

@@ -51,7 +51,12 @@ func (s *supervisor) getActivity() desktop.Activity {
 	status := member.CachedStatus()
 	return desktop.Activity{
 		IsDownloading:   status.State == wire.StateDownloading.String() || status.State == wire.StateVerifying.String() && !isBlockedByFiles(status) || status.Output.IsMoving,
-		IsWatching:      status.Live.IsOnAir && status.Live.State != viewer.StateIdle,
+		IsWatching:      status.Live.IsOnAir && status.Live.State != viewer.StateIdle || s.isPlayingFilm(),
 		HasReleaseEnded: member.Notice().HasEnded,
 	}
+}
+
+func (s *supervisor) isPlayingFilm() bool {
+	service := s.screens.Load()
+	return service != nil && service.library.IsPlaying()
 }

@@ -24,14 +24,14 @@ func RequestReadiness(ctx context.Context, playerURL, filePath string, shouldPre
 	if shouldPrepare {
 		method = http.MethodPost
 	}
-	if err := requestJSON(ctx, method, baseURL+(&url.URL{Path: playback.ReadinessPrefix + filePath}).EscapedPath(), nil, &readiness); err != nil {
+	if err := requestJSON(ctx, method, baseURL+(&url.URL{Path: playback.ReadinessPrefix + filePath}).EscapedPath(), "", nil, &readiness); err != nil {
 		return "", readiness, err
 	}
 	return baseURL + readiness.File.URLPath(), readiness, nil
 }
 
 // requestJSON calls a running member. The text of a refusal becomes the error.
-func requestJSON(ctx context.Context, method, location string, input, output any) error {
+func requestJSON(ctx context.Context, method, location, token string, input, output any) error {
 	ctx, cancel := context.WithTimeout(ctx, memberRequestTimeout)
 	defer cancel()
 	encoded, _ := json.Marshal(input) // Callers pass plain structs.
@@ -40,6 +40,7 @@ func requestJSON(ctx context.Context, method, location string, input, output any
 		return err
 	}
 	request.Close = true
+	request.Header.Set("Authorization", "Bearer "+token)
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return fmt.Errorf("ask the member: %w", err)

@@ -25,16 +25,34 @@ type filmPreferenceRequest struct {
 }
 
 func (a *api) addFilmMethods(methods *http.ServeMux) {
+	methods.Handle("/api/"+screensMethod, adaptMethod(a.changeSwitch))
 	methods.Handle("/api/film-choices", adaptMethod(a.listFilmChoices))
 	methods.Handle("/api/film-preference", a.requireMembership(adaptMethod(a.setFilmPreference)))
 }
 
-func (a *api) listFilmChoices(context.Context, struct{}) (any, error) {
-	current, member, _ := a.member.getState()
-	service := a.member.screens.Load()
-	if member == nil || service == nil {
-		return nil, errNotRunning
+// getScreenService returns that of the running peer.
+func (a *api) getScreenService() (*screenService, error) {
+	_, member, _ := a.member.getState()
+	if service := a.member.screens.Load(); service != nil && service.member == member {
+		return service, nil
 	}
+	return nil, errNotRunning
+}
+
+func (a *api) changeSwitch(ctx context.Context, request ScreensRequest) (any, error) {
+	service, err := a.getScreenService()
+	if err != nil {
+		return nil, err
+	}
+	return service.changeSwitch(ctx, request)
+}
+
+func (a *api) listFilmChoices(context.Context, struct{}) (any, error) {
+	service, err := a.getScreenService()
+	if err != nil {
+		return nil, err
+	}
+	current, _, _ := a.member.getState()
 	choices, artworkBytes := service.library.ListChoices()
 	result := filmChoices{Choices: choices}
 	if freeBytes, err := (disk.OS{}).FreeSpace(current.OutputDirectory); err == nil && freeBytes != disk.UnknownSpace {
@@ -45,15 +63,14 @@ func (a *api) listFilmChoices(context.Context, struct{}) (any, error) {
 
 // setFilmPreference applies to the unfinished videos, subtitles and extras of films.
 func (a *api) setFilmPreference(_ context.Context, request filmPreferenceRequest) (any, error) {
-	_, member, _ := a.member.getState()
-	service := a.member.screens.Load()
-	if member == nil || service == nil {
-		return nil, errNotRunning
+	service, err := a.getScreenService()
+	if err != nil {
+		return nil, err
 	}
 	paths, err := service.library.ListPaths(request.IDs)
 	if err != nil || len(paths) == 0 {
 		return nil, err
 	}
 	defer service.library.Refresh()
-	return nil, member.SetPreference(request.Preference, paths...)
+	return nil, service.member.SetPreference(request.Preference, paths...)
 }

@@ -74,6 +74,7 @@ func mountPlayer(service *screenService, host string, logger *slog.Logger) http.
 	prefix := strings.TrimSuffix(location.Path, "/")
 	player := http.StripPrefix(prefix, member.Player())
 	files := page.Guard{}.Protect(http.StripPrefix(prefix, member.Playback()))
+	switches := service.newSwitchHandler(logger)
 	launches := &launcher{baseURL: "http://" + host + playerLaunchPrefix, targetURL: location.Path}
 	return func(response http.ResponseWriter, request *http.Request) {
 		switch path := request.URL.Path; {
@@ -86,7 +87,7 @@ func mountPlayer(service *screenService, host string, logger *slog.Logger) http.
 		case strings.HasPrefix(path, prefix+playback.FilesPrefix), strings.HasPrefix(path, prefix+playback.ReadinessPrefix):
 			files.ServeHTTP(response, request)
 		case path == prefix+"/api/"+screensMethod:
-			service.serveSwitches(response, request)
+			switches.ServeHTTP(response, request)
 		case strings.HasPrefix(path, prefix+"/"+LibraryPath):
 			http.StripPrefix(prefix, service.libraryPage).ServeHTTP(response, request)
 		default:

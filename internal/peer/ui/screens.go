@@ -3,8 +3,13 @@ package ui
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
+	"log/slog"
 	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 
@@ -12,15 +17,20 @@ import (
 	"pollen/internal/peer/dlna"
 	"pollen/internal/peer/library"
 	"pollen/internal/peer/screens"
+	"pollen/internal/platform/disk"
 	"pollen/internal/platform/page"
 	"pollen/internal/platform/wait"
 )
 
 const (
 	// LibraryPath is the library's page, relative to the player's URL and to that for other devices.
-	LibraryPath   = "library/"
-	screensMethod = "screens"
+	LibraryPath          = "library/"
+	screensMethod        = "screens"
+	controlTokenFileName = "screens.token"
 )
+
+// controlTokenPattern matches the results of rand.Text.
+var controlTokenPattern = regexp.MustCompile(`^[A-Z2-7]{26,}$`)
 
 // The names of the switches.
 const (
@@ -90,7 +100,7 @@ func (s *screenService) start() (stop func()) {
 // serveStatus tells the library's page of a broadcast. Unlike the player's status, it does not start trading the stream.
 func (s *screenService) serveStatus(response http.ResponseWriter, _ *http.Request) {
 	status := s.member.CachedStatus()
-	page.WriteJSON(response, map[string]any{"name": status.Name, "on_air": status.Live.IsOnAir, "live_message": status.Live.Message})
+	page.WriteJSON(response, map[string]any{"name": status.Name, "on_air": status.Live.IsOnAir, "live_message": status.Live.Message, "ceremony": status.Live.Ceremony})
 }
 
 // serveBrowsers serves the library and the live player below the token. The player is the
@@ -123,13 +133,25 @@ func (s *screenService) getServerName() string {
 	return cmp.Or(s.member.CachedStatus().Name, "Films") + " (Pollen)"
 }
 
-// serveSwitches is on loopback only. It refuses other users, who can read the player's token in the arguments of VLC.
-func (s *screenService) serveSwitches(response http.ResponseWriter, request *http.Request) {
-	if request.Method != http.MethodPost || !page.IsLoopback(request.Host) || page.IsFromAnotherUser(request) {
-		http.Error(response, "only the user who started Pollen can share its films", http.StatusForbidden)
-		return
+// newSwitchHandler serves "pollen screens". The player's token does not suffice, because it is pasted into other programs.
+func (s *screenService) newSwitchHandler(logger *slog.Logger) http.Handler {
+	token, err := readControlToken(s.member.StateDirectory())
+	if err != nil {
+		token = rand.Text()
+		if err := os.WriteFile(filepath.Join(s.member.StateDirectory(), controlTokenFileName), []byte(token), 0o600); err != nil {
+			logger.Warn(`"pollen screens" will not work until the next start`, "error", err)
+		}
 	}
-	adaptMethod(s.changeSwitch)(response, request)
+	return page.Guard{}.Protect(requireToken(token, adaptMethod(s.changeSwitch)))
+}
+
+func readControlToken(stateDirectory string) (string, error) {
+	path := filepath.Join(stateDirectory, controlTokenFileName)
+	token, err := disk.ReadFile(disk.OS{}, path, maxProfileFileSize)
+	if err == nil && !controlTokenPattern.Match(token) {
+		err = fmt.Errorf("%s does not hold a token; restart the member", path)
+	}
+	return string(token), err
 }
 
 func (s *screenService) changeSwitch(_ context.Context, request ScreensRequest) (_ any, err error) {
@@ -167,8 +189,11 @@ func (s *screenService) describeSwitch(name string) SwitchStatus {
 	return described
 }
 
-// RequestScreens sends request to the member with playerURL.
-func RequestScreens(ctx context.Context, playerURL string, request ScreensRequest) (status ScreensStatus, err error) {
-	err = requestJSON(ctx, http.MethodPost, playerURL+"api/"+screensMethod, request, &status)
+// RequestScreens sends request to the member that runs in stateDirectory, with playerURL.
+func RequestScreens(ctx context.Context, stateDirectory, playerURL string, request ScreensRequest) (status ScreensStatus, err error) {
+	token, err := readControlToken(stateDirectory)
+	if err == nil {
+		err = requestJSON(ctx, http.MethodPost, playerURL+"api/"+screensMethod, token, request, &status)
+	}
 	return status, err
 }

@@ -96,6 +96,9 @@ func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
 	}
 	pollContext, stopPolling := context.WithCancel(ctx)
 	var poller sync.WaitGroup
+	if m.swarm.plan.OpensLibrary {
+		poller.Go(func() { m.browseLibrary(pollContext, node) })
+	}
 	poller.Go(func() {
 		for processStart, checkedCount := time.Now(), 0; wait.Sleep(pollContext, pollInterval); {
 			checkedCount = m.checkRevocations(node, processStart, checkedCount)

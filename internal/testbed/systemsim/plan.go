@@ -38,6 +38,8 @@ type Plan struct {
 	Stream *StreamPlan
 	// SharesFirstServer runs the first origin and the first coordinator as "pollen serve" does.
 	SharesFirstServer bool
+	// OpensLibrary makes every member list its films.
+	OpensLibrary bool
 	// PutsFilesFirst makes every file choice store.PreferFirst.
 	PutsFilesFirst bool
 	// PlaysFiles makes every member read its files as a player does.

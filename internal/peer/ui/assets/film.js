@@ -46,6 +46,8 @@ const markup = `
     </div>
   </dialog>`;
 
+const mustWait = (readiness) => readiness?.state === "waiting" || Boolean(readiness?.awaits_index);
+
 const joinFacts = (...facts) => facts.filter(Boolean).join(" · ");
 
 // createFilmDialog takes controls only on the member's own page: setPreference(id, preference) and openFile(path).
@@ -89,6 +91,7 @@ export function createFilmDialog({ getBaseURL, controls, onChange }) {
     if (!readiness) return "";
     if (readiness instanceof RequestError) return `${readiness.message.trim()}.`;
     if (player.isActive && readiness.state !== "paused" && readiness.state !== "waiting") return "";
+    if (readiness.awaits_index) return awaitedStart === undefined ? "You can watch it before it has arrived." : "Getting the start of the film…";
     return awaitedStart === undefined ? readiness.text : `${readiness.text}. It starts by itself.`;
   }
 
@@ -131,7 +134,7 @@ export function createFilmDialog({ getBaseURL, controls, onChange }) {
       awaitedStart = undefined;
       player.stop();
     } else if (readiness?.state) {
-      if (awaitedStart !== undefined && readiness.state !== "waiting") startPlayer(awaitedStart);
+      if (awaitedStart !== undefined && !mustWait(readiness)) startPlayer(awaitedStart);
       player.recover();
     }
     renderDescription();
@@ -152,7 +155,7 @@ export function createFilmDialog({ getBaseURL, controls, onChange }) {
   // A phone starts a film with sound only during a tap, so one that is ready starts before any request.
   function requestStart(seconds) {
     showError("");
-    if (awaitedStart === undefined && readiness?.state === "waiting") awaitedStart = seconds;
+    if (awaitedStart === undefined && mustWait(readiness)) awaitedStart = seconds;
     else startPlayer(awaitedStart ?? seconds);
     renderControls();
     return refreshFilm();

@@ -2,7 +2,7 @@
 
 import { mountFilms } from "./films.js";
 import { formatSize } from "./format.js";
-import { callMethod, createElement, fetchJSON, getElement, handleEvent, ignoreRequestError, isViewShown, setTexts } from "./page.js";
+import { callMethod, createElement, getElement, handleEvent, ignoreRequestError, isViewShown, setTexts } from "./page.js";
 
 const refreshMilliseconds = 2000;
 // That many IDs fit in one request.
@@ -79,14 +79,12 @@ function renderSwitches({ browser, dlna }) {
   });
 }
 
-const requestScreens = (request) => fetchJSON(`${playerURL}api/screens`, { method: "POST", body: JSON.stringify(request) });
-
 // A switch shows the program's state, so it stays as it was after a refusal.
 let pendingChangeCount = 0;
 async function changeSwitch(name, action) {
   pendingChangeCount++;
   try {
-    await requestScreens({ switch: name, action });
+    await callMethod("screens", { switch: name, action });
   } finally {
     pendingChangeCount--;
     await refreshSwitches();
@@ -94,7 +92,7 @@ async function changeSwitch(name, action) {
 }
 
 async function refreshSwitches() {
-  const status = playerURL && await requestScreens({}).catch(ignoreRequestError);
+  const status = await callMethod("screens").catch(ignoreRequestError);
   getElement("share").hidden = !status;
   if (status && pendingChangeCount === 0) renderSwitches(status);
 }

@@ -15,6 +15,7 @@ export function renderPoster(poster, { title, poster_url }, baseURL) {
   const hash = [...title].reduce((sum, character) => Math.imul(sum ^ character.codePointAt(0), 16777619) >>> 0, 2166136261);
   poster.style.setProperty("--hue", hash % 360);
   poster.style.setProperty("--shift", `${15 + ((hash >>> 9) % 70)}%`);
+  poster.style.setProperty("--word-length", Math.max(...title.split(" ").map((word) => word.length)));
   label.textContent = title;
   const source = poster_url ? baseURL + poster_url : "";
   if (source === (image.dataset.source ?? "")) return;

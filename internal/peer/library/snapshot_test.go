@@ -1,0 +1,84 @@
+package library
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"pollen/internal/peer"
+	"pollen/internal/peer/playback"
+	"pollen/internal/peer/store"
+	"pollen/internal/protocol/catalog"
+)
+
+// listedMember has file lists, but no contents.
+type listedMember struct {
+	packs    []peer.PackListing
+	playback playback.Library
+}
+
+func (m *listedMember) ListPacks() []peer.PackListing { return m.packs }
+func (m *listedMember) RequestFileTables()            {}
+func (m *listedMember) Playback() *playback.Library   { return &m.playback }
+
+func newListing(pack catalog.Pack, files ...store.FileProgress) peer.PackListing {
+	return peer.PackListing{Pack: pack, ListFiles: func() []store.FileProgress { return slices.Clone(files) }}
+}
+
+func listVideoPaths(scope Scope, packs ...peer.PackListing) (paths []string) {
+	for _, film := range New(&listedMember{packs: packs}).ListFilms(scope) {
+		paths = append(paths, film.Video.Path)
+	}
+	return paths
+}
+
+func TestListingOmitsWhatMustNotBeSeen(t *testing.T) {
+	public := newListing(catalog.Pack{}, store.FileProgress{Path: "Film 10.mp4"}, store.FileProgress{Path: "film 9.mp4"},
+		store.FileProgress{Path: "Held.mp4", IsEmbargoed: true}, store.FileProgress{Path: "Taken.mp4", IsTakenDown: true, IsReady: true})
+	jury := newListing(catalog.Pack{Name: "Jury", Group: "jury"}, store.FileProgress{Path: "Jury/A.mp4"})
+	for scope, expected := range map[Scope][]string{AllPacks: {"film 9.mp4", "Film 10.mp4", "Jury/A.mp4"}, PublicPacks: {"film 9.mp4", "Film 10.mp4"}} {
+		if actual := listVideoPaths(scope, public, jury); !slices.Equal(actual, expected) {
+			t.Errorf("scope %d: actual %q, expected %q", scope, actual, expected)
+		}
+	}
+}
+
+func TestFullFilmsReplaceTheSmallOnesOneByOne(t *testing.T) {
+	full := newListing(catalog.Pack{}, store.FileProgress{Path: "A.mkv", IsReady: true}, store.FileProgress{Path: "B.mkv"}, store.FileProgress{Path: "C.mkv"})
+	small := newListing(catalog.Pack{Name: "Small", Edition: &catalog.Edition{}},
+		store.FileProgress{Path: "Small/A.mp4", IsReady: true}, store.FileProgress{Path: "Small/B.mp4", IsReady: true}, store.FileProgress{Path: "Small/C.mp4"})
+	preferred := small
+	preferred.IsPreferredEdition = true
+	for name, test := range map[string]struct {
+		edition, full peer.PackListing
+		expected      []string
+	}{
+		"preferred":     {preferred, full, []string{"A.mkv", "Small/B.mp4", "Small/C.mp4"}},
+		"declined":      {small, full, []string{"A.mkv", "Small/B.mp4", "C.mkv"}},
+		"no full table": {preferred, newListing(catalog.Pack{}), []string{"Small/A.mp4", "Small/B.mp4", "Small/C.mp4"}},
+	} {
+		if actual := listVideoPaths(PublicPacks, test.edition, test.full); !slices.Equal(actual, test.expected) {
+			t.Errorf("%s: actual %q, expected %q", name, actual, test.expected)
+		}
+	}
+	paths, err := New(&listedMember{packs: []peer.PackListing{preferred, full}}).ListPaths([]string{computeID("C.mkv")})
+	if expected := []string{"Small/C.mp4", "C.mkv"}; err != nil || !slices.Equal(paths, expected) {
+		t.Errorf("the files of a choice: actual %q, %v, expected %q", paths, err, expected)
+	}
+}
+
+func BenchmarkSnapshot(b *testing.B) {
+	for _, fileCount := range []int{6000, 60_000} {
+		var files []store.FileProgress
+		for index := range fileCount {
+			name := []string{"film.mp4", "en.srt", "movie.nfo", "poster.jpg"}[index%4]
+			files = append(files, store.FileProgress{Path: fmt.Sprintf("Film %d (2024)/%s", index/4, name)})
+		}
+		library := New(&listedMember{packs: []peer.PackListing{newListing(catalog.Pack{}, files...)}})
+		b.Run(fmt.Sprint(fileCount), func(b *testing.B) {
+			for b.Loop() {
+				library.Refresh()
+			}
+		})
+	}
+}
