@@ -1,5 +1,7 @@
 # The policy of uneven swaps
 
+The introductions and the piece size still stand. [Learned hours](learned-hours.md) replaced the assumed nights and the tickets.
+
 ## Problem
 
 On `households` 86.6% complete one for one. The aim was 92%, with at most 10% extra from a donor, 200 kB of coordinator egress for

@@ -1,0 +1,1 @@
+# Learning members' hours
