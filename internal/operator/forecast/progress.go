@@ -84,5 +84,9 @@ func (m *PendingMember) buildTrader(header *manifest.Header, first time.Duration
 		cursor = start.Sub(header.Published) + length
 	}
 	member.Downtime = append(member.Downtime, scenario.Interval{Start: cursor, End: scenario.Never})
-	return &trader{Member: member, route: wire.Route{Reachability: m.Reachability}, firstPiece: member.Arrival, swapRate: m.Rate}
+	route := wire.Route{Reachability: m.Reachability}
+	if route.Reachability >= wire.ReachabilityCount { // A later release may have more.
+		route.Reachability = wire.Restricted
+	}
+	return &trader{Member: member, route: route, firstPiece: member.Arrival, swapRate: m.Rate}
 }

@@ -14,8 +14,12 @@ import (
 	"pollen/internal/testbed/scenario"
 )
 
-// maxUnevenRoundCount bounds the time of a forecast. It covers four weeks.
-const maxUnevenRoundCount = 20_160
+const (
+	// maxUnevenRoundCount bounds the time of a forecast. It covers four weeks.
+	maxUnevenRoundCount = 20_160
+	// A member revises its terms at most maxRevisionCount times, and whenever it comes online.
+	maxRevisionCount = 400
+)
 
 // trader is a sampled member's download. Times are offsets from the publication.
 type trader struct {
@@ -27,7 +31,8 @@ type trader struct {
 	// What the member gives and takes in uneven swaps beyond one for one, and what it may give in all.
 	donatedBytes, extraBytes, capBytes float64
 	// isFinished is set once the rounds of uneven swaps have seen the member complete.
-	isFinished bool
+	isFinished   bool
+	nextRevision time.Duration
 }
 
 func (t *trader) computeTradingTime(now time.Duration) time.Duration {
@@ -85,8 +90,13 @@ func (r *unevenRun) runRounds(first, start time.Duration) {
 		if round%roundsPerUpdate == 0 {
 			for _, t := range r.traders {
 				var terms wire.UnevenTerms
-				if r.recordHours(t, now) && now >= start {
-					terms = r.computeTerms(t, now)
+				switch isTrading := r.recordHours(t, now) && now >= start; {
+				case isTrading && now >= t.nextRevision:
+					terms, t.nextRevision = r.computeTerms(t, now), now+(window-start)/maxRevisionCount
+				case !isTrading && t.nextRevision > 0:
+					t.nextRevision = 0
+				default:
+					continue
 				}
 				terms.Content, terms.HourlyCount = content, min(terms.HourlyCount, uint32(uneven.MaxHourlyCount/r.weight))
 				scheduler.SetTerms(t.ID(), t.route, terms)
