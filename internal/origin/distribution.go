@@ -48,6 +48,7 @@ type distribution struct {
 	log        *deliveryLog
 	pacer      *rate.Limiter // in pieces
 	buffers    sync.Pool     // of *[]byte, one piece each
+	seedReads  chan struct{} // a semaphore
 	errorLog   rate.Sometimes
 	wake       wait.Signal
 	cancel     context.CancelFunc
@@ -90,7 +91,7 @@ func startDistribution(o *Origin, current *catalog.Catalog, pack catalog.Pack, s
 	d := &distribution{
 		source: source, header: source.Header(), content: wire.ContentID(source.Header().ContentID()),
 		limiter: o.limiter, computeRemainingEgress: o.computeRemainingEgress, counters: &o.counters, logger: o.config.Logger,
-		log: log, pacer: rate.NewLimiter(1, 1),
+		log: log, pacer: rate.NewLimiter(1, 1), seedReads: make(chan struct{}, maxSeedReadCount),
 		buffers:  sync.Pool{New: func() any { return new(make([]byte, policy.PieceSize)) }},
 		errorLog: rate.Sometimes{Interval: errorLogInterval}, wake: wait.NewSignal(), cancel: cancel,
 		superSeeder: superseed.NewSeeder(policy, o.config.Host.NewRandom()),

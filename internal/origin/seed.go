@@ -10,6 +10,9 @@ import (
 	"pollen/internal/transport"
 )
 
+// maxSeedReadCount bounds the pieces in memory while a flash crowd waits for a slow disk.
+const maxSeedReadCount = 16
+
 // serveSeed answers a member that starts entry swaps.
 func (o *Origin) serveSeed(conn *transport.Conn, request *wire.SeedRequest) error {
 	d, remote := o.findDistribution(request.Content), conn.Remote()
@@ -27,6 +30,8 @@ func (d *distribution) buildSeed(member identity.MemberID, piece int) *wire.Seed
 	if !isGranted || isWithdrawn || d.header.CountFragments(piece) == 0 {
 		return &wire.Seed{IsRefused: !isGranted}
 	}
+	d.seedReads <- struct{}{}
+	defer func() { <-d.seedReads }()
 	buffer, _ := d.buffers.Get().(*[]byte)
 	defer d.buffers.Put(buffer)
 	proof, data, err := d.readPiece(piece, *buffer)

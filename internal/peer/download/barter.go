@@ -10,6 +10,9 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
+// maxAcceptedCount bounds how long a partner that never delivers can keep a piece reserved.
+const maxAcceptedCount = 3
+
 // leg is one session's part in a barter (package entry). Both sides have one, from the newcomer's proposal on.
 type leg struct {
 	// taken is the piece whose fragments this side takes. It is reserved unless the leg is a newcomer's.
@@ -19,7 +22,13 @@ type leg struct {
 	isAccepted bool
 	// swapCount of fragmentCount swaps are requested. takenOffset is 1 for the piece of the seed.
 	swapCount, fragmentCount, takenOffset int
-	deadline                              time.Time
+	start                                 time.Time
+}
+
+// isOver reports whether the leg is overdue, or the newcomer's partner has its piece or lacks no other.
+func (l *leg) isOver(now time.Time, missingCount int) bool {
+	isOverdue := now.Sub(l.start) > entry.ComputeTimeout(l.swapCount)
+	return isOverdue || l.given == nil && (l.taken.isWritten.Load() || missingCount == 0)
 }
 
 // IsBartering implements trade.BarteringPartner.
@@ -80,12 +89,14 @@ func (l *leg) getSoldPiece() int {
 func (p *partner) acceptProposal(piece int) bool {
 	s := p.swarm
 	fragmentCount := s.config.Header.CountFragments(piece)
-	isNewcomer := p.leg == nil && p.stats.IsNewPair && p.holdings.Count() == 0
+	isNewcomer := p.leg == nil && p.stats.IsNewPair && p.holdings.Count() == 0 && p.acceptedCount < maxAcceptedCount
+	canWait := piece >= s.config.Header.TablePieceCount() && !s.urgency.pieces.Has(piece) && !s.picker.HeldOrSkipped().Has(piece)
 	hasRoom := s.isTrading() && !s.storeStatus.IsImporting && entry.MayAccept(s.picker.MissingCount(), s.countLegs())
-	if !isNewcomer || !hasRoom || fragmentCount == 0 || s.picker.HeldOrSkipped().Has(piece) || !s.picker.Reserve(piece) {
+	if !isNewcomer || !hasRoom || !canWait || fragmentCount == 0 || !s.picker.Reserve(piece) {
 		return false
 	}
-	p.leg = &leg{taken: s.newCollection(piece), isAccepted: true, fragmentCount: fragmentCount, deadline: time.Now().Add(entry.ComputeTimeout(fragmentCount))}
+	p.acceptedCount++
+	p.leg = &leg{taken: s.newCollection(piece), isAccepted: true, fragmentCount: fragmentCount, start: time.Now()}
 	return true
 }
 
@@ -124,7 +135,7 @@ func (s *swarm) releaseCollection(c *collection) {
 // planBarters ends the legs that are finished or overdue, and advances this member's own barter.
 func (s *swarm) planBarters(now time.Time) {
 	for _, p := range s.partners {
-		if l := p.leg; l != nil && (now.After(l.deadline) || l.given == nil && l.taken.isWritten.Load()) {
+		if p.leg != nil && p.leg.isOver(now, s.picker.MissingCount()) {
 			p.endLeg()
 		}
 	}

@@ -77,8 +77,7 @@ func (s *swarm) proposeBarter(now time.Time) {
 		p, fragmentCount := candidates[plan.Partners[side]], s.config.Header.CountFragments(piece)
 		s.picker.Reserve(piece)
 		b.partners[side], p.leg = p, &leg{
-			taken: b.collections[side], given: b.collections[1-side], fragmentCount: fragmentCount, takenOffset: side,
-			deadline: now.Add(entry.ComputeTimeout(fragmentCount)),
+			taken: b.collections[side], given: b.collections[1-side], fragmentCount: fragmentCount, takenOffset: side, start: now,
 		}
 		p.announceBarter(barterProposed, plan.Pieces[1-side])
 	}

@@ -28,6 +28,7 @@ type partner struct {
 	isDeferred   bool // the last Pick left the missing pieces to faster partners
 
 	leg           *leg // nil unless the session is part of a barter
+	acceptedCount int  // proposals
 	barterSignals []byte
 	proposalTime  time.Time // before which no barter is proposed
 
@@ -138,7 +139,7 @@ func (p *partner) updateRecord(now time.Time) {
 	if p.holdings != nil {
 		p.record.SetNeed(p.swarm.picker.Held().Len()-p.holdings.Count(), tradable)
 	}
-	p.swarm.partnerSet.Observe(now, p.record, tradable && p.mayAgreeSwap() || p.leg != nil, p.stats.ReceivedBytes)
+	p.swarm.partnerSet.Observe(now, p.record, tradable && p.mayAgreeSwap(), p.stats.ReceivedBytes)
 }
 
 // mayAgreeSwap reports whether the quota and the reserve permit another swap.

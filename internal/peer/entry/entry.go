@@ -24,7 +24,7 @@ const (
 	// minMissingCount keeps a member from waiting for a newcomer to deliver one of its last pieces.
 	minMissingCount = 4 * MaxNewcomerCount
 
-	// SetupTimeout is for the seed. A barter may take that, plus fragmentTimeout for each fragment of a piece.
+	// SetupTimeout is for the seed. A barter may take that, plus fragmentTimeout for each fragment so far.
 	SetupTimeout    = 20 * time.Second
 	fragmentTimeout = 4 * time.Second
 
@@ -94,7 +94,7 @@ func MayAccept(missingCount, newcomerCount int) bool {
 	return missingCount >= minMissingCount && newcomerCount < MaxNewcomerCount
 }
 
-// ComputeTimeout returns the time from a proposal after which each side gives up a barter that has fragmentCount fragments.
+// ComputeTimeout returns the time from a proposal after which each side gives up a barter in which it has requested fragmentCount fragments.
 func ComputeTimeout(fragmentCount int) time.Duration {
 	return SetupTimeout + time.Duration(fragmentCount)*fragmentTimeout
 }

@@ -30,7 +30,7 @@ func (s *swarm) observePartners(m *member) {
 	}
 	m.meanRate += (m.swapBytes/s.step.Seconds() - m.meanRate) * min(1, float64(s.step)/float64(m.partners.Timers().Rotation))
 	for _, l := range m.links {
-		m.partners.Observe(now, l.record, len(l.queue) > 0 || !l.isDrained || l.barter != nil, int64(l.receivedBytes))
+		m.partners.Observe(now, l.record, len(l.queue) > 0 || !l.isDrained, int64(l.receivedBytes))
 	}
 	packSize := int64(s.plan.Scenario.Pack.Size)
 	m.partners.UpdateQuota(now, partners.QuotaTerms{
