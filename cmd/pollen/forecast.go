@@ -26,6 +26,7 @@ type forecastOptions struct {
 	audiencePath string
 	packName     string
 	packSize     config.Size
+	editionSize  config.Size
 	memberCount  int
 	deadline     config.Duration
 	budget       config.Budget
@@ -50,6 +51,7 @@ func newForecastCommand() *cobra.Command {
 	flags.StringVar(&options.audiencePath, "audience", "", "TOML `file` with the members' links, arrivals and offline hours (default: DIR/"+forecast.AudienceFileName+", or households)")
 	flags.StringVar(&options.packName, "pack", "", "`name` of the pack to which --size, --members and --deadline apply")
 	flags.Var(&options.packSize, "size", "pack size, instead of the published pack's")
+	flags.Var(&options.editionSize, "edition-size", "size of the pack's smaller edition (default: the published one's, or a quarter of the pack)")
 	flags.IntVar(&options.memberCount, "members", 0, "member `count`, instead of the number invited")
 	flags.Var(&options.deadline, "deadline", "time allowed, instead of what remains of the published deadline")
 	flags.Var(&options.budget, "budget", "egress budget, instead of the one in pollen.toml")
@@ -165,7 +167,7 @@ func (o *forecastOptions) planPacks(directory *operator.Directory) (packs []plan
 	if err != nil {
 		return nil, err
 	}
-	for _, pack := range directory.Catalog().ListPacks() {
+	for _, pack := range directory.Catalog().ListFullPacks() {
 		if release, err := new(forecastOptions).describeRelease(directory, pack); err == nil && pack.Name != selected.Name {
 			packs = append(packs, plannedPack{pack, release})
 		}
@@ -201,6 +203,10 @@ func (o *forecastOptions) describeRelease(directory *operator.Directory, pack ca
 			release.PackSize, release.PieceSize = header.TotalSize, header.PieceSize
 		}
 	}
+	if edition, _ := directory.Catalog().FindEdition(pack.Name); edition.Manifest.TotalSize < release.PackSize {
+		release.EditionSize = edition.Manifest.TotalSize
+	}
+	release.EditionSize = cmp.Or(int64(o.editionSize), release.EditionSize)
 	release.Deadline = cmp.Or(time.Duration(o.deadline), release.Deadline)
 	release.EgressLimit = int64(directory.Config.ComputeEgressLimit())
 	switch {
@@ -208,6 +214,8 @@ func (o *forecastOptions) describeRelease(directory *operator.Directory, pack ca
 		return release, fmt.Errorf("no published pack has the name %q; give another with --pack, or give --size", pack.Name)
 	case release.PackSize <= 0:
 		return release, fmt.Errorf("%w, or give --size", operator.ErrNoPack)
+	case release.EditionSize >= release.PackSize:
+		return release, fmt.Errorf("--edition-size is %v, expected less than the pack's %v", o.editionSize, config.Size(release.PackSize))
 	case release.MemberCount <= 0 || release.MemberCount > operator.MaxMemberCount:
 		return release, fmt.Errorf(`the member count is %d, expected 1 to %d; run "pollen invite" or give --members`,
 			release.MemberCount, operator.MaxMemberCount)

@@ -141,11 +141,12 @@ func (p *Peer) planEdition(full packProgress, published catalog.Pack, earlierByt
 func (p *Peer) needsEdition(full packProgress, published catalog.Pack, earlierBytes int64) bool {
 	hours := p.describeHours()
 	prospect := edition.Prospect{
-		FullBytes: full.countMissingBytes(), EditionBytes: published.Manifest.TotalSize, EarlierBytes: earlierBytes,
-		Outlook: hours.Predict(time.Now(), full.Manifest.Deadline), HasBegun: full.edition != nil,
+		FullBytes: full.countMissingBytes(), EarlierBytes: earlierBytes, HasUnevenSwaps: p.getCatalog().DonorPercent > 0,
+		EditionBytes: edition.EstimateMissingBytes(published.Manifest.TotalSize, full.countMissingBytes(), full.Manifest.TotalSize),
+		Outlook:      hours.Predict(time.Now(), full.Manifest.Deadline), HasBegun: full.edition != nil,
 	}
 	if full.edition != nil {
-		prospect.EditionBytes = full.edition.countMissingBytes()
+		prospect.EditionBytes = min(prospect.EditionBytes, full.edition.countMissingBytes())
 	}
 	if capacity := p.endpoint.Uplink().Rate(); capacity > 0 && (prospect.HasBegun || full.SwapRate > 0) {
 		prospect.Rate = max(capacity, full.SwapRate)

@@ -65,7 +65,7 @@ func (d plannedDownload) addOtherPacks(progress *demand.Progress) {
 	for _, state := range states {
 		switch {
 		case state.download == d.Download:
-			isLater = true
+			isLater, progress.IsEdition = true, state.published.IsEdition()
 		case state.download == nil || state.published.IsEdition():
 		case isLater:
 			if pack := (packProgress{Pack: state.published, Status: state.download.Status()}); pack.NeedsPieces && pack.countMissingBytes() > 0 {

@@ -51,6 +51,7 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 	for writtenState, isRefreshDue := "", false; ; {
 		current, packs := p.observePacks()
 		p.planEditions(current, packs)
+		p.hurryOrderedFiles()
 		status := p.buildStatus(current, packs)
 		p.endpoint.Uplink().SetRequiredRate(computeUrgentRate(status))
 		if p.config.ExitOnComplete && p.isReadyToExit(status) {

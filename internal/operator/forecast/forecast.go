@@ -38,6 +38,8 @@ const (
 // Release holds the operator's choices. Sizes are in bytes and rates in bytes per second.
 type Release struct {
 	PackSize int64
+	// EditionSize is zero without a smaller edition.
+	EditionSize int64
 	// PieceSize is zero for the size that publishing would choose.
 	PieceSize   int
 	MemberCount int
@@ -83,7 +85,10 @@ type Forecast struct {
 	ExceedsTotal bool     `json:"exceeds_total"`
 	Classes      []Group  `json:"classes"`
 	Remedies     []Remedy `json:"remedies"`
+	// Edition is nil if the Release has none, and none is suggested.
+	Edition *Edition `json:"edition,omitempty"`
 
+	model        *model
 	firstCopyEnd time.Duration
 }
 
@@ -107,6 +112,9 @@ func ComputeForTarget(release Release, audience *scenario.Scenario, targetShare 
 	result := evaluateRelease(release, *audience)
 	if result.Remedies = []Remedy{}; result.CompleteShare < targetShare {
 		result.Remedies = findRemedies(release, audience, &result)
+	}
+	if release.EditionSize > 0 || result.CompleteShare < targetShare {
+		result.Edition = result.model.evaluateEdition(result.CompleteShare)
 	}
 	return result
 }
@@ -162,7 +170,7 @@ func evaluateRelease(release Release, audience scenario.Scenario) Forecast {
 		EgressBytes: config.Size(egressBytes), Cost: report.Figure(egressBytes / 1e9 * release.CostPerGB),
 		ExceedsTotal:  release.EgressLimit > 0 && egressBytes > float64(release.EgressLimit-release.SpentEgress),
 		MatchedCopies: report.Figure(matchedBytes / packSize), MatchedLimitBytes: config.Size(matchedLimit), MatchedLimitCost: report.Figure(matchedLimit / 1e9 * release.CostPerGB),
-		firstCopyEnd: m.firstCopyEnd,
+		firstCopyEnd: m.firstCopyEnd, model: &m,
 	}
 	for class, link := range audience.Links {
 		result.Classes = append(result.Classes, m.summarizeGroup(link.Name, func(member *scenario.Member) bool { return member.Class == class }))

@@ -64,6 +64,7 @@ func (f *Forecast) PrintSummary(output io.Writer, release Release) error {
 }
 
 func (f *Forecast) printRemedies(table io.Writer, release Release) {
+	f.Edition.print(table)
 	if len(f.Remedies) > 0 {
 		fmt.Fprint(table, "\nchange\tfinish\tegress\tcost\n")
 	}

@@ -57,6 +57,8 @@ type Progress struct {
 	MayUploadFaster bool
 	// IsViewer reports that a live stream goes before the pack on the uplink.
 	IsViewer bool
+	// IsEdition reports that the pack is a smaller edition, which is only there to meet the deadline.
+	IsEdition bool
 	// Lag is the latest result of LagMeter.MeasureLag.
 	Lag Lag
 	// HasDeltaBase reports that an earlier version may have blocks of missing pieces.

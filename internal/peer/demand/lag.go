@@ -87,7 +87,8 @@ func (m *LagMeter) MeasureLag(now time.Time, header *manifest.Header, progress P
 	if isIdle {
 		lag.DeadlineCount = computeLag(progress, missingCount, m.deadlineCount)
 	}
-	if progress.MatchedShare*budgetRate*duration.Seconds()*linkPlanAudienceDivisor >= float64(progress.MemberCount)*float64(header.TotalSize) {
+	isAudienceSmall := progress.MatchedShare*budgetRate*duration.Seconds()*linkPlanAudienceDivisor >= float64(progress.MemberCount)*float64(header.TotalSize)
+	if isAudienceSmall && !progress.IsEdition {
 		lag.PieceCount, lag.SlowCount = computeLag(progress, missingCount, m.fastCount), computeLag(progress, missingCount, m.slowCount)
 	}
 	lag.PieceCount = max(lag.PieceCount, lag.DeadlineCount)

@@ -23,6 +23,7 @@ func newHandler(a *api, token string) http.Handler {
 	methods.Handle("/api/join", adaptMethod(a.joinSwarm))
 	methods.Handle("/api/location", a.requireMembership(adaptMethod(a.setLocation)))
 	methods.Handle("/api/locate", a.requireMembership(adaptMethod(a.locateFiles)))
+	methods.Handle("/api/edition", adaptMethod(a.setEditionChoice))
 	methods.Handle("/api/delete-copies", adaptMethod(a.deleteCopies))
 	methods.Handle("/api/forget-directories", adaptMethod(a.forgetDirectories))
 	methods.Handle("/api/download-again", adaptMethod(a.downloadAgain))

@@ -37,6 +37,7 @@ type outlook struct {
 	EditedFiles string   `json:"edited_files"`
 	Takedown    string   `json:"takedown"`
 	Embargo     string   `json:"embargo"`
+	Edition     string   `json:"edition"`
 	Donations   string   `json:"donations"`
 }
 
@@ -54,7 +55,7 @@ func buildOutlook(status peer.Status, chosen preferences, failure error) outlook
 			strings.Join(status.EditedFiles, ", "))
 	}
 	result.Takedown = describeTakedown(status)
-	result.Embargo = describeEmbargo(status)
+	result.Embargo, result.Edition = describeEmbargo(status), describeEditions(status.Editions)
 	if status.DonorCapBytes > 0 && status.DeclinesDonation {
 		result.Donations = fmt.Sprintf("The organizer lets fast computers help slow ones, and you have chosen not to give. You have given %s extra and received %s extra.",
 			units.FormatSize(status.DonatedBytes), units.FormatSize(status.DonationReceivedBytes))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pollen/internal/protocol/presence"
+	"pollen/internal/protocol/uneven"
 )
 
 // Choice is a member's setting for the editions of all packs. The zero value is ChoiceAuto. It is a flag value and JSON text.
@@ -47,6 +48,14 @@ func (c Choice) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (c *Choice) UnmarshalText(text []byte) error { return c.Set(string(text)) }
 
+// journal/smaller-edition.md has the measurements behind these values.
+const (
+	// minFullChance is the probability of finishing the full pack in time from which a member stays with it.
+	minFullChance = 1.0 / 3
+	// timeMargin is the factor by which the least online time that a member expects must exceed what the edition needs.
+	timeMargin = 1.25
+)
+
 // Prospect is what a member knows when it decides between a full pack and its edition.
 type Prospect struct {
 	// Rate is what one-for-one swaps can bring, in bytes per second online. It is zero if unknown.
@@ -57,9 +66,12 @@ type Prospect struct {
 	Outlook presence.Outlook
 	// HasBegun means that the member has chosen the edition before.
 	HasBegun bool
+	// HasUnevenSwaps means that donors may add to Rate for the full pack.
+	HasUnevenSwaps bool
 }
 
-// NeedsEdition reports whether the edition goes before the full pack.
+// NeedsEdition reports whether the edition goes before the full pack. A member that may still finish that waits for as long as the edition
+// is safe, because it learns its hours meanwhile, and because each whole film makes the edition smaller.
 func (p *Prospect) NeedsEdition() bool {
 	switch {
 	case p.FullBytes <= p.EditionBytes:
@@ -67,7 +79,18 @@ func (p *Prospect) NeedsEdition() bool {
 	case p.Rate == 0 || p.Outlook.FindQuantile(1) == 0:
 		return p.HasBegun
 	}
-	return p.Outlook.ComputeChance(p.computeTime(p.FullBytes)) < 0.5
+	fullTime, maxGain := p.computeTime(p.FullBytes), 1
+	if p.HasUnevenSwaps {
+		maxGain += uneven.ExtraPieceCount
+	}
+	isHopeless := p.Outlook.ComputeChance(fullTime/time.Duration(maxGain)) == 0
+	isDue := float64(p.Outlook.FindQuantile(0)) < timeMargin*float64(p.computeTime(p.EditionBytes))
+	return p.Outlook.ComputeChance(fullTime) < minFullChance && (isHopeless || isDue || p.HasBegun)
+}
+
+// EstimateMissingBytes returns how much of an edition of editionSize bytes stands for the missingBytes of a full pack of fullSize bytes.
+func EstimateMissingBytes(editionSize, missingBytes, fullSize int64) int64 {
+	return int64(float64(editionSize) * float64(missingBytes) / float64(fullSize))
 }
 
 func (p *Prospect) computeTime(missingBytes int64) time.Duration {

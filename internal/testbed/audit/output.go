@@ -73,13 +73,20 @@ func CompareOutput(outputDirectory string, expected []File) error {
 
 // CompareOutput is like the function CompareOutput. A member takes the test bed's
 // corruption of a finished file for its user's edit, so it may also have kept that version.
-func (m *Member) CompareOutput(expected []File) error {
+// The output may also have right files of the editions among packs, which a member deletes only after it has their originals.
+func (m *Member) CompareOutput(expected []File, packs ...NamedPack) error {
 	actual, err := HashDirectory(m.OutputDirectory)
 	if err != nil {
 		return err
 	}
 	if m.IsCorrupted() {
 		actual = slices.DeleteFunc(actual, func(file File) bool { return strings.Contains(file.Path, editedFileMarker) })
+	}
+	for _, pack := range packs {
+		actual = slices.DeleteFunc(actual, func(file File) bool {
+			name, isInPack := strings.CutPrefix(file.Path, pack.Name+"/")
+			return pack.IsEdition && isInPack && slices.Contains(pack.Files, File{name, file.SHA256})
+		})
 	}
 	unmatched := make(map[string]string, len(actual))
 	for _, file := range actual {

@@ -147,7 +147,7 @@ func (h *history) checkOutput() {
 		}
 	}
 	if isCurrent && !h.member.OutputVerified {
-		if err := h.member.CompareOutput(files); err != nil {
+		if err := h.member.CompareOutput(files, h.run.NamedPacks...); err != nil {
 			h.addViolation(Completion, "reported complete, but %v", err)
 			return
 		}

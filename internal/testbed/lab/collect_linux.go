@@ -108,11 +108,14 @@ func (n *node) collectOutcome(pack *manifest.Source, timing *timingReader) (repo
 	outcome.Member, outcome.Usage, outcome.Interruptions = n.member.Index, observed.Usage, m.checkpoint.state.Interruptions
 	outcome.Viewing = observed.Viewing
 	if outcome.Completion > 0 {
-		outcome.Complete = observed.IsVerified || n.describeMember().CompareOutput(m.sourceFiles) == nil
+		outcome.Complete = observed.IsVerified || n.describeMember().CompareOutput(m.sourceFiles, m.namedPacks...) == nil
 		m.checkpoint.updateNode(n.name, func(observed *nodeObservations) { observed.IsVerified = outcome.Complete })
 	}
 	if !outcome.Complete && pack != nil {
 		outcome.Progress = float64(reader.held.Count()) / float64(reader.held.Len())
+	}
+	if err := n.collectFallbacks(pack, &outcome); err != nil {
+		return report.Outcome{}, err
 	}
 	if n.member.Viewer {
 		countPlayback(&outcome, m.Plan, publications, reader.playTimes)
@@ -181,7 +184,7 @@ func (r *outcomeReader) addEvent(event trace.Event) {
 func (m *machine) describeRun() audit.Run {
 	s := m.Plan.Scenario
 	run := audit.Run{Deadline: m.Start.Add(m.Plan.Deadline()), RequireCompletion: report.IsCompletionPromised(m.Plan), Files: m.sourceFiles}
-	run.UnevenSwapsPercent = s.UnevenSwapsPercent
+	run.UnevenSwapsPercent, run.NamedPacks = s.UnevenSwapsPercent, m.namedPacks
 	run.Rescue = describeRescueLimit(m.Plan, m.Start.Add(-serverLeadTime))
 	run.Observed.Merge(m.checkpoint.state.Audit)
 	if s.HasLive() {

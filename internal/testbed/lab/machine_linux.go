@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/manifest"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/lab/network"
 	"pollen/internal/testbed/scenario"
@@ -58,7 +60,10 @@ type machine struct {
 	network     *network.Network
 	checkpoint  *checkpoint
 	sourceFiles []audit.File
-	nodes       []*node
+	// edition is nil, and namedPacks empty, in a scenario without a smaller edition.
+	edition    *manifest.Source
+	namedPacks []audit.NamedPack
+	nodes      []*node
 }
 
 // Run executes the machine's part of the scenario and audits it. The process
@@ -129,7 +134,7 @@ func (m *machine) prepareRun(ctx context.Context) (err error) {
 	if m.sourceFiles, err = audit.HashDirectory(m.getSourceDirectory()); err != nil {
 		return err
 	}
-	if err := m.createNodes(); err != nil {
+	if err := cmp.Or(m.openEdition(), m.createNodes()); err != nil {
 		return err
 	}
 	if err := m.mountHostsFile(); err != nil {

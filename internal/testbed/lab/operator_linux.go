@@ -45,7 +45,10 @@ func (m *machine) createOperatorDirectory(ctx context.Context) error {
 	_, err = directory.PublishPack(ctx, m.buildPackOptions(), m.getSourceDirectory(), manifest.BuildOptions{
 		PieceSize: int(s.Pack.PieceSize), Published: m.Start, Deadline: m.Start.Add(m.Plan.Deadline()),
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return m.publishEdition(ctx, directory)
 }
 
 func (m *machine) listAddresses(role scenario.Role) []string {
@@ -58,11 +61,18 @@ func (m *machine) listAddresses(role scenario.Role) []string {
 
 // writePack fills directory with the scenario's files of seeded random bytes.
 func writePack(ctx context.Context, directory string, s *scenario.Scenario) error {
-	if err := os.MkdirAll(directory, 0o755); err != nil || !s.HasPack() {
+	if !s.HasPack() {
+		return os.MkdirAll(directory, 0o755)
+	}
+	return writeFiles(ctx, directory, s.DrawFiles(), s.NewSource("pack"))
+}
+
+// writeFiles fills directory with files, whose contents it reads from source.
+func writeFiles(ctx context.Context, directory string, files []manifest.File, source io.Reader) error {
+	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return err
 	}
-	source := s.NewSource("pack")
-	for _, drawn := range s.DrawFiles() {
+	for _, drawn := range files {
 		file, err := os.Create(filepath.Join(directory, drawn.Path))
 		if err != nil {
 			return err

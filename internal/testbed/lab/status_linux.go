@@ -70,7 +70,7 @@ func (n *node) inspectMember(ctx context.Context, process *os.Process) {
 	// A viewer stays after its completion, so each process's claim is verified once.
 	if isComplete && n.verifiedProcess != process {
 		n.verifiedProcess = process
-		if err := n.describeMember().CompareOutput(n.machine.sourceFiles); err != nil {
+		if err := n.describeMember().CompareOutput(n.machine.sourceFiles, n.machine.namedPacks...); err != nil {
 			result.AddViolation(audit.Completion, `"pollen status" reported member %d complete, but %v`, n.member.ID(), err)
 		}
 	}

@@ -39,6 +39,16 @@ func (s *Scenario) DrawFiles() []manifest.File {
 	return files
 }
 
+// DrawEditionFiles returns the files of the smaller edition, of which none is larger than its original.
+func (s *Scenario) DrawEditionFiles() []manifest.File {
+	files, offset := s.DrawFiles(), int64(0)
+	for index, original := range files {
+		size := max(int64(float64(original.Size)*float64(s.Pack.EditionSize)/float64(s.Pack.Size)), 1)
+		files[index].Size, files[index].Offset, offset = size, offset, offset+size
+	}
+	return files
+}
+
 // ListOrder returns the order that the operator publishes.
 func (p Pack) ListOrder() (patterns []string) {
 	for index := range p.OrderedFiles {

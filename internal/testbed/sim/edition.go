@@ -40,6 +40,7 @@ func newEditionRun(full *swarm) *editionRun {
 	settings.Origin.Budget, settings.Origin.Assist, settings.UnevenSwapsPercent = config.Budget{BytesPerSecond: full.parameters.BudgetRate / 2}, false, 0
 	plan.Scenario = &settings
 	r := &editionRun{full: full, small: newSwarm(&plan, full.step, full.maxSessions, full.scale, full.pieceScale), members: make([]editionMember, len(full.members))}
+	r.small.isEdition = true
 	r.small.usesEntrySwaps = unscaled.UsesEntrySwaps(audienceSize, full.parameters.BudgetRate)
 	r.redirectEvents(r.full)
 	r.redirectEvents(r.small)
@@ -79,7 +80,9 @@ func (r *editionRun) runStep() {
 	r.full.applyEvents()
 	r.small.applyEvents()
 	r.planMembers()
+	r.full.measurements.CoordinatorBytes -= r.small.measurements.CoordinatorBytes
 	r.small.runStep()
+	r.full.measurements.CoordinatorBytes += r.small.measurements.CoordinatorBytes
 	for index, o := range r.small.origins {
 		r.full.origins[index].controlBytes += o.stepBytes
 	}
@@ -125,8 +128,9 @@ func (r *editionRun) needsEdition(index int) bool {
 	}
 	prospect := edition.Prospect{
 		Rate: current.measuredRate, HasBegun: state.hasBegun, Outlook: hours.Predict(toTime(r.full.now+full.clockOffset), r.full.header.Deadline),
-		FullBytes: r.full.countMissingBytes(full), EditionBytes: r.small.countMissingBytes(small),
+		FullBytes: r.full.countMissingBytes(full), EditionBytes: r.small.countMissingBytes(small), HasUnevenSwaps: r.full.plan.Scenario.UnevenSwapsPercent > 0,
 	}
+	prospect.EditionBytes = min(prospect.EditionBytes, edition.EstimateMissingBytes(r.small.parameters.PackSize, prospect.FullBytes, r.full.parameters.PackSize))
 	return prospect.NeedsEdition()
 }
 
@@ -180,20 +184,10 @@ func (r *editionRun) addOutcomes(result *report.Measurements) {
 	for index, outcome := range small.Outcomes {
 		result.Outcomes[index].HasEdition, result.Outcomes[index].EditionBytes = outcome.Complete, outcome.PeerBytes+outcome.OriginBytes
 	}
-	result.Merge(&report.Measurements{CoordinatorBytes: small.CoordinatorBytes, ViolationCount: small.ViolationCount, Violations: small.Violations, UploadBytes: small.UploadBytes})
+	result.Merge(&report.Measurements{ViolationCount: small.ViolationCount, Violations: small.Violations, UploadBytes: small.UploadBytes})
 	sizeRatio := float64(r.small.parameters.PackSize) / float64(r.full.parameters.PackSize)
 	result.AddDetail("edition_origin_copies", float64(small.OriginBytes)/float64(r.full.parameters.PackSize))
 	for _, name := range []string{"first_piece_copies", "seeding_copies", "rescue_copies", "matched_copies"} {
 		result.AddDetail("edition_"+name, small.Details[name]*sizeRatio)
 	}
-}
-
-// hasOrderedFiles reports whether m, unless it is complete, holds each file of the operator's order.
-func (s *swarm) hasOrderedFiles(m *member) bool {
-	for index := range s.plan.Scenario.Pack.OrderedFiles {
-		if !s.hasFile(m.held, index) {
-			return false
-		}
-	}
-	return s.plan.Scenario.Pack.OrderedFiles > 0
 }

@@ -62,6 +62,7 @@ type swarm struct {
 	fileRanks   []int
 	pieceCount  int
 	maxSessions int
+	isEdition   bool
 	statesHours bool
 	pieceSize   float64
 	// Each simulated member stands for scale of the full job's, and each piece for pieceScale.
@@ -171,6 +172,7 @@ func (s *swarm) runStep() {
 	s.agreeSwaps()
 	s.transferPieces()
 	s.visitActive(s.prepareDemands)
+	s.visitActive(s.hurryOrderedFiles)
 	// The origins' pieces arrive during the step, so they can be traded from the next one.
 	s.runOrigins()
 	s.recordUploads()

@@ -68,6 +68,7 @@ handleEvent("hours-form", "submit", async () => {
 });
 handleEvent("donation", "change", ({ target }) => changePreferences({ no_donation: !target.checked }));
 handleEvent("port-search", "change", ({ target }) => changePreferences({ no_port_search: !target.checked }));
+handleEvent("edition-choices", "change", ({ target }) => callMethod("edition", { choice: target.value }));
 handleEvent("open", "click", () => callMethod("open"));
 handleEvent("change", "click", () => showView("invitation"));
 handleEvent("move", "click", () => showLocationView("location"));

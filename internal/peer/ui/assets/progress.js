@@ -43,6 +43,7 @@ export function renderProgress(status) {
     amount: isAmountKnown ? `${formatSize(peer.held_bytes + peer.carried_bytes)} of ${formatSize(peer.total_bytes - peer.skipped_bytes)}${skipped}` : "",
     outlook: outlook.message,
     embargo: outlook.embargo,
+    "edition-message": outlook.edition,
     takedown: outlook.takedown,
     locked: outlook.locked_files,
     edited: outlook.edited_files,
@@ -60,6 +61,8 @@ export function renderProgress(status) {
     watch: peer.live.on_air ? "Watch live" : "Open the live player",
   });
   getElement("packs").replaceChildren(...(peer.packs ?? []).map(createPackRow));
+  getElement("edition").hidden = !peer.editions;
+  for (const input of getElement("edition-choices").querySelectorAll("input")) input.checked = input.value === peer.editions?.[0].choice;
   getElement("state").className = `tag sentence ${tone}`;
   getElement("outlook").className = `notice ${tone}`;
   Object.assign(getElement("bar"), { value: share ?? 0, className: isFinished ? "good" : "" });
