@@ -63,7 +63,6 @@ type distribution struct {
 	budgetRate                          int64     // bytes per second
 	statusRepeatTime                    time.Time // zero while the status is not repeated
 	omittedBytes                        int       // see creditOmittedBytesLocked
-	memberCount                         int       // of the audience
 	isClosed                            bool
 	readErrors                          map[int]error // by piece
 	scanError                           error         // of the latest scan of the source
@@ -74,6 +73,7 @@ type distribution struct {
 	isInAudience                        func(identity.MemberID) bool
 	assistBytes                         int64 // its part of counters.newAssistBytes
 	accountedMatchedBytes               int64 // the part of counters.matchedEgressBytes that is its own, or from before its start
+	seedSchedule                        superseed.SeedSchedule
 	sessionLimit                        *superseed.SessionLimit
 }
 
@@ -125,7 +125,7 @@ func (d *distribution) setLimits(policy superseed.Config) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.superSeeder.SetLimits(time.Now(), policy)
-	d.budgetRate, d.memberCount = max(policy.Rate, 1), policy.MemberCount
+	d.budgetRate = max(policy.Rate, 1)
 	d.wake.Notify()
 }
 

@@ -107,7 +107,7 @@ func (d *distribution) releaseExcessSessionsLocked(now time.Time) {
 			HasNeed: s.hasNeed, IsReceiving: s.sendingCount+len(s.unacknowledged) > 0,
 		})
 	}
-	d.sessionLimit.SetMinRetryAfter(d.superSeeder.ComputeReturnDelay(d.memberCount))
+	d.sessionLimit.SetMinRetryAfter(d.superSeeder.ComputeReturnDelay(d.superSeeder.CountOwnMembers()))
 	for _, release := range d.sessionLimit.ReleaseExcess(now, states, d.budgetRate) {
 		s := d.sessions[release.Member]
 		d.removeSessionLocked(s)

@@ -2,7 +2,9 @@ package origin
 
 import (
 	"slices"
+	"time"
 
+	"pollen/internal/origin/budget"
 	"pollen/internal/origin/superseed"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/merkle"
@@ -20,6 +22,11 @@ func (o *Origin) serveSeed(conn *transport.Conn, request *wire.SeedRequest) erro
 		return conn.Send(&wire.Seed{})
 	}
 	return conn.Send(d.buildSeed(remote.Member, request.Piece))
+}
+
+func (d *distribution) scheduleSeedLocked(s *session) {
+	delay := d.seedSchedule.ReserveSeed(time.Now(), s.member, d.superSeeder.CountOwnMembers(), float64(d.budgetRate))
+	s.enqueueWrite(func() { s.sendMessages(budget.Control, &wire.SeedTime{Delay: delay}) })
 }
 
 // buildSeed counts the request before it reads the piece, which bounds a member's reads too.

@@ -136,6 +136,9 @@ func (d *distribution) applyDemandLocked(s *session, demand *wire.PackDemand) er
 	if len(demand.Candidates) > grants.MaxCandidateCount {
 		return fmt.Errorf("%w: %d candidates, limit %d", wire.ErrMalformed, len(demand.Candidates), grants.MaxCandidateCount)
 	}
+	if demand.IsBartering && !s.demand.IsBartering {
+		d.scheduleSeedLocked(s)
+	}
 	s.demand, s.hasNeed = *demand, demand.HasNeed()
 	d.superSeeder.Update(time.Now(), s.member, superseed.Demand{
 		UploadRate: demand.UploadRate, MissingCount: demand.MissingCount, IsEmpty: demand.IsEmpty, IsBartering: demand.IsBartering,

@@ -27,6 +27,11 @@ func (s *Seeder) GrantSeed(member identity.MemberID) bool {
 	return true
 }
 
+// CountOwnMembers returns the expected number of members that rank this origin first.
+func (s *Seeder) CountOwnMembers() int {
+	return int(s.config.computeShare() * float64(s.config.MemberCount))
+}
+
 // ComputeReturnDelay returns the least time until the first copy is assigned if members barter, and otherwise zero.
 // No rescue is granted before then, and the handshakes of a large audience that asks for it would take the whole budget.
 // So the delay is also long enough for memberCount members to return within returnBudgetShare.
@@ -34,6 +39,6 @@ func (s *Seeder) ComputeReturnDelay(memberCount int) time.Duration {
 	if !s.config.UsesEntrySwaps || !s.IsSeeding() {
 		return 0
 	}
-	handshakeBytes := s.config.computeShare() * float64(memberCount) * ReconnectBytes
+	handshakeBytes := float64(memberCount) * ReconnectBytes
 	return s.computeEmissionTime(max(s.UnassignedCount(), int(handshakeBytes/returnBudgetShare)/s.config.PieceSize))
 }

@@ -19,8 +19,10 @@ const planInterval = 100 * time.Millisecond
 
 // newcomer is the state of a member that barters for its first pieces.
 type newcomer struct {
-	barter          *barter
-	since, planTime time.Time
+	barter *barter
+	// start is when it begins to look for a barter, or zero before its first demand.
+	start, planTime time.Time
+	isScheduled     bool // by an origin
 	isSeedRefused   bool
 }
 
@@ -43,13 +45,28 @@ func (s *swarm) isNewcomer() bool {
 
 // mayBarter returns the value of demand.Progress.MayBarter.
 func (s *swarm) mayBarter(now time.Time) bool {
-	s.newcomer.since = cmp.Or(s.newcomer.since, now)
-	return s.isNewcomer() && now.Sub(s.newcomer.since) < entry.FallbackDelay
+	s.newcomer.start = cmp.Or(s.newcomer.start, now.Add(entry.ScheduleTimeout))
+	return s.isNewcomer() && now.Sub(s.newcomer.start) < entry.FallbackDelay
+}
+
+// ScheduleBarter is the function for originclient.Config.OnSeedTime. Only the first call counts.
+func (d *Download) ScheduleBarter(delay time.Duration) {
+	d.applyEvent(func() {
+		if n := &d.swarm.newcomer; !n.isScheduled {
+			n.start, n.isScheduled = time.Now().Add(delay), true
+		}
+	})
+	d.config.Engine.Wake()
+}
+
+func (s *swarm) seeksBarter(now time.Time) bool {
+	hasStarted := !s.newcomer.start.IsZero() && !now.Before(s.newcomer.start)
+	return hasStarted && s.isNewcomer() && s.newcomer.barter == nil
 }
 
 // countDials lets a newcomer replace its partners like a member with a piece, until two of them barter.
 func (s *swarm) countDials(now time.Time) int {
-	if s.isNewcomer() && s.newcomer.barter == nil {
+	if s.seeksBarter(now) {
 		return s.partnerSet.CountDials(now, 1)
 	}
 	return s.partnerSet.CountDials(now, s.picker.HeldOrSkipped().Count())
@@ -57,7 +74,7 @@ func (s *swarm) countDials(now time.Time) int {
 
 func (s *swarm) proposeBarter(now time.Time) {
 	isEmpty := s.picker.MissingCount() == s.picker.Held().Len()
-	if !s.isNewcomer() || !isEmpty || !s.isTrading() || now.Before(s.newcomer.planTime) {
+	if !s.seeksBarter(now) || !isEmpty || !s.isTrading() || now.Before(s.newcomer.planTime) {
 		return
 	}
 	s.newcomer.planTime = now.Add(planInterval)

@@ -30,7 +30,9 @@ const (
 
 	// RetryDelay follows a refusal by a partner, or a failure to get a seed.
 	RetryDelay = 5 * time.Second
-	// FallbackDelay is how long a newcomer tries to barter before it also asks an origin for a whole piece.
+	// ScheduleTimeout is how long a newcomer waits for an origin to tell it when to start.
+	ScheduleTimeout = time.Minute
+	// FallbackDelay is how long it then tries to barter before it also asks an origin for a whole piece.
 	FallbackDelay = 2 * time.Minute
 )
 

@@ -39,7 +39,8 @@ type Config struct {
 	// Header is that of the pack. It defaults to Catalog.Manifest.
 	Header   *manifest.Header
 	Consumer Consumer
-	// SeedRequests may be nil.
+	// SeedRequests may be nil. So may OnSeedTime, which is called with the Delay of each wire.SeedTime.
+	OnSeedTime   func(delay time.Duration)
 	SeedRequests <-chan SeedRequest
 	// OnBudget, if not nil, is called with the budget of all origins in bytes per
 	// second whenever an origin states its own, which may differ from Catalog's.

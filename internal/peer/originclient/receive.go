@@ -68,6 +68,10 @@ func (s *session) receiveGrant(ctx context.Context) (*wire.PackGrant, error) {
 			if err := s.answerOffer(message); err != nil {
 				return nil, err
 			}
+		case *wire.SeedTime:
+			if s.OnSeedTime != nil {
+				s.OnSeedTime(message.Delay)
+			}
 		case *wire.PackRelease:
 			return nil, &releaseError{*message}
 		case *wire.PackUploadRequest:

@@ -1,14 +1,20 @@
 package wire
 
-import "pollen/internal/protocol/merkle"
+import (
+	"time"
+
+	"pollen/internal/protocol/merkle"
+)
 
 const (
 	typeSeedRequest Type = 221 + iota
 	typeSeed
+	typeSeedTime
 )
 
 func init() {
 	register[SeedRequest](64)
+	register[SeedTime](64)
 	register[Seed](maxProofBytes + merkle.FragmentSize + 64)
 }
 
@@ -27,6 +33,15 @@ func (id PieceID) IsFragment() bool { return id>>fragmentTagShift == fragmentTag
 func (id PieceID) SplitFragment() (piece, index int) {
 	return (id % (1 << fragmentTagShift) >> fragmentIndexBits).PackIndex(), int(id % (1 << fragmentIndexBits))
 }
+
+// SeedTime answers the first PackDemand of a session that IsBartering.
+type SeedTime struct {
+	// Delay is the time until the member should start its entry swaps.
+	Delay time.Duration `cbor:"1,keyasint,omitempty"`
+}
+
+// Type implements Message.
+func (*SeedTime) Type() Type { return typeSeedTime }
 
 // SeedRequest asks an origin for the first fragment of Piece, with which a member starts its entry swaps.
 type SeedRequest struct {

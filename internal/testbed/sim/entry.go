@@ -11,6 +11,7 @@ import (
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/match"
 	"pollen/internal/protocol/merkle"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/report"
 	"pollen/internal/testbed/scenario"
 )
@@ -31,8 +32,10 @@ type entryState struct {
 	barter        *barter
 	newcomerCount int
 	isSeedRefused bool
-	plan          entry.Plan
-	hasPlan       bool
+	// start is when an origin has told it to begin, or zero.
+	start   time.Duration
+	plan    entry.Plan
+	hasPlan bool
 }
 
 func (s *swarm) isNewcomer(m *member) bool {
@@ -41,12 +44,22 @@ func (s *swarm) isNewcomer(m *member) bool {
 
 // mayBarter returns the value of demand.Progress.MayBarter.
 func (s *swarm) mayBarter(m *member, now time.Duration) bool {
-	return s.isNewcomer(m) && now-m.started < entry.FallbackDelay
+	return s.isNewcomer(m) && (m.entry.start == 0 || now-m.entry.start < entry.FallbackDelay)
+}
+
+func (s *swarm) seeksBarter(m *member) bool {
+	return s.isNewcomer(m) && m.entry.barter == nil && m.entry.start > 0 && m.entry.start < s.now+s.step
+}
+
+func (o *origin) scheduleSeed(m *member, demand *wire.PackDemand) {
+	if s := o.swarm; demand.IsBartering && m.entry.start == 0 {
+		m.entry.start = 1 + o.now + o.seedSchedule.ReserveSeed(toTime(o.now), m.plan.ID(), o.superSeeder.CountOwnMembers(), float64(o.rate)/float64(s.scale))
+	}
 }
 
 // countDials lets a newcomer replace its partners like a member with a piece, until two of them barter.
 func (s *swarm) countDials(m *member) int {
-	if s.isNewcomer(m) && m.entry.barter == nil {
+	if s.seeksBarter(m) {
 		return m.partners.CountDials(toTime(s.now), 1)
 	}
 	return m.partners.CountDials(toTime(s.now), m.held.Count())
@@ -78,7 +91,7 @@ func (s *swarm) runBarters() {
 }
 
 func (s *swarm) planBarter(m *member) {
-	if m.entry.hasPlan = false; !s.isNewcomer(m) || m.heldOrReserved.Count() > 0 || m.findPrimaryOrigin() == nil {
+	if m.entry.hasPlan = false; !s.seeksBarter(m) || m.heldOrReserved.Count() > 0 || m.findPrimaryOrigin() == nil {
 		return
 	}
 	holdings := make([]*bitmap.Bitmap, len(m.links))

@@ -35,6 +35,7 @@ type origin struct {
 	damaged   *bitmap.Bitmap
 	transfers []transfer // by arrival
 
+	seedSchedule superseed.SeedSchedule
 	sessionLimit *superseed.SessionLimit
 	connected    []*member
 	renewals     []renewal // by time

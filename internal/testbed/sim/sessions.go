@@ -82,6 +82,7 @@ func (o *origin) updateSession(m *member) {
 	})
 	o.requestUpload(m)
 	if isNew {
+		o.scheduleSeed(m, next)
 		o.sendStatus(m)
 	}
 }
@@ -145,7 +146,7 @@ func (o *origin) closeSession(m *member) {
 func (o *origin) enforceSessionLimit() {
 	if o.sessionLimit.IsExceeded(len(o.connected)) {
 		s := o.swarm
-		o.sessionLimit.SetMinRetryAfter(o.superSeeder.ComputeReturnDelay(len(s.members) * s.scale))
+		o.sessionLimit.SetMinRetryAfter(o.superSeeder.ComputeReturnDelay(o.superSeeder.CountOwnMembers() * s.scale))
 		for _, release := range o.sessionLimit.ReleaseExcess(toTime(o.now), o.describeSessions(), max(o.rate/int64(s.scale/s.pieceScale), 1)) {
 			o.releaseSession(o.swarm.getMember(release.Member), release.RetryAfter)
 		}
