@@ -10,7 +10,7 @@ import (
 func TestTenfoldFestivalIsAdmittedByEntrySwaps(t *testing.T) {
 	t.Parallel()
 	const path, scale, pieceScale = "../../../scenarios/festival.toml", 2048, 128
-	overrides := []string{"members=1200000", "deadline=3h", "pack.files=10", "crashes.per_member=0.06"}
+	overrides := []string{"members=1200000", "deadline=40m", "pack.files=10", "crashes.per_member=0.013"}
 	full, err := scenario.Load(path, overrides...)
 	if err != nil {
 		t.Fatal(err)
