@@ -1,15 +1,12 @@
 package peer
 
 import (
-	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"pollen/internal/peer/store"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/edition"
-	"pollen/internal/protocol/wire"
 )
 
 // editionPlan is the part of a full pack's state that concerns its smaller edition. Only planEditions changes it.
@@ -19,17 +16,10 @@ type editionPlan struct {
 	isPreferred bool
 	// isHeld means that the member has each file of the edition or its original, except those that are taken down.
 	isHeld bool
-	// hasReplacedFiles means that a file of the edition is ready although its original is too.
-	hasReplacedFiles bool
+	// hasReplacedFiles means that a file of the edition is being deleted for its original, and hasPlayedFiles that a player delays that for one.
+	hasReplacedFiles, hasPlayedFiles bool
 	// compared is the progress at the last successful compareEdition.
 	compared editionRevision
-}
-
-// editionRevision has the values of a full pack and of its edition that change together with their files.
-type editionRevision [2]struct {
-	version                                     uint64
-	state                                       wire.MemberState
-	finishedCount, skippedCount, embargoedCount int
 }
 
 // SetEditionChoice is store.SetEditionChoice, with immediate effect.
@@ -137,7 +127,7 @@ func (p *Peer) planEdition(full packProgress, published catalog.Pack, earlierByt
 	return plan
 }
 
-// needsEdition is false until the member has traded full for long enough to know its uplink, unless it has chosen published before.
+// needsEdition begins no edition until the member has traded full for long enough to know its uplink, and none that would leave full without space.
 func (p *Peer) needsEdition(full packProgress, published catalog.Pack, earlierBytes int64) bool {
 	hours := p.describeHours()
 	prospect := edition.Prospect{
@@ -151,7 +141,14 @@ func (p *Peer) needsEdition(full packProgress, published catalog.Pack, earlierBy
 	if capacity := p.endpoint.Uplink().Rate(); capacity > 0 && (prospect.HasBegun || full.SwapRate > 0) {
 		prospect.Rate = max(capacity, full.SwapRate)
 	}
-	return prospect.NeedsEdition()
+	if !prospect.NeedsEdition() {
+		return false
+	}
+	if prospect.HasBegun {
+		return true
+	}
+	freeBytes, err := p.config.Host.FS().FreeSpace(p.config.OutputDirectory)
+	return err == nil && freeBytes >= earlierBytes+prospect.FullBytes+prospect.EditionBytes
 }
 
 // openEdition reports whether published is now one of the member's packs.
@@ -173,69 +170,8 @@ func (p *Peer) setEditionPlan(fullName string, plan editionPlan) {
 	if pack == nil {
 		return
 	}
-	if former := pack.editionPlan; former.compared == plan.compared || former.isPreferred != plan.isPreferred || former.isHeld != plan.isHeld || former.hasReplacedFiles != plan.hasReplacedFiles {
+	if pack.editionPlan.compared = plan.compared; pack.editionPlan != plan {
 		p.notifyProgress()
 	}
 	pack.editionPlan = plan
-}
-
-// compareEdition updates plan from the files of full and of its edition, if they have changed. It removes each small
-// file whose original is ready or removed, and skips each whose original is skipped.
-func (p *Peer) compareEdition(full packProgress, plan *editionPlan) {
-	var revision editionRevision
-	for index, pack := range []packProgress{full, *full.edition} {
-		entry := &revision[index]
-		entry.version, entry.state = pack.Manifest.Version, pack.State
-		entry.finishedCount, entry.skippedCount, entry.embargoedCount = pack.FinishedFileCount, pack.SkippedFileCount, pack.EmbargoedFileCount
-	}
-	if revision == plan.compared && !plan.hasReplacedFiles {
-		return
-	}
-	files, err := p.ListFiles()
-	comparison := compareFiles(files, full.edition.Name)
-	for preference, paths := range comparison.changes {
-		err = errors.Join(err, store.SetDerivedPreference(p.config.Host.FS(), p.config.StateDirectory, preference, paths...))
-	}
-	plan.isHeld, plan.hasReplacedFiles = full.edition.hasSelectedFiles() && comparison.isHeld, comparison.hasReplacedFiles
-	if full.edition.State == wire.StateVerifying { // It also removes files in that state.
-		plan.isHeld = full.editionPlan.isHeld && comparison.isHeld
-	}
-	if err == nil {
-		plan.compared = revision
-	}
-}
-
-// fileComparison is the result of compareFiles.
-type fileComparison struct {
-	isHeld, hasReplacedFiles bool
-	// changes has the paths that need each preference.
-	changes map[store.Preference][]string
-}
-
-// compareFiles takes the files of all packs. It never undoes a preference, because the member may have set it.
-func compareFiles(files []store.FileProgress, editionName string) fileComparison {
-	isInEdition := func(file store.FileProgress) bool {
-		return strings.HasPrefix(file.Path, editionName+"/") && !file.IsTakenDown
-	}
-	result, byPath := fileComparison{isHeld: slices.ContainsFunc(files, isInEdition), changes: map[store.Preference][]string{}}, map[string]store.FileProgress{}
-	for _, file := range files {
-		byPath[file.Path] = file
-	}
-	for _, file := range files {
-		if !isInEdition(file) {
-			continue
-		}
-		original := byPath[file.Original]
-		isPreloaded := file.IsEmbargoed && file.HeldBytes == file.Size
-		result.isHeld = result.isHeld && (file.IsReady || isPreloaded || original.IsReady)
-		result.hasReplacedFiles = result.hasReplacedFiles || file.IsReady && original.IsReady
-		switch {
-		case file.Preference == store.PreferRemove || original.IsTakenDown:
-		case original.IsReady || original.Preference == store.PreferRemove:
-			result.changes[store.PreferRemove] = append(result.changes[store.PreferRemove], file.Path)
-		case original.Preference == store.PreferSkip && file.Preference != store.PreferSkip && !file.IsReady:
-			result.changes[store.PreferSkip] = append(result.changes[store.PreferSkip], file.Path)
-		}
-	}
-	return result
 }
