@@ -148,7 +148,7 @@ func (p *Peer) needsEdition(full packProgress, published catalog.Pack, earlierBy
 		return true
 	}
 	freeBytes, err := p.config.Host.FS().FreeSpace(p.config.OutputDirectory)
-	return err == nil && freeBytes >= earlierBytes+prospect.FullBytes+prospect.EditionBytes
+	return err == nil && freeBytes >= earlierBytes+prospect.FullBytes+published.Manifest.TotalSize
 }
 
 // openEdition reports whether published is now one of the member's packs.

@@ -1,9 +1,37 @@
 package systemsim
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"pollen/internal/testbed/audit"
+	"pollen/internal/testbed/simnet"
+)
 
 const editionSeedCount, shortEditionSeedCount = 10, 3
 
 func TestEditionHistories(t *testing.T) {
 	runSeeds(t, editionSeedCount, shortEditionSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawEditionPlan(seed)) })
+}
+
+// By the deadline a slow link carries about half of the pack, and twice the edition.
+func TestOnlySlowMembersWithRoomTakeTheEdition(t *testing.T) {
+	t.Parallel()
+	const packSize, slowCount, fastCount, slowRate = 2 << 20, 3, 2, 17e3
+	plan := Plan{
+		Seed: 1, PackSize: packSize, PieceSize: 16 << 10, FileCount: 1, EqualSizeFileCount: 4, Budget: 200e3, PackLifetime: 70 * time.Second,
+		Origins: make([]MachinePlan, 1), Coordinators: make([]MachinePlan, 1), Faults: []Fault{{Kind: Edition, Seed: 1}},
+	}
+	for index := range slowCount + 1 + fastCount {
+		member := MachinePlan{Link: simnet.Link{UplinkBytesPerSecond: slowRate, QueueDuration: time.Second, Delay: 10 * time.Millisecond}, HasSparseFiles: true}
+		if index == slowCount {
+			member.Capacity = packSize * 9 / 8
+		} else if index > slowCount {
+			member.Link.UplinkBytesPerSecond *= 8
+		}
+		plan.Members = append(plan.Members, member)
+	}
+	if actual := checkHistory(t, plan).EvidenceCounts[audit.HeldEditions]; actual != slowCount {
+		t.Errorf("%d members have held the edition, expected %d", actual, slowCount)
+	}
 }
