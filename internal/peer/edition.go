@@ -9,6 +9,9 @@ import (
 	"pollen/internal/protocol/edition"
 )
 
+// A member that holds 1/tradedShareDivisor of a pack has used its uplink, even if it now lacks partners.
+const tradedShareDivisor = 128
+
 // editionPlan is the part of a full pack's state that concerns its smaller edition. Only planEditions changes it.
 type editionPlan struct {
 	choice edition.Choice
@@ -138,7 +141,8 @@ func (p *Peer) needsEdition(full packProgress, published catalog.Pack, earlierBy
 	if full.edition != nil {
 		prospect.EditionBytes = min(prospect.EditionBytes, full.edition.countMissingBytes())
 	}
-	if capacity := p.endpoint.Uplink().Rate(); capacity > 0 && (prospect.HasBegun || full.SwapRate > 0) {
+	hasTraded := prospect.HasBegun || full.SwapRate > 0 || full.HeldBytes >= full.Manifest.TotalSize/tradedShareDivisor
+	if capacity := p.endpoint.Uplink().Rate(); capacity > 0 && hasTraded {
 		prospect.Rate = max(capacity, full.SwapRate)
 	}
 	if !prospect.NeedsEdition() {

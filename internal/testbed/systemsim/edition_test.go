@@ -29,6 +29,7 @@ func TestOnlySlowMembersWithRoomTakeTheEdition(t *testing.T) {
 		} else if index > slowCount {
 			member.Link.UplinkBytesPerSecond *= 8
 		}
+		member.UploadLimit = member.Link.UplinkBytesPerSecond // So few members send no probe.
 		plan.Members = append(plan.Members, member)
 	}
 	if actual := checkHistory(t, plan).EvidenceCounts[audit.HeldEditions]; actual != slowCount {

@@ -86,7 +86,7 @@ func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
 		editionChoice = &m.plan.EditionChoice
 	}
 	node, err := peer.NewWithRetry(ctx, peer.Config{
-		Invitation: m.invitation, OutputDirectory: m.getOutputDirectory(), StateDirectory: m.getStateDirectory(), EditionChoice: editionChoice,
+		Invitation: m.invitation, OutputDirectory: m.getOutputDirectory(), StateDirectory: m.getStateDirectory(), EditionChoice: editionChoice, UploadLimit: m.plan.UploadLimit,
 		OnlineHours: hours, DeclinesDonation: m.plan.DeclinesDonation, ExitOnComplete: m.plan.ExitsOnComplete, TraceDirectory: m.traceDirectory, Host: nodeHost, Logger: m.logger,
 	})
 	if err != nil && ctx.Err() != nil {

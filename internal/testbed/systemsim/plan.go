@@ -65,6 +65,8 @@ type MachinePlan struct {
 	StatesFalseHours bool
 	DeclinesDonation bool
 	EditionChoice    edition.Choice
+	// UploadLimit is that of peer.Config.
+	UploadLimit float64
 }
 
 // DrawPlan returns the plan of seed. Most plans take about a second of CPU time.
