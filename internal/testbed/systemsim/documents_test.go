@@ -436,7 +436,7 @@ func TestRevocationSpreadsWithoutServers(t *testing.T) {
 }
 
 func TestKeyReachesALargeAudienceWhoseCoordinatorFailsSilently(t *testing.T) {
-	const keyRequestShare = 0.25
+	const keyRequestShare = 1.0 / 3 // with reports and checks of addresses
 	var release time.Time
 	runAudience(t, func(a *audience) {
 		release = time.Now().Add(5 * time.Minute)

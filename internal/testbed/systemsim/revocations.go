@@ -115,15 +115,36 @@ func (m *member) hasOutageSince(start time.Time) bool {
 	})
 }
 
+func (s *swarm) countBytesBetweenMembers() map[[2]*member]int64 {
+	byteCounts := map[[2]*member]int64{}
+	for _, sender := range s.members {
+		for _, receiver := range s.members {
+			byteCounts[[2]*member{sender, receiver}] = sender.network.SentBytesTo(receiver.network.Address())
+		}
+	}
+	return byteCounts
+}
+
 // revokeDuringOutage follows the last fault. One member hears of a revocation, and then no server answers for documentBound.
 func (s *swarm) revokeDuringOutage() {
+	earlierBytes := s.countBytesBetweenMembers()
 	time.Sleep(documentBound + 2*pollInterval) // checkRevocations covers the earlier ones.
+	laterBytes := s.countBytesBetweenMembers()
 	running := slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool { return m.node.Load() == nil })
 	if len(running) == 0 {
 		return
 	}
 	random := rand.New(rand.NewPCG(s.plan.Seed, math.MaxUint64-233))
 	informed := drawElement(random, running)
+	// A member that knows nobody, and that nobody knows, cannot hear of it. Packets since the last fault show who knows whom.
+	acquainted := []*member{informed}
+	for index := 0; index < len(acquainted); index++ {
+		for _, other := range running {
+			if key := [2]*member{acquainted[index], other}; laterBytes[key] > earlierBytes[key] && !slices.Contains(acquainted, other) {
+				acquainted = append(acquainted, other)
+			}
+		}
+	}
 	side := []*simnet.Host{informed.network}
 	for _, server := range s.servers {
 		side = append(side, server.network)
@@ -146,6 +167,6 @@ func (s *swarm) revokeDuringOutage() {
 	}
 	waitUntilEnforced([]*member{informed}, "with only the servers")
 	s.network.Partition(side[1:]...)
-	waitUntilEnforced(running, "without servers, although "+informed.name+" has it")
+	waitUntilEnforced(acquainted, "without servers, although "+informed.name+" has it")
 	s.network.Heal()
 }
