@@ -77,6 +77,7 @@ type Config struct {
 type Coordinator struct {
 	config      Config
 	documents   *metadata.Cache
+	sentinels   sentinels
 	sources     *documentSources
 	directory   *directory
 	unevenSwaps *unevenSwaps

@@ -44,6 +44,11 @@ func (s *Service) findScheduledRelease() (untilRelease time.Duration, isSchedule
 	return release.Sub(s.config.Host.WallTime()), !release.IsZero()
 }
 
+func (s *Service) setSentinel(isSentinel bool) (wasSentinel bool) {
+	defer s.sentinelChanged.Notify()
+	return s.isSentinel.Swap(isSentinel)
+}
+
 func (s *Service) drawDelay(meanDelay time.Duration) time.Duration {
 	return meanDelay/2 + s.config.Host.RandomDuration(meanDelay)
 }
@@ -58,6 +63,9 @@ func (s *Service) requestKeys(ctx context.Context) {
 	for requested, factor := time.Now(), 0.5+random.Float64(); ctx.Err() == nil; {
 		changed, current := s.documents.Changed(), s.Catalog()
 		interval, elapsed := computeLivenessInterval(current), time.Since(requested)
+		if s.isSentinel.Load() {
+			interval = minLivenessInterval
+		}
 		if untilRelease, isScheduled := s.findScheduledRelease(); isScheduled && current != nil {
 			interval = min(interval, max((untilRelease+elapsed).Abs()/2, computeRequestInterval(current, releaseBudgetShare, minKeyRequestInterval)))
 		}
@@ -65,6 +73,7 @@ func (s *Service) requestKeys(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-changed:
+		case <-s.sentinelChanged:
 		case <-time.After(delay):
 			if current := s.getSession(); current != nil {
 				current.sendRequest(&wire.Document{Kind: wire.KeysDocument})

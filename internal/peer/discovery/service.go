@@ -87,6 +87,9 @@ type Service struct {
 	lowEntryDials *rate.Limiter
 	// partnerIsAhead wakes fetchFromPartners, and hasNews wakes relayDocuments.
 	partnerIsAhead, hasNews wait.Signal
+	// isSentinel is that of the last registration. sentinelChanged wakes requestKeys.
+	isSentinel      atomic.Bool
+	sentinelChanged wait.Signal
 	// largeUpdates limits those that each member gets from this one.
 	largeUpdates *keyedlimit.Limiter[identity.MemberID]
 	// registrationRetry, unless it is nil, has the versions that the next registration states.
@@ -129,23 +132,24 @@ type Service struct {
 // New returns a Service with the state that an earlier process saved, if any.
 func New(config Config) *Service {
 	s := &Service{
-		config:         config,
-		documents:      metadata.NewCache(config.Identity.OperatorKey()),
-		started:        time.Now(),
-		device:         newDeviceState(),
-		reportChanged:  wait.NewSignal(),
-		cutOffChanged:  wait.NewSignal(),
-		partnerIsAhead: wait.NewSignal(),
-		hasNews:        wait.NewSignal(),
-		largeUpdates:   keyedlimit.New[identity.MemberID](largeUpdatesPerSecond, largeUpdateBurst),
-		signals:        make(chan receivedSignal, signalQueueCapacity),
-		gossipLimiter:  rate.NewLimiter(gossipRequestsPerSecond, gossipRequestsPerSecond),
-		lowEntryDials:  rate.NewLimiter(rate.Every(entries.Lifetime/lowEntryCount), lowEntryCount/4),
-		self:           wire.Contact{Member: config.Identity.Member()},
-		links:          map[identity.MemberID]*Link{},
-		book:           newAddressBook(config.Host.NewRandom()),
-		answerQuota:    answerQuota{},
-		queues:         map[wire.ContentID]*candidateQueue{},
+		config:          config,
+		documents:       metadata.NewCache(config.Identity.OperatorKey()),
+		started:         time.Now(),
+		device:          newDeviceState(),
+		reportChanged:   wait.NewSignal(),
+		cutOffChanged:   wait.NewSignal(),
+		partnerIsAhead:  wait.NewSignal(),
+		sentinelChanged: wait.NewSignal(),
+		hasNews:         wait.NewSignal(),
+		largeUpdates:    keyedlimit.New[identity.MemberID](largeUpdatesPerSecond, largeUpdateBurst),
+		signals:         make(chan receivedSignal, signalQueueCapacity),
+		gossipLimiter:   rate.NewLimiter(gossipRequestsPerSecond, gossipRequestsPerSecond),
+		lowEntryDials:   rate.NewLimiter(rate.Every(entries.Lifetime/lowEntryCount), lowEntryCount/4),
+		self:            wire.Contact{Member: config.Identity.Member()},
+		links:           map[identity.MemberID]*Link{},
+		book:            newAddressBook(config.Host.NewRandom()),
+		answerQuota:     answerQuota{},
+		queues:          map[wire.ContentID]*candidateQueue{},
 	}
 	s.rendezvousServer = rendezvous.NewServer(maxClientCount, s.Catalog, config.Host.NewRandom())
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())

@@ -55,7 +55,7 @@ func (s *Service) runSession(ctx context.Context, address string, timeout time.D
 	setupContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	s.refuseRevokedKeys() // A saved catalog may not have been delivered yet.
-	dialTime := time.Now()
+	dialTime, formerVersions := time.Now(), s.documents.Snapshot().Versions
 	conn, err := s.config.Endpoint.DialServer(setupContext, address, identity.RoleCoordinator)
 	if err != nil {
 		return 0, err
@@ -76,6 +76,9 @@ func (s *Service) runSession(ctx context.Context, address string, timeout time.D
 	s.config.Trace.RecordDuration(trace.Registered, dialTime)
 	defer s.config.Trace.Record(trace.Event{Kind: trace.RegistrationEnded})
 	s.lacksCoordinator.Store(false)
+	if s.setSentinel(registration.IsSentinel) && s.documents.Snapshot().Versions != formerVersions {
+		s.hasNews.Notify() // The others may still wait for its former coordinator.
+	}
 	defer s.addFallbackContacts(registration.Fallback)
 	registered := time.Now()
 	session := &session{
@@ -257,6 +260,7 @@ func (s *Service) receiveFromCoordinator(session *session) error {
 		case *wire.Document, *wire.DocumentUpdate, *wire.CatalogStatus:
 			err = s.acceptPush(session, message)
 			if document, ok := message.(*wire.Document); ok && document.Kind == wire.KeysDocument && err == nil {
+				s.setSentinel(document.IsSentinel || s.isSentinel.Load())
 				err = session.recordAnswer()
 			}
 		case *wire.DeviceRecord:

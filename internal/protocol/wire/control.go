@@ -126,6 +126,8 @@ type RegisterResponse struct {
 	AddressProof AddressProof `cbor:"8,keyasint,omitempty"`
 	// Predecessors has up to MaxPredecessorCount of the members that this one has replaced.
 	Predecessors []identity.MemberID `cbor:"120,keyasint,omitempty"`
+	// IsSentinel makes the member one of the few that test the coordinator often, and return at once after a failure.
+	IsSentinel bool `cbor:"232,keyasint,omitempty"`
 }
 
 // MaxPredecessorCount limits RegisterResponse.Predecessors.

@@ -45,6 +45,8 @@ type Document struct {
 	// first stands for Data, which a server that has not seen it asks for by a DocumentRequest.
 	Digests   []revision.Digest `cbor:"232,keyasint,omitempty"`
 	IsOffered bool              `cbor:"233,keyasint,omitempty"`
+	// IsSentinel is that of RegisterResponse, in the answer to a request for keys.
+	IsSentinel bool `cbor:"234,keyasint,omitempty"`
 }
 
 // DocumentRequest answers a Document that IsOffered.

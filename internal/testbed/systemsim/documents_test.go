@@ -40,7 +40,7 @@ var (
 )
 
 func TestCatalogHistories(t *testing.T) {
-	runSeeds(t, 3, 1, func(t *testing.T, seed uint64) { checkHistory(t, DrawCatalogPlan(seed)) }, 109)
+	runSeeds(t, 3, 1, func(t *testing.T, seed uint64) { checkHistory(t, DrawCatalogPlan(seed)) }, 109, 399)
 }
 
 // audience is the product's servers and operator, with members that run only the discovery service. A third are public.

@@ -100,9 +100,9 @@ func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
 		poller.Go(func() { m.browseLibrary(pollContext, node) })
 	}
 	poller.Go(func() {
-		for processStart, checkedCount := time.Now(), 0; wait.Sleep(pollContext, pollInterval); {
-			checkedCount = m.checkRevocations(node, processStart, checkedCount)
+		for revocations := (&revocationCheck{}); wait.Sleep(pollContext, pollInterval); {
 			m.checkStatus(node, nodeHost.FS(), startVersion)
+			m.checkRevocations(node, revocations)
 			m.followAdvice(node, m.status.Load())
 		}
 	})

@@ -91,19 +91,28 @@ func lacksRevocation(node *peer.Peer, made revocation) bool {
 	return slices.ContainsFunc(made.members, func(member identity.MemberID) bool { return !current.IsRevoked(member) })
 }
 
+// revocationCheck is the state of checkRevocations for one process.
+type revocationCheck struct {
+	// registrationTime is the last time at which the member knew that it had no coordinator. revokeDuringOutage covers that case.
+	registrationTime time.Time
+	// The first checkedCount revocations are known to hold.
+	checkedCount int
+}
+
 // checkRevocations requires each revocation that node has had documentBound to get, without a fault of its machine or a server.
-// The first checkedCount are known to hold, and it returns that count for the next call.
-func (m *member) checkRevocations(node *peer.Peer, processStart time.Time, checkedCount int) int {
-	for _, made := range m.swarm.listRevocations()[checkedCount:] {
+func (m *member) checkRevocations(node *peer.Peer, check *revocationCheck) {
+	if check.registrationTime.IsZero() || !m.status.Load().IsRegistered {
+		check.registrationTime = time.Now()
+	}
+	for _, made := range m.swarm.listRevocations()[check.checkedCount:] {
 		start := time.Now().Add(-documentBound)
-		if !m.swarm.plan.hasFault(BulkRevocation) || made.time.After(start) || processStart.After(start) || m.hasOutageSince(start) {
+		if !m.swarm.plan.hasFault(BulkRevocation) || made.time.After(start) || check.registrationTime.After(start) || m.hasOutageSince(start) {
 			break
 		}
-		if checkedCount++; lacksRevocation(node, made) {
+		if check.checkedCount++; lacksRevocation(node, made) {
 			m.swarm.evidence.addViolation(Revocations, "%s at %v lacks the revocation at %v", m.name, time.Since(m.swarm.start), made.time.Sub(m.swarm.start))
 		}
 	}
-	return checkedCount
 }
 
 func (m *member) hasOutageSince(start time.Time) bool {
@@ -149,7 +158,7 @@ func (s *swarm) revokeDuringOutage() {
 	for _, server := range s.servers {
 		side = append(side, server.network)
 	}
-	s.evidence.addOutage(nil, 3*documentBound)
+	s.evidence.addOutage(nil, 4*documentBound)
 	s.network.Partition(side...)
 	s.revokeAbsentMembers(random)
 	made := s.listRevocations()[len(s.listRevocations())-1]
@@ -157,16 +166,16 @@ func (s *swarm) revokeDuringOutage() {
 		node := m.node.Load()
 		return node != nil && lacksRevocation(node, made)
 	}
-	waitUntilEnforced := func(members []*member, condition string) {
-		for deadline := time.Now().Add(documentBound); slices.ContainsFunc(members, isLacking) && time.Now().Before(deadline); {
+	waitUntilEnforced := func(members []*member, timeout time.Duration, condition string) {
+		for deadline := time.Now().Add(timeout); slices.ContainsFunc(members, isLacking) && time.Now().Before(deadline); {
 			time.Sleep(pollInterval)
 		}
 		if index := slices.IndexFunc(members, isLacking); index >= 0 {
-			s.evidence.addViolation(Revocations, "%s lacks a revocation after %v %s", members[index].name, documentBound, condition)
+			s.evidence.addViolation(Revocations, "%s lacks a revocation after %v %s", members[index].name, timeout, condition)
 		}
 	}
-	waitUntilEnforced([]*member{informed}, "with only the servers")
+	waitUntilEnforced([]*member{informed}, 3*documentBound, "with only the servers") // It may have yet to register again.
 	s.network.Partition(side[1:]...)
-	waitUntilEnforced(acquainted, "without servers, although "+informed.name+" has it")
+	waitUntilEnforced(acquainted, documentBound, "without servers, although "+informed.name+" has it")
 	s.network.Heal()
 }
