@@ -36,6 +36,7 @@ var (
 	onlineCount      = flag.Int("online-members", 60, "number of members that run in the tests of documents")
 	invitedCount     = flag.Int("invited-members", 120_000, "number of members in their catalog, which sets the intervals")
 	settleTime       = flag.Duration("settle", 2*time.Minute, "time before a change in which their reports become rarer")
+	audienceBudget   = flag.Int("budget", 20e6, "budget of their servers, in bytes per second")
 	coordinatorCount = flag.Int("coordinators", 2, "number of their coordinators")
 )
 
@@ -71,7 +72,7 @@ func runAudience(t *testing.T, prepare, run func(*audience)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, err := newSwarm(Plan{
-			Seed: 1, PackSize: 1 << 16, FileCount: 1, Budget: 20e6, SharesFirstServer: true,
+			Seed: 1, PackSize: 1 << 16, FileCount: 1, Budget: *audienceBudget, SharesFirstServer: true,
 			Origins: make([]MachinePlan, 1), Coordinators: make([]MachinePlan, *coordinatorCount), Members: make([]MachinePlan, 1),
 		}, t.TempDir(), slog.New(slog.DiscardHandler))
 		if err != nil {
@@ -125,11 +126,16 @@ func (a *audience) addLargeSets() {
 	a.revokeMembers(a.drawMembers(0.1, false)...)
 }
 
+// computeArrivalPeriod lets the budget carry the registrations and the first introductions.
+func computeArrivalPeriod() time.Duration {
+	const arrivalBytes = 10_000
+	return time.Duration(max(30, *onlineCount*arrivalBytes / *audienceBudget)) * time.Second
+}
+
 // startListeners returns when the members have had time to find their partners. With isIdle they then leave those, as complete members do.
 func (a *audience) startListeners(isIdle bool) {
-	const arrivalPeriod = 30 * time.Second
 	for index := range *onlineCount {
-		time.Sleep(arrivalPeriod / time.Duration(*onlineCount))
+		time.Sleep(computeArrivalPeriod() / time.Duration(*onlineCount))
 		link := simnet.Link{Delay: drawLogUniform(a.random, 5*time.Millisecond, 80*time.Millisecond), Loss: 0.003, UplinkBytesPerSecond: 400e3, QueueDuration: time.Second}
 		machine := a.network.AddHost(simnet.HostConfig{Link: link, NAT: []simnet.NAT{simnet.NoNAT, simnet.PortPreserving, simnet.PortPreserving}[index%3]})
 		l := &listener{number: identity.MemberID(index + 1), machine: machine}
@@ -137,7 +143,7 @@ func (a *audience) startListeners(isIdle bool) {
 		l.isIdle.Store(a.isTradingDisabled)
 		a.startListener(l, host.Host{Network: machine.NewProcess()})
 	}
-	time.Sleep(arrivalPeriod)
+	time.Sleep(30 * time.Second)
 	if !isIdle {
 		return
 	}
@@ -439,7 +445,7 @@ func TestKeyReachesALargeAudienceWhoseCoordinatorFailsSilently(t *testing.T) {
 	const keyRequestShare = 1.0 / 3 // with reports and checks of addresses
 	var release time.Time
 	runAudience(t, func(a *audience) {
-		release = time.Now().Add(5 * time.Minute)
+		release = time.Now().Add(computeArrivalPeriod() + 270*time.Second)
 		target := operator.PackOptions{Name: publicPack, Embargoes: []string{"*"}, ReleaseTime: release, OutsidePaths: a.versions[0].listPaths()}
 		_, err := a.operator.PublishPack(a.ctx, target, a.publications[0].Directory(), manifest.BuildOptions{Deadline: release})
 		a.requireNoError(err)
