@@ -60,6 +60,9 @@ func (s *Service) registerUntilNetworkChanges(ctx context.Context) error {
 
 func (s *Service) maintainRegistration(ctx context.Context) (permanentErr error) {
 	drawDelay := func(failedRoundCount int) time.Duration {
+		if s.isSentinel.Load() {
+			return DrawReconnectDelay(s.config.Host, 0, failedRoundCount)
+		}
 		_, membersPerCoordinator := s.listCoordinators()
 		delay := DrawReconnectDelay(s.config.Host, membersPerCoordinator, failedRoundCount)
 		if spread := s.Catalog().ComputeRetrySpread(); failedRoundCount > 0 && spread > maximumBackoff {
