@@ -2,9 +2,11 @@ package origin
 
 import (
 	"crypto/tls"
+	"io"
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"pollen/internal/origin/budget"
 	"pollen/internal/platform/host"
@@ -62,15 +64,7 @@ func (c *backlogCounter) IsOverdrawn() bool {
 }
 
 func TestOverdrawnBudgetDelaysAccepts(t *testing.T) {
-	meter := &backlogCounter{Limiter: budget.NewLimiter(10e3, nil)}
-	meter.ChargeBytes(100e6)
-	endpoint, err := transport.Listen(transport.Config{
-		Identity: identitytest.NewServer(t, identitytest.NewAuthority(t), identity.RoleOrigin), Address: "127.0.0.1:0", Meter: meter,
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer endpoint.Close()
+	endpoint, meter := listenOverdrawn(t)
 	conn, err := net.Dial("tcp", endpoint.Address().String())
 	if err != nil {
 		t.Fatal(err)
@@ -84,3 +78,67 @@ func TestOverdrawnBudgetDelaysAccepts(t *testing.T) {
 	meter.SetRate(1e9)
 	waittest.Until(t, "the connection is accepted", func() bool { return meter.acceptedCount.Load() == 1 })
 }
+
+// listenOverdrawn returns an endpoint that accepts nothing until the rate of its meter is raised.
+func listenOverdrawn(t *testing.T) (*transport.Endpoint, *backlogCounter) {
+	t.Helper()
+	meter := &backlogCounter{Limiter: budget.NewLimiter(10e3, nil)}
+	meter.ChargeBytes(100e6)
+	endpoint, err := transport.Listen(transport.Config{
+		Identity: identitytest.NewServer(t, identitytest.NewAuthority(t), identity.RoleOrigin), Address: "127.0.0.1:0", Meter: meter,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { endpoint.Close() })
+	return endpoint, meter
+}
+
+func TestOverloadShortensTheBacklogUntilItEnds(t *testing.T) {
+	t.Parallel()
+	endpoint, meter := listenOverdrawn(t)
+	// Each poll takes 20 ms, so these span the period after which the length is set.
+	waittest.Until(t, "accepts have waited for a second", func() bool { return meter.pollCount.Load() > 60 })
+	countConnections := func(limit int, timeout time.Duration) (count int) {
+		for ; count < limit; count++ {
+			conn, err := net.DialTimeout("tcp", endpoint.Address().String(), timeout)
+			if err != nil {
+				break
+			}
+			t.Cleanup(func() { conn.Close() })
+		}
+		return count
+	}
+	if actual := countConnections(100, 500*time.Millisecond); actual >= 50 {
+		t.Errorf("the kernel queued %d connections for an endpoint that accepts none, expected under 50", actual)
+	}
+	meter.SetRate(1e9)
+	if actual := countConnections(100, time.Minute); actual != 100 {
+		t.Errorf("%d connections succeeded after the overload, expected 100", actual)
+	}
+}
+
+func TestClientThatLeftTheBacklogGetsNoHandshake(t *testing.T) {
+	t.Parallel()
+	endpoint, meter := listenOverdrawn(t)
+	conn, err := net.Dial("tcp", endpoint.Address().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	config := identitytest.NewMember(t, identitytest.NewAuthority(t), 1).TLSConfig()
+	config.NextProtos = []string{wire.Protocol}
+	_ = tls.Client(helloOnlyConn{conn}, config).Handshake() // It fails at its first read.
+	if err := conn.(*net.TCPConn).CloseWrite(); err != nil {
+		t.Fatal(err)
+	}
+	meter.SetRate(1e9)
+	go meter.Run(t.Context())
+	if reply, _ := io.ReadAll(conn); len(reply) > 0 { // The connection ends with a FIN or a reset.
+		t.Errorf("the reply has %d bytes, expected none", len(reply))
+	}
+}
+
+type helloOnlyConn struct{ net.Conn }
+
+func (helloOnlyConn) Read([]byte) (int, error) { return 0, io.EOF }

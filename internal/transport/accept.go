@@ -81,8 +81,12 @@ func (e *Endpoint) acceptTCP(listener net.Listener) {
 
 // startHandshake takes ownership of socket, and reports whether the descriptor limit has allowed its handshake.
 func (e *Endpoint) startHandshake(socket net.Conn, waiting *backlog) bool {
-	waiting.recordAccept()
+	hasClient := waiting.recordAccept(socket)
 	stream := e.newTCPStream(socket.(host.TCPSocket))
+	if !hasClient {
+		stream.release()
+		return true
+	}
 	if countLowerDescriptors(socket) >= e.inbound.firstReservedDescriptor {
 		stream.release()
 		return false

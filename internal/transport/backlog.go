@@ -9,6 +9,16 @@ import (
 // backlogInterval separates the readings of the backlog while no connection is accepted.
 const backlogInterval = 20 * time.Millisecond
 
+// While accepts wait, the backlog holds only as many connections as were accepted in the last
+// maxBacklogDelay. In a longer one every client would time out before its turn, and a SYN that
+// the kernel drops costs nothing (journal/where-the-time-goes.md).
+const (
+	maxBacklogDelay  = time.Second
+	minBacklogLength = 16
+	// fullBacklogLength is above the usual net.core.somaxconn, to which the kernel reduces it.
+	fullBacklogLength = 1<<16 - 1
+)
+
 // BacklogMeter is a Meter that also charges the connections which the kernel has completed and the endpoint has not accepted.
 type BacklogMeter interface {
 	Meter
@@ -26,10 +36,15 @@ type backlog struct {
 	meter    BacklogMeter // nil if nothing is charged
 	// chargedCount is the number of connections in the queue that meter knows of.
 	chargedCount int
+
+	// Since periodStart, servedCount connections had a client, and an accept has waited if hasWaited.
+	periodStart time.Time
+	servedCount int
+	hasWaited   bool
 }
 
 func newBacklog(listener net.Listener, meter Meter) *backlog {
-	b := &backlog{}
+	b := &backlog{periodStart: time.Now()}
 	if tcp, isSystemSocket := listener.(*net.TCPListener); isSystemSocket {
 		b.listener = tcp
 		b.meter, _ = meter.(BacklogMeter)
@@ -56,13 +71,35 @@ func (b *backlog) acquireSlot(ctx context.Context, slots semaphore) error {
 			b.chargedCount += addedCount
 			b.meter.AddBacklog(addedCount)
 		}
+		b.hasWaited = b.hasWaited || err != nil || len(slots) >= cap(slots)
+		b.adaptLength()
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
 	}
 }
 
-func (b *backlog) recordAccept() { b.chargedCount = max(b.chargedCount-1, 0) }
+// adaptLength sets the length of the backlog at the end of each period.
+func (b *backlog) adaptLength() {
+	elapsed, length := time.Since(b.periodStart), fullBacklogLength
+	if elapsed < maxBacklogDelay {
+		return
+	}
+	if isRecent := elapsed < 2*maxBacklogDelay; b.hasWaited && isRecent {
+		length = max(int(float64(b.servedCount)*maxBacklogDelay.Seconds()/elapsed.Seconds()), minBacklogLength)
+	}
+	setBacklogLength(b.listener, length)
+	b.periodStart, b.servedCount, b.hasWaited = time.Now(), 0, false
+}
+
+// recordAccept reports whether the client of socket may still be waiting for a reply.
+func (b *backlog) recordAccept(socket net.Conn) (hasClient bool) {
+	b.chargedCount = max(b.chargedCount-1, 0)
+	if hasClient = b.meter == nil || !isClosedByRemote(socket); hasClient {
+		b.servedCount++
+	}
+	return hasClient
+}
 
 func (b *backlog) dropAll() {
 	if b.chargedCount > 0 {

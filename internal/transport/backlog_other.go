@@ -6,3 +6,9 @@ import "net"
 
 // readBacklogLength returns 0, because these systems do not report it. A connection is then charged when it is accepted.
 func readBacklogLength(*net.TCPListener) int { return 0 }
+
+// setBacklogLength does nothing, because Windows ignores a second call of listen.
+func setBacklogLength(*net.TCPListener, int) {}
+
+// isClosedByRemote returns false, so every accepted connection gets a handshake.
+func isClosedByRemote(net.Conn) bool { return false }
