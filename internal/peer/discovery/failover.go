@@ -22,8 +22,8 @@ const (
 	maximumBackoff         = 4 * time.Second
 	// The registration timeout doubles after a round in which it expired, so that an
 	// overloaded coordinator does not complete handshakes for members that have given up.
-	firstRegistrationTimeout   = 4 * time.Second
-	maximumRegistrationTimeout = 32 * time.Second
+	FirstRegistrationTimeout   = 4 * time.Second
+	MaximumRegistrationTimeout = 32 * time.Second
 )
 
 // DrawReconnectDelay returns a random wait after losing a coordinator, or after
@@ -34,13 +34,26 @@ func DrawReconnectDelay(machine host.Host, membersPerCoordinator, failedRoundCou
 	return machine.RandomDuration(max(spread, wait.Backoff{Initial: minimumBackoff, Maximum: maximumBackoff}.ComputeDelay(failedRoundCount)))
 }
 
-// listCoordinators returns the addresses in order of preference, and the size of a shard.
-func (s *Service) listCoordinators() (addresses []string, membersPerCoordinator int) {
-	addresses = s.config.Identity.Coordinators()
-	if current := s.documents.Snapshot().Catalog; current != nil && len(current.Coordinators) > 0 {
-		addresses, membersPerCoordinator = current.Coordinators, current.MemberCount/len(current.Coordinators)
+// DrawRegistrationDelay is DrawReconnectDelay for the shards and the budget of current, which may be nil.
+func DrawRegistrationDelay(machine host.Host, current *catalog.Catalog, failedRoundCount int) time.Duration {
+	var membersPerCoordinator int
+	if current != nil && len(current.Coordinators) > 0 {
+		membersPerCoordinator = current.MemberCount / len(current.Coordinators)
 	}
-	return catalog.RankCoordinators(s.config.Identity.Member(), addresses), membersPerCoordinator
+	delay := DrawReconnectDelay(machine, membersPerCoordinator, failedRoundCount)
+	if spread := current.ComputeRetrySpread(); failedRoundCount > 0 && spread > maximumBackoff {
+		return max(delay, machine.RandomDuration(spread))
+	}
+	return delay
+}
+
+// listCoordinators returns the addresses in order of preference.
+func (s *Service) listCoordinators() []string {
+	addresses := s.config.Identity.Coordinators()
+	if current := s.Catalog(); current != nil && len(current.Coordinators) > 0 {
+		addresses = current.Coordinators
+	}
+	return catalog.RankCoordinators(s.config.Identity.Member(), addresses)
 }
 
 // registerUntilNetworkChanges returns nil when the device wakes or changes its address.
@@ -63,19 +76,14 @@ func (s *Service) maintainRegistration(ctx context.Context) (permanentErr error)
 		if s.isSentinel.Load() {
 			return DrawReconnectDelay(s.config.Host, 0, failedRoundCount)
 		}
-		_, membersPerCoordinator := s.listCoordinators()
-		delay := DrawReconnectDelay(s.config.Host, membersPerCoordinator, failedRoundCount)
-		if spread := s.Catalog().ComputeRetrySpread(); failedRoundCount > 0 && spread > maximumBackoff {
-			return max(delay, s.config.Host.RandomDuration(spread))
-		}
-		return delay
+		return DrawRegistrationDelay(s.config.Host, s.Catalog(), failedRoundCount)
 	}
-	hasWarned, timeout := false, firstRegistrationTimeout
+	hasWarned, timeout := false, FirstRegistrationTimeout
 	wait.Retry(ctx, drawDelay, func(int) wait.Outcome {
 		duration, err := s.tryCoordinators(ctx, &timeout)
 		switch {
 		case duration > maximumBackoff:
-			hasWarned, timeout = false, firstRegistrationTimeout
+			hasWarned, timeout = false, FirstRegistrationTimeout
 			return wait.Stable
 		case errors.Is(err, identity.ErrWrongOperator) && s.documents.Snapshot().Catalog == nil:
 			permanentErr = err
@@ -93,7 +101,7 @@ func (s *Service) maintainRegistration(ctx context.Context) (permanentErr error)
 // timeout, and returns its duration. If none answers it returns an error, which
 // wraps identity.ErrWrongOperator only if that was the cause for all of them.
 func (s *Service) tryCoordinators(ctx context.Context, timeout *time.Duration) (time.Duration, error) {
-	addresses, _ := s.listCoordinators()
+	addresses := s.listCoordinators()
 	failure := fmt.Errorf("the invitation is not valid at %s: %w", strings.Join(addresses, " or "), identity.ErrWrongOperator)
 	roundTimeout := *timeout
 	for _, address := range addresses {
@@ -110,7 +118,7 @@ func (s *Service) tryCoordinators(ctx context.Context, timeout *time.Duration) (
 			return duration, nil
 		}
 		if errors.Is(err, context.DeadlineExceeded) {
-			*timeout = min(roundTimeout*2, maximumRegistrationTimeout)
+			*timeout = min(roundTimeout*2, MaximumRegistrationTimeout)
 		}
 		if !errors.Is(err, identity.ErrWrongOperator) {
 			failure = err

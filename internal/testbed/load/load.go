@@ -9,8 +9,10 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
 	"time"
 
@@ -23,7 +25,9 @@ import (
 )
 
 const (
-	answerTimeout = 30 * time.Second
+	// These timeouts are those of a real member.
+	answerTimeout     = 8 * time.Second
+	originDialTimeout = 20 * time.Second
 	// membersPerSourceAddress stays well within the ephemeral ports of one loopback address.
 	membersPerSourceAddress = 4096
 )
@@ -79,6 +83,12 @@ type member struct {
 	decoder    wire.Decoder
 	heldPieces []int
 	retryAfter time.Duration
+	// setupTimeout limits a dial and its registration, of which the current ones end at setupDeadline.
+	setupTimeout  time.Duration
+	setupDeadline time.Time
+	isRegistered  bool
+	// lossTime is the end of the last registration, or zero.
+	lossTime time.Time
 	// A member keeps these when it reconnects.
 	uploadRate                  int64 // bytes per second, or zero before the first registration
 	firstGeneration, generation uint64
@@ -92,33 +102,41 @@ func (m *member) run(ctx context.Context) {
 		m.recorder.addFailure(err)
 		return
 	}
+	m.setupTimeout = discovery.FirstRegistrationTimeout
 	for failureCount := 0; ctx.Err() == nil; failureCount++ {
 		err := m.runSession(ctx, device)
 		if err == nil || ctx.Err() != nil {
 			return
 		}
 		m.recorder.addFailure(err)
-		wait.Sleep(ctx, m.retryAfter+discovery.DrawReconnectDelay(host.Host{}, m.config.Catalog.MemberCount/len(m.config.Catalog.Coordinators), failureCount))
+		if m.isRegistered {
+			m.isRegistered, m.lossTime, m.setupTimeout, failureCount = false, time.Now(), discovery.FirstRegistrationTimeout, 0
+			m.recorder.addLoss()
+		}
+		wait.Sleep(ctx, m.retryAfter+discovery.DrawRegistrationDelay(host.Host{}, m.config.Catalog, failureCount))
 	}
 }
 
-func (m *member) runSession(ctx context.Context, device *identity.Identity) error {
+func (m *member) runSession(ctx context.Context, device *identity.Identity) (err error) {
 	if m.config.Target == identity.RoleOrigin {
-		return m.connectToServer(ctx, device, m.config.Catalog.Origins[0].Address, m.receivePieces)
+		return m.connectToServer(ctx, device, m.config.Catalog.Origins[0].Address, originDialTimeout, m.receivePieces)
 	}
-	var err error
+	roundTimeout := m.setupTimeout
 	for _, address := range catalog.RankCoordinators(m.id, m.config.Catalog.Coordinators) {
-		m.conn = nil
-		if err = m.connectToServer(ctx, device, address, m.requestCandidates); m.conn != nil {
+		if err = m.connectToServer(ctx, device, address, roundTimeout, m.requestCandidates); m.isRegistered {
 			break
+		}
+		if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) {
+			m.setupTimeout = min(2*roundTimeout, discovery.MaximumRegistrationTimeout)
 		}
 	}
 	return err
 }
 
-// connectToServer sets m.conn once the handshake has succeeded.
-func (m *member) connectToServer(ctx context.Context, device *identity.Identity, address string, runProtocol func(context.Context) error) error {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: answerTimeout, KeepAlive: -1}, Config: device.TLSConfig()}
+// connectToServer sets m.setupDeadline, and m.conn once the handshake has succeeded.
+func (m *member) connectToServer(ctx context.Context, device *identity.Identity, address string, timeout time.Duration, runProtocol func(context.Context) error) error {
+	m.setupDeadline = time.Now().Add(timeout)
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Deadline: m.setupDeadline, KeepAlive: -1}, Config: device.TLSConfig()}
 	dialer.Config.NextProtos = []string{wire.Protocol}
 	if server, _ := netip.ParseAddrPort(address); server.Addr().Is4() && server.Addr().IsLoopback() {
 		block := m.id / membersPerSourceAddress

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"os"
 	"time"
 
 	"pollen/internal/platform/wait"
@@ -27,9 +28,9 @@ var errReleased = errors.New("the origin released the member")
 // drawUploadRate returns bytes per second between 5 and 200 Mbit/s, skewed towards the low end.
 func drawUploadRate() int64 { return int64(min(5+20*rand.ExpFloat64(), 200) * 125_000) }
 
-// sendAndReceive sends messages and returns the first answer of type M.
-func sendAndReceive[M wire.Message](m *member, messages ...wire.Message) (answer M, err error) {
-	if err = m.conn.SetDeadline(time.Now().Add(answerTimeout)); err == nil {
+// sendAndReceive sends messages and returns the first answer of type M that arrives before deadline.
+func sendAndReceive[M wire.Message](m *member, deadline time.Time, messages ...wire.Message) (answer M, err error) {
+	if err = m.conn.SetDeadline(deadline); err == nil {
 		err = m.sendMessages(messages...)
 	}
 	for matches := false; err == nil && !matches; {
@@ -44,9 +45,12 @@ func sendAndReceive[M wire.Message](m *member, messages ...wire.Message) (answer
 func (m *member) requestCandidates(ctx context.Context) error {
 	content := wire.ContentID(m.config.Catalog.Manifest.ContentID())
 	report := wire.Report{Content: content, State: wire.StateDownloading, UploadRate: m.uploadRate, TradesPack: true}
-	registration, err := sendAndReceive[*wire.RegisterResponse](m, &wire.Register{Report: report, HasLedger: true, FirstGeneration: m.firstGeneration, Generation: m.generation})
+	registration, err := sendAndReceive[*wire.RegisterResponse](m, m.setupDeadline, &wire.Register{Report: report, HasLedger: true, FirstGeneration: m.firstGeneration, Generation: m.generation})
 	if err != nil {
 		return err
+	}
+	if m.isRegistered = true; !m.lossTime.IsZero() {
+		m.recorder.addFailover(time.Since(m.lossTime))
 	}
 	m.firstGeneration, m.generation = cmp.Or(m.firstGeneration, registration.Generation), registration.Generation
 	if m.uploadRate == 0 {
@@ -67,12 +71,26 @@ func (m *member) requestCandidates(ctx context.Context) error {
 		} else {
 			err, nextRequest = m.timeIntroduction(content, updates), time.Now().Add(m.config.RequestInterval)
 		}
+		if err == nil {
+			err = m.discardInput(min(time.Until(nextRequest), match.ComputeReportInterval(time.Since(registered))))
+		}
 		if err != nil {
 			return err
 		}
-		wait.Sleep(ctx, min(time.Until(nextRequest), match.ComputeReportInterval(time.Since(registered))))
 	}
 	return nil
+}
+
+// discardInput returns after duration, or as soon as the connection ends.
+func (m *member) discardInput(duration time.Duration) error {
+	err := m.conn.SetReadDeadline(time.Now().Add(duration))
+	for err == nil {
+		_, err = m.decoder.Decode(m.conn)
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil
+	}
+	return err
 }
 
 // probeUplink sends padding at the member's upload rate for probeDuration, or up to byteLimit bytes.
@@ -81,19 +99,22 @@ func (m *member) probeUplink(ctx context.Context, byteLimit int) error {
 		return nil
 	}
 	start := time.Now()
+	if err := m.conn.SetDeadline(start.Add(answerTimeout)); err != nil {
+		return err
+	}
 	for sentBytes := wire.ProbePaddingBytes; sentBytes <= min(byteLimit, int(float64(m.uploadRate)*probeDuration.Seconds())); sentBytes += wire.ProbePaddingBytes {
 		if err := m.sendMessages(&wire.Probe{Padding: probePadding[:]}); err != nil {
 			return err
 		}
 		wait.Sleep(ctx, time.Until(start.Add(time.Duration(sentBytes)*time.Second/time.Duration(m.uploadRate))))
 	}
-	_, err := sendAndReceive[*wire.RateEstimate](m, &wire.Probe{})
+	_, err := sendAndReceive[*wire.RateEstimate](m, time.Now().Add(answerTimeout), &wire.Probe{})
 	return err
 }
 
 func (m *member) timeIntroduction(content wire.ContentID, updates []wire.Message) error {
 	start := time.Now()
-	answer, err := sendAndReceive[*wire.Candidates](m, append(updates, &wire.CandidateRequest{Content: content, Count: match.CandidateBatchSize})...)
+	answer, err := sendAndReceive[*wire.Candidates](m, start.Add(answerTimeout), append(updates, &wire.CandidateRequest{Content: content, Count: match.CandidateBatchSize})...)
 	if err == nil && len(answer.Contacts) > 0 {
 		m.recorder.addAnswer(m.id, time.Since(start))
 	}

@@ -27,6 +27,9 @@ type Result struct {
 	Handshake Latency `json:"handshake"`
 	// Answer runs from a request to its candidates, or to the verified first piece.
 	Answer Latency `json:"answer"`
+	// Failover runs from the end of a registration to the next. LossCount also counts the ends without one.
+	Failover  Latency `json:"failover"`
+	LossCount int     `json:"loss_count"`
 	// FailureCount counts failed dials and sessions that the server ended.
 	FailureCount int    `json:"failure_count"`
 	LastFailure  string `json:"last_failure,omitempty"`
@@ -38,6 +41,7 @@ type recorder struct {
 	connectionCount int
 	handshakes      []time.Duration
 	answers         []time.Duration
+	failovers       []time.Duration
 	served          []identity.MemberID
 }
 
@@ -61,6 +65,18 @@ func (r *recorder) addAnswer(member identity.MemberID, latency time.Duration) {
 	r.answers, r.served = append(r.answers, latency), append(r.served, member)
 }
 
+func (r *recorder) addLoss() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.result.LossCount++
+}
+
+func (r *recorder) addFailover(latency time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.failovers = append(r.failovers, latency)
+}
+
 func (r *recorder) addFailure(err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -73,6 +89,7 @@ func (r *recorder) buildResult(memberCount int) Result {
 	slices.Sort(r.served)
 	r.result.MemberCount, r.result.ServedCount = memberCount, len(slices.Compact(r.served))
 	r.result.Handshake, r.result.Answer = summarizeLatency(r.handshakes), summarizeLatency(r.answers)
+	r.result.Failover = summarizeLatency(r.failovers)
 	return r.result
 }
 
