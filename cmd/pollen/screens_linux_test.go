@@ -197,6 +197,8 @@ func TestPhoneWatchesOnlyAtHomeAndWithTheLink(t *testing.T) {
 	phone.WaitForText("#watch", "Watch live")
 	phone.Click("#watch")
 	phone.WaitUntil(`document.querySelector("#state")?.textContent === "Live" && video.currentTime > 0`)
+	pagetest.Evaluate[any](phone, `void fetch("skipped", { method: "POST", body: new URLSearchParams({ first: 0, last: 0 }) }).then(({ status }) => { window.skipStatus = status; })`)
+	phone.WaitUntil("window.skipStatus === 204") // The phone's missed segments are counted.
 	h.changeScreens("off")
 	expectStatus(t, 0, "GET", link, nil)
 }

@@ -66,6 +66,9 @@ func (d plannedDownload) addOtherPacks(progress *demand.Progress) {
 		switch {
 		case state.download == d.Download:
 			isLater, progress.IsEdition = true, state.published.IsEdition()
+			if state.needsOnlyTable { // The turn lasts until the store has loaded the whole table.
+				progress.MissingTableCount = max(state.published.Manifest.TablePieceCount()-state.countHeldTablePieces(), 1)
+			}
 		case state.download == nil || state.published.IsEdition():
 		case isLater:
 			if pack := (packProgress{Pack: state.published, Status: state.download.Status()}); pack.NeedsPieces && pack.countMissingBytes() > 0 {

@@ -35,16 +35,3 @@ func (p *Peer) ListPacks() (packs []PackListing) {
 	}
 	return packs
 }
-
-// RequestFileTables gives each queued pack that lacks its file table one turn to fetch it. That happens only on
-// request, because a table is 1/8192 of its pack: the origin must not send it to members that never look.
-func (p *Peer) RequestFileTables() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, pack := range p.packs {
-		if !pack.isTableRequested {
-			pack.isTableRequested = true
-			p.packsChanged.Notify()
-		}
-	}
-}

@@ -52,15 +52,16 @@ type packState struct {
 	deferredUntil      time.Time
 	isDeferredByOutage bool
 	tableTurn          tableTurn
-	isTableRequested   bool // by RequestFileTables
-	editionPlan        editionPlan
+	tableRequest       tableRequest
+	// needsOnlyTable means that the pack is current only for its tableRequest.
+	needsOnlyTable bool
+	editionPlan    editionPlan
 }
 
 // tableTurn is the state of claimTableTurnLocked.
 type tableTurn struct {
-	end           time.Time
-	heldCount     int // of the file table's pieces when end was set
-	isForTakedown bool
+	end       time.Time
+	heldCount int // of the file table's pieces when end was set
 }
 
 func (s packState) hasVersion(header *manifest.Header) bool {
@@ -105,7 +106,7 @@ func (m *memberPack) setPublishedLocked(next catalog.Pack) {
 		// The old version must not be reported complete again. Its progress stands
 		// in until the store has counted what the correction keeps.
 		progress := m.readProgress((*download.Download).Status)
-		m.deferredUntil, m.tableTurn, m.isTableRequested = time.Time{}, tableTurn{}, false
+		m.deferredUntil, m.tableTurn, m.tableRequest = time.Time{}, tableTurn{}, tableRequest{}
 		m.download, m.openStatus = nil, download.Status{
 			State:             wire.StateStarting,
 			NeedsPieces:       true,
@@ -250,28 +251,28 @@ func computeDeferral(now time.Time) time.Duration {
 	return now.Truncate(deferralTime).Add(deferralTime).Sub(now)
 }
 
-// claimTableTurnLocked reports whether the pack goes first because a takedown or a library awaits its file table.
-// Each version gets one turn for each of those, since it delays the earlier packs and nobody may be trading this one.
+// claimTableTurnLocked reports whether the pack goes first because a takedown awaits its file table.
+// Each version gets one such turn, since it delays the earlier packs and nobody may be trading this one.
 func (m *memberPack) claimTableTurnLocked() bool {
-	if m.download == nil {
-		return false
-	}
-	isForTakedown := m.download.Store().Status().TakedownsAwaitTable
-	isForLibrary := m.isTableRequested && m.download.Store().Selection() == nil
-	if !isForTakedown && !isForLibrary {
-		return false
-	}
-	now, heldCount := time.Now(), m.download.CloneHeld().CountRange(0, m.published.Manifest.TablePieceCount())
-	isFirst := m.tableTurn.end.IsZero() || isForTakedown && !m.tableTurn.isForTakedown
-	if isFirst || !now.Before(m.tableTurn.end) && heldCount > m.tableTurn.heldCount {
-		m.tableTurn = tableTurn{now.Add(tableTurnTimeout), heldCount, isForTakedown || m.tableTurn.isForTakedown}
+	return m.download != nil && m.download.Store().Status().TakedownsAwaitTable && m.continueTurnLocked(&m.tableTurn)
+}
+
+// continueTurnLocked starts turn, or extends it after a new piece of the file table, and reports whether it lasts.
+func (m *memberPack) continueTurnLocked(turn *tableTurn) bool {
+	now, heldCount := time.Now(), m.countHeldTablePieces()
+	if turn.end.IsZero() || !now.Before(turn.end) && heldCount > turn.heldCount {
+		*turn = tableTurn{now.Add(tableTurnTimeout), heldCount}
 		time.AfterFunc(tableTurnTimeout, m.peer.packsChanged.Notify)
 	}
-	return now.Before(m.tableTurn.end)
+	return now.Before(turn.end)
+}
+
+func (s packState) countHeldTablePieces() int {
+	return s.download.CloneHeld().CountRange(0, s.published.Manifest.TablePieceCount())
 }
 
 // selectCurrentPack chooses a pack of claimTableTurnLocked, one that is played, or else the first of findTurnLocked that needs
-// pieces, preferably one that is not deferred. It pauses the others.
+// pieces, preferably one that is not deferred. One of findRequestedTableLocked precedes the last kind. It pauses the others.
 func (p *Peer) selectCurrentPack() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -281,6 +282,7 @@ func (p *Peer) selectCurrentPack() {
 	if currentIndex < 0 {
 		currentIndex = slices.IndexFunc(p.packs, (*memberPack).isPlayedLocked)
 	}
+	mayFetchTables := currentIndex < 0 && !isPaused
 	if currentIndex < 0 {
 		currentIndex = p.findTurnLocked(func(pack *memberPack) bool { return !time.Now().Before(pack.deferredUntil) && needsPieces(pack) })
 	}
@@ -293,7 +295,12 @@ func (p *Peer) selectCurrentPack() {
 			currentIndex++
 		}
 	}
+	regularIndex := currentIndex
+	if mayFetchTables {
+		currentIndex = p.findRequestedTableLocked(regularIndex)
+	}
 	for index, pack := range p.packs {
+		pack.needsOnlyTable = index == currentIndex && index != regularIndex
 		if pack.isCurrent != (index == currentIndex) {
 			pack.isCurrent = index == currentIndex
 			pack.changed.Notify()

@@ -58,6 +58,9 @@ type Demand struct {
 	HasEarlierVersion bool
 	// IsStarved asks for rescue. It is ignored during initial seeding, and must be repeated afterwards.
 	IsStarved bool
+	// NeedsOnlyTable means that the member will leave once it has the file table. It gets no part of the first copy,
+	// and its rescue, also during initial seeding, has the reduced rate.
+	NeedsOnlyTable bool
 	// Shortfall is the number of pieces of deadline assist that it asks for.
 	Shortfall int
 	// ConfirmedShortfall is that of the member's wire.ShortfallTicket, which does not allow for assist so far.

@@ -46,7 +46,7 @@ func (s *Seeder) rescueUntradablePieces(now time.Time) {
 		untradableCount -= s.config.PieceCount - reply.held.Count()
 	}
 	// A smaller difference may consist of swaps of which one transfer has arrived.
-	if untradableCount <= rescueAllowance || r.presentIndex < 0 || r.skipsPieces() {
+	if untradableCount <= rescueAllowance || r.presentIndex < 0 || r.skipsPieces() || r.demand.NeedsOnlyTable {
 		return
 	}
 	r.demand.IsStarved, r.demand.Candidates = true, manifest.ListMissingPieces(held, s.config.TablePieceCount, grants.MaxCandidateCount)
@@ -59,6 +59,9 @@ func (s *Seeder) rescueUntradablePieces(now time.Time) {
 func (s *Seeder) replaceDemand(r *recipient, demand Demand) {
 	r.hasFullSampleRescue = r.hasFullSampleRescue && r.credit > 0 && !demand.IsStarved
 	switch {
+	case demand.NeedsOnlyTable:
+		demand.Candidates = slices.DeleteFunc(demand.Candidates, func(piece int) bool { return piece >= s.config.TablePieceCount })
+		r.credit, r.hasFullSampleRescue = s.computeCredit(demand), false
 	case r.hasFullSampleRescue:
 		demand.IsStarved, demand.Candidates = true, r.demand.Candidates
 	case s.IsSeeding():
@@ -73,7 +76,9 @@ func (s *Seeder) countActive() int { return len(s.present) + s.absentCount }
 
 // isWithinRescueShare bounds what false claims of starvation can cost: all active
 // members share one copy. The last member, or a lone one, gets all of it.
-func (s *Seeder) isWithinRescueShare(r *recipient) bool { return s.countRescueShareRoom(r) > 0 }
+func (s *Seeder) isWithinRescueShare(r *recipient) bool {
+	return !r.demand.NeedsOnlyTable && s.countRescueShareRoom(r) > 0
+}
 
 func (s *Seeder) countRescueShareRoom(r *recipient) int {
 	return rescueAllowance + s.config.PieceCount/max(s.countActive(), 1) - r.rescuedCount

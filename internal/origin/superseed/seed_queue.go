@@ -162,10 +162,14 @@ func (q *seedQueue) isAssignable(piece int) bool {
 	return piece >= 0 && piece < len(q.permutation) && !q.suspended.Has(piece) && !q.withdrawn.Has(piece)
 }
 
-func (q *seedQueue) markAssigned(now time.Time, piece int, member identity.MemberID) {
+func (q *seedQueue) recordAssignment(now time.Time, piece int, member identity.MemberID) {
 	q.assignmentCount++
-	q.omitted.Clear(piece)
 	q.lastAssignments[piece] = pieceAssignment{q.assignmentCount, now, member}
+}
+
+func (q *seedQueue) markAssigned(now time.Time, piece int, member identity.MemberID) {
+	q.recordAssignment(now, piece, member)
+	q.omitted.Clear(piece)
 	if q.isPending(piece) {
 		q.unassigned.Clear(piece)
 		q.lost.Clear(piece)

@@ -281,7 +281,7 @@ func (s *Seeder) Next(now time.Time) (Grant, bool) {
 			piece, ok := s.selectPiece(r, reason)
 			isMatched := ok && s.chargeGrant(now, r, reason)
 			if ok {
-				s.seedQueue.markAssigned(now, piece, r.member)
+				s.recordAssignment(now, piece, r)
 				r.outstanding = append(r.outstanding, piece)
 			}
 			s.updateQueues(r)
@@ -291,6 +291,15 @@ func (s *Seeder) Next(now time.Time) (Grant, bool) {
 		}
 	}
 	return Grant{}, false
+}
+
+// recordAssignment leaves piece in the first copy if r will not pass it on.
+func (s *Seeder) recordAssignment(now time.Time, piece int, r *recipient) {
+	if r.demand.NeedsOnlyTable {
+		s.seedQueue.recordAssignment(now, piece, r.member)
+	} else {
+		s.seedQueue.markAssigned(now, piece, r.member)
+	}
 }
 
 // HasDemand reports whether Next can return a grant without a further event.
@@ -395,7 +404,7 @@ func (s *Seeder) selectBootstrapPiece() (piece int, ok bool) {
 func (s *Seeder) updateQueues(r *recipient) {
 	isOpen := r.presentIndex >= 0 && len(r.outstanding) < r.window
 	s.updateQueue(GrantBootstrap, r, isOpen && r.demand.IsEmpty && !r.hasBootstrapPiece, -s.fairQueue.computeCreditedRate(r))
-	s.updateQueue(GrantSeeding, r, isOpen, s.fairQueue.computeVirtualFinish(r, s.config.PieceSize))
+	s.updateQueue(GrantSeeding, r, isOpen && !r.demand.NeedsOnlyTable, s.fairQueue.computeVirtualFinish(r, s.config.PieceSize))
 	s.updateQueue(GrantRescue, r, isOpen && s.needsRescue(r) && s.canAffordRescue(r), float64(r.rescuedCount))
 	s.updateQueue(GrantAssist, r, isOpen && r.credit > 0 && s.isWithinAssistLimit(r), s.computeAssistOrder(r))
 	s.updateQueue(GrantMatched, r, s.isMatchedQueued(r), s.computeMatchedOrder(r))

@@ -19,6 +19,8 @@ type Progress struct {
 	// HeldCount includes the pieces of Skipped, which the member does not fetch. That may be nil.
 	HeldCount int
 	Skipped   *bitmap.Bitmap
+	// MissingTableCount is positive while the member fetches only the file table, and counts its missing pieces.
+	MissingTableCount int
 	// PreferredFirst and PreferredEnd are the results of picker.Picker.FindPreferredRange.
 	PreferredFirst, PreferredEnd int
 	// MissingCount counts the pieces that are neither held nor reserved.
@@ -72,6 +74,9 @@ type Progress struct {
 // Build returns the demand for one origin, without its Content and Candidates. Only the
 // primary origin is asked for pieces. A stalled member counts reserved pieces as missing.
 func Build(now time.Time, header *manifest.Header, progress Progress, isStalled, isPrimary bool) wire.PackDemand {
+	if progress.MissingTableCount > 0 {
+		return wire.PackDemand{UploadRate: progress.UploadRate, MissingCount: progress.MissingTableCount, IsStarved: isPrimary, NeedsOnlyTable: true}
+	}
 	pieceCount := header.PieceCount()
 	if isStalled {
 		progress.IsStarved, progress.MissingCount = true, pieceCount-progress.HeldCount

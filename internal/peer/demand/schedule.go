@@ -96,7 +96,7 @@ func (s *Schedule) AwaitsCandidate() bool { return len(s.sent.Candidates) > 0 &&
 func (s *Schedule) IsDue(now time.Time, demand *wire.PackDemand, hasPartners bool) bool {
 	age := now.Sub(s.sentTime)
 	switch {
-	case s.sentTime.IsZero():
+	case s.sentTime.IsZero() || s.sent.NeedsOnlyTable != demand.NeedsOnlyTable:
 		return true
 	case s.isOpen && s.sent.IsEmpty:
 		// Bootstrap pieces go to the fastest members first, so a first measurement matters.

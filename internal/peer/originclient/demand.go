@@ -42,6 +42,9 @@ func (l *link) observeProgress(state Demand) {
 // chooseCandidates returns the pieces from which the origin may grant.
 func (l *link) chooseCandidates() []int {
 	candidateCount := grants.ChooseCandidateCount(l.grantedCount)
+	if l.getLastDemand().MissingTableCount > 0 {
+		return manifest.ListMissingPieces(l.Consumer.CloneHeld(), l.header.TablePieceCount(), candidateCount)
+	}
 	candidates := l.Consumer.RarestMissing(candidateCount)
 	if !l.isStalled.Load() {
 		return candidates

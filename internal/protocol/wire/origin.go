@@ -51,6 +51,8 @@ type PackDemand struct {
 	IsDelta bool `cbor:"190,keyasint,omitempty"`
 	// IsBartering replaces IsEmpty while the member tries entry swaps.
 	IsBartering bool `cbor:"238,keyasint,omitempty"`
+	// NeedsOnlyTable, with IsStarved, asks for the file table of a pack that the member does not trade yet.
+	NeedsOnlyTable bool `cbor:"224,keyasint,omitempty"`
 }
 
 // Type implements Message.
