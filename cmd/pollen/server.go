@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -42,6 +44,9 @@ func (o *serverOptions) addCoordinator(command *cobra.Command) *server.Coordinat
 // surviveClosedOutput turns the signal that ends a process whose log has no reader into an error of the write.
 func surviveClosedOutput() { signal.Ignore(syscall.SIGPIPE) }
 
+// coordinatorGCPercent trades CPU time for memory, most of which idle sessions hold (journal/coordinator-memory.md).
+const coordinatorGCPercent = 25
+
 // runServer opens the process of the operator directory at path, and passes it to run.
 func (o *serverOptions) runServer(command *cobra.Command, path string, run func(context.Context, *server.Process) error) (err error) {
 	settings := &o.config
@@ -52,6 +57,9 @@ func (o *serverOptions) runServer(command *cobra.Command, path string, run func(
 			return fmt.Errorf("--matching is %q, expected grouped or random", o.matching)
 		}
 		settings.Coordinator.Match.Policy = policy
+		if os.Getenv("GOGC") == "" {
+			defer debug.SetGCPercent(debug.SetGCPercent(coordinatorGCPercent))
+		}
 	}
 	if command.Flags().Changed("budget") && settings.Origin.Budget == (config.Budget{}) {
 		return errors.New("--budget is 0, expected a rate above 0; stop the server to send nothing")

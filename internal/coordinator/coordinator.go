@@ -128,30 +128,29 @@ func (c *Coordinator) Run(ctx context.Context) error {
 			}
 			return fmt.Errorf("accept a coordinator connection: %w", err)
 		}
-		c.tasks.Go(func() { c.serveConnection(ctx, conn, func() error { return c.serveInbound(ctx, conn) }) })
+		if conn.Remote().Role == identity.RoleMember {
+			c.tasks.Go(func() { c.serveMember(ctx, conn) })
+		} else {
+			c.tasks.Go(func() { c.serveConnection(ctx, conn, func() error { return c.serveInbound(ctx, conn) }) })
+		}
 	}
 }
 
 func (c *Coordinator) serveConnection(ctx context.Context, conn *transport.Conn, serve func() error) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	err := serve()
+	c.logProtocolError(conn, serve())
+}
+
+func (c *Coordinator) logProtocolError(conn *transport.Conn, err error) {
 	if errors.Is(err, wire.ErrMalformed) {
 		c.config.Logger.Warn("closed a connection that broke the protocol",
 			"address", conn.RemoteAddress(), "member", conn.Remote().Member, "error", err)
 	}
 }
 
-// serveInbound serves a member, or another server, whose first message states its purpose.
+// serveInbound serves another server, whose first message states its purpose.
 func (c *Coordinator) serveInbound(ctx context.Context, conn *transport.Conn) error {
-	if conn.Remote().Role == identity.RoleMember {
-		if c.refreshCatalog(); c.config.CheckCaughtUp != nil {
-			if err := c.config.CheckCaughtUp(); err != nil {
-				return err
-			}
-		}
-		return c.serveMember(ctx, conn)
-	}
 	first, err := receiveWithin(conn, firstMessageTimeout)
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"sync"
@@ -38,6 +39,8 @@ type session struct {
 	outbox   *outbox.Queue[wire.Message]
 	started  time.Time
 	catalogs *catalog.Holder
+	// stopClosing keeps the end of the coordinator from closing conn.
+	stopClosing func() bool
 	// generation is zero for a process without a ledger.
 	generation    uint64
 	initialDevice wire.DeviceRecord
@@ -84,7 +87,36 @@ func (s *session) computeSilenceTimeout() time.Duration {
 	return firstMessageTimeout + 2*match.ComputeReportInterval(time.Since(s.started))
 }
 
-func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) error {
+// serveMember takes ownership of conn. If the member registers, its session outlives the call.
+func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) {
+	session := &session{member: conn.Remote().Member, conn: conn, address: conn.RemoteAddress().Addr(), catalogs: c.config.Catalogs}
+	session.outbox, session.stopClosing = outbox.New(conn, memberOutboxCapacity, conn.Send), context.AfterFunc(ctx, func() { conn.Close() })
+	c.devices.pinRecord(session.member)
+	if err := c.registerSession(ctx, session); err != nil {
+		c.releaseSession(session, false, err)
+		return
+	}
+	c.startReceiving(ctx, session)
+}
+
+// releaseSession ends a session at any stage.
+func (c *Coordinator) releaseSession(session *session, hasExited bool, cause error) {
+	c.unevenSwaps.removeSession(session)
+	c.directory.removeSession(session, hasExited)
+	session.outbox.Close()
+	c.devices.unpinRecord(session.member)
+	session.stopClosing()
+	c.logProtocolError(session.conn, cause)
+}
+
+// registerSession returns io.EOF once it has sent a refusal.
+func (c *Coordinator) registerSession(ctx context.Context, session *session) error {
+	conn := session.conn
+	if c.refreshCatalog(); c.config.CheckCaughtUp != nil {
+		if err := c.config.CheckCaughtUp(); err != nil {
+			return err
+		}
+	}
 	register, err := c.receiveRegistration(conn)
 	if err != nil {
 		return err
@@ -97,33 +129,19 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	}
 	var generation uint64
 	var device wire.DeviceRecord
-	var query *deviceQuery
-	c.devices.pinRecord(conn.Remote().Member)
-	defer c.devices.unpinRecord(conn.Remote().Member)
-	isRecordUnknown := false
+	check := &session.ledgerCheck
 	if register.HasLedger {
-		if query = c.catchUpDevice(conn); conn.IsClosed() {
+		if check.query = c.catchUpDevice(conn); conn.IsClosed() {
 			return net.ErrClosed
 		}
-		isRecordUnknown = c.devices.isRecordUnknown(query)
+		check.isRecordUnknown = c.devices.isRecordUnknown(check.query)
 		generation, device = c.devices.assignGeneration(conn.Remote().Member, register, c.config.Host)
 	}
 	if generation < device.Generation {
-		return conn.Send(&wire.RegisterResponse{Generation: generation, Device: device})
+		return cmp.Or(conn.Send(&wire.RegisterResponse{Generation: generation, Device: device}), io.EOF)
 	}
-	session := &session{
-		member:        conn.Remote().Member,
-		conn:          conn,
-		address:       conn.RemoteAddress().Addr(),
-		outbox:        outbox.New(conn, memberOutboxCapacity, conn.Send),
-		started:       time.Now(),
-		generation:    generation,
-		initialDevice: device,
-		ledgerCheck:   ledgerCheck{query: query, isRecordUnknown: isRecordUnknown},
-		documents:     memberDocuments{versions: register.Versions},
-		catalogs:      c.config.Catalogs,
-	}
-	defer session.outbox.Close()
+	session.started, session.generation, session.initialDevice = time.Now(), generation, device
+	session.documents.versions = register.Versions
 	if err := c.acceptReport(ctx, session, register.Report); err != nil {
 		return err
 	}
@@ -132,18 +150,15 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 		time.AfterFunc(replacedSessionTimeout, func() { previous.conn.Close() })
 	}
 	session.takeOver = sync.OnceFunc(func() { c.recordGeneration(session, previous, cmp.Or(register.FirstGeneration, generation)) })
-	hasExited := false
-	defer func() { c.directory.removeSession(session, hasExited) }()
-	defer c.unevenSwaps.removeSession(session)
 
 	// The snapshot is taken after addSession, so that broadcastDocuments covers any later one.
 	snapshot := c.documents.Snapshot()
 	if c.config.Catalogs.IsRevoked(session.member) {
-		return conn.Send(c.listRevocation(register.Versions, metadata.AnySize)...)
+		return cmp.Or(conn.Send(c.listRevocation(register.Versions, metadata.AnySize)...), io.EOF)
 	}
 	registration := &wire.RegisterResponse{Versions: snapshot.Versions, ObservedAddress: conn.RemoteAddress()}
 	registration.Generation, registration.Device, registration.PositionInterval = generation, device, computePositionInterval(snapshot.Catalog)
-	registration.IsDeviceUnknown, registration.IsSentinel = isRecordUnknown, c.sentinels.offerVacancy(session)
+	registration.IsDeviceUnknown, registration.IsSentinel = check.isRecordUnknown, c.sentinels.offerVacancy(session)
 	if byteCount := computeProbeBytes(snapshot.Catalog); isProbed(snapshot.Catalog, session.member, byteCount) && register.Report.UploadRate == 0 {
 		session.probe, registration.ProbeBytes = &probe{roundTrip: conn.HandshakeDuration()}, byteCount
 	}
@@ -155,10 +170,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	c.pushDocuments(session, metadata.AnySize, registration)
 	c.queryDeviceRecords(session)
 	c.unevenSwaps.claims.resetRates(session.member)
-	err = c.receiveMemberMessages(ctx, session)
-	hasExited = isClosedByMember(err) && !session.position.KeepsRunning
-	c.recordSessionEnd(session, err)
-	return err
+	return nil
 }
 
 // waitForRegistration counts Register as one of the member's messages. The wait ends with
@@ -169,24 +181,35 @@ func (c *Coordinator) waitForRegistration(ctx context.Context, conn *transport.C
 	return c.memberMessages.WaitForTokens(ctx, conn.Remote().Member, 1)
 }
 
-func (c *Coordinator) receiveMemberMessages(ctx context.Context, session *session) error {
-	for {
-		// It fails only on a closed connection, whose queued messages still count.
-		_ = session.conn.SetReadDeadline(time.Now().Add(session.computeSilenceTimeout()))
+// startReceiving handles the session's next message in a new goroutine, which then calls it again. One goroutine
+// for all messages would keep the 16 KiB of stack that the deepest has needed, while waiting takes 4 (journal/coordinator-memory.md).
+func (c *Coordinator) startReceiving(ctx context.Context, session *session) {
+	// It fails only on a closed connection, whose queued messages still count.
+	_ = session.conn.SetReadDeadline(time.Now().Add(session.computeSilenceTimeout()))
+	c.tasks.Go(func() {
 		message, err := session.conn.Receive()
-		if err != nil {
+		if err == nil {
+			err = c.admitMemberMessage(ctx, session, message)
+		}
+		if err == nil {
+			c.startReceiving(ctx, session)
+			return
+		}
+		c.recordSessionEnd(session, err)
+		c.releaseSession(session, isClosedByMember(err) && !session.position.KeepsRunning, err)
+	})
+}
+
+func (c *Coordinator) admitMemberMessage(ctx context.Context, session *session, message wire.Message) error {
+	session.takeOver()
+	if padding, isProbe := message.(*wire.Probe); !isProbe {
+		if err := c.memberMessages.WaitForTokens(ctx, session.member, 1); err != nil {
 			return err
 		}
-		session.takeOver()
-		if _, isProbe := message.(*wire.Probe); !isProbe {
-			if err := c.memberMessages.WaitForTokens(ctx, session.member, 1); err != nil {
-				return err
-			}
-		}
-		if err := c.handleMemberMessage(ctx, session, message); err != nil {
-			return err
-		}
+	} else if len(padding.Padding) == 0 {
+		session.conn.ReleaseBuffer()
 	}
+	return c.handleMemberMessage(ctx, session, message)
 }
 
 func (c *Coordinator) handleMemberMessage(ctx context.Context, session *session, message wire.Message) error {

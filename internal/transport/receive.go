@@ -49,6 +49,13 @@ func (c *Conn) Receive() (wire.Message, error) {
 	return nil, c.closeCause
 }
 
+// ReleaseBuffer frees the memory that Receive keeps for the next message, after a large one that will not recur.
+func (c *Conn) ReleaseBuffer() {
+	c.receiveMutex.Lock()
+	defer c.receiveMutex.Unlock()
+	c.decoder.ReleaseBuffer()
+}
+
 func (c *Conn) readFrameLocked() (wire.Message, error) {
 	if err := c.reader.consumeFeedback(); err != nil {
 		return nil, err

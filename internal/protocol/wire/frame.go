@@ -112,6 +112,9 @@ func (d *Decoder) Decode(reader io.Reader) (Message, error) {
 	return message, nil
 }
 
+// ReleaseBuffer frees the buffer that is kept between frames.
+func (d *Decoder) ReleaseBuffer() { d.buffer, d.cursor = nil, Cursor{} }
+
 // skipPayload discards the payload of an unregistered type in constant memory.
 func skipPayload(reader io.Reader, messageType Type, length int) (Message, error) {
 	if messageType == typeReserved {
