@@ -54,6 +54,9 @@ func (c *Conn) ReleaseBuffer() {
 	c.receiveMutex.Lock()
 	defer c.receiveMutex.Unlock()
 	c.decoder.ReleaseBuffer()
+	if tcp, ok := c.stream.(*tcpStream); ok {
+		releaseInputBuffer(tcp.Conn)
+	}
 }
 
 func (c *Conn) readFrameLocked() (wire.Message, error) {
