@@ -6,7 +6,7 @@
 // outcome that the receipts and the reports leave open is unknown. The
 // reports and the egress curve are saved periodically and at shutdown; a crash
 // loses at most one period, and members that are still online report again.
-// A Dashboard is safe for concurrent use.
+// A Dashboard is safe for concurrent use. Requests and saves read a snapshot, so they do not delay the reports.
 package dashboard
 
 import (
@@ -76,6 +76,9 @@ type Dashboard struct {
 
 	mutex sync.Mutex
 	state savedState
+	// records replaces state.Members, which only a loaded file fills, and has recordCount members.
+	records     recordTable
+	recordCount int
 	// locationMembers has the member that last reported each wire.Report.LocationID.
 	locationMembers map[uint64]identity.MemberID
 	// catalog is the last that this process has applied, and takedownPacks caches ListPacksWithFiles for its versions, by the takedown's ID.
@@ -163,7 +166,7 @@ func (d *Dashboard) getJob(packName *string) Job {
 
 // hasReportsLocked reports whether any member has reported on the pack with key.
 func (d *Dashboard) hasReportsLocked(key uint32) bool {
-	for _, record := range d.state.Members {
+	for _, record := range iterateRecords(d.records) {
 		if _, isListed := findPackReport(&record.Report, key); isListed {
 			return true
 		}
@@ -187,5 +190,5 @@ func (d *Dashboard) sampleEgress() (memberCount int) {
 		curve = append(curve, point)
 	}
 	d.state.EgressCurve = curve
-	return len(d.state.Members)
+	return d.recordCount
 }

@@ -19,25 +19,39 @@ type EmbargoSummary struct {
 	WaitingCount int `json:"waiting_count"`
 }
 
-// summarizeEmbargoesLocked counts only the unrevoked members of each embargo's audience.
-func (d *Dashboard) summarizeEmbargoesLocked(current *catalog.Catalog) (summaries []EmbargoSummary) {
+// keyReport is what an unrevoked member of group has reported about all embargoes. The group "" has every member.
+type keyReport struct {
+	group string
+	keys  bitmap.Mask
+	// checksum is wire.Report.EmbargoList.
+	checksum uint32
+	isOnline bool
+}
+
+// listEmbargoGroups returns the distinct audiences of the embargoes of current.
+func listEmbargoGroups(current *catalog.Catalog) (groups []string) {
+	for _, entry := range current.Embargoes {
+		pack, _ := current.FindPack(entry.Pack)
+		groups = append(groups, pack.Group)
+	}
+	return listDistinct(groups)
+}
+
+// summarizeEmbargoes takes the number of members with each keyReport.
+func summarizeEmbargoes(current *catalog.Catalog, counts map[keyReport]int) (summaries []EmbargoSummary) {
 	var packs []catalog.Pack
 	for index, entry := range current.Embargoes {
 		pack, _ := current.FindPack(entry.Pack)
 		summaries, packs = append(summaries, EmbargoSummary{Number: index + 1, Pack: entry.Pack, ReleaseTime: entry.Time}), append(packs, pack)
 	}
-	for member, record := range d.state.Members {
-		if len(packs) == 0 || current.IsRevoked(member) {
-			continue
-		}
-		keys := record.Report.Keys
-		if record.Report.EmbargoList != current.ComputeEmbargoChecksum(keys) {
-			keys = bitmap.Mask{}
+	for reported, count := range counts {
+		if reported.checksum != current.ComputeEmbargoChecksum(reported.keys) {
+			reported.keys = bitmap.Mask{}
 		}
 		for index, pack := range packs {
-			if hasKey := keys.Has(index); current.IsInAudience(pack, member) {
-				summaries[index].KeyCount += countIf(hasKey)
-				summaries[index].WaitingCount += countIf(!hasKey && record.isOnline())
+			if hasKey := reported.keys.Has(index); pack.Group == reported.group && !current.IsSuspended(pack) {
+				summaries[index].KeyCount += count * countIf(hasKey)
+				summaries[index].WaitingCount += count * countIf(!hasKey && reported.isOnline)
 			}
 		}
 	}

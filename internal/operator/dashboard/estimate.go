@@ -89,6 +89,14 @@ func (e *estimator) addMember(id identity.MemberID, record *memberRecord, result
 	e.sample, e.hasRates = append(e.sample, member), e.hasRates || member.rate > 0
 }
 
+// addEstimator adds the members that were added to other, a copy of e from before its first member.
+func (e *estimator) addEstimator(other *estimator) {
+	e.joinedCount += other.joinedCount
+	e.arrivalCount += other.arrivalCount
+	e.recentCount += other.recentCount
+	e.sample, e.hasRates = append(e.sample, other.sample...), e.hasRates || other.hasRates
+}
+
 // drawFutures returns the pending members with their schedules, and those that are yet to join. Equal inputs give equal draws.
 func (e *estimator) drawFutures() (futures []forecast.PendingMember) {
 	if !e.hasRates || e.job.findBlockingCause() != "" || e.job.Published.IsZero() {

@@ -29,18 +29,28 @@ func (s *Summary) prepareFallbacks() {
 	}
 }
 
-// addFallbacks ignores what a member has reported about an earlier version of the pack.
-func (s *Summary) addFallbacks(record *memberRecord, result assessment) {
+// fallbackCounts gives OrderedFilesCount and the counts of an EditionSummary.
+type fallbackCounts struct{ orderedFilesCount, heldCount, downloadingCount int }
+
+// addMember ignores what a member has reported about an earlier version of the pack.
+func (c *fallbackCounts) addMember(job *Job, record *memberRecord, result assessment) {
 	var detail wire.PackDetail
-	if !result.hasCompleted() && record.Report.Content == s.Content {
-		detail = record.Report.FindDetail(s.Pack.Key)
+	if !result.hasCompleted() && record.Report.Content == job.Content {
+		detail = record.Report.FindDetail(job.Pack.Key)
 	}
+	c.orderedFilesCount += countIf(result.hasCompleted() || detail.HasOrderedFiles)
+	c.heldCount += countIf(detail.Edition == wire.EditionHeld)
+	c.downloadingCount += countIf(detail.Edition == wire.EditionDownloading)
+}
+
+// addFallbacks follows prepareFallbacks.
+func (s *Summary) addFallbacks(counts fallbackCounts) {
 	if s.OrderedFilesCount != nil {
-		*s.OrderedFilesCount += countIf(result.hasCompleted() || detail.HasOrderedFiles)
+		*s.OrderedFilesCount += counts.orderedFilesCount
 	}
 	if s.Edition != nil {
-		s.Edition.HeldCount += countIf(detail.Edition == wire.EditionHeld)
-		s.Edition.DownloadingCount += countIf(detail.Edition == wire.EditionDownloading)
+		s.Edition.HeldCount += counts.heldCount
+		s.Edition.DownloadingCount += counts.downloadingCount
 	}
 }
 

@@ -1,13 +1,10 @@
 package dashboard
 
 import (
-	"encoding/csv"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"net/url"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,7 +14,6 @@ import (
 	"pollen/internal/operator/roster"
 	"pollen/internal/operator/state"
 	"pollen/internal/platform/page"
-	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
@@ -49,7 +45,11 @@ const anyCause = "any"
 var errUnknownTakedown = errors.New("there is no takedown")
 
 // People has what the member lists say about each member. It is not modified.
-type People map[identity.MemberID]person
+type People struct {
+	persons memberTable[person]
+	// sharedLabels has the members of each normalized label that more than one has.
+	sharedLabels map[string][]identity.MemberID
+}
 
 type person struct {
 	label, name string
@@ -59,27 +59,46 @@ type person struct {
 
 // NewPeople joins the results of operator.Directory.LoadRoster and LoadNames.
 func NewPeople(labels operator.Roster, names operator.Names) People {
-	people := make(People, len(labels))
-	for member, label := range labels {
-		name := names.FindName(label)
-		people[member] = person{label, name, roster.NormalizeLabel(label), page.FoldText(roster.NormalizeLabel(name))}
+	people, firstMembers := People{sharedLabels: map[string][]identity.MemberID{}}, make(map[string]identity.MemberID, len(labels))
+	for _, member := range slices.Sorted(maps.Keys(labels)) { // In this order a search reads the normalized texts sequentially.
+		label := labels[member]
+		name, searched := names.FindName(label), strings.Clone(roster.NormalizeLabel(label))
+		people.persons.setValue(member, person{label, name, searched, strings.Clone(page.FoldText(roster.NormalizeLabel(name)))})
+		if first, isShared := firstMembers[searched]; !isShared {
+			firstMembers[searched] = member
+		} else if people.sharedLabels[searched] = append(people.sharedLabels[searched], member); len(people.sharedLabels[searched]) == 1 {
+			people.sharedLabels[searched] = append(people.sharedLabels[searched], first)
+		}
 	}
 	return people
 }
 
 // AddColumns makes every column of labels searchable. It must precede every other use of p.
-func (p People) AddColumns(labels []state.Label) {
+func (p *People) AddColumns(labels []state.Label) {
 	for _, label := range labels {
-		if found, exists := p[label.Member]; exists && len(label.Columns) > 0 {
+		if found := p.persons.getValue(label.Member); found != (person{}) && len(label.Columns) > 0 {
 			found.searchedName += " " + roster.FoldCells(label.Columns, "")
-			p[label.Member] = found
+			p.persons.setValue(label.Member, found)
 		}
 	}
 }
 
-// matchesText reports whether text is part of the label, or each of its foldedWords part of the name or another column.
-func (p person) matchesText(text string, foldedWords []string) bool {
-	return strings.Contains(p.searchedLabel, text) || !slices.ContainsFunc(foldedWords, func(word string) bool { return !strings.Contains(p.searchedName, word) })
+// textMatcher selects members by their number, or by part of their label, name or other columns in any spelling.
+type textMatcher struct {
+	text        string // normalized; empty for all members
+	foldedWords []string
+	number      int // 0, which is no member, unless text is a number
+}
+
+func newTextMatcher(query string) textMatcher {
+	text := roster.NormalizeLabel(query)
+	number, _ := strconv.Atoi(strings.TrimPrefix(text, "#"))
+	return textMatcher{text, strings.Fields(page.FoldText(text)), number}
+}
+
+func (m *textMatcher) matchesPerson(member identity.MemberID, p *person) bool {
+	lacksWord := func(word string) bool { return !strings.Contains(p.searchedName, word) }
+	return int(member) == m.number || strings.Contains(p.searchedLabel, m.text) || !slices.ContainsFunc(m.foldedWords, lacksWord)
 }
 
 // memberQuery selects members. An empty field selects all.
@@ -91,20 +110,32 @@ type memberQuery struct {
 	offset, rowLimit int
 }
 
-func (q memberQuery) passesFilters(record *memberRecord, result assessment) bool {
-	passes := func(name string, actual ...string) bool {
-		return q.filters.Get(name) == "" || slices.ContainsFunc(q.filters[name], func(value string) bool { return slices.Contains(actual, value) })
+// memberFilters has the accepted values of each filter, or nil for one that accepts all.
+type memberFilters struct{ status, statusOrCause, cause, network, client, outcome []string }
+
+func parseFilters(parameters url.Values) memberFilters {
+	listValues := func(name string) []string {
+		if parameters.Get(name) == "" {
+			return nil
+		}
+		return parameters[name]
 	}
+	return memberFilters{listValues("status"), listValues("filter"), listValues("cause"), listValues("network"), listValues("client"), listValues("outcome")}
+}
+
+func (f *memberFilters) isEmpty() bool {
+	return len(f.status)+len(f.statusOrCause)+len(f.cause)+len(f.network)+len(f.client)+len(f.outcome) == 0
+}
+
+func (f *memberFilters) acceptsMember(record *memberRecord, result assessment) bool {
+	accepts := func(values []string, actual string) bool { return values == nil || slices.Contains(values, actual) }
 	var network, client string
 	if record != nil {
-		network, client = record.Reachability.String(), getClientVersion(record)
+		network, client = record.Reachability.String(), record.getClientVersion()
 	}
-	var causes []string
-	if result.isAtRisk {
-		causes = []string{result.cause, anyCause}
-	}
-	return passes("status", string(result.status)) && passes("filter", string(result.status), result.cause) && passes("cause", causes...) &&
-		passes("network", network) && passes("client", client) && passes("outcome", string(result.outcome))
+	acceptsCause := f.cause == nil || result.isAtRisk && (accepts(f.cause, result.cause) || accepts(f.cause, anyCause))
+	acceptsStatus := accepts(f.status, string(result.status)) && (accepts(f.statusOrCause, string(result.status)) || accepts(f.statusOrCause, result.cause))
+	return acceptsCause && acceptsStatus && accepts(f.network, network) && accepts(f.client, client) && accepts(f.outcome, string(result.outcome))
 }
 
 type memberList struct {
@@ -116,98 +147,166 @@ type memberList struct {
 	Rows      []memberRow `json:"rows"`
 }
 
-func (d *Dashboard) findMembers(query memberQuery) (memberList, error) {
+// memberSearch is a memberQuery on a view.
+type memberSearch struct {
+	*view
+	people  People
+	matcher textMatcher
+	filters memberFilters
+	offset  int
+	// includesRevoked is set by a filter for that status.
+	includesRevoked bool
+	// unconfirmedNumber, unless zero, selects the members that have not confirmed that takedown, whatever the text.
+	unconfirmedNumber int
+}
+
+func (d *Dashboard) startSearch(query memberQuery) (*memberSearch, error) {
 	people, err := d.config.LoadPeople()
 	if err != nil {
-		return memberList{}, err
+		return nil, err
 	}
 	job, now := d.getJob(getPackName(query.filters)), d.config.Host.WallTime().Unix()
-	list := memberList{HasLabels: len(people) > 0, Rows: []memberRow{}}
-	matches := slices.DeleteFunc(query.matchMembers(job.Catalog, people), func(member identity.MemberID) bool { return !job.isInAudience(member) })
 	replacements, err := d.loadReplacements(&job, now)
+	if err != nil {
+		return nil, err
+	}
+	search := &memberSearch{people: people, matcher: newTextMatcher(query.text), filters: parseFilters(query.filters), offset: query.offset}
+	search.includesRevoked = slices.Contains(slices.Concat(query.filters["status"], query.filters["filter"]), string(StatusRevoked))
+	if number, err := strconv.Atoi(query.filters.Get("unconfirmed")); err == nil {
+		if search.unconfirmedNumber = number; number < 1 || number > len(job.Catalog.Takedowns) {
+			return nil, fmt.Errorf("%w %d; the catalog has %d", errUnknownTakedown, number, len(job.Catalog.Takedowns))
+		}
+	}
+	search.view = d.takeView(&job, replacements, now, nil)
+	return search, nil
+}
+
+// findMembers counts the matches of all blocks in parallel, and then describes those of the requested rows.
+func (d *Dashboard) findMembers(query memberQuery) (memberList, error) {
+	search, err := d.startSearch(query)
 	if err != nil {
 		return memberList{}, err
 	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	outcomes := d.listOutcomesLocked(&job, replacements, now)
-	if query.filters.Get("outcome") != "" && query.text == "" { // They may have been revoked or left the group since.
-		matches = slices.Sorted(maps.Keys(outcomes))
-	}
-	if number, err := strconv.Atoi(query.filters.Get("unconfirmed")); err == nil {
-		if number < 1 || number > len(job.Catalog.Takedowns) {
-			return memberList{}, fmt.Errorf("%w %d; the catalog has %d", errUnknownTakedown, number, len(job.Catalog.Takedowns))
-		}
-		matches = d.listUnconfirmedLocked(job.Catalog, number-1, d.listPossibleHoldersLocked(job.Catalog, job.Catalog.Takedowns[number-1]))
-	}
-	for _, member := range matches {
-		record, result := d.assessMemberLocked(member, &job, outcomes, now)
-		if !query.passesFilters(record, result) {
-			list.FilteredCount++
+	indexes := search.listBlocks()
+	matchCounts, filteredCounts := make([]int, len(indexes)), make([]int, len(indexes))
+	runTasks(countWorkers(), len(indexes), func(_, position int) {
+		matchCount := 0
+		filteredCounts[position] = search.visitMatches(indexes[position], func(*memberEntry) { matchCount++ })
+		matchCounts[position] = matchCount
+	})
+	list, formatter := memberList{HasLabels: len(search.people.persons.blocks) > 0, Rows: []memberRow{}}, newRowFormatter(search)
+	for position, index := range indexes {
+		rowNumber := list.MatchCount
+		list.MatchCount, list.FilteredCount = list.MatchCount+matchCounts[position], list.FilteredCount+filteredCounts[position]
+		if matchCounts[position] == 0 || list.MatchCount <= query.offset || len(list.Rows) == query.rowLimit {
 			continue
 		}
-		if list.MatchCount++; list.MatchCount > query.offset && len(list.Rows) < query.rowLimit {
-			row := describeMember(record, result, now)
-			row.Member, row.Label, row.Name = member, people[member].label, people[member].name
-			list.Rows = append(list.Rows, row)
-		}
+		search.visitMatches(index, func(entry *memberEntry) {
+			if rowNumber++; rowNumber > query.offset && len(list.Rows) < query.rowLimit {
+				list.Rows = append(list.Rows, formatter.describeMember(entry))
+			}
+		})
 	}
 	return list, nil
 }
 
-// matchMembers applies the text. A revoked member matches only by its number, under the filter for
-// its status, or by a text if no replacement has its label.
-func (q memberQuery) matchMembers(current *catalog.Catalog, people People) (matches []identity.MemberID) {
-	text := roster.NormalizeLabel(q.text)
-	number, _ := strconv.Atoi(strings.TrimPrefix(text, "#")) // 0, which is no member, unless text is a number.
-	hasUnrevoked, foldedWords := map[string]bool{}, strings.Fields(page.FoldText(text))
-	for member := range current.Members() {
-		if text == "" || int(member) == number || people[member].matchesText(text, foldedWords) {
-			matches = append(matches, member)
-			if text != "" && !current.IsRevoked(member) {
-				hasUnrevoked[people[member].searchedLabel] = true
+// visitMatches calls visit for each match in the block at index, and returns how many more only the filters have excluded.
+func (s *memberSearch) visitMatches(index blockIndex, visit func(*memberEntry)) (filteredCount int) {
+	isSelected, hasFilters := s.buildSelector(index), !s.filters.isEmpty()
+	s.visitBlock(index, func(entry *memberEntry) {
+		switch {
+		case !isSelected(entry):
+		case hasFilters && !s.filters.acceptsMember(s.assessMember(entry)):
+			filteredCount++
+		default:
+			visit(entry)
+		}
+	})
+	return filteredCount
+}
+
+// buildSelector returns the test of a member of the block at index that precedes the filters.
+func (s *memberSearch) buildSelector(index blockIndex) func(*memberEntry) bool {
+	current := s.job.Catalog
+	if s.unconfirmedNumber > 0 {
+		takedownIndex := s.unconfirmedNumber - 1
+		holders, isConfirmable, isConfirmed := s.holders[takedownIndex], s.isConfirmable(current.Takedowns[takedownIndex]), map[confirmation]bool{}
+		flags := convertToFlags(holders.members, index)
+		return func(entry *memberEntry) bool {
+			reported := s.describeConfirmation(entry, holders)
+			if _, isKnown := isConfirmed[reported]; !isKnown {
+				isConfirmed[reported] = isConfirmable && reported.findConfirmed(current).Has(takedownIndex)
 			}
+			return holders.hasMember(entry, &flags, current) && !isConfirmed[reported]
 		}
 	}
-	if slices.Contains(slices.Concat(q.filters["status"], q.filters["filter"]), string(StatusRevoked)) {
-		return matches
+	if s.filters.outcome != nil && s.matcher.text == "" { // They may have been revoked or left the group since.
+		return func(entry *memberEntry) bool { return entry.outcome != "" }
 	}
-	return slices.DeleteFunc(matches, func(member identity.MemberID) bool {
-		return current.IsRevoked(member) && int(member) != number && (text == "" || hasUnrevoked[people[member].searchedLabel])
+	persons := s.people.persons.blocks[index]
+	return func(entry *memberEntry) bool {
+		var found person
+		if persons != nil {
+			found = persons.values[entry.member%blockSize]
+		}
+		isMatch := entry.isInAudience && s.matcher.matchesPerson(entry.member, &found) && current.HasMember(entry.member)
+		return isMatch && (!entry.isRevoked || s.showsRevoked(entry.member, &found))
+	}
+}
+
+// showsRevoked is true for a match by number, under the filter for that status, or for a match by a text if no replacement has the label.
+func (s *memberSearch) showsRevoked(member identity.MemberID, found *person) bool {
+	if s.includesRevoked || int(member) == s.matcher.number {
+		return true
+	}
+	return s.matcher.text != "" && !slices.ContainsFunc(s.people.sharedLabels[found.searchedLabel], func(other identity.MemberID) bool {
+		return s.job.Catalog.HasMember(other) && !s.job.Catalog.IsRevoked(other) && s.matcher.matchesPerson(other, new(s.people.persons.getValue(other)))
 	})
 }
 
-// clientVersionPattern leaves out any text of a modified member that a spreadsheet could split into a formula.
-var clientVersionPattern = regexp.MustCompile(`^\w[\w.+-]*$`)
-
-func getClientVersion(record *memberRecord) string {
-	if !clientVersionPattern.MatchString(record.Report.ClientVersion) {
-		return "unknown"
-	}
-	return record.Report.ClientVersion
+// rowFormatter describes the members of one search. It is not safe for concurrent use.
+type rowFormatter struct {
+	search *memberSearch
+	times  textCache[int64]
+	hours  textCache[string]
 }
 
-func describeMember(record *memberRecord, result assessment, now int64) memberRow {
-	row := memberRow{Status: result.status, Cause: result.cause, Outcome: result.outcome, ProgressPercent: 100 * float64(result.progress) / wire.FullProgress}
+func newRowFormatter(search *memberSearch) *rowFormatter {
+	return &rowFormatter{search, textCache[int64]{format: formatTime}, textCache[string]{format: formatHours}}
+}
+
+func (f *rowFormatter) describeMember(entry *memberEntry) memberRow {
+	record, result := f.search.assessMember(entry)
+	found := f.search.people.persons.getValue(entry.member)
+	row := memberRow{
+		Member: entry.member, Label: found.label, Name: found.name,
+		Status: result.status, Cause: result.cause, Outcome: result.outcome, ProgressPercent: 100 * float64(result.progress) / wire.FullProgress,
+	}
 	if record == nil {
 		return row
 	}
 	row.UploadRate, row.Reachability = record.Report.UploadRate, record.Reachability.String()
 	row.OnTimeChunks, row.MissedChunks = record.Report.OnTimeChunkCount, record.Report.MissedChunkCount
-	row.ClientVersion = getClientVersion(record)
-	if hours := new(completion.Hours); hours.Set(record.Report.OnlineHours) == nil {
-		row.OnlineHours = hours.String()
-	}
-	row.LastSeen = formatTime(record.LastSeen)
+	row.ClientVersion, row.OnlineHours = record.getClientVersion(), f.hours.getText(record.Report.OnlineHours)
 	if record.isOnline() {
-		row.LastSeen = formatTime(now)
+		row.LastSeen = f.times.getText(f.search.now)
+	} else {
+		row.LastSeen = f.times.getText(record.LastSeen)
 	}
 	if result.hasCompleted() {
-		row.ReportedFinish = formatTime(result.finishTime)
+		row.ReportedFinish = f.times.getText(result.finishTime)
 	} else {
-		row.EstimatedFinish = formatTime(result.finishTime)
+		row.EstimatedFinish = f.times.getText(result.finishTime)
 	}
 	return row
+}
+
+// formatHours returns "" unless stated is valid.
+func formatHours(stated string) string {
+	if hours := new(completion.Hours); hours.Set(stated) == nil {
+		return hours.String()
+	}
+	return ""
 }
 
 func formatTime(unixSeconds int64) string {
@@ -215,23 +314,4 @@ func formatTime(unixSeconds int64) string {
 		return ""
 	}
 	return time.Unix(unixSeconds, 0).UTC().Format(time.RFC3339)
-}
-
-func formatInteger[T ~int64 | ~uint32](value T) string { return strconv.FormatInt(int64(value), 10) }
-
-// writeCSV starts with a byte-order mark, without which Excel misreads non-ASCII labels.
-func writeCSV(output io.Writer, rows []memberRow) error {
-	records := [][]string{{
-		"\ufeffmember", "label", "status", "cause", "progress_percent", "upload_bytes_per_second", "reachability",
-		"reported_finish", "estimated_finish", "last_seen", "live_on_time_chunks", "live_missed_chunks", "name", "client_version", "online_hours", "deadline_outcome",
-	}}
-	for _, row := range rows {
-		records = append(records, []string{
-			formatInteger(row.Member), roster.EscapeCell(row.Label), string(row.Status), row.Cause,
-			strconv.FormatFloat(row.ProgressPercent, 'f', 1, 64), formatInteger(row.UploadRate), row.Reachability,
-			row.ReportedFinish, row.EstimatedFinish, row.LastSeen, formatInteger(row.OnTimeChunks), formatInteger(row.MissedChunks),
-			roster.EscapeCell(row.Name), roster.EscapeCell(row.ClientVersion), roster.EscapeCell(row.OnlineHours), string(row.Outcome),
-		})
-	}
-	return csv.NewWriter(output).WriteAll(records)
 }

@@ -29,8 +29,9 @@ func TestFindMembersByAnyColumn(t *testing.T) {
 	if err := errors.Join(err, listErr); err != nil {
 		t.Fatal(err)
 	}
-	people, _ := (&peopleCache{directory: directory}).loadPeople()
-	if actual := (memberQuery{text: "bo a-1"}).matchMembers(directory.Catalog(), people); len(actual) != 1 || actual[0] != 2 {
-		t.Errorf("actual members %v, expected 2", actual)
+	f := newFixture(t, 2)
+	f.config.LoadPeople = (&peopleCache{directory: directory}).loadPeople
+	if actual, err := f.findMembers(memberQuery{text: "bo a-1", rowLimit: 2}); len(actual.Rows) != 1 || actual.Rows[0].Member != 2 {
+		t.Errorf("actual rows %v (%v), expected member 2", actual.Rows, err)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"pollen/internal/protocol/completion"
-	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
 
@@ -70,27 +69,29 @@ func (a assessment) hasCompleted() bool {
 	return slices.Contains([]Status{StatusComplete, StatusRemoved, StatusTakenDown, StatusUnconfirmed, StatusPreloaded}, a.status)
 }
 
-// assessMemberLocked returns the result of selectPack for member, and its assessment. outcomes is that of listOutcomesLocked.
-func (d *Dashboard) assessMemberLocked(member identity.MemberID, job *Job, outcomes map[identity.MemberID]Outcome, now int64) (*memberRecord, assessment) {
-	record := d.state.Members[member].selectPack(job)
-	if record != nil && d.state.Takedowns.lacksRestoredFile(record.getLastPeriod(job.Pack.Key), job.Catalog, now) {
-		record = new(*record)
+// assessMember returns the result of selectPack for entry, which is valid as long as entry, and its assessment.
+func (v *view) assessMember(entry *memberEntry) (*memberRecord, assessment) {
+	job := v.job
+	record := entry.record.selectPack(job, &entry.selected)
+	if record != nil && v.hasCancelledTakedown && v.takedowns.lacksRestoredFile(record.getLastPeriod(job.Pack.Key), job.Catalog, v.now) {
+		entry.selected = *record
+		record = &entry.selected
 		record.Report.State, record.Report.WasComplete, record.Report.Progress = wire.StateDownloading, false, min(record.Report.Progress, wire.FullProgress-1)
 	}
-	result := classifyMember(member, record, job, now)
+	result := classifyMember(record, entry.isRevoked, job, v.now)
 	if result.status == StatusTakenDown && !record.hasConfirmedOmissions(job) {
 		result.status = StatusUnconfirmed
 	}
-	if result.isAtRisk = result.cause != ""; outcomes != nil {
-		result.applyOutcome(outcomes[member])
+	if result.isAtRisk = result.cause != ""; v.verdict != nil {
+		result.applyOutcome(entry.outcome)
 	}
 	return record, result
 }
 
 // classifyMember takes nil as record for a member that never connected.
-func classifyMember(member identity.MemberID, record *memberRecord, job *Job, now int64) assessment {
+func classifyMember(record *memberRecord, isRevoked bool, job *Job, now int64) assessment {
 	switch {
-	case job.Catalog.IsRevoked(member):
+	case isRevoked:
 		return assessment{status: StatusRevoked, progress: cmp.Or(record, &memberRecord{}).Report.Progress}
 	case record == nil:
 		return assessment{status: StatusNotJoined, cause: string(StatusNotJoined)}

@@ -209,11 +209,11 @@ func (c *peopleCache) loadPeople() (People, error) {
 	if revision := c.directory.ReadRosterRevision(); revision != c.revision {
 		roster, err := c.directory.LoadRoster()
 		if err != nil {
-			return nil, err
+			return People{}, err
 		}
 		names, err := c.directory.LoadNames()
 		if err != nil {
-			return nil, err
+			return People{}, err
 		}
 		c.revision, c.people = revision, NewPeople(roster, names)
 		c.people.AddColumns(c.directory.State().Labels)

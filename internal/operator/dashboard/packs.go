@@ -78,12 +78,12 @@ func (r *memberRecord) mergePack(next wire.PackReport, stall wire.StallCause, is
 	return next
 }
 
-// selectPack returns the record as if the member had reported on the pack of job. r may be nil.
-func (r *memberRecord) selectPack(job *Job) *memberRecord {
+// selectPack returns the record as if the member had reported on the pack of job. r may be nil. It may use the memory of selected.
+func (r *memberRecord) selectPack(job *Job, selected *memberRecord) *memberRecord {
 	if r == nil || r.Report.Pack == job.Pack.Key {
 		return r
 	}
-	selected := *r
+	*selected = *r
 	report := &selected.Report
 	pack, _ := findPackReport(report, job.Pack.Key)
 	report.Pack, report.Content, report.Progress, report.State = pack.Pack, pack.Content, pack.Progress, pack.State
@@ -94,5 +94,5 @@ func (r *memberRecord) selectPack(job *Job) *memberRecord {
 			selected.queuedBytes += float64(earlier.Bytes) * float64(wire.FullProgress-other.Progress) / wire.FullProgress
 		}
 	}
-	return &selected
+	return selected
 }

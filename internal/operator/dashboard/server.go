@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -80,22 +79,29 @@ func limitConcurrency(next http.Handler) http.HandlerFunc {
 func (d *Dashboard) serveMembers(response http.ResponseWriter, request *http.Request) {
 	query := memberQuery{text: request.FormValue("query"), filters: request.URL.Query(), rowLimit: lookupRowLimit}
 	query.offset, _ = strconv.Atoi(request.FormValue("offset")) // Anything but a number selects the first page.
-	isExport := strings.HasSuffix(request.URL.Path, ".csv")
-	if isExport {
-		query.rowLimit = math.MaxInt
-	}
-	switch list, err := d.findMembers(query); {
-	case errors.Is(err, errUnknownTakedown):
+	if err := d.writeMembers(response, query, strings.HasSuffix(request.URL.Path, ".csv")); errors.Is(err, errUnknownTakedown) {
 		http.Error(response, err.Error(), http.StatusNotFound)
-	case err != nil:
+	} else if err != nil {
 		http.Error(response, err.Error(), http.StatusInternalServerError)
-	case isExport:
+	}
+}
+
+// writeMembers returns an error only before it has written anything.
+func (d *Dashboard) writeMembers(response http.ResponseWriter, query memberQuery, isExport bool) error {
+	if !isExport {
+		list, err := d.findMembers(query)
+		if err == nil {
+			page.WriteJSON(response, list)
+		}
+		return err
+	}
+	search, err := d.startSearch(query)
+	if err == nil {
 		response.Header().Set("Content-Type", "text/csv; charset=utf-8")
 		response.Header().Set("Content-Disposition", `attachment; filename="members.csv"`)
-		_ = writeCSV(response, list.Rows) // A write fails only if the client has gone, here and below.
-	default:
-		page.WriteJSON(response, list)
+		_ = d.exportMembers(response, search) // A write fails only if the client has gone, here and below.
 	}
+	return err
 }
 
 func (d *Dashboard) serveMetrics(response http.ResponseWriter, request *http.Request) {

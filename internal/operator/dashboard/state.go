@@ -1,8 +1,11 @@
 package dashboard
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"path/filepath"
@@ -17,7 +20,9 @@ import (
 
 const (
 	stateFormatVersion = 3
-	maxStateFileSize   = math.MaxInt32
+	// membersKey is that of savedState.Members.
+	membersKey       = 30
+	maxStateFileSize = math.MaxInt32
 )
 
 // stateDecoder checks lengths against the data before it allocates.
@@ -56,12 +61,30 @@ func (d *Dashboard) Save() error {
 		return err
 	}
 	d.mutex.Lock()
-	data, err := cbor.Marshal(d.state)
+	head, err := cbor.Marshal(d.state)
+	records := d.records.takeSnapshot()
 	d.mutex.Unlock()
-	if err != nil {
+	var data bytes.Buffer
+	if err = cmp.Or(err, encodeState(&data, head, records)); err != nil {
 		return fmt.Errorf("encode the dashboard state: %w", err)
 	}
-	return disk.ReplaceFile(d.config.Host.FS(), d.config.StatePath, data, 0o600)
+	return disk.ReplaceFile(d.config.Host.FS(), d.config.StatePath, data.Bytes(), 0o600)
+}
+
+// encodeState writes head, an encoded savedState, with records as its Members.
+func encodeState(output io.Writer, head []byte, records recordTable) error {
+	var fields map[int]cbor.RawMessage
+	err, encoder := stateDecoder.Unmarshal(head, &fields), cbor.NewEncoder(output)
+	delete(fields, membersKey)
+	err = cmp.Or(err, encoder.StartIndefiniteMap())
+	for key, value := range fields {
+		err = cmp.Or(err, encoder.Encode(key), encoder.Encode(value))
+	}
+	err = cmp.Or(err, encoder.Encode(membersKey), encoder.StartIndefiniteMap())
+	for member, record := range iterateRecords(records) {
+		err = cmp.Or(err, encoder.Encode(member), encoder.Encode(record))
+	}
+	return cmp.Or(err, encoder.EndIndefinite(), encoder.EndIndefinite())
 }
 
 // loadState renames a file that it cannot load, so that Save does not overwrite it. The error is fs.ErrNotExist only without a file.
@@ -96,12 +119,15 @@ func (d *Dashboard) restoreState(data []byte) error {
 			return err
 		}
 	}
+	now := d.config.Host.WallTime().Unix()
 	for member, record := range state.Members {
-		record.statedSchedule = buildStatedSchedule(&record.Report, d.config.Host.WallTime().Unix())
+		record.deriveFields(now)
+		d.records.setValue(member, record)
 		if _, hasSuccessor := state.Successors[member]; record.Report.LocationID != 0 && !hasSuccessor {
 			d.locationMembers[record.Report.LocationID] = member
 		}
 	}
+	d.recordCount, state.Members = len(state.Members), nil
 	d.state = state
 	return nil
 }

@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"math"
 	"reflect"
+	"regexp"
 	"time"
+	"unique"
 
 	"pollen/internal/protocol/completion"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/presence"
 	"pollen/internal/protocol/wire"
 )
@@ -14,9 +17,9 @@ import (
 // memberRecord is the latest report of one member at any coordinator. Times are Unix seconds.
 type memberRecord struct {
 	// Report lacks its periods, which are in Periods by the key of the pack.
-	Report       wire.Report           `cbor:"1,keyasint"`
-	Periods      map[uint32]periodList `cbor:"2,keyasint,omitempty"`
-	Reachability wire.Reachability     `cbor:"3,keyasint,omitempty"`
+	Report       wire.Report       `cbor:"1,keyasint"`
+	Periods      packPeriods       `cbor:"2,keyasint,omitempty"`
+	Reachability wire.Reachability `cbor:"3,keyasint,omitempty"`
 	// JoinTime and LastSeen are zero for a member that has joined, but whose reports are lost.
 	JoinTime int64 `cbor:"4,keyasint,omitempty"`
 	LastSeen int64 `cbor:"5,keyasint,omitempty"`
@@ -36,6 +39,8 @@ type memberRecord struct {
 	baselineProgress uint16
 	// statedSchedule is that of Report.OnlineHours.
 	statedSchedule completion.Schedule
+	// clientVersion is that of Report if it matches clientVersionPattern. All records share its memory, which a scan then has in its cache.
+	clientVersion unique.Handle[string]
 	// hasLeft is set if a coordinator saw the member disconnect, which an outage of the servers does not imply.
 	hasLeft bool
 }
@@ -87,16 +92,49 @@ func (r *memberRecord) applyRow(source string, row wire.StatusRow, day presence.
 	}
 	report.Age, r.JoinTime = 0, cmp.Or(r.JoinTime, seenTime)
 	r.Report, r.Reachability, r.source, r.LastSeen, r.ReportedMilli = report, row.Reachability, "", seenTime, reportedMilli
-	r.statedSchedule = buildStatedSchedule(&report, now)
+	r.deriveFields(now)
 	if row.Online {
 		r.source = source
 	}
+}
+
+// clientVersionPattern leaves out any text of a modified member that a spreadsheet could split into a formula.
+var clientVersionPattern = regexp.MustCompile(`^\w[\w.+-]*$`)
+
+const unknownClientVersion = "unknown"
+
+// deriveFields sets what follows from Report alone, at the Unix time now.
+func (r *memberRecord) deriveFields(now int64) {
+	if r.statedSchedule = buildStatedSchedule(&r.Report, now); r.Report.ClientVersion == r.getClientVersion() {
+		return
+	}
+	if r.clientVersion = (unique.Handle[string]{}); clientVersionPattern.MatchString(r.Report.ClientVersion) {
+		r.clientVersion = unique.Make(r.Report.ClientVersion)
+	}
+}
+
+func (r *memberRecord) getClientVersion() string {
+	if r.clientVersion == (unique.Handle[string]{}) {
+		return unknownClientVersion
+	}
+	return r.clientVersion.Value()
 }
 
 // buildStatedSchedule returns nil unless report has valid hours.
 func buildStatedSchedule(report *wire.Report, now int64) completion.Schedule {
 	schedule, _ := report.BuildStatedSchedule(time.Unix(now, 0))
 	return schedule
+}
+
+// replaceRecordLocked returns a copy of known, the record of member or nil, which the caller may modify until it releases the mutex.
+func (d *Dashboard) replaceRecordLocked(member identity.MemberID, known *memberRecord) *memberRecord {
+	record := new(memberRecord)
+	if known != nil {
+		*record = *known
+	}
+	d.recordCount += countIf(known == nil)
+	d.records.setValue(member, record)
+	return record
 }
 
 // ApplyPage implements coordinator.Observer.
@@ -114,10 +152,11 @@ func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
 		if row.Report.Validate() != nil {
 			continue
 		}
-		if d.state.Members[row.Member] == nil {
-			d.state.Members[row.Member] = &memberRecord{}
+		known := d.records.getValue(row.Member)
+		if known != nil && row.Report.Age == wire.UnknownAge && len(row.Report.Periods) == 0 { // Each replica of its device record names it.
+			continue
 		}
-		record, reportedMilli := d.state.Members[row.Member], now.Add(-row.Report.Age).UnixMilli()
+		record, reportedMilli := d.replaceRecordLocked(row.Member, known), now.Add(-row.Report.Age).UnixMilli()
 		record.ReportedMilli = min(record.ReportedMilli, now.UnixMilli()) // The clock may have been set back.
 		isNewest := row.Report.Age != wire.UnknownAge && !record.isNewerThan(source, row, reportedMilli)
 		if d.mergeReportLocked(row.Member, record, &row.Report, isNewest, max(reportedMilli, record.ReportedMilli)/1000); isNewest {
@@ -133,8 +172,9 @@ func (d *Dashboard) DropSource(source string) {
 	now := d.config.Host.WallTime().Unix()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for _, record := range d.state.Members {
+	for member, record := range iterateRecords(d.records) {
 		if record.source == source {
+			record = d.replaceRecordLocked(member, record)
 			record.recordHours(d.day, time.Unix(now, 0))
 			record.source, record.LastSeen = "", now
 		}

@@ -2,14 +2,13 @@ package dashboard
 
 import (
 	"pollen/internal/protocol/bitmap"
-	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 )
 
 // recordLocationLocked links member to another that last reported the same wire.Report.LocationID.
 // previousID is that of member's previous report.
 func (d *Dashboard) recordLocationLocked(member identity.MemberID, previousID uint64) {
-	locationID := d.state.Members[member].Report.LocationID
+	locationID := d.records.getValue(member).Report.LocationID
 	if locationID == previousID {
 		return
 	}
@@ -21,7 +20,7 @@ func (d *Dashboard) recordLocationLocked(member identity.MemberID, previousID ui
 		return
 	}
 	if earlier, exists := d.locationMembers[locationID]; exists {
-		if d.state.Members[earlier].ReportedMilli > d.state.Members[member].ReportedMilli {
+		if d.records.getValue(earlier).ReportedMilli > d.records.getValue(member).ReportedMilli {
 			earlier, member = member, earlier
 		}
 		d.state.Successors[earlier] = member
@@ -29,15 +28,16 @@ func (d *Dashboard) recordLocationLocked(member identity.MemberID, previousID ui
 	d.locationMembers[locationID] = member
 }
 
-// findDeletedTakedownsLocked is findConfirmedTakedowns for member and, if it is revoked, those that have continued in its directories.
-func (d *Dashboard) findDeletedTakedownsLocked(current *catalog.Catalog, member identity.MemberID) bitmap.Mask {
-	mask := d.state.Members[member].findConfirmedTakedowns(current)
-	for range len(d.state.Successors) {
-		successor, exists := d.state.Successors[member]
+// findDeletedTakedowns is findConfirmedTakedowns for member and, if it is revoked, those that have continued in its directories.
+func (v *view) findDeletedTakedowns(member identity.MemberID) bitmap.Mask {
+	current := v.job.Catalog
+	mask := v.records.getValue(member).findConfirmedTakedowns(current)
+	for range len(v.successors) {
+		successor, exists := v.successors[member]
 		if !exists || !current.IsRevoked(member) {
 			break
 		}
-		member, mask = successor, mask.Union(d.state.Members[successor].findConfirmedTakedowns(current))
+		member, mask = successor, mask.Union(v.records.getValue(successor).findConfirmedTakedowns(current))
 	}
 	return mask
 }

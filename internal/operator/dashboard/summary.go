@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sort"
 	"time"
-
-	"pollen/internal/protocol/wire"
 )
 
 const (
@@ -78,108 +76,62 @@ type Summary struct {
 func (d *Dashboard) Summarize() *Summary { return d.summarizePack(nil) }
 
 func (d *Dashboard) summarizePack(packName *string) *Summary {
-	summary := &Summary{Job: d.getJob(packName), Now: d.config.Host.WallTime().Unix(), CauseCounts: map[string]int{}, ClientCounts: map[string]int{}}
+	summary := &Summary{Job: d.getJob(packName), Now: d.config.Host.WallTime().Unix()}
 	memberCount, revokedCount := summary.countAudience()
-	summary.StatusCounts = map[Status]int{StatusRevoked: revokedCount}
 	summary.prepareFallbacks()
-	var knownTimes []int64
-	sessionCounts, assumed := map[string]int{}, d.config.LoadAudience(&summary.Job)
+	assumed := d.config.LoadAudience(&summary.Job)
 	replacements, err := d.loadReplacements(&summary.Job, summary.Now)
-
-	d.mutex.Lock()
-	future := newEstimator(&summary.Job, memberCount, len(d.state.Members), summary.Now, d.day, assumed)
-	outcomes := d.listOutcomesLocked(&summary.Job, replacements, summary.Now)
+	var future *estimator
+	v := d.takeView(&summary.Job, replacements, summary.Now, func() {
+		future = newEstimator(&summary.Job, memberCount, d.recordCount, summary.Now, d.day, assumed)
+		summary.EgressCurve = append([]Point{}, d.state.EgressCurve...)
+	})
 	if err != nil {
 		summary.addWarning("the verdict cannot count the receipts of replaced invitations: " + err.Error())
-		for person, outcome := range outcomes {
-			outcomes[person] = mergeOutcomes(outcome, OutcomeOnTime)
+		if v.verdict != nil {
+			v.verdict.lacksReplacements = true
 		}
 	}
-	summary.EgressCurve = append([]Point{}, d.state.EgressCurve...)
-	summary.Embargoes = d.summarizeEmbargoesLocked(summary.Catalog)
-	summary.Takedowns = d.summarizeTakedownsLocked(summary.Catalog, time.Unix(summary.Now, 0))
-	for member, record := range d.state.Members {
-		sessionCounts[record.source]++
-		record, result := d.assessMemberLocked(member, &summary.Job, outcomes, summary.Now)
-		if result.status != StatusRevoked {
-			summary.addDevice(record)
-		}
-		switch {
-		case result.status == StatusRevoked || !summary.isInAudience(member):
-			continue
-		case result.hasCompleted():
-			knownTimes = append(knownTimes, result.finishTime)
-		case result.status == StatusProbablyComplete || result.status == StatusVerifying:
-			knownTimes = append(knownTimes, summary.Now+1)
-		}
-		summary.addMember(record, result)
-		future.addMember(member, record, result)
+
+	tallies := v.tallyMembers(*future)
+	summary.StatusCounts, summary.CauseCounts, summary.ClientCounts = map[Status]int{StatusRevoked: revokedCount}, map[string]int{}, map[string]int{}
+	sessionCounts, keyReports, confirmations, absentCount := map[string]int{}, map[keyReport]int{}, map[confirmation]int{}, 0
+	for _, counted := range tallies {
+		summary.addTally(counted)
+		future.addEstimator(&counted.future)
+		counted.sources.addTo(sessionCounts)
+		counted.keyReports.addTo(keyReports)
+		counted.confirmations.addTo(confirmations)
+		absentCount += counted.absentCount
 	}
 	summary.MemberCount = max(memberCount, future.joinedCount)
-	absentCount := summary.MemberCount - future.joinedCount
-	if summary.StatusCounts[StatusNotJoined] = absentCount; outcomes != nil {
-		absentCount = 0
-		for person, outcome := range outcomes {
-			isListed := summary.isInAudience(person) && !summary.Catalog.IsRevoked(person)
-			absentCount += countIf(d.state.Members[person] == nil && outcome != OutcomeOnTime && isListed)
-		}
+	if summary.StatusCounts[StatusNotJoined] = summary.MemberCount - future.joinedCount; v.verdict == nil {
+		absentCount = summary.StatusCounts[StatusNotJoined]
 	}
-	d.mutex.Unlock()
-
 	if absentCount > 0 {
 		summary.CauseCounts[string(StatusNotJoined)] = absentCount
 	}
+	summary.Embargoes, summary.Takedowns = summarizeEmbargoes(summary.Catalog, keyReports), v.summarizeTakedowns(confirmations)
 	summary.Servers = slices.Clone(summary.Servers)
 	for index, server := range summary.Servers {
 		summary.Servers[index].MemberCount += sessionCounts[server.Address]
 	}
-	summary.addCurves(knownTimes, future, &d.gains)
-	summary.addVerdict(outcomes, future.hasRates)
+	summary.addCurves(func(limit int64) (count int64) {
+		for _, counted := range tallies {
+			count += countUpTo(counted.knownTimes, limit)
+		}
+		return count
+	}, future, &d.gains)
+	summary.addVerdict(v.verdict != nil, future.hasRates)
 	summary.addAlerts()
 	return summary
 }
 
-func (s *Summary) addMember(record *memberRecord, result assessment) {
-	s.ClientCounts[getClientVersion(record)]++
-	s.StatusCounts[result.status]++
-	if result.isAtRisk {
-		s.CauseCounts[result.cause]++
-	}
-	if result.hasCompleted() {
-		s.CompletedCount++
-	} else {
-		s.Histogram[min(int(result.progress)*histogramBinCount/wire.FullProgress, histogramBinCount-1)]++
-	}
-	s.addFallbacks(record, result)
-	s.OnlineCount += countIf(record.isOnline())
-	s.stalledCount += countIf(result.status == StatusStalled && record.Report.Stall != wire.StallUserPaused)
-}
-
-// addDevice counts what depends on no pack.
-func (s *Summary) addDevice(record *memberRecord) {
-	if record.isOnline() {
-		s.sessionCount++
-		if record.Reachability.LacksUDP() {
-			s.restrictedCount++
-		}
-		if record.Report.Stream != 0 {
-			s.Live.ViewerCount++
-		}
-	}
-	s.Live.OnTimeChunkCount += int64(record.Report.OnTimeChunkCount)
-	s.Live.MissedChunkCount += int64(record.Report.MissedChunkCount)
-	if record.Report.IsStreamInterrupted {
-		s.Live.InterruptedCount++
-	}
-}
-
-// addCurves combines the finish times of the members that hold every piece with those that future draws.
-func (s *Summary) addCurves(knownTimes []int64, future *estimator, gains *gainCache) {
+// addCurves combines the members that hold every piece by a time, which countKnown counts, with those that future draws.
+func (s *Summary) addCurves(countKnown func(limit int64) int64, future *estimator, gains *gainCache) {
 	futures := future.drawFutures()
 	drawnTimes := future.listFinishTimes(futures)
-	slices.Sort(knownTimes)
 	slices.Sort(drawnTimes)
-	countKnown := func(limit int64) int64 { return countUpTo(knownTimes, limit) }
 	countEven := func(limit int64) int64 {
 		return min(countKnown(limit)+int64(math.Round(float64(countUpTo(drawnTimes, limit))*future.weight)), int64(s.MemberCount))
 	}

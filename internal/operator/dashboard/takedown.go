@@ -9,7 +9,6 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
@@ -103,51 +102,124 @@ func (r *memberRecord) hasConfirmedOmissions(job *Job) bool {
 	return true
 }
 
-// listPossibleHoldersLocked returns the present and former audience of the packs with the files of takedown, in ascending order.
-func (d *Dashboard) listPossibleHoldersLocked(current *catalog.Catalog, takedown catalog.Takedown) (members []identity.MemberID) {
-	names, isCached := d.takedownPacks[takedown.ID]
-	if !isCached {
-		names = d.config.ListPacksWithFiles(takedown.Digests)
-		d.takedownPacks[takedown.ID] = names
+// clone shares only what is replaced and never modified.
+func (r *takedownRecords) clone() takedownRecords {
+	return takedownRecords{Digests: maps.Clone(r.Digests), IsIncomplete: maps.Clone(r.IsIncomplete), Audiences: maps.Clone(r.Audiences)}
+}
+
+// listTakedownPacksLocked returns the result of Config.ListPacksWithFiles for each takedown of current.
+func (d *Dashboard) listTakedownPacksLocked(current *catalog.Catalog) (namesByIndex [][]string) {
+	for _, takedown := range current.Takedowns {
+		names, isCached := d.takedownPacks[takedown.ID]
+		if !isCached {
+			names = d.config.ListPacksWithFiles(takedown.Digests)
+			d.takedownPacks[takedown.ID] = names
+		}
+		namesByIndex = append(namesByIndex, names)
 	}
-	isForEverybody := len(names) == 0 || d.state.Takedowns.mayLackFiles(takedown)
-	for _, name := range names {
+	return namesByIndex
+}
+
+// holderSet is the present and former audience of the packs with the files of a takedown.
+type holderSet struct {
+	members catalog.MemberSet
+	// hasEverybody adds every invited member, and every one that has joined, which a lost catalog may have invited.
+	hasEverybody bool
+}
+
+// hasMember takes the flags of h.members for the block of entry.
+func (h *holderSet) hasMember(entry *memberEntry, flags *blockFlags, current *catalog.Catalog) bool {
+	return flags[entry.member%blockSize] || h.hasEverybody && (entry.record != nil || current.HasMember(entry.member))
+}
+
+// listHolderSets takes the result of listTakedownPacksLocked. Takedowns of the same packs get the same pointer.
+func (r *takedownRecords) listHolderSets(current *catalog.Catalog, namesByIndex [][]string) (sets []*holderSet) {
+	known := map[string]*holderSet{}
+	for index, names := range namesByIndex {
+		mayLackFiles := r.mayLackFiles(current.Takedowns[index])
+		key := fmt.Sprintf("%t %q", mayLackFiles, names)
+		if known[key] == nil {
+			known[key] = r.buildHolderSet(current, names, mayLackFiles)
+		}
+		sets = append(sets, known[key])
+	}
+	return sets
+}
+
+func (r *takedownRecords) buildHolderSet(current *catalog.Catalog, packNames []string, mayLackFiles bool) *holderSet {
+	holders := &holderSet{hasEverybody: len(packNames) == 0 || mayLackFiles}
+	for _, name := range packNames {
 		if pack, _ := current.FindPack(name); pack.IsEdition() {
 			name = pack.Edition.FullName
 		}
-		audience, isRestricted := d.state.Takedowns.Audiences[name]
-		members, isForEverybody = append(members, audience...), isForEverybody || !isRestricted
+		audience, isRestricted := r.Audiences[name]
+		holders.members, holders.hasEverybody = append(holders.members, audience...), holders.hasEverybody || !isRestricted
 	}
-	if isForEverybody { // A member that the catalog lacks was invited by a lost one.
-		members = slices.AppendSeq(slices.Collect(current.Members()), maps.Keys(d.state.Members))
-	}
-	slices.Sort(members)
-	return slices.Compact(members)
+	slices.Sort(holders.members)
+	holders.members = slices.Compact(holders.members)
+	return holders
 }
 
-// listUnconfirmedLocked returns those of holders that have not confirmed the takedown of current at index.
-func (d *Dashboard) listUnconfirmedLocked(current *catalog.Catalog, index int, holders []identity.MemberID) []identity.MemberID {
-	if takedown := current.Takedowns[index]; takedown.CountFiles() == 0 || d.state.Takedowns.mayLackFiles(takedown) {
-		return holders
+// listDistinct keeps the first of equal values. There are few distinct ones.
+func listDistinct[T comparable](values []T) (distinct []T) {
+	for _, value := range values {
+		if !slices.Contains(distinct, value) {
+			distinct = append(distinct, value)
+		}
 	}
-	return slices.DeleteFunc(holders, func(member identity.MemberID) bool {
-		return d.findDeletedTakedownsLocked(current, member).Has(index)
-	})
+	return distinct
 }
 
-func (d *Dashboard) summarizeTakedownsLocked(current *catalog.Catalog, now time.Time) (summaries []TakedownSummary) {
+// isConfirmable is false if no report can confirm takedown.
+func (v *view) isConfirmable(takedown catalog.Takedown) bool {
+	return takedown.CountFiles() > 0 && !v.takedowns.mayLackFiles(takedown)
+}
+
+// confirmation is what a possible holder has reported about all takedowns. Most members have the same few.
+type confirmation struct {
+	holders   *holderSet
+	takedowns bitmap.Mask
+	// checksum is wire.Report.TakedownList.
+	checksum uint32
+	isUnseen bool
+}
+
+func (v *view) describeConfirmation(entry *memberEntry, holders *holderSet) confirmation {
+	switch {
+	case entry.record == nil:
+		return confirmation{holders: holders, isUnseen: true}
+	case entry.isRevoked && v.successors[entry.member] != 0:
+		deleted := v.findDeletedTakedowns(entry.member)
+		return confirmation{holders, deleted, v.job.Catalog.ComputeTakedownChecksum(deleted), false}
+	default:
+		return confirmation{holders, entry.record.Report.Takedowns, entry.record.Report.TakedownList, false}
+	}
+}
+
+// findConfirmed is findConfirmedTakedowns.
+func (c confirmation) findConfirmed(current *catalog.Catalog) bitmap.Mask {
+	return (&memberRecord{Report: wire.Report{Takedowns: c.takedowns, TakedownList: c.checksum}}).findConfirmedTakedowns(current)
+}
+
+// summarizeTakedowns takes the number of holders with each confirmation.
+func (v *view) summarizeTakedowns(counts map[confirmation]int) (summaries []TakedownSummary) {
+	current := v.job.Catalog
 	for index, takedown := range current.Takedowns {
-		summary := TakedownSummary{Number: index + 1, MayLackFiles: d.state.Takedowns.mayLackFiles(takedown)}
-		if !takedown.IsDue(now) || takedown.CountFiles() == 0 && !summary.MayLackFiles {
-			continue
+		mayLackFiles := v.takedowns.mayLackFiles(takedown)
+		if takedown.IsDue(time.Unix(v.now, 0)) && (takedown.CountFiles() > 0 || mayLackFiles) {
+			summaries = append(summaries, TakedownSummary{Number: index + 1, MayLackFiles: mayLackFiles})
 		}
-		holders := d.listPossibleHoldersLocked(current, takedown)
-		unconfirmed := d.listUnconfirmedLocked(current, index, holders)
-		summary.MemberCount, summary.ConfirmedCount = len(holders), len(holders)-len(unconfirmed)
-		for _, member := range unconfirmed {
-			summary.UnseenCount += countIf(d.state.Members[member] == nil)
+	}
+	for reported, count := range counts {
+		confirmed := reported.findConfirmed(current)
+		for position := range summaries {
+			summary := &summaries[position]
+			if index := summary.Number - 1; v.holders[index] == reported.holders {
+				summary.MemberCount += count
+				summary.ConfirmedCount += count * countIf(!summary.MayLackFiles && confirmed.Has(index))
+				summary.UnseenCount += count * countIf(reported.isUnseen)
+			}
 		}
-		summaries = append(summaries, summary)
 	}
 	return summaries
 }

@@ -2,7 +2,6 @@ package dashboard
 
 import (
 	"cmp"
-	"slices"
 
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
@@ -99,50 +98,6 @@ func (j judge) findLastPunctualPeriod(periods periodList) int {
 	return index
 }
 
-// listOutcomesLocked returns the outcome of each person that job's pack may have been for, by their newest invitation.
-// It is nil until the deadline has passed. replacements has the successor of each replaced member.
-func (d *Dashboard) listOutcomesLocked(job *Job, replacements map[identity.MemberID]identity.MemberID, now int64) map[identity.MemberID]Outcome {
-	record := d.state.Deadlines[job.Pack.Key]
-	if now <= job.Deadline.Unix() || record == nil || record.After == nil || record.Deadline != job.Deadline.Unix() {
-		return nil
-	}
-	j := judge{record, job.Pack.Key, d.state.Coverage.listGaps(job.Catalog.Coordinators), d.state.Takedowns.Digests}
-	if d.state.FirstStartTime > record.Deadline { // Whichever servers the members had, none has reported to a dashboard.
-		j.gaps.addRange(0, d.state.FirstStartTime)
-	}
-	findPerson := func(member identity.MemberID) identity.MemberID {
-		for stepCount := 0; replacements[member] != 0 && stepCount < len(replacements); stepCount++ {
-			member = replacements[member]
-		}
-		return member
-	}
-	predecessors := map[identity.MemberID][]identity.MemberID{}
-	for member, successor := range replacements {
-		predecessors[successor] = append(predecessors[successor], member)
-	}
-	outcomes, wasInAudience := make(map[identity.MemberID]Outcome, len(record.After.Audience)), map[identity.MemberID]bool{}
-	for _, member := range cmp.Or(record.Before, record.After).Audience {
-		outcomes[findPerson(member)], wasInAudience[findPerson(member)] = OutcomeUnknown, true
-	}
-	for _, member := range record.After.Audience {
-		person := findPerson(member)
-		if outcomes[person] = OutcomeUnknown; !record.isKnown() || !wasInAudience[person] {
-			continue
-		}
-		var results []Outcome
-		for invitations := []identity.MemberID{member}; len(invitations) > 0 && len(results) <= len(replacements); invitations = invitations[1:] {
-			results = append(results, j.judgeInvitation(d.state.Members[invitations[0]], invitations[0] != member))
-			invitations = append(invitations, predecessors[invitations[0]]...)
-		}
-		if slices.Contains(results, OutcomeOnTime) {
-			outcomes[person] = OutcomeOnTime
-		} else if !slices.Contains(results, OutcomeUnknown) {
-			outcomes[person] = OutcomeLate
-		}
-	}
-	return outcomes
-}
-
 // loadReplacements returns nil if no replacement can affect the verdict on job at the Unix time now.
 func (d *Dashboard) loadReplacements(job *Job, now int64) (map[identity.MemberID]identity.MemberID, error) {
 	if d.config.LoadReplacements == nil || now <= job.Deadline.Unix() || len(job.Catalog.Revoked) == 0 {
@@ -166,24 +121,22 @@ func (a *assessment) applyOutcome(outcome Outcome) {
 	}
 }
 
-// addVerdict sets Verdict, and after the deadline replaces the estimate with outcomes.
-func (s *Summary) addVerdict(outcomes map[identity.MemberID]Outcome, hasRates bool) {
-	if s.VerdictMemberCount = s.MemberCount; outcomes != nil {
-		for _, outcome := range outcomes {
-			s.OnTimeCount += countIf(outcome == OutcomeOnTime)
-			s.UnknownCount += countIf(outcome == OutcomeUnknown)
-		}
-		s.ForecastCount, s.VerdictMemberCount = int64(s.OnTimeCount), len(outcomes)
+// addVerdict sets Verdict. If isPassed, the counted outcomes replace the estimate.
+func (s *Summary) addVerdict(isPassed, hasRates bool) {
+	if isPassed {
+		s.ForecastCount = int64(s.OnTimeCount)
+	} else {
+		s.VerdictMemberCount = s.MemberCount
 	}
 	reachesTarget := func(count int) bool { return 100*count >= targetPercent*s.VerdictMemberCount }
 	switch {
 	case s.Version == 0 || s.VerdictMemberCount == 0:
 		s.Verdict = VerdictUnknown
-	case outcomes != nil && reachesTarget(s.OnTimeCount):
+	case isPassed && reachesTarget(s.OnTimeCount):
 		s.Verdict = VerdictMet
-	case outcomes != nil && reachesTarget(s.OnTimeCount+s.UnknownCount):
+	case isPassed && reachesTarget(s.OnTimeCount+s.UnknownCount):
 		s.Verdict = VerdictUndetermined
-	case outcomes != nil:
+	case isPassed:
 		s.Verdict = VerdictMissed
 	case reachesTarget(int(s.ForecastCount)):
 		s.Verdict = VerdictOnTrack

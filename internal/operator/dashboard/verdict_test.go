@@ -93,7 +93,7 @@ func (f *fixture) reportPack(member identity.MemberID, hasPack bool, ending int,
 	if len(takedownIDs) > 0 {
 		report.State, report.WasComplete = wire.StatePartial, true
 	}
-	report.Generation, report.Sequence = 1, f.state.Members[member].getSequence()+1
+	report.Generation, report.Sequence = 1, f.records.getValue(member).getSequence()+1
 	f.applyRows(firstSource, wire.StatusRow{Member: member, Online: ending == staysOnline, Report: report})
 }
 

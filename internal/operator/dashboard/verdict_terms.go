@@ -1,0 +1,95 @@
+package dashboard
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+)
+
+// verdictTerms gives the outcome of each person that a pack may have been for, by their newest invitation.
+type verdictTerms struct {
+	judge
+	// before is the audience before the deadline.
+	before catalog.MemberSet
+	// linked has the members that have replaced another or were replaced, and linkedOutcomes the persons among them.
+	linked         catalog.MemberSet
+	linkedOutcomes map[identity.MemberID]Outcome
+	// lacksReplacements means that any person may have been on time under an earlier invitation.
+	lacksReplacements bool
+}
+
+// takeJudgeLocked returns false until the deadline of job has passed. The result shares nothing that may change.
+func (d *Dashboard) takeJudgeLocked(job *Job, now int64) (_ judge, isPassed bool) {
+	record := d.state.Deadlines[job.Pack.Key]
+	if now <= job.Deadline.Unix() || record == nil || record.After == nil || record.Deadline != job.Deadline.Unix() {
+		return judge{}, false
+	}
+	j := judge{new(*record), job.Pack.Key, slices.Clone(d.state.Coverage.listGaps(job.Catalog.Coordinators)), maps.Clone(d.state.Takedowns.Digests)}
+	j.UncertainTimes = slices.Clone(record.UncertainTimes)
+	if d.state.FirstStartTime > record.Deadline { // Whichever servers the members had, none has reported to a dashboard.
+		j.gaps.addRange(0, d.state.FirstStartTime)
+	}
+	return j, true
+}
+
+// newVerdictTerms takes the successor of each replaced member.
+func newVerdictTerms(j judge, records recordTable, replacements map[identity.MemberID]identity.MemberID) *verdictTerms {
+	t := &verdictTerms{judge: j, before: cmp.Or(j.Before, j.After).Audience, linkedOutcomes: map[identity.MemberID]Outcome{}}
+	findPerson := func(member identity.MemberID) identity.MemberID {
+		for stepCount := 0; replacements[member] != 0 && stepCount < len(replacements); stepCount++ {
+			member = replacements[member]
+		}
+		return member
+	}
+	predecessors := map[identity.MemberID][]identity.MemberID{}
+	for member, successor := range replacements {
+		predecessors[successor], t.linked = append(predecessors[successor], member), append(t.linked, member, successor)
+	}
+	slices.Sort(t.linked)
+	t.linked = slices.Compact(t.linked)
+	wasInAudience := map[identity.MemberID]bool{}
+	for _, member := range t.linked {
+		if t.before.Contains(member) {
+			t.linkedOutcomes[findPerson(member)], wasInAudience[findPerson(member)] = OutcomeUnknown, true
+		}
+	}
+	for _, member := range slices.DeleteFunc(slices.Clone(t.linked), func(member identity.MemberID) bool { return !j.After.Audience.Contains(member) }) {
+		person := findPerson(member)
+		if t.linkedOutcomes[person] = OutcomeUnknown; !j.isKnown() || !wasInAudience[person] {
+			continue
+		}
+		var results []Outcome
+		for invitations := []identity.MemberID{member}; len(invitations) > 0 && len(results) <= len(replacements); invitations = invitations[1:] {
+			results = append(results, j.judgeInvitation(records.getValue(invitations[0]), invitations[0] != member))
+			invitations = append(invitations, predecessors[invitations[0]]...)
+		}
+		if slices.Contains(results, OutcomeOnTime) {
+			t.linkedOutcomes[person] = OutcomeOnTime
+		} else if !slices.Contains(results, OutcomeUnknown) {
+			t.linkedOutcomes[person] = OutcomeLate
+		}
+	}
+	return t
+}
+
+// judgeBlock sets the outcomes of the persons in the block at index, which has records.
+func (t *verdictTerms) judgeBlock(index blockIndex, records *[blockSize]*memberRecord, outcomes *[blockSize]Outcome) {
+	isBefore, isAfter, isLinked := convertToFlags(t.before, index), convertToFlags(t.After.Audience, index), convertToFlags(t.linked, index)
+	isKnown := t.isKnown()
+	for offset, record := range records {
+		switch {
+		case isLinked[offset]:
+			outcomes[offset] = t.linkedOutcomes[index.getFirstMember()+identity.MemberID(offset)]
+		case isBefore[offset] && isAfter[offset] && isKnown:
+			outcomes[offset] = t.judgeInvitation(record, false)
+		case isBefore[offset] || isAfter[offset]:
+			outcomes[offset] = OutcomeUnknown
+		}
+		if t.lacksReplacements && outcomes[offset] == OutcomeLate {
+			outcomes[offset] = OutcomeUnknown
+		}
+	}
+}

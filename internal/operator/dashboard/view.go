@@ -1,0 +1,110 @@
+package dashboard
+
+import (
+	"maps"
+	"runtime"
+	"slices"
+
+	"pollen/internal/platform/parallel"
+	"pollen/internal/protocol/identity"
+)
+
+// maxWorkerCount bounds the cores that one request takes from the server's other work.
+const maxWorkerCount = 8
+
+// view is the reports at one instant, for the pack of job. It is read without Dashboard.mutex, by any number of goroutines.
+type view struct {
+	job     *Job
+	now     int64
+	records recordTable
+	// verdict is nil until the deadline has passed.
+	verdict    *verdictTerms
+	takedowns  takedownRecords
+	successors map[identity.MemberID]identity.MemberID
+	// holders has an element for each takedown of the catalog.
+	holders []*holderSet
+	// hasCancelledTakedown is false if no member can lack a restored file.
+	hasCancelledTakedown bool
+}
+
+// takeView holds the mutex for a time that does not grow with the number of reports. readMore, unless it is nil, is called under it.
+func (d *Dashboard) takeView(job *Job, replacements map[identity.MemberID]identity.MemberID, now int64, readMore func()) *view {
+	d.mutex.Lock()
+	v := &view{job: job, now: now, records: d.records.takeSnapshot(), takedowns: d.state.Takedowns.clone(), successors: maps.Clone(d.state.Successors)}
+	deadline, isPassed := d.takeJudgeLocked(job, now)
+	takedownPacks := d.listTakedownPacksLocked(job.Catalog)
+	if readMore != nil {
+		readMore()
+	}
+	d.mutex.Unlock()
+	if isPassed {
+		v.verdict = newVerdictTerms(deadline, v.records, replacements)
+	}
+	v.holders = v.takedowns.listHolderSets(job.Catalog, takedownPacks)
+	for _, takedown := range job.Catalog.Takedowns {
+		v.hasCancelledTakedown = v.hasCancelledTakedown || len(takedown.Digests) == 0
+	}
+	return v
+}
+
+// listBlocks returns, in ascending order, every block with a member that is invited, has joined or counts for the verdict or a takedown.
+func (v *view) listBlocks() []blockIndex {
+	indexes := slices.Collect(maps.Keys(v.records.blocks))
+	for _, numbers := range v.job.Catalog.ListMemberRanges() {
+		for index := findBlock(numbers.First); numbers.Count > 0 && index <= findBlock(numbers.End()-1); index++ {
+			indexes = append(indexes, index)
+		}
+	}
+	if v.verdict != nil {
+		indexes = appendBlocks(appendBlocks(appendBlocks(indexes, v.verdict.before), v.verdict.After.Audience), v.verdict.linked)
+	}
+	for _, holders := range listDistinct(v.holders) {
+		indexes = appendBlocks(indexes, holders.members)
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
+}
+
+func countWorkers() int { return min(runtime.GOMAXPROCS(0), maxWorkerCount) }
+
+// runTasks is parallel.Run for tasks that cannot fail.
+func runTasks(workerCount, taskCount int, task func(worker, index int)) {
+	_ = parallel.Run(workerCount, taskCount, func(worker, index int) error {
+		task(worker, index)
+		return nil
+	})
+}
+
+// memberEntry is one member number in a view.
+type memberEntry struct {
+	member identity.MemberID
+	// record is nil unless the member has joined.
+	record                  *memberRecord
+	isRevoked, isInAudience bool
+	// outcome is empty until the deadline has passed, and for a member that does not count for it.
+	outcome Outcome
+	// selected is the memory for the result of assessMember.
+	selected memberRecord
+}
+
+// visitBlock calls visit for every number of the block at index, in ascending order. The entry is valid only during the call.
+func (v *view) visitBlock(index blockIndex, visit func(*memberEntry)) {
+	current, group, records := v.job.Catalog, v.job.Pack.Group, &noRecords
+	if block := v.records.blocks[index]; block != nil {
+		records = &block.values
+	}
+	isRevoked, isInGroup := convertToFlags(current.Revoked, index), convertToFlags(current.Groups[group], index)
+	var outcomes [blockSize]Outcome
+	if v.verdict != nil {
+		v.verdict.judgeBlock(index, records, &outcomes)
+	}
+	entry := new(memberEntry)
+	for offset, record := range records {
+		entry.member, entry.record, entry.outcome = index.getFirstMember()+identity.MemberID(offset), record, outcomes[offset]
+		entry.isRevoked, entry.isInAudience = isRevoked[offset], group == "" || isInGroup[offset]
+		visit(entry)
+	}
+}
+
+// noRecords is never modified.
+var noRecords [blockSize]*memberRecord
