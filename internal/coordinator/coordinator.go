@@ -55,6 +55,8 @@ type Config struct {
 	DescribeServer func() wire.ServerStatus
 	// ServeLog, if not nil, answers a transfer of the change log.
 	ServeLog func(conn *transport.Conn, first wire.Message) error
+	// ServeLoans, if not nil, takes the connection of an origin that has sent offer.
+	ServeLoans func(ctx context.Context, conn *transport.Conn, offer *wire.LoanLink) error
 	// ServePatch, if not nil, answers a member that has lost every origin.
 	ServePatch func(conn *transport.Conn, request *wire.PatchRequest) error
 	// ListPredecessors, if not nil, gives wire.RegisterResponse.Predecessors.
@@ -161,6 +163,10 @@ func (c *Coordinator) serveInbound(ctx context.Context, conn *transport.Conn) er
 	switch first := first.(type) {
 	case *wire.Document:
 		return c.answerDocument(conn, first)
+	case *wire.LoanLink:
+		if c.config.ServeLoans != nil {
+			return c.config.ServeLoans(ctx, conn, first)
+		}
 	case *wire.ShardSubscription:
 		if conn.Remote().Role == identity.RoleCoordinator {
 			return c.serveShardLink(ctx, conn, first)

@@ -13,14 +13,9 @@ import (
 // A member learns its upload rate by filling its uplink, which takes fast
 // partners and a first piece. Both are allotted by upload rate, so the
 // coordinator measures the uplink at registration, while it is still idle.
-const (
-	// A probe lasts probeBaseDuration plus probeRoundTripCount round trips for TCP slow start,
-	// and for minArrivalCount messages.
-	minArrivalCount     = 12
-	probeBaseDuration   = 80 * time.Millisecond
-	probeRoundTripCount = 7
-	probeMaxDuration    = 600 * time.Millisecond
-)
+//
+// A probe lasts for match.ComputeProbeDuration and for minArrivalCount messages.
+const minArrivalCount = 12
 
 // computeProbeBytes returns the padding that one member may send, or zero.
 func computeProbeBytes(current *catalog.Catalog) (byteCount int) {
@@ -52,7 +47,7 @@ func (p *probe) isDue() bool {
 		return false
 	}
 	elapsed := p.arrivals[len(p.arrivals)-1].Sub(p.arrivals[0])
-	return elapsed >= min(probeBaseDuration+probeRoundTripCount*p.roundTrip, probeMaxDuration)
+	return elapsed >= match.ComputeProbeDuration(p.roundTrip)
 }
 
 // estimateRate returns bytes per second, or 0 with too few arrivals. It ignores

@@ -131,11 +131,8 @@ func (f *fixture) runProcess(process *Process) (stop func()) {
 func (f *fixture) waitForRate(process *Process, expected int64) {
 	f.Helper()
 	waittest.Until(f, "the origin has the expected rate", func() bool {
-		portion, maxRate := process.limiter.Portion(), expected
-		if process.config.Coordinator != nil { // It has a part of the other origins' rates.
-			maxRate += int64(loan.BaseFraction * float64(max(testBudget-expected, 0)))
-		}
+		portion := process.limiter.Portion()
 		return process.config.Directory.Catalog().Sequence == f.directory.Catalog().Sequence && process.Status().Origin.Rate == expected &&
-			portion.Budget == expected && portion.Rate <= maxRate && float64(portion.Rate) >= (1-loan.MaxFraction)*float64(expected)-1
+			portion.Budget == expected && portion.Rate <= expected && float64(portion.Rate) >= (1-loan.MaxFraction)*float64(expected)-1
 	})
 }

@@ -122,6 +122,7 @@ func (p *Process) runOrigin(ctx context.Context, running *origin.Origin) error {
 		defer p.startPolling(ctx, running.Endpoint())()
 	}
 	defer p.startRefusingKeys(ctx, running.Endpoint())()
+	defer wait.StartTask(ctx, func(ctx context.Context) { p.loans.OfferLinks(ctx, running.Endpoint()) })()
 	return running.Run(ctx)
 }
 
@@ -146,6 +147,7 @@ func (p *Process) runCoordinator(ctx context.Context, served *role, observer coo
 			return config.Directory.State().ListPredecessors(member, wire.MaxPredecessorCount)
 		},
 		OriginRestarts: p.originRestarted,
+		ServeLoans:     p.loans.AcceptOffer,
 		ServePatch:     (&origin.PatchServer{Directory: config.Directory, BuildPatch: config.Directory.BuildTablePatch, Logger: config.Logger}).ServeRequest,
 		IsCutOff:       p.replica.IsCutOff, Match: config.Coordinator.Match, Observer: observer, Host: config.Host, Logger: config.Logger,
 	}).Run(ctx)

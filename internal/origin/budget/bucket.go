@@ -71,6 +71,8 @@ type Bucket struct {
 	tokens      float64 // negative after a charge that could not be made in advance
 	queuedBytes int
 	updated     time.Time
+	// discardedBytes is the sum of the tokens that found no room.
+	discardedBytes float64
 }
 
 // NewBucket returns an empty Bucket.
@@ -123,5 +125,7 @@ func (b *Bucket) refillTokens(now time.Time) {
 		b.tokens += elapsed.Seconds() * b.limits.RefillRate
 		b.updated = now
 	}
-	b.tokens = min(b.tokens, float64(b.limits.Burst), float64(max(b.limits.Slack-b.queuedBytes, 0)))
+	if capacity := float64(min(b.limits.Burst, max(b.limits.Slack-b.queuedBytes, 0))); b.tokens > capacity {
+		b.discardedBytes, b.tokens = b.discardedBytes+b.tokens-capacity, capacity
+	}
 }

@@ -142,6 +142,8 @@ type Usage struct {
 	SpentBytes, LiveSeedingBytes int64
 	// BacklogBytes is the sum of the debt and of the writes that wait for tokens.
 	BacklogBytes int64
+	// DiscardedBytes counts the tokens that were not used before the bucket was full.
+	DiscardedBytes int64
 }
 
 // MeasureUsage takes time in proportion to the number of waiting writes.
@@ -149,7 +151,7 @@ func (l *Limiter) MeasureUsage() Usage {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.bucket.refillTokens(time.Now())
-	usage := Usage{l.spentBytes, l.liveSeedingBytes, int64(max(-l.bucket.tokens, 0))}
+	usage := Usage{l.spentBytes, l.liveSeedingBytes, int64(max(-l.bucket.tokens, 0)), int64(l.bucket.discardedBytes)}
 	for _, queue := range l.waiters {
 		for _, pending := range queue {
 			usage.BacklogBytes += int64(pending.byteCount)

@@ -2,7 +2,7 @@ package loan
 
 import (
 	"context"
-	"net"
+	"fmt"
 	"sync"
 	"time"
 
@@ -16,12 +16,9 @@ import (
 )
 
 const (
-	// Requests ahead of the renewal are at least minRequestInterval apart. Beyond requestBurst of them they take at most
-	// requestFraction of the coordinator's base share, and so do failed dials of dialBytes.
-	minRequestInterval = 50 * time.Millisecond
-	requestBurst       = 4
-	requestFraction    = 0.05
-	dialBytes          = 256
+	// Requests ahead of the renewal are at least minRequestInterval apart, and beyond requestBurst of them as far as computePause says.
+	minRequestInterval = 150 * time.Millisecond
+	requestBurst       = 6
 	minRedialDelay     = 250 * time.Millisecond
 	maxRedialDelay     = time.Second
 )
@@ -32,6 +29,8 @@ type remoteOrigin struct {
 	// rate is the origin's, in bytes per second, as it has stated or else by the catalog.
 	rate     int64
 	isLinked bool
+	// offers passes a connection that the origin has dialed to the link, which then owns it.
+	offers chan *transport.Conn
 }
 
 // followOriginsLocked keeps the terms of removed origins, which may be listed again before those end.
@@ -45,7 +44,7 @@ func (d *Divider) followOriginsLocked() {
 	}
 	for _, origin := range d.catalog.Origins {
 		if d.origins[origin.Address] == nil {
-			d.origins[origin.Address] = &remoteOrigin{term: term{d.computeShareRangeLocked(d.coordinatorAddress).minimum, d.inheritedUntil}}
+			d.origins[origin.Address] = &remoteOrigin{term: term{d.computeShareRangeLocked(d.coordinatorAddress).minimum, d.inheritedUntil}, offers: make(chan *transport.Conn)}
 		}
 		d.origins[origin.Address].rate = int64(float64(d.budget) * origin.Share)
 	}
@@ -86,20 +85,46 @@ type link struct {
 	limits     shareRange
 	ownAddress string
 	outdated   <-chan struct{}
-	usage      rateMeter
+	demand     demandMeter
 }
 
+// AcceptOffer takes a connection on which an origin has sent offer, and returns when that is closed.
+func (d *Divider) AcceptOffer(ctx context.Context, conn *transport.Conn, offer *wire.LoanLink) error {
+	d.mutex.Lock()
+	remote := d.origins[offer.Address]
+	d.mutex.Unlock()
+	if remote == nil || conn.Remote().Role != identity.RoleOrigin {
+		return fmt.Errorf("a loan link is offered for %q by role %v, expected a listed origin", offer.Address, conn.Remote().Role)
+	}
+	budget.SetPriority(conn.NetConn(), budget.LoanExchange)
+	select {
+	case remote.offers <- conn:
+		<-conn.Done()
+	case <-time.After(Duration):
+	case <-ctx.Done():
+	}
+	return nil
+}
+
+// redial keeps one connection at a time. An offered one replaces it, because the origin has none.
 func (l *link) redial(ctx context.Context, endpoint *transport.Endpoint, address string) {
-	backoff := wait.Backoff{Initial: minRedialDelay, Maximum: max(maxRedialDelay, l.computePause(dialBytes))}
-	dialContext := transport.WithSocketHook(ctx, func(socket net.Conn) { budget.SetPriority(socket, budget.LoanExchange) })
-	wait.Retry(ctx, backoff.ComputeDelay, func(int) wait.Outcome {
-		attemptContext, cancel := context.WithTimeout(dialContext, 2*Duration)
-		conn, err := endpoint.DialServer(attemptContext, address, identity.RoleOrigin)
-		cancel()
-		if err != nil {
-			l.divider.config.Limiter.ChargeBytes(dialBytes)
-			return wait.Failed
+	var offered *transport.Conn
+	for ctx.Err() == nil {
+		first := offered
+		stop := wait.StartTask(ctx, func(ctx context.Context) { l.useConnections(ctx, endpoint, address, first) })
+		select {
+		case <-ctx.Done():
+		case offered = <-l.remote.offers:
 		}
+		if stop(); offered != first && ctx.Err() != nil {
+			offered.Close()
+		}
+	}
+}
+
+// useConnections begins with first, unless that is nil, and then dials.
+func (l *link) useConnections(ctx context.Context, endpoint *transport.Endpoint, address string, first *transport.Conn) {
+	useConnection := func(conn *transport.Conn) wait.Outcome {
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
 		defer l.divider.update(func() { l.divider.endBorrowingLocked(l.remote) })
@@ -108,19 +133,29 @@ func (l *link) redial(ctx context.Context, endpoint *transport.Endpoint, address
 			return wait.Failed
 		}
 		return wait.Stable
+	}
+	if first != nil {
+		useConnection(first)
+	}
+	backoff := wait.Backoff{Initial: minRedialDelay, Maximum: max(maxRedialDelay, l.computePause(dialBytes))}
+	wait.Retry(ctx, backoff.ComputeDelay, func(int) wait.Outcome {
+		conn, err := l.divider.dialServer(ctx, endpoint, address, identity.RoleOrigin)
+		if err != nil {
+			return wait.Failed
+		}
+		return useConnection(conn)
 	})
 }
 
-// computePause returns the time in which byteCount bytes are requestFraction of the base share.
 func (l *link) computePause(byteCount int) time.Duration {
 	l.divider.mutex.Lock()
 	defer l.divider.mutex.Unlock()
-	return time.Duration(float64(byteCount) / requestFraction / float64(max(l.limits.base.applyTo(l.remote.rate), 1)) * float64(time.Second))
+	return computePause(byteCount, l.limits.base.applyTo(l.remote.rate))
 }
 
 // renewLoans returns when conn fails. The poll between servers reports a silent origin.
 func (l *link) renewLoans(ctx context.Context, conn *transport.Conn) {
-	response, err := exchangeMessages(conn, &wire.LoanLink{Address: l.ownAddress})
+	response, err := exchangeMessages[*wire.LoanResponse](conn, &wire.LoanLink{Address: l.ownAddress})
 	if err != nil {
 		return
 	}
@@ -132,7 +167,7 @@ func (l *link) renewLoans(ctx context.Context, conn *transport.Conn) {
 		if l.updateIfCurrent(func() { request = l.buildRequestLocked(usage, isFirst) }); request == nil {
 			continue
 		}
-		if response, err = exchangeMessages(conn, request); err != nil {
+		if response, err = exchangeMessages[*wire.LoanResponse](conn, request); err != nil {
 			return
 		}
 		l.updateIfCurrent(func() {
@@ -160,8 +195,13 @@ func (l *link) waitUntilDue(ctx context.Context, earlyRequests *rate.Limiter) bo
 	renewalContext, cancel := context.WithTimeout(ctx, renewalInterval)
 	defer cancel()
 	var shortage <-chan struct{}
-	if wait.Sleep(ctx, minRequestInterval) && l.mayBorrowMore() && earlyRequests.Tokens() >= 1 {
-		shortage = l.divider.config.Limiter.Shortage()
+	if wait.Sleep(ctx, minRequestInterval) && earlyRequests.Tokens() >= 1 {
+		if l.demand.growth > 0 { // The last request was a guess.
+			return earlyRequests.Allow()
+		}
+		if l.mayBorrowMore() {
+			shortage = l.divider.config.Limiter.Shortage()
+		}
 	}
 	select {
 	case <-renewalContext.Done():
@@ -195,14 +235,16 @@ func (l *link) buildRequestLocked(usage budget.Usage, isFirst bool) *wire.LoanRe
 func (l *link) computeRequestedShareLocked(usage budget.Usage) share {
 	lowest := l.limits.minimum
 	isLendingWorthwhile := float64((l.limits.base - lowest).applyTo(l.remote.rate)) >= minLoanRate
-	isShort := usage.BacklogBytes > 0 && l.divider.originRate == 0
-	if !isLendingWorthwhile || isShort {
+	if !isLendingWorthwhile {
 		lowest = l.limits.base
 	}
 	if l.divider.originRate > 0 {
 		return lowest
 	}
-	demand := UsageFactor*l.usage.measureRate(usage.SpentBytes, minRequestInterval) + float64(usage.BacklogBytes)/backlogTime.Seconds()
+	demand := l.demand.estimateDemand(time.Now(), usage, l.divider.config.Limiter.Portion().Rate)
+	if usage.BacklogBytes > 0 && l.remote.term.getShare(time.Now(), l.limits.base) < 2*l.limits.minimum { // Growth from there would take a second.
+		lowest = l.limits.base
+	}
 	var linkedRate int64
 	for _, remote := range l.divider.origins {
 		if remote.isLinked {
@@ -212,12 +254,4 @@ func (l *link) computeRequestedShareLocked(usage budget.Usage) share {
 		}
 	}
 	return min(max(convertFraction(demand/float64(max(linkedRate, 1))), lowest), l.limits.maximum)
-}
-
-func exchangeMessages(conn *transport.Conn, request wire.Message) (*wire.LoanResponse, error) {
-	defer time.AfterFunc(Duration, func() { conn.Close() }).Stop()
-	if err := conn.Send(request); err != nil {
-		return nil, err
-	}
-	return receiveMessage[*wire.LoanResponse](conn)
 }

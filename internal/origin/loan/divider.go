@@ -54,7 +54,7 @@ type Divider struct {
 	// coordinators and origins have the other side of each pair, by address.
 	coordinators map[string]*remoteCoordinator
 	origins      map[string]*remoteOrigin
-	live         rateMeter
+	live         demandMeter
 }
 
 // NewDivider sets the first portion. The caller must call Run, and ApplyCatalog for each new catalog.
@@ -141,30 +141,12 @@ func (d *Divider) applyPortionLocked() (nextExpiry time.Time) {
 		addTerm(remote.term, d.computeShareRangeLocked(address).base, -d.originRate)
 	}
 	base := d.computeShareRangeLocked(d.coordinatorAddress).base
-	for address, remote := range d.origins {
-		if address == d.originAddress && d.originRate > 0 {
-			continue
-		}
-		addTerm(remote.term, base, remote.rate)
-		if d.originRate == 0 {
+	for _, remote := range d.origins {
+		if d.originRate == 0 { // A coordinator beside an origin uses only that one's rate.
+			addTerm(remote.term, base, remote.rate)
 			portion.Budget += remote.rate
 		}
 	}
 	d.config.Limiter.SetPortion(portion)
 	return nextExpiry
-}
-
-// rateMeter derives a rate from a cumulative count of bytes.
-type rateMeter struct {
-	time           time.Time
-	byteCount      int64
-	bytesPerSecond float64
-}
-
-// measureRate returns the mean since the last measurement, or that measurement if it is more recent than minInterval.
-func (m *rateMeter) measureRate(byteCount int64, minInterval time.Duration) float64 {
-	if elapsed := time.Since(m.time); elapsed >= minInterval {
-		*m = rateMeter{time.Now(), byteCount, float64(byteCount-m.byteCount) / elapsed.Seconds()}
-	}
-	return m.bytesPerSecond
 }

@@ -49,6 +49,8 @@ type server struct {
 	role          identity.Role
 	machine, sink *simnet.Host
 	demand        atomic.Int64 // bytes per second
+	limiter       *budget.Limiter
+	refusesLinks  atomic.Bool
 	stop          func()
 }
 
@@ -106,6 +108,7 @@ func (f *fixture) startSink() *simnet.Host {
 // start runs a new process, which stop ends as a loss of power does.
 func (s *server) start() {
 	process, limiter := s.machine.NewProcess(), budget.NewLimiter(0, nil)
+	s.limiter = limiter
 	getAddressIf := func(role identity.Role) func() string {
 		return func() string { return map[identity.Role]string{s.role: s.getAddress()}[role] }
 	}
@@ -128,8 +131,9 @@ func (s *server) start() {
 		tasks.Go(func() { divider.MaintainLinks(ctx, endpoint) })
 	} else {
 		divider.SetOriginRate(testBudget / int64(len(s.origins)))
-		tasks.Go(func() { acceptLinks(ctx, endpoint, divider, &tasks) })
+		tasks.Go(func() { divider.OfferLinks(ctx, endpoint) })
 	}
+	tasks.Go(func() { s.acceptLinks(ctx, endpoint, divider, &tasks) })
 	s.stop = sync.OnceFunc(func() {
 		process.LosePower()
 		cancel()
@@ -138,12 +142,16 @@ func (s *server) start() {
 	})
 }
 
-func acceptLinks(ctx context.Context, endpoint *transport.Endpoint, divider *loan.Divider, tasks *sync.WaitGroup) {
+func (s *server) acceptLinks(ctx context.Context, endpoint *transport.Endpoint, divider *loan.Divider, tasks *sync.WaitGroup) {
 	for conn, err := endpoint.Accept(ctx); err == nil; conn, err = endpoint.Accept(ctx) {
 		tasks.Go(func() {
 			defer conn.Close()
-			if first, err := conn.Receive(); err == nil {
+			switch first, err := conn.Receive(); {
+			case err != nil || s.refusesLinks.Load():
+			case s.role == identity.RoleOrigin:
 				_ = divider.ServeLink(conn, first.(*wire.LoanLink)) // Every link ends with an error.
+			default:
+				_ = divider.AcceptOffer(ctx, conn, first.(*wire.LoanLink)) // The fractions show a failure.
 			}
 		})
 	}
@@ -226,6 +234,31 @@ func TestBudgetFollowsTheDemand(t *testing.T) {
 		f.origins[0].stop()
 		f.setCoordinatorDemand(saturating)
 		f.expectFractions("the origin lost", 0, 0.09)
+	})
+}
+
+func TestBurstsLeaveTheOriginMostOfWhatTheyDoNotUse(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 2, 3, 10*time.Millisecond)
+		defer wait.StartTask(t.Context(), func(ctx context.Context) { // as the acknowledgements of rate probes are charged
+			const burstBytes, meanInterval = 9000, 50 * time.Millisecond
+			for random := rand.New(rand.NewPCG(1, 2)); wait.Sleep(ctx, time.Duration(random.ExpFloat64()*float64(meanInterval))); {
+				f.coordinators[random.IntN(len(f.coordinators))].limiter.ChargeBytes(burstBytes)
+			}
+		})()
+		f.setCoordinatorDemand(testBudget / 50)
+		f.expectFractions("a fifth in bursts", 0.64, 0.01)
+	})
+}
+
+func TestCoordinatorBorrowsFromAnOriginThatAcceptsNoConnection(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, 1, 10*time.Millisecond)
+		f.origins[0].refusesLinks.Store(true)
+		f.setCoordinatorDemand(saturating)
+		f.expectFractions("saturated", 0.18, 0.76)
 	})
 }
 

@@ -1,14 +1,25 @@
 package loan
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"pollen/internal/origin/budget"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
+)
+
+const (
+	// liveReserveFactor allows for the bursts in which chunks are seeded.
+	liveReserveFactor = 1.25
+	// offerDelay is the time without a link after which the origin dials the coordinator.
+	offerDelay = 3 * time.Second
 )
 
 var errReplacedLink = errors.New("the coordinator has opened another link")
@@ -27,6 +38,52 @@ func (d *Divider) followCoordinatorsLocked() {
 		}
 	}
 	delete(d.coordinators, d.coordinatorAddress) // It uses the same limiter.
+}
+
+// OfferLinks dials each coordinator that has no link, until ctx is done. The origin's listen backlog may be full
+// of members while that of a restarted coordinator is empty, and a coordinator may hold a link that this process does not know.
+func (d *Divider) OfferLinks(ctx context.Context, endpoint *transport.Endpoint) {
+	var offers sync.WaitGroup
+	defer offers.Wait()
+	var isOffering sync.Map
+	for wait.Sleep(ctx, d.computeOfferDelay()) {
+		for _, address := range d.listUnlinkedCoordinators() {
+			if _, isRunning := isOffering.LoadOrStore(address, true); !isRunning {
+				offers.Go(func() {
+					defer isOffering.Delete(address)
+					_ = d.offerLink(ctx, endpoint, address) // The poll between servers reports a silent coordinator.
+				})
+			}
+		}
+	}
+}
+
+func (d *Divider) computeOfferDelay() time.Duration {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return max(offerDelay, computePause(dialBytes, computeShareRange(max(len(d.catalog.Coordinators), 1), true).base.applyTo(d.originRate)))
+}
+
+func (d *Divider) listUnlinkedCoordinators() []string {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(d.catalog.Coordinators), func(address string) bool {
+		return d.coordinators[address] == nil || d.coordinators[address].conn != nil
+	})
+}
+
+func (d *Divider) offerLink(ctx context.Context, endpoint *transport.Endpoint, address string) error {
+	conn, err := d.dialServer(ctx, endpoint, address, identity.RoleCoordinator)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	link, err := exchangeMessages[*wire.LoanLink](conn, &wire.LoanLink{Address: d.config.GetOriginAddress()})
+	if err != nil {
+		return err
+	}
+	return d.ServeLink(conn, link)
 }
 
 // ServeLink answers link and the later requests on conn, until that fails.
@@ -79,14 +136,14 @@ func (d *Divider) removeLink(remote *remoteCoordinator, conn *transport.Conn) {
 
 // grantShare returns nil if conn has been replaced. The coordinator has sent request after previousResponseTime.
 func (d *Divider) grantShare(address string, conn *transport.Conn, request *wire.LoanRequest, previousResponseTime time.Time) (response *wire.LoanResponse) {
-	liveSeedingBytes := d.config.Limiter.MeasureUsage().LiveSeedingBytes
+	live := budget.Usage{SpentBytes: d.config.Limiter.MeasureUsage().LiveSeedingBytes}
 	d.update(func() {
 		remote, limits := d.coordinators[address], d.computeShareRangeLocked(address)
 		if remote == nil || remote.conn != conn {
 			return
 		}
 		// Live seeding precedes control messages, as it does within one process.
-		lendableFraction := 1 - UsageFactor*d.live.measureRate(liveSeedingBytes, Duration)/float64(max(d.originRate, 1))
+		lendableFraction := 1 - liveReserveFactor*d.live.estimateDemand(time.Now(), live, 0)/float64(max(d.originRate, 1))
 		limit := max(limits.base, min(limits.maximum, convertFraction(lendableFraction/float64(max(len(d.catalog.Coordinators), 1)))))
 		granted := min(share(request.RequestedShare), limit)
 		if remote.term = (term{max(granted, share(request.UsedShare)), time.Now().Add(Duration)}); remote.term.share < limits.base {
@@ -95,13 +152,4 @@ func (d *Divider) grantShare(address string, conn *transport.Conn, request *wire
 		response = &wire.LoanResponse{GrantedShare: uint32(granted), OriginRate: d.originRate}
 	})
 	return response
-}
-
-func receiveMessage[M wire.Message](conn *transport.Conn) (M, error) {
-	message, err := conn.Receive()
-	expected, matches := message.(M)
-	if err == nil && !matches {
-		err = fmt.Errorf("%w: %T on a loan link, expected %T", wire.ErrMalformed, message, expected)
-	}
-	return expected, err
 }

@@ -24,9 +24,8 @@ const (
 	expiryMargin = 200 * time.Millisecond
 	// renewalInterval fits twice in Duration, because an origin counts a loan from its previous response.
 	renewalInterval = 1500 * time.Millisecond
-	// A server asks for UsageFactor times its recent rate, and for its backlog within backlogTime.
-	UsageFactor = 1.25
-	backlogTime = 250 * time.Millisecond
+	// linkTimeout ends a link without an answer. The loans need none, since they expire by themselves.
+	linkTimeout = 30 * time.Second
 	// exchangeBytes is what a request and its response take on the wire, with their acknowledgements.
 	exchangeBytes = 350
 	// minLoanRate, in bytes per second, is the smallest loan to an origin that is worth four times its renewals.

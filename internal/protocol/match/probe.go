@@ -37,6 +37,12 @@ func ComputeProbeBytes(packSize int64, budgetRate float64, memberCount int, dura
 	return byteCount
 }
 
+// ComputeProbeDuration returns the time after which a coordinator ends a probe. It allows for TCP slow start.
+func ComputeProbeDuration(roundTrip time.Duration) time.Duration {
+	const baseDuration, roundTripCount, maxDuration = 80 * time.Millisecond, 7, 600 * time.Millisecond
+	return min(baseDuration+roundTripCount*roundTrip, maxDuration)
+}
+
 // IsProbed reports whether member is in the sample that sends probeBytes. A shorter probe for all would end within
 // slow start. The sample has enough fast members for the first copy, and the others measure their rate by trading.
 func IsProbed(member identity.MemberID, probeBytes int, budgetRate float64, memberCount int) bool {

@@ -19,6 +19,7 @@ func init() {
 }
 
 // LoanLink opens the connection of the coordinator at Address. Its LoanResponse grants nothing.
+// An origin that dials sends one first, with its own address.
 type LoanLink struct {
 	Address string `cbor:"1,keyasint"`
 }

@@ -8,6 +8,9 @@ import (
 	"pollen/internal/origin/loan"
 )
 
+// heldFactor is what coordinators hold divided by what they use. Package loan measures 1.1 for a steady demand and 1.3 for bursts.
+const heldFactor = 1.25
+
 // coordinatorBudget models the loans of package loan, each of which lasts one step. Every coordinator has a process of its own.
 type coordinatorBudget struct {
 	// paidBytes is the part of the coordinators' egress in the full job that has had budget.
@@ -43,7 +46,7 @@ func (s *swarm) divideBudget() {
 		}
 	}
 	backlogBytes := s.computeCoordinatorBacklog()
-	linkFraction := min(max((loan.UsageFactor*backlogBytes-unlinkedBytes)/(pairBytes*float64(max(linkCount, 1))), loan.MinFraction), loan.MaxFraction)
+	linkFraction := min(max((heldFactor*backlogBytes-unlinkedBytes)/(pairBytes*float64(max(linkCount, 1))), loan.MinFraction), loan.MaxFraction)
 	refillShare := budget.ComputeLimits(s.origins[0].rate).RefillRate / float64(max(s.origins[0].rate, 1))
 	state.maxStepBytes = refillShare * (unlinkedBytes + loan.MaxFraction*pairBytes*float64(linkCount))
 	state.stepBytes = min(backlogBytes, state.maxStepBytes)
