@@ -39,6 +39,9 @@ type Follower struct {
 	LastJumpTime time.Duration
 	// LacksStream is set while the last reply had no stream, as from a restarted origin.
 	LacksStream bool
+	// MinCheckInterval is the least time between probes that only check the connection or refine the clock. In
+	// a large audience their replies would otherwise prolong the congestion that causes them.
+	MinCheckInterval time.Duration
 
 	isPending    bool
 	sentAt       time.Duration
@@ -87,7 +90,9 @@ func (f *Follower) Reconnect() {
 }
 
 // CheckConnection brings the next probe forward, to detect a dead connection.
-func (f *Follower) CheckConnection() { f.interval = min(f.interval, 2*minReplyTimeout) }
+func (f *Follower) CheckConnection() {
+	f.interval = min(f.interval, max(2*minReplyTimeout, f.MinCheckInterval))
+}
 
 // RequestSample makes the next probe due at once.
 func (f *Follower) RequestSample() { f.interval = 0 }
@@ -148,7 +153,7 @@ func (f *Follower) HandleStatus(now time.Duration, status *wire.LiveStatus) (eff
 	if status.IsReply && !f.isPending {
 		return effect, fmt.Errorf("%w: reply without a probe", wire.ErrMalformed)
 	}
-	retryInterval := min(max(2*f.interval, minProbeInterval), MaxProbeInterval)
+	retryInterval := min(max(2*f.interval, minProbeInterval, f.MinCheckInterval), MaxProbeInterval)
 	switch {
 	case status.IsReply:
 		f.isPending, f.interval, f.LacksStream = false, MaxProbeInterval, len(status.Stream) == 0

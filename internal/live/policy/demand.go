@@ -26,7 +26,8 @@ func (p *Picker) PollDemand() (Demand, bool) {
 	repeatInterval := 2 * p.parameters.ChunkDuration
 	if demand.Sequence != 0 {
 		repeatInterval = p.parameters.OverdueTimeout * 3 / 4
-	} else if p.IsAwaitingAdmission() {
+	} else if !p.hasReceivedPiece {
+		// It may be queued at the origin for minutes, and messages from all that wait would take the budget that admits them.
 		repeatInterval = live.MaxProbeInterval
 	}
 	isUnchanged := demand.Rendition == p.demand.Rendition && demand.Sequence == p.demand.Sequence && (demand.Count == 0) == (p.demand.Count == 0)
@@ -39,10 +40,6 @@ func (p *Picker) PollDemand() (Demand, bool) {
 	p.demand, p.demandAt = demand, p.now
 	return demand, true
 }
-
-// IsAwaitingAdmission reports that no piece has arrived yet. The viewer may be queued at the origin for
-// minutes, and frequent messages from all that wait would take the budget that admits them.
-func (p *Picker) IsAwaitingAdmission() bool { return !p.hasReceivedPiece }
 
 // ForgetDemand records that the origin no longer knows the last demand.
 func (p *Picker) ForgetDemand() { p.demand = Demand{} }

@@ -80,12 +80,22 @@ func (s *Seeder) assignGrant(now time.Duration) (Assignment, bool) {
 			g.sharedCount--
 		}
 		g.bucket.tokens -= s.getPieceWeight(piece.Sequence)
+		s.chargeAdmission(viewer, s.findNewestBase())
 		viewer.grantedCount++
 		viewer.demand.Count--
 		g.setDemand(viewer, viewer.demand)
 		return s.recordAssignment(now, viewer, Assignment{Piece: piece, IsGrant: true}), true
 	}
 	return Assignment{}, false
+}
+
+// chargeAdmission reserves the egress that follows a viewer's first piece of a pre-roll. Without that the control
+// messages would queue, and viewers would repeat their signals and probes (journal/viewer-admission.md).
+func (s *Seeder) chargeAdmission(viewer *seededViewer, chunk *seededChunk) {
+	if chunk.HasEntryPieces && !viewer.isAdmitted {
+		s.grants.bucket.tokens -= s.parameters.AdmissionWeight
+	}
+	viewer.isAdmitted = true
 }
 
 // chooseGrant returns false if the demand is expired, too costly or impossible.

@@ -17,6 +17,8 @@ type Parameters struct {
 	Renditions []RenditionCost
 	// EntryPieceWeight is the RenditionCost.PieceWeight of a piece of live.EntryPieceSize.
 	EntryPieceWeight float64
+	// AdmissionWeight is admissionControlBytes in the same unit.
+	AdmissionWeight float64
 	// Deadline, Ramp, RescueAge and RequestCutoff are ages of a chunk.
 	Deadline time.Duration
 	// Ramp is when the quota reaches the whole chunk. A viewer that finished
@@ -58,6 +60,9 @@ type Parameters struct {
 	MaxBacklogCount int
 }
 
+// admissionControlBytes is the servers' egress for a new viewer's introductions, signals and reports.
+const admissionControlBytes = 2400
+
 // RenditionCost describes one rendition.
 type RenditionCost struct {
 	// UploadRate is the uplink, in bytes per second, that it needs together with the base.
@@ -80,6 +85,7 @@ func NewParameters(stream live.Stream) Parameters {
 	parameters.StarvationTimeout, parameters.IdleTimeout = base.StarvationTimeout, base.IdleTimeout
 	parameters.Epoch, parameters.Renditions = stream.Epoch, costs
 	parameters.EntryPieceWeight = live.EstimatePieceCost(live.EntryPieceSize) / stream.PieceCost()
+	parameters.AdmissionWeight = admissionControlBytes / stream.PieceCost()
 	return parameters
 }
 

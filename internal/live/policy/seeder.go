@@ -61,6 +61,8 @@ type seededViewer struct {
 	unacknowledgedCount int
 	lastProgressAt      time.Duration
 
+	// isAdmitted reports that it has been assigned a piece.
+	isAdmitted    bool
 	grantedCount  int
 	demand        Demand
 	queuePosition indexheap.Position
@@ -164,7 +166,7 @@ func (s *Seeder) Next(now time.Duration) (Assignment, bool) {
 	if !s.canAssign(now) {
 		return Assignment{}, false
 	}
-	first, second := s.assignGrant, func(now time.Duration) (Assignment, bool) { return s.assignSeed(now, false) }
+	first, second := s.assignGrant, s.assignSeed
 	if s.isSeedingBehind(now) {
 		first, second = second, first
 	}
@@ -174,13 +176,12 @@ func (s *Seeder) Next(now time.Duration) (Assignment, bool) {
 	return second(now)
 }
 
-// NextSeed is Next for a congested origin. It omits the grants and the extra seeds of a pre-roll,
-// which would admit further viewers.
+// NextSeed is Next without grants.
 func (s *Seeder) NextSeed(now time.Duration) (Assignment, bool) {
 	if !s.canAssign(now) {
 		return Assignment{}, false
 	}
-	return s.assignSeed(now, true)
+	return s.assignSeed(now)
 }
 
 // canAssign expires chunks and adds budget, and reports whether both remain.
@@ -209,14 +210,14 @@ func (s *Seeder) isSeedingBehind(now time.Duration) bool {
 
 // chooseSeededChunk returns the chunk of which the smallest share is out, or nil. A chunk
 // that an outage has delayed comes last, because it may be too late to spread.
-func (s *Seeder) chooseSeededChunk(now time.Duration, isCongested bool, isBlocked [live.MaxRenditionCount]bool) (best *seededChunk) {
+func (s *Seeder) chooseSeededChunk(now time.Duration, isBlocked [live.MaxRenditionCount]bool) (best *seededChunk) {
 	isDelayed := func(chunk *seededChunk) bool { return now-chunk.Published > s.parameters.ChunkDuration*3/2 }
 	extraBudget := extraSeedShare * s.pieceRate * s.parameters.ChunkDuration.Seconds() / float64(max(1, len(s.parameters.Renditions)))
 	for _, chunk := range slices.Backward(s.chunks) {
 		viewerCount := len(s.rings[chunk.Rendition].viewers)
 		extraCount := min(extraSeedFactor*viewerCount/chunk.DataPieceCount, int(extraBudget/s.getRenditionWeight(chunk.Sequence)))
-		if isCongested && chunk.HasEntryPieces {
-			extraCount = 0
+		if chunk.HasEntryPieces && s.grants.bucket.tokens < 0 {
+			extraCount = 0 // They would admit viewers faster than the budget allows.
 		}
 		awaitsPieces := chunk.seedCount >= len(chunk.order) && len(chunk.order) < chunk.PieceCount
 		if awaitsPieces || isBlocked[chunk.Rendition] || chunk.seedCount >= min(chunk.PieceCount+extraCount, viewerCount*chunk.DataPieceCount) ||
@@ -230,9 +231,9 @@ func (s *Seeder) chooseSeededChunk(now time.Duration, isCongested bool, isBlocke
 	return best
 }
 
-func (s *Seeder) assignSeed(now time.Duration, isCongested bool) (Assignment, bool) {
+func (s *Seeder) assignSeed(now time.Duration) (Assignment, bool) {
 	for isBlocked := [live.MaxRenditionCount]bool{}; ; {
-		chunk := s.chooseSeededChunk(now, isCongested, isBlocked)
+		chunk := s.chooseSeededChunk(now, isBlocked)
 		if chunk == nil {
 			return Assignment{}, false
 		}
@@ -241,6 +242,7 @@ func (s *Seeder) assignSeed(now time.Duration, isCongested bool) (Assignment, bo
 		})
 		if viewer != nil {
 			piece := live.Piece{Sequence: chunk.Sequence, Index: chunk.order[chunk.seedCount%len(chunk.order)]}
+			s.chargeAdmission(viewer, chunk)
 			chunk.seedCount++
 			chunk.sentCounts[viewer.member]++
 			return s.recordAssignment(now, viewer, Assignment{Piece: piece}), true

@@ -220,7 +220,7 @@ func (s *session) sendDemandLocked() {
 	if demand.Excluded != nil {
 		message.Excluded = demand.Excluded.Encode()
 	}
-	if demand.Count > 0 && !s.picker.IsAwaitingAdmission() {
+	if demand.Count > 0 {
 		s.follower.CheckConnection() // The cause may be a changed network or a wrong clock.
 	}
 	s.postMessageLocked(message)

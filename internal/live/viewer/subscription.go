@@ -165,6 +165,7 @@ func (s *session) receiveStatus(status *wire.LiveStatus) error {
 		s.expectRangesLocked(receivedAt, status.Ranges)
 		return errOriginBehind
 	}
+	s.follower.MinCheckInterval = current.ComputeRetrySpread() / 2
 	isNewEpoch, err := s.handleStatusLocked(receivedAt, status)
 	if err != nil {
 		return err

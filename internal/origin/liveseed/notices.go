@@ -3,7 +3,6 @@ package liveseed
 import (
 	"context"
 	"maps"
-	"slices"
 	"time"
 
 	"pollen/internal/platform/wait"
@@ -15,8 +14,8 @@ import (
 const (
 	// noticeBytes is the egress for a notice, the reply to its probe and the acknowledgements.
 	noticeBytes = 480
-	// noticeShare is the share of the budget that notices take.
-	noticeShare    = 0.4
+	// noticeShare is the share of the budget that notices take. A viewer that gets none learns from its next probe.
+	noticeShare    = 0.15
 	noticeInterval = 250 * time.Millisecond
 	// minImmediateNoticeCount viewers are told at once with any budget.
 	minImmediateNoticeCount = 64
@@ -28,7 +27,7 @@ func (s *Seeder) notifyViewersLocked(hasClockJumped bool) {
 	stream := s.follower.Stream
 	s.config.Logger.Info("live stream changed", "epoch", stream.Epoch, "ended", stream.IsEnded, "viewers", len(s.viewers),
 		"seeded_pieces", s.totals.SeededCount, "granted_pieces", s.totals.GrantedCount)
-	s.unnotified = slices.Collect(maps.Values(s.viewers))
+	s.unnotified = maps.Clone(s.viewers)
 	count := max(minImmediateNoticeCount, int(s.countNoticesPerInterval()))
 	if hasClockJumped {
 		count = len(s.unnotified)
@@ -49,13 +48,15 @@ func (s *Seeder) sendNoticesLocked(count int, hasClockJumped bool) bool {
 	if stream := s.follower.Stream; stream.Epoch != 0 {
 		status.Stream = stream.Encode()
 	}
-	count = min(count, len(s.unnotified))
-	for _, viewer := range s.unnotified[:count] {
+	for member, viewer := range s.unnotified {
+		if count--; count < 0 {
+			return true
+		}
 		viewer.enqueueControl(status)
+		delete(s.unnotified, member)
 	}
-	clear(s.unnotified[:count])
-	s.unnotified = s.unnotified[count:]
-	return len(s.unnotified) > 0
+	s.unnotified = nil
+	return false
 }
 
 // sendQueuedNotices runs until ctx is cancelled.

@@ -80,7 +80,7 @@ type Seeder struct {
 	chunks   []*feedChunk // unexpired
 	viewers  map[identity.MemberID]*session
 	// unnotified has the viewers that have yet to be told of the last change of the stream.
-	unnotified []*session
+	unnotified map[identity.MemberID]*session
 	totals     Totals
 }
 

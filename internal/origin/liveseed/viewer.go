@@ -83,6 +83,7 @@ func (s *Seeder) answerProbeLocked(member identity.MemberID, viewer *session) {
 		s.policy.AddViewer(member)
 	}
 	viewer.enqueueControl(status)
+	delete(s.unnotified, member)
 }
 
 func (s *Seeder) handleDemandLocked(member identity.MemberID, message *wire.LiveDemand) (err error) {
