@@ -47,3 +47,26 @@ func TestEditionComesFirstAndGivesWayToTheFullFilms(t *testing.T) {
 		t.Error("a member that could finish has begun the edition")
 	}
 }
+
+func TestSuspendedEditionDecryptsNoWithdrawnPremiere(t *testing.T) {
+	t.Parallel()
+	swarm, smallDirectory := startTestSwarm(t, 1e5, 1), t.TempDir()
+	operatorPath, member := swarm.Operator.Path, swarm.Members[0]
+	getFullPath := func(title string) string { return filepath.Join(swarm.sourceDirectory, title+".mkv") }
+	for _, title := range []string{"Moth", "Tide"} {
+		requireNoError(t, os.WriteFile(getFullPath(title), bytes.Repeat([]byte(title), 1e5), 0o600))
+		requireNoError(t, os.WriteFile(filepath.Join(smallDirectory, title+".mp4"), bytes.Repeat([]byte(title), 1e4), 0o600))
+	}
+	runCommand(t, exitSuccess, "publish", operatorPath, swarm.sourceDirectory, "--embargo", "*.mkv")
+	runCommand(t, exitSuccess, "publish", operatorPath, smallDirectory, "--edition")
+	swarm.startMembers(swarm.Members, "--edition", "always")
+	swarm.waitUntil("the member is preloaded", func() bool { return member.ReadStatus().IsPreloaded() })
+
+	requireNoError(t, os.Remove(getFullPath("Moth")))
+	assertContains(t, runCommand(t, exitSuccess, "publish", operatorPath, swarm.sourceDirectory, "--yes"), `no member gets "Smaller edition"`)
+	swarm.waitUntil("the member has the correction", func() bool { status := member.ReadStatus(); return status.IsPreloaded() && status.Version == 4 })
+	runCommand(t, exitSuccess, "release", operatorPath, "1", "--yes")
+	swarm.waitUntil("the member is complete", func() bool { return member.ReadStatus().IsComplete() })
+	member.Process.Stop()
+	swarm.completeMembers(swarm.Members) // It compares the whole output, after another start with the key.
+}

@@ -212,7 +212,7 @@ func (m *memberPack) setDownload(header *manifest.Header, active *download.Downl
 		m.download = active
 		m.peer.loadChanged.Notify()
 		active.Store().SetOrder(m.published.Order)
-		active.Store().SetEmbargoKeys(m.peer.storeKeys)
+		active.Store().SetEmbargoKeys(m.getKeysLocked())
 	}
 }
 

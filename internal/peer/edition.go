@@ -31,28 +31,30 @@ func (p *Peer) SetEditionChoice(choice edition.Choice) error {
 	return store.SetEditionChoice(p.config.Host.FS(), p.config.StateDirectory, choice)
 }
 
-// findEdition returns the edition of the pack called fullName if current gives it to the member.
-func (p *Peer) findEdition(current *catalog.Catalog, fullName string) (catalog.Pack, bool) {
-	pack, exists := current.FindEdition(fullName)
-	return pack, exists && current.IsInAudience(pack, p.identity.Member())
-}
-
-// listStoredEditions returns the names of the editions of current that the member has ever chosen.
-func (p *Peer) listStoredEditions(current *catalog.Catalog) (names []string) {
+// listStoredEditions has the name of each edition of current that the member has ever chosen. Its value says whether that version's file table is stored.
+func (p *Peer) listStoredEditions(current *catalog.Catalog) map[string]bool {
+	fileSystem, hasTable := p.config.Host.FS(), map[string]bool{}
 	for _, pack := range current.Packs {
-		if pack.IsEdition() && store.HasEdition(p.config.Host.FS(), p.config.StateDirectory, pack.Name) {
-			names = append(names, pack.Name)
+		if pack.IsEdition() && store.HasEdition(fileSystem, p.config.StateDirectory, pack.Name) {
+			hasTable[pack.Name] = store.HasTable(fileSystem, p.config.StateDirectory, pack.Name, pack.Manifest)
 		}
 	}
-	return names
+	return hasTable
 }
 
-// listPacksLocked returns the member's packs in current, each after its edition if that is open or in editionNames.
-// Any other edition has no store, so it costs the member nothing.
-func (p *Peer) listPacksLocked(current *catalog.Catalog, editionNames []string) (packs []catalog.Pack) {
+// listPacksLocked returns the member's packs in current, each after its edition if that is open or in stored, the result of listStoredEditions.
+// Any other edition has no store, so it costs the member nothing. A suspended one stays open to settle its swaps, unless it
+// lacks its file table: nobody would supply that, and an open store needs it for a takedown.
+func (p *Peer) listPacksLocked(current *catalog.Catalog, stored map[string]bool) (packs []catalog.Pack) {
 	for _, full := range current.ListPacksOf(p.identity.Member()) {
-		if pack, exists := p.findEdition(current, full.Name); exists && (slices.Contains(editionNames, pack.Name) || p.findPackLocked(pack.Name) != nil) {
-			packs = append(packs, pack)
+		if pack, exists := current.FindEdition(full.Name); exists {
+			hasTable, isChosen := stored[pack.Name]
+			if open := p.findPackLocked(pack.Name); open != nil {
+				isChosen, hasTable = true, hasTable || open.download != nil && open.hasVersion(&pack.Manifest) && open.download.Store().Selection() != nil
+			}
+			if isChosen && (hasTable || !current.IsSuspended(pack)) {
+				packs = append(packs, pack)
+			}
 		}
 		packs = append(packs, full)
 	}
@@ -96,8 +98,8 @@ func (p *Peer) planEditions(current *catalog.Catalog, packs []packProgress) {
 	var earlierBytes int64
 	for _, pack := range packs {
 		var plan editionPlan
-		if published, exists := p.findEdition(current, pack.Name); exists {
-			plan = p.planEdition(pack, published, earlierBytes)
+		if published, exists := current.FindEdition(pack.Name); exists {
+			plan = p.planEdition(pack, published, current.IsSuspended(published), earlierBytes)
 		}
 		if plan != pack.editionPlan {
 			p.setEditionPlan(pack.Name, plan)
@@ -111,13 +113,13 @@ func (p *Peer) planEditions(current *catalog.Catalog, packs []packProgress) {
 }
 
 // planEdition returns the next plan of full, and opens published, its edition, when that is first preferred.
-func (p *Peer) planEdition(full packProgress, published catalog.Pack, earlierBytes int64) editionPlan {
+func (p *Peer) planEdition(full packProgress, published catalog.Pack, isSuspended bool, earlierBytes int64) editionPlan {
 	plan := full.editionPlan
 	if choice, err := store.ReadEditionChoice(p.config.Host.FS(), p.config.StateDirectory); err == nil {
 		plan.choice = choice
 	}
 	switch {
-	case plan.choice == edition.ChoiceNever || full.hasSelectedFiles():
+	case isSuspended || plan.choice == edition.ChoiceNever || full.hasSelectedFiles():
 		plan.isPreferred = false
 	case full.lacksPieces():
 		plan.isPreferred = plan.choice == edition.ChoiceAlways || p.needsEdition(full, published, earlierBytes)
@@ -163,7 +165,7 @@ func (p *Peer) openEdition(published catalog.Pack) bool {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.setCatalogLocked(p.catalog, []string{published.Name})
+	p.setCatalogLocked(p.catalog, map[string]bool{published.Name: false})
 	return true
 }
 

@@ -77,10 +77,10 @@ func (p packProgress) getEditionState() wire.EditionState {
 }
 
 // describeEditions returns Status.Editions.
-func (p *Peer) describeEditions(current *catalog.Catalog, packs []packProgress) (editions []EditionStatus) {
+func describeEditions(current *catalog.Catalog, packs []packProgress) (editions []EditionStatus) {
 	for _, pack := range packs {
-		published, exists := p.findEdition(current, pack.Name)
-		if !exists || pack.hasSelectedFiles() {
+		published, exists := current.FindEdition(pack.Name)
+		if !exists || pack.hasSelectedFiles() || current.IsSuspended(published) && !pack.editionPlan.isHeld {
 			continue
 		}
 		states := [...]string{wire.EditionUnused: EditionOffered, wire.EditionDownloading: EditionDownloading, wire.EditionHeld: EditionHeld}

@@ -36,13 +36,14 @@ func (p *Peer) setReleasedKeys(released embargo.KeySet) {
 func (p *Peer) passKeysToStores(released embargo.KeySet) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if released.Len() == len(p.storeKeys) {
-		return
+	hasNewKeys := released.Len() != len(p.storeKeys)
+	if hasNewKeys {
+		p.storeKeys = released.Keys()
 	}
-	p.storeKeys = released.Keys()
 	for _, pack := range p.packs {
-		if pack.download != nil {
-			pack.download.Store().SetEmbargoKeys(p.storeKeys)
+		mayHaveResumed := pack.isEdition && released.Len() > 0
+		if pack.download != nil && (hasNewKeys || mayHaveResumed) {
+			pack.download.Store().SetEmbargoKeys(pack.getKeysLocked())
 		}
 	}
 }
@@ -67,6 +68,14 @@ func (m *memberPack) getKeysFor(header *manifest.Header) []embargo.Key {
 	m.peer.mutex.Lock()
 	defer m.peer.mutex.Unlock()
 	if !m.hasVersion(header) {
+		return nil
+	}
+	return m.getKeysLocked()
+}
+
+// getKeysLocked returns none for a suspended edition, which may have such a film too.
+func (m *memberPack) getKeysLocked() []embargo.Key {
+	if m.isSuspended {
 		return nil
 	}
 	return m.peer.storeKeys

@@ -56,6 +56,8 @@ type packState struct {
 	// needsOnlyTable means that the pack is current only for its tableRequest.
 	needsOnlyTable bool
 	editionPlan    editionPlan
+	// isSuspended marks an edition that the member may neither fetch nor decrypt.
+	isSuspended bool
 }
 
 // tableTurn is the state of claimTableTurnLocked.
@@ -69,29 +71,32 @@ func (s packState) hasVersion(header *manifest.Header) bool {
 }
 
 func (s packState) readProgress(getStatus func(*download.Download) download.Status) download.Status {
-	if s.download == nil {
-		return s.openStatus
+	status := s.openStatus
+	if s.download != nil {
+		status = getStatus(s.download)
 	}
-	return getStatus(s.download)
+	status.NeedsPieces = status.NeedsPieces && !s.isSuspended
+	return status
 }
 
 func (p *Peer) setCatalog(next *catalog.Catalog) {
-	editionNames := p.listStoredEditions(next)
+	storedEditions := p.listStoredEditions(next)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.setCatalogLocked(next, editionNames)
+	p.setCatalogLocked(next, storedEditions)
 }
 
-// setCatalogLocked takes the editionNames of listPacksLocked.
-func (p *Peer) setCatalogLocked(next *catalog.Catalog, editionNames []string) {
+// setCatalogLocked takes the result of listStoredEditions.
+func (p *Peer) setCatalogLocked(next *catalog.Catalog, storedEditions map[string]bool) {
 	var packs []*memberPack
-	for _, published := range p.listPacksLocked(next, editionNames) {
+	for _, published := range p.listPacksLocked(next, storedEditions) {
 		pack := p.findPackLocked(published.Name)
 		if pack == nil {
 			pack = &memberPack{peer: p, name: published.Name, isEdition: published.IsEdition(), changed: wait.NewSignal()}
 		}
 		pack.audience.Store(new(func(member identity.MemberID) bool { return next.IsInAudience(published, member) }))
 		pack.setPublishedLocked(published)
+		pack.isSuspended = next.IsSuspended(published)
 		packs = append(packs, pack)
 	}
 	p.catalog, p.packs = next, packs

@@ -246,7 +246,7 @@ func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Statu
 	nextRelease, _ := current.FindNextRelease(status.Member, p.getReleasedKeys())
 	status.Embargo = EmbargoStatus{progress.EmbargoedFileCount, progress.UnlockingFileCount, nextRelease}
 	status.addPacks(packs, p.discovery.IsConfirmed(current), *p.onlineHours.Load())
-	status.Editions = p.describeEditions(current, packs)
+	status.Editions = describeEditions(current, packs)
 	if remaining := p.estimateDuration(status.countDueBytes()+status.countEditionBytes(), status.DownloadRate); remaining < download.MaxEstimate {
 		status.RemainingSeconds = remaining.Seconds()
 	}

@@ -9,6 +9,7 @@ import (
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/edition"
+	"pollen/internal/protocol/manifest"
 )
 
 const (
@@ -43,6 +44,12 @@ func AddEdition(fileSystem disk.FS, stateDirectory, name, fullName string) error
 // HasEdition reports whether AddEdition has recorded name.
 func HasEdition(fileSystem disk.FS, stateDirectory, name string) bool {
 	return location{FS: fileSystem, stateDirectory: stateDirectory, packName: name}.isEdition()
+}
+
+// HasTable reports whether header is the newest stored version of the pack called name, and has its file table.
+func HasTable(fileSystem disk.FS, stateDirectory, name string, header manifest.Header) bool {
+	versions, _ := location{FS: fileSystem, stateDirectory: stateDirectory, packName: name}.listVersions() // none after an error
+	return len(versions) > 0 && versions[len(versions)-1].header.ContentID() == header.ContentID() && versions[len(versions)-1].hasMarker(tableFileName)
 }
 
 func (l location) readFullName() (fullName string, isEdition bool) {
