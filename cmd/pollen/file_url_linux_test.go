@@ -93,3 +93,26 @@ func TestAddressSurvivesACrashButNoCorrectionOrTakedown(t *testing.T) {
 	})
 	expectAbortedResponse(t, throughTakedown)
 }
+
+func TestResponseContinuesWhileThePageMovesTheFiles(t *testing.T) {
+	s, source := createTestSwarm(t, 1e5, 1), t.TempDir()
+	writeRandomFile(t, source, "Film.mkv", longFilmSize)
+	s.publishNamedPack("Day 1", source)
+	requireNoError(t, s.StartServer(t.Context(), "--budget", "20MB/s"))
+	browser := s.openMemberPage()
+	member, target := &localswarm.Member{OutputDirectory: enterInvitation(t, browser, s)}, t.TempDir()
+	startInLocation(browser, member.OutputDirectory)
+	filmURL := s.requestFileURL(member, "Day 1/Film.mkv")
+	running := expectStatus(t, http.StatusOK, "GET", filmURL, nil)
+	browser.Click("#move")
+	setInputValue(browser, "#directory", target)
+	browser.Click("#start")
+	if actual := s.requestFileURL(&localswarm.Member{OutputDirectory: target}, "Day 1/Film.mkv"); actual != filmURL {
+		t.Errorf("address after the move: actual %s, expected %s", actual, filmURL)
+	}
+	expected, err := os.ReadFile(filepath.Join(source, "Film.mkv"))
+	requireNoError(t, err)
+	if actual := readBody(t, running); actual != string(expected) {
+		t.Errorf("actual %d bytes, expected the source's %d", len(actual), len(expected))
+	}
+}

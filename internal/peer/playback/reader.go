@@ -30,6 +30,7 @@ type Reader struct {
 	// bufferingStart is the time of the first Read since Open or a Seek to another offset. isBuffered ends that wait.
 	bufferingStart time.Time
 	isBuffered     bool
+	hasHeader      bool // The first piece was held at Open.
 }
 
 // Open returns a reader whose calls fail once ctx is done. Without file.Version it takes the current
@@ -41,6 +42,8 @@ func (l *Library) Open(ctx context.Context, file File) (*Reader, error) {
 	}
 	reader := &Reader{library: l, ctx: ctx, file: found.File}
 	if err == nil {
+		// A player that resumes reads only the header there, and must not wait for the film's opening.
+		reader.hasHeader = found.pack.Store.Held().Has(found.findPiece(0))
 		reader.position, err = l.openPosition(found.File)
 	}
 	if err != nil {
@@ -110,7 +113,8 @@ func (r *Reader) loadContents() (isLoaded bool, err error) {
 		return true, nil
 	}
 	r.library.movePosition(r.position, found, r.offset)
-	if r.isBuffered = r.isBuffered || time.Since(r.bufferingStart) >= maxBufferingTime || found.hasBuffer(r.offset); !r.isBuffered {
+	mayStart := r.isBuffered || r.offset == 0 && r.hasHeader
+	if r.isBuffered = mayStart || time.Since(r.bufferingStart) >= maxBufferingTime || found.hasBuffer(r.offset); !r.isBuffered {
 		return false, nil
 	}
 	// After an error the store fetches a missing or damaged piece, or resumes from a fault of the disk.

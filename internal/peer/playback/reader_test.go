@@ -166,6 +166,12 @@ func TestFirstReadWaitsForABufferOrItsTimeout(t *testing.T) {
 	first, _ := f.getPieces(filmPath)
 	f.deliverPieces(first, first+startPieceCount-1)
 	reader := f.openReader(filmPath)
+	reader.bufferingStart = time.Now().Add(time.Hour)
+	if isServed, err := reader.loadContents(); !isServed || err != nil {
+		t.Errorf("served a held header: actual %v and error %v, expected true", isServed, err)
+	}
+	_, err := reader.Seek(testPieceSize, io.SeekStart)
+	f.requireSuccess(err)
 	for _, expected := range []bool{false, true} {
 		if reader.bufferingStart = time.Now().Add(time.Hour); expected {
 			reader.bufferingStart = time.Now().Add(-maxBufferingTime)
