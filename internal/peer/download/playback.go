@@ -64,8 +64,8 @@ func (s *swarm) planPlayback(now time.Time) {
 	if s.config.ListPositions == nil {
 		return
 	}
-	next := playPlan{awaitedSince: now}
-	for _, position := range s.config.ListPositions() {
+	next, positions := playPlan{awaitedSince: now}, s.config.ListPositions()
+	for _, position := range positions {
 		rest := picker.PieceRange{First: s.picker.FindUnheld(position.PieceRange), End: position.End}
 		bufferCount := rest.First - position.First
 		if isPreferred := next.rest.IsEmpty() || !position.IsIdle && bufferCount < next.bufferCount; isPreferred && !rest.IsEmpty() {
@@ -75,8 +75,12 @@ func (s *swarm) planPlayback(now time.Time) {
 	if next.rest == s.play.rest {
 		next.awaitedSince = s.play.awaitedSince
 	}
-	first := s.picker.FindMissing(next.rest)
-	next.window = picker.PieceRange{First: first, End: min(first+min(max(next.bufferCount, lowBufferCount), maxWindowCount), next.rest.End)}
+	// Once all of rest is requested, as a film's index soon is, other swaps would fill the queues before the player's next read.
+	for _, position := range slices.Concat([]Position{{PieceRange: next.rest}}, positions) {
+		if first := s.picker.FindMissing(position.PieceRange); next.window.IsEmpty() {
+			next.window = picker.PieceRange{First: first, End: min(first+min(max(next.bufferCount, lowBufferCount), maxWindowCount), position.End)}
+		}
+	}
 	if s.play, s.isPlaying = next, !next.rest.IsEmpty(); !s.isPlaying {
 		s.playRate = completion.RateMeter{}
 	}

@@ -13,7 +13,7 @@ const (
 	// maxReaderCount bounds the memory of the readers, which hold one piece each.
 	maxReaderCount = 64
 	// A file's last position outlasts its readers by lingerTime, for up to maxLingeringCount files.
-	// Chromium closes its connection whenever its buffer is full.
+	// Chromium closes its connection whenever its buffer is full, and every player returns from an index at the file's end.
 	lingerTime        = 2 * time.Minute
 	maxLingeringCount = 8
 	inUseTime         = time.Hour
@@ -80,7 +80,7 @@ func (l *Library) openPosition(file File) (*position, error) {
 	return opened, nil
 }
 
-// movePosition also ends the idle positions that the member has left: those of the same file or, for the prepared one, all.
+// movePosition also ends the idle positions that the member has left: the prepared one of the same file or, for that one, all others.
 func (l *Library) movePosition(moved *position, found location, offset int64) {
 	_, end := found.pack.Header.PieceRange(found.getEntry())
 	next := position{path: found.Path, version: found.Version, content: found.pack.Header.ContentID(), pieces: picker.PieceRange{First: found.findPiece(offset), End: end}}
@@ -89,7 +89,7 @@ func (l *Library) movePosition(moved *position, found location, offset int64) {
 	*moved = next
 	if list := &l.positions; moved == &list.prepared {
 		list.lingering = nil
-	} else if list.removeLingering(found.Version); list.prepared.version == found.Version {
+	} else if list.prepared.version == found.Version {
 		list.prepared = position{}
 	}
 	member := l.member
@@ -109,15 +109,10 @@ func (l *Library) closePosition(closed *position) {
 	}
 	maps.DeleteFunc(list.closeTimes, func(_ string, closed time.Time) bool { return time.Since(closed) >= inUseTime })
 	list.closeTimes[closed.path] = time.Now()
-	hasSuccessor := slices.ContainsFunc(list.open, func(p *position) bool { return p.version == closed.version && !p.pieces.IsEmpty() })
-	if hasSuccessor || closed.pieces.End-closed.pieces.First <= 1 { // A file that was read to its end has nothing to fetch.
+	if closed.pieces.End-closed.pieces.First <= 1 { // A file that was read to its end has nothing to fetch.
 		return
 	}
-	list.removeLingering(closed.version)
+	list.lingering = slices.DeleteFunc(list.lingering, func(p *position) bool { return p.version == closed.version })
 	closed.closed = time.Now()
 	list.lingering = slices.Insert(list.lingering[:min(len(list.lingering), maxLingeringCount-1)], 0, closed)
-}
-
-func (l *positionList) removeLingering(version string) {
-	l.lingering = slices.DeleteFunc(l.lingering, func(p *position) bool { return p.version == version })
 }

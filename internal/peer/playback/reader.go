@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"time"
 
+	"pollen/internal/peer/playback/filmindex"
 	"pollen/internal/platform/wait"
 )
 
@@ -42,7 +43,6 @@ func (l *Library) Open(ctx context.Context, file File) (*Reader, error) {
 	}
 	reader := &Reader{library: l, ctx: ctx, file: found.File}
 	if err == nil {
-		// A player that resumes reads only the header there, and must not wait for the film's opening.
 		reader.hasHeader = found.pack.Store.Held().Has(found.findPiece(0))
 		reader.position, err = l.openPosition(found.File)
 	}
@@ -109,20 +109,21 @@ func (r *Reader) loadContents() (isLoaded bool, err error) {
 		return false, err
 	case found.selection.IsRemoved(found.index):
 		return false, ErrSkipped
-	case len(r.buffer.getFrom(r.offset)) > 0:
+	case r.isBuffered && len(r.buffer.getFrom(r.offset)) > 0:
 		return true, nil
 	}
 	r.library.movePosition(r.position, found, r.offset)
-	mayStart := r.isBuffered || r.offset == 0 && r.hasHeader
-	if r.isBuffered = mayStart || time.Since(r.bufferingStart) >= maxBufferingTime || found.hasBuffer(r.offset); !r.isBuffered {
+	// After an error the store fetches a missing or damaged piece, or resumes from a fault of the disk.
+	if len(r.buffer.getFrom(r.offset)) == 0 && r.buffer.loadPiece(found, r.offset) != nil {
+		if found.selection.Skipped.Has(found.findPiece(r.offset)) {
+			return false, ErrSkipped
+		}
 		return false, nil
 	}
-	// After an error the store fetches a missing or damaged piece, or resumes from a fault of the disk.
-	isLoaded = r.buffer.loadPiece(found, r.offset) == nil
-	if !isLoaded && found.selection.Skipped.Has(found.findPiece(r.offset)) {
-		return false, ErrSkipped
-	}
-	return isLoaded, nil
+	// The player reads on elsewhere if it resumes, or needs an MP4 index.
+	isHeader := r.offset == 0 && (r.hasHeader || filmindex.IsMP4(r.buffer.contents))
+	r.isBuffered = r.isBuffered || isHeader || time.Since(r.bufferingStart) >= maxBufferingTime || found.hasBuffer(r.offset)
+	return r.isBuffered, nil
 }
 
 // Seek implements io.Seeker. It does not wait, and fetches nothing.

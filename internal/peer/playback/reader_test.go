@@ -146,7 +146,7 @@ func TestDamagedPieceIsFetchedAgainAndNeverServed(t *testing.T) {
 	check(film, nil)
 }
 
-func TestPositionOutlastsItsReaderUntilTheNextSeek(t *testing.T) {
+func TestLastPositionOutlastsItsReader(t *testing.T) {
 	f := startFilmFixture(t)
 	f.deliverAll()
 	first, end := f.getPieces(filmPath)

@@ -16,6 +16,8 @@ const (
 	// BufferTime is how much of the film a player reads before it starts or resumes, and ahead while it plays.
 	BufferTime = 2 * time.Second
 	chunkTime  = 250 * time.Millisecond
+	// headerSize bytes precede the media of an MP4 file whose index is last.
+	headerSize = 48
 	// retryInterval follows a failed read, as when the member restarts.
 	retryInterval = 250 * time.Millisecond
 )
@@ -25,7 +27,7 @@ type Config struct {
 	Size int64
 	// Bitrate is in bytes per second.
 	Bitrate float64
-	// IndexSize bytes at the end of the film are read after its first chunk and before it starts, as in an MP4 file.
+	// IndexSize bytes at the end of the film are read after its header and before it starts, as in an MP4 file.
 	IndexSize int64
 	// The film is divided into SeekCount+1 equal parts. SegmentTime of each is played, or all of it if
 	// that is zero: the first part first, and the others in random order.
@@ -59,9 +61,10 @@ type player struct {
 func Play(ctx context.Context, config Config) Result {
 	p := &player{Config: config, ctx: ctx, chunk: make([]byte, max(1, int(config.Bitrate*chunkTime.Seconds())))}
 	defer p.seekTo(0)
-	requested := time.Now()
+	requested, firstOffset := time.Now(), int64(0)
 	if config.IndexSize > 0 {
-		p.readUntil(1)
+		firstOffset = headerSize
+		p.readUntil(headerSize)
 		p.seekTo(config.Size - config.IndexSize)
 		p.readUntil(config.Size)
 	}
@@ -70,7 +73,7 @@ func Play(ctx context.Context, config Config) Result {
 	if config.SegmentTime > 0 {
 		segmentSize = min(partSize, p.countBytes(config.SegmentTime))
 	}
-	p.playSegment(requested, 0, segmentSize)
+	p.playSegment(requested, firstOffset, segmentSize)
 	for _, index := range config.Random.Perm(config.SeekCount) {
 		if start := int64(index+1) * partSize; ctx.Err() == nil {
 			p.playSegment(time.Now(), start, start+segmentSize)

@@ -165,7 +165,7 @@ func (m *machine) createRun(ctx context.Context) error {
 	if err := writePack(ctx, m.getSourceDirectory(), m.Plan.Scenario); err != nil {
 		return err
 	}
-	if err := writeFilmHeader(m.getSourceDirectory(), m.Plan.Scenario); err != nil {
+	if err := writeFilmIndex(m.getSourceDirectory(), m.Plan.Scenario); err != nil {
 		return err
 	}
 	if err := m.publishBeforeStart(func() error { return m.createOperatorDirectory(ctx) }); err != nil {

@@ -10,10 +10,11 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/at-wat/ebml-go"
+	"github.com/abema/go-mp4"
 
 	"pollen/internal/peer/playback"
 	"pollen/internal/peer/ui"
@@ -31,24 +32,32 @@ const (
 	readinessInterval                = 500 * time.Millisecond
 )
 
-// writeFilmHeader starts the film of s.Viewing, if any, with a Matroska header that states its duration.
-func writeFilmHeader(directory string, s *scenario.Scenario) error {
+// writeFilmIndex makes the film of s.Viewing, if any, an MP4 file whose index is last and states only its duration.
+func writeFilmIndex(directory string, s *scenario.Scenario) error {
+	const timescale = 1000
 	if s.Viewing.Bitrate == 0 || s.Viewing.File >= s.Pack.Films {
 		return nil
 	}
-	var header struct {
-		EBML    struct{ EBMLDocType string }
-		Segment struct {
-			Info struct{ Duration float64 } // in milliseconds
-		} `ebml:",size=unknown"`
-	}
 	film := s.DrawFiles()[s.Viewing.File]
-	header.EBML.EBMLDocType, header.Segment.Info.Duration = "matroska", 1000*float64(film.Size)/float64(s.Viewing.Bitrate)
+	duration := uint32(timescale * float64(film.Size) / float64(s.Viewing.Bitrate))
+	var header, handler bytes.Buffer
+	_, headerErr := mp4.Marshal(&header, &mp4.Mdhd{Timescale: timescale, DurationV0: duration}, mp4.Context{})
+	_, handlerErr := mp4.Marshal(&handler, &mp4.Hdlr{HandlerType: [4]byte([]byte("vide"))}, mp4.Context{})
+	track := encodeBox("trak", encodeBox("mdia", encodeBox("mdhd", header.Bytes()), encodeBox("hdlr", handler.Bytes())))
+	index := encodeBox("moov", track, encodeBox("free", make([]byte, s.Viewing.IndexSize)))
+	mediaSize := film.Size - int64(len(index))
 	file, err := os.OpenFile(filepath.Join(directory, film.Path), os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
-	return errors.Join(ebml.Marshal(&header, file), file.Close())
+	_, mediaErr := file.Write(mp4.EncodeBoxInfo(&mp4.BoxInfo{Type: mp4.BoxTypeMdat(), Size: uint64(mediaSize)}))
+	_, indexErr := file.WriteAt(index, mediaSize)
+	return errors.Join(headerErr, handlerErr, mediaErr, indexErr, file.Close())
+}
+
+func encodeBox(boxType string, parts ...[]byte) []byte {
+	payload := slices.Concat(parts...)
+	return append(mp4.EncodeBoxInfo(&mp4.BoxInfo{Type: mp4.StrToBoxType(boxType), Size: uint64(mp4.SmallHeaderSize + len(payload))}), payload...)
 }
 
 // observeViewers plays the film on the members of Scenario.Viewing. The loopback address of one behind a router is out of reach.

@@ -50,7 +50,7 @@ func Parse(file io.ReaderAt, size int64) (*Index, error) {
 		return nil, err
 	}
 	parse := parseMatroska
-	if slices.Contains([]string{"ftyp", "moov", "mdat", "wide", "free", "skip"}, string(start[4:])) {
+	if IsMP4(start) {
 		parse = parseMP4
 	} else if !bytes.HasPrefix(start, []byte("\x1a\x45\xdf\xa3")) {
 		return nil, ErrUnknownFormat
@@ -65,6 +65,11 @@ func Parse(file io.ReaderAt, size int64) (*Index, error) {
 		return nil, fmt.Errorf("its duration is %g s, expected 1 ms to %v", seconds, MaxDuration)
 	}
 	return newIndex(points, point{convertSeconds(seconds), size})
+}
+
+// IsMP4 reports whether start, the first bytes of a file, begins with a box of MP4 or QuickTime.
+func IsMP4(start []byte) bool {
+	return len(start) >= 8 && slices.Contains([]string{"ftyp", "moov", "mdat", "wide", "free", "skip"}, string(start[4:8]))
 }
 
 func convertSeconds(seconds float64) time.Duration {
