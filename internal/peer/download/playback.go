@@ -30,7 +30,7 @@ const (
 // A film is expected at assumedPlayShare of the download rate. Once its own rate has been measured
 // for playRateWindow, it is expected at measuredPlayShare of that.
 const (
-	assumedPlayShare  = 0.8
+	assumedPlayShare  = 0.75
 	measuredPlayShare = 0.9
 	playRateWindow    = time.Minute
 )
