@@ -70,3 +70,18 @@ func TestLaggingMemberAsksForItsLastPiecesThatSlowPartnersOwe(t *testing.T) {
 		t.Errorf("actual demand %+v, expected a lag of %d", actual, reservedCount)
 	}
 }
+
+func TestEditionLagsOnlyWithoutPartners(t *testing.T) {
+	header := &manifest.Header{TotalSize: 1000 << 20, PieceSize: 1 << 20, Published: time.Unix(0, 0), Deadline: time.Unix(10_000, 0)}
+	for partnerCount, isExpected := range []bool{true, false} {
+		progress := Progress{IsEdition: true, PartnerCount: partnerCount, HeldCount: 1, MissingCount: 999, UploadRate: 1 << 20, MatchedShare: 0.5, MemberCount: 10}
+		var meter LagMeter
+		var lag Lag
+		for seconds := range int64(5000) {
+			lag = meter.MeasureLag(time.Unix(seconds, 0), header, progress, 20e6)
+		}
+		if (lag.DeadlineCount > 0) != isExpected || lag.PieceCount != lag.DeadlineCount {
+			t.Errorf("%d partners: actual %+v, expected a lag for the deadline: %v, and no other", partnerCount, lag, isExpected)
+		}
+	}
+}

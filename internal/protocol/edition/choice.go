@@ -51,7 +51,7 @@ func (c *Choice) UnmarshalText(text []byte) error { return c.Set(string(text)) }
 // journal/smaller-edition.md has the measurements behind these values.
 const (
 	// minFullChance is the probability of finishing the full pack in time from which a member stays with it.
-	minFullChance = 1.0 / 3
+	minFullChance = 0.4
 	// timeMargin is the factor by which the least online time that a member expects must exceed what the edition needs.
 	timeMargin = 1.25
 )

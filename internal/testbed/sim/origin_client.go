@@ -38,7 +38,7 @@ func (s *swarm) observeProgress(m *member, now time.Duration) {
 		Ticket: m.deliveries.ticket, MemberCount: len(s.members) * s.scale, GrantedCount: m.grantedCount, Hours: s.observeHours(m, now),
 	}
 	client.progress.MayBarter = s.mayBarter(m, now)
-	if client.progress.IsEdition = s.isEdition; allowsRescue {
+	if client.progress.IsEdition, client.progress.PartnerCount = s.isEdition, len(m.links); allowsRescue {
 		client.progress.MatchedShare = float64(s.plan.Scenario.Origin.MatchedRescuePercent) / 100
 	}
 	client.progress.Lag = client.lagMeter.MeasureLag(toTime(now+m.clockOffset), &s.header, client.progress, s.parameters.BudgetRate)
