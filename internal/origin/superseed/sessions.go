@@ -109,9 +109,18 @@ func (l *SessionLimit) chooseExcess(sessions []SessionState) []SessionState {
 		}
 	}
 	slices.SortStableFunc(waiting, func(left, right SessionState) int { return cmp.Compare(right.ClaimRank, left.ClaimRank) })
-	candidates := slices.Concat(idle[:max(len(idle)-l.maxSessions/2, 0)], waiting)
+	slower := idle[:max(len(idle)-l.maxSessions/2, 0)]
+	if l.minRetryAfter > 0 {
+		// With entry swaps, only connected members get the first copy. The fastest soon hold every piece so far, and then
+		// swap new ones with each other alone. A sample of the rest lacks pieces that any member can give.
+		slices.SortFunc(slower, func(left, right SessionState) int { return cmp.Compare(hashMember(left.Member), hashMember(right.Member)) })
+	}
+	candidates := slices.Concat(slower, waiting)
 	return candidates[:min(len(candidates), max(len(sessions)-l.maxSessions, 0))]
 }
+
+// hashMember is Fibonacci hashing.
+func hashMember(member identity.MemberID) uint32 { return uint32(member) * 0x9e3779b9 }
 
 // scheduleReturn spaces the returns by one piece and one handshake, so the queue
 // continues without connections at the budget's pace.

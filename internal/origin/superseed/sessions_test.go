@@ -29,3 +29,24 @@ func TestFastestIdleSessionsAreKeptWhileOthersWait(t *testing.T) {
 		t.Errorf("%d members are absent, and %d after their expiry; expected 3 and 0", before, after)
 	}
 }
+
+func TestSlowMembersKeepSessionsDuringTheFirstCopyOfEntrySwaps(t *testing.T) {
+	const memberCount, maxSessions = 1000, 100
+	var sessions []SessionState
+	for member := range identity.MemberID(memberCount) {
+		sessions = append(sessions, SessionState{Member: member, UploadRate: int64(member)})
+	}
+	limit, slowCount := NewSessionLimit(maxSessions, 1<<18), memberCount/2
+	limit.SetMinRetryAfter(time.Hour)
+	for _, release := range limit.ReleaseExcess(time.Unix(0, 0), sessions, 20e6) {
+		if release.Member >= memberCount-maxSessions/2 || release.RetryAfter != time.Hour {
+			t.Errorf("actual release %+v, expected one of a slower member for an hour", release)
+		}
+		if release.Member < memberCount/2 {
+			slowCount--
+		}
+	}
+	if slowCount < maxSessions/5 {
+		t.Errorf("%d of the slower half keep a session, expected about %d", slowCount, maxSessions/4)
+	}
+}
