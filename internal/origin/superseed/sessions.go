@@ -113,7 +113,9 @@ func (l *SessionLimit) chooseExcess(sessions []SessionState) []SessionState {
 	if l.minRetryAfter > 0 {
 		// With entry swaps, only connected members get the first copy. The fastest soon hold every piece so far, and then
 		// swap new ones with each other alone. A sample of the rest lacks pieces that any member can give.
-		slices.SortFunc(slower, func(left, right SessionState) int { return cmp.Compare(hashMember(left.Member), hashMember(right.Member)) })
+		slices.SortFunc(slower, func(left, right SessionState) int {
+			return cmp.Compare(hashMember(left.Member), hashMember(right.Member))
+		})
 	}
 	candidates := slices.Concat(slower, waiting)
 	return candidates[:min(len(candidates), max(len(sessions)-l.maxSessions, 0))]

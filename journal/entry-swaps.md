@@ -1,0 +1,1 @@
+# Admitting 1.2 million members
