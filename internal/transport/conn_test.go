@@ -136,6 +136,8 @@ func (m *countingMeter) WrapTCP(socket host.TCPSocket) net.Conn {
 
 func (*countingMeter) ChargeDatagram(int) bool { return false }
 
+func (*countingMeter) ChargeAhead(int) bool { return false }
+
 func (m *countingMeter) Write(data []byte) (int, error) {
 	m.writeCount.Add(1)
 	m.byteCount.Add(int64(len(data)))

@@ -44,7 +44,8 @@ func (e *Endpoint) requestDialBack(ctx context.Context, coordinator *Conn, port 
 // dialBack runs on a coordinator. It connects only to the address that the
 // authenticated request came from. The member learns of a failure by timeout.
 func (e *Endpoint) dialBack(source netip.Addr, request *wire.DialBack) {
-	if !e.chargeDatagram(dialBackSYNBytes) {
+	// A member takes a missing dial-back for being unreachable, so a busy budget must not drop it.
+	if meter := e.config.Meter; meter != nil && !meter.ChargeAhead(dialBackSYNBytes) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(e.ctx, nat.DialBackTimeout)

@@ -56,6 +56,7 @@ type meteredConn struct {
 	priority                      atomic.Uint32
 	segmentSize, congestionWindow atomic.Int64 // from the latest SocketCounters
 	writtenBytes                  atomic.Int64
+	hasRead                       atomic.Bool
 	isPartial                     bool // SocketCounters.IsPartial
 	account                       socketAccount
 
@@ -82,7 +83,7 @@ func (l *Limiter) WrapTCP(tcp host.TCPSocket) net.Conn {
 	if address, ok := socket.RemoteAddr().(*net.TCPAddr); ok && address.IP.To4() != nil {
 		conn.headerBytes = ipv4HeaderBytes
 	}
-	conn.priority.Store(uint32(Handshake))
+	conn.priority.Store(uint32(Control))
 	conn.segmentSize.Store(assumedSegmentSize)
 	// These fail only on a socket that is already reset, which the first read reports.
 	_ = socket.SetKeepAliveConfig(keepAlive)
@@ -137,7 +138,6 @@ func (c *meteredConn) writePart(data []byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	c.priority.CompareAndSwap(uint32(Handshake), uint32(Control))
 	defer c.reconcileCounters(true)
 	payloadBytes := paidBytes - divideRoundingUp(paidBytes, packetSize)*c.headerBytes
 	writtenBytes, err := c.Conn.Write(data[:min(len(data), payloadBytes)])
@@ -147,7 +147,11 @@ func (c *meteredConn) writePart(data []byte) (int, error) {
 
 // waitForTokens blocks until up to byteCount bytes are paid for, and returns how many.
 func (c *meteredConn) waitForTokens(byteCount int) (int, error) {
-	pending := c.limiter.requestTokens(c, Priority(c.priority.Load()), byteCount)
+	priority := Priority(c.priority.Load())
+	if priority == Control && c.hasRead.Load() && c.writtenBytes.Load() == 0 { // A client writes first.
+		priority = Handshake
+	}
+	pending := c.limiter.requestTokens(c, priority, byteCount)
 	if pending == nil {
 		return byteCount, nil
 	}
@@ -173,6 +177,7 @@ func (c *meteredConn) waitForTokens(byteCount int) (int, error) {
 // Read also accounts for the acknowledgements that the kernel sends.
 func (c *meteredConn) Read(buffer []byte) (int, error) {
 	readBytes, err := c.Conn.Read(buffer)
+	c.hasRead.Store(true)
 	if c.isPartial {
 		c.limiter.chargeSegments(c, divideRoundingUp(readBytes, assumedSegmentSize))
 	} else {

@@ -19,7 +19,7 @@ const (
 	LiveSeeding Priority = iota
 	Control              // coordinator messages; the default
 	LiveGrant
-	// Handshake is the priority of a connection's first write. Under overload, the sessions that exist then get their
+	// Handshake is the priority of the first write on an accepted connection. Under overload, the sessions that exist then get their
 	// answers within the members' timeouts. The newest handshake goes first, because the clients of the
 	// oldest have given up (journal/viewer-admission.md).
 	Handshake
@@ -230,6 +230,23 @@ func (l *Limiter) ChargeDatagram(payloadBytes int) bool {
 	return l.admitBytesLocked(time.Now(), payloadBytes+datagramHeaderBytes, 0)
 }
 
+// ChargeAhead pays for a few bytes that follow from an admitted handshake, even if that leaves a debt, which delays later
+// writes. It returns false only beyond the allowance.
+func (l *Limiter) ChargeAhead(byteCount int) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.chargeAheadLocked(time.Now(), byteCount)
+}
+
+func (l *Limiter) chargeAheadLocked(now time.Time, byteCount int) bool {
+	if l.spentBytes+int64(byteCount) > l.allowance {
+		return false
+	}
+	l.bucket.Charge(now, byteCount)
+	l.recordSpendLocked(now, byteCount)
+	return true
+}
+
 // requestTokens pays for a write of conn at once and returns nil, or queues it.
 func (l *Limiter) requestTokens(conn *meteredConn, priority Priority, byteCount int) *waiter {
 	l.mutex.Lock()
@@ -295,10 +312,7 @@ func (l *Limiter) selectQueueLocked() *[]*waiter {
 }
 
 func (l *Limiter) takeTokensLocked(now time.Time, conn *meteredConn, priority Priority, byteCount int) bool {
-	if priority == LoanExchange && l.spentBytes+int64(byteCount) <= l.allowance {
-		l.bucket.Charge(now, byteCount)
-		l.recordSpendLocked(now, byteCount)
-	} else if !l.admitBytesLocked(now, byteCount, byteCount) {
+	if isPaid := priority == LoanExchange && l.chargeAheadLocked(now, byteCount); !isPaid && !l.admitBytesLocked(now, byteCount, byteCount) {
 		return false
 	}
 	if priority == LiveSeeding {
