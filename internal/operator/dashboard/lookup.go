@@ -213,7 +213,7 @@ func (d *Dashboard) findMembers(query memberQuery) (memberList, error) {
 // visitMatches calls visit for each match in the block at index, and returns how many more only the filters have excluded.
 func (s *memberSearch) visitMatches(index blockIndex, visit func(*memberEntry)) (filteredCount int) {
 	isSelected, hasFilters := s.buildSelector(index), !s.filters.isEmpty()
-	s.visitBlock(index, func(entry *memberEntry) {
+	s.visitBlock(index, hasFilters || s.unconfirmedNumber > 0, func(entry *memberEntry) {
 		switch {
 		case !isSelected(entry):
 		case hasFilters && !s.filters.acceptsMember(s.assessMember(entry)):

@@ -32,7 +32,7 @@ func isFinished(pack wire.PackReport) bool {
 
 // getLastPeriod returns the zero value if the pack with key has none.
 func (r *memberRecord) getLastPeriod(key uint32) wire.Period {
-	if periods := r.Periods[key]; len(periods) > 0 {
+	if periods := r.Periods.findList(key); len(periods) > 0 {
 		return periods[len(periods)-1].Period
 	}
 	return wire.Period{}
@@ -40,7 +40,7 @@ func (r *memberRecord) getLastPeriod(key uint32) wire.Period {
 
 // findFinishTime returns the time of the receipt for the version of job. Until that follows, it is the time of the report.
 func (r *memberRecord) findFinishTime(job *Job) int64 {
-	return cmp.Or(r.Periods[job.Pack.Key].findFinishTime(job.Content, job.Deadline.Unix()), r.ReportedMilli/1000)
+	return cmp.Or(r.Periods.findList(job.Pack.Key).findFinishTime(job.Content, job.Deadline.Unix()), r.ReportedMilli/1000)
 }
 
 // mergePacks completes next with what the earlier report says of its packs. r.Periods must include those of next.

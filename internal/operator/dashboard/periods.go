@@ -2,7 +2,6 @@ package dashboard
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 
@@ -23,17 +22,6 @@ type keptPeriod struct {
 
 // periodList is the union of the periods that a member has reported for one pack, in order of their receipts.
 type periodList []keptPeriod
-
-// packPeriods has a member's periods by the key of the pack. It is not modified.
-type packPeriods map[uint32]periodList
-
-// replaceList returns a copy of p in which key has periods.
-func (p packPeriods) replaceList(key uint32, periods periodList) packPeriods {
-	replaced := packPeriods{}
-	maps.Copy(replaced, p)
-	replaced[key] = periods
-	return replaced
-}
 
 // findLastBefore returns the index of the last period whose receipt is from the Unix time limit or earlier, or -1.
 func (l periodList) findLastBefore(limit int64) int {
@@ -123,7 +111,7 @@ func (d *Dashboard) mergeReportLocked(member identity.MemberID, record *memberRe
 		reportedByPack[period.Pack] = append(reportedByPack[period.Pack], period)
 	}
 	for key, reported := range reportedByPack {
-		periods, deadline := slices.Clone(record.Periods[key]), d.state.Deadlines[key]
+		periods, deadline := slices.Clone(record.Periods.findList(key)), d.state.Deadlines[key]
 		isInvalid := func(period wire.Period) bool { return !d.acceptReceiptLocked(member, periods, period) }
 		// The catalog of a pack may follow its first receipts.
 		if deadline == nil && len(record.Periods) > catalog.MaxPackCount || slices.ContainsFunc(reported, isInvalid) {

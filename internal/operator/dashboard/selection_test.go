@@ -20,7 +20,7 @@ func TestMemberThatLacksFilesIsNotCompleteButKeepsItsCompletion(t *testing.T) {
 	f.openDashboard(t, f.config.StatePath)
 	f.expectStatusCounts(t, map[Status]int{StatusRemoved: 2, StatusPartial: 1})
 	for member, record := range iterateRecords(f.records) {
-		if finishTime := record.Periods[0].findFinishTime(testContent, f.job.Deadline.Unix()); (finishTime != 0) != (member != 3) {
+		if finishTime := record.Periods.findList(0).findFinishTime(testContent, f.job.Deadline.Unix()); (finishTime != 0) != (member != 3) {
 			t.Errorf("member %d has finish time %d", member, finishTime)
 		}
 	}

@@ -65,7 +65,7 @@ func (d *Dashboard) importState(data []byte, state *savedState) error {
 	for member, stored := range former.Members {
 		record := &memberRecord{
 			Report: stored.Report, Reachability: stored.Reachability, JoinTime: stored.LastSeen, LastSeen: stored.LastSeen,
-			ReportedMilli: cmp.Or(former.ReportedMillis[member], stored.LastSeen*1000), Absence: former.Absences[member], Periods: map[uint32]periodList{},
+			ReportedMilli: cmp.Or(former.ReportedMillis[member], stored.LastSeen*1000), Absence: former.Absences[member],
 		}
 		report := &record.Report
 		report.TakedownList = cmp.Or(report.TakedownList, next.Catalog.ComputeTakedownChecksum(report.Takedowns))
@@ -134,7 +134,7 @@ func (f *formerState) importPack(state *savedState, job Job, saveTime int64) err
 		if lossTime != 0 {
 			addPeriod(0, lossTime, stored.LastSeen)
 		}
-		state.Members[member].Periods[key] = periods
+		state.Members[member].Periods = state.Members[member].Periods.replaceList(key, periods)
 	}
 	return nil
 }

@@ -78,7 +78,7 @@ func (t *tally) addBlock(v *view, index blockIndex, holderSets []*holderSet, gro
 	for position, group := range groups {
 		isInGroup[position] = convertToFlags(current.Groups[group], index)
 	}
-	v.visitBlock(index, func(entry *memberEntry) {
+	v.visitBlock(index, true, func(entry *memberEntry) {
 		t.addOutcome(entry)
 		for position, holders := range holderSets {
 			if holders.hasMember(entry, &isHolder[position], current) {

@@ -56,7 +56,7 @@ type judge struct {
 func (j judge) judgeInvitation(record *memberRecord, isReplaced bool) Outcome {
 	var periods periodList
 	if record != nil {
-		periods = record.Periods[j.key]
+		periods = record.Periods.findList(j.key)
 	}
 	isStopped := record == nil || isReplaced || record.Report.HasExited
 	index := j.findLastPunctualPeriod(periods)

@@ -87,11 +87,38 @@ type memberEntry struct {
 	selected memberRecord
 }
 
+// prefetchRecords reads each cache line that an assessment needs. In these short loops the processor overlaps the misses, which
+// otherwise take most of a scan, one after the other (journal/dashboard-scale.md).
+func prefetchRecords(records *[blockSize]*memberRecord) {
+	var sum int64
+	for _, r := range records {
+		if r != nil {
+			sum += r.Report.UploadRate + r.Report.SwapRate + int64(r.Report.Pack) + int64(r.Report.TakedownList) + r.JoinTime + r.baselineTime + int64(len(r.Periods)+len(r.source)+len(r.statedSchedule))
+		}
+	}
+	for _, r := range records {
+		if r != nil && len(r.Periods) > 0 {
+			sum += int64(r.Periods[0].key)
+		}
+	}
+	for _, r := range records {
+		if r != nil && len(r.Periods) > 0 && len(r.Periods[0].list) > 0 {
+			last := &r.Periods[0].list[len(r.Periods[0].list)-1]
+			sum += int64(last.Content) + last.LastTime
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
 // visitBlock calls visit for every number of the block at index, in ascending order. The entry is valid only during the call.
-func (v *view) visitBlock(index blockIndex, visit func(*memberEntry)) {
+// readsRecords says that visit reads most of the records.
+func (v *view) visitBlock(index blockIndex, readsRecords bool, visit func(*memberEntry)) {
 	current, group, records := v.job.Catalog, v.job.Pack.Group, &noRecords
 	if block := v.records.blocks[index]; block != nil {
 		records = &block.values
+	}
+	if readsRecords || v.verdict != nil {
+		prefetchRecords(records)
 	}
 	isRevoked, isInGroup := convertToFlags(current.Revoked, index), convertToFlags(current.Groups[group], index)
 	var outcomes [blockSize]Outcome
