@@ -11,7 +11,6 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
-	"strings"
 
 	"github.com/anacrolix/dms/dlna"
 	"github.com/anacrolix/dms/upnp"
@@ -20,6 +19,7 @@ import (
 	"pollen/internal/peer/library"
 	"pollen/internal/peer/screens"
 	"pollen/internal/platform/page"
+	"pollen/internal/protocol/films"
 )
 
 const (
@@ -86,7 +86,8 @@ func (s *server) newHandler() http.Handler {
 // addMediaHeaders keeps the letter case of DLNA's headers, which some televisions compare exactly.
 func (s *server) addMediaHeaders(next http.Handler) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
-		if strings.HasPrefix(request.URL.Path, libraryPrefix+"/media/") {
+		response.Header()[dlna.TransferModeDomain] = []string{"Interactive"}
+		if films.GetVideoType(request.URL.Path) != "" {
 			response.Header()[dlna.ContentFeaturesDomain] = []string{videoFeatures}
 			response.Header()[dlna.TransferModeDomain] = []string{"Streaming"}
 		}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -149,6 +150,9 @@ func (h *handler) findFile(current *snapshot, id, version string) (*Film, playba
 	readiness, err := h.member.Playback().GetReadiness(requested, 0)
 	if film := current.owners[readiness.File.Path]; err == nil && film != nil && isVisible[film.Pack] {
 		return film, readiness.File, nil
+	}
+	if err == nil && slices.ContainsFunc(current.packs, func(pack packSummary) bool { return pack.IsUnlisted && isVisible[pack.Name] }) {
+		err = playback.ErrUnavailable // A store that has just opened can read before it can list. A page would stop the film at errNotListed.
 	}
 	for _, cause := range []error{playback.ErrTakenDown, playback.ErrReplaced, playback.ErrUnavailable} {
 		if errors.Is(err, cause) {
