@@ -19,6 +19,8 @@ in one subnet whose routers differ. The address guards against accidents: somebo
 The routing table is read only when a switch is turned on, because the library runs `route print` for it on Windows. Later checks read the ARP table: every second, and for each connection and
 each SSDP datagram. Closing a connection after a change resets it, so that the kernel does not retransmit the film on the next network.
 
+Windows uses `SendARP` and macOS its routing socket. Neither has run: Wine has neither `route` nor `SendARP`, so there the network is unknown and nothing is shared.
+
 Linux reports a carrier up to a second late. The first test turned a switch on within that second and was refused, so the fixture waits for the link's state.
 
 ## Tokens

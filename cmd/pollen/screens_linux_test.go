@@ -219,6 +219,9 @@ func browseTelevision(t *testing.T, client *av1.ContentDirectory1, parentID stri
 		var result string
 		var err error
 		result, _, total, _, err = client.BrowseCtx(t.Context(), parentID, "BrowseDirectChildren", "*", start, 2, "")
+		if parentID != "0" && err != nil && strings.Contains(err.Error(), "No such object") {
+			return nil // It was unlisted after its parent was read.
+		}
 		requireNoError(t, err)
 		var listing struct {
 			Entries []televisionEntry `xml:",any"`
