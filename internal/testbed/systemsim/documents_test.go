@@ -36,9 +36,11 @@ var (
 	onlineCount      = flag.Int("online-members", 60, "number of members that run in the tests of documents")
 	invitedCount     = flag.Int("invited-members", 120_000, "number of members in their catalog, which sets the intervals")
 	settleTime       = flag.Duration("settle", 2*time.Minute, "time before a change in which their reports become rarer")
-	audienceBudget   = flag.Int("budget", 20e6, "budget of their servers, in bytes per second")
+	idleBudget       = flag.Int("idle-budget", fullBudget, "budget in bytes per second once they are idle")
 	coordinatorCount = flag.Int("coordinators", 2, "number of their coordinators")
 )
+
+const fullBudget = 20e6
 
 func TestCatalogHistories(t *testing.T) {
 	runSeeds(t, 3, 1, func(t *testing.T, seed uint64) { checkHistory(t, DrawCatalogPlan(seed)) }, 109, 399)
@@ -72,7 +74,7 @@ func runAudience(t *testing.T, prepare, run func(*audience)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, err := newSwarm(Plan{
-			Seed: 1, PackSize: 1 << 16, FileCount: 1, Budget: *audienceBudget, SharesFirstServer: true,
+			Seed: 1, PackSize: 1 << 16, FileCount: 1, Budget: fullBudget, SharesFirstServer: true,
 			Origins: make([]MachinePlan, 1), Coordinators: make([]MachinePlan, *coordinatorCount), Members: make([]MachinePlan, 1),
 		}, t.TempDir(), slog.New(slog.DiscardHandler))
 		if err != nil {
@@ -126,16 +128,11 @@ func (a *audience) addLargeSets() {
 	a.revokeMembers(a.drawMembers(0.1, false)...)
 }
 
-// computeArrivalPeriod lets the budget carry the registrations and the first introductions.
-func computeArrivalPeriod() time.Duration {
-	const arrivalBytes = 10_000
-	return time.Duration(max(30, *onlineCount*arrivalBytes / *audienceBudget)) * time.Second
-}
-
 // startListeners returns when the members have had time to find their partners. With isIdle they then leave those, as complete members do.
 func (a *audience) startListeners(isIdle bool) {
+	const arrivalPeriod = 30 * time.Second
 	for index := range *onlineCount {
-		time.Sleep(computeArrivalPeriod() / time.Duration(*onlineCount))
+		time.Sleep(arrivalPeriod / time.Duration(*onlineCount))
 		link := simnet.Link{Delay: drawLogUniform(a.random, 5*time.Millisecond, 80*time.Millisecond), Loss: 0.003, UplinkBytesPerSecond: 400e3, QueueDuration: time.Second}
 		machine := a.network.AddHost(simnet.HostConfig{Link: link, NAT: []simnet.NAT{simnet.NoNAT, simnet.PortPreserving, simnet.PortPreserving}[index%3]})
 		l := &listener{number: identity.MemberID(index + 1), machine: machine}
@@ -143,7 +140,7 @@ func (a *audience) startListeners(isIdle bool) {
 		l.isIdle.Store(a.isTradingDisabled)
 		a.startListener(l, host.Host{Network: machine.NewProcess()})
 	}
-	time.Sleep(30 * time.Second)
+	time.Sleep(arrivalPeriod)
 	if !isIdle {
 		return
 	}
@@ -156,6 +153,10 @@ func (a *audience) startListeners(isIdle bool) {
 		for _, conn := range l.partners.Range {
 			conn.(*transport.Conn).Close()
 		}
+	}
+	if *idleBudget != fullBudget {
+		time.Sleep(*settleTime / 2)
+		a.applySettings(map[string]any{"budget": fmt.Sprint(*idleBudget, "B/s")}, a.operator.Apply)
 	}
 }
 
@@ -445,7 +446,7 @@ func TestKeyReachesALargeAudienceWhoseCoordinatorFailsSilently(t *testing.T) {
 	const keyRequestShare = 1.0 / 3 // with reports and checks of addresses
 	var release time.Time
 	runAudience(t, func(a *audience) {
-		release = time.Now().Add(computeArrivalPeriod() + 270*time.Second)
+		release = time.Now().Add(*settleTime + 3*time.Minute)
 		target := operator.PackOptions{Name: publicPack, Embargoes: []string{"*"}, ReleaseTime: release, OutsidePaths: a.versions[0].listPaths()}
 		_, err := a.operator.PublishPack(a.ctx, target, a.publications[0].Directory(), manifest.BuildOptions{Deadline: release})
 		a.requireNoError(err)
@@ -454,7 +455,7 @@ func TestKeyReachesALargeAudienceWhoseCoordinatorFailsSilently(t *testing.T) {
 		a.startListeners(true)
 		time.Sleep(time.Until(release) - window - time.Second)
 		requestBytes, _ := a.measureEgress(func() { time.Sleep(window) })
-		share := requestBytes * float64(*invitedCount) / window.Seconds() / float64(a.plan.Budget)
+		share := requestBytes * float64(*invitedCount) / window.Seconds() / float64(*idleBudget)
 		if t.Logf("request_budget_share=%.3f", share); share > keyRequestShare {
 			t.Errorf("the requests of all members would take %.2f of the budget, expected at most %v", share, keyRequestShare)
 		}
