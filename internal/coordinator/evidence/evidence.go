@@ -26,6 +26,8 @@ import (
 const (
 	// A ticket allows for an error of this share of the pack in the member's own estimate.
 	tolerance = 0.01
+	// aboutCompleteShare allows for the error in the estimate of a member that has the whole pack.
+	aboutCompleteShare = 0.95
 	// minCoverage is the least share of all swaps that a ticket assumes to be reported.
 	minCoverage = 0.75
 	// An origin ranks all tickets alike from maxTicketFactor times the most assist on, so those need no update.
@@ -96,7 +98,9 @@ func (t *Table) AddDelivery(now time.Time, delivery wire.Delivery) {
 	r := t.getRecord(delivery.Partner)
 	r.meter.AddBytes(now, t.header, delivery.ByteCount)
 	r.gainedBytes += t.computeGain(delivery)
-	t.census.RecordTrade(now, delivery.Partner)
+	if t.census.RecordTrade(now, delivery.Partner); t.isAboutComplete(r) {
+		t.census.EndDownload(delivery.Partner)
+	}
 	t.addSwappedBytes(r, &r.sentBytes, delivery)
 }
 
@@ -113,7 +117,9 @@ func (t *Table) AddOwnReport(now time.Time, member identity.MemberID, report *wi
 	// The partners have yet to report up to one interval, in which each piece may have brought extra ones.
 	unreportedBytes := (1 + uneven.ExtraPieceCount) * r.meter.ReadRate(now, t.header).BytesPerSecond * uneven.ComputeDeliveryInterval(t.header).Seconds()
 	r.admittedBytes, r.statedRate = max(r.admittedBytes, heldBytes-int64(unreportedBytes)-r.gainedBytes), report.SwapRate
-	t.census.RecordOnline(now, member, report.EstimateRemainingTime(t.header.TotalSize))
+	if t.census.RecordOnline(now, member, report.EstimateRemainingTime(t.header.TotalSize)); t.isAboutComplete(r) {
+		t.census.EndDownload(member)
+	}
 }
 
 // ResetRate starts a new measurement of member's rate, as its own process does at a start.
@@ -141,6 +147,17 @@ func (t *Table) estimateProgress(now time.Time, member identity.MemberID, factor
 	return demand.Progress{HeldCount: heldCount, MissingCount: pieceCount - heldCount, SwapRate: rate}
 }
 
+// computeCoverage returns the share of all swaps that both sides have reported, but at least minCoverage.
+func (t *Table) computeCoverage() float64 {
+	return max(float64(t.matchedBytes)/float64(max(t.sentBytes, 1)), minCoverage)
+}
+
+// isAboutComplete reports whether the member may leave at any time with the whole pack, so that an absence shows nothing.
+func (t *Table) isAboutComplete(r *record) bool {
+	unreportedBytes := max(float64(r.admittedBytes), float64(r.sentBytes)*(1/t.computeCoverage()-1))
+	return float64(r.gainedBytes)+unreportedBytes >= aboutCompleteShare*float64(t.header.TotalSize)
+}
+
 // LimitTerms lowers a recipient's terms to those that the evidence supports, or withdraws them.
 func (t *Table) LimitTerms(now time.Time, member identity.MemberID, terms wire.UnevenTerms) wire.UnevenTerms {
 	if terms.Shortfall == 0 {
@@ -160,7 +177,7 @@ func (t *Table) LimitTerms(now time.Time, member identity.MemberID, terms wire.U
 // ComputeTicket returns the PieceCount of the member's wire.ShortfallTicket, or zero if it gets none.
 // The shortfalls that assist covers are smaller than the unreported share of swaps, so it allows for that.
 func (t *Table) ComputeTicket(now time.Time, member identity.MemberID) int {
-	pieceCount, coverage := t.header.PieceCount(), max(float64(t.matchedBytes)/float64(max(t.sentBytes, 1)), minCoverage)
+	pieceCount, coverage := t.header.PieceCount(), t.computeCoverage()
 	shortfall := demand.EstimateShortfall(now, t.header, t.estimateProgress(now, member, 1/coverage-tolerance))
 	return min(shortfall, maxTicketFactor*grants.ComputeMaxAssist(pieceCount, false))
 }

@@ -13,8 +13,10 @@ const (
 	samplesPerDay = 48
 	// A Swarm prefers the patterns that cover at least minCoverage of what the longest covers.
 	minCoverage = 7.0 / 8
-	// unprovenTrust is the Model.StatedTrust of another member's statement.
-	unprovenTrust = 0.875
+	// maxTrust is the highest Model.StatedTrust of another member's statement.
+	maxTrust = 0.875
+	// A statement is tested on the first testSlotCount slots of its first absence that has as many.
+	testSlotCount = 4
 )
 
 // Census is a server's record of its members' hours, from which it draws the Swarm. The zero value is ready.
@@ -27,6 +29,8 @@ type Census struct {
 	byMember map[identity.MemberID]*record
 	swarm    Swarm
 	nextDraw time.Time
+	// provenCount is the part of testedCount statements whose member was then offline, with more to fetch.
+	testedCount, provenCount int
 }
 
 type record struct {
@@ -43,6 +47,8 @@ type record struct {
 type statement struct {
 	schedule completion.Schedule
 	time     time.Time
+	// testSlot is the end of the test, or zero if the statement has had it or has no absence.
+	testSlot int64
 }
 
 func (c *Census) getRecord(member identity.MemberID) *record {
@@ -87,16 +93,38 @@ func (c *Census) EndDownload(member identity.MemberID) {
 // SetStatement accepts one statement of member in a day, so that none is revised before it can be disproved.
 func (c *Census) SetStatement(now time.Time, member identity.MemberID, schedule completion.Schedule) {
 	if r := c.getRecord(member); r.statement == nil || now.Sub(r.statement.time).Abs() >= c.Day.Length() {
-		r.statement = &statement{schedule, now}
+		r.statement = &statement{schedule, now, c.findTestSlot(schedule, now)}
 	}
 }
 
-// DescribeMember returns what is known about the hours of member.
+func (c *Census) findTestSlot(schedule completion.Schedule, now time.Time) int64 {
+	stated, nowSlot := c.Day.describeSchedule(schedule, now.Add(c.Day.Length())), c.Day.findSlot(now)
+	for end := nowSlot + testSlotCount; end <= nowSlot+SlotCount; end++ {
+		if stated.Offline.intersect(selectSlots(end-testSlotCount, end)).Count() == testSlotCount {
+			return end
+		}
+	}
+	return 0
+}
+
+// testStatement counts the statement of r once its test is due. A member that has finished by then, as a liar
+// with extra pieces would, has not proved it.
+func (c *Census) testStatement(r *record, now time.Time) {
+	if r.statement == nil || r.statement.testSlot == 0 || c.Day.findSlot(now) < r.statement.testSlot {
+		return
+	}
+	if c.testedCount++; r.history.IsObserving && r.history.FindLastDay(c.Day, now).Offline.Has(r.statement.testSlot-1) {
+		c.provenCount++
+	}
+	r.statement.testSlot = 0
+}
+
+// DescribeMember returns what is known about the hours of member. Its statement is trusted as far as the others have proved true.
 func (c *Census) DescribeMember(now time.Time, member identity.MemberID) Model {
 	model := Model{Day: c.Day, Swarm: c.DrawSwarm(now)}
 	if r := c.byMember[member]; r != nil {
 		if model.History = r.history; r.statement != nil {
-			model.Stated, model.StatedTrust = r.statement.schedule, unprovenTrust
+			model.Stated, model.StatedTrust = r.statement.schedule, min(float64(c.provenCount+1)/float64(c.testedCount+2), maxTrust)
 		}
 	}
 	return model
@@ -114,6 +142,7 @@ func (c *Census) DrawSwarm(now time.Time) Swarm {
 			r.reference = r.history.FindLastDay(c.Day, now)
 		}
 		patterns[index] = r.reference
+		c.testStatement(r, now)
 	}
 	c.swarm, c.nextDraw = SelectSwarm(patterns), now.Add(interval)
 	return c.swarm

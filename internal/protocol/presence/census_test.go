@@ -1,6 +1,7 @@
 package presence
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -38,9 +39,33 @@ func TestStatementCannotBeRevisedWithinADay(t *testing.T) {
 		hour                     float64
 		stated, expectedAbsences int
 	}{{0, 1, 1}, {23, 2, 1}, {24, 3, 3}} {
-		census.SetStatement(atHour(test.hour), 1, make(completion.Schedule, test.stated))
+		census.SetStatement(atHour(test.hour), 1, slices.Repeat(completion.Schedule{{Start: midnight, Duration: time.Hour, Period: completion.Day}}, test.stated))
 		if actual := len(census.DescribeMember(atHour(test.hour), 1).Stated); actual != test.expectedAbsences {
 			t.Errorf("hour %v: actual %d absences, expected %d", test.hour, actual, test.expectedAbsences)
+		}
+	}
+}
+
+func TestStatementsAreTrustedAsFarAsOthersHaveProvedTrue(t *testing.T) {
+	const memberCount = 18
+	leavesAtSix := completion.Schedule{{Start: atHour(6), Duration: 10 * time.Hour, Period: completion.Day}}
+	for name, test := range map[string]struct {
+		lastHour, expected float64
+		hasFinished        bool
+	}{"offline as stated": {6, maxTrust, false}, "still online": {8, 0.05, false}, "finished": {6, 0.05, true}} {
+		var census Census
+		for member := range identity.MemberID(memberCount) {
+			census.SetStatement(atHour(0), member, leavesAtSix)
+			for hour := 0.0; hour <= test.lastHour; hour += 0.125 {
+				census.RecordOnline(atHour(hour), member, 0)
+			}
+			if test.hasFinished {
+				census.EndDownload(member)
+			}
+		}
+		census.SetStatement(atHour(8), memberCount, leavesAtSix)
+		if actual := census.DescribeMember(atHour(8), memberCount).StatedTrust; actual != test.expected {
+			t.Errorf("%s: actual trust %v, expected %v", name, actual, test.expected)
 		}
 	}
 }
