@@ -39,8 +39,8 @@ type Follower struct {
 	LastJumpTime time.Duration
 	// LacksStream is set while the last reply had no stream, as from a restarted origin.
 	LacksStream bool
-	// MinCheckInterval is the least time between probes that only check the connection or refine the clock. In
-	// a large audience their replies would otherwise prolong the congestion that causes them.
+	// MinCheckInterval is the least time between probes that only check the connection or refine the clock, and the least timeout
+	// of a reply. In a large audience those probes and reconnections would otherwise prolong the congestion that causes them.
 	MinCheckInterval time.Duration
 
 	isPending    bool
@@ -137,7 +137,7 @@ func (f *Follower) IsDeadlineReliable(header *Header) bool {
 // the last one has timed out.
 func (f *Follower) PollProbe(now time.Duration) (bool, error) {
 	elapsed := (now - f.sentAt).Abs() // A clock that steps back must not postpone its own correction.
-	if f.isPending && elapsed > cmp.Or(f.replyTimeout, maxReplyTimeout) {
+	if f.isPending && elapsed > max(cmp.Or(f.replyTimeout, maxReplyTimeout), f.MinCheckInterval) {
 		return false, errProbeTimeout
 	}
 	if f.isPending || elapsed < f.interval {

@@ -19,6 +19,8 @@ type Parameters struct {
 	EntryPieceWeight float64
 	// AdmissionWeight is admissionControlBytes in the same unit.
 	AdmissionWeight float64
+	// SeedingRate, for all distinct pieces, and ViewerControlRate are in pieces of the base per second.
+	SeedingRate, ViewerControlRate float64
 	// Deadline, Ramp, RescueAge and RequestCutoff are ages of a chunk.
 	Deadline time.Duration
 	// Ramp is when the quota reaches the whole chunk. A viewer that finished
@@ -48,6 +50,9 @@ type Parameters struct {
 	// DialInterval is the least mean time between outbound connections, after a
 	// burst of half of TargetPartnerCount.
 	DialInterval time.Duration
+	// DialSpread is the period after the pre-roll in which viewers raise their targets from entryPartnerShare. The
+	// caller sets it from the size of the audience. One below ChunkDuration leaves the targets whole.
+	DialSpread time.Duration
 	// AnnounceInterval is the least time between announcements to one partner that
 	// accompany no request.
 	AnnounceInterval time.Duration
@@ -86,6 +91,7 @@ func NewParameters(stream live.Stream) Parameters {
 	parameters.Epoch, parameters.Renditions = stream.Epoch, costs
 	parameters.EntryPieceWeight = live.EstimatePieceCost(live.EntryPieceSize) / stream.PieceCost()
 	parameters.AdmissionWeight = admissionControlBytes / stream.PieceCost()
+	parameters.SeedingRate, parameters.ViewerControlRate = stream.ComputeSeedingRate(stream.ListRates())/stream.PieceCost(), viewerControlRate/stream.PieceCost()
 	return parameters
 }
 

@@ -55,12 +55,9 @@ type Partner struct {
 	isRemoved    bool
 }
 
-// In the pre-roll a viewer opens fewer connections, because later viewers will connect to it, and each introduction
-// costs budget. It opens the rest at a random time within fullTargetPeriod, or when the programme lags (journal/viewer-admission.md).
-const (
-	entryPartnerShare = 0.625
-	fullTargetPeriod  = 2 * time.Minute
-)
+// entryPartnerShare is the part of its target that a viewer of a large audience seeks in the pre-roll. Later viewers will
+// connect to it, and each introduction costs budget (journal/viewer-admission.md).
+const entryPartnerShare = 0.625
 
 // CountFreeSlots returns the number of further partners to connect to now. The rate is
 // limited, because a handshake costs as much CPU time as several swaps, and half of
@@ -70,7 +67,7 @@ func (p *Picker) CountFreeSlots() int {
 		return 0
 	}
 	targetCount := p.parameters.TargetPartnerCount
-	if p.now < p.fullTargetAt && (p.chunks[0].HasEntryPieces || !p.isBaseBehind()) {
+	if p.now < p.fullTargetAt {
 		targetCount = int(entryPartnerShare * float64(targetCount))
 	}
 	return max(0, min(targetCount-p.trustedCount, int(p.dialLimiter.TokensAt(p.getTime()))))

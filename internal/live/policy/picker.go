@@ -214,8 +214,8 @@ func (p *Picker) findOrAddChunk(info live.ChunkInfo) *chunkState {
 			chunk.countReservation(&reservation, 1)
 		}
 	}
-	if info.HasEntryPieces {
-		p.fullTargetAt = p.now + 2*p.parameters.ChunkDuration + time.Duration(p.random.Int64N(int64(fullTargetPeriod)))
+	if spread := p.parameters.DialSpread; info.HasEntryPieces && spread > p.parameters.ChunkDuration {
+		p.fullTargetAt = p.now + 2*p.parameters.ChunkDuration + time.Duration(p.random.Int64N(int64(spread)))
 	}
 	p.updateQuotas(chunk)
 	p.chunks = append(p.chunks, chunk)

@@ -17,8 +17,10 @@ const (
 	// shortens the path to the farthest viewer. A lower k means fewer swaps a second,
 	// so each seed reaches fewer viewers in time.
 	extraSeedFactor = 3
-	// extraSeedShare of the budget limits them, because seeds precede handshakes.
-	extraSeedShare = 0.5
+	// Seeds precede all other egress, so they take at most extraSeedShare of what the distinct pieces and the viewers'
+	// control traffic leave. That is viewerControlRate bytes per second for each: probes, reports and renewals.
+	extraSeedShare    = 0.5
+	viewerControlRate = 12
 	// MaxUnacknowledgedCount limits the pieces in flight to one viewer.
 	MaxUnacknowledgedCount = 16
 )
@@ -212,7 +214,8 @@ func (s *Seeder) isSeedingBehind(now time.Duration) bool {
 // that an outage has delayed comes last, because it may be too late to spread.
 func (s *Seeder) chooseSeededChunk(now time.Duration, isBlocked [live.MaxRenditionCount]bool) (best *seededChunk) {
 	isDelayed := func(chunk *seededChunk) bool { return now-chunk.Published > s.parameters.ChunkDuration*3/2 }
-	extraBudget := extraSeedShare * s.pieceRate * s.parameters.ChunkDuration.Seconds() / float64(max(1, len(s.parameters.Renditions)))
+	spareRate := max(0, s.pieceRate-s.share*s.parameters.SeedingRate-float64(len(s.rings[0].viewers))*s.parameters.ViewerControlRate)
+	extraBudget := extraSeedShare * spareRate * s.parameters.ChunkDuration.Seconds() / float64(max(1, len(s.parameters.Renditions)))
 	for _, chunk := range slices.Backward(s.chunks) {
 		viewerCount := len(s.rings[chunk.Rendition].viewers)
 		extraCount := min(extraSeedFactor*viewerCount/chunk.DataPieceCount, int(extraBudget/s.getRenditionWeight(chunk.Sequence)))

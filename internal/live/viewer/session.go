@@ -126,8 +126,10 @@ func (s *session) handleStatusLocked(now time.Duration, status *wire.LiveStatus)
 	}
 	s.expectRangesLocked(now, status.Ranges)
 	if effect.IsNewEpoch {
+		dialSpread := 2 * s.follower.MinCheckInterval // catalog.Catalog.ComputeRetrySpread
 		s.submitLocked(func(picker *policy.Picker) {
 			s.parameters = policy.NewParameters(stream)
+			s.parameters.DialSpread = dialSpread
 			picker.Join(s.parameters, findFirstTraded(stream))
 		})
 		s.playout.Join(stream, now)

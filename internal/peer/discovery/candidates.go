@@ -214,7 +214,11 @@ func (s *Service) requestIntroductions(queue *candidateQueue, selection selectio
 	}
 	s.mutex.Unlock()
 	if isDue {
-		session.sendRequest(&selection.report, selection.buildRequest())
+		timeout := answerTimeout
+		if selection.content == wire.LiveContent { // Viewers ask together, and their reconnections would take the budget from the seeds.
+			timeout = max(timeout, s.Catalog().ComputeRetrySpread()/2)
+		}
+		session.sendRequestWithin(timeout, &selection.report, selection.buildRequest())
 	}
 	return maximumAge
 }

@@ -33,9 +33,9 @@ type session struct {
 	conn *transport.Conn
 	// registrationTime is guarded by Service.mutex. A wire.OriginRestart advances it.
 	registrationTime time.Time
-	// answerMutex guards awaitsAnswer, which is set while conn has a read deadline.
-	answerMutex  sync.Mutex
-	awaitsAnswer bool
+	// answerMutex guards answerDeadline, which is conn's read deadline.
+	answerMutex    sync.Mutex
+	answerDeadline time.Time
 	// The receiving goroutine sends on estimates and unevenIntroductions without
 	// blocking, and closes closed after setting err.
 	estimates           chan int64
@@ -308,26 +308,30 @@ func (s *session) sendSignal(signal wire.Message) {
 
 // sendRequest sends messages, and ends the session unless they are answered within answerTimeout.
 func (s *session) sendRequest(messages ...wire.Message) {
-	if s.expectAnswer() != nil || s.conn.Send(messages...) != nil {
+	s.sendRequestWithin(answerTimeout, messages...)
+}
+
+func (s *session) sendRequestWithin(timeout time.Duration, messages ...wire.Message) {
+	if s.expectAnswer(time.Now().Add(timeout)) != nil || s.conn.Send(messages...) != nil {
 		s.conn.Close()
 	}
 }
 
-// expectAnswer keeps the deadline of an earlier request, which repeated requests would otherwise postpone.
-func (s *session) expectAnswer() error {
+// expectAnswer keeps an earlier deadline, which repeated requests would otherwise postpone.
+func (s *session) expectAnswer(deadline time.Time) error {
 	s.answerMutex.Lock()
 	defer s.answerMutex.Unlock()
-	if s.awaitsAnswer {
+	if !s.answerDeadline.IsZero() && s.answerDeadline.Before(deadline) {
 		return nil
 	}
-	s.awaitsAnswer = true
-	return s.conn.SetReadDeadline(time.Now().Add(answerTimeout))
+	s.answerDeadline = deadline
+	return s.conn.SetReadDeadline(deadline)
 }
 
 func (s *session) recordAnswer() error {
 	s.answerMutex.Lock()
 	defer s.answerMutex.Unlock()
-	s.awaitsAnswer = false
+	s.answerDeadline = time.Time{}
 	return s.conn.SetReadDeadline(time.Time{})
 }
 

@@ -25,6 +25,7 @@ import (
 	"pollen/internal/live/policy"
 	"pollen/internal/peer/swap"
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/report"
 	"pollen/internal/testbed/scenario"
@@ -115,6 +116,7 @@ func newRunState(plan *scenario.Plan) (*runState, error) {
 	}
 	r.parameters, r.start = policy.NewParameters(r.stream), time.Duration(settings.Start)
 	r.now = r.start
+	r.parameters.DialSpread = (&catalog.Catalog{MemberCount: len(plan.Members), Budget: int64(plan.Scenario.BudgetRate())}).ComputeRetrySpread()
 	if !plan.Scenario.Policy.LivePacing {
 		r.parameters.Ramp = 0
 	}
