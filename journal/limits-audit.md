@@ -15,6 +15,18 @@ An argument of the form "the program has the same input" fails if the program co
 
 Neither of the last two gives a wrong answer: `takedown` prints the bytes that stay, and `revoke` says that it does not know whose the unnamed members are.
 
+### Attempts without a new format
+
+Both were built as prototypes of under 30 lines, and dropped.
+
+**Erase the taken-down part of a shared piece.** `trimRemovedFile` cleared the file's pieces from those that it keeps. On real processes no byte of the clip remained, and its 40 neighbours stayed in place. But the record still counted the piece, and `verify` failed
+with "shares an invalid piece with another file" for the neighbours. A piece that is withdrawn instead is fetched again for them, with the clip. And if members did without it, a later member could get the neighbours only from the origin.
+So the store would need files that are finished by their digest alone, and the swap a piece with a hole. The digest has 63 bits, and authenticates nothing today.
+
+**Derive a successor's number from its predecessor's.** A replacement or an added device got a keyed hash of the former number and a serial. After a recovery, `revoke` also revoked eight such numbers that the log lacked. That covered the lost replacement of the expected failure.
+But a `replace` after the recovery then issued the very invitation that had been lost. That one may be the leaked invitation which the operator wants to replace, and no rollback may [repeat a number](member-numbers.md). Each random bit that makes a repetition less likely doubles the numbers
+to revoke, for each generation. Each successor is also a range of its own. It would trade a case that `revoke` reports for one that nobody notices.
+
 ## Proofs that rest on a requirement
 
 | Row | Requirement |
