@@ -18,7 +18,7 @@ const (
 	expeditedCount = 5
 	// Above, it requests the rarest of as many pieces as its buffer has, and at most of maxWindowCount.
 	maxWindowCount = 160
-	// With a low buffer it searches until minHolderCount partners each hold half of its window.
+	// With a low buffer it searches until minHolderCount partners each hold half of its window, and need its pieces.
 	minHolderCount = 6
 	// Below overdueBufferCount pieces, the next one is also requested from another partner once it has taken as long
 	// as overdueCount pieces at the uplink's rate, and at least minOverdueTime.
@@ -93,11 +93,16 @@ func (s *swarm) lacksHolders() bool {
 	}
 	holderCount, window := 0, s.play.window
 	for _, p := range s.partners {
-		if p.holdings != nil && 2*s.picker.CountPickable(p.holdings, window) > window.End-window.First {
+		if p.canBePaid() && 2*s.picker.CountPickable(p.holdings, window) > window.End-window.First {
 			holderCount++
 		}
 	}
 	return holderCount < minHolderCount
+}
+
+// canBePaid reports whether the partner needs a piece of this member beyond their open swaps.
+func (p *partner) canBePaid() bool {
+	return p.holdings != nil && p.holdings.NeededCount() > p.stats.OpenCount
 }
 
 // pickUrgentPiece reserves a piece of the urgent range, or of the file table before that is whole.

@@ -36,7 +36,8 @@ func (s *swarm) planUrgentSwaps(now time.Time) {
 		// Swaps finish in order, and a piece stays reserved until it is durable.
 		p.urgentPieces = p.urgentPieces[max(len(p.urgentPieces)-p.stats.OpenCount, 0):]
 		hasUrgentPiece := p.holdings != nil && s.picker.CountPickable(p.holdings, s.urgency.pieces) > 0
-		p.isSupplier = hasUrgentPiece || len(p.urgentPieces) > 0
+		// A player replaces a holder that needs nothing by one to which it can sell its pieces again.
+		p.isSupplier = hasUrgentPiece && (p.canBePaid() || !s.play.isBufferLow()) || len(p.urgentPieces) > 0
 		switch {
 		case p.isSupplier:
 			p.record.SetSupply(partners.Supplier, p.isPartnerWaiting)

@@ -22,7 +22,7 @@ MAX_OPEN_FILE_COUNT = 8192
 ANNOUNCE_INTERVAL_SECONDS = 15.0
 ALERT_TIMEOUT_MILLISECONDS = 1000
 PIECE_POLL_SECONDS = 0.025
-DEFAULT_PRIORITY, HIGH_PRIORITY = 4, 7
+DEFAULT_PRIORITY = 4
 DEADLINE_PIECE_COUNT = 32
 DEADLINE_STEP_MILLISECONDS = 500
 
@@ -166,7 +166,7 @@ def serve_films(settings: Settings, torrent: libtorrent.torrent_handle) -> None:
             torrent.clear_piece_deadlines()
             if not settings.deadlines:
                 torrent.set_flags(libtorrent.torrent_flags.sequential_download)
-                torrent.prioritize_pieces([(piece, HIGH_PRIORITY if piece in rest else DEFAULT_PRIORITY) for piece in pieces])
+                torrent.prioritize_pieces([DEFAULT_PRIORITY * (piece in rest) for piece in range(info.num_pieces())])
             for piece in rest:
                 if settings.deadlines:
                     for step, later in enumerate(range(piece, min(piece + DEADLINE_PIECE_COUNT, rest.stop))):
@@ -179,6 +179,7 @@ def serve_films(settings: Settings, torrent: libtorrent.torrent_handle) -> None:
                 offset = end
 
     server = ThreadingHTTPServer(("127.0.0.1", 0), FilmHandler)
+    server.daemon_threads = False  # The interpreter aborts if it exits while one is in libtorrent.
     Path(settings.state_directory).mkdir(exist_ok=True)
     Path(settings.state_directory, "player.url").write_text(f"http://127.0.0.1:{server.server_port}/film/")
     threading.Thread(target=server.serve_forever, daemon=True).start()
@@ -203,7 +204,11 @@ def run_node(settings: Settings) -> None:
                 raise RuntimeError(alert.message())
             if isinstance(alert, libtorrent.torrent_checked_alert):
                 next_announce = time.monotonic()
-            if isinstance(alert, libtorrent.torrent_finished_alert) and is_member:
+            if isinstance(alert, libtorrent.torrent_finished_alert) and not torrent.status().is_seeding:
+                # It has the rest of a film, for which the sequential mode had deselected all else.
+                torrent.unset_flags(libtorrent.torrent_flags.sequential_download)
+                torrent.prioritize_pieces([DEFAULT_PRIORITY] * len(torrent.get_piece_priorities()))
+            elif isinstance(alert, libtorrent.torrent_finished_alert) and is_member:
                 write_completion(settings, torrent)
                 tracker_entry.unlink(missing_ok=True)
                 return

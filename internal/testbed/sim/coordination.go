@@ -49,7 +49,6 @@ func (s *swarm) startCoordinator(c *coordinator) {
 // discovery is a member's state for finding partners.
 type discovery struct {
 	coordinator    *coordinator // nil if not registered
-	isListed       bool         // in the matcher
 	registeredRate int64
 	nextReport     time.Duration
 	limiter        *rate.Limiter
@@ -110,16 +109,7 @@ func (c *coordination) updateRegistration(m *member) {
 		return
 	}
 	s.reportHours(m)
-	if s.awaitsBarter(m) {
-		for ; state.nextReport <= s.now; state.nextReport += match.IdleReportInterval {
-			s.measurements.CoordinatorBytes += acknowledgementBytes
-		}
-		return
-	}
-	if !state.isListed {
-		state.nextReport = s.now
-	}
-	if !state.isListed || state.registeredRate != m.getReportedRate() {
+	if state.registeredRate != m.getReportedRate() {
 		c.updateContact(m)
 	}
 	for ; state.nextReport <= s.now; state.nextReport += match.ComputeReportInterval(state.nextReport - m.started) {
@@ -133,7 +123,7 @@ func (c *coordination) updateRegistration(m *member) {
 }
 
 func (c *coordination) updateContact(m *member) {
-	m.discovery.registeredRate, m.discovery.isListed = m.getReportedRate(), true
+	m.discovery.registeredRate = m.getReportedRate()
 	c.matcher.Put(c.describeContact(m))
 }
 
@@ -146,6 +136,7 @@ func (c *coordination) registerMember(m *member) {
 			m.discovery.coordinator, m.discovery.nextReport = coordinator, c.swarm.now
 			c.swarm.measurements.CoordinatorBytes += registrationBytes
 			c.swarm.probeUplink(m)
+			c.updateContact(m)
 			return
 		}
 	}
@@ -157,15 +148,13 @@ func (s *swarm) probeUplink(m *member) {
 	byteCount := match.ComputeProbeBytes(s.parameters.PackSize, s.parameters.BudgetRate, memberCount, s.plan.Deadline())
 	if m.measuredRate == 0 && match.IsProbed(m.plan.ID(), byteCount, s.parameters.BudgetRate, memberCount) {
 		s.setMeasuredRate(m, m.capacity)
-		roundTrip := s.plan.ServerDelay() + m.plan.Delay // The member sends for one more, until the estimate arrives.
-		byteCount = min(byteCount, int(m.capacity*(match.ComputeProbeDuration(roundTrip)+roundTrip).Seconds()))
 		s.measurements.CoordinatorBytes += int64(byteCount / match.AcknowledgementDivisor)
 	}
 }
 
 func (c *coordination) unregisterMember(m *member) {
 	c.swarm.withdrawUnevenTerms(m)
-	m.discovery.coordinator, m.discovery.isListed = nil, false
+	m.discovery.coordinator = nil
 	c.matcher.Remove(m.plan.ID())
 }
 
