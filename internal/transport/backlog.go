@@ -36,6 +36,7 @@ type backlog struct {
 	meter    BacklogMeter // nil if nothing is charged
 	// chargedCount is the number of connections in the queue that meter knows of.
 	chargedCount int
+	length       int
 
 	// Since periodStart, servedCount connections had a client, and an accept has waited if hasWaited.
 	periodStart time.Time
@@ -44,7 +45,7 @@ type backlog struct {
 }
 
 func newBacklog(listener net.Listener, meter Meter) *backlog {
-	b := &backlog{periodStart: time.Now()}
+	b := &backlog{length: fullBacklogLength, periodStart: time.Now()}
 	if tcp, isSystemSocket := listener.(*net.TCPListener); isSystemSocket {
 		b.listener = tcp
 		b.meter, _ = meter.(BacklogMeter)
@@ -79,16 +80,20 @@ func (b *backlog) acquireSlot(ctx context.Context, slots semaphore) error {
 	}
 }
 
-// adaptLength sets the length of the backlog at the end of each period.
+// adaptLength sets the length of the backlog at the end of each period. It doubles for each period
+// without a wait, because clients that are still retrying would fill the whole backlog at once.
 func (b *backlog) adaptLength() {
-	elapsed, length := time.Since(b.periodStart), fullBacklogLength
-	if elapsed < maxBacklogDelay {
+	periodCount := int(time.Since(b.periodStart) / maxBacklogDelay)
+	if periodCount == 0 {
 		return
 	}
-	if isRecent := elapsed < 2*maxBacklogDelay; b.hasWaited && isRecent {
-		length = max(int(float64(b.servedCount)*maxBacklogDelay.Seconds()/elapsed.Seconds()), minBacklogLength)
+	if b.hasWaited {
+		b.length, periodCount = max(b.servedCount, minBacklogLength), periodCount-1
 	}
-	setBacklogLength(b.listener, length)
+	for ; periodCount > 0 && b.length < fullBacklogLength; periodCount-- {
+		b.length = min(2*b.length, fullBacklogLength)
+	}
+	setBacklogLength(b.listener, b.length)
 	b.periodStart, b.servedCount, b.hasWaited = time.Now(), 0, false
 }
 
