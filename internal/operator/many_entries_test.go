@@ -1,7 +1,9 @@
 package operator
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,4 +34,25 @@ func TestOverOneWordOfEmbargoesAndTakedowns(t *testing.T) {
 	if mask, digests := catalog.FindDueTakedowns(directory.Catalog().Takedowns, time.Now()); mask.Len() != count || len(digests) < count {
 		t.Errorf("actual mask %v and %d digests, expected %d takedowns", mask, len(digests), count)
 	}
+}
+
+// The command fails only when it signs, after it has issued and labelled the successor.
+func TestReplaceThatExceedsTheCatalogChangesNothing(t *testing.T) {
+	t.Parallel()
+	directory := initWithTwoMembers(t)
+	fill := func(size int) error {
+		return directory.updateCatalog(func(next *catalog.Catalog) error {
+			next.Groups = map[string]catalog.MemberSet{strings.Repeat("g", size): nil}
+			return nil
+		})
+	}
+	const firstSize = 1 << 20
+	requireNoError(t, fill(firstSize))
+	requireNoError(t, fill(firstSize+catalog.MaxSize-len(directory.Catalog().Signed())-4)) // An entry's ID varies in size.
+	_, err := directory.ReplaceMembers(Reference("a@example.org"), false)
+	if !errors.Is(err, catalog.ErrTooLarge) || directory.Catalog().IsRevoked(1) || len(directory.State().Labels) != 2 {
+		t.Errorf("actual error %v and %s, expected ErrTooLarge and no change", err, directory.Catalog().Describe())
+	}
+	requireNoError(t, fill(1))
+	expectMembers(t, 3)(directory.AddMembers(1))
 }
