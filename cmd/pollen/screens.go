@@ -12,6 +12,7 @@ import (
 	"pollen/internal/peer"
 	"pollen/internal/peer/screens"
 	"pollen/internal/peer/ui"
+	"pollen/internal/platform/disk"
 )
 
 func newScreensCommand() *cobra.Command {
@@ -45,10 +46,11 @@ func newSwitchCommand(name, action, summary string) *cobra.Command {
 			if usesDLNA {
 				request.Switch = ui.TelevisionSwitch
 			}
-			if action == ui.ActionTurnOff {
-				if isStopped, err := turnOffIfStopped(arguments[0], request.Switch); isStopped {
-					return err
+			if isStopped, err := changeIfStopped(arguments[0], request); isStopped {
+				if err == nil {
+					fmt.Fprintln(command.ErrOrStderr(), "Saved. The member is not running, so nothing is shared now.")
 				}
+				return err
 			}
 			playerURL, err := findPlayer(arguments[0])
 			if err != nil {
@@ -73,14 +75,21 @@ func newSwitchCommand(name, action, summary string) *cobra.Command {
 	return command
 }
 
-// turnOffIfStopped keeps a member that is not running from sharing at its next start.
-func turnOffIfStopped(directory, switchName string) (isStopped bool, err error) {
+// changeIfStopped keeps a former link from working at the next start of a member that is not running.
+func changeIfStopped(directory string, request ui.ScreensRequest) (isStopped bool, err error) {
+	change := map[string]func(stateDirectory, name string) error{ui.ActionTurnOff: screens.TurnOffStopped, ui.ActionRevoke: screens.RevokeStopped}[request.Action]
+	if change == nil {
+		return false, nil
+	}
 	return readMemberState(directory, func(stateDirectory string) (bool, error) {
 		status, err := peer.ReadStatus(stateDirectory)
 		if err != nil || status.State != peer.StateStopped {
 			return false, err
 		}
-		return true, screens.TurnOffStopped(stateDirectory, switchName)
+		if err := disk.CheckOwner(stateDirectory); err != nil {
+			return true, err
+		}
+		return true, change(stateDirectory, request.Switch)
 	})
 }
 

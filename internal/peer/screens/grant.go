@@ -1,6 +1,8 @@
 package screens
 
 import (
+	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,6 +18,8 @@ const (
 	// minTokenLength is that of rand.Text, which has 130 bits.
 	minTokenLength = 26
 )
+
+var errNoToken = errors.New("there is no link to revoke, because sharing is off")
 
 // grant is the member's consent to share on one network. Its file exists only while the switch is
 // on, so that turning it off also works on a full disk.
@@ -62,4 +66,15 @@ func TurnOffStopped(stateDirectory, name string) error {
 		return err
 	}
 	return disk.OS{}.SyncDirectory(stateDirectory)
+}
+
+// RevokeStopped durably replaces the token of the switch called name of a member that is not running.
+func RevokeStopped(stateDirectory, name string) error {
+	path := getGrantPath(stateDirectory, name)
+	saved, err := readGrant(path)
+	if saved == nil {
+		return cmp.Or(err, errNoToken)
+	}
+	saved.Token = rand.Text()
+	return saved.writeFile(path)
 }

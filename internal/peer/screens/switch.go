@@ -132,7 +132,7 @@ func (s *Switch) RevokeToken() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.grant == nil {
-		return errors.New("there is no link to revoke, because sharing is off")
+		return errNoToken
 	}
 	next := *s.grant
 	next.Token = rand.Text()

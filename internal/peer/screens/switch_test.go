@@ -143,6 +143,20 @@ func TestChangesEndResponsesAndLastThroughRestarts(t *testing.T) {
 	}
 }
 
+func TestTokenCanBeRevokedWhileStopped(t *testing.T) {
+	stateDirectory := t.TempDir()
+	path, former := getGrantPath(stateDirectory, "test"), grant{Format: grantFormat, Token: strings.Repeat("A", minTokenLength)}
+	if err := RevokeStopped(stateDirectory, "test"); !errors.Is(err, errNoToken) {
+		t.Errorf("while off: actual %v, expected %v", err, errNoToken)
+	}
+	if err := errors.Join(former.writeFile(path), RevokeStopped(stateDirectory, "test")); err != nil {
+		t.Fatal(err)
+	}
+	if actual, err := readGrant(path); actual == nil || actual.Token == former.Token {
+		t.Errorf("actual %+v, %v, expected a new token", actual, err)
+	}
+}
+
 func TestDamagedGrantIsOff(t *testing.T) {
 	for _, contents := range []string{"", `{"format":1,"token":""}`, `{"format":2,"token":"` + strings.Repeat("A", minTokenLength) + `"}`} {
 		stateDirectory := t.TempDir()
