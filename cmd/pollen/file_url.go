@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"net/url"
 	"path"
 	"strings"
 	"time"
@@ -30,25 +32,38 @@ file. Standard error says whether the film will play without interruption.`,
 				return err
 			}
 			filePath := path.Clean("/" + strings.ReplaceAll(arguments[1], `\`, "/"))[1:]
-			for lastText := ""; ; {
-				fileURL, readiness, err := ui.RequestReadiness(command.Context(), playerURL, filePath, shouldWait)
-				if err != nil {
-					return err
-				}
-				if readiness.Text != lastText {
-					lastText = readiness.Text
-					fmt.Fprintln(command.ErrOrStderr(), lastText)
-				}
-				if !shouldWait || readiness.State == playback.StateReady || readiness.State == playback.StateComplete {
+			if !shouldWait {
+				fileURL, readiness, err := ui.RequestReadiness(command.Context(), playerURL, filePath, false)
+				if err == nil {
+					fmt.Fprintln(command.ErrOrStderr(), readiness.Text)
 					_, err = fmt.Fprintln(command.OutOrStdout(), fileURL)
-					return err
 				}
-				if !wait.Sleep(command.Context(), time.Second) {
-					return command.Context().Err()
-				}
+				return err
 			}
+			return printURLWhenReady(command, playerURL, filePath)
 		},
 	}
 	command.Flags().BoolVar(&shouldWait, "wait", false, "fetch the file first, and print the address once it will play without interruption")
 	return command
+}
+
+// printURLWhenReady waits through corrections, moves and restarts of the member.
+func printURLWhenReady(command *cobra.Command, playerURL, filePath string) error {
+	for lastText := ""; command.Context().Err() == nil; wait.Sleep(command.Context(), time.Second) {
+		fileURL, readiness, err := ui.RequestReadiness(command.Context(), playerURL, filePath, true)
+		if errors.Is(err, playback.ErrUnavailable) || errors.As(err, new(*url.Error)) {
+			readiness.Text = "Waiting for the member to start, or to open its files"
+		} else if err != nil {
+			return err
+		}
+		if readiness.Text != lastText {
+			lastText = readiness.Text
+			fmt.Fprintln(command.ErrOrStderr(), lastText)
+		}
+		if readiness.State.IsPlayable() {
+			_, err = fmt.Fprintln(command.OutOrStdout(), fileURL)
+			return err
+		}
+	}
+	return command.Context().Err()
 }

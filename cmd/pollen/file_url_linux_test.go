@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"pollen/internal/peer/store"
+	"pollen/internal/platform/disk"
 	"pollen/internal/platform/page/pagetest"
 	"pollen/internal/testbed/localswarm"
 )
@@ -115,4 +117,34 @@ func TestResponseContinuesWhileThePageMovesTheFiles(t *testing.T) {
 	if actual := readBody(t, running); actual != string(expected) {
 		t.Errorf("actual %d bytes, expected the source's %d", len(actual), len(expected))
 	}
+}
+
+func TestOriginSendsALoneMemberWhatItPlaysAndTheWaitOutlastsACorrection(t *testing.T) {
+	t.Parallel()
+	s, source := createTestSwarm(t, 1e5, 1), t.TempDir()
+	member := s.Members[0]
+	writeRandomFile(t, source, "Film.mkv", longFilmSize)
+	s.publishNamedPack("Day 1", source)
+	requireNoError(t, s.StartServer(t.Context(), "--budget", "1MB/s"))
+	s.startMembers(s.Members)
+	readBody(t, expectStatus(t, http.StatusPartialContent, "GET", s.requestFileURL(member, "Day 1/Film.mkv"), http.Header{"Range": {"bytes=14500000-15000000"}}))
+	files, err := store.ListFiles(disk.OS{}, store.FindStateDirectory(disk.OS{}, member.OutputDirectory))
+	requireNoError(t, err)
+	for _, file := range files {
+		if file.HeldBytes > longFilmSize*3/4 {
+			t.Errorf("after a read of 3%% of the film: actual %+v, expected at most three quarters held", file)
+		}
+	}
+
+	waiting, err := s.Start("wait", "files", "url", "--wait", member.OutputDirectory, "Day 1/Film.mkv")
+	requireNoError(t, err)
+	s.waitUntil("the command waits", func() bool { return waiting.ReadLog() != "" })
+	member.Process.Kill()
+	s.Server.Stop()
+	writeRandomFile(t, source, "Short.mkv", 1000)
+	s.publishNamedPack("Day 1", source)
+	requireNoError(t, s.StartServer(t.Context(), "--budget", "20MB/s"))
+	s.startMembers(s.Members)
+	s.waitUntil("the command ends", waiting.HasExited)
+	requireNoError(t, waiting.Err())
 }

@@ -21,7 +21,7 @@ type Progress struct {
 	Skipped   *bitmap.Bitmap
 	// MissingTableCount is positive while the member fetches only the file table, and counts its missing pieces.
 	MissingTableCount int
-	// PreferredFirst and PreferredEnd are the results of picker.Picker.FindPreferredRange.
+	// PreferredFirst and PreferredEnd are the next pieces of a player, or else the results of picker.Picker.FindPreferredRange.
 	PreferredFirst, PreferredEnd int
 	// MissingCount counts the pieces that are neither held nor reserved.
 	MissingCount int

@@ -100,6 +100,9 @@ func (s *swarm) computeDemand() originclient.Demand {
 	demand.MayBarter = s.mayBarter(now)
 	demand.HasOpenSwaps = s.picker.Held().Len()-demand.HeldCount-demand.MissingCount > len(s.grantedPieces)
 	demand.PreferredFirst, demand.PreferredEnd = s.picker.FindPreferredRange()
+	if window := s.play.window; !window.IsEmpty() {
+		demand.PreferredFirst, demand.PreferredEnd = window.First, window.End
+	}
 	if remaining := s.estimateRemainingTime(now); remaining > 0 {
 		demand.ProjectedFinish = now.Add(remaining)
 	}
@@ -114,6 +117,9 @@ func (s *swarm) selectOriginCandidates(pieceCount int) []int {
 	pieces := manifest.ListMissingPieces(s.picker.Held(), tablePieceCount, tablePieceCount)
 	hasTable := len(pieces) == 0 || pieces[0] >= tablePieceCount
 	isNew := s.config.Header.Version == 1 && !s.store.MayReuseFiles()
+	if window := s.play.window; len(s.partners) == 0 && !window.IsEmpty() {
+		return s.picker.ListFirstMissing(window, pieceCount)
+	}
 	if hasTable || isNew && s.picker.Held().Count() <= tablePieceCount+maxPiecesBeforeTable {
 		return s.picker.RarestMissing(pieceCount)
 	}

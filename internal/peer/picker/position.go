@@ -14,6 +14,14 @@ func (p *Picker) FindUnheld(pieces PieceRange) int {
 	return findFirst(pieces, p.heldOrSkipped.MissingWord)
 }
 
+// ListFirstMissing returns up to pieceCount results of FindMissing, in order.
+func (p *Picker) ListFirstMissing(pieces PieceRange, pieceCount int) (missing []int) {
+	for pieces.First = p.FindMissing(pieces); !pieces.IsEmpty() && len(missing) < pieceCount; pieces.First = p.FindMissing(pieces) {
+		missing, pieces.First = append(missing, pieces.First), pieces.First+1
+	}
+	return missing
+}
+
 // PickFirst reserves the first missing one of pieces that partner holds.
 func (p *Picker) PickFirst(partner *Holdings, pieces PieceRange) (piece int, ok bool) {
 	piece = findFirst(pieces, func(wordIndex int) uint64 { return p.getPickableWord(partner, wordIndex) })

@@ -47,6 +47,9 @@ func requestJSON(ctx context.Context, method, location, token string, input, out
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxRequestSize))
+	if response.StatusCode == http.StatusServiceUnavailable {
+		return playback.ErrUnavailable
+	}
 	if err == nil && response.StatusCode != http.StatusOK {
 		return errors.New(strings.TrimSpace(string(body)))
 	}
