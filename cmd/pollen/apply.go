@@ -50,8 +50,10 @@ func printNotice(output io.Writer, notice catalog.Notice) {
 	if notice.MinVersion != "" {
 		fmt.Fprintf(output, "Builds below %s pause, and link to %s\n", notice.MinVersion, notice.DownloadURL)
 	}
-	if notice.CeremonyStart != 0 {
-		fmt.Fprintf(output, "Members see a countdown to %s.\n", describeCeremony(notice.CeremonyTitle, notice.CeremonyStart))
+	if ceremony := describeCeremony(notice.CeremonyTitle, notice.CeremonyStart); notice.CeremonyStart > time.Now().Unix() {
+		fmt.Fprintf(output, "Members see a countdown to %s.\n", ceremony)
+	} else if notice.CeremonyStart != 0 {
+		fmt.Fprintf(output, "The start of %s has passed, so members see no countdown.\n", ceremony)
 	}
 	if notice.End != 0 {
 		fmt.Fprintf(output, "The release ends at %s.\n", time.Unix(notice.End, 0).Format(deadlineLayout))
