@@ -12,7 +12,7 @@ import (
 )
 
 // bindAttemptCount bounds the search for a port that is free for both TCP and UDP.
-const bindAttemptCount = 16
+const bindAttemptCount = 64
 
 // SystemNetwork is the operating system's host.Network.
 type SystemNetwork struct{ *net.Resolver }
