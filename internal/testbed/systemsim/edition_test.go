@@ -8,14 +8,20 @@ import (
 	"pollen/internal/testbed/simnet"
 )
 
-const editionSeedCount, shortEditionSeedCount = 10, 3
+const editionSeedCount, shortEditionSeedCount = 5, 2
+
+// editionTakedownSeed draws a takedown of a film whose small file a member holds.
+const editionTakedownSeed = 14
 
 func TestEditionHistories(t *testing.T) {
-	runSeeds(t, editionSeedCount, shortEditionSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawEditionPlan(seed)) })
+	runSeeds(t, editionSeedCount, shortEditionSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawEditionPlan(seed)) }, editionTakedownSeed)
 }
 
 // By the deadline a slow link carries about half of the pack, and twice the edition.
 func TestOnlySlowMembersWithRoomTakeTheEdition(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates a whole download by slow members")
+	}
 	t.Parallel()
 	const packSize, slowCount, fastCount, slowRate = 2 << 20, 3, 2, 17e3
 	plan := Plan{
