@@ -84,6 +84,22 @@ func TestOwnRateCountsUpToTheShareThatCanBeUnreported(t *testing.T) {
 	}
 }
 
+// A swap costs its recipient a piece, so at most two thirds of a pack are extra. A member that uses none of its
+// introductions must not get more of them than it uploads pieces either.
+func TestIntroductionsOfAWholeReleaseAreBoundedByTheUpload(t *testing.T) {
+	for _, hourlyRate := range []float64{100, 600, 950, 1500} {
+		table, introductionCount, uploadCount := NewTable(header, new(presence.Census)), 0.0, 0.0
+		for now := published; now.Before(header.Deadline); now = now.Add(interval) {
+			reportDelivery(table, now, claimant, partner, hourlyRate)
+			uploadCount += hourlyRate * interval.Hours()
+			introductionCount += float64(table.LimitTerms(now, claimant, maxClaim).HourlyCount) * interval.Hours()
+		}
+		if isBeyondHelp := hourlyRate < 1000.0/3; introductionCount > min(uploadCount, pieceCount) || (introductionCount == 0) != isBeyondHelp {
+			t.Errorf("%v pieces an hour: actual %.0f introductions for %.0f uploaded pieces, expected at most as many, and none only beyond help", hourlyRate, introductionCount, uploadCount)
+		}
+	}
+}
+
 func TestClaimAwaitsTwoIntervalsOfEachMeasurement(t *testing.T) {
 	table, now := NewTable(header, new(presence.Census)), published
 	for range 2 {

@@ -95,6 +95,9 @@ func TestEstimateFollowsSimulatedAudiences(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			outcome, summaries := followSimulation(t, name, *estimatePercent)
+			if len(summaries) != 3 {
+				t.Fatalf("actual %d summaries, expected one after each of 3 quarters", len(summaries))
+			}
 			for index, summary := range summaries {
 				estimate := float64(summary.ForecastCount) / float64(summary.MemberCount)
 				t.Logf("after quarter %d: estimate %.4f, uneven gain %.4f, outcome %.4f", index+1, estimate, float64(summary.UnevenGainCount)/float64(summary.MemberCount), outcome)
