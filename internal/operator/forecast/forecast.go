@@ -152,7 +152,7 @@ func evaluateRelease(release Release, audience scenario.Scenario) Forecast {
 	seededBytes := m.assignFirstPieces()
 	m.assignSwapRates()
 	var introductionBytes float64
-	if release.UnevenSwapsPercent > 0 {
+	if release.UnevenSwapsPercent > 0 && m.firstCopyEnd <= m.Deadline {
 		introductionBytes = m.runUnevenSwaps()
 	}
 	m.estimateCompletions()

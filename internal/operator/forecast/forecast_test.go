@@ -17,13 +17,19 @@ import (
 
 var festival = Release{PackSize: 48e9, MemberCount: 120_000, Deadline: 36 * time.Hour, BudgetRate: 20e6, CostPerGB: 0.05}
 
-func computeForAudience(t *testing.T, release Release, text string) Forecast {
+func parseAudience(t *testing.T, release Release, text string) *scenario.Scenario {
 	t.Helper()
 	audience, err := ParseAudience("audience.toml", []byte(text), release.Deadline)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return Compute(release, audience)
+	return audience
+}
+
+// computeForAudience leaves out the remedies, which take most of the time.
+func computeForAudience(t *testing.T, release Release, text string) Forecast {
+	t.Helper()
+	return ComputeForTarget(release, parseAudience(t, release, text), 0)
 }
 
 func assertNear(t *testing.T, name string, actual, expected, tolerance report.Figure) {
@@ -63,8 +69,9 @@ offline = [{ share = 0.3, start = "50s", duration = "40s" }]
 }
 
 func TestRemedyMatchesForecastOfChangedRelease(t *testing.T) {
+	t.Parallel()
 	const links = `links = [{ upload = "2.8Mbit/s", share = 0.25 }, { upload = "20Mbit/s", share = 0.75 }]`
-	baseline := computeForAudience(t, festival, links)
+	baseline := Compute(festival, parseAudience(t, festival, links))
 	assertNear(t, "complete share", baseline.CompleteShare, 0.75, 0)
 	assertNear(t, "cost", baseline.Cost, report.Figure(baseline.EgressBytes)*0.05e-9, 1e-6)
 	extended := festival
@@ -136,6 +143,7 @@ func TestParseAudienceNamesUnknownKey(t *testing.T) {
 }
 
 func TestDefaultAudienceIsThatOfTheHouseholdsScenario(t *testing.T) {
+	t.Parallel()
 	text, err := os.ReadFile("../../../scenarios/households.toml")
 	if err != nil {
 		t.Fatal(err)
@@ -154,16 +162,17 @@ func TestDefaultAudienceIsThatOfTheHouseholdsScenario(t *testing.T) {
 func TestTotalLimitsAssistAndIsReportedIfTooLow(t *testing.T) {
 	release := festival
 	release.AssistLimit, release.EgressLimit = 45*release.PackSize, 500e9
-	if actual := Compute(release, LoadHouseholds()); actual.ExceedsTotal || actual.AssistCopies < 3 {
+	if actual := ComputeForTarget(release, LoadHouseholds(), 0); actual.ExceedsTotal || actual.AssistCopies < 3 {
 		t.Errorf("actual egress %v with %.1f copies of assist, expected assist within 500 GB", actual.EgressBytes, actual.AssistCopies)
 	}
 	release.EgressLimit = 50e9
-	if actual := Compute(release, LoadHouseholds()); !actual.ExceedsTotal {
+	if actual := ComputeForTarget(release, LoadHouseholds(), 0); !actual.ExceedsTotal {
 		t.Errorf("an egress of %v is not reported as above 50 GB", actual.EgressBytes)
 	}
 }
 
 func TestUnevenSwapsGainWithTheDonorsAndThePieceSize(t *testing.T) {
+	t.Parallel()
 	computeGain := func(memberCount, pieceSize int) report.Figure {
 		release := festival
 		release.MemberCount, release.PieceSize = memberCount, pieceSize
@@ -219,8 +228,9 @@ func TestEarlierPackTakesBudgetAndUpload(t *testing.T) {
 }
 
 func TestSmallerPackLowersABudgetInCopies(t *testing.T) {
+	t.Parallel()
 	release := Release{PackSize: 48e9, MemberCount: 1000, Deadline: 30 * time.Minute, BudgetRate: 20e6, BudgetPerPackByte: 1.5 / 3600}
-	for _, remedy := range computeForAudience(t, release, fastLinks).Remedies {
+	for _, remedy := range Compute(release, parseAudience(t, release, fastLinks)).Remedies {
 		if strings.Contains(remedy.Change, "reduce the pack") {
 			t.Errorf("actual remedy %+v, although a copy of any size takes 40 minutes", remedy)
 		}

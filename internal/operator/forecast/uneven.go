@@ -18,7 +18,7 @@ const (
 	// maxUnevenRoundCount bounds the time of a forecast. It covers four weeks.
 	maxUnevenRoundCount = 20_160
 	// A member revises its terms at most maxRevisionCount times, and whenever it comes online.
-	maxRevisionCount = 400
+	maxRevisionCount = 100
 )
 
 // trader is a sampled member's download. Times are offsets from the publication.
