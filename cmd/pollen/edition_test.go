@@ -70,3 +70,9 @@ func TestSuspendedEditionDecryptsNoWithdrawnPremiere(t *testing.T) {
 	member.Process.Stop()
 	swarm.completeMembers(swarm.Members) // It compares the whole output, after another start with the key.
 }
+
+func TestStatusDoesNotCallASuspendedEditionCurrent(t *testing.T) {
+	t.Parallel()
+	text := describeEditions([]peer.EditionStatus{{Name: "Smaller edition", State: peer.EditionHeld, IsSuspended: true}})
+	assertContains(t, text, `"Smaller edition" is suspended`)
+}

@@ -50,6 +50,8 @@ func describeEditions(editions []peer.EditionStatus) (text string) {
 		switch {
 		case entry.Cause != "":
 			text += fmt.Sprintf("; %q is paused: %s", entry.Name, entry.Cause)
+		case entry.IsSuspended:
+			text += fmt.Sprintf("; %q is suspended, and its files may predate a correction", entry.Name)
 		case entry.State == peer.EditionDownloading:
 			text += fmt.Sprintf("; %q goes first, and lacks %v of %v", entry.Name, config.Size(entry.MissingBytes), config.Size(entry.TotalBytes))
 		case entry.State == peer.EditionHeld:

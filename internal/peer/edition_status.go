@@ -29,6 +29,8 @@ type EditionStatus struct {
 	Cause        string `json:"cause,omitempty"`
 	TotalBytes   int64  `json:"total_bytes"`
 	MissingBytes int64  `json:"missing_bytes"`
+	// IsSuspended means that its files may stand for an earlier version of the full pack.
+	IsSuspended bool `json:"suspended,omitempty"`
 }
 
 // attachEditions returns the full ones of packs, each with its edition. While that is the current pack, the full pack is too, and shows its activity.
@@ -85,7 +87,7 @@ func describeEditions(current *catalog.Catalog, packs []packProgress) (editions 
 		}
 		states := [...]string{wire.EditionUnused: EditionOffered, wire.EditionDownloading: EditionDownloading, wire.EditionHeld: EditionHeld}
 		size := published.Manifest.TotalSize
-		status := EditionStatus{published.Name, pack.Name, states[pack.getEditionState()], pack.editionPlan.choice, "", size, size}
+		status := EditionStatus{published.Name, pack.Name, states[pack.getEditionState()], pack.editionPlan.choice, "", size, size, current.IsSuspended(published)}
 		if pack.edition != nil {
 			status.MissingBytes = pack.edition.countMissingBytes()
 			if err := pack.edition.StorageError; err != nil {
