@@ -56,9 +56,18 @@ and early viewers then shed the excess. 30,000 simulated viewers on 1 MB/s, conn
 | 16 | 3,200 | 180 s |
 | 10, and 16 with the first segment | 2,050, then 400 at once | 140 s, but that burst stopped the model's seeds |
 | 10, or 16 while it lags | 2,860. A newcomer always lags | 170 s |
-| **10, and 16 at a random time within 2 minutes of the programme, or when that lags** | 2,050 | 140 s |
+| **10, and 16 at a random time in the programme's first minutes** | 2,050 | 140 s |
 
 Partners' gossip could replace most introductions at no egress. It was not built: partners of partners form triangles, and the depth of the swarm is what limits it at this size.
+
+## The programme
+
+Admission was not the end. In the same test the swarm collapsed 20 s into the programme: extra seeds took half of the budget, every viewer that lagged dialled the rest of its partners,
+answers came late, and the closes and handshakes of 1,200 reconnections, which the kernel sends unasked, stalled even the feed. Extra seeds now take half of what remains after the distinct pieces and
+12 B/s for each viewer, lagging no longer raises the target, and the timeouts of probes and of a viewer's requests for candidates grow with members ÷ budget. That held for 50 s.
+The lower target applies only where members ÷ budget is large, because it cost a small audience about 5 points of the best rendition.
+
+The question for a larger machine: do 600,000 modelled viewers, which need 40 GB and nine CPU hours, play 99.9% on time, and does the product's code stay stable when its test pays for the programme's distinct seeds?
 
 ## Connecting ahead
 

@@ -126,7 +126,11 @@ func (s *Service) findStandIn(ctx context.Context, search *standInSearch) *stand
 		endRank = search.current.rank
 	}
 	if search.originTime.IsZero() {
-		search.originTime = time.Now().Add(DrawReconnectDelay(s.config.Host, current.MemberCount, 0) - minimumBackoff)
+		delay := DrawReconnectDelay(s.config.Host, current.MemberCount, 0)
+		if spread := current.ComputeRetrySpread(); spread > maximumBackoff && len(s.listLinks()) > 0 {
+			delay = max(delay, spread+s.config.Host.RandomDuration(spread)) // The coordinators may only be congested, and the origins share their budget.
+		}
+		search.originTime = time.Now().Add(delay - minimumBackoff)
 	}
 	for index, origin := range current.Origins {
 		rank, isConnected := int64(index-len(current.Origins)), false
