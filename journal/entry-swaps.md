@@ -1,1 +1,90 @@
 # Admitting 1.2 million members
+
+## Problem
+
+A member needs a piece before it can swap, and only the origin gives. 25 minutes of 20 MB/s are 25 kB for each of 1.2 million members, control
+traffic included. A first piece of 256 KiB costs 276 kB, so `publish` cut pieces to 32 KiB. That slows every pair, makes the file table 47 MB, and
+leaves uneven swaps little to give. Registration with the rate probe cost 17 kB by itself.
+
+## Options
+
+Simulated: `festival` with 1.2 million members at `--scale 256`, steps of 15 s, all servers within the budget. Everybody arrives within 10 minutes.
+The 50 Mbit/s class sets the overall stretch p90. All rows probe only a sample.
+
+| Option | Egress for the entry | 99% hold a piece | First copy | 50 Mbit/s: stretch p50 / p90 | Rule |
+|---|---|---|---|---|---|
+| Whole pieces of 256 KiB | 276 kB | Half after 215 min | 71 min | Under half complete after 5.5 h | Kept |
+| Whole pieces of 32 KiB, as before | 35 kB | 62 min | 70 min | 1.33 / 1.47 | Kept |
+| Barter, seed of one 16 KiB block | 20 kB | 43 min | 84 min | 1.28 / 1.34 | Kept |
+| **Barter, seed of 4 KiB** | 7.6 kB | 24 min | 69 min | 1.20 / 1.25 | Kept |
+| Relay without a seed | 0 | 13 min | 60 min | 1.47 / 1.63 | Broken |
+
+The two rows of whole pieces need `--piece-scale 256`, which makes their pieces 8 and 64 MiB, where the others have 2 MiB. The rows of barters precede the
+[last two changes](#what-each-change-gained), and their stretch varied between seeds for the reason given there.
+
+- **Relay.** The newcomer agrees two ordinary swaps of pieces that it does not hold, and forwards each block. It needs no origin and no change at its
+  partners, and everybody is paid. But a swap must be agreed when each side holds a piece. It was simulated as a barter without a seed, in 4 steps.
+- **An entry ticket** has the same cost, and makes a member give a whole piece for nothing or for a token. Not simulated apart.
+- **Small entry pieces beside large ones.** If a small one buys a large one, a cheater sells one block to everybody and gets a pack for a sixteenth. If it
+  buys only small ones, the crossing to a large piece remains, and that is the barter. Not built.
+- **Sixteen newcomers share one piece**, a block each, so the seeds are the first copy. It alone would not delay that copy. But a member that has the piece
+  leaves, so each pair that cannot connect costs the origin two blocks: by calculation 50 to 70 kB a member where 20 to 30% of pairs fail, and four times that with
+  pieces of 1 MiB. A cheater costs 15 blocks. Not built.
+
+## Decision
+
+[The barter](../docs/design/entry-swaps.md) with two members that already trade. Its cost does not depend on the piece size, any two partners will do, and
+they get whole pieces that they lacked. Its swaps are entries of the existing log, so the proof of the pair bound needed no change.
+
+A seed of one block misses the target by 18 minutes, and the tree has no smaller leaves. SHA-256's chaining value verifies the end of a block
+without its start, so fragments needed no new manifest. The price is that a fragment can be verified only after the earlier ones, so an interrupted swap is written
+off. Resuming it would need the rest of the block in the proof, and a newcomer that has crashed has nothing to send anyway.
+
+The first copy no longer doubles as first pieces. It ends after 68 minutes instead of 45 with 120,000 members, and the 200 Mbit/s class, which waits for it, has a stretch of 1.8.
+
+## What each change gained
+
+Each row adds to those above it. Simulated, with steps of 5 to 15 s.
+
+| Change | Effect |
+|---|---|
+| Barter, and probes for one member in nine | 90% admitted after 25 min, with 0.1% of the first copy sent. Members that ran out of swaps made 5 handshakes each at the origin, and introductions took the rest |
+| A released member stays away until the first copy should end | 1.0 handshake each; 90% after 22 min; 6% of the copy after 30 |
+| Introductions at most every 60, 180 or 400 s (built: 360) | 90% after 18.2, 17.3 or 17.1 min; 15, 21 or 24% of the copy |
+| Newcomers replace partners instead of keeping the first ones | 99% after 23 min instead of over 30 |
+| That absence has a floor | Without it, one run never finished: at 99.6% of the copy the delay was seconds, and handshakes took the whole budget for 6 hours |
+| The origin schedules the starts | 99% after 24 min instead of 45; the 50 Mbit/s class's p90 from 1.39-1.45 to 1.25 in one seed, but 1.37 or worse in three others. The queue for seeds fell from 350 s to 36 s |
+| Half of the first copy's recipients are a sample, not the fastest | That p90 was 1.24-1.26 in three seeds of four. In the other, 9% of the pieces were assigned again after 2.5 hours. That scale has only 16 sessions |
+| Newcomers are not introduced before their start | At `--scale 64`: 99% after 22.7 min instead of 23.3; their wait from 21 to 13 min; 25% of the copy after 31 min instead of 21% |
+
+Wrong guesses:
+
+- That the seed would be the cost. It is 7.6 of 20 kB. Each member may cost 17 bytes a second in all, so any retry loop is fatal.
+- That admitting sooner is always better. Members that enter while no new piece does soon all hold the same few. 2% then found no two partners that
+  differed, and the relay, which admits fastest, had the worst stretch of the barters.
+- That the fastest members are the best recipients of the first copy. They are when everybody gets a piece of it.
+
+Review and the audit found three faults: a member went on requesting fragments of a piece that a resumed swap had brought; a silent newcomer counted as a productive
+partner and could reserve a piece for ever; and assist held back a whole piece for each member that had not yet arrived.
+
+## Real processes
+
+REAL
+
+## The simulator's scale
+
+`--scale` kept members × piece size, because that product is the cost of first pieces. With entry swaps it no longer is, so `--piece-scale` keeps the pieces finer.
+Every per-member cost at the servers is multiplied by the scale; handshakes at the origin were not. `festival` with 1.2 million members, steps of 30 s:
+
+SCALE
+
+Most phases of a step were shorter than the wake-up of a thread, so 32 cores did the work of 2.6. Workers now spin between phases. The first 8 hours of
+`festival --scale 16` take 36.8 s (36.8-37.3) instead of 78.6 s (71.9-85.1) on 32 quiet cores, for 366 CPU s instead of 201. Allocating uplinks over dense arrays gained nothing on one
+core with 937 members (15.3 s against 15.5 s). The profile is flat beyond that: 29% allocation, 30% choice of pieces, 17% the partner policy.
+
+## What stands in the way
+
+- 20 kB a member are 20 of the 22.5 minutes: 7.6 kB the seed with its handshake and proof, 3 kB registration, 2 kB the origin session, and the rest probes, reports and introductions.
+  Fragments of 2 KiB would save 2 minutes and double the barter. A seed in the origin session would save 2, but the sessions would have to stay open.
+- Without probes the origin cannot admit fast members first, so the 50 Mbit/s class waits like the others.
+- The simulator does not count signals for hole punches, or trade the file table first. A newcomer's candidates come mostly from gossip, whose signals a partner relays.
