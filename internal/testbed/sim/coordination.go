@@ -148,6 +148,8 @@ func (s *swarm) probeUplink(m *member) {
 	byteCount := match.ComputeProbeBytes(s.parameters.PackSize, s.parameters.BudgetRate, memberCount, s.plan.Deadline())
 	if m.measuredRate == 0 && match.IsProbed(m.plan.ID(), byteCount, s.parameters.BudgetRate, memberCount) {
 		s.setMeasuredRate(m, m.capacity)
+		roundTrip := s.plan.ServerDelay() + m.plan.Delay // The member sends for one more, until the estimate arrives.
+		byteCount = min(byteCount, int(m.capacity*(match.ComputeProbeDuration(roundTrip)+roundTrip).Seconds()))
 		s.measurements.CoordinatorBytes += int64(byteCount / match.AcknowledgementDivisor)
 	}
 }
