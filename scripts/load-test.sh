@@ -26,6 +26,8 @@ start_server() {
 	server=$!
 }
 
+# The other role lends its part of the budget.
+pollen "$([[ $role == origin ]] && echo coordinator || echo origin)" "$work/operator" 2>/dev/null &
 start_server
 sleep 2
 # Frequent garbage collection in the generator would count as latency.

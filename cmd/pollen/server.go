@@ -30,7 +30,7 @@ func (o *serverOptions) addStateFlag(command *cobra.Command) {
 
 func (o *serverOptions) addOrigin(command *cobra.Command) *server.OriginConfig {
 	o.config.Origin = &server.OriginConfig{}
-	command.Flags().Var(&o.config.Origin.Budget, "budget", "egress `RATE` of all origins together, such as 72GB/h or 1.5copies/h (default: pollen.toml)")
+	command.Flags().Var(&o.config.Origin.Budget, "budget", "egress `RATE` of all servers together, such as 72GB/h or 1.5copies/h (default: pollen.toml)")
 	command.Flags().StringVar(&o.traceDirectory, "trace", "", "record events for pollen-lab audit in `DIRECTORY`")
 	return o.config.Origin
 }
