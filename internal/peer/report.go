@@ -108,7 +108,7 @@ func (p *Peer) buildProgressReport(signed *catalog.Catalog, packs []packProgress
 	current := progress.buildReport()
 	report := wire.Report{
 		Pack: current.Pack, Content: current.Content, Progress: current.Progress, State: progress.getReportedState(),
-		WasComplete: current.WasComplete, SkipsFiles: current.SkipsFiles, Stall: progress.getReportedStall(), TradesPack: progress.Trading, Details: details,
+		WasComplete: current.WasComplete, SkipsFiles: current.SkipsFiles, Stall: progress.getReportedStall(), TradesPack: progress.Trading && !progress.AwaitsBarter, Details: details,
 		DownloadRate: int64(progress.DownloadRate), SwapRate: int64(progress.SwapRate), Periods: periods,
 	}
 	for _, other := range packs {

@@ -8,12 +8,13 @@ import (
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/embargo"
+	"pollen/internal/protocol/match"
 	"pollen/internal/protocol/wire"
 )
 
 const (
 	// The answers to requests, of about keyRequestBytes with their packets' headers, take at most livenessBudgetShare of the budget,
-	// and releaseBudgetShare around a release, unless that would separate them by over idleReportInterval.
+	// and releaseBudgetShare around a release, unless that would separate them by over match.IdleReportInterval.
 	keyRequestBytes       = 165
 	livenessBudgetShare   = 0.001
 	minLivenessInterval   = 30 * time.Second
@@ -26,13 +27,13 @@ func (s *Service) ReleasedKeys() embargo.KeySet { return s.documents.Snapshot().
 
 // computeRequestInterval returns the mean time between two requests of each member that makes all of them take budgetShare.
 func computeRequestInterval(current *catalog.Catalog, budgetShare float64, minInterval time.Duration) time.Duration {
-	return min(max(catalogsync.ComputePause(current, current.MemberCount*keyRequestBytes, budgetShare), minInterval), idleReportInterval)
+	return min(max(catalogsync.ComputePause(current, current.MemberCount*keyRequestBytes, budgetShare), minInterval), match.IdleReportInterval)
 }
 
 // computeLivenessInterval returns the mean time between two requests of a member that expects no release.
 func computeLivenessInterval(current *catalog.Catalog) time.Duration {
 	if current == nil || current.Budget == 0 {
-		return idleReportInterval
+		return match.IdleReportInterval
 	}
 	return computeRequestInterval(current, livenessBudgetShare, minLivenessInterval)
 }

@@ -22,8 +22,6 @@ import (
 const (
 	// answerTimeout is the wait after which a coordinator counts as dead.
 	answerTimeout = 8 * time.Second
-	// idleReportInterval keeps the NAT mapping of a member that does not trade.
-	idleReportInterval = 4 * time.Minute
 	// finalReportTimeout limits the wait to send the last report at shutdown.
 	finalReportTimeout = 2 * time.Second
 )
@@ -206,7 +204,7 @@ func (s *Service) sendReports(ctx context.Context, session *session) {
 				return
 			}
 			s.announcePeerInfo()
-			interval := idleReportInterval
+			interval := match.IdleReportInterval
 			if report.IsTrading() {
 				interval = match.ComputeReportInterval(time.Since(registered))
 			}

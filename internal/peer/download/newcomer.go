@@ -59,13 +59,20 @@ func (d *Download) ScheduleBarter(delay time.Duration) {
 	d.config.Engine.Wake()
 }
 
+// awaitsBarter reports whether the member is a newcomer before its start, which has no use for a partner.
+func (s *swarm) awaitsBarter(now time.Time) bool {
+	return s.isNewcomer() && (s.newcomer.start.IsZero() || now.Before(s.newcomer.start))
+}
+
 func (s *swarm) seeksBarter(now time.Time) bool {
-	hasStarted := !s.newcomer.start.IsZero() && !now.Before(s.newcomer.start)
-	return hasStarted && s.isNewcomer() && s.newcomer.barter == nil
+	return s.isNewcomer() && !s.awaitsBarter(now) && s.newcomer.barter == nil
 }
 
 // countDials lets a newcomer replace its partners like a member with a piece, until two of them barter.
 func (s *swarm) countDials(now time.Time) int {
+	if s.awaitsBarter(now) {
+		return 0
+	}
 	if s.seeksBarter(now) {
 		return s.partnerSet.CountDials(now, 1)
 	}

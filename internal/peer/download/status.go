@@ -28,6 +28,8 @@ type Status struct {
 	StorageError error
 	// Trading is true while the member accepts new partners.
 	Trading bool
+	// AwaitsBarter means that it wants no introduction yet, because its entry swaps start later.
+	AwaitsBarter bool
 	// NeedsPieces is Trading without regard to IsPaused, the value of SetPaused.
 	NeedsPieces, IsPaused bool
 	HeldBytes             int64
@@ -85,6 +87,7 @@ func (d *Download) Status() Status {
 	status := Status{
 		StorageError:      stored.Cause,
 		Trading:           snapshot.canStorePieces() && !d.isUserPaused.Load(),
+		AwaitsBarter:      snapshot.isBarterAwaited,
 		NeedsPieces:       snapshot.canStorePieces(),
 		IsPaused:          d.isUserPaused.Load(),
 		HeldBytes:         max(snapshot.heldBytes, stored.CarriedBytes),
@@ -158,12 +161,13 @@ func (d *Download) classifyState(stored store.Status, snapshot *progress) (wire.
 
 // progress is the part of a swarm that Status reads, from a copy.
 type progress struct {
-	storeStatus  store.Status // as of the last OnStateChange
-	guessedRate  float64      // replaces the upload rate until the uplink has been saturated
-	heldRate     completion.RateMeter
-	isStarved    bool
-	isOriginLost bool
-	isPlaying    bool
+	storeStatus     store.Status // as of the last OnStateChange
+	guessedRate     float64      // replaces the upload rate until the uplink has been saturated
+	heldRate        completion.RateMeter
+	isStarved       bool
+	isOriginLost    bool
+	isBarterAwaited bool
+	isPlaying       bool
 	// recentRate counts all pieces, and playRate those of a position, over playRateWindow.
 	recentRate, playRate completion.RateMeter
 	// publishProgress derives these.
@@ -179,12 +183,12 @@ func (s *swarm) publishProgress() {
 	header := &s.config.Header
 	s.heldBytes, s.missingBytes = header.SumPieceLengths(s.picker.Held())+s.unreadableBytes, header.TotalSize-header.SumPieceLengths(s.picker.HeldOrSkipped())
 	s.rateWindow, s.partnerCount = s.partnerSet.Timers().Rotation, len(s.partners)
-	s.swapRate = 0
+	s.swapRate, s.isBarterAwaited = 0, s.awaitsBarter(time.Now())
 	if measured := s.swapMeter.ReadRate(time.Now(), header); s.partnerCount > 0 && measured.MeasuredTime >= s.rateWindow {
 		s.swapRate = measured.BytesPerSecond
 	}
 	old := s.snapshot.Swap(new(s.progress))
-	if old != nil && old.isPlaying != s.isPlaying { // It decides which pack is the current one.
+	if old != nil && (old.isPlaying != s.isPlaying || old.isBarterAwaited != s.isBarterAwaited) { // They decide the current pack and the report.
 		s.config.OnStatusChange()
 	}
 	if old != nil && (old.isStarved != s.isStarved || old.isOriginLost != s.isOriginLost || old.guessedRate != s.guessedRate || old.canStorePieces() != s.canStorePieces()) {

@@ -10,8 +10,11 @@ import "time"
 // CandidateBatchSize is the number of candidates in one introduction.
 const CandidateBatchSize = 8
 
-// MaximumControlInterval is the upper limit of every interval in this file.
+// MaximumControlInterval is the upper limit of the intervals that grow with the uptime.
 const MaximumControlInterval = time.Minute
+
+// IdleReportInterval keeps the NAT mapping of a member that does not trade.
+const IdleReportInterval = 4 * time.Minute
 
 // ComputeIntroductionInterval returns the sustained interval between a member's
 // requests for candidates. shortAnswerCount is the number of consecutive answers

@@ -49,6 +49,7 @@ func (s *swarm) startCoordinator(c *coordinator) {
 // discovery is a member's state for finding partners.
 type discovery struct {
 	coordinator    *coordinator // nil if not registered
+	isListed       bool         // in the matcher
 	registeredRate int64
 	nextReport     time.Duration
 	limiter        *rate.Limiter
@@ -109,7 +110,16 @@ func (c *coordination) updateRegistration(m *member) {
 		return
 	}
 	s.reportHours(m)
-	if state.registeredRate != m.getReportedRate() {
+	if s.awaitsBarter(m) {
+		for ; state.nextReport <= s.now; state.nextReport += match.IdleReportInterval {
+			s.measurements.CoordinatorBytes += acknowledgementBytes
+		}
+		return
+	}
+	if !state.isListed {
+		state.nextReport = s.now
+	}
+	if !state.isListed || state.registeredRate != m.getReportedRate() {
 		c.updateContact(m)
 	}
 	for ; state.nextReport <= s.now; state.nextReport += match.ComputeReportInterval(state.nextReport - m.started) {
@@ -123,7 +133,7 @@ func (c *coordination) updateRegistration(m *member) {
 }
 
 func (c *coordination) updateContact(m *member) {
-	m.discovery.registeredRate = m.getReportedRate()
+	m.discovery.registeredRate, m.discovery.isListed = m.getReportedRate(), true
 	c.matcher.Put(c.describeContact(m))
 }
 
@@ -136,7 +146,6 @@ func (c *coordination) registerMember(m *member) {
 			m.discovery.coordinator, m.discovery.nextReport = coordinator, c.swarm.now
 			c.swarm.measurements.CoordinatorBytes += registrationBytes
 			c.swarm.probeUplink(m)
-			c.updateContact(m)
 			return
 		}
 	}
@@ -156,7 +165,7 @@ func (s *swarm) probeUplink(m *member) {
 
 func (c *coordination) unregisterMember(m *member) {
 	c.swarm.withdrawUnevenTerms(m)
-	m.discovery.coordinator = nil
+	m.discovery.coordinator, m.discovery.isListed = nil, false
 	c.matcher.Remove(m.plan.ID())
 }
 

@@ -47,8 +47,13 @@ func (s *swarm) mayBarter(m *member, now time.Duration) bool {
 	return s.isNewcomer(m) && (m.entry.start == 0 || now-m.entry.start < entry.FallbackDelay)
 }
 
+// awaitsBarter reports whether m is a newcomer before its start, which dials nobody and is not introduced.
+func (s *swarm) awaitsBarter(m *member) bool {
+	return s.isNewcomer(m) && (m.entry.start == 0 || m.entry.start >= s.now+s.step)
+}
+
 func (s *swarm) seeksBarter(m *member) bool {
-	return s.isNewcomer(m) && m.entry.barter == nil && m.entry.start > 0 && m.entry.start < s.now+s.step
+	return s.isNewcomer(m) && !s.awaitsBarter(m) && m.entry.barter == nil
 }
 
 func (o *origin) scheduleSeed(m *member, demand *wire.PackDemand) {
@@ -59,6 +64,9 @@ func (o *origin) scheduleSeed(m *member, demand *wire.PackDemand) {
 
 // countDials lets a newcomer replace its partners like a member with a piece, until two of them barter.
 func (s *swarm) countDials(m *member) int {
+	if s.awaitsBarter(m) {
+		return 0
+	}
 	if s.seeksBarter(m) {
 		return m.partners.CountDials(toTime(s.now), 1)
 	}
