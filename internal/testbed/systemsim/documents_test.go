@@ -71,6 +71,9 @@ type listener struct {
 
 // runAudience calls run once the servers have started. prepare precedes that.
 func runAudience(t *testing.T, prepare, run func(*audience)) {
+	if testing.Short() {
+		t.Skip("TestCatalogHistories covers the same code in less time")
+	}
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, err := newSwarm(Plan{
