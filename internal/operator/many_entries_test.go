@@ -11,6 +11,9 @@ import (
 )
 
 func TestOverOneWordOfEmbargoesAndTakedowns(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it has one goroutine, and is slow under the race detector")
+	}
 	t.Parallel()
 	const count = 66
 	directory, files := initWithTwoMembers(t), sourceFiles{"public": "public"}

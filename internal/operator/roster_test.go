@@ -98,6 +98,9 @@ func drawSparseGroup(random *rand.Rand, byteCount int) (members catalog.MemberSe
 }
 
 func TestGroupsLeaveRoomForRevocationsAndTakedowns(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it has one goroutine, and is slow under the race detector")
+	}
 	t.Parallel()
 	const memberCount = 120_000
 	directory, random := initDirectory(t), rand.New(rand.NewPCG(1, 1))
