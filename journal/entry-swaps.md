@@ -28,7 +28,7 @@ The two rows of whole pieces need `--piece-scale 256`, which makes their pieces 
 - **Small entry pieces beside large ones.** If a small one buys a large one, a cheater sells one block to everybody and gets a pack for a sixteenth. If it
   buys only small ones, the crossing to a large piece remains, and that is the barter. Not built.
 - **Sixteen newcomers share one piece**, a block each, so the seeds are the first copy. It alone would not delay that copy. But a member that has the piece
-  leaves, so each pair that cannot connect costs the origin two blocks: by calculation 50 to 70 kB a member where 20 to 30% of pairs fail, and four times that with
+  leaves, so each pair that cannot connect costs the origin two blocks: by calculation 50 to 75 kB a member where 20 to 30% of pairs fail, and four times that with
   pieces of 1 MiB. A cheater costs 15 blocks. Not built.
 
 ## Decision
@@ -40,7 +40,7 @@ A seed of one block misses the target by 18 minutes, and the tree has no smaller
 without its start, so fragments needed no new manifest. The price is that a fragment can be verified only after the earlier ones, so an interrupted swap is written
 off. Resuming it would need the rest of the block in the proof, and a newcomer that has crashed has nothing to send anyway.
 
-The first copy no longer doubles as first pieces. It ends after 68 minutes instead of 45 with 120,000 members, and the 200 Mbit/s class, which waits for it, has a stretch of 1.8.
+The first copy no longer doubles as first pieces. It takes 42 minutes by itself and now ends after 68, and the 200 Mbit/s class, which waits for it, has a stretch of 1.8.
 
 ## What each change gained
 
@@ -69,14 +69,38 @@ partner and could reserve a piece for ever; and assist held back a whole piece f
 
 ## Real processes
 
-REAL
+One run each, on five cores of a busy machine. `absent_members=0` gives whole first pieces.
+
+| `entry-flash-300`: 200 kB/s | Whole pieces | Entry swaps |
+|---|---|---|
+| Wait for the first piece: median, longest | 239 s, 468 s | 102 s for the 237 that bartered, 158 s |
+| A barter; the simulator's model | | 26.7 s; 26 s |
+
+That run of entry swaps was stopped after admission. An earlier build, without the schedule, took 226 s for the last member, completed all 300 and had no violation.
+
+| `entry-100`: a fifth misbehave | Whole pieces | Entry swaps |
+|---|---|---|
+| Honest members complete; violations | All; 0 | All; 0 |
+| Share of the pack from peers: free rider, staller, corrupter, holdings liar | 0.4%, 37%, 25%, 40% | 0.4%, 29%, 20%, 25% |
+| The same from the origin, which rescues them until the run ends | 8%, 72%, 69%, 71% | 9%, 78%, 83%, 51% |
+| Honest stretch p90 | 1.17 | 1.42 |
+
+That origin is idle and the job takes 3 minutes, so a barter only costs time, and more with cheaters: a newcomer used 2.8 seeds. That is why it needs 5 minutes to save.
 
 ## The simulator's scale
 
 `--scale` kept members × piece size, because that product is the cost of first pieces. With entry swaps it no longer is, so `--piece-scale` keeps the pieces finer.
 Every per-member cost at the servers is multiplied by the scale; handshakes at the origin were not. `festival` with 1.2 million members, steps of 30 s:
 
-SCALE
+| `--scale`, `--piece-scale` | Members; piece | Stretch p50 / p90 / p99 | 99% admitted |
+|---|---|---|---|
+| 256, 256 | 4,687; 64 MiB | 1.155 / 1.37 / 2.34 | 29.5 min |
+| 256, 32 | 4,687; 8 MiB | 1.121 / 1.33 / 2.54 | 23.5 min |
+| 256, 8 | 4,687; 2 MiB | 1.118 / 1.29 / 2.35 | 23 min |
+| 64, 8 | 18,750; 2 MiB | 1.116 / 1.23 / 1.89 | 22.5 min |
+
+Each is one seed. Completion was 97.0% in all. Every refinement lowered p90, so a scaled figure is probably an upper bound; the last one by 0.06, through the origin's 64 sessions instead of 16.
+With uneven swaps a finer piece scale also leaves a recipient fewer donors' pieces: `households-uneven` completes 91.1% at 256 and 8, and 93.5% at 64 and 16.
 
 Most phases of a step were shorter than the wake-up of a thread, so 32 cores did the work of 2.6. Workers now spin between phases. The first 8 hours of
 `festival --scale 16` take 36.8 s (36.8-37.3) instead of 78.6 s (71.9-85.1) on 32 quiet cores, for 366 CPU s instead of 201. Allocating uplinks over dense arrays gained nothing on one
