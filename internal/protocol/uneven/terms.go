@@ -20,6 +20,8 @@ const (
 	// A member is at risk if it misses the deadline in more than maxRisk of its futures. A donor also leaves
 	// donorMargin of its online time, for crashes, a falling rate and the last pieces.
 	maxRisk, donorMargin = 0.1, 0.1
+	// donorMarginRounds are left too, because an offer stays in force for a round and its swaps take another.
+	donorMarginRounds = 2
 	// usableUploadShare is the part of a recipient's upload that uneven swaps can take. Some introductions fail,
 	// which leaves it the partners from which it gets pieces to give.
 	usableUploadShare = 0.9
@@ -59,10 +61,10 @@ func (m *Member) ComputeTerms(now time.Time, header *manifest.Header) wire.Uneve
 	if m.isAtRisk(&outlook) {
 		return m.buildRequest(&outlook, header)
 	}
-	spareCount, laterCount := m.computeSpareCount(&outlook, 0), 0.0
+	spareCount, laterCount := m.computeSpareCount(&outlook, header, 0), 0.0
 	for _, later := range m.LaterPacks {
 		outlook, laterCount = m.Hours.Predict(now, later.Deadline), laterCount+float64(later.TotalSize)/float64(header.PieceSize)
-		spareCount = min(spareCount, m.computeSpareCount(&outlook, laterCount))
+		spareCount = min(spareCount, m.computeSpareCount(&outlook, header, laterCount))
 	}
 	// The donation is spread over the rest of the download, since a complete member gives nothing. It ends
 	// before the last pieces, or the donor would wait for them in its recipients' slow uplinks.
@@ -104,8 +106,9 @@ func (m *Member) isAtRisk(outlook *presence.Outlook) bool {
 }
 
 // computeSpareCount returns how many pieces the member can give and still get laterCount more in time.
-func (m *Member) computeSpareCount(outlook *presence.Outlook, laterCount float64) float64 {
-	return (1-donorMargin)*m.SwapRate*outlook.FindQuantile(maxRisk).Seconds() - float64(m.MissingCount) - laterCount
+func (m *Member) computeSpareCount(outlook *presence.Outlook, header *manifest.Header, laterCount float64) float64 {
+	safeTime := outlook.FindQuantile(maxRisk) - donorMarginRounds*ComputeInterval(header)
+	return (1-donorMargin)*m.SwapRate*safeTime.Seconds() - float64(m.MissingCount) - laterCount
 }
 
 // buildRequest considers the shortfall of each future that uneven swaps can still cover. Its gain is the chance that

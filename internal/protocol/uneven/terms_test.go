@@ -136,6 +136,14 @@ func TestDonatingNeverCostsTheDeadline(t *testing.T) {
 	})
 }
 
+func TestDonorWithMinutesToSpareKeepsThem(t *testing.T) {
+	arrival, night := published.Add(1410*time.Minute), completion.Schedule{{Start: published, Duration: 550 * time.Minute, Period: completion.Day}}
+	member := newMember(1.01 * pieceCount / night.ComputeOnlineTime(arrival, header.Deadline).Hours())
+	if member.Hours.Stated, member.Hours.StatedTrust = night, 1; !finishesDownload(member, arrival, night) {
+		t.Error("a donor with two minutes to spare missed the deadline")
+	}
+}
+
 func TestDonorSurvivesAnUnstatedNight(t *testing.T) {
 	night := completion.Schedule{{Start: published.Add(12 * time.Hour), Duration: 16 * time.Hour, Period: completion.Day}}
 	for delay := range 12 {
