@@ -59,6 +59,7 @@ The delta coder is 80 lines of its own. `protocol/delta` works on chunks of 4 Ki
 - **The revoked tenth** must learn of it too, and nobody accepted their connections. From the servers that is 9 GB. Members now answer their polls with the catalog alone. They are told no new address.
 - **Pacing by the invited.** With 9 of 24,000 online, nobody asked the only coordinator for minutes after it had lost power (catalog history 399). Pacing by the number online was rejected, because a restarted coordinator
   understates it just when the budget is short. Four sentinels for each coordinator cost 22 bytes a second.
+- **Polls left out members in their backoff.** After a partition that was every member that a small swarm knew, for minutes (histories 7009 and 7021). They now come last.
 - **A member that had a correction just before its origin** slept for up to 18 minutes, at 1,200,000 members, before it asked for the patch again (histories 109 and 120).
 - **200 embargoes with one release time** took about a minute on real processes, because each key verified all others again and was pushed alone.
 - **An imitated swarm on a scaled budget** collapsed, twice: its own trading exceeded 17 bytes a second for each member, and then all who had arrived within 30 s tested their routers again ten minutes later. The test now lowers the budget once members are idle.

@@ -24,7 +24,7 @@ const (
 	releasePollPeriod   = 2 * time.Minute
 	// maxUnpolledInterval is the longest computeLivenessInterval that needs no polls.
 	maxUnpolledInterval = time.Minute
-	// maxPollAttemptCount members are tried in each interval, until one answers.
+	// maxPollAttemptCount members are tried in each interval, until one answers. A member with neither a coordinator nor a partner polls all of them.
 	maxPollAttemptCount = 3
 	// A member that has news which no coordinator spreads polls relayCount members at once, at most once in each interval.
 	relayCount = 4
@@ -42,7 +42,7 @@ func (s *Service) pollMembers(ctx context.Context) {
 			continue
 		}
 		for _, contact := range s.drawPollTargets(maxPollAttemptCount) {
-			if s.pollMember(ctx, contact, s.computePollTimeout()) == nil {
+			if s.pollMember(ctx, contact, s.computePollTimeout()) == nil && (s.IsRegistered() || len(s.listLinks()) > 0) {
 				break
 			}
 		}
@@ -91,20 +91,28 @@ func (s *Service) relayDocuments(ctx context.Context) {
 }
 
 // drawPollTargets returns up to count public members, because only those can be reached without the coordinator's signal.
-func (s *Service) drawPollTargets(count int) (targets []wire.Contact) {
-	current, now := s.Catalog(), time.Now()
+// Those that have failed lately come last. They are not left out, since a partition makes all of them fail.
+func (s *Service) drawPollTargets(count int) []wire.Contact {
+	var ready, failed []wire.Contact
+	current, now, random := s.Catalog(), time.Now(), s.config.Host.NewRandom()
 	s.mutex.Lock()
 	for member, entry := range s.book.entries {
-		if entry.contact.Route.Reachability == wire.Public && !now.Before(entry.retryAt) && s.links[member] == nil && !current.IsRevoked(member) {
-			targets = append(targets, entry.contact)
+		switch {
+		case entry.contact.Route.Reachability != wire.Public || s.links[member] != nil || current.IsRevoked(member):
+		case now.Before(entry.retryAt):
+			failed = append(failed, entry.contact)
+		default:
+			ready = append(ready, entry.contact)
 		}
 	}
-	if len(targets) == 0 && s.session != nil {
-		targets = slices.Clone(s.session.fallback)
+	if len(ready) == 0 && s.session != nil {
+		ready = slices.Clone(s.session.fallback)
 	}
 	s.mutex.Unlock()
-	s.config.Host.NewRandom().Shuffle(len(targets), func(a, b int) { targets[a], targets[b] = targets[b], targets[a] })
-	return targets[:min(len(targets), count)]
+	for _, contacts := range [][]wire.Contact{ready, failed} {
+		random.Shuffle(len(contacts), func(a, b int) { contacts[a], contacts[b] = contacts[b], contacts[a] })
+	}
+	return append(ready, failed...)[:min(len(ready)+len(failed), count)]
 }
 
 func (s *Service) dialPublicMember(ctx context.Context, contact wire.Contact) (*transport.Conn, error) {
