@@ -59,7 +59,7 @@ The delta coder is 80 lines of its own. `protocol/delta` works on chunks of 4 Ki
 - **The revoked tenth** must learn of it too, and nobody accepted their connections. From the servers that is 9 GB. Members now answer their polls with the catalog alone. They are told no new address.
 - **Pacing by the invited.** With 9 of 24,000 online, nobody asked the only coordinator for minutes after it had lost power (catalog history 399). Pacing by the number online was rejected, because a restarted coordinator
   understates it just when the budget is short. Four sentinels for each coordinator cost 22 bytes a second.
-- **Polls left out members in their backoff.** After a partition that was every member that a small swarm knew, for minutes (histories 7009 and 7021). They now come last.
+- **"Histories 7009 and 7021 fail because polls leave out members in their backoff."** Those now come last, but the cause was another: idle members had restarted on new ports and never met again, and the check took refused dials for connections.
 - **A member that had a correction just before its origin** slept for up to 18 minutes, at 1,200,000 members, before it asked for the patch again (histories 109 and 120).
 - **200 embargoes with one release time** took about a minute on real processes, because each key verified all others again and was pushed alone.
 - **An imitated swarm on a scaled budget** collapsed, twice: its own trading exceeded 17 bytes a second for each member, and then all who had arrived within 30 s tested their routers again ten minutes later. The test now lowers the budget once members are idle.
@@ -69,5 +69,5 @@ The delta coder is 80 lines of its own. `protocol/delta` works on chunks of 4 Ki
 - Without any public member, the servers send each new or idle member a large update themselves. Members with partners still get it from those.
 - A shop that revokes without a pause causes an amendment every 50 s. With 1,200,000 online that takes 8% of the budget if they trade and 29% if they are idle, by calculation. Two minutes and 5% cannot both hold.
 - An entry of the change log has the whole catalog. At 120 kB, every 35th change is a snapshot instead of every 256th, and one of 1,200,000 addresses has 43 MB.
-- A member that has no coordinator and knows no other hears nothing until it registers again, which a large audience spreads over up to three minutes.
+- A member that has no coordinator and knows no valid address of another, and whose own nobody knows, hears nothing until it registers again, which a large audience spreads over up to three minutes.
 - The limits are now 1,024 takedowns and 1,024 embargoes. A report names each takedown that a period omits in 5 bytes, and 64 reports must fit one frame.

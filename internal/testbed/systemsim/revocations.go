@@ -145,15 +145,22 @@ func (s *swarm) revokeDuringOutage() {
 	}
 	random := rand.New(rand.NewPCG(s.plan.Seed, math.MaxUint64-233))
 	informed := drawElement(random, running)
-	// A member that knows nobody, and that nobody knows, cannot hear of it. Packets since the last fault show who knows whom.
+	// A member that knows nobody, and that nobody knows, cannot hear of it. Connections since the last fault show who knows whom.
+	// A refused dial, as to the port of a former process, takes less than handshakeBytes.
+	const handshakeBytes = 1500
+	hasSent := func(sender, receiver *member) bool {
+		key := [2]*member{sender, receiver}
+		return laterBytes[key]-earlierBytes[key] >= handshakeBytes
+	}
 	acquainted := []*member{informed}
 	for index := 0; index < len(acquainted); index++ {
 		for _, other := range running {
-			if key := [2]*member{acquainted[index], other}; laterBytes[key] > earlierBytes[key] && !slices.Contains(acquainted, other) {
+			if known := acquainted[index]; hasSent(known, other) && hasSent(other, known) && !slices.Contains(acquainted, other) {
 				acquainted = append(acquainted, other)
 			}
 		}
 	}
+	s.logger.Info("members that must hear of the revocation", "count", len(acquainted), "running", len(running))
 	side := []*simnet.Host{informed.network}
 	for _, server := range s.servers {
 		side = append(side, server.network)
