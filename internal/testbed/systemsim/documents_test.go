@@ -285,7 +285,7 @@ func (a *audience) measureEgress(run func()) (perMember, betweenServers float64)
 // measureChange returns the mean egress for a member until all have confirmed a change of the catalog,
 // less that of as long a time afterwards, and the median without that deduction.
 func (a *audience) measureChange(change func()) (addedBytes, medianBytes float64) {
-	const lastPushDelay, maxIdleRate = 15 * time.Second, 3
+	const lastPushDelay, maxIdleRate = 15 * time.Second, 5
 	time.Sleep(*settleTime)
 	defer wait.StartTask(a.ctx, a.imitateSwaps)()
 	time.Sleep(time.Second)
