@@ -131,8 +131,9 @@ func (f *fixture) runProcess(process *Process) (stop func()) {
 func (f *fixture) waitForRate(process *Process, expected int64) {
 	f.Helper()
 	waittest.Until(f, "the origin has the expected rate", func() bool {
-		portion := process.limiter.Portion()
+		portion, refillRate := process.limiter.Portion(), process.limiter.Limits().RefillRate
 		return process.config.Directory.Catalog().Sequence == f.directory.Catalog().Sequence && process.Status().Origin.Rate == expected &&
+			refillRate < float64(portion.Rate) && refillRate > 0.9*float64(portion.Rate) &&
 			portion.Budget == expected && portion.Rate <= expected && float64(portion.Rate) >= (1-loan.MaxFraction)*float64(expected)-1
 	})
 }
