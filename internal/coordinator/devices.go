@@ -28,6 +28,8 @@ type deviceTable struct {
 	joined []identity.MemberID
 
 	placement placement
+	// synced has the coordinators that have sent all their records under placement, whether or not they are still linked.
+	synced coordinatorSet
 	// pinCounts has the number of each member's registrations and sessions at this coordinator.
 	pinCounts    map[identity.MemberID]int
 	linksChanged wait.Broadcast

@@ -124,11 +124,20 @@ func (t *deviceTable) recordAnswers(reader *deviceReader, answerCount int) error
 	return nil
 }
 
-// isRecordUnknown reports whether query, which may be nil, has reached no replica, and this coordinator is none.
+// isRecordUnknown reports whether query, which may be nil, has reached no replica, or this is one that has no position and has not heard the others since its start.
+// With replicaCount coordinators or fewer the latter would hold for every new member while one is off, so there it counts as no record.
 func (t *deviceTable) isRecordUnknown(query *deviceQuery) bool {
+	if query == nil {
+		return false
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return query != nil && t.findReplicasLocked(query.member)&t.listRespondersLocked(query) == 0
+	replicas, heard := t.findReplicasLocked(query.member), t.listRespondersLocked(query)
+	if replicas&t.placement.own == 0 {
+		return replicas&heard == 0
+	}
+	heard |= t.synced
+	return len(t.placement.addresses) > replicaCount && t.entries[query.member].record.PositionGeneration == 0 && replicas&^heard != 0
 }
 
 // hasAllEvidence reports whether every replica has answered query, which may be nil, and no coordinator is cut off.

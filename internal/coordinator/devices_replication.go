@@ -57,7 +57,7 @@ func (t *deviceTable) setCoordinators(addresses []string, ownAddress string) {
 	if slices.Equal(next.addresses, t.placement.addresses) {
 		return
 	}
-	t.placement = next
+	t.placement, t.synced = next, 0
 	for member, entry := range t.entries {
 		entry.replicas, entry.released = next.findReplicas(member), 0
 		t.entries[member] = entry
@@ -82,6 +82,9 @@ func (t *deviceTable) addLink(address string) *deviceReader {
 
 func (t *deviceTable) startSyncLocked(link *deviceLink) {
 	link.peer, link.backlog, link.releasable, link.owesSyncedList = t.placement.findCoordinator(link.address), nil, nil, true
+	if t.isSyncedLocked(link) {
+		t.synced |= link.peer
+	}
 	for member, entry := range t.entries {
 		if entry.replicas&link.peer == 0 {
 			continue
@@ -242,6 +245,9 @@ func (t *deviceTable) mergePage(reader *deviceReader, page *wire.DevicePage) {
 	}
 	if link.hasSentPage = true; page.SyncedList != 0 {
 		link.syncedList = page.SyncedList
+	}
+	if t.isSyncedLocked(link) {
+		t.synced |= link.peer
 	}
 }
 

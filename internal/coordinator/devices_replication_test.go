@@ -197,3 +197,19 @@ func TestTrafficBetweenCoordinatorsForEachRegistration(t *testing.T) {
 		})
 	}
 }
+
+// The links of a restarted coordinator can take longer than it waits for them.
+func TestEmptyReplicaStatesNoAbsenceUntilItHasHeardBothOthers(t *testing.T) {
+	t.Parallel()
+	cluster := coordinatortest.NewCluster(t, 4)
+	ranking := rankIndexes(cluster, 1)
+	writeDeviceFile(t, cluster.StateDirectories[ranking[2]], wire.DeviceRecord{Member: 1, Generation: 5, PositionGeneration: 5, Position: reportedPosition})
+	cluster.Start(ranking[0], nil)
+	cluster.Start(ranking[1], nil)
+	process, registration := registerProcess(t, cluster, ranking[0], 0)
+	if !registration.IsDeviceUnknown {
+		t.Errorf("actual %+v, expected IsDeviceUnknown", registration)
+	}
+	cluster.Start(ranking[2], nil)
+	expectPosition(t, "pushed", *receiveNext[*wire.DeviceRecord](process), reportedPosition)
+}
