@@ -45,9 +45,11 @@ Forwarding had hidden several cases. Each now has a rule, and a test in `devices
 - **A removed coordinator.** Only the lower address of a pair dialed, and only listed addresses, so a removed one that sorts last could hand over nothing. It now dials.
 - **All three replicas down.** "No record" verifies a wiped ledger as a new one. Before, any survivor had the record. The answer is now "unknown", and the member
   stays unverified as in an outage.
+- **Links that take longer than the wait for them.** At 200 kB/s, a wiped coordinator needed 3.6 s of budget for its start. In one history of 16 it then answered "no record", 0.4 s
+  before the third replica's arrived. A replica without a position now answers "unknown" until it has heard both others.
 
-A replica with an empty disk whose two others are down still answers "no record". It cannot tell that from a first start, and
-answering "unknown" would leave every new member unverified whenever one of two coordinators is off.
+With three coordinators or fewer, one with an empty disk whose others are down still answers "no record". It cannot tell that from a first start, and
+"unknown" would leave every new member unverified whenever one of two is off. One with an old disk that hears nobody in time answers with its old record, and pushes the newer one later.
 
 ## Side effects
 

@@ -55,7 +55,7 @@ coordinators 6-7%. With 16 coordinators a handshake's p99 was 1.8-2.5 s, against
 | Charged, with 1 MiB for each probe, holding 1.25 times their use | 2,950 s | |
 | The same, holding 1.1 times | 2,915 s | 1.173 |
 | The same, and one member in four is probed; one in eight | 2,830 s; 2,880 s | 1.214; 1.220 |
-| **Charged for the probe that a link really sends, holding 1.25 times** | **2,870 s with both seeds, 9% more** | FINAL |
+| **Charged for the probe that a link really sends, holding 1.25 times** | **2,870 s with both seeds, 9% more** | Not measured |
 
 The target was 5%, and is missed. It is not the loans: they waste about 2%. The coordinators' own bytes in that time are about 7% of a copy, and the
 acknowledgements of the rate probes, 15 kB for each member, are over half of them. Probing fewer members gets nearer, and costs more stretch than it

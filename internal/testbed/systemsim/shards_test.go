@@ -44,7 +44,8 @@ func TestShardHistories(t *testing.T) {
 
 // The member's only partner is away, and its machine has restarted. Two of its three replicas have lost their disks or are down.
 func TestRemainingReplicaAloneProvesAWipe(t *testing.T) {
-	const coordinatorCount = 6
+	// On this budget seven servers need some seconds to link. A wipe before the first swap would be no loss.
+	const coordinatorCount, arrival = 6, 10 * time.Second
 	var addresses []string
 	for index := range coordinatorCount {
 		addresses = append(addresses, formatName(coordinatorRole, index)+domain+coordinatorPort)
@@ -52,22 +53,25 @@ func TestRemainingReplicaAloneProvesAWipe(t *testing.T) {
 	getReplicaName := func(rank int) string {
 		return formatName(coordinatorRole, slices.Index(addresses, catalog.RankCoordinators(1, addresses)[rank]))
 	}
-	member := MachinePlan{Link: simnet.Link{UplinkBytesPerSecond: 100e3}}
+	member := MachinePlan{Link: simnet.Link{UplinkBytesPerSecond: 100e3}, Arrival: arrival}
 	for _, kind := range []FaultKind{Wipe, Restart} {
 		t.Run(fmt.Sprint(kind), func(t *testing.T) {
 			t.Parallel()
 			duration := map[FaultKind]time.Duration{Wipe: 5 * time.Second, Restart: time.Minute}[kind] // A wiped one returns with the member.
 			directory := t.TempDir()
-			checkHistoryIn(t, Plan{
+			result := checkHistoryIn(t, Plan{
 				Seed: 1, PackSize: 2 << 20, PieceSize: 1 << 14, FileCount: 1, Budget: 200e3,
 				Origins: make([]MachinePlan, 1), Coordinators: make([]MachinePlan, coordinatorCount), Members: []MachinePlan{member, member},
 				Faults: []Fault{
-					{Kind: Restart, Machine: "member2", Start: 9 * time.Second, Duration: 2 * time.Minute},
-					{Kind: kind, Machine: getReplicaName(0), Start: 12 * time.Second, Duration: duration},
-					{Kind: kind, Machine: getReplicaName(1), Start: 12 * time.Second, Duration: duration},
-					{Kind: Wipe, Machine: "member1", Start: 12 * time.Second, Duration: 5 * time.Second},
+					{Kind: Restart, Machine: "member2", Start: arrival + 9*time.Second, Duration: 2 * time.Minute},
+					{Kind: kind, Machine: getReplicaName(0), Start: arrival + 12*time.Second, Duration: duration},
+					{Kind: kind, Machine: getReplicaName(1), Start: arrival + 12*time.Second, Duration: duration},
+					{Kind: Wipe, Machine: "member1", Start: arrival + 12*time.Second, Duration: 5 * time.Second},
 				},
 			}, directory)
+			if result.GivenCount == 0 {
+				t.Fatal("the members made no swap")
+			}
 			var startTime, lossTime int64
 			err := trace.ReadDirectory(audit.MemberDirectory(directory, 1), func(event trace.Event) {
 				if startTime = cmp.Or(startTime, event.Time); event.Kind == trace.HistoryLost {
