@@ -8,6 +8,9 @@ import (
 )
 
 func TestTenfoldFestivalIsAdmittedByEntrySwaps(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow under the race detector")
+	}
 	t.Parallel()
 	const path, scale, pieceScale = "../../../scenarios/festival.toml", 2048, 128
 	overrides := []string{"members=1200000", "deadline=40m", "pack.files=10", "crashes.per_member=0.013"}

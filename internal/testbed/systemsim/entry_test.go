@@ -14,6 +14,9 @@ func TestEntryHistories(t *testing.T) {
 }
 
 func TestLateMembersBarterForTheirFirstPieces(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow under the race detector")
+	}
 	t.Parallel()
 	plan := DrawEntryPlan(1)
 	plan.Faults = nil
