@@ -117,13 +117,14 @@ A process had 20,000 descriptors, so 43 coordinators hold 800,000 members and no
 
 | | 800,000, backlog restored at once | 800,000, backlog doubling | 1,200,000; the 21 restart after 60 s |
 |---|---|---|---|
-| Served with candidates | 799,998 | 800,000 | S2SERVED |
-| Lost their coordinator | 262,722 | 262,372 | S2LOST |
-| Of those, registered again at the end | 92.0% after 230 s | 98.0% after 230 s | S2BACK |
-| Failover of those: p50 / p99 | 95 / 213 s | 88 / 180 s | S2FAIL |
-| Handshake; candidates: p50 / p99, ms | 34 / 3,900; 9 / 770 | 44 / 3,900; 10 / 820 | S2LAT |
+| Served with candidates | 799,998 | 800,000 | 1,200,000 |
+| Lost their coordinator | 262,722 | 262,372 | 399,433 |
+| Of those, registered again at the end | 92.0% after 230 s | 98.0% after 230 s | **41%** after 280 s |
+| Failover of those: p50 / p99 | 95 / 213 s | 88 / 180 s | 161 / 275 s |
+| Handshake; candidates: p50 / p99, ms | 34 / 3,900; 9 / 770 | 44 / 3,900; 10 / 820 | 27 / 4,000; 11 / 1,400 |
 
-Percentiles are the median over 64 generators. A coordinator with 12,500 members used 0.3 cores and 323 MB.
+Percentiles are the median over 64 generators. A coordinator with 12,500 members had 323 MB, and had used 0.3 cores on average. One with 18,750 had 458 MB.
+In the last column the survivors were full within seconds, and the restarted ones registered 700 members a second together: 33 each, as the 43 did in the second column.
 
 ## What stands in the way
 
@@ -131,7 +132,7 @@ Percentiles are the median over 64 generators. A coordinator with 12,500 members
   sent 81% of it. An origin's limiter spent 1.07 of its 1.25 MB/s, since it reserves room to resend 1.5 MB that wait for acknowledgements behind the members' own probes, and a coordinator's 0.23 of 0.28.
   The queue serves fast members first, so the slowest wait longest. In `festival` the median member waits 15 minutes. [Entry swaps](entry-swaps.md) avoid that cost, but apply to neither job: their first
   pieces fit in one copy, or are under 64 KiB. No large real run has used them.
-- **Failover is bound by the budget.** The 43 survivors may borrow 54% of it, since each has a fixed 64th of 80%, and they registered 1,400 members a second. Members that fail a whole round then wait up to 3 minutes, while the queues are already empty.
+- **Failover is bound by the budget.** The 43 survivors may borrow 54% of it, since each has a fixed 64th of 80%, and they registered 1,400 members a second. At that rate 400,000 take 5 minutes, and twice that on the 21 alone. Members that fail a whole round then wait up to 3 minutes, while the queues are already empty.
 - **A lost origin takes its share with it.** The origins' rate fell from 4.05 to 3.25 MB/s with members waiting.
 - **The probe on a very slow link.** At an MTU of 17,000 its first window exceeds the router's queue. A third of the first registrations ended after 8 to 13 s and were repeated. Those count as failovers in the table.
 - **Matched rescue keeps some members.** With 4,480 members and a close deadline, 3.6% took over 10 of 190 pieces from the origin, some over 100, and together most of its egress. Their upload to it leaves their swaps too little to look served.
