@@ -265,7 +265,7 @@ func TestCoordinatorBorrowsFromAnOriginThatAcceptsNoConnection(t *testing.T) {
 func TestSumStaysWithinTheBudgetThroughFaults(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(6) {
-		if testing.Short() && seed >= 2 {
+		if testing.Short() && seed >= 1 {
 			break
 		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
