@@ -20,7 +20,7 @@ It needs no new transfer, storage or wire format: one catalog field names the fu
 | **The edition names the root that it stands for, and is suspended while the pack has another** | Chosen. It fails safe: a correction that leaves the originals alone moves the root in the same change, and anything else suspends |
 
 A suspended edition was first closed on the member. Two of 140 simulated histories then wrote off a piece, because a partner still waited for its repayment, and enough write-offs
-exhaust a pair. It now stays open and paused, without its keys. One whose table has not arrived is still closed.
+exhaust a pair. It now stays open and paused, without its keys. One whose table has not arrived is still closed, and its open swaps are written off; the member logs that, and the histories excuse nothing else.
 
 ## Who takes it
 
@@ -63,3 +63,9 @@ In `regional-800` only eight members take one of 7.5 GB. All of them end with it
 One trap showed only at `--scale 8`. The edition of `households` cost 1.52 copies of the full pack, 1.06 of them in [matched rescue](matched-rescue.md).
 A member that once lagged uploaded to the origin with its whole uplink, so its swaps with four to six partners stayed under 10%, and it went on lagging.
 Without matched rescue the shares were the same (96.3%). An edition now uses it only for a member without partners, and costs 0.37. Full packs still have the mechanism.
+
+## Real processes
+
+In `edition-60` a day takes 150 s, and many members finish the edition in their last half minute online. It gives 91.7%, as simulated, but gave only 78% and 82% in two runs
+whose members waited 32 s for a core instead of 12 s. The rule takes the uplink for the rate, so its margin of 1.25 does not cover a computer that is slower than its link.
+The earlier rule, which did not wait, gave 91.7% on one overloaded core.

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 
 // A member that holds 1/tradedShareDivisor of a pack has used its uplink, even if it now lacks partners.
 const tradedShareDivisor = 128
+
+// ErrSuspendedWithoutTable is logged for a chosen edition that the member cannot keep open. Its open swaps are written off.
+var ErrSuspendedWithoutTable = errors.New("the edition was suspended before its file table arrived")
 
 // editionPlan is the part of a full pack's state that concerns its smaller edition. Only planEditions changes it.
 type editionPlan struct {
@@ -54,6 +58,8 @@ func (p *Peer) listPacksLocked(current *catalog.Catalog, stored map[string]bool)
 			}
 			if isChosen && (hasTable || !current.IsSuspended(pack)) {
 				packs = append(packs, pack)
+			} else if isChosen {
+				p.config.Logger.Debug("the smaller edition is closed", "pack", pack.Name, "error", ErrSuspendedWithoutTable)
 			}
 		}
 		packs = append(packs, full)

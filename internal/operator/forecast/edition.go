@@ -17,7 +17,9 @@ const (
 	// Without an edition, the forecast suggests one of 1/suggestedEditionDivisor of the pack.
 	suggestedEditionDivisor = 4
 	// editionStepCount is the number of decisions of a member that is always online.
-	editionStepCount = 256
+	editionStepCount = 128
+	// maxStepsPerDecision bounds the work for a deadline that is months away.
+	maxStepsPerDecision = 32
 )
 
 // Edition is the expected outcome with a smaller edition. No other figure of a Forecast includes it.
@@ -34,6 +36,8 @@ type Edition struct {
 type editionTrader struct {
 	fullBytes, editionBytes float64
 	hasBegun                bool
+	// needsEdition is valid while hasDecided.
+	hasDecided, needsEdition bool
 }
 
 // evaluateEdition applies the product's rule and its model of hours to the estimates. A member that never begins the
@@ -44,9 +48,12 @@ func (m *model) evaluateEdition(baseline report.Figure) *Edition {
 	for index := range traders {
 		traders[index] = editionTrader{fullBytes: m.computeSwappedBytes(), editionBytes: float64(size)}
 	}
-	step := m.Deadline / editionStepCount
+	decisionInterval := m.Deadline / editionStepCount
+	stepsPerDecision := min(decisionInterval/census.Day.SlotLength()+1, maxStepsPerDecision) // The census takes a longer gap between records for an absence.
+	step := decisionInterval / stepsPerDecision
 	for now := time.Duration(0); step > 0 && now+step <= m.Deadline; now += step {
 		for index := range traders {
+			traders[index].hasDecided = traders[index].hasDecided && now/step%stepsPerDecision != 0
 			m.advanceTrader(&m.estimates[index], &traders[index], &census, size, now, step)
 		}
 	}
@@ -76,12 +83,15 @@ func (m *model) advanceTrader(e *estimate, t *editionTrader, census *presence.Ce
 	}
 	instant, deadline := time.Unix(0, 0).Add(now), time.Unix(0, 0).Add(m.Deadline)
 	census.RecordOnline(instant, e.ID(), time.Duration(min(t.fullBytes/e.swapRate, m.Deadline.Seconds()*2)*float64(time.Second)))
-	hours := census.DescribeMember(instant, e.ID())
-	prospect := edition.Prospect{
-		Rate: e.swapRate, FullBytes: int64(t.fullBytes), EditionBytes: int64(t.editionBytes),
-		Outlook: hours.Predict(instant, deadline), HasBegun: t.hasBegun, HasUnevenSwaps: m.UnevenSwapsPercent > 0,
+	if t.editionBytes > 0 && !t.hasDecided {
+		hours := census.DescribeMember(instant, e.ID())
+		prospect := edition.Prospect{
+			Rate: e.swapRate, FullBytes: int64(t.fullBytes), EditionBytes: int64(t.editionBytes),
+			Outlook: hours.Predict(instant, deadline), HasBegun: t.hasBegun, HasUnevenSwaps: m.UnevenSwapsPercent > 0,
+		}
+		t.hasDecided, t.needsEdition = true, prospect.NeedsEdition()
 	}
-	if t.editionBytes > 0 && prospect.NeedsEdition() {
+	if t.editionBytes > 0 && t.needsEdition {
 		editionSeconds := min(seconds, t.editionBytes/e.swapRate)
 		t.editionBytes, t.hasBegun, seconds = max(t.editionBytes-seconds*e.swapRate, 0), true, seconds-editionSeconds
 	}
