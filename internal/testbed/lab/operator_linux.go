@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"pollen/internal/operator"
+	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/testbed/scenario"
 )
@@ -35,6 +36,7 @@ func (m *machine) createOperatorDirectory(ctx context.Context) error {
 		Order:              s.Pack.ListOrder(),
 		UnevenSwapsPercent: s.UnevenSwapsPercent, MatchedRescuePercent: &s.Origin.MatchedRescuePercent,
 		Random: s.NewSource("keys"), EntryIDs: rand.New(s.NewSource("entries")).Uint64,
+		VolatileFileSystem: disktest.New(), // Runs with one seed would delete each other's markers.
 	})
 	if err != nil {
 		return err
