@@ -25,6 +25,8 @@ type DeltaConsumer interface {
 type acceptedOffer struct {
 	proof []byte
 	local delta.LocalBlocks
+	// grantCount grants are due. An origin can grant a piece again before the first transfer has ended.
+	grantCount int
 }
 
 func (s *session) answerOffer(offer *wire.DeltaOffer) error {
@@ -33,7 +35,8 @@ func (s *session) answerOffer(offer *wire.DeltaOffer) error {
 		return fmt.Errorf("%w: unexpected delta offer of piece %d, after %d without a grant", wire.ErrMalformed, offer.Transfer, len(s.offers))
 	}
 	piece := wire.PieceID(offer.Transfer).PackIndex()
-	accepted := acceptedOffer{proof: slices.Clone(offer.Proof)}
+	accepted := s.offers[piece]
+	accepted.proof, accepted.grantCount = slices.Clone(offer.Proof), accepted.grantCount+1
 	// Without a reply the origin sends the whole piece later, unless the import has ended this session by then.
 	if consumer.AwaitsDeltaBase(piece) {
 		s.offers[piece] = accepted
@@ -42,6 +45,16 @@ func (s *session) answerOffer(offer *wire.DeltaOffer) error {
 	accepted.local = consumer.FindLocalBlocks(piece, offer)
 	s.offers[piece] = accepted
 	return s.conn.Send(&wire.DeltaReply{Transfer: offer.Transfer, Local: accepted.local.Set})
+}
+
+// takeOfferedProof returns the proof that a grant of piece has omitted, and forgets the offer after its last grant.
+func (s *session) takeOfferedProof(piece int) []byte {
+	offer := s.offers[piece]
+	offer.grantCount--
+	if s.offers[piece] = offer; offer.grantCount <= 0 {
+		delete(s.offers, piece)
+	}
+	return slices.Clone(offer.proof)
 }
 
 // countLocalPieces returns the number of pieces, from a delta transfer's on, that the first copy may leave out

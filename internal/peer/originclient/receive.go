@@ -87,7 +87,6 @@ func (s *session) receiveGrant(ctx context.Context) (*wire.PackGrant, error) {
 func (s *session) receiveBlocks(grant *wire.PackGrant, piece *grantedPiece) error {
 	offer := s.offers[grant.Piece]
 	piece.isDelta = offer.local.Set != 0
-	delete(s.offers, grant.Piece)
 	piece.grant, piece.proof, piece.data = grant, piece.proof[:0], piece.data[:0]
 	for blockIndex := 0; blockIndex*wire.BlockSize < s.header.PieceLength(grant.Piece); blockIndex++ {
 		message, err := s.conn.Receive()
@@ -105,7 +104,7 @@ func (s *session) receiveBlocks(grant *wire.PackGrant, piece *grantedPiece) erro
 		}
 	}
 	if len(piece.proof) == 0 {
-		piece.proof = offer.proof
+		piece.proof = s.takeOfferedProof(grant.Piece)
 	}
 	return nil
 }
