@@ -70,6 +70,15 @@ and the median member 6%. That is harder than the simulation. [results.md](../do
 
 libtorrent's sequential mode takes the pieces of its top priority in any order, so a film with that priority started after 345 s. The comparison deselects all else instead.
 
+libtorrent's origin was limited to about Pollen's copies over the whole job, so it was still seeding when the players began. A run with Pollen's budget would be the kinder comparison, and was not made.
+
+One run gave 2.35 origin copies and another 2.03. Both had a delay line that was 65 ms late at p99, against 4 to 8 ms otherwise, and the first gave 1.09 when it was repeated on a quieter machine.
+
+## Histories
+
+`TestReaderHistories` passed 200 seeds, and finds both a reader that ignores the version and one that lists embargoed files. In one of 17 repetitions of seed 6, a member ended its origin session for a piece without a proof.
+The client forgot a delta offer at the piece's first grant, so a second grant of the piece in flight fails in just that way. It now counts the offers. The run was not replayed, so that cause is inferred from the code.
+
 ## What stands in the way
 
 - **The start** is three waits in a row: the first piece (2.5 to 7.5 s, to find its holder and drain that pair's queue), the index (4 to 8 s) and the buffer. The 16 pieces and about 15 earlier swaps of the same pairs are 12 s of the uplink.
