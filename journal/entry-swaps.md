@@ -66,6 +66,7 @@ Wrong guesses:
 
 Review and the audit found three faults: a member went on requesting fragments of a piece that a resumed swap had brought; a silent newcomer counted as a productive
 partner and could reserve a piece for ever; and assist held back a whole piece for each member that had not yet arrived.
+Of 200 seeded entry histories, and 33 with NAT or members' actions, none had a violation. The latter showed that a pack of under 32 pieces made newcomers wait for a barter that no partner accepts.
 
 ## Real processes
 
@@ -76,7 +77,8 @@ One run each, on five cores of a busy machine. `absent_members=0` gives whole fi
 | Wait for the first piece: median, longest | 239 s, 468 s | 102 s for the 237 that bartered, 158 s |
 | A barter; the simulator's model | | 26.7 s; 26 s |
 
-That run of entry swaps was stopped after admission. An earlier build, without the schedule, took 226 s for the last member, completed all 300 and had no violation.
+That run of entry swaps was stopped after admission. An earlier build, without the schedule, took 226 s for the last member, completed all 300 within the 600 s and had no violation.
+With whole pieces 166 completed, on a busier machine.
 
 | `entry-100`: a fifth misbehave | Whole pieces | Entry swaps |
 |---|---|---|

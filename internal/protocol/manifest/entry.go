@@ -9,6 +9,8 @@ import (
 const (
 	// minEntryPieceSize is well above an origin's egress for all the seeds of one member.
 	minEntryPieceSize = 64 << 10
+	// With fewer than minEntryPieceCount pieces, every partner is too close to completion to barter.
+	minEntryPieceCount = 64
 	// minEntrySaving is the egress time from which entry swaps, which take minutes to reach a large audience, are worth it.
 	minEntrySaving = 5 * time.Minute
 )
@@ -16,7 +18,8 @@ const (
 // UsesEntrySwaps reports whether memberCount members barter for their first pieces, because an origin
 // with budgetRate bytes per second would take too long for those beyond one copy (journal/entry-swaps.md).
 func (h Header) UsesEntrySwaps(memberCount int, budgetRate float64) bool {
-	return h.PieceSize >= minEntryPieceSize && exceedsEntrySaving(int64(memberCount-h.PieceCount())*int64(h.PieceSize), budgetRate)
+	canBarter := h.PieceSize >= minEntryPieceSize && h.PieceCount() >= minEntryPieceCount
+	return canBarter && exceedsEntrySaving(int64(memberCount-h.PieceCount())*int64(h.PieceSize), budgetRate)
 }
 
 // CountFragments returns the number of fragments of a piece, or zero if it is too short to be bartered.

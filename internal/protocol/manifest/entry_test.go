@@ -20,3 +20,11 @@ func TestOnlyALongAdmissionKeepsLargePiecesAndBarters(t *testing.T) {
 		}
 	}
 }
+
+func TestPackOfFewPiecesIsNotBartered(t *testing.T) {
+	for pieceCount, expected := range map[int64]bool{20: false, 200: true} {
+		if actual := (Header{TotalSize: pieceCount << 20, PieceSize: 1 << 20}).UsesEntrySwaps(1_200_000, 20e6); actual != expected {
+			t.Errorf("%d pieces: actual %v, expected %v", pieceCount, actual, expected)
+		}
+	}
+}
