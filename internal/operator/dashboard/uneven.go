@@ -38,7 +38,7 @@ func (c *gainCache) estimateGain(e *estimator, futures []forecast.PendingMember)
 	}
 	progress := forecast.Progress{
 		Header: manifest.Header{TotalSize: job.PackBytes, PieceSize: job.PieceSize, Published: job.Published, Deadline: job.Deadline},
-		Now:    e.now, Day: e.day, UnevenSwapsPercent: int(job.Catalog.DonorPercent), Pending: futures, Weight: e.weight,
+		Now:    e.now, Day: e.day, MemberCount: e.memberCount, UnevenSwapsPercent: int(job.Catalog.DonorPercent), Pending: futures, Weight: e.weight,
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

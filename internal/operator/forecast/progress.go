@@ -26,6 +26,7 @@ type Progress struct {
 	Header             manifest.Header
 	Now                time.Time
 	Day                presence.Day
+	MemberCount        int
 	UnevenSwapsPercent int
 	// Pending is a sample of the incomplete members, each of which stands for Weight.
 	Pending []PendingMember
@@ -49,7 +50,7 @@ func (p *Progress) EstimateUnevenGain() (memberCount float64) {
 	now, stride := p.Now.Sub(published), (len(p.Pending)+progressSampleSize-1)/progressSampleSize
 	first, capBytes := max(now-p.Day.Length(), 0), float64(uneven.ComputeDonationCap(&p.Header, cmp.Or(p.UnevenSwapsPercent, SuggestedUnevenSwapsPercent)))
 	run := unevenRun{
-		header: p.Header, weight: p.Weight * float64(stride), punchSuccess: assumedPunchSuccess,
+		header: p.Header, memberCount: p.MemberCount, weight: p.Weight * float64(stride), punchSuccess: assumedPunchSuccess,
 		census: presence.Census{Day: p.Day}, random: rand.New(rand.NewPCG(0, 0)),
 	}
 	lateCount := 0

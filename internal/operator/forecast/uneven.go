@@ -54,6 +54,7 @@ type unevenRun struct {
 	// traders is by Index, and each stands for weight members.
 	traders      []*trader
 	weight       float64
+	memberCount  int
 	punchSuccess float64
 	census       presence.Census
 	random       *rand.Rand
@@ -65,7 +66,7 @@ func (m *model) runUnevenSwaps() (egressBytes float64) {
 	published := time.Unix(0, 0)
 	run := unevenRun{
 		header:  manifest.Header{TotalSize: m.PackSize, PieceSize: m.PieceSize, Published: published, Deadline: published.Add(m.Deadline)},
-		traders: make([]*trader, len(m.estimates)), weight: m.weight, punchSuccess: m.plan.Scenario.NAT.PunchSuccess,
+		traders: make([]*trader, len(m.estimates)), weight: m.weight, memberCount: m.MemberCount, punchSuccess: m.plan.Scenario.NAT.PunchSuccess,
 		census: presence.Census{Day: presence.Day(m.plan.Scenario.Day)}, random: rand.New(m.plan.Scenario.NewSource("uneven swaps")),
 	}
 	for index := range m.estimates {
@@ -84,7 +85,7 @@ func (r *unevenRun) runRounds(first, start time.Duration) {
 	// With pieces as many times larger as the members are fewer, the donors together have as much to give.
 	r.header.PieceSize = int(math.Ceil(r.weight * float64(r.header.PieceSize)))
 	scheduler, content, window := uneven.NewScheduler(r.random), wire.ContentID(r.header.ContentID()), r.header.Deadline.Sub(r.header.Published)
-	interval, pairLimit := uneven.ComputeInterval(&r.header), int(float64(uneven.ComputePairLimit(len(r.traders)))/r.weight)
+	interval, pairLimit := uneven.ComputeInterval(&r.header), int(float64(uneven.ComputePairLimit(r.memberCount))/r.weight/r.weight)
 	roundsPerUpdate := int(max(min(r.census.Day.SlotLength(), window/presence.SlotCount)/interval, 1))
 	for round, now := 0, first+interval; round < maxUnevenRoundCount && now < window; round, now = round+1, now+interval {
 		if round%roundsPerUpdate == 0 {
@@ -102,7 +103,9 @@ func (r *unevenRun) runRounds(first, start time.Duration) {
 				scheduler.SetTerms(t.ID(), t.route, terms)
 			}
 		}
-		scheduler.PlanRound(r.header.Published.Add(now), &r.header, pairLimit, r.runSwap)
+		if now >= start { // As at a coordinator, earlier rounds add nothing to the allowance of pairs.
+			scheduler.PlanRound(r.header.Published.Add(now), &r.header, pairLimit, r.runSwap)
+		}
 	}
 }
 
