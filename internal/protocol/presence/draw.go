@@ -9,7 +9,7 @@ import (
 )
 
 // maxAudienceError is the mean difference in the offline share of a slot up to which an Audience fits, beyond that of sampling.
-const maxAudienceError = 0.05
+const maxAudienceError = 0.1
 
 // Audience holds the habits that an operator expects of the members. The zero value expects none.
 type Audience struct {
