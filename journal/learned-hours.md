@@ -99,9 +99,11 @@ Error of the estimate in points after a quarter, half and three quarters of the 
 | **The assumed households while the observed hours agree** | -0.7, -1.7, +0.1 | -2.1, +5.7, +0.6 | -0.8, +0.9, +2.0 |
 | **The same, with the audience in `audience.toml`** | -0.8, -1.4, 0.0 | -1.7, -0.4, -0.7 | -1.4, +0.1, +0.4 |
 | With uneven swaps and no `audience.toml`, `--scale 16` | -0.8, -1.6, +0.3 | -6.8, +4.6, +0.5 | -4.5, -1.5, +1.8 |
+| With uneven swaps and `audience.toml`, `--scale 32` | -1.5, -1.3, +1.0 | +0.8, +7.5, -1.0 | -1.6, -0.9, +3.0 |
+| **The same, with a tolerance of 10 points instead of 5** | -1.6, -1.0, -0.6 | +0.1, +1.1, -1.1 | -2.0, -0.7, +2.9 |
 
 Two things cannot be learned in time. Everybody is online in the first hours, which then do not repeat. And nothing shows when the others will join: a fifth of `part-time` has not by half time.
-So the operator declares the audience, and the dashboard drops the declaration when the observed hours contradict it.
+So the operator declares the audience, and the dashboard drops the declaration when the observed hours contradict it. The first tolerance was within the error of two samples of 128, and dropped a true one.
 
 Enabling uneven swaps after a quarter, with pieces of 256 KiB, gained 2.3 points on `households` and 3.6 on `time-zones` (`--scale 16`). The dashboard had stated 3.0 and 6.5. On `time-zones` the coordinators' allowance of pairs
 binds, which accrues only while the setting is on. The dashboard now applies that rule, but the comparison has not been repeated: its test does not scale the allowance.
