@@ -31,7 +31,7 @@ func TestPageListsAQueuedPackExceptForItsEmbargo(t *testing.T) {
 	s, browser := joinSlowSwarm(t, "20m")
 	s.publishSlowPack("Day 2", "30h")
 	source := t.TempDir()
-	writeRandomFile(t, source, "Premiere.mp4", 1e5)
+	writeRandomFile(t, source, "Day 2 Premiere.mp4", 1e5) // The second search matches this name.
 	s.publishNamedPack("Day 3", source, "--deadline", "31h", "--embargo", "*")
 	browser.CheckAcrossReload(func() {
 		browser.WaitForText("#packs", "queued")
