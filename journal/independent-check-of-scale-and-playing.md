@@ -14,7 +14,7 @@ Seven readers request random ranges, also from outdated addresses.
 
 ## Runs
 
-Every run is listed.
+Every run is listed. All 22 unrevoked members completed in each run of `exercise_together.py`.
 
 | Run | Commit | Seed | State written by | Result |
 |---|---|---|---|---|
@@ -22,7 +22,8 @@ Every run is listed.
 | | 8d2a57c6 | 10112 | fd83e249 | **Failed** by 1, 2 and 4 |
 | | 8d2a57c6 | 10113 | bf0ac614 | **Failed** by 2 and 4 |
 | | e31e5d7b | 10114 | | Passed, in a version that did not search spools |
-FINAL_ROWS
+| | 82fe8ae0 | 10115 | bf0ac614 | **Failed** by 6 |
+| | 82fe8ae0 | 10116 | | Passed |
 | `check-together.toml`, 48 members | 8d2a57c6, e31e5d7b | 10121, 10122 | | No violation. 92.5% and 95% of the feasible members complete; 94% and 98% of all hold the pack or its edition |
 | `exercise.py`, with a live stream | 8d2a57c6 | 10101, 10102 | bf0ac614, fd83e249 | Passed; 23 of 23 complete in each |
 
@@ -30,12 +31,12 @@ FINAL_ROWS
 
 | Promise | Evidence |
 |---|---|
-| Every served byte is right, and an address serves one version | RESPONSE_COUNT responses, none wrong |
-| A film under embargo and its edition have no address, and nothing readable on a disk | None in SEARCH_COUNT searches |
+| Every served byte is right, and an address serves one version | 13,709 responses, none wrong |
+| A film under embargo and its edition have no address, and nothing readable on a disk | None before the release, in 21,100 searches in all |
 | A taken-down film and its edition are neither served nor left | No response and no named file after a member's confirmation. Owed pieces stay for 5 minutes (finding 2) |
-| "Complete" is true, and an edition does not set it | COMPLETE_COUNT reports matched the files by hash. The dashboard's complete members had the three films that never changed |
+| "Complete" is true, and an edition does not set it | 5,636 reports matched the files by hash. The dashboard's complete members had the three films that never changed |
 | Pair bound | At most 2, with fragments and donations |
-| All servers together keep the budget | The kernel's counter reached BUDGET_SHARE of a 10 s window, and 96.7% in the lab |
+| All servers together keep the budget | The kernel's counter reached 96.1% of a 10 s window, and 96.7% in the lab |
 | A revoked member stops within 2 minutes | Within 5 s of the command's return, 12 times. Each had a coordinator; an audience this small does not test the spread of a delta |
 
 Throwaway scripts checked these, with no fault found. The first two ran on 8d2a57c6, and the third on e31e5d7b.
@@ -58,8 +59,11 @@ None is a loss or a wrong answer of the product.
    Six such members were restarted without any server: all had them after 300 s, and none after 330 s. The script now waits that long, and exempts no file.
 3. One member ended by SIGHUP in the second in which the shell that had started the script exited. Pollen sends no such signal. Later runs used `setsid`.
 4. No barter ended in a whole piece, because the newcomers were given pieces of the first copy meanwhile. They now join later, and the script requires swapped fragments.
-   Few barters finish even so, so `entry-100.toml` remains the test of that path.
+   The last two runs swapped 6,231 fragments and assembled 52 pieces.
 5. In both lab runs a tenth of the members waited over 78 s online for a first piece, and the last up to 179 s. The cores were saturated and members crashed, so the cause is not established.
+6. After the key's release, two members had readable bytes of the cancelled film in a partial file, until the pack was published without it. bf0ac614 had laid that pack out, so the film's last
+   piece also starts the released premiere. One member's trace was read: it held no other piece of the film. That is the [limit](../docs/manual/limits.md) for earlier layouts, and no run with today's layout showed it.
+   The script has no exemption for it, so a run from bf0ac614 can fail.
 
 ## Replaced tests
 
