@@ -8,7 +8,7 @@ import (
 	"pollen/internal/testbed/simnet"
 )
 
-const editionSeedCount, shortEditionSeedCount = 5, 2
+const editionSeedCount, shortEditionSeedCount = 5, 1
 
 // editionTakedownSeed draws a takedown of a film whose small file a member holds.
 const editionTakedownSeed = 14
