@@ -102,6 +102,8 @@ Every per-member cost at the servers is multiplied by the scale; handshakes at t
 | 64, 8 | 18,750; 2 MiB | 1.116 / 1.23 / 1.89 | 22.5 min |
 
 Each is one seed. Completion was 97.0% in all. Every refinement lowered p90, so a scaled figure is probably an upper bound; the last one by 0.06, through the origin's 64 sessions instead of 16.
+Admission alone stays at 22 to 22.5 min at 32 and 4 (two seeds), and at 16 and 2 (75,000 members). Whole runs at 32 and 4 exist only for the build before the last two changes, and took 36 to 41 CPU minutes each:
+`festival` had 1.139 / 1.30 / 1.95 and needed 29.5 min, `households` completed 86.4%, and `households-uneven` 93.5%.
 With uneven swaps a finer piece scale also leaves a recipient fewer donors' pieces: `households-uneven` completes 91.1% at 256 and 8, and 93.5% at 64 and 16.
 
 Most phases of a step were shorter than the wake-up of a thread, so 32 cores did the work of 2.6. Workers now spin between phases. The first 8 hours of
