@@ -69,6 +69,20 @@ The lower target applies only where members ÷ budget is large, because it cost 
 
 The question for a larger machine: do 600,000 modelled viewers, which need 40 GB and nine CPU hours, play 99.9% on time, and does the product's code stay stable when its test pays for the programme's distinct seeds?
 
+The first run was stopped at 90 s of the pre-roll, with 291,000 admitted, because it would have taken 80 minutes on 32 cores. A fifth of it, 120,000 viewers on 4 MB/s, was admitted at the same pace, all after
+160 s, and played 100.000% of 40 s on time. The model charges control traffic but delays none, so it cannot show the collapse.
+
+The product's code, with 1,200 viewers, one run each. A member with partners now also waits before it seeks a stand-in at an origin. The programme's distinct seeds take 14 kB/s, of which the test adds only 7 to its budget:
+
+| Added to the budget | Extra seeds while control messages are queued | Viewers with partners, 80 s into the programme | Outcome |
+|---|---|---|---|
+| 7 kB/s | Sent, as on main | 1,061 | 664 after 120 s |
+| 7 kB/s | Suspended | 1,157 | Stopped at 90 s |
+| 16 kB/s | Sent | 1,198 | Stopped at 80 s |
+| 16 kB/s | Suspended | 1,199 | Ran to its end: 99.5% on time |
+
+Suspending the extra seeds is the next thing to try. It is not on main, because its cost to the depth of a large swarm was not measured.
+
 ## Connecting ahead
 
 A handshake with an origin and a registration cost another 6 kB, which three minutes do not cover. Joining every running member by itself would double the audience, use
