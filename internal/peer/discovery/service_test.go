@@ -63,13 +63,11 @@ func TestSilentCoordinatorIsBypassedAndThenDropped(t *testing.T) {
 	partner := startMembers(t, cluster, 1)[0]
 	silent := coordinatortest.Listen(t, identitytest.NewServer(t, cluster.Authority, identity.RoleCoordinator), "127.0.0.1:0")
 	member := newMember(t, identitytest.NewMember(t, cluster.Authority, 2, silent.Address().String()), "").startServices()
-	conn, err := silent.Accept(t.Context())
-	if err == nil {
-		err = conn.Send(&wire.RegisterResponse{ObservedAddress: conn.RemoteAddress()})
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	go func() { // On a busy machine a registration can time out, and the member then dials again.
+		for conn, err := silent.Accept(t.Context()); err == nil; conn, err = silent.Accept(t.Context()) {
+			_ = conn.Send(&wire.RegisterResponse{ObservedAddress: conn.RemoteAddress()}) // The wait below reports a failure.
+		}
+	}()
 	coordinatortest.WaitUntil(t, "the member is registered", member.IsRegistered)
 	session := member.getSession()
 	_, contact := partner.describeSelf()
