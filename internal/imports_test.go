@@ -12,7 +12,7 @@ import (
 
 var (
 	memberDirectories    = []string{"peer", "live/viewer", "live/policy", "transport", "protocol", "platform"}
-	forbiddenDirectories = []string{"origin", "coordinator", "operator", "testbed"}
+	forbiddenDirectories = []string{"origin", "coordinator", "operator", "server", "testbed"}
 )
 
 // A rule that a member shares with a server belongs in protocol.

@@ -40,5 +40,5 @@ Real processes on a busy machine, one run each. All have 40 members, 40 MB and a
 
 ## Review
 
-A model that wrote none of this found the four replaced tests as strict as their predecessors. It also found [one fault](bug-firewall-that-accepts-hides-port-443.md).
+A model that wrote none of this found the four replaced tests as strict as their predecessors. It also found [one fault](bugs/firewall-that-accepts-hides-port-443.md).
 Viewers behind both kinds of proxy played every chunk and got an embargo's key, with crashes and an outage of the coordinator.

@@ -11,4 +11,4 @@ Real processes, one run each with seeds 9401, 9303 and 9501:
 
 Of those 483, 464 arrived during the import, and 4 came from the origin. The behaviour stays, because partners get a piece for each one that they send. The check stays too, and needs a disk that is not saturated.
 
-The same runs showed that "named file is whole" rejected the edited name of [a kept import](bug-withdrawal-deletes-own-copy.md). It now requires that file to have published contents of its former path.
+The same runs showed that "named file is whole" rejected the edited name of [a kept import](bugs/withdrawal-deletes-own-copy.md). It now requires that file to have published contents of its former path.

@@ -157,4 +157,4 @@ That history also showed pairs that were exhausted only for the pack's larger pi
 ## Local evidence after all
 
 File IDs and a marker outside the disk now detect most losses without another node:
-[bug-both-ledgers-rolled-back.md](bug-both-ledgers-rolled-back.md).
+[bugs/both-ledgers-rolled-back.md](bugs/both-ledgers-rolled-back.md).

@@ -7,7 +7,7 @@ An argument of the form "the program has the same input" fails if the program co
 
 | Row | The program that avoids it | Result |
 |---|---|---|
-| An unread own copy on an absent drive | The move lists the directory while it is present | [Fixed](bug-histories-after-the-redesigns.md#three-exemptions-of-the-checks-are-gone) |
+| An unread own copy on an absent drive | The move lists the directory while it is present | [Fixed](bugs/histories-after-the-redesigns.md#three-exemptions-of-the-checks-are-gone) |
 | An identical copy at the path of a download that is gone | An exit records the absence | Fixed for every orderly exit. A replacement between two scans, or after a crash, remains |
 | The downloads of a replaced invitation count as own copies after a loss of the state | The written list has survived, and only the link between the two numbers is missing. The servers have it | Fixed: a coordinator states the predecessors at each registration. An invitation with that number would have needed a new format. `TestDownloadOfAReplacedInvitationIsDeletedAfterALossOfTheState` |
 | A small file shares a piece that outlasts its takedown | A tree of hashes for each file, with small files unpadded on the wire. The argument gave only the cost of [padding](file-alignment.md) | A known issue. It needs a new format of the pack and of the swap |

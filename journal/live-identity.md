@@ -49,14 +49,14 @@ sixths passes both. The other is in the ingest, which takes a playlist that jump
 - In Encoder 9100171 a viewer woke, counted five misses at once and lost power 45 ms later, before its first save, so the next process joined anew. The first outcome now waits up to 500 ms for that save.
 - In Live 9200130 a loss of power tore the record of the counts, which had grown from 56 bytes to 1 KiB. It now has two slots.
 - In Encoder 9300040 the new check was wrong. Two broadcasters were on air at once, and neither numbered one segment; viewers counted it from the gap in the media sequence, and the upper bound did not.
-  They also counted four interruptions for two restarts of the encoder, because the numbers alternated between two runs. A return to segments that already have numbers [no longer counts](bug-live-counts-after-identities.md).
+  They also counted four interruptions for two restarts of the encoder, because the numbers alternated between two runs. A return to segments that already have numbers [no longer counts](bugs/live-counts-after-identities.md).
 - In Live 9400015 a standby missed an end and continued the stream, and the primary later announced that end, which reset the counts in mid-stream. An end now counts only if nothing after it has played.
   In Live 9400053 and 9400056 a reset moved the stored next segment past a pending one, which a restart then left without an outcome.
 - With the origin refusing padding, a restarted primary that knew its encoder only from old segments would have started epochs in a loop. It now waits for a new segment.
 
 Of 680 new histories (380 with encoder faults), twelve failed. The list above has eight. Two more were the simulated player's, which took a refused
-reload for an observation. Live 9500039 once reported one segment more on time than the player saw released; a clock correction [had withdrawn it](bug-live-counts-after-identities.md).
-Live 9500027 [lost a piece of the pack](bug-removal-ignores-superseded-request.md), not of the stream.
+reload for an observation. Live 9500039 once reported one segment more on time than the player saw released; a clock correction [had withdrawn it](bugs/live-counts-after-identities.md).
+Live 9500027 [lost a piece of the pack](bugs/removal-ignores-superseded-request.md), not of the stream.
 
 ## Replaced tests
 

@@ -3,7 +3,7 @@
 ## Problem
 
 Members with too few partners missed the deadline while the origin used a tenth of its budget: 21-26% of `cgnat-200`, and 82% of those without UDP in
-`regional-800`. A free rider makes the same claims, and [an earlier attempt](bug-stranded-while-origin-idles.md) that trusted partners' reports gave it the pack.
+`regional-800`. A free rider makes the same claims, and [an earlier attempt](bugs/stranded-while-origin-idles.md) that trusted partners' reports gave it the pack.
 
 ## Evidence
 
@@ -92,7 +92,7 @@ Without any help from the origin the chosen members end about a tenth short, bec
 
 ## Independent test
 
-Two faults were found and fixed: [a missing file table](bug-rescued-member-lacks-table.md) and [a full router queue](bug-upload-to-origin-fills-queue.md). After that, five to seven
+Two faults were found and fixed: [a missing file table](bugs/rescued-member-lacks-table.md) and [a full router queue](bugs/upload-to-origin-fills-queue.md). After that, five to seven
 real members that could reach only the servers all completed with correct files: with 0.5% loss, behind one shared router, with an upload limit, after an upgrade from the
 last release, and across a correction, a restart, a pause, an address change and the loss of an origin. The replaced tests are as strict as the former ones.
 

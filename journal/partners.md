@@ -118,6 +118,6 @@ quiet machine, the 50 Mbit/s class's p90 went from 1.26, 1.22 and 1.24 to 1.23, 
 
 - Pieces of an interrupted swap are released at once and may be fetched elsewhere. If the pair meets again it still
   settles, so a crash costs about 17 duplicate pieces. Skipping them would need one side to believe the other about what
-  it had started. For the festival that is 0.01% of the pack. They were [later made the last choice](bug-stragglers-after-crashes.md).
+  it had started. For the festival that is 0.01% of the pack. They were [later made the last choice](bugs/stragglers-after-crashes.md).
 - No piece is requested from two partners at the end. The second swap could be agreed after the piece has arrived, which
   the trade rule forbids.

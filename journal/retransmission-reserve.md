@@ -3,7 +3,7 @@
 ## Problem
 
 The kernel retransmits without asking, and the limiter charged that afterwards. After most links had failed for 3 s, a server sent 102.7% of its budget
-([budget](bug-partial-outage-exceeds-budget.md)) and 101% of a small total ([total](bug-outages-exceed-total.md)). Before Linux 4.19, which lacks `tcpi_bytes_sent`,
+([budget](bugs/partial-outage-exceeds-budget.md)) and 101% of a small total ([total](bugs/outages-exceed-total.md)). Before Linux 4.19, which lacks `tcpi_bytes_sent`,
 retransmissions were not charged at all: 102-104% at 5% loss.
 
 ## Options

@@ -141,4 +141,4 @@ Simulated, mean of seeds 1-4, on top of the bold row above:
 Neither was kept. With real processes on four saturated cores, `cgnat-200` completed 74%. `nat-200` with 100 members, a third of the rates and
 the pack, and seed 2 took 1.50 copies with p90 1.96, against 1.61 and 2.21 before these changes; the cores were up to 94% busy.
 
-An attempt to complete these members from the idle budget was withdrawn: [bug-stranded-while-origin-idles.md](bug-stranded-while-origin-idles.md).
+An attempt to complete these members from the idle budget was withdrawn: [bugs/stranded-while-origin-idles.md](bugs/stranded-while-origin-idles.md).

@@ -162,7 +162,7 @@ Seeds 800000 to 809999 then had 5 failures, which are not diagnosed:
 
 | Seeds | Symptom |
 |---|---|
-| Choice 800401, 805627 | Files stay in the output at paths that the version no longer has. The first replays, also on f9c0a93: three crashes interrupt a migration, the last while it retires the older version. [Since fixed](bug-copied-directory-then-correction.md) |
+| Choice 800401, 805627 | Files stay in the output at paths that the version no longer has. The first replays, also on f9c0a93: three crashes interrupt a migration, the last while it retires the older version. [Since fixed](bugs/copied-directory-then-correction.md) |
 | Live 807505 | A viewer neither played a segment nor reported it missed |
 | FalseNeed 801739, 804599 | A liar got one uneven swap |
 
@@ -207,7 +207,7 @@ They ran with the seeded runtime, on seven successive builds. Eight failed:
 
 | History | Cause |
 |---|---|
-| Live 3002824, 3003916, 3004616, 3004679 | [A broadcaster's clock step hides misses](bug-clock-step-during-restart-hides-misses.md). Open for 3003916, which has a reboot |
-| Live 3001200 | The open exception to the pair bound, which [the audit did not recognize](bug-audit-takes-empty-wipe-for-detection.md) |
-| Embargo 3003255 | [A choice does not follow a file into another embargo](bug-removal-does-not-follow-exchange-with-embargo.md) |
-| Uneven 3001698, Storage 3004976 | The audit rejected a former group member's [late answer](bug-audit-rejects-answer-after-leaving-a-group.md) and its [reclaimed files](bug-audit-rejects-reclaimed-pack-of-a-former-group.md) |
+| Live 3002824, 3003916, 3004616, 3004679 | [A broadcaster's clock step hides misses](bugs/clock-step-during-restart-hides-misses.md). Open for 3003916, which has a reboot |
+| Live 3001200 | The open exception to the pair bound, which [the audit did not recognize](bugs/audit-takes-empty-wipe-for-detection.md) |
+| Embargo 3003255 | [A choice does not follow a file into another embargo](bugs/removal-does-not-follow-exchange-with-embargo.md) |
+| Uneven 3001698, Storage 3004976 | The audit rejected a former group member's [late answer](bugs/audit-rejects-answer-after-leaving-a-group.md) and its [reclaimed files](bugs/audit-rejects-reclaimed-pack-of-a-former-group.md) |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A first total included all earlier bytes, and nobody had a reason to guard those. A [damaged or restored file](bug-first-total-omits-lost-count.md) lost them silently,
+A first total included all earlier bytes, and nobody had a reason to guard those. A [damaged or restored file](bugs/first-total-omits-lost-count.md) lost them silently,
 and a lost disk looks like a first start. The promise "all that the servers ever send" could not be kept.
 
 ## Options
@@ -23,7 +23,7 @@ Wrong guess: that a statement needs no change to leases. Seed 18 of `TestTotalCo
 
 ## Assist
 
-A lone server that [loses its disk](bug-sole-origin-forgets-assist.md) under a total already waits for the operator, so the same statement now carries assist. Without `--assist-spent`, all of `--spent` counts, which is an upper bound.
+A lone server that [loses its disk](bugs/sole-origin-forgets-assist.md) under a total already waits for the operator, so the same statement now carries assist. Without `--assist-spent`, all of `--spent` counts, which is an upper bound.
 Without a total the case stays, as a limit. Options that were not built:
 
 - Naming an account for assist in every catalog. An origin that starts from a copy of the directory, as the runbook has it, would then assist nobody until it is confirmed.

@@ -32,7 +32,7 @@ All but the last are simulated.
 | The model of one member, with the real log and dashboard | "A loss that follows a cancelled takedown is no loss before the deadline" hid a real, earlier loss (seed 155). A period now records the member's catalog, so the rule applies only if the loss was observed after the cancellation |
 | The same | A removed file that is fetched again together with a lost one stayed excused after the repair (seed 298), unlike before |
 | Whole swarms | Two corrections within a second pushed the period of the deadline out of a list of four before a coordinator had forwarded it (seed 104): unknown without a fault. The list has eight, and drops periods that ended before the deadline |
-| Whole swarms | A member that quit with every piece but had not verified them is unknown although no fault occurred (seed 229, in 1 of 24 runs). [The fix](bug-exit-near-completion-has-no-outcome.md) records the exit |
+| Whole swarms | A member that quit with every piece but had not verified them is unknown although no fault occurred (seed 229, in 1 of 24 runs). [The fix](bugs/exit-near-completion-has-no-outcome.md) records the exit |
 | 23 real members under faults | A finish time moved by 5 s. A coordinator can date an old report's period after the completion that followed it, which looked like a loss. The periods of an old report now precede the newest one |
 
 The model gives the exact verdict in 6,000 histories without outages, in most of which the member's clock steps at every event. With the server down at half of the deadlines, 2,437 of 6,000 are
@@ -59,6 +59,6 @@ undetermined and none is wrong. The earlier design answered all of those, if the
 ## Review by a model that wrote none of it
 
 It ran about 40 scenarios of five real members: `serve` paused, killed or wiped across the deadline, two coordinators, replacements, takedowns, cancellations, and upgrades from bf0ac614.
-They showed [two](bug-receipts-within-one-second.md) [wrong](bug-first-dashboard-calls-unseen-members-late.md) verdicts, and no wrong confirmation or list of a takedown.
+They showed [two](bugs/receipts-within-one-second.md) [wrong](bugs/first-dashboard-calls-unseen-members-late.md) verdicts, and no wrong confirmation or list of a takedown.
 The replacements of the model and of the takedown script are as strict as the new contract allows, except that the model had lost its five rare seeds, which are back. The limits' arguments hold. Two are new. One is from seed 744:
 a member that finishes just after `replace` has revoked it can get no receipt, so it is unknown if its new invitation first runs after the deadline.

@@ -86,7 +86,7 @@ A trap: nine such swarms on one disk all played nothing, with their cores partly
 In the last row the announcement rule alone gives 97.7%, and the dial limit causes most of the rest. Dialling the second
 half of the partners strictly one after another gave 92.9%, so the limit is a token bucket.
 
-The misses in `live-faults` looked like a small regression, but [follow the seed](bug-live-tests-miss-a-chunk.md). The guess was that dials to
+The misses in `live-faults` looked like a small regression, but [follow the seed](bugs/live-tests-miss-a-chunk.md). The guess was that dials to
 free riders and crashed members use up the limit. But without the limit below half of the partners, four of eight runs
 still missed one to three chunks, so that variant was not kept.
 

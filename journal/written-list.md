@@ -2,7 +2,7 @@
 
 ## Problem
 
-Whether a file at a final path was a download or the member's own decided whether a correction hid it and a takedown deleted it. That was inferred from five lists (downloaded, kept, imported, leftovers, earlier output), the marker's time, and modification, change and birth times. About thirty fixed bugs in this journal are cases of that inference, starting with [the lists](bug-file-provenance.md). [Two stayed open](bug-open-in-storage.md), and they are the two sides of one guess: an own copy that was deleted, and a download that was kept.
+Whether a file at a final path was a download or the member's own decided whether a correction hid it and a takedown deleted it. That was inferred from five lists (downloaded, kept, imported, leftovers, earlier output), the marker's time, and modification, change and birth times. About thirty fixed bugs in this journal are cases of that inference, starting with [the lists](bugs/file-provenance.md). [Two stayed open](bugs/open-in-storage.md), and they are the two sides of one guess: an own copy that was deleted, and a download that was kept.
 
 The lists also had two defaults. A file was a download unless a list said otherwise, so a lost or late write deleted the member's file.
 
@@ -48,7 +48,7 @@ Some failures were the test's: a simulated member that deletes its copy before t
 
 A name that the volume refuses counts as absent and then as locked, and a file in a directory that cannot be searched counts as present and locked. A rename across the drives of a pool becomes a copy. It holds the lock on piece I/O, which was simpler than a second path for finishing files and is not measured with large films. Of the cases in `refusal_test.go`, all three kinds failed before. After the first fix seven still did, because a piece that such a file shares was not spooled.
 
-Two other costs went with little code. The importer searches every pack by digest, so [a film that moves to another pack](bug-moved-film-is-fetched-again.md) is not fetched. A correction hands over a renamed file by its digest, so [a new piece size](bug-rename-with-a-new-piece-size-refetches.md) costs 1 piece instead of 17 in the test.
+Two other costs went with little code. The importer searches every pack by digest, so [a film that moves to another pack](bugs/moved-film-is-fetched-again.md) is not fetched. A correction hands over a renamed file by its digest, so [a new piece size](bugs/rename-with-a-new-piece-size-refetches.md) costs 1 piece instead of 17 in the test.
 
 ## Tests whose contract changed
 
@@ -62,11 +62,11 @@ Two other costs went with little code. The importer searches every pack by diges
 
 ## Review of the changed checks
 
-By a model that wrote none of them. The replaced store tests follow contracts that changed on purpose, except that a [withdrawn file without a digest](bug-search-for-copies.md) now escapes its takedown.
+By a model that wrote none of them. The replaced store tests follow contracts that changed on purpose, except that a [withdrawn file without a digest](bugs/search-for-copies.md) now escapes its takedown.
 
 | Allowance in the histories | Verdict |
 |---|---|
 | A purge without a file table | It describes an intended deletion, but any takedown of the run excused it, even a later one. Now only an earlier one does |
 | Imported pieces | Importing is intended, but the contents of any other pack were excused, even of one that the member never had. Now it must have opened that version |
-| Own files on an unplugged drive | It was added for a failing run. It is right for copies that Pollen has never seen, and hides [an open bug](bug-search-for-copies.md) for the others |
+| Own files on an unplugged drive | It was added for a failing run. It is right for copies that Pollen has never seen, and hides [an open bug](bugs/search-for-copies.md) for the others |
 | 5 s before a member saves files | It avoids a failing case instead of checking it. The limit that it cites had no test, and now has `TestLimitIdenticalReplacementCountsAsTheDownload`. The instant between Pollen's own deletion and its record stays untested |

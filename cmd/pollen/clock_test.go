@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"pollen/internal/operator"
-	"pollen/internal/operator/server"
 	"pollen/internal/platform/host"
 	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/server"
 	"pollen/internal/testbed/freeport"
 	"pollen/internal/testbed/localswarm"
 )

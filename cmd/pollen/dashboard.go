@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pollen/internal/operator/config"
-	"pollen/internal/operator/dashboard"
-	"pollen/internal/operator/server"
 	"pollen/internal/platform/page"
+	"pollen/internal/server"
+	"pollen/internal/server/dashboard"
 )
 
 const (

@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"pollen/internal/operator"
-	"pollen/internal/operator/server"
 	"pollen/internal/platform/wait"
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/server"
 	"pollen/internal/testbed/freeport"
 )
 

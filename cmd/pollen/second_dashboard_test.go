@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"pollen/internal/operator"
-	"pollen/internal/operator/dashboard"
+	"pollen/internal/server/dashboard"
 	"pollen/internal/testbed/freeport"
 )
 

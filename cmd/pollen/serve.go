@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/operator/server"
+	"pollen/internal/server"
 )
 
 type serveOptions struct {

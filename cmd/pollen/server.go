@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator/config"
-	"pollen/internal/operator/server"
 	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/match"
+	"pollen/internal/server"
 )
 
 // serverOptions are the flags of a process that runs an origin, a coordinator or both.

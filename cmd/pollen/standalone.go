@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"pollen/internal/operator/server"
 	"pollen/internal/platform/page"
+	"pollen/internal/server"
 )
 
 // standaloneOptions are the flags of a process with one role. Only a coordinator can have a dashboard.

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"pollen/internal/operator"
-	"pollen/internal/operator/dashboard"
 	"pollen/internal/peer"
 	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/server/dashboard"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/localswarm"
 	"pollen/internal/testbed/namespacetest"

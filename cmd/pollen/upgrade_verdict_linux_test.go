@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"pollen/internal/operator/dashboard"
+	"pollen/internal/server/dashboard"
 )
 
 // storedVerdict is a release that testdata/verdicts/record.sh describes, served by this program.

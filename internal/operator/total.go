@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"pollen/internal/operator/config"
-	"pollen/internal/operator/egress"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/server/egress"
 )
 
 // unconfirmedAccount is the ID of no account. It is that of a total which is introduced after a recovery, because

@@ -25,7 +25,6 @@ import (
 
 	"pollen/internal/operator"
 	"pollen/internal/operator/config"
-	"pollen/internal/operator/egress"
 	"pollen/internal/origin/budget"
 	"pollen/internal/origin/liveseed"
 	"pollen/internal/origin/loan"
@@ -39,6 +38,7 @@ import (
 	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/rendezvous"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/server/egress"
 	"pollen/internal/transport"
 )
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"pollen/internal/operator/config"
-	"pollen/internal/operator/egress"
 	"pollen/internal/operator/roster"
 	"pollen/internal/origin/budget"
 	"pollen/internal/origin/superseed"
@@ -15,6 +14,7 @@ import (
 	"pollen/internal/platform/host"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/server/egress"
 )
 
 // unsyncedHost skips the sync of each assisted piece, which on a busy disk could outlast the stall timeout.

@@ -3,13 +3,13 @@ package peer
 import (
 	"testing"
 
-	"pollen/internal/operator/dashboard"
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/server/dashboard"
 )
 
 var removedModelFile = modelFile{isSkipped: true, isRemoved: true}

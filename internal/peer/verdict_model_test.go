@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/operator/dashboard"
 	"pollen/internal/peer/download"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/platform/host"
@@ -19,6 +18,7 @@ import (
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/server/dashboard"
 )
 
 const (

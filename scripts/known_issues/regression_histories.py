@@ -1,4 +1,4 @@
-"""Replays the simulated histories of journal/bug-undiagnosed-histories.md and bug-histories-after-the-redesigns.md.
+"""Replays the simulated histories of journal/bugs/undiagnosed-histories.md and journal/bugs/histories-after-the-redesigns.md.
 
 Expected: none has a violation. There is no trigger to leave out.
 """

@@ -4,7 +4,7 @@ import "time"
 
 // In a swarm of nine, all can have their eight slots full of each other, and none has a reason to
 // replace a partner. They therefore make room for a member that says that most of its dials are refused
-// (journal/bug-full-swarm-refuses-joiner.md).
+// (journal/bugs/full-swarm-refuses-joiner.md).
 const (
 	// It says so while it has had minRefusalLead more refusals than admissions. The lead is at most maxRefusalLead.
 	minRefusalLead = 3

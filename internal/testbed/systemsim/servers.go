@@ -13,10 +13,10 @@ import (
 
 	"pollen/internal/coordinator"
 	"pollen/internal/operator"
-	"pollen/internal/operator/server"
 	"pollen/internal/origin/budget"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
+	"pollen/internal/server"
 	"pollen/internal/testbed/audit"
 )
 

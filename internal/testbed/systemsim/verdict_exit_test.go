@@ -10,11 +10,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pollen/internal/operator/dashboard"
 	"pollen/internal/peer"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/server/dashboard"
 )
 
 // observedFS calls onOpen before it opens a file.

@@ -18,12 +18,12 @@ import (
 	"time"
 
 	"pollen/internal/operator"
-	"pollen/internal/operator/dashboard"
 	"pollen/internal/operator/roster"
-	"pollen/internal/operator/server"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/server"
+	"pollen/internal/server/dashboard"
 	"pollen/internal/testbed/audit"
 )
 

@@ -1,0 +1,222 @@
+package dashboard
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"pollen/internal/operator"
+	"pollen/internal/operator/config"
+	"pollen/internal/platform/host"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/protocol/completion"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/server"
+)
+
+const stateFileName = "dashboard"
+
+// Open returns the Dashboard of an operator directory. process runs a coordinator, with or without an origin.
+func Open(directory *operator.Directory, process *server.Process, machine host.Host, logger *slog.Logger) *Dashboard {
+	prices := &priceCache{directory: directory, config: directory.Config}
+	return New(Config{
+		MayHaveServed:      !directory.ClaimFirstServe(),
+		OperatorKey:        directory.Catalogs.OperatorKey(),
+		ListPacksWithFiles: directory.ListPacksWithFiles,
+		StatePath:          filepath.Join(process.CoordinatorStateDirectory(), stateFileName),
+		FormerStatePath:    filepath.Join(directory.StateDirectory(identity.RoleCoordinator), stateFileName),
+		GetJob:             func(packName *string) Job { return describeJob(directory, prices, process.Status(), packName) },
+		AdoptEgressCount:   process.AdoptEgressCount,
+		LoadPeople:         (&peopleCache{directory: directory}).loadPeople,
+		LoadAudience:       (&audienceCache{directory: directory, logger: logger}).loadMembers,
+		LoadReplacements:   directory.LoadReplacements,
+		Host:               machine,
+		Logger:             logger,
+		FindFirstPublished: func(job *Job) time.Time { return directory.FindFirstPublished(job.Version, job.Published) },
+	})
+}
+
+func describeJob(directory *operator.Directory, prices *priceCache, status server.Status, packName *string) Job {
+	current := directory.Catalog()
+	job := Job{
+		Name: current.Name, Catalog: current, BudgetRate: current.Budget, EgressLimit: current.EgressLimit, LeasedBytes: status.Egress.LeasedBytes,
+		Problem: status.Problem, HasUnevenSwaps: current.DonorPercent > 0,
+	}
+	job.PricePerGB, job.Currency = prices.loadPrice(current)
+	job.addServers(status)
+	share := catalog.FindShare(current.Origins, status.OriginAddress)
+	if status.Origin.Rate > 0 && share > 0 { // The command line may have replaced the budget.
+		job.BudgetRate = int64(float64(status.Origin.Rate) / share)
+	}
+	job.OwnBudgetRate, job.OwnEgressBytes = int64(float64(job.BudgetRate)*share), status.Egress.SentBytes
+	packs := current.ListFullPacks()
+	if len(packs) == 0 {
+		job.Problem = cmp.Or(job.Problem, operator.ErrNoPack)
+		return job
+	}
+	for _, pack := range packs {
+		job.Packs = append(job.Packs, PackSummary{pack.Name, pack.Group, pack.Key(), wire.ContentID(pack.Manifest.ContentID()), pack.Manifest.TotalSize})
+	}
+	index := choosePack(packs, packName)
+	header := &packs[index].Manifest
+	job.Pack = job.Packs[index]
+	job.Content, job.Version = wire.ContentID(header.ContentID()), header.Version
+	job.PackBytes, job.FileCount, job.PieceSize = header.TotalSize, header.FileCount, header.PieceSize
+	job.Published, job.Deadline = header.Published, header.Deadline
+	job.addFirstCopies(packs, index, status, time.Now())
+	return job
+}
+
+// addFirstCopies sets FirstCopyEnd and LacksEgress for packs[index], which shares the budget
+// and the total with the packs that are due before it.
+func (j *Job) addFirstCopies(packs []catalog.Pack, index int, status server.Status, now time.Time) {
+	firstCopy, neededBytes := completion.Download{Rate: float64(j.BudgetRate)}, 0.0
+	for position, pack := range packs {
+		if position < index && pack.Manifest.Deadline.Before(now) {
+			continue
+		}
+		missing := estimateUnsentBytes(j.Catalog, status, wire.ContentID(pack.Manifest.ContentID()))
+		firstCopy.Missing += missing
+		neededBytes += min(missing, float64(pack.Manifest.TotalSize))
+		if position == index {
+			j.FirstCopyEnd = firstCopy.EstimateFinish(now)
+			j.LacksSource = slices.Contains(status.Origin.BlockedContents, wire.ContentID(pack.Manifest.ContentID()))
+			j.LacksEgress = status.Egress.StopCause != nil || neededBytes > float64(status.Egress.RemainingBytes)
+		}
+	}
+	if !j.LacksEgress && neededBytes > float64(status.Egress.RemainingBytes) {
+		j.addWarning(`the egress total does not cover the first copy of the later packs; raise it and run "pollen apply DIR"`)
+	}
+}
+
+// estimateUnsentBytes returns how much of the first copy of content is left. It extrapolates from this
+// process's origin, or else from the first other one that has answered.
+func estimateUnsentBytes(current *catalog.Catalog, status server.Status, content wire.ContentID) float64 {
+	if share := catalog.FindShare(current.Origins, status.OriginAddress); share > 0 {
+		return float64(status.Origin.UnassignedBytes[content]) / share
+	}
+	for _, other := range status.Others {
+		if share := catalog.FindShare(current.Origins, other.Server.Address); share > 0 && other.Status != nil {
+			return float64(other.Status.UnassignedBytes[content]) / share
+		}
+	}
+	return 0
+}
+
+// choosePack returns the index of the pack called name, or else of the one with the next deadline, or else of the last.
+func choosePack(packs []catalog.Pack, name *string) int {
+	if index := slices.IndexFunc(packs, func(pack catalog.Pack) bool { return name != nil && pack.Name == *name }); index >= 0 {
+		return index
+	}
+	return sort.Search(len(packs)-1, func(index int) bool { return time.Now().Before(packs[index].Manifest.Deadline) })
+}
+
+// addServers sets Servers, EgressBytes and Warnings.
+func (j *Job) addServers(status server.Status) {
+	ownState := ServerReady
+	if status.Problem != nil {
+		ownState = ServerNotReady
+	}
+	j.Servers = []ServerSummary{
+		{identity.RoleOrigin.String(), status.OriginAddress, ownState, status.Origin.SessionCount, status.Egress.SentBytes},
+		{Role: identity.RoleCoordinator.String(), Address: status.CoordinatorAddress, State: ownState},
+	}
+	if status.OriginAddress == "" {
+		j.Servers = j.Servers[1:]
+		j.Servers[0].EgressBytes = status.Egress.SentBytes
+	}
+	j.addWarning(status.Origin.Live.Alert)
+	j.OtherAccountBytes = maps.Collect(maps.All(status.Egress.RecordedCounts))
+	for _, other := range status.Others {
+		if other.Status == nil && status.Egress.StopCause != nil { // A server that may send nothing cannot ask.
+			other.IsAsked = false
+		}
+		j.Servers = append(j.Servers, describeServer(other))
+		if j.addWarning(other.DescribeFault()); other.Status != nil {
+			j.addWarning(other.Status.LiveAlert)
+			j.OtherAccountBytes[other.Status.Account] = other.SentBytes
+		}
+	}
+	delete(j.OtherAccountBytes, status.Egress.Account) // Another server's name may lead to this one.
+	var othersBytes int64
+	for _, byteCount := range j.OtherAccountBytes {
+		othersBytes += byteCount
+	}
+	// The leases also cover servers that are gone, and the answers are more recent.
+	j.EgressBytes = status.Egress.SentBytes + max(status.Egress.OthersSentBytes, othersBytes)
+}
+
+func (j *Job) addWarning(text string) {
+	if text != "" && !slices.Contains(j.Warnings, text) {
+		j.Warnings = append(j.Warnings, text)
+	}
+}
+
+func describeServer(result catalogsync.Result) ServerSummary {
+	summary := ServerSummary{Role: result.Server.Role.String(), Address: result.Server.Address, EgressBytes: result.SentBytes}
+	switch {
+	case !result.IsAsked:
+		summary.State = ServerUnknown
+	case result.Status == nil:
+		summary.State = ServerDown
+	case result.Status.Problem != "":
+		summary.State, summary.MemberCount = ServerNotReady, result.Status.SessionCount
+	default:
+		summary.State, summary.MemberCount = ServerReady, result.Status.SessionCount
+	}
+	return summary
+}
+
+// priceCache reads the configuration again for each new catalog, whose total may follow from a new price.
+type priceCache struct {
+	directory *operator.Directory
+
+	mutex    sync.Mutex
+	sequence uint64
+	config   config.Config
+}
+
+func (c *priceCache) loadPrice(current *catalog.Catalog) (pricePerGB float64, currency string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if current.Sequence != c.sequence {
+		if loaded, err := c.directory.LoadConfig(); err == nil { // It may be being edited.
+			c.sequence, c.config = current.Sequence, loaded
+		}
+	}
+	return c.config.CostPerGB, c.config.Currency
+}
+
+// peopleCache reads the roster again only after it has changed.
+type peopleCache struct {
+	directory *operator.Directory
+
+	mutex    sync.Mutex
+	revision string
+	people   People
+}
+
+func (c *peopleCache) loadPeople() (People, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if revision := c.directory.ReadRosterRevision(); revision != c.revision {
+		roster, err := c.directory.LoadRoster()
+		if err != nil {
+			return People{}, err
+		}
+		names, err := c.directory.LoadNames()
+		if err != nil {
+			return People{}, err
+		}
+		c.revision, c.people = revision, NewPeople(roster, names)
+		c.people.AddColumns(c.directory.State().Labels)
+	}
+	return c.people, nil
+}

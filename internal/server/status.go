@@ -1,0 +1,62 @@
+package server
+
+import (
+	"cmp"
+	"errors"
+
+	"pollen/internal/origin"
+	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/server/egress"
+)
+
+// Status is a snapshot of a process.
+type Status struct {
+	// Problem is why the process cannot serve all of the current pack, or nil.
+	Problem error
+	Egress  egress.Status
+	// OriginName is that of the process's origin. OriginAddress is its address, or its name if the catalog does not list it.
+	OriginName, OriginAddress string
+	// CoordinatorAddress is that of the process's coordinator, if it has one.
+	CoordinatorAddress string
+	// Origin is zero unless an origin listens.
+	Origin origin.Status
+	// Others has the last answer of each server in another process.
+	Others []catalogsync.Result
+}
+
+// Status returns a snapshot.
+func (p *Process) Status() Status {
+	status := Status{Egress: p.account.Status(), Others: p.replica.ListResults(), CoordinatorAddress: p.getCoordinatorAddress()}
+	if p.config.Origin != nil {
+		entry := p.roles[0].entry.Load()
+		status.OriginName, status.OriginAddress = entry.Name, cmp.Or(entry.Address, entry.Name)
+	}
+	status.Problem = cmp.Or(status.Egress.StopCause, p.config.Directory.CheckCaughtUp(), p.checkShare(), p.config.Directory.CheckCurrent(), p.getMirrorError())
+	if running := p.origin.Load(); running != nil {
+		status.Origin, status.Problem = running.Status(), cmp.Or(status.Problem, running.CheckReady())
+		if err := p.getMirrorError(); err != nil && !errors.Is(err, origin.ErrCopyingSource) {
+			status.Origin.BlockedContents = append(status.Origin.BlockedContents, status.Origin.CopyingContents...)
+		}
+	}
+	return status
+}
+
+// CheckReady returns Status.Problem.
+func (p *Process) CheckReady() error { return p.Status().Problem }
+
+func (p *Process) describeServer() wire.ServerStatus {
+	status := p.Status()
+	described := wire.ServerStatus{
+		Account: status.Egress.Account, SentBytes: status.Egress.SentBytes, SessionCount: status.Origin.SessionCount, LiveAlert: status.Origin.Live.Alert,
+		AssistBytes: status.Origin.AssistBytes, Time: p.config.Host.WallTime().Unix(), ProcessID: p.id, UnassignedBytes: status.Origin.UnassignedBytes,
+		OtherAssistBytes: p.assistCounts.getByteCounts(), OtherSentBytes: status.Egress.RecordedCounts, OriginName: status.OriginName,
+		GrantedSentBytes: status.Egress.OthersSentBytes, LogHeads: p.replica.ListLogHeads(),
+	}
+	// The caller takes the answer as confirmation that a restart keeps the catalog that it has offered.
+	described.IsCatalogUnsaved = p.replica.SaveState() != nil && !p.config.Directory.HasStoredCatalog() // KeepSaved logs the error.
+	if status.Problem != nil {
+		described.Problem = status.Problem.Error()
+	}
+	return described
+}

@@ -1,5 +1,0 @@
-# The partial files of a lost state filled the disk
-
-A model that tested a member's files and wrote none of the code found it. Nothing deleted them, and the member paused.
-
-The cause, the fix and the test are those of [retained files of another pack](bug-retained-files-block-other-pack.md).

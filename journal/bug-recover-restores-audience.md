@@ -1,5 +1,0 @@
-# A second recovery gave a group's pack to everybody
-
-A model that tested recovery and wrote none of the code found it. The pack had been restricted to the jury after the first recovery.
-
-The cause and the fix are in [bug-missed-catalog-undoes-hold.md](bug-missed-catalog-undoes-hold.md). Test: `TestMissedCatalogKeepsALaterAudience`.

@@ -1,5 +1,0 @@
-# A removed coordinator kept running with a revoked key
-
-A model that tested the servers and wrote none of the code found it. Nobody dialed it, and its member stayed `complete` on a replaced version.
-
-The cause, the fix and the tests are in [bug-restored-revoked-key.md](bug-restored-revoked-key.md).

@@ -1,5 +1,0 @@
-# A server exited after a new total
-
-A model that tested recovery and wrote none of the code found it. `serve` exited after `apply --new-total`, because the restored directory lacked the record of a named pack.
-
-The cause, fix and test are those of [the resumed server](bug-serve-exits-when-total-resumes.md).
