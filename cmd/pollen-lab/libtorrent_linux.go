@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/operator/config"
+	"pollen/internal/platform/units"
 	"pollen/internal/testbed/lab"
 )
 
@@ -29,7 +29,7 @@ func newLibtorrentCommand() *cobra.Command {
 	options.addFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&options.Python, "python", "python3", "`interpreter` that can import libtorrent")
-	flags.Var((*config.Size)(&options.PieceSize), "piece-size", "piece size of the torrent, a power of two from 16KiB")
+	flags.Var((*units.Size)(&options.PieceSize), "piece-size", "piece size of the torrent, a power of two from 16KiB")
 	flags.IntVar(&options.OriginSlots, "origin-slots", 32, "number of members that the origin unchokes")
 	flags.BoolVar(&options.SuperSeeding, "super-seeding", false, "make the origin avoid sending a piece twice")
 	flags.BoolVar(&options.Encrypted, "encrypt", false, "require RC4 on every connection")

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/testbed/load"
 )
@@ -48,7 +49,7 @@ func completeLoadConfig(config *load.Config, target, path string) error {
 		return err
 	}
 	if config.Catalog = directory.Catalog(); config.Catalog.Manifest == nil {
-		return operator.ErrNoPack
+		return catalog.ErrNoPack
 	}
 	if min(config.MemberCount, config.MemberOffset) < 0 || config.MemberOffset+max(config.MemberCount, 1) > config.Catalog.MemberCount {
 		return fmt.Errorf("--offset %d and --count %d select no range of the %d invited members", config.MemberOffset, config.MemberCount, config.Catalog.MemberCount)

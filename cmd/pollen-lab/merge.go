@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/operator/config"
+	"pollen/internal/platform/textfile"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/lab"
-	"pollen/internal/testbed/scenario"
 )
 
 // maxResultSize is several times the result of the fullest machine, in bytes.
@@ -58,7 +58,7 @@ func newMergeCommand() *cobra.Command {
 func readResults(paths []string) ([]*lab.Result, error) {
 	var results []*lab.Result
 	for _, path := range paths {
-		text, err := config.ReadTextFile(path, maxResultSize)
+		text, err := textfile.ReadFile(path, maxResultSize)
 		if err != nil {
 			return nil, err
 		}

@@ -5,11 +5,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/operator/config"
 	"pollen/internal/peer"
+	"pollen/internal/platform/textfile"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/lab/misbehave"
-	"pollen/internal/testbed/scenario"
 )
 
 // newMisbehaveCommand returns what "run" starts in place of "pollen join" for a
@@ -23,7 +23,7 @@ func newMisbehaveCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			text, err := config.ReadTextFile(arguments[0], identity.MaxInvitationSize)
+			text, err := textfile.ReadFile(arguments[0], identity.MaxInvitationSize)
 			if err != nil {
 				return err
 			}

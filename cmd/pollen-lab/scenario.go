@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 )
 
 // scenarioOptions holds the flags of every command that takes a scenario file.

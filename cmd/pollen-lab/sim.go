@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/operator/config"
 	"pollen/internal/origin/superseed"
+	"pollen/internal/platform/units"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/livesim"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 	"pollen/internal/testbed/sim"
 )
 
@@ -46,7 +46,7 @@ func newSimCommand() *cobra.Command {
 		},
 	}
 	options.addFlags(command)
-	command.Flags().Var((*config.Duration)(&packOptions.Step), "step", "time resolution for the pack; 0 derives it from the deadline")
+	command.Flags().Var((*units.Duration)(&packOptions.Step), "step", "time resolution for the pack; 0 derives it from the deadline")
 	command.Flags().IntVar(&packOptions.MaxSessions, "max-sessions", superseed.DefaultMaxSessions, "pack sessions per origin")
 	command.Flags().IntVar(&packOptions.Scale, "scale", 1, "model a pack with 1/`N` of its members and pieces; a power of two")
 	command.Flags().IntVar(&packOptions.PieceScale, "piece-scale", 0, "with entry swaps, keep 1/`N` of the pieces instead; a divisor of --scale")

@@ -17,19 +17,19 @@ import (
 
 	"pollen/internal/live/broadcast"
 	"pollen/internal/live/hls"
-	"pollen/internal/operator/config"
 	"pollen/internal/platform/disk"
-	"pollen/internal/platform/trace"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/trace"
 )
 
 type broadcastOptions struct {
 	bitrates                  []string
-	budget                    config.Budget
-	segmentDuration, deadline config.Duration
-	patternDuration, preRoll  config.Duration
+	budget                    units.Budget
+	segmentDuration, deadline units.Duration
+	patternDuration, preRoll  units.Duration
 	sizeSpread                float64
 	allowSilent, isStandby    bool
 	isRehearsal               bool
@@ -40,9 +40,9 @@ type broadcastOptions struct {
 
 func newBroadcastCommand() *cobra.Command {
 	options := broadcastOptions{
-		segmentDuration: config.Duration(4 * time.Second),
-		deadline:        config.Duration(12 * time.Second),
-		preRoll:         config.Duration(4 * time.Second),
+		segmentDuration: units.Duration(4 * time.Second),
+		deadline:        units.Duration(12 * time.Second),
+		preRoll:         units.Duration(4 * time.Second),
 	}
 	command := &cobra.Command{
 		Use:   "broadcast DIR (PLAYLIST | --test-pattern DURATION)",
@@ -179,7 +179,7 @@ func computeOriginBudget(current *catalog.Catalog, budget int64) int64 {
 // parseBitrates returns bytes per second, in ascending order.
 func parseBitrates(texts []string) (rates []int64, err error) {
 	for _, text := range texts {
-		var rate config.Rate
+		var rate units.Rate
 		if err := rate.Set(text); err != nil {
 			return nil, fmt.Errorf("--bitrate: %w", err)
 		}

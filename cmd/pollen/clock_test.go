@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
 	"pollen/internal/platform/host"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/server"
 	"pollen/internal/testbed/freeport"
 	"pollen/internal/testbed/localswarm"

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"pollen/internal/operator/config"
 	"pollen/internal/platform/page"
+	"pollen/internal/platform/textfile"
 	"pollen/internal/server"
 	"pollen/internal/server/dashboard"
 )
@@ -97,7 +97,7 @@ func readPassword(path string) (string, error) {
 	if path == "" {
 		return "", nil
 	}
-	text, err := config.ReadTextFile(path, maxPasswordFileBytes)
+	text, err := textfile.ReadFile(path, maxPasswordFileBytes)
 	if err != nil {
 		return "", fmt.Errorf("read --dashboard-password-file: %w", err)
 	}

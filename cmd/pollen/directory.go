@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
 	"pollen/internal/platform/page"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 )
 

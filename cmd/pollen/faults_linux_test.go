@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"pollen/internal/operator"
-	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/localswarm"
 )

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/operator/config"
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/units"
 )
 
 func newFilesCommand() *cobra.Command {
@@ -136,7 +136,7 @@ func printFiles(output io.Writer, files []store.FileProgress) error {
 		} else if !file.IsReady {
 			progress = fmt.Sprintf("%d%%", 100*file.HeldBytes/max(file.Size, 1))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%v\t%q\n", progress, file.Preference, config.Size(file.Size), file.Path)
+		fmt.Fprintf(table, "%s\t%s\t%v\t%q\n", progress, file.Preference, units.Size(file.Size), file.Path)
 	}
 	return table.Flush()
 }

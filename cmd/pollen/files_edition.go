@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/operator/config"
 	"pollen/internal/peer"
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/edition"
 )
 
@@ -53,7 +53,7 @@ func describeEditions(editions []peer.EditionStatus) (text string) {
 		case entry.IsSuspended:
 			text += fmt.Sprintf("; %q is suspended, and its files may predate a correction", entry.Name)
 		case entry.State == peer.EditionDownloading:
-			text += fmt.Sprintf("; %q goes first, and lacks %v of %v", entry.Name, config.Size(entry.MissingBytes), config.Size(entry.TotalBytes))
+			text += fmt.Sprintf("; %q goes first, and lacks %v of %v", entry.Name, units.Size(entry.MissingBytes), units.Size(entry.TotalBytes))
 		case entry.State == peer.EditionHeld:
 			text += fmt.Sprintf("; %q has the files that are missing", entry.Name)
 		}

@@ -13,7 +13,7 @@ import (
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/page/pagetest"
-	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/localswarm"
 )
 

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"pollen/internal/peer"
-	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/demo"
 	"pollen/internal/testbed/localswarm"

@@ -10,26 +10,26 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
-	"pollen/internal/operator/config"
 	"pollen/internal/operator/forecast"
+	"pollen/internal/platform/statistics"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
-	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 // forecastOptions holds the flags. A zero value means the operator directory's.
 type forecastOptions struct {
 	audiencePath string
 	packName     string
-	packSize     config.Size
-	editionSize  config.Size
+	packSize     units.Size
+	editionSize  units.Size
 	memberCount  int
-	deadline     config.Duration
-	budget       config.Budget
+	deadline     units.Duration
+	budget       units.Budget
 	useJSON      bool
 }
 
@@ -89,7 +89,7 @@ func (o *forecastOptions) printForecasts(command *cobra.Command, directory *oper
 	for index := range packs {
 		packs[index].release.SpentEgress += sentBytes
 	}
-	results, err := o.computeForecasts(directory, packs, func(*plannedPack) report.Figure { return 1 })
+	results, err := o.computeForecasts(directory, packs, func(*plannedPack) statistics.Figure { return 1 })
 	for index, result := range results {
 		if o.useJSON {
 			err = cmp.Or(err, json.NewEncoder(command.OutOrStdout()).Encode(result))
@@ -101,7 +101,7 @@ func (o *forecastOptions) printForecasts(command *cobra.Command, directory *oper
 }
 
 // computeForecasts adds each pack to the releases of the later ones. getTarget gives the share below which a pack gets remedies.
-func (o *forecastOptions) computeForecasts(directory *operator.Directory, packs []plannedPack, getTarget func(*plannedPack) report.Figure) (results []forecast.Forecast, _ error) {
+func (o *forecastOptions) computeForecasts(directory *operator.Directory, packs []plannedPack, getTarget func(*plannedPack) statistics.Figure) (results []forecast.Forecast, _ error) {
 	for index := range packs {
 		pack := &packs[index]
 		audience, assumptions, err := forecast.LoadAudience(directory.Path, o.audiencePath, pack.release.Deadline)
@@ -213,9 +213,9 @@ func (o *forecastOptions) describeRelease(directory *operator.Directory, pack ca
 	case release.PackSize <= 0 && directory.Catalog().TotalPackSize() > 0:
 		return release, fmt.Errorf("no published pack has the name %q; give another with --pack, or give --size", pack.Name)
 	case release.PackSize <= 0:
-		return release, fmt.Errorf("%w, or give --size", operator.ErrNoPack)
+		return release, fmt.Errorf("%w, or give --size", catalog.ErrNoPack)
 	case release.EditionSize >= release.PackSize:
-		return release, fmt.Errorf("--edition-size is %v, expected less than the pack's %v", o.editionSize, config.Size(release.PackSize))
+		return release, fmt.Errorf("--edition-size is %v, expected less than the pack's %v", o.editionSize, units.Size(release.PackSize))
 	case release.MemberCount <= 0 || release.MemberCount > operator.MaxMemberCount:
 		return release, fmt.Errorf(`the member count is %d, expected 1 to %d; run "pollen invite" or give --members`,
 			release.MemberCount, operator.MaxMemberCount)
@@ -239,7 +239,7 @@ func printPublishedForecast(command *cobra.Command, directory *operator.Director
 		return err
 	}
 	packs = packs[:1+slices.IndexFunc(packs, func(pack plannedPack) bool { return pack.Name == published.Name })]
-	results, err := options.computeForecasts(directory, packs, func(pack *plannedPack) report.Figure {
+	results, err := options.computeForecasts(directory, packs, func(pack *plannedPack) statistics.Figure {
 		if pack.Name != published.Name {
 			return 0
 		}

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
 	"pollen/internal/operator/forecast"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/demo"
 )

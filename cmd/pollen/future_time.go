@@ -8,6 +8,7 @@ import (
 	"unicode"
 
 	"pollen/internal/operator/config"
+	"pollen/internal/platform/units"
 )
 
 // futureTime is a flag that takes a duration from now, or a date and time. Zero is unset.
@@ -17,7 +18,7 @@ type futureTime struct {
 }
 
 func (f *futureTime) Set(text string) error {
-	var duration config.Duration
+	var duration units.Duration
 	now := time.Now()
 	parsed, timeErr := config.ParseTime(text, time.Local)
 	if timeErr != nil {

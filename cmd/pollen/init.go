@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator"
-	"pollen/internal/operator/config"
+	"pollen/internal/platform/units"
 )
 
 func newInitCommand() *cobra.Command {
@@ -18,7 +18,7 @@ func newInitCommand() *cobra.Command {
 		Short: "Create an operator directory with keys and pollen.toml",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := new(config.Budget).Set(options.Budget); err != nil {
+			if err := new(units.Budget).Set(options.Budget); err != nil {
 				return fmt.Errorf("--budget: %w", err)
 			}
 			options.Coordinators = []string{address}

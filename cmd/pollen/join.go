@@ -10,11 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/operator/config"
 	"pollen/internal/peer"
 	"pollen/internal/peer/ui"
 	"pollen/internal/platform/buildversion"
 	"pollen/internal/platform/progress"
+	"pollen/internal/platform/textfile"
+	"pollen/internal/platform/units"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/edition"
 	"pollen/internal/protocol/identity"
@@ -32,7 +33,7 @@ const (
 
 func newJoinCommand() *cobra.Command {
 	var options peer.Config
-	var uploadLimit config.Rate
+	var uploadLimit units.Rate
 	var noPortMapping, noPort443 bool
 	var proxySetting string
 	var editionChoice edition.Choice
@@ -91,11 +92,11 @@ func readInvitation(stdin io.Reader, path string) (*identity.Invitation, error) 
 	var text []byte
 	var err error
 	if path == "-" {
-		text, err = config.ReadText(stdin, identity.MaxInvitationSize)
+		text, err = textfile.Read(stdin, identity.MaxInvitationSize)
 	} else if _, parseErr := identity.ParseInvitation(path); parseErr == nil {
 		return nil, errors.New(`INVITATION_FILE is the invitation itself; save it in a file, or give "-" and paste it`)
 	} else {
-		text, err = config.ReadTextFile(path, identity.MaxInvitationSize)
+		text, err = textfile.ReadFile(path, identity.MaxInvitationSize)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the invitation: %w", err)

@@ -11,11 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
 	"pollen/internal/platform/wait/waittest"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/freeport"

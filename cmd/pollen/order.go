@@ -5,7 +5,7 @@ import (
 	"io"
 
 	"pollen/internal/operator"
-	"pollen/internal/operator/config"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
 )
@@ -41,7 +41,7 @@ func printPackOrder(output io.Writer, directory *operator.Directory, pack catalo
 		if fileCounts[rank] == 0 {
 			fmt.Fprintf(output, "  %d. %q selects no file; check its spelling in pollen.toml\n", rank+1, pattern)
 		} else {
-			fmt.Fprintf(output, "  %d. %q: %d files, %v\n", rank+1, pattern, fileCounts[rank], config.Size(sizes[rank]))
+			fmt.Fprintf(output, "  %d. %q: %d files, %v\n", rank+1, pattern, fileCounts[rank], units.Size(sizes[rank]))
 		}
 	}
 }

@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator"
-	"pollen/internal/operator/config"
 	"pollen/internal/platform/progress"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
 )
@@ -31,7 +31,7 @@ const (
 
 func newPublishCommand() *cobra.Command {
 	var deadline, releaseTime futureTime
-	var pieceSize config.Size
+	var pieceSize units.Size
 	var target operator.PackOptions
 	var isConfirmed, isDryRun bool
 	command := &cobra.Command{
@@ -165,7 +165,7 @@ func publishPack(command *cobra.Command, directory *operator.Directory, target o
 	var hashedSize atomic.Int64
 	options.OnProgress = func(byteCount int, totalSize int64) {
 		hashed := hashedSize.Add(int64(byteCount))
-		bar.Update(float64(hashed)/float64(max(totalSize, 1)), fmt.Sprintf("hashed %v of %v", config.Size(hashed), config.Size(totalSize)))
+		bar.Update(float64(hashed)/float64(max(totalSize, 1)), fmt.Sprintf("hashed %v of %v", units.Size(hashed), units.Size(totalSize)))
 	}
 	source, err := directory.PublishPack(command.Context(), target, sourceDirectory, options)
 	bar.Close()
@@ -203,13 +203,13 @@ func printPublishedPack(output io.Writer, current *catalog.Catalog, pack catalog
 		fmt.Fprintf(output, "Pack %q is for %s: %d members.\n", pack.Name, cmp.Or(pack.Group, operator.Everybody), current.CountAudience(pack))
 	}
 	fmt.Fprintf(output, "Published version %d: %d files, %v, %d pieces of %d KiB.\n",
-		header.Version, header.FileCount, config.Size(header.TotalSize), header.PieceCount(), header.PieceSize>>10)
+		header.Version, header.FileCount, units.Size(header.TotalSize), header.PieceCount(), header.PieceSize>>10)
 	if remaining := header.Deadline.Sub(now); remaining > 0 {
 		fmt.Fprintf(output, "Deadline: %s. A member needs %v of upload to meet it.\n",
-			header.Deadline.Local().Format(deadlineLayout), config.Rate(float64(header.TotalSize)/remaining.Seconds()))
+			header.Deadline.Local().Format(deadlineLayout), units.Rate(float64(header.TotalSize)/remaining.Seconds()))
 	} else {
 		fmt.Fprintf(output, "The deadline passed at %s. Members still get this version; --deadline sets a new one.\n", header.Deadline.Local().Format(deadlineLayout))
 	}
 	copyTime := time.Duration(math.Ceil(float64(header.TotalSize)/float64(max(1, current.Budget)))) * time.Second
-	fmt.Fprintf(output, "Budget: %v/s. The origin needs %v to send one copy; nobody finishes sooner.\n", config.Size(current.Budget), copyTime)
+	fmt.Fprintf(output, "Budget: %v/s. The origin needs %v to send one copy; nobody finishes sooner.\n", units.Size(current.Budget), copyTime)
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"pollen/internal/operator/config"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -83,7 +83,7 @@ func listRisks(report *manifest.Report) (risks []string) {
 		addRisk("the pack file of version %d is missing or damaged, so the changes are unknown", previous.Version)
 	}
 	if report.LostSize > min(max(report.PreviousSize/largeLossDivisor, minLargeLossSize), maxLargeLossSize) {
-		addRisk("it withdraws or replaces %v of %v", config.Size(report.LostSize), config.Size(report.PreviousSize))
+		addRisk("it withdraws or replaces %v of %v", units.Size(report.LostSize), units.Size(report.PreviousSize))
 	}
 	if count := report.LostPathCount; count > previous.FileCount/2 && count >= min(minLargeLossCount, previous.FileCount) {
 		addRisk("it withdraws or moves %d of %d files", count, previous.FileCount)
@@ -153,8 +153,8 @@ func printPrice(command *cobra.Command, report *manifest.Report) error {
 	// The origin sends one copy of what is traded, and each member its patch and a first piece to trade with.
 	memberSize := int64(report.PatchSize) + min(report.TradedSize, int64(report.Header.PieceSize))
 	fmt.Fprintf(command.OutOrStdout(), "A complete member gets a patch of %v from the origin, and trades %v.\n"+
-		"For %d members the origin sends at least %v.\n", config.Size(report.PatchSize), config.Size(report.TradedSize),
-		report.MemberCount, config.Size(max(int64(report.MemberCount)*memberSize, report.TradedSize)))
+		"For %d members the origin sends at least %v.\n", units.Size(report.PatchSize), units.Size(report.TradedSize),
+		report.MemberCount, units.Size(max(int64(report.MemberCount)*memberSize, report.TradedSize)))
 	if report.TradedSize > 0 && len(report.Changes[manifest.Changed])+len(report.Changes[manifest.Withdrawn]) > 0 {
 		fmt.Fprintln(command.OutOrStdout(), "Both count whole pieces. Blocks that a member finds in its earlier files are not sent.")
 	}

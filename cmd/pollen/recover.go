@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
 	"pollen/internal/operator/roster"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/wire"
 )
 

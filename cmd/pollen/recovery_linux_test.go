@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"pollen/internal/peer/store"
-	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/demo"
 	"pollen/internal/testbed/localswarm"

@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
-	"pollen/internal/operator/config"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
@@ -175,5 +175,5 @@ func printEmbargoes(command *cobra.Command, directory *operator.Directory, isLis
 }
 
 func formatFile(file manifest.File) string {
-	return fmt.Sprintf("%q, %v", file.Path, config.Size(file.Size))
+	return fmt.Sprintf("%q, %v", file.Path, units.Size(file.Size))
 }

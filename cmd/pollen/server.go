@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/operator/config"
-	"pollen/internal/platform/trace"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/match"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/server"
 )
 
@@ -61,7 +61,7 @@ func (o *serverOptions) runServer(command *cobra.Command, path string, run func(
 			defer debug.SetGCPercent(debug.SetGCPercent(coordinatorGCPercent))
 		}
 	}
-	if command.Flags().Changed("budget") && settings.Origin.Budget == (config.Budget{}) {
+	if command.Flags().Changed("budget") && settings.Origin.Budget == (units.Budget{}) {
 		return errors.New("--budget is 0, expected a rate above 0; stop the server to send nothing")
 	}
 	surviveClosedOutput()

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
 	"pollen/internal/platform/disk"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"

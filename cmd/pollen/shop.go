@@ -7,11 +7,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
 	"pollen/internal/operator/shop"
 	"pollen/internal/platform/page"
 	"pollen/internal/platform/wait"
-	"pollen/internal/protocol/catalogsync"
 )
 
 const defaultShopAddress = "127.0.0.1:7443"

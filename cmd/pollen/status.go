@@ -14,11 +14,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator"
-	"pollen/internal/operator/config"
 	"pollen/internal/peer"
 	"pollen/internal/peer/store"
 	"pollen/internal/peer/ui"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/units"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -62,7 +62,7 @@ func readMemberStatus(directory string) (value any, text string, err error) {
 	}
 	for _, pack := range status.Packs {
 		text += fmt.Sprintf("\n  %s: %s, %s of %s, %d of %d files, due %s", cmp.Or(pack.Name, "default pack"), pack.State,
-			config.Size(pack.HeldBytes+pack.CarriedBytes), config.Size(pack.TotalBytes), pack.FinishedFileCount, pack.FileCount, pack.Deadline.Local().Format(deadlineLayout))
+			units.Size(pack.HeldBytes+pack.CarriedBytes), units.Size(pack.TotalBytes), pack.FinishedFileCount, pack.FileCount, pack.Deadline.Local().Format(deadlineLayout))
 	}
 	if status.Notice.Message != "" {
 		text += "\nMessage from the organizer: " + status.Notice.Message
@@ -109,7 +109,7 @@ func describeMember(status peer.Status) string {
 	}
 	if status.TotalBytes > 0 {
 		text += fmt.Sprintf(": %s of %s, %d of %d files",
-			config.Size(status.CountProgressBytes()), config.Size(status.TotalBytes), status.FinishedFileCount, status.FileCount)
+			units.Size(status.CountProgressBytes()), units.Size(status.TotalBytes), status.FinishedFileCount, status.FileCount)
 	}
 	if count := status.SkippedFileCount - status.TakenDownCount; count > 0 {
 		text += fmt.Sprintf(", %d skipped or removed", count)
@@ -122,12 +122,12 @@ func describeMember(status peer.Status) string {
 	}
 	text += describeEmbargo(status.Embargo)
 	if remaining := status.RemainingTime(); remaining > 0 {
-		text += fmt.Sprintf(", %s, %s left", config.Rate(status.DownloadRate), max(remaining, time.Duration(status.TotalRemainingSeconds*float64(time.Second))).Round(time.Second))
+		text += fmt.Sprintf(", %s, %s left", units.Rate(status.DownloadRate), max(remaining, time.Duration(status.TotalRemainingSeconds*float64(time.Second))).Round(time.Second))
 	}
 	if required := status.RequiredRate(); required > 0 && status.IsOfflineUntilDeadline() {
 		text += "; none of the online hours is before the deadline"
 	} else if status.IsLate() && required > 0 {
-		text += fmt.Sprintf("; the deadline needs %s of upload", config.Rate(required))
+		text += fmt.Sprintf("; the deadline needs %s of upload", units.Rate(required))
 	}
 	text += describeEditions(status.Editions)
 	if live := status.Live; live.IsOnAir {
@@ -184,7 +184,7 @@ func readOperatorStatus(path string) (value any, text string, err error) {
 		status.Version, status.Deadline = header.Version, header.Deadline
 		status.FileCount, status.TotalBytes = header.FileCount, header.TotalSize
 		text = fmt.Sprintf("version %d: %d files, %s, budget %s/s, deadline %s", header.Version, header.FileCount,
-			config.Size(header.TotalSize), config.Size(current.Budget), header.Deadline.Local().Format(deadlineLayout))
+			units.Size(header.TotalSize), units.Size(current.Budget), header.Deadline.Local().Format(deadlineLayout))
 	}
 	if current.Manifest == nil && len(current.Packs) > 0 {
 		text = "no default pack is published"
@@ -193,7 +193,7 @@ func readOperatorStatus(path string) (value any, text string, err error) {
 		header := pack.Manifest
 		status.Packs = append(status.Packs, operatorPackStatus{pack.Name, pack.Group, header.Version, header.FileCount, header.TotalSize, header.Deadline})
 		text += fmt.Sprintf("\npack %q for %s, version %d: %d files, %s, deadline %s", pack.Name, cmp.Or(pack.Group, operator.Everybody),
-			header.Version, header.FileCount, config.Size(header.TotalSize), header.Deadline.Local().Format(deadlineLayout))
+			header.Version, header.FileCount, units.Size(header.TotalSize), header.Deadline.Local().Format(deadlineLayout))
 		if current.IsSuspended(pack) {
 			text += "\n" + operator.DescribeSuspension(pack)
 		}

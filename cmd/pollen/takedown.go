@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator"
-	"pollen/internal/operator/config"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
 )
@@ -68,7 +68,7 @@ func addTakedown(command *cobra.Command, directory *operator.Directory, paths []
 	printList(command, "Members delete", plan.Files, formatFile)
 	printList(command, sparedTitle, plan.SharedPaths, strconv.Quote)
 	if plan.MaxKeptSize > 0 {
-		fmt.Fprintf(command.OutOrStdout(), "Up to %v of a file stay in pieces that it shares with others, until you publish the pack without it.\n", config.Size(plan.MaxKeptSize))
+		fmt.Fprintf(command.OutOrStdout(), "Up to %v of a file stay in pieces that it shares with others, until you publish the pack without it.\n", units.Size(plan.MaxKeptSize))
 	}
 	if !isConfirmed {
 		return errors.New("nothing was taken down; check the list, and repeat the command with --yes")

@@ -5,16 +5,16 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
-	"pollen/internal/operator/config"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/catalogsync"
 )
 
 // totalOptions are the flags that say from where the egress total counts.
 type totalOptions struct {
 	accountID          string
-	spent, assistSpent config.Size
+	spent, assistSpent units.Size
 }
 
 func (o *totalOptions) addFlags(command *cobra.Command) {

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"pollen/internal/operator"
-	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/freeport"
 	"pollen/internal/testbed/localswarm"
 )

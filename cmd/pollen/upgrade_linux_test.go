@@ -12,8 +12,8 @@ import (
 
 	"pollen/internal/operator"
 	"pollen/internal/peer"
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/server/dashboard"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/localswarm"

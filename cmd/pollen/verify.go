@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/operator/config"
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/units"
 )
 
 // maxListedProblems limits the text output; the JSON output lists them all.
@@ -83,6 +83,6 @@ func printVerification(output io.Writer, report store.Report) {
 	}
 	if report.Verified {
 		fmt.Fprintf(output, "Verified version %d in %s: %d files, %s.\n",
-			report.Version, report.OutputDirectory, report.FileCount, config.Size(report.ByteCount))
+			report.Version, report.OutputDirectory, report.FileCount, units.Size(report.ByteCount))
 	}
 }

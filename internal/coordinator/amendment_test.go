@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"pollen/internal/coordinator/coordinatortest"
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"

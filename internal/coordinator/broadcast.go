@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/exchange/catalogsync"
+	"pollen/internal/exchange/metadata"
 	"pollen/internal/platform/wait"
-	"pollen/internal/protocol/catalogsync"
-	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
 )
 

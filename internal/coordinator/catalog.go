@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/wire"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"pollen/internal/coordinator/coordinatortest"
-	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )

@@ -12,10 +12,10 @@ import (
 	"go.uber.org/goleak"
 
 	"pollen/internal/coordinator/coordinatortest"
+	"pollen/internal/exchange/metadata"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
-	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )

@@ -10,9 +10,9 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"pollen/internal/platform/disk"
-	"pollen/internal/platform/ledger"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/ledger"
 	"pollen/internal/protocol/wire"
 )
 

@@ -12,9 +12,9 @@ import (
 
 	"pollen/internal/coordinator/coordinatortest"
 	"pollen/internal/platform/disk"
-	"pollen/internal/platform/ledger"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/ledger"
 	"pollen/internal/protocol/wire"
 )
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"pollen/internal/protocol/metadata"
+	"pollen/internal/exchange/metadata"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )

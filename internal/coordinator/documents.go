@@ -6,8 +6,8 @@ import (
 	"io"
 	"slices"
 
-	"pollen/internal/protocol/catalogsync"
-	"pollen/internal/protocol/metadata"
+	"pollen/internal/exchange/catalogsync"
+	"pollen/internal/exchange/metadata"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )

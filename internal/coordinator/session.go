@@ -10,11 +10,11 @@ import (
 	"sync"
 	"time"
 
+	"pollen/internal/exchange/metadata"
 	"pollen/internal/platform/outbox"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/match"
-	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )

@@ -9,8 +9,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"pollen/internal/operator/config"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/textfile"
 	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/changelog/bucket"
 	"pollen/internal/protocol/identity"
@@ -81,7 +81,7 @@ func JoinBucket(ctx context.Context, path, keyPath string, location bucket.Confi
 	if err != nil {
 		return err
 	}
-	encoded, err := config.ReadTextFile(keyPath, maxKeyFileSize)
+	encoded, err := textfile.ReadFile(keyPath, maxKeyFileSize)
 	if err != nil {
 		return err
 	}

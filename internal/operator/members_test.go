@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator/roster"
 	"pollen/internal/operator/state"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 )
 

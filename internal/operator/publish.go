@@ -3,7 +3,6 @@ package operator
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -24,9 +23,6 @@ const (
 	// with their layout. Members retain no more.
 	maxEarlierVersions = 16
 )
-
-// ErrNoPack reports that nothing has been published.
-var ErrNoPack = errors.New(`no pack is published; run "pollen publish" first`)
 
 // packRecord is what an origin needs to serve one version without hashing it.
 type packRecord struct {
@@ -134,11 +130,11 @@ func (d *Directory) buildPackRecord(pack catalog.Pack, source *manifest.Source, 
 	return record
 }
 
-// OpenSource returns the verified reader for a catalog's manifest, or ErrNoPack
+// OpenSource returns the verified reader for a catalog's manifest, or catalog.ErrNoPack
 // if header is nil.
 func (d *Directory) OpenSource(header *manifest.Header) (*manifest.Source, error) {
 	if header == nil {
-		return nil, ErrNoPack
+		return nil, catalog.ErrNoPack
 	}
 	record, err := d.readPackRecord(header.Version)
 	if err != nil {
@@ -187,6 +183,12 @@ func (d *Directory) openEarlierVersions(pack catalog.Pack) (sources []*manifest.
 		}
 	}
 	return sources
+}
+
+// HasPackRecord reports whether the change log has the record of version. A catalog can arrive before the log.
+func (d *Directory) HasPackRecord(version uint64) bool {
+	_, exists := d.State().FindPackRecord(version)
+	return exists
 }
 
 // listStoredVersions returns the ascending versions that have a pack record.

@@ -8,11 +8,11 @@ import (
 	"strings"
 	"time"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator/fork"
 	"pollen/internal/operator/roster"
 	"pollen/internal/operator/state"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
 )

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 )

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/operator/config"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/catalog"
 )
 
@@ -50,7 +50,7 @@ func TestForkKeepsALowerLimitInCopiesAndDropsAHigherOne(t *testing.T) {
 		notes := strings.Join(recoverWithLog(t, recovered, original), "\n")
 		reopened, err := Open(recovered.Path)
 		requireNoError(t, err)
-		if actual := reopened.Config; actual.Budget != original.Config.Budget || actual.AssistLimit != (config.Volume{Copies: 1}) || (actual.Support != "") != isWinnerEdited {
+		if actual := reopened.Config; actual.Budget != original.Config.Budget || actual.AssistLimit != (units.Volume{Copies: 1}) || (actual.Support != "") != isWinnerEdited {
 			t.Errorf("actual settings %+v, expected the lower limits in copies", actual)
 		}
 		if hasPatterns := len(reopened.Config.Exclude) > 0; !strings.Contains(notes, "assist_limit stays") || hasPatterns == strings.Contains(notes, "/Drafts") {

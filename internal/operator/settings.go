@@ -11,6 +11,7 @@ import (
 	"pollen/internal/operator/config"
 	"pollen/internal/operator/state"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/textfile"
 )
 
 // baseSettingsFileName, in the private subdirectory, has the text that pollen.toml had when it last equalled the log's.
@@ -50,7 +51,7 @@ func (d *Directory) LoadConfig() (config.Config, error) {
 
 // readConfigText returns nil if pollen.toml is absent.
 func (d *Directory) readConfigText() ([]byte, error) {
-	text, err := config.ReadTextFile(d.getPath(ConfigFileName), config.MaxTOMLSize)
+	text, err := textfile.ReadFile(d.getPath(ConfigFileName), textfile.MaxTOMLSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

@@ -11,8 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"pollen/internal/operator/config"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/textfile"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/embargo"
@@ -54,7 +54,7 @@ func GetShopKeyPath(path string) string {
 
 // LoadShopKey reads the shop key of the operator directory at path.
 func LoadShopKey(path string) (*ShopKey, error) {
-	encoded, err := config.ReadTextFile(GetShopKeyPath(path), maxKeyFileSize)
+	encoded, err := textfile.ReadFile(GetShopKeyPath(path), maxKeyFileSize)
 	if err != nil {
 		return nil, fmt.Errorf(`load the shop key, which "pollen shop issue-key" writes: %w`, err)
 	}

@@ -6,8 +6,8 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"pollen/internal/operator/config"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/textfile"
 	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/changelog/bucket"
 )
@@ -40,12 +40,12 @@ func OpenStorage(path string) (changelog.Storage, error) {
 // readBucketFile returns nil if the operator directory at path has no BucketFileName.
 func readBucketFile(path string) (location *bucket.Config, err error) {
 	bucketPath := filepath.Join(path, BucketFileName)
-	text, err := config.ReadTextFile(bucketPath, maxBucketFileSize)
+	text, err := textfile.ReadFile(bucketPath, maxBucketFileSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return location, nil
 	}
 	if location = new(bucket.Config); err == nil {
-		_, err = config.DecodeDocument(bucketPath, text, location)
+		_, err = textfile.DecodeDocument(bucketPath, text, location)
 	}
 	return location, err
 }

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"pollen/internal/operator/config"
+	"pollen/internal/origin/egress"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
-	"pollen/internal/server/egress"
 )
 
 // unconfirmedAccount is the ID of no account. It is that of a total which is introduced after a recovery, because
@@ -104,7 +104,7 @@ func (d *Directory) DescribeTotal() string {
 	if limit == 0 {
 		return "No egress total is signed, so the servers never stop sending."
 	}
-	text := fmt.Sprintf("The signed egress total of all servers is %v (%d bytes)", config.Size(limit), limit)
+	text := fmt.Sprintf("The signed egress total of all servers is %v (%d bytes)", units.Size(limit), limit)
 	if d.Config.CostPerGB == 0 {
 		text += "; set cost_per_gb to see its cost."
 	} else {
@@ -112,7 +112,7 @@ func (d *Directory) DescribeTotal() string {
 	}
 	text += " It counts from its signing"
 	if start := d.Catalog().EgressStart; start.SpentBytes > 0 {
-		text += fmt.Sprintf(", plus %v, of which %v was assist", config.Size(start.SpentBytes), config.Size(start.AssistBytes))
+		text += fmt.Sprintf(", plus %v, of which %v was assist", units.Size(start.SpentBytes), units.Size(start.AssistBytes))
 	}
 	text += `; "pollen apply DIR --spent SIZE" states what has been spent of it so far.`
 	if d.Catalog().EgressAccount == unconfirmedAccount {

@@ -9,12 +9,11 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pollen/internal/operator"
-	"pollen/internal/operator/config"
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/origin/budget"
 	"pollen/internal/origin/loan"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
@@ -41,7 +40,7 @@ func (o *Origin) followCatalog(ctx context.Context) {
 				continue
 			}
 		}
-		changed = o.config.Directory.Catalogs.Changed()
+		changed = o.config.Catalogs.Changed()
 		current := o.config.Directory.Catalog()
 		err := o.applyCatalog(current)
 		o.mutex.Lock()
@@ -84,7 +83,7 @@ func (o *Origin) CheckCatalog() error {
 // applyCatalog is idempotent, and is not called concurrently.
 func (o *Origin) applyCatalog(current *catalog.Catalog) error {
 	o.applyRate()
-	for _, held := range o.config.Directory.Catalogs.List() {
+	for _, held := range o.config.Catalogs.List() {
 		o.disconnectMembers(held.Revoked)
 	}
 	if o.config.FindUsableShare != nil && catalog.FindShare(current.Origins, o.config.Address) == 0 {
@@ -124,7 +123,7 @@ func (o *Origin) computeRate(current *catalog.Catalog) int64 {
 
 // computeBudget returns the budget of all origins in bytes per second.
 func (c *Config) computeBudget(current *catalog.Catalog) float64 {
-	if c.Budget == (config.Budget{}) {
+	if c.Budget == (units.Budget{}) {
 		return float64(current.Budget)
 	}
 	return float64(c.Budget.Rate(current.TotalPackSize()))
@@ -136,7 +135,7 @@ func (c *Config) computeListedRate(current *catalog.Catalog) int64 {
 
 func (c *Config) checkRate(current *catalog.Catalog) error {
 	if c.isAwaitingPack(current) {
-		return fmt.Errorf("%w, or for a live stream alone state the budget in bytes, such as 72GB/h", operator.ErrNoPack)
+		return fmt.Errorf("%w, or for a live stream alone state the budget in bytes, such as 72GB/h", catalog.ErrNoPack)
 	}
 	if listedRate := c.computeListedRate(current); listedRate < budget.MinRate {
 		return fmt.Errorf("this origin's budget is %d bytes per second and must be at least %d; state a higher budget in bytes, such as 72GB/h", listedRate, budget.MinRate)
@@ -179,7 +178,7 @@ func (o *Origin) registerConnection(conn *transport.Conn) error {
 	o.connections[member] = append(o.connections[member], conn)
 	o.mutex.Unlock()
 	o.config.Directory.RefreshCatalog()
-	if o.config.Directory.Catalogs.IsRevoked(member) {
+	if o.config.Catalogs.IsRevoked(member) {
 		return fmt.Errorf("member %d is revoked", member)
 	}
 	if conn.Remote().Role == identity.RoleMember {
@@ -193,7 +192,7 @@ func (o *Origin) sendRevocation(conn *transport.Conn) {
 	first, _ := receiveFirstMessage(conn) // It is nil after an error.
 	offer, isExchange := first.(*wire.Document)
 	if current := o.config.Directory.Catalog(); isExchange && current.IsRevoked(conn.Remote().Member) {
-		_ = conn.Send(catalogsync.EncodeAnswer(o.config.Directory.Catalogs, offer, current)...) // The member repeats the exchange.
+		_ = conn.Send(catalogsync.EncodeAnswer(o.config.Catalogs, offer, current)...) // The member repeats the exchange.
 	}
 }
 

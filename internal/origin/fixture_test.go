@@ -81,7 +81,7 @@ func (f *fixture) startTask(task func(context.Context)) (stop func()) {
 }
 
 func (f *fixture) startOrigin(config Config) (server *Origin, stop func()) {
-	config.Directory, config.Logger = f.directory, cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Directory, config.Catalogs, config.Logger = f.directory, f.directory.Catalogs, cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	server, err := New(config)
 	f.checkError(err)
 	return server, f.startTask(func(ctx context.Context) {

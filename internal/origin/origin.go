@@ -23,22 +23,21 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pollen/internal/operator"
-	"pollen/internal/operator/config"
+	"pollen/internal/exchange/catalogsync"
+	"pollen/internal/exchange/metadata"
+	"pollen/internal/exchange/rendezvous"
 	"pollen/internal/origin/budget"
+	"pollen/internal/origin/egress"
 	"pollen/internal/origin/liveseed"
 	"pollen/internal/origin/loan"
 	"pollen/internal/origin/superseed"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
+	"pollen/internal/platform/units"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
-	"pollen/internal/protocol/metadata"
-	"pollen/internal/protocol/rendezvous"
 	"pollen/internal/protocol/wire"
-	"pollen/internal/server/egress"
 	"pollen/internal/transport"
 )
 
@@ -54,7 +53,9 @@ const (
 // Config configures an Origin.
 type Config struct {
 	// Directory is the operator directory. The caller runs its WatchCatalog.
-	Directory *operator.Directory
+	Directory Directory
+	// Catalogs is the holder of Directory's catalogs.
+	Catalogs *catalog.Holder
 	// Address is this origin's entry in every catalog. It defaults to that of the origin at Index in the current one.
 	Address string
 	Index   int
@@ -64,7 +65,7 @@ type Config struct {
 	// StateDirectory defaults to a subdirectory of Directory. The caller locks it.
 	StateDirectory string
 	// Budget, for all origins together, replaces the catalog's unless it is zero.
-	Budget config.Budget
+	Budget units.Budget
 	// FindUsableShare, if not nil, returns how much of this origin's share in a catalog no other origin
 	// may still be using. The caller calls ReapplyCatalog when that has risen.
 	FindUsableShare func(*catalog.Catalog) float64
@@ -115,7 +116,7 @@ func New(config Config) (*Origin, error) {
 	current := config.Directory.Catalog()
 	if config.Address == "" {
 		if config.Index < 0 || config.Index >= len(current.Origins) {
-			return nil, fmt.Errorf("origin index %d is not one of the %d origins in %s", config.Index, len(current.Origins), operator.ConfigFileName)
+			return nil, fmt.Errorf("origin index %d is not one of the %d origins in pollen.toml", config.Index, len(current.Origins))
 		}
 		config.Address = current.Origins[config.Index].Address
 	}
@@ -209,7 +210,7 @@ func (o *Origin) serveConnection(ctx context.Context, conn *transport.Conn) erro
 		return err
 	}
 	if offer, isExchange := first.(*wire.Document); isExchange {
-		return catalogsync.Answer(conn, o.config.Directory.Catalogs, offer, o.describeServer)
+		return catalogsync.Answer(conn, o.config.Catalogs, offer, o.describeServer)
 	}
 	if catalogsync.IsLogTransfer(first) && o.config.ServeLog != nil {
 		return o.config.ServeLog(conn, first)

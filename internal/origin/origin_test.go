@@ -9,10 +9,10 @@ import (
 
 	"go.uber.org/goleak"
 
-	"pollen/internal/operator/config"
 	"pollen/internal/origin/superseed"
 	"pollen/internal/peer/demand"
 	"pollen/internal/peer/originclient"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
@@ -219,9 +219,9 @@ func TestNewRefusesInvalidConfigurations(t *testing.T) {
 	f.startOrigin(Config{})
 	for expected, config := range map[string]Config{
 		"origin index 1":   {Index: 1},
-		"must be at least": {Budget: config.Budget{BytesPerSecond: 1}},
+		"must be at least": {Budget: units.Budget{BytesPerSecond: 1}},
 	} {
-		config.Directory = f.directory
+		config.Directory, config.Catalogs = f.directory, f.directory.Catalogs
 		if _, err := New(config); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error: actual %v, expected one with %q", err, expected)
 		}

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"pollen/internal/operator"
-	"pollen/internal/operator/config"
 	"pollen/internal/operator/roster"
 	"pollen/internal/origin/superseed"
 	"pollen/internal/peer/originclient"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
@@ -62,7 +62,7 @@ func TestOnlyTheAudienceGetsAPack(t *testing.T) {
 
 func TestPacksShareTheAssistLimit(t *testing.T) {
 	f := newFixture(t, smallPackSize, "100MB/s", 1)
-	f.directory.Config.AssistLimit = config.Volume{Bytes: smallPackSize * 3 / 2}
+	f.directory.Config.AssistLimit = units.Volume{Bytes: smallPackSize * 3 / 2}
 	other := f.addPack(operator.PackOptions{Name: "Day 2"})
 	server, _ := f.startOrigin(Config{Host: unsyncedHost})
 	f.waitUntil("the first pack's assist is complete", f.startLateMember().isComplete)
@@ -79,7 +79,7 @@ func TestRescueDoesNotWaitForTheFirstCopyOfAnotherPack(t *testing.T) {
 	stop()
 
 	later := f.addPack(operator.PackOptions{Name: "Day 2"})
-	server, _ := f.startOrigin(Config{Budget: config.Budget{BytesPerSecond: smallPackSize / 10}})
+	server, _ := f.startOrigin(Config{Budget: units.Budget{BytesPerSecond: smallPackSize / 10}})
 	for member := range identity.MemberID(4) {
 		later.startMember(2+member, nil, originclient.Demand{})
 	}

@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"sync"
 
-	"pollen/internal/operator"
 	"pollen/internal/origin/budget"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -17,7 +16,7 @@ const maxPatchCount = 3
 
 // PatchServer answers members' requests for patches, and holds those to the current version of each pack.
 type PatchServer struct {
-	Directory *operator.Directory
+	Directory PackRecords
 	// BuildPatch is Directory.BuildPatch, or Directory.BuildTablePatch on a coordinator.
 	BuildPatch func(pack catalog.Pack, baseVersion uint64) ([]byte, error)
 	Logger     *slog.Logger
@@ -35,9 +34,7 @@ type versionPatches struct {
 func (c *PatchServer) ServeRequest(conn *transport.Conn, request *wire.PatchRequest) error {
 	current, remote := c.Directory.Catalog(), conn.Remote()
 	pack, exists := current.FindContent(uint64(request.Content))
-	if exists { // The catalog can arrive before the change log.
-		_, exists = c.Directory.State().FindPackRecord(pack.Manifest.Version)
-	}
+	exists = exists && c.Directory.HasPackRecord(pack.Manifest.Version)
 	answer := &wire.Patch{LacksContent: !exists}
 	if exists && remote.Role == identity.RoleMember && current.IsInAudience(pack, remote.Member) && request.BaseVersion < pack.Manifest.Version {
 		answer.Data = c.findBuilder(pack, remote.Member, request)()

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/operator/config"
 	"pollen/internal/origin/superseed"
 	"pollen/internal/peer/originclient"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
 )
@@ -131,7 +131,7 @@ func TestMemberThatReturnedAfterAReleaseReconnectsAfterARestart(t *testing.T) {
 	fast.setDemand(originclient.Demand{IsPaused: true})
 	stop()
 
-	server, stop = f.startOrigin(Config{Budget: config.Budget{BytesPerSecond: 100_000}})
+	server, stop = f.startOrigin(Config{Budget: units.Budget{BytesPerSecond: 100_000}})
 	slow.setDemand(originclient.Demand{UploadRate: 1, IsStarved: true})
 	f.waitUntil("it is rescued", func() bool { return slow.Demand().HeldCount > 1 })
 	slow.setDemand(originclient.Demand{UploadRate: 1})

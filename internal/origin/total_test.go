@@ -4,17 +4,17 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/operator/config"
 	"pollen/internal/operator/roster"
 	"pollen/internal/origin/budget"
+	"pollen/internal/origin/egress"
 	"pollen/internal/origin/superseed"
 	"pollen/internal/peer/demand"
 	"pollen/internal/peer/originclient"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/platform/host"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
-	"pollen/internal/server/egress"
 )
 
 // unsyncedHost skips the sync of each assisted piece, which on a busy disk could outlast the stall timeout.
@@ -22,7 +22,7 @@ var unsyncedHost = host.Host{FileSystem: disktest.UnsyncedOS{}}
 
 func TestAssistStartsOnlyIfTheTotalCoversTheShortfall(t *testing.T) {
 	f := newFixture(t, smallPackSize, "100MB/s", 1)
-	f.directory.Config.EgressLimit = new(config.Size(2*smallPackSize + 1e6))
+	f.directory.Config.EgressLimit = new(units.Size(2*smallPackSize + 1e6))
 	f.checkError(f.directory.Apply())
 	self, err := f.directory.LoadIdentity(identity.RoleOrigin)
 	f.checkError(err)

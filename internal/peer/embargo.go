@@ -3,11 +3,11 @@ package peer
 import (
 	"time"
 
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/trace"
 )
 
 // EmbargoStatus is the part of a Status that concerns encrypted files.

@@ -6,8 +6,8 @@ import (
 
 	"pollen/internal/live/viewer"
 	"pollen/internal/peer/discovery"
-	"pollen/internal/platform/ledger"
-	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/ledger"
+	"pollen/internal/protocol/trace"
 )
 
 const ledgerFileName = "ledger"

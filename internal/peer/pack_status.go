@@ -8,10 +8,10 @@ import (
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
-	"pollen/internal/platform/ledger"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/ledger"
 	"pollen/internal/protocol/wire"
 )
 

@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/origin"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )

@@ -5,9 +5,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"pollen/internal/operator/config"
+	"pollen/internal/exchange/catalogsync"
+	"pollen/internal/platform/units"
 	"pollen/internal/platform/wait/waittest"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
@@ -55,7 +55,7 @@ func TestLeaseSurvivesARestartWhileTheFirstOriginIsOff(t *testing.T) {
 
 func TestAssistOfOtherOriginsBeyondTheirSharesIsKept(t *testing.T) {
 	f := newFixture(t, 0.25, 0.75)
-	f.directory.Config.AssistLimit = config.Volume{Bytes: 8000}
+	f.directory.Config.AssistLimit = units.Volume{Bytes: 8000}
 	f.checkError(f.directory.Apply())
 	second, stop := f.startOrigin(f.directory.Path, OriginConfig{Index: 1})
 	second.recordCounts(catalogsync.Server{Role: identity.RoleOrigin, Address: f.first}, &wire.ServerStatus{AssistBytes: 7000})
@@ -84,7 +84,7 @@ func TestFirstTotalIncludesARemovedFirstOrigin(t *testing.T) {
 
 func TestReplacementOriginLearnsTheAssistOfTheReplacedOne(t *testing.T) {
 	f := newFixture(t, 0.25, 0.75)
-	f.directory.Config.AssistLimit = config.Volume{Bytes: 8000}
+	f.directory.Config.AssistLimit = units.Volume{Bytes: 8000}
 	f.checkError(f.directory.Apply())
 	first, _ := f.startOrigin(f.directory.Path, OriginConfig{})
 	first.recordCounts(catalogsync.Server{Role: identity.RoleOrigin, Address: f.second}, &wire.ServerStatus{AssistBytes: 5000})
@@ -133,7 +133,7 @@ func TestFirstTotalIncludesAReplacedFirstOrigin(t *testing.T) {
 
 func TestMovedOriginLearnsTheAssistFromTheCoordinatorOfServe(t *testing.T) {
 	f := newFixture(t, 1)
-	f.directory.Config.AssistLimit = config.Volume{Bytes: 8000}
+	f.directory.Config.AssistLimit = units.Volume{Bytes: 8000}
 	first, stop := f.startServe()
 	f.waitForRate(first, testBudget)
 	first.origin.Load().RaiseAssistCount(5000)
@@ -150,7 +150,7 @@ func TestMovedOriginLearnsTheAssistFromTheCoordinatorOfServe(t *testing.T) {
 
 func TestAssistOfARenamedOriginIsKeptAndCountsOnce(t *testing.T) {
 	f := newFixture(t, 0.5, 0.5)
-	f.directory.Config.AssistLimit = config.Volume{Bytes: 8000}
+	f.directory.Config.AssistLimit = units.Volume{Bytes: 8000}
 	first, stop := f.startOrigin(f.directory.Path, OriginConfig{})
 	f.waitForRate(first, testBudget/2)
 	first.recordCounts(catalogsync.Server{Role: identity.RoleOrigin, Address: f.second}, &wire.ServerStatus{OtherAssistBytes: map[string]int64{f.first: 2000}})

@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 	"slices"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 )
 

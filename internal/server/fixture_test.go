@@ -13,6 +13,7 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/operator/config"
 	"pollen/internal/origin/loan"
+	"pollen/internal/platform/units"
 	"pollen/internal/platform/wait"
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/manifest"
@@ -71,7 +72,7 @@ func (f *fixture) applyOrigins(origins ...config.Origin) {
 	f.checkError(f.directory.Apply())
 }
 
-func (f *fixture) applyTotal(limit config.Size) {
+func (f *fixture) applyTotal(limit units.Size) {
 	f.directory.Config.EgressLimit = &limit
 	f.checkError(f.directory.Apply())
 }

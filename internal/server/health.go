@@ -6,7 +6,8 @@ import (
 	"net/http"
 
 	"pollen/internal/operator"
-	"pollen/internal/server/egress"
+	"pollen/internal/origin/egress"
+	"pollen/internal/protocol/catalog"
 )
 
 // NewHealthRoutes serves /healthz, and /readyz, which fails while checkReady does.
@@ -19,7 +20,7 @@ func NewHealthRoutes(checkReady func() error) *http.ServeMux {
 
 // findProblemKind returns the known error that problem wraps, or nil.
 func findProblemKind(problem error) (found error) {
-	for _, kind := range []error{operator.ErrOutdated, operator.ErrNoPack, errNoShare, egress.ErrSpent, egress.ErrUnknownCount, egress.ErrNoLease} {
+	for _, kind := range []error{operator.ErrOutdated, catalog.ErrNoPack, errNoShare, egress.ErrSpent, egress.ErrUnknownCount, egress.ErrNoLease} {
 		if errors.Is(problem, kind) {
 			found = kind
 		}

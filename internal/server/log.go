@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
 	"pollen/internal/platform/wait"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/changelog/bucket"
 )

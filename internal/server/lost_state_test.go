@@ -6,10 +6,10 @@ import (
 	"path/filepath"
 	"testing"
 
-	"pollen/internal/operator/config"
+	"pollen/internal/origin/egress"
+	"pollen/internal/platform/units"
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/server/egress"
 )
 
 func TestSoleOriginLearnsItsLostAssistFromASeparateCoordinator(t *testing.T) {
@@ -78,7 +78,7 @@ func TestFirstTotalCountsFromItsSigningWhateverWasLost(t *testing.T) {
 			if restored := map[string][]byte{"backup": backup, "damage": backup[1:]}[fault]; restored != nil {
 				f.checkError(os.WriteFile(path, restored, 0o600))
 			}
-			f.directory.Config.EgressLimit = new(config.Size(1e8))
+			f.directory.Config.EgressLimit = new(units.Size(1e8))
 			f.checkError(f.directory.RestartTotal(nil, &catalog.EgressStart{SpentBytes: 3e7}))
 			process, _ = f.startServe()
 			if actual := process.Status().Egress; actual.RemainingBytes > 6.9e7 || actual.RemainingBytes < 6.8e7 || actual.StopCause != nil {

@@ -6,16 +6,17 @@ import (
 	"slices"
 	"testing"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
-	"pollen/internal/operator/config"
+	"pollen/internal/platform/units"
 	"pollen/internal/platform/wait/waittest"
-	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/testbed/freeport"
 )
 
 func TestServeWithABudgetInCopiesAnswersWithoutAPack(t *testing.T) {
 	t.Parallel()
-	for _, limit := range []config.Size{0, 1e9} {
+	for _, limit := range []units.Size{0, 1e9} {
 		t.Run(limit.String(), func(t *testing.T) {
 			f := &fixture{T: t, sourcePath: t.TempDir()}
 			addresses, err := freeport.FindLoopbackAddresses(2)
@@ -31,7 +32,7 @@ func TestServeWithABudgetInCopiesAnswersWithoutAPack(t *testing.T) {
 				f.checkError(replica.CatchUp(t.Context(), process.config.Directory.ServerKey(), nil))
 				return t.Failed() || !slices.ContainsFunc(replica.ListResults(), func(result catalogsync.Result) bool { return result.Status == nil })
 			})
-			if err := process.CheckReady(); !errors.Is(err, operator.ErrNoPack) {
+			if err := process.CheckReady(); !errors.Is(err, catalog.ErrNoPack) {
 				t.Fatalf("actual readiness %v, expected ErrNoPack", err)
 			}
 			f.publishPack(200_000)

@@ -8,10 +8,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
 	"pollen/internal/platform/wait"
 	"pollen/internal/platform/wait/waittest"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/manifest"
 )
 

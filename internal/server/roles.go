@@ -7,11 +7,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pollen/internal/coordinator"
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/origin"
 	"pollen/internal/origin/budget"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
@@ -94,7 +94,7 @@ func (p *Process) openOrigin(served *role) (running *origin.Origin, err error) {
 		p.config.Logger.Warn("packet loss will slow this origin's transfers", "error", err)
 	}
 	running, err = origin.New(origin.Config{
-		Directory: p.config.Directory, Address: address, ListenAddress: served.getListenAddress(), StateDirectory: served.stateDirectory,
+		Directory: p.config.Directory, Catalogs: p.config.Directory.Catalogs, Address: address, ListenAddress: served.getListenAddress(), StateDirectory: served.stateDirectory,
 		Budget: p.config.Origin.Budget, Limiter: p.limiter, Loans: p.loans, Account: p.account, DescribeServer: p.describeServer, ServeLog: p.replica.ServeLog,
 		FindUsableShare:     func(current *catalog.Catalog) float64 { share, _ := p.findUsableShare(current); return share },
 		ComputeAssistExcess: p.computeAssistExcess,

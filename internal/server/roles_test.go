@@ -8,9 +8,9 @@ import (
 	"slices"
 	"testing"
 
-	"pollen/internal/operator/config"
+	"pollen/internal/exchange/catalogsync"
+	"pollen/internal/platform/units"
 	"pollen/internal/platform/wait/waittest"
-	"pollen/internal/protocol/catalogsync"
 )
 
 // waitForCoordinatorOnly waits until the origin of process has stopped and its coordinator answers.
@@ -32,7 +32,7 @@ func (f *fixture) waitForAnswers(process *Process, serverCount int) {
 
 func TestListedCoordinatorOutlivesItsRemovedOrigin(t *testing.T) {
 	t.Parallel()
-	for _, limit := range []config.Size{0, 1e9} {
+	for _, limit := range []units.Size{0, 1e9} {
 		t.Run(limit.String(), func(t *testing.T) {
 			f := newFixture(t, 0.5, 0.5)
 			second, _ := f.startOrigin(f.copyDirectory(), OriginConfig{Index: 1})

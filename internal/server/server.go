@@ -20,21 +20,21 @@ import (
 	"time"
 
 	"pollen/internal/coordinator"
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
-	"pollen/internal/operator/config"
 	"pollen/internal/origin"
 	"pollen/internal/origin/budget"
+	"pollen/internal/origin/egress"
 	"pollen/internal/origin/loan"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
-	"pollen/internal/platform/trace"
+	"pollen/internal/platform/units"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/match"
-	"pollen/internal/server/egress"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/transport"
 )
 
@@ -59,7 +59,7 @@ type OriginConfig struct {
 	Index int
 	// ListenAddress and Budget are those of origin.Config.
 	ListenAddress string
-	Budget        config.Budget
+	Budget        units.Budget
 }
 
 // CoordinatorConfig configures a process's coordinator.

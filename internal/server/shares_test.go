@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"pollen/internal/operator"
-	"pollen/internal/operator/config"
+	"pollen/internal/platform/units"
 	"pollen/internal/platform/wait"
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/transport"
@@ -119,7 +119,7 @@ func TestOriginThatAnswersForTwoEntriesKeepsItsOwn(t *testing.T) {
 func buildAlias(address string) string { return strings.Replace(address, "127.0.0.1", "localhost", 1) }
 
 func TestRenamedOriginKeepsServing(t *testing.T) {
-	for _, limit := range []config.Size{0, 1e9} {
+	for _, limit := range []units.Size{0, 1e9} {
 		t.Run(limit.String(), func(t *testing.T) {
 			f := newFixture(t, 1)
 			if limit > 0 {
@@ -148,7 +148,7 @@ func TestReplacedOriginDoesNotTakeTheEntryOfItsReplacement(t *testing.T) {
 
 func TestBudgetFlagInCopiesFollowsThePack(t *testing.T) {
 	f := newFixture(t, 1)
-	first, _ := f.startOrigin(f.directory.Path, OriginConfig{Budget: config.Budget{CopiesPerSecond: 1}})
+	first, _ := f.startOrigin(f.directory.Path, OriginConfig{Budget: units.Budget{CopiesPerSecond: 1}})
 	f.waitForRate(first, f.directory.Catalog().TotalPackSize())
 	f.publishPack(30_000)
 	f.waitForRate(first, f.directory.Catalog().TotalPackSize())

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"errors"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/origin"
-	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/origin/egress"
 	"pollen/internal/protocol/wire"
-	"pollen/internal/server/egress"
 )
 
 // Status is a snapshot of a process.

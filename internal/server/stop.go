@@ -7,9 +7,9 @@ import (
 	"net"
 	"slices"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/transport"
 )

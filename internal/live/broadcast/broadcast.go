@@ -23,13 +23,13 @@ import (
 
 	"pollen/internal/live"
 	"pollen/internal/live/hls"
-	"pollen/internal/operator/config"
 	"pollen/internal/origin/budget"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
-	"pollen/internal/platform/trace"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/transport"
 )
 
@@ -305,7 +305,7 @@ func checkBudget(stream live.Stream, mediaRates []int64, budgetRate int64) error
 		return nil
 	}
 	return fmt.Errorf("a stream of %v needs a budget of %v/s, but the budget is %v/s; lower the bitrate or raise the budget",
-		config.Rate(mediaRate), config.Size(requiredRate), config.Size(budgetRate))
+		units.Rate(mediaRate), units.Size(requiredRate), units.Size(budgetRate))
 }
 
 // estimatePreRoll returns the time in which every member can get a first piece.

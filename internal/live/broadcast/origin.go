@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pollen/internal/live"
-	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )

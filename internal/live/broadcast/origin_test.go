@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"pollen/internal/coordinator/coordinatortest"
+	"pollen/internal/exchange/metadata"
 	"pollen/internal/live"
 	"pollen/internal/live/viewer"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/host/hosttest"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
-	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/exchange/metadata"
 	"pollen/internal/live"
 	"pollen/internal/live/hls"
 	"pollen/internal/platform/disk"
@@ -17,7 +18,6 @@ import (
 	"pollen/internal/platform/host/hosttest"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
-	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/simnet"
 	"pollen/internal/transport"

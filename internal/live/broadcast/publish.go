@@ -9,8 +9,8 @@ import (
 
 	"pollen/internal/live"
 	"pollen/internal/live/hls"
-	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/protocol/wire"
 )
 

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"pollen/internal/exchange/metadata"
 	"pollen/internal/live"
 	"pollen/internal/platform/wait"
-	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
 )
 

@@ -8,10 +8,10 @@ import (
 	"syscall"
 	"time"
 
+	"pollen/internal/exchange/metadata"
 	"pollen/internal/live"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
-	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )

@@ -85,7 +85,7 @@ func (s *swarm) startTask(task func(context.Context) error) (stop func()) {
 }
 
 func (s *swarm) startOrigin() {
-	s.stopOrigin = s.startTask(requireValue(origin.New(origin.Config{Directory: s.directory, Host: unsyncedHost, Logger: s.logger})).Run)
+	s.stopOrigin = s.startTask(requireValue(origin.New(origin.Config{Directory: s.directory, Catalogs: s.directory.Catalogs, Host: unsyncedHost, Logger: s.logger})).Run)
 }
 
 func (s *swarm) newFeedConfig(source Source) Config {

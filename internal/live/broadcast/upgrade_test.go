@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/exchange/metadata"
 	"pollen/internal/live"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
-	"pollen/internal/protocol/metadata"
 	"pollen/internal/testbed/simnet"
 )
 

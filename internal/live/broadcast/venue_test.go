@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"pollen/internal/exchange/metadata"
 	"pollen/internal/live"
 	"pollen/internal/origin/budget"
 	"pollen/internal/origin/liveseed"
@@ -20,7 +21,6 @@ import (
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
-	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/simnet"
 	"pollen/internal/transport"

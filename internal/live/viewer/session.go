@@ -8,8 +8,8 @@ import (
 
 	"pollen/internal/live"
 	"pollen/internal/live/policy"
-	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport/uplink"
 )

@@ -28,10 +28,10 @@ import (
 	"pollen/internal/live/policy"
 	"pollen/internal/peer/trade"
 	"pollen/internal/platform/host"
-	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )

@@ -1,6 +1,4 @@
-// Package config reads what an operator types: pollen.toml, other TOML files,
-// and quantities with units. Parsing is strict: an unknown key or an ambiguous
-// value is an error that names the file, the line and the remedy.
+// Package config parses and validates pollen.toml, and applies its settings to a catalog.
 package config
 
 import (
@@ -15,6 +13,8 @@ import (
 	"strings"
 
 	"pollen/internal/platform/buildversion"
+	"pollen/internal/platform/textfile"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
 )
@@ -30,7 +30,7 @@ const (
 	maxServerNameSize    = 261
 	serverNameCharacters = "abcdefghijklmnopqrstuvwxyz0123456789.-_:[]"
 
-	minEgressLimit Size = 1e6
+	minEgressLimit units.Size = 1e6
 )
 
 // Config is the content of pollen.toml.
@@ -38,17 +38,17 @@ type Config struct {
 	// Name is the title that members and the dashboard show.
 	Name string `toml:"name"`
 	// Budget caps the egress of all origins together.
-	Budget Budget `toml:"budget"`
+	Budget units.Budget `toml:"budget"`
 	// AssistLimit caps the total that deadline assist spends; zero disables it.
-	AssistLimit Volume `toml:"assist_limit"`
+	AssistLimit units.Volume `toml:"assist_limit"`
 	// MatchedRescuePercent caps matched rescue, in percent of the budget and of the total; zero disables it.
 	MatchedRescuePercent int `toml:"matched_rescue_percent"`
 	// UnevenSwapsPercent caps a donor's extra upload, in percent of the pack; zero disables uneven swaps.
 	UnevenSwapsPercent int `toml:"uneven_swaps_percent"`
 	// EgressLimit caps what all servers together ever send, and CostLimit its price at
 	// CostPerGB. Nil is no limit.
-	EgressLimit *Size    `toml:"egress_limit"`
-	CostLimit   *float64 `toml:"cost_limit"`
+	EgressLimit *units.Size `toml:"egress_limit"`
+	CostLimit   *float64    `toml:"cost_limit"`
 	// CostPerGB is the price of 10^9 bytes of origin egress, in any currency.
 	CostPerGB float64 `toml:"cost_per_gb"`
 	// Currency follows each cost that is shown.
@@ -110,7 +110,7 @@ type Coordinator struct {
 
 // UnmarshalTOML parses a raw TOML value.
 func (c *Coordinator) UnmarshalTOML(raw []byte) error {
-	return setFromTOML(func(text string) error {
+	return units.SetFromTOML(func(text string) error {
 		if name, address, hasName := strings.Cut(text, "="); hasName {
 			c.Name, text = strings.TrimSpace(name), address
 		}
@@ -135,7 +135,7 @@ func (c Config) BuildServerNames() map[string]string {
 
 // Load reads and validates the pollen.toml at path.
 func Load(path string) (Config, error) {
-	text, err := ReadTextFile(path, MaxTOMLSize)
+	text, err := textfile.ReadFile(path, textfile.MaxTOMLSize)
 	if err != nil {
 		return Config{}, err
 	}
@@ -144,8 +144,8 @@ func Load(path string) (Config, error) {
 
 // Parse decodes and validates text. path appears in errors.
 func Parse(path string, text []byte) (Config, error) {
-	config := Config{Budget: Budget{CopiesPerSecond: 1.5 / 3600}, AssistLimit: Volume{Copies: 1}, MatchedRescuePercent: catalog.DefaultMatchedRescuePercent}
-	document, err := DecodeDocument(path, text, &config)
+	config := Config{Budget: units.Budget{CopiesPerSecond: 1.5 / 3600}, AssistLimit: units.Volume{Copies: 1}, MatchedRescuePercent: catalog.DefaultMatchedRescuePercent}
+	document, err := textfile.DecodeDocument(path, text, &config)
 	if err != nil {
 		return Config{}, err
 	}
@@ -155,9 +155,9 @@ func Parse(path string, text []byte) (Config, error) {
 }
 
 // ComputeEgressLimit returns the lower of EgressLimit and CostLimit in bytes, or zero if neither is set.
-func (c Config) ComputeEgressLimit() (limit Size) {
+func (c Config) ComputeEgressLimit() (limit units.Size) {
 	if c.CostLimit != nil {
-		limit = Size(min(c.convertCostLimit(), maxQuantity))
+		limit = units.Size(min(c.convertCostLimit(), units.MaxQuantity))
 	}
 	if c.EgressLimit != nil && (limit == 0 || *c.EgressLimit < limit) {
 		limit = *c.EgressLimit
@@ -181,10 +181,10 @@ func (c Config) BuildNotice() catalog.Notice {
 
 func (c Config) convertCostLimit() (byteCount float64) { return *c.CostLimit / c.CostPerGB * 1e9 }
 
-func (c Config) validateSettings(document *Document) {
+func (c Config) validateSettings(document *textfile.Document) {
 	document.Require("name", len(c.Name) <= MaxNameSize, "name has %d bytes; shorten it to %d", len(c.Name), MaxNameSize)
 	document.Require("currency", len(c.Currency) <= maxCurrencySize, `currency has %d bytes; write a code such as "EUR"`, len(c.Currency))
-	document.Require("budget", c.Budget != Budget{}, `budget is zero; set it to a rate such as "1.5copies/h"`)
+	document.Require("budget", c.Budget != units.Budget{}, `budget is zero; set it to a rate such as "1.5copies/h"`)
 	document.Require("cost_per_gb", c.CostPerGB >= 0 && !math.IsInf(c.CostPerGB, 0),
 		"cost_per_gb is %v; set it to a price of 0 or more", c.CostPerGB)
 	document.Require("uneven_swaps_percent", c.UnevenSwapsPercent >= 0 && c.UnevenSwapsPercent <= catalog.MaxDonorPercent,
@@ -215,7 +215,7 @@ func (c Config) validateSettings(document *Document) {
 	document.Require("exclude", excludeErr == nil, "%v", excludeErr)
 }
 
-func (c Config) validateServers(document *Document) {
+func (c Config) validateServers(document *textfile.Document) {
 	const roundingTolerance = 1e-9
 	document.Require("coordinators", len(c.Coordinators) >= 1 && len(c.Coordinators) <= MaxServerCount,
 		"coordinators has %d addresses; list 1 to %d", len(c.Coordinators), MaxServerCount)
@@ -257,7 +257,7 @@ func (c Config) validateServers(document *Document) {
 type Address string
 
 // UnmarshalTOML parses a raw TOML value.
-func (a *Address) UnmarshalTOML(raw []byte) error { return setFromTOML(a.set, raw) }
+func (a *Address) UnmarshalTOML(raw []byte) error { return units.SetFromTOML(a.set, raw) }
 
 func (a *Address) set(text string) error {
 	host, port, err := SplitAddress(text)

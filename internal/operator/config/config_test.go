@@ -7,6 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"pollen/internal/platform/textfile"
+	"pollen/internal/platform/units"
+
 	"golang.org/x/text/encoding/unicode"
 )
 
@@ -29,7 +32,7 @@ func loadText(t *testing.T, text string) (Config, error) {
 
 func TestLoadAsEditorsSave(t *testing.T) {
 	expected := Config{
-		Name: "Ciné", Budget: Budget{BytesPerSecond: 20e6}, AssistLimit: Volume{Copies: 1}, MatchedRescuePercent: 50,
+		Name: "Ciné", Budget: units.Budget{BytesPerSecond: 20e6}, AssistLimit: units.Volume{Copies: 1}, MatchedRescuePercent: 50,
 		Coordinators: []Coordinator{{Address: "pollen.example.org:7400"}}, Origins: []Origin{{Address: "[::1]:7401", Share: 1}},
 	}
 	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(validConfig)
@@ -65,7 +68,7 @@ func TestLoadNamesTheCause(t *testing.T) {
 		{"budget", "cost_limit = nan\ncost_per_gb = 1\nbudget", "pollen.toml:2: cost_limit is NaN"},
 		{"budget", "Cost_per_GB = -1\nbudget", "pollen.toml:2: cost_per_gb is -1"},
 		{"share = 1", "share = 1\n[[origins]]\naddress = 'b:1'\nshare = 0.5", "pollen.toml:7: the origins' shares add up to 1.5"},
-		{"Ciné", strings.Repeat("x", MaxTOMLSize), "larger than the limit"},
+		{"Ciné", strings.Repeat("x", textfile.MaxTOMLSize), "larger than the limit"},
 		{`"Ciné"`, strings.Repeat("[", 500_000), "pollen.toml:1: "},
 	} {
 		_, err := loadText(t, strings.Replace(validConfig, test.original, test.replacement, 1))
@@ -84,7 +87,7 @@ func TestServersOfBothRolesMayShareAName(t *testing.T) {
 }
 
 func TestTheLowerTotalApplies(t *testing.T) {
-	for text, expected := range map[string]Size{
+	for text, expected := range map[string]units.Size{
 		"": 0, "egress_limit = '2TB'": 2e12, "cost_limit = 200": 1.6e12,
 		"egress_limit = '2TB'\ncost_limit = 200": 1.6e12, "egress_limit = '1TB'\ncost_limit = 200": 1e12,
 	} {
@@ -97,12 +100,12 @@ func TestTheLowerTotalApplies(t *testing.T) {
 
 func TestNumberWithoutUnitIsRejected(t *testing.T) {
 	var target struct {
-		Deadline Duration
-		Upload   Rate
-		Classes  []struct{ Upload Rate }
+		Deadline units.Duration
+		Upload   units.Rate
+		Classes  []struct{ Upload units.Rate }
 	}
 	for _, line := range []string{"deadline = 36", "upload = 5", "upload = 2.5", "classes = [{upload = 5}]"} {
-		if err := decodeTOML("a.toml", []byte("\n"+line), &target); err == nil || !strings.HasPrefix(err.Error(), "a.toml:2: ") {
+		if _, err := textfile.DecodeDocument("a.toml", []byte("\n"+line), &target); err == nil || !strings.HasPrefix(err.Error(), "a.toml:2: ") {
 			t.Errorf("%q: actual %v, expected an error on line 2", line, err)
 		}
 	}

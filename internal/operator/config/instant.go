@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"pollen/internal/platform/units"
 )
 
 // Instant is a date and time, in seconds since the Unix epoch. Zero is unset.
@@ -12,7 +14,7 @@ type Instant int64
 // UnmarshalTOML parses a raw TOML value. It needs a UTC offset, because every server
 // reads the file in its own time zone.
 func (i *Instant) UnmarshalTOML(raw []byte) error {
-	return setFromTOML(func(text string) error {
+	return units.SetFromTOML(func(text string) error {
 		parsed, err := ParseTime(text, nil)
 		*i = Instant(parsed.Unix())
 		return err

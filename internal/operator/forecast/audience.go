@@ -11,8 +11,8 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/operator/config"
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/platform/textfile"
+	"pollen/internal/scenario"
 )
 
 //go:embed households.toml
@@ -38,7 +38,7 @@ const AudienceFileName = "audience.toml"
 // in directory, and assumes households if that is absent.
 func LoadAudience(directory, path string, deadline time.Duration) (_ *scenario.Scenario, assumptions []string, _ error) {
 	isOptional, path := path == "", cmp.Or(path, filepath.Join(directory, AudienceFileName))
-	text, err := config.ReadTextFile(path, config.MaxTOMLSize)
+	text, err := textfile.ReadFile(path, textfile.MaxTOMLSize)
 	if isOptional && errors.Is(err, fs.ErrNotExist) {
 		return LoadHouseholds(), []string{HouseholdsAssumption}, nil
 	}

@@ -6,11 +6,11 @@ import (
 	"io"
 	"time"
 
-	"pollen/internal/operator/config"
+	"pollen/internal/platform/statistics"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/edition"
 	"pollen/internal/protocol/presence"
-	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 const (
@@ -24,12 +24,12 @@ const (
 
 // Edition is the expected outcome with a smaller edition. No other figure of a Forecast includes it.
 type Edition struct {
-	Size config.Size `json:"bytes"`
+	Size units.Size `json:"bytes"`
 	// IsSuggested means that the Release has none.
 	IsSuggested bool `json:"suggested"`
 	// PackOrEditionShare includes CompleteShare, which the edition lowers.
-	CompleteShare      report.Figure `json:"complete_share"`
-	PackOrEditionShare report.Figure `json:"pack_or_edition_share"`
+	CompleteShare      statistics.Figure `json:"complete_share"`
+	PackOrEditionShare statistics.Figure `json:"pack_or_edition_share"`
 }
 
 // editionTrader is a sampled member's progress with an edition. Sizes are the missing bytes.
@@ -42,7 +42,7 @@ type editionTrader struct {
 
 // evaluateEdition applies the product's rule and its model of hours to the estimates. A member that never begins the
 // edition keeps its estimate. It returns nil for a suggested edition that gains less than a remedy must.
-func (m *model) evaluateEdition(baseline report.Figure) *Edition {
+func (m *model) evaluateEdition(baseline statistics.Figure) *Edition {
 	size := cmp.Or(m.EditionSize, m.PackSize/suggestedEditionDivisor)
 	census, traders := presence.Census{Day: presence.Day(m.plan.Scenario.Day)}, make([]editionTrader, len(m.estimates))
 	for index := range traders {
@@ -65,7 +65,7 @@ func (m *model) evaluateEdition(baseline report.Figure) *Edition {
 			editionCount++
 		}
 	}
-	result := &Edition{config.Size(size), m.EditionSize == 0, report.Figure(completeCount) / sampleSize, report.Figure(completeCount+editionCount) / sampleSize}
+	result := &Edition{units.Size(size), m.EditionSize == 0, statistics.Figure(completeCount) / sampleSize, statistics.Figure(completeCount+editionCount) / sampleSize}
 	if result.IsSuggested && result.PackOrEditionShare < baseline+minRemedyGain {
 		return nil
 	}

@@ -12,12 +12,12 @@ import (
 	"sort"
 	"time"
 
-	"pollen/internal/operator/config"
 	"pollen/internal/origin/superseed"
+	"pollen/internal/platform/statistics"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/grants"
 	"pollen/internal/protocol/manifest"
-	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 // TargetShare is the share of the members that a release is to complete.
@@ -71,16 +71,16 @@ type Forecast struct {
 	// Assumptions describes what the operator has not stated about the audience. The caller sets it.
 	Assumptions []string `json:"assumptions,omitempty"`
 	// RequiredUpload is the least nominal upload rate, in bytes per second, that meets the deadline.
-	RequiredUpload config.Rate `json:"required_upload"`
+	RequiredUpload units.Rate `json:"required_upload"`
 	// OriginCopies includes AssistCopies and MatchedCopies. Cost covers the egress of origins and coordinators.
-	OriginCopies report.Figure `json:"origin_copies"`
-	AssistCopies report.Figure `json:"assist_copies"`
-	EgressBytes  config.Size   `json:"egress_bytes"`
-	Cost         report.Figure `json:"cost"`
+	OriginCopies statistics.Figure `json:"origin_copies"`
+	AssistCopies statistics.Figure `json:"assist_copies"`
+	EgressBytes  units.Size        `json:"egress_bytes"`
+	Cost         statistics.Figure `json:"cost"`
 	// MatchedCopies is matched rescue for members without any partner. MatchedLimitBytes is the most that it can take in all.
-	MatchedCopies     report.Figure `json:"matched_rescue_copies"`
-	MatchedLimitBytes config.Size   `json:"matched_rescue_limit_bytes"`
-	MatchedLimitCost  report.Figure `json:"matched_rescue_limit_cost"`
+	MatchedCopies     statistics.Figure `json:"matched_rescue_copies"`
+	MatchedLimitBytes units.Size        `json:"matched_rescue_limit_bytes"`
+	MatchedLimitCost  statistics.Figure `json:"matched_rescue_limit_cost"`
 	// ExceedsTotal reports that the origins would stop before they have sent EgressBytes.
 	ExceedsTotal bool     `json:"exceeds_total"`
 	Classes      []Group  `json:"classes"`
@@ -94,11 +94,11 @@ type Forecast struct {
 
 // Group is the outcome for a set of members. A time is infinite if it is after the deadline.
 type Group struct {
-	Name                 string        `json:"name,omitempty"`
-	MemberShare          report.Figure `json:"member_share"`
-	CompleteShare        report.Figure `json:"complete_share"`
-	CompletionSecondsP50 report.Figure `json:"completion_seconds_p50"`
-	CompletionSecondsP90 report.Figure `json:"completion_seconds_p90"`
+	Name                 string            `json:"name,omitempty"`
+	MemberShare          statistics.Figure `json:"member_share"`
+	CompleteShare        statistics.Figure `json:"complete_share"`
+	CompletionSecondsP50 statistics.Figure `json:"completion_seconds_p50"`
+	CompletionSecondsP90 statistics.Figure `json:"completion_seconds_p90"`
 }
 
 // Compute returns the forecast of release for an audience from ParseAudience. The pack size, member
@@ -108,7 +108,7 @@ func Compute(release Release, audience *scenario.Scenario) Forecast {
 }
 
 // ComputeForTarget is Compute, but looks for remedies only if under targetShare of the members finish.
-func ComputeForTarget(release Release, audience *scenario.Scenario, targetShare report.Figure) Forecast {
+func ComputeForTarget(release Release, audience *scenario.Scenario, targetShare statistics.Figure) Forecast {
 	result := evaluateRelease(release, *audience)
 	if result.Remedies = []Remedy{}; result.CompleteShare < targetShare {
 		result.Remedies = findRemedies(release, audience, &result)
@@ -143,7 +143,7 @@ type estimate struct {
 func evaluateRelease(release Release, audience scenario.Scenario) Forecast {
 	// The crash rate per hour is a property of the audience, not of the deadline.
 	audience.Crashes.PerMember *= float64(release.Deadline) / float64(audience.Deadline)
-	audience.Deadline = config.Duration(release.Deadline)
+	audience.Deadline = units.Duration(release.Deadline)
 	release.PieceSize = cmp.Or(release.PieceSize, manifest.ChooseDefaultPieceSize(release.PackSize, release.MemberCount, release.BudgetRate, release.UnevenSwapsPercent > 0))
 	m := model{Release: release, plan: audience.Expand(), weight: float64(release.MemberCount) / sampleSize}
 	packSize := float64(release.PackSize)
@@ -165,11 +165,11 @@ func evaluateRelease(release Release, audience scenario.Scenario) Forecast {
 	egressBytes := originBytes + m.computeControlBytes(release.Deadline) + introductionBytes
 	result := Forecast{
 		Group:          m.summarizeGroup("", func(*scenario.Member) bool { return true }),
-		RequiredUpload: config.Rate((m.computeSwappedBytes() + m.sumAllEarlierBytes()) / release.Deadline.Seconds() / swapEfficiency),
-		OriginCopies:   report.Figure(originBytes / packSize), AssistCopies: report.Figure(assistBytes / originEfficiency / packSize),
-		EgressBytes: config.Size(egressBytes), Cost: report.Figure(egressBytes / 1e9 * release.CostPerGB),
+		RequiredUpload: units.Rate((m.computeSwappedBytes() + m.sumAllEarlierBytes()) / release.Deadline.Seconds() / swapEfficiency),
+		OriginCopies:   statistics.Figure(originBytes / packSize), AssistCopies: statistics.Figure(assistBytes / originEfficiency / packSize),
+		EgressBytes: units.Size(egressBytes), Cost: statistics.Figure(egressBytes / 1e9 * release.CostPerGB),
 		ExceedsTotal:  release.EgressLimit > 0 && egressBytes > float64(release.EgressLimit-release.SpentEgress),
-		MatchedCopies: report.Figure(matchedBytes / packSize), MatchedLimitBytes: config.Size(matchedLimit), MatchedLimitCost: report.Figure(matchedLimit / 1e9 * release.CostPerGB),
+		MatchedCopies: statistics.Figure(matchedBytes / packSize), MatchedLimitBytes: units.Size(matchedLimit), MatchedLimitCost: statistics.Figure(matchedLimit / 1e9 * release.CostPerGB),
 		firstCopyEnd: m.firstCopyEnd, model: &m,
 	}
 	for class, link := range audience.Links {
@@ -320,8 +320,8 @@ func (m *model) summarizeGroup(name string, include func(*scenario.Member) bool)
 		completions = append(completions, seconds)
 	}
 	return Group{
-		Name: name, MemberShare: report.Figure(len(completions)) / sampleSize,
-		CompleteShare:        report.Figure(float64(completeCount) / float64(max(len(completions), 1))),
-		CompletionSecondsP50: report.Percentile(completions, 50), CompletionSecondsP90: report.Percentile(completions, 90),
+		Name: name, MemberShare: statistics.Figure(len(completions)) / sampleSize,
+		CompleteShare:        statistics.Figure(float64(completeCount) / float64(max(len(completions), 1))),
+		CompletionSecondsP50: statistics.Percentile(completions, 50), CompletionSecondsP90: statistics.Percentile(completions, 90),
 	}
 }

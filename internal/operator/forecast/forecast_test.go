@@ -8,10 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/platform/statistics"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 	"pollen/internal/testbed/sim"
 )
 
@@ -32,7 +33,7 @@ func computeForAudience(t *testing.T, release Release, text string) Forecast {
 	return ComputeForTarget(release, parseAudience(t, release, text), 0)
 }
 
-func assertNear(t *testing.T, name string, actual, expected, tolerance report.Figure) {
+func assertNear(t *testing.T, name string, actual, expected, tolerance statistics.Figure) {
 	t.Helper()
 	if !(math.Abs(float64(actual-expected)) <= float64(tolerance)) {
 		t.Errorf("%s = %.4f, expected %.4f ± %.4f", name, actual, expected, tolerance)
@@ -73,7 +74,7 @@ func TestRemedyMatchesForecastOfChangedRelease(t *testing.T) {
 	const links = `links = [{ upload = "2.8Mbit/s", share = 0.25 }, { upload = "20Mbit/s", share = 0.75 }]`
 	baseline := Compute(festival, parseAudience(t, festival, links))
 	assertNear(t, "complete share", baseline.CompleteShare, 0.75, 0)
-	assertNear(t, "cost", baseline.Cost, report.Figure(baseline.EgressBytes)*0.05e-9, 1e-6)
+	assertNear(t, "cost", baseline.Cost, statistics.Figure(baseline.EgressBytes)*0.05e-9, 1e-6)
 	extended := festival
 	extended.Deadline = 45 * time.Hour
 	changed := computeForAudience(t, extended, links)
@@ -96,12 +97,12 @@ func TestMatchedRescueCompletesMembersWithoutPartnersWithinItsLimit(t *testing.T
 	const text = "links = [{ upload = \"20Mbit/s\", share = 1.0 }]\nnat = { port_preserving = 0.6, udp_blocked = 0.3, random_tcp_ports = true }"
 	release := festival
 	release.MemberCount = 100 // Twenty have no partner, and the budget is 54 copies.
-	for percent, expectedCopies := range map[int]report.Figure{0: 0, 10: 5.4, 50: 20 * 1.094} {
+	for percent, expectedCopies := range map[int]statistics.Figure{0: 0, 10: 5.4, 50: 20 * 1.094} {
 		release.MatchedRescuePercent = percent
 		actual := computeForAudience(t, release, text)
 		assertNear(t, "matched copies", actual.MatchedCopies, expectedCopies, 0.1)
 		assertNear(t, "complete share", actual.CompleteShare, 0.8+expectedCopies/1.094/100, 0.005)
-		assertNear(t, "cost of the limit", actual.MatchedLimitCost, report.Figure(percent)/100*54*48*0.05, 0.01)
+		assertNear(t, "cost of the limit", actual.MatchedLimitCost, statistics.Figure(percent)/100*54*48*0.05, 0.01)
 	}
 }
 
@@ -173,7 +174,7 @@ func TestTotalLimitsAssistAndIsReportedIfTooLow(t *testing.T) {
 
 func TestUnevenSwapsGainWithTheDonorsAndThePieceSize(t *testing.T) {
 	t.Parallel()
-	computeGain := func(memberCount, pieceSize int) report.Figure {
+	computeGain := func(memberCount, pieceSize int) statistics.Figure {
 		release := festival
 		release.MemberCount, release.PieceSize = memberCount, pieceSize
 		without := evaluateRelease(release, *LoadHouseholds())
@@ -224,7 +225,7 @@ func TestEarlierPackTakesBudgetAndUpload(t *testing.T) {
 	second := computeForAudience(t, release, fastLinks)
 	assertNear(t, "complete share of the first pack", first.CompleteShare, 1, 0)
 	assertNear(t, "complete share of the second pack", second.CompleteShare, 0, 0)
-	assertNear(t, "ratio of the required uploads", report.Figure(second.RequiredUpload/first.RequiredUpload), 2, 0.1)
+	assertNear(t, "ratio of the required uploads", statistics.Figure(second.RequiredUpload/first.RequiredUpload), 2, 0.1)
 }
 
 func TestSmallerPackLowersABudgetInCopies(t *testing.T) {
@@ -242,7 +243,7 @@ func TestCrashCountRefersToTheDeadlineOfItsFile(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	assertNear(t, "crashes for each member in an hour", report.Figure(audience.Crashes.PerMember), 0.02, 1e-9)
+	assertNear(t, "crashes for each member in an hour", statistics.Figure(audience.Crashes.PerMember), 0.02, 1e-9)
 }
 
 func TestAudienceWithTooManyFaultsIsRefused(t *testing.T) {
@@ -259,5 +260,5 @@ func TestAssistOfAllPacksStaysWithinTheBudget(t *testing.T) {
 	earlier := Forecast{EgressBytes: 1e12}
 	release.AddEarlierPack(EarlierPack{Size: 1, MemberShare: 1}, &earlier)
 	egressBytes := earlier.EgressBytes + evaluateRelease(release, *LoadHouseholds()).EgressBytes
-	assertNear(t, "share of the budget", report.Figure(float64(egressBytes)/release.BudgetRate/release.Deadline.Seconds()), 0.99, 0.01+1e-9)
+	assertNear(t, "share of the budget", statistics.Figure(float64(egressBytes)/release.BudgetRate/release.Deadline.Seconds()), 0.99, 0.01+1e-9)
 }

@@ -1,6 +1,6 @@
 package forecast
 
-import "pollen/internal/testbed/scenario"
+import "pollen/internal/scenario"
 
 // partnerSupply counts the sampled members whose upload is not yet reserved. A member that
 // cannot trade within its own class uses up the whole upload of one from another.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 // EarlierPack is a pack that some of a release's members fetch first, because its deadline is earlier.

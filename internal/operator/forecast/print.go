@@ -7,7 +7,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"pollen/internal/operator/config"
+	"pollen/internal/platform/units"
 )
 
 // Print writes the forecast of release for a terminal.
@@ -20,7 +20,7 @@ func (f *Forecast) Print(output io.Writer, release Release) error {
 		fmt.Fprintf(table, "Pack %q: ", f.Pack)
 	}
 	fmt.Fprintf(table, "%v to %d members in %s, with a budget of %v/s.\n",
-		config.Size(release.PackSize), release.MemberCount, formatSeconds(release.Deadline.Seconds()), config.Size(release.BudgetRate))
+		units.Size(release.PackSize), release.MemberCount, formatSeconds(release.Deadline.Seconds()), units.Size(release.BudgetRate))
 	if len(f.Assumptions) > 0 && len(release.earlierPacks) == 0 {
 		for _, assumption := range f.Assumptions {
 			fmt.Fprintf(table, "Assuming %s.\n", assumption)
@@ -33,9 +33,9 @@ func (f *Forecast) Print(output io.Writer, release Release) error {
 		fmt.Fprintf(table, " and costs %.2f", f.Cost)
 	}
 	if f.ExceedsTotal {
-		fmt.Fprintf(table, ".\nThat takes the egress above the total of %v in pollen.toml, at which the servers stop. These figures need a higher total", config.Size(release.EgressLimit))
+		fmt.Fprintf(table, ".\nThat takes the egress above the total of %v in pollen.toml, at which the servers stop. These figures need a higher total", units.Size(release.EgressLimit))
 		if release.SpentEgress > 0 {
-			fmt.Fprintf(table, ", since %v of it is sent already or for the packs above", config.Size(release.SpentEgress))
+			fmt.Fprintf(table, ", since %v of it is sent already or for the packs above", units.Size(release.SpentEgress))
 		}
 	}
 	f.printMatchedRescue(table, release)

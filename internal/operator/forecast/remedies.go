@@ -6,10 +6,10 @@ import (
 	"runtime"
 	"slices"
 
-	"pollen/internal/operator/config"
 	"pollen/internal/platform/parallel"
-	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/platform/statistics"
+	"pollen/internal/platform/units"
+	"pollen/internal/scenario"
 )
 
 const (
@@ -21,10 +21,10 @@ const (
 
 // Remedy is one change, evaluated by itself, that would raise the complete share.
 type Remedy struct {
-	Change        string        `json:"change"`
-	CompleteShare report.Figure `json:"complete_share"`
-	EgressBytes   config.Size   `json:"egress_bytes"`
-	Cost          report.Figure `json:"cost"`
+	Change        string            `json:"change"`
+	CompleteShare statistics.Figure `json:"complete_share"`
+	EgressBytes   units.Size        `json:"egress_bytes"`
+	Cost          statistics.Figure `json:"cost"`
 }
 
 // change modifies a copy of the inputs and returns its description.
@@ -69,7 +69,7 @@ func shrinkPack(factor float64) change {
 		release.PackSize = scaleValue(release.PackSize, factor)
 		release.BudgetRate -= release.BudgetPerPackByte * removedBytes
 		release.AssistLimit -= int64(release.AssistPerPackByte * removedBytes)
-		return fmt.Sprint("reduce the pack to ", config.Size(release.PackSize))
+		return fmt.Sprint("reduce the pack to ", units.Size(release.PackSize))
 	}
 }
 
@@ -78,7 +78,7 @@ func scaleValue[T ~int64](value T, factor float64) T { return T(float64(value) *
 // raiseAssistLimit allows all that the budget can send.
 func raiseAssistLimit(release *Release, _ *scenario.Scenario) string {
 	release.AssistLimit = max(release.AssistLimit, int64(min(release.BudgetRate*release.Deadline.Seconds(), float64(release.PackSize)*float64(release.MemberCount), 1<<62)))
-	description := fmt.Sprint("raise assist_limit to ", config.Size(release.AssistLimit))
+	description := fmt.Sprint("raise assist_limit to ", units.Size(release.AssistLimit))
 	if release.EgressLimit > 0 && release.EgressLimit < release.AssistLimit {
 		release.EgressLimit = release.AssistLimit
 		description += ", and the total too"
@@ -99,7 +99,7 @@ func enableUnevenSwaps(release *Release, _ *scenario.Scenario) string {
 
 func doubleBudget(release *Release, _ *scenario.Scenario) string {
 	release.BudgetRate *= 2
-	return fmt.Sprintf("raise the budget to %v/s", config.Size(release.BudgetRate))
+	return fmt.Sprintf("raise the budget to %v/s", units.Size(release.BudgetRate))
 }
 
 func removeArrivalDelay(_ *Release, audience *scenario.Scenario) string {

@@ -11,7 +11,7 @@ import (
 	"pollen/internal/protocol/presence"
 	"pollen/internal/protocol/uneven"
 	"pollen/internal/protocol/wire"
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 const (

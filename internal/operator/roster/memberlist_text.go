@@ -7,8 +7,8 @@ import (
 	"io"
 	"unicode/utf8"
 
-	"pollen/internal/operator/config"
 	"pollen/internal/operator/state"
+	"pollen/internal/platform/textfile"
 )
 
 // Limits of a member list's text. They are checked before any row is parsed, and so
@@ -35,7 +35,7 @@ func readListText(path string, input io.Reader) ([]byte, error) {
 	if isMailMerge(reader) {
 		sizeLimit, lineLimit, separatorLimit = maxMailMergeSize, maxMailMergeLineSize, maxMailMergeSeparatorCount
 	}
-	text, err := config.ReadText(reader, sizeLimit)
+	text, err := textfile.Read(reader, sizeLimit)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -46,7 +46,7 @@ func readListText(path string, input io.Reader) ([]byte, error) {
 // isMailMerge looks for invitationColumn without consuming input. Reading the whole text repeats any error.
 func isMailMerge(reader *bufio.Reader) bool {
 	prefix, _ := reader.Peek(maxLineSize)
-	text, _ := config.ReadText(bytes.NewReader(prefix), maxMemberListSize)
+	text, _ := textfile.Read(bytes.NewReader(prefix), maxMemberListSize)
 	return bytes.Contains(text, []byte(invitationColumn))
 }
 

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/trace"
 )
 
 // Priority orders the writes that wait for budget. A lower value goes first.

@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pollen/internal/exchange/metadata"
 	"pollen/internal/live"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
-	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
 )
 

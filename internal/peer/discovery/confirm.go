@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"

@@ -6,8 +6,8 @@ import (
 
 	"pollen/internal/coordinator/coordinatortest"
 	"pollen/internal/platform/disk/disktest"
-	"pollen/internal/platform/ledger"
 	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/ledger"
 	"pollen/internal/protocol/wire"
 )
 

@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
+	"pollen/internal/exchange/catalogsync"
+	"pollen/internal/exchange/metadata"
 	"pollen/internal/platform/wait"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
-	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/revision"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"

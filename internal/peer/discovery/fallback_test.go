@@ -3,8 +3,8 @@ package discovery
 import (
 	"testing"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"

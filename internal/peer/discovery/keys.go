@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/match"
 	"pollen/internal/protocol/wire"

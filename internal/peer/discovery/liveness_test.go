@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"pollen/internal/coordinator/coordinatortest"
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/platform/host"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/exchange/rendezvous"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
-	"pollen/internal/protocol/rendezvous"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )

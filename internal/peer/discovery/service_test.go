@@ -16,11 +16,11 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"pollen/internal/coordinator/coordinatortest"
+	"pollen/internal/exchange/metadata"
 	"pollen/internal/platform/host"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
-	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
 )
 

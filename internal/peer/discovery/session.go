@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pollen/internal/platform/trace"
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/platform/wait"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/match"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/protocol/uneven"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"

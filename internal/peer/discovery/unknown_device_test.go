@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"pollen/internal/platform/disk/disktest"
-	"pollen/internal/platform/ledger"
 	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/ledger"
 	"pollen/internal/protocol/wire"
 )
 

@@ -21,11 +21,11 @@ import (
 	"pollen/internal/peer/store"
 	"pollen/internal/peer/trade"
 	"pollen/internal/platform/host"
-	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/trace"
 )
 
 // Uplink describes the member's upload link.

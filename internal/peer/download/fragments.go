@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 
 	"pollen/internal/peer/trade"
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/merkle"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/protocol/wire"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	"pollen/internal/peer/entry"
 	"pollen/internal/peer/originclient"
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/merkle"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/protocol/wire"
 )
 

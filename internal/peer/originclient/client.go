@@ -13,11 +13,11 @@ import (
 	"pollen/internal/peer/demand"
 	"pollen/internal/peer/partners"
 	"pollen/internal/platform/host"
-	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/transport"
 )
 

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/trace"
 )
 
 // archive reads the pieces of superseded versions, so that their open swaps can be

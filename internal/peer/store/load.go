@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"pollen/internal/platform/disk"
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/trace"
 )
 
 func (s *Store) loadInitialState() (err error) {

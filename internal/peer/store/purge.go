@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"pollen/internal/platform/disk"
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/trace"
 )
 
 // A purge applies the takedowns to a pack that is not loaded: it is paused or inactive, or lacks its

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/trace"
 )
 
 // removalTracer records the loss of a piece whose file is deleted outside withdrawPieces.

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"pollen/internal/platform/disk/disktest"
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/trace"
 )
 
 // The film's last piece is spooled, so it outlasts the deletion of the partial file.

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"pollen/internal/platform/disk"
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/trace"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"pollen/internal/platform/disk"
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/trace"
 )
 
 // The reserve file occupies space in the state directory, so that the remedies for a full disk

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"pollen/internal/platform/disk"
-	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/trace"
 )
 
 const (

@@ -33,12 +33,12 @@ import (
 	"time"
 
 	"pollen/internal/platform/host"
-	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/trace"
 )
 
 const (

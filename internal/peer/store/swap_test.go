@@ -10,7 +10,7 @@ import (
 
 	"pollen/internal/peer/swap"
 	"pollen/internal/platform/disk/disktest"
-	"pollen/internal/platform/ledger"
+	"pollen/internal/protocol/ledger"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )

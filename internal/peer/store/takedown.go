@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"pollen/internal/platform/disk"
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/trace"
 )
 
 const (

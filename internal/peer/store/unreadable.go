@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"pollen/internal/platform/disk"
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/trace"
 )
 
 // The pieces of a file that cannot be opened stay held, but must not be offered: a partner

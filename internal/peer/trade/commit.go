@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"pollen/internal/peer/swap"
-	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/protocol/wire"
 )
 

@@ -10,8 +10,8 @@ import (
 
 	"pollen/internal/peer/partners"
 	"pollen/internal/peer/swap"
-	"pollen/internal/platform/ledger"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/ledger"
 	"pollen/internal/transport"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"pollen/internal/platform/disk"
-	"pollen/internal/platform/ledger"
+	"pollen/internal/protocol/ledger"
 	"pollen/internal/protocol/wire"
 )
 

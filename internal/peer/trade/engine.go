@@ -28,10 +28,10 @@ import (
 	"pollen/internal/peer/blocklist"
 	"pollen/internal/peer/partners"
 	"pollen/internal/peer/swap"
-	"pollen/internal/platform/ledger"
-	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/ledger"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/protocol/wire"
 )
 

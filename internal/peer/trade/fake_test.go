@@ -15,8 +15,8 @@ import (
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
-	"pollen/internal/platform/ledger"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/ledger"
 	"pollen/internal/protocol/wire"
 )
 

@@ -8,8 +8,8 @@ import (
 	"pollen/internal/peer/blocklist"
 	"pollen/internal/peer/swap"
 	"pollen/internal/platform/bufferpool"
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/delta"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/protocol/wire"
 )
 

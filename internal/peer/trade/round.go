@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"pollen/internal/peer/swap"
-	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/protocol/wire"
 )
 

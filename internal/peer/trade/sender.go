@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/protocol/wire"
 )
 

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"pollen/internal/peer/swap"
-	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/protocol/wire"
 )
 

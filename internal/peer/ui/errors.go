@@ -11,8 +11,8 @@ import (
 
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
-	"pollen/internal/platform/ledger"
 	"pollen/internal/platform/units"
+	"pollen/internal/protocol/ledger"
 )
 
 // describeError returns the text of err for a member, in which no error of the system appears.

@@ -15,9 +15,9 @@ import (
 	"pollen/internal/peer"
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
-	"pollen/internal/platform/ledger"
 	"pollen/internal/platform/page"
 	"pollen/internal/platform/page/pagetest"
+	"pollen/internal/protocol/ledger"
 	"pollen/internal/protocol/wire"
 )
 

@@ -1,4 +1,4 @@
-// Package units formats quantities for messages, to three significant digits.
+// Package units parses quantities such as "96MB" or "1.5copies/h", and formats them to three significant digits.
 package units
 
 import (

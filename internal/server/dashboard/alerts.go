@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"pollen/internal/operator/config"
+	"pollen/internal/platform/units"
 )
 
 const (
@@ -29,9 +29,9 @@ func (s *Summary) addAlerts() {
 	switch {
 	case s.LacksEgress && s.Problem != nil:
 	case s.LacksEgress:
-		addAlert(`the egress total of %v does not cover the first copy, so nobody more can finish; raise it and run "pollen apply DIR"`, config.Size(s.EgressLimit))
+		addAlert(`the egress total of %v does not cover the first copy, so nobody more can finish; raise it and run "pollen apply DIR"`, units.Size(s.EgressLimit))
 	case s.EgressLimit > 0 && float64(s.EgressBytes+s.LeasedBytes) > totalAlertShare*float64(s.EgressLimit):
-		addAlert("the servers have sent %v of the egress total of %v, and stop when that is spent", config.Size(s.EgressBytes), config.Size(s.EgressLimit))
+		addAlert("the servers have sent %v of the egress total of %v, and stop when that is spent", units.Size(s.EgressBytes), units.Size(s.EgressLimit))
 	}
 	if text := s.describeRestriction(); text != "" {
 		addAlert("%s", text)

@@ -7,7 +7,7 @@ import (
 
 	"pollen/internal/operator"
 	"pollen/internal/operator/forecast"
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 // audienceCache reads the forecast's audience again for each new catalog.

@@ -28,7 +28,7 @@ import (
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/presence"
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 const (

@@ -22,7 +22,7 @@ import (
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/presence"
 	"pollen/internal/protocol/wire"
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 const (

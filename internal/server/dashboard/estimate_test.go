@@ -15,8 +15,8 @@ import (
 	"pollen/internal/platform/page/pagetest"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 	"pollen/internal/testbed/sim"
 )
 

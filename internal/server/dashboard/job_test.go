@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/origin"
+	"pollen/internal/origin/egress"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/server"
-	"pollen/internal/server/egress"
 )
 
 func TestNewDeadlineStartsAReleaseThatNobodyHasJoined(t *testing.T) {

@@ -10,11 +10,11 @@ import (
 	"sync"
 	"time"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
 	"pollen/internal/operator/config"
 	"pollen/internal/platform/host"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
@@ -58,7 +58,7 @@ func describeJob(directory *operator.Directory, prices *priceCache, status serve
 	job.OwnBudgetRate, job.OwnEgressBytes = int64(float64(job.BudgetRate)*share), status.Egress.SentBytes
 	packs := current.ListFullPacks()
 	if len(packs) == 0 {
-		job.Problem = cmp.Or(job.Problem, operator.ErrNoPack)
+		job.Problem = cmp.Or(job.Problem, catalog.ErrNoPack)
 		return job
 	}
 	for _, pack := range packs {

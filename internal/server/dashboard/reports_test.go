@@ -16,6 +16,7 @@ import (
 
 	"pollen/internal/operator"
 	"pollen/internal/origin"
+	"pollen/internal/origin/egress"
 	"pollen/internal/platform/page/pagetest"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
@@ -23,7 +24,6 @@ import (
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/server"
-	"pollen/internal/server/egress"
 )
 
 var (

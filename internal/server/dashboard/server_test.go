@@ -13,6 +13,7 @@ import (
 
 	"pollen/internal/operator"
 	"pollen/internal/platform/page/pagetest"
+	"pollen/internal/protocol/catalog"
 )
 
 func (f *fixture) requestPath(path string) *httptest.ResponseRecorder {
@@ -23,7 +24,7 @@ func (f *fixture) requestPath(path string) *httptest.ResponseRecorder {
 
 func TestAccessControl(t *testing.T) {
 	f := newFixture(t, 1)
-	f.job.Problem = operator.ErrNoPack
+	f.job.Problem = catalog.ErrNoPack
 	for _, test := range []struct {
 		password, supplied, url string
 		expected                int
@@ -126,11 +127,11 @@ func TestPageInChromium(t *testing.T) {
 
 func TestPageInChromiumBeforePublishing(t *testing.T) {
 	f := newFixture(t, 0)
-	f.job = Job{Problem: operator.ErrNoPack, Catalog: f.job.Catalog}
+	f.job = Job{Problem: catalog.ErrNoPack, Catalog: f.job.Catalog}
 	server := httptest.NewServer(f.Handler(""))
 	defer server.Close()
 	browser := pagetest.Open(t, server.URL)
 	browser.WaitForText("#match-count", "No member matches")
-	browser.WaitForText("#alert", operator.ErrNoPack.Error())
+	browser.WaitForText("#alert", catalog.ErrNoPack.Error())
 	browser.WaitUntil(`document.querySelector("#no-labels").checkVisibility()`)
 }

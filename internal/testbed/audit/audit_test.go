@@ -12,8 +12,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/trace"
 )
 
 // evidence is the record of a correct run, into which a test plants a violation.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/trace"
 )
 
 // promisedPairBound is deliberately not shared with the swap code.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/trace"
 )
 
 // startUnpaidSwaps makes member 1 start count transfers that are never paid, before its

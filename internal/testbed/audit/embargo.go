@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"time"
 
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/trace"
 )
 
 // Embargo is the rule that nothing is readable before its release.

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"time"
 
-	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/trace"
 )
 
 // The exposure limit, which is deliberately not shared with the swap code.

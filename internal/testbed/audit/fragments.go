@@ -1,6 +1,6 @@
 package audit
 
-import "pollen/internal/platform/trace"
+import "pollen/internal/protocol/trace"
 
 // The number of a fragment in a trace, and its size. They are deliberately not shared with the product.
 const (

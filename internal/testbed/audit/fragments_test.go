@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/protocol/wire"
 )
 

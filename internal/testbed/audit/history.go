@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/trace"
 )
 
 // history is the state of one honest member as of the last replayed event.

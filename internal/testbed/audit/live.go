@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/protocol/wire"
 )
 

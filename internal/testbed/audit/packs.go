@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/trace"
 )
 
 // HeldEditions counts the reports of a held edition that were compared with the disk.

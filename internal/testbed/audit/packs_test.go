@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/trace"
 )
 
 func TestEachPackHasItsOwnVersionsCompletionAndAudience(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/trace"
 )
 
 type pieceKey struct{ content, piece uint64 }

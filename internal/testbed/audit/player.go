@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/trace"
 )
 
 // listingTolerance is how long after its traced release a segment may still be unlisted.

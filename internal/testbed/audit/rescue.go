@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/trace"
 )
 
 const (

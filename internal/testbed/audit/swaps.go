@@ -3,8 +3,8 @@ package audit
 import (
 	"time"
 
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/trace"
 )
 
 // transferKey identifies one transfer of a swap. A resent transfer has the same key.

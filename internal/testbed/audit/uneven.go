@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/trace"
 )
 
 // An uneven swap has consecutive numbers: one in which both sides take a piece, and at most

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/trace"
 )
 
 // listDonorEvents returns an uneven swap in which member 1 gives pieces 0 to 2 of 16 KiB.

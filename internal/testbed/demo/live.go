@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"pollen/internal/live/viewer"
-	"pollen/internal/operator/config"
 	"pollen/internal/platform/progress"
+	"pollen/internal/platform/units"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/localswarm"
 )
@@ -39,7 +39,7 @@ func RunLive(ctx context.Context, config Config) error {
 func (d *liveDemo) runSwarm(ctx context.Context, directory string) (err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, liveTimeout, errors.New("the stream did not end in time; run with --keep to read the logs"))
 	defer cancel()
-	if d.swarm, err = localswarm.New(d.Executable, directory, config.Rate(4*liveRate).String()); err != nil {
+	if d.swarm, err = localswarm.New(d.Executable, directory, units.Rate(4*liveRate).String()); err != nil {
 		return err
 	}
 	defer d.swarm.Close()
@@ -63,18 +63,18 @@ func (d *liveDemo) startNodes(ctx context.Context) error {
 		return err
 	}
 	for _, member := range members {
-		if err := d.swarm.Join(member, "--watch", "--upload-limit", config.Rate(liveRate*float64(2+member.ID%4)).String()); err != nil {
+		if err := d.swarm.Join(member, "--watch", "--upload-limit", units.Rate(liveRate*float64(2+member.ID%4)).String()); err != nil {
 			return err
 		}
 	}
 	d.feed, err = d.swarm.Start("feed", "broadcast", d.swarm.Operator.Path, "--listen", "127.0.0.1:0",
 		"--test-pattern", (liveSegmentCount * liveSegmentDuration).String(), "--pre-roll", livePreRoll.String(),
-		"--bitrate", config.Rate(liveRate).String(), "--segment-duration", liveSegmentDuration.String(),
+		"--bitrate", units.Rate(liveRate).String(), "--segment-duration", liveSegmentDuration.String(),
 		"--trace", audit.FeedDirectory(d.swarm.TraceDirectory()))
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(d.Output, "Broadcasting a %v test pattern to %d viewers. The origin's budget is 4 copies of it.\n", config.Rate(liveRate), len(members))
+	fmt.Fprintf(d.Output, "Broadcasting a %v test pattern to %d viewers. The origin's budget is 4 copies of it.\n", units.Rate(liveRate), len(members))
 	return localswarm.WaitUntil(ctx, func() (bool, error) {
 		playerURL := members[0].ReadStatus().Live.PlayerURL
 		if playerURL != "" {

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/operator/config"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/progress"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/localswarm"
@@ -77,7 +77,7 @@ func (d *packDemo) publishPack(ctx context.Context) error {
 		return err
 	}
 	d.header = source.Header()
-	fmt.Fprintf(d.Output, "Published %d files, %v, in %d signed pieces.\n", d.header.FileCount, config.Size(d.header.TotalSize), d.header.PieceCount())
+	fmt.Fprintf(d.Output, "Published %d files, %v, in %d signed pieces.\n", d.header.FileCount, units.Size(d.header.TotalSize), d.header.PieceCount())
 	return nil
 }
 
@@ -99,7 +99,7 @@ func (d *packDemo) startMembers(context.Context) error {
 	}
 	if requiredSize := outputSize * int64(memberCount); requiredSize > freeSize {
 		return fmt.Errorf("%d members need %v in the temporary directory, which has %v free; use a smaller --source or fewer --members",
-			memberCount, config.Size(requiredSize), config.Size(freeSize))
+			memberCount, units.Size(requiredSize), units.Size(freeSize))
 	}
 	members, err := d.swarm.AddMembers(memberCount)
 	if err != nil {

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"pollen/internal/platform/wait"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/lab/network"
-	"pollen/internal/testbed/scenario"
 )
 
 const (

@@ -12,12 +12,13 @@ import (
 
 	"pollen/internal/operator"
 	"pollen/internal/origin/budget"
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/trace"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 )
 
 // collectResult runs after every node has stopped.
@@ -53,7 +54,7 @@ func (m *machine) collectOutcomes(measurements *report.Measurements) ([]report.O
 		return nil, err
 	}
 	pack, err := directory.OpenSource(directory.Catalog().Manifest)
-	if err != nil && !errors.Is(err, operator.ErrNoPack) {
+	if err != nil && !errors.Is(err, catalog.ErrNoPack) {
 		return nil, err
 	}
 	samples, err := m.readUplinkSamples()

@@ -11,9 +11,9 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/platform/host"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/lab/network"
-	"pollen/internal/testbed/scenario"
 	"pollen/internal/transport/proxy"
 )
 

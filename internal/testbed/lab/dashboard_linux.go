@@ -11,8 +11,8 @@ import (
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/audit"
-	"pollen/internal/testbed/scenario"
 	"pollen/internal/transport"
 )
 

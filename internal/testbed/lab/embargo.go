@@ -5,9 +5,10 @@ import (
 	"fmt"
 	"time"
 
+	"pollen/internal/platform/statistics"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 )
 
 // keyTimeLimit is the time from a release in which 99% of the members must have the key.
@@ -26,10 +27,10 @@ func addReleaseDetails(measurements *report.Measurements, plan *scenario.Plan, v
 		unlockSeconds = append(unlockSeconds, (cmp.Or(outcome.Completion, plan.Deadline()) - release).Seconds())
 	}
 	for _, rank := range []int{50, 99, 100} {
-		measurements.AddDetail(fmt.Sprint("key_seconds_p", rank), float64(report.Percentile(keySeconds, rank)))
-		measurements.AddDetail(fmt.Sprint("unlock_seconds_p", rank), float64(report.Percentile(unlockSeconds, rank)))
+		measurements.AddDetail(fmt.Sprint("key_seconds_p", rank), float64(statistics.Percentile(keySeconds, rank)))
+		measurements.AddDetail(fmt.Sprint("unlock_seconds_p", rank), float64(statistics.Percentile(unlockSeconds, rank)))
 	}
-	if actual := float64(report.Percentile(keySeconds, 99)); actual > keyTimeLimit.Seconds() {
+	if actual := float64(statistics.Percentile(keySeconds, 99)); actual > keyTimeLimit.Seconds() {
 		verdict.AddViolation(audit.Embargo, "99%% of the members had the key after %.1f s, expected at most %v", actual, keyTimeLimit)
 	}
 }

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"pollen/internal/operator"
-	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/report"
 )

@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"time"
 
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/audit"
-	"pollen/internal/testbed/scenario"
 )
 
 // registrationAllowance is the time that a member may take to register with a reachable coordinator.

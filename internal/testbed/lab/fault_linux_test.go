@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 func TestRegistrationDeadlineFollowsOnlyOverlappingFaults(t *testing.T) {

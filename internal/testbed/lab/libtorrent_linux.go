@@ -12,8 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 )
 
 //go:embed libtorrent_node.py

@@ -18,9 +18,9 @@ import (
 
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/lab/network"
-	"pollen/internal/testbed/scenario"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/lab/network"
-	"pollen/internal/testbed/scenario"
 )
 
 const (

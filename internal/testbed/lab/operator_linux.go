@@ -13,7 +13,7 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 func (m *machine) getSourceDirectory() string   { return filepath.Join(m.RecordDirectory, "source") }

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"pollen/internal/operator"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/lab/network"
-	"pollen/internal/testbed/scenario"
 )
 
 // Servers whose logs differ would report a fork, and push their catalogs to each other's members.

@@ -18,9 +18,9 @@ import (
 	"pollen/internal/live/hls"
 	"pollen/internal/peer/ui"
 	"pollen/internal/platform/wait"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 )
 
 const (

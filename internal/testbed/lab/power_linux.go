@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/audit"
-	"pollen/internal/testbed/scenario"
 )
 
 // describeRescueLimit returns what the audit needs for an origin that has run since originStart.

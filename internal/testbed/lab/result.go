@@ -15,9 +15,9 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 )
 
 const resultFormat = 1

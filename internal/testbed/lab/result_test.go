@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 )
 
 // newCompleteResults returns a run of three machines with one complete member each.

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pollen/internal/peer/swap"
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/localswarm"
 	"pollen/internal/testbed/namespacetest"
 )

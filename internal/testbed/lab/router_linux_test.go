@@ -18,10 +18,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/trace"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/lab/network"
 	"pollen/internal/testbed/namespacetest"
-	"pollen/internal/testbed/scenario"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 func TestSlowPublishingPostponesOnlyADefaultStart(t *testing.T) {

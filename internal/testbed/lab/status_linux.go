@@ -11,8 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/audit"
-	"pollen/internal/testbed/scenario"
 )
 
 const (

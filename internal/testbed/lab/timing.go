@@ -3,11 +3,11 @@ package lab
 import (
 	"time"
 
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/trace"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 )
 
 // processKinds are the events that a timingReader needs besides those of the pack.

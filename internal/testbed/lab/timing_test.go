@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/trace"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 )
 
 func TestOnlineTimeIsDividedByTraceAndUplink(t *testing.T) {

@@ -1,9 +1,9 @@
 package lab
 
 import (
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 )
 
 // addUnevenDetails states what the honest donors gave, and how much of it dishonest members got.

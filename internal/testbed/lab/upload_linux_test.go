@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/namespacetest"
-	"pollen/internal/testbed/scenario"
 )
 
 func TestSlowUploadLowersAndRestoresTheRateLimit(t *testing.T) {

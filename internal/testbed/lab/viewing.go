@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"pollen/internal/platform/statistics"
 	"pollen/internal/testbed/report"
 )
 
@@ -29,7 +30,7 @@ func addViewingDetails(measurements *report.Measurements) {
 	}
 	for name, values := range samples {
 		for _, rank := range []int{50, 90, 100} {
-			measurements.AddDetail(fmt.Sprint(name, "_p", rank), float64(report.Percentile(values, rank)))
+			measurements.AddDetail(fmt.Sprint(name, "_p", rank), float64(statistics.Percentile(values, rank)))
 		}
 	}
 	if played+stalled > 0 {

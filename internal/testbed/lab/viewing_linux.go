@@ -20,10 +20,10 @@ import (
 	"pollen/internal/peer/ui"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/filmplayer"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 )
 
 const (

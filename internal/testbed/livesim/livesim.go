@@ -27,8 +27,8 @@ import (
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 )
 
 const testScenario = `

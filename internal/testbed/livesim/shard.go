@@ -8,8 +8,8 @@ import (
 
 	"pollen/internal/live/policy"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 )
 
 type messageKind uint8

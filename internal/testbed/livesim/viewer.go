@@ -7,8 +7,8 @@ import (
 	"pollen/internal/live"
 	"pollen/internal/live/policy"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 )
 
 const (

@@ -53,7 +53,7 @@ func TestOriginLoad(t *testing.T) {
 	requireSuccess(err)
 	authority, err := directory.LoadAuthority()
 	requireSuccess(err)
-	server, err := origin.New(origin.Config{Directory: directory, ListenAddress: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler)})
+	server, err := origin.New(origin.Config{Directory: directory, Catalogs: directory.Catalogs, ListenAddress: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler)})
 	requireSuccess(err)
 	coordinatortest.RunService(t, server.Endpoint(), server.Run)
 

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"pollen/internal/platform/statistics"
 	"pollen/internal/protocol/identity"
-	"pollen/internal/testbed/report"
 )
 
 // Latency summarizes a distribution, in milliseconds.
@@ -101,6 +101,6 @@ func summarizeLatency(samples []time.Duration) Latency {
 	for index, sample := range samples {
 		milliseconds[index] = float64(sample.Microseconds()) / 1000
 	}
-	getPercentile := func(rank int) float64 { return float64(report.Percentile(milliseconds, rank)) }
+	getPercentile := func(rank int) float64 { return float64(statistics.Percentile(milliseconds, rank)) }
 	return Latency{len(samples), getPercentile(50), getPercentile(99), getPercentile(100)}
 }

@@ -3,7 +3,7 @@ package localswarm
 import (
 	"path/filepath"
 
-	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/audit"
 )
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/audit"
 )
 

@@ -4,16 +4,17 @@ import (
 	"bytes"
 	"fmt"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/platform/statistics"
+	"pollen/internal/scenario"
 )
 
 // EditionFigures summarizes the smaller edition for a group of members. None of them counts towards PackFigures.CompleteShare.
 type EditionFigures struct {
 	// PackOrEditionShare is complete at the deadline, or holds the edition.
-	PackOrEditionShare Figure `json:"pack_or_edition_share"`
+	PackOrEditionShare statistics.Figure `json:"pack_or_edition_share"`
 	// EditionBegunShare has received any of the edition, and EditionUnneededShare has done so although it was complete in time.
-	EditionBegunShare    Figure `json:"edition_begun_share"`
-	EditionUnneededShare Figure `json:"edition_unneeded_share"`
+	EditionBegunShare    statistics.Figure `json:"edition_begun_share"`
+	EditionUnneededShare statistics.Figure `json:"edition_unneeded_share"`
 }
 
 // summarizeEdition returns nil for a scenario without an edition.
@@ -30,14 +31,14 @@ func summarizeEdition(plan *scenario.Plan, outcomes []*Outcome) *EditionFigures 
 }
 
 // computeOrderedFilesShare returns nil for a scenario without an order.
-func computeOrderedFilesShare(plan *scenario.Plan, outcomes []*Outcome) *Figure {
+func computeOrderedFilesShare(plan *scenario.Plan, outcomes []*Outcome) *statistics.Figure {
 	if plan.Scenario.Pack.OrderedFiles == 0 {
 		return nil
 	}
 	return new(computeShare(outcomes, func(o *Outcome) bool { return o.isCompleteBy(plan.Deadline()) || o.HasOrderedFiles }))
 }
 
-func computeShare(outcomes []*Outcome, isCounted func(*Outcome) bool) Figure {
+func computeShare(outcomes []*Outcome, isCounted func(*Outcome) bool) statistics.Figure {
 	count := 0
 	for _, outcome := range outcomes {
 		if isCounted(outcome) {

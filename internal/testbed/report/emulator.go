@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/bits"
 	"time"
+
+	"pollen/internal/platform/statistics"
 )
 
 // EmulatorCounters describes the work of the lab's delay line. It tells the
@@ -35,7 +37,7 @@ func (c *EmulatorCounters) Merge(other *EmulatorCounters) {
 }
 
 // getLatenessPercentile returns the upper limit of the rank's bucket in milliseconds.
-func (c *EmulatorCounters) getLatenessPercentile(rank int64) Figure {
+func (c *EmulatorCounters) getLatenessPercentile(rank int64) statistics.Figure {
 	var total, cumulative int64
 	for _, count := range c.Lateness {
 		total += count
@@ -44,16 +46,16 @@ func (c *EmulatorCounters) getLatenessPercentile(rank int64) Figure {
 	for ; 100*(cumulative+c.Lateness[index]) < rank*total; index++ {
 		cumulative += c.Lateness[index]
 	}
-	return Figure(math.Ldexp(1e-3, index))
+	return statistics.Figure(math.Ldexp(1e-3, index))
 }
 
 // EmulatorFigures summarizes the EmulatorCounters of a real run.
 type EmulatorFigures struct {
-	Packets       int64  `json:"packets"`
-	LossShare     Figure `json:"loss_share"`
-	OverloadDrops int64  `json:"overload_drops"`
-	LatenessMSP50 Figure `json:"lateness_ms_p50"`
-	LatenessMSP99 Figure `json:"lateness_ms_p99"`
+	Packets       int64             `json:"packets"`
+	LossShare     statistics.Figure `json:"loss_share"`
+	OverloadDrops int64             `json:"overload_drops"`
+	LatenessMSP50 statistics.Figure `json:"lateness_ms_p50"`
+	LatenessMSP99 statistics.Figure `json:"lateness_ms_p99"`
 }
 
 // summarizeEmulator returns nil for a run without a delay line.

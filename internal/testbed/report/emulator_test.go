@@ -6,7 +6,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 func TestSummaryMergesEmulatorCountersAndRouterPeaks(t *testing.T) {

@@ -4,7 +4,8 @@ import (
 	"math"
 	"time"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/platform/statistics"
+	"pollen/internal/scenario"
 )
 
 const (
@@ -21,29 +22,29 @@ const (
 
 // PackFigures summarizes the pack for a group of members.
 type PackFigures struct {
-	CompleteShare         Figure `json:"complete_share"`
-	FeasibleMembers       int    `json:"feasible_members"`
-	FeasibleCompleteShare Figure `json:"feasible_complete_share"`
+	CompleteShare         statistics.Figure `json:"complete_share"`
+	FeasibleMembers       int               `json:"feasible_members"`
+	FeasibleCompleteShare statistics.Figure `json:"feasible_complete_share"`
 	// Stretch covers feasible members and is infinite for an unfinished one.
-	StretchP50 Figure `json:"stretch_p50"`
-	StretchP90 Figure `json:"stretch_p90"`
-	StretchP99 Figure `json:"stretch_p99"`
+	StretchP50 statistics.Figure `json:"stretch_p50"`
+	StretchP90 statistics.Figure `json:"stretch_p90"`
+	StretchP99 statistics.Figure `json:"stretch_p99"`
 	// Completion is measured from the start of the run and covers all members.
-	CompletionSecondsP50 Figure `json:"completion_seconds_p50"`
-	CompletionSecondsP90 Figure `json:"completion_seconds_p90"`
-	CompletionSecondsP99 Figure `json:"completion_seconds_p99"`
+	CompletionSecondsP50 statistics.Figure `json:"completion_seconds_p50"`
+	CompletionSecondsP90 statistics.Figure `json:"completion_seconds_p90"`
+	CompletionSecondsP99 statistics.Figure `json:"completion_seconds_p99"`
 	// StrandedProgressP50 covers the feasible members that did not finish.
-	StrandedProgressP50 Figure `json:"stranded_progress_p50"`
+	StrandedProgressP50 statistics.Figure `json:"stranded_progress_p50"`
 	// The median share of held bytes that is in whole files, on first holding 50% and 80% of the pack.
-	WholeFileShareAt50 Figure `json:"whole_file_share_at_50"`
-	WholeFileShareAt80 Figure `json:"whole_file_share_at_80"`
+	WholeFileShareAt50 statistics.Figure `json:"whole_file_share_at_50"`
+	WholeFileShareAt80 statistics.Figure `json:"whole_file_share_at_80"`
 	// The payload that a member received from each source, in packs.
-	FromPeersMean  Figure `json:"from_peers_mean"`
-	FromPeersMax   Figure `json:"from_peers_max"`
-	FromOriginMean Figure `json:"from_origin_mean"`
+	FromPeersMean  statistics.Figure `json:"from_peers_mean"`
+	FromPeersMax   statistics.Figure `json:"from_peers_max"`
+	FromOriginMean statistics.Figure `json:"from_origin_mean"`
 	*EditionFigures
 	// OrderedFilesShare holds every file of the operator's order at the deadline. It is nil without an order.
-	OrderedFilesShare *Figure `json:"ordered_files_share,omitempty"`
+	OrderedFilesShare *statistics.Figure `json:"ordered_files_share,omitempty"`
 }
 
 // Group summarizes a set of members. A pointer is nil if the scenario has no
@@ -143,15 +144,15 @@ func summarizePack(plan *scenario.Plan, outcomes []*Outcome) *PackFigures {
 		CompleteShare:         computeRatio(completeCount, len(outcomes)),
 		FeasibleMembers:       len(stretches),
 		FeasibleCompleteShare: computeRatio(len(stretches)-len(strandedProgress), len(stretches)),
-		StretchP50:            Percentile(stretches, 50),
-		StretchP90:            Percentile(stretches, 90),
-		StretchP99:            Percentile(stretches, 99),
-		CompletionSecondsP50:  Percentile(completions, 50),
-		CompletionSecondsP90:  Percentile(completions, 90),
-		CompletionSecondsP99:  Percentile(completions, 99),
+		StretchP50:            statistics.Percentile(stretches, 50),
+		StretchP90:            statistics.Percentile(stretches, 90),
+		StretchP99:            statistics.Percentile(stretches, 99),
+		CompletionSecondsP50:  statistics.Percentile(completions, 50),
+		CompletionSecondsP90:  statistics.Percentile(completions, 90),
+		CompletionSecondsP99:  statistics.Percentile(completions, 99),
 		WholeFileShareAt50:    computeWholeFileShare(outcomes, 0),
 		WholeFileShareAt80:    computeWholeFileShare(outcomes, 1),
-		StrandedProgressP50:   Percentile(strandedProgress, 50),
+		StrandedProgressP50:   statistics.Percentile(strandedProgress, 50),
 		FromPeersMean:         computeRatio(float64(peerBytes), packSize*float64(len(outcomes))),
 		FromPeersMax:          computeRatio(float64(maxPeerBytes), packSize),
 		FromOriginMean:        computeRatio(float64(originBytes), packSize*float64(len(outcomes))),

@@ -4,7 +4,8 @@ import (
 	"math"
 	"time"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/platform/statistics"
+	"pollen/internal/scenario"
 )
 
 // Playback counts a viewer's measured chunks.
@@ -38,7 +39,7 @@ func (p *Playback) SummarizeReleases(plan *scenario.Plan, releases []Release) {
 		}
 	}
 	if p.ReleaseCount = len(releases); p.ReleaseCount > 0 {
-		p.DelaySecondsP50 = float64(Percentile(delays, 50))
+		p.DelaySecondsP50 = float64(statistics.Percentile(delays, 50))
 	}
 }
 
@@ -47,15 +48,15 @@ type LiveFigures struct {
 	Viewers int `json:"viewers"`
 	// CapableViewers have links of at least 1.5 times the lowest bitrate.
 	// OnTimeShare and StartupSecondsP90 cover only them.
-	CapableViewers    int    `json:"capable_viewers"`
-	OnTimeShare       Figure `json:"on_time_share"`
-	OnTimeShareAll    Figure `json:"on_time_share_all"`
-	LatePlayedCount   int    `json:"late_played_count"`
-	StartupSecondsP90 Figure `json:"startup_seconds_p90"`
+	CapableViewers    int               `json:"capable_viewers"`
+	OnTimeShare       statistics.Figure `json:"on_time_share"`
+	OnTimeShareAll    statistics.Figure `json:"on_time_share_all"`
+	LatePlayedCount   int               `json:"late_played_count"`
+	StartupSecondsP90 statistics.Figure `json:"startup_seconds_p90"`
 	// DelaySecondsP50 is the median of the viewers' median times from publication to release.
-	DelaySecondsP50 Figure `json:"live_delay_seconds_p50"`
+	DelaySecondsP50 statistics.Figure `json:"live_delay_seconds_p50"`
 	// TopRenditionShare is the share of the played chunks that had the highest bitrate.
-	TopRenditionShare Figure `json:"top_rendition_share"`
+	TopRenditionShare statistics.Figure `json:"top_rendition_share"`
 }
 
 func summarizeLive(plan *scenario.Plan, outcomes []*Outcome) *LiveFigures {
@@ -86,8 +87,8 @@ func summarizeLive(plan *scenario.Plan, outcomes []*Outcome) *LiveFigures {
 	figures.OnTimeShare = computeRatio(capable.OnTime, capable.OnTime+capable.Missed)
 	figures.OnTimeShareAll = computeRatio(all.OnTime, all.OnTime+all.Missed)
 	figures.LatePlayedCount = all.LatePlayed
-	figures.StartupSecondsP90 = Percentile(startups, 90)
-	figures.DelaySecondsP50 = Percentile(delays, 50)
+	figures.StartupSecondsP90 = statistics.Percentile(startups, 90)
+	figures.DelaySecondsP50 = statistics.Percentile(delays, 50)
 	figures.TopRenditionShare = computeRatio(all.TopRenditionCount, all.ReleaseCount)
 	return &figures
 }

@@ -1,5 +1,7 @@
 package report
 
+import "pollen/internal/platform/statistics"
+
 // MachineLoad is the use of the cores on which one machine's nodes may run. It
 // tells a limit of the test bed from a limit of the product.
 type MachineLoad struct {
@@ -19,10 +21,10 @@ func (l *MachineLoad) AddInterval(busySeconds, totalSeconds float64) {
 
 // LoadFigures summarizes the MachineLoad of all machines of a real run.
 type LoadFigures struct {
-	Machines          int    `json:"machines"`
-	MachineCPUMean    Figure `json:"machine_cpu_mean"`
-	MachineCPUPeakP50 Figure `json:"machine_cpu_peak_p50"`
-	MachineCPUPeakMax Figure `json:"machine_cpu_peak_max"`
+	Machines          int               `json:"machines"`
+	MachineCPUMean    statistics.Figure `json:"machine_cpu_mean"`
+	MachineCPUPeakP50 statistics.Figure `json:"machine_cpu_peak_p50"`
+	MachineCPUPeakMax statistics.Figure `json:"machine_cpu_peak_max"`
 }
 
 func summarizeLoad(machines []MachineLoad) *LoadFigures {
@@ -36,7 +38,7 @@ func summarizeLoad(machines []MachineLoad) *LoadFigures {
 	return &LoadFigures{
 		Machines:          len(machines),
 		MachineCPUMean:    computeRatio(busySeconds, totalSeconds),
-		MachineCPUPeakP50: Percentile(peaks, 50),
-		MachineCPUPeakMax: Percentile(peaks, 100),
+		MachineCPUPeakP50: statistics.Percentile(peaks, 50),
+		MachineCPUPeakMax: statistics.Percentile(peaks, 100),
 	}
 }

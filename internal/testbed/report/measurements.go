@@ -9,7 +9,7 @@ package report
 import (
 	"time"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 // Mode says how measurements were obtained.

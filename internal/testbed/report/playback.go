@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 // ListPublications returns when the scenario publishes each measured chunk.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 func TestPlaybackCountsChunksWhileTheViewerIsOnline(t *testing.T) {

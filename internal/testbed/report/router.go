@@ -4,14 +4,15 @@ import (
 	"maps"
 	"slices"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/platform/statistics"
+	"pollen/internal/scenario"
 )
 
 // RouterFigures summarizes the connection tracking tables of one class of routers in a real run.
 type RouterFigures struct {
-	Name           string `json:"name"`
-	PeakEntriesP50 Figure `json:"peak_entries_p50"`
-	PeakEntriesMax Figure `json:"peak_entries_max"`
+	Name           string            `json:"name"`
+	PeakEntriesP50 statistics.Figure `json:"peak_entries_p50"`
+	PeakEntriesMax statistics.Figure `json:"peak_entries_max"`
 	// PeakEntries has each router's highest entry count, by router number.
 	PeakEntries map[int]float64 `json:"peak_entries"`
 }
@@ -35,7 +36,7 @@ func summarizeRouters(plan *scenario.Plan, peakEntries map[int]int) (figures []R
 			}
 		}
 		if counts := slices.Collect(maps.Values(peaks)); len(counts) > 0 {
-			figures = append(figures, RouterFigures{class.Name, Percentile(counts, 50), Percentile(counts, 100), peaks})
+			figures = append(figures, RouterFigures{class.Name, statistics.Percentile(counts, 50), statistics.Percentile(counts, 100), peaks})
 		}
 	}
 	return figures

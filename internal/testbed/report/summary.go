@@ -4,7 +4,8 @@ import (
 	"math"
 	"time"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/platform/statistics"
+	"pollen/internal/scenario"
 )
 
 // Summary is the result of a run. Its embedded figures, Classes and NATTypes
@@ -18,39 +19,39 @@ type Summary struct {
 	*PackFigures
 	*LiveFigures
 	// A copy is the pack plus the whole stream, whichever the scenario has.
-	OriginCopies      Figure `json:"origin_copies"`
-	CoordinatorCopies Figure `json:"coordinator_copies"`
+	OriginCopies      statistics.Figure `json:"origin_copies"`
+	CoordinatorCopies statistics.Figure `json:"coordinator_copies"`
 	// MaxPairImbalance is NaN for a simulated pack, whose model has no pair balance.
-	MaxPairImbalance Figure   `json:"max_pair_imbalance"`
-	ViolationCount   int      `json:"violation_count"`
-	Violations       []string `json:"violations,omitempty"`
+	MaxPairImbalance statistics.Figure `json:"max_pair_imbalance"`
+	ViolationCount   int               `json:"violation_count"`
+	Violations       []string          `json:"violations,omitempty"`
 	*CostFigures
 	*LoadFigures
-	Emulator   *EmulatorFigures  `json:"emulator,omitempty"`
-	Routers    []RouterFigures   `json:"routers,omitempty"`
-	Details    map[string]Figure `json:"details,omitempty"`
-	Classes    []Group           `json:"classes"`
-	NATTypes   []Group           `json:"nat_types,omitempty"`
-	Behaviors  []Group           `json:"behaviors,omitempty"`
-	Throughput Throughput        `json:"throughput"`
-	Timing     *TimingFigures    `json:"timing,omitempty"`
+	Emulator   *EmulatorFigures             `json:"emulator,omitempty"`
+	Routers    []RouterFigures              `json:"routers,omitempty"`
+	Details    map[string]statistics.Figure `json:"details,omitempty"`
+	Classes    []Group                      `json:"classes"`
+	NATTypes   []Group                      `json:"nat_types,omitempty"`
+	Behaviors  []Group                      `json:"behaviors,omitempty"`
+	Throughput Throughput                   `json:"throughput"`
+	Timing     *TimingFigures               `json:"timing,omitempty"`
 }
 
 // CostFigures summarizes the resource usage of honest members in a real run.
 // MB and GB are decimal.
 type CostFigures struct {
 	// CPUSecondsPerGB is per GB of payload received.
-	CPUSecondsPerGB    Figure `json:"cpu_seconds_per_gb"`
-	PeerPSSMBP50       Figure `json:"peer_pss_mb_p50"`
-	PeerPSSMBP99       Figure `json:"peer_pss_mb_p99"`
-	PeerAnonymousMBP50 Figure `json:"peer_anonymous_mb_p50"`
-	PeerAnonymousMBP99 Figure `json:"peer_anonymous_mb_p99"`
+	CPUSecondsPerGB    statistics.Figure `json:"cpu_seconds_per_gb"`
+	PeerPSSMBP50       statistics.Figure `json:"peer_pss_mb_p50"`
+	PeerPSSMBP99       statistics.Figure `json:"peer_pss_mb_p99"`
+	PeerAnonymousMBP50 statistics.Figure `json:"peer_anonymous_mb_p50"`
+	PeerAnonymousMBP99 statistics.Figure `json:"peer_anonymous_mb_p99"`
 }
 
 // Throughput is the upload rate of all members together over time.
 type Throughput struct {
-	IntervalSeconds Figure   `json:"interval_seconds"`
-	MBPerSecond     []Figure `json:"mb_per_second"`
+	IntervalSeconds statistics.Figure   `json:"interval_seconds"`
+	MBPerSecond     []statistics.Figure `json:"mb_per_second"`
 }
 
 // Summarize computes the summary of measurements taken on plan.
@@ -64,18 +65,18 @@ func Summarize(plan *scenario.Plan, measurements *Measurements) *Summary {
 		PackFigures: honest.PackFigures, LiveFigures: honest.LiveFigures,
 		OriginCopies:      computeRatio(float64(measurements.OriginBytes), copySize),
 		CoordinatorCopies: computeRatio(float64(measurements.CoordinatorBytes), copySize),
-		MaxPairImbalance:  Figure(measurements.MaxPairImbalance),
+		MaxPairImbalance:  statistics.Figure(measurements.MaxPairImbalance),
 		ViolationCount:    measurements.ViolationCount,
 		Violations:        measurements.Violations,
-		Details:           make(map[string]Figure),
+		Details:           make(map[string]statistics.Figure),
 		Throughput:        summarizeThroughput(plan, measurements),
 		Timing:            summarizeTiming(plan, measurements, outcomes),
 	}
 	for name, value := range measurements.Details {
-		summary.Details[name] = Figure(value)
+		summary.Details[name] = statistics.Figure(value)
 	}
 	if scale := plan.Scenario.NAT.EntryRateScale; scale > 1 {
-		summary.Details["entry_rate_scale"] = Figure(scale)
+		summary.Details["entry_rate_scale"] = statistics.Figure(scale)
 	}
 	if measurements.Mode == ModeReal {
 		summary.CostFigures = summarizeCost(plan, outcomes)
@@ -83,7 +84,7 @@ func Summarize(plan *scenario.Plan, measurements *Measurements) *Summary {
 		summary.Emulator = summarizeEmulator(&measurements.Emulator)
 		summary.Routers = summarizeRouters(plan, measurements.PeakRouterEntries)
 	} else if !plan.Scenario.HasLive() {
-		summary.MaxPairImbalance = Figure(math.NaN())
+		summary.MaxPairImbalance = statistics.Figure(math.NaN())
 	}
 	summary.addGroups(plan, outcomes)
 	return summary
@@ -121,7 +122,7 @@ func computeCopySize(s *scenario.Scenario) float64 {
 
 func summarizeThroughput(plan *scenario.Plan, measurements *Measurements) Throughput {
 	interval := plan.Deadline().Seconds() / ThroughputIntervalCount
-	throughput := Throughput{IntervalSeconds: Figure(interval)}
+	throughput := Throughput{IntervalSeconds: statistics.Figure(interval)}
 	for _, byteCount := range measurements.UploadBytes {
 		throughput.MBPerSecond = append(throughput.MBPerSecond, computeRatio(float64(byteCount)/1e6, interval))
 	}
@@ -144,9 +145,13 @@ func summarizeCost(plan *scenario.Plan, outcomes []Outcome) *CostFigures {
 	}
 	return &CostFigures{
 		CPUSecondsPerGB:    computeRatio(cpuSeconds, receivedGB),
-		PeerPSSMBP50:       Percentile(pss, 50),
-		PeerPSSMBP99:       Percentile(pss, 99),
-		PeerAnonymousMBP50: Percentile(anonymous, 50),
-		PeerAnonymousMBP99: Percentile(anonymous, 99),
+		PeerPSSMBP50:       statistics.Percentile(pss, 50),
+		PeerPSSMBP99:       statistics.Percentile(pss, 99),
+		PeerAnonymousMBP50: statistics.Percentile(anonymous, 50),
+		PeerAnonymousMBP99: statistics.Percentile(anonymous, 99),
 	}
+}
+
+func computeRatio[T int | int64 | float64](numerator, denominator T) statistics.Figure {
+	return statistics.Figure(float64(numerator) / float64(denominator))
 }

@@ -7,7 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/platform/statistics"
+	"pollen/internal/scenario"
 )
 
 // newFiveMemberPlan gives members a bound of 10 s. Member 3 arrives too late to
@@ -93,8 +94,8 @@ func TestScenarioCanRequireCompletionOfAnInfeasibleSwarm(t *testing.T) {
 }
 
 func TestPercentileUsesTheNearestRank(t *testing.T) {
-	for rank, expected := range map[int]Figure{0: 1, 50: 5, 90: 9, 91: 10, 100: 10} {
-		if actual := Percentile([]float64{10, 9, 8, 7, 6, 5, 4, 3, 2, 1}, rank); actual != expected {
+	for rank, expected := range map[int]statistics.Figure{0: 1, 50: 5, 90: 9, 91: 10, 100: 10} {
+		if actual := statistics.Percentile([]float64{10, 9, 8, 7, 6, 5, 4, 3, 2, 1}, rank); actual != expected {
 			t.Errorf("rank %d: actual %v, expected %v", rank, actual, expected)
 		}
 	}

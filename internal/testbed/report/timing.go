@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"pollen/internal/platform/statistics"
 )
 
 // Phase is a point in a member's download.
@@ -168,10 +170,10 @@ func (l *Latencies) addCount(request Request, bucket, count int) {
 
 // RequestFigures summarizes the durations of one Request.
 type RequestFigures struct {
-	Name       Request `json:"name"`
-	Count      int     `json:"count"`
-	SecondsP50 Figure  `json:"seconds_p50"`
-	SecondsP99 Figure  `json:"seconds_p99"`
+	Name       Request           `json:"name"`
+	Count      int               `json:"count"`
+	SecondsP50 statistics.Figure `json:"seconds_p50"`
+	SecondsP99 statistics.Figure `json:"seconds_p99"`
 }
 
 func summarizeRequests(latencies Latencies) (requests []RequestFigures) {
@@ -181,7 +183,7 @@ func summarizeRequests(latencies Latencies) (requests []RequestFigures) {
 			figures.Count += count
 		}
 		for _, bucket := range slices.Sorted(maps.Keys(counts)) {
-			seconds := Figure(math.Exp2(float64(bucket)/bucketsPerOctave) / float64(time.Second))
+			seconds := statistics.Figure(math.Exp2(float64(bucket)/bucketsPerOctave) / float64(time.Second))
 			if 100*shorterCount < 50*figures.Count {
 				figures.SecondsP50 = seconds
 			}

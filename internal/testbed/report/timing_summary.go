@@ -7,7 +7,8 @@ import (
 	"sort"
 	"time"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/platform/statistics"
+	"pollen/internal/scenario"
 )
 
 // TimingFigures says where the time of the honest members went.
@@ -20,14 +21,14 @@ type TimingFigures struct {
 	// Cohorts has the first 90% to complete, the last 10%, and the 10% of the feasible members with the highest stretch.
 	Cohorts []CohortFigures `json:"cohorts"`
 	// SendingShares has the busy share of the online members' uplinks in each interval of the Timeline.
-	SendingShares   []Figure `json:"sending_shares"`
-	IntervalSeconds Figure   `json:"interval_seconds"`
+	SendingShares   []statistics.Figure `json:"sending_shares"`
+	IntervalSeconds statistics.Figure   `json:"interval_seconds"`
 }
 
 // PhaseFigures says when members reached a phase.
 type PhaseFigures struct {
-	Name         string `json:"name"`
-	ReachedShare Figure `json:"reached_share"`
+	Name         string            `json:"name"`
+	ReachedShare statistics.Figure `json:"reached_share"`
 	// Seconds counts from the start of the run, and OnlineSeconds only the member's online time.
 	Seconds       Quantiles `json:"seconds"`
 	OnlineSeconds Quantiles `json:"online_seconds"`
@@ -35,15 +36,15 @@ type PhaseFigures struct {
 
 // Quantiles has two percentiles, which can be infinite, and the highest finite value.
 type Quantiles struct {
-	P50  Figure `json:"p50"`
-	P90  Figure `json:"p90"`
-	Last Figure `json:"last"`
+	P50  statistics.Figure `json:"p50"`
+	P90  statistics.Figure `json:"p90"`
+	Last statistics.Figure `json:"last"`
 }
 
 // ActivityShare is one activity's share of online time.
 type ActivityShare struct {
-	Name  string `json:"name"`
-	Share Figure `json:"share"`
+	Name  string            `json:"name"`
+	Share statistics.Figure `json:"share"`
 }
 
 // CohortFigures has the mean seconds of some members until their completion or the deadline.
@@ -56,10 +57,10 @@ type CohortFigures struct {
 
 // TimePart is one component of a cohort's time.
 type TimePart struct {
-	Name        string `json:"name"`
-	MeanSeconds Figure `json:"mean_seconds"`
+	Name        string            `json:"name"`
+	MeanSeconds statistics.Figure `json:"mean_seconds"`
 	// CauseShare is the share of the cohort for whom this part exceeds the median member's by the most.
-	CauseShare Figure `json:"cause_share"`
+	CauseShare statistics.Figure `json:"cause_share"`
 }
 
 // The indexes of a member's timeParts. The time of an Activity is at partActivities plus its value.
@@ -96,7 +97,7 @@ func summarizeTiming(plan *scenario.Plan, measurements *Measurements, outcomes [
 		return nil
 	}
 	interval := plan.Deadline().Seconds() / TimelineIntervalCount
-	figures := &TimingFigures{Requests: summarizeRequests(measurements.Latencies), IntervalSeconds: Figure(interval), Cohorts: summarizeCohorts(plan, honest)}
+	figures := &TimingFigures{Requests: summarizeRequests(measurements.Latencies), IntervalSeconds: statistics.Figure(interval), Cohorts: summarizeCohorts(plan, honest)}
 	for phase, name := range phaseNames {
 		if summary := summarizePhase(name, plan, honest, func(o *Outcome) time.Duration { return o.Timing.Phases[phase] }); summary.ReachedShare > 0 {
 			figures.Phases = append(figures.Phases, summary)
@@ -152,7 +153,7 @@ func summarizePhase(name string, plan *scenario.Plan, outcomes []*Outcome, getIn
 	}
 	computeQuantiles := func(finite []float64) Quantiles {
 		all := append(slices.Repeat([]float64{math.Inf(1)}, len(outcomes)-len(finite)), finite...)
-		return Quantiles{Percentile(all, 50), Percentile(all, 90), Percentile(finite, 100)}
+		return Quantiles{statistics.Percentile(all, 50), statistics.Percentile(all, 90), statistics.Percentile(finite, 100)}
 	}
 	return PhaseFigures{name, computeRatio(len(seconds), len(outcomes)), computeQuantiles(seconds), computeQuantiles(onlineSeconds)}
 }
@@ -204,7 +205,7 @@ func summarizeCohort(name string, cohort, population []*memberTimes, firstCause 
 		for index, m := range population {
 			values[index] = getValue(m, part)
 		}
-		medians[part] = float64(Percentile(values, 50))
+		medians[part] = float64(statistics.Percentile(values, 50))
 	}
 	var totals [partCount]float64
 	var causeCounts [partCount]int

@@ -7,10 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/platform/statistics"
+	"pollen/internal/scenario"
 )
 
-func assertNear(t *testing.T, name string, actual Figure, expected, relativeError float64) {
+func assertNear(t *testing.T, name string, actual statistics.Figure, expected, relativeError float64) {
 	t.Helper()
 	if !(math.Abs(float64(actual)-expected) <= relativeError*expected) {
 		t.Errorf("%s: actual %v, expected %v", name, actual, expected)

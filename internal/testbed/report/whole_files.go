@@ -1,6 +1,7 @@
 package report
 
 import (
+	"pollen/internal/platform/statistics"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
 )
@@ -26,12 +27,12 @@ func (w *WholeFileShares) ObserveHeld(held *bitmap.Bitmap, header *manifest.Head
 }
 
 // computeWholeFileShare returns the median among the members that reached the checkpoint.
-func computeWholeFileShare(outcomes []*Outcome, checkpointIndex int) Figure {
+func computeWholeFileShare(outcomes []*Outcome, checkpointIndex int) statistics.Figure {
 	var shares []float64
 	for _, outcome := range outcomes {
 		if checkpointIndex < len(outcome.WholeFileShares) {
 			shares = append(shares, outcome.WholeFileShares[checkpointIndex])
 		}
 	}
-	return Percentile(shares, 50)
+	return statistics.Percentile(shares, 50)
 }

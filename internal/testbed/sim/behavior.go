@@ -4,7 +4,7 @@ import (
 	"math"
 
 	"pollen/internal/protocol/bitmap"
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 const (

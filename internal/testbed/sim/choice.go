@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"pollen/internal/peer/picker"
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 // newFileOrder returns the order of a starting member, which is nil for the other policies.

@@ -3,12 +3,12 @@ package sim
 import (
 	"cmp"
 
-	"pollen/internal/operator/config"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/edition"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 )
 
 // stepsPerEditionPlan separates a member's decisions between the pack and its edition.
@@ -36,8 +36,8 @@ func newEditionRun(full *swarm) *editionRun {
 	plan, settings := *full.plan, *full.plan.Scenario
 	audienceSize, unscaled := settings.Members*full.scale+settings.AbsentMembers, manifest.Header{TotalSize: int64(settings.Pack.EditionSize)}
 	unscaled.PieceSize = min(manifest.ChooseDefaultPieceSize(unscaled.TotalSize, audienceSize, full.parameters.BudgetRate, false), full.parameters.PieceSize/full.pieceScale)
-	settings.Pack.Size, settings.Pack.PieceSize, settings.Pack.EditionSize = settings.Pack.EditionSize, config.Size(unscaled.PieceSize*full.pieceScale), 0
-	settings.Origin.Budget, settings.Origin.Assist, settings.UnevenSwapsPercent = config.Budget{BytesPerSecond: full.parameters.BudgetRate / 2}, false, 0
+	settings.Pack.Size, settings.Pack.PieceSize, settings.Pack.EditionSize = settings.Pack.EditionSize, units.Size(unscaled.PieceSize*full.pieceScale), 0
+	settings.Origin.Budget, settings.Origin.Assist, settings.UnevenSwapsPercent = units.Budget{BytesPerSecond: full.parameters.BudgetRate / 2}, false, 0
 	plan.Scenario = &settings
 	r := &editionRun{full: full, small: newSwarm(&plan, full.step, full.maxSessions, full.scale, full.pieceScale), members: make([]editionMember, len(full.members))}
 	r.small.isEdition = true

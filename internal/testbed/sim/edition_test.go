@@ -3,8 +3,8 @@ package sim
 import (
 	"testing"
 
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 )
 
 // In 400 s the links carry 2.3, 10.2 and 93 MB. The ordered files have 5.7 MB, and 9.5 MB with the random ones between them.

@@ -8,12 +8,13 @@ import (
 
 	"pollen/internal/origin/superseed"
 	"pollen/internal/peer/entry"
+	"pollen/internal/platform/statistics"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/match"
 	"pollen/internal/protocol/merkle"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 )
 
 // fragmentSetupDelay covers the three rounds and syncs of one swap of fragments. Its messages add two round trips.
@@ -179,8 +180,8 @@ func (s *swarm) addEntryDetails(result *report.Measurements) {
 		}
 	}
 	for _, percent := range []int{50, 90, 99} {
-		result.AddDetail(fmt.Sprintf("admission_seconds_p%d", percent), float64(report.Percentile(times, percent)))
-		result.AddDetail(fmt.Sprintf("admission_wait_seconds_p%d", percent), float64(report.Percentile(waits, percent)))
+		result.AddDetail(fmt.Sprintf("admission_seconds_p%d", percent), float64(statistics.Percentile(times, percent)))
+		result.AddDetail(fmt.Sprintf("admission_wait_seconds_p%d", percent), float64(statistics.Percentile(waits, percent)))
 	}
 	result.AddDetail("seeds_per_member", float64(s.counters.seeds)/float64(len(s.members)))
 }

@@ -7,7 +7,7 @@ import (
 
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/presence"
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 // node is the state that faults act on, for any role. Counts allow faults to overlap.

@@ -11,8 +11,8 @@ import (
 	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 	"pollen/internal/transport/nat/entries"
 )
 

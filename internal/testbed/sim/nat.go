@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 	"pollen/internal/transport/nat/entries"
 )
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/testbed/report"
+	"pollen/internal/platform/statistics"
 	"pollen/internal/transport/nat/entries"
 )
 
@@ -20,6 +20,6 @@ func TestPortSearchesSucceedAsFarAsTheEntryLimitAllows(t *testing.T) {
 				foundCount++
 			}
 		}
-		assertBetween(t, "successful searches in each lifetime", report.Figure(foundCount)/lifetimeCount, expected[0], expected[1])
+		assertBetween(t, "successful searches in each lifetime", statistics.Figure(foundCount)/lifetimeCount, expected[0], expected[1])
 	}
 }

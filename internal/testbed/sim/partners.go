@@ -6,7 +6,7 @@ import (
 
 	"pollen/internal/peer/partners"
 	"pollen/internal/peer/picker"
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 // attemptsPerFreeSlot bounds a member's connection attempts in one step.

@@ -3,8 +3,8 @@ package sim
 import (
 	"testing"
 
-	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/platform/statistics"
+	"pollen/internal/scenario"
 )
 
 // restrictedAudience has twice as many members that reach only reachable ones as there are of those.
@@ -26,7 +26,7 @@ func TestMembersThatUploadNothingGetAtMostAFifth(t *testing.T) {
 		plan := expandScenario(t, restrictedAudience, `misbehavior=[{kind="`+string(behavior)+`", share=0.2}]`)
 		for _, outcome := range measurements.Outcomes {
 			if plan.Members[outcome.Member].Behavior == behavior {
-				assertBetween(t, string(behavior)+": progress", report.Figure(outcome.Progress), 0.01, 0.2)
+				assertBetween(t, string(behavior)+": progress", statistics.Figure(outcome.Progress), 0.01, 0.2)
 			}
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"pollen/internal/protocol/manifest"
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 // A scaled job needs these counts to behave like the full one.

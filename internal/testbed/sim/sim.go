@@ -22,8 +22,8 @@ import (
 	"pollen/internal/peer/partners"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 )
 
 const (

@@ -12,8 +12,9 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"pollen/internal/origin/superseed"
+	"pollen/internal/platform/statistics"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 )
 
 // baseScenario has 245 pieces and a bound of 6.4 s for every member.
@@ -56,7 +57,7 @@ func skipInShortMode(t *testing.T) {
 	}
 }
 
-func assertBetween(t *testing.T, name string, actual report.Figure, lower, upper float64) {
+func assertBetween(t *testing.T, name string, actual statistics.Figure, lower, upper float64) {
 	t.Helper()
 	if !(lower <= float64(actual) && float64(actual) <= upper) {
 		t.Errorf("%s = %.4f, expected %g to %g", name, actual, lower, upper)
@@ -106,7 +107,7 @@ func TestFaultsDelayCompletion(t *testing.T) {
 		for _, outcome := range measurements.Outcomes {
 			earliest = min(earliest, outcome.Completion.Seconds())
 		}
-		assertBetween(t, rule+": first completion", report.Figure(earliest), minSeconds, minSeconds+3)
+		assertBetween(t, rule+": first completion", statistics.Figure(earliest), minSeconds, minSeconds+3)
 	}
 }
 
@@ -141,9 +142,9 @@ func TestServerFaultsCostNoSecondCopy(t *testing.T) {
 
 func TestMembersOfALargeSwarmConnectToOneOrigin(t *testing.T) {
 	_, small := runSimulation(t, "origin.count=2")
-	assertBetween(t, "handshakes per member of 40", report.Figure(small.Details["origin_handshakes_per_member"]), 2, 2)
+	assertBetween(t, "handshakes per member of 40", statistics.Figure(small.Details["origin_handshakes_per_member"]), 2, 2)
 	_, large := runSimulation(t, "origin.count=2", "members=1500", "pack.size=200kB", "origin.budget=100MB/s")
-	assertBetween(t, "handshakes per member of 1500", report.Figure(large.Details["origin_handshakes_per_member"]), 1, 1.2)
+	assertBetween(t, "handshakes per member of 1500", statistics.Figure(large.Details["origin_handshakes_per_member"]), 1, 1.2)
 }
 
 func TestReleasedMembersReturnForTheirFirstPiece(t *testing.T) {
@@ -154,7 +155,7 @@ func TestReleasedMembersReturnForTheirFirstPiece(t *testing.T) {
 	}
 	assertBetween(t, "complete share", report.Summarize(plan, measurements).CompleteShare, 1, 1)
 	// At least the 136 members beyond the limit connect twice.
-	assertBetween(t, "handshakes per member", report.Figure(measurements.Details["origin_handshakes_per_member"]), 1.68, 3)
+	assertBetween(t, "handshakes per member", statistics.Figure(measurements.Details["origin_handshakes_per_member"]), 1.68, 3)
 }
 
 func TestDemandExpiresWhileTheOriginIsUnreachable(t *testing.T) {
@@ -179,7 +180,7 @@ func TestOpenSwapsStayWithinTheBacklogLimit(t *testing.T) {
 		mostOpen = max(mostOpen, s.active[0].countOpenSwaps())
 	}
 	// At 25 kB/s the limits are 4 and 6 pieces, and a step carries one more.
-	assertBetween(t, "most open swaps", report.Figure(mostOpen), 4, 7)
+	assertBetween(t, "most open swaps", statistics.Figure(mostOpen), 4, 7)
 }
 
 func TestStalledMemberTakesAReservedPieceFromTheOrigin(t *testing.T) {
@@ -231,7 +232,7 @@ func TestAssistCompletesNarrowMisses(t *testing.T) {
 	unassisted, _ := runSimulation(t, members, pack, budget)
 	assertBetween(t, "complete share without assist", unassisted.CompleteShare, 0, 0.05)
 	const seedCount = 10 // One run varies by three points either way.
-	var meanShare report.Figure
+	var meanShare statistics.Figure
 	for seed := 1; seed <= seedCount; seed++ {
 		assisted, _ := runSimulation(t, members, pack, budget, "origin.assist=true", fmt.Sprint("seed=", seed))
 		if seed == 1 {

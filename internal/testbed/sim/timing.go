@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 )
 
 // recordTiming divides this step of each online, honest member between sending and one reason for an idle uplink.

@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"pollen/internal/platform/statistics"
 	"pollen/internal/testbed/report"
 )
 
@@ -15,8 +16,8 @@ func TestActivitiesAddUpToTheOnlineTime(t *testing.T) {
 	}
 	for _, outcome := range measurements.Outcomes {
 		member, timing := &plan.Members[outcome.Member], &outcome.Timing
-		assertBetween(t, "seconds in no activity", report.Figure((member.OnlineTime(outcome.Completion) - timing.Activities.SumOnlineTime()).Seconds()), 0, 0.01)
-		assertBetween(t, "sent packs", report.Figure(timing.Activities[report.Sending].Seconds()*member.Upload/float64(plan.Scenario.Pack.Size)), 0.3, 1.2)
+		assertBetween(t, "seconds in no activity", statistics.Figure((member.OnlineTime(outcome.Completion) - timing.Activities.SumOnlineTime()).Seconds()), 0, 0.01)
+		assertBetween(t, "sent packs", statistics.Figure(timing.Activities[report.Sending].Seconds()*member.Upload/float64(plan.Scenario.Pack.Size)), 0.3, 1.2)
 		if actual := timing.Phases[report.PhaseLastPiece]; actual != outcome.Completion {
 			t.Errorf("last piece of member %d: actual %v, expected %v", outcome.Member, actual, outcome.Completion)
 		}

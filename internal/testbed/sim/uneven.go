@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"pollen/internal/peer/demand"
+	"pollen/internal/platform/statistics"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/uneven"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 	"pollen/internal/transport/nat/entries"
 )
 
@@ -317,6 +318,6 @@ func addDistribution(result *report.Measurements, name string, values []float64)
 		sum += value
 	}
 	result.AddDetail(name+"_mean", sum/float64(len(values)))
-	result.AddDetail(name+"_p50", float64(report.Percentile(values, 50)))
+	result.AddDetail(name+"_p50", float64(statistics.Percentile(values, 50)))
 	result.AddDetail(name+"_max", slices.Max(values))
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"pollen/internal/platform/statistics"
 	"pollen/internal/testbed/report"
 )
 
@@ -30,7 +31,7 @@ func TestUnevenSwapsCompleteSlowMembersWithinTheCap(t *testing.T) {
 	}{{"uneven_swaps_percent=0", 0.9, 0.9, 0}, {"uneven_swaps_percent=1", 0.9, 0.94, 0.01}, {"uneven_swaps_percent=10", 0.95, 1, 0.1}} {
 		summary, measurements := runUnevenScenario(t, test.setting)
 		assertBetween(t, test.setting+": complete share", summary.CompleteShare, test.minShare, test.maxShare)
-		assertBetween(t, test.setting+": extra upload", report.Figure(measurements.Details["donor_extra_upload_max"]), test.maxUpload/10, test.maxUpload)
+		assertBetween(t, test.setting+": extra upload", statistics.Figure(measurements.Details["donor_extra_upload_max"]), test.maxUpload/10, test.maxUpload)
 	}
 }
 
@@ -52,7 +53,7 @@ func TestLossRaisesThePartnerCount(t *testing.T) {
 	job := []string{"members=80", "deadline=200s", "pack.size=400MB", "origin.budget=20MB/s", `links=[{upload="40Mbit/s", share=1.0}]`, "network.round_trip=40ms"}
 	_, clean := runSimulation(t, job...)
 	summary, lossy := runSimulation(t, append(job, "network.loss=0.03")...)
-	assertBetween(t, "partners under loss, relative", report.Figure(lossy.Details["mean_partners"]/clean.Details["mean_partners"]), 1.5, 4)
+	assertBetween(t, "partners under loss, relative", statistics.Figure(lossy.Details["mean_partners"]/clean.Details["mean_partners"]), 1.5, 4)
 	assertBetween(t, "stretch p50 under loss", summary.StretchP50, 1.08, 1.4)
 }
 
@@ -73,5 +74,5 @@ func TestFastNeedLiarsGainNothing(t *testing.T) {
 	skipInShortMode(t)
 	summary, measurements := runUnevenScenario(t, "uneven_swaps_percent=10", `misbehavior=[{kind="need-liar", share=0.1}]`)
 	assertBetween(t, "complete share", summary.CompleteShare, 0.95, 1)
-	assertBetween(t, "the median liar's gain", report.Figure(measurements.Details["liar_extra_download_p50"]), 0, 0.01)
+	assertBetween(t, "the median liar's gain", statistics.Figure(measurements.Details["liar_extra_download_p50"]), 0, 0.01)
 }

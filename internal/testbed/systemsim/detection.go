@@ -8,9 +8,9 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"pollen/internal/platform/host"
-	"pollen/internal/platform/ledger"
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/ledger"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/audit"
 )

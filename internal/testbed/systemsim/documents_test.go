@@ -16,18 +16,18 @@ import (
 	"testing/synctest"
 	"time"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
 	"pollen/internal/operator/roster"
 	"pollen/internal/peer/discovery"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/outbox"
+	"pollen/internal/platform/statistics"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
-	"pollen/internal/testbed/report"
 	"pollen/internal/testbed/simnet"
 	"pollen/internal/transport"
 )
@@ -268,7 +268,7 @@ func (a *audience) checkArrival(hasArrived func(*listener) bool) {
 			}
 		}
 	}
-	a.t.Logf("p50=%.0f p99=%.0f max=%.0f", report.Percentile(delays, 50), report.Percentile(delays, 99), slices.Max(delays))
+	a.t.Logf("p50=%.0f p99=%.0f max=%.0f", statistics.Percentile(delays, 50), statistics.Percentile(delays, 99), slices.Max(delays))
 	if slices.Max(delays) > documentBound.Seconds() {
 		a.t.Errorf("a member lacks the change after %v", documentBound)
 	}
@@ -304,7 +304,7 @@ func (a *audience) measureChange(change func()) (addedBytes, medianBytes float64
 		time.Sleep(catalogsync.ComputeConfirmationPeriod(a.operator.Catalog()) + lastPushDelay)
 	})
 	addSentBytes(1)
-	duration, medianBytes := time.Since(start), float64(report.Percentile(sentBytes, 50))
+	duration, medianBytes := time.Since(start), float64(statistics.Percentile(sentBytes, 50))
 	laterBytes, laterServerBytes := a.measureEgress(func() { time.Sleep(duration) })
 	a.t.Logf("catalog_bytes=%d seconds=%.0f median_bytes=%.0f member_bytes=%.0f later_member_bytes=%.0f server_bytes=%.0f later_server_bytes=%.0f",
 		len(a.operator.Catalog().Signed()), duration.Seconds(), medianBytes, memberBytes, laterBytes, serverBytes, laterServerBytes)

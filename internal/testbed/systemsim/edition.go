@@ -14,9 +14,9 @@ import (
 
 	"pollen/internal/operator"
 	"pollen/internal/peer"
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/edition"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/audit"
 )
 

@@ -15,9 +15,9 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/audit"
 )
 

@@ -17,12 +17,12 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/peer/discovery"
 	"pollen/internal/platform/host"
+	"pollen/internal/platform/statistics"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/audit"
-	"pollen/internal/testbed/report"
 	"pollen/internal/testbed/simnet"
 	"pollen/internal/transport"
 )
@@ -108,8 +108,8 @@ func checkKeyDelivery(t *testing.T, closeSockets func(*simnet.Process), leadTime
 	s.egress[0].Samples = slices.CompactFunc(s.egress[0].Samples, func(a, b audit.CounterSample) bool { return a.After.UnixMilli() == b.After.UnixMilli() })
 	result, err := s.auditHistory()
 	t.Logf("members=%d p50=%.1f p99=%.1f max=%.1f egress_bytes=%d budget_share=%.3f",
-		len(delays), report.Percentile(delays, 50), report.Percentile(delays, 99), slices.Max(delays), sentBytes, result.MaxBudgetShare)
-	if err != nil || result.ViolationCount() > 0 || slices.Min(delays) < 0 || report.Percentile(delays, 99) > targetSeconds {
+		len(delays), statistics.Percentile(delays, 50), statistics.Percentile(delays, 99), slices.Max(delays), sentBytes, result.MaxBudgetShare)
+	if err != nil || result.ViolationCount() > 0 || slices.Min(delays) < 0 || statistics.Percentile(delays, 99) > targetSeconds {
 		t.Errorf("error %v, violations %v, first key after %v s; expected 99%% from 0 to %d s", err, result.Violations, slices.Min(delays), targetSeconds)
 	}
 }

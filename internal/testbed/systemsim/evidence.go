@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/audit"
 )

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/simnet"
 )
 

@@ -14,7 +14,7 @@ import (
 
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/platform/host"
-	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/simnet"
 )

@@ -16,7 +16,7 @@ import (
 	"pollen/internal/peer"
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
-	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/audit"
 )
 

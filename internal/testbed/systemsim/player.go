@@ -16,8 +16,8 @@ import (
 
 	"pollen/internal/live/hls"
 	"pollen/internal/live/viewer"
-	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/audit"
 )
 

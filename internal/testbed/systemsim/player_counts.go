@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"pollen/internal/live/viewer"
-	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/audit"
 )
 

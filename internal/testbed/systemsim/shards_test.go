@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/simnet"
 )

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/trace"
 )
 
 // This file checks that a member neither fetches what it skips nor stores what it has removed.

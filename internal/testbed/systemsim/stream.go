@@ -12,9 +12,9 @@ import (
 	"pollen/internal/live/broadcast"
 	"pollen/internal/live/viewer"
 	"pollen/internal/platform/host"
-	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/simnet"
 )

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"pollen/internal/origin/egress"
 	"pollen/internal/platform/wait"
-	"pollen/internal/server/egress"
 	"pollen/internal/testbed/audit"
 )
 

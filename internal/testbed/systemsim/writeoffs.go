@@ -10,9 +10,9 @@ import (
 	"pollen/internal/peer/store"
 	"pollen/internal/peer/swap"
 	"pollen/internal/peer/trade"
-	"pollen/internal/platform/ledger"
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/ledger"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/audit"
 )

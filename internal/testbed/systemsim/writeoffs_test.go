@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"pollen/internal/peer/swap"
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/trace"
 )
 
 func TestSecondDeviceExplainsOnlyTheRefusalOfItsOwnSession(t *testing.T) {

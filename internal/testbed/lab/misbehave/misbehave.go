@@ -16,7 +16,7 @@ import (
 
 	"pollen/internal/peer"
 	"pollen/internal/peer/store"
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 // wipeInterval is how long a wiper uses one device key.

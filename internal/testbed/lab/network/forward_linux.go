@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/report"
-	"pollen/internal/testbed/scenario"
 )
 
 const (

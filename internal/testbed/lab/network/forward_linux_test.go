@@ -18,8 +18,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/namespacetest"
-	"pollen/internal/testbed/scenario"
 )
 
 // enterWithDelayLine is namespacetest.Enter for a test that needs a TUN device.

@@ -3,7 +3,7 @@ package network
 import (
 	"errors"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 // firstCoordinatorTable is the routing table of the first coordinator's packets.

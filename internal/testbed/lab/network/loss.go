@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 // burstTimeout is the idle time after which a path's next loss is independent

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/operator/config"
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/platform/units"
+	"pollen/internal/scenario"
 )
 
 func TestLossRateAndBurstLength(t *testing.T) {
@@ -45,7 +45,7 @@ func TestLossRateAndBurstLength(t *testing.T) {
 func TestJitterIsBoundedAndKeepsOrder(t *testing.T) {
 	const delay, jitter = 20 * time.Millisecond, 10 * time.Millisecond
 	for _, interval := range []time.Duration{time.Millisecond, time.Second} {
-		path, random := pathState{delay: delay, Impairment: scenario.Impairment{Jitter: config.Duration(jitter)}}, rand.New(rand.NewPCG(1, 2))
+		path, random := pathState{delay: delay, Impairment: scenario.Impairment{Jitter: units.Duration(jitter)}}, rand.New(rand.NewPCG(1, 2))
 		var previous, highest time.Duration
 		lowest := jitter
 		for index := range 1000 {

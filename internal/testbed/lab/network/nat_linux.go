@@ -15,7 +15,7 @@ import (
 	"github.com/vishvananda/netns"
 	"golang.org/x/sync/errgroup"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 	"pollen/internal/transport/nat/entries"
 )
 

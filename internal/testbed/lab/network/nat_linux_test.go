@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 // receiveTimeout only ends a test that has failed.

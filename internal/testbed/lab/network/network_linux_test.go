@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"pollen/internal/scenario"
 	"pollen/internal/testbed/namespacetest"
-	"pollen/internal/testbed/scenario"
 )
 
 // startNetwork runs a private network of four members until the test ends.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 // pathModel decides the delay and loss rate of a path, and whether a fault cuts it. It is

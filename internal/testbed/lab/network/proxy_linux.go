@@ -6,7 +6,7 @@ import (
 	"strings"
 	"syscall"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"os/exec"
 	"text/template"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 // A sequential router cycles through [firstSequentialPort, firstSequentialPort+sequentialPortCount).

@@ -8,7 +8,7 @@ import (
 
 	"github.com/vishvananda/netlink"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 // Offsets of 16-bit fields in an IPv4 packet without options.

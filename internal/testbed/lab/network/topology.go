@@ -11,7 +11,7 @@ import (
 	"fmt"
 	"net/netip"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 // RoleFeed is the role of the node that broadcasts the live stream.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 )
 
 func expandPlan(t testing.TB, overrides ...string) *scenario.Plan {

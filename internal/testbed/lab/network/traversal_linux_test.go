@@ -16,7 +16,7 @@ import (
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
-	"pollen/internal/testbed/scenario"
+	"pollen/internal/scenario"
 	"pollen/internal/transport"
 	"pollen/internal/transport/connecttest"
 	"pollen/internal/transport/nat"

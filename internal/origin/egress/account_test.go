@@ -17,11 +17,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pollen/internal/operator/config"
 	"pollen/internal/origin/budget"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/platform/host"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
@@ -51,7 +51,7 @@ type testServer struct {
 	bootTime           time.Time
 	volatileFileSystem disk.FS // nil for the operating system's
 	clockStep          time.Duration
-	budget             config.Budget
+	budget             units.Budget
 	preparedDirectory  string
 }
 

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"pollen/internal/operator/config"
+	"pollen/internal/platform/units"
 )
 
 const (
@@ -38,7 +38,7 @@ type NAT struct {
 	// through a stateful firewall.
 	IPv6Share float64 `toml:"ipv6_share"`
 	// UDPTimeout applies to the classes that state none.
-	UDPTimeout config.Duration `toml:"udp_timeout"`
+	UDPTimeout units.Duration `toml:"udp_timeout"`
 	// EntryRateScale multiplies each member's limit of new router entries, in a scenario
 	// that compresses hours into minutes. Zero is the product's limit.
 	EntryRateScale float64 `toml:"entry_rate_scale"`
@@ -92,7 +92,7 @@ type RouterClass struct {
 	// allocation draws, as a carrier assigns them to a subscriber (RFC 7422).
 	PortBlock int `toml:"port_block"`
 	// UDPTimeout is how long the router keeps the entry of an idle UDP flow.
-	UDPTimeout config.Duration `toml:"udp_timeout"`
+	UDPTimeout units.Duration `toml:"udp_timeout"`
 }
 
 // ListClasses returns the three predefined classes and then Routers, with defaults applied.
@@ -116,7 +116,7 @@ func (n NAT) applyDefaults(class RouterClass) RouterClass {
 	if class.Proxy != "" {
 		class.UDPBlocked, class.Name = true, cmp.Or(class.Name, fmt.Sprint(class.Proxy, "-proxy"))
 	}
-	class.UDPTimeout = cmp.Or(class.UDPTimeout, n.UDPTimeout, config.Duration(defaultUDPTimeout))
+	class.UDPTimeout = cmp.Or(class.UDPTimeout, n.UDPTimeout, units.Duration(defaultUDPTimeout))
 	class.PortAllocation = cmp.Or(class.PortAllocation, AllocationPreserving)
 	defaultMapping := AddressAndPortDependent
 	if class.PortAllocation == AllocationPreserving {
@@ -193,7 +193,7 @@ func (v validator) requireRouterClass(key string, class RouterClass) {
 }
 
 func (v validator) requireUDPTimeout(key string, class RouterClass) {
-	requireRange(v, key+".udp_timeout", class.UDPTimeout, config.Duration(time.Second), config.Duration(time.Hour))
+	requireRange(v, key+".udp_timeout", class.UDPTimeout, units.Duration(time.Second), units.Duration(time.Hour))
 }
 
 // CanPunch reports whether packets pass between two routers, given by their numbers. The

@@ -13,7 +13,7 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/operator/config"
+	"pollen/internal/platform/units"
 )
 
 // Scenario is the content of a scenario file. Every time is an offset from
@@ -26,7 +26,7 @@ type Scenario struct {
 	// AbsentMembers are invited besides Members, and never arrive.
 	AbsentMembers int `toml:"absent_members"`
 	// Deadline ends the run. It defaults to the end of the live stream.
-	Deadline config.Duration `toml:"deadline"`
+	Deadline units.Duration `toml:"deadline"`
 	// RequireCompletion makes under 90% complete a violation, however few
 	// members are feasible.
 	RequireCompletion bool `toml:"require_completion"`
@@ -38,7 +38,7 @@ type Scenario struct {
 	// DecliningShare is the share of members that decline to donate.
 	DecliningShare float64 `toml:"declining_share"`
 	// Day is the length of a day for members and servers, in a scenario that compresses time. Zero is 24 hours.
-	Day config.Duration `toml:"day"`
+	Day units.Duration `toml:"day"`
 
 	Pack        Pack          `toml:"pack"`
 	Live        Live          `toml:"live"`
@@ -60,33 +60,33 @@ type Scenario struct {
 // Pack describes generated files with log-normal sizes.
 type Pack struct {
 	// Size is zero in a scenario with only a live stream.
-	Size  config.Size `toml:"size"`
-	Files int         `toml:"files"`
+	Size  units.Size `toml:"size"`
+	Files int        `toml:"files"`
 	// Films makes the first files equal in size and, together, 95% of the pack.
 	Films int `toml:"films"`
 	// OrderedFiles is the number of files, from the first, in the operator's order.
 	OrderedFiles int `toml:"ordered_files"`
 	// EditionSize, unless it is zero, is the size of a smaller edition that has the same files in the same proportions.
-	EditionSize config.Size `toml:"edition_size"`
+	EditionSize units.Size `toml:"edition_size"`
 	// PieceSize is zero to use the size that publishing would choose.
-	PieceSize config.Size `toml:"piece_size"`
+	PieceSize units.Size `toml:"piece_size"`
 	// Release, unless it is zero, puts the pack under an embargo until that time. The simulator ignores it.
-	Release config.Duration `toml:"release"`
+	Release units.Duration `toml:"release"`
 }
 
 // Live describes a generated stream. It starts at Start with PreRoll of chunks
 // that are not measured, followed by Duration of chunks that are.
 type Live struct {
 	// Bitrate is zero in a scenario with only a pack.
-	Bitrate config.Rate `toml:"bitrate"`
+	Bitrate units.Rate `toml:"bitrate"`
 	// LowerBitrates are those of further renditions.
-	LowerBitrates []config.Rate   `toml:"lower_bitrates"`
-	Start         config.Duration `toml:"start"`
-	PreRoll       config.Duration `toml:"pre_roll"`
-	Duration      config.Duration `toml:"duration"`
-	ChunkDuration config.Duration `toml:"chunk_duration"`
+	LowerBitrates []units.Rate   `toml:"lower_bitrates"`
+	Start         units.Duration `toml:"start"`
+	PreRoll       units.Duration `toml:"pre_roll"`
+	Duration      units.Duration `toml:"duration"`
+	ChunkDuration units.Duration `toml:"chunk_duration"`
 	// ChunkDeadline is measured from the publication of the chunk.
-	ChunkDeadline config.Duration `toml:"chunk_deadline"`
+	ChunkDeadline units.Duration `toml:"chunk_deadline"`
 	// SizeSpread varies each chunk's size uniformly by this fraction.
 	SizeSpread float64 `toml:"size_spread"`
 	// ViewerShare is the share of members that watch.
@@ -105,12 +105,12 @@ func (l Live) ListRates() (rates []int64) {
 
 // Origin describes the origins, which share Budget equally.
 type Origin struct {
-	Count  int           `toml:"count"`
-	Budget config.Budget `toml:"budget"`
+	Count  int          `toml:"count"`
+	Budget units.Budget `toml:"budget"`
 	// Assist spends spare budget on members that would narrowly miss the deadline.
 	Assist bool `toml:"assist"`
 	// AssistLimit caps the total that Assist spends; zero is no cap.
-	AssistLimit config.Size `toml:"assist_limit"`
+	AssistLimit units.Size `toml:"assist_limit"`
 	// MatchedRescuePercent is the operator's setting of the same name.
 	MatchedRescuePercent int `toml:"matched_rescue_percent"`
 }
@@ -150,13 +150,13 @@ type Network struct {
 	// RateScale multiplies the upload and download rates of every link.
 	RateScale float64 `toml:"rate_scale"`
 	// RoundTrip and Impairment apply to the servers and to links that state none.
-	RoundTrip config.Duration `toml:"round_trip"`
+	RoundTrip units.Duration `toml:"round_trip"`
 	Impairment
 	// Queue is the capacity of a link's queue, as time at the link's rate.
-	Queue config.Duration `toml:"queue"`
+	Queue units.Duration `toml:"queue"`
 	// GSOSize is the largest segment batch that enters a queue as one unit.
-	GSOSize           config.Size `toml:"gso_size"`
-	CongestionControl string      `toml:"congestion_control"`
+	GSOSize           units.Size `toml:"gso_size"`
+	CongestionControl string     `toml:"congestion_control"`
 	// Shaped is false to run real processes without rate limits.
 	Shaped bool `toml:"shaped"`
 	// Portable gives members only the system calls that Windows has.
@@ -168,40 +168,40 @@ type Network struct {
 // Disk describes the members' disks.
 type Disk struct {
 	// FlushDelay is added to every system call that flushes to stable storage.
-	FlushDelay config.Duration `toml:"flush_delay"`
+	FlushDelay units.Duration `toml:"flush_delay"`
 }
 
 // Link is one class of access link.
 type Link struct {
 	// Name labels the class in reports and defaults to its upload rate.
-	Name   string      `toml:"name"`
-	Share  float64     `toml:"share"`
-	Upload config.Rate `toml:"upload"`
+	Name   string     `toml:"name"`
+	Share  float64    `toml:"share"`
+	Upload units.Rate `toml:"upload"`
 	// Download is zero for no limit.
-	Download config.Rate `toml:"download"`
+	Download units.Rate `toml:"download"`
 	// Spread varies each member's rates uniformly by this fraction.
 	Spread float64 `toml:"spread"`
 	// RoundTrip is the round-trip time between two members of this class.
-	RoundTrip config.Duration `toml:"round_trip"`
+	RoundTrip units.Duration `toml:"round_trip"`
 	Impairment
 }
 
 // Arrival is a wave of members that start uniformly in [Start, Start+Over].
 type Arrival struct {
-	Share float64         `toml:"share"`
-	Start config.Duration `toml:"start"`
-	Over  config.Duration `toml:"over"`
+	Share float64        `toml:"share"`
+	Start units.Duration `toml:"start"`
+	Over  units.Duration `toml:"over"`
 }
 
 // Offline shuts members down for Duration once every Period, each beginning
 // at its own time in [Start, Start+Over].
 type Offline struct {
-	Share    float64         `toml:"share"`
-	Start    config.Duration `toml:"start"`
-	Over     config.Duration `toml:"over"`
-	Duration config.Duration `toml:"duration"`
+	Share    float64        `toml:"share"`
+	Start    units.Duration `toml:"start"`
+	Over     units.Duration `toml:"over"`
+	Duration units.Duration `toml:"duration"`
 	// Period defaults to 24 hours.
-	Period config.Duration `toml:"period"`
+	Period units.Duration `toml:"period"`
 }
 
 // Crashes kills members as a Poisson process.
@@ -210,7 +210,7 @@ type Crashes struct {
 	// zero to the deadline.
 	PerMember float64 `toml:"per_member"`
 	// Downtime is the mean; each one is uniform in [0.5, 1.5] times it.
-	Downtime config.Duration `toml:"downtime"`
+	Downtime units.Duration `toml:"downtime"`
 	// PermanentShare is the share of crashes that no restart follows.
 	PermanentShare float64 `toml:"permanent_share"`
 }

@@ -24,7 +24,7 @@ func parseScenario(t testing.TB, suffix string, overrides ...string) *Scenario {
 }
 
 func TestShippedScenariosAreValid(t *testing.T) {
-	paths, err := filepath.Glob("../../../scenarios/*.toml")
+	paths, err := filepath.Glob("../../scenarios/*.toml")
 	if len(paths) == 0 {
 		t.Fatalf("found no scenarios: %v", err)
 	}

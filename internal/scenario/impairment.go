@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/operator/config"
+	"pollen/internal/platform/units"
 )
 
 const (
-	maxDelay = config.Duration(10 * time.Second)
+	maxDelay = units.Duration(10 * time.Second)
 	// maxLoss is the highest rate that bursts of every mean length can reach.
 	maxLoss      = 0.5
 	maxLossBurst = 1000
@@ -25,13 +25,13 @@ type Impairment struct {
 	LossBurst float64 `toml:"loss_burst"`
 	// Jitter is the largest random addition to the round-trip time. Each end
 	// delays the packets that it sends by up to half of its value.
-	Jitter config.Duration `toml:"jitter"`
+	Jitter units.Duration `toml:"jitter"`
 }
 
 // Broadcaster describes the paths between the live feed and the servers.
 // A zero value selects that of Network.
 type Broadcaster struct {
-	RoundTrip config.Duration `toml:"round_trip"`
+	RoundTrip units.Duration `toml:"round_trip"`
 	Impairment
 }
 

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"pollen/internal/operator/config"
+	"pollen/internal/platform/textfile"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
 )
@@ -16,18 +18,18 @@ const (
 	MaxMembers  = 1_200_000
 	MaxFiles    = 1_000_000
 	MaxFaults   = 10_000_000
-	MaxDuration = config.Duration(1000 * time.Hour)
+	MaxDuration = units.Duration(1000 * time.Hour)
 )
 
 const (
-	minDuration = config.Duration(time.Millisecond)
+	minDuration = units.Duration(time.Millisecond)
 	// shareTolerance absorbs floating-point error in a sum of shares. It is
 	// less than half a member at MaxMembers.
 	shareTolerance = 1e-7
 )
 
 // validator adds the checks that several tables of a scenario share.
-type validator struct{ *config.Document }
+type validator struct{ *textfile.Document }
 
 func requireRange[T cmp.Ordered](v validator, key string, value, minimum, maximum T) {
 	v.Require(key, minimum <= value && value <= maximum, "%s is %v; it must be from %v to %v", key, value, minimum, maximum)
@@ -146,7 +148,7 @@ func (s *Scenario) validatePopulation(v validator) {
 	}
 }
 
-func (v validator) requireWindow(key string, start, over config.Duration) {
+func (v validator) requireWindow(key string, start, over units.Duration) {
 	requireRange(v, key+".start", start, 0, MaxDuration)
 	requireRange(v, key+".over", over, 0, MaxDuration)
 }
@@ -167,7 +169,7 @@ func (s *Scenario) validateRule(v validator, key string, rule FaultRule) {
 	v.requireWindow(key, rule.Start, rule.Over)
 	requireRange(v, key+".duration", rule.Duration, 0, MaxDuration)
 	requireRange(v, key+".repeat", rule.Repeat, 1, MaxFaults)
-	requireRange(v, key+".period", rule.Period, 0, MaxDuration/config.Duration(max(1, rule.Repeat)))
+	requireRange(v, key+".period", rule.Period, 0, MaxDuration/units.Duration(max(1, rule.Repeat)))
 	v.Require(key, rule.Repeat == 1 || rule.Period > 0, "%s repeats, so it needs a period", key)
 	v.Require(key, !rule.Permanent || rule.Duration == 0, "%s has both permanent and duration; remove one", key)
 	needsDisk := rule.Kind == FaultRollback || rule.Kind == FaultCorrupt || rule.Kind == FaultDiskFull

@@ -23,9 +23,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pollen/internal/operator/config"
 	"pollen/internal/origin/budget"
 	"pollen/internal/platform/host"
+	"pollen/internal/platform/units"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -70,7 +70,7 @@ type Config struct {
 	// GetCoordinatorAddress, if not nil, returns the entry of the process's coordinator.
 	GetCoordinatorAddress func() string
 	// Budget replaces the catalog's unless it is zero.
-	Budget config.Budget
+	Budget units.Budget
 	// StateDirectory is locked by the caller.
 	StateDirectory string
 	// PreparedDirectory is where PrepareAccount may have created the first origin's account.
@@ -366,7 +366,7 @@ func (a *Account) assessLocked(current *catalog.Catalog, sentBytes, closingBytes
 		if ceiling-sentBytes < minUsableBytes {
 			status.StopCause = newSpentError(current.EgressLimit)
 			if status.LeasedBytes >= minLeaseBytes {
-				status.StopCause = fmt.Errorf("%w; the count includes %v that other servers have leased and not returned", status.StopCause, config.Size(status.LeasedBytes))
+				status.StopCause = fmt.Errorf("%w; the count includes %v that other servers have leased and not returned", status.StopCause, units.Size(status.LeasedBytes))
 			}
 		}
 	}
@@ -389,7 +389,7 @@ func computeUsableBytes(limit int64) int64 {
 }
 
 func newSpentError(limit int64) error {
-	return fmt.Errorf(`%w (%v); raise egress_limit or cost_limit and run "pollen apply DIR"`, ErrSpent, config.Size(limit))
+	return fmt.Errorf(`%w (%v); raise egress_limit or cost_limit and run "pollen apply DIR"`, ErrSpent, units.Size(limit))
 }
 
 func (a *Account) storeLocked() error {

@@ -1,4 +1,4 @@
-package config
+package textfile
 
 import (
 	"bytes"
@@ -96,14 +96,4 @@ func findCharacter(problem *toml.DecodeError, text []byte) rune {
 	remainder := lines[len(lines)-1]
 	character, _ := utf8.DecodeRune(remainder[min(max(0, column-1), len(remainder)):])
 	return character
-}
-
-// setFromTOML passes a raw TOML value to set, without its quotation marks. The
-// decoder bypasses encoding.TextUnmarshaler for values that fit the underlying
-// type, and would read "deadline = 36" as 36 nanoseconds.
-func setFromTOML(set func(string) error, raw []byte) error {
-	if err := set(strings.Trim(string(raw), `"'`)); err != nil {
-		return unstable.NewParserError(raw, "%s", err)
-	}
-	return nil
 }

@@ -13,9 +13,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pollen/internal/operator/config"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/platform/units"
 	"pollen/internal/platform/wait/waittest"
 )
 
@@ -36,10 +36,10 @@ func TestDowntimeCountsAtTheBudgetOfThePreviousProcess(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		first := f.startServers()[0]
-		first.budget = config.Budget{BytesPerSecond: 3 * testBudget}
+		first.budget = units.Budget{BytesPerSecond: 3 * testBudget}
 		f.checkError(f.startProcess(first).Close())
 		time.Sleep(time.Minute)
-		first.budget, first.volatileFileSystem = config.Budget{}, disktest.New()
+		first.budget, first.volatileFileSystem = units.Budget{}, disktest.New()
 		if actual := f.startProcess(first).Status().SentBytes; actual < 180*testBudget {
 			t.Errorf("actual %d bytes, expected at least %d", actual, 180*testBudget)
 		}

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/operator/config"
+	"pollen/internal/platform/units"
 )
 
 func (p *Plan) buildTimeline() {
@@ -57,7 +57,7 @@ func (p *Plan) addCrashes() {
 func (p *Plan) addOfflineHours(purpose string, offline Offline) {
 	p.partitionMembers(purpose, []float64{offline.Share}, func(member *Member, _ int, random *rand.Rand) {
 		first := drawTime(random, offline.Start, offline.Over)
-		member.OfflineHours = append(member.OfflineHours, Offline{Start: config.Duration(first), Duration: offline.Duration, Period: offline.Period})
+		member.OfflineHours = append(member.OfflineHours, Offline{Start: units.Duration(first), Duration: offline.Duration, Period: offline.Period})
 		for start := first; start < p.Deadline(); start += time.Duration(offline.Period) {
 			interval := Interval{Start: start, End: start + time.Duration(offline.Duration)}
 			p.Faults = append(p.Faults, Fault{Interval: interval, Kind: FaultShutdown, Node: member.Node()})
@@ -144,7 +144,7 @@ func (p *Plan) removeImpossibleFaults() {
 }
 
 // drawTime returns a uniform time in [start, start+width].
-func drawTime(random *rand.Rand, start, width config.Duration) time.Duration {
+func drawTime(random *rand.Rand, start, width units.Duration) time.Duration {
 	return time.Duration(start) + time.Duration(random.Float64()*float64(width))
 }
 

@@ -1,4 +1,4 @@
-package config
+package units
 
 import (
 	"fmt"
@@ -9,8 +9,8 @@ import (
 	"unicode"
 )
 
-// maxQuantity keeps every parsed value within an int64.
-const maxQuantity = 1e18
+// MaxQuantity keeps every parsed value within an int64.
+const MaxQuantity = 1e18
 
 // Duration is a time span with a unit, such as "36h", "1h30m" or "2d".
 type Duration time.Duration
@@ -34,12 +34,12 @@ type Budget struct {
 
 // Size returns the volume for a pack of packSize bytes.
 func (v Volume) Size(packSize int64) Size {
-	return Size(min(maxQuantity, v.Bytes+v.Copies*float64(packSize)))
+	return Size(min(MaxQuantity, v.Bytes+v.Copies*float64(packSize)))
 }
 
 // Rate returns the budget for a pack of packSize bytes.
 func (b Budget) Rate(packSize int64) Rate {
-	return Rate(min(maxQuantity, b.BytesPerSecond+b.CopiesPerSecond*float64(packSize)))
+	return Rate(min(MaxQuantity, b.BytesPerSecond+b.CopiesPerSecond*float64(packSize)))
 }
 
 // Set parses text. With String and Type it makes each unit a flag value.
@@ -49,7 +49,7 @@ func (d *Duration) Set(text string) error {
 	if err != nil {
 		number, unit, ok := splitQuantity(compact)
 		nanoseconds := number * float64(getTimeUnit(unit))
-		if !ok || getTimeUnit(unit) == 0 || nanoseconds > maxQuantity {
+		if !ok || getTimeUnit(unit) == 0 || nanoseconds > MaxQuantity {
 			return fmt.Errorf(`%q is not a duration; write it like "36h", "1h30m" or "2.5s"`, text)
 		}
 		duration = time.Duration(nanoseconds)
@@ -115,7 +115,7 @@ func parseBudget(text string) (Budget, bool) {
 		return Budget{}, false
 	}
 	seconds := time.Duration(duration).Seconds()
-	return Budget{volume.Bytes / seconds, volume.Copies / seconds}, volume.Bytes/seconds <= maxQuantity
+	return Budget{volume.Bytes / seconds, volume.Copies / seconds}, volume.Bytes/seconds <= MaxQuantity
 }
 
 func parseVolume(compact string) (Volume, bool) {
@@ -124,14 +124,14 @@ func parseVolume(compact string) (Volume, bool) {
 		return Volume{Copies: number}, ok
 	}
 	unitSize := getByteUnit(unit)
-	return Volume{Bytes: number * unitSize}, ok && unitSize > 0 && number*unitSize <= maxQuantity
+	return Volume{Bytes: number * unitSize}, ok && unitSize > 0 && number*unitSize <= MaxQuantity
 }
 
 // splitQuantity separates a non-negative decimal number from the unit after it.
 func splitQuantity(compact string) (number float64, unit string, ok bool) {
 	unit = strings.TrimLeft(compact, "0123456789._")
 	number, err := strconv.ParseFloat(strings.ReplaceAll(strings.TrimSuffix(compact, unit), "_", ""), 64)
-	return number, unit, err == nil && number <= maxQuantity
+	return number, unit, err == nil && number <= MaxQuantity
 }
 
 // getByteUnit returns the bytes in one lower-case unit, or 0 if it is unknown.

@@ -1,4 +1,5 @@
-package report
+// Package statistics has the numbers that forecasts and reports print.
+package statistics
 
 import (
 	"math"
@@ -30,8 +31,4 @@ func Percentile(values []float64, rank int) Figure {
 	}
 	slices.Sort(values)
 	return Figure(values[max(0, (rank*len(values)+99)/100-1)])
-}
-
-func computeRatio[T int | int64 | float64](numerator, denominator T) Figure {
-	return Figure(float64(numerator) / float64(denominator))
 }

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"pollen/internal/operator/config"
+	"pollen/internal/platform/units"
 )
 
 // Role is the kind of process that a Node runs.
@@ -80,19 +80,19 @@ type FaultRule struct {
 	Count int     `toml:"count"`
 
 	// Each selected node's fault begins at its own time in [Start, Start+Over].
-	Start    config.Duration `toml:"start"`
-	Over     config.Duration `toml:"over"`
-	Duration config.Duration `toml:"duration"`
+	Start    units.Duration `toml:"start"`
+	Over     units.Duration `toml:"over"`
+	Duration units.Duration `toml:"duration"`
 	// Permanent replaces Duration: the fault is never undone.
 	Permanent bool `toml:"permanent"`
 	// Repeat is the total number of repetitions, Period apart.
-	Repeat int             `toml:"repeat"`
-	Period config.Duration `toml:"period"`
+	Repeat int            `toml:"repeat"`
+	Period units.Duration `toml:"period"`
 
 	// Age is the age of the disk that a rollback restores.
-	Age config.Duration `toml:"age"`
+	Age units.Duration `toml:"age"`
 	// Step is negative for a backward clock step.
-	Step config.Duration `toml:"step"`
+	Step units.Duration `toml:"step"`
 	// Factor multiplies the upload rate during a slow-upload.
 	Factor float64 `toml:"factor"`
 }

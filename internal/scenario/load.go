@@ -10,14 +10,15 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"pollen/internal/operator/config"
+	"pollen/internal/platform/textfile"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/catalog"
 )
 
 // Load reads and validates the scenario file at path. Each override, such as
 // "members=40" or "pack.size=10MB", replaces one key of the file.
 func Load(path string, overrides ...string) (*Scenario, error) {
-	text, err := config.ReadTextFile(path, config.MaxTOMLSize)
+	text, err := textfile.ReadFile(path, textfile.MaxTOMLSize)
 	if err != nil {
 		return nil, err
 	}
@@ -27,7 +28,7 @@ func Load(path string, overrides ...string) (*Scenario, error) {
 // Parse is Load for the text of the file at path.
 func Parse(path string, text []byte, overrides ...string) (*Scenario, error) {
 	s := newDefaultScenario(strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)))
-	document, err := config.DecodeDocument(path, text, s)
+	document, err := textfile.DecodeDocument(path, text, s)
 	if err != nil {
 		return nil, err
 	}
@@ -44,12 +45,12 @@ func Parse(path string, text []byte, overrides ...string) (*Scenario, error) {
 }
 
 func newDefaultScenario(name string) *Scenario {
-	const second = config.Duration(time.Second)
+	const second = units.Duration(time.Second)
 	return &Scenario{
 		Name: name, Seed: 1, Regions: 1, Coordinators: 1,
 		Pack:    Pack{Files: 1},
 		Live:    Live{ChunkDuration: 4 * second, ChunkDeadline: 12 * second, ViewerShare: 1, MinOnTimeShare: 0.5},
-		Origin:  Origin{Count: 1, Budget: config.Budget{BytesPerSecond: 20e6}, MatchedRescuePercent: catalog.DefaultMatchedRescuePercent},
+		Origin:  Origin{Count: 1, Budget: units.Budget{BytesPerSecond: 20e6}, MatchedRescuePercent: catalog.DefaultMatchedRescuePercent},
 		Policy:  Policy{Matching: MatchingGroups, PieceChoice: PieceChoiceFiles, Rescue: true, LivePacing: true},
 		Network: Network{RateScale: 1, Queue: second / 10, GSOSize: 32 << 10, CongestionControl: "bbr", Shaped: true},
 		NAT:     NAT{Punching: true, PunchSuccess: 1, MembersPerRouter: 1},
@@ -71,7 +72,7 @@ func listStandardLinks() []Link {
 
 // applyOverride decodes "key=value" as one line of TOML. A value that is not
 // valid TOML is taken as a string, so a shell user needs no nested quotes.
-func (s *Scenario) applyOverride(document *config.Document, override string) error {
+func (s *Scenario) applyOverride(document *textfile.Document, override string) error {
 	key, value, found := strings.Cut(override, "=")
 	if !found {
 		return fmt.Errorf("override %q has no value; write it like members=40", override)
@@ -84,16 +85,16 @@ func (s *Scenario) applyOverride(document *config.Document, override string) err
 
 func (s *Scenario) applyDerivedDefaults() {
 	if s.HasLive() {
-		s.Deadline = cmp.Or(s.Deadline, config.Duration(s.Live.End()))
+		s.Deadline = cmp.Or(s.Deadline, units.Duration(s.Live.End()))
 	}
 	if len(s.Links) == 0 {
 		s.Links = listStandardLinks()
 	}
 	for index, link := range s.Links {
-		s.Links[index].Name = cmp.Or(link.Name, (link.Upload * config.Rate(s.Network.RateScale)).String())
+		s.Links[index].Name = cmp.Or(link.Name, (link.Upload * units.Rate(s.Network.RateScale)).String())
 	}
 	for index, offline := range s.Offline {
-		s.Offline[index].Period = cmp.Or(offline.Period, config.Duration(24*time.Hour))
+		s.Offline[index].Period = cmp.Or(offline.Period, units.Duration(24*time.Hour))
 	}
 	for index, rule := range s.Faults {
 		s.Faults[index].Role = cmp.Or(rule.Role, RoleMember)
