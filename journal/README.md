@@ -1,0 +1,164 @@
+# Journal
+
+Each page records one design decision: the problem, every option that was tried with its numbers, and what failed. A page describes the code of its time;
+[docs/](../docs) describes today's. [bugs/](bugs) has one page for each bug, named after its symptom.
+
+## Start here
+
+- [Where the time goes](where-the-time-goes.md)
+- [No one-for-one schedule completes 90% of `households`](households-bound.md)
+- [What the barter literature offers a one-for-one swarm](literature.md)
+- [Baseline](baseline.md)
+- [Are the limits proved?](limits-audit.md)
+
+## Trading
+
+- [One ordered swap log per pair](swap-log.md)
+- [One owner for the trading state](trading-state.md)
+- [Piece choice](piece-choice.md)
+- [Whole files first](whole-files.md)
+- [First films](first-films.md)
+- [Partners, timers and the end of a download](partners.md)
+- [Fewer, steadier partners](steady-partners.md)
+- [Matching members by upload rate](matching.md)
+- [Which policies strand members](policy-comparison.md)
+- [Which origin and partner rules pay](ablation.md)
+- [Damaged, restored and wiped ledgers](ledger-loss.md)
+- [Admitting 1.2 million members](entry-swaps.md)
+- [Stretch of the fastest members in a short job](fast-member-stretch.md)
+- [The slowest members when machines fail](machine-failure.md)
+- [Uplink pacing](uplink-pacing.md)
+- [Another upload in the household](competing-upload.md)
+- [Several packs on a member](several-packs-on-a-member.md)
+
+## Members that would be late
+
+- [Planning assist, and the operator's total](assist.md)
+- [Making a false need earn nothing](false-need.md)
+- [Matched rescue](matched-rescue.md)
+- [The last member's rate under packet loss](last-member.md)
+- [A swarm that loses its origin](lost-origin.md)
+- [Meeting without a coordinator](stand-ins.md)
+- [The mechanism of uneven swaps](uneven-swaps.md)
+- [The policy of uneven swaps](uneven-policy.md)
+- [Learning members' hours](learned-hours.md)
+- [A smaller edition](smaller-edition.md)
+- [The ordered files at the deadline](ordered-files-at-the-deadline.md)
+- [Forecasting without simulating](forecast.md)
+
+## Servers
+
+- [Dealing the first copy, and rescue](origin-dealing.md)
+- [Enforcing the budget on the wire](origin-budget.md)
+- [What the origin must remember](origin-state.md)
+- [A reserve for retransmissions](retransmission-reserve.md)
+- [One budget for all servers](one-budget.md)
+- [One egress total for all servers](egress-total.md)
+- [A total counts from its signing](total-from-its-signing.md)
+- [A server is what its name says](named-servers.md)
+- [Coordinators under load and failure](coordinators.md)
+- [A coordinator's memory for each member](coordinator-memory.md)
+- [What a member costs its coordinator](control-traffic.md)
+- [Where a device record lives](device-replicas.md)
+- [A catalog for 1,200,000 members](catalog-deltas.md)
+- [Suspected server bugs that break no promise](server-leads.md)
+- [Resource limits](resource-limits.md)
+
+## Network
+
+- [One transport for every platform](portable-transport.md)
+- [Credentials and handshake size](identity.md)
+- [Wire versions and dialling](wire-versions.md)
+- [Members behind NAT](reachability.md)
+- [Symmetric NAT](port-search.md)
+- [Router entries](router-entries.md)
+- [TCP hole punching without UDP](tcp-punch.md)
+- [Proxies and port 443](closed-networks.md)
+- [Small MTUs, stalled transports and NAT64](stalled-paths.md)
+- [Loss and distance](loss-and-distance.md)
+- [Fast links with delay or slow syncs](fast-links.md)
+
+## A member's disk
+
+- [Storing pieces](storage.md)
+- [The file table and corrections](file-table.md)
+- [Each file starts a piece](file-alignment.md)
+- [The states of a file, and what a preference follows](file-states.md)
+- [One list of what Pollen wrote](written-list.md)
+- [Keeping a member's files](retention.md)
+- [What a correction costs](correction-cost.md)
+- [Fetching only what a correction changed](correction-deltas.md)
+- [Making a report of "complete" true](complete-reports.md)
+- [Progress that follows the member](output-location.md)
+- [An output directory that disappears with its state](absent-output.md)
+- [Slow volumes, open files and media managers](real-disks.md)
+- [Downloading many small files](many-files.md)
+- [Hashing and decrypting at the disk's speed](restart-and-decryption.md)
+- [A member with a full copy fetches many pieces on a slow disk](full-copy-on-a-slow-disk.md)
+
+## A member's program
+
+- [The desktop program](desktop.md)
+- [One HTTP server for a member, and no test hooks](member-http-server.md)
+- [The library](library.md)
+- [Playing a film while it downloads](playing.md)
+- [Other screens](other-screens.md)
+- [CPU and memory of a peer](peer-cost.md)
+- [The floor of a member's CPU time, and its buffers](cpu-floor.md)
+
+## The operator
+
+- [The operator's state as entries of one log](operator-state.md)
+- [Acting on what the operator meant](operator-intent.md)
+- [The change log: entries, snapshots and erasure](change-log-format.md)
+- [The change log's storage: a bucket, not etcd or Raft](change-log-storage.md)
+- [Servers' copies of the change log](change-log-copies.md)
+- [Restored disks and the identity of signed state](stale-state.md)
+- [Allocating member numbers](member-numbers.md)
+- [Finding, replacing and revoking invitations](invitation-support.md)
+- [An API for a ticket shop](shop.md)
+- [Mistakes in publishing](publishing.md)
+- [A pack's source in a bucket](sources-in-a-bucket.md)
+- [Preload under embargo](embargo.md)
+- [New contents need a declaration while an embargo is pending](embargo-declarations.md)
+- [A takedown's digests are fixed when it is signed](takedown-digests.md)
+- [The runbook's week, without a manual copy](runbook-week.md)
+- [The dashboard's data](dashboard.md)
+- [The dashboard with 1.2 million members](dashboard-scale.md)
+- [Alerts, and a dashboard on any coordinator](alerts-and-second-dashboard.md)
+- [A verdict from receipts](verdict-receipts.md)
+
+## Live
+
+- [Live chunks: clock, code and settlement](live-chunks.md)
+- [The live policy](live-pacing.md)
+- [A live segment's identity](live-identity.md)
+- [Deadlines when a clock pauses, and counts when a viewer restarts](live-clock.md)
+- [Live counts: what is recorded, declared or unknown](live-unknown-counts.md)
+- [The link from the broadcaster, and a standby](live-feed.md)
+- [The playlists that Pollen reads and serves](live-playlist.md)
+- [Renditions, churn and a shorter deadline](live-renditions.md)
+- [Viewers that fall behind](live-churn.md)
+- [Admitting 600,000 viewers on 20 MB/s](viewer-admission.md)
+- [CPU time of a viewer, and a viewer on a saturated core](viewer-cost.md)
+
+## Testing
+
+- [A test bed of real processes](test-bed.md)
+- [Auditing the promises from records](audit.md)
+- [Loss, NAT behaviors and slow disks in the lab](network-emulation.md)
+- [Scaling the festival down to 120 peers per core](rehearsal-scaling.md)
+- [Simulating the full job](simulator.md)
+- [The rehearsal, real and simulated](simulator-comparison.md)
+- [The simulated network](simulated-network.md)
+- [The real system in simulation](simulated-histories.md)
+- [Independent check](independent-check.md)
+- [Independent check of corrections, restarts and a lost origin](independent-check-of-corrections.md)
+- [Independent check of scale and playing](independent-check-of-scale-and-playing.md)
+- [Reproductions whose contract changed](replaced-reproductions.md)
+- [Results up to the first release](first-release-results.md)
+
+## Code and documents
+
+- [Writing each mechanism once](shared-mechanisms.md)
+- [A manual by task, under 18,000 words](manual.md)
