@@ -35,7 +35,7 @@ type fixture struct {
 	memberHost host.Host
 }
 
-func newFixture(tb testing.TB, packSize int, budget string, originCount int) *fixture {
+func newFixture(tb testing.TB, packSize int64, budget string, originCount int) *fixture {
 	f := &fixture{TB: tb, sourcePath: tb.TempDir()}
 	origins, err := freeport.FindLoopbackAddresses(originCount)
 	f.checkError(err)
@@ -44,7 +44,7 @@ func newFixture(tb testing.TB, packSize int, budget string, originCount int) *fi
 	_, err = f.directory.AddMembers(1)
 	f.checkError(err)
 	for index := range 4 {
-		f.writeFile(fmt.Sprintf("film%d", index), packSize/4)
+		f.writeFile(fmt.Sprintf("film%d", index), int(packSize/4))
 	}
 	f.publishPack()
 	return f

@@ -13,7 +13,9 @@ import (
 
 // ErrReplaced reports that a running process which started later uses the same invitation.
 var ErrReplaced = errors.New("this invitation is now in use on another device, so Pollen has stopped on this one; " +
-	"an invitation works on one device at a time, and starting Pollen here again stops the other")
+	"an invitation works on one device at a time, and starting Pollen here again stops the other. " +
+	`A second computer can watch from the first ("Watch on another device" on its page, or "pollen screens on"), ` +
+	"or get an invitation of its own from the organizer")
 
 var errGenerationOutdated = errors.New("another process of this member, which may have ended, has a higher generation")
 

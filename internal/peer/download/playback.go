@@ -139,7 +139,7 @@ func (p *partner) isOvertaken() bool {
 
 // recordPlayRate takes the pieces that have become held.
 func (s *swarm) recordPlayRate(now time.Time, pieces []int) {
-	s.recentRate.AddBytes(now, int64(len(pieces)*s.config.Header.PieceSize), playRateWindow)
+	s.recentRate.AddBytes(now, s.config.Header.PieceOffset(len(pieces)), playRateWindow)
 	for _, piece := range pieces {
 		if s.play.rest.Has(piece) {
 			s.playRate.AddBytes(now, int64(s.config.Header.PieceSize), playRateWindow)

@@ -24,7 +24,7 @@ func (s *swarm) updateQuota(now time.Time) {
 	for _, p := range s.partners {
 		p.record.SetReachability(s.config.Topology.Reachability(p.stats.Member))
 		if p.holdings != nil {
-			p.record.SetProgress(wire.FullProgress * p.holdings.Count() / header.PieceCount())
+			p.record.SetProgress(int(wire.FullProgress * int64(p.holdings.Count()) / int64(header.PieceCount())))
 		}
 	}
 	s.partnerSet.UpdateQuota(now, partners.QuotaTerms{

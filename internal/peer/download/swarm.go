@@ -212,7 +212,7 @@ func (s *swarm) markHeld(pieces []int) {
 	}
 	s.offerPieces(pieces)
 	s.recordPlayRate(time.Now(), pieces)
-	s.heldRate.AddBytes(time.Now(), int64(len(pieces)*s.config.Header.PieceSize), s.rateWindow)
+	s.heldRate.AddBytes(time.Now(), s.config.Header.PieceOffset(len(pieces)), s.rateWindow)
 	s.publishProgress()
 }
 

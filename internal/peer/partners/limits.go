@@ -24,5 +24,5 @@ func ComputeRedialDelay(redialInterval, stallTimeout time.Duration, isUnproducti
 // are being agreed. More would only reserve pieces at a partner that may be slow.
 func ComputeRequestDepth(rate float64, agreementDelay, round time.Duration, pieceSize int) int {
 	leadTime := agreementDelay + 2*round
-	return swap.MaxBalance + int(2*rate*leadTime.Seconds())/pieceSize
+	return swap.MaxBalance + int(2*rate*leadTime.Seconds()/float64(pieceSize))
 }

@@ -76,7 +76,7 @@ func (p Parameters) PartnerTarget() int {
 func (p Parameters) BacklogLimit() int {
 	const minPieceCount, minSeconds, jobShare = 4, 1.5, 1.0 / 50
 	backlogBytes := max(cmp.Or(p.UploadRate, wire.AssumedUploadRate)*minSeconds, float64(p.PackSize)*jobShare)
-	return max(int(backlogBytes)/p.PieceSize, minPieceCount)
+	return max(int(backlogBytes/float64(p.PieceSize)), minPieceCount)
 }
 
 func clampSeconds(seconds float64, lower, upper time.Duration) time.Duration {

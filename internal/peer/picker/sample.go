@@ -165,7 +165,7 @@ func (s *PieceSample) keepRandomCandidates(pieceCount int, random *rand.Rand) {
 			return s.candidateCount
 		}
 		start := stratumStart
-		stratumStart = stratum * s.candidateCount / pieceCount
+		stratumStart = int(int64(stratum) * int64(s.candidateCount) / int64(pieceCount))
 		return start + random.IntN(stratumStart-start)
 	}
 	keptRank, wordEndRank := drawRank(), 0

@@ -47,7 +47,7 @@ func HasFileID(path, savedID string) (bool, error) {
 	return saved.inode == current.inode && saved.birthTime == current.birthTime, err
 }
 
-func readFileID(path string) (id fileID, fileSystemType int64, err error) {
+func readFileID(path string) (id fileID, fileSystemType uint32, err error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return id, 0, err
@@ -70,7 +70,7 @@ func readFileID(path string) (id fileID, fileSystemType int64, err error) {
 	if err == nil {
 		id.handle = fmt.Sprintf("%x", handle.Bytes())
 	}
-	return id, fileSystem.Type, nil
+	return id, uint32(fileSystem.Type), nil
 }
 
 // readExtendedStatus calls statx(2), and reports whether the result has the field that mask selects.

@@ -26,6 +26,10 @@ func (t *metricsText) addValue(name, help string, value int64) {
 }
 
 func (t *metricsText) addFamily(name, help, label string, values map[string]int) {
+	writeFamily(t, name, help, label, values)
+}
+
+func writeFamily[Value int | int64](t *metricsText, name, help, label string, values map[string]Value) {
 	t.addHeader(name, help)
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		fmt.Fprintf(t, "pollen_%s{%s=%s} %d\n", name, label, quoteLabel(key), values[key])
@@ -87,16 +91,16 @@ func (t *metricsText) addServers(summary *Summary) {
 	t.addValue("egress_limit_bytes", "The signed egress total, or 0 without one.", summary.EgressLimit)
 	t.addValue("egress_leased_bytes", "What the other servers may still send of the total.", summary.LeasedBytes)
 	for _, role := range []string{"origin", "coordinator"} {
-		up, ready, sessions, egress := map[string]int{}, map[string]int{}, map[string]int{}, map[string]int{}
+		up, ready, sessions, egress := map[string]int{}, map[string]int{}, map[string]int{}, map[string]int64{}
 		for _, server := range summary.Servers {
 			if address := server.Address; server.Role == role && server.State != ServerUnknown {
 				up[address], ready[address] = countIf(server.State != ServerDown), countIf(server.State == ServerReady)
-				sessions[address], egress[address] = server.MemberCount, int(server.EgressBytes)
+				sessions[address], egress[address] = server.MemberCount, server.EgressBytes
 			}
 		}
 		t.addFamily(role+"_up", "Whether the "+role+" answers this server.", "address", up)
 		t.addFamily(role+"_ready", "Whether the "+role+" is ready.", "address", ready)
 		t.addFamily(role+"_members", "Sessions of each "+role+".", "address", sessions)
-		t.addFamily(role+"_egress_bytes_total", "Bytes on the wire from each "+role+"; a shared process counts as its origin.", "address", egress)
+		writeFamily(t, role+"_egress_bytes_total", "Bytes on the wire from each "+role+"; a shared process counts as its origin.", "address", egress)
 	}
 }

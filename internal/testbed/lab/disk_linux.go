@@ -80,7 +80,7 @@ func (n *node) fillDisk() error {
 		if err := syscall.Statfs(n.disk, &usage); err != nil {
 			return fmt.Errorf("measure %s: %w", n.disk, err)
 		}
-		return mountTmpfs(n.disk, syscall.MS_REMOUNT, max(1, int64(usage.Blocks-usage.Bfree))*usage.Bsize)
+		return mountTmpfs(n.disk, syscall.MS_REMOUNT, max(1, int64(usage.Blocks-usage.Bfree))*int64(usage.Bsize)) //nolint:unconvert // Bsize has 32 bits on ARM.
 	})
 }
 
