@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/state"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/testbed/load"
@@ -31,7 +32,7 @@ func newLoadCommand() *cobra.Command {
 	flags.DurationVar(&config.HoldPeriod, "hold", 10*time.Second, "how long the members stay after the last has arrived")
 	flags.IntVar(&config.MemberCount, "count", 0, "number of members to connect (default: all after --offset)")
 	flags.IntVar(&config.MemberOffset, "offset", 0, "number of members to skip, which other processes connect")
-	flags.IntVar(&config.OnlineLimit, "online", operator.MaxMemberCount, "most members connected at once; keep it below the open-file limit")
+	flags.IntVar(&config.OnlineLimit, "online", state.MaxMemberCount, "most members connected at once; keep it below the open-file limit")
 	flags.DurationVar(&config.RequestInterval, "request-interval", time.Minute, "time between a member's requests for candidates")
 	return command
 }
@@ -41,8 +42,8 @@ func completeLoadConfig(config *load.Config, target, path string) error {
 	if config.Target == 0 {
 		return fmt.Errorf("the target is %q, expected coordinator or origin", target)
 	}
-	if config.OnlineLimit <= 0 || config.OnlineLimit > operator.MaxMemberCount {
-		return fmt.Errorf("--online is %d, expected 1 to %d", config.OnlineLimit, operator.MaxMemberCount)
+	if config.OnlineLimit <= 0 || config.OnlineLimit > state.MaxMemberCount {
+		return fmt.Errorf("--online is %d, expected 1 to %d", config.OnlineLimit, state.MaxMemberCount)
 	}
 	directory, err := operator.Open(path)
 	if err != nil {

@@ -41,7 +41,7 @@ func newAddressCommand() *cobra.Command {
 				return err
 			}
 			newAddress := strings.Join(arguments[2:], "")
-			oldAddress, err := operator.EditRoster(directory, func(editor *roster.Editor) (string, error) {
+			oldAddress, err := roster.Edit(directory, func(editor *roster.Editor) (string, error) {
 				return editor.ChangeAddress(roster.Reference(arguments[1]), newAddress)
 			})
 			switch {

@@ -17,7 +17,7 @@ func newAssistCommand() *cobra.Command {
 		Short: "Have the origin serve these members first if they would miss the deadline",
 	}, func(command *cobra.Command, directory *operator.Directory, selection roster.Selection) error {
 		previous := directory.Catalog().PriorityMembers
-		members, err := directory.SetPriority(selection, !isRemoval)
+		members, err := roster.SetPriority(directory, selection, !isRemoval)
 		if err != nil {
 			return err
 		}

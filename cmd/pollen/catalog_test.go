@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/recovery"
 	"pollen/internal/peer"
 	"pollen/internal/testbed/freeport"
 	"pollen/internal/testbed/localswarm"
@@ -76,7 +77,7 @@ func loseLastEntries(t *testing.T, path string, count int) {
 	restored, err := operator.Open(path)
 	requireNoError(t, err)
 	restored.Catalogs.Add(original.Catalog())
-	_, err = restored.Recover(time.Now())
+	_, err = recovery.Run(restored, time.Now())
 	requireNoError(t, err)
 }
 

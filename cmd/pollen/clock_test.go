@@ -11,6 +11,7 @@ import (
 
 	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
+	"pollen/internal/operator/takedown"
 	"pollen/internal/platform/host"
 	"pollen/internal/server"
 	"pollen/internal/testbed/freeport"
@@ -95,9 +96,9 @@ func TestTakedownListNamesADisagreementOfTheClocks(t *testing.T) {
 		runCommand(t, exitSuccess, "publish", path, writeSource(t, map[string]string{"Moth": "film", "trailer": "trailer"}))
 		directory, err := operator.Open(path)
 		requireNoError(t, err)
-		plan, err := directory.PlanTakedown([]string{"Moth"})
+		plan, err := takedown.NewPlan(directory, []string{"Moth"})
 		requireNoError(t, err)
-		requireNoError(t, directory.AddTakedown(plan, time.Now().Add(serverOffset/2)))
+		requireNoError(t, takedown.Add(directory, plan, time.Now().Add(serverOffset/2)))
 
 		output := runCommand(t, exitSuccess, "takedown", path)
 		assertContains(t, output, "in effect from")

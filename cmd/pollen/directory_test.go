@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/keyrelease"
+	"pollen/internal/operator/publish"
 	"pollen/internal/platform/wait"
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/manifest"
@@ -99,13 +101,13 @@ func TestHoldFailsIfTheKeyIsReleasedMeanwhile(t *testing.T) {
 	requireNoError(t, os.WriteFile(filepath.Join(source, "film"), []byte("contents"), 0o644))
 	directory, err := operator.Init(path, operator.InitOptions{Budget: "20MB/s", Coordinators: []string{listener.Addr().String()}, Origins: addresses})
 	requireNoError(t, err)
-	_, err = directory.PublishPack(t.Context(), operator.PackOptions{Embargoes: []string{"film"}, ReleaseTime: time.Now().Add(time.Hour)}, source, manifest.BuildOptions{})
+	_, err = publish.Pack(t.Context(), directory, publish.PackOptions{Embargoes: []string{"film"}, ReleaseTime: time.Now().Add(time.Hour)}, source, manifest.BuildOptions{})
 	requireNoError(t, err)
 	origin := startOriginInCopy(t, path)
 	go func() { // The command dials once to catch up, and once to deliver the hold.
 		if connection, err := listener.Accept(); err == nil {
 			time.Sleep(200 * time.Millisecond) // If the origin has not answered by then, the command fails earlier.
-			if err := origin.ReleaseEmbargo(1); err != nil {
+			if err := keyrelease.EndEmbargo(origin, 1); err != nil {
 				t.Error(err)
 			}
 			listener.Close()

@@ -13,6 +13,8 @@ import (
 	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
 	"pollen/internal/operator/forecast"
+	"pollen/internal/operator/publish"
+	"pollen/internal/operator/state"
 	"pollen/internal/platform/statistics"
 	"pollen/internal/platform/units"
 	"pollen/internal/protocol/catalog"
@@ -163,7 +165,7 @@ func sumSentBytes(answers []catalogsync.Result) int64 {
 // planPacks returns the pack that the flags describe and every other that members are still to fetch,
 // earliest deadline first.
 func (o *forecastOptions) planPacks(directory *operator.Directory) (packs []plannedPack, _ error) {
-	selected, err := operator.SelectPack(directory.Catalog(), operator.PackOptions{Name: o.packName})
+	selected, err := publish.SelectPack(directory.Catalog(), publish.PackOptions{Name: o.packName})
 	if err != nil {
 		return nil, err
 	}
@@ -216,9 +218,9 @@ func (o *forecastOptions) describeRelease(directory *operator.Directory, pack ca
 		return release, fmt.Errorf("%w, or give --size", catalog.ErrNoPack)
 	case release.EditionSize >= release.PackSize:
 		return release, fmt.Errorf("--edition-size is %v, expected less than the pack's %v", o.editionSize, units.Size(release.PackSize))
-	case release.MemberCount <= 0 || release.MemberCount > operator.MaxMemberCount:
+	case release.MemberCount <= 0 || release.MemberCount > state.MaxMemberCount:
 		return release, fmt.Errorf(`the member count is %d, expected 1 to %d; run "pollen invite" or give --members`,
-			release.MemberCount, operator.MaxMemberCount)
+			release.MemberCount, state.MaxMemberCount)
 	case release.Deadline <= 0:
 		return release, errors.New("the published deadline has passed; give --deadline")
 	case release.Deadline > time.Duration(scenario.MaxDuration):

@@ -18,7 +18,7 @@ func newGroupCommand() *cobra.Command {
 		Short:   "Add members to a group, which can be the audience of a pack",
 		Example: "  pollen group festival --name jury --file jury.csv",
 	}, func(command *cobra.Command, directory *operator.Directory, selection roster.Selection) error {
-		members, err := directory.SetGroup(name, selection, !isRemoval)
+		members, err := roster.SetGroup(directory, name, selection, !isRemoval)
 		if err != nil {
 			return err
 		}

@@ -104,9 +104,9 @@ func invitePerson(command *cobra.Command, path, address, name string, isNewConfi
 		return err
 	}
 	reference := roster.Reference(list.Labels()[0])
-	members, result, err := directory.RegisterList(list, isNewConfirmed)
+	members, result, err := roster.RegisterList(directory, list, isNewConfirmed)
 	if err == nil && result.RevokedCount > 0 {
-		members, err = directory.FindMembers(reference) // It fails unless another device is valid.
+		members, err = roster.FindMembers(directory, reference) // It fails unless another device is valid.
 	}
 	if err != nil {
 		return explainKeyColumn(err)
@@ -119,11 +119,11 @@ func inviteCount(command *cobra.Command, path string, count int) error {
 	if err != nil {
 		return err
 	}
-	members, err := directory.AddMembers(count)
+	members, err := roster.AddMembers(directory, count)
 	if err != nil {
 		return err
 	}
-	invitations, err := directory.IssueInvitations(members)
+	invitations, err := roster.IssueInvitations(directory, members)
 	if err != nil {
 		return err
 	}
@@ -136,7 +136,7 @@ func inviteList(command *cobra.Command, path string, list *roster.MemberList, ar
 	if err != nil {
 		return err
 	}
-	members, result, err := directory.RegisterList(list, areNewRowsConfirmed)
+	members, result, err := roster.RegisterList(directory, list, areNewRowsConfirmed)
 	output, refunded := command.ErrOrStderr(), list.RefundedMembers()
 	if errors.Is(err, roster.ErrUnconfirmedRefunds) {
 		printMembers(output, "Would revoke", directory, refunded)
@@ -145,7 +145,7 @@ func inviteList(command *cobra.Command, path string, list *roster.MemberList, ar
 	if err != nil {
 		return explainKeyColumn(err)
 	}
-	if err := directory.WriteMailMerge(list, members, command.OutOrStdout()); err != nil {
+	if err := roster.WriteMailMerge(directory, list, members, command.OutOrStdout()); err != nil {
 		return err
 	}
 	fmt.Fprintf(output, "Invited %d new and %d existing members; left out %d revoked.\n", result.NewCount, result.ExistingCount, result.RevokedCount)

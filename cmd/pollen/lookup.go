@@ -13,7 +13,7 @@ func newLookupCommand() *cobra.Command {
 		Short:   "Print lost invitations again, by email address or member number",
 		Example: "  pollen lookup festival one@example.org",
 	}, openForReading, func(command *cobra.Command, directory *operator.Directory, selection roster.Selection) error {
-		members, err := directory.FindMembers(selection)
+		members, err := roster.FindMembers(directory, selection)
 		if err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/roster"
 	"pollen/internal/protocol/identity"
 )
 
@@ -69,7 +70,7 @@ func checkReleasedState(t *testing.T, stage int) {
 		assertContains(t, runCommand(t, exitSuccess, "takedown", "operator"), path)
 	}
 	assertContains(t, runCommand(t, exitSuccess, "release", "operator"), "Day/premiere.txt")
-	if names, _ := directory.LoadNames(); names.FindName("new@example.org") != "Cy Three" || !slices.Equal(current.Groups["jury"], []identity.MemberID{1, 9}) {
+	if names := roster.CollectNames(directory.State()); names.FindName("new@example.org") != "Cy Three" || !slices.Equal(current.Groups["jury"], []identity.MemberID{1, 9}) {
 		t.Errorf("actual names %q and groups %v, expected Cy Three and the members 1 and 9", names, current.Groups)
 	}
 }

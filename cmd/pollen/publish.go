@@ -15,6 +15,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/publish"
+	"pollen/internal/operator/roster"
+	"pollen/internal/operator/takedown"
 	"pollen/internal/platform/progress"
 	"pollen/internal/platform/units"
 	"pollen/internal/protocol/catalog"
@@ -32,7 +35,7 @@ const (
 func newPublishCommand() *cobra.Command {
 	var deadline, releaseTime futureTime
 	var pieceSize units.Size
-	var target operator.PackOptions
+	var target publish.PackOptions
 	var isConfirmed, isDryRun bool
 	command := &cobra.Command{
 		Use:   "publish DIR SOURCE",
@@ -76,8 +79,8 @@ any extension, and gets its embargo and takedowns.`,
 			if err != nil {
 				return err
 			}
-			previous, err := operator.SelectPack(directory.Catalog(), target)
-			if err := cmp.Or(err, directory.ClockOffsets.CheckTime(releaseTime.Time, releaseTime.isRelative), directory.CheckTakedownClock()); err != nil {
+			previous, err := publish.SelectPack(directory.Catalog(), target)
+			if err := cmp.Or(err, directory.ClockOffsets.CheckTime(releaseTime.Time, releaseTime.isRelative), takedown.CheckClock(directory)); err != nil {
 				return err
 			}
 			clockOffset := directory.ClockOffsets.EstimateOffset() // Servers and members pace the job between Published and Deadline.
@@ -125,7 +128,7 @@ any extension, and gets its embargo and takedowns.`,
 }
 
 // embargoPaths is the value of --into-embargo.
-type embargoPaths []operator.EmbargoPath
+type embargoPaths []publish.EmbargoPath
 
 func (p *embargoPaths) Set(text string) error {
 	numberText, path, hasPath := strings.Cut(text, ":")
@@ -133,7 +136,7 @@ func (p *embargoPaths) Set(text string) error {
 	if err != nil || hasPath && path == "" {
 		return errors.New(`expected a number that "pollen release" lists, such as 2 or "2:Low Tide.mkv"`)
 	}
-	*p = append(*p, operator.EmbargoPath{Number: number, Path: cmp.Or(path, operator.AllPaths)})
+	*p = append(*p, publish.EmbargoPath{Number: number, Path: cmp.Or(path, publish.AllPaths)})
 	return nil
 }
 
@@ -158,16 +161,16 @@ func checkNewTimes(current *catalog.Catalog, previous catalog.Pack, deadline, re
 	return nil
 }
 
-func publishPack(command *cobra.Command, directory *operator.Directory, target operator.PackOptions, sourceDirectory string, options manifest.BuildOptions) error {
+func publishPack(command *cobra.Command, directory *operator.Directory, target publish.PackOptions, sourceDirectory string, options manifest.BuildOptions) error {
 	nextVersion, formerTakedowns := directory.Catalog().NextPackVersion(), directory.Catalog().Takedowns
-	previous, _ := operator.SelectPack(directory.Catalog(), target) // PublishPack returns the same error.
+	previous, _ := publish.SelectPack(directory.Catalog(), target) // PublishPack returns the same error.
 	bar := progress.NewBar(command.ErrOrStderr())
 	var hashedSize atomic.Int64
 	options.OnProgress = func(byteCount int, totalSize int64) {
 		hashed := hashedSize.Add(int64(byteCount))
 		bar.Update(float64(hashed)/float64(max(totalSize, 1)), fmt.Sprintf("hashed %v of %v", units.Size(hashed), units.Size(totalSize)))
 	}
-	source, err := directory.PublishPack(command.Context(), target, sourceDirectory, options)
+	source, err := publish.Pack(command.Context(), directory, target, sourceDirectory, options)
 	bar.Close()
 	if err != nil {
 		return err
@@ -177,11 +180,11 @@ func publishPack(command *cobra.Command, directory *operator.Directory, target o
 		fmt.Fprintln(command.OutOrStdout(), "No file changed, so the version stays.")
 	}
 	printPublishedPack(command.OutOrStdout(), directory.Catalog(), pack, time.Now().Add(directory.ClockOffsets.EstimateOffset()))
-	printList(command, "Warning: members do not get these, because their contents are taken down", directory.ListTakenDownPaths(source, time.Now()), strconv.Quote)
+	printList(command, "Warning: members do not get these, because their contents are taken down", takedown.ListDeletedPaths(directory, source, time.Now()), strconv.Quote)
 	printAmendedTakedowns(command, directory, formerTakedowns)
 	printPackOrder(command.OutOrStdout(), directory, pack)
 	if edition, exists := directory.Catalog().FindEdition(pack.Name); exists && directory.Catalog().IsSuspended(edition) {
-		fmt.Fprintf(command.OutOrStdout(), "Warning: %s.\n", operator.DescribeSuspension(edition))
+		fmt.Fprintf(command.OutOrStdout(), "Warning: %s.\n", publish.DescribeSuspension(edition))
 	}
 	// A forecast assumes that the members have nothing yet, so a correction gets none.
 	if isNewRelease := previous.Manifest.Deadline.Before(options.Published) && pack.Manifest.Deadline.After(options.Published); isNewRelease && !pack.IsEdition() {
@@ -200,7 +203,7 @@ func publishPack(command *cobra.Command, directory *operator.Directory, target o
 func printPublishedPack(output io.Writer, current *catalog.Catalog, pack catalog.Pack, now time.Time) {
 	header := pack.Manifest
 	if pack.Name != "" {
-		fmt.Fprintf(output, "Pack %q is for %s: %d members.\n", pack.Name, cmp.Or(pack.Group, operator.Everybody), current.CountAudience(pack))
+		fmt.Fprintf(output, "Pack %q is for %s: %d members.\n", pack.Name, cmp.Or(pack.Group, roster.Everybody), current.CountAudience(pack))
 	}
 	fmt.Fprintf(output, "Published version %d: %d files, %v, %d pieces of %d KiB.\n",
 		header.Version, header.FileCount, units.Size(header.TotalSize), header.PieceCount(), header.PieceSize>>10)

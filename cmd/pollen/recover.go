@@ -9,6 +9,8 @@ import (
 
 	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
+	"pollen/internal/operator/publish"
+	"pollen/internal/operator/recovery"
 	"pollen/internal/operator/roster"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/wire"
@@ -49,12 +51,12 @@ func recoverDirectory(command *cobra.Command, directory *operator.Directory) err
 	if err != nil {
 		return err
 	}
-	notes, err := directory.Recover(time.Now(), silent...)
+	notes, err := recovery.Run(directory, time.Now(), silent...)
 	if err != nil {
 		return err
 	}
 	printList(command, `Servers that do not answer; run "pollen recover" again if one returns and is outdated`, silent, catalogsync.Server.String)
-	exposedPaths := directory.ListExposedFiles()
+	exposedPaths := publish.ListExposedFiles(directory)
 	for index, entry := range directory.Catalog().Embargoes {
 		if paths := exposedPaths[entry.ID]; len(paths) > 0 {
 			notes = append(notes, fmt.Sprintf(`embargo %d does not hide %d files that were published outside it, such as %q; "pollen release" lists them, and "pollen takedown" deletes them`,
@@ -94,7 +96,7 @@ func printRecovery(output io.Writer, directory *operator.Directory) {
 	for _, pack := range current.ListPacks() {
 		arguments := "its files"
 		if pack.IsEdition() {
-			arguments += " and " + operator.FormatEditionFlags(pack.Edition.FullName)
+			arguments += " and " + publish.FormatEditionFlags(pack.Edition.FullName)
 		} else if pack.Name != "" {
 			arguments += fmt.Sprintf(" and --pack %q", pack.Name)
 		}

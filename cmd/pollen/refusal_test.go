@@ -14,6 +14,8 @@ import (
 	"testing"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/roster"
+	"pollen/internal/operator/takedown"
 	"pollen/internal/protocol/identity"
 )
 
@@ -97,17 +99,16 @@ func describeDirectory(t *testing.T, path string) string {
 	t.Helper()
 	directory, err := operator.Open(path)
 	requireNoError(t, err)
-	roster, rosterErr := directory.LoadRoster()
-	names, namesErr := directory.LoadNames()
-	takedownPaths, err := directory.LoadTakedownPaths()
-	requireNoError(t, errors.Join(rosterErr, namesErr, err))
+	labels, names := roster.CollectLabels(directory.State()), roster.CollectNames(directory.State())
+	takedownPaths, err := takedown.LoadPaths(directory)
+	requireNoError(t, err)
 	current := directory.Catalog()
 	lines := []string{
 		fmt.Sprintf("coordinators %v, %d members, %d revoked, groups %v", current.Coordinators, current.MemberCount, len(current.Revoked), slices.Sorted(maps.Keys(current.Groups))),
-		fmt.Sprintf("%d labels, names %v, recovered %t, %d revoked keys", len(roster), names, current.IsRecovered(), len(current.RevokedKeys)),
+		fmt.Sprintf("%d labels, names %v, recovered %t, %d revoked keys", len(labels), names, current.IsRecovered(), len(current.RevokedKeys)),
 	}
 	for member := range current.Members() { // An interrupted command may start a range, whose numbers are random.
-		line := fmt.Sprintf("member %q, revoked %t, priority %t", roster[member], current.IsRevoked(member), current.HasPriority(member))
+		line := fmt.Sprintf("member %q, revoked %t, priority %t", labels[member], current.IsRevoked(member), current.HasPriority(member))
 		for _, name := range slices.Sorted(maps.Keys(current.Groups)) {
 			line += fmt.Sprintf(", %s %t", name, current.Groups[name].Contains(member))
 		}

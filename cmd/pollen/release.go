@@ -12,6 +12,8 @@ import (
 
 	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
+	"pollen/internal/operator/keyrelease"
+	"pollen/internal/operator/publish"
 	"pollen/internal/platform/units"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/embargo"
@@ -77,9 +79,9 @@ func openForRelease(command *cobra.Command, path string, isScheduling bool) (dir
 }
 
 func releaseEmbargo(command *cobra.Command, directory *operator.Directory, number int, isConfirmed bool, recordErr error) error {
-	entry, err := operator.FindEmbargo(directory.Catalog(), number)
+	entry, err := keyrelease.FindEmbargo(directory.Catalog(), number)
 	if err == nil && isConfirmed {
-		err = directory.ReleaseEmbargo(number)
+		err = keyrelease.EndEmbargo(directory, number)
 	}
 	if err != nil {
 		return err
@@ -90,7 +92,7 @@ func releaseEmbargo(command *cobra.Command, directory *operator.Directory, numbe
 	}
 	silent, serverCount, err := deliverToServers(command, directory, catalogsync.NewKeysDocument(directory.Catalogs))
 	if recordErr == nil {
-		recordErr = directory.RecordReleases()
+		recordErr = keyrelease.RecordReleases(directory)
 	}
 	if recordErr != nil { // The key is out, whatever the log's storage does.
 		fmt.Fprintf(command.ErrOrStderr(), "Warning: the change log lacks this release until the next command that signs: %v\n", recordErr)
@@ -104,7 +106,7 @@ func releaseEmbargo(command *cobra.Command, directory *operator.Directory, numbe
 
 func scheduleRelease(command *cobra.Command, directory *operator.Directory, number int, at time.Time) error {
 	formerEmbargoes := directory.Catalog().Embargoes
-	if err := directory.ScheduleRelease(number, at); err != nil {
+	if err := keyrelease.ScheduleRelease(directory, number, at); err != nil {
 		return err
 	}
 	id, formerTime := directory.Catalog().Embargoes[number-1].ID, int64(0)
@@ -155,8 +157,8 @@ func printEmbargoes(command *cobra.Command, directory *operator.Directory, isLis
 		fmt.Fprintln(command.OutOrStdout(), "There is no embargo.")
 		return nil
 	}
-	files, err := directory.ListEncryptedFiles()
-	exposedPaths := directory.ListExposedFiles()
+	files, err := keyrelease.ListEncryptedFiles(directory)
+	exposedPaths := publish.ListExposedFiles(directory)
 	for index, entry := range embargoes {
 		if entry.IsRetired || !isListed(entry) {
 			continue

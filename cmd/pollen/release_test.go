@@ -12,6 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/keyrelease"
+	"pollen/internal/operator/publish"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
@@ -84,7 +86,7 @@ func TestReleaseSucceedsIfItsTimePassesWhileItRuns(t *testing.T) {
 	requireNoError(t, err)
 	server, err := operator.Open(swarm.Operator.Path)
 	requireNoError(t, err)
-	requireNoError(t, server.ReleaseEmbargo(1))
+	requireNoError(t, keyrelease.EndEmbargo(server, 1))
 	// The key arrives as soon as the time is signed, as it does from a server that releases it before answering.
 	defer wait.StartTask(t.Context(), func(ctx context.Context) {
 		directory.Catalogs.Follow(ctx, 0, func(current *catalog.Catalog) error {
@@ -136,14 +138,14 @@ func TestReleaseDuringARenameKeepsARemoval(t *testing.T) {
 	releaseAndRemove := func(*manifest.Report) error {
 		server, err := operator.Open(path) // Like a server at a scheduled time, it appends no entry.
 		requireNoError(t, err)
-		requireNoError(t, server.ReleaseEmbargo(1))
+		requireNoError(t, keyrelease.EndEmbargo(server, 1))
 		waitForFile("A", true)
 		runCommand(t, exitSuccess, "files", "remove", member.OutputDirectory, "Day 3/A")
 		waitForFile("A", false)
 		return nil
 	}
 	options := manifest.BuildOptions{Published: time.Now(), Deadline: time.Now().Add(time.Hour), Review: releaseAndRemove}
-	_, err = directory.PublishPack(t.Context(), operator.PackOptions{Name: "Day 3", OutsidePaths: []string{"B2"}}, source, options)
+	_, err = publish.Pack(t.Context(), directory, publish.PackOptions{Name: "Day 3", OutsidePaths: []string{"B2"}}, source, options)
 	requireNoError(t, err)
 	swarm.waitUntil("the member has preloaded the correction", func() bool {
 		status := member.ReadStatus()

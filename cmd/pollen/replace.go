@@ -18,7 +18,7 @@ func newReplaceCommand() *cobra.Command {
 	}
 	mayReadmit := command.Flags().Bool("readmit", false, "also give revoked members a new invitation")
 	return addSelection(command, func(command *cobra.Command, directory *operator.Directory, selection roster.Selection) error {
-		members, err := operator.EditRoster(directory, func(editor *roster.Editor) ([]identity.MemberID, error) {
+		members, err := roster.Edit(directory, func(editor *roster.Editor) ([]identity.MemberID, error) {
 			return editor.ReplaceMembers(selection, *mayReadmit)
 		})
 		if err != nil {

@@ -104,9 +104,9 @@ func addSelectionWithOpener(command *cobra.Command, openDirectory func(*cobra.Co
 // otherwise the invitation of its one member.
 func printInvitations(command *cobra.Command, directory *operator.Directory, selection roster.Selection, members []identity.MemberID) error {
 	if list, ok := selection.(*roster.MemberList); ok {
-		return directory.WriteMailMerge(list, members, command.OutOrStdout())
+		return roster.WriteMailMerge(directory, list, members, command.OutOrStdout())
 	}
-	invitations, err := directory.IssueInvitations(members)
+	invitations, err := roster.IssueInvitations(directory, members)
 	for index := 0; err == nil && index < len(members); index++ {
 		printMembers(command.ErrOrStderr(), "Invitation of", directory, members[index:index+1])
 		_, err = fmt.Fprintln(command.OutOrStdout(), invitations[index])
@@ -124,5 +124,5 @@ func printMembers(output io.Writer, prefix string, directory *operator.Directory
 
 // editMembers runs a method of roster.Editor on selection, as one entry.
 func editMembers(directory *operator.Directory, selection roster.Selection, edit func(*roster.Editor, roster.Selection) ([]identity.MemberID, error)) ([]identity.MemberID, error) {
-	return operator.EditRoster(directory, func(editor *roster.Editor) ([]identity.MemberID, error) { return edit(editor, selection) })
+	return roster.Edit(directory, func(editor *roster.Editor) ([]identity.MemberID, error) { return edit(editor, selection) })
 }

@@ -39,7 +39,7 @@ func newBenchmarkSwarm(b *testing.B, memberCount int, location *bucket.Config) *
 	for index := range labels {
 		labels[index] = fmt.Sprintf("member%d@example.org", index)
 	}
-	_, err = operator.EditRoster(swarm.Operator, func(e *roster.Editor) ([]identity.MemberID, error) { return e.RegisterLabels(labels) })
+	_, err = roster.Edit(swarm.Operator, func(e *roster.Editor) ([]identity.MemberID, error) { return e.RegisterLabels(labels) })
 	requireNoError(b, err)
 	runCommand(b, exitSuccess, "publish", swarm.Operator.Path, source, "--yes")
 	runCommand(b, exitSuccess, "shop", "issue-key", swarm.Operator.Path)

@@ -14,6 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/publish"
+	"pollen/internal/operator/roster"
 	"pollen/internal/peer"
 	"pollen/internal/peer/store"
 	"pollen/internal/peer/ui"
@@ -192,10 +194,10 @@ func readOperatorStatus(path string) (value any, text string, err error) {
 	for _, pack := range current.Packs {
 		header := pack.Manifest
 		status.Packs = append(status.Packs, operatorPackStatus{pack.Name, pack.Group, header.Version, header.FileCount, header.TotalSize, header.Deadline})
-		text += fmt.Sprintf("\npack %q for %s, version %d: %d files, %s, deadline %s", pack.Name, cmp.Or(pack.Group, operator.Everybody),
+		text += fmt.Sprintf("\npack %q for %s, version %d: %d files, %s, deadline %s", pack.Name, cmp.Or(pack.Group, roster.Everybody),
 			header.Version, header.FileCount, units.Size(header.TotalSize), header.Deadline.Local().Format(deadlineLayout))
 		if current.IsSuspended(pack) {
-			text += "\n" + operator.DescribeSuspension(pack)
+			text += "\n" + publish.DescribeSuspension(pack)
 		}
 	}
 	if status.EmbargoCount = len(current.Embargoes); status.EmbargoCount > 0 {

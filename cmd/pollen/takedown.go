@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/takedown"
 	"pollen/internal/platform/units"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
@@ -41,10 +42,10 @@ copies included, and keep their own edits. Without a PATH, this lists the takedo
 			}
 			directory, err := openDirectory(command, arguments[0])
 			if err == nil && (isCancellation || len(paths) > 0) {
-				err = cmp.Or(directory.ClockOffsets.CheckTime(at.Time, at.isRelative), directory.CheckTakedownClock())
+				err = cmp.Or(directory.ClockOffsets.CheckTime(at.Time, at.isRelative), takedown.CheckClock(directory))
 			}
 			if err == nil && isCancellation {
-				err = directory.CancelTakedown(cancelledNumber)
+				err = takedown.Cancel(directory, cancelledNumber)
 			} else if err == nil && len(paths) > 0 {
 				err = addTakedown(command, directory, paths, at.Time, isConfirmed)
 			}
@@ -61,7 +62,7 @@ copies included, and keep their own edits. Without a PATH, this lists the takedo
 }
 
 func addTakedown(command *cobra.Command, directory *operator.Directory, paths []string, at time.Time, isConfirmed bool) error {
-	plan, err := directory.PlanTakedownAt(paths, at)
+	plan, err := takedown.NewPlanAt(directory, paths, at)
 	if err != nil {
 		return err
 	}
@@ -73,58 +74,58 @@ func addTakedown(command *cobra.Command, directory *operator.Directory, paths []
 	if !isConfirmed {
 		return errors.New("nothing was taken down; check the list, and repeat the command with --yes")
 	}
-	return directory.AddTakedown(plan, at)
+	return takedown.Add(directory, plan, at)
 }
 
 func printTakedowns(command *cobra.Command, directory *operator.Directory) {
 	output, takedowns := command.OutOrStdout(), directory.Catalog().Takedowns
-	paths, _ := directory.LoadTakedownPaths() // The list is true without them.
-	exceptions, _ := directory.ListTakedownExceptions()
+	paths, _ := takedown.LoadPaths(directory) // The list is true without them.
+	exceptions, _ := takedown.ListExceptions(directory)
 	if len(takedowns) == 0 {
 		fmt.Fprintln(output, "There is no takedown.")
 	}
-	if err := directory.CheckTakedownClock(); err != nil {
+	if err := takedown.CheckClock(directory); err != nil {
 		fmt.Fprintf(output, "Warning: %v.\n", err)
 	}
 	earlierTime := time.Now().Add(min(directory.ClockOffsets.EstimateOffset(), 0))
-	for index, takedown := range takedowns {
-		if takedown.IsRetired {
+	for index, signed := range takedowns {
+		if signed.IsRetired {
 			continue
 		}
-		description := fmt.Sprintf("%d files, in effect", takedown.CountFiles())
-		if len(takedown.Digests) == 0 {
+		description := fmt.Sprintf("%d files, in effect", signed.CountFiles())
+		if len(signed.Digests) == 0 {
 			description = "cancelled"
-		} else if !takedown.IsDue(earlierTime) {
-			description += " from " + time.Unix(takedown.Time, 0).Format(deadlineLayout)
+		} else if !signed.IsDue(earlierTime) {
+			description += " from " + time.Unix(signed.Time, 0).Format(deadlineLayout)
 		}
 		fmt.Fprintf(output, "Takedown %d: %s.\n", index+1, description)
-		printList(command, "Its paths", paths[takedown.ID], strconv.Quote)
-		printList(command, sparedTitle, exceptions[takedown.ID].SparedPaths, strconv.Quote)
-		printList(command, "Members also delete, because the contents are the same or their smaller edition", exceptions[takedown.ID].OutsidePaths, strconv.Quote)
-		if takedown.MayLackFiles {
-			fmt.Fprintf(output, "It %s.\n", operator.IncompleteTakedownNotice)
+		printList(command, "Its paths", paths[signed.ID], strconv.Quote)
+		printList(command, sparedTitle, exceptions[signed.ID].SparedPaths, strconv.Quote)
+		printList(command, "Members also delete, because the contents are the same or their smaller edition", exceptions[signed.ID].OutsidePaths, strconv.Quote)
+		if signed.MayLackFiles {
+			fmt.Fprintf(output, "It %s.\n", takedown.IncompleteNotice)
 		}
-		if takedown.OmitsLaterFiles && !takedown.IsDue(earlierTime) {
-			fmt.Fprintf(output, "It %s.\n", operator.OmittedFilesNotice)
+		if signed.OmitsLaterFiles && !signed.IsDue(earlierTime) {
+			fmt.Fprintf(output, "It %s.\n", takedown.OmittedFilesNotice)
 		}
 	}
 }
 
 // printAmendedTakedowns says how a publication has changed each takedown since before.
 func printAmendedTakedowns(command *cobra.Command, directory *operator.Directory, before []catalog.Takedown) {
-	listExceptions := sync.OnceValues(directory.ListTakedownExceptions)
-	for index, takedown := range directory.Catalog().Takedowns[:len(before)] {
-		addedCount := countMissingDigests(takedown.Digests, before[index].Digests)
+	listExceptions := sync.OnceValues(func() (map[uint32]takedown.Exceptions, error) { return takedown.ListExceptions(directory) })
+	for index, signed := range directory.Catalog().Takedowns[:len(before)] {
+		addedCount := countMissingDigests(signed.Digests, before[index].Digests)
 		if addedCount > 0 {
-			fmt.Fprintf(command.OutOrStdout(), "Takedown %d deletes %d more files at %s.\n", index+1, addedCount, time.Unix(takedown.Time, 0).Format(deadlineLayout))
+			fmt.Fprintf(command.OutOrStdout(), "Takedown %d deletes %d more files at %s.\n", index+1, addedCount, time.Unix(signed.Time, 0).Format(deadlineLayout))
 		}
-		if countMissingDigests(before[index].Digests, takedown.Digests) > 0 {
+		if countMissingDigests(before[index].Digests, signed.Digests) > 0 {
 			exceptions, _ := listExceptions() // The version is published even if another record is damaged.
 			title := fmt.Sprintf("Warning: takedown %d does not delete these, because the same contents are published elsewhere", index+1)
-			printList(command, title, exceptions[takedown.ID].SparedPaths, strconv.Quote)
+			printList(command, title, exceptions[signed.ID].SparedPaths, strconv.Quote)
 		}
-		if takedown.MayLackFiles && !before[index].MayLackFiles {
-			fmt.Fprintf(command.OutOrStdout(), "Warning: takedown %d %s.\n", index+1, operator.IncompleteTakedownNotice)
+		if signed.MayLackFiles && !before[index].MayLackFiles {
+			fmt.Fprintf(command.OutOrStdout(), "Warning: takedown %d %s.\n", index+1, takedown.IncompleteNotice)
 		}
 	}
 }

@@ -1,31 +1,32 @@
-package operator
+package operator_test
 
 import (
 	"testing"
 
+	"pollen/internal/operator"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/changelog"
 )
 
 func TestServerOfAMovedLogIsNoRestoredBackup(t *testing.T) {
-	directory, err := Init(t.TempDir(), InitOptions{})
+	directory, err := operator.Init(t.TempDir(), operator.InitOptions{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	target := changelog.Directory{FS: disk.OS{}, Path: t.TempDir()}
-	if directory.removeLocalLog(t.Context(), target) == nil {
+	if directory.RemoveLocalLog(t.Context(), target) == nil {
 		t.Fatal("the log was deleted although its target is empty")
 	}
-	if err = changelog.Transfer(t.Context(), directory.storage, target, directory.Catalogs.OperatorKey()); err == nil {
-		err = directory.removeLocalLog(t.Context(), target)
+	if err = changelog.Transfer(t.Context(), directory.Storage(), target, directory.Catalogs.OperatorKey()); err == nil {
+		err = directory.RemoveLocalLog(t.Context(), target)
 	}
 	if err == nil {
-		directory, err = OpenWithoutBucket(directory.Path)
+		directory, err = operator.OpenWithoutBucket(directory.Path)
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	if isCopy, _ := directory.isCopy(); isCopy {
+	if isCopy, _ := directory.IsCopy(); isCopy {
 		t.Error("the server counts as a restored backup, so it would withhold an overdue release")
 	}
 }

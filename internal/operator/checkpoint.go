@@ -55,8 +55,8 @@ func (d *Directory) writeCheckpoint(entry changelog.Stamp) error {
 	return errors.Join(disk.WriteAndSync(file, []byte(fileID), int64(len(encoded))), file.Close())
 }
 
-// isCopy returns fs.ErrNotExist without a checkpoint. A file without an ID is from an interrupted command, not a copy.
-func (d *Directory) isCopy() (bool, error) {
+// IsCopy returns fs.ErrNotExist without a checkpoint. A file without an ID is from an interrupted command, not a copy.
+func (d *Directory) IsCopy() (bool, error) {
 	if !d.isLogLocal() {
 		return false, nil
 	}
@@ -83,7 +83,7 @@ func (d *Directory) checkOriginal() error {
 	if !d.isLogLocal() {
 		return d.checkBucketKeptEntries()
 	}
-	isCopy, err := d.isCopy()
+	isCopy, err := d.IsCopy()
 	if own := d.own.Load(); errors.Is(err, fs.ErrNotExist) {
 		isCopy, err = own.Chain != nil || own.Catalog == nil || released.NeedsCheckpoint(own.Catalog), nil
 	}

@@ -9,9 +9,6 @@ import (
 // clockTolerance is the largest difference between two clocks that counts as none. It is far above the delay of an answer.
 const clockTolerance = time.Minute
 
-// OmittedFilesNotice describes a pending takedown with OmitsLaterFiles.
-const OmittedFilesNotice = `lacks files that were published while a clock was past its time; check the clock, and repeat the last "pollen publish" before that time to add them`
-
 // ClockOffsets says, for each server that has answered a command, how far its clock is ahead of this machine's.
 type ClockOffsets []time.Duration
 
@@ -35,9 +32,9 @@ func (o ClockOffsets) CheckTime(at time.Time, isRelative bool) error {
 		switch {
 		case at.IsZero() || !isClockDifferent(offset):
 		case isRelative:
-			return fmt.Errorf("a time from now is ambiguous, because %s; set the clocks, or give a date and time", describeClockOffset(offset))
+			return fmt.Errorf("a time from now is ambiguous, because %s; set the clocks, or give a date and time", DescribeClockOffset(offset))
 		case !at.After(time.Now().Add(offset)):
-			return fmt.Errorf("that time has passed on a server, because %s; set the clocks", describeClockOffset(offset))
+			return fmt.Errorf("that time has passed on a server, because %s; set the clocks", DescribeClockOffset(offset))
 		}
 	}
 	return nil
@@ -47,24 +44,13 @@ func (o ClockOffsets) CheckTime(at time.Time, isRelative bool) error {
 // A correction counts for the verdict of that deadline only if it precedes it.
 func (o ClockOffsets) CheckDeadline(deadline time.Time) error {
 	if now, offset := time.Now(), o.EstimateOffset(); now.After(deadline) != now.Add(offset).After(deadline) {
-		return fmt.Errorf("it is unclear whether the pack's deadline has passed, because %s; set the clocks, or give a new --deadline", describeClockOffset(offset))
+		return fmt.Errorf("it is unclear whether the pack's deadline has passed, because %s; set the clocks, or give a new --deadline", DescribeClockOffset(offset))
 	}
 	return nil
 }
 
-// CheckTakedownClock returns an error if only the servers' clocks, or only this machine's, have reached the time of
-// a takedown. Until then it takes in what is published at its paths, and afterwards it must not.
-func (d *Directory) CheckTakedownClock() error {
-	now, offset := time.Now(), d.ClockOffsets.EstimateOffset()
-	for index, takedown := range d.Catalog().Takedowns {
-		if takedown.IsDue(now) != takedown.IsDue(now.Add(offset)) {
-			return fmt.Errorf("it is unclear whether takedown %d applies yet, because %s; set the clocks", index+1, describeClockOffset(offset))
-		}
-	}
-	return nil
-}
-
-func describeClockOffset(offset time.Duration) string {
+// DescribeClockOffset returns a clause about a server whose clock is offset ahead.
+func DescribeClockOffset(offset time.Duration) string {
 	direction := "ahead of"
 	if offset < 0 {
 		direction = "behind"

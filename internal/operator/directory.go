@@ -3,7 +3,10 @@
 //
 // Only the subdirectory "private" holds the operator's key, without which the log shows no member's name;
 // servers run from a copy without it. A command appends one entry, so it happens wholly or not at all, and is
-// repeated if another writer was first. A directory that is a copy, or whose log has forked, signs nothing until Recover has run.
+// repeated if another writer was first. A directory that is a copy, or whose log has forked, signs nothing until the package
+// recovery has joined its branches.
+//
+// The packages publish, takedown, keyrelease and roster have the commands. They write through Update or EditRoster.
 package operator
 
 import (
@@ -241,3 +244,6 @@ func (d *Directory) getKeyPath(role identity.Role) string {
 func listServerRoles() []identity.Role {
 	return []identity.Role{identity.RoleOrigin, identity.RoleCoordinator, identity.RoleFeed}
 }
+
+// HasPersonalKey reports whether State can have labels.
+func (d *Directory) HasPersonalKey() bool { return d.keys != nil }

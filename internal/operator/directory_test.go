@@ -1,105 +1,80 @@
-package operator
+package operator_test
 
 import (
 	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
+	"pollen/internal/operator"
+	"pollen/internal/operator/operatortest"
+	"pollen/internal/operator/publish"
+	"pollen/internal/operator/roster"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 )
 
-func requireNoError(t testing.TB, err error) {
+func publishText(t *testing.T, directory *operator.Directory, content string) *manifest.Source {
 	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func assertErrorContains(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("actual error %v, expected it to contain %s", err, expected)
-	}
-}
-
-func initDirectory(t testing.TB) *Directory {
-	t.Helper()
-	directory, err := Init(filepath.Join(t.TempDir(), "festival"), InitOptions{})
-	requireNoError(t, err)
-	return directory
-}
-
-func writeTemporaryFile(t testing.TB, name, content string) (path string) {
-	t.Helper()
-	path = filepath.Join(t.TempDir(), name)
-	requireNoError(t, os.WriteFile(path, []byte(content), 0o644))
-	return path
-}
-
-func publishText(t *testing.T, directory *Directory, content string) *manifest.Source {
-	t.Helper()
-	source, err := directory.PublishPack(t.Context(), PackOptions{OutsidePaths: []string{AllPaths}}, filepath.Dir(writeTemporaryFile(t, "film", content)), manifest.BuildOptions{})
-	requireNoError(t, err)
+	source, err := publish.Pack(t.Context(), directory, publish.PackOptions{OutsidePaths: []string{publish.AllPaths}}, filepath.Dir(operatortest.WriteTemporaryFile(t, "film", content)), manifest.BuildOptions{})
+	operatortest.RequireNoError(t, err)
 	return source
 }
 
-func editConfig(t *testing.T, directory *Directory, original, replacement string) *Directory {
+func editConfig(t *testing.T, directory *operator.Directory, original, replacement string) *operator.Directory {
 	t.Helper()
-	text, err := os.ReadFile(directory.getPath(ConfigFileName))
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(directory.getPath(ConfigFileName), bytes.ReplaceAll(text, []byte(original), []byte(replacement)), 0o644))
-	reopened, err := Open(directory.Path)
-	requireNoError(t, err)
+	text, err := os.ReadFile(filepath.Join(directory.Path, operator.ConfigFileName))
+	operatortest.RequireNoError(t, err)
+	operatortest.RequireNoError(t, os.WriteFile(filepath.Join(directory.Path, operator.ConfigFileName), bytes.ReplaceAll(text, []byte(original), []byte(replacement)), 0o644))
+	reopened, err := operator.Open(directory.Path)
+	operatortest.RequireNoError(t, err)
 	return reopened
 }
 
 func TestServerRunsWithoutOperatorKey(t *testing.T) {
-	directory := initDirectory(t)
+	directory := operatortest.InitDirectory(t)
 	published := publishText(t, directory, "content")
-	requireNoError(t, os.RemoveAll(directory.getPath(PrivateDirectoryName)))
-	requireNoError(t, os.Rename(published.Directory(), directory.getPath("files")))
+	operatortest.RequireNoError(t, os.RemoveAll(filepath.Join(directory.Path, operator.PrivateDirectoryName)))
+	operatortest.RequireNoError(t, os.Rename(published.Directory(), filepath.Join(directory.Path, "files")))
 	server := editConfig(t, directory, "cost_per_gb", "source_directory = 'files'\ncost_per_gb")
-	requireNoError(t, server.CheckApplied())
+	operatortest.RequireNoError(t, server.CheckApplied())
 	source, err := server.OpenSource(server.Catalog().Manifest)
-	requireNoError(t, err)
+	operatortest.RequireNoError(t, err)
 	if _, actual, err := source.ReadPiece(1, nil); string(actual) != "content" {
 		t.Errorf("actual %q, %v, expected the published content", actual, err)
 	}
-	_, err = server.AddMembers(1)
-	assertErrorContains(t, err, "needs the operator key")
+	_, err = roster.AddMembers(server, 1)
+	operatortest.AssertErrorContains(t, err, "needs the operator key")
 }
 
 func TestOpenDirectoryFollowsAChangedSourceDirectory(t *testing.T) {
-	running := initDirectory(t)
-	requireNoError(t, os.Rename(publishText(t, running, "content").Directory(), running.getPath("files")))
+	running := operatortest.InitDirectory(t)
+	operatortest.RequireNoError(t, os.Rename(publishText(t, running, "content").Directory(), filepath.Join(running.Path, "files")))
 	editConfig(t, running, "cost_per_gb", "source_directory = 'files'\ncost_per_gb")
 	source, err := running.OpenSource(running.Catalog().Manifest)
-	requireNoError(t, err)
+	operatortest.RequireNoError(t, err)
 	if _, actual, err := source.ReadPiece(1, nil); string(actual) != "content" {
 		t.Errorf("actual %q, %v, expected the published content", actual, err)
 	}
 }
 
 func TestInitNeverOverwrites(t *testing.T) {
-	_, err := Init(initDirectory(t).Path, InitOptions{})
-	assertErrorContains(t, err, "is not empty")
+	_, err := operator.Init(operatortest.InitDirectory(t).Path, operator.InitOptions{})
+	operatortest.AssertErrorContains(t, err, "is not empty")
 }
 
 func TestInitCanBeRepeatedAfterBadOption(t *testing.T) {
 	path := t.TempDir()
-	_, err := Init(path, InitOptions{Budget: "fast"})
-	assertErrorContains(t, err, `"fast" is not a budget`)
-	_, err = Init(path, InitOptions{})
-	requireNoError(t, err)
+	_, err := operator.Init(path, operator.InitOptions{Budget: "fast"})
+	operatortest.AssertErrorContains(t, err, `"fast" is not a budget`)
+	_, err = operator.Init(path, operator.InitOptions{})
+	operatortest.RequireNoError(t, err)
 }
 
 // The second step signs no catalog, and its entry has only the new source directory.
 func TestPublishNumbersVersions(t *testing.T) {
-	directory := initDirectory(t)
+	directory := operatortest.InitDirectory(t)
 	for _, step := range []struct {
 		content           string
 		version, sequence uint64
@@ -112,34 +87,34 @@ func TestPublishNumbersVersions(t *testing.T) {
 }
 
 func TestPublishRefusesToIncludeKeys(t *testing.T) {
-	directory := initDirectory(t)
-	for _, source := range []string{filepath.Dir(directory.Path), directory.Path, directory.getPath(PrivateDirectoryName), directory.getPath(keyDirectoryName)} {
-		_, err := directory.Publish(t.Context(), source, manifest.BuildOptions{})
-		assertErrorContains(t, err, "contains the operator's keys")
+	directory := operatortest.InitDirectory(t)
+	for _, source := range []string{filepath.Dir(directory.Path), directory.Path, filepath.Join(directory.Path, operator.PrivateDirectoryName), filepath.Join(directory.Path, operator.KeyDirectoryName)} {
+		_, err := publish.DefaultPack(t.Context(), directory, source, manifest.BuildOptions{})
+		operatortest.AssertErrorContains(t, err, "contains the operator's keys")
 	}
 }
 
 func TestEditedBudgetMustBeApplied(t *testing.T) {
-	directory := editConfig(t, initDirectory(t), DefaultBudget, "72GB/h")
-	assertErrorContains(t, directory.CheckApplied(), "pollen apply")
-	requireNoError(t, directory.Apply())
-	requireNoError(t, directory.CheckApplied())
+	directory := editConfig(t, operatortest.InitDirectory(t), operator.DefaultBudget, "72GB/h")
+	operatortest.AssertErrorContains(t, directory.CheckApplied(), "pollen apply")
+	operatortest.RequireNoError(t, directory.Apply())
+	operatortest.RequireNoError(t, directory.CheckApplied())
 	if actual := directory.Catalog().Budget; actual != 20e6 {
 		t.Errorf("budget: actual %d, expected 20000000", actual)
 	}
 }
 
 func TestRevoke(t *testing.T) {
-	directory := initDirectory(t)
-	_, err := directory.RegisterLabels([]string{"a@example.org", "b@example.org", "1", "d@example.org"})
-	requireNoError(t, err)
+	directory := operatortest.InitDirectory(t)
+	_, err := operatortest.RegisterLabels(directory, []string{"a@example.org", "b@example.org", "1", "d@example.org"})
+	operatortest.RequireNoError(t, err)
 	for _, reference := range []string{"#4", " B@Example.org", "#2", "#1"} {
-		_, err := directory.Revoke(reference)
-		requireNoError(t, err)
+		_, err := roster.Revoke(directory, reference)
+		operatortest.RequireNoError(t, err)
 	}
 	for reference, expected := range map[string]string{"1": "both a member number and the label", "0": "no member", "5": "no member", "": "no member"} {
-		_, err := directory.Revoke(reference)
-		assertErrorContains(t, err, expected)
+		_, err := roster.Revoke(directory, reference)
+		operatortest.AssertErrorContains(t, err, expected)
 	}
 	if actual := directory.Catalog().Revoked; !slices.Equal(actual, []identity.MemberID{1, 2, 4}) {
 		t.Errorf("actual %v, expected [1 2 4]", actual)

@@ -1,12 +1,15 @@
-package operator
+package operator_test
 
 import (
 	"os"
 	"testing"
+
+	"pollen/internal/operator"
+	"pollen/internal/operator/operatortest"
 )
 
 func TestOnlyTheOriginalDirectoryHasAFirstServe(t *testing.T) {
-	original, restored := initDirectory(t), &Directory{Path: t.TempDir()}
+	original, restored := operatortest.InitDirectory(t), &operator.Directory{Path: t.TempDir()}
 	if err := os.CopyFS(restored.Path, os.DirFS(original.Path)); err != nil {
 		t.Fatal(err)
 	}

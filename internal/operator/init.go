@@ -127,7 +127,7 @@ func Init(path string, options InitOptions) (_ *Directory, err error) {
 	if err := errors.Join(os.RemoveAll(directory.getPath(logDirectoryName)), directory.writeKeys(authority), directory.saveNamesKey()); err != nil {
 		return nil, err
 	}
-	first := &transaction{Transaction: directory.State().Begin(), authority: authority, draft: directory.own.Load().Chain.NewDraft(), settings: settingsFile{text, text}}
+	first := &Transaction{Transaction: directory.State().Begin(), Authority: authority, draft: directory.own.Load().Chain.NewDraft(), settings: settingsFile{text, text}}
 	first.PutRecord(state.SettingsRecord, text)
 	if err := directory.commit(first); err != nil {
 		return nil, err

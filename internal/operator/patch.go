@@ -13,7 +13,7 @@ func (d *Directory) BuildPatch(pack catalog.Pack, baseVersion uint64) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
-	base, err := manifest.DecodeTable(record.Header, record.Table, d.loadEmbargoKeys().Keys()...)
+	base, err := manifest.DecodeTable(record.Header, record.Table, d.LoadEmbargoKeys().Keys()...)
 	if err != nil {
 		return nil, err
 	}
@@ -30,15 +30,15 @@ func (d *Directory) BuildTablePatch(pack catalog.Pack, baseVersion uint64) ([]by
 	if err != nil {
 		return nil, err
 	}
-	next, err := d.readPackRecord(pack.Manifest.Version)
+	next, err := d.ReadPackRecord(pack.Manifest.Version)
 	if err != nil {
 		return nil, err
 	}
 	return manifest.BuildTablePatch(base.Table, next.Table, pack.Manifest.ComputeTablePatchLimit(d.Catalog().MemberCount)), nil
 }
 
-func (d *Directory) readBaseRecord(pack catalog.Pack, baseVersion uint64) (packRecord, error) {
-	record, err := d.readPackRecord(baseVersion)
+func (d *Directory) readBaseRecord(pack catalog.Pack, baseVersion uint64) (PackRecord, error) {
+	record, err := d.ReadPackRecord(baseVersion)
 	if err == nil && record.PackName != pack.Name {
 		err = fmt.Errorf("version %d belongs to another pack than %q", baseVersion, pack.Name)
 	}

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator/fork"
 	"pollen/internal/operator/roster"
 	"pollen/internal/operator/state"
@@ -39,13 +38,10 @@ func (d *Directory) ConfirmMove() error {
 	})
 }
 
-// Recover lets a directory that is or may be outdated sign again. It joins every branch of Log, and every catalog that none
-// has signed, by the rule of the package fork. It then starts an epoch, and skips the member and version numbers that
-// an unknown branch may have used. It returns a sentence for each thing that the operator should check.
-//
-// An unknown branch may also have held a release. So Recover holds each one that is overdue, and
-// every scheduled one if there are silentServers, which may have that branch. now is this machine's time.
-func (d *Directory) Recover(now time.Time, silentServers ...catalogsync.Server) (notes []string, err error) {
+// JoinBranches signs one entry that joins every branch of Log, and every catalog that none has signed, by the rule of the
+// package fork. The entry starts an epoch at now, and skips the member and version numbers that an unknown branch may
+// have used. edit changes the joined catalog before it is signed. Both return sentences for the operator.
+func (d *Directory) JoinBranches(now time.Time, edit func(next *catalog.Catalog) (notes []string)) (notes []string, err error) {
 	err = d.runWriter(func(authority *identity.Authority) error {
 		if err := d.readLog(); err != nil {
 			return err
@@ -54,21 +50,16 @@ func (d *Directory) Recover(now time.Time, silentServers ...catalogsync.Server) 
 		if err != nil {
 			return err
 		}
-		offset := d.ClockOffsets.EstimateOffset()
-		serverTime, laterTime := now.Add(offset), now.Add(max(offset, 0)) // Either clock may be the wrong one.
-		if len(d.ClockOffsets) == 0 {
-			serverTime = time.Time{} // No server confirms that a release is overdue.
-		}
 		draft := own.Chain.NewDraft()
 		draft.IsSnapshot = true
-		draft.StartEpoch(uint32(laterTime.Unix()))
-		t, joinNotes, err := d.joinBranches(authority, own, draft)
+		draft.StartEpoch(uint32(now.Unix()))
+		t, joinNotes, err := d.beginJoin(authority, own, draft)
 		if err != nil {
 			return err
 		}
-		t.Catalog.MinPackVersion = max(t.Catalog.MinPackVersion, uint64(laterTime.UnixMilli()))
+		t.Catalog.MinPackVersion = max(t.Catalog.MinPackVersion, uint64(now.UnixMilli()))
 		t.Catalog.RecoveryCount = max(t.Catalog.RecoveryCount, len(t.Catalog.LaterRanges)) + 1 // Catalogs without it have a range for each.
-		notes = slices.Concat(joinNotes, d.holdReleases(t.Catalog, len(silentServers) > 0, serverTime, laterTime))
+		notes = slices.Concat(joinNotes, edit(t.Catalog))
 		if _, err := roster.StartRange(t.Catalog, false); err != nil {
 			return err
 		}
@@ -86,14 +77,11 @@ func (d *Directory) Recover(now time.Time, silentServers ...catalogsync.Server) 
 		d.markNewest()
 		return d.writeCheckpoint(draft.Stamp())
 	})
-	if err == nil {
-		notes = append(notes, d.recoverEditions()...)
-	}
 	return notes, err
 }
 
-// joinBranches returns the transaction of draft, whose Base has every branch and orphan.
-func (d *Directory) joinBranches(authority *identity.Authority, own *state.View, draft *changelog.Draft) (t *transaction, notes []string, err error) {
+// beginJoin returns the transaction of draft, whose Base has every branch and orphan.
+func (d *Directory) beginJoin(authority *identity.Authority, own *state.View, draft *changelog.Draft) (t *Transaction, notes []string, err error) {
 	var views []*state.View
 	for _, branch := range d.Log.ListBranches() {
 		view, err := own.Advance(authority.PublicKey(), d.keys, branch)
@@ -153,29 +141,6 @@ func formatCoordinators(signed *catalog.Catalog) string {
 		entries = append(entries, strings.TrimPrefix(signed.ServerNames[address]+"="+address, "="))
 	}
 	return formatStrings(entries)
-}
-
-func (d *Directory) holdReleases(next *catalog.Catalog, holdsAll bool, serverTime, laterTime time.Time) (notes []string) {
-	next.Embargoes = slices.Clone(next.Embargoes)
-	for index, entry := range next.Embargoes {
-		if entry.Time != 0 && (entry.IsDue(laterTime) || holdsAll) && !d.Catalogs.ReleasedKeys().Contains(entry.ID) {
-			next.Embargoes[index] = holdRecoveredEmbargo(entry, serverTime, laterTime)
-			notes = append(notes, fmt.Sprintf(`embargo %d is held, and was %s; "pollen release" changes that`, index+1, fork.DescribeReleaseTime(entry.Time)))
-		}
-	}
-	return notes
-}
-
-// holdRecoveredEmbargo returns entry without its time, and with the record of whether that was overdue.
-func holdRecoveredEmbargo(entry catalog.Embargo, serverTime, laterTime time.Time) catalog.Embargo {
-	if entry.IsDue(laterTime) {
-		if entry.DisputedTime = 0; !entry.MayBeReleased && !entry.IsDue(serverTime) {
-			entry.DisputedTime = entry.Time
-		}
-		entry.MayBeReleased = true
-	}
-	entry.Time = 0
-	return entry
 }
 
 // resolveDisputedReleases clears MayBeReleased of each embargo whose DisputedTime neither now nor an answering server has reached.

@@ -1,4 +1,4 @@
-package operator
+package operator_test
 
 import (
 	"errors"
@@ -15,8 +15,14 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/operator"
+	"pollen/internal/operator/keyrelease"
+	"pollen/internal/operator/operatortest"
+	"pollen/internal/operator/publish"
+	"pollen/internal/operator/recovery"
 	"pollen/internal/operator/roster"
 	"pollen/internal/operator/state"
+	"pollen/internal/operator/takedown"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
@@ -73,7 +79,7 @@ type operatorHistory struct {
 }
 
 // historyCommand changes directory, and returns what it has said.
-type historyCommand func(directory *Directory) ([]directive, error)
+type historyCommand func(directory *operator.Directory) ([]directive, error)
 
 func TestOperatorHistoriesLoseNothing(t *testing.T) { runOperatorHistories(t, false, false) }
 
@@ -110,17 +116,17 @@ func runOperatorHistories(t *testing.T, hasWrongClocks, hasShop bool) {
 }
 
 func startOperatorHistory(t *testing.T, seed uint64) *operatorHistory {
-	directory := initDirectory(t)
+	directory := operatortest.InitDirectory(t)
 	h := &operatorHistory{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), path: directory.Path, servers: changelog.NewCopy(directory.Catalogs.OperatorKey()),
 		carried: map[changelog.ID]directiveSet{}, owners: map[identity.MemberID]string{}, addresses: map[string][]string{},
 	}
 	for _, group := range []string{"jury", "press"} {
 		for range historyPersonCount / 2 {
-			requireNoError(t, h.runCommand(h.drawInvitation()))
+			operatortest.RequireNoError(t, h.runCommand(h.drawInvitation()))
 		}
-		requireNoError(t, h.runCommand(func(directory *Directory) ([]directive, error) {
-			return nil, directory.updateCatalog(func(next *catalog.Catalog) error {
+		operatortest.RequireNoError(t, h.runCommand(func(directory *operator.Directory) ([]directive, error) {
+			return nil, directory.UpdateCatalog(func(next *catalog.Catalog) error {
 				next.ChangeSet(group, catalog.SetChange{Added: slices.Collect(next.Members())})
 				return nil
 			})
@@ -146,12 +152,12 @@ func (h *operatorHistory) runStep() {
 	case draw < 26:
 		h.t.Log("reboot")
 		directory := h.openDirectory()
-		directory.getRangeMarker(directory.State()).claim()
-		directory.getEpochMarker(directory.Log.Highest()).claim()
+		directory.GetRangeMarker(directory.State()).Claim()
+		directory.GetEpochMarker(directory.Log.Highest()).Claim()
 	case draw < 30:
 		h.inviteConcurrently()
 	default:
-		if err := h.runCommand(h.drawCommand()); errors.Is(err, ErrOutdated) {
+		if err := h.runCommand(h.drawCommand()); errors.Is(err, operator.ErrOutdated) {
 			h.recoverDirectory()
 		}
 	}
@@ -159,7 +165,7 @@ func (h *operatorHistory) runStep() {
 
 func (h *operatorHistory) copyDirectory(path string) string {
 	target := h.t.TempDir()
-	requireNoError(h.t, os.CopyFS(target, os.DirFS(path)))
+	operatortest.RequireNoError(h.t, os.CopyFS(target, os.DirFS(path)))
 	return target
 }
 
@@ -180,13 +186,13 @@ func (h *operatorHistory) restoreBackup() {
 }
 
 // openDirectory opens the directory as the program does.
-func (h *operatorHistory) openDirectory() *Directory {
-	directory, err := Open(h.path)
-	requireNoError(h.t, err)
+func (h *operatorHistory) openDirectory() *operator.Directory {
+	directory, err := operator.Open(h.path)
+	operatortest.RequireNoError(h.t, err)
 	for _, branch := range h.servers.ListBranches() {
 		directory.Log.Add(branch)
 	}
-	requireNoError(h.t, directory.ApplyLog())
+	operatortest.RequireNoError(h.t, directory.ApplyLog())
 	return directory
 }
 
@@ -196,7 +202,7 @@ func (h *operatorHistory) runCommand(command historyCommand) error {
 	parents := directory.Log.ListHeads()
 	directives, err := command(directory)
 	if !slices.Equal(directory.Log.ListHeads(), parents) {
-		requireNoError(h.t, err)
+		operatortest.RequireNoError(h.t, err)
 		h.recordEntry(parents, directives)
 	} else if err != nil {
 		h.t.Log("refused:", err)
@@ -206,14 +212,14 @@ func (h *operatorHistory) runCommand(command historyCommand) error {
 
 // recordEntry checks the directory's last entry, which follows parents, as a new process reads it.
 func (h *operatorHistory) recordEntry(parents []changelog.Stamp, directives []directive) {
-	directory, err := Open(h.path)
-	requireNoError(h.t, err)
+	directory, err := operator.Open(h.path)
+	operatortest.RequireNoError(h.t, err)
 	chain, carried := directory.Log.Highest(), directiveSet{}
 	for _, parent := range parents {
 		maps.Copy(carried, h.carried[parent.ID])
 	}
-	epochMarker, rangeMarker := directory.getEpochMarker(chain), directory.getRangeMarker(directory.State())
-	h.t.Cleanup(func() { epochMarker.claim(); rangeMarker.claim() })
+	epochMarker, rangeMarker := directory.GetEpochMarker(chain), directory.GetRangeMarker(directory.State())
+	h.t.Cleanup(func() { epochMarker.Claim(); rangeMarker.Claim() })
 	known := maps.Clone(carried)
 	for _, added := range directives {
 		h.t.Logf("entry %v: directive %d, %s", chain.Head().Position, len(h.directives), added.description)
@@ -268,8 +274,8 @@ func (h *operatorHistory) recoverDirectory() {
 	if h.hasWrongClocks {
 		now = now.Add(time.Duration(h.random.Int64N(int64(96*time.Hour))) - 48*time.Hour)
 	}
-	requireNoError(h.t, h.runCommand(func(directory *Directory) ([]directive, error) {
-		notes, err := directory.Recover(now)
+	operatortest.RequireNoError(h.t, h.runCommand(func(directory *operator.Directory) ([]directive, error) {
+		notes, err := recovery.Run(directory, now)
 		h.t.Log("recover:", directory.Log.ListHeads(), notes)
 		return nil, err
 	}))
@@ -278,22 +284,22 @@ func (h *operatorHistory) recoverDirectory() {
 
 // inviteConcurrently runs commands that have all opened the directory before any of them appends.
 func (h *operatorHistory) inviteConcurrently() {
-	directories := []*Directory{h.openDirectory(), h.openDirectory(), h.openDirectory()}
+	directories := []*operator.Directory{h.openDirectory(), h.openDirectory(), h.openDirectory()}
 	parents, directives, errs := directories[0].Log.ListHeads(), make([]directive, len(directories)), make([]error, len(directories))
 	var commands sync.WaitGroup
 	for index, directory := range directories {
 		commands.Go(func() {
 			var members []identity.MemberID
-			if members, errs[index] = directory.AddMembers(1); errs[index] == nil {
+			if members, errs[index] = roster.AddMembers(directory, 1); errs[index] == nil {
 				directives[index] = h.newInvitation(members[0], "")
 			}
 		})
 	}
 	commands.Wait()
-	if !slices.ContainsFunc(errs, func(err error) bool { return !errors.Is(err, ErrOutdated) }) {
+	if !slices.ContainsFunc(errs, func(err error) bool { return !errors.Is(err, operator.ErrOutdated) }) {
 		return
 	}
-	requireNoError(h.t, errors.Join(errs...))
+	operatortest.RequireNoError(h.t, errors.Join(errs...))
 	h.recordEntry(parents, directives)
 }
 
@@ -311,7 +317,7 @@ func drawElement[T any](h *operatorHistory, elements ...T) T {
 }
 
 // drawPerson returns a person, and its address in directory, or an address of nobody.
-func (h *operatorHistory) drawPerson(directory *Directory) (person, address string) {
+func (h *operatorHistory) drawPerson(directory *operator.Directory) (person, address string) {
 	labels := directory.State().Labels
 	label := labels[h.random.IntN(len(labels))]
 	return h.owners[label.Member], roster.NormalizeAddress(label.Text)
@@ -333,8 +339,8 @@ func (h *operatorHistory) newInvitation(member identity.MemberID, person string)
 func (h *operatorHistory) drawInvitation() historyCommand {
 	person := fmt.Sprintf("p%d@example.org", len(h.addresses))
 	h.addresses[person] = []string{person}
-	return func(directory *Directory) ([]directive, error) {
-		members, err := directory.RegisterLabels([]string{person})
+	return func(directory *operator.Directory) ([]directive, error) {
+		members, err := operatortest.RegisterLabels(directory, []string{person})
 		if err != nil {
 			return nil, err
 		}
@@ -343,14 +349,14 @@ func (h *operatorHistory) drawInvitation() historyCommand {
 }
 
 func (h *operatorHistory) drawSuccessor() historyCommand {
-	return func(directory *Directory) (directives []directive, err error) {
+	return func(directory *operator.Directory) (directives []directive, err error) {
 		person, address := h.drawPerson(directory)
 		var added, replaced []identity.MemberID
 		if h.random.IntN(2) == 0 {
-			added, err = directory.AddDevices(Reference(address))
+			added, err = operatortest.AddDevices(directory, roster.Reference(address))
 		} else {
 			replaced = h.listMembers(directory.State(), person)
-			added, err = directory.ReplaceMembers(Reference(address), true)
+			added, err = operatortest.ReplaceMembers(directory, roster.Reference(address), true)
 		}
 		return h.listSuccessorDirectives(person, added, replaced), err
 	}
@@ -371,14 +377,14 @@ func (h *operatorHistory) listSuccessorDirectives(person string, added, replaced
 }
 
 func (h *operatorHistory) drawRevocation() historyCommand {
-	return func(directory *Directory) ([]directive, error) {
+	return func(directory *operator.Directory) ([]directive, error) {
 		if h.random.IntN(2) == 0 {
 			person, address := h.drawPerson(directory)
-			_, err := directory.Revoke(address)
+			_, err := roster.Revoke(directory, address)
 			return []directive{{description: "revoke " + address, person: person, revokesPerson: true}}, err
 		}
 		member := drawElement(h, slices.Collect(directory.State().Catalog.Members())...)
-		_, err := directory.Revoke(fmt.Sprint("#", member))
+		_, err := roster.Revoke(directory, fmt.Sprint("#", member))
 		return []directive{{
 			description: fmt.Sprint("revoke ", member), person: "nobody", mayRevoke: []identity.MemberID{member},
 			check: func(current *state.State) bool { return current.Catalog.IsRevoked(member) },
@@ -387,15 +393,15 @@ func (h *operatorHistory) drawRevocation() historyCommand {
 }
 
 func (h *operatorHistory) drawAddressChange() historyCommand {
-	return func(directory *Directory) ([]directive, error) {
+	return func(directory *operator.Directory) ([]directive, error) {
 		person, address := h.drawPerson(directory)
 		if h.random.IntN(3) > 0 {
 			changed := fmt.Sprintf("%d.%s", len(h.addresses[person]), person)
 			h.addresses[person] = append(h.addresses[person], changed)
-			_, err := directory.ChangeAddress(Reference(address), changed)
+			_, err := operatortest.ChangeAddress(directory, roster.Reference(address), changed)
 			return []directive{{description: "change " + address + " to " + changed}}, err
 		}
-		_, err := directory.ChangeAddress(Reference(address), "")
+		_, err := operatortest.ChangeAddress(directory, roster.Reference(address), "")
 		return []directive{{description: "erase " + address, check: func(current *state.State) bool {
 			return !slices.ContainsFunc(current.Labels, func(label state.Label) bool { return strings.Contains(label.Text, person) })
 		}}}, err
@@ -404,9 +410,9 @@ func (h *operatorHistory) drawAddressChange() historyCommand {
 
 func (h *operatorHistory) drawGroupChange() historyCommand {
 	group, isIncluded := drawElement(h, "jury", "press"), h.random.IntN(2) == 0
-	return func(directory *Directory) ([]directive, error) {
+	return func(directory *operator.Directory) ([]directive, error) {
 		person, address := h.drawPerson(directory)
-		_, err := directory.SetGroup(group, Reference(address), isIncluded)
+		_, err := roster.SetGroup(directory, group, roster.Reference(address), isIncluded)
 		return []directive{h.newGroupDirective(person, group, isIncluded)}, err
 	}
 }
@@ -422,12 +428,12 @@ func (h *operatorHistory) newGroupDirective(person, group string, isIncluded boo
 // drawLimits signs a budget and a total, and takes back the edit if that is refused.
 func (h *operatorHistory) drawLimits() historyCommand {
 	budget, total := int64(1+h.random.IntN(3))*1e6, int64(1+h.random.IntN(3))*1e9
-	return func(directory *Directory) (directives []directive, err error) {
-		path, before := filepath.Join(h.path, ConfigFileName), directory.State().Catalog
+	return func(directory *operator.Directory) (directives []directive, err error) {
+		path, before := filepath.Join(h.path, operator.ConfigFileName), directory.State().Catalog
 		former, err := os.ReadFile(path)
-		requireNoError(h.t, err)
+		operatortest.RequireNoError(h.t, err)
 		text := fmt.Appendf(nil, "budget = '%dB/s'\negress_limit = '%dB'\n%s", budget, total, regexp.MustCompile(`(?m)^(budget|egress_limit).*\n`).ReplaceAll(former, nil))
-		requireNoError(h.t, os.WriteFile(path, text, 0o644))
+		operatortest.RequireNoError(h.t, os.WriteFile(path, text, 0o644))
 		if err := directory.Apply(); err != nil {
 			return nil, errors.Join(err, os.WriteFile(path, former, 0o644))
 		}
@@ -445,19 +451,19 @@ func (h *operatorHistory) drawLimits() historyCommand {
 
 // drawReleaseTime returns the zero time, which is a hold, or one that no test reaches.
 func (h *operatorHistory) drawReleaseTime() time.Time {
-	return drawElement(h, time.Time{}, distantTime, distantTime.Add(24*time.Hour))
+	return drawElement(h, time.Time{}, operatortest.DistantTime, operatortest.DistantTime.Add(24*time.Hour))
 }
 
 func (h *operatorHistory) drawPublication() historyCommand {
-	target := PackOptions{Name: drawElement(h, "Day 1", "Day 2"), Group: drawElement(h, "", "", Everybody, "jury", "press"), OutsidePaths: []string{AllPaths}}
+	target := publish.PackOptions{Name: drawElement(h, "Day 1", "Day 2"), Group: drawElement(h, "", "", roster.Everybody, "jury", "press"), OutsidePaths: []string{publish.AllPaths}}
 	name := fmt.Sprintf("film %x", h.random.Uint64())
-	path := filepath.Dir(writeTemporaryFile(h.t, name, name))
+	path := filepath.Dir(operatortest.WriteTemporaryFile(h.t, name, name))
 	if h.random.IntN(2) == 0 {
 		target.Embargoes, target.ReleaseTime, target.OutsidePaths = []string{name}, h.drawReleaseTime(), nil
 	}
-	return func(directory *Directory) (directives []directive, err error) {
+	return func(directory *operator.Directory) (directives []directive, err error) {
 		before, existed := directory.State().Catalog.FindPack(target.Name)
-		if _, err := directory.PublishPack(h.t.Context(), target, path, manifest.BuildOptions{Published: time.Now(), Deadline: distantTime}); err != nil {
+		if _, err := publish.Pack(h.t.Context(), directory, target, path, manifest.BuildOptions{Published: time.Now(), Deadline: operatortest.DistantTime}); err != nil {
 			return nil, err
 		}
 		after, _ := directory.State().Catalog.FindPack(target.Name)
@@ -470,7 +476,7 @@ func (h *operatorHistory) drawPublication() historyCommand {
 		if number := len(directory.State().Catalog.Embargoes); len(target.Embargoes) > 0 {
 			entry := directory.State().Catalog.Embargoes[number-1]
 			directives = append(directives, newReleaseDirective(entry), directive{description: fmt.Sprintf("embargo %x has the number %d", entry.ID, number), check: func(current *state.State) bool {
-				numbered, err := FindEmbargo(current.Catalog, number)
+				numbered, err := keyrelease.FindEmbargo(current.Catalog, number)
 				return err != nil || numbered.ID == entry.ID
 			}})
 		}
@@ -479,10 +485,9 @@ func (h *operatorHistory) drawPublication() historyCommand {
 }
 
 func hasEveryPackRecord(current *state.State) bool {
-	directory := newDirectory("", nil, nil)
-	directory.highest.Store(&state.View{State: *current})
+	directory := operator.NewDirectoryWithState(current)
 	return !slices.ContainsFunc(current.Catalog.ListPacks(), func(pack catalog.Pack) bool {
-		record, err := directory.readPackRecord(pack.Manifest.Version)
+		record, err := directory.ReadPackRecord(pack.Manifest.Version)
 		return err != nil || record.Header.ContentID() != pack.Manifest.ContentID()
 	})
 }
@@ -497,9 +502,9 @@ func newReleaseDirective(entry catalog.Embargo) directive {
 }
 
 func (h *operatorHistory) drawSchedule() historyCommand {
-	return func(directory *Directory) ([]directive, error) {
+	return func(directory *operator.Directory) ([]directive, error) {
 		number := 1 + h.random.IntN(max(len(directory.State().Catalog.Embargoes), 1))
-		if err := directory.ScheduleRelease(number, h.drawReleaseTime()); err != nil {
+		if err := keyrelease.ScheduleRelease(directory, number, h.drawReleaseTime()); err != nil {
 			return nil, err
 		}
 		return []directive{newReleaseDirective(directory.State().Catalog.Embargoes[number-1])}, nil
@@ -507,11 +512,11 @@ func (h *operatorHistory) drawSchedule() historyCommand {
 }
 
 func (h *operatorHistory) drawTakedown() historyCommand {
-	return func(directory *Directory) (directives []directive, err error) {
+	return func(directory *operator.Directory) (directives []directive, err error) {
 		before := directory.State().Catalog.Takedowns
-		plan, err := directory.PlanTakedown([]string{drawElement(h, "Day 1", "Day 2")})
+		plan, err := takedown.NewPlan(directory, []string{drawElement(h, "Day 1", "Day 2")})
 		if err == nil {
-			err = directory.AddTakedown(plan, time.Time{})
+			err = takedown.Add(directory, plan, time.Time{})
 		}
 		after, number := directory.State().Catalog.Takedowns, len(before)+1
 		if err != nil || len(after) < number {
@@ -535,9 +540,9 @@ func (h *operatorHistory) drawTakedown() historyCommand {
 }
 
 func (h *operatorHistory) drawCancellation() historyCommand {
-	return func(directory *Directory) ([]directive, error) {
+	return func(directory *operator.Directory) ([]directive, error) {
 		number := 1 + h.random.IntN(max(len(directory.State().Catalog.Takedowns), 1))
-		if err := directory.CancelTakedown(number); err != nil {
+		if err := takedown.Cancel(directory, number); err != nil {
 			return nil, err
 		}
 		return []directive{newCancellationDirective(directory.State().Catalog.Takedowns[number-1].ID)}, nil
@@ -550,9 +555,9 @@ func newCancellationDirective(id uint32) directive {
 
 func (h *operatorHistory) drawKeyRevocation() historyCommand {
 	name := drawElement(h, "b.example.org", "c.example.org")
-	return func(directory *Directory) ([]directive, error) {
+	return func(directory *operator.Directory) ([]directive, error) {
 		if _, isIssued := directory.State().PrivateRecords[state.ServerRecordPrefix+name]; !isIssued {
-			return nil, directory.IssueServerKeys(name, listServerRoles(), h.t.TempDir())
+			return nil, directory.IssueServerKeys(name, operator.ListServerRoles(), h.t.TempDir())
 		}
 		if err := directory.RevokeServerKeys(name); err != nil {
 			return nil, err

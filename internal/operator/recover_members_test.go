@@ -1,65 +1,68 @@
-package operator
+package operator_test
 
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"pollen/internal/operator"
+	"pollen/internal/operator/operatortest"
 	"pollen/internal/operator/roster"
 	"pollen/internal/protocol/identity"
 )
 
 func TestAddressSelectsInvitationsIssuedSinceTheBackup(t *testing.T) {
-	const address = Reference("a@example.org")
-	original := initWithTwoMembers(t)
-	expectMembers(t, 1)(original.SetGroup("jury", address, true))
-	backup := copyDirectory(t, original)
-	expectMembers(t, 3)(original.AddDevices(address))
-	expectMembers(t, 4, 5)(original.ReplaceMembers(address, false))
-	recoverWithLog(t, backup, original)
-	expectMembers(t, 4, 5)(backup.FindMembers(address))
-	expectMembers(t, 1, 4, 3, 5)(backup.SetGroup("jury", address, false))
-	expectMembers(t, 1, 4, 3, 5)(backup.RevokeMembers(address))
+	const address = roster.Reference("a@example.org")
+	original := operatortest.InitWithTwoMembers(t)
+	operatortest.ExpectMembers(t, 1)(roster.SetGroup(original, "jury", address, true))
+	backup := operatortest.CopyDirectory(t, original)
+	operatortest.ExpectMembers(t, 3)(operatortest.AddDevices(original, address))
+	operatortest.ExpectMembers(t, 4, 5)(operatortest.ReplaceMembers(original, address, false))
+	operatortest.RecoverWithLog(t, backup, original)
+	operatortest.ExpectMembers(t, 4, 5)(roster.FindMembers(backup, address))
+	operatortest.ExpectMembers(t, 1, 4, 3, 5)(roster.SetGroup(backup, "jury", address, false))
+	operatortest.ExpectMembers(t, 1, 4, 3, 5)(operatortest.RevokeMembers(backup, address))
 }
 
 func TestInviteRestoresTheReplacementOfAnAddressThatTheBackupLacks(t *testing.T) {
-	const address = Reference("c@example.org")
-	original := initWithTwoMembers(t)
-	backup := copyDirectory(t, original)
-	requireNoError(t, tryInvite(t, original, string(address)))
-	mailed := writeMailMerge(t, original, string(address), original.FindMembers)
-	expectMembers(t, 4)(original.ReplaceMembers(address, false))
-	recoverWithLog(t, backup, original)
-	requireNoError(t, tryInvite(t, backup, mailed))
-	expectMembers(t, 3, 4)(backup.RevokeMembers(address))
+	const address = roster.Reference("c@example.org")
+	original := operatortest.InitWithTwoMembers(t)
+	backup := operatortest.CopyDirectory(t, original)
+	operatortest.RequireNoError(t, operatortest.TryInvite(t, original, string(address)))
+	mailed := operatortest.WriteMailMerge(t, original, string(address), (*roster.Editor).FindMembers)
+	operatortest.ExpectMembers(t, 4)(operatortest.ReplaceMembers(original, address, false))
+	operatortest.RecoverWithLog(t, backup, original)
+	operatortest.RequireNoError(t, operatortest.TryInvite(t, backup, mailed))
+	operatortest.ExpectMembers(t, 3, 4)(operatortest.RevokeMembers(backup, address))
 }
 
 func TestSecondRecoveryRevokesTheReplacementOfARevokedAddress(t *testing.T) {
-	original := initWithTwoMembers(t)
-	backup := copyDirectory(t, original)
-	expectMembers(t, 3)(original.ReplaceMembers(Reference("a@example.org"), false))
-	expectMembers(t, 4)(original.ReplaceMembers(Reference("#2"), false))
-	requireNoError(t, backup.recoverAt(time.Now()))
-	expectMembers(t, 1)(backup.Revoke("a@example.org"))
-	recoverWithLog(t, backup, original)
+	original := operatortest.InitWithTwoMembers(t)
+	backup := operatortest.CopyDirectory(t, original)
+	operatortest.ExpectMembers(t, 3)(operatortest.ReplaceMembers(original, roster.Reference("a@example.org"), false))
+	operatortest.ExpectMembers(t, 4)(operatortest.ReplaceMembers(original, roster.Reference("#2"), false))
+	operatortest.RequireNoError(t, operatortest.RecoverAt(backup, time.Now()))
+	operatortest.ExpectMembers(t, 1)(roster.Revoke(backup, "a@example.org"))
+	operatortest.RecoverWithLog(t, backup, original)
 	if current := backup.Catalog(); !current.IsRevoked(3) || current.IsRevoked(4) {
 		t.Errorf("actual revoked members %v, expected 1, 2 and 3", current.Revoked)
 	}
 }
 
 func TestRecoveryGivesNoReplacementToAFormerAddress(t *testing.T) {
-	original := initWithTwoMembers(t)
-	backup := copyDirectory(t, original)
-	expectMembers(t, 3)(original.ReplaceMembers(Reference("#1"), false))
-	for reference, address := range map[Reference]string{"#2": "c@example.org", "#3": "d@example.org"} {
-		_, err := original.ChangeAddress(reference, address)
-		requireNoError(t, err)
+	original := operatortest.InitWithTwoMembers(t)
+	backup := operatortest.CopyDirectory(t, original)
+	operatortest.ExpectMembers(t, 3)(operatortest.ReplaceMembers(original, roster.Reference("#1"), false))
+	for reference, address := range map[roster.Reference]string{"#2": "c@example.org", "#3": "d@example.org"} {
+		_, err := operatortest.ChangeAddress(original, reference, address)
+		operatortest.RequireNoError(t, err)
 	}
-	expectMembers(t, 4)(original.ReplaceMembers(Reference("#2"), false))
-	recoverWithLog(t, backup, original)
-	expectMembers(t, 4)(backup.FindMembers(Reference("c@example.org")))
-	expectMembers(t, 3)(backup.FindMembers(Reference("d@example.org")))
+	operatortest.ExpectMembers(t, 4)(operatortest.ReplaceMembers(original, roster.Reference("#2"), false))
+	operatortest.RecoverWithLog(t, backup, original)
+	operatortest.ExpectMembers(t, 4)(roster.FindMembers(backup, roster.Reference("c@example.org")))
+	operatortest.ExpectMembers(t, 3)(roster.FindMembers(backup, roster.Reference("d@example.org")))
 }
 
 func TestAddressesSelectEveryReplacementSinceTheBackup(t *testing.T) {
@@ -67,23 +70,23 @@ func TestAddressesSelectEveryReplacementSinceTheBackup(t *testing.T) {
 	for index := range 501 {
 		text = fmt.Appendf(text, "m%d@example.org\n", index)
 	}
-	original := initDirectory(t)
-	list, err := loadList(t, string(text), "")
-	requireNoError(t, err)
-	_, err = original.RegisterLabels(list.Labels())
-	requireNoError(t, err)
-	backup := copyDirectory(t, original)
-	_, err = original.ReplaceMembers(list, false)
-	requireNoError(t, err)
-	recoverWithLog(t, backup, original)
-	_, err = backup.RevokeMembers(list)
-	requireNoError(t, err)
+	original := operatortest.InitDirectory(t)
+	list, err := operatortest.LoadList(t, string(text), "")
+	operatortest.RequireNoError(t, err)
+	_, err = operatortest.RegisterLabels(original, list.Labels())
+	operatortest.RequireNoError(t, err)
+	backup := operatortest.CopyDirectory(t, original)
+	_, err = operatortest.ReplaceMembers(original, list, false)
+	operatortest.RequireNoError(t, err)
+	operatortest.RecoverWithLog(t, backup, original)
+	_, err = operatortest.RevokeMembers(backup, list)
+	operatortest.RequireNoError(t, err)
 	if current := backup.Catalog(); len(current.Revoked) != current.MemberCount || current.MemberCount != 1002 {
 		t.Errorf("actual %s, expected 1002 revoked members", current.Describe())
 	}
 }
 
-func expectUnlabelledCount(t *testing.T, directory *Directory, expected int) {
+func expectUnlabelledCount(t *testing.T, directory *operator.Directory, expected int) {
 	t.Helper()
 	if count := roster.CountUnlabelledMembers(directory.State()); count != expected {
 		t.Errorf("actual count of valid unlabelled members %d, expected %d", count, expected)
@@ -91,67 +94,69 @@ func expectUnlabelledCount(t *testing.T, directory *Directory, expected int) {
 }
 
 func TestMembersThatOnlyAnOrphanKnowsAreCounted(t *testing.T) {
-	original := initWithTwoMembers(t)
-	expectMembers(t, 3)(original.AddMembers(1)) // The log shows that it never had a label.
-	backup := copyDirectory(t, original)
-	mailed := writeMailMerge(t, original, "a@example.org", original.AddDevices)
-	recoverFrom(t, backup, original)
+	original := operatortest.InitWithTwoMembers(t)
+	operatortest.ExpectMembers(t, 3)(roster.AddMembers(original, 1)) // The log shows that it never had a label.
+	backup := operatortest.CopyDirectory(t, original)
+	mailed := operatortest.WriteMailMerge(t, original, "a@example.org", (*roster.Editor).AddDevices)
+	operatortest.RecoverFrom(t, backup, original)
 	expectUnlabelledCount(t, backup, 1)
-	requireNoError(t, tryInvite(t, backup, mailed))
+	operatortest.RequireNoError(t, operatortest.TryInvite(t, backup, mailed))
 	expectUnlabelledCount(t, backup, 0)
-	expectMembers(t, 1, 4)(backup.Revoke("a@example.org"))
+	operatortest.ExpectMembers(t, 1, 4)(roster.Revoke(backup, "a@example.org"))
 }
 
 func TestAddressThatBothBranchesInvitedHasTwoDevices(t *testing.T) {
-	original := initWithTwoMembers(t)
-	recovered := recoverCopy(t, original, 0)
+	original := operatortest.InitWithTwoMembers(t)
+	recovered := operatortest.RecoverCopy(t, original, 0)
 	first := recovered.Catalog().NextMember()
-	expectMembers(t, 3)(original.RegisterLabels([]string{"c@example.org"}))
-	expectMembers(t, first)(recovered.RegisterLabels([]string{"C@example.org"}))
-	recoverWithLog(t, recovered, original)
-	expectMembers(t, first, 3)(recovered.FindMembers(Reference("c@example.org")))
+	operatortest.ExpectMembers(t, 3)(operatortest.RegisterLabels(original, []string{"c@example.org"}))
+	operatortest.ExpectMembers(t, first)(operatortest.RegisterLabels(recovered, []string{"C@example.org"}))
+	operatortest.RecoverWithLog(t, recovered, original)
+	operatortest.ExpectMembers(t, first, 3)(roster.FindMembers(recovered, roster.Reference("c@example.org")))
 }
 
 func TestMailedInvitationOfAnUnknownRangeIsRecorded(t *testing.T) {
-	original := initWithTwoMembers(t)
-	backup := copyDirectory(t, original)
-	requireNoError(t, original.recoverAt(time.Now()))
+	original := operatortest.InitWithTwoMembers(t)
+	backup := operatortest.CopyDirectory(t, original)
+	operatortest.RequireNoError(t, operatortest.RecoverAt(original, time.Now()))
 	member := original.Catalog().NextMember()
-	mailed := writeMailMerge(t, original, "a@example.org", original.AddDevices)
-	requireNoError(t, backup.recoverAt(time.Now()))
-	requireNoError(t, tryInvite(t, backup, mailed))
-	recoverWithLog(t, backup, original)
-	if expectMembers(t, 1, member)(backup.FindMembers(Reference("a@example.org"))); backup.Catalog().MemberCount != 3 {
+	mailed := operatortest.WriteMailMerge(t, original, "a@example.org", (*roster.Editor).AddDevices)
+	operatortest.RequireNoError(t, operatortest.RecoverAt(backup, time.Now()))
+	operatortest.RequireNoError(t, operatortest.TryInvite(t, backup, mailed))
+	operatortest.RecoverWithLog(t, backup, original)
+	if operatortest.ExpectMembers(t, 1, member)(roster.FindMembers(backup, roster.Reference("a@example.org"))); backup.Catalog().MemberCount != 3 {
 		t.Errorf("actual %s, expected 3 members", backup.Catalog().Describe())
 	}
 }
 
 // This is an expected failure: journal/limits-audit.md. No copy of the log has the replacement, so nothing links its number to the address.
 func TestKnownIssueAddressMissesAnInvitationThatNoCopyOfTheLogHas(t *testing.T) {
-	original := initWithTwoMembers(t)
-	backup := copyDirectory(t, original)
-	mailed := writeMailMerge(t, original, "a@example.org", func(list Selection) ([]identity.MemberID, error) { return original.ReplaceMembers(list, false) })
-	requireNoError(t, backup.recoverAt(time.Now()))
-	expectMembers(t, 1)(backup.Revoke("a@example.org"))
-	if requireNoError(t, tryInvite(t, backup, mailed)); !backup.Catalog().IsRevoked(3) {
+	original := operatortest.InitWithTwoMembers(t)
+	backup := operatortest.CopyDirectory(t, original)
+	mailed := operatortest.WriteMailMerge(t, original, "a@example.org", func(editor *roster.Editor, list roster.Selection) ([]identity.MemberID, error) {
+		return editor.ReplaceMembers(list, false)
+	})
+	operatortest.RequireNoError(t, operatortest.RecoverAt(backup, time.Now()))
+	operatortest.ExpectMembers(t, 1)(roster.Revoke(backup, "a@example.org"))
+	if operatortest.RequireNoError(t, operatortest.TryInvite(t, backup, mailed)); !backup.Catalog().IsRevoked(3) {
 		t.Error("the mailed replacement is valid, expected the revocation of its address to cover it")
 	}
 }
 
 func TestRecoveryReplacesALostLogByAServersCopy(t *testing.T) {
 	for _, hasSnapshot := range []bool{false, true} {
-		original := initWithTwoMembers(t)
+		original := operatortest.InitWithTwoMembers(t)
 		if hasSnapshot {
-			_, err := original.ChangeAddress("b@example.org", "")
-			requireNoError(t, err)
+			_, err := operatortest.ChangeAddress(original, "b@example.org", "")
+			operatortest.RequireNoError(t, err)
 		}
-		requireNoError(t, os.RemoveAll(original.getPath(logDirectoryName)))
-		damaged, err := Open(original.Path)
-		requireNoError(t, err)
-		assertErrorContains(t, damaged.recoverAt(time.Now()), "has no entry")
-		recoverWithLog(t, damaged, original)
-		reopened, err := Open(original.Path)
-		requireNoError(t, err)
-		expectMembers(t, 1)(reopened.Revoke("a@example.org"))
+		operatortest.RequireNoError(t, os.RemoveAll(filepath.Join(original.Path, operator.LogDirectoryName)))
+		damaged, err := operator.Open(original.Path)
+		operatortest.RequireNoError(t, err)
+		operatortest.AssertErrorContains(t, operatortest.RecoverAt(damaged, time.Now()), "has no entry")
+		operatortest.RecoverWithLog(t, damaged, original)
+		reopened, err := operator.Open(original.Path)
+		operatortest.RequireNoError(t, err)
+		operatortest.ExpectMembers(t, 1)(roster.Revoke(reopened, "a@example.org"))
 	}
 }

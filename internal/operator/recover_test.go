@@ -1,4 +1,4 @@
-package operator
+package operator_test
 
 import (
 	"errors"
@@ -13,50 +13,44 @@ import (
 
 	"pollen/internal/protocol/manifest"
 
+	"pollen/internal/operator"
+	"pollen/internal/operator/operatortest"
+	"pollen/internal/operator/publish"
 	"pollen/internal/operator/roster"
 )
 
-func copyDirectory(t *testing.T, original *Directory) *Directory {
-	t.Helper()
-	path := t.TempDir()
-	requireNoError(t, os.CopyFS(path, os.DirFS(original.Path)))
-	copied, err := Open(path)
-	requireNoError(t, err)
-	return copied
-}
-
 // overwriteFile copies one file and keeps the target's inode, as cp does.
-func overwriteFile(t *testing.T, source, target *Directory, elements ...string) {
+func overwriteFile(t *testing.T, source, target *operator.Directory, elements ...string) {
 	t.Helper()
-	data, err := os.ReadFile(source.getPath(elements...))
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(target.getPath(elements...), data, 0o600))
+	data, err := os.ReadFile(filepath.Join(source.Path, filepath.Join(elements...)))
+	operatortest.RequireNoError(t, err)
+	operatortest.RequireNoError(t, os.WriteFile(filepath.Join(target.Path, filepath.Join(elements...)), data, 0o600))
 }
 
 // forkDirectory returns a directory at version 2 with 3 members, of which the
 // first is revoked, and its backup at version 1 with 2 members.
-func forkDirectory(t *testing.T) (original, backup *Directory) {
+func forkDirectory(t *testing.T) (original, backup *operator.Directory) {
 	t.Helper()
-	original = initDirectory(t)
-	_, err := original.AddMembers(2)
-	requireNoError(t, err)
+	original = operatortest.InitDirectory(t)
+	_, err := roster.AddMembers(original, 2)
+	operatortest.RequireNoError(t, err)
 	publishText(t, original, "a")
-	backup = copyDirectory(t, original)
+	backup = operatortest.CopyDirectory(t, original)
 	publishText(t, original, "b")
-	_, err = original.AddMembers(1)
-	requireNoError(t, err)
-	_, err = original.Revoke("1")
-	requireNoError(t, err)
+	_, err = roster.AddMembers(original, 1)
+	operatortest.RequireNoError(t, err)
+	_, err = roster.Revoke(original, "1")
+	operatortest.RequireNoError(t, err)
 	return original, backup
 }
 
-func assertRefusesToSign(t *testing.T, directory *Directory, expected error) {
+func assertRefusesToSign(t *testing.T, directory *operator.Directory, expected error) {
 	t.Helper()
 	failures := map[string]error{"apply": directory.Apply()}
-	_, failures["invite by count"] = directory.AddMembers(1)
-	_, failures["invite by label"] = directory.RegisterLabels([]string{"a@example.org"})
-	_, failures["revoke"] = directory.Revoke("2")
-	_, failures["publish"] = directory.Publish(t.Context(), filepath.Dir(writeTemporaryFile(t, "film", "c")), manifest.BuildOptions{})
+	_, failures["invite by count"] = roster.AddMembers(directory, 1)
+	_, failures["invite by label"] = operatortest.RegisterLabels(directory, []string{"a@example.org"})
+	_, failures["revoke"] = roster.Revoke(directory, "2")
+	_, failures["publish"] = publish.DefaultPack(t.Context(), directory, filepath.Dir(operatortest.WriteTemporaryFile(t, "film", "c")), manifest.BuildOptions{})
 	for command, err := range failures {
 		if !errors.Is(err, expected) || !strings.Contains(err.Error(), "pollen recover") {
 			t.Errorf("%s: actual %v, expected %v with the remedy", command, err, expected)
@@ -66,50 +60,50 @@ func assertRefusesToSign(t *testing.T, directory *Directory, expected error) {
 
 func TestRestoredDirectoryRefusesToSign(t *testing.T) {
 	original, backup := forkDirectory(t)
-	assertRefusesToSign(t, backup, ErrCopied)
+	assertRefusesToSign(t, backup, operator.ErrCopied)
 
 	backup.Catalogs.Add(original.Catalog())
-	assertRefusesToSign(t, backup, ErrOutdated)
-	assertErrorContains(t, backup.ConfirmMove(), ErrOutdated.Error())
+	assertRefusesToSign(t, backup, operator.ErrOutdated)
+	operatortest.AssertErrorContains(t, backup.ConfirmMove(), operator.ErrOutdated.Error())
 
-	overwriteFile(t, backup, original, PrivateDirectoryName, checkpointFileName)
-	overwritten, err := Open(original.Path)
-	requireNoError(t, err)
-	assertRefusesToSign(t, overwritten, ErrCopied)
+	overwriteFile(t, backup, original, operator.PrivateDirectoryName, operator.CheckpointFileName)
+	overwritten, err := operator.Open(original.Path)
+	operatortest.RequireNoError(t, err)
+	assertRefusesToSign(t, overwritten, operator.ErrCopied)
 }
 
 func TestOriginalFollowsItsCopyUntilBothHaveSigned(t *testing.T) {
-	original := initDirectory(t)
-	moved := copyDirectory(t, original)
-	requireNoError(t, moved.ConfirmMove())
-	if members, err := moved.AddMembers(1); err != nil || members[0] != 1 {
+	original := operatortest.InitDirectory(t)
+	moved := operatortest.CopyDirectory(t, original)
+	operatortest.RequireNoError(t, moved.ConfirmMove())
+	if members, err := roster.AddMembers(moved, 1); err != nil || members[0] != 1 {
 		t.Errorf("actual %v, %v, expected member 1", members, err)
 	}
-	addServerCopy(t, original, moved)
-	expectMembers(t, 2)(original.AddMembers(1))
-	_, err := moved.AddMembers(1)
-	requireNoError(t, err)
-	addServerCopy(t, original, moved)
-	assertRefusesToSign(t, original, ErrOutdated)
+	operatortest.AddServerCopy(t, original, moved)
+	operatortest.ExpectMembers(t, 2)(roster.AddMembers(original, 1))
+	_, err := roster.AddMembers(moved, 1)
+	operatortest.RequireNoError(t, err)
+	operatortest.AddServerCopy(t, original, moved)
+	assertRefusesToSign(t, original, operator.ErrOutdated)
 }
 
 func TestRenamedDirectorySigns(t *testing.T) {
-	directory, path := initDirectory(t), filepath.Join(t.TempDir(), "renamed")
-	requireNoError(t, os.Chmod(directory.getPath(PrivateDirectoryName, checkpointFileName), 0o640))
-	requireNoError(t, os.Rename(directory.Path, path))
-	renamed, err := Open(path)
-	requireNoError(t, err)
-	requireNoError(t, renamed.Apply())
+	directory, path := operatortest.InitDirectory(t), filepath.Join(t.TempDir(), "renamed")
+	operatortest.RequireNoError(t, os.Chmod(filepath.Join(directory.Path, operator.PrivateDirectoryName, operator.CheckpointFileName), 0o640))
+	operatortest.RequireNoError(t, os.Rename(directory.Path, path))
+	renamed, err := operator.Open(path)
+	operatortest.RequireNoError(t, err)
+	operatortest.RequireNoError(t, renamed.Apply())
 }
 
 func TestRecoveryWithoutAnyServerReusesNoNumber(t *testing.T) {
 	original, backup := forkDirectory(t)
-	forks := []*Directory{original}
+	forks := []*operator.Directory{original}
 	for attempt := range 2 {
-		restored := copyDirectory(t, backup)
-		requireNoError(t, restored.recoverAt(time.Unix(1_800_000_000+int64(attempt), 0)))
-		members, err := restored.RegisterLabels([]string{"new@example.org"})
-		requireNoError(t, err)
+		restored := operatortest.CopyDirectory(t, backup)
+		operatortest.RequireNoError(t, operatortest.RecoverAt(restored, time.Unix(1_800_000_000+int64(attempt), 0)))
+		members, err := operatortest.RegisterLabels(restored, []string{"new@example.org"})
+		operatortest.RequireNoError(t, err)
 		version := publishText(t, restored, "c").Header().Version
 		for _, fork := range forks {
 			if other := fork.Catalog(); other.HasMember(members[0]) || version <= other.PackVersion() {
@@ -117,8 +111,8 @@ func TestRecoveryWithoutAnyServerReusesNoNumber(t *testing.T) {
 			}
 		}
 		for _, reference := range []string{"#3", "#" + strconv.Itoa(int(members[0])), "new@example.org"} {
-			_, err = restored.Revoke(reference)
-			requireNoError(t, err)
+			_, err = roster.Revoke(restored, reference)
+			operatortest.RequireNoError(t, err)
 		}
 		forks = append(forks, restored)
 	}
@@ -127,32 +121,32 @@ func TestRecoveryWithoutAnyServerReusesNoNumber(t *testing.T) {
 	for _, fork := range forks[:2] {
 		last.Catalogs.Add(fork.Catalog())
 	}
-	assertRefusesToSign(t, last, ErrOutdated)
-	requireNoError(t, last.recoverAt(time.Unix(1_800_000_002, 0)))
-	requireNoError(t, last.CheckCurrent())
+	assertRefusesToSign(t, last, operator.ErrOutdated)
+	operatortest.RequireNoError(t, operatortest.RecoverAt(last, time.Unix(1_800_000_002, 0)))
+	operatortest.RequireNoError(t, last.CheckCurrent())
 	if actual := last.Catalog(); actual.MemberCount != 5 || len(actual.Revoked) != 4 {
 		t.Errorf("actual %s, expected 5 members and 4 revoked", actual.Describe())
 	}
 }
 
 func TestMailedInvitationsRestoreLostLabels(t *testing.T) {
-	inviteList := func(directory *Directory, text string) (InviteResult, string) {
-		list, err := roster.LoadMemberList(writeTemporaryFile(t, "members.csv", text), "")
-		requireNoError(t, err)
+	inviteList := func(directory *operator.Directory, text string) (roster.InviteResult, string) {
+		list, err := roster.LoadMemberList(operatortest.WriteTemporaryFile(t, "members.csv", text), "")
+		operatortest.RequireNoError(t, err)
 		var output strings.Builder
-		result, err := directory.InviteList(list, false, &output)
-		requireNoError(t, err)
+		result, err := roster.InviteList(directory, list, false, &output)
+		operatortest.RequireNoError(t, err)
 		return result, output.String()
 	}
 	const members = "email\na@example.org\nb@example.org\n"
 	original, backup := forkDirectory(t)
 	_, mailed := inviteList(original, members)
-	_, err := original.Revoke("b@example.org")
-	requireNoError(t, err)
+	_, err := roster.Revoke(original, "b@example.org")
+	operatortest.RequireNoError(t, err)
 	backup.Catalogs.Add(original.Catalog())
-	requireNoError(t, backup.recoverAt(time.Now()))
+	operatortest.RequireNoError(t, operatortest.RecoverAt(backup, time.Now()))
 	for _, text := range []string{mailed, members} {
-		if actual, _ := inviteList(backup, text); actual != (InviteResult{ExistingCount: 1, RevokedCount: 1}) {
+		if actual, _ := inviteList(backup, text); actual != (roster.InviteResult{ExistingCount: 1, RevokedCount: 1}) {
 			t.Errorf("actual %+v, expected 1 existing and 1 revoked member", actual)
 		}
 	}
@@ -160,16 +154,16 @@ func TestMailedInvitationsRestoreLostLabels(t *testing.T) {
 
 func TestWatchCatalogIgnoresADamagedEntry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		original := initDirectory(t)
-		server := copyDirectory(t, original)
+		original := operatortest.InitDirectory(t)
+		server := operatortest.CopyDirectory(t, original)
 		go server.WatchCatalog(t.Context(), slog.New(slog.DiscardHandler))
-		expectMembers(t, 1)(original.AddMembers(1))
-		name := filepath.Join(logDirectoryName, "entries", "000000", "0001")
-		entry, err := os.ReadFile(original.getPath(name))
-		requireNoError(t, err)
+		operatortest.ExpectMembers(t, 1)(roster.AddMembers(original, 1))
+		name := filepath.Join(operator.LogDirectoryName, "entries", "000000", "0001")
+		entry, err := os.ReadFile(filepath.Join(original.Path, name))
+		operatortest.RequireNoError(t, err)
 		for expected, content := range [][]byte{entry[:100], entry} {
-			requireNoError(t, os.WriteFile(server.getPath(name), content, 0o644))
-			time.Sleep(watchInterval)
+			operatortest.RequireNoError(t, os.WriteFile(filepath.Join(server.Path, name), content, 0o644))
+			time.Sleep(operator.WatchInterval)
 			synctest.Wait()
 			if actual := server.Catalog().MemberCount; actual != expected {
 				t.Errorf("actual member count %d, expected %d", actual, expected)

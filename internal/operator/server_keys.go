@@ -1,9 +1,11 @@
 package operator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -30,8 +32,8 @@ func (d *Directory) IssueServerKeys(name string, roles []identity.Role, outputDi
 		return fmt.Errorf("server name is %.80q, expected lower-case letters, digits, periods and hyphens, such as b.example.org", name)
 	}
 	var authority *identity.Authority
-	err := d.update(func(t *transaction) error {
-		authority = t.authority
+	err := d.Update(func(t *Transaction) error {
+		authority = t.Authority
 		t.PutPrivateRecord(state.ServerRecordPrefix+name, nil)
 		return nil
 	})
@@ -68,7 +70,7 @@ func (d *Directory) CheckCaughtUp() error {
 // RevokeServerKeys revokes the current keys of the server called name. The empty name
 // stands for the keys in the directory itself, which it replaces.
 func (d *Directory) RevokeServerKeys(name string) error {
-	err := d.update(func(t *transaction) error {
+	err := d.Update(func(t *Transaction) error {
 		if names := state.ListRecordNames(t.Base.PrivateRecords, state.ServerRecordPrefix); name != "" && !slices.Contains(names, name) {
 			return fmt.Errorf("no keys were issued for %.80q, only for %q; after restoring a backup, issue them again first", name, names)
 		}
@@ -78,7 +80,7 @@ func (d *Directory) RevokeServerKeys(name string) error {
 		}
 		for _, role := range listServerRoles() {
 			for range generationCount {
-				key, err := deriveServerKey(t.authority, next, name, role)
+				key, err := deriveServerKey(t.Authority, next, name, role)
 				if err != nil {
 					return err
 				}
@@ -157,6 +159,31 @@ func saveServerKeys(authority *identity.Authority, current *catalog.Catalog, nam
 		}
 		if err := key.Save(disk.OS{}, filepath.Join(directory, role.String()+".key")); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// CheckKeysOutside refuses a sourceDirectory whose publication would send the directory's keys to every member.
+func (d *Directory) CheckKeysOutside(sourceDirectory string) error {
+	return cmp.Or(checkKeysOutside(sourceDirectory, d.getPath(PrivateDirectoryName)), checkKeysOutside(sourceDirectory, d.getPath(keyDirectoryName)))
+}
+
+func checkKeysOutside(sourceDirectory, keyDirectory string) error {
+	sourceInfo, err := os.Stat(sourceDirectory)
+	if err != nil {
+		return fmt.Errorf("read source directory: %w", err)
+	}
+	path, err := filepath.Abs(keyDirectory)
+	if err != nil {
+		return err
+	}
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		path = resolved
+	}
+	for previous := ""; path != previous; previous, path = path, filepath.Dir(path) {
+		if info, err := os.Stat(path); err == nil && os.SameFile(info, sourceInfo) {
+			return fmt.Errorf("source directory %s contains the operator's keys in %s; move one of the two", sourceDirectory, keyDirectory)
 		}
 	}
 	return nil

@@ -1,4 +1,4 @@
-package operator
+package operator_test
 
 import (
 	"cmp"
@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"pollen/internal/operator"
+	"pollen/internal/operator/operatortest"
 	"pollen/internal/operator/roster"
 	"pollen/internal/operator/state"
 	"pollen/internal/protocol/catalog"
@@ -17,7 +19,7 @@ func TestOperatorHistoriesWithAShopLoseNothing(t *testing.T) { runOperatorHistor
 
 // drawShopCommand returns a request to a new process of the shop, or a change of its key.
 func (h *operatorHistory) drawShopCommand() historyCommand {
-	return func(directory *Directory) (directives []directive, err error) {
+	return func(directory *operator.Directory) (directives []directive, err error) {
 		active := directory.State().Catalog.ShopKey
 		if active == (catalog.ShopKey{}) {
 			_, err = directory.IssueShopKey()
@@ -29,10 +31,10 @@ func (h *operatorHistory) drawShopCommand() historyCommand {
 			}}}, directory.RevokeShopKey(false)
 		}
 		authority, err := directory.LoadAuthority()
-		requireNoError(h.t, err)
-		log, key := directory.NewShopLog(), &ShopKey{authority.NewIssuer(active.Nonce), directory.keys.PersonalKey()}
+		operatortest.RequireNoError(h.t, err)
+		log, key := directory.NewShopLog(), operator.NewShopKey(authority.NewIssuer(active.Nonce), directory.LogKeys().PersonalKey())
 		request, refusal := state.Request{Key: newRequestKey(fmt.Sprint(h.random.Uint64()))}, error(nil)
-		_, err = log.Update(h.t.Context(), true, func(t *ShopTransaction) {
+		_, err = log.Update(h.t.Context(), true, func(t *operator.ShopTransaction) {
 			if directives, refusal = h.runShopRequest(directory, t); refusal == nil {
 				t.Key = key
 				t.AddRequest(request)
@@ -47,7 +49,7 @@ func (h *operatorHistory) drawShopCommand() historyCommand {
 	}
 }
 
-func (h *operatorHistory) runShopRequest(directory *Directory, t *ShopTransaction) (directives []directive, err error) {
+func (h *operatorHistory) runShopRequest(directory *operator.Directory, t *operator.ShopTransaction) (directives []directive, err error) {
 	person, address := h.drawPerson(directory)
 	var added []identity.MemberID
 	switch named, group := (roster.Person{Address: address}), []string{drawElement(h, "jury", "press")}; h.random.IntN(7) {
@@ -76,13 +78,13 @@ func (h *operatorHistory) runShopRequest(directory *Directory, t *ShopTransactio
 }
 
 // appendSummarizedRequests appends requests without an effect, until a summary has replaced the last entries.
-func (h *operatorHistory) appendSummarizedRequests(log *ShopLog, key *ShopKey) {
-	for !log.directory.Log.Highest().NeedsSummary() {
-		_, err := log.Update(h.t.Context(), true, func(t *ShopTransaction) {
+func (h *operatorHistory) appendSummarizedRequests(log *operator.ShopLog, key *operator.ShopKey) {
+	for !log.Directory().Log.Highest().NeedsSummary() {
+		_, err := log.Update(h.t.Context(), true, func(t *operator.ShopTransaction) {
 			t.Key = key
 			t.AddRequest(state.Request{Key: newRequestKey(fmt.Sprint(h.random.Uint64()))})
 		})
-		requireNoError(h.t, err)
+		operatortest.RequireNoError(h.t, err)
 	}
-	requireNoError(h.t, log.AppendSummary(h.t.Context(), key))
+	operatortest.RequireNoError(h.t, log.AppendSummary(h.t.Context(), key))
 }

@@ -74,13 +74,13 @@ func LoadShopKey(path string) (*ShopKey, error) {
 
 // IssueShopKey writes the shop key to the directory, and first creates one if none is in force.
 func (d *Directory) IssueShopKey() (key *ShopKey, err error) {
-	err = d.update(func(t *transaction) error {
+	err = d.Update(func(t *Transaction) error {
 		if t.Catalog.ShopKey == (catalog.ShopKey{}) {
 			nonce := rand.Uint64() // A restored backup must not arrive at a revoked key again.
-			t.Catalog.ShopKey = catalog.ShopKey{PublicKey: t.authority.NewIssuer(nonce).PublicKey(), Nonce: nonce}
+			t.Catalog.ShopKey = catalog.ShopKey{PublicKey: t.Authority.NewIssuer(nonce).PublicKey(), Nonce: nonce}
 			t.draft.IsSnapshot = true // Readers look for summaries only after a snapshot with a delegate.
 		}
-		key = &ShopKey{t.authority.NewIssuer(t.Catalog.ShopKey.Nonce), d.keys.PersonalKey()}
+		key = &ShopKey{t.Authority.NewIssuer(t.Catalog.ShopKey.Nonce), d.keys.PersonalKey()}
 		return nil
 	})
 	if err != nil {
@@ -93,7 +93,7 @@ func (d *Directory) IssueShopKey() (key *ShopKey, err error) {
 // RevokeShopKey ends the shop key's token and its right to change the log. If includesInvitations, no node accepts an
 // invitation of that key or an earlier one any more.
 func (d *Directory) RevokeShopKey(includesInvitations bool) error {
-	return d.update(func(t *transaction) error {
+	return d.Update(func(t *Transaction) error {
 		next := t.Catalog
 		if next.RevokeShopKey(next.ShopKey); len(next.FormerShopKeys) == 0 {
 			return errors.New("no shop key was issued")

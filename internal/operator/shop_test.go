@@ -1,4 +1,4 @@
-package operator
+package operator_test
 
 import (
 	"context"
@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/operator"
+	"pollen/internal/operator/operatortest"
 	"pollen/internal/operator/roster"
 	"pollen/internal/operator/state"
 	"pollen/internal/platform/disk"
@@ -24,20 +26,20 @@ import (
 
 // testShop is one process of the shop.
 type testShop struct {
-	*ShopLog
+	*operator.ShopLog
 	t   testing.TB
-	key *ShopKey
+	key *operator.ShopKey
 }
 
-func openTestShop(t testing.TB, directory *Directory) testShop {
+func openTestShop(t testing.TB, directory *operator.Directory) testShop {
 	t.Helper()
-	key, err := LoadShopKey(directory.Path)
+	key, err := operator.LoadShopKey(directory.Path)
 	if errors.Is(err, os.ErrNotExist) {
 		key, err = directory.IssueShopKey()
 	}
-	requireNoError(t, err)
-	opened, err := OpenForShop(directory.Path)
-	requireNoError(t, err)
+	operatortest.RequireNoError(t, err)
+	opened, err := operator.OpenForShop(directory.Path)
+	operatortest.RequireNoError(t, err)
 	return testShop{opened.NewShopLog(), t, key}
 }
 
@@ -48,7 +50,7 @@ func newRequestKey(text string) (key state.RequestKey) {
 
 // trySale records a request whose key is the start of address.
 func (s testShop) trySale(address string) (member identity.MemberID, err error) {
-	_, err = s.Update(s.t.Context(), true, func(t *ShopTransaction) {
+	_, err = s.Update(s.t.Context(), true, func(t *operator.ShopTransaction) {
 		if earlier, exists := t.FindRequest(newRequestKey(address)); exists {
 			member = earlier.Members[0]
 			return
@@ -63,7 +65,7 @@ func (s testShop) trySale(address string) (member identity.MemberID, err error) 
 func (s testShop) sellTicket(address string) identity.MemberID {
 	s.t.Helper()
 	member, err := s.trySale(address)
-	requireNoError(s.t, err)
+	operatortest.RequireNoError(s.t, err)
 	return member
 }
 
@@ -77,7 +79,7 @@ func describeMembers(current *state.State) []any {
 	}
 }
 
-func (s testShop) runRandomRequest(t *ShopTransaction, random *rand.Rand) {
+func (s testShop) runRandomRequest(t *operator.ShopTransaction, random *rand.Rand) {
 	person := roster.Person{Address: fmt.Sprintf("m%d@example.org", random.IntN(40))}
 	if members, err := t.ListMembers(person); err == nil && random.IntN(4) == 0 {
 		person = roster.Person{Member: members[random.IntN(len(members))]}
@@ -117,53 +119,53 @@ func (s countingStorage) Read(ctx context.Context, name string, sizeLimit int64)
 func TestSummariesChangeNoReadersState(t *testing.T) {
 	t.Parallel()
 	const entryCount = 500
-	directory, random := initDirectory(t), rand.New(rand.NewPCG(1, 0))
+	directory, random := operatortest.InitDirectory(t), rand.New(rand.NewPCG(1, 0))
 	for _, address := range []string{"m0@example.org", "m1@example.org"} {
-		_, err := directory.RegisterLabels([]string{address})
-		_, groupErr := directory.SetGroup("jury", Reference(address), true)
-		_, priorityErr := directory.SetPriority(Reference(address), true)
-		requireNoError(t, errors.Join(err, groupErr, priorityErr))
+		_, err := operatortest.RegisterLabels(directory, []string{address})
+		_, groupErr := roster.SetGroup(directory, "jury", roster.Reference(address), true)
+		_, priorityErr := roster.SetPriority(directory, roster.Reference(address), true)
+		operatortest.RequireNoError(t, errors.Join(err, groupErr, priorityErr))
 	}
 	shops, operatorKey, savePath := []testShop{openTestShop(t, directory), openTestShop(t, directory)}, directory.Catalogs.OperatorKey(), t.TempDir()
 	expected, lagging, server := directory.State(), &state.View{}, changelog.NewCopy(operatorKey)
 	for index := range entryCount {
 		shop := shops[index/150%2]
 		var edited *catalog.Catalog
-		view, err := shop.Update(t.Context(), true, func(transaction *ShopTransaction) {
+		view, err := shop.Update(t.Context(), true, func(transaction *operator.ShopTransaction) {
 			for range 1 + random.IntN(3) {
 				shop.runRandomRequest(transaction, random)
 			}
 			edited = transaction.Catalog
 		})
-		requireNoError(t, err)
-		records, err := view.Chain.ReadRecords(directory.keys, nil)
-		requireNoError(t, err)
+		operatortest.RequireNoError(t, err)
+		records, err := view.Chain.ReadRecords(directory.LogKeys(), nil)
+		operatortest.RequireNoError(t, err)
 		expected, err = expected.ApplyRecords(operatorKey, records[len(records)-1:])
-		requireNoError(t, errors.Join(err, shop.AppendSummary(t.Context(), shop.key)))
+		operatortest.RequireNoError(t, errors.Join(err, shop.AppendSummary(t.Context(), shop.key)))
 		if published := expected.Catalog.Published(); !catalog.DiffMembership(expected.Catalog, edited).IsEmpty() || !reflect.DeepEqual(published.ListSets(), edited.ListSets()) {
 			t.Fatalf("entry %d gives %+v and %+v for members, expected %+v", index, expected.Catalog, published, edited)
 		}
 		if random.IntN(30) > 0 && index < entryCount-1 {
 			continue
 		}
-		delta, err := shop.directory.Log.Highest().EncodeDelta(server.ListHeads())
+		delta, err := shop.Directory().Log.Highest().EncodeDelta(server.ListHeads())
 		saved, restarted := server.ListBranches(), changelog.NewCopy(operatorKey)
-		requireNoError(t, errors.Join(err, server.AcceptDelta(delta), changelog.SaveBranches(disk.OS{}, savePath, server.ListBranches(), saved), restarted.LoadBranches(disk.OS{}, savePath)))
-		lagging, err = lagging.Advance(operatorKey, directory.keys, server.Highest())
-		requireNoError(t, err)
-		fresh, err := new(state.View).Advance(operatorKey, directory.keys, restarted.Highest())
-		requireNoError(t, err)
-		for name, actual := range map[string]*state.State{"writer": shop.directory.State(), "lagging reader": &lagging.State, "restarted server": &fresh.State} {
+		operatortest.RequireNoError(t, errors.Join(err, server.AcceptDelta(delta), changelog.SaveBranches(disk.OS{}, savePath, server.ListBranches(), saved), restarted.LoadBranches(disk.OS{}, savePath)))
+		lagging, err = lagging.Advance(operatorKey, directory.LogKeys(), server.Highest())
+		operatortest.RequireNoError(t, err)
+		fresh, err := new(state.View).Advance(operatorKey, directory.LogKeys(), restarted.Highest())
+		operatortest.RequireNoError(t, err)
+		for name, actual := range map[string]*state.State{"writer": shop.Directory().State(), "lagging reader": &lagging.State, "restarted server": &fresh.State} {
 			if len(server.ListBranches()) != 1 || !reflect.DeepEqual(describeMembers(actual), describeMembers(expected)) {
 				t.Fatalf("after entry %d, the %s has %v, expected %v", index, name, describeMembers(actual), describeMembers(expected))
 			}
 		}
 	}
 	moved := countingStorage{changelog.Directory{FS: disk.OS{}, Path: t.TempDir()}, new(atomic.Int64)}
-	requireNoError(t, changelog.Transfer(t.Context(), directory.storage, moved, operatorKey))
-	for _, storage := range []countingStorage{moved, {directory.storage, new(atomic.Int64)}} {
-		opened, err := openWithStorage(directory.Path, storage)
-		requireNoError(t, err)
+	operatortest.RequireNoError(t, changelog.Transfer(t.Context(), directory.Storage(), moved, operatorKey))
+	for _, storage := range []countingStorage{moved, {directory.Storage(), new(atomic.Int64)}} {
+		opened, err := operator.OpenWithStorage(directory.Path, storage)
+		operatortest.RequireNoError(t, err)
 		if !reflect.DeepEqual(describeMembers(opened.State()), describeMembers(expected)) || storage.readCount.Load() > entryCount/4 {
 			t.Errorf("a command has %v after %d reads, expected %v after few", describeMembers(opened.State()), storage.readCount.Load(), describeMembers(expected))
 		}
@@ -171,21 +173,21 @@ func TestSummariesChangeNoReadersState(t *testing.T) {
 }
 
 func TestRecoveryKeepsTheSalesAndRequestsOfBothBranches(t *testing.T) {
-	original := initDirectory(t)
+	original := operatortest.InitDirectory(t)
 	shop := openTestShop(t, original)
 	shared := shop.sellTicket("a@example.org")
-	backup := copyDirectory(t, original)
+	backup := operatortest.CopyDirectory(t, original)
 	lost := shop.sellTicket("b@example.org")
 	restored := openTestShop(t, backup)
-	if _, err := restored.trySale("c@example.org"); !errors.Is(err, ErrCopied) {
-		t.Errorf("actual error %v in a restored backup, expected %v", err, ErrCopied)
+	if _, err := restored.trySale("c@example.org"); !errors.Is(err, operator.ErrCopied) {
+		t.Errorf("actual error %v in a restored backup, expected %v", err, operator.ErrCopied)
 	}
-	requireNoError(t, backup.recoverAt(time.Now()))
+	operatortest.RequireNoError(t, operatortest.RecoverAt(backup, time.Now()))
 	later := restored.sellTicket("c@example.org")
 	original.RefreshCatalog()
-	recoverWithLog(t, backup, original)
+	operatortest.RecoverWithLog(t, backup, original)
 	for address, expected := range map[string]identity.MemberID{"a@example.org": shared, "b@example.org": lost, "c@example.org": later} {
-		expectMembers(t, expected)(backup.Revoke(address))
+		operatortest.ExpectMembers(t, expected)(roster.Revoke(backup, address))
 		if actual := restored.sellTicket(address); actual != expected {
 			t.Errorf("the repeated sale to %s gives member %d, expected %d", address, actual, expected)
 		}
@@ -196,14 +198,14 @@ func TestRecoveryKeepsTheSalesAndRequestsOfBothBranches(t *testing.T) {
 }
 
 func TestRecoveryKeepsAShopKeyRevoked(t *testing.T) {
-	original := initDirectory(t)
+	original := operatortest.InitDirectory(t)
 	first := openTestShop(t, original).key
 	openTestShop(t, original).sellTicket("b@example.org") // The next sale needs no amendment, so only the log checks its key.
-	backup := copyDirectory(t, original)
-	requireNoError(t, original.RevokeShopKey(false))
+	backup := operatortest.CopyDirectory(t, original)
+	operatortest.RequireNoError(t, original.RevokeShopKey(false))
 	second, err := original.IssueShopKey()
-	requireNoError(t, errors.Join(err, backup.recoverAt(time.Now().Add(time.Hour))))
-	if recoverWithLog(t, backup, original); first.IsActive(backup.Catalog()) || !second.IsActive(backup.Catalog()) {
+	operatortest.RequireNoError(t, errors.Join(err, operatortest.RecoverAt(backup, time.Now().Add(time.Hour))))
+	if operatortest.RecoverWithLog(t, backup, original); first.IsActive(backup.Catalog()) || !second.IsActive(backup.Catalog()) {
 		t.Errorf("actual shop key %v, expected the second", backup.Catalog().ShopKey)
 	}
 	if _, err := openTestShop(t, backup).trySale("a@example.org"); !errors.Is(err, changelog.ErrInvalid) {
@@ -212,79 +214,79 @@ func TestRecoveryKeepsAShopKeyRevoked(t *testing.T) {
 }
 
 func TestRunningShopRestoresTheEntriesThatItsStorageLoses(t *testing.T) {
-	directory := initDirectory(t)
+	directory := operatortest.InitDirectory(t)
 	shop := openTestShop(t, directory)
 	first := shop.sellTicket("a@example.org")
-	entries, err := filepath.Glob(directory.getPath(logDirectoryName, "entries", "*", "*"))
-	requireNoError(t, errors.Join(err, os.Remove(entries[len(entries)-1])))
+	entries, err := filepath.Glob(filepath.Join(directory.Path, operator.LogDirectoryName, "entries", "*", "*"))
+	operatortest.RequireNoError(t, errors.Join(err, os.Remove(entries[len(entries)-1])))
 	shop.sellTicket("b@example.org")
-	reopened, err := Open(directory.Path)
-	requireNoError(t, err)
-	expectMembers(t, first)(reopened.FindMembers(Reference("a@example.org")))
+	reopened, err := operator.Open(directory.Path)
+	operatortest.RequireNoError(t, err)
+	operatortest.ExpectMembers(t, first)(roster.FindMembers(reopened, roster.Reference("a@example.org")))
 }
 
 func TestCommandsAndTheShopShareTheLog(t *testing.T) {
-	directory := initWithTwoMembers(t)
+	directory := operatortest.InitWithTwoMembers(t)
 	shop := openTestShop(t, directory)
 	published := directory.Catalog().Published()
 	sold := shop.sellTicket("c@example.org")
 	if directory.RefreshCatalog(); !directory.Catalog().Published().IsSame(published) || !directory.Catalog().HasMember(sold) || directory.Catalog().Sequence <= published.Sequence {
 		t.Errorf("actual %s after a sale, expected member %d and no new catalog for members", directory.Catalog().Describe(), sold)
 	}
-	expectMembers(t, 3)(directory.RegisterLabels([]string{"d@example.org"}))
-	invitations, err := directory.IssueInvitations([]identity.MemberID{sold})
-	if requireNoError(t, err); invitations[0] != shop.key.Invite(sold, published.Coordinators).Encode() {
+	operatortest.ExpectMembers(t, 3)(operatortest.RegisterLabels(directory, []string{"d@example.org"}))
+	invitations, err := roster.IssueInvitations(directory, []identity.MemberID{sold})
+	if operatortest.RequireNoError(t, err); invitations[0] != shop.key.Invite(sold, published.Coordinators).Encode() {
 		t.Error("the commands print another invitation than the buyer has")
 	}
-	_, err = directory.ChangeAddress("c@example.org", "")
-	requireNoError(t, err)
+	_, err = operatortest.ChangeAddress(directory, "c@example.org", "")
+	operatortest.RequireNoError(t, err)
 	if epoch := directory.Catalog().Entry.Position.Epoch; shop.sellTicket("d@example.org") != 3 || shop.sellTicket("e@example.org") != sold+1 || epoch != 1 {
-		t.Errorf("actual labels %v in epoch %d, expected that the shop follows the commands in epoch 1", shop.directory.State().Labels, epoch)
+		t.Errorf("actual labels %v in epoch %d, expected that the shop follows the commands in epoch 1", shop.Directory().State().Labels, epoch)
 	}
 }
 
 func TestAmendmentOfARevokedKeyRevokesNobody(t *testing.T) {
-	directory := initWithTwoMembers(t)
+	directory := operatortest.InitWithTwoMembers(t)
 	key := openTestShop(t, directory).key
 	former := directory.Catalog()
-	requireNoError(t, directory.RevokeShopKey(false))
+	operatortest.RequireNoError(t, directory.RevokeShopKey(false))
 	stamp := former.Entry
 	stamp.Position.Index += 1000
 	envelope, err := catalog.SignAmendment(key.PrivateKey(), former, *catalog.Membership{Revoked: catalog.MemberSet{1}}.ApplyTo(former), stamp)
-	requireNoError(t, err)
+	operatortest.RequireNoError(t, err)
 	forged, err := former.Amend(envelope)
-	requireNoError(t, err)
+	operatortest.RequireNoError(t, err)
 	if directory.Catalogs.Add(forged); directory.Catalogs.IsRevoked(1) || directory.CheckCurrent() != nil {
 		t.Errorf("actual catalogs %v, expected only the operator's", directory.Catalogs.List())
 	}
 }
 
 func TestFirstAmendmentAfterACommandReachesMembers(t *testing.T) {
-	directory := initDirectory(t)
-	members, err := directory.RegisterLabels([]string{"a@example.org", "b@example.org", "c@example.org"})
-	requireNoError(t, err)
+	directory := operatortest.InitDirectory(t)
+	members, err := operatortest.RegisterLabels(directory, []string{"a@example.org", "b@example.org", "c@example.org"})
+	operatortest.RequireNoError(t, err)
 	shop := openTestShop(t, directory)
 	for _, step := range []struct {
 		juror string
-		edit  func(*ShopTransaction) ([]identity.MemberID, error)
+		edit  func(*operator.ShopTransaction) ([]identity.MemberID, error)
 	}{
-		{"a@example.org", func(t *ShopTransaction) ([]identity.MemberID, error) {
+		{"a@example.org", func(t *operator.ShopTransaction) ([]identity.MemberID, error) {
 			return t.Revoke(roster.Person{Member: members[1]})
 		}},
-		{"c@example.org", func(t *ShopTransaction) ([]identity.MemberID, error) {
+		{"c@example.org", func(t *operator.ShopTransaction) ([]identity.MemberID, error) {
 			return t.ChangeGroups(roster.Person{Member: members[2]}, nil, []string{"jury"})
 		}},
 	} {
-		_, err := directory.SetGroup("jury", Reference(step.juror), true)
-		requireNoError(t, err)
-		view, err := shop.Update(t.Context(), true, func(transaction *ShopTransaction) {
+		_, err := roster.SetGroup(directory, "jury", roster.Reference(step.juror), true)
+		operatortest.RequireNoError(t, err)
+		view, err := shop.Update(t.Context(), true, func(transaction *operator.ShopTransaction) {
 			_, err := step.edit(transaction)
-			requireNoError(t, err)
+			operatortest.RequireNoError(t, err)
 			transaction.Key = shop.key
 		})
-		requireNoError(t, err)
+		operatortest.RequireNoError(t, err)
 		received, err := catalog.Decode(directory.Catalogs.OperatorKey(), view.Catalog.Signed())
-		requireNoError(t, err)
+		operatortest.RequireNoError(t, err)
 		if !received.IsRevoked(members[1]) || !slices.Equal(received.Groups["jury"], members[:1]) {
 			t.Errorf("members get the revocations %v and the jury %v, expected %v and %v", received.Revoked, received.Groups["jury"], members[1:2], members[:1])
 		}

@@ -19,7 +19,7 @@ import (
 const mirrorLockInterval = 200 * time.Millisecond
 
 // findSourceLocation returns the path or the URL of the files of record.
-func (d *Directory) findSourceLocation(record packRecord) string {
+func (d *Directory) findSourceLocation(record PackRecord) string {
 	configuration, err := d.LoadConfig() // A running origin follows a changed source_directory.
 	if err != nil {
 		configuration = d.Config
@@ -29,7 +29,7 @@ func (d *Directory) findSourceLocation(record packRecord) string {
 
 // FindSourceURL returns the bucket that has the files of header, or "" if they are local or unknown.
 func (d *Directory) FindSourceURL(header *manifest.Header) string {
-	record, err := d.readPackRecord(header.Version)
+	record, err := d.ReadPackRecord(header.Version)
 	if location := d.findSourceLocation(record); err == nil && bucket.IsURL(location) {
 		return location
 	}
@@ -75,24 +75,24 @@ func (d *Directory) OpenMirror(ctx context.Context, storage *bucket.Storage) (*m
 	}
 }
 
-// publishBucket is PublishPack for a URL. It holds the mirror until the version is signed, so that no origin removes its new files.
-func (d *Directory) publishBucket(ctx context.Context, target PackOptions, url string, options manifest.BuildOptions) (*manifest.Source, error) {
+// MirrorSource copies the bucket at url, and calls use with the directory of the copy and the normalized URL. It holds
+// the mirror's lock until use returns, so that no origin removes the files of a version that is not yet signed.
+func (d *Directory) MirrorSource(ctx context.Context, url string, use func(mirrorPath, url string) error) error {
 	storage, err := d.OpenSourceBucket(url)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer storage.CloseIdleConnections()
 	if log, isBucket := d.storage.(*bucket.Storage); isBucket && storage.Contains(log) {
-		return nil, fmt.Errorf("%v contains the change log in %v, which has the keys of embargoes; give the files a prefix of their own", storage, log)
+		return fmt.Errorf("%v contains the change log in %v, which has the keys of embargoes; give the files a prefix of their own", storage, log)
 	}
 	copied, err := d.OpenMirror(ctx, storage)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer copied.Close() // A lost index only costs time.
 	if err := copied.CopyBucket(ctx); err != nil {
-		return nil, err
+		return err
 	}
-	options.SettleTime = 0
-	return d.publishDirectory(ctx, target, d.resolveSource(url), storage.String(), options)
+	return use(d.resolveSource(url), storage.String())
 }

@@ -36,7 +36,7 @@ func (d *Directory) RestartTotal(accountID *string, stated *catalog.EgressStart)
 			return fmt.Errorf("account %q is not that of the first origin, which is running with account %s", *accountID, d.FirstOriginAccount)
 		}
 	}
-	return d.updateCatalog(func(next *catalog.Catalog) error {
+	return d.UpdateCatalog(func(next *catalog.Catalog) error {
 		if accountID != nil && *accountID != next.EgressAccount {
 			next.EgressAccount, next.EgressStart = *accountID, catalog.EgressStart{}
 		}

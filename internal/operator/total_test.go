@@ -1,21 +1,24 @@
-package operator
+package operator_test
 
 import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"pollen/internal/operator"
+	"pollen/internal/operator/operatortest"
 )
 
 func TestCatalogHasTheTimeOfARaiseOfTheBudgetUnderATotal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		directory := initDirectory(t)
+		directory := operatortest.InitDirectory(t)
 		for _, edit := range []struct {
 			before, after string
 			isRaise       bool
 		}{{"\nbudget", "\negress_limit = '1GB'\nbudget = '2MB/s'\n#", true}, {"'2MB/s'", "'1MB/s'", false}, {"'1MB/s'", "'3MB/s'", true}} {
 			time.Sleep(time.Minute)
 			directory = editConfig(t, directory, edit.before, edit.after)
-			requireNoError(t, directory.Apply())
+			operatortest.RequireNoError(t, directory.Apply())
 			if actual := directory.Catalog().BudgetRaiseTime; (actual == time.Now().Unix()) != edit.isRaise {
 				t.Errorf("%+v at %d: actual time %d", edit, time.Now().Unix(), actual)
 			}
@@ -25,12 +28,12 @@ func TestCatalogHasTheTimeOfARaiseOfTheBudgetUnderATotal(t *testing.T) {
 
 func TestTotalThatIsSignedAgainNamesNoOtherAccount(t *testing.T) {
 	const former = "AAAAAAAAAA"
-	for running, expected := range map[string]string{former: former, "": former, "BBBBBBBBBB": unconfirmedAccount} {
-		directory := initDirectory(t)
+	for running, expected := range map[string]string{former: former, "": former, "BBBBBBBBBB": operator.UnconfirmedAccount} {
+		directory := operatortest.InitDirectory(t)
 		applyEdit := func(before, after, account string) {
 			directory = editConfig(t, directory, before, after)
 			directory.FirstOriginAccount = account
-			requireNoError(t, directory.Apply())
+			operatortest.RequireNoError(t, directory.Apply())
 		}
 		applyEdit("\nbudget", "\negress_limit = '1GB'\nbudget", former)
 		applyEdit("\negress_limit = '1GB'", "", former)

@@ -27,10 +27,10 @@ const (
 	maxRetryDelay = time.Second
 )
 
-// transaction is one command's entry before it is signed.
-type transaction struct {
+// Transaction is one command's entry before it is signed.
+type Transaction struct {
 	*state.Transaction
-	authority *identity.Authority
+	Authority *identity.Authority
 	draft     *changelog.Draft
 	settings  settingsFile
 	// unstored is nil, or the version that the entry adds.
@@ -41,7 +41,7 @@ type transaction struct {
 
 // Apply signs the settings in pollen.toml. Every other change does so too.
 func (d *Directory) Apply() error {
-	return d.update(func(t *transaction) error {
+	return d.Update(func(t *Transaction) error {
 		t.publishesMembers = true
 		return nil
 	})
@@ -49,20 +49,20 @@ func (d *Directory) Apply() error {
 
 // ConfirmShares signs that the origins at addresses have saved the current catalog, so that no other waits for them. It signs nothing if none does.
 func (d *Directory) ConfirmShares(addresses []string) error {
-	return d.updateCatalog(func(next *catalog.Catalog) error {
+	return d.UpdateCatalog(func(next *catalog.Catalog) error {
 		next.ConfirmShareChanges(func(address string) bool { return slices.Contains(addresses, address) })
 		return nil
 	})
 }
 
-// updateCatalog is update for a change of the catalog alone.
-func (d *Directory) updateCatalog(change func(next *catalog.Catalog) error) error {
-	return d.update(func(t *transaction) error { return change(t.Catalog) })
+// UpdateCatalog is Update for a change of the catalog alone.
+func (d *Directory) UpdateCatalog(change func(next *catalog.Catalog) error) error {
+	return d.Update(func(t *Transaction) error { return change(t.Catalog) })
 }
 
-// update appends what action adds to the newest state as one entry, or nothing. It calls action again if another
+// Update appends what action adds to the newest state as one entry, or nothing. It calls action again if another
 // writer was first. It returns ErrOutdated or ErrCopied without calling action.
-func (d *Directory) update(action func(*transaction) error) error {
+func (d *Directory) Update(action func(*Transaction) error) error {
 	return d.runWriter(func(authority *identity.Authority) error {
 		t, err := d.begin(authority)
 		if err == nil {
@@ -75,11 +75,11 @@ func (d *Directory) update(action func(*transaction) error) error {
 	})
 }
 
-// updateSlowly is update for an action that takes long. Other commands run meanwhile, and those that change only members do not repeat it.
-func (d *Directory) updateSlowly(action func(*transaction) error) error {
-	var finished *transaction
+// UpdateSlowly is Update for an action that takes long. Other commands run meanwhile, and those that change only members do not repeat it.
+func (d *Directory) UpdateSlowly(action func(*Transaction) error) error {
+	var finished *Transaction
 	for {
-		var started *transaction
+		var started *Transaction
 		err := d.runWriter(func(authority *identity.Authority) error {
 			t, err := d.begin(authority)
 			if err != nil || finished == nil || !finished.Rebase(t.Base) {
@@ -133,7 +133,7 @@ func (d *Directory) writeInTurn(authority *identity.Authority, write func(*ident
 }
 
 // begin starts a transaction after the newest entry that the storage or Log has.
-func (d *Directory) begin(authority *identity.Authority) (*transaction, error) {
+func (d *Directory) begin(authority *identity.Authority) (*Transaction, error) {
 	if err := d.readLog(); err != nil {
 		return nil, err
 	}
@@ -160,8 +160,8 @@ func (d *Directory) begin(authority *identity.Authority) (*transaction, error) {
 	return t, err
 }
 
-func (d *Directory) beginAfter(authority *identity.Authority, base *state.State, draft *changelog.Draft) (t *transaction, err error) {
-	t = &transaction{Transaction: base.Begin(), authority: authority, draft: draft}
+func (d *Directory) beginAfter(authority *identity.Authority, base *state.State, draft *changelog.Draft) (t *Transaction, err error) {
+	t = &Transaction{Transaction: base.Begin(), Authority: authority, draft: draft}
 	if t.settings, err = d.readSettings(base); err != nil {
 		return nil, err
 	}
@@ -216,7 +216,7 @@ func (d *Directory) migrate() error {
 }
 
 // commit appends t. A local log signs a catalog in a new epoch unless it has the marker of the last, so that members prefer it to any lost one.
-func (d *Directory) commit(t *transaction) error {
+func (d *Directory) commit(t *Transaction) error {
 	next, err := d.prepareCatalog(t)
 	if err != nil {
 		return err
@@ -239,7 +239,7 @@ func (d *Directory) commit(t *transaction) error {
 }
 
 // signEntry appends t with unsigned, the result of prepareCatalog. It appends nothing if nothing has changed.
-func (d *Directory) signEntry(t *transaction, unsigned *catalog.Catalog) (err error) {
+func (d *Directory) signEntry(t *Transaction, unsigned *catalog.Catalog) (err error) {
 	if d.entryIDs != nil {
 		t.draft.ID = changelog.ID(d.entryIDs())
 	}
@@ -247,18 +247,18 @@ func (d *Directory) signEntry(t *transaction, unsigned *catalog.Catalog) (err er
 	if unsigned != nil {
 		t.draft.SetDelegates(listDelegates(unsigned))
 		unsigned.Entry, unsigned.Sequence = t.draft.Stamp(), t.draft.Position.Sequence()
-		if signed, err = catalog.Sign(t.authority, *unsigned); err != nil {
+		if signed, err = catalog.Sign(t.Authority, *unsigned); err != nil {
 			return err
 		}
 	}
-	if keys := deriveEmbargoKeys(t.authority, t.Catalog); keys.Len() > 0 {
+	if keys := DeriveEmbargoKeys(t.Authority, t.Catalog); keys.Len() > 0 {
 		t.PutRecord(state.EmbargoKeysRecord, keys.Signed())
 	}
 	d.putReleaseRecords(t)
 	if signed == nil && t.IsEmpty() {
 		return errors.Join(d.writeCatalogFile(), d.writeSettings(t.settings))
 	}
-	operatorKey, draft := t.authority.PublicKey(), t.draft
+	operatorKey, draft := t.Authority.PublicKey(), t.draft
 	change := t.BuildChange(d.ClockOffsets.readLaterTime().Unix(), signed)
 	next, err := t.Base.Apply(operatorKey, state.Entry{Stamp: draft.Stamp(), Change: change})
 	if err == nil {
@@ -307,7 +307,7 @@ func (d *Directory) appendEntry(draft *changelog.Draft, next *state.State) error
 }
 
 // prepareCatalog returns the catalog of t for signing, or nil if members need no new one. Every member fetches it, so invitations alone give none.
-func (d *Directory) prepareCatalog(t *transaction) (*catalog.Catalog, error) {
+func (d *Directory) prepareCatalog(t *Transaction) (*catalog.Catalog, error) {
 	current, next := t.Base.Catalog, d.Config.ApplyTo(*t.Catalog)
 	if err := d.assignEgressAccount(&next); err != nil {
 		return nil, err

@@ -32,7 +32,7 @@ func (f *fixture) countAssistedPieces(address string, member identity.MemberID) 
 
 func TestOnlyOneOriginAssistsAnUnnamedMember(t *testing.T) {
 	f := newFixture(t, smallPackSize, "100MB/s", 3)
-	_, err := f.directory.SetPriority(roster.Reference("1"), true)
+	_, err := roster.SetPriority(f.directory, roster.Reference("1"), true)
 	f.checkError(err)
 	for member := identity.MemberID(1); member < 20; member++ {
 		originCount, expected := 0, map[bool]int{true: 3, false: 1}[member == 1]

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/publish"
+	"pollen/internal/operator/roster"
 	"pollen/internal/peer/originclient"
 	"pollen/internal/peer/picker"
 	"pollen/internal/platform/host"
@@ -41,7 +43,7 @@ func newFixture(tb testing.TB, packSize int64, budget string, originCount int) *
 	f.checkError(err)
 	f.directory, err = operator.Init(tb.TempDir(), operator.InitOptions{Budget: budget, Origins: origins})
 	f.checkError(err)
-	_, err = f.directory.AddMembers(1)
+	_, err = roster.AddMembers(f.directory, 1)
 	f.checkError(err)
 	for index := range 4 {
 		f.writeFile(fmt.Sprintf("film%d", index), int(packSize/4))
@@ -66,7 +68,7 @@ func (f *fixture) writeFile(name string, size int) {
 func (f *fixture) publishPack() {
 	var err error
 	options := manifest.BuildOptions{Published: time.Now().Add(-2 * time.Hour), Deadline: time.Now().Add(time.Hour), Layout: manifest.Packed}
-	f.source, err = f.directory.Publish(f.Context(), f.sourcePath, options)
+	f.source, err = publish.DefaultPack(f.Context(), f.directory, f.sourcePath, options)
 	f.checkError(err)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"go.uber.org/goleak"
 
+	"pollen/internal/operator/roster"
 	"pollen/internal/origin/superseed"
 	"pollen/internal/peer/demand"
 	"pollen/internal/peer/originclient"
@@ -115,7 +116,7 @@ func TestIdleMemberCostsNoBytesUntilRevoked(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		return server.Status().WireBytes == before && server.Status().SessionCount == 1
 	})
-	_, err := f.directory.Revoke("1")
+	_, err := roster.Revoke(f.directory, "1")
 	f.checkError(err)
 	f.waitUntil("the session is closed", func() bool { return server.Status().SessionCount == 0 })
 	if replies := f.exchangeMessages(1, f.newDemand()); len(replies) > 0 {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/operator"
+	"pollen/internal/operator/publish"
 	"pollen/internal/operator/roster"
 	"pollen/internal/origin/superseed"
 	"pollen/internal/peer/originclient"
@@ -18,11 +18,11 @@ import (
 )
 
 // addPack returns the fixture of another pack in the same operator directory.
-func (f *fixture) addPack(target operator.PackOptions) *fixture {
+func (f *fixture) addPack(target publish.PackOptions) *fixture {
 	added := &fixture{TB: f.TB, directory: f.directory, sourcePath: f.TempDir()}
 	added.writeFile("film", smallPackSize)
 	var err error
-	added.source, err = f.directory.PublishPack(f.Context(), target, added.sourcePath, manifest.BuildOptions{Published: time.Now(), Deadline: time.Now().Add(2 * time.Hour)})
+	added.source, err = publish.Pack(f.Context(), f.directory, target, added.sourcePath, manifest.BuildOptions{Published: time.Now(), Deadline: time.Now().Add(2 * time.Hour)})
 	f.checkError(err)
 	return added
 }
@@ -33,7 +33,7 @@ func (f *fixture) findDistribution(server *Origin) *distribution {
 
 func TestEachPackIsSeededOnceAcrossARestart(t *testing.T) {
 	f := newFixture(t, smallPackSize, "100MB/s", 1)
-	packs := []*fixture{f, f.addPack(operator.PackOptions{Name: "Day 2"})}
+	packs := []*fixture{f, f.addPack(publish.PackOptions{Name: "Day 2"})}
 	server, stop := f.startOrigin(Config{})
 	first, second := packs[0].startMember(1, nil, originclient.Demand{}), packs[1].startMember(2, nil, originclient.Demand{})
 	f.waitUntil("both members have left", func() bool { return first.isComplete() && second.isComplete() && server.Status().SessionCount == 0 })
@@ -46,13 +46,13 @@ func TestEachPackIsSeededOnceAcrossARestart(t *testing.T) {
 
 func TestOnlyTheAudienceGetsAPack(t *testing.T) {
 	f := newFixture(t, smallPackSize, "200kB/s", 1)
-	_, err := f.directory.SetGroup("jury", roster.Reference("#1"), true)
+	_, err := roster.SetGroup(f.directory, "jury", roster.Reference("#1"), true)
 	f.checkError(err)
-	jury := f.addPack(operator.PackOptions{Name: "Jury", Group: "jury"})
+	jury := f.addPack(publish.PackOptions{Name: "Jury", Group: "jury"})
 	server, _ := f.startOrigin(Config{})
 	outsider, juror := jury.startMember(2, nil, originclient.Demand{}), jury.startMember(1, nil, originclient.Demand{})
 	f.waitUntil("the juror gets pieces", func() bool { return juror.CloneHeld().Count() > 2 && server.Status().HandshakeCount >= 2 })
-	_, err = f.directory.SetGroup("jury", roster.Reference("#1"), false)
+	_, err = roster.SetGroup(f.directory, "jury", roster.Reference("#1"), false)
 	f.checkError(err)
 	f.waitUntil("the former juror is disconnected", func() bool { return server.Status().SessionCount == 0 })
 	if actual := outsider.CloneHeld().Count(); actual != 0 || juror.isComplete() {
@@ -63,7 +63,7 @@ func TestOnlyTheAudienceGetsAPack(t *testing.T) {
 func TestPacksShareTheAssistLimit(t *testing.T) {
 	f := newFixture(t, smallPackSize, "100MB/s", 1)
 	f.directory.Config.AssistLimit = units.Volume{Bytes: smallPackSize * 3 / 2}
-	other := f.addPack(operator.PackOptions{Name: "Day 2"})
+	other := f.addPack(publish.PackOptions{Name: "Day 2"})
 	server, _ := f.startOrigin(Config{Host: unsyncedHost})
 	f.waitUntil("the first pack's assist is complete", f.startLateMember().isComplete)
 	other.waitForAssistDecision(server, other.startLateMember())
@@ -78,7 +78,7 @@ func TestRescueDoesNotWaitForTheFirstCopyOfAnotherPack(t *testing.T) {
 	f.waitUntil("the first copy is out", f.startMember(1, nil, originclient.Demand{}).isComplete)
 	stop()
 
-	later := f.addPack(operator.PackOptions{Name: "Day 2"})
+	later := f.addPack(publish.PackOptions{Name: "Day 2"})
 	server, _ := f.startOrigin(Config{Budget: units.Budget{BytesPerSecond: smallPackSize / 10}})
 	for member := range identity.MemberID(4) {
 		later.startMember(2+member, nil, originclient.Demand{})

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/operator"
+	"pollen/internal/operator/publish"
 	"pollen/internal/peer/originclient"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
@@ -73,7 +73,7 @@ func TestPackThatIsTakenDownNeedsNoSource(t *testing.T) {
 func TestOnlyThePublicDigestWithdrawsAnEncryptedFile(t *testing.T) {
 	f := newFixture(t, smallPackSize, "100MB/s", 1)
 	f.writeFile("premiere", smallPackSize)
-	source, err := f.directory.PublishPack(t.Context(), operator.PackOptions{Embargoes: []string{"premiere"}}, f.sourcePath, manifest.BuildOptions{})
+	source, err := publish.Pack(t.Context(), f.directory, publish.PackOptions{Embargoes: []string{"premiere"}}, f.sourcePath, manifest.BuildOptions{})
 	f.checkError(err)
 	file := source.Table().Files[4]
 	for digest, expected := range map[manifest.Digest]bool{file.Digest: false, file.PublicDigest(): true} {

@@ -51,7 +51,7 @@ func (f *fixture) waitForAssistDecision(server *Origin, late *memoryConsumer) {
 
 // startLateMember returns a named member that cannot swap and that arrives after the first copy.
 func (f *fixture) startLateMember() *memoryConsumer {
-	_, err := f.directory.SetPriority(roster.Reference("1"), true)
+	_, err := roster.SetPriority(f.directory, roster.Reference("1"), true)
 	f.checkError(err)
 	f.waitUntil("the first copy is out", f.startMember(2, nil, originclient.Demand{}).isComplete)
 	held := bitmap.New(f.source.Header().PieceCount())

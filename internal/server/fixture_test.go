@@ -12,6 +12,7 @@ import (
 
 	"pollen/internal/operator"
 	"pollen/internal/operator/config"
+	"pollen/internal/operator/publish"
 	"pollen/internal/origin/loan"
 	"pollen/internal/platform/units"
 	"pollen/internal/platform/wait"
@@ -55,7 +56,7 @@ func (f *fixture) checkError(err error) {
 
 func (f *fixture) publishPack(size int) {
 	f.checkError(os.WriteFile(filepath.Join(f.sourcePath, "film"), make([]byte, size), 0o600))
-	_, err := f.directory.Publish(f.Context(), f.sourcePath, manifest.BuildOptions{})
+	_, err := publish.DefaultPack(f.Context(), f.directory, f.sourcePath, manifest.BuildOptions{})
 	f.checkError(err)
 }
 

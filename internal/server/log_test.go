@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"pollen/internal/operator"
 	"pollen/internal/operator/roster"
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/identity"
@@ -18,7 +17,7 @@ func TestTransferOfTheLogIsChargedToTheBudget(t *testing.T) {
 	for index := range labelCount {
 		labels = append(labels, fmt.Sprintf("%d@example.org", index))
 	}
-	_, err := operator.EditRoster(f.directory, func(editor *roster.Editor) ([]identity.MemberID, error) { return editor.RegisterLabels(labels) })
+	_, err := roster.Edit(f.directory, func(editor *roster.Editor) ([]identity.MemberID, error) { return editor.RegisterLabels(labels) })
 	f.checkError(err)
 	first, _ := f.startOrigin(f.directory.Path, OriginConfig{})
 	f.waitForRate(first, testBudget/2)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"pollen/internal/operator/keyrelease"
 	"pollen/internal/platform/wait"
 )
 
@@ -16,14 +17,14 @@ const (
 
 // releaseKeys ends each embargo when this server's clock reaches its time, until ctx is done.
 func (p *Process) releaseKeys(ctx context.Context) {
-	schedule, lastCheck, loggedError := p.config.Directory.NewReleaseSchedule(), time.Now(), ""
+	schedule, lastCheck, loggedError := keyrelease.NewSchedule(p.config.Directory), time.Now(), ""
 	for isActive := true; isActive; isActive = wait.Sleep(ctx, releaseCheckInterval) {
 		if p.findStopCause() != nil { // Its ports are closed.
-			schedule = p.config.Directory.NewReleaseSchedule()
+			schedule = keyrelease.NewSchedule(p.config.Directory)
 			continue
 		}
 		if time.Since(lastCheck) > suspensionThreshold {
-			schedule = p.config.Directory.NewReleaseSchedule()
+			schedule = keyrelease.NewSchedule(p.config.Directory)
 		}
 		lastCheck = time.Now()
 		if err := schedule.ReleaseDueKeys(p.config.Host.WallTime()); err != nil && err.Error() != loggedError {

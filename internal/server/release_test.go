@@ -9,7 +9,8 @@ import (
 	"time"
 
 	"pollen/internal/exchange/catalogsync"
-	"pollen/internal/operator"
+	"pollen/internal/operator/publish"
+	"pollen/internal/operator/roster"
 	"pollen/internal/platform/wait"
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/manifest"
@@ -18,7 +19,7 @@ import (
 func TestRemovedOriginReleasesNoKey(t *testing.T) {
 	f := newFixture(t, 0.5, 0.5)
 	releaseTime := time.Now().Add(time.Hour)
-	_, err := f.directory.PublishPack(t.Context(), operator.PackOptions{Name: "day", Embargoes: []string{"*"}, ReleaseTime: releaseTime, OutsidePaths: []string{"film"}}, f.sourcePath, manifest.BuildOptions{
+	_, err := publish.Pack(t.Context(), f.directory, publish.PackOptions{Name: "day", Embargoes: []string{"*"}, ReleaseTime: releaseTime, OutsidePaths: []string{"film"}}, f.sourcePath, manifest.BuildOptions{
 		Review: func(*manifest.Report) error { return nil },
 	})
 	f.checkError(err)
@@ -45,7 +46,7 @@ func TestServerConfirmsOnlyACatalogThatItHasSaved(t *testing.T) {
 	f.checkError(first.replica.SaveState())
 	f.checkError(os.Remove(record))
 	f.checkError(os.MkdirAll(filepath.Join(record, "obstacle"), 0o700))
-	_, err := f.directory.AddMembers(1)
+	_, err := roster.AddMembers(f.directory, 1)
 	f.checkError(err)
 	replica := &catalogsync.Replica{Catalogs: f.directory.Catalogs, Logger: slog.New(slog.DiscardHandler)}
 	isConfirmed := func() bool {

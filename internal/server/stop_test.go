@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"pollen/internal/operator/config"
+	"pollen/internal/operator/publish"
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/testbed/freeport"
@@ -58,7 +59,7 @@ func TestOriginFollowsAMovedSourceDirectory(t *testing.T) {
 	waittest.Until(t, "the origin misses the file", func() bool { return first.CheckReady() != nil })
 	f.sourcePath = t.TempDir()
 	f.checkError(os.WriteFile(filepath.Join(f.sourcePath, "film"), make([]byte, 100_000), 0o600))
-	_, err := f.directory.Publish(t.Context(), f.sourcePath, manifest.BuildOptions{})
+	_, err := publish.DefaultPack(t.Context(), f.directory, f.sourcePath, manifest.BuildOptions{})
 	f.checkError(err)
 	waittest.Until(t, "the origin serves the pack", func() bool {
 		status := first.Status()

@@ -12,6 +12,7 @@ import (
 	"pollen/internal/exchange/metadata"
 	"pollen/internal/live"
 	"pollen/internal/live/viewer"
+	"pollen/internal/operator/roster"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/host/hosttest"
 	"pollen/internal/protocol/identity"
@@ -26,7 +27,7 @@ func TestOriginClosesInvalidSessionsAndKeepsStreaming(t *testing.T) {
 	s.startFeed(pattern)
 	s.waitUntil("a segment has played", func() bool { return v.Status().Live.OnTimeCount > 0 })
 
-	member := identitytest.NewMember(t, requireValue(s.directory.LoadAuthority()), requireValue(s.directory.AddMembers(1))[0])
+	member := identitytest.NewMember(t, requireValue(s.directory.LoadAuthority()), requireValue(roster.AddMembers(s.directory, 1))[0])
 	offerStream := func(epoch uint64) []wire.Message {
 		stream := live.Stream{Epoch: epoch, NextSegment: epoch, NextSequence: epoch, Rate: testRate, ChunkDuration: time.Second, Deadline: 3 * time.Second}
 		return []wire.Message{&wire.LiveStatus{Stream: stream.Encode()}}
@@ -58,7 +59,7 @@ func TestOriginStatesTheEndOfThePreviousEpoch(t *testing.T) {
 	s := startSwarm(t)
 	v := s.startViewer()
 	s.playTwoEpochs(v)
-	member := identitytest.NewMember(t, requireValue(s.directory.LoadAuthority()), requireValue(s.directory.AddMembers(1))[0])
+	member := identitytest.NewMember(t, requireValue(s.directory.LoadAuthority()), requireValue(roster.AddMembers(s.directory, 1))[0])
 	conn := requireValue(coordinatortest.Listen(t, member, "127.0.0.1:0").Dial(t.Context(), s.directory.Catalog().Origins[0].Address))
 	if err := conn.Send(&wire.LiveProbe{}); err != nil {
 		t.Fatal(err)

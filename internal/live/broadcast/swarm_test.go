@@ -14,6 +14,7 @@ import (
 	"pollen/internal/coordinator"
 	"pollen/internal/live/hls"
 	"pollen/internal/operator"
+	"pollen/internal/operator/roster"
 	"pollen/internal/origin"
 	"pollen/internal/peer"
 	"pollen/internal/peer/ui"
@@ -119,7 +120,7 @@ type testViewer struct {
 
 // startViewer returns a member whose player is open and which has reached the origin.
 func (s *swarm) startViewer() *testViewer {
-	invitations := requireValue(s.directory.IssueInvitations(requireValue(s.directory.AddMembers(1))))
+	invitations := requireValue(roster.IssueInvitations(s.directory, requireValue(roster.AddMembers(s.directory, 1))))
 	v := &testViewer{}
 	v.Peer = requireValue(peer.New(peer.Config{
 		Invitation: requireValue(identity.ParseInvitation(invitations[0])), OutputDirectory: s.TempDir(), ListenAddress: "127.0.0.1:0", Logger: s.logger,

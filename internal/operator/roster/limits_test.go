@@ -45,7 +45,7 @@ func TestMailMergeOfAListAtTheLimitsCanBeRead(t *testing.T) {
 	list, err := loadList(t, text.String(), "")
 	requireNoError(t, err)
 	var output bytes.Buffer
-	requireNoError(t, WriteMailMerge(newAuthority(t), &catalog.Catalog{Coordinators: []string{"a.example.org:7400"}}, list, slices.Collect((&catalog.Catalog{MemberCount: rowCount}).Members()), &output))
+	requireNoError(t, writeMailMerge(newAuthority(t), &catalog.Catalog{Coordinators: []string{"a.example.org:7400"}}, list, slices.Collect((&catalog.Catalog{MemberCount: rowCount}).Members()), &output))
 	if list, err = loadList(t, output.String(), ""); err != nil || len(list.rows) != rowCount {
 		t.Errorf("actual error %v, expected %d rows", err, rowCount)
 	}

@@ -15,7 +15,7 @@ import (
 	"pollen/internal/protocol/identity"
 )
 
-// The columns that WriteMailMerge appends.
+// The columns that writeMailMerge appends.
 const (
 	memberColumn     = "pollen_member"
 	invitationColumn = "pollen_invitation"
@@ -24,9 +24,9 @@ const (
 // invitationBatchSize bounds the invitations that are in memory at once.
 const invitationBatchSize = 10_000
 
-// IssueInvitations returns the encoded invitation of each member, signing on all cores. A member's
+// issueInvitations returns the encoded invitation of each member, signing on all cores. A member's
 // invitation is the same every time, as long as the coordinator addresses and the shop key of current are.
-func IssueInvitations(authority *identity.Authority, current *catalog.Catalog, members []identity.MemberID) []string {
+func issueInvitations(authority *identity.Authority, current *catalog.Catalog, members []identity.MemberID) []string {
 	invitations := make([]string, len(members))
 	shop := authority.NewIssuer(current.ShopKey.Nonce)
 	_ = parallel.Run(runtime.GOMAXPROCS(0), len(members), func(_, index int) error {
@@ -41,9 +41,9 @@ func IssueInvitations(authority *identity.Authority, current *catalog.Catalog, m
 	return invitations
 }
 
-// WriteMailMerge writes each row of list with the number and the invitation of the
+// writeMailMerge writes each row of list with the number and the invitation of the
 // member at the same index. It leaves out revoked members.
-func WriteMailMerge(authority *identity.Authority, current *catalog.Catalog, list *MemberList, members []identity.MemberID, output io.Writer) error {
+func writeMailMerge(authority *identity.Authority, current *catalog.Catalog, list *MemberList, members []identity.MemberID, output io.Writer) error {
 	writer, err := list.startCSV(output)
 	if err != nil {
 		return err
@@ -51,7 +51,7 @@ func WriteMailMerge(authority *identity.Authority, current *catalog.Catalog, lis
 	err = writer.Write(list.formatRecord(list.header, memberColumn, invitationColumn))
 	for start := 0; err == nil && start < len(members); start += invitationBatchSize {
 		batch := members[start:min(start+invitationBatchSize, len(members))]
-		invitations := IssueInvitations(authority, current, batch)
+		invitations := issueInvitations(authority, current, batch)
 		for index, member := range batch {
 			if err == nil && !current.IsRevoked(member) {
 				err = writer.Write(list.formatRecord(list.rows[start+index], strconv.Itoa(int(member)), invitations[index]))
@@ -79,7 +79,7 @@ func (l *MemberList) formatRecord(row []string, appended ...string) []string {
 	return record
 }
 
-// removeGeneratedColumns restores the member list from which WriteMailMerge wrote l,
+// removeGeneratedColumns restores the member list from which writeMailMerge wrote l,
 // so that an operator can add rows to its output and invite again.
 func (l *MemberList) removeGeneratedColumns() {
 	invitationIndex := slices.Index(l.header, invitationColumn)

@@ -50,7 +50,7 @@ type fixture struct {
 func newFixture(t testing.TB) fixture {
 	directory, err := operator.Init(filepath.Join(t.TempDir(), "festival"), operator.InitOptions{})
 	requireNoError(t, err)
-	_, err = operator.EditRoster(directory, func(e *roster.Editor) ([]identity.MemberID, error) {
+	_, err = roster.Edit(directory, func(e *roster.Editor) ([]identity.MemberID, error) {
 		_, _ = e.RegisterLabels([]string{"jury@example.org"})
 		_, _ = e.AddMembers(1)
 		return e.SetGroup("jury", roster.Reference("#1"), true)

@@ -15,7 +15,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"pollen/internal/operator"
+	"pollen/internal/operator/roster"
 	"pollen/internal/platform/host"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -51,13 +51,13 @@ type fixture struct {
 	republicationDelay time.Duration
 	audience           []scenario.Member
 	names              map[string]string
-	roster             operator.Roster
+	roster             roster.Labels
 }
 
 func newFixture(t testing.TB, memberCount int) *fixture {
 	t.Helper()
 	published := time.Date(2027, 5, 6, 9, 0, 0, 0, time.UTC)
-	f := &fixture{now: published, bootTime: published, bootID: "first", periods: map[identity.MemberID][]wire.Period{}, roster: operator.Roster{}, job: Job{
+	f := &fixture{now: published, bootTime: published, bootID: "first", periods: map[identity.MemberID][]wire.Period{}, roster: roster.Labels{}, job: Job{
 		Name: "Porthaven Film Week", Content: testContent, Version: 1, PackBytes: 48e9, FileCount: 6000,
 		Published: published, Deadline: published.Add(36 * time.Hour), Catalog: &catalog.Catalog{Sequence: 1, MemberCount: memberCount, Coordinators: []string{firstSource, secondSource}},
 		BudgetRate: 20e6, OwnBudgetRate: 20e6, EgressLimit: 2.5e12, PricePerGB: 0.08, Currency: "EUR",

@@ -1,7 +1,7 @@
 package dashboard
 
 import (
-	"pollen/internal/operator"
+	"pollen/internal/operator/publish"
 	"pollen/internal/protocol/wire"
 )
 
@@ -25,7 +25,7 @@ func (s *Summary) prepareFallbacks() {
 	}
 	s.Edition = &EditionSummary{Name: pack.Name, Bytes: pack.Manifest.TotalSize, IsSuspended: s.Catalog.IsSuspended(pack)}
 	if s.Edition.IsSuspended && s.Now < s.Deadline.Unix() {
-		s.addWarning(operator.DescribeSuspension(pack))
+		s.addWarning(publish.DescribeSuspension(pack))
 	}
 }
 

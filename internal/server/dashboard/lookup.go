@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"pollen/internal/operator"
 	"pollen/internal/operator/roster"
 	"pollen/internal/operator/state"
 	"pollen/internal/platform/page"
@@ -57,8 +56,8 @@ type person struct {
 	searchedLabel, searchedName string
 }
 
-// NewPeople joins the results of operator.Directory.LoadRoster and LoadNames.
-func NewPeople(labels operator.Roster, names operator.Names) People {
+// NewPeople joins the results of roster.CollectLabels and CollectNames.
+func NewPeople(labels roster.Labels, names roster.Names) People {
 	people, firstMembers := People{sharedLabels: map[string][]identity.MemberID{}}, make(map[string]identity.MemberID, len(labels))
 	for _, member := range slices.Sorted(maps.Keys(labels)) { // In this order a search reads the normalized texts sequentially.
 		label := labels[member]

@@ -12,7 +12,7 @@ import (
 
 func TestFindMembersInAnySpelling(t *testing.T) {
 	f := newFixture(t, 2)
-	f.roster = operator.Roster{1: "o\u200bne@example.org", 2: "two@example.org"}
+	f.roster = roster.Labels{1: "o\u200bne@example.org", 2: "two@example.org"}
 	for _, text := range []string{"one@", "Member One <ONE@example.org>"} {
 		if actual, err := f.findMembers(memberQuery{text: text, rowLimit: 2}); len(actual.Rows) != 1 || actual.Rows[0].Member != 1 {
 			t.Errorf("%q: actual %+v, %v, expected member 1", text, actual, err)
@@ -24,7 +24,7 @@ func TestFindMembersByAnyColumn(t *testing.T) {
 	directory, err := operator.Init(filepath.Join(t.TempDir(), "festival"), operator.InitOptions{})
 	list, listErr := roster.ReadMemberList("list", strings.NewReader("Email,Name,Order\na@example.org,Ann,A-17\nb@example.org,Bo,A-18\n"), "", roster.StatusColumn{})
 	if err == nil && listErr == nil {
-		_, _, err = directory.RegisterList(list, false)
+		_, _, err = roster.RegisterList(directory, list, false)
 	}
 	if err := errors.Join(err, listErr); err != nil {
 		t.Fatal(err)

@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"maps"
 	"path/filepath"
@@ -13,10 +14,14 @@ import (
 	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
 	"pollen/internal/operator/config"
+	"pollen/internal/operator/packhistory"
+	"pollen/internal/operator/roster"
+	"pollen/internal/operator/state"
 	"pollen/internal/platform/host"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/server"
 )
@@ -29,14 +34,16 @@ func Open(directory *operator.Directory, process *server.Process, machine host.H
 	return New(Config{
 		MayHaveServed:      !directory.ClaimFirstServe(),
 		OperatorKey:        directory.Catalogs.OperatorKey(),
-		ListPacksWithFiles: directory.ListPacksWithFiles,
+		ListPacksWithFiles: func(digests []manifest.Digest) []string { return packhistory.ListPacksWithFiles(directory, digests) },
 		StatePath:          filepath.Join(process.CoordinatorStateDirectory(), stateFileName),
 		FormerStatePath:    filepath.Join(directory.StateDirectory(identity.RoleCoordinator), stateFileName),
 		GetJob:             func(packName *string) Job { return describeJob(directory, prices, process.Status(), packName) },
 		AdoptEgressCount:   process.AdoptEgressCount,
 		LoadPeople:         (&peopleCache{directory: directory}).loadPeople,
 		LoadAudience:       (&audienceCache{directory: directory, logger: logger}).loadMembers,
-		LoadReplacements:   directory.LoadReplacements,
+		LoadReplacements: func() (map[identity.MemberID]identity.MemberID, error) {
+			return directory.State().ListReplacements(), nil
+		},
 		Host:               machine,
 		Logger:             logger,
 		FindFirstPublished: func(job *Job) time.Time { return directory.FindFirstPublished(job.Version, job.Published) },
@@ -206,17 +213,10 @@ type peopleCache struct {
 func (c *peopleCache) loadPeople() (People, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if revision := c.directory.ReadRosterRevision(); revision != c.revision {
-		roster, err := c.directory.LoadRoster()
-		if err != nil {
-			return People{}, err
-		}
-		names, err := c.directory.LoadNames()
-		if err != nil {
-			return People{}, err
-		}
-		c.revision, c.people = revision, NewPeople(roster, names)
-		c.people.AddColumns(c.directory.State().Labels)
+	current := c.directory.State()
+	if revision := fmt.Sprint(current.Revisions[state.LabelsRevision]); revision != c.revision {
+		c.revision, c.people = revision, NewPeople(roster.CollectLabels(current), roster.CollectNames(current))
+		c.people.AddColumns(current.Labels)
 	}
 	return c.people, nil
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"pollen/internal/operator"
+	"pollen/internal/operator/roster"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
@@ -68,8 +68,8 @@ func TestMemberThatTheOriginSuppliesInTimeIsNotStalled(t *testing.T) {
 
 func TestSearchIgnoresTheAccentsOfANameInEitherText(t *testing.T) {
 	f := newFixture(t, 2)
-	f.roster = operator.Roster{1: "one@example.org", 2: "two@example.org"}
-	f.names = operator.Names{"one@example.org": "Łódź Office", "two@example.org": "Cafe Screen"}
+	f.roster = roster.Labels{1: "one@example.org", 2: "two@example.org"}
+	f.names = roster.Names{"one@example.org": "Łódź Office", "two@example.org": "Cafe Screen"}
 	f.expectExport(t, "query=lodz", "1 not joined")
 	f.expectExport(t, "query=caf%C3%A9", "2 not joined")
 }
@@ -120,7 +120,7 @@ func TestCorrectionChangesNeitherTheEstimateNorAnOfflineMembersProgress(t *testi
 
 func TestReplacedMemberIsCountedAndListedOnce(t *testing.T) {
 	f := newFixture(t, 3)
-	f.roster = operator.Roster{1: "one@example.org", 2: "two@example.org", 3: "one@example.org"}
+	f.roster = roster.Labels{1: "one@example.org", 2: "two@example.org", 3: "one@example.org"}
 	f.job.Catalog.Revoked = []identity.MemberID{1, 2}
 	f.applyReport(firstSource, 1, false, buildReport(1000, 0))
 	f.applyReport(firstSource, 3, true, wire.Report{State: wire.StatePartial, Progress: 600, WasComplete: true, SkipsFiles: true})

@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
-	"pollen/internal/operator"
+	"pollen/internal/operator/roster"
 	"pollen/internal/platform/page/pagetest"
 	"pollen/internal/protocol/catalog"
 )
@@ -49,7 +49,7 @@ func TestAccessControl(t *testing.T) {
 
 func TestExportKeepsLabelsAsText(t *testing.T) {
 	f := newFixture(t, 3)
-	f.roster = operator.Roster{1: "=1+1", 2: "Amélie, \"A\""}
+	f.roster = roster.Labels{1: "=1+1", 2: "Amélie, \"A\""}
 	f.applyReport(firstSource, 2, true, buildReport(1000, 0))
 	records, err := csv.NewReader(f.requestPath("/members.csv").Body).ReadAll()
 	if err != nil || len(records) != 4 {

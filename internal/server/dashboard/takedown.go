@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/operator"
+	"pollen/internal/operator/takedown"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
@@ -226,9 +226,9 @@ func (v *view) summarizeTakedowns(counts map[confirmation]int) (summaries []Take
 
 // addTakedownWarnings names each pending takedown that lacks files, while a publication can still add them.
 func (j *Job) addTakedownWarnings(now time.Time) {
-	for index, takedown := range j.Catalog.Takedowns {
-		if takedown.OmitsLaterFiles && !takedown.IsDue(now) {
-			j.addWarning(fmt.Sprintf("takedown %d %s", index+1, operator.OmittedFilesNotice))
+	for index, signed := range j.Catalog.Takedowns {
+		if signed.OmitsLaterFiles && !signed.IsDue(now) {
+			j.addWarning(fmt.Sprintf("takedown %d %s", index+1, takedown.OmittedFilesNotice))
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/operator/publish"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/progress"
 	"pollen/internal/platform/units"
@@ -72,7 +73,7 @@ func (d *packDemo) runSwarm(ctx context.Context, directory string) (err error) {
 
 func (d *packDemo) publishPack(ctx context.Context) error {
 	now := time.Now()
-	source, err := d.swarm.Operator.Publish(ctx, d.SourceDirectory, manifest.BuildOptions{Published: now, Deadline: now.Add(packDeadline)})
+	source, err := publish.DefaultPack(ctx, d.swarm.Operator, d.SourceDirectory, manifest.BuildOptions{Published: now, Deadline: now.Add(packDeadline)})
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/publish"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/trace"
@@ -26,7 +27,7 @@ func (m *machine) publishEdition(ctx context.Context, directory *operator.Direct
 	if err := writeFiles(ctx, m.getEditionDirectory(), s.DrawEditionFiles(), s.NewSource("edition")); err != nil {
 		return err
 	}
-	_, err := directory.PublishPack(ctx, operator.PackOptions{IsEdition: true}, m.getEditionDirectory(), manifest.BuildOptions{Published: m.Start})
+	_, err := publish.Pack(ctx, directory, publish.PackOptions{IsEdition: true}, m.getEditionDirectory(), manifest.BuildOptions{Published: m.Start})
 	return err
 }
 

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"pollen/internal/operator"
+	"pollen/internal/operator/publish"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/trace"
@@ -32,11 +32,11 @@ func (m *machine) getEarliestRelease() time.Time {
 }
 
 // buildPackOptions rounds the release up, since a catalog has whole seconds.
-func (m *machine) buildPackOptions() operator.PackOptions {
+func (m *machine) buildPackOptions() publish.PackOptions {
 	if offset := time.Duration(m.Plan.Scenario.Pack.Release); offset > 0 {
-		return operator.PackOptions{Embargoes: []string{"*"}, ReleaseTime: m.Start.Add(offset + time.Second - time.Nanosecond)}
+		return publish.PackOptions{Embargoes: []string{"*"}, ReleaseTime: m.Start.Add(offset + time.Second - time.Nanosecond)}
 	}
-	return operator.PackOptions{}
+	return publish.PackOptions{}
 }
 
 // observeSecrecy searches the members' disks for the pack's names and contents, shortly before the release.

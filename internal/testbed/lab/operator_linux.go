@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/publish"
+	"pollen/internal/operator/roster"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/scenario"
@@ -41,10 +43,10 @@ func (m *machine) createOperatorDirectory(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err := directory.AddMembers(s.Members + s.AbsentMembers); err != nil || !s.HasPack() {
+	if _, err := roster.AddMembers(directory, s.Members+s.AbsentMembers); err != nil || !s.HasPack() {
 		return err
 	}
-	_, err = directory.PublishPack(ctx, m.buildPackOptions(), m.getSourceDirectory(), manifest.BuildOptions{
+	_, err = publish.Pack(ctx, directory, m.buildPackOptions(), m.getSourceDirectory(), manifest.BuildOptions{
 		PieceSize: int(s.Pack.PieceSize), Published: m.Start, Deadline: m.Start.Add(m.Plan.Deadline()),
 	})
 	if err != nil {

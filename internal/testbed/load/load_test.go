@@ -10,6 +10,8 @@ import (
 
 	"pollen/internal/coordinator/coordinatortest"
 	"pollen/internal/operator"
+	"pollen/internal/operator/publish"
+	"pollen/internal/operator/roster"
 	"pollen/internal/origin"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -47,9 +49,9 @@ func TestOriginLoad(t *testing.T) {
 	requireSuccess(os.WriteFile(filepath.Join(source, "film"), content, 0o600))
 	directory, err := operator.Init(t.TempDir(), operator.InitOptions{Budget: "20MB/s"})
 	requireSuccess(err)
-	_, err = directory.AddMembers(memberCount)
+	_, err = roster.AddMembers(directory, memberCount)
 	requireSuccess(err)
-	_, err = directory.Publish(t.Context(), source, manifest.BuildOptions{Published: time.Now(), Deadline: time.Now().Add(time.Hour)})
+	_, err = publish.DefaultPack(t.Context(), directory, source, manifest.BuildOptions{Published: time.Now(), Deadline: time.Now().Add(time.Hour)})
 	requireSuccess(err)
 	authority, err := directory.LoadAuthority()
 	requireSuccess(err)

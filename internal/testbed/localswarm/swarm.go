@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/roster"
 	"pollen/internal/peer"
 	"pollen/internal/peer/store"
 	"pollen/internal/protocol/identity"
@@ -91,11 +92,11 @@ func (s *Swarm) StartServer(ctx context.Context, flags ...string) (err error) {
 
 // AddMembers invites count more members. It starts no process.
 func (s *Swarm) AddMembers(count int) ([]*Member, error) {
-	ids, err := s.Operator.AddMembers(count)
+	ids, err := roster.AddMembers(s.Operator, count)
 	if err != nil {
 		return nil, err
 	}
-	invitations, err := s.Operator.IssueInvitations(ids)
+	invitations, err := roster.IssueInvitations(s.Operator, ids)
 	if err != nil {
 		return nil, err
 	}

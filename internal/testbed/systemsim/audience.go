@@ -63,7 +63,7 @@ func (s *swarm) setJuror(m *member, isJuror bool) {
 		} else if index := slices.IndexFunc(m.juryAbsences, func(absence audit.GroupAbsence) bool { return absence.Pack == juryPack && absence.End.IsZero() }); index >= 0 {
 			m.juryAbsences[index].End = time.Now()
 		}
-		_, err := s.operator.SetGroup(juryPack, roster.Reference(fmt.Sprint(m.number)), isJuror)
+		_, err := roster.SetGroup(s.operator, juryPack, roster.Reference(fmt.Sprint(m.number)), isJuror)
 		s.recordSuspensionsLocked()
 		return err
 	})

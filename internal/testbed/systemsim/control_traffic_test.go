@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"pollen/internal/operator/roster"
 	"pollen/internal/peer"
 	"pollen/internal/platform/wait"
 	"pollen/internal/testbed/simnet"
@@ -79,7 +80,7 @@ func TestControlTraffic(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _, err := s.operator.AddMembers(festivalMemberCount - len(s.members)); err != nil {
+		if _, err := roster.AddMembers(s.operator, festivalMemberCount-len(s.members)); err != nil {
 			t.Error(err)
 		}
 		stopLimiting := wait.StartTask(t.Context(), s.limitUploads)

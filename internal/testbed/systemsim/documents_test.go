@@ -18,6 +18,7 @@ import (
 
 	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
+	"pollen/internal/operator/publish"
 	"pollen/internal/operator/roster"
 	"pollen/internal/peer/discovery"
 	"pollen/internal/platform/host"
@@ -93,7 +94,7 @@ func runAudience(t *testing.T, prepare, run func(*audience)) {
 			}
 			s.network.Close()
 		}()
-		_, inviteErr := s.operator.AddMembers(*invitedCount - 1)
+		_, inviteErr := roster.AddMembers(s.operator, *invitedCount-1)
 		a.authority, err = s.operator.LoadAuthority()
 		a.requireNoError(errors.Join(inviteErr, err))
 		prepare(a)
@@ -125,7 +126,7 @@ func (a *audience) drawMembers(share float64, includesOnline bool) []identity.Me
 func (a *audience) addLargeSets() {
 	list, err := a.selectMembers(a.drawMembers(0.05, true))
 	if err == nil {
-		_, err = a.operator.SetGroup("press", list, true)
+		_, err = roster.SetGroup(a.operator, "press", list, true)
 	}
 	a.requireNoError(err)
 	a.revokeMembers(a.drawMembers(0.1, false)...)
@@ -321,7 +322,7 @@ func (a *audience) hasCatalog(l *listener) bool {
 func (a *audience) revokeOne() {
 	for member := identity.MemberID(*invitedCount / 2); ; member++ {
 		if !a.operator.Catalog().IsRevoked(member) {
-			_, err := a.operator.Revoke(fmt.Sprint(member))
+			_, err := roster.Revoke(a.operator, fmt.Sprint(member))
 			a.requireNoError(err)
 			return
 		}
@@ -450,8 +451,8 @@ func TestKeyReachesALargeAudienceWhoseCoordinatorFailsSilently(t *testing.T) {
 	var release time.Time
 	runAudience(t, func(a *audience) {
 		release = time.Now().Add(*settleTime + 3*time.Minute)
-		target := operator.PackOptions{Name: publicPack, Embargoes: []string{"*"}, ReleaseTime: release, OutsidePaths: a.versions[0].listPaths()}
-		_, err := a.operator.PublishPack(a.ctx, target, a.publications[0].Directory(), manifest.BuildOptions{Deadline: release})
+		target := publish.PackOptions{Name: publicPack, Embargoes: []string{"*"}, ReleaseTime: release, OutsidePaths: a.versions[0].listPaths()}
+		_, err := publish.Pack(a.ctx, a.operator, target, a.publications[0].Directory(), manifest.BuildOptions{Deadline: release})
 		a.requireNoError(err)
 	}, func(a *audience) {
 		const window = 30 * time.Second

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"pollen/internal/operator"
+	"pollen/internal/operator/publish"
 	"pollen/internal/peer"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/edition"
@@ -111,7 +111,7 @@ func (s *swarm) publishEditions(random *rand.Rand) {
 // publishEditionLocked removes each file that a refusal names as taken down, as an operator would.
 func (s *swarm) publishEditionLocked(fullName string, files fileSet) {
 	for len(files) > 0 {
-		source, err := s.publishFiles(operator.PackOptions{Name: fullName, IsEdition: true, OutsidePaths: append(files.listPaths(), operator.AllPaths)}, files)
+		source, err := s.publishFiles(publish.PackOptions{Name: fullName, IsEdition: true, OutsidePaths: append(files.listPaths(), publish.AllPaths)}, files)
 		if err == nil {
 			if name := catalog.FormatEditionName(fullName); source.Header().Version > uint64(len(s.versions)) {
 				s.versions, s.publications = append(s.versions, s.versions[len(s.versions)-1]), append(s.publications, publication{source, name})
@@ -162,7 +162,7 @@ func (m *member) findStaleEditionFile() error {
 	}
 	files, current := m.readFinishedFiles(), m.swarm.operator.Catalog()
 	for _, filePath := range slices.DeleteFunc(files.listPaths(), func(name string) bool { return !isEditionPath(name) }) {
-		isTakenDown := func(signed takedown) bool {
+		isTakenDown := func(signed signedTakedown) bool {
 			return !signed.isCancelled && m.swarm.appendEncodings(signed.contents).contains(files[filePath])
 		}
 		originalPath, _ := findOriginalPath(filePath)
@@ -206,7 +206,7 @@ func (s *swarm) hasEditionLocked(files fileSet, published publication) bool {
 		name := path.Join(published.packName, file.Path)
 		originalPath, _ := findOriginalPath(name)
 		original := s.versions[published.Header().Version-1][originalPath]
-		isTakenDown := slices.ContainsFunc(s.takedowns, func(signed takedown) bool {
+		isTakenDown := slices.ContainsFunc(s.takedowns, func(signed signedTakedown) bool {
 			return slices.Concat(signed.contents, signed.possibleContents).contains(original)
 		})
 		if _, hasOriginal := files[originalPath]; files[name] == nil && !hasOriginal && file.Encryption == nil && !isTakenDown {

@@ -12,7 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"pollen/internal/operator"
+	"pollen/internal/operator/keyrelease"
+	"pollen/internal/operator/publish"
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/embargo"
@@ -57,7 +58,7 @@ func (p *Plan) addEmbargoes(random *rand.Rand, period time.Duration) {
 
 // planEmbargo gives a publication the next embargo of the plan, if its release is still ahead. It
 // covers a whole new pack, or files that it adds.
-func (s *swarm) planEmbargo(target *operator.PackOptions, files fileSet) (_ fileSet, release time.Time) {
+func (s *swarm) planEmbargo(target *publish.PackOptions, files fileSet) (_ fileSet, release time.Time) {
 	index := len(s.embargoes.releaseTimes)
 	if index == len(s.plan.Releases) || time.Since(s.start) >= s.plan.Releases[index] {
 		return files, release
@@ -113,7 +114,7 @@ func (s *swarm) startEmbargo(release time.Time) {
 			}
 		}
 		if time.Sleep(time.Until(release)); entry.Time == 0 {
-			s.runCommand(fmt.Sprint("release ", index+1), func() error { return s.operator.ReleaseEmbargo(index + 1) })
+			s.runCommand(fmt.Sprint("release ", index+1), func() error { return keyrelease.EndEmbargo(s.operator, index+1) })
 		}
 	})
 }

@@ -14,7 +14,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pollen/internal/operator"
+	"pollen/internal/operator/publish"
+	"pollen/internal/operator/roster"
 	"pollen/internal/peer/discovery"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/statistics"
@@ -67,10 +68,10 @@ func checkKeyDelivery(t *testing.T, closeSockets func(*simnet.Process), leadTime
 	}
 	s.members = nil // A plan needs one, but it never runs.
 	release := s.start.Add(releaseOffset)
-	numbers, inviteErr := s.operator.AddMembers(*keyMemberCount)
+	numbers, inviteErr := roster.AddMembers(s.operator, *keyMemberCount)
 	authority, authorityErr := s.operator.LoadAuthority()
-	target := operator.PackOptions{Name: publicPack, Embargoes: []string{"*"}, ReleaseTime: release, OutsidePaths: s.versions[0].listPaths()}
-	_, err = s.operator.PublishPack(t.Context(), target, s.publications[0].Directory(), manifest.BuildOptions{Deadline: release})
+	target := publish.PackOptions{Name: publicPack, Embargoes: []string{"*"}, ReleaseTime: release, OutsidePaths: s.versions[0].listPaths()}
+	_, err = publish.Pack(t.Context(), s.operator, target, s.publications[0].Directory(), manifest.BuildOptions{Deadline: release})
 	if err := errors.Join(inviteErr, authorityErr, err); err != nil {
 		t.Fatal(err)
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pollen/internal/operator/roster"
 	"pollen/internal/peer"
 	"pollen/internal/peer/playback"
 	"pollen/internal/platform/disk"
@@ -47,7 +48,7 @@ type member struct {
 }
 
 func (s *swarm) addMembers() error {
-	numbers, err := s.operator.AddMembers(len(s.plan.Members) + s.plan.AbsentMemberCount)
+	numbers, err := roster.AddMembers(s.operator, len(s.plan.Members)+s.plan.AbsentMemberCount)
 	if err != nil {
 		return err
 	}

@@ -204,7 +204,7 @@ func (m *member) deleteOwnCopy(node *peer.Peer, namedPath string, key int64) {
 	file.mayBeDeleted = true
 	m.own.files[key] = file
 	m.own.mutex.Unlock()
-	isTakenDown := func(signed takedown) bool {
+	isTakenDown := func(signed signedTakedown) bool {
 		return signed.contents.contains(file.data) || signed.possibleContents.contains(file.data)
 	}
 	if !slices.ContainsFunc(m.swarm.listTakedowns(), isTakenDown) {

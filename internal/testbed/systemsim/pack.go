@@ -17,7 +17,7 @@ import (
 	"testing/fstest"
 	"time"
 
-	"pollen/internal/operator"
+	"pollen/internal/operator/publish"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -81,10 +81,10 @@ func (s *swarm) publishVersion(packName string, files fileSet) {
 	if earlier := s.packVersions[packName]; len(earlier) > 0 && maps.EqualFunc(files, earlier[len(earlier)-1], bytes.Equal) {
 		return
 	}
-	target := operator.PackOptions{Name: packName, OutsidePaths: append(slices.DeleteFunc(files.listPaths(), hasTitle), operator.AllPaths)}
+	target := publish.PackOptions{Name: packName, OutsidePaths: append(slices.DeleteFunc(files.listPaths(), hasTitle), publish.AllPaths)}
 	files, release := s.planEmbargo(&target, files)
 	source, err := s.publishFiles(target, files)
-	if errors.Is(err, operator.ErrTakenDown) || errors.Is(err, operator.ErrAlreadyPublic) || errors.Is(err, operator.ErrUndeclared) {
+	if errors.Is(err, publish.ErrTakenDown) || errors.Is(err, publish.ErrAlreadyPublic) || errors.Is(err, publish.ErrUndeclared) {
 		return
 	} else if err != nil {
 		s.evidence.addViolation(Liveness, "publish version %d: %v", len(s.versions)+1, err)
@@ -105,7 +105,7 @@ func (s *swarm) publishVersion(packName string, files fileSet) {
 	s.logger.Info("version published", "version", len(s.versions), "files", output.String())
 }
 
-func (s *swarm) publishFiles(target operator.PackOptions, files fileSet) (*manifest.Source, error) {
+func (s *swarm) publishFiles(target publish.PackOptions, files fileSet) (*manifest.Source, error) {
 	sourceDirectory, source := filepath.Join(s.directory, fmt.Sprint("source", len(s.versions)+1)), fstest.MapFS{}
 	if target.IsEdition { // It may keep its version, and then moves to this directory.
 		sourceDirectory = filepath.Join(s.directory, fmt.Sprint("edition of ", target.Name, len(s.versions), "-", time.Now().UnixNano()))
@@ -124,7 +124,7 @@ func (s *swarm) publishFiles(target operator.PackOptions, files fileSet) (*manif
 	if s.plan.Seed%4 != 3 { // Shared pieces are the harder case, and the packs of earlier releases have them.
 		options.Layout = manifest.Packed
 	}
-	return s.operator.PublishPack(context.Background(), target, sourceDirectory, options)
+	return publish.Pack(context.Background(), s.operator, target, sourceDirectory, options)
 }
 
 func (s *swarm) listVersions() []fileSet {

@@ -53,7 +53,7 @@ func (m *member) isPurgedWithoutTable(source publication, instant time.Time) boo
 		hasReopened := !absence.End.IsZero() && !openTime.Before(absence.End)
 		return absence.Pack == source.packName && absence.Start.Before(instant) && !hasReopened
 	})
-	hasTakedown := slices.ContainsFunc(m.swarm.takedowns, func(signed takedown) bool { return !signed.time.After(instant) })
+	hasTakedown := slices.ContainsFunc(m.swarm.takedowns, func(signed signedTakedown) bool { return !signed.time.After(instant) })
 	return hasLeftGroup && hasTakedown && len(tablePieces) < header.TablePieceCount()
 }
 
@@ -61,7 +61,7 @@ func (m *member) mayRemoveFile(name string, data []byte, instant time.Time) bool
 	removesFile := func(made choice) bool {
 		return made.preference == store.PreferRemove && computeExpectation(m.swarm.versions, []choice{made}, name, data).mayBeAbsent
 	}
-	takesDownFile := func(signed takedown) bool {
+	takesDownFile := func(signed signedTakedown) bool {
 		return signed.contents.contains(data) || signed.possibleContents.contains(data)
 	}
 	return slices.ContainsFunc(m.swarm.takedowns, takesDownFile) || slices.ContainsFunc(m.listStartedChoices(instant), removesFile)

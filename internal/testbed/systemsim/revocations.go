@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/operator"
 	"pollen/internal/operator/roster"
 	"pollen/internal/peer"
 	"pollen/internal/protocol/identity"
@@ -62,7 +61,7 @@ func (s *swarm) revokeMembers(members ...identity.MemberID) {
 	s.runCommand(fmt.Sprintf("revoke %d members, the first of which is %d", len(members), members[0]), func() error {
 		list, err := s.selectMembers(members)
 		if err == nil {
-			_, err = operator.EditRoster(s.operator, func(editor *roster.Editor) ([]identity.MemberID, error) { return editor.RevokeMembers(list) })
+			_, err = roster.Edit(s.operator, func(editor *roster.Editor) ([]identity.MemberID, error) { return editor.RevokeMembers(list) })
 		}
 		s.revocations.Store(new(append(slices.Clip(s.listRevocations()), revocation{members, time.Now()})))
 		return err

@@ -72,7 +72,7 @@ func checkNamedMembersAtDeadline(t *testing.T, uplinkBytesPerSecond float64) {
 		s.publishVersion(publicPack, (&Plan{Seed: 2, FileCount: 1, PackSize: packSize}).drawFiles())
 		s.applySettings(map[string]any{"assist_limit": "10copies"}, s.operator.Apply)
 		for number := 1; number <= namedCount; number++ {
-			if _, err := s.operator.SetPriority(roster.Reference(fmt.Sprint(number)), true); err != nil {
+			if _, err := roster.SetPriority(s.operator, roster.Reference(fmt.Sprint(number)), true); err != nil {
 				t.Error(err)
 			}
 		}

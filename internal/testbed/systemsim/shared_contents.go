@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"path"
 	"time"
+
+	"pollen/internal/operator/takedown"
 )
 
 // shareContents publishes a film to the jury, and then in the default pack, sometimes under
@@ -37,11 +39,11 @@ func (s *swarm) shareContents(random *rand.Rand, duration time.Duration) {
 	}
 	time.Sleep(pause)
 	s.runCommand("take down the shared film", func() error {
-		plan, err := s.operator.PlanTakedown(paths)
+		plan, err := takedown.NewPlan(s.operator, paths)
 		if err != nil {
 			return err
 		}
-		s.takedowns = append(s.takedowns, takedown{contents: contentList{film}, time: time.Now()})
-		return s.operator.AddTakedown(plan, time.Time{})
+		s.takedowns = append(s.takedowns, signedTakedown{contents: contentList{film}, time: time.Now()})
+		return takedown.Add(s.operator, plan, time.Time{})
 	})
 }

@@ -76,7 +76,7 @@ type swarm struct {
 	publications  []publication        // the first is version 1
 	versions      []fileSet            // the files of all packs after each publication, by their paths in the output
 	packVersions  map[string][]fileSet // the versions of each pack, which only corrections use
-	takedowns     []takedown
+	takedowns     []signedTakedown
 	revocations   atomic.Pointer[[]revocation]
 	embargoes     embargoState
 }

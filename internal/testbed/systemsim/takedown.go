@@ -7,11 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/operator/takedown"
 	"pollen/internal/protocol/bitmap"
 )
 
-// takedown is one run of "pollen takedown".
-type takedown struct {
+// signedTakedown is one run of "pollen takedown".
+type signedTakedown struct {
 	// contents are those of the file. possibleContents were no longer published, and may be earlier versions of it.
 	contents, possibleContents contentList
 	isCancelled                bool
@@ -28,7 +29,7 @@ func (l contentList) contains(data []byte) bool {
 func (s *swarm) takeDownFile(random *rand.Rand, duration time.Duration) {
 	versions := s.listVersions()
 	newest := versions[len(versions)-1]
-	path, added := drawElement(random, newest.listPaths()), takedown{isCancelled: random.IntN(3) == 0, time: time.Now()}
+	path, added := drawElement(random, newest.listPaths()), signedTakedown{isCancelled: random.IntN(3) == 0, time: time.Now()}
 	if len(newest.findPaths(newest[path])) != 1 {
 		return
 	}
@@ -43,11 +44,11 @@ func (s *swarm) takeDownFile(random *rand.Rand, duration time.Duration) {
 	}
 	var number int
 	s.runCommand("take down "+path, func() error {
-		plan, err := s.operator.PlanTakedown([]string{path})
+		plan, err := takedown.NewPlan(s.operator, []string{path})
 		if err != nil {
 			return err
 		}
-		if err := s.operator.AddTakedown(plan, time.Time{}); err != nil {
+		if err := takedown.Add(s.operator, plan, time.Time{}); err != nil {
 			return err
 		}
 		number, err = s.recordTakedownLocked(path, added)
@@ -55,13 +56,13 @@ func (s *swarm) takeDownFile(random *rand.Rand, duration time.Duration) {
 	})
 	if added.isCancelled {
 		time.Sleep(duration)
-		s.runCommand("cancel the takedown of "+path, func() error { return s.operator.CancelTakedown(number) })
+		s.runCommand("cancel the takedown of "+path, func() error { return takedown.Cancel(s.operator, number) })
 	}
 }
 
 // recordTakedownLocked returns the number of the takedown of path, which is an earlier one if the command has repeated that.
-func (s *swarm) recordTakedownLocked(path string, added takedown) (number int, err error) {
-	paths, err := s.operator.LoadTakedownPaths()
+func (s *swarm) recordTakedownLocked(path string, added signedTakedown) (number int, err error) {
+	paths, err := takedown.LoadPaths(s.operator)
 	for index, signed := range slices.Backward(s.operator.Catalog().Takedowns) {
 		if len(signed.Digests) == 0 || !slices.Equal(paths[signed.ID], []string{path}) {
 			continue
@@ -78,7 +79,7 @@ func (s *swarm) recordTakedownLocked(path string, added takedown) (number int, e
 	return 0, errors.Join(errors.New("the catalog has no takedown of that path"), err)
 }
 
-func (s *swarm) listTakedowns() []takedown {
+func (s *swarm) listTakedowns() []signedTakedown {
 	s.operatorMutex.Lock()
 	defer s.operatorMutex.Unlock()
 	return s.takedowns

@@ -202,7 +202,7 @@ func (h *verdictHistory) replaceMember(index int) {
 		if err != nil {
 			return err
 		}
-		successors, err := operator.EditRoster(h.operator, func(editor *roster.Editor) ([]identity.MemberID, error) {
+		successors, err := roster.Edit(h.operator, func(editor *roster.Editor) ([]identity.MemberID, error) {
 			return editor.ReplaceMembers(roster.Reference(fmt.Sprint(h.invitations[index].Load().Member)), false)
 		})
 		if err == nil {

@@ -1,0 +1,31 @@
+package operator
+
+import (
+	"errors"
+
+	"pollen/internal/operator/roster"
+	"pollen/internal/protocol/changelog"
+	"pollen/internal/protocol/identity"
+)
+
+// EditRoster appends what edit changes as one entry. It calls edit again if another writer was first.
+// A local log starts a new range of member numbers unless it has the marker of the last.
+func (d *Directory) EditRoster(edit func(*roster.Editor) error) error {
+	return d.runWriter(func(authority *identity.Authority) error {
+		t, err := d.begin(authority)
+		if err != nil {
+			return err
+		}
+		editor, hasMarker := roster.NewEditor(t.Transaction, authority), d.isLogLocal() && d.getRangeMarker(t.Base).claim()
+		editor.MustStartRange = d.isLogLocal() && !hasMarker
+		err = edit(editor)
+		hasNewRange := d.isLogLocal() && !hasMarker && !editor.MustStartRange // The editor's index is garbage from here on.
+		if err == nil {
+			err = d.commit(t)
+		}
+		if hasNewRange && err == nil || hasMarker && !errors.Is(err, changelog.ErrUnknownOutcome) {
+			d.getRangeMarker(&d.own.Load().State).create()
+		}
+		return err
+	})
+}

@@ -1,0 +1,98 @@
+package operator
+
+import (
+	"cmp"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
+)
+
+const packFormatVersion = 1
+
+// PackRecord is what an origin needs to serve one version without hashing it.
+type PackRecord struct {
+	FormatVersion   int             `cbor:"1,keyasint"`
+	Header          manifest.Header `cbor:"2,keyasint"`
+	SourceDirectory []byte          `cbor:"3,keyasint"` // a path, not necessarily UTF-8, or a URL
+	Table           []byte          `cbor:"4,keyasint"`
+	PackName        string          `cbor:"5,keyasint,omitempty"`
+	// FirstPublished is when the first publication of this version began, in Unix seconds, or 0 if that is Header.Published.
+	FirstPublished int64 `cbor:"7,keyasint,omitempty"`
+	// Originals has, for each file of an edition, the digest of the plaintext of the file that it stands for.
+	Originals []manifest.Digest `cbor:"246,keyasint,omitempty"`
+}
+
+// OpenSource returns the verified reader for a catalog's manifest, or catalog.ErrNoPack
+// if header is nil.
+func (d *Directory) OpenSource(header *manifest.Header) (*manifest.Source, error) {
+	if header == nil {
+		return nil, catalog.ErrNoPack
+	}
+	record, err := d.ReadPackRecord(header.Version)
+	if err != nil {
+		return nil, err
+	}
+	source, err := manifest.OpenSource(d.resolveSource(d.findSourceLocation(record)), *header, record.Table, d.LoadEmbargoKeys().Keys()...)
+	if err != nil {
+		return nil, fmt.Errorf("record of pack version %d: %w", header.Version, err)
+	}
+	if slices.ContainsFunc(source.Table().Files, manifest.File.IsEmbargoed) {
+		return nil, d.newMissingKeyError()
+	}
+	source.FirstPublished = record.GetFirstPublished(header.Published)
+	return source, nil
+}
+
+// FindFirstPublished returns when version was first published. published is its time in the catalog, and the result if its record is lost.
+func (d *Directory) FindFirstPublished(version uint64, published time.Time) time.Time {
+	record, err := d.ReadPackRecord(version)
+	if err != nil {
+		return published
+	}
+	return record.GetFirstPublished(published)
+}
+
+// GetFirstPublished returns the time of the first publication, which is at most published.
+func (r PackRecord) GetFirstPublished(published time.Time) time.Time {
+	return time.Unix(min(cmp.Or(r.FirstPublished, r.Header.Published.Unix()), published.Unix()), 0)
+}
+
+// HasPackRecord reports whether the change log has the record of version. A catalog can arrive before the log.
+func (d *Directory) HasPackRecord(version uint64) bool {
+	_, exists := d.State().FindPackRecord(version)
+	return exists
+}
+
+// ReadPackRecord returns an error that wraps fs.ErrNotExist if the change log has no record of version.
+func (d *Directory) ReadPackRecord(version uint64) (PackRecord, error) {
+	var record PackRecord
+	encoded, exists := d.State().FindPackRecord(version)
+	if !exists {
+		return record, fmt.Errorf("read pack version %d from the change log: %w", version, fs.ErrNotExist)
+	}
+	err := cbor.Unmarshal(encoded, &record)
+	if err == nil && record.FormatVersion != packFormatVersion {
+		err = fmt.Errorf("format version is %d, expected %d", record.FormatVersion, packFormatVersion)
+	}
+	if err != nil {
+		return record, fmt.Errorf("decode the record of pack version %d: %w", version, err)
+	}
+	return record, nil
+}
+
+// AddPackVersion stores record, whose files source has.
+func (t *Transaction) AddPackVersion(record PackRecord, source *manifest.Source) error {
+	record.FormatVersion, t.unstored = packFormatVersion, source
+	encoded, err := cbor.Marshal(record)
+	if err != nil {
+		return fmt.Errorf("encode pack record: %w", err)
+	}
+	t.PutPackRecord(record.Header.Version, encoded)
+	return nil
+}

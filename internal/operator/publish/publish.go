@@ -1,0 +1,137 @@
+// Package publish checks a source directory and signs it as the next version of a pack or of its edition.
+//
+// It refuses a version that would reveal a file under embargo, evade a takedown or reach the wrong audience. A
+// publication is one entry of the change log, so it happens wholly or not at all.
+package publish
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"pollen/internal/operator"
+	"pollen/internal/operator/takedown"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/changelog/bucket"
+	"pollen/internal/protocol/manifest"
+)
+
+// maxEarlierVersions is how many versions before the previous one can be restored
+// with their layout. Members retain no more.
+const maxEarlierVersions = 16
+
+// DefaultPack is Pack for the default pack.
+func DefaultPack(ctx context.Context, directory *operator.Directory, sourceDirectory string, options manifest.BuildOptions) (*manifest.Source, error) {
+	return Pack(ctx, directory, PackOptions{}, sourceDirectory, options)
+}
+
+// Pack checks, hashes and signs sourceDirectory, which may be the URL of a bucket, as the next version of a pack. It sets
+// the published versions and the exclusions in options, and defaults options.MemberCount to
+// the audience's size. If no file changed, the version stays and only the deadline, the
+// audience and the pack record are updated.
+func Pack(ctx context.Context, directory *operator.Directory, target PackOptions, sourceDirectory string, options manifest.BuildOptions) (source *manifest.Source, err error) {
+	if !bucket.IsURL(sourceDirectory) {
+		return publishDirectory(ctx, directory, target, sourceDirectory, "", options)
+	}
+	options.SettleTime = 0
+	err = directory.MirrorSource(ctx, sourceDirectory, func(mirrorPath, url string) (err error) {
+		source, err = publishDirectory(ctx, directory, target, mirrorPath, url, options)
+		return err
+	})
+	return source, err
+}
+
+// publishDirectory records url, unless it is empty, as the location of the files in sourceDirectory.
+func publishDirectory(ctx context.Context, directory *operator.Directory, target PackOptions, sourceDirectory, url string, options manifest.BuildOptions) (*manifest.Source, error) {
+	if err := directory.CheckKeysOutside(sourceDirectory); err != nil {
+		return nil, err
+	}
+	var source *manifest.Source
+	err := directory.UpdateSlowly(func(t *operator.Transaction) error {
+		authority, next, options, target := t.Authority, t.Catalog, options, target
+		pack, err := SelectPack(next, target)
+		if err != nil {
+			return err
+		}
+		options.Version, options.Exclude, options.PackName = next.NextPackVersion(), directory.Config.Exclude, pack.Name
+		options.MemberCount, options.HasUnevenSwaps = cmp.Or(options.MemberCount, next.CountAudience(pack)), directory.Config.UnevenSwapsPercent > 0 && !pack.IsEdition()
+		options.BudgetRate = int64(directory.Config.Budget.BytesPerSecond)
+		options.Layout = cmp.Or(options.Layout, manifest.Isolated)
+		if previous := pack.Manifest; previous.Version > 0 {
+			options.PreviousHeader, options.Earlier = &previous, openEarlierVersions(directory, pack)
+			options.Previous, _ = directory.OpenSource(&previous) // A lost record must not block a correction.
+		}
+		target.Name = pack.Name
+		embargoes, err := addEmbargoes(directory, authority, next, target, options.Published)
+		if err != nil {
+			return err
+		}
+		var originals []manifest.Digest
+		if pack.IsEdition() {
+			source, originals, err = buildEdition(ctx, directory, embargoes, target, pack, sourceDirectory, options)
+		} else {
+			source, err = buildVersion(ctx, directory, embargoes, target, pack.Group, sourceDirectory, options)
+		}
+		if err != nil {
+			return err
+		}
+		if target.Group == "" {
+			if err := checkAudienceImplied(directory, pack, options.Previous, source); err != nil {
+				return err
+			}
+		}
+		if err := checkNotEditionSource(directory, pack, source); err != nil {
+			return err
+		}
+		record := buildPackRecord(directory, pack, source, url)
+		record.Originals = originals
+		if record.Header.Version != pack.Manifest.Version && record.Header.Published.After(options.Published) {
+			record.FirstPublished = options.Published.Unix()
+		}
+		pack.Manifest = source.Header()
+		next.SetPack(pack)
+		rebindEdition(directory, next, pack, source)
+		if err := takedown.AmendScheduled(directory, t, options.Published, record); err != nil {
+			return err
+		}
+		if err := checkPackDirectories(directory, next, pack, source); err != nil {
+			return err
+		}
+		return t.AddPackVersion(record, source)
+	})
+	return source, err
+}
+
+// buildPackRecord returns the record of source, which replaces the current version of pack or has the same files.
+func buildPackRecord(directory *operator.Directory, pack catalog.Pack, source *manifest.Source, url string) operator.PackRecord {
+	record := operator.PackRecord{Header: source.Header(), SourceDirectory: []byte(cmp.Or(url, source.Directory())), Table: source.Table().Encode(), PackName: pack.Name}
+	if record.Header.Version == pack.Manifest.Version {
+		stored, _ := directory.ReadPackRecord(record.Header.Version) // It may be lost.
+		record.FirstPublished = stored.FirstPublished
+		if !record.Header.Published.Equal(pack.Manifest.Published) {
+			record.FirstPublished = cmp.Or(stored.FirstPublished, pack.Manifest.Published.Unix())
+		}
+	}
+	return record
+}
+
+// openEarlierVersions returns the newest versions of pack before its current one, newest first. It skips
+// damaged records, because they only save transfers.
+func openEarlierVersions(directory *operator.Directory, pack catalog.Pack) (sources []*manifest.Source) {
+	for _, version := range slices.Backward(directory.State().ListPackVersions()) {
+		if version >= pack.Manifest.Version {
+			continue
+		}
+		if len(sources) == maxEarlierVersions {
+			break
+		}
+		record, err := directory.ReadPackRecord(version)
+		if err != nil || record.PackName != pack.Name {
+			continue
+		}
+		if source, err := manifest.OpenSource("", record.Header, record.Table, directory.LoadEmbargoKeys().Keys()...); err == nil {
+			sources = append(sources, source)
+		}
+	}
+	return sources
+}
