@@ -48,8 +48,11 @@ Forwarding had hidden several cases. Each now has a rule, and a test in `devices
 - **Links that take longer than the wait for them.** At 200 kB/s, a wiped coordinator needed 3.6 s of budget for its start. In one history of 16 it then answered "no record", 0.4 s
   before the third replica's arrived. A replica without a position now answers "unknown" until it has heard both others.
 
-With three coordinators or fewer, one with an empty disk whose others are down still answers "no record". It cannot tell that from a first start, and
-"unknown" would leave every new member unverified whenever one of two is off. One with an old disk that hears nobody in time answers with its old record, and pushes the newer one later.
+That rule first had three gaps. It left out lists of two or three, so that new members would not be unverified whenever one of two is off. It trusted an old disk that had a position.
+And a coordinator that is no replica trusted the first replica that answered, even a wiped one. Each was a wrong answer, and seven of the eight cases of
+`TestRecordIsUnknownWhileTheOnlyRunningReplicaHasNotCaughtUp` failed. One rule now covers them: each replica must have answered, or have sent its records to one that has.
+An answer names those, so one running replica that has caught up still suffices. The price is paid only by a festival that starts with a coordinator off: its members are
+unverified for a minute, or for 5 s if they find nobody else. A sole coordinator has nobody to catch up with, and its empty disk is a first start.
 
 ## Side effects
 

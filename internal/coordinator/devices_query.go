@@ -3,6 +3,7 @@ package coordinator
 import (
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"pollen/internal/protocol/identity"
@@ -124,8 +125,8 @@ func (t *deviceTable) recordAnswers(reader *deviceReader, answerCount int) error
 	return nil
 }
 
-// isRecordUnknown reports whether query, which may be nil, has reached no replica, or this is one that has no position and has not heard the others since its start.
-// With replicaCount coordinators or fewer the latter would hold for every new member while one is off, so there it counts as no record.
+// isRecordUnknown reports whether a replica may have had a newer record before this coordinator or a responder of query, which may be nil,
+// started. A replica that has started may have an old or empty disk, so its answer covers only the replicas that have since sent it their records.
 func (t *deviceTable) isRecordUnknown(query *deviceQuery) bool {
 	if query == nil {
 		return false
@@ -133,11 +134,15 @@ func (t *deviceTable) isRecordUnknown(query *deviceQuery) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	replicas, heard := t.findReplicasLocked(query.member), t.listRespondersLocked(query)
-	if replicas&t.placement.own == 0 {
-		return replicas&heard == 0
+	if replicas&t.placement.own != 0 {
+		heard |= t.synced
 	}
-	heard |= t.synced
-	return len(t.placement.addresses) > replicaCount && t.entries[query.member].record.PositionGeneration == 0 && replicas&^heard != 0
+	for _, link := range t.listLinksLocked() {
+		if replicas&link.peer != 0 && t.isSyncedLocked(link) && slices.Contains(query.responders, link.address) {
+			heard |= link.peerSynced
+		}
+	}
+	return replicas&^heard != 0
 }
 
 // hasAllEvidence reports whether every replica has answered query, which may be nil, and no coordinator is cut off.

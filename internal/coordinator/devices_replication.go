@@ -34,6 +34,8 @@ type deviceLink struct {
 	syncedList   uint32
 	hasSentPage  bool
 	isSubscribed map[identity.MemberID]bool
+	// peerSynced is the last wire.DevicePage.SyncedCoordinators received under syncedList.
+	peerSynced coordinatorSet
 	// unanswered has the sent queries, oldest first. An element is nil if nobody waits for the answer.
 	unanswered []*deviceQuery
 }
@@ -190,6 +192,9 @@ func (t *deviceTable) takePages(reader *deviceReader, includeAdvanced bool) (pag
 	if last.AnswerCount, link.answerCount = link.answerCount, 0; len(pages) == 0 && (last.SyncedList != 0 || last.AnswerCount > 0) {
 		pages = append(pages, last)
 	}
+	if last.AnswerCount > 0 && !link.owesSyncedList {
+		last.SyncedCoordinators = uint64(t.synced)
+	}
 	return pages, len(link.backlog) > 0 || mayRelease && len(link.releasable) > 0
 }
 
@@ -245,6 +250,9 @@ func (t *deviceTable) mergePage(reader *deviceReader, page *wire.DevicePage) {
 	}
 	if link.hasSentPage = true; page.SyncedList != 0 {
 		link.syncedList = page.SyncedList
+	}
+	if page.SyncedList != 0 || page.AnswerCount > 0 {
+		link.peerSynced = coordinatorSet(page.SyncedCoordinators)
 	}
 	if t.isSyncedLocked(link) {
 		t.synced |= link.peer

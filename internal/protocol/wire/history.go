@@ -126,6 +126,8 @@ type DevicePage struct {
 	SyncedList uint32 `cbor:"4,keyasint,omitempty"`
 	// AnswerCount answers that many of the receiver's oldest requests of the kinds QueryDevice and SubscribeDevice.
 	AnswerCount int `cbor:"5,keyasint,omitempty"`
+	// SyncedCoordinators accompanies answers. It has a bit for each coordinator, in the sorted list of the last SyncedList, that has sent the sender all its records.
+	SyncedCoordinators uint64 `cbor:"280,keyasint,omitempty"`
 }
 
 // Validate returns an error that wraps ErrMalformed for member 0 or an unknown kind of request.
