@@ -37,8 +37,7 @@ The two rows of whole pieces need `--piece-scale 256`, which makes their pieces 
 they get whole pieces that they lacked. Its swaps are entries of the existing log, so the proof of the pair bound needed no change.
 
 A seed of one block misses the target by 18 minutes, and the tree has no smaller leaves. SHA-256's chaining value verifies the end of a block
-without its start, so fragments needed no new manifest. The price is that a fragment can be verified only after the earlier ones, so an interrupted swap is written
-off. Resuming it would need the rest of the block in the proof, and a newcomer that has crashed has nothing to send anyway.
+without its start, so fragments needed no new manifest. The price is that a fragment can be verified only after the earlier ones, which [an interrupted swap](#interrupted-swaps) lacks.
 
 The first copy no longer doubles as first pieces. It takes 42 minutes by itself and now ends after 68, and the 200 Mbit/s class, which waits for it, has a stretch of 1.8.
 
@@ -67,6 +66,23 @@ Wrong guesses:
 Review and the audit found three faults: a member went on requesting fragments of a piece that a resumed swap had brought; a silent newcomer counted as a productive
 partner and could reserve a piece for ever; and assist held back a whole piece for each member that had not yet arrived.
 Of 200 seeded entry histories, and 33 with NAT or members' actions, none had a violation. The latter showed that a pack of under 32 pieces made newcomers wait for a barter that no partner accepts.
+
+## Interrupted swaps
+
+They were first written off, since a newcomer that has crashed has nothing to send, and the histories excused that. It was taken for rare. Without the excuse 8 of 16 entry histories
+failed, six of them with a pair that was exhausted for good: two write-offs of 4 KiB leave less than the one block of credit that a first piece needs.
+
+| Option | Verdict |
+|---|---|
+| Do not count a lost fragment | The pair could then be two pieces and a fragment apart |
+| Repay with any fragment | Not the swap that was agreed |
+| Wait until the newcomer has the whole piece | The pair is blocked meanwhile, and a correction or a skip means that it never has |
+| A file of fragments | A fourth sync in each swap, and its own rules for deletion and rollback |
+| **The fragment goes into the pair's record** | Chosen. That record is synced before the request anyway, and drops it with the swap |
+
+A resumed proof has up to 12 KiB of the same block. A partner that requests out of order can get those early, once, which with the fragment is the one block that any new peer gets.
+A newcomer's record is 12 to 40 KiB during its barter instead of 100 bytes. `TestInterruptedEntrySwapIsResumedFromTheNewcomersRecord` and
+`TestEntrySwapThatIsStatedWithAWholePieceIsNotResumed` replace `TestInterruptedEntrySwapIsNotResumed`.
 
 ## Real processes
 

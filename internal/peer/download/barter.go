@@ -35,26 +35,30 @@ func (l *leg) isOver(now time.Time, missingCount int) bool {
 func (p *partner) IsBartering() bool { return p.leg != nil && p.leg.swapCount < p.leg.fragmentCount }
 
 // PickFragment implements trade.BarteringPartner.
-func (p *partner) PickFragment(_ time.Time, offer wire.PieceID) (wire.PieceID, trade.Storage, bool) {
+func (p *partner) PickFragment(_ time.Time, offer wire.PieceID) (trade.EntrySwap, bool) {
 	l := p.leg
 	taken, index := l.taken, l.takenOffset+l.swapCount
 	switch isAnswer := offer != swap.NoPiece; {
 	case l.given != nil && (isAnswer || l.given.countHeld() <= l.swapCount), l.given == nil && !isAnswer:
-		return 0, nil, false
+		return trade.EntrySwap{}, false
 	case isAnswer && !p.swarm.holdsFragment(offer), !p.swarm.isTrading(),
 		index < l.fragmentCount && p.swarm.picker.Held().Has(taken.piece): // A resumed swap or a rescue has brought it.
 		p.endLeg()
-		return 0, nil, false
+		return trade.EntrySwap{}, false
 	case index == l.fragmentCount: // The seed has left the newcomer one ahead, so it takes a fragment of any other piece.
 		spare, ok := p.swarm.picker.FindPickable(p.holdings, func(piece int) bool { return p.swarm.config.Header.CountFragments(piece) > 0 })
 		if !ok {
 			p.endLeg()
-			return 0, nil, false
+			return trade.EntrySwap{}, false
 		}
 		taken, index = p.swarm.newCollection(spare), 0
 	}
+	picked := trade.EntrySwap{Download: wire.NewFragmentID(taken.piece, index), Storage: fragmentStorage{taken, l.given}}
+	if l.given != nil {
+		picked.Upload = l.given.copyForRecord(l.swapCount)
+	}
 	l.swapCount++
-	return wire.NewFragmentID(taken.piece, index), fragmentStorage{taken, l.given}, true
+	return picked, true
 }
 
 func (s *swarm) holdsFragment(fragment wire.PieceID) bool {

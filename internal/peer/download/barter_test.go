@@ -67,13 +67,13 @@ func TestProposalIsAcceptedOnlyFromANewcomerForAPieceThatCanWait(t *testing.T) {
 	if p.stats.IsNewPair = true; !proposePiece(t, p, soldPiece) || proposePiece(t, addNewcomer(t, download, empty), soldPiece) {
 		t.Error("expected the piece to be reserved for the first newcomer alone")
 	}
-	if _, _, ok := p.PickFragment(time.Now(), swap.NoPiece); ok {
+	if _, ok := p.PickFragment(time.Now(), swap.NoPiece); ok {
 		t.Error("the partner of a newcomer requested first")
 	}
-	if actual, _, _ := p.PickFragment(time.Now(), wire.NewFragmentID(heldPiece, 3)); actual != wire.NewFragmentID(soldPiece, 0) {
-		t.Errorf("the answer is %x, expected the first fragment of piece %d", actual, soldPiece)
+	if actual, _ := p.PickFragment(time.Now(), wire.NewFragmentID(heldPiece, 3)); actual.Download != wire.NewFragmentID(soldPiece, 0) {
+		t.Errorf("the answer is %x, expected the first fragment of piece %d", actual.Download, soldPiece)
 	}
-	if _, _, ok := p.PickFragment(time.Now(), wire.NewFragmentID(heldPiece, 16)); ok || download.picker.IsReserved(soldPiece) {
+	if _, ok := p.PickFragment(time.Now(), wire.NewFragmentID(heldPiece, 16)); ok || download.picker.IsReserved(soldPiece) {
 		t.Error("a request beyond the piece did not end the barter")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"pollen/internal/peer/swap"
 	"pollen/internal/peer/trade"
 	"pollen/internal/protocol/merkle"
 	"pollen/internal/protocol/trace"
@@ -37,6 +38,12 @@ func (c *collection) verifyFragment(fragment merkle.Fragment) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.assembly.AddFragment(fragment)
+}
+
+func (c *collection) copyForRecord(index int) *swap.RetainedFragment {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return &swap.RetainedFragment{ID: wire.NewFragmentID(c.piece, index), Fragment: c.assembly.GetResumedFragment(index)}
 }
 
 // holdFragment follows verifyFragment, and writes the piece once it is whole.
@@ -82,23 +89,10 @@ func (f fragmentStorage) ReadPiece(id wire.PieceID, _ []byte) (proof, data []byt
 
 // VerifyProof implements trade.Storage. The proof is checked together with the data.
 func (f fragmentStorage) VerifyProof(_ wire.PieceID, proof []byte) (trade.BlockVerifier, error) {
-	return fragmentVerifier{f.taken, proof}, nil
+	return trade.FragmentVerifier(func(data []byte) error { return f.taken.verifyFragment(merkle.Fragment{Proof: proof, Data: data}) }), nil
 }
 
 // WritePiece implements trade.Storage.
 func (f fragmentStorage) WritePiece(wire.PieceID, []byte, []byte) error {
 	return f.taken.holdFragment()
-}
-
-type fragmentVerifier struct {
-	collection *collection
-	proof      []byte
-}
-
-// Length implements trade.BlockVerifier.
-func (fragmentVerifier) Length() int { return merkle.FragmentSize }
-
-// VerifyBlock implements trade.BlockVerifier.
-func (v fragmentVerifier) VerifyBlock(_ int, data []byte) error {
-	return v.collection.verifyFragment(merkle.Fragment{Proof: v.proof, Data: data})
 }

@@ -45,6 +45,8 @@ const (
 	// donorRecordVersion appends a PackKey of packKeySize bytes. It is never sent.
 	donorRecordVersion = 4
 	packKeySize        = 8
+	// newcomerRecordVersion has each RetainedFragment and then a record of another version. It is never sent.
+	newcomerRecordVersion = 5
 
 	maxCounter   = 1 << 56
 	maxPieceSize = 1 << 30
@@ -73,6 +75,8 @@ type Account struct {
 	log    []Swap
 	pruned uint64
 	agreed uint64
+	// retained is stored only while the log has an entry swap.
+	retained []RetainedFragment
 
 	received     uint64 // last swap whose DownloadPiece arrived whole and verified
 	acknowledged uint64 // last swap whose UploadPiece the partner durably received
@@ -198,11 +202,12 @@ func (a *Account) Encode() []byte {
 		record[0] = donorRecordVersion
 		record = binary.LittleEndian.AppendUint64(record, uint64(a.donationPack))
 	}
-	return record
+	return a.prependFragments(record)
 }
 
 // SplitRecord divides a stored record into its DonationPack and the part that a Handshake carries.
 func SplitRecord(record []byte) (donationPack PackKey, stated []byte) {
+	_, record = cutFragments(record)
 	if end := len(record) - packKeySize; end > 0 && record[0] == donorRecordVersion {
 		return PackKey(binary.LittleEndian.Uint64(record[end:])), append([]byte{recordVersion}, record[1:end]...)
 	}
@@ -215,6 +220,7 @@ func DecodeAccount(record []byte) (Account, error) {
 	if len(record) == 0 {
 		return a, nil
 	}
+	a.retained, _ = cutFragments(record)
 	a.donationPack, record = SplitRecord(record)
 	cursor := wire.NewCursor(record)
 	version := cursor.ReadUvarint(math.MaxUint64)

@@ -29,7 +29,6 @@ func Open(ownStatement, partnerStatement Statement) (*Session, error) {
 	if (own.stale || ownStatement.IsUnverified) && (partner.stale || partnerStatement.IsUnverified) {
 		return nil, ErrUnverified
 	}
-	own.abandoned, partner.abandoned = own.abandoned || own.awaitsFragment(), partner.abandoned || partner.awaitsFragment()
 	isResumed := own.canResume(&partner) && partner.canResume(&own)
 	if isResumed {
 		own.adoptWriteOffs(&partner)
@@ -104,7 +103,7 @@ func (a *Account) lacksSwapsOf(other *Account) bool {
 	}
 	for sequence := max(a.pruned, other.pruned) + 1; sequence <= other.agreed; sequence++ {
 		own, mirrored := a.getEntry(sequence), other.getEntry(sequence)
-		if own.Content != mirrored.Content || own.DownloadPiece != mirrored.UploadPiece {
+		if own.Content != mirrored.Content || own.DownloadPiece != mirrored.UploadPiece || own.DownloadPiece.IsFragment() != mirrored.DownloadPiece.IsFragment() {
 			return true
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pollen/internal/peer/swap"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/protocol/wire"
 )
 
@@ -197,6 +198,9 @@ func (s *session) openSwapsLocked(own, remote *wire.Handshake) error {
 
 func (s *session) resumeOpenSwapsLocked() {
 	for _, agreement := range s.swaps.Agreements() {
+		if _, isRetained := s.swaps.FindRetainedFragment(agreement.UploadPiece); isRetained {
+			s.tracePiece(trace.FragmentRestored, swap.Position{Agreement: agreement}, agreement.UploadPiece, 0)
+		}
 		s.traceAgreement(agreement)
 	}
 	for _, outstanding := range s.swaps.Outstanding() {

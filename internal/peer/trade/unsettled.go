@@ -29,7 +29,12 @@ func (e *Engine) FindOpenSwaps(content wire.ContentID) (open OpenSwaps) {
 	addAccount := func(account *swap.Account) {
 		open.Count += len(selectContent(account.Unsettled()))
 		for _, unacknowledged := range selectContent(account.Unacknowledged()) {
-			open.Unacknowledged = append(open.Unacknowledged, unacknowledged.UploadPiece)
+			piece := unacknowledged.UploadPiece
+			if _, isRetained := account.FindRetainedFragment(piece); piece.IsFragment() && !isRetained {
+				index, _ := piece.SplitFragment()
+				piece = wire.PieceID(index)
+			}
+			open.Unacknowledged = append(open.Unacknowledged, piece)
 		}
 		for _, request := range selectContent(account.Unanswered()) {
 			open.Unanswered = append(open.Unanswered, request.DownloadPiece)

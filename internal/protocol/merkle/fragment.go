@@ -48,6 +48,43 @@ func CutFragment(pieceProof, pieceData []byte, index int) Fragment {
 	return Fragment{proof, pieceData[offset:][:FragmentSize]}
 }
 
+// CutResumedFragment is CutFragment for a receiver that lacks the earlier fragments.
+// The proof has the chaining value, the rest of the block and the proof of the piece.
+func CutResumedFragment(pieceProof, pieceData []byte, index int) Fragment {
+	return extendProof(CutFragment(pieceProof, pieceData, index), pieceProof, pieceData, index)
+}
+
+func extendProof(fragment Fragment, pieceProof, pieceData []byte, index int) Fragment {
+	offset, blockOffset := locateFragment(index)
+	return Fragment{slices.Concat(fragment.Proof[:HashSize], pieceData[offset+FragmentSize:blockOffset+BlockSize], pieceProof), fragment.Data}
+}
+
+// SplitResumedProof returns the two parts of a proof of CutResumedFragment for index. pieceProof is empty if it is too short.
+func SplitResumedProof(proof []byte, index int) (fragmentProof, pieceProof []byte) {
+	offset := min(HashSize+index%fragmentsPerBlock*FragmentSize, len(proof))
+	return proof[:offset], proof[offset:]
+}
+
+// VerifyResumedFragment returns ErrMismatch unless data is fragment index of the piece. fragmentProof is that of SplitResumedProof, whose pieceProof gave v.
+func (v PieceVerifier) VerifyResumedFragment(index int, fragmentProof, data []byte) error {
+	return v.verifyFragment(index, Hash(fragmentProof), data, fragmentProof[HashSize:])
+}
+
+// verifyFragment takes the fragment's data and the rest of its block.
+func (v PieceVerifier) verifyFragment(index int, chainingValue Hash, data, rest []byte) error {
+	offset, blockOffset := locateFragment(index)
+	state, err := resumeHash(chainingValue, offset-blockOffset)
+	if err != nil {
+		return err
+	}
+	state.Write(data)
+	state.Write(rest)
+	if len(data) != FragmentSize || blockOffset+BlockSize > v.length || Hash(state.Sum(nil)) != Hash(v.blockHashes[blockOffset/BlockSize*HashSize:]) {
+		return fmt.Errorf("fragment %d: %w", index, ErrMismatch)
+	}
+	return nil
+}
+
 // Assembly collects the fragments of one piece, in order. It is not safe for concurrent use.
 type Assembly struct {
 	verifyProof func(proof []byte) (PieceVerifier, error)
@@ -76,6 +113,11 @@ func (a *Assembly) GetFragment(index int) Fragment {
 	return Fragment{a.proofs[index], a.data[offset:][:FragmentSize]}
 }
 
+// GetResumedFragment is GetFragment with the proof of CutResumedFragment.
+func (a *Assembly) GetResumedFragment(index int) Fragment {
+	return extendProof(a.GetFragment(index), a.proofs[0][HashSize:], a.data, index)
+}
+
 // AddFragment copies fragment. It returns ErrMismatch unless that is number Count of the piece.
 func (a *Assembly) AddFragment(fragment Fragment) (err error) {
 	mismatch := fmt.Errorf("fragment %d: %w", a.Count(), ErrMismatch)
@@ -95,14 +137,8 @@ func (a *Assembly) AddFragment(fragment Fragment) (err error) {
 		return mismatch
 	}
 	offset, blockOffset := locateFragment(a.Count())
-	state, err := resumeHash(Hash(proof), offset-blockOffset)
-	if err != nil {
+	if err := a.verifier.verifyFragment(a.Count(), Hash(proof), fragment.Data, a.data[offset+FragmentSize:blockOffset+BlockSize]); err != nil {
 		return err
-	}
-	state.Write(fragment.Data)
-	state.Write(a.data[offset+FragmentSize : blockOffset+BlockSize])
-	if Hash(state.Sum(nil)) != Hash(a.verifier.blockHashes[blockOffset/BlockSize*HashSize:]) {
-		return mismatch
 	}
 	copy(a.data[offset:], fragment.Data)
 	a.proofs = append(a.proofs, proof)

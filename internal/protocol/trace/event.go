@@ -85,6 +85,8 @@ const (
 	// PieceAssembled reports that Piece of Content, of Length bytes, is whole after its fragments arrived. It is
 	// recorded before the store learns of it. The events of swaps and grants name a fragment by its wire.PieceID.
 	PieceAssembled
+	// FragmentRestored reports that the ledger has retained the fragment Piece of Content for a resumed swap.
+	FragmentRestored
 
 	kindLimit
 )

@@ -15,7 +15,7 @@ func (k pieceKey) getWholePiece() pieceKey {
 	return pieceKey{k.content, k.piece % (1 << fragmentTagShift) >> fragmentIndexBits}
 }
 
-// applyFragmentEvent checks entry swaps. A member holds a fragment if it holds its piece, or has verified it in this process.
+// applyFragmentEvent checks entry swaps. A member holds a fragment if it holds its piece, or has verified or restored it in this process.
 func (h *history) applyFragmentEvent(event trace.Event) {
 	key := pieceKey{event.Content, event.Piece}
 	switch {
@@ -28,6 +28,10 @@ func (h *history) applyFragmentEvent(event trace.Event) {
 	case !key.isFragment():
 	case event.Kind == trace.PieceReceived, event.Kind == trace.PieceGranted:
 		h.fragments[key] = true
+	case event.Kind == trace.FragmentRestored:
+		if h.fragments[key] = true; h.pieces[key]&pieceVerified == 0 {
+			h.addViolation(Integrity, "restored a fragment of piece %d that never arrived verified", key.getWholePiece().piece)
+		}
 	case event.Kind == trace.SwapRequested && h.pieces[key.getWholePiece()]&(pieceHeld|pieceKept) == pieceHeld:
 		h.addViolation(TradeRule, "requested a fragment of piece %d while held", key.getWholePiece().piece)
 	}

@@ -213,30 +213,5 @@ func (m *member) mayWriteOff(partner *member, instant time.Time) bool {
 		isOfPair := logged.pair == pair{m.name, partner.invitation.Member} || logged.pair == pair{partner.name, m.invitation.Member}
 		return isOfPair && errors.Is(logged.err, trade.ErrPieceLost)
 	}
-	return m.mayLackRecordOf(partner, instant) || partner.mayLackRecordOf(m, instant) || slices.ContainsFunc(m.swarm.evidence.pairErrors, isPieceLoss) ||
-		m.mayAwaitFragment(partner, instant) || partner.mayAwaitFragment(m, instant)
-}
-
-// mayAwaitFragment reports whether, by instant, m has requested a fragment of partner that did not arrive, or whose receipt
-// its ledger may lack: the process ended before a later swap of the pair had been recorded.
-func (m *member) mayAwaitFragment(partner *member, instant time.Time) (isFound bool) {
-	var openSequence, unrecordedSequence uint64
-	m.visitEvents(func(event trace.Event) {
-		isFragment := wire.PieceID(event.Piece).IsFragment()
-		switch {
-		case event.Time > instant.UnixNano():
-		case event.Kind == trace.ProcessStarted:
-			isFound = isFound || unrecordedSequence > 0
-		case event.Partner != partner.invitation.Member:
-		case event.Kind == trace.SwapRequested:
-			if isFound = isFound || openSequence > 0; isFragment {
-				openSequence, unrecordedSequence = event.Sequence, event.Sequence
-			}
-		case event.Kind == trace.PieceReceived && event.Sequence == openSequence:
-			openSequence = 0
-		case event.Kind == trace.BlockSent && event.Sequence > unrecordedSequence:
-			unrecordedSequence = 0
-		}
-	})
-	return isFound || openSequence > 0
+	return m.mayLackRecordOf(partner, instant) || partner.mayLackRecordOf(m, instant) || slices.ContainsFunc(m.swarm.evidence.pairErrors, isPieceLoss)
 }
