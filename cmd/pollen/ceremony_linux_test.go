@@ -11,7 +11,7 @@ import (
 	"pollen/internal/live/broadcast"
 	"pollen/internal/operator"
 	"pollen/internal/peer"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/layout"
 	"pollen/internal/platform/page/pagetest"
 	"pollen/internal/testbed/localswarm"
 )
@@ -70,5 +70,5 @@ func TestPlayerPageCountsDownToTheCeremony(t *testing.T) {
 }
 
 func getStateDirectory(member *localswarm.Member) string {
-	return filepath.Join(member.OutputDirectory, store.DefaultStateName)
+	return filepath.Join(member.OutputDirectory, layout.DefaultStateName)
 }

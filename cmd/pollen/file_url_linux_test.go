@@ -8,7 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/inventory"
+	"pollen/internal/peer/store/output"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/page/pagetest"
 	"pollen/internal/testbed/localswarm"
@@ -128,7 +129,7 @@ func TestOriginSendsALoneMemberWhatItPlaysAndTheWaitOutlastsACorrection(t *testi
 	requireNoError(t, s.StartServer(t.Context(), "--budget", "1MB/s"))
 	s.startMembers(s.Members)
 	readBody(t, expectStatus(t, http.StatusPartialContent, "GET", s.requestFileURL(member, "Day 1/Film.mkv"), http.Header{"Range": {"bytes=14500000-15000000"}}))
-	files, err := store.ListFiles(disk.OS{}, store.FindStateDirectory(disk.OS{}, member.OutputDirectory))
+	files, err := inventory.ListFiles(disk.OS{}, output.FindStateDirectory(disk.OS{}, member.OutputDirectory))
 	requireNoError(t, err)
 	for _, file := range files {
 		if file.HeldBytes > longFilmSize*3/4 {

@@ -8,7 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/copies"
+	"pollen/internal/peer/store/inventory"
+	"pollen/internal/peer/store/output"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/units"
 )
@@ -23,10 +26,10 @@ func newFilesCommand() *cobra.Command {
 	command.AddCommand(
 		newListFilesCommand(),
 		newFileURLCommand(),
-		newPreferenceCommand("first", store.PreferFirst, "Get files before all others, in the order given"),
-		newPreferenceCommand("skip", store.PreferSkip, "Stop fetching files, and keep what is stored of them"),
-		newPreferenceCommand("remove", store.PreferRemove, "Delete files, and do not fetch them again"),
-		newPreferenceCommand("get", store.PreferNormal, "Get files in the usual order; this undoes first, skip and remove"),
+		newPreferenceCommand("first", selection.PreferFirst, "Get files before all others, in the order given"),
+		newPreferenceCommand("skip", selection.PreferSkip, "Stop fetching files, and keep what is stored of them"),
+		newPreferenceCommand("remove", selection.PreferRemove, "Delete files, and do not fetch them again"),
+		newPreferenceCommand("get", selection.PreferNormal, "Get files in the usual order; this undoes first, skip and remove"),
 		newEditionCommand(),
 		newDeleteCopiesCommand(),
 		newForgetCommand(),
@@ -41,13 +44,13 @@ func newListFilesCommand() *cobra.Command {
 		Short: "List every file with its progress",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			files, err := readMemberState(arguments[0], func(stateDirectory string) ([]store.FileProgress, error) {
-				return store.ListFiles(disk.OS{}, stateDirectory)
+			files, err := readMemberState(arguments[0], func(stateDirectory string) ([]inventory.FileProgress, error) {
+				return inventory.ListFiles(disk.OS{}, stateDirectory)
 			})
 			if err != nil {
 				return err
 			}
-			if files = store.OmitEmbargoed(files); useJSON {
+			if files = inventory.OmitEmbargoed(files); useJSON {
 				return json.NewEncoder(command.OutOrStdout()).Encode(files)
 			}
 			return printFiles(command.OutOrStdout(), files)
@@ -57,7 +60,7 @@ func newListFilesCommand() *cobra.Command {
 	return command
 }
 
-func newPreferenceCommand(name string, preference store.Preference, summary string) *cobra.Command {
+func newPreferenceCommand(name string, preference selection.Preference, summary string) *cobra.Command {
 	return &cobra.Command{
 		Use:   name + " DIR PATH...",
 		Short: summary,
@@ -72,7 +75,7 @@ member applies the change within seconds, and a stopped one when it starts.`,
 				if err := disk.CheckOwner(stateDirectory); err != nil {
 					return nil, err
 				}
-				return nil, store.SetPreference(disk.OS{}, stateDirectory, preference, arguments[1:]...)
+				return nil, selection.SetPreference(disk.OS{}, stateDirectory, preference, arguments[1:]...)
 			})
 			return err
 		},
@@ -91,7 +94,7 @@ file as the status names it. Without PATH, every such copy is deleted.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			deleted, err := readMemberState(arguments[0], func(stateDirectory string) ([]string, error) {
-				return store.DeleteCopies(disk.OS{}, stateDirectory, arguments[1:]...)
+				return copies.Delete(disk.OS{}, stateDirectory, arguments[1:]...)
 			})
 			for _, path := range deleted {
 				fmt.Fprintf(command.OutOrStdout(), "Deleted %q\n", path)
@@ -119,14 +122,14 @@ or state directory. Each FORMER is a directory as "pollen status" names it.`,
 				if err := disk.CheckOwner(stateDirectory); err != nil {
 					return nil, err
 				}
-				return nil, store.ForgetDirectories(disk.OS{}, stateDirectory, arguments[1:]...)
+				return nil, output.ForgetDirectories(disk.OS{}, stateDirectory, arguments[1:]...)
 			})
 			return err
 		},
 	}
 }
 
-func printFiles(output io.Writer, files []store.FileProgress) error {
+func printFiles(output io.Writer, files []inventory.FileProgress) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "PROGRESS\tPREFERENCE\tSIZE\tPATH")
 	for _, file := range files {

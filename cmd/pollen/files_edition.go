@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/peer"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/units"
 	"pollen/internal/protocol/edition"
@@ -29,12 +29,12 @@ films follow, and replace them. DIR is the member's output or state directory.`,
 					return choice, fmt.Errorf("%s is not a member's output or state directory: %w", arguments[0], err)
 				}
 				if len(arguments) == 1 {
-					return store.ReadEditionChoice(disk.OS{}, stateDirectory)
+					return selection.ReadEditionChoice(disk.OS{}, stateDirectory)
 				}
 				if err := cmp.Or(choice.Set(arguments[1]), disk.CheckOwner(stateDirectory)); err != nil {
 					return choice, err
 				}
-				return choice, store.SetEditionChoice(disk.OS{}, stateDirectory, choice)
+				return choice, selection.SetEditionChoice(disk.OS{}, stateDirectory, choice)
 			})
 			if err == nil {
 				fmt.Fprintln(command.OutOrStdout(), choice)

@@ -10,7 +10,8 @@ import (
 	"testing"
 
 	"pollen/internal/operator"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/inventory"
+	"pollen/internal/peer/store/layout"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/page/pagetest"
 	"pollen/internal/protocol/trace"
@@ -27,7 +28,7 @@ func expectCommandOutput(t *testing.T, exitCode int, expected string, arguments 
 func (s *testSwarm) waitForFileTable(member *localswarm.Member) {
 	s.t.Helper()
 	s.waitUntil("the member lists its files", func() bool {
-		_, err := store.ListFiles(disk.OS{}, filepath.Join(member.OutputDirectory, store.DefaultStateName))
+		_, err := inventory.ListFiles(disk.OS{}, filepath.Join(member.OutputDirectory, layout.DefaultStateName))
 		return err == nil
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/layout"
 	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/demo"
@@ -22,7 +22,7 @@ func TestMemberKeepsItsFilesAfterLosingItsState(t *testing.T) {
 	member := swarm.Members[0]
 	swarm.completeMembers(swarm.Members)
 	pieceCount := swarm.countFetchedPieces(member)
-	requireNoError(t, os.RemoveAll(filepath.Join(member.OutputDirectory, store.DefaultStateName)))
+	requireNoError(t, os.RemoveAll(filepath.Join(member.OutputDirectory, layout.DefaultStateName)))
 	swarm.Server.Stop()
 	requireNoError(t, swarm.StartServer(t.Context(), "--budget", "100kB/s")) // Fetching continues during the import.
 	swarm.completeMembers(swarm.Members)

@@ -17,7 +17,9 @@ import (
 	"pollen/internal/operator/publish"
 	"pollen/internal/operator/roster"
 	"pollen/internal/peer"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/output"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/peer/ui"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/units"
@@ -55,7 +57,7 @@ func readMemberStatus(directory string) (value any, text string, err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%s is not a member's output or state directory, nor an operator directory", directory)
 		if isDiskFull(directory) {
-			err = fmt.Errorf("%s has no member's state, and a member cannot create it there: %w", directory, store.ErrNoSpace)
+			err = fmt.Errorf("%s has no member's state, and a member cannot create it there: %w", directory, space.ErrNoSpace)
 		}
 	}
 	text = describeMember(status)
@@ -89,8 +91,8 @@ func isDiskFull(directory string) bool {
 
 // readMemberState calls read with the state directory, given either that or the output directory.
 func readMemberState[T any](directory string, read func(stateDirectory string) (T, error)) (T, error) {
-	isAbsent := func(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, store.ErrNoPack) }
-	value, err := read(store.FindStateDirectory(disk.OS{}, directory))
+	isAbsent := func(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, layout.ErrNoPack) }
+	value, err := read(output.FindStateDirectory(disk.OS{}, directory))
 	if isAbsent(err) {
 		return read(cmp.Or(ui.FindStateDirectoryOf(directory), directory))
 	}

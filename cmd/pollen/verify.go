@@ -10,7 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/inventory"
+	"pollen/internal/peer/store/layout"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/units"
 )
@@ -44,24 +45,24 @@ func newVerifyCommand() *cobra.Command {
 	return command
 }
 
-func verifyDirectory(ctx context.Context, directory, stateDirectory string) (store.Report, error) {
+func verifyDirectory(ctx context.Context, directory, stateDirectory string) (inventory.Report, error) {
 	if stateDirectory != "" {
-		return store.Verify(ctx, disk.OS{}, stateDirectory, directory)
+		return inventory.Verify(ctx, disk.OS{}, stateDirectory, directory)
 	}
-	report, err := readMemberState(directory, func(stateDirectory string) (store.Report, error) {
+	report, err := readMemberState(directory, func(stateDirectory string) (inventory.Report, error) {
 		if stateDirectory == directory {
-			return store.Verify(ctx, disk.OS{}, stateDirectory, "")
+			return inventory.Verify(ctx, disk.OS{}, stateDirectory, "")
 		}
-		return store.Verify(ctx, disk.OS{}, stateDirectory, directory)
+		return inventory.Verify(ctx, disk.OS{}, stateDirectory, directory)
 	})
-	if errors.Is(err, store.ErrNoPack) {
+	if errors.Is(err, layout.ErrNoPack) {
 		err = fmt.Errorf("%w; if join was given --state, give it to verify too", err)
 	}
 	return report, err
 }
 
 // explainReport returns nil only if the whole pack is verified.
-func explainReport(report store.Report) error {
+func explainReport(report inventory.Report) error {
 	switch {
 	case report.Verified:
 		return nil
@@ -74,7 +75,7 @@ func explainReport(report store.Report) error {
 	return fmt.Errorf(`%d of %d files failed verification; start Pollen as before, by its page or with "pollen join", to fetch what is missing or damaged`, len(report.Problems)-report.EmbargoedCount, report.FileCount)
 }
 
-func printVerification(output io.Writer, report store.Report) {
+func printVerification(output io.Writer, report inventory.Report) {
 	for _, problem := range report.Problems[:min(len(report.Problems), maxListedProblems)] {
 		fmt.Fprintf(output, "%q: %s\n", problem.Path, problem.Reason)
 	}

@@ -10,7 +10,10 @@ import (
 
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/originclient"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/inventory"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/output"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
@@ -32,7 +35,7 @@ const openRetryInterval = time.Second
 // followVersions downloads each version of the pack in turn until ctx is done.
 func (m *memberPack) followVersions(ctx context.Context) error {
 	// An earlier process may have acted on a catalog that it could not save.
-	storedVersion := store.ReadVersion(m.peer.config.Host.FS(), m.peer.config.StateDirectory, m.name)
+	storedVersion := layout.ReadVersion(m.peer.config.Host.FS(), m.peer.config.StateDirectory, m.name)
 	for {
 		current, state := m.awaitState(ctx, func(_ *catalog.Catalog, state packState) bool {
 			return state.published.Manifest.Version >= storedVersion
@@ -49,7 +52,7 @@ func (m *memberPack) followVersions(ctx context.Context) error {
 		}
 		switch {
 		case errors.Is(err, context.Canceled):
-		case isTransient || errors.Is(err, store.ErrNoSpace) || errors.Is(err, store.ErrOutputUnavailable):
+		case isTransient || errors.Is(err, space.ErrNoSpace) || errors.Is(err, layout.ErrOutputUnavailable):
 			m.setOpenError(err, state.published.Manifest)
 			m.purgeClosedPack()
 			m.peer.reclaimSpaceAfter(err)
@@ -87,12 +90,12 @@ func (m *memberPack) setOpenError(err error, header manifest.Header) {
 	_, state := m.getState()
 	progress := state.readProgress((*download.Download).Status)
 	paused := download.Status{State: wire.StatePaused, Stall: wire.StallStorageUnavailable, StorageError: err}
-	if errors.Is(err, store.ErrNoSpace) {
+	if errors.Is(err, space.ErrNoSpace) {
 		paused.Stall = wire.StallDiskFull
 	}
 	paused.HeldBytes, paused.CarriedBytes, paused.FinishedFileCount = progress.HeldBytes, progress.CountCarriedBytes(), progress.FinishedFileCount
 	if paused.HeldBytes == 0 {
-		estimate := store.EstimateProgress(p.config.Host.FS(), p.config.StateDirectory, m.name, header)
+		estimate := inventory.EstimateProgress(p.config.Host.FS(), p.config.StateDirectory, m.name, header)
 		paused.HeldBytes, paused.CarriedBytes, paused.FinishedFileCount = estimate.HeldBytes, estimate.CarriedBytes, estimate.FinishedFileCount
 	}
 	p.mutex.Lock()
@@ -152,10 +155,10 @@ func (m *memberPack) isStorageFaultTransient(err error) bool {
 	}
 	config := m.peer.config
 	isRenameError := errors.As(err, new(*os.LinkError))
-	if _, state := m.getState(); store.EstimateProgress(config.Host.FS(), config.StateDirectory, m.name, state.published.Manifest).HeldBytes == 0 {
+	if _, state := m.getState(); inventory.EstimateProgress(config.Host.FS(), config.StateDirectory, m.name, state.published.Manifest).HeldBytes == 0 {
 		return isRenameError && disk.IsInaccessible(err)
 	}
-	return isRenameError || errors.As(err, new(*fs.PathError)) || errors.As(err, new(*store.OutputInUseError))
+	return isRenameError || errors.As(err, new(*fs.PathError)) || errors.As(err, new(*output.InUseError))
 }
 
 // runDownload trades until the version is replaced or ctx is done, and then lets

@@ -5,7 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/edition"
 )
@@ -29,18 +30,18 @@ type editionPlan struct {
 	compared editionRevision
 }
 
-// SetEditionChoice is store.SetEditionChoice, with immediate effect.
+// SetEditionChoice is selection.SetEditionChoice, with immediate effect.
 func (p *Peer) SetEditionChoice(choice edition.Choice) error {
 	defer p.statusChanged.Notify()
-	return store.SetEditionChoice(p.config.Host.FS(), p.config.StateDirectory, choice)
+	return selection.SetEditionChoice(p.config.Host.FS(), p.config.StateDirectory, choice)
 }
 
 // listStoredEditions has the name of each edition of current that the member has ever chosen. Its value says whether that version's file table is stored.
 func (p *Peer) listStoredEditions(current *catalog.Catalog) map[string]bool {
 	fileSystem, hasTable := p.config.Host.FS(), map[string]bool{}
 	for _, pack := range current.Packs {
-		if pack.IsEdition() && store.HasEdition(fileSystem, p.config.StateDirectory, pack.Name) {
-			hasTable[pack.Name] = store.HasTable(fileSystem, p.config.StateDirectory, pack.Name, pack.Manifest)
+		if pack.IsEdition() && layout.HasEdition(fileSystem, p.config.StateDirectory, pack.Name) {
+			hasTable[pack.Name] = layout.HasTable(fileSystem, p.config.StateDirectory, pack.Name, pack.Manifest)
 		}
 	}
 	return hasTable
@@ -121,7 +122,7 @@ func (p *Peer) planEditions(current *catalog.Catalog, packs []packProgress) {
 // planEdition returns the next plan of full, and opens published, its edition, when that is first preferred.
 func (p *Peer) planEdition(full packProgress, published catalog.Pack, isSuspended bool, earlierBytes int64) editionPlan {
 	plan := full.editionPlan
-	if choice, err := store.ReadEditionChoice(p.config.Host.FS(), p.config.StateDirectory); err == nil {
+	if choice, err := selection.ReadEditionChoice(p.config.Host.FS(), p.config.StateDirectory); err == nil {
 		plan.choice = choice
 	}
 	switch {
@@ -165,7 +166,7 @@ func (p *Peer) needsEdition(full packProgress, published catalog.Pack, earlierBy
 
 // openEdition reports whether published is now one of the member's packs.
 func (p *Peer) openEdition(published catalog.Pack) bool {
-	if err := store.AddEdition(p.config.Host.FS(), p.config.StateDirectory, published.Name, published.Edition.FullName); err != nil {
+	if err := layout.AddEdition(p.config.Host.FS(), p.config.StateDirectory, published.Name, published.Edition.FullName); err != nil {
 		p.config.Logger.Debug("could not begin the smaller edition", "pack", published.Name, "error", err)
 		return false
 	}

@@ -5,7 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/inventory"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/protocol/wire"
 )
 
@@ -31,7 +32,7 @@ func (p *Peer) compareEdition(full packProgress, plan *editionPlan) {
 	files, err := p.ListFiles()
 	comparison := compareFiles(files, full.edition.Name, p.Playback().IsInUse)
 	for preference, paths := range comparison.changes {
-		err = errors.Join(err, store.SetDerivedPreference(p.config.Host.FS(), p.config.StateDirectory, preference, paths...))
+		err = errors.Join(err, selection.SetDerivedPreference(p.config.Host.FS(), p.config.StateDirectory, preference, paths...))
 	}
 	plan.isHeld, plan.hasReplacedFiles, plan.hasPlayedFiles = full.edition.hasSelectedFiles() && comparison.isHeld, comparison.hasReplacedFiles, comparison.hasPlayedFiles
 	if full.edition.State == wire.StateVerifying { // It also removes files in that state.
@@ -46,15 +47,15 @@ func (p *Peer) compareEdition(full packProgress, plan *editionPlan) {
 type fileComparison struct {
 	isHeld, hasReplacedFiles, hasPlayedFiles bool
 	// changes has the paths that need each preference.
-	changes map[store.Preference][]string
+	changes map[selection.Preference][]string
 }
 
 // compareFiles takes the files of all packs. It never undoes a preference, because the member may have set it.
-func compareFiles(files []store.FileProgress, editionName string, isInUse func(path string) bool) fileComparison {
-	isInEdition := func(file store.FileProgress) bool {
+func compareFiles(files []inventory.FileProgress, editionName string, isInUse func(path string) bool) fileComparison {
+	isInEdition := func(file inventory.FileProgress) bool {
 		return strings.HasPrefix(file.Path, editionName+"/") && !file.IsTakenDown
 	}
-	result, byPath := fileComparison{isHeld: slices.ContainsFunc(files, isInEdition), changes: map[store.Preference][]string{}}, map[string]store.FileProgress{}
+	result, byPath := fileComparison{isHeld: slices.ContainsFunc(files, isInEdition), changes: map[selection.Preference][]string{}}, map[string]inventory.FileProgress{}
 	for _, file := range files {
 		byPath[file.Path] = file
 	}
@@ -65,17 +66,17 @@ func compareFiles(files []store.FileProgress, editionName string, isInUse func(p
 		original := byPath[file.Original]
 		isPreloaded := file.IsEmbargoed && file.HeldBytes == file.Size
 		result.isHeld = result.isHeld && (file.IsReady || isPreloaded || original.IsReady)
-		if original.IsReady && file.Preference != store.PreferRemove && isInUse(file.Path) {
+		if original.IsReady && file.Preference != selection.PreferRemove && isInUse(file.Path) {
 			result.hasPlayedFiles = true
 			continue
 		}
 		result.hasReplacedFiles = result.hasReplacedFiles || file.IsReady && original.IsReady
 		switch {
-		case file.Preference == store.PreferRemove || original.IsTakenDown:
-		case original.IsReady || original.Preference == store.PreferRemove:
-			result.changes[store.PreferRemove] = append(result.changes[store.PreferRemove], file.Path)
-		case original.Preference == store.PreferSkip && file.Preference != store.PreferSkip && !file.IsReady:
-			result.changes[store.PreferSkip] = append(result.changes[store.PreferSkip], file.Path)
+		case file.Preference == selection.PreferRemove || original.IsTakenDown:
+		case original.IsReady || original.Preference == selection.PreferRemove:
+			result.changes[selection.PreferRemove] = append(result.changes[selection.PreferRemove], file.Path)
+		case original.Preference == selection.PreferSkip && file.Preference != selection.PreferSkip && !file.IsReady:
+			result.changes[selection.PreferSkip] = append(result.changes[selection.PreferSkip], file.Path)
 		}
 	}
 	return result

@@ -4,33 +4,35 @@ import (
 	"errors"
 	"slices"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/inventory"
+	"pollen/internal/peer/store/selection"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
 
 // ListFiles returns the files of each pack whose file table is whole, ascending by path.
-func (p *Peer) ListFiles() (all []store.FileProgress, err error) {
+func (p *Peer) ListFiles() (all []inventory.FileProgress, err error) {
 	_, states := p.getPackStates()
-	var previous []store.FileProgress
+	var previous []inventory.FileProgress
 	for index, state := range states {
 		if state.download == nil {
-			all, _ = store.ListFiles(p.config.Host.FS(), p.config.StateDirectory) // The status names any fault.
+			all, _ = inventory.ListFiles(p.config.Host.FS(), p.config.StateDirectory) // The status names any fault.
 			return all, nil
 		}
 		files, listErr := state.download.Store().ListFiles()
 		if index > 0 && states[index-1].published.IsEdition() { // It precedes its full pack.
-			store.LinkOriginals(all[len(all)-len(previous):], states[index-1].published.Name, files, state.published.Name)
+			inventory.LinkOriginals(all[len(all)-len(previous):], states[index-1].published.Name, files, state.published.Name)
 		}
 		all, previous, err = append(all, files...), files, errors.Join(err, listErr)
 	}
 	return all, err
 }
 
-// SetPreference is store.SetPreference, with immediate effect.
-func (p *Peer) SetPreference(preference store.Preference, paths ...string) error {
-	if err := store.SetPreference(p.config.Host.FS(), p.config.StateDirectory, preference, paths...); err != nil {
+// SetPreference is selection.SetPreference, with immediate effect.
+func (p *Peer) SetPreference(preference selection.Preference, paths ...string) error {
+	if err := selection.SetPreference(p.config.Host.FS(), p.config.StateDirectory, preference, paths...); err != nil {
 		return err
 	}
 	_, states := p.getPackStates()
@@ -42,7 +44,7 @@ func (p *Peer) SetPreference(preference store.Preference, paths ...string) error
 	return nil
 }
 
-// findOwedPieces is a store.OwedPieceFinder.
+// findOwedPieces is a purge.OwedPieceFinder.
 func (p *Peer) findOwedPieces(header manifest.Header) (owed *bitmap.Bitmap, awaitsAnswer bool) {
 	// A partner's request may cross the announcement of a withdrawal, and be agreed.
 	hasPartners := p.CachedStatus().PartnerCount > 0
@@ -67,6 +69,6 @@ func (p *Peer) lacksSpace() bool {
 		if state.download == nil {
 			return state.openStatus.Stall == wire.StallDiskFull
 		}
-		return errors.Is(state.download.Store().Status().Cause, store.ErrNoSpace)
+		return errors.Is(state.download.Store().Status().Cause, space.ErrNoSpace)
 	})
 }

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/layout"
 	"pollen/internal/protocol/identity/identitytest"
 )
 
@@ -57,7 +57,7 @@ func TestInvitationDoesNotRestartADownloadThatHasDisappeared(t *testing.T) {
 			t.Fatal(err)
 		}
 		err := startAndStop(config)
-		_, stateErr := os.Lstat(filepath.Join(output, store.DefaultStateName))
+		_, stateErr := os.Lstat(filepath.Join(output, layout.DefaultStateName))
 		if (err != nil) != test.isRefused || test.isRefused && (!strings.Contains(err.Error(), "--download-again") || !errors.Is(stateErr, fs.ErrNotExist)) {
 			t.Errorf("%s: actual error %v and state %v, expected refusal %t", name, err, stateErr, test.isRefused)
 		}

@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/ownership"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/identity"
 )
@@ -42,7 +42,7 @@ func switchMembership(fileSystem disk.FS, stateDirectory string, invitation *ide
 
 // savePredecessors only logs an error, because the next registration repeats the call.
 func (p *Peer) savePredecessors(members []identity.MemberID) {
-	if err := store.AddPredecessors(p.config.Host.FS(), p.config.StateDirectory, members); err != nil {
+	if err := ownership.AddPredecessors(p.config.Host.FS(), p.config.StateDirectory, members); err != nil {
 		p.config.Logger.Warn("the downloads of a replaced invitation count as the member's own files", "error", err)
 	}
 }

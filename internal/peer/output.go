@@ -4,7 +4,11 @@ import (
 	"context"
 	"errors"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/output"
+	"pollen/internal/peer/store/purge"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/protocol/wire"
 )
 
@@ -24,7 +28,7 @@ type OutputStatus struct {
 func (p *Peer) DownloadAgain() error {
 	p.moveMutex.Lock()
 	defer p.moveMutex.Unlock()
-	return store.ResetOutput(p.config.Host.FS(), p.config.StateDirectory, p.config.OutputDirectory)
+	return output.Reset(p.config.Host.FS(), p.config.StateDirectory, p.config.OutputDirectory)
 }
 
 // moveOutput brings the files from the previous output directory, if there is one.
@@ -32,7 +36,7 @@ func (p *Peer) moveOutput(ctx context.Context) error {
 	p.moveMutex.Lock()
 	defer p.moveMutex.Unlock()
 	defer p.movedShare.Store(nil)
-	return store.MoveOutput(ctx, p.config.Host.FS(), p.config.StateDirectory, p.config.OutputDirectory, func(share float64) {
+	return output.MoveFiles(ctx, p.config.Host.FS(), p.config.StateDirectory, p.config.OutputDirectory, func(share float64) {
 		if p.movedShare.Swap(&share) == nil {
 			p.clearConflicts()
 		}
@@ -46,7 +50,7 @@ func (p *Peer) clearConflicts() {
 	defer p.mutex.Unlock()
 	for _, pack := range p.packs {
 		status := &pack.openStatus
-		if _, isConflict := errors.AsType[*store.ConflictError](status.StorageError); isConflict {
+		if _, isConflict := errors.AsType[*fileio.ConflictError](status.StorageError); isConflict {
 			status.State, status.Stall, status.StorageError = wire.StateStarting, wire.StallNone, nil
 			p.statusChanged.Notify()
 		}
@@ -57,12 +61,12 @@ func (p *Peer) describeOutput(storageError error) OutputStatus {
 	if share := p.movedShare.Load(); share != nil {
 		return OutputStatus{IsMoving: true, MovedShare: *share}
 	}
-	return OutputStatus{IsUnavailable: errors.Is(storageError, store.ErrOutputUnavailable)}
+	return OutputStatus{IsUnavailable: errors.Is(storageError, layout.ErrOutputUnavailable)}
 }
 
 // reclaimSpaceAfter applies the member's removals if err means that the disk is too full to start.
 func (p *Peer) reclaimSpaceAfter(err error) {
-	if errors.Is(store.ExplainNoSpace(err), store.ErrNoSpace) {
+	if errors.Is(space.ExplainNoSpace(err), space.ErrNoSpace) {
 		var openPackNames []string
 		_, states := p.getPackStates()
 		for _, state := range states {
@@ -70,6 +74,6 @@ func (p *Peer) reclaimSpaceAfter(err error) {
 				openPackNames = append(openPackNames, state.published.Name)
 			}
 		}
-		store.ReclaimSpace(p.config.Host.FS(), p.config.StateDirectory, p.trace, openPackNames...)
+		purge.ReclaimSpace(p.config.Host.FS(), p.config.StateDirectory, p.trace, openPackNames...)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/fileio"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/manifest"
 )
@@ -40,7 +41,7 @@ func TestConflictIsNoLongerReportedOnceTheMoveHasBegun(t *testing.T) {
 
 	p := &Peer{config: Config{StateDirectory: stateDirectory, OutputDirectory: targetDirectory}, statusChanged: wait.NewSignal()}
 	conflict := errors.Join(opened.Close(), p.moveOutput(t.Context()))
-	if !errors.As(conflict, new(*store.ConflictError)) {
+	if !errors.As(conflict, new(*fileio.ConflictError)) {
 		t.Fatalf("the first move returned %v, expected a conflict", conflict)
 	}
 	p.packs = []*memberPack{{packState: packState{openStatus: download.Status{StorageError: conflict}}}}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"pollen/internal/peer/download"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/inventory"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/completion"
@@ -32,7 +32,7 @@ type PackStatus struct {
 	FileCount         int       `json:"files"`
 	FinishedFileCount int       `json:"finished_files"`
 	// Fingerprint lets another process check a complete pack.
-	Fingerprint store.Fingerprint `json:"fingerprint,omitempty"`
+	Fingerprint inventory.Fingerprint `json:"fingerprint,omitempty"`
 }
 
 // packProgress is a snapshot of one pack.
@@ -84,7 +84,7 @@ func sumProgress(packs []packProgress) download.Status {
 		return download.Status{State: wire.StateStarting}
 	}
 	leading := slices.MinFunc(packs, func(a, b packProgress) int { return a.rankState() - b.rankState() })
-	sum, fingerprints := leading.Status, []store.Fingerprint{}
+	sum, fingerprints := leading.Status, []inventory.Fingerprint{}
 	sum.CarriedBytes = leading.CountCarriedBytes()
 	if leading.isQueued() { // It is about to become the current one.
 		sum.State, sum.Stall = wire.StateDownloading, wire.StallNone
@@ -112,7 +112,7 @@ func sumProgress(packs []packProgress) download.Status {
 		sum.LockedFiles, sum.EditedFiles = slices.Concat(sum.LockedFiles, pack.LockedFiles), slices.Concat(sum.EditedFiles, pack.EditedFiles)
 	}
 	if sum.State == wire.StateComplete {
-		sum.Fingerprint = store.JoinFingerprints(fingerprints)
+		sum.Fingerprint = inventory.JoinFingerprints(fingerprints)
 	}
 	return sum
 }

@@ -9,6 +9,7 @@ import (
 
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/layout"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -222,7 +223,7 @@ func (p *Peer) markActivePacks(packs []*memberPack) []manifest.Header {
 	for _, pack := range packs {
 		names = append(names, pack.name)
 	}
-	inactive, err := store.SetActivePacks(p.config.Host.FS(), p.config.StateDirectory, names)
+	inactive, err := layout.SetActivePacks(p.config.Host.FS(), p.config.StateDirectory, names)
 	if err != nil {
 		p.config.Logger.Warn(`"pollen verify" may include a pack that this member no longer gets`, "error", err)
 	}

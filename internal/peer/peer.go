@@ -25,7 +25,10 @@ import (
 	"pollen/internal/peer/discovery"
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/playback"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/copies"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/output"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/peer/trade"
 	"pollen/internal/platform/buildversion"
 	"pollen/internal/platform/disk"
@@ -55,7 +58,7 @@ type Config struct {
 	// Invitation may be nil if the state directory has an identity.
 	Invitation      *identity.Invitation
 	OutputDirectory string
-	// StateDirectory defaults to store.DefaultStateName in OutputDirectory.
+	// StateDirectory defaults to layout.DefaultStateName in OutputDirectory.
 	StateDirectory string
 	// ProfileDirectory, if set, records the state directories that this user has started.
 	ProfileDirectory string
@@ -94,7 +97,7 @@ type Config struct {
 }
 
 func (c *Config) applyDefaults() {
-	c.StateDirectory = cmp.Or(c.StateDirectory, filepath.Join(c.OutputDirectory, store.DefaultStateName))
+	c.StateDirectory = cmp.Or(c.StateDirectory, filepath.Join(c.OutputDirectory, layout.DefaultStateName))
 	c.Playback = cmp.Or(c.Playback, new(playback.Library))
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 }
@@ -125,7 +128,7 @@ type Peer struct {
 	history          atomic.Pointer[presence.History] // nil before Run
 	declinesDonation atomic.Bool
 	takedowns        atomic.Pointer[takedownState] // nil before the first catalog
-	copyFinder       store.CopyFinder              // guarded by moveMutex
+	copyFinder       copies.Finder                 // guarded by moveMutex
 	movedShare       atomic.Pointer[float64]       // nil unless moveOutput is moving files
 	moveMutex        sync.Mutex                    // keeps takedowns from running during a move
 	// followedEditions has the names of the editions that followCatalog runs, which owns it.
@@ -154,7 +157,7 @@ func New(config Config) (*Peer, error) {
 	p.SetOnlineHours(config.OnlineHours)
 	p.SetDonation(!config.DeclinesDonation)
 	if err := p.openResources(); err != nil {
-		return nil, store.ExplainNoSpace(errors.Join(err, p.closeResources()))
+		return nil, space.ExplainNoSpace(errors.Join(err, p.closeResources()))
 	}
 	return p, nil
 }
@@ -163,7 +166,7 @@ func New(config Config) (*Peer, error) {
 // the member as paused.
 func NewWithRetry(ctx context.Context, config Config) (*Peer, error) {
 	config.applyDefaults()
-	isTransient := func(err error) bool { return errors.Is(err, store.ErrNoSpace) || disk.IsMediumError(err) }
+	isTransient := func(err error) bool { return errors.Is(err, space.ErrNoSpace) || disk.IsMediumError(err) }
 	p, err := New(config)
 	if !isTransient(err) {
 		return p, err
@@ -297,7 +300,7 @@ func (p *Peer) Run(ctx context.Context) error {
 	p.receipts.recordExit(p.readProgress((*download.Download).Status))
 	p.receipts.saveFile()
 	// The member may save files while the peer is stopped. After an error the next start repeats it.
-	_ = store.EndAbsentFiles(p.config.Host.FS(), p.config.StateDirectory)
+	_ = output.EndAbsentFiles(p.config.Host.FS(), p.config.StateDirectory)
 	return errors.Join(err, p.closeResources())
 }
 

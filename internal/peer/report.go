@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"pollen/internal/peer/download"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/fileio"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/wire"
@@ -139,7 +139,7 @@ func (p packProgress) hasSelectedFiles() bool {
 func (p packProgress) skipsFiles() bool { return p.SkippedFileCount > p.TakenDownCount }
 
 func (p packProgress) getReportedStall() wire.StallCause {
-	if _, isConflict := errors.AsType[*store.ConflictError](p.StorageError); isConflict {
+	if _, isConflict := errors.AsType[*fileio.ConflictError](p.StorageError); isConflict {
 		return wire.StallNameConflict
 	}
 	return p.Stall

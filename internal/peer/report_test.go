@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"pollen/internal/peer/download"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/fileio"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/host/hosttest"
@@ -31,7 +31,7 @@ func TestTakenDownFilesAreNotReportedAsSkipped(t *testing.T) {
 }
 
 func TestReportNamesTheStorageFaultOfEachPack(t *testing.T) {
-	conflict := fmt.Errorf("finish: %w", &store.ConflictError{Path: "notes.txt"})
+	conflict := fmt.Errorf("finish: %w", &fileio.ConflictError{Path: "notes.txt"})
 	for expected, err := range map[wire.StallCause]error{wire.StallStorageUnavailable: nil, wire.StallNameConflict: conflict} {
 		detail := newPackProgress(1, download.Status{Stall: wire.StallStorageUnavailable, StorageError: err}).buildDetail(wire.Period{})
 		if detail.Stall != expected {

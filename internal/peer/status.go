@@ -6,7 +6,9 @@ import (
 
 	"pollen/internal/live/viewer"
 	"pollen/internal/peer/download"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/copies"
+	"pollen/internal/peer/store/inventory"
+	"pollen/internal/peer/store/lineage"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -75,8 +77,8 @@ type Status struct {
 	// AbsentDirectories are the first former output directories that keep a takedown from being confirmed, because they had its contents and are absent.
 	AbsentDirectories []string `json:"absent_directories,omitempty"`
 	// WasComplete means that this version was complete before the member removed files.
-	WasComplete bool             `json:"was_complete,omitempty"`
-	Correction  store.Correction `json:"correction,omitzero"`
+	WasComplete bool               `json:"was_complete,omitempty"`
+	Correction  lineage.Correction `json:"correction,omitzero"`
 	// LockedFiles are some of the files that another program or their permissions keep from being used.
 	LockedFiles []string `json:"locked_files,omitempty"`
 	// RefusedFiles are those of LockedFiles whose names the volume does not allow.
@@ -121,7 +123,7 @@ type Status struct {
 	// StorageError is the error that Cause states, if there is one.
 	StorageError error `json:"-"`
 
-	fingerprint store.Fingerprint // if IsComplete
+	fingerprint inventory.Fingerprint // if IsComplete
 }
 
 // CountProgressBytes returns the bytes that are shown as progress.
@@ -195,9 +197,9 @@ func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Statu
 		SkippedFileCount:      progress.SkippedFileCount,
 		TakenDownCount:        progress.TakenDownCount,
 		AppliedTakedowns:      p.findAppliedTakedowns(current),
-		TakenDownCopies:       p.listCopyPaths(store.FileCopy),
-		UnsearchedDirectories: p.listCopyPaths(store.UnreadableDirectory),
-		AbsentDirectories:     p.listCopyPaths(store.AbsentDirectory),
+		TakenDownCopies:       p.listCopyPaths(copies.FileCopy),
+		UnsearchedDirectories: p.listCopyPaths(copies.UnreadableDirectory),
+		AbsentDirectories:     p.listCopyPaths(copies.AbsentDirectory),
 		WasComplete:           progress.WasComplete,
 		RecentFiles:           progress.RecentFiles,
 		PartnerCount:          progress.PartnerCount,

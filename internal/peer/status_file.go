@@ -13,7 +13,7 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/inventory"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/wire"
@@ -35,8 +35,8 @@ const (
 )
 
 type statusFile struct {
-	Format      int               `json:"format"`
-	Fingerprint store.Fingerprint `json:"fingerprint,omitempty"`
+	Format      int                   `json:"format"`
+	Fingerprint inventory.Fingerprint `json:"fingerprint,omitempty"`
 	Status
 }
 

@@ -4,7 +4,7 @@ import (
 	"io"
 	"path/filepath"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/wire"
 )
@@ -53,7 +53,7 @@ func (s *fullSignal) recordWrite(writeErr error) {
 // markFull returns the status of a running peer whose last written one is status.
 func markFull(status Status) Status {
 	status = markStopped(status)
-	status.State, status.Cause = wire.StatePaused.String(), store.ErrNoSpace.Error()+"; "+store.NoSpaceRemedy
+	status.State, status.Cause = wire.StatePaused.String(), space.ErrNoSpace.Error()+"; "+space.NoSpaceRemedy
 	for index := range status.Packs {
 		status.Packs[index].State = status.State
 	}

@@ -11,7 +11,8 @@ import (
 	"time"
 
 	"pollen/internal/peer/download"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/purge"
+	"pollen/internal/peer/store/takedown"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/manifest"
 )
@@ -51,8 +52,8 @@ func runTableTurn(t *testing.T, hasPiece, isTableAvailable bool) (isConfirmed bo
 			Header: source.Header(), StateDirectory: stateDirectory, OutputDirectory: outputDirectory, BudgetRate: 1e6,
 			Uplink: environment, Topology: environment, Engine: environment, Random: rand.New(rand.NewPCG(1, 2)), OnStatusChange: p.notifyProgress,
 		})
-		takedowns := store.Takedowns{ID: 1, Digests: []manifest.Digest{source.Table().Files[0].Digest}}
-		if err := errors.Join(err, store.SetTakedowns(p.config.Host.FS(), stateDirectory, takedowns, nil)); err != nil {
+		takedowns := takedown.Set{ID: 1, Digests: []manifest.Digest{source.Table().Files[0].Digest}}
+		if err := errors.Join(err, purge.SetTakedowns(p.config.Host.FS(), stateDirectory, takedowns, nil)); err != nil {
 			t.Fatal(err)
 		}
 		defer queued.download.Close()

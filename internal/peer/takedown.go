@@ -8,7 +8,10 @@ import (
 	"time"
 
 	"pollen/internal/peer/download"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/copies"
+	"pollen/internal/peer/store/output"
+	"pollen/internal/peer/store/purge"
+	"pollen/internal/peer/store/takedown"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/embargo"
@@ -30,14 +33,14 @@ const (
 type takedownState struct {
 	// saved has each value that this process has passed to the stores, oldest first, without the
 	// digests that have since been cancelled.
-	saved []store.Takedowns
+	saved []takedown.Set
 	// isApplied means that the last of saved is stored, and that only the packs in packNames may have written files of it.
 	isApplied bool
 	packNames []string
 
-	search         store.SearchResult // of the last search that finished
-	keyCount       int                // of the released keys that are stored with them
-	nextSearchTime time.Time          // zero while a search is unfinished
+	search         copies.SearchResult // of the last search that finished
+	keyCount       int                 // of the released keys that are stored with them
+	nextSearchTime time.Time           // zero while a search is unfinished
 }
 
 // checkTakedowns calls saveTakedowns if another takedown has become due, a key has arrived or the last call was
@@ -60,7 +63,7 @@ func (p *Peer) checkTakedowns(current *catalog.Catalog, timer *time.Timer) {
 	next := *state
 	p.scheduleTakedownCheck(timer, p.searchCopies(current, released, &next))
 	p.takedowns.Store(&next)
-	hasSamePath := func(a, b store.Copy) bool { return a.Path == b.Path }
+	hasSamePath := func(a, b copies.Copy) bool { return a.Path == b.Path }
 	if next.search.TakedownsID != state.search.TakedownsID || !slices.EqualFunc(next.search.Copies, state.search.Copies, hasSamePath) {
 		p.statusChanged.Notify() // It causes a report.
 	}
@@ -68,27 +71,27 @@ func (p *Peer) checkTakedowns(current *catalog.Catalog, timer *time.Timer) {
 
 // scheduleTakedownCheck takes the result of the last attempt.
 func (p *Peer) scheduleTakedownCheck(timer *time.Timer, err error) {
-	if timer.Reset(takedownInterval); errors.Is(err, store.ErrSearchUnfinished) {
+	if timer.Reset(takedownInterval); errors.Is(err, copies.ErrSearchUnfinished) {
 		timer.Reset(searchRetryInterval)
 	} else if err != nil {
 		p.config.Logger.Debug("could not apply the takedowns", "error", err)
 	}
 }
 
-func isSameDueSet(saved store.Takedowns, takedowns []catalog.Takedown, now time.Time) bool {
+func isSameDueSet(saved takedown.Set, takedowns []catalog.Takedown, now time.Time) bool {
 	_, digests := catalog.FindDueTakedowns(takedowns, now)
 	return slices.Equal(slices.Compact(digests), saved.Digests) && slices.Equal(listDueIDs(takedowns, now), saved.CatalogIDs)
 }
 
 func (p *Peer) isSearchOutdated(state *takedownState) bool {
-	hasChanged := func(found store.Copy) bool { return !found.IsUnchanged(p.config.Host.FS()) }
+	hasChanged := func(found copies.Copy) bool { return !found.IsUnchanged(p.config.Host.FS()) }
 	return !time.Now().Before(state.nextSearchTime) || slices.ContainsFunc(state.search.Copies, hasChanged)
 }
 
 func listDueIDs(takedowns []catalog.Takedown, now time.Time) (ids []uint32) {
-	for _, takedown := range takedowns {
-		if takedown.IsDue(now) {
-			ids = append(ids, takedown.ID)
+	for _, entry := range takedowns {
+		if entry.IsDue(now) {
+			ids = append(ids, entry.ID)
 		}
 	}
 	return ids
@@ -125,11 +128,11 @@ func (p *Peer) storeTakedowns(current *catalog.Catalog, released embargo.KeySet,
 	now := p.config.Host.WallTime()
 	_, digests := catalog.FindDueTakedowns(current.Takedowns, now)
 	if len(state.saved) > 0 {
-		if err := store.RepairTakedowns(fileSystem, p.config.StateDirectory, state.saved[len(state.saved)-1]); err != nil {
+		if err := takedown.Repair(fileSystem, p.config.StateDirectory, state.saved[len(state.saved)-1]); err != nil {
 			return err
 		}
 	}
-	takedowns, err := store.PrepareTakedowns(fileSystem, p.config.StateDirectory, digests, versions, listDueIDs(current.Takedowns, now)...)
+	takedowns, err := takedown.Prepare(fileSystem, p.config.StateDirectory, digests, versions, listDueIDs(current.Takedowns, now)...)
 	if err != nil {
 		return err
 	}
@@ -137,8 +140,8 @@ func (p *Peer) storeTakedowns(current *catalog.Catalog, released embargo.KeySet,
 		takedowns.Sizes, takedowns.Keys = catalog.FindDueSizes(current.Takedowns, now), released.Keys()
 	}
 	state.saved = appendTakedowns(state.saved, takedowns)
-	err = store.AddLostPacks(fileSystem, p.config.StateDirectory, p.config.OutputDirectory, state.packNames)
-	return errors.Join(err, store.SetTakedowns(fileSystem, p.config.StateDirectory, takedowns, p.trace))
+	err = output.AddLostPacks(fileSystem, p.config.StateDirectory, p.config.OutputDirectory, state.packNames)
+	return errors.Join(err, purge.SetTakedowns(fileSystem, p.config.StateDirectory, takedowns, p.trace))
 }
 
 // searchCopies replaces state.search if the search finishes. It requires moveMutex.
@@ -146,7 +149,7 @@ func (p *Peer) searchCopies(current *catalog.Catalog, released embargo.KeySet, s
 	start := time.Now()
 	state.nextSearchTime = time.Time{}
 	result, err := p.copyFinder.FindCopies(p.config.Host.FS(), p.config.StateDirectory, p.config.OutputDirectory)
-	if errors.Is(err, store.ErrSearchUnfinished) && len(result.Copies) > len(state.search.Copies) { // They need not wait for the rest of the search.
+	if errors.Is(err, copies.ErrSearchUnfinished) && len(result.Copies) > len(state.search.Copies) { // They need not wait for the rest of the search.
 		state.search.Copies = result.Copies
 	}
 	if err != nil {
@@ -162,15 +165,15 @@ func (p *Peer) searchCopies(current *catalog.Catalog, released embargo.KeySet, s
 	return nil
 }
 
-// DeleteCopies is store.DeleteCopies for paths of Status.TakenDownCopies. The status follows within takedownInterval.
+// DeleteCopies is copies.Delete for paths of Status.TakenDownCopies. The status follows within takedownInterval.
 func (p *Peer) DeleteCopies(paths ...string) error {
-	_, err := store.DeleteCopies(p.config.Host.FS(), p.config.StateDirectory, paths...)
+	_, err := copies.Delete(p.config.Host.FS(), p.config.StateDirectory, paths...)
 	return err
 }
 
-// ForgetDirectories is store.ForgetDirectories for paths of Status.AbsentDirectories. The status follows within takedownInterval.
+// ForgetDirectories is output.ForgetDirectories for paths of Status.AbsentDirectories. The status follows within takedownInterval.
 func (p *Peer) ForgetDirectories(directories ...string) error {
-	return store.ForgetDirectories(p.config.Host.FS(), p.config.StateDirectory, directories...)
+	return output.ForgetDirectories(p.config.Host.FS(), p.config.StateDirectory, directories...)
 }
 
 // mayLackReleasedKey reports whether an embargo of current may have ended although released lacks its key.
@@ -182,7 +185,7 @@ func mayLackReleasedKey(current *catalog.Catalog, released embargo.KeySet, hasSe
 }
 
 // appendTakedowns returns takedownState.saved after added.
-func appendTakedowns(saved []store.Takedowns, added store.Takedowns) (next []store.Takedowns) {
+func appendTakedowns(saved []takedown.Set, added takedown.Set) (next []takedown.Set) {
 	isCancelled := func(digest manifest.Digest) bool { return !added.Covers([]manifest.Digest{digest}) }
 	for _, earlier := range saved {
 		if earlier.ID != added.ID {
@@ -210,24 +213,24 @@ func (s *takedownState) findApplied(takedowns []catalog.Takedown, packs []packPr
 	if !s.isApplied || slices.ContainsFunc(s.packNames, hasLeft) {
 		return bitmap.Mask{}
 	}
-	applied := []store.Takedowns{s.saved[len(s.saved)-1]}
+	applied := []takedown.Set{s.saved[len(s.saved)-1]}
 	appliedIDs := []uint64{s.search.TakedownsID}
 	for _, pack := range packs {
 		appliedIDs = append(appliedIDs, pack.TakedownsID)
 	}
 	for _, id := range appliedIDs {
-		index := slices.IndexFunc(s.saved, func(saved store.Takedowns) bool { return saved.ID == id })
+		index := slices.IndexFunc(s.saved, func(saved takedown.Set) bool { return saved.ID == id })
 		if index < 0 {
 			return bitmap.Mask{}
 		}
 		applied = append(applied, s.saved[index])
 	}
-	return bitmap.SelectIndexes(takedowns, func(takedown catalog.Takedown) bool {
-		lacksTakedown := func(deleted store.Takedowns) bool {
-			return !deleted.Covers(takedown.Digests) || !slices.Contains(deleted.CatalogIDs, takedown.ID)
+	return bitmap.SelectIndexes(takedowns, func(entry catalog.Takedown) bool {
+		lacksTakedown := func(deleted takedown.Set) bool {
+			return !deleted.Covers(entry.Digests) || !slices.Contains(deleted.CatalogIDs, entry.ID)
 		}
-		isCopy := func(found store.Copy) bool { return found.MayHaveContentsOf(takedown.Digests) }
-		return takedown.IsDue(now) && !slices.ContainsFunc(applied, lacksTakedown) && !slices.ContainsFunc(s.search.Copies, isCopy)
+		isCopy := func(found copies.Copy) bool { return found.MayHaveContentsOf(entry.Digests) }
+		return entry.IsDue(now) && !slices.ContainsFunc(applied, lacksTakedown) && !slices.ContainsFunc(s.search.Copies, isCopy)
 	})
 }
 
@@ -257,7 +260,7 @@ func (p *Peer) describeTakedowns(current *catalog.Catalog, status *Status) {
 }
 
 // listCopyPaths returns the first distinct paths of kind that the last search found.
-func (p *Peer) listCopyPaths(kind store.CopyKind) (paths []string) {
+func (p *Peer) listCopyPaths(kind copies.Kind) (paths []string) {
 	const maxPathCount = 20
 	if state := p.takedowns.Load(); state != nil {
 		for _, found := range state.search.Copies {
@@ -278,8 +281,8 @@ func (m *memberPack) purgeClosedPack() {
 	p.moveMutex.Lock()
 	defer p.moveMutex.Unlock()
 	m.lastPurge, m.purgeStart = time.Now(), cmp.Or(m.purgeStart, time.Now())
-	findOwed := store.NewPurgeFinder(p.findOwedPieces, p.hasUnansweredRequest, m.purgeStart)
-	if store.PurgePack(p.config.Host.FS(), p.config.StateDirectory, m.name, findOwed, p.trace) == nil {
+	findOwed := purge.LimitAnswerWait(p.findOwedPieces, p.hasUnansweredRequest, m.purgeStart)
+	if purge.ApplyToPack(p.config.Host.FS(), p.config.StateDirectory, m.name, findOwed, p.trace) == nil {
 		m.purgedState, m.purgeStart = state, time.Time{}
 	}
 }
@@ -293,9 +296,9 @@ func (p *Peer) purgeStoppedPacks() {
 	timer := time.NewTimer(takedownInterval)
 	defer timer.Stop()
 	p.saveTakedowns(current, timer)
-	findOwed := store.NewPurgeFinder(p.findOwedPieces, nil, time.Now()) // No partner answers a revoked member.
+	findOwed := purge.LimitAnswerWait(p.findOwedPieces, nil, time.Now()) // No partner answers a revoked member.
 	for _, pack := range current.ListPacks() {
-		if err := store.PurgePack(p.config.Host.FS(), p.config.StateDirectory, pack.Name, findOwed, p.trace); err != nil {
+		if err := purge.ApplyToPack(p.config.Host.FS(), p.config.StateDirectory, pack.Name, findOwed, p.trace); err != nil {
 			p.config.Logger.Warn("could not apply the takedowns", "pack", pack.Name, "error", err)
 		}
 	}

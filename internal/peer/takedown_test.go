@@ -10,7 +10,8 @@ import (
 
 	"pollen/internal/peer/discovery"
 	"pollen/internal/peer/download"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/copies"
+	"pollen/internal/peer/store/takedown"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
@@ -20,9 +21,9 @@ import (
 )
 
 func TestTakedownIsAppliedOnlyWhenEveryPackHasDeletedItsDigests(t *testing.T) {
-	state := takedownState{isApplied: true, packNames: []string{""}, search: store.SearchResult{TakedownsID: 3}}
+	state := takedownState{isApplied: true, packNames: []string{""}, search: copies.SearchResult{TakedownsID: 3}}
 	for index, digests := range [][]manifest.Digest{{1, 2}, {1}, {1, 2, 3}} { // The second cancels a digest.
-		state.saved = appendTakedowns(state.saved, store.Takedowns{ID: uint64(index + 1), Digests: digests, CatalogIDs: []uint32{0}})
+		state.saved = appendTakedowns(state.saved, takedown.Set{ID: uint64(index + 1), Digests: digests, CatalogIDs: []uint32{0}})
 	}
 	takedowns := []catalog.Takedown{
 		{Digests: []manifest.Digest{3}}, {Digests: []manifest.Digest{1}}, {Digests: []manifest.Digest{2}},

@@ -9,7 +9,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/wire"
 )
@@ -74,7 +74,7 @@ func (s *Service) writeState(data []byte, versions wire.Versions) (err error) {
 	if versions[wire.CatalogDocument] == s.savedVersions[wire.CatalogDocument] {
 		return write()
 	}
-	if err = store.WriteWithReserve(fileSystem, directory, write); err == nil {
+	if err = space.WriteWithReserve(fileSystem, directory, write); err == nil {
 		s.savedVersions = versions
 	}
 	return err

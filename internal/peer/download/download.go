@@ -19,6 +19,7 @@ import (
 	"pollen/internal/peer/partners"
 	"pollen/internal/peer/picker"
 	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/purge"
 	"pollen/internal/peer/trade"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
@@ -53,7 +54,7 @@ type Config struct {
 	OutputDirectory      string
 	Order                []string // see store.Config
 	EmbargoKeys          []embargo.Key
-	FindOwedPieces       store.OwedPieceFinder
+	FindOwedPieces       purge.OwedPieceFinder
 	HasUnansweredRequest func(manifest.Header) bool
 	LacksSpace           func() bool
 	Cache                *store.Cache

@@ -7,14 +7,15 @@ import (
 
 	"pollen/internal/peer/picker"
 	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/peer/trade"
 )
 
 // applySelection orders the picks, and stops or resumes offering the pieces of removed and
 // unreadable files. The store keeps the former readable until no open swap needs them.
-func (s *swarm) applySelection(selection *store.Selection) {
-	s.removed = selection.Removed
-	offered, skipped := s.store.Held().Difference(s.removed), selection.Skipped
+func (s *swarm) applySelection(selected *selection.Selection) {
+	s.removed = selected.Removed
+	offered, skipped := s.store.Held().Difference(s.removed), selected.Skipped
 	if s.unreadableBytes = 0; s.storeStatus.UnreadablePieces != nil {
 		readable := offered.Difference(s.storeStatus.UnreadablePieces)
 		unreadable := offered.Difference(readable)
@@ -25,7 +26,7 @@ func (s *swarm) applySelection(selection *store.Selection) {
 		s.offerPieces(slices.Collect(offered.Difference(s.picker.Held()).All()))
 		s.withdrawPieces(slices.Collect(s.picker.Held().Difference(offered).All()))
 	})
-	s.picker.SetOrder(picker.NewFileOrder(s.config.Header, selection.Files, selection.Ranks, offered, s.config.Random))
+	s.picker.SetOrder(picker.NewFileOrder(s.config.Header, selected.Files, selected.Ranks, offered, s.config.Random))
 }
 
 // offerPieces announces held pieces, except those of removed files.
@@ -52,7 +53,7 @@ func (s *swarm) markRestored(pieces []int) {
 // so that the pair writes off its swap instead of waiting for it.
 func (s *swarm) explainReadError(piece int, err error) error {
 	isAbsent := errors.Is(err, store.ErrNotHeld) && !errors.Is(err, store.ErrUnreadable)
-	if selection := s.store.Selection(); isAbsent && selection != nil && selection.Skipped.Has(piece) {
+	if selected := s.store.Selection(); isAbsent && selected != nil && selected.Skipped.Has(piece) {
 		return fmt.Errorf("%w: %w", trade.ErrPieceLost, err)
 	}
 	return err

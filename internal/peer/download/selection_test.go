@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/peer/trade"
 	"pollen/internal/protocol/bitmap"
 )
@@ -22,7 +24,7 @@ func TestRemovedPiecesAreNotOfferedButStayReadableForOpenSwaps(t *testing.T) {
 		if isRemoved {
 			removed.Set(7)
 		}
-		uploader.applySelection(&store.Selection{Skipped: removed, Removed: removed})
+		uploader.applySelection(&selection.Selection{Skipped: removed, Removed: removed})
 		_, _, readErr := uploader.ReadPiece(7, nil)
 		if err := errors.Join(readErr, receiving.ApplyAnnouncement(sending.Announce())); err != nil {
 			t.Fatal(err)
@@ -51,7 +53,7 @@ func TestTransientReadErrorOfASkippedPieceIsNotALoss(t *testing.T) {
 	download := openDownload(t, source)
 	writePieces(t, download, source, 0, 7)
 	skipEverything(t, download)
-	path := filepath.Join(download.config.OutputDirectory, store.DefaultStateName, "partial-1", "0")
+	path := filepath.Join(download.config.OutputDirectory, layout.DefaultStateName, "partial-1", "0")
 	contents, err := os.ReadFile(path)
 	if err := errors.Join(err, os.Truncate(path, 0)); err != nil {
 		t.Fatal(err)
@@ -72,7 +74,7 @@ func TestTransientReadErrorOfASkippedPieceIsNotALoss(t *testing.T) {
 
 func skipEverything(t *testing.T, download *swarm) {
 	runStoreUntil(t, download, func(store.Status) bool { return download.store.Selection() != nil })
-	if err := store.SetPreference(download.config.Host.FS(), download.config.StateDirectory, store.PreferSkip, "."); err != nil {
+	if err := selection.SetPreference(download.config.Host.FS(), download.config.StateDirectory, selection.PreferSkip, "."); err != nil {
 		t.Fatal(err)
 	}
 	download.store.ReloadPreferences()

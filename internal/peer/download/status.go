@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/inventory"
+	"pollen/internal/peer/store/lineage"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
@@ -42,7 +45,7 @@ type Status struct {
 	SkippedBytes     int64
 	SkippedFileCount int
 	WasComplete      bool
-	Correction       store.Correction
+	Correction       lineage.Correction
 	LockedFiles      []string
 	RefusedFiles     []string
 	AwaitsLeftover   bool
@@ -70,7 +73,7 @@ type Status struct {
 	// RemainingTime is zero if there is no estimate.
 	RemainingTime time.Duration
 	// Fingerprint is that of the files of a complete pack.
-	Fingerprint store.Fingerprint
+	Fingerprint inventory.Fingerprint
 }
 
 // CountCarriedBytes returns the part of HeldBytes that a correction may not keep, which is all until its store opens.
@@ -144,7 +147,7 @@ func (d *Download) classifyState(stored store.Status, snapshot *progress) (wire.
 		return wire.StateVerifying, wire.StallStorageUnavailable
 	case stored.State == store.Verifying:
 		return wire.StateVerifying, wire.StallNone
-	case errors.Is(stored.Cause, store.ErrNoSpace):
+	case errors.Is(stored.Cause, space.ErrNoSpace):
 		return wire.StatePaused, wire.StallDiskFull
 	case stored.State == store.Paused:
 		return wire.StatePaused, wire.StallStorageUnavailable

@@ -34,7 +34,7 @@ type swarm struct {
 	*Download
 	progress
 	picker          *picker.Picker
-	removed         *bitmap.Bitmap // store.Selection.Removed, or nil
+	removed         *bitmap.Bitmap // selection.Selection.Removed, or nil
 	partnerSet      *partners.Set
 	partners        []*partner // in order of admission
 	unevenPartners  []*unevenPartner

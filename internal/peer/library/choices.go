@@ -3,7 +3,7 @@ package library
 import (
 	"fmt"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/inventory"
 )
 
 // otherFilesID is the ID of the Choice for all files that belong to no film.
@@ -24,7 +24,7 @@ func (l *Library) ListChoices() (choices []Choice, artworkBytes int64) {
 	l.Refresh()
 	current := l.getSnapshot()
 	artworkBytes = current.missingBytes
-	addChoice := func(id, title string, files []*store.FileProgress) {
+	addChoice := func(id, title string, files []*inventory.FileProgress) {
 		missing, selected := sumMissingBytes(files)
 		if artworkBytes -= selected; missing > 0 {
 			choices = append(choices, Choice{id, title, missing, selected == 0})
@@ -57,7 +57,7 @@ func (l *Library) ListPaths(ids []string) (paths []string, err error) {
 }
 
 // sumMissingBytes returns the sum for all of files, and that for the ones that are not skipped.
-func sumMissingBytes(files []*store.FileProgress) (all, selected int64) {
+func sumMissingBytes(files []*inventory.FileProgress) (all, selected int64) {
 	for _, file := range files {
 		if all += file.Size - file.HeldBytes; !file.Preference.IsSkipped() {
 			selected += file.Size - file.HeldBytes

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"pollen/internal/peer/playback"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/inventory"
 )
 
 const (
@@ -37,7 +37,7 @@ func (l *Library) newDescriptionReaderLocked() *descriptionReader {
 }
 
 // describe returns the zero value while nfo has not been read. A former description stands in during a correction.
-func (r *descriptionReader) describe(nfo *store.FileProgress) cachedDescription {
+func (r *descriptionReader) describe(nfo *inventory.FileProgress) cachedDescription {
 	cached, isShared := r.next[nfo.Path]
 	if isShared {
 		return cached

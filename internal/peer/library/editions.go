@@ -3,11 +3,11 @@ package library
 import (
 	"slices"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/inventory"
 )
 
 // mergeEdition returns fullFilms, of which each that is not ready plays its counterpart in smallFilms. It
-// adds those of smallFilms whose original is unknown. store.LinkOriginals must have been called.
+// adds those of smallFilms whose original is unknown. inventory.LinkOriginals must have been called.
 func mergeEdition(fullName string, fullFilms, smallFilms []*Film) []*Film {
 	byPath := map[string]*Film{}
 	for _, film := range fullFilms {
@@ -48,7 +48,7 @@ func (f *Film) addCounterpart(small *Film) {
 	f.Poster, f.NFO = preferReady(f.Poster, small.Poster), preferReady(f.NFO, small.NFO)
 }
 
-func preferReady(full, small *store.FileProgress) *store.FileProgress {
+func preferReady(full, small *inventory.FileProgress) *inventory.FileProgress {
 	if small != nil && (full == nil || !full.IsReady && small.IsReady) {
 		return small
 	}
@@ -56,6 +56,6 @@ func preferReady(full, small *store.FileProgress) *store.FileProgress {
 }
 
 // omitUnfetchedFiles leaves the ready files of an edition that the member no longer downloads.
-func omitUnfetchedFiles(files []store.FileProgress) []store.FileProgress {
-	return slices.DeleteFunc(files, func(file store.FileProgress) bool { return !file.IsReady })
+func omitUnfetchedFiles(files []inventory.FileProgress) []inventory.FileProgress {
+	return slices.DeleteFunc(files, func(file inventory.FileProgress) bool { return !file.IsReady })
 }

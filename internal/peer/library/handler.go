@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"pollen/internal/peer/playback"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/inventory"
 	"pollen/internal/protocol/films"
 )
 
@@ -64,7 +64,7 @@ func (l *Library) buildPosterURL(film *Film) string {
 }
 
 // buildURL uses only ASCII letters and digits, since televisions mangle escapes.
-func (l *Library) buildURL(route string, film *Film, file *store.FileProgress, extension string) string {
+func (l *Library) buildURL(route string, film *Film, file *inventory.FileProgress, extension string) string {
 	found, err := l.member.Playback().FindFile(file.Path)
 	if err != nil {
 		return ""

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/page"
 )
 
@@ -113,7 +113,7 @@ func (l *Library) summarizeFilm(current *snapshot, film *Film) filmSummary {
 		summary.State = stateSkipped
 	case video.IsEdition && pack.isEditionQueued, !video.IsEdition && pack.isQueued:
 		summary.State = stateQueued
-	case video.Preference == store.PreferFirst:
+	case video.Preference == selection.PreferFirst:
 		summary.State = stateFirst
 	}
 	return summary

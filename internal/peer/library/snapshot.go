@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"pollen/internal/peer"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/inventory"
 	"pollen/internal/platform/page"
 	"pollen/internal/protocol/films"
 )
@@ -25,14 +25,14 @@ type Film struct {
 	Version string
 	// Problem says why the film's .nfo file is not used.
 	Problem string
-	Video   *store.FileProgress
+	Video   *inventory.FileProgress
 	// Poster and NFO are nil if the pack has none.
-	Poster, NFO *store.FileProgress
+	Poster, NFO *inventory.FileProgress
 	Subtitles   []Subtitle
 	Extras      []*Film
 
 	// counterpartFiles are those of the edition that does not play.
-	counterpartFiles []*store.FileProgress
+	counterpartFiles []*inventory.FileProgress
 	sortKey          string
 	getSearchText    func() string
 }
@@ -40,7 +40,7 @@ type Film struct {
 // Subtitle is one subtitle file of a Film.
 type Subtitle struct {
 	films.Subtitle
-	File *store.FileProgress
+	File *inventory.FileProgress
 }
 
 // FormatTitle returns the title with any version.
@@ -52,8 +52,8 @@ func (f *Film) FormatTitle() string {
 }
 
 // ListFiles returns what a choice of the film applies to. That omits the poster and the .nfo file, which describe a skipped film too.
-func (f *Film) ListFiles() []*store.FileProgress {
-	files := append([]*store.FileProgress{f.Video}, f.counterpartFiles...)
+func (f *Film) ListFiles() []*inventory.FileProgress {
+	files := append([]*inventory.FileProgress{f.Video}, f.counterpartFiles...)
 	for _, subtitle := range f.Subtitles {
 		files = append(files, subtitle.File)
 	}
@@ -72,7 +72,7 @@ type snapshot struct {
 	// byID has the films and their extras, and owners the one to which each servable path belongs.
 	byID, owners map[string]*Film
 	// otherFiles belong to no film.
-	otherFiles []*store.FileProgress
+	otherFiles []*inventory.FileProgress
 	// missingBytes is what the member has yet to download of the listed files that it does not skip.
 	missingBytes int64
 	// isIncomplete means that some .nfo files are held but not yet read.
@@ -96,7 +96,7 @@ type packLayout struct {
 // packContents are the files of one pack that are not embargoed, and its films.
 type packContents struct {
 	peer.PackListing
-	files []store.FileProgress
+	files []inventory.FileProgress
 	films []*Film
 	// isUnlisted means that the file table has yet to arrive.
 	isUnlisted bool
@@ -110,7 +110,7 @@ func (l *Library) buildSnapshotLocked(listings []peer.PackListing) *snapshot {
 	for _, listing := range listings {
 		pack := packContents{PackListing: listing, files: listing.ListFiles()}
 		pack.isUnlisted = len(pack.files) == 0 && pack.Manifest.FileCount > 0
-		if pack.files = store.OmitEmbargoed(pack.files); pack.IsEdition() && !pack.IsPreferredEdition {
+		if pack.files = inventory.OmitEmbargoed(pack.files); pack.IsEdition() && !pack.IsPreferredEdition {
 			pack.files = omitUnfetchedFiles(pack.files)
 		}
 		layouts[pack.Name] = l.layouts[pack.Name].update(pack.Name, pack.files)
@@ -137,7 +137,7 @@ func (l *Library) buildSnapshotLocked(listings []peer.PackListing) *snapshot {
 func (s *snapshot) addPack(full, edition packContents, reader *descriptionReader) {
 	s.packs = append(s.packs, packSummary{full.Name, full.Manifest.Deadline, full.isUnlisted, full.IsQueued, edition.IsQueued})
 	if len(edition.files) > 0 {
-		store.LinkOriginals(edition.files, edition.Name, full.files, full.Name)
+		inventory.LinkOriginals(edition.files, edition.Name, full.files, full.Name)
 		full.films = mergeEdition(full.Name, full.films, edition.films)
 	}
 	for _, film := range full.films {
@@ -145,7 +145,7 @@ func (s *snapshot) addPack(full, edition packContents, reader *descriptionReader
 	}
 	slices.SortStableFunc(full.films, func(a, b *Film) int { return strings.Compare(a.sortKey, b.sortKey) })
 	s.films = append(s.films, full.films...)
-	for _, files := range [][]store.FileProgress{edition.files, full.files} {
+	for _, files := range [][]inventory.FileProgress{edition.files, full.files} {
 		for index := range files {
 			file := &files[index]
 			if s.owners[file.Path] == nil && !file.IsTakenDown {
@@ -159,7 +159,7 @@ func (s *snapshot) addPack(full, edition packContents, reader *descriptionReader
 }
 
 // update returns the layout of files, which is l if their paths are unchanged.
-func (l packLayout) update(packName string, files []store.FileProgress) packLayout {
+func (l packLayout) update(packName string, files []inventory.FileProgress) packLayout {
 	paths := make([]string, len(files))
 	for index, file := range files {
 		paths[index] = strings.TrimPrefix(file.Path, packName+"/")
@@ -171,8 +171,8 @@ func (l packLayout) update(packName string, files []store.FileProgress) packLayo
 }
 
 // appendFilm omits every file that is taken down. The extras of such a video are listed in its place.
-func appendFilm(listed []*Film, packName string, files []store.FileProgress, found films.Film) []*Film {
-	getFile := func(index int) *store.FileProgress {
+func appendFilm(listed []*Film, packName string, files []inventory.FileProgress, found films.Film) []*Film {
+	getFile := func(index int) *inventory.FileProgress {
 		if index == films.NoFile || files[index].IsTakenDown {
 			return nil
 		}

@@ -7,7 +7,7 @@ import (
 
 	"pollen/internal/peer"
 	"pollen/internal/peer/playback"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/inventory"
 	"pollen/internal/protocol/catalog"
 )
 
@@ -21,8 +21,8 @@ func (m *listedMember) ListPacks() []peer.PackListing { return m.packs }
 func (m *listedMember) RequestFileTables()            {}
 func (m *listedMember) Playback() *playback.Library   { return &m.playback }
 
-func newListing(pack catalog.Pack, files ...store.FileProgress) peer.PackListing {
-	return peer.PackListing{Pack: pack, ListFiles: func() []store.FileProgress { return slices.Clone(files) }}
+func newListing(pack catalog.Pack, files ...inventory.FileProgress) peer.PackListing {
+	return peer.PackListing{Pack: pack, ListFiles: func() []inventory.FileProgress { return slices.Clone(files) }}
 }
 
 func listVideoPaths(scope Scope, packs ...peer.PackListing) (paths []string) {
@@ -33,9 +33,9 @@ func listVideoPaths(scope Scope, packs ...peer.PackListing) (paths []string) {
 }
 
 func TestListingOmitsWhatMustNotBeSeen(t *testing.T) {
-	public := newListing(catalog.Pack{}, store.FileProgress{Path: "Film 10.mp4"}, store.FileProgress{Path: "film 9.mp4"},
-		store.FileProgress{Path: "Held.mp4", IsEmbargoed: true}, store.FileProgress{Path: "Taken.mp4", IsTakenDown: true, IsReady: true})
-	jury := newListing(catalog.Pack{Name: "Jury", Group: "jury"}, store.FileProgress{Path: "Jury/A.mp4"})
+	public := newListing(catalog.Pack{}, inventory.FileProgress{Path: "Film 10.mp4"}, inventory.FileProgress{Path: "film 9.mp4"},
+		inventory.FileProgress{Path: "Held.mp4", IsEmbargoed: true}, inventory.FileProgress{Path: "Taken.mp4", IsTakenDown: true, IsReady: true})
+	jury := newListing(catalog.Pack{Name: "Jury", Group: "jury"}, inventory.FileProgress{Path: "Jury/A.mp4"})
 	for scope, expected := range map[Scope][]string{AllPacks: {"film 9.mp4", "Film 10.mp4", "Jury/A.mp4"}, PublicPacks: {"film 9.mp4", "Film 10.mp4"}} {
 		if actual := listVideoPaths(scope, public, jury); !slices.Equal(actual, expected) {
 			t.Errorf("scope %d: actual %q, expected %q", scope, actual, expected)
@@ -44,9 +44,9 @@ func TestListingOmitsWhatMustNotBeSeen(t *testing.T) {
 }
 
 func TestFullFilmsReplaceTheSmallOnesOneByOne(t *testing.T) {
-	full := newListing(catalog.Pack{}, store.FileProgress{Path: "A.mkv", IsReady: true}, store.FileProgress{Path: "B.mkv"}, store.FileProgress{Path: "C.mkv"})
+	full := newListing(catalog.Pack{}, inventory.FileProgress{Path: "A.mkv", IsReady: true}, inventory.FileProgress{Path: "B.mkv"}, inventory.FileProgress{Path: "C.mkv"})
 	small := newListing(catalog.Pack{Name: "Small", Edition: &catalog.Edition{}},
-		store.FileProgress{Path: "Small/A.mp4", IsReady: true}, store.FileProgress{Path: "Small/B.mp4", IsReady: true}, store.FileProgress{Path: "Small/C.mp4"})
+		inventory.FileProgress{Path: "Small/A.mp4", IsReady: true}, inventory.FileProgress{Path: "Small/B.mp4", IsReady: true}, inventory.FileProgress{Path: "Small/C.mp4"})
 	preferred := small
 	preferred.IsPreferredEdition = true
 	for name, test := range map[string]struct {
@@ -69,10 +69,10 @@ func TestFullFilmsReplaceTheSmallOnesOneByOne(t *testing.T) {
 
 func BenchmarkSnapshot(b *testing.B) {
 	for _, fileCount := range []int{6000, 60_000} {
-		var files []store.FileProgress
+		var files []inventory.FileProgress
 		for index := range fileCount {
 			name := []string{"film.mp4", "en.srt", "movie.nfo", "poster.jpg"}[index%4]
-			files = append(files, store.FileProgress{Path: fmt.Sprintf("Film %d (2024)/%s", index/4, name)})
+			files = append(files, inventory.FileProgress{Path: fmt.Sprintf("Film %d (2024)/%s", index/4, name)})
 		}
 		library := New(&listedMember{packs: []peer.PackListing{newListing(catalog.Pack{}, files...)}})
 		b.Run(fmt.Sprint(fileCount), func(b *testing.B) {

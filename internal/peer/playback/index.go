@@ -5,13 +5,13 @@ import (
 	"maps"
 	"slices"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/protocol/manifest"
 )
 
 // fileIndex finds those files of a selection that are not embargoed. It is immutable.
 type fileIndex struct {
-	selection *store.Selection
+	selection *selection.Selection
 	versions  []string // by file index
 	// byPath has each path as it is and as manifest.FoldPath returns it.
 	byPath, byVersion map[string]int
@@ -22,14 +22,14 @@ func (l *Library) indexFiles(pack Pack, published []Pack) *fileIndex {
 	if pack.Store == nil || pack.Store.Selection() == nil {
 		return nil
 	}
-	selection := pack.Store.Selection()
+	selected := pack.Store.Selection()
 	l.mutex.Lock()
 	index := l.indexes[pack.Header.ContentID()]
 	l.mutex.Unlock()
-	if index != nil && index.selection == selection {
+	if index != nil && index.selection == selected {
 		return index
 	}
-	index = newFileIndex(pack.Header, selection)
+	index = newFileIndex(pack.Header, selected)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.indexes == nil {
@@ -42,9 +42,9 @@ func (l *Library) indexFiles(pack Pack, published []Pack) *fileIndex {
 	return index
 }
 
-func newFileIndex(header manifest.Header, selection *store.Selection) *fileIndex {
-	index := &fileIndex{selection, make([]string, len(selection.Files)), map[string]int{}, map[string]int{}}
-	for fileIndex, file := range selection.Files {
+func newFileIndex(header manifest.Header, selected *selection.Selection) *fileIndex {
+	index := &fileIndex{selected, make([]string, len(selected.Files)), map[string]int{}, map[string]int{}}
+	for fileIndex, file := range selected.Files {
 		if file.IsEmbargoed() {
 			continue
 		}

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/manifest"
 )
@@ -62,7 +63,7 @@ type Pack struct {
 
 // File identifies the contents of a file.
 type File struct {
-	// Path is as in store.FileProgress. It is only a preference among files with the same Version.
+	// Path is as in inventory.FileProgress. It is only a preference among files with the same Version.
 	Path    string `json:"path"`
 	Version string `json:"version"`
 	Size    int64  `json:"bytes"`
@@ -107,7 +108,7 @@ func (l *Library) FindFile(path string) (File, error) {
 type location struct {
 	File
 	pack      Pack
-	selection *store.Selection
+	selection *selection.Selection
 	index     int // in selection.Files
 }
 

@@ -13,7 +13,7 @@ import (
 
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/picker"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/embargo"
 )
@@ -121,7 +121,7 @@ func TestEmbargoedFilmIsUnknownUntilItsRelease(t *testing.T) {
 func TestSkippingEndsAReaderThatNeedsAPiece(t *testing.T) {
 	f := startFilmFixture(t)
 	check := f.startHalfReading()
-	f.requireSuccess(store.SetPreference(f.config.FS(), f.config.StateDirectory, store.PreferSkip, filmPath))
+	f.requireSuccess(selection.SetPreference(f.config.FS(), f.config.StateDirectory, selection.PreferSkip, filmPath))
 	f.getPack().Store.ReloadPreferences()
 	check(film, ErrSkipped)
 	if _, err := f.Open(t.Context(), File{Path: filmPath}); !errors.Is(err, ErrSkipped) {

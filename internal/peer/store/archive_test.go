@@ -12,14 +12,18 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/pieces"
+	"pollen/internal/peer/store/purge"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
 )
 
 // checkSupersededPieces reads pieces of a superseded version and compares them with source's.
-func (m *member) checkSupersededPieces(source *testPack, pieces []int) error {
-	for _, piece := range pieces {
+func (m *member) checkSupersededPieces(source *testPack, pieceIndexes []int) error {
+	for _, piece := range pieceIndexes {
 		proof, data, err := m.ReadSupersededPiece(source.Header(), piece, nil)
 		if err != nil {
 			return err
@@ -78,14 +82,14 @@ func TestAbsentPieceOfASupersededVersionIsNotHeld(t *testing.T) {
 func TestArchiveOfAnEarlierReleaseIsRead(t *testing.T) {
 	original := publishDefaultPack(t)
 	m := newCompleteMember(t, disktest.New(), original.publishChange(t, filmPath, nil))
-	archived := m.version.newVersion(archivePrefix, 1)
-	archived.header = original.Header()
-	encoded, err := cbor.Marshal(archived.header)
-	requireSuccess(t, errors.Join(err, archived.MakeDirectory(archived.directory, 0o700)))
-	m.overwriteFile(archived.getStatePath(headerFileName), 0, append([]byte(headerMagicFormat1), encoded...))
-	spool, err := openSpool(archived)
+	archived := m.version.NewVersion(layout.ArchivePrefix, 1)
+	archived.Header = original.Header()
+	encoded, err := cbor.Marshal(archived.Header)
+	requireSuccess(t, errors.Join(err, archived.MakeDirectory(archived.Directory, 0o700)))
+	m.overwriteFile(archived.GetStatePath(layout.HeaderFileName), 0, append([]byte(layout.HeaderMagicFormat1), encoded...))
+	spool, err := pieces.OpenSpool(archived)
 	requireSuccess(t, err)
-	requireSuccess(t, errors.Join(spool.writePiece(5, original.proofs[5], original.pieces[5]), spool.close()))
+	requireSuccess(t, errors.Join(spool.WritePiece(5, original.proofs[5], original.pieces[5]), spool.Close()))
 	for range 2 {
 		m.reopenStore()
 		m.expectFetchedCount(0)
@@ -110,7 +114,7 @@ func TestCorrectionOfAFilmKeepsThePiecesOfBothVersionsWithACrashAtEveryWrite(t *
 			announced := m.Held()
 			fileSystem.LosePower(nil)
 			m.reopenStore()
-			if lost := subtractPieces(announced, m.Held()); len(lost) > 0 {
+			if lost := pieces.Subtract(announced, m.Held()); len(lost) > 0 {
 				t.Fatalf("crash at write %d: lost announced pieces %v", writeNumber, lost)
 			}
 			err := errors.Join(m.deliverPieces(0, 1), m.checkHeldPieces(), m.checkSupersededPieces(original, held))
@@ -132,7 +136,7 @@ func TestRemovalLeavesOnlyOwedPiecesInASupersededSpool(t *testing.T) {
 	m.reopenStore()
 	requireSuccess(t, m.deliverPieces(5, 6, 7, 8))
 	m.followCorrection(changeFile(original.files, "notes", []byte("notes")))
-	m.applyPreference(PreferRemove, filmPath)
+	m.applyPreference(selection.PreferRemove, filmPath)
 	requireSuccess(t, m.checkSupersededPieces(original, []int{7}))
 	expectError(t, m.checkSupersededPieces(original, []int{8}), ErrNotHeld)
 }
@@ -176,7 +180,7 @@ func TestTakedownWaitsForAnswersBeforeTrimmingASupersededSpool(t *testing.T) {
 		if m.takedownsID != 0 {
 			t.Error("the takedown is confirmed while piece 7 is in the spool")
 		}
-		time.Sleep(answerTimeout)
+		time.Sleep(purge.AnswerTimeout)
 		m.isRemovalDue = true // as after a scan
 		requireSuccess(t, m.Flush())
 		expectError(t, m.checkSupersededPieces(original, []int{7}), ErrNotHeld)
@@ -203,9 +207,9 @@ func TestRemovalWaitsForTheAnswerToARequestOfASupersededVersion(t *testing.T) {
 				}
 				m.completeVersion(original)
 				m.completeVersion(correction)
-				m.applyPreference(PreferRemove, filmPath)
+				m.applyPreference(selection.PreferRemove, filmPath)
 				if isUnanswered = !isAnswered; isUnanswered {
-					time.Sleep(answerTimeout)
+					time.Sleep(purge.AnswerTimeout)
 				}
 				m.isRemovalDue = true // as after a scan
 				requireSuccess(t, m.Flush())
@@ -231,7 +235,7 @@ func TestRemovalKeepsAnOwedPieceThatANewerVersionHasTakenOver(t *testing.T) {
 	m.reopenStore()
 	m.completeDownload()
 	m.followCorrection(changeFile(original.files, "notes", []byte("notes")))
-	m.applyPreference(PreferRemove, filmPath)
+	m.applyPreference(selection.PreferRemove, filmPath)
 	requireSuccess(t, m.checkSupersededPieces(original, []int{7}))
 	expectError(t, m.checkSupersededPieces(original, []int{8}), ErrNotHeld)
 }

@@ -11,6 +11,9 @@ import (
 	"strings"
 	"testing"
 
+	"pollen/internal/peer/store/edits"
+	"pollen/internal/peer/store/lineage"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
@@ -51,7 +54,7 @@ func TestReadOnlyDirectoryDelaysOnlyItsNewSubdirectory(t *testing.T) {
 
 func TestOwnFileAtThePathOfARemovedDirectoryDelaysNothing(t *testing.T) {
 	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
-	m.applyPreference(PreferRemove, "stills")
+	m.applyPreference(selection.PreferRemove, "stills")
 	requireSuccess(t, errors.Join(os.RemoveAll(m.getPath("stills")), os.WriteFile(m.getPath("stills"), []byte("own"), 0o600)))
 	m.switchVersion(m.source.publishChange(t, "added", []byte("added")))
 	m.fetchSelection()
@@ -59,7 +62,7 @@ func TestOwnFileAtThePathOfARemovedDirectoryDelaysNothing(t *testing.T) {
 }
 
 func TestSkippedFileThatIsRestoredAtItsEditLimitIsKept(t *testing.T) {
-	film := generateBytes("film", editedCopiesSize/2)
+	film := generateBytes("film", edits.EditedCopiesSize/2)
 	source := publishPack(t, map[string][]byte{"film": film}, manifest.BuildOptions{PieceSize: manifest.MaxPieceSize})
 	addTag := func(number int) []byte { return slices.Concat(fmt.Append(nil, "tag", number), film[4:]) }
 	for _, isTakenDown := range []bool{false, true} {
@@ -68,7 +71,7 @@ func TestSkippedFileThatIsRestoredAtItsEditLimitIsKept(t *testing.T) {
 			m.saveFile("film", addTag(number))
 			m.fetchSelection()
 		}
-		m.applyPreference(PreferSkip, "film")
+		m.applyPreference(selection.PreferSkip, "film")
 		m.saveFile("film", film)
 		m.fetchSelection()
 		expected := map[string][]byte{"film (edited)": addTag(0), "film (edited 2)": addTag(1), "film": film}
@@ -78,7 +81,7 @@ func TestSkippedFileThatIsRestoredAtItsEditLimitIsKept(t *testing.T) {
 			m.fetchSelection()
 			delete(expected, "film")
 		} else {
-			m.applyPreference(PreferNormal, "film")
+			m.applyPreference(selection.PreferNormal, "film")
 			m.expectFetchedCount(0)
 		}
 		m.expectOutput(expected)
@@ -89,13 +92,13 @@ func TestCorrectionCountsEmbargoedFilesByEmbargo(t *testing.T) {
 	const filmPath = "films/new" // It is under another embargo than premierePath.
 	for name, test := range map[string]struct {
 		contents        map[string]string // An empty text withdraws the file.
-		expected        Correction
-		expectedChanges []Change
+		expected        lineage.Correction
+		expectedChanges []lineage.Change
 	}{
-		"replaced":           {map[string]string{premierePath: "new cut"}, Correction{ReplacedCount: 1}, []Change{ChangeReplaced}},
-		"added":              {map[string]string{"other": "other"}, Correction{AddedCount: 1}, []Change{ChangeAdded}},
-		"two embargoes":      {map[string]string{premierePath: "", "other": "other"}, Correction{AddedCount: 1, WithdrawnCount: 1}, []Change{ChangeAdded}},
-		"replaced and added": {map[string]string{filmPath: "new cut", "other": "other"}, Correction{AddedCount: 1, ReplacedCount: 1}, []Change{"changed", "changed"}},
+		"replaced":           {map[string]string{premierePath: "new cut"}, lineage.Correction{ReplacedCount: 1}, []lineage.Change{lineage.ChangeReplaced}},
+		"added":              {map[string]string{"other": "other"}, lineage.Correction{AddedCount: 1}, []lineage.Change{lineage.ChangeAdded}},
+		"two embargoes":      {map[string]string{premierePath: "", "other": "other"}, lineage.Correction{AddedCount: 1, WithdrawnCount: 1}, []lineage.Change{lineage.ChangeAdded}},
+		"replaced and added": {map[string]string{filmPath: "new cut", "other": "other"}, lineage.Correction{AddedCount: 1, ReplacedCount: 1}, []lineage.Change{"changed", "changed"}},
 	} {
 		files := changeFile(generateFiles(), filmPath, []byte("the first cut"))
 		m := newPreloadedMember(t, disktest.New(), publishEncrypted(t, files, nil))

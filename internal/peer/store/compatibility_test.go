@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"pollen/internal/peer/store/layout"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/manifest"
 )
@@ -28,14 +29,14 @@ func TestStateOfThePreviousReleaseOpensWhole(t *testing.T) {
 	}
 	m := newMember(t, disk.OS{}, nil)
 	m.settings.OutputDirectory = filepath.Join(directory, "output")
-	m.settings.StateDirectory = m.getPath(DefaultStateName)
-	stored, err := location{FS: disk.OS{}, stateDirectory: m.settings.StateDirectory}.readActiveLayout()
+	m.settings.StateDirectory = m.getPath(layout.DefaultStateName)
+	stored, err := layout.Location{FS: disk.OS{}, StateDirectory: m.settings.StateDirectory}.ReadActiveLayout()
 	// An unreadable time restarts the retention period, which has ended since.
 	requireSuccess(t, errors.Join(err, os.Truncate(m.getPath(".pollen/pack-1/retired"), 0)))
-	source, err := manifest.OpenSource(filepath.Join(directory, "source"), stored.header, stored.table.Encode())
+	source, err := manifest.OpenSource(filepath.Join(directory, "source"), stored.Header, stored.Table.Encode())
 	requireSuccess(t, err)
 	files := map[string][]byte{}
-	for _, file := range stored.table.Files {
+	for _, file := range stored.Table.Files {
 		files[file.Path] = readFile("source/" + file.Path)
 	}
 	m.switchVersion(newTestPack(t, source, files))

@@ -3,14 +3,16 @@ package store
 import (
 	"errors"
 	"slices"
+
+	"pollen/internal/peer/store/fileio"
 )
 
-// A member cannot know the paths under an embargo, so a ConflictError
+// A member cannot know the paths under an embargo, so a fileio.ConflictError
 // pauses the store only once the other released files are finished.
 
 // deferConflict returns nil if err is a conflict that must wait, and otherwise err. It leaves files unfinished.
 func (p *pack) deferConflict(err error, files ...int) error {
-	if !errors.As(err, new(*ConflictError)) || !p.hasFilesToUnlock() {
+	if !errors.As(err, new(*fileio.ConflictError)) || !p.hasFilesToUnlock() {
 		return err
 	}
 	for _, index := range files {

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"pollen/internal/peer/store/copies"
+	"pollen/internal/peer/store/layout"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
@@ -35,7 +37,7 @@ func TestTakedownIsConfirmedBesideAnEditOfTheSameSize(t *testing.T) {
 }
 
 func TestTakedownNamesACopyInANestedHiddenDirectory(t *testing.T) {
-	const copyPath = "backup/" + DefaultStateName + "/partial-1/2"
+	const copyPath = "backup/" + layout.DefaultStateName + "/partial-1/2"
 	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
 	m.saveFilmCopy(copyPath)
 	m.takeDown(m.source.getDigest(filmPath))
@@ -73,11 +75,11 @@ func TestUnreadableDirectoryWithholdsTheConfirmation(t *testing.T) {
 				return
 			}
 			m.expectCopies(expected)
-			if deleted, err := DeleteCopies(m.settings.FS(), m.settings.StateDirectory); len(deleted) > 0 || err == nil {
+			if deleted, err := copies.Delete(m.settings.FS(), m.settings.StateDirectory); len(deleted) > 0 || err == nil {
 				t.Errorf("DeleteCopies: actual %q and error %v, expected only an error", deleted, err)
 			}
 			deniedDirectory = ""
-			_, err := DeleteCopies(m.settings.FS(), m.settings.StateDirectory)
+			_, err := copies.Delete(m.settings.FS(), m.settings.StateDirectory)
 			requireSuccess(t, err)
 			m.expectCopies()
 		})
@@ -88,12 +90,12 @@ func TestWithdrawnFileWithoutADigestIsNamedByItsPathAndSize(t *testing.T) {
 	m := newUpgradedMember(t, publishDefaultPack(t).removeDigests(t))
 	film := m.source.files[filmPath]
 	m.saveFile("unrelated", generateBytes("unrelated", len(film)))
-	m.saveFile(getEditedPath(filmPath, 2), film)
+	m.saveFile(layout.GetEditedPath(filmPath, 2), film)
 	m.completeVersion(m.source.publishChange(t, filmPath, nil))
 	m.takeDown(manifest.ComputeNameDigest(filmPath, int64(len(film))))
 	requireSuccess(t, m.applyTakedowns(m.settings.OutputDirectory))
-	m.expectCopies(getEditedPath(filmPath, 2), filmPath)
-	_, err := DeleteCopies(m.settings.FS(), m.settings.StateDirectory)
+	m.expectCopies(layout.GetEditedPath(filmPath, 2), filmPath)
+	_, err := copies.Delete(m.settings.FS(), m.settings.StateDirectory)
 	requireSuccess(t, err)
 	m.expectTakedown(true, true)
 }

@@ -8,9 +8,13 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/pieces"
 	"pollen/internal/platform/bufferpool"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/parallel"
+	"pollen/internal/platform/sorted"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -19,7 +23,6 @@ import (
 // Applying the log decrypts the sectors that still match, and can therefore be repeated.
 
 const (
-	decryptionLogName   = "decryption"
 	decryptionLogFormat = 1
 	// sectorSize divides that of every drive, so a torn write leaves each with its old or its new contents.
 	sectorSize = 64
@@ -54,7 +57,7 @@ func (e encryptedExtent) splitSectors(yield func(start, end int) bool) {
 
 // mayHaveCiphertext reports whether a file must be decrypted before it is hashed.
 func (p *pack) mayHaveCiphertext(fileIndex int) bool {
-	file := &p.table.Files[fileIndex]
+	file := &p.Table.Files[fileIndex]
 	return file.IsUnlocked() && !p.files[fileIndex].isFinalized() && p.files[fileIndex].decryptedSize.Load() < file.Size
 }
 
@@ -91,11 +94,11 @@ func (p *pack) decryptBatch(ranks []int) error {
 	}
 	var planner sync.WaitGroup
 	defer planner.Wait()
-	if first := files[0]; batch.ends[first] < p.table.Files[first].Size {
+	if first := files[0]; batch.ends[first] < p.Table.Files[first].Size {
 		planner.Go(func() { p.nextDecryption = p.planDecryption(files, batch.ends) })
 	}
 	if len(batch.Extents) > 0 {
-		if err := disk.ReplaceFile(p, p.getStatePath(decryptionLogName), *batch.encoded, 0o600); err != nil {
+		if err := disk.ReplaceFile(p, p.GetStatePath(layout.DecryptionLogName), *batch.encoded, 0o600); err != nil {
 			return err
 		}
 		if err := p.applyDecryptionLog(batch.decryptionLog); err != nil {
@@ -123,9 +126,9 @@ type decryptionBatch struct {
 // It passes over damaged extents, which the hashing then finds.
 func (p *pack) planDecryption(files []int, starts map[int]int64) *decryptionBatch {
 	batch := &decryptionBatch{decryptionLog: decryptionLog{Format: decryptionLogFormat}, files: files, ends: map[int]int64{}}
-	pieceSize, batchSize := int64(p.header.PieceSize), int64(0)
+	pieceSize, batchSize := int64(p.Header.PieceSize), int64(0)
 	for _, index := range files {
-		file, offset := p.table.Files[index], max(starts[index], p.files[index].decryptedSize.Load())
+		file, offset := p.Table.Files[index], max(starts[index], p.files[index].decryptedSize.Load())
 		for offset < file.Size && batchSize < decryptionBatchSize {
 			length := min(file.Size-offset, pieceSize-(file.Offset+offset)%pieceSize)
 			batch.Extents = append(batch.Extents, encryptedExtent{FileIndex: uint32(index), FileOffset: uint64(offset), Length: uint32(length)})
@@ -147,7 +150,7 @@ func (p *pack) planDecryption(files []int, starts map[int]int64) *decryptionBatc
 	for position, err := range readErrors {
 		if disk.IsInaccessible(err) {
 			batch.lockedFiles = append(batch.lockedFiles, int(batch.Extents[position].FileIndex))
-		} else if !isDamage(err) {
+		} else if !fileio.IsDamage(err) {
 			batch.err = cmp.Or(batch.err, err)
 		}
 	}
@@ -161,9 +164,9 @@ func (p *pack) planDecryption(files []int, starts map[int]int64) *decryptionBatc
 
 // runExtentTasks calls task concurrently for the position of each of extents, with a buffer of its length.
 func (p *pack) runExtentTasks(extents []encryptedExtent, task func(position int, buffer []byte) error) error {
-	workerCount := min(p.countHashWorkers(), 1+len(extents)*p.header.PieceSize/minWorkerShare)
+	workerCount := min(p.countHashWorkers(), 1+len(extents)*p.Header.PieceSize/minWorkerShare)
 	return parallel.Run(disk.LimitOpenFiles(workerCount), len(extents), func(_, position int) error {
-		buffer := bufferpool.Get(p.header.PieceSize)
+		buffer := bufferpool.Get(p.Header.PieceSize)
 		defer bufferpool.Put(buffer)
 		return task(position, (*buffer)[:extents[position].Length])
 	})
@@ -172,7 +175,7 @@ func (p *pack) runExtentTasks(extents []encryptedExtent, task func(position int,
 // sampleExtent reads an extent into data, and appends to its Samples if that is ciphertext.
 func (p *pack) sampleExtent(extent *encryptedExtent, data []byte) error {
 	start := manifest.Extent{FileIndex: int(extent.FileIndex), FileOffset: int64(extent.FileOffset)}
-	if err := p.useFile(start.FileIndex, 0, readInto(data, start.FileOffset)); err != nil || !p.isCiphertext(start, data) {
+	if err := p.useFile(start.FileIndex, 0, fileio.ReadInto(data, start.FileOffset)); err != nil || !pieces.IsCiphertext(p.Layout, start, data) {
 		return err
 	}
 	for start, end := range extent.splitSectors {
@@ -187,12 +190,12 @@ func (p *pack) recoverDecryption() error {
 		return nil
 	}
 	var log decryptionLog
-	encoded, err := disk.ReadFile(p, p.getStatePath(decryptionLogName), decryptionBatchSize)
+	encoded, err := disk.ReadFile(p, p.GetStatePath(layout.DecryptionLogName), decryptionBatchSize)
 	if err != nil || cbor.Unmarshal(encoded, &log) != nil || log.Format != decryptionLogFormat {
-		return ignoreNotExist(err)
+		return fileio.IgnoreNotExist(err)
 	}
 	log.Extents = slices.DeleteFunc(log.Extents, func(extent encryptedExtent) bool {
-		return extent.FileIndex >= uint32(len(p.files)) || extent.Length > uint32(p.header.PieceSize) || !p.mayHaveCiphertext(int(extent.FileIndex))
+		return extent.FileIndex >= uint32(len(p.files)) || extent.Length > uint32(p.Header.PieceSize) || !p.mayHaveCiphertext(int(extent.FileIndex))
 	})
 	return p.applyDecryptionLog(log)
 }
@@ -200,7 +203,7 @@ func (p *pack) recoverDecryption() error {
 // applyDecryptionLog durably decrypts the extents of log, and removes its file.
 func (p *pack) applyDecryptionLog(log decryptionLog) error {
 	var files []int
-	for run := range slices.Chunk(log.Extents, max(1, decryptionRunSize/p.header.PieceSize)) {
+	for run := range slices.Chunk(log.Extents, max(1, decryptionRunSize/p.Header.PieceSize)) {
 		written, err := p.decryptExtents(run)
 		if err == nil && len(run) < len(log.Extents) {
 			_, err = p.writeBackFiles(written)
@@ -210,10 +213,10 @@ func (p *pack) applyDecryptionLog(log decryptionLog) error {
 		}
 		files = append(files, written...)
 	}
-	if err := p.syncFiles(sortUnique(files)); err != nil {
+	if err := p.syncFiles(sorted.Unique(files)); err != nil {
 		return err
 	}
-	return p.removeFile(p.getStatePath(decryptionLogName))
+	return fileio.RemoveFile(p.FS, p.GetStatePath(layout.DecryptionLogName))
 }
 
 // decryptExtents returns the ascending files that it has written. It locks out piece I/O, which would read both forms.
@@ -222,10 +225,10 @@ func (p *pack) decryptExtents(extents []encryptedExtent) (files []int, err error
 	defer p.renameLock.Unlock()
 	isWritten := make([]bool, len(extents))
 	err = p.runExtentTasks(extents, func(position int, stored []byte) error {
-		decrypted := bufferpool.Get(p.header.PieceSize)
+		decrypted := bufferpool.Get(p.Header.PieceSize)
 		defer bufferpool.Put(decrypted)
 		err := p.decryptInPlace(extents[position], stored, (*decrypted)[:len(stored)])
-		if isWritten[position] = err == nil; isDamage(err) {
+		if isWritten[position] = err == nil; fileio.IsDamage(err) {
 			return nil
 		}
 		return err
@@ -235,7 +238,7 @@ func (p *pack) decryptExtents(extents []encryptedExtent) (files []int, err error
 			files = append(files, int(extent.FileIndex))
 		}
 	}
-	return sortUnique(files), err
+	return sorted.Unique(files), err
 }
 
 // decryptInPlace takes two buffers of the extent's length.
@@ -245,7 +248,7 @@ func (p *pack) decryptInPlace(extent encryptedExtent, stored, decrypted []byte) 
 		if _, err := file.ReadAt(stored, offset); err != nil {
 			return err
 		}
-		p.table.Files[extent.FileIndex].XORKeyStream(decrypted, stored, offset)
+		p.Table.Files[extent.FileIndex].XORKeyStream(decrypted, stored, offset)
 		for start, end := range extent.splitSectors {
 			length := min(manifest.SampleSize, end-start, len(samples))
 			if !bytes.HasPrefix(stored[start:], samples[:length]) {

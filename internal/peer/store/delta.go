@@ -9,6 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/pieces"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/delta"
 	"pollen/internal/protocol/manifest"
@@ -25,14 +28,14 @@ const (
 
 // baseFile is a file of a superseded version, or its file table.
 type baseFile struct {
-	paths    []string // those of tableFile.listPaths, since it may move
+	paths    []string // those of layout.TableFile.pieces.ListPaths, since it may move
 	contents []byte   // instead of paths
 }
 
 // deltaBase has the earlier files from which delta transfers take blocks. It is immutable.
 type deltaBase struct {
-	*version
-	layout *layout // nil while the pieces are those of the file table
+	*layout.Version
+	layout *layout.Layout // nil while the pieces are those of the file table
 	pieces *bitmap.Bitmap
 	files  []baseFile // by delta.Location.File
 	index  delta.Index
@@ -47,14 +50,14 @@ type pieceCandidate struct {
 }
 
 // newTableBase returns the base for the pieces of the file table of v, or nil without a previous one.
-func (v *version) newTableBase(previous *layout) *deltaBase {
+func newTableBase(v *layout.Version, previous *layout.Layout) *deltaBase {
 	if previous == nil {
 		return nil
 	}
 	var builder delta.IndexBuilder
-	builder.AddData(delta.Location{}, previous.table.Encode())
-	base := &deltaBase{version: v, pieces: bitmap.New(v.header.PieceCount()), files: []baseFile{{contents: previous.table.Encode()}}, index: builder.Build()}
-	base.pieces.SetRange(0, v.header.TablePieceCount())
+	builder.AddData(delta.Location{}, previous.Table.Encode())
+	base := &deltaBase{Version: v, pieces: bitmap.New(v.Header.PieceCount()), files: []baseFile{{contents: previous.Table.Encode()}}, index: builder.Build()}
+	base.pieces.SetRange(0, v.Header.TablePieceCount())
 	return base
 }
 
@@ -110,10 +113,10 @@ func (s *Store) FindLocalBlocks(piece int, proof []byte, fingerprints []delta.Fi
 			return false
 		}
 		if blockIndex == 0 {
-			s.queueCandidate(base, pieceCandidate{piece, start}.move(base.header, -1))
+			s.queueCandidate(base, pieceCandidate{piece, start}.move(base.Header, -1))
 		}
 		if blockIndex == len(readers)-1 {
-			s.queueCandidate(base, pieceCandidate{piece, start}.move(base.header, +1))
+			s.queueCandidate(base, pieceCandidate{piece, start}.move(base.Header, +1))
 		}
 		return true
 	})
@@ -160,9 +163,9 @@ func (s *Store) newStoredReader(piece int) rangeReader {
 			return ErrNotHeld
 		}
 		if s.isAccepted(piece) {
-			return s.pack.readRange(piece, offset, data, s.pack.readExtent)
+			return pieces.ReadRange(s.pack.Layout, piece, offset, data, s.pack.readExtent)
 		}
-		return s.pack.readRange(piece, offset, data, func(manifest.Extent, []byte) error { return ErrNotHeld })
+		return pieces.ReadRange(s.pack.Layout, piece, offset, data, func(manifest.Extent, []byte) error { return ErrNotHeld })
 	}
 }
 
@@ -175,11 +178,11 @@ func (s *Store) isAccepted(piece int) bool {
 func (b *deltaBase) newReader(candidate pieceCandidate) rangeReader {
 	return func(offset int, data []byte) error {
 		if b.layout != nil {
-			return b.layout.readRange(candidate.piece, offset, data, func(extent manifest.Extent, data []byte) error {
+			return pieces.ReadRange(b.layout, candidate.piece, offset, data, func(extent manifest.Extent, data []byte) error {
 				return b.readAt(candidate.start.Add(extent.PieceOffset), data)
 			})
 		}
-		length := min(max(b.header.TableSize-b.header.PieceOffset(candidate.piece)-int64(offset), 0), int64(len(data)))
+		length := min(max(b.Header.TableSize-b.Header.PieceOffset(candidate.piece)-int64(offset), 0), int64(len(data)))
 		if clear(data[length:]); length == 0 {
 			return nil
 		}
@@ -198,7 +201,7 @@ func (b *deltaBase) readAt(start delta.Location, data []byte) (err error) {
 		return err
 	}
 	for _, path := range file.paths {
-		err = b.useFileAt(path, os.O_RDONLY, 0, readInto(data, start.Offset))
+		err = fileio.UseFile(b.FS, path, os.O_RDONLY, 0, fileio.ReadInto(data, start.Offset))
 		if !errors.Is(err, fs.ErrNotExist) {
 			break
 		}

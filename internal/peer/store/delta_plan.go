@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/pieces"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/delta"
 	"pollen/internal/protocol/merkle"
@@ -47,16 +49,16 @@ func (d *deltaPlan) isPreparing() bool { return d != nil && d.builder != nil }
 func (d *deltaPlan) hasWork() bool { return d.isPreparing() || d != nil && len(d.stack) > 0 }
 
 // planDeltas finds bases for the selected files that lack pieces and have none yet. A version that cannot be read supplies none.
-func (p *pack) planDeltas(superseded []*version) {
+func (p *pack) planDeltas(superseded []*layout.Version) {
 	var targets []int
-	for index, file := range p.table.Files {
+	for index, file := range p.Table.Files {
 		// A change of the plaintext changes all of the ciphertext.
 		if p.isLacking(index) && file.Size >= minDeltaFileSize && file.Encryption == nil && (p.deltas == nil || !p.deltas.targets[index]) {
 			targets = append(targets, index)
 		}
 	}
 	for position := len(superseded) - 1; position >= 0 && len(targets) > 0; position-- {
-		if older, err := superseded[position].readLayout(); err == nil {
+		if older, err := superseded[position].ReadLayout(); err == nil {
 			targets = p.addBases(older, targets)
 		}
 	}
@@ -68,25 +70,25 @@ func (p *pack) isLacking(fileIndex int) bool {
 
 // addBases pairs each of targets with its predecessor in older or, without one, with the withdrawn file that is
 // nearest in size. It returns those that have got no base which was whole.
-func (p *pack) addBases(older *layout, targets []int) []int {
-	stored, _, err := older.decodeRecordFile()
+func (p *pack) addBases(older *layout.Layout, targets []int) []int {
+	stored, _, err := pieces.DecodeRecordFile(older.Version)
 	if err != nil {
 		return targets
 	}
-	matches := p.table.MatchFiles(older.table)
-	withdrawn := older.listWithdrawnFiles(matches)
+	matches := p.Table.MatchFiles(older.Table)
+	withdrawn := listWithdrawnFiles(older, matches)
 	return slices.DeleteFunc(targets, func(index int) (isWhole bool) {
-		file, oldIndex := p.getFile(index), matches[index]
+		file, oldIndex := p.GetFile(index), matches[index]
 		if oldIndex < 0 {
 			oldIndex, withdrawn = takeSimilarFile(withdrawn, file.Size)
 		}
 		if oldIndex < 0 {
 			return false
 		}
-		base := older.getFile(oldIndex)
-		first, end := older.header.PieceRange(base.File)
-		heldCount := stored.held.CountRange(first, end)
-		if base.Size < minDeltaFileSize || heldCount == 0 || !file.Differs(base.File) && base.Digest != 0 || !base.isStored() {
+		base := older.GetFile(oldIndex)
+		first, end := older.Header.PieceRange(base.File)
+		heldCount := stored.Held.CountRange(first, end)
+		if base.Size < minDeltaFileSize || heldCount == 0 || !file.Differs(base.File) && base.Digest != 0 || !pieces.IsStored(base) {
 			return false
 		}
 		p.addBase(file, base)
@@ -95,50 +97,50 @@ func (p *pack) addBases(older *layout, targets []int) []int {
 }
 
 // listWithdrawnFiles returns the files that are not in matches, by ascending size.
-func (l *layout) listWithdrawnFiles(matches []int) (files []tableFile) {
-	isMatched := bitmap.New(len(l.table.Files))
+func listWithdrawnFiles(l *layout.Layout, matches []int) (files []layout.TableFile) {
+	isMatched := bitmap.New(len(l.Table.Files))
 	for _, index := range matches {
 		if index >= 0 {
 			isMatched.Set(index)
 		}
 	}
 	for index := range isMatched.Missing() {
-		files = append(files, l.getFile(index))
+		files = append(files, l.GetFile(index))
 	}
-	slices.SortStableFunc(files, func(left, right tableFile) int { return cmp.Compare(left.Size, right.Size) })
+	slices.SortStableFunc(files, func(left, right layout.TableFile) int { return cmp.Compare(left.Size, right.Size) })
 	return files
 }
 
 // takeSimilarFile removes the file that is nearest to size from files, which ascend by size. Its index is -1 if none is within maxSizeRatio.
-func takeSimilarFile(files []tableFile, size int64) (fileIndex int, remaining []tableFile) {
-	position, _ := slices.BinarySearchFunc(files, size, func(file tableFile, size int64) int { return cmp.Compare(file.Size, size) })
+func takeSimilarFile(files []layout.TableFile, size int64) (fileIndex int, remaining []layout.TableFile) {
+	position, _ := slices.BinarySearchFunc(files, size, func(file layout.TableFile, size int64) int { return cmp.Compare(file.Size, size) })
 	if position == len(files) || position > 0 && size-files[position-1].Size < files[position].Size-size {
 		position--
 	}
 	if position < 0 || max(size, files[position].Size) > maxSizeRatio*min(size, files[position].Size) {
 		return -1, files
 	}
-	fileIndex = files[position].index
+	fileIndex = files[position].Index
 	return fileIndex, slices.Delete(files, position, position+1)
 }
 
 // addBase also queues a sample of the pieces of file at the same distance from the end of base, as after an edit near their start.
-func (p *pack) addBase(file, base tableFile) {
+func (p *pack) addBase(file, base layout.TableFile) {
 	if p.deltas == nil {
 		p.deltas = &deltaPlan{targets: map[int]bool{}, deltaBase: deltaBase{
-			version: p.version, layout: p.layout, pieces: bitmap.New(p.header.PieceCount()), candidates: make(chan pieceCandidate, maxQueuedCandidateCount),
+			Version: p.Version, layout: p.Layout, pieces: bitmap.New(p.Header.PieceCount()), candidates: make(chan pieceCandidate, maxQueuedCandidateCount),
 		}}
 	}
 	d := p.deltas
 	if !d.isPreparing() { // The published deltaBase shares them.
 		d.builder, d.pieces = d.index.Extend(), d.pieces.Clone()
 	}
-	pair := deltaPair{file.index, len(d.files), base.Size}
-	d.targets[file.index], d.pairs, d.files = true, append(d.pairs, pair), append(d.files, baseFile{paths: base.listPaths()})
-	first, end := p.header.PieceRange(file.File)
+	pair := deltaPair{file.Index, len(d.files), base.Size}
+	d.targets[file.Index], d.pairs, d.files = true, append(d.pairs, pair), append(d.files, baseFile{paths: pieces.ListPaths(base)})
+	first, end := p.Header.PieceRange(file.File)
 	d.pieces.SetRange(first, end)
 	for piece := end - 1; piece >= first && base.Size != file.Size; piece -= candidateInterval {
-		d.stack = append(d.stack, pieceCandidate{piece, delta.Location{File: pair.baseIndex, Offset: p.header.PieceOffset(piece) - file.End() + base.Size}})
+		d.stack = append(d.stack, pieceCandidate{piece, delta.Location{File: pair.baseIndex, Offset: p.Header.PieceOffset(piece) - file.End() + base.Size}})
 	}
 }
 
@@ -171,7 +173,7 @@ func (s *Store) runDeltaStep() error {
 
 // importCandidates writes the next candidates that verify, and queues their neighbours.
 func (s *Store) importCandidates(d *deltaPlan) error {
-	buffer, skipped := make([]byte, d.header.PieceSize), s.Selection().Skipped
+	buffer, skipped := make([]byte, d.Header.PieceSize), s.Selection().Skipped
 	for remainingBytes := hashBatchSize; remainingBytes > 0 && len(d.stack) > 0 && !s.IsBacklogFull(); {
 		candidate := d.stack[len(d.stack)-1]
 		d.stack = d.stack[:len(d.stack)-1]
@@ -179,18 +181,18 @@ func (s *Store) importCandidates(d *deltaPlan) error {
 		if !d.pieces.Has(piece) || skipped.Has(piece) || s.isAccepted(piece) {
 			continue
 		}
-		data := buffer[:d.header.PieceLength(piece)]
+		data := buffer[:d.Header.PieceLength(piece)]
 		if remainingBytes -= len(data); d.newReader(candidate)(0, data) != nil {
 			continue
 		}
-		proof, err := d.layout.tree.AppendProof(nil, piece, data)
+		proof, err := d.layout.Tree.AppendProof(nil, piece, data)
 		if err != nil {
 			continue
 		}
 		if err := s.WritePiece(piece, proof, data); err != nil {
 			return err
 		}
-		d.stack = append(d.stack, candidate.move(d.header, +1), candidate.move(d.header, -1))
+		d.stack = append(d.stack, candidate.move(d.Header, +1), candidate.move(d.Header, -1))
 		if d.isPreparing() {
 			s.pack.imported = append(s.pack.imported, piece)
 		} else {
@@ -202,7 +204,7 @@ func (s *Store) importCandidates(d *deltaPlan) error {
 
 // listUnusedRanges returns the parts of a base that lie between those which have supplied whole pieces.
 func (s *Store) listUnusedRanges(pair deltaPair) (ranges []baseRange) {
-	header, file := s.config.Header, s.pack.table.Files[pair.fileIndex]
+	header, file := s.config.Header, s.pack.Table.Files[pair.fileIndex]
 	sizeChange := pair.baseSize - file.Size
 	for piece, end := header.PieceRange(file); piece < end; piece++ {
 		if s.isAccepted(piece) {
@@ -232,11 +234,11 @@ func (d *deltaPlan) indexBatch() {
 }
 
 // takeRebuilt returns and clears rebuilt. A nil plan has none.
-func (d *deltaPlan) takeRebuilt() (pieces []int) {
+func (d *deltaPlan) takeRebuilt() (pieceIndexes []int) {
 	if d != nil {
-		pieces, d.rebuilt = d.rebuilt, nil
+		pieceIndexes, d.rebuilt = d.rebuilt, nil
 	}
-	return pieces
+	return pieceIndexes
 }
 
 // releaseUnusedDeltas frees the index once no selected file needs it.

@@ -5,8 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"path"
-	"path/filepath"
 
+	"pollen/internal/peer/store/correction"
+	"pollen/internal/peer/store/edits"
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/filestate"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/ownership"
+	"pollen/internal/peer/store/pieces"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -17,7 +23,7 @@ const maxDeferredSize = 4 * hashBatchSize
 // mismatchError reports that a finalized file does not have the bytes of a verified piece.
 type mismatchError struct {
 	fileIndex int
-	readErr   error // errMediumFailure if the bytes were unreadable, otherwise nil
+	readErr   error // fileio.ErrMediumFailure if the bytes were unreadable, otherwise nil
 }
 
 func (e *mismatchError) Error() string {
@@ -38,14 +44,14 @@ type deferredPiece struct {
 // compareExtent replaces a write to a finalized file. The hash of a piece cannot
 // tell which of its files is wrong, but the right bytes can.
 func (p *pack) compareExtent(extent manifest.Extent, expected []byte) error {
-	info, _ := p.Lstat(p.getFinalPath(extent.FileIndex)) // before the read, since a copy may end in between
+	info, _ := p.Lstat(p.GetFinalPath(extent.FileIndex)) // before the read, since a copy may end in between
 	actual := make([]byte, len(expected))
 	err := p.readFileExtent(extent, actual)
-	if isDamage(err) || err == nil && !bytes.Equal(actual, expected) {
+	if fileio.IsDamage(err) || err == nil && !bytes.Equal(actual, expected) {
 		if p.isGrowing(extent.FileIndex, info) {
 			return errGrowing
 		}
-		return &mismatchError{extent.FileIndex, filterMediumError(err)}
+		return &mismatchError{extent.FileIndex, fileio.FilterMediumError(err)}
 	}
 	return err
 }
@@ -86,7 +92,7 @@ func (s *Store) writeDeferred() error {
 // displaceAndWrite writes a piece, after displacing each file that differs from it.
 func (p *pack) displaceAndWrite(pieceIndex int, data []byte) error {
 	for {
-		err := p.writePiece(pieceIndex, nil, data)
+		err := p.WritePiece(pieceIndex, nil, data)
 		mismatch, isMismatch := errors.AsType[*mismatchError](err)
 		if !isMismatch {
 			return err
@@ -105,7 +111,7 @@ func (p *pack) displaceFile(fileIndex int, readErr error) error {
 	if err != nil {
 		return err
 	}
-	if err := p.releaseFinalPath(fileIndex, eventVacated, move); err != nil {
+	if err := p.releaseFinalPath(fileIndex, filestate.EventVacated, move); err != nil {
 		return err
 	}
 	return p.saveRecord()
@@ -113,38 +119,38 @@ func (p *pack) displaceFile(fileIndex int, readErr error) error {
 
 // prepareDisplacement copies the file without renameLock, and returns the renames that need it.
 func (p *pack) prepareDisplacement(fileIndex int, readErr error) (moveFunc, error) {
-	exists, err := p.isFileAtFinalPath(fileIndex)
+	exists, err := p.IsFileAtFinalPath(fileIndex)
 	if !exists {
 		return skipMove, err
 	}
-	info, err := p.Lstat(p.getFinalPath(fileIndex))
+	info, err := p.Lstat(p.GetFinalPath(fileIndex))
 	if err != nil {
 		return nil, err
 	}
-	if !p.record.owned.Has(fileIndex) {
-		return nil, &ConflictError{p.getFinalPath(fileIndex), info}
+	if !p.record.Owned.Has(fileIndex) {
+		return nil, &fileio.ConflictError{Path: p.GetFinalPath(fileIndex), Info: info}
 	}
 	outdated, err := p.findOutdatedFile(fileIndex)
-	if errors.Is(err, errMediumFailure) {
+	if errors.Is(err, fileio.ErrMediumFailure) {
 		readErr = err
 	} else if err != nil {
 		return nil, err
 	}
-	isOnlyUnreadable := readErr != nil && p.files[fileIndex].metadata.matchesInfo(info) && p.checkUnlocked(p.getFinalPath(fileIndex)) == nil
-	written, err := p.readWrittenList()
+	isOnlyUnreadable := readErr != nil && p.files[fileIndex].stamp.MatchesInfo(info) && fileio.CheckUnlocked(p.FS, p.GetFinalPath(fileIndex)) == nil
+	written, err := ownership.ReadWrittenList(p.Location)
 	if err != nil {
 		return nil, err
 	}
-	hasNoEdit := isOnlyUnreadable && written.hasFile(p.getFile(fileIndex))
-	cannotBeRetained := outdated != nil && written.hasFile(*outdated) && p.checkFreeSpace(info.Size) != nil
+	hasNoEdit := isOnlyUnreadable && written.HasFile(p.GetFile(fileIndex))
+	cannotBeRetained := outdated != nil && written.HasFile(*outdated) && p.CheckFreeSpace(info.Size) != nil
 	if hasNoEdit || cannotBeRetained {
 		return func(_, finalPath string) error {
-			return errors.Join(p.moveToPartial(finalPath, fileIndex), p.SyncDirectory(p.partialDirectory))
+			return errors.Join(pieces.MoveToPartial(p.Layout, finalPath, fileIndex), p.SyncDirectory(p.PartialDirectory))
 		}, nil
 	}
-	copyPath, err := p.makeRepairCopy(p.getFinalPath(fileIndex), fileIndex)
+	copyPath, err := pieces.MakeRepairCopy(p.Layout, p.GetFinalPath(fileIndex), fileIndex)
 	return func(partialPath, _ string) error {
-		if err := errors.Join(p.Rename(copyPath, partialPath), p.SyncDirectory(p.partialDirectory)); err != nil {
+		if err := errors.Join(p.Rename(copyPath, partialPath), p.SyncDirectory(p.PartialDirectory)); err != nil {
 			return err
 		}
 		if outdated == nil && readErr != nil {
@@ -154,23 +160,23 @@ func (p *pack) prepareDisplacement(fileIndex int, readErr error) (moveFunc, erro
 	}, err
 }
 
-// finishDisplacement completes a displaceFile or trimFile that a crash interrupted, given an
+// finishDisplacement completes a displaceFile or pieces.TrimFile that a crash interrupted, given an
 // owned file that has a partial file or is gone. A whole, identical file is being imported instead.
 func (p *pack) finishDisplacement(fileIndex int) error {
-	switch exists, err := p.isFileAtFinalPath(fileIndex); {
+	switch exists, err := p.IsFileAtFinalPath(fileIndex); {
 	case err != nil:
 		return err
 	case !exists: // The rename must be durable before record.owned is cleared.
-		if p.checkDirectory(path.Dir(p.table.Files[fileIndex].Path)) != nil {
+		if p.CheckDirectory(path.Dir(p.Table.Files[fileIndex].Path)) != nil {
 			return nil
 		}
-		return p.syncFinalPath(fileIndex)
-	case p.hasMarker(trimmingMarkerName) && p.isUnmodified(fileIndex, p.files[fileIndex].metadata):
-		if written, err := p.readWrittenList(); !written.hasFile(p.getFile(fileIndex)) {
+		return p.SyncFinalPath(fileIndex)
+	case p.HasMarker(layout.TrimmingMarkerName) && edits.IsUnmodified(p.Layout, fileIndex, p.files[fileIndex].stamp):
+		if written, err := ownership.ReadWrittenList(p.Location); !written.HasFile(p.GetFile(fileIndex)) {
 			return err // The member's own file stays.
 		}
-		return p.finishVacating(fileIndex, p.Remove(p.getFinalPath(fileIndex)))
-	case !p.isOccupied(fileIndex) && p.files[fileIndex].missingCount == 0 && p.isDurableCopy(p.getFinalPath(fileIndex), p.getPartialPath(fileIndex)):
+		return p.finishVacating(fileIndex, p.Remove(p.GetFinalPath(fileIndex)))
+	case !p.isOccupied(fileIndex) && p.files[fileIndex].missingCount == 0 && fileio.IsDurableCopy(p.FS, p.GetFinalPath(fileIndex), p.GetPartialPath(fileIndex)):
 		return nil
 	}
 	outdated, err := p.findOutdatedFile(fileIndex)
@@ -182,69 +188,65 @@ func (p *pack) finishDisplacement(fileIndex int) error {
 
 // findOutdatedFile returns the file of a superseded version at the final path of
 // fileIndex, or nil if the file at that path is an edit.
-func (p *pack) findOutdatedFile(fileIndex int) (*tableFile, error) {
-	if p.files[fileIndex].metadata != (verifiedMetadata{}) {
+func (p *pack) findOutdatedFile(fileIndex int) (*layout.TableFile, error) {
+	if p.files[fileIndex].stamp != (edits.Stamp{}) {
 		return nil, nil // It has been right in this version.
 	}
-	return p.findSupersededFile(p.table.Files[fileIndex].Path)
+	return p.findSupersededFile(p.Table.Files[fileIndex].Path)
 }
 
-func (p *pack) findSupersededFile(tablePath string) (*tableFile, error) {
+func (p *pack) findSupersededFile(tablePath string) (*layout.TableFile, error) {
 	if p.detector == nil {
-		superseded, err := p.listSuperseded()
+		superseded, err := p.ListSuperseded()
 		if err != nil {
 			return nil, err
 		}
-		layouts, err := readLayouts(superseded)
+		layouts, err := layout.ReadLayouts(superseded)
 		if err != nil {
 			return nil, err
 		}
-		p.detector = newEditDetector(layouts, p.layout)
+		p.detector = edits.NewDetector(layouts, p.Layout)
 	}
-	return p.detector.findDeliveredFile(tablePath)
+	return p.detector.FindDeliveredFile(tablePath)
 }
 
-// hasCurrentContents fails only with errMediumFailure.
+// hasCurrentContents fails only with fileio.ErrMediumFailure.
 func (p *pack) hasCurrentContents(tablePath string) (bool, error) {
-	file, err := newEditDetector([]*layout{p.layout}, p.layout).findDeliveredFile(tablePath)
+	file, err := edits.NewDetector([]*layout.Layout{p.Layout}, p.Layout).FindDeliveredFile(tablePath)
 	return file != nil, err
 }
 
-func (p *pack) vacateFinalPath(fileIndex int, outdated *tableFile) error {
-	return p.finishVacating(fileIndex, p.moveDisplacedFile(p.table.Files[fileIndex].Path, outdated))
+func (p *pack) vacateFinalPath(fileIndex int, outdated *layout.TableFile) error {
+	return p.finishVacating(fileIndex, p.moveDisplacedFile(p.Table.Files[fileIndex].Path, outdated))
 }
 
 // moveDisplacedFile retains the file at tablePath as outdated or, if that is nil or the member's own, keeps it as an edit.
-func (p *pack) moveDisplacedFile(tablePath string, outdated *tableFile) error {
-	written, err := p.readWrittenList()
+func (p *pack) moveDisplacedFile(tablePath string, outdated *layout.TableFile) error {
+	written, err := ownership.ReadWrittenList(p.Location)
 	if err != nil {
 		return err
 	}
-	if outdated != nil && written.hasFile(*outdated) {
-		return errors.Join(outdated.layout.preparePartialDirectory(), outdated.layout.retainFile(outdated.index))
+	if outdated != nil && written.HasFile(*outdated) {
+		return errors.Join(outdated.Layout.PreparePartialDirectory(), correction.RetainFile(outdated.Layout, outdated.Index))
 	}
-	info, err := p.Lstat(p.getOutputPath(tablePath))
+	info, err := p.Lstat(p.GetOutputPath(tablePath))
 	if err == nil {
 		err = p.recordIfShortened(tablePath, info.Size)
 	}
 	if err != nil {
 		return err
 	}
-	return p.keepEdit(tablePath, computeEditLimit(info.Size))
+	return edits.KeepEdit(p.Layout, tablePath, edits.ComputeEditLimit(info.Size))
 }
 
 // finishVacating takes the result of moving a file from its final path. It makes that move
 // durable, or else the file an occupant.
 func (p *pack) finishVacating(fileIndex int, moveErr error) error {
 	if moveErr == nil {
-		return p.syncFinalPath(fileIndex)
+		return p.SyncFinalPath(fileIndex)
 	}
-	if err := p.addOccupantAfter(moveErr, p.table.Files[fileIndex].Path, p.occupants); err != nil {
+	if err := p.addOccupantAfter(moveErr, p.Table.Files[fileIndex].Path, p.occupants); err != nil {
 		return err
 	}
 	return p.setOccupants(p.occupants)
-}
-
-func (l *layout) syncFinalPath(fileIndex int) error {
-	return l.SyncDirectory(filepath.Dir(l.getFinalPath(fileIndex)))
 }

@@ -7,7 +7,11 @@ import (
 	"slices"
 	"sync"
 
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/filestate"
+	"pollen/internal/peer/store/pieces"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/sorted"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/merkle"
 )
@@ -73,68 +77,68 @@ func (p *pack) needsSpooling(extent manifest.Extent, err error) bool {
 	if !disk.IsInaccessible(err) {
 		return errors.Is(err, errNeedsExtension)
 	}
-	exists, _ := p.isRegularFile(p.getCurrentPath(extent.FileIndex)) // Otherwise the partial directory is the cause, which concerns all files.
+	exists, _ := fileio.IsRegularFile(p.FS, p.getCurrentPath(extent.FileIndex)) // Otherwise the partial directory is the cause, which concerns all files.
 	return exists || p.files[extent.FileIndex].isFinalized()
 }
 
 // spoolExtent takes the data of the extent's whole piece.
 func (p *pack) spoolExtent(extent manifest.Extent, data []byte) error {
-	err := p.spool.addPiece(p.layout, p.findPiece(extent), data)
+	err := p.spool.AddPiece(p.Layout, p.FindPiece(extent), data)
 	p.spooled.setMembership(extent, err == nil)
 	return err
 }
 
 // syncPieces makes written pieces durable, in their files and in the spool.
-func (p *pack) syncPieces(pieces []int) error {
+func (p *pack) syncPieces(pieceIndexes []int) error {
 	var files []int
 	hasSpooledExtent := false
-	for _, extent := range p.listExtents(pieces...) {
+	for _, extent := range p.ListExtents(pieceIndexes...) {
 		if p.spooled.contains(extent) {
 			hasSpooledExtent = true
 		} else {
 			files = append(files, extent.FileIndex)
 		}
 	}
-	if err := p.syncFiles(sortUnique(files)); err != nil || !hasSpooledExtent {
+	if err := p.syncFiles(sorted.Unique(files)); err != nil || !hasSpooledExtent {
 		return err
 	}
-	return p.spool.file.Sync()
+	return p.spool.File.Sync()
 }
 
 // loadSpool writes and commits the pieces of the spool, last slot first, and truncates it after each batch.
 func (p *pack) loadSpool() error {
-	for batch := range slices.Chunk(p.spool.listPieces(), 1+p.header.PieceCount()/drainBatchRatio) {
+	for batch := range slices.Chunk(p.spool.ListPieces(), 1+p.Header.PieceCount()/drainBatchRatio) {
 		var held, added []int
-		buffer := make([]byte, p.header.PieceSize)
+		buffer := make([]byte, p.Header.PieceSize)
 		for _, piece := range batch {
-			switch err := p.loadSpooledPiece(piece, buffer[:p.header.PieceLength(piece)]); {
+			switch err := p.loadSpooledPiece(piece, buffer[:p.Header.PieceLength(piece)]); {
 			case errors.Is(err, merkle.ErrMismatch):
 			case err != nil:
 				return err
-			case p.record.held.Has(piece):
+			case p.record.Held.Has(piece):
 				held = append(held, piece)
 			default:
 				added = append(added, piece)
 			}
 		}
-		if err := errors.Join(p.syncPieces(held), p.commitPieces(added)); err != nil {
+		if err := errors.Join(p.syncPieces(held), p.CommitPieces(added)); err != nil {
 			return err
 		}
 		p.releaseSlots(batch)
-		if err := p.spool.truncateFile(); err != nil {
+		if err := p.spool.TruncateFile(); err != nil {
 			return err
 		}
 	}
 	for _, extent := range p.spooled.listExtents() {
-		p.applyEvent(extent.FileIndex, eventSharedPieceLost) // The record alone made the file whole.
+		p.applyEvent(extent.FileIndex, filestate.EventSharedPieceLost) // The record alone made the file whole.
 	}
 	return nil
 }
 
 func (p *pack) loadSpooledPiece(pieceIndex int, buffer []byte) error {
-	_, err := p.spool.readPiece(pieceIndex, buffer)
+	_, err := p.spool.ReadPiece(pieceIndex, buffer)
 	if err == nil {
-		err = p.writePiece(pieceIndex, nil, buffer)
+		err = p.WritePiece(pieceIndex, nil, buffer)
 	}
 	if !isMismatch(err) {
 		return err
@@ -147,10 +151,10 @@ func (p *pack) loadSpooledPiece(pieceIndex int, buffer []byte) error {
 }
 
 // releaseSlots frees the slots of those pieces that have no spooled extent.
-func (p *pack) releaseSlots(pieces []int) {
-	for _, piece := range pieces {
-		if !slices.ContainsFunc(p.listExtents(piece), p.spooled.contains) {
-			p.spool.releaseSlot(piece)
+func (p *pack) releaseSlots(pieceIndexes []int) {
+	for _, piece := range pieceIndexes {
+		if !slices.ContainsFunc(p.ListExtents(piece), p.spooled.contains) {
+			p.spool.ReleaseSlot(piece)
 		}
 	}
 }
@@ -162,7 +166,7 @@ func (p *pack) releaseExtents(extents []manifest.Extent) {
 	for _, extent := range extents {
 		if p.spooled.contains(extent) {
 			p.spooled.setMembership(extent, false)
-			p.releaseSlots([]int{p.findPiece(extent)})
+			p.releaseSlots([]int{p.FindPiece(extent)})
 			p.checkWhole(extent.FileIndex)
 		}
 	}
@@ -171,7 +175,7 @@ func (p *pack) releaseExtents(extents []manifest.Extent) {
 // listDrainableExtents returns the committed, spooled extents of the files that are neither omitted nor blocked.
 func (p *pack) listDrainableExtents() []manifest.Extent {
 	return slices.DeleteFunc(p.spooled.listExtents(), func(extent manifest.Extent) bool {
-		return p.files[extent.FileIndex].isOmitted() || p.blocked[extent.FileIndex] != "" || !p.record.held.Has(p.findPiece(extent))
+		return p.files[extent.FileIndex].isOmitted() || p.blocked[extent.FileIndex] != "" || !p.record.Held.Has(p.FindPiece(extent))
 	})
 }
 
@@ -189,7 +193,7 @@ func (s *Store) drainSpool() error {
 	}
 	firstExtents := slices.CompactFunc(slices.Clone(extents), func(a, b manifest.Extent) bool { return a.FileIndex == b.FileIndex })
 	nearest := slices.MinFunc(firstExtents, func(a, b manifest.Extent) int { return cmp.Compare(s.pack.measureGap(a), s.pack.measureGap(b)) })
-	if s.pack.measureGap(nearest) > s.pack.getMaxGap() {
+	if s.pack.measureGap(nearest) > pieces.GetMaxGap(s.pack.Layout) {
 		return s.pack.blockIfInaccessible(nearest.FileIndex, s.pack.extendFile(nearest))
 	}
 	failed, err := s.pack.drainExtents(slices.DeleteFunc(extents, func(extent manifest.Extent) bool { return extent.FileIndex != nearest.FileIndex }))
@@ -203,14 +207,14 @@ func (s *Store) drainSpool() error {
 // It returns the pieces that are damaged in the spool or differ from a finalized file.
 func (p *pack) drainExtents(extents []manifest.Extent) (failed []int, err error) {
 	var written []manifest.Extent
-	buffer, byteCount := make([]byte, p.header.PieceSize), int64(0)
+	buffer, byteCount := make([]byte, p.Header.PieceSize), int64(0)
 	for _, extent := range extents {
-		piece, gap := p.findPiece(extent), p.measureGap(extent)
-		if byteCount >= extensionSize || gap > p.getMaxGap() {
+		piece, gap := p.FindPiece(extent), p.measureGap(extent)
+		if byteCount >= extensionSize || gap > pieces.GetMaxGap(p.Layout) {
 			break
 		}
 		byteCount += gap + int64(extent.Length)
-		_, err := p.spool.readPiece(piece, buffer[:p.header.PieceLength(piece)])
+		_, err := p.spool.ReadPiece(piece, buffer[:p.Header.PieceLength(piece)])
 		if err == nil {
 			err = p.writeExtent(extent, buffer[extent.PieceOffset:][:extent.Length])
 		}
@@ -234,10 +238,10 @@ func (p *pack) drainExtents(extents []manifest.Extent) (failed []int, err error)
 
 // compactSpool frees the space of the released slots, once the others are likely to stay.
 func (p *pack) compactSpool() error {
-	if !p.spool.hasFreeSlot() || len(p.listDrainableExtents()) > 0 {
+	if !p.spool.HasFreeSlot() || len(p.listDrainableExtents()) > 0 {
 		return nil
 	}
 	p.renameLock.Lock()
 	defer p.renameLock.Unlock()
-	return p.spool.compactSlots()
+	return p.spool.CompactSlots()
 }

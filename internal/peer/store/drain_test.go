@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
 )
@@ -21,14 +22,14 @@ func TestSpooledPiecesSurviveAPowerLossAtEveryWrite(t *testing.T) {
 	source := publishPack(t, files, manifest.BuildOptions{PieceSize: testPieceSize})
 	before := disktest.New()
 	complete := newCompleteMember(t, before, source)
-	shared := complete.pack.appendPieces(complete.pack.appendPieces(nil, 1), 3)
+	shared := complete.pack.AppendPieces(complete.pack.AppendPieces(nil, 1), 3)
 	for _, step := range []struct {
 		name    string
 		prepare func(*member)
 	}{
-		{"removal", func(m *member) { m.setPreference(PreferRemove, "a.mp4", "b.mp4") }},
+		{"removal", func(m *member) { m.setPreference(selection.PreferRemove, "a.mp4", "b.mp4") }},
 		{"correction", func(m *member) { m.source = m.source.republish(2) }},
-		{"drain and compaction", func(m *member) { m.setPreference(PreferNormal, "a.mp4") }},
+		{"drain and compaction", func(m *member) { m.setPreference(selection.PreferNormal, "a.mp4") }},
 		{"load with sparse files", func(m *member) { m.settings.FileSystem = sparseFS{m.settings.FileSystem} }},
 	} {
 		for writeNumber, hasCrashed := 1, true; hasCrashed; writeNumber++ {

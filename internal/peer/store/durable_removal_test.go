@@ -5,6 +5,10 @@ import (
 	"slices"
 	"testing"
 
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/reclaim"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
@@ -12,7 +16,7 @@ import (
 
 // listFilePaths returns the absolute path of every file below directory.
 func listFilePaths(fileSystem disk.FS, directory string) (paths []string) {
-	for _, path := range (location{FS: fileSystem}).listEntryPaths(directory) {
+	for _, path := range fileio.ListEntryPaths((layout.Location{FS: fileSystem}).FS, directory) {
 		if info, _ := fileSystem.Lstat(path); info.Type.IsDir() {
 			paths = append(paths, listFilePaths(fileSystem, path)...)
 		} else {
@@ -25,7 +29,7 @@ func listFilePaths(fileSystem disk.FS, directory string) (paths []string) {
 func TestPowerLossRestoresNoRemovedOrRenamedFile(t *testing.T) {
 	source := publishDefaultPack(t)
 	for name, change := range map[string]func(*member){
-		"removal":    func(m *member) { m.applyPreference(PreferRemove, filmPath) },
+		"removal":    func(m *member) { m.applyPreference(selection.PreferRemove, filmPath) },
 		"takedown":   func(m *member) { m.takeDown(source.getDigest(filmPath)) },
 		"withdrawal": func(m *member) { m.completeVersion(source.publishChange(m.t, filmPath, nil)) },
 		"move":       func(m *member) { requireSuccess(m.t, m.applyTakedowns(m.settings.OutputDirectory+otherVolumeSuffix)) },
@@ -33,7 +37,7 @@ func TestPowerLossRestoresNoRemovedOrRenamedFile(t *testing.T) {
 		"repair":     func(m *member) { m.overwriteFile(m.getPath(filmPath), 0, []byte("edit")); m.completeDownload() },
 		"reclaimed space": func(m *member) {
 			m.completeVersion(source.publishChange(m.t, filmPath, nil))
-			requireSuccess(m.t, m.version.reclaimSpace(1<<60))
+			requireSuccess(m.t, reclaim.FreeSpace(m.version.Location, 1<<60))
 		},
 		"decryption": func(m *member) {
 			m.switchVersion(publishEncrypted(m.t, changeFile(source.files, premierePath, generateBytes("premiere", 9000)), source.Source))
@@ -64,7 +68,7 @@ func TestPiecesThatFollowAReturnToTheGroupOutlastAPowerLoss(t *testing.T) {
 	m.settings.PackName = "jury"
 	m.reopenStore()
 	m.closeStore()
-	_, err := SetActivePacks(fileSystem, m.settings.StateDirectory, nil)
+	_, err := layout.SetActivePacks(fileSystem, m.settings.StateDirectory, nil)
 	requireSuccess(t, err)
 	m.reopenStore()
 	lastPiece := len(m.source.pieces) - 1

@@ -8,6 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"pollen/internal/peer/store/edits"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
@@ -93,13 +96,13 @@ func TestEditIsKeptUnderAnotherName(t *testing.T) {
 			"withdrawn":           original.publishChange(t, path, nil),
 			"renamed":             publishPack(t, renamed, manifest.BuildOptions{Previous: original.Source}),
 		}
-		edits := map[string][]byte{
+		editList := map[string][]byte{
 			"same size": slices.Concat(contents[:600], []byte("edit"), contents[604:]),
 			"appended":  slices.Concat(contents, []byte("edit")),
 			"truncated": contents[:600],
 		}
 		for versionName, version := range versions {
-			for editName, edit := range edits {
+			for editName, edit := range editList {
 				for _, isRunning := range []bool{false, true} {
 					t.Run(fmt.Sprintf("%s, %s, %s, running %v", path, editName, versionName, isRunning), func(t *testing.T) {
 						m := newCompleteMember(t, disktest.New(), original)
@@ -111,7 +114,7 @@ func TestEditIsKeptUnderAnotherName(t *testing.T) {
 							m.switchVersion(version)
 						}
 						m.completeDownload()
-						m.expectOutput(changeFile(version.files, getEditedPath(path, 1), edit))
+						m.expectOutput(changeFile(version.files, layout.GetEditedPath(path, 1), edit))
 					})
 				}
 			}
@@ -135,7 +138,7 @@ func TestSecondEditDoesNotReplaceTheFirst(t *testing.T) {
 func TestEditsAreToldByTheirHashesWithoutMetadata(t *testing.T) {
 	original := publishDefaultPack(t)
 	m := newCompleteMember(t, disktest.New(), original)
-	requireSuccess(t, m.version.Remove(m.version.getStatePath(metadataFileName)))
+	requireSuccess(t, m.version.Remove(m.version.GetStatePath(edits.StampsFileName)))
 	edit := slices.Concat(original.files["z.mp4"][:5000], make([]byte, 4000))
 	m.saveFile("z.mp4", edit)
 	m.switchVersion(publishCorrection(t, original))
@@ -148,7 +151,7 @@ func TestEditIsNotOverwrittenWithoutSpaceForACopy(t *testing.T) {
 	m.saveFile(filmPath, []byte("edit"))
 	m.settings.FileSystem = smallDisk{m.settings.FileSystem}
 	m.reopenStore()
-	if err := m.Flush(); !errors.Is(err, ErrNoSpace) {
+	if err := m.Flush(); !errors.Is(err, space.ErrNoSpace) {
 		t.Errorf("Flush = %v, expected ErrNoSpace", err)
 	}
 	m.expectOutput(changeFile(m.source.files, filmPath, []byte("edit")))
@@ -158,7 +161,7 @@ func TestEditsSurviveACrashAtEveryWrite(t *testing.T) {
 	t.Parallel()
 	skipIfShort(t)
 	original := publishDefaultPack(t)
-	edits := map[string][]byte{
+	editList := map[string][]byte{
 		"a.srt":  slices.Concat(original.files["a.srt"], []byte("edit")),
 		filmPath: slices.Concat(original.files[filmPath][:5000], []byte("edit"), original.files[filmPath][5004:]),
 		"z.mp4":  []byte("edit"),
@@ -169,8 +172,8 @@ func TestEditsSurviveACrashAtEveryWrite(t *testing.T) {
 				fileSystem := disktest.New()
 				m, expected := newCompleteMember(t, fileSystem, original), version.files
 				for _, path := range []string{"a.srt", filmPath, "z.mp4"} {
-					m.saveFile(path, edits[path])
-					expected = changeFile(expected, getEditedPath(path, 1), edits[path])
+					m.saveFile(path, editList[path])
+					expected = changeFile(expected, layout.GetEditedPath(path, 1), editList[path])
 				}
 				m.closeStore()
 				m.source = version
@@ -200,7 +203,7 @@ func TestEditedPath(t *testing.T) {
 		".profile":                         ".profile (edited 2)",
 		strings.Repeat("é", 125) + ".webm": strings.Repeat("é", 119) + " (edited 2).webm",
 	} {
-		if actual := getEditedPath(path, 2); actual != expected {
+		if actual := layout.GetEditedPath(path, 2); actual != expected {
 			t.Errorf("getEditedPath(%q, 2) = %q, expected %q", path, actual, expected)
 		}
 	}
@@ -213,14 +216,14 @@ func TestRepeatedEditIsKeptOnce(t *testing.T) {
 		edit := slices.Concat([]byte(fmt.Sprint("tag", round%2)), m.source.files[filmPath][4:])
 		m.saveFile(filmPath, edit)
 		m.completeDownload()
-		expected = changeFile(expected, getEditedPath(filmPath, 1+round%2), edit)
+		expected = changeFile(expected, layout.GetEditedPath(filmPath, 1+round%2), edit)
 		m.expectOutput(expected)
 	}
 }
 
 func TestIntactNeighbourOfAnEditIsToldByItsDigest(t *testing.T) {
 	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
-	requireSuccess(t, m.version.Remove(m.version.getStatePath(metadataFileName)))
+	requireSuccess(t, m.version.Remove(m.version.GetStatePath(edits.StampsFileName)))
 	m.saveFile("films/extras/b", []byte("edit"))
 	m.followCorrection(changeFile(m.source.files, "films/extras/c", nil))
 	m.completeDownload()

@@ -11,6 +11,10 @@ import (
 	"strings"
 	"testing"
 
+	"pollen/internal/peer/store/inventory"
+	"pollen/internal/peer/store/purge"
+	"pollen/internal/peer/store/selection"
+	"pollen/internal/peer/store/takedown"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/embargo"
@@ -73,7 +77,7 @@ func TestEachKeyDeliversOnlyTheFilesOfItsEmbargo(t *testing.T) {
 	requireSuccess(t, m.receiveKeys(embargo.Key{9}, premiereKey))
 	m.expectState(Preloaded)
 	m.expectDelivered("a.srt", "films/extras/b", premierePath)
-	report, err := Verify(t.Context(), disk.OS{}, m.settings.StateDirectory, "")
+	report, err := inventory.Verify(t.Context(), disk.OS{}, m.settings.StateDirectory, "")
 	if status := m.Status(); err != nil || report.EmbargoedCount != 4 || len(report.Problems) != 4 || status.EmbargoedFileCount != 4 {
 		t.Errorf("report %+v, status %+v and error %v, expected 4 files under embargo", report, status, err)
 	}
@@ -85,7 +89,7 @@ func TestEachKeyDeliversOnlyTheFilesOfItsEmbargo(t *testing.T) {
 		t.Errorf("fetched %d pieces after the release, expected 0", fetchedCount)
 	}
 	requireSuccess(t, m.checkHeldPieces())
-	if report, err := Verify(t.Context(), disk.OS{}, m.settings.StateDirectory, ""); !report.Verified {
+	if report, err := inventory.Verify(t.Context(), disk.OS{}, m.settings.StateDirectory, ""); !report.Verified {
 		t.Errorf("report %+v and error %v, expected a verified pack", report, err)
 	}
 }
@@ -135,13 +139,13 @@ func TestCrashAtEveryWriteOfADecryptionLosesNoPiece(t *testing.T) {
 func TestRemovalAndTakedownApplyToEmbargoedFiles(t *testing.T) {
 	m := newPreloadedMember(t, disktest.New(), publishEncrypted(t, generateFiles(), nil))
 	index, _ := m.source.Table().FindPath(premierePath)
-	takedowns := Takedowns{ID: 1, Digests: []manifest.Digest{m.source.Table().Files[index].PublicDigest()}}
-	requireSuccess(t, errors.Join(SetTakedowns(m.settings.FS(), m.settings.StateDirectory, takedowns, nil), m.Flush()))
+	takedowns := takedown.Set{ID: 1, Digests: []manifest.Digest{m.source.Table().Files[index].PublicDigest()}}
+	requireSuccess(t, errors.Join(purge.SetTakedowns(m.settings.FS(), m.settings.StateDirectory, takedowns, nil), m.Flush()))
 	if status := m.Status(); status.State != Preloaded || status.TakedownsID != 1 || status.HeldCount > len(m.source.pieces)-8 {
 		t.Fatalf("status %+v, expected a preloaded store that has deleted the pieces of %s", status, premierePath)
 	}
 	requireSuccess(t, m.receiveKeys(filmsKey, premiereKey))
-	requireSuccess(t, errors.Join(SetPreference(m.settings.FS(), m.settings.StateDirectory, PreferRemove, "films"), m.Flush()))
+	requireSuccess(t, errors.Join(selection.SetPreference(m.settings.FS(), m.settings.StateDirectory, selection.PreferRemove, "films"), m.Flush()))
 	m.expectState(Partial)
 	m.expectDelivered("a.srt", "empty", "stills/d")
 }
@@ -149,10 +153,10 @@ func TestRemovalAndTakedownApplyToEmbargoedFiles(t *testing.T) {
 func TestCiphertextAtAFinalPathIsDamage(t *testing.T) {
 	m := newPreloadedMember(t, disktest.New(), publishEncrypted(t, generateFiles(), nil))
 	index, _ := m.source.Table().FindPath(filmPath)
-	ciphertext, err := disk.ReadFile(m.settings.FS(), m.pack.getPartialPath(index), 1<<20)
+	ciphertext, err := disk.ReadFile(m.settings.FS(), m.pack.GetPartialPath(index), 1<<20)
 	requireSuccess(t, errors.Join(err, m.receiveKeys(filmsKey, premiereKey)))
 	m.overwriteFile(m.getPath(filmPath), 0, ciphertext)
-	if report, _ := Verify(t.Context(), m.settings.FS(), m.settings.StateDirectory, ""); report.Verified {
+	if report, _ := inventory.Verify(t.Context(), m.settings.FS(), m.settings.StateDirectory, ""); report.Verified {
 		t.Error("Verify accepts ciphertext at a final path")
 	}
 	m.completeDownload()
@@ -174,7 +178,7 @@ func TestCorrectionAndReleaseDoNotReadTheFilesOfAnotherEmbargo(t *testing.T) {
 		t.Errorf("read %d bytes, expected at most %d", actual, filmSize/2)
 	}
 	index, _ := m.source.Table().FindPath(filmPath)
-	m.overwriteFile(m.pack.getPartialPath(index), filmSize/2, []byte("damage"))
+	m.overwriteFile(m.pack.GetPartialPath(index), filmSize/2, []byte("damage"))
 	requireSuccess(t, m.Flush())
 	m.expectState(Downloading)
 }

@@ -1,6 +1,13 @@
 package store
 
-import "pollen/internal/protocol/bitmap"
+import (
+	"slices"
+
+	"pollen/internal/peer/store/edits"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/selection"
+	"pollen/internal/protocol/bitmap"
+)
 
 // FileIndexes has the files that the member lacks, by ascending index in the file table. The caller must not modify them.
 type FileIndexes struct {
@@ -16,21 +23,21 @@ type FileIndexes struct {
 }
 
 // listFileIndexes returns the zero value for a nil pack.
-func (p *pack) listFileIndexes(selection *Selection) FileIndexes {
+func (p *pack) listFileIndexes(selected *selection.Selection) FileIndexes {
 	if p == nil {
 		return FileIndexes{}
 	}
-	indexes := FileIndexes{Pending: *bitmap.NewFull(len(p.files)).Difference(p.intact), TakenDown: selection.takenDownIndexes}
-	for _, index := range selection.skippedFiles {
+	indexes := FileIndexes{Pending: *bitmap.NewFull(len(p.files)).Difference(p.intact), TakenDown: selected.TakenDownIndexes}
+	for _, index := range selected.SkippedFiles {
 		if p.intact.Has(index) || !p.files[index].isLackedByChoice() {
 			continue
 		}
-		if indexes.Pending.Clear(index); selection.ownPreferences[index].IsSkipped() {
+		if indexes.Pending.Clear(index); selected.OwnPreferences[index].IsSkipped() {
 			indexes.Omitted = append(indexes.Omitted, index)
 		}
 	}
 	for _, index := range p.encryptedFiles {
-		if first, end := p.header.PieceRange(p.table.Files[index]); p.record.held.CountRange(first, end) == end-first {
+		if first, end := p.Header.PieceRange(p.Table.Files[index]); p.record.Held.CountRange(first, end) == end-first {
 			indexes.Pending.Clear(index)
 		}
 	}
@@ -40,9 +47,18 @@ func (p *pack) listFileIndexes(selection *Selection) FileIndexes {
 
 func (p *pack) wereFilesRemoved(files *bitmap.Bitmap) bool {
 	for index := range files.All() {
-		if p.files[index].metadata.Size != removedSize {
+		if p.files[index].stamp.Size != edits.RemovedSize {
 			return false
 		}
 	}
-	return files.Count() > 0 && p.hasMarker(completedMarkerName)
+	return files.Count() > 0 && p.HasMarker(layout.CompletedMarkerName)
+}
+
+// hasOrderedFiles reports whether the operator's order selects any file, and indexes lacks none of them except by a takedown.
+func hasOrderedFiles(s *selection.Selection, indexes FileIndexes) bool {
+	isLacked := func(index int) bool {
+		_, isOmitted := slices.BinarySearch(indexes.Omitted, index)
+		return isOmitted || indexes.Pending.Has(index)
+	}
+	return len(s.OrderedFiles) > 0 && !slices.ContainsFunc(s.OrderedFiles, isLacked)
 }

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"pollen/internal/peer/store/purge"
+	"pollen/internal/peer/store/selection"
+	"pollen/internal/peer/store/takedown"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
@@ -13,23 +16,23 @@ import (
 
 func TestFileIndexesDistinguishARemovalFromATakedown(t *testing.T) {
 	m, film := newCompleteMember(t, disktest.New(), publishDefaultPack(t)), []int{2}
-	takedowns := Takedowns{ID: 1, Digests: []manifest.Digest{m.source.Table().Files[2].Digest}}
+	takedowns := takedown.Set{ID: 1, Digests: []manifest.Digest{m.source.Table().Files[2].Digest}}
 	empty := bitmap.New(len(m.source.Table().Files))
 	pending := empty.Clone()
 	pending.Set(film[0])
 	for index, step := range []struct {
-		preference Preference
-		takedowns  Takedowns
+		preference selection.Preference
+		takedowns  takedown.Set
 		expected   FileIndexes
 	}{
-		{PreferRemove, Takedowns{}, FileIndexes{Pending: *empty, Omitted: film}},
-		{PreferNormal, Takedowns{}, FileIndexes{Pending: *pending, WerePendingRemoved: true}},
-		{PreferNormal, takedowns, FileIndexes{Pending: *empty, TakenDown: film}},
-		{PreferRemove, takedowns, FileIndexes{Pending: *empty, Omitted: film, TakenDown: film}},
+		{selection.PreferRemove, takedown.Set{}, FileIndexes{Pending: *empty, Omitted: film}},
+		{selection.PreferNormal, takedown.Set{}, FileIndexes{Pending: *pending, WerePendingRemoved: true}},
+		{selection.PreferNormal, takedowns, FileIndexes{Pending: *empty, TakenDown: film}},
+		{selection.PreferRemove, takedowns, FileIndexes{Pending: *empty, Omitted: film, TakenDown: film}},
 	} {
-		requireSuccess(t, SetTakedowns(m.settings.FS(), m.settings.StateDirectory, Takedowns{}, nil))
+		requireSuccess(t, purge.SetTakedowns(m.settings.FS(), m.settings.StateDirectory, takedown.Set{}, nil))
 		m.setPreference(step.preference, filmPath)
-		requireSuccess(t, SetTakedowns(m.settings.FS(), m.settings.StateDirectory, step.takedowns, nil))
+		requireSuccess(t, purge.SetTakedowns(m.settings.FS(), m.settings.StateDirectory, step.takedowns, nil))
 		m.ReloadPreferences()
 		requireSuccess(t, m.Flush())
 		if actual := m.Status().FileIndexes; !reflect.DeepEqual(actual, step.expected) {
@@ -44,12 +47,12 @@ func TestFileIndexesListOver100RemovedFiles(t *testing.T) {
 		files[fmt.Sprint("day/", index)] = fmt.Appendf(make([]byte, 2*testPieceSize), "%d", index)
 	}
 	m := newCompleteMember(t, disktest.New(), publishPack(t, files, manifest.BuildOptions{PieceSize: testPieceSize}))
-	m.setPreference(PreferRemove, "day")
+	m.setPreference(selection.PreferRemove, "day")
 	requireSuccess(t, m.Flush())
 	if status := m.Status(); status.SkippedFileCount != 101 || len(status.FileIndexes.Omitted) != 101 {
 		t.Errorf("Omitted has %d of %d removed files, expected 101 of 101", len(status.FileIndexes.Omitted), status.SkippedFileCount)
 	}
-	m.setPreference(PreferNormal, "day")
+	m.setPreference(selection.PreferNormal, "day")
 	requireSuccess(t, m.Flush())
 	if actual := m.Status().FileIndexes; actual.Pending.Count() != 101 || !actual.WerePendingRemoved {
 		t.Errorf("actual %+v, expected 101 pending files that were removed", actual)
@@ -68,7 +71,7 @@ func TestWholeEmbargoedFilesAreNotPending(t *testing.T) {
 
 func TestRefetchDiffersFromALossAfterARestart(t *testing.T) {
 	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
-	for _, preference := range []Preference{PreferRemove, PreferNormal} {
+	for _, preference := range []selection.Preference{selection.PreferRemove, selection.PreferNormal} {
 		m.setPreference(preference, filmPath)
 		requireSuccess(t, m.Flush())
 	}

@@ -3,6 +3,9 @@ package store
 import (
 	"slices"
 
+	"pollen/internal/peer/store/edits"
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/filestate"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/parallel"
 )
@@ -12,7 +15,7 @@ const (
 	minWorkerFileCount = 32
 	// lockedRenameCount is the number of renames for which piece I/O waits at once.
 	lockedRenameCount = 64
-	// maxFinalizedGroupSize is the number of files that are renamed before their verifiedMetadata is written.
+	// maxFinalizedGroupSize is the number of files that are renamed before their edits.Stamp is written.
 	maxFinalizedGroupSize = 2048
 )
 
@@ -29,9 +32,9 @@ func mapFiles[T any](p *pack, files []int, get func(fileIndex int) T) []T {
 // finalizeVerifiedFiles renames the files that the last commit marked as owned to their final paths.
 func (p *pack) finalizeVerifiedFiles() error {
 	files := slices.Collect(p.verified.All())
-	hasDuplicate := slices.ContainsFunc(files, func(index int) bool { return p.files[index].getState() == stateDuplicate })
+	hasDuplicate := slices.ContainsFunc(files, func(index int) bool { return p.files[index].getState() == filestate.Duplicate })
 	groupSize := maxFinalizedGroupSize
-	if !p.hasDigests() { // Only its verifiedMetadata tells such a file from an edit, so a kill may leave only one without it.
+	if !p.HasDigests() { // Only its edits.Stamp tells such a file from an edit, so a kill may leave only one without it.
 		groupSize = 1
 	}
 	for group := range slices.Chunk(files, groupSize) {
@@ -42,12 +45,12 @@ func (p *pack) finalizeVerifiedFiles() error {
 	isRecordStale := false
 	for _, index := range files {
 		if !p.files[index].isFinalized() {
-			p.record.owned.Clear(index)
+			p.record.Owned.Clear(index)
 			isRecordStale, p.isWrittenListStale = true, true
 		}
 	}
 	if hasDuplicate { // Its partial file has been deleted.
-		if err := p.SyncDirectory(p.partialDirectory); err != nil {
+		if err := p.SyncDirectory(p.PartialDirectory); err != nil {
 			return err
 		}
 	}
@@ -63,7 +66,7 @@ func (p *pack) finalizeGroup(files []int) error {
 		if isUnchanged {
 			unchanged = append(unchanged, files[position])
 		} else {
-			p.applyEvent(files[position], eventModified)
+			p.applyEvent(files[position], filestate.EventModified)
 		}
 	}
 	verifiedInfos := make(map[int]disk.Info, len(files))
@@ -81,15 +84,15 @@ func (p *pack) renameVerifiedFiles(files []int, verifiedInfos map[int]disk.Info)
 	defer p.renameLock.Unlock()
 	for _, index := range files {
 		file := &p.files[index]
-		err := p.moveFileLocked(index, eventFinalized, func(partialPath, finalPath string) error {
-			if file.getState() != stateDuplicate {
+		err := p.moveFileLocked(index, filestate.EventFinalized, func(partialPath, finalPath string) error {
+			if file.getState() != filestate.Duplicate {
 				verifiedInfos[index] = file.info
-				return p.renameOrCopy(p.RenameExclusive, partialPath, finalPath, p.getPermissions(index))
+				return fileio.RenameOrCopy(p.FS, p.RenameExclusive, partialPath, finalPath, p.GetPermissions(index))
 			}
 			if info, _ := p.Lstat(finalPath); info == file.duplicateInfo { // zero after an error
 				verifiedInfos[index] = info
 			}
-			if p.table.Files[index].Executable {
+			if p.Table.Files[index].Executable {
 				_ = p.SetExecutable(finalPath, true) // FAT volumes have no such permission
 			}
 			return p.Remove(partialPath)
@@ -113,7 +116,7 @@ func (p *pack) confirmRenamedFiles(files []int, verifiedInfos map[int]disk.Info)
 				return err
 			}
 		case !exists || actual.Size != verified.Size || actual.Modified != verified.Modified:
-			p.applyEvent(index, eventModified)
+			p.applyEvent(index, filestate.EventModified)
 		default:
 			unchanged = append(unchanged, index)
 		}
@@ -121,12 +124,12 @@ func (p *pack) confirmRenamedFiles(files []int, verifiedInfos map[int]disk.Info)
 	return p.recordFinishedFiles(unchanged...)
 }
 
-// recordFinishedFiles notes the ownership and the metadata of ascending files in stateFinished.
+// recordFinishedFiles notes the ownership and the metadata of ascending files in filestate.Finished.
 func (p *pack) recordFinishedFiles(files ...int) error {
-	err := p.saveMetadata(files)
+	err := p.saveStamps(files)
 	for _, index := range files {
-		p.record.owned.Set(index)
-		p.cache.hashedFiles[p.table.Files[index].Path] = hashedFile{p.files[index].metadata, p.getFile(index).findEdges()}
+		p.record.Owned.Set(index)
+		p.hashedFiles[p.Table.Files[index].Path] = hashedFile{p.files[index].stamp, edits.FindEdges(p.GetFile(index))}
 	}
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"pollen/internal/peer/store/layout"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
@@ -21,14 +22,14 @@ type partialErrorFS struct {
 }
 
 func (f *partialErrorFS) OpenFile(path string, flag int, mode fs.FileMode) (disk.File, error) {
-	if f.openErr != nil && strings.Contains(path, partialPrefix) {
+	if f.openErr != nil && strings.Contains(path, layout.PartialPrefix) {
 		return nil, f.openErr
 	}
 	return f.FS.OpenFile(path, flag, mode)
 }
 
 func (f *partialErrorFS) Lstat(path string) (disk.Info, error) {
-	if f.statErr != nil && strings.Contains(path, partialPrefix) {
+	if f.statErr != nil && strings.Contains(path, layout.PartialPrefix) {
 		return disk.Info{}, f.statErr
 	}
 	return f.FS.Lstat(path)

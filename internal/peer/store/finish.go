@@ -9,6 +9,11 @@ import (
 	"slices"
 	"strings"
 
+	"pollen/internal/peer/store/edits"
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/filestate"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/ownership"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/manifest"
 )
@@ -20,8 +25,8 @@ func (p *pack) inspectOutput() error {
 		return err
 	}
 	return cmp.Or(mapFiles(p, p.listFilesAwaitingPaths(), func(index int) error {
-		_, err := p.inspectFinalPath(index)
-		return ignoreInaccessible(ignoreNotExist(err))
+		_, err := p.InspectFinalPath(index)
+		return fileio.IgnoreInaccessible(fileio.IgnoreNotExist(err))
 	})...)
 }
 
@@ -33,11 +38,11 @@ func (p *pack) listFilesAwaitingPaths() []int {
 // makeUsableDirectories creates the pack's directories. It accepts one that permissions forbid, which later
 // blocks only its own files, and a regular file at the path of one that has only omitted files.
 func (p *pack) makeUsableDirectories() error {
-	if p.makeFreeDirectories(p.listDirectories()) == nil {
+	if p.makeFreeDirectories(p.ListDirectories()) == nil {
 		return nil
 	}
 	isAbsent := map[string]bool{}
-	for _, directory := range p.listDirectories() { // parents first
+	for _, directory := range p.ListDirectories() { // parents first
 		if isAbsent[directory] = isAbsent[path.Dir(directory)]; isAbsent[directory] {
 			continue
 		}
@@ -45,7 +50,7 @@ func (p *pack) makeUsableDirectories() error {
 		if isAbsent[directory] = err != nil; err == nil || disk.IsInaccessible(err) {
 			continue
 		}
-		if isFile, _ := p.isFileAt(directory); !isFile || p.needsDirectory(directory) {
+		if isFile, _ := p.IsFileAt(directory); !isFile || p.needsDirectory(directory) {
 			return err
 		}
 	}
@@ -53,7 +58,7 @@ func (p *pack) makeUsableDirectories() error {
 }
 
 func (p *pack) needsDirectory(directory string) bool {
-	for index, file := range p.table.Files {
+	for index, file := range p.Table.Files {
 		if !p.files[index].isOmitted() && strings.HasPrefix(file.Path, directory+"/") {
 			return true
 		}
@@ -63,24 +68,15 @@ func (p *pack) needsDirectory(directory string) bool {
 
 // makeFreeDirectories is makeDirectories without the occupied ones.
 func (p *pack) makeFreeDirectories(directories []string) error {
-	return p.makeDirectories(slices.DeleteFunc(directories, p.isDirectoryOccupied))
+	return p.MakeDirectories(slices.DeleteFunc(directories, p.isDirectoryOccupied))
 }
 
 func (p *pack) makeParents(files ...int) error {
 	directories := make([]string, len(files))
 	for position, index := range files {
-		directories[position] = path.Dir(p.table.Files[index].Path)
+		directories[position] = path.Dir(p.Table.Files[index].Path)
 	}
-	return p.makeFreeDirectories(addAncestors(directories))
-}
-
-// inspectFinalPath fails unless a file of the right size is at the final path.
-func (l *layout) inspectFinalPath(fileIndex int) (disk.Info, error) {
-	info, err := l.Lstat(l.getFinalPath(fileIndex))
-	if err == nil && (!info.Type.IsRegular() || info.Size != l.table.Files[fileIndex].Size) {
-		err = &ConflictError{l.getFinalPath(fileIndex), info}
-	}
-	return info, err
+	return p.makeFreeDirectories(layout.AddAncestors(directories))
 }
 
 // acquireFinalPaths sets record.owned for each file whose final path is free or, as after
@@ -91,7 +87,7 @@ func (p *pack) acquireFinalPaths(files []int) error {
 		return err
 	}
 	var duplicates []int
-	var written []writtenFile
+	var written []ownership.WrittenFile
 	isFree := mapFiles(p, files, p.isFinalPathFree)
 	for position, index := range files {
 		var parentErr error
@@ -100,30 +96,30 @@ func (p *pack) acquireFinalPaths(files []int) error {
 		}
 		if p.isOccupied(index) || parentErr != nil {
 			p.blockFile(index)
-			p.refusedPaths[p.table.Files[index].Path] = disk.IsNameRefused(parentErr)
+			p.refusedPaths[p.Table.Files[index].Path] = disk.IsNameRefused(parentErr)
 			continue
 		}
 		info, err := disk.Info{}, fs.ErrNotExist
 		if !isFree[position] {
-			info, err = p.inspectFinalPath(index)
+			info, err = p.InspectFinalPath(index)
 		}
 		if err == nil {
-			err = p.syncIdenticalFile(p.getFinalPath(index), info, p.getPartialPath(index), func(int64) error { return nil })
+			err = fileio.SyncIdenticalFile(p.FS, p.GetFinalPath(index), info, p.GetPartialPath(index), func(int64) error { return nil })
 		}
 		if err == nil {
 			p.files[index].duplicateInfo = info
-			p.applyEvent(index, eventDuplicateFound)
+			p.applyEvent(index, filestate.EventDuplicateFound)
 			duplicates = append(duplicates, index)
 		} else if errors.Is(err, fs.ErrNotExist) {
-			written = append(written, p.newWrittenFile(index))
+			written = append(written, ownership.NewWrittenFile(p.Layout, index))
 		}
-		if ignoreNotExist(err) == nil {
-			p.record.owned.Set(index)
+		if fileio.IgnoreNotExist(err) == nil {
+			p.record.Owned.Set(index)
 		} else if err := p.blockIfInaccessible(index, p.deferConflict(err, index)); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(p.addWrittenFiles(written...), p.relistDuplicates(duplicates))
+	return cmp.Or(ownership.AddWrittenFiles(p.Location, written...), p.relistDuplicates(duplicates))
 }
 
 // relistDuplicates passes to p the entry of each file at a final path of files that Pollen has written, for any pack or version.
@@ -132,19 +128,19 @@ func (p *pack) relistDuplicates(files []int) error {
 	if len(files) == 0 {
 		return nil
 	}
-	list, err := p.readWrittenList()
-	var added, ended []writtenFile
+	list, err := ownership.ReadWrittenList(p.Location)
+	var added, ended []ownership.WrittenFile
 	for _, index := range files {
-		file := p.table.Files[index]
+		file := p.Table.Files[index]
 		switch entry, exists := list[manifest.FoldPath(file.Path)]; {
-		case !exists || !p.IsSameFile(p.getOutputPath(entry.Path), p.getFinalPath(index)):
-		case entry.mayEqual(file):
-			added = append(added, p.newWrittenFile(index))
+		case !exists || !p.IsSameFile(p.GetOutputPath(entry.Path), p.GetFinalPath(index)):
+		case entry.MayEqual(file):
+			added = append(added, ownership.NewWrittenFile(p.Layout, index))
 		default:
 			ended = append(ended, entry)
 		}
 	}
-	return cmp.Or(err, p.endWrittenFiles(ended...), p.addWrittenFiles(added...))
+	return cmp.Or(err, ownership.EndWrittenFiles(p.Location, ended...), ownership.AddWrittenFiles(p.Location, added...))
 }
 
 // moveFunc changes the name of a file.
@@ -153,28 +149,28 @@ type moveFunc func(partialPath, finalPath string) error
 func skipMove(_, _ string) error { return nil }
 
 // releaseFinalPath calls move to vacate a final path, and clears record.owned. The caller saves the record.
-func (p *pack) releaseFinalPath(fileIndex int, event fileEvent, move moveFunc) error {
+func (p *pack) releaseFinalPath(fileIndex int, event filestate.Event, move moveFunc) error {
 	if err := p.moveFile(fileIndex, event, move); err != nil {
 		return err
 	}
-	p.record.owned.Clear(fileIndex)
+	p.record.Owned.Clear(fileIndex)
 	p.isWrittenListStale = true
 	return nil
 }
 
 // moveFile calls move with the file closed, as Windows requires, and with
 // piece I/O locked out. It then applies event.
-func (p *pack) moveFile(fileIndex int, event fileEvent, move moveFunc) error {
+func (p *pack) moveFile(fileIndex int, event filestate.Event, move moveFunc) error {
 	p.renameLock.Lock()
 	defer p.renameLock.Unlock()
 	return p.moveFileLocked(fileIndex, event, move)
 }
 
-func (p *pack) moveFileLocked(fileIndex int, event fileEvent, move moveFunc) error {
-	if err := p.handles.closeFile(fileIndex); err != nil {
+func (p *pack) moveFileLocked(fileIndex int, event filestate.Event, move moveFunc) error {
+	if err := p.handles.CloseFile(fileIndex); err != nil {
 		return err
 	}
-	if err := move(p.getPartialPath(fileIndex), p.getFinalPath(fileIndex)); err != nil {
+	if err := move(p.GetPartialPath(fileIndex), p.GetFinalPath(fileIndex)); err != nil {
 		return err
 	}
 	p.syncedNames.Clear(fileIndex)
@@ -186,9 +182,9 @@ func (p *pack) moveFileLocked(fileIndex int, event fileEvent, move moveFunc) err
 func (p *pack) syncFinishedFiles() error {
 	var directories []string
 	for index := range p.finished.All() {
-		directories = append(directories, path.Dir(p.table.Files[index].Path))
+		directories = append(directories, path.Dir(p.Table.Files[index].Path))
 	}
-	err := errors.Join(p.compactSpool(), p.saveRecord(), p.syncMetadata(), p.syncDirectories(append(addAncestors(directories), "."), p.workerCount))
+	err := errors.Join(p.compactSpool(), p.saveRecord(), edits.SyncStamps(p.Version), p.SyncDirectories(append(layout.AddAncestors(directories), "."), p.workerCount))
 	p.isSynced = err == nil
 	return err
 }
@@ -196,7 +192,7 @@ func (p *pack) syncFinishedFiles() error {
 // checkComplete sets complete once every file is finished, durably named and
 // unchanged since it was hashed.
 func (p *pack) checkComplete() error {
-	if p.complete || p.finished.Count() < len(p.files) || !p.record.held.IsFull() || p.hasLockedOccupant() {
+	if p.complete || p.finished.Count() < len(p.files) || !p.record.Held.IsFull() || p.hasLockedOccupant() {
 		return nil
 	}
 	if err := p.makeEmptyDirectories(); err != nil || len(p.blockedDirectories) > 0 {
@@ -208,18 +204,18 @@ func (p *pack) checkComplete() error {
 	if err := p.scanIntactFiles(); err != nil || p.finished.Count() < len(p.files) {
 		return err
 	}
-	if err := p.createMarker(completedMarkerName); err != nil {
+	if err := p.CreateMarker(layout.CompletedMarkerName); err != nil {
 		return err
 	}
 	p.complete = true
 	p.tags.RemoveFile()
 	// A directory that is not empty stays; the parent usually holds the state.
-	for _, directory := range []string{p.partialDirectory, filepath.Dir(p.partialDirectory)} {
-		if err := p.Remove(directory); ignoreNotExist(err) != nil && !errors.Is(err, fs.ErrExist) {
+	for _, directory := range []string{p.PartialDirectory, filepath.Dir(p.PartialDirectory)} {
+		if err := p.Remove(directory); fileio.IgnoreNotExist(err) != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}
 	p.renameLock.Lock()
 	defer p.renameLock.Unlock()
-	return p.handles.closeAll() // open files keep a drive from being ejected
+	return p.handles.CloseAll() // open files keep a drive from being ejected
 }

@@ -16,9 +16,11 @@ import (
 	"sync"
 	"testing"
 
+	"pollen/internal/peer/store/layout"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/platform/host"
+	"pollen/internal/platform/sorted"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -272,11 +274,11 @@ func (m *member) listOutput(directory string) (paths []string) {
 		requireSuccess(m.t, err)
 		if !info.Type.IsDir() {
 			paths = append(paths, entry)
-		} else if entry != DefaultStateName {
+		} else if entry != layout.DefaultStateName {
 			paths = append(paths, m.listOutput(entry)...)
 		}
 	}
-	return sortUnique(paths)
+	return sorted.Unique(paths)
 }
 
 // expectOutput checks that the output directory has exactly the expected files.
@@ -332,7 +334,7 @@ func createSymbolicLink(target, path string) error {
 }
 
 func (m *member) skipWithoutSparseFiles() {
-	if requireSuccess(m.t, m.pack.makePartialDirectory()); !m.pack.supportsHoles() {
+	if requireSuccess(m.t, m.pack.MakePartialDirectory()); !supportsHoles(m.pack.Layout) {
 		m.t.Skip("the volume has no sparse files, as under Wine")
 	}
 }

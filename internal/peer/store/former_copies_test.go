@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"pollen/internal/peer/store/copies"
+	"pollen/internal/peer/store/output"
 	"pollen/internal/platform/disk"
 )
 
@@ -47,7 +49,7 @@ func TestKnownCopyWithholdsTheConfirmationWhileItIsUnplugged(t *testing.T) {
 
 func TestDriveCanBeUnpluggedRightAfterItsCopyIsDeleted(t *testing.T) {
 	m, former, _ := newMemberWithKnownCopy(t, true)
-	_, err := DeleteCopies(m.settings.FS(), m.settings.StateDirectory)
+	_, err := copies.Delete(m.settings.FS(), m.settings.StateDirectory)
 	requireSuccess(t, err)
 	unplugDirectory(t, former)
 	m.expectCopies()
@@ -56,14 +58,14 @@ func TestDriveCanBeUnpluggedRightAfterItsCopyIsDeleted(t *testing.T) {
 func TestDeletedDirectoryWithAKnownCopyNeedsADeclaration(t *testing.T) {
 	m, former, _ := newMemberWithKnownCopy(t, true)
 	requireSuccess(t, os.RemoveAll(former))
-	if _, err := DeleteCopies(m.settings.FS(), m.settings.StateDirectory); err == nil {
+	if _, err := copies.Delete(m.settings.FS(), m.settings.StateDirectory); err == nil {
 		t.Error("DeleteCopies succeeded, expected an error that names the directory")
 	}
-	if err := ForgetDirectories(m.settings.FS(), m.settings.StateDirectory, t.TempDir()); err == nil {
+	if err := output.ForgetDirectories(m.settings.FS(), m.settings.StateDirectory, t.TempDir()); err == nil {
 		t.Error("ForgetDirectories accepted an unknown directory, expected a refusal")
 	}
 	m.expectCopies(former)
-	requireSuccess(t, ForgetDirectories(m.settings.FS(), m.settings.StateDirectory, former))
+	requireSuccess(t, output.ForgetDirectories(m.settings.FS(), m.settings.StateDirectory, former))
 	m.expectCopies()
 }
 

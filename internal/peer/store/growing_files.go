@@ -16,9 +16,9 @@ var errGrowing = fmt.Errorf("another program is writing the file: %w", fs.ErrPer
 
 // isGrowing reports whether a finalized file with info is too short and is being written, as while
 // the member copies the same contents over it. The writer would follow it to an edited name.
-func (l *layout) isGrowing(fileIndex int, info disk.Info) bool {
-	if !info.Type.IsRegular() || info.Size >= l.table.Files[fileIndex].Size {
+func (p *pack) isGrowing(fileIndex int, info disk.Info) bool {
+	if !info.Type.IsRegular() || info.Size >= p.Table.Files[fileIndex].Size {
 		return false
 	}
-	return time.Since(time.Unix(0, info.Modified)).Abs() < l.growthTimeout || disk.HasWriter(l.FS, l.getFinalPath(fileIndex))
+	return time.Since(time.Unix(0, info.Modified)).Abs() < p.growthTimeout || disk.HasWriter(p.FS, p.GetFinalPath(fileIndex))
 }

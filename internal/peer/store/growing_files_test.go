@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/peer/store/layout"
 	"pollen/internal/platform/disk"
 )
 
@@ -43,7 +44,7 @@ func TestShortenedFileIsRepairedAfterTheGrowthTimeout(t *testing.T) {
 	m, halfSize := newMemberWithShortenedFilm(t)
 	requireSuccess(t, os.Chtimes(m.getPath(filmPath), time.Time{}, time.Now().Add(-2*time.Hour)))
 	m.completeDownload()
-	m.expectOutput(changeFile(m.source.files, getEditedPath(filmPath, 1), m.source.files[filmPath][:halfSize]))
+	m.expectOutput(changeFile(m.source.files, layout.GetEditedPath(filmPath, 1), m.source.files[filmPath][:halfSize]))
 }
 
 // No writer is visible, as on macOS.
@@ -62,9 +63,9 @@ func TestStalledCopyOverAFinishedFileGetsItsPathBack(t *testing.T) {
 			copied, expected := slices.Clone(m.source.files[filmPath]), m.source.files
 			if test.isEdited {
 				copied[len(copied)-1]++
-				expected = changeFile(expected, getEditedPath(filmPath, 1), copied)
+				expected = changeFile(expected, layout.GetEditedPath(filmPath, 1), copied)
 			}
-			m.overwriteFile(m.getPath(getEditedPath(filmPath, 1)), int64(halfSize), copied[halfSize:])
+			m.overwriteFile(m.getPath(layout.GetEditedPath(filmPath, 1)), int64(halfSize), copied[halfSize:])
 			requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
 			if fetchedCount := m.completeDownload(); fetchedCount > 0 && !test.isEdited {
 				t.Errorf("fetched %d pieces, expected 0", fetchedCount)

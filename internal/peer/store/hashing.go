@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"pollen/internal/peer/store/filestate"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/parallel"
 	"pollen/internal/protocol/bitmap"
@@ -65,11 +66,11 @@ func (p *pack) isBusy() bool {
 	var byteCount int64
 	for _, batch := range []hashBatch{p.partialBatch, p.finalBatch} {
 		if batch.files.Count() > 0 {
-			byteCount += p.header.PieceOffset(len(batch.pieces))
+			byteCount += p.Header.PieceOffset(len(batch.pieces))
 		}
 	}
 	for index := range p.queued.All() {
-		if byteCount += p.table.Files[index].Size + FileCost; byteCount >= busyByteCount {
+		if byteCount += p.Table.Files[index].Size + FileCost; byteCount >= busyByteCount {
 			break
 		}
 	}
@@ -102,8 +103,8 @@ func (p *pack) verifyBatch() (damaged []int, err error) {
 	}
 	files := slices.Collect(batch.files.All())
 	for _, index := range files {
-		if p.applyEvent(index, eventHashed); p.embargoed.Has(index) {
-			p.cache.hashedFiles[p.table.Files[index].Path] = hashedFile{}
+		if p.applyEvent(index, filestate.EventHashed); p.embargoed.Has(index) {
+			p.hashedFiles[p.Table.Files[index].Path] = hashedFile{}
 		}
 	}
 	return nil, p.recordFinishedFiles(slices.DeleteFunc(files, func(index int) bool { return !p.finished.Has(index) })...)
@@ -118,7 +119,7 @@ func (p *pack) countPrefetchWorkers(batch *hashBatch) int {
 }
 
 func (p *pack) prefetchPieces(pieces []int, workerCount int) {
-	extents := p.listExtents(pieces...)
+	extents := p.ListExtents(pieces...)
 	_ = parallel.Run(disk.LimitOpenFiles(workerCount), len(extents), func(_, position int) error { // The hashing meets any error again.
 		extent := extents[position]
 		return p.useFile(extent.FileIndex, 0, func(file disk.File) error {
@@ -153,9 +154,9 @@ func (p *pack) startHashing(batch *hashBatch) (lost []int, err error) {
 		switch {
 		case err == nil && p.isAlreadyHashed(index):
 		case err == nil:
-			batch.addPieces(p.header.PieceRange(p.table.Files[index]))
-		case errors.Is(err, fs.ErrNotExist) && p.table.Files[index].Size > 0:
-			lost = p.appendPieces(lost, index)
+			batch.addPieces(p.Header.PieceRange(p.Table.Files[index]))
+		case errors.Is(err, fs.ErrNotExist) && p.Table.Files[index].Size > 0:
+			lost = p.AppendPieces(lost, index)
 		case disk.IsInaccessible(err):
 			p.blockFile(index)
 		default:

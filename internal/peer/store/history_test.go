@@ -99,7 +99,7 @@ func (h *historyTest) downloadUntilCrash() {
 }
 
 // checkOutput expects each edit beside the files of the current version. The neighbour of
-// an edited file is kept as well if its verifiedMetadata was lost.
+// an edited file is kept as well if its edits.Stamp was lost.
 func (h *historyTest) checkOutput() {
 	paths := slices.DeleteFunc(h.listOutput("."), func(path string) bool { return h.source.files[path] != nil })
 	editCount := 0

@@ -3,15 +3,20 @@ package store
 import (
 	"slices"
 
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/lineage"
+	"pollen/internal/peer/store/ownership"
+	"pollen/internal/peer/store/pieces"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
-	"pollen/internal/protocol/manifest"
+	"pollen/internal/platform/sorted"
 )
 
 // importer takes missing pieces from the files that are already on disk: retained
 // ones, finalized ones that a correction cuts into other pieces, and unowned ones, as
 // after a loss of the state directory or a manual copy.
 type importer struct {
-	*finder
+	*pieces.Finder
 	queue []int // ascending and not empty
 	// copiesUnownedFiles defers the next batch until hashing ends, since that frees partial copies.
 	copiesUnownedFiles bool
@@ -29,7 +34,7 @@ func (p *pack) findImportableFiles() bool {
 		}
 	}
 	return slices.Contains(mapFiles(p, files, func(index int) bool {
-		info, err := p.inspectFinalPath(index)
+		info, err := p.InspectFinalPath(index)
 		if err != nil {
 			info = disk.Info{}
 		}
@@ -40,25 +45,25 @@ func (p *pack) findImportableFiles() bool {
 }
 
 // planImport sets importer if a missing piece may be on disk, or in the contents of a patch.
-func (p *pack) planImport(superseded []*version, contents map[int][]byte) error {
+func (p *pack) planImport(superseded []*layout.Version, contents map[int][]byte) error {
 	return p.planImportOf(func(file *packFile) bool { return !file.isOmitted() }, superseded, contents)
 }
 
-func (p *pack) planImportOf(isIncluded func(*packFile) bool, superseded []*version, contents map[int][]byte) error {
-	if p.record.held.IsFull() {
+func (p *pack) planImportOf(isIncluded func(*packFile) bool, superseded []*layout.Version, contents map[int][]byte) error {
+	if p.record.Held.IsFull() {
 		return nil
 	}
-	equalFiles, returning := p.findEqualFiles(), p.findReturningFiles() // A returning file may be whole at its partial path.
+	equalFiles, returning := p.findEqualFiles(), lineage.FindReturningFiles(p.Layout) // A returning file may be whole at its partial path.
 	isSupplied := func(fileIndex int) bool {
-		file := p.table.Files[fileIndex]
-		return p.files[fileIndex].isFinalized() || contents[fileIndex] != nil || equalFiles[fileContents{file.Size, file.Digest}] != nil
+		file := p.Table.Files[fileIndex]
+		return p.files[fileIndex].isFinalized() || contents[fileIndex] != nil || equalFiles[pieces.FileContents{Size: file.Size, Digest: file.Digest}] != nil
 	}
-	layouts, err := p.readSupplierLayouts(superseded, slices.DeleteFunc(p.listFiles(slices.Collect(p.record.held.Missing())), isSupplied))
+	layouts, err := pieces.ReadSupplierLayouts(p.Layout, superseded, slices.DeleteFunc(p.ListFiles(slices.Collect(p.record.Held.Missing())), isSupplied))
 	if err != nil {
 		return err
 	}
-	planned := &importer{finder: p.newFinder(layouts)}
-	planned.contents, planned.equalFiles = contents, equalFiles
+	planned := &importer{Finder: pieces.NewFinder(p.Layout, layouts)}
+	planned.Contents, planned.EqualFiles = contents, equalFiles
 	for index := range p.files {
 		file := &p.files[index]
 		if !isIncluded(file) {
@@ -74,42 +79,36 @@ func (p *pack) planImportOf(isIncluded func(*packFile) bool, superseded []*versi
 		planned.queue = append(planned.queue, missing...)
 		planned.copiesUnownedFiles = planned.copiesUnownedFiles || file.isImportable()
 	}
-	planned.queue = sortUnique(planned.queue)
+	planned.queue = sorted.Unique(planned.queue)
 	if len(planned.queue) > 0 {
 		p.importer = planned
 	}
 	return nil
 }
 
-// fileContents identifies a file in any pack.
-type fileContents struct {
-	size   int64
-	digest manifest.Digest
-}
-
 // findEqualFiles returns the paths at which other packs and the written list have the contents of the selected files that lack pieces.
 // It includes the partial path of a finished file, where its pack may retain it meanwhile. What it cannot read is fetched.
-func (p *pack) findEqualFiles() map[fileContents][]string {
-	isMissing, paths := map[fileContents]bool{}, map[fileContents][]string{}
-	for index, file := range p.table.Files {
+func (p *pack) findEqualFiles() map[pieces.FileContents][]string {
+	isMissing, paths := map[pieces.FileContents]bool{}, map[pieces.FileContents][]string{}
+	for index, file := range p.Table.Files {
 		if p.files[index].missingCount > 0 && !p.files[index].isOmitted() && file.Digest != 0 {
-			isMissing[fileContents{file.Size, file.Digest}] = true
+			isMissing[pieces.FileContents{Size: file.Size, Digest: file.Digest}] = true
 		}
 	}
-	versions, _ := p.listAllVersions()
-	layouts, _ := readLayouts(slices.DeleteFunc(versions, func(stored *version) bool { return stored.packName == p.packName }))
+	versions, _ := p.ListAllVersions()
+	layouts, _ := layout.ReadLayouts(slices.DeleteFunc(versions, func(stored *layout.Version) bool { return stored.PackName == p.PackName }))
 	for _, other := range layouts {
-		for index, file := range other.table.Files {
-			if contents := (fileContents{file.Size, file.Digest}); isMissing[contents] && other.getFile(index).isStored() {
-				paths[contents] = append(paths[contents], other.getFile(index).listPaths()...)
+		for index, file := range other.Table.Files {
+			if contents := (pieces.FileContents{Size: file.Size, Digest: file.Digest}); isMissing[contents] && pieces.IsStored(other.GetFile(index)) {
+				paths[contents] = append(paths[contents], pieces.ListPaths(other.GetFile(index))...)
 			}
 		}
 	}
-	written, _ := p.readWrittenList()
-	for _, entry := range written.listEntries() {
-		_, isInTable := p.findFile(entry.Path) // findImportableFiles finds the file at its own final path.
-		if contents := (fileContents{entry.Size, entry.Digest}); isMissing[contents] && !isInTable && p.hasSizeOf(entry.Path, entry.Size) {
-			paths[contents] = append(paths[contents], p.getOutputPath(entry.Path))
+	written, _ := ownership.ReadWrittenList(p.Location)
+	for _, entry := range written.ListEntries() {
+		_, isInTable := p.FindFile(entry.Path) // findImportableFiles finds the file at its own final path.
+		if contents := (pieces.FileContents{Size: entry.Size, Digest: entry.Digest}); isMissing[contents] && !isInTable && p.HasSizeOf(entry.Path, entry.Size) {
+			paths[contents] = append(paths[contents], p.GetOutputPath(entry.Path))
 		}
 	}
 	return paths
@@ -117,20 +116,20 @@ func (p *pack) findEqualFiles() map[fileContents][]string {
 
 // selectRetainedPieces returns those of a file's pieces that a superseded version may
 // supply. The first and the last one can also be composed of files that were moved.
-func (i *importer) selectRetainedPieces(fileIndex int, pieces []int) []int {
-	if len(i.listPaths(fileIndex)) == 0 {
+func (i *importer) selectRetainedPieces(fileIndex int, pieceIndexes []int) []int {
+	if len(i.ListPaths(fileIndex)) == 0 {
 		return nil
 	}
-	var retained []tableFile
-	for _, other := range i.matchedVersions {
-		if index := other.matches[fileIndex]; index >= 0 && other.getFile(index).isStored() {
-			retained = append(retained, other.getFile(index))
+	var retained []layout.TableFile
+	for _, other := range i.MatchedVersions {
+		if index := other.Matches[fileIndex]; index >= 0 && pieces.IsStored(other.GetFile(index)) {
+			retained = append(retained, other.GetFile(index))
 		}
 	}
-	file := i.getFile(fileIndex)
-	return slices.DeleteFunc(pieces, func(piece int) bool {
-		maySupply := func(other tableFile) bool { return !file.differsAt(piece, other) }
-		return !file.isEdge(piece) && !slices.ContainsFunc(retained, maySupply)
+	file := i.GetFile(fileIndex)
+	return slices.DeleteFunc(pieceIndexes, func(piece int) bool {
+		maySupply := func(other layout.TableFile) bool { return !file.DiffersAt(piece, other) }
+		return !file.IsEdge(piece) && !slices.ContainsFunc(retained, maySupply)
 	})
 }
 
@@ -156,22 +155,22 @@ func (s *Store) importBatch() error {
 		return nil
 	}
 	// Only a commit lets a whole copy be hashed, and deletes a verified one.
-	if p.importer.copiesUnownedFiles && p.verified.Count()+len(p.imported) > 0 && p.checkFreeSpace(maxSpaceReserve) != nil {
+	if p.importer.copiesUnownedFiles && p.verified.Count()+len(p.imported) > 0 && p.CheckFreeSpace(space.MaxFreeBytes) != nil {
 		return s.commitPending()
 	}
 	source := p.importer
-	count := min(len(source.queue), hashBatchSize/p.header.PieceSize)
-	pieces := source.queue[:count]
+	count := min(len(source.queue), hashBatchSize/p.Header.PieceSize)
+	pieceIndexes := source.queue[:count]
 	source.queue = source.queue[count:]
 	if len(source.queue) == 0 {
 		p.importer = nil
 	}
 
-	clear(source.paths) // files may have moved since the last batch
-	buffer := make([]byte, p.header.PieceSize)
-	for _, piece := range slices.DeleteFunc(pieces, p.record.held.Has) {
-		data := buffer[:p.header.PieceLength(piece)]
-		proof, err := source.readPiece(piece, data)
+	clear(source.Paths) // files may have moved since the last batch
+	buffer := make([]byte, p.Header.PieceSize)
+	for _, piece := range slices.DeleteFunc(pieceIndexes, p.record.Held.Has) {
+		data := buffer[:p.Header.PieceLength(piece)]
+		proof, err := source.ReadPiece(piece, data)
 		if err != nil {
 			continue // It is fetched like any missing piece.
 		}
@@ -184,15 +183,15 @@ func (s *Store) importBatch() error {
 }
 
 // takeImported splits committed pieces into the imported and the received ones.
-func (p *pack) takeImported(pieces []int) (imported, received []int) {
+func (p *pack) takeImported(pieceIndexes []int) (imported, received []int) {
 	if p == nil {
-		return nil, pieces
+		return nil, pieceIndexes
 	}
 	if p.imported = append(p.imported, p.deltas.takeRebuilt()...); len(p.imported) == 0 {
-		return nil, pieces
+		return nil, pieceIndexes
 	}
 	slices.Sort(p.imported)
-	for _, piece := range pieces {
+	for _, piece := range pieceIndexes {
 		if _, isImported := slices.BinarySearch(p.imported, piece); isImported {
 			imported = append(imported, piece)
 		} else {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"testing"
 
+	"pollen/internal/peer/store/fileio"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
@@ -164,7 +165,7 @@ func TestImportOnASmallDiskDeletesEachCopyBeforeItMakesTheNext(t *testing.T) {
 	requireSuccess(t, errors.Join(m.writePiece(0), m.runStep(true)))
 	for m.pack.countImportPieces() > 0 {
 		requireSuccess(t, m.runStep(false)) // as within one CommitInterval
-		if actual := m.version.listEntryPaths(m.version.partialDirectory); len(actual) > 2 {
+		if actual := fileio.ListEntryPaths(m.version.FS, m.version.PartialDirectory); len(actual) > 2 {
 			t.Fatalf("copies: actual %q, expected at most the two that a batch covers", actual)
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"pollen/internal/peer/store/copies"
+	"pollen/internal/peer/store/purge"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
@@ -19,12 +21,12 @@ func TestImportedCopyIsNamedOnlyOnceItHoldsNoPiece(t *testing.T) {
 		m.reopenStore()
 		m.takeDown(m.source.getDigest(filmPath))
 		requireSuccess(t, m.Flush())
-		if paths, err := m.findCopies(); len(paths) > 0 || !errors.Is(err, ErrSearchUnfinished) {
+		if paths, err := m.findCopies(); len(paths) > 0 || !errors.Is(err, copies.ErrSearchUnfinished) {
 			t.Fatalf("copies %q and error %v, expected none and ErrSearchUnfinished while the film has held pieces", paths, err)
 		}
 		if awaitsAnswer = false; isPurged {
 			m.closeStore()
-			requireSuccess(t, PurgePack(m.settings.FS(), m.settings.StateDirectory, "", findNoOwedPieces, nil))
+			requireSuccess(t, purge.ApplyToPack(m.settings.FS(), m.settings.StateDirectory, "", purge.FindNoOwedPieces, nil))
 		} else {
 			requireSuccess(t, m.Flush())
 		}

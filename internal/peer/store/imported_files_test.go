@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
@@ -29,7 +31,7 @@ func changeFourBytes(contents []byte) []byte {
 
 func (m *member) expectFilmIsReused() {
 	m.t.Helper()
-	if count, limit := m.completeDownload(), m.source.header.TablePieceCount()+1+edgePieceCount; count > limit {
+	if count, limit := m.completeDownload(), m.source.header.TablePieceCount()+1+layout.EdgePieceCount; count > limit {
 		m.t.Errorf("fetched %d pieces, expected at most %d", count, limit)
 	}
 }
@@ -38,7 +40,7 @@ func TestCorrectionKeepsAnImportedFileThroughAPowerLossAtEveryWrite(t *testing.T
 	original, prepared := publishDefaultPack(t), disktest.New()
 	film := original.files[filmPath]
 	newImportingMember(t, prepared, original)
-	for keptPath, contents := range map[string][]byte{filmPath: nil, getEditedPath(filmPath, 1): changeFourBytes(film)} {
+	for keptPath, contents := range map[string][]byte{filmPath: nil, layout.GetEditedPath(filmPath, 1): changeFourBytes(film)} {
 		correction := original.publishChange(t, filmPath, contents)
 		for writeNumber, hasCrashed := 1, true; hasCrashed; writeNumber++ {
 			fileSystem := prepared.Clone()
@@ -60,8 +62,8 @@ func TestKeptFileSuppliesALaterVersionAndYieldsItsPath(t *testing.T) {
 	for next, keptPath := range map[*testPack]string{
 		withdrawal.publishChange(t, filmPath, film):                  filmPath,
 		withdrawal.publishChange(t, "films/B.mp4", film):             filmPath,
-		withdrawal.publishChange(t, filmPath, changeFourBytes(film)): getEditedPath(filmPath, 1),
-		withdrawal.publishChange(t, filmPath+"/film", film):          getEditedPath(filmPath, 1),
+		withdrawal.publishChange(t, filmPath, changeFourBytes(film)): layout.GetEditedPath(filmPath, 1),
+		withdrawal.publishChange(t, filmPath+"/film", film):          layout.GetEditedPath(filmPath, 1),
 	} {
 		m := newImportingMember(t, disktest.New(), original)
 		m.switchVersion(withdrawal)
@@ -81,7 +83,7 @@ func TestImportedFileIsKeptIfItIsLockedOrAwaitsItsNewName(t *testing.T) {
 	m.fetchSelection()
 	fileSystem.OpenElsewhere("", false)
 	m.completeDownload()
-	m.expectOutput(changeFile(m.source.files, getEditedPath(filmPath, 1), film))
+	m.expectOutput(changeFile(m.source.files, layout.GetEditedPath(filmPath, 1), film))
 
 	m = newImportingMember(t, disktest.New(), original)
 	renamed := changeFile(renameFiles(original.files, filmPath, "films/B.mp4"), "a.srt", generateBytes("new", 700))
@@ -97,7 +99,7 @@ func TestImportedFileIsKeptIfItIsLockedOrAwaitsItsNewName(t *testing.T) {
 
 func TestKeptFileWithholdsTheConfirmationAfterAMoveAndTheExpiryOfItsVersion(t *testing.T) {
 	original := publishDefaultPack(t)
-	for keptPath, contents := range map[string][]byte{filmPath: nil, getEditedPath(filmPath, 1): []byte("new cut")} {
+	for keptPath, contents := range map[string][]byte{filmPath: nil, layout.GetEditedPath(filmPath, 1): []byte("new cut")} {
 		m := newImportingMember(t, disktest.New(), original)
 		m.switchVersion(original.publishChange(t, filmPath, contents))
 		m.completeDownload()
@@ -131,7 +133,7 @@ func TestRenamedImportStaysVisibleOnASmallDiskAfterAPowerLossAtEveryWrite(t *tes
 		fileSystem.LosePower(rand.New(rand.NewPCG(uint64(writeNumber), 0)))
 		m.reopenStore()
 		m.deliverTable()
-		expectError(t, m.shortage, ErrNoSpace)
+		expectError(t, m.shortage, space.ErrNoSpace)
 		requireSuccess(t, errors.Join(m.Flush(), m.compareFiles(expected)))
 		m.settings.FileSystem = fileSystem
 		if !hasCrashed {

@@ -8,7 +8,13 @@ import (
 	"slices"
 	"testing"
 
+	"pollen/internal/peer/store/inventory"
+	"pollen/internal/peer/store/lineage"
+	"pollen/internal/peer/store/purge"
+	"pollen/internal/peer/store/selection"
+	"pollen/internal/peer/store/takedown"
 	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/platform/sorted"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/manifest"
 )
@@ -37,33 +43,33 @@ func TestPreferencesFollowContents(t *testing.T) {
 	type contents map[string]string // the seed of each file, by path; all files have one size
 	original := contents{"audio/English": "en", "audio/German": "de", "extras/interview": "interview", "film": "film"}
 	for name, test := range map[string]struct {
-		preference Preference
+		preference selection.Preference
 		path       string
 		versions   []contents
 		absent     []string
 	}{
-		"renames reverse the order":                 {PreferRemove, "audio/German", []contents{{"audio/de": "de", "audio/en": "en"}}, []string{"audio/de"}},
-		"names are exchanged":                       {PreferRemove, "audio/German", []contents{{"audio/English": "de", "audio/German": "en"}}, []string{"audio/English"}},
-		"kept file takes the name":                  {PreferRemove, "audio/German", []contents{{"audio/German": "en"}}, nil},
-		"unrelated file is added":                   {PreferRemove, "audio/German", []contents{{"audio/English": "en", "audio/French": "fr"}}, nil},
-		"former name is reused":                     {PreferRemove, "film", []contents{{"old": "film"}, {"old": "film", "film": "new"}}, []string{"old"}},
-		"former name is reused in the same version": {PreferRemove, "film", []contents{{"old": "film", "film": "new"}}, []string{"old"}},
-		"directory takes the former name":           {PreferRemove, "film", []contents{{"old": "film", "film/notes": "new"}}, []string{"old"}},
-		"file is replaced":                          {PreferRemove, "film", []contents{{"film": "new", "notes": "notes"}}, []string{"film"}},
-		"file returns renamed":                      {PreferRemove, "film", []contents{{"notes": "notes"}, {"feature": "film", "notes": "notes"}}, []string{"feature"}},
-		"kept file enters":                          {PreferRemove, "extras", []contents{{"extras/film": "film", "extras/interview": "interview"}}, []string{"extras/interview"}},
+		"renames reverse the order":                 {selection.PreferRemove, "audio/German", []contents{{"audio/de": "de", "audio/en": "en"}}, []string{"audio/de"}},
+		"names are exchanged":                       {selection.PreferRemove, "audio/German", []contents{{"audio/English": "de", "audio/German": "en"}}, []string{"audio/English"}},
+		"kept file takes the name":                  {selection.PreferRemove, "audio/German", []contents{{"audio/German": "en"}}, nil},
+		"unrelated file is added":                   {selection.PreferRemove, "audio/German", []contents{{"audio/English": "en", "audio/French": "fr"}}, nil},
+		"former name is reused":                     {selection.PreferRemove, "film", []contents{{"old": "film"}, {"old": "film", "film": "new"}}, []string{"old"}},
+		"former name is reused in the same version": {selection.PreferRemove, "film", []contents{{"old": "film", "film": "new"}}, []string{"old"}},
+		"directory takes the former name":           {selection.PreferRemove, "film", []contents{{"old": "film", "film/notes": "new"}}, []string{"old"}},
+		"file is replaced":                          {selection.PreferRemove, "film", []contents{{"film": "new", "notes": "notes"}}, []string{"film"}},
+		"file returns renamed":                      {selection.PreferRemove, "film", []contents{{"notes": "notes"}, {"feature": "film", "notes": "notes"}}, []string{"feature"}},
+		"kept file enters":                          {selection.PreferRemove, "extras", []contents{{"extras/film": "film", "extras/interview": "interview"}}, []string{"extras/interview"}},
 		"directory later gains a file": {
-			PreferRemove, "extras", []contents{{"new/bonus/talk": "interview"}, {"new/bonus/panel": "panel", "new/bonus/talk": "interview", "new/x": "x"}},
+			selection.PreferRemove, "extras", []contents{{"new/bonus/talk": "interview"}, {"new/bonus/panel": "panel", "new/bonus/talk": "interview", "new/x": "x"}},
 			[]string{"new/bonus/panel", "new/bonus/talk"},
 		},
-		"directory replaces a file": {PreferRemove, "audio", []contents{{"sound/English": "en", "sound/German": "new"}}, []string{"sound/English", "sound/German"}},
-		"directory changes case":    {PreferRemove, "extras", []contents{{"Extras/interview": "new", "film": "film"}}, []string{"Extras/interview"}},
-		"directories merge":         {PreferRemove, "extras", []contents{{"all/en": "en", "all/new": "new", "all/talk": "interview"}}, []string{"all/talk"}},
-		"unrelated directory":       {PreferRemove, "extras", []contents{{"premiere/interview": "new"}}, nil},
-		"skip, rename":              {PreferSkip, "extras", []contents{{"bonus/interview": "interview", "bonus/panel": "panel"}}, []string{"bonus/panel"}},
-		"skip, undone withdrawal":   {PreferSkip, ".", []contents{{"notes": "notes"}, original}, nil},
-		"skip, undone replacement":  {PreferSkip, ".", []contents{{"film": "mistake"}, original}, nil},
-		"skip, return renamed":      {PreferSkip, ".", []contents{{"notes": "notes"}, {"feature": "film"}}, nil},
+		"directory replaces a file": {selection.PreferRemove, "audio", []contents{{"sound/English": "en", "sound/German": "new"}}, []string{"sound/English", "sound/German"}},
+		"directory changes case":    {selection.PreferRemove, "extras", []contents{{"Extras/interview": "new", "film": "film"}}, []string{"Extras/interview"}},
+		"directories merge":         {selection.PreferRemove, "extras", []contents{{"all/en": "en", "all/new": "new", "all/talk": "interview"}}, []string{"all/talk"}},
+		"unrelated directory":       {selection.PreferRemove, "extras", []contents{{"premiere/interview": "new"}}, nil},
+		"skip, rename":              {selection.PreferSkip, "extras", []contents{{"bonus/interview": "interview", "bonus/panel": "panel"}}, []string{"bonus/panel"}},
+		"skip, undone withdrawal":   {selection.PreferSkip, ".", []contents{{"notes": "notes"}, original}, nil},
+		"skip, undone replacement":  {selection.PreferSkip, ".", []contents{{"film": "mistake"}, original}, nil},
+		"skip, return renamed":      {selection.PreferSkip, ".", []contents{{"notes": "notes"}, {"feature": "film"}}, nil},
 	} {
 		for _, size := range []int{300, 3000, 12_345} {
 			t.Run(fmt.Sprint(name, ", size ", size), func(t *testing.T) {
@@ -88,14 +94,14 @@ func TestPreferencesFollowContents(t *testing.T) {
 func TestKeptFileStaysIfATableHasNoDigests(t *testing.T) {
 	files := map[string][]byte{"en": generateBytes("en", 3000), "removed/de": generateBytes("de", 3000)}
 	m := newCompleteMember(t, disktest.New(), publishPack(t, files, manifest.BuildOptions{PieceSize: testPieceSize}).removeDigests(t))
-	m.applyPreference(PreferRemove, "removed")
+	m.applyPreference(selection.PreferRemove, "removed")
 	m.followCorrection(renameFiles(files, "en", "removed/z", "removed/de", "removed/a"))
 	requireSuccess(t, m.compareFiles(map[string][]byte{"removed/z": files["en"]}))
 }
 
 func TestWasCompleteLastsUntilAnUnseenFileIsSkipped(t *testing.T) {
 	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
-	m.applyPreference(PreferRemove, "films")
+	m.applyPreference(selection.PreferRemove, "films")
 	for _, path := range []string{"a.srt", "notes", "films/new"} {
 		m.followCorrection(changeFile(m.source.files, path, generateBytes("corrected", 5000)))
 		if actual, expected := m.Status().WasComplete, path != "films/new"; actual != expected {
@@ -107,20 +113,20 @@ func TestWasCompleteLastsUntilAnUnseenFileIsSkipped(t *testing.T) {
 func TestPreviousVersionIsReportedUntilTheTableArrives(t *testing.T) {
 	m := newCompleteMember(t, sparseFS{disktest.New()}, publishDefaultPack(t))
 	m.followCorrection(changeFile(m.source.files, "a.srt", []byte("second")))
-	m.applyPreference(PreferRemove, filmPath, "z.mp4")
+	m.applyPreference(selection.PreferRemove, filmPath, "z.mp4")
 	expectedBytes := m.source.header.PieceOffset(m.Held().Count())
 	expected, err := m.ListFiles()
 	m.switchVersion(publishCorrection(t, m.source))
 	inside, insideErr := m.ListFiles()
-	outside, outsideErr := ListFiles(m.settings.FS(), m.settings.StateDirectory)
+	outside, outsideErr := inventory.ListFiles(m.settings.FS(), m.settings.StateDirectory)
 	requireSuccess(t, errors.Join(err, insideErr, outsideErr))
 	if status := m.Status(); status.CarriedBytes != expectedBytes || status.SkippedFileCount != 2 || !slices.Equal(inside, expected) || !slices.Equal(outside, expected) {
 		t.Errorf("status %+v and lists %v and %v, expected %d bytes, 2 skipped files and %v", status, inside, outside, expectedBytes, expected)
 	}
-	m.applyPreference(PreferNormal, "z.mp4")
+	m.applyPreference(selection.PreferNormal, "z.mp4")
 	m.fetchSelection()
 	m.expectAllFilesExcept(filmPath)
-	if actual, expected := m.Status().Correction, (Correction{AddedCount: 1, ReplacedCount: 2, RenamedCount: 1, WithdrawnCount: 1}); actual != expected {
+	if actual, expected := m.Status().Correction, (lineage.Correction{AddedCount: 1, ReplacedCount: 2, RenamedCount: 1, WithdrawnCount: 1}); actual != expected {
 		t.Errorf("Correction = %+v, expected %+v", actual, expected)
 	}
 }
@@ -137,9 +143,9 @@ func FuzzPreferencesThroughRenamesAndCrashes(f *testing.F) {
 		h.member = newCompleteMember(t, sparseFS{h.fileSystem}, publishPack(t, files, manifest.BuildOptions{PieceSize: testPieceSize}))
 		paths := slices.Sorted(maps.Keys(files))
 		for _, path := range paths {
-			preference := []Preference{PreferNormal, PreferSkip, PreferRemove}[h.random.IntN(3)]
+			preference := []selection.Preference{selection.PreferNormal, selection.PreferSkip, selection.PreferRemove}[h.random.IntN(3)]
 			h.setPreference(preference, path)
-			isRemoved[path] = preference == PreferRemove
+			isRemoved[path] = preference == selection.PreferRemove
 		}
 		for round := range 5 {
 			next, absent := map[string][]byte{}, []string{}
@@ -155,7 +161,7 @@ func FuzzPreferencesThroughRenamesAndCrashes(f *testing.F) {
 				h.reopenStore()
 				h.fetchSelection()
 				requireSuccess(t, h.Flush())
-				h.expectAllFilesExcept(sortUnique(absent)...)
+				h.expectAllFilesExcept(sorted.Unique(absent)...)
 			}
 		}
 	})
@@ -164,17 +170,17 @@ func FuzzPreferencesThroughRenamesAndCrashes(f *testing.F) {
 func TestSkipDuringACorrectionKeepsWhatWasDeliveredAndNotRemoved(t *testing.T) {
 	original := publishDefaultPack(t)
 	renamed := renameFiles(original.files, "z.mp4", "b.mp4")
-	for _, preference := range []Preference{PreferNormal, PreferRemove} {
+	for _, preference := range []selection.Preference{selection.PreferNormal, selection.PreferRemove} {
 		m := newCompleteMember(t, disktest.New(), original)
 		m.switchVersion(publishPack(t, changeFile(renamed, filmPath, nil), manifest.BuildOptions{Previous: original.Source}))
 		requireSuccess(t, errors.Join(m.writePiece(0), m.runStep(true)))
 		m.setPreference(preference, "b.mp4")
 		expected := original.files
-		if preference == PreferRemove {
+		if preference == selection.PreferRemove {
 			requireSuccess(t, m.Flush())
 			expected = changeFile(expected, "z.mp4", nil)
 		}
-		m.setPreference(PreferSkip, ".")
+		m.setPreference(selection.PreferSkip, ".")
 		m.followCorrection(original.files)
 		m.expectOutput(expected)
 	}
@@ -189,7 +195,7 @@ func TestKeptCopyOfIdenticalFilesStays(t *testing.T) {
 		{[]string{"a/trailer", "z", "b/trailer", "0"}, []string{"b/film"}},
 	} {
 		m := newCompleteMember(t, disktest.New(), publishPack(t, files, manifest.BuildOptions{PieceSize: testPieceSize}))
-		m.applyPreference(PreferRemove, "b")
+		m.applyPreference(selection.PreferRemove, "b")
 		m.followCorrection(renameFiles(files, test.renames...))
 		m.expectAllFilesExcept(test.absent...)
 	}
@@ -198,12 +204,12 @@ func TestKeptCopyOfIdenticalFilesStays(t *testing.T) {
 func TestSkipDuringAMigrationKeepsADeliveredFile(t *testing.T) {
 	film, notes := generateBytes("film", 3000), generateBytes("notes", 300)
 	m := newCompleteMember(t, disktest.New(), publishPack(t, map[string][]byte{"film": film}, manifest.BuildOptions{PieceSize: testPieceSize}))
-	listed := m.pack.layout
+	listed := m.pack.Layout
 	m.followCorrection(map[string][]byte{"feature": film})
-	requireSuccess(t, listed.addRules([]rule{{Path: "film", choice: choice{Preference: PreferSkip}}}))
+	requireSuccess(t, selection.AddRules(listed, []selection.Rule{{Path: "film", Choice: selection.Choice{Preference: selection.PreferSkip}}}))
 	m.followCorrection(map[string][]byte{"notes": notes})
-	stored, err := m.pack.readRulesFile()
-	if !slices.ContainsFunc(stored.Rules, func(entry rule) bool { return entry.IsWithdrawn && entry.IsDelivered }) {
+	stored, err := selection.ReadRulesFile(m.pack.Location)
+	if !slices.ContainsFunc(stored.Rules, func(entry selection.Rule) bool { return entry.IsWithdrawn && entry.IsDelivered }) {
 		t.Errorf("actual rules %+v, %v, expected one that records the delivery of the withdrawn film", stored.Rules, err)
 	}
 	expected := map[string][]byte{"notes": notes, "premiere": film}
@@ -237,19 +243,19 @@ func TestEmbargoedFileTakesTheSkipOfItsPathOnlyAsAReplacement(t *testing.T) {
 		for keyIndex := range len(test.versions) + 1 { // of the version that the key precedes
 			t.Run(fmt.Sprint(name, "/", keyIndex), func(t *testing.T) {
 				m := newPreloadedMember(t, disktest.New(), publish(files, nil))
-				m.applyPreference(PreferSkip, "a.srt")
+				m.applyPreference(selection.PreferSkip, "a.srt")
 				for index, version := range test.versions {
 					if index == keyIndex {
 						requireSuccess(t, m.receiveKeys(premiereKey))
 					}
 					m.switchVersion(publish(version, m.source.Source))
 					m.fetchSelection()
-					m.applyPreference(PreferFirst, ".")
+					m.applyPreference(selection.PreferFirst, ".")
 				}
 				requireSuccess(t, m.receiveKeys(premiereKey))
 				m.fetchSelection()
 				m.expectDelivered(test.expectedPaths...)
-				m.applyPreference(PreferRemove, test.expectedPaths[0])
+				m.applyPreference(selection.PreferRemove, test.expectedPaths[0])
 				m.expectDelivered(test.expectedPaths[1:]...)
 			})
 		}
@@ -264,12 +270,12 @@ func TestSkippedFileIsNotFetchedAfterItsTakedownIsCancelled(t *testing.T) {
 				m.followCorrection(changeFile(m.source.files, "z.mp4", append([]byte("+"), m.source.files["z.mp4"]...)))
 			}
 		}
-		m.applyPreference(PreferSkip, filmPath)
+		m.applyPreference(selection.PreferSkip, filmPath)
 		correct(correctionCounts[0])
 		m.takeDown(m.source.getDigest(filmPath))
 		requireSuccess(t, m.Flush())
 		correct(correctionCounts[1])
-		requireSuccess(t, errors.Join(SetTakedowns(m.settings.FS(), m.settings.StateDirectory, Takedowns{ID: 9}, nil), m.Flush()))
+		requireSuccess(t, errors.Join(purge.SetTakedowns(m.settings.FS(), m.settings.StateDirectory, takedown.Set{ID: 9}, nil), m.Flush()))
 		if actual := m.fetchSelection(); actual != 0 {
 			t.Errorf("with %v corrections before and after the takedown: fetched %d pieces, expected 0", correctionCounts, actual)
 		}

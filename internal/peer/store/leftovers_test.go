@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/output"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 )
@@ -44,12 +46,12 @@ func newMemberWithLeftovers(t *testing.T) (m *member, former string) {
 
 func TestLeftoversThatLeadToTheMovedFilesAreNotDeleted(t *testing.T) {
 	m, former := newMemberWithLeftovers(t)
-	root := location{FS: disk.OS{}, stateDirectory: m.settings.StateDirectory, outputDirectory: m.settings.OutputDirectory}
-	requireSuccess(t, errors.Join(os.RemoveAll(former), os.Truncate(root.getReservedPath(markerFileName), 0)))
-	if err := createSymbolicLink(root.outputDirectory, former); err != nil {
+	root := layout.Location{FS: disk.OS{}, StateDirectory: m.settings.StateDirectory, OutputDirectory: m.settings.OutputDirectory}
+	requireSuccess(t, errors.Join(os.RemoveAll(former), os.Truncate(root.GetReservedPath(layout.MarkerFileName), 0)))
+	if err := createSymbolicLink(root.OutputDirectory, former); err != nil {
 		t.Skipf("no symbolic links: %v", err)
 	}
-	root.removeLeftovers()
+	output.RemoveLeftovers(root)
 	m.expectOutput(m.source.files)
 }
 
@@ -94,13 +96,13 @@ func TestLeftoversThatAnotherDownloadHasImportedAreNotDeleted(t *testing.T) {
 func TestLeftoverIsDeletedIfItsMarkerNamesAnEarlierMountPoint(t *testing.T) {
 	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
 	m.closeStore()
-	remounted := location{FS: disk.OS{}, stateDirectory: m.settings.StateDirectory, outputDirectory: filepath.Join(t.TempDir(), "remounted")}
-	requireSuccess(t, errors.Join(os.Rename(m.settings.OutputDirectory, remounted.outputDirectory), remounted.writeOutputFile()))
-	m.settings.FileSystem = readOnlyMarkerDisk{readOnlySourceDisk{directory: remounted.outputDirectory}}
+	remounted := layout.Location{FS: disk.OS{}, StateDirectory: m.settings.StateDirectory, OutputDirectory: filepath.Join(t.TempDir(), "remounted")}
+	requireSuccess(t, errors.Join(os.Rename(m.settings.OutputDirectory, remounted.OutputDirectory), remounted.WriteOutputFile()))
+	m.settings.FileSystem = readOnlyMarkerDisk{readOnlySourceDisk{directory: remounted.OutputDirectory}}
 	requireSuccess(t, m.moveOutput(t.TempDir()))
 	m.settings.FileSystem = disk.OS{}
 	m.reopenStore()
-	_, err := os.Lstat(remounted.getOutputPath(filmPath))
+	_, err := os.Lstat(remounted.GetOutputPath(filmPath))
 	expectError(t, err, fs.ErrNotExist)
 }
 
@@ -108,7 +110,7 @@ func TestLeftoverIsDeletedIfItsMarkerNamesAnEarlierMountPoint(t *testing.T) {
 type readOnlyMarkerDisk struct{ readOnlySourceDisk }
 
 func (d readOnlyMarkerDisk) OpenFile(path string, flag int, permissions fs.FileMode) (disk.File, error) {
-	if strings.HasPrefix(path, d.directory) && filepath.Base(path) == markerFileName && flag != os.O_RDONLY {
+	if strings.HasPrefix(path, d.directory) && filepath.Base(path) == layout.MarkerFileName && flag != os.O_RDONLY {
 		return nil, fs.ErrPermission
 	}
 	return d.OS.OpenFile(path, flag, permissions)
@@ -193,7 +195,7 @@ func TestWithdrawnLeftoverLeavesAfterADownloadAgainIntoItsDirectory(t *testing.T
 	m.closeStore()
 	requireSuccess(t, os.RemoveAll(target))
 	m.settings.FileSystem, m.settings.OutputDirectory = disk.OS{}, original
-	requireSuccess(t, ResetOutput(disk.OS{}, m.settings.StateDirectory, original))
+	requireSuccess(t, output.Reset(disk.OS{}, m.settings.StateDirectory, original))
 	m.completeVersion(m.source)
 	m.expectOutput(m.source.files)
 }
@@ -202,7 +204,7 @@ func TestCopyAtThePathOfAVanishedLeftoverIsTheMembersOwn(t *testing.T) {
 	m, former := newMemberWithLeftovers(t)
 	m.settings.FileSystem = disk.OS{}
 	copyPath := filepath.Join(former, filmPath)
-	requireSuccess(t, errors.Join(os.Remove(copyPath), EndAbsentFiles(disk.OS{}, m.settings.StateDirectory), os.WriteFile(copyPath, m.source.files[filmPath], 0o600)))
+	requireSuccess(t, errors.Join(os.Remove(copyPath), output.EndAbsentFiles(disk.OS{}, m.settings.StateDirectory), os.WriteFile(copyPath, m.source.files[filmPath], 0o600)))
 	m.reopenStore()
 	if _, err := os.Lstat(copyPath); err != nil {
 		t.Errorf("Lstat = %v, expected the member's copy", err)

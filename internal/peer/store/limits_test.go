@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/peer/store/layout"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 )
@@ -32,7 +33,7 @@ func TestLimitCopiedDownloadOutlastsItsTakedown(t *testing.T) {
 	m.closeStore()
 	copied := m.copyOutput()
 	requireSuccess(t, os.Chtimes(filepath.Join(copied, filmPath), time.Time{}, time.Now().Add(-time.Hour)))
-	requireSuccess(t, errors.Join(os.RemoveAll(filepath.Join(copied, DefaultStateName)), os.RemoveAll(m.settings.OutputDirectory), m.moveOutput(copied)))
+	requireSuccess(t, errors.Join(os.RemoveAll(filepath.Join(copied, layout.DefaultStateName)), os.RemoveAll(m.settings.OutputDirectory), m.moveOutput(copied)))
 	m.expectFilmToOutlastItsTakedown()
 }
 

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/ownership"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/identity"
@@ -85,9 +87,9 @@ func TestDownloadOfAnotherMemberIsDeletedOnlyIfThatIsAPredecessor(t *testing.T) 
 		m.reopenStore()
 		m.loseState()
 		m.saveIdentity(authority, 2)
-		requireSuccess(t, m.version.Remove(filepath.Join(m.version.stateDirectory, outputFileName)))
+		requireSuccess(t, m.version.Remove(filepath.Join(m.version.StateDirectory, layout.OutputFileName)))
 		if isPredecessor {
-			requireSuccess(t, AddPredecessors(m.settings.FS(), m.settings.StateDirectory, []identity.MemberID{1}))
+			requireSuccess(t, ownership.AddPredecessors(m.settings.FS(), m.settings.StateDirectory, []identity.MemberID{1}))
 		}
 		m.completeVersion(first)
 		m.completeVersion(withdrawal)

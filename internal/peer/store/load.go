@@ -3,11 +3,20 @@ package store
 import (
 	"cmp"
 	"errors"
-	"io/fs"
 	"path/filepath"
 	"slices"
+	"sync"
 
-	"pollen/internal/platform/disk"
+	"pollen/internal/peer/store/correction"
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/inventory"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/lineage"
+	"pollen/internal/peer/store/output"
+	"pollen/internal/peer/store/pieces"
+	"pollen/internal/peer/store/reclaim"
+	"pollen/internal/peer/store/selection"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/trace"
 )
@@ -16,34 +25,34 @@ func (s *Store) loadInitialState() (err error) {
 	if err := s.config.Header.Validate(); err != nil {
 		return err
 	}
-	location, err := prepareLocation(s.config.FS(), s.config.StateDirectory, s.config.OutputDirectory)
+	location, err := output.PrepareLocation(s.config.FS(), s.config.StateDirectory, s.config.OutputDirectory)
 	if err != nil {
 		return err
 	}
-	if err := location.reclaimSpace(minSpaceReserve); err != nil {
+	if err := reclaim.FreeSpace(location, space.MinFreeBytes); err != nil {
 		return err
 	}
-	location.cache, location.member, location.growthTimeout = s.config.Cache, s.config.Member, s.config.GrowthTimeout
-	if s.version, err = location.selectPack(s.config.PackName).addVersion(s.config.Header); err != nil {
+	location.Cache, location.Member = &s.config.Cache.layouts, s.config.Member
+	if s.version, err = location.SelectPack(s.config.PackName).AddVersion(s.config.Header); err != nil {
 		return err
 	}
 	if err := s.loadSuperseded(); err != nil {
 		return err
 	}
-	directories := []string{s.version.directory, location.stateDirectory, location.outputDirectory}
-	if packDirectory := s.version.getPackDirectory(); s.config.PackName != "" {
+	directories := []string{s.version.Directory, location.StateDirectory, location.OutputDirectory}
+	if packDirectory := s.version.GetPackDirectory(); s.config.PackName != "" {
 		directories = append(directories, packDirectory, filepath.Dir(packDirectory))
 	}
 	// A migration trusts the records and the retirements that a killed process may not have synced.
 	for _, stored := range append(slices.Clone(s.superseded), s.version) {
-		directories = append(directories, stored.getStatePath(recordFileName))
+		directories = append(directories, stored.GetStatePath(layout.RecordFileName))
 	}
 	// A marker that returned after a power loss would let a takedown purge the pieces that arrive from now on.
-	if err := cmp.Or(location.removeFile(s.version.getInactiveMarkerPath()), location.syncParents(directories...)); err != nil {
+	if err := cmp.Or(fileio.RemoveFile(location.FS, s.version.GetInactiveMarkerPath()), fileio.SyncParents(location.FS, directories...)); err != nil {
 		return err
 	}
-	names, _ := location.ListDirectory(location.getOutputPath(s.config.PackName)) // none until it is created
-	s.mayReuseFiles = len(s.superseded) > 0 || slices.ContainsFunc(names, func(name string) bool { return name != DefaultStateName })
+	names, _ := location.ListDirectory(location.GetOutputPath(s.config.PackName)) // none until it is created
+	s.mayReuseFiles = len(s.superseded) > 0 || slices.ContainsFunc(names, func(name string) bool { return name != layout.DefaultStateName })
 	storage, held, err := s.loadStorage()
 	if err != nil {
 		return err
@@ -53,7 +62,7 @@ func (s *Store) loadInitialState() (err error) {
 	if err := s.loadSelection(); err != nil {
 		return err
 	}
-	s.leftoverPaths, s.awaitsLeftover = location.removeLeftovers()
+	s.leftoverPaths, s.awaitsLeftover = output.RemoveLeftovers(location)
 	// A download in progress pauses instead of failing, at the first step of Run.
 	s.failure = s.checkOutput()
 	if s.failure != nil && held.Count() == 0 {
@@ -65,26 +74,26 @@ func (s *Store) loadInitialState() (err error) {
 }
 
 func (s *Store) loadSuperseded() (err error) {
-	s.superseded, err = s.version.listSuperseded()
+	s.superseded, err = s.version.ListSuperseded()
 	if err != nil {
 		return err
 	}
 	isListed := map[uint64]bool{s.config.Header.ContentID(): true}
 	for _, version := range s.superseded {
-		if !isListed[version.header.ContentID()] {
-			isListed[version.header.ContentID()] = true
-			s.supersededHeaders = append(s.supersededHeaders, version.header)
+		if !isListed[version.Header.ContentID()] {
+			isListed[version.Header.ContentID()] = true
+			s.supersededHeaders = append(s.supersededHeaders, version.Header)
 		}
 	}
-	if !s.version.hasMarker(recordFileName) {
-		previous, _ := s.version.readActiveLayout() // nil before the first file table
+	if !s.version.HasMarker(layout.RecordFileName) {
+		previous, _ := s.version.ReadActiveLayout() // nil before the first file table
 		s.listedLayout.Store(previous)
-		s.inherited = previous.estimateProgress(s.config.Header)
+		s.inherited = inventory.EstimateCarriedProgress(previous, s.config.Header)
 		return nil
 	}
 	for _, previous := range slices.Backward(s.superseded) { // A restart may have interrupted the import.
-		if stored, _, err := previous.decodeRecordFile(); err == nil {
-			s.inherited.HeldBytes = min(previous.header.PieceOffset(stored.held.Count()), previous.getMaxCarriedBytes(s.config.Header))
+		if stored, _, err := pieces.DecodeRecordFile(previous); err == nil {
+			s.inherited.HeldBytes = min(previous.Header.PieceOffset(stored.Held.Count()), inventory.GetMaxCarriedBytes(previous, s.config.Header))
 			break
 		}
 	}
@@ -94,62 +103,62 @@ func (s *Store) loadSuperseded() (err error) {
 // loadStorage reads the durable state and returns it with its held pieces.
 func (s *Store) loadStorage() (pieceStorage, *bitmap.Bitmap, error) {
 	s.appliedKeys = s.embargoKeys.Load()
-	if err := s.version.addEmbargoKeys(*s.appliedKeys); err != nil {
+	if err := addEmbargoKeys(s.version.Location, *s.appliedKeys); err != nil {
 		return nil, nil, err
 	}
-	layout, err := s.version.readLayout()
-	if errors.Is(err, errNoTable) {
-		var spool *spool
-		if spool, err = openSpool(s.version); err != nil {
+	packLayout, err := s.version.ReadLayout()
+	if errors.Is(err, layout.ErrNoTable) {
+		var spool *pieces.Spool
+		if spool, err = pieces.OpenSpool(s.version); err != nil {
 			return nil, nil, err
 		}
-		if layout, err = s.createLayout(spool); errors.Is(err, errNoTable) {
-			return spool, spool.held, nil
+		if packLayout, err = s.createLayout(spool); errors.Is(err, layout.ErrNoTable) {
+			return spool, spool.Held, nil
 		}
-		err = errors.Join(err, spool.close())
+		err = errors.Join(err, spool.Close())
 	}
 	if err == nil {
-		err = layout.saveInheritedRules()
+		err = selection.SaveInheritedRules(packLayout)
 	}
 	if err == nil {
-		err = migrateVersions(s.superseded, layout, s.patchContents, s.config.WallTime())
+		err = correction.HandOverVersions(s.superseded, packLayout, s.patchContents, s.config.WallTime(), s.recoverVersion)
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	pack, err := openPack(layout, &s.ioMutex, s.config.WorkerCount)
+	pack, err := openPack(packLayout, &s.ioMutex, s.config.WorkerCount, s.config.GrowthTimeout)
 	if err != nil {
 		return nil, nil, err
 	}
-	pack.changes = layout.readChanges()
-	if s.version.cache.findLayout(s.version) == nil {
-		s.version.cache.addLayout(layout)
+	pack.changes, pack.hashedFiles = lineage.ReadChanges(packLayout.Version), s.config.Cache.hashedFiles
+	if s.version.Cache.FindLayout(s.version) == nil {
+		s.version.Cache.AddLayout(packLayout)
 	}
-	s.listedLayout.Store(layout)
-	return pack, pack.record.held, nil
+	s.listedLayout.Store(packLayout)
+	return pack, pack.record.Held, nil
 }
 
 // createLayout writes the table file from spool, or from a superseded version with the
-// same root. Without either it returns errNoTable.
-func (s *Store) createLayout(spool *spool) (*layout, error) {
-	if spool.hasTable() {
-		return spool.extractLayout()
+// same root. Without either it returns layout.ErrNoTable.
+func (s *Store) createLayout(spool *pieces.Spool) (*layout.Layout, error) {
+	if spool.HasTable() {
+		return spool.ExtractLayout()
 	}
 	for _, version := range s.superseded {
-		if version.header.Root != s.config.Header.Root {
+		if version.Header.Root != s.config.Header.Root {
 			continue
 		}
-		if earlier, err := version.readLayout(); err == nil {
-			return s.version.writeLayout(earlier.table.Encode())
+		if earlier, err := version.ReadLayout(); err == nil {
+			return s.version.WriteLayout(earlier.Table.Encode())
 		}
 	}
-	return nil, errNoTable
+	return nil, layout.ErrNoTable
 }
 
 // reloadStorage replaces the state in memory by the durable state, and announces the
 // difference.
 func (s *Store) reloadStorage() error {
-	if err := s.version.checkPresent(); err != nil {
+	if err := output.CheckVersionPresent(s.version); err != nil {
 		return err
 	}
 	s.ioMutex.Lock()
@@ -179,7 +188,7 @@ func (s *Store) replaceStorage() (gained, lost []int, err error) {
 	s.setStorage(storage)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	gained, lost = subtractPieces(held, s.held), subtractPieces(s.accepted, held)
+	gained, lost = pieces.Subtract(held, s.held), pieces.Subtract(s.accepted, held)
 	for _, piece := range gained {
 		s.accepted.Set(piece) // before ioMutex lets a write reach a finished file
 	}
@@ -203,32 +212,23 @@ func (s *Store) closeStorage() error {
 	s.pending, s.deferred, s.failedReadPieces, s.failure, s.drainableCount = nil, nil, nil, nil, 0
 	s.backlogTaken.Broadcast()
 	s.mutex.Unlock()
-	return errors.Join(storage.close(), s.archive.unload())
+	return errors.Join(storage.Close(), s.archive.Unload())
 }
 
 func (s *Store) setStorage(storage pieceStorage) {
 	s.storage = storage
 	s.pack, _ = storage.(*pack)
 	s.deltaBase.Store(nil)
-	if _, isSpool := storage.(*spool); isSpool {
-		s.deltaBase.Store(s.version.newTableBase(s.listedLayout.Load()))
+	if _, isSpool := storage.(*pieces.Spool); isSpool {
+		s.deltaBase.Store(newTableBase(s.version, s.listedLayout.Load()))
 	}
 }
 
-func subtractPieces(minuend, subtrahend *bitmap.Bitmap) []int {
-	return slices.Collect(minuend.Difference(subtrahend).All())
-}
-
-func ignoreInaccessible(err error) error {
-	if disk.IsInaccessible(err) {
-		return nil
+// recoverVersion completes what a crash interrupted in a superseded version that is not retired.
+func (s *Store) recoverVersion(older *layout.Layout) error {
+	opened, err := openPack(older, new(sync.Mutex), 1, s.config.GrowthTimeout)
+	if err != nil {
+		return err
 	}
-	return err
-}
-
-func ignoreNotExist(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
+	return opened.Close()
 }

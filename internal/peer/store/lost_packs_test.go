@@ -9,6 +9,11 @@ import (
 	"slices"
 	"testing"
 
+	"pollen/internal/peer/store/copies"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/output"
+	"pollen/internal/peer/store/purge"
+	"pollen/internal/peer/store/takedown"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/embargo"
@@ -18,7 +23,7 @@ import (
 // loseStateAndHiddenFiles is loseState for a state directory inside the output directory.
 func (m *member) loseStateAndHiddenFiles() {
 	m.loseState()
-	requireSuccess(m.t, m.version.Remove(m.version.getWrittenListPath()))
+	requireSuccess(m.t, m.version.Remove(getWrittenListPath(m.version.Location)))
 }
 
 // newFormerJuror returns a member that has lost its state and the pack "jury", of which it had pieceCount pieces.
@@ -31,17 +36,17 @@ func newFormerJuror(t *testing.T, source *testPack, pieceCount int) *member {
 	}
 	m.closeStore()
 	m.settings.StateDirectory += "-new"
-	requireSuccess(t, errors.Join(m.version.Remove(filepath.Join(m.version.stateDirectory, outputFileName)), m.version.MakeDirectory(m.settings.StateDirectory, 0o700)))
+	requireSuccess(t, errors.Join(m.version.Remove(filepath.Join(m.version.StateDirectory, layout.OutputFileName)), m.version.MakeDirectory(m.settings.StateDirectory, 0o700)))
 	m.expectTakedown(false, false)
 	return m
 }
 
 // takeDownFilm applies the takedown of the film as a peer with the packs activeNames does, and returns the remaining copies.
 func (m *member) takeDownFilm(activeNames ...string) []string {
-	requireSuccess(m.t, AddLostPacks(m.settings.FS(), m.settings.StateDirectory, m.settings.OutputDirectory, activeNames))
+	requireSuccess(m.t, output.AddLostPacks(m.settings.FS(), m.settings.StateDirectory, m.settings.OutputDirectory, activeNames))
 	m.takeDown(m.source.getDigest(filmPath))
 	copyPaths, err := m.findCopies()
-	if len(activeNames) < 2 || !errors.Is(err, ErrSearchUnfinished) {
+	if len(activeNames) < 2 || !errors.Is(err, copies.ErrSearchUnfinished) {
 		requireSuccess(m.t, err)
 	}
 	return copyPaths
@@ -68,7 +73,7 @@ func TestTakedownReachesAPackThatTheMemberHasLeftWithoutItsState(t *testing.T) {
 func TestFilmOfALostPackWithoutHiddenFilesWithholdsTheConfirmation(t *testing.T) {
 	source := publishDefaultPack(t)
 	m, expected := newFormerJuror(t, source, len(source.pieces)), []string{path.Join("jury", filmPath)}
-	requireSuccess(t, m.version.Remove(m.version.getWrittenListPath()))
+	requireSuccess(t, m.version.Remove(getWrittenListPath(m.version.Location)))
 	if actual := m.takeDownFilm(""); !slices.Equal(actual, expected) {
 		t.Errorf("copies: actual %q, expected %q", actual, expected)
 	}
@@ -77,11 +82,11 @@ func TestFilmOfALostPackWithoutHiddenFilesWithholdsTheConfirmation(t *testing.T)
 func TestSearchOfALostPackFindsAConcealedDigestAndSkipsAForbiddenFile(t *testing.T) {
 	source, key := publishDefaultPack(t), embargo.Key{1}
 	m, expected := newFormerJuror(t, source, len(source.pieces)), []string{path.Join("jury", filmPath)}
-	requireSuccess(t, AddLostPacks(m.settings.FS(), m.settings.StateDirectory, m.settings.OutputDirectory, nil))
-	requireSuccess(t, m.version.Remove(m.version.getWrittenListPath()))
-	takedowns := Takedowns{ID: 1, Digests: []manifest.Digest{source.getDigest(filmPath).Conceal(key)}, Keys: []embargo.Key{key}}
-	requireSuccess(t, SetTakedowns(m.settings.FS(), m.settings.StateDirectory, takedowns, nil))
-	m.settings.FileSystem = forbiddingDisk{m.settings.FS(), m.version.getOutputPath("jury/a.srt")}
+	requireSuccess(t, output.AddLostPacks(m.settings.FS(), m.settings.StateDirectory, m.settings.OutputDirectory, nil))
+	requireSuccess(t, m.version.Remove(getWrittenListPath(m.version.Location)))
+	takedowns := takedown.Set{ID: 1, Digests: []manifest.Digest{source.getDigest(filmPath).Conceal(key)}, Keys: []embargo.Key{key}}
+	requireSuccess(t, purge.SetTakedowns(m.settings.FS(), m.settings.StateDirectory, takedowns, nil))
+	m.settings.FileSystem = forbiddingDisk{m.settings.FS(), m.version.GetOutputPath("jury/a.srt")}
 	if actual, err := m.findCopies(); err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("copies: actual %q and %v, expected %q", actual, err, expected)
 	}
@@ -105,11 +110,11 @@ func TestSearchOfALostPackResumesWithinALargeFile(t *testing.T) {
 	m.reopenStore()
 	requireSuccess(t, os.Mkdir(m.getPath("jury"), 0o700))
 	m.saveFile("jury/own.mov", nil)
-	requireSuccess(t, os.Truncate(m.getPath("jury/own.mov"), searchBatchSize+1))
-	requireSuccess(t, AddLostPacks(disk.OS{}, m.settings.StateDirectory, m.settings.OutputDirectory, nil))
+	requireSuccess(t, os.Truncate(m.getPath("jury/own.mov"), copies.SearchBatchSize+1))
+	requireSuccess(t, output.AddLostPacks(disk.OS{}, m.settings.StateDirectory, m.settings.OutputDirectory, nil))
 	m.takeDown(1) // Its size is unknown.
-	var finder CopyFinder
-	for _, expected := range []error{ErrSearchUnfinished, nil} {
+	var finder copies.Finder
+	for _, expected := range []error{copies.ErrSearchUnfinished, nil} {
 		if _, err := finder.FindCopies(disk.OS{}, m.settings.StateDirectory, m.settings.OutputDirectory); !errors.Is(err, expected) {
 			t.Fatalf("error: actual %v, expected %v", err, expected)
 		}
@@ -119,7 +124,7 @@ func TestSearchOfALostPackResumesWithinALargeFile(t *testing.T) {
 func TestMoveTakesTheFilesOfALostPack(t *testing.T) {
 	source := publishDefaultPack(t)
 	m := newFormerJuror(t, source, len(source.pieces))
-	requireSuccess(t, AddLostPacks(m.settings.FS(), m.settings.StateDirectory, m.settings.OutputDirectory, nil))
+	requireSuccess(t, output.AddLostPacks(m.settings.FS(), m.settings.StateDirectory, m.settings.OutputDirectory, nil))
 	m.settings.PackName = ""
 	m.completeVersion(source.publishChange(t, filmPath, nil))
 	m.closeStore()

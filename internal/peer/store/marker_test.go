@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/output"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/manifest"
 )
@@ -30,20 +32,20 @@ func TestOutputWithThePartialFilesOfAnotherStateIsRefused(t *testing.T) {
 	for _, isStateInOutput := range []bool{false, true} {
 		m := newMember(t, disk.OS{}, publishDefaultPack(t))
 		if isStateInOutput {
-			m.settings.StateDirectory = m.getPath(DefaultStateName)
+			m.settings.StateDirectory = m.getPath(layout.DefaultStateName)
 		}
 		m.reopenStore()
 		requireSuccess(t, m.deliverPieces(0, 1, 2, 3, 6, 7))
 		m.closeStore()
-		expected, other, output := m.Held(), m.newOtherMember(), m.settings.OutputDirectory
-		expectErrorType[*OutputInUseError](t, other.openStore())
-		expectErrorType[*OutputInUseError](t, CheckOutput(disk.OS{}, other.settings.StateDirectory, output))
-		expectErrorType[*OutputInUseError](t, ResetOutput(disk.OS{}, other.settings.StateDirectory, output))
+		expected, other, outputLocation := m.Held(), m.newOtherMember(), m.settings.OutputDirectory
+		expectErrorType[*output.InUseError](t, other.openStore())
+		expectErrorType[*output.InUseError](t, output.CheckTarget(disk.OS{}, other.settings.StateDirectory, outputLocation))
+		expectErrorType[*output.InUseError](t, output.Reset(disk.OS{}, other.settings.StateDirectory, outputLocation))
 
 		other.settings.OutputDirectory = t.TempDir()
 		other.reopenStore()
 		requireSuccess(t, errors.Join(other.deliverPieces(0, 1, 2), other.Close()))
-		expectErrorType[*OutputInUseError](t, other.moveOutput(output))
+		expectErrorType[*output.InUseError](t, other.moveOutput(outputLocation))
 		m.expectProgress(expected)
 	}
 }
@@ -53,10 +55,10 @@ func TestOutputOfAFinishedDownloadIsRefusedOnlyWhileItsPeerRuns(t *testing.T) {
 	lock, err := disk.LockDirectory(disk.OS{}, m.settings.StateDirectory)
 	requireSuccess(t, err)
 	other := m.newOtherMember()
-	expectErrorType[*OutputInUseError](t, other.openStore())
+	expectErrorType[*output.InUseError](t, other.openStore())
 	requireSuccess(t, errors.Join(m.Close(), lock.Close(), other.openStore(), other.deliverPieces(0, 1, 2), other.Close()))
 
-	expectErrorType[*OutputInUseError](t, m.openStore())
+	expectErrorType[*output.InUseError](t, m.openStore())
 	requireSuccess(t, m.moveOutput(t.TempDir()))
 	m.reopenStore()
 	m.expectFetchedCount(0)
@@ -90,15 +92,15 @@ func TestRenamedStateDirectoryKeepsItsOutput(t *testing.T) {
 
 func TestCopyOfAnotherDownloadIsNotInUse(t *testing.T) {
 	m := newMember(t, disk.OS{}, publishDefaultPack(t))
-	m.settings.StateDirectory = m.getPath(DefaultStateName)
+	m.settings.StateDirectory = m.getPath(layout.DefaultStateName)
 	m.reopenStore()
 	requireSuccess(t, errors.Join(m.deliverPieces(0, 1, 2, 3), m.Close()))
-	requireSuccess(t, CheckOutputIsFree(disk.OS{}, t.TempDir(), m.copyOutput()))
+	requireSuccess(t, output.CheckIsFree(disk.OS{}, t.TempDir(), m.copyOutput()))
 }
 
 func TestEmptyMarkerBelongsToTheStateThatUsesTheDirectory(t *testing.T) {
 	m, expected := newUnfinishedMember(t, disk.OS{}, publishDefaultPack(t))
-	earlier := location{FS: disk.OS{}, stateDirectory: m.getPath(DefaultStateName), outputDirectory: m.settings.OutputDirectory}
-	requireSuccess(t, errors.Join(earlier.writeOutputFile(), os.Truncate(earlier.getReservedPath(markerFileName), 0)))
+	earlier := layout.Location{FS: disk.OS{}, StateDirectory: m.getPath(layout.DefaultStateName), OutputDirectory: m.settings.OutputDirectory}
+	requireSuccess(t, errors.Join(earlier.WriteOutputFile(), os.Truncate(earlier.GetReservedPath(layout.MarkerFileName), 0)))
 	m.expectProgress(expected)
 }

@@ -11,6 +11,10 @@ import (
 	"strings"
 	"testing"
 
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/output"
+	"pollen/internal/peer/store/selection"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
@@ -44,7 +48,7 @@ func TestBlockedMoveWaitsForEitherUnpluggedDrive(t *testing.T) {
 		m.overwriteFile(filepath.Join(target, "a.srt"), 0, generateBytes("foreign", len(m.source.files["a.srt"])))
 		expectConflict(t, m.moveOutput(target), m.getPath("a.srt"))
 		reconnect := unplugDirectory(t, map[bool]string{true: source, false: target}[isSourceUnplugged])
-		expectError(t, m.moveOutput(target), ErrOutputUnavailable)
+		expectError(t, m.moveOutput(target), layout.ErrOutputUnavailable)
 		reconnect()
 		requireSuccess(t, errors.Join(os.Remove(m.getPath("a.srt")), m.moveOutput(target)))
 		m.expectProgress(expected)
@@ -57,12 +61,12 @@ func TestMoveDoesNotCreateItsUnpluggedTargetAgain(t *testing.T) {
 		target := t.TempDir()
 		if hasBegun {
 			ctx, cancel := context.WithCancel(t.Context())
-			expectError(t, MoveOutput(ctx, disk.OS{}, m.settings.StateDirectory, target, func(float64) { cancel() }), context.Canceled)
+			expectError(t, output.MoveFiles(ctx, disk.OS{}, m.settings.StateDirectory, target, func(float64) { cancel() }), context.Canceled)
 		} else {
-			requireSuccess(t, PrepareMove(disk.OS{}, m.settings.StateDirectory, target))
+			requireSuccess(t, output.PrepareMove(disk.OS{}, m.settings.StateDirectory, target))
 		}
 		reconnect := unplugDirectory(t, target)
-		expectError(t, m.moveOutput(target), ErrOutputUnavailable)
+		expectError(t, m.moveOutput(target), layout.ErrOutputUnavailable)
 		_, err := os.Lstat(target)
 		expectError(t, err, fs.ErrNotExist)
 		reconnect()
@@ -76,8 +80,8 @@ func TestDirectoryWithOneCopiedFileIsNotTheMissingOutput(t *testing.T) {
 	target := t.TempDir()
 	m.overwriteFile(filepath.Join(target, "a.srt"), 0, m.source.files["a.srt"])
 	unplugDirectory(t, m.settings.OutputDirectory)
-	expectError(t, m.moveOutput(target), ErrOutputUnavailable)
-	requireSuccess(t, errors.Join(ResetOutput(disk.OS{}, m.settings.StateDirectory, target), m.moveOutput(target)))
+	expectError(t, m.moveOutput(target), layout.ErrOutputUnavailable)
+	requireSuccess(t, errors.Join(output.Reset(disk.OS{}, m.settings.StateDirectory, target), m.moveOutput(target)))
 	m.reopenStore()
 	m.completeDownload()
 }
@@ -106,8 +110,8 @@ func TestMoveBetweenNestedDirectoriesOfThePackIsRefused(t *testing.T) {
 		m := newCompleteMember(t, disk.OS{}, source)
 		m.closeStore()
 		original, target := m.settings.OutputDirectory, m.getPath(relativePath)
-		expectErrorType[*NestedOutputError](t, CheckOutput(disk.OS{}, m.settings.StateDirectory, target))
-		expectErrorType[*NestedOutputError](t, m.moveOutput(target))
+		expectErrorType[*output.NestedError](t, output.CheckTarget(disk.OS{}, m.settings.StateDirectory, target))
+		expectErrorType[*output.NestedError](t, m.moveOutput(target))
 		requireSuccess(t, m.moveOutput(original))
 		m.expectProgress(m.Held())
 	}
@@ -115,7 +119,7 @@ func TestMoveBetweenNestedDirectoriesOfThePackIsRefused(t *testing.T) {
 
 func TestMoveLeavesOwnFilesAtTheFormerPathsOfThePack(t *testing.T) {
 	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
-	m.applyPreference(PreferRemove, "z.mp4")
+	m.applyPreference(selection.PreferRemove, "z.mp4")
 	m.switchVersion(m.source.publishChange(t, "stills/d", nil))
 	m.fetchSelection()
 	m.closeStore()
@@ -237,8 +241,8 @@ func TestMoveNeedsSpaceOnlyForTheFilesThatTheTargetLacks(t *testing.T) {
 		m.closeStore()
 		target := m.limitTargetVolume(capacity)
 		m.overwriteFile(filepath.Join(target, copiedPath), 0, m.source.files[copiedPath])
-		if err := CheckOutput(m.settings.FS(), m.settings.StateDirectory, target); copiedPath == "a.srt" {
-			expectError(t, err, ErrNoSpace)
+		if err := output.CheckTarget(m.settings.FS(), m.settings.StateDirectory, target); copiedPath == "a.srt" {
+			expectError(t, err, space.ErrNoSpace)
 		} else {
 			requireSuccess(t, errors.Join(err, m.moveOutput(target)))
 			m.expectOutput(m.source.files)
@@ -262,10 +266,10 @@ func TestRemovedFileTakesNoSpaceOnATargetWithoutSparseFiles(t *testing.T) {
 	for writeNumber, hasCrashed := 1, true; hasCrashed; writeNumber++ {
 		fileSystem := disktest.New()
 		m := newCompleteMember(t, sparseSourceDisk{fileSystem}, source)
-		m.applyPreference(PreferRemove, filmPath)
+		m.applyPreference(selection.PreferRemove, filmPath)
 		m.closeStore()
 		expected, target := m.Held(), m.limitTargetVolume(capacity)
-		requireSuccess(t, CheckOutput(m.settings.FS(), m.settings.StateDirectory, target))
+		requireSuccess(t, output.CheckTarget(m.settings.FS(), m.settings.StateDirectory, target))
 		fileSystem.CrashAt(writeNumber)
 		hasCrashed = errors.Is(m.moveOutput(target), disktest.ErrCrashed)
 		fileSystem.LosePower(rand.New(rand.NewPCG(uint64(writeNumber), 0)))
@@ -281,7 +285,7 @@ func TestRemovedFileTakesNoSpaceOnATargetWithoutSparseFiles(t *testing.T) {
 
 func TestDamagedRecordIsRebuiltBeforeAMove(t *testing.T) {
 	m, expected := newUnfinishedMember(t, disk.OS{}, publishDefaultPack(t))
-	m.overwriteFile(m.version.getStatePath(recordFileName), 0, []byte("damage"))
+	m.overwriteFile(m.version.GetStatePath(layout.RecordFileName), 0, []byte("damage"))
 	requireSuccess(t, m.moveOutput(t.TempDir()))
 	m.expectProgress(expected)
 }
@@ -298,5 +302,5 @@ func TestRefusedTargetWithAnotherCutIsNoMoveByHand(t *testing.T) {
 		t.Fatal("the move succeeded, expected a conflict")
 	}
 	unplugDirectory(t, source)
-	expectError(t, m.moveOutput(target), ErrOutputUnavailable)
+	expectError(t, m.moveOutput(target), layout.ErrOutputUnavailable)
 }

@@ -12,6 +12,11 @@ import (
 	"syscall"
 	"testing"
 
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/output"
+	"pollen/internal/peer/store/purge"
+	"pollen/internal/peer/store/space"
+	"pollen/internal/peer/store/takedown"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
@@ -39,7 +44,7 @@ func (d twoVolumeDisk) RenameExclusive(oldPath, newPath string) error {
 
 func (m *member) moveOutput(directory string) error {
 	m.settings.OutputDirectory = directory
-	return MoveOutput(m.t.Context(), m.settings.FileSystem, m.settings.StateDirectory, directory, func(float64) {})
+	return output.MoveFiles(m.t.Context(), m.settings.FileSystem, m.settings.StateDirectory, directory, func(float64) {})
 }
 
 // interruptMove cancels a move once some files have arrived.
@@ -47,7 +52,7 @@ func (m *member) interruptMove(directory string) {
 	m.t.Helper()
 	ctx, cancel := context.WithCancel(m.t.Context())
 	defer cancel()
-	expectError(m.t, MoveOutput(ctx, m.settings.FileSystem, m.settings.StateDirectory, directory, func(share float64) {
+	expectError(m.t, output.MoveFiles(ctx, m.settings.FileSystem, m.settings.StateDirectory, directory, func(share float64) {
 		if share > 0.5 {
 			cancel()
 		}
@@ -137,7 +142,7 @@ func TestMoveToASmallVolumeCanBeUndone(t *testing.T) {
 	m, expected := newUnfinishedMember(t, disktest.New(), publishDefaultPack(t))
 	m.settings.FileSystem = smallDisk{twoVolumeDisk{m.settings.FileSystem}}
 	original := m.settings.OutputDirectory
-	expectError(t, m.moveOutput(original+otherVolumeSuffix), ErrNoSpace)
+	expectError(t, m.moveOutput(original+otherVolumeSuffix), space.ErrNoSpace)
 	requireSuccess(t, m.moveOutput(original))
 	m.expectProgress(expected)
 }
@@ -147,8 +152,8 @@ func TestInterruptedMoveWaitsForItsSourceUntilReset(t *testing.T) {
 	target := t.TempDir()
 	m.interruptMove(target)
 	requireSuccess(t, os.RemoveAll(m.settings.OutputDirectory))
-	expectError(t, m.moveOutput(target), ErrOutputUnavailable)
-	requireSuccess(t, errors.Join(ResetOutput(disk.OS{}, m.settings.StateDirectory, target), m.moveOutput(target)))
+	expectError(t, m.moveOutput(target), layout.ErrOutputUnavailable)
+	requireSuccess(t, errors.Join(output.Reset(disk.OS{}, m.settings.StateDirectory, target), m.moveOutput(target)))
 	m.reopenStore()
 	if !m.Held().Has(4) {
 		t.Error("piece 4, of a file that had arrived, is not held")
@@ -164,10 +169,10 @@ func TestMoveToAnotherVolumeKeepsAPartialFileSparse(t *testing.T) {
 	m.reopenStore()
 	requireSuccess(t, m.deliverPieces(0, 1, 10, 20, 30, 40, 50, 60))
 	m.closeStore()
-	expected, err := m.version.AllocatedSize(m.version.getPartialPath(0))
+	expected, err := m.version.AllocatedSize(m.version.GetPartialPath(0))
 	requireSuccess(t, errors.Join(err, m.moveOutput(m.settings.OutputDirectory+otherVolumeSuffix)))
 	m.reopenStore()
-	if actual, err := m.version.AllocatedSize(m.version.getPartialPath(0)); err != nil || actual > 2*expected {
+	if actual, err := m.version.AllocatedSize(m.version.GetPartialPath(0)); err != nil || actual > 2*expected {
 		t.Errorf("the copy occupies %d bytes, %v, expected about %d", actual, err, expected)
 	}
 	m.expectFetchedCount(64 - 7)
@@ -225,7 +230,7 @@ func TestFailedMoveCanBeUndoneWithoutItsTarget(t *testing.T) {
 	m, expected := newUnfinishedMember(t, disk.OS{}, publishDefaultPack(t))
 	m.settings.FileSystem = smallDisk{twoVolumeDisk{disk.OS{}}}
 	original := m.settings.OutputDirectory
-	expectError(t, m.moveOutput(original+otherVolumeSuffix), ErrNoSpace)
+	expectError(t, m.moveOutput(original+otherVolumeSuffix), space.ErrNoSpace)
 	requireSuccess(t, errors.Join(os.RemoveAll(original+otherVolumeSuffix), m.moveOutput(original)))
 	m.expectProgress(expected)
 }
@@ -245,9 +250,9 @@ func TestMoveWithAConflictCanBeUndone(t *testing.T) {
 func TestTakedownIsNotConfirmedDuringAMove(t *testing.T) {
 	m, _ := newUnfinishedMember(t, disk.OS{}, publishDefaultPack(t))
 	m.interruptMove(t.TempDir())
-	takedowns := Takedowns{ID: 1}
+	takedowns := takedown.Set{ID: 1}
 	takedowns.Digests = append(takedowns.Digests, m.source.Table().Files[0].Digest)
-	if SetTakedowns(disk.OS{}, m.settings.StateDirectory, takedowns, nil) == nil {
+	if purge.SetTakedowns(disk.OS{}, m.settings.StateDirectory, takedowns, nil) == nil {
 		t.Error("SetTakedowns succeeded while files are in two directories")
 	}
 }

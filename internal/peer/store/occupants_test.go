@@ -9,6 +9,11 @@ import (
 	"syscall"
 	"testing"
 
+	"pollen/internal/peer/store/edits"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/purge"
+	"pollen/internal/peer/store/selection"
+	"pollen/internal/peer/store/takedown"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
@@ -32,7 +37,7 @@ func TestOpenFileDelaysOnlyItsOwnReplacement(t *testing.T) {
 		if size == 0 {
 			visible = generateBytes("edit", len(visible))
 			m.saveFile(filmPath, visible)
-			expected = changeFile(files, getEditedPath(filmPath, 1), visible)
+			expected = changeFile(files, layout.GetEditedPath(filmPath, 1), visible)
 		} else {
 			files = expected
 		}
@@ -104,10 +109,10 @@ func TestUnreadableFileDoesNotDelayTheCorrectionOfItsNeighbour(t *testing.T) {
 func TestTakedownOfALockedWithdrawnFileIsConfirmedOnlyAfterItsDeletion(t *testing.T) {
 	fileSystem := disktest.New()
 	m := newCompleteMember(t, fileSystem, publishDefaultPack(t))
-	index, _ := m.pack.findFile(filmPath)
-	takedowns, retainedPath := Takedowns{ID: 1, Digests: []manifest.Digest{m.pack.table.Files[index].Digest}}, m.pack.getPartialPath(index)
+	index, _ := m.pack.FindFile(filmPath)
+	takedowns, retainedPath := takedown.Set{ID: 1, Digests: []manifest.Digest{m.pack.Table.Files[index].Digest}}, m.pack.GetPartialPath(index)
 	fileSystem.OpenElsewhere(m.getPath(filmPath), false)
-	requireSuccess(t, SetTakedowns(fileSystem, m.settings.StateDirectory, takedowns, nil))
+	requireSuccess(t, purge.SetTakedowns(fileSystem, m.settings.StateDirectory, takedowns, nil))
 	if m.followCorrection(changeFile(m.source.files, filmPath, nil)); m.Status().TakedownsID != 0 {
 		t.Error("the takedown was confirmed while its file was locked")
 	}
@@ -140,7 +145,7 @@ func TestRemovalOfAnImmutableFileDoesNotPauseThePack(t *testing.T) {
 	fileSystem := &immutableDisk{pinnedDisk{FS: disktest.New()}}
 	m := newCompleteMember(t, fileSystem, publishDefaultPack(t))
 	fileSystem.path = m.getPath(filmPath)
-	if m.applyPreference(PreferRemove, filmPath); !slices.Equal(m.Status().LockedFiles, []string{filmPath}) {
+	if m.applyPreference(selection.PreferRemove, filmPath); !slices.Equal(m.Status().LockedFiles, []string{filmPath}) {
 		t.Errorf("status = %+v, expected %s locked", m.Status(), filmPath)
 	}
 	fileSystem.path = ""
@@ -149,7 +154,7 @@ func TestRemovalOfAnImmutableFileDoesNotPauseThePack(t *testing.T) {
 }
 
 func TestEditBeyondTheLimitOfCopiesKeepsItsPath(t *testing.T) {
-	film := generateBytes("film", editedCopiesSize/2)
+	film := generateBytes("film", edits.EditedCopiesSize/2)
 	m := newCompleteMember(t, disktest.New(), publishPack(t, map[string][]byte{"film": film}, manifest.BuildOptions{PieceSize: manifest.MaxPieceSize}))
 	addTag := func(number int) []byte { return slices.Concat(fmt.Append(nil, "tag", number), film[4:]) }
 	for number := range 6 {
@@ -181,7 +186,7 @@ func TestSkippedFileReturnsAfterItWasWithdrawnWhileLocked(t *testing.T) {
 		m := newCompleteMember(t, fileSystem, original)
 		fileSystem.OpenElsewhere(m.getPath(filmPath), false)
 		m.followCorrection(changeFile(original.files, filmPath, nil))
-		m.applyPreference(PreferSkip, ".")
+		m.applyPreference(selection.PreferSkip, ".")
 		base := m.source.Table()
 		if m.switchVersion(m.source.publishChange(t, "renamed", original.files[filmPath])); hasPatch {
 			requireSuccess(t, m.ApplyPatch(m.source.BuildPatch(base)))

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/bitmap"
@@ -39,7 +40,7 @@ func newMemberWithLockedFilm(t *testing.T) (m *member, fileSystem *deniedOpenDis
 	}
 	first, _ := m.getFilmPieces()
 	fileSystem.path, owedPiece = m.getPath(filmPath), first+1
-	requireSuccess(t, m.pack.handles.closeAll())
+	requireSuccess(t, m.pack.handles.CloseAll())
 	_, _, err := m.ReadPiece(owedPiece, nil)
 	expectError(t, err, ErrUnreadable)
 	requireSuccess(t, m.Flush())
@@ -85,7 +86,7 @@ func TestSuspendedPieceIsNotLost(t *testing.T) {
 // The partner can swap nothing else with this member until the lock ends.
 func TestKnownIssueOwedPieceOfALockedAndSkippedFileIsNeitherSentNorFetched(t *testing.T) {
 	m, _, owedPiece := newMemberWithLockedFilm(t)
-	m.applyPreference(PreferSkip, filmPath)
+	m.applyPreference(selection.PreferSkip, filmPath)
 	requireSuccess(t, m.Flush())
 	if _, _, err := m.ReadPiece(owedPiece, nil); err == nil || !m.Held().Has(owedPiece) {
 		t.Errorf("piece %d is readable or missing, expected the known issue; if it is fixed, make this an ordinary test", owedPiece)

@@ -8,6 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/peer/store/edits"
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
@@ -53,7 +57,7 @@ func TestImportStaysTheMembersOwnAfterAMoveByCopying(t *testing.T) {
 	m.closeStore()
 	copied := m.copyOutput()
 	requireSuccess(t, os.Chtimes(filepath.Join(copied, filmPath), time.Time{}, time.Now().Add(-time.Hour)))
-	requireSuccess(t, errors.Join(os.RemoveAll(filepath.Join(copied, DefaultStateName)), os.RemoveAll(m.settings.OutputDirectory), m.moveOutput(copied)))
+	requireSuccess(t, errors.Join(os.RemoveAll(filepath.Join(copied, layout.DefaultStateName)), os.RemoveAll(m.settings.OutputDirectory), m.moveOutput(copied)))
 	m.completeVersion(m.source)
 	m.expectWithdrawal(filmPath, true)
 	m.expectKeptFilmAfterTakedown(true)
@@ -63,8 +67,8 @@ func TestImportStaysTheMembersOwnAfterAMoveByCopying(t *testing.T) {
 func newUpgradedMember(t *testing.T, source *testPack) *member {
 	m := newCompleteMember(t, disktest.New(), source)
 	m.closeStore()
-	markerPath := m.version.getReservedPath(markerFileName)
-	requireSuccess(t, errors.Join(m.version.Remove(m.version.getWrittenListPath()), m.version.Remove(markerPath), m.version.createEmptyFile(markerPath)))
+	markerPath := m.version.GetReservedPath(layout.MarkerFileName)
+	requireSuccess(t, errors.Join(m.version.Remove(getWrittenListPath(m.version.Location)), m.version.Remove(markerPath), fileio.CreateEmptyFile(m.version.FS, markerPath)))
 	return m
 }
 
@@ -85,7 +89,7 @@ func TestImportWithoutADigestIsKept(t *testing.T) {
 	renamed.completeVersion(publishPack(t, renameFiles(original.files, filmPath, "films/moved.mp4"), manifest.BuildOptions{Previous: original.Source}))
 	renamed.expectOutput(changeFile(renamed.source.files, filmPath, film))
 
-	correction, keptPath := original.publishChange(t, filmPath, changeFourBytes(film)), getEditedPath(filmPath, 1)
+	correction, keptPath := original.publishChange(t, filmPath, changeFourBytes(film)), layout.GetEditedPath(filmPath, 1)
 	for _, next := range []*testPack{correction.removeDigests(t), correction} {
 		m := newImportingMember(t, disktest.New(), original)
 		m.switchVersion(next)
@@ -108,7 +112,7 @@ func TestOwnCopyInTheTargetIsAnImportOnlyIfTheMoveEndsThere(t *testing.T) {
 		m.closeStore()
 		source, target := m.settings.OutputDirectory, m.limitTargetVolume(15_000)
 		m.overwriteFile(filepath.Join(target, "a.srt"), 0, m.source.files["a.srt"])
-		expectError(t, m.moveOutput(target), ErrNoSpace)
+		expectError(t, m.moveOutput(target), space.ErrNoSpace)
 		m.settings.FileSystem = fileSystem
 		requireSuccess(t, m.moveOutput(map[string]string{"source": source, "third": source + "-third", "target": target}[ending]))
 		m.completeVersion(m.source)
@@ -122,7 +126,7 @@ func TestOwnCopyInTheTargetOfAnEarlyMoveOutlastsItsTakedown(t *testing.T) {
 	m.deliverTable()
 	m.closeStore()
 	m.settings.OutputDirectory += "-moved"
-	requireSuccess(t, errors.Join(os.RemoveAll(m.version.getStatePath(metadataFileName)), os.MkdirAll(filepath.Dir(m.getPath(filmPath)), 0o700)))
+	requireSuccess(t, errors.Join(os.RemoveAll(m.version.GetStatePath(edits.StampsFileName)), os.MkdirAll(filepath.Dir(m.getPath(filmPath)), 0o700)))
 	m.saveFile(filmPath, m.source.files[filmPath])
 	requireSuccess(t, errors.Join(os.Chtimes(m.getPath(filmPath), time.Time{}, time.Now().Add(-time.Hour)), m.moveOutput(m.settings.OutputDirectory)))
 	m.completeVersion(m.source)

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"testing"
 
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/output"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
@@ -24,8 +27,8 @@ func TestFileThatIsImportedAfterALostStateIsRetainedAndReused(t *testing.T) {
 	m.completeDownload()
 	m.expectOutput(withdrawal.files)
 	m.switchVersion(withdrawal.publishChange(t, filmPath, slices.Concat(film[:5000], []byte("edit"), film[5004:])))
-	if count := m.completeDownload(); count > 1+edgePieceCount {
-		t.Errorf("fetched %d pieces, expected at most %d", count, 1+edgePieceCount)
+	if count := m.completeDownload(); count > 1+layout.EdgePieceCount {
+		t.Errorf("fetched %d pieces, expected at most %d", count, 1+layout.EdgePieceCount)
 	}
 	m.expectOutput(m.source.files)
 }
@@ -35,7 +38,7 @@ func TestRenamedOutputKeepsAnOwnCopyOfTheCutBeforeARemovedOne(t *testing.T) {
 	m := newCompleteMember(t, disk.OS{}, original)
 	m.switchVersion(original.publishChange(t, "z.mp4", []byte("new cut")))
 	m.completeDownload()
-	m.applyPreference(PreferRemove, "z.mp4")
+	m.applyPreference(selection.PreferRemove, "z.mp4")
 	m.saveFile("z.mp4", original.files["z.mp4"])
 	m.closeStore()
 	renamed := filepath.Join(t.TempDir(), "renamed")
@@ -59,7 +62,7 @@ func (d fixedTimesDisk) Lstat(path string) (disk.Info, error) {
 func TestEditThatRestoresTheTimestampsIsNeverDeleted(t *testing.T) {
 	original := publishDefaultPack(t)
 	for keptPath, deleteFile := range map[string]func(*member){
-		"z.mp4": func(m *member) { m.applyPreference(PreferRemove, "z.mp4", filmPath) },
+		"z.mp4": func(m *member) { m.applyPreference(selection.PreferRemove, "z.mp4", filmPath) },
 		"z (edited).mp4": func(m *member) {
 			m.switchVersion(original.publishChange(t, "z.mp4", nil).publishChange(t, filmPath, nil))
 			m.fetchSelection()
@@ -78,11 +81,11 @@ func TestEditThatRestoresTheTimestampsIsNeverDeleted(t *testing.T) {
 func TestEarlierRemovalSparesACopyThatTheMemberSavesLater(t *testing.T) {
 	const smallPath = "films/extras/c"
 	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
-	m.applyPreference(PreferRemove, smallPath)
+	m.applyPreference(selection.PreferRemove, smallPath)
 	m.closeStore()
 	m.saveFile(smallPath, m.source.files[smallPath])
 	requireSuccess(t, m.moveOutput(m.settings.OutputDirectory))
-	_ = m.version.Remove(m.version.getPartialPath(slices.IndexFunc(m.source.Table().Files, func(file manifest.File) bool { return file.Path == smallPath })))
+	_ = m.version.Remove(m.version.GetPartialPath(slices.IndexFunc(m.source.Table().Files, func(file manifest.File) bool { return file.Path == smallPath })))
 	m.reopenStore()
 	requireSuccess(t, errors.Join(m.Flush(), m.Flush(), m.Flush()))
 	m.expectOutput(m.source.files)
@@ -107,7 +110,7 @@ func TestFilmThatMovesToAnotherPackIsImportedByItsDigest(t *testing.T) {
 func TestCopyThatIsSavedRightAfterItsPathWasVacatedIsTheMembersOwn(t *testing.T) {
 	for name, vacate := range map[string]func(*member){
 		"removal": func(m *member) {
-			m.setPreference(PreferRemove, filmPath)
+			m.setPreference(selection.PreferRemove, filmPath)
 			requireSuccess(t, errors.Join(m.reloadSelection(), m.removeFiles()))
 		},
 		"withdrawal": func(m *member) {
@@ -116,7 +119,7 @@ func TestCopyThatIsSavedRightAfterItsPathWasVacatedIsTheMembersOwn(t *testing.T)
 		},
 		"deletion by hand before an exit": func(m *member) {
 			m.closeStore()
-			requireSuccess(t, errors.Join(m.version.Remove(m.getPath(filmPath)), EndAbsentFiles(m.settings.FS(), m.settings.StateDirectory)))
+			requireSuccess(t, errors.Join(m.version.Remove(m.getPath(filmPath)), output.EndAbsentFiles(m.settings.FS(), m.settings.StateDirectory)))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -5,6 +5,8 @@ import (
 	"os"
 	"testing"
 
+	"pollen/internal/peer/store/edits"
+	"pollen/internal/peer/store/layout"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
@@ -21,8 +23,8 @@ func TestCorrectionBeforeTheFilesAreHashedAgainFindsThem(t *testing.T) {
 			m.moveByCopying()
 		},
 		"lost record": func(m *member) {
-			m.rewriteStateFile(recordFileName, func([]byte) []byte { return nil })
-			requireSuccess(t, os.Remove(m.version.getStatePath(metadataFileName)))
+			m.rewriteStateFile(layout.RecordFileName, func([]byte) []byte { return nil })
+			requireSuccess(t, os.Remove(m.version.GetStatePath(edits.StampsFileName)))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -12,8 +12,16 @@ import (
 	"time"
 
 	"pollen/internal/peer/blocktag"
+	"pollen/internal/peer/store/edits"
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/filestate"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/lineage"
+	"pollen/internal/peer/store/ownership"
+	"pollen/internal/peer/store/pieces"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/parallel"
+	"pollen/internal/platform/sorted"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
 )
@@ -22,20 +30,21 @@ import (
 // file. That also waits for other programs' writes, so it is kept for what would take longer (journal/many-files.md).
 const minVolumeSyncFileCount = 256
 
-// pack stores pieces in the files of a layout. writePiece and readPiece are safe
+// pack stores pieces in the files of a layout. WritePiece and ReadPiece are safe
 // for concurrent use while renameLock is held shared; all else belongs to Run.
 type pack struct {
-	*layout
-	renameLock  sync.Locker
-	workerCount int
-	handles     handleCache
-	tags        *blocktag.Cache
-	spool       *spool
-	spooled     extentSet
+	*layout.Layout
+	renameLock    sync.Locker
+	workerCount   int
+	growthTimeout time.Duration // see Config
+	handles       fileio.HandleCache
+	tags          *blocktag.Cache
+	spool         *pieces.Spool
+	spooled       extentSet
 	// extensionMutex is held shared to write a partial file, and exclusively to extend one.
 	extensionMutex sync.RWMutex
 
-	record        record
+	record        pieces.Record
 	volume        disk.File // see minVolumeSyncFileCount; nil unless a download can use it
 	recordFile    disk.File
 	encodedRecord []byte // as it is durable, or nil
@@ -43,19 +52,20 @@ type pack struct {
 	files []packFile
 	fileSets
 	syncedNames    *bitmap.Bitmap // the files whose partial path is known to be durable
-	changes        changeList
+	changes        lineage.Changes
+	hashedFiles    map[string]hashedFile // that of the Store's Cache
 	encryptedFiles []int
 	nextDecryption *decryptionBatch // nil unless it has been read ahead
 	importer       *importer        // nil without work
 	imported       []int            // pieces that await their commit
 	deltas         *deltaPlan       // nil unless a file that lacks pieces has a base
-	occupants      occupantList
-	replaced       map[string]replacedFile // the occupants that may keep their paths
-	occupiedPaths  map[string]bool         // by manifest.FoldPath: true for an occupant, false for its ancestors
-	detector       *editDetector           // loaded on demand
+	occupants      ownership.OccupantList
+	replaced       map[string]ownership.ReplacedFile // the occupants that may keep their paths
+	occupiedPaths  map[string]bool                   // by manifest.FoldPath: true for an occupant, false for its ancestors
+	detector       *edits.Detector                   // loaded on demand
 	hashBuffers    [][]byte
 	recentFiles    []string // shared with Status, so replaced and never modified
-	needsExtension bool     // see maxGapPieceCount
+	needsExtension bool     // see pieces.MaxGapPieceCount
 	isSynced       bool     // covers the names of the finished files
 	complete       bool
 
@@ -64,7 +74,7 @@ type pack struct {
 	unreadableFiles    map[int]string  // the path by file index
 	unreadablePieces   *bitmap.Bitmap  // a cache of getUnreadablePieces
 	deferredConflict   error
-	readFailureTimes   map[string]time.Time // of the first errMediumFailure of each occupant
+	readFailureTimes   map[string]time.Time // of the first fileio.ErrMediumFailure of each occupant
 
 	shortenedFiles map[string]string    // see shortenedFile
 	editedInfos    map[string]disk.Info // of those that were last found to differ from the pack's
@@ -74,45 +84,46 @@ type pack struct {
 }
 
 // openPack locates the files and moves the pieces of the spool into them.
-func openPack(layout *layout, renameLock sync.Locker, workerCount int) (*pack, error) {
-	record, err := layout.loadRecord()
+func openPack(packLayout *layout.Layout, renameLock sync.Locker, workerCount int, growthTimeout time.Duration) (*pack, error) {
+	record, err := pieces.LoadRecord(packLayout.Version)
 	if err != nil {
 		return nil, err
 	}
 	p := &pack{
-		layout:         layout,
+		Layout:         packLayout,
 		renameLock:     new(sync.Mutex), // no piece I/O can reach the pack yet
 		workerCount:    workerCount,
+		growthTimeout:  growthTimeout,
 		spooled:        extentSet{byFile: map[int][]manifest.Extent{}},
-		tags:           blocktag.NewCache(layout.FS, layout.getStatePath(tagsFileName), layout.header.PieceSize),
+		tags:           blocktag.NewCache(packLayout.FS, packLayout.GetStatePath(tagsFileName), packLayout.Header.PieceSize),
 		record:         record,
-		files:          make([]packFile, len(layout.table.Files)),
-		fileSets:       newFileSets(len(layout.table.Files)),
-		syncedNames:    bitmap.New(len(layout.table.Files)),
-		encryptedFiles: layout.listEncryptedFiles(),
+		files:          make([]packFile, len(packLayout.Table.Files)),
+		fileSets:       newFileSets(len(packLayout.Table.Files)),
+		syncedNames:    bitmap.New(len(packLayout.Table.Files)),
+		encryptedFiles: listEncryptedFiles(packLayout),
 		hashBuffers:    make([][]byte, workerCount),
 	}
 	p.readFailureTimes, p.unreadableFiles, p.refusedPaths = map[string]time.Time{}, map[int]string{}, map[string]bool{}
-	p.shortenedFiles, p.editedInfos = p.readShortenedFiles(), map[string]disk.Info{}
-	if p.recordFile, err = p.OpenFile(p.getStatePath(recordFileName), os.O_WRONLY, 0); err != nil {
+	p.shortenedFiles, p.editedInfos = readShortenedFiles(p.Location), map[string]disk.Info{}
+	if p.recordFile, err = p.OpenFile(p.GetStatePath(layout.RecordFileName), os.O_WRONLY, 0); err != nil {
 		return nil, err
 	}
-	if p.spool, err = openSpool(layout.version); err != nil {
+	if p.spool, err = pieces.OpenSpool(packLayout.Version); err != nil {
 		return nil, errors.Join(err, p.recordFile.Close())
 	}
-	if err := errors.Join(p.setOccupants(p.readOccupants()), p.locateFiles()); err != nil {
-		return nil, errors.Join(err, p.close())
+	if err := errors.Join(p.setOccupants(ownership.ReadOccupants(p.Location)), p.locateFiles()); err != nil {
+		return nil, errors.Join(err, p.Close())
 	}
-	p.replaced = p.readReplacedFiles(p.occupants)
+	p.replaced = ownership.ReadReplacedFiles(p.Location, p.occupants)
 	if len(p.files) >= minVolumeSyncFileCount {
-		p.volume = disk.OpenVolume(p.FS, p.partialDirectory)
+		p.volume = disk.OpenVolume(p.FS, p.PartialDirectory)
 	}
 	if err := errors.Join(p.syncPendingDirectories(), p.recoverDecryption()); err != nil {
-		return nil, errors.Join(err, p.close())
+		return nil, errors.Join(err, p.Close())
 	}
-	p.needsExtension = p.needsGradualExtension()
+	p.needsExtension = needsGradualExtension(p.Layout)
 	if err := p.loadSpool(); err != nil {
-		return nil, errors.Join(err, p.close())
+		return nil, errors.Join(err, p.Close())
 	}
 	p.findUnreadableFiles()
 	p.renameLock = renameLock
@@ -123,31 +134,31 @@ func openPack(layout *layout, renameLock sync.Locker, workerCount int) (*pack, e
 // have created one without syncing its name, and a power loss would then lose each file that is renamed into it.
 func (p *pack) syncPendingDirectories() error {
 	var directories []string
-	for index, file := range p.table.Files {
+	for index, file := range p.Table.Files {
 		if directory := path.Dir(file.Path); directory != "." && !p.files[index].isFinalized() {
 			directories = append(directories, directory)
 		}
 	}
-	return p.syncDeletions(sortUnique(directories)...) // It syncs the ancestors that exist.
+	return p.SyncDeletions(sorted.Unique(directories)...) // It syncs the ancestors that exist.
 }
 
 // locateFiles finds each file at its partial or final path, without reading
 // it, and withdraws the pieces of the files that are gone.
 func (p *pack) locateFiles() error {
-	if err := p.preparePartialDirectory(); err != nil {
+	if err := p.PreparePartialDirectory(); err != nil {
 		return err
 	}
 	// A killed process may have left a copy, or names that are not durable.
-	if err := p.removeFiles(p.partialDirectory, []string{p.getCopyPath(), filepath.Join(p.partialDirectory, stagingFileName)}); err != nil {
+	if err := fileio.RemoveFiles(p.FS, p.PartialDirectory, []string{p.GetCopyPath(), filepath.Join(p.PartialDirectory, fileio.StagingFileName)}); err != nil {
 		return err
 	}
-	partialNames, err := p.ListDirectory(p.partialDirectory)
+	partialNames, err := p.ListDirectory(p.PartialDirectory)
 	if err != nil {
 		return err
 	}
 	var lost []int
-	for index, metadata := range p.readMetadata() {
-		p.files[index].metadata = metadata
+	for index, metadata := range edits.ReadStamps(p.Version) {
+		p.files[index].stamp = metadata
 		_, isPartial := slices.BinarySearch(partialNames, strconv.Itoa(index))
 		if err := p.locateFile(index, isPartial); err != nil {
 			return err
@@ -156,10 +167,10 @@ func (p *pack) locateFiles() error {
 			lost = p.appendPiecesIf(lost, index, true)
 		}
 	}
-	if err := p.findOutput(); err != nil { // The files of an unplugged drive are missing, but not lost.
+	if err := p.FindOutput(); err != nil { // The files of an unplugged drive are missing, but not lost.
 		return err
 	}
-	_, err = p.withdrawPieces(slices.DeleteFunc(lost, p.spool.held.Has))
+	_, err = p.withdrawPieces(slices.DeleteFunc(lost, p.spool.Held.Has))
 	return err
 }
 
@@ -167,26 +178,26 @@ func (p *pack) locateFile(fileIndex int, isPartial bool) (err error) {
 	file, isFinalized := &p.files[fileIndex], false
 	file.missingCount = int32(len(p.appendPiecesIf(nil, fileIndex, false)))
 	if isPartial && p.isIntactBesidePartialFile(fileIndex) {
-		isPartial, err = false, p.removeFiles(p.partialDirectory, []string{p.getPartialPath(fileIndex)})
+		isPartial, err = false, fileio.RemoveFiles(p.FS, p.PartialDirectory, []string{p.GetPartialPath(fileIndex)})
 	}
 	if !isPartial && err == nil {
 		isFinalized, err = p.findFinalizedFile(fileIndex)
 	}
-	if !isFinalized && err == nil && p.record.owned.Has(fileIndex) {
-		err = ignoreInaccessible(errors.Join(p.removeStagedCopy(fileIndex), p.finishDisplacement(fileIndex)))
+	if !isFinalized && err == nil && p.record.Owned.Has(fileIndex) {
+		err = fileio.IgnoreInaccessible(errors.Join(p.removeStagedCopy(fileIndex), p.finishDisplacement(fileIndex)))
 	}
 	if !isFinalized {
 		// A whole file stays owned while its final path is free: a power loss may have undone its rename.
-		if file.missingCount > 0 || !isPartial && p.table.Files[fileIndex].Size > 0 || !p.isFinalPathFree(fileIndex) {
-			p.record.owned.Clear(fileIndex)
+		if file.missingCount > 0 || !isPartial && p.Table.Files[fileIndex].Size > 0 || !p.isFinalPathFree(fileIndex) {
+			p.record.Owned.Clear(fileIndex)
 		}
 		p.checkWhole(fileIndex)
 		return err
 	}
-	p.applyEvent(fileIndex, eventFound)
-	file.info, err = p.Lstat(p.getFinalPath(fileIndex))
-	if err = ignoreInaccessible(err); !p.record.owned.Has(fileIndex) || file.metadata != (verifiedMetadata{}) && !file.metadata.matchesInfo(file.info) {
-		p.applyEvent(fileIndex, eventModified)
+	p.applyEvent(fileIndex, filestate.EventFound)
+	file.info, err = p.Lstat(p.GetFinalPath(fileIndex))
+	if err = fileio.IgnoreInaccessible(err); !p.record.Owned.Has(fileIndex) || file.stamp != (edits.Stamp{}) && !file.stamp.MatchesInfo(file.info) {
+		p.applyEvent(fileIndex, filestate.EventModified)
 	}
 	return err
 }
@@ -194,71 +205,66 @@ func (p *pack) locateFile(fileIndex int, isPartial bool) (err error) {
 // isIntactBesidePartialFile reports whether a file's partial file is stale, as one from a restored
 // backup is. If a repair had begun instead, the next hashing repeats it.
 func (p *pack) isIntactBesidePartialFile(fileIndex int) bool {
-	metadata := p.files[fileIndex].metadata
-	return p.record.owned.Has(fileIndex) && !p.isOccupied(fileIndex) && !p.hasMarker(trimmingMarkerName) &&
-		(p.isUnmodified(fileIndex, metadata) || p.hasVerifiedEdges(fileIndex, metadata))
+	metadata := p.files[fileIndex].stamp
+	return p.record.Owned.Has(fileIndex) && !p.isOccupied(fileIndex) && !p.HasMarker(layout.TrimmingMarkerName) &&
+		(edits.IsUnmodified(p.Layout, fileIndex, metadata) || edits.HasVerifiedEdges(p.Layout, fileIndex, metadata))
 }
 
 // appendPiecesIf appends those of a file's pieces whose bit in the record is held.
-func (p *pack) appendPiecesIf(pieces []int, fileIndex int, held bool) []int {
-	for piece, end := p.header.PieceRange(p.table.Files[fileIndex]); piece < end; piece++ {
-		if p.record.held.Has(piece) == held {
-			pieces = append(pieces, piece)
+func (p *pack) appendPiecesIf(pieceIndexes []int, fileIndex int, held bool) []int {
+	for piece, end := p.Header.PieceRange(p.Table.Files[fileIndex]); piece < end; piece++ {
+		if p.record.Held.Has(piece) == held {
+			pieceIndexes = append(pieceIndexes, piece)
 		}
 	}
-	return pieces
+	return pieceIndexes
 }
 
 // findFinalizedFile also accepts an unowned final path if all of the file's pieces are held and
 // its size is right. record.owned is set for it after every piece verifies.
 func (p *pack) findFinalizedFile(fileIndex int) (bool, error) {
-	if !p.record.owned.Has(fileIndex) && (p.files[fileIndex].missingCount > 0 || !p.hasExpectedSize(fileIndex) || p.isOccupied(fileIndex)) {
+	if !p.record.Owned.Has(fileIndex) && (p.files[fileIndex].missingCount > 0 || !p.HasExpectedSize(fileIndex) || p.isOccupied(fileIndex)) {
 		return false, nil
 	}
-	return p.mayBeAtFinalPath(fileIndex)
+	return p.MayBeAtFinalPath(fileIndex)
 }
 
-// removeStagedCopy deletes what a crash has left of a renameOrCopy to a final path.
+// removeStagedCopy deletes what a crash has left of a fileio.RenameOrCopy to a final path.
 func (p *pack) removeStagedCopy(fileIndex int) error {
-	stagingPath := path.Join(path.Dir(p.table.Files[fileIndex].Path), stagingFileName)
-	if exists, _ := p.isFileAt(stagingPath); !exists {
+	stagingPath := path.Join(path.Dir(p.Table.Files[fileIndex].Path), fileio.StagingFileName)
+	if exists, _ := p.IsFileAt(stagingPath); !exists {
 		return nil
 	}
-	return p.removeFile(p.getOutputPath(stagingPath))
+	return fileio.RemoveFile(p.FS, p.GetOutputPath(stagingPath))
 }
 
 func (p *pack) isFinalPathFree(fileIndex int) bool {
-	_, err := p.Lstat(p.getFinalPath(fileIndex))
+	_, err := p.Lstat(p.GetFinalPath(fileIndex))
 	return errors.Is(err, fs.ErrNotExist)
-}
-
-func (l *layout) hasExpectedSize(fileIndex int) bool {
-	_, err := l.inspectFinalPath(fileIndex)
-	return err == nil
 }
 
 func (p *pack) getCurrentPath(fileIndex int) string {
 	if p.files[fileIndex].isFinalized() {
-		return p.getFinalPath(fileIndex)
+		return p.GetFinalPath(fileIndex)
 	}
-	return p.getPartialPath(fileIndex)
+	return p.GetPartialPath(fileIndex)
 }
 
 // useFile calls use with an open file; createFlag is os.O_CREATE or zero. A
 // finalized file is read-only.
 func (p *pack) useFile(fileIndex, createFlag int, use func(disk.File) error) error {
-	return p.handles.useFile(fileIndex, func() (disk.File, error) {
+	return p.handles.UseFile(fileIndex, func() (disk.File, error) {
 		flag := os.O_RDWR | createFlag
 		if p.files[fileIndex].isFinalized() {
 			flag = os.O_RDONLY
 		}
-		return p.OpenFile(p.getCurrentPath(fileIndex), flag, p.getPermissions(fileIndex))
+		return p.OpenFile(p.getCurrentPath(fileIndex), flag, p.GetPermissions(fileIndex))
 	}, use)
 }
 
-// writePiece stores no proof, because readPiece derives it from the table's piece hashes.
-func (p *pack) writePiece(pieceIndex int, _, data []byte) error {
-	for extent := range p.table.Extents(p.header, pieceIndex) {
+// WritePiece stores no proof, because ReadPiece derives it from the table's piece hashes.
+func (p *pack) WritePiece(pieceIndex int, _, data []byte) error {
+	for extent := range p.Table.Extents(p.Header, pieceIndex) {
 		err := p.writeExtent(extent, data[extent.PieceOffset:][:extent.Length])
 		if p.needsSpooling(extent, err) {
 			err = p.spoolExtent(extent, data)
@@ -274,51 +280,51 @@ func (p *pack) writeExtent(extent manifest.Extent, data []byte) error {
 	if p.files[extent.FileIndex].isFinalized() {
 		return p.compareExtent(extent, data)
 	}
-	if p.measureGap(extent) > p.getMaxGap() {
+	if p.measureGap(extent) > pieces.GetMaxGap(p.Layout) {
 		return errNeedsExtension
 	}
 	p.extensionMutex.RLock()
 	defer p.extensionMutex.RUnlock()
 	return p.useFile(extent.FileIndex, os.O_CREATE, func(file disk.File) error {
-		_, err := file.WriteAt(p.decryptExtent(extent, data), extent.FileOffset)
+		_, err := file.WriteAt(pieces.DecryptExtent(p.Layout, extent, data), extent.FileOffset)
 		return err
 	})
 }
 
-func (p *pack) readPiece(pieceIndex int, data []byte) ([]byte, error) {
-	return p.assemblePiece(pieceIndex, data, p.readExtent)
+func (p *pack) ReadPiece(pieceIndex int, data []byte) ([]byte, error) {
+	return pieces.AssemblePiece(p.Layout, pieceIndex, data, p.readExtent)
 }
 
 func (p *pack) readExtent(extent manifest.Extent, data []byte) error {
 	if p.spooled.contains(extent) {
-		return p.spool.readExtent(p.findPiece(extent), extent, data)
+		return p.spool.ReadExtent(p.FindPiece(extent), extent, data)
 	}
 	return p.readFileExtent(extent, data)
 }
 
 func (p *pack) readFileExtent(extent manifest.Extent, data []byte) error {
-	err := p.useFile(extent.FileIndex, 0, readInto(data, extent.FileOffset))
-	p.restoreCiphertext(extent, data, !p.mayHaveCiphertext(extent.FileIndex))
+	err := p.useFile(extent.FileIndex, 0, fileio.ReadInto(data, extent.FileOffset))
+	pieces.RestoreCiphertext(p.Layout, extent, data, !p.mayHaveCiphertext(extent.FileIndex))
 	return err
 }
 
-// commitPieces syncs the pieces' files and then the record. The same record
+// CommitPieces syncs the pieces' files and then the record. The same record
 // write sets record.owned for the verified files.
-func (p *pack) commitPieces(pieces []int) error {
-	if len(pieces)+p.verified.Count() == 0 {
+func (p *pack) CommitPieces(pieceIndexes []int) error {
+	if len(pieceIndexes)+p.verified.Count() == 0 {
 		return nil
 	}
-	if err := p.syncPieces(pieces); err != nil {
+	if err := p.syncPieces(pieceIndexes); err != nil {
 		return err
 	}
 	if err := p.acquireFinalPaths(slices.Collect(p.verified.All())); err != nil {
 		return err
 	}
-	for _, piece := range pieces {
-		if !p.record.held.Set(piece) {
+	for _, piece := range pieceIndexes {
+		if !p.record.Held.Set(piece) {
 			continue // It was suspended.
 		}
-		for extent := range p.table.Extents(p.header, piece) {
+		for extent := range p.Table.Extents(p.Header, piece) {
 			p.files[extent.FileIndex].missingCount--
 			p.checkWhole(extent.FileIndex)
 		}
@@ -348,7 +354,7 @@ func (p *pack) syncFiles(files []int) error {
 	}
 	return parallel.Run(disk.LimitOpenFiles(p.workerCount), taskCount, func(_, task int) error {
 		if task == len(unsynced) {
-			return p.SyncDirectory(p.partialDirectory)
+			return p.SyncDirectory(p.PartialDirectory)
 		}
 		return p.useFile(unsynced[task], 0, disk.File.Sync)
 	})
@@ -376,10 +382,10 @@ func (p *pack) writeBackFiles(files []int) (unsynced []int, err error) {
 func (p *pack) saveRecord() (err error) {
 	var ranges [][2]int
 	if p.encodedRecord == nil {
-		p.encodedRecord = p.record.appendEncoding(nil)
+		p.encodedRecord = p.record.AppendEncoding(nil)
 		ranges = [][2]int{{0, len(p.encodedRecord)}}
 	} else {
-		ranges = p.record.updateEncoding(p.encodedRecord)
+		ranges = p.record.UpdateEncoding(p.encodedRecord)
 	}
 	for _, changed := range ranges {
 		if _, err = p.recordFile.WriteAt(p.encodedRecord[changed[0]:changed[1]], int64(changed[0])); err != nil {
@@ -403,8 +409,8 @@ func (p *pack) closeVolume() {
 	}
 }
 
-func (p *pack) close() error {
+func (p *pack) Close() error {
 	p.closeVolume()
 	p.tags.RemoveFile()
-	return errors.Join(p.handles.closeAll(), p.recordFile.Close(), p.spool.close())
+	return errors.Join(p.handles.CloseAll(), p.recordFile.Close(), p.spool.Close())
 }

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"pollen/internal/peer/store/edits"
+	"pollen/internal/peer/store/filestate"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/bitmap"
 )
@@ -12,13 +15,13 @@ const maxRecentFiles = 10
 
 // packFile is one file of the current version.
 type packFile struct {
-	// state is a fileState. Piece I/O reads it, so a change of isFinalized requires renameLock.
+	// state is a filestate.State. Piece I/O reads it, so a change of isFinalized requires renameLock.
 	state         atomic.Uint32
 	decryptedSize atomic.Int64 // the length of the prefix that has no ciphertext
 	missingCount  int32        // pieces
-	preference    Preference
-	mustStay      bool // It has PreferRemove, but is the member's own.
-	metadata      verifiedMetadata
+	preference    selection.Preference
+	mustStay      bool // It has selection.PreferRemove, but is the member's own.
+	stamp         edits.Stamp
 	info          disk.Info        // from before it was hashed
 	dataVersion   disk.DataVersion // as of info
 	importInfo    disk.Info        // of the final path, when an import from it was last planned
@@ -26,11 +29,11 @@ type packFile struct {
 	editInfo      disk.Info        // of the final path, when a removal last found it edited
 }
 
-func (f *packFile) getState() fileState { return fileState(f.state.Load()) }
+func (f *packFile) getState() filestate.State { return filestate.State(f.state.Load()) }
 
-func (f *packFile) isFinalized() bool { return f.getState().isFinalized() }
+func (f *packFile) isFinalized() bool { return f.getState().IsFinalized() }
 
-func (f *packFile) isOmitted() bool { return f.getState() == stateOmitted }
+func (f *packFile) isOmitted() bool { return f.getState() == filestate.Omitted }
 
 // isImportable reports whether findImportableFiles saw an unowned file of the right size.
 func (f *packFile) isImportable() bool { return f.importInfo != disk.Info{} && !f.isFinalized() }
@@ -55,22 +58,22 @@ func newFileSets(fileCount int) fileSets {
 }
 
 // applyEvent makes a transition, and then those that the file's preference and pieces imply.
-func (p *pack) applyEvent(fileIndex int, event fileEvent) {
+func (p *pack) applyEvent(fileIndex int, event filestate.Event) {
 	file := &p.files[fileIndex]
-	state := file.getState().getNextState(event)
-	if state == statePartial && file.preference.IsSkipped() {
-		state = state.getNextState(eventSkipped)
+	state := file.getState().GetNextState(event)
+	if state == filestate.Partial && file.preference.IsSkipped() {
+		state = state.GetNextState(filestate.EventSkipped)
 	}
 	if p.isWhole(fileIndex) {
-		state = state.getNextState(eventPiecesHeld)
+		state = state.GetNextState(filestate.EventPiecesHeld)
 	}
-	if p.table.Files[fileIndex].IsEmbargoed() {
-		state = state.getNextState(eventKeyMissing)
+	if p.Table.Files[fileIndex].IsEmbargoed() {
+		state = state.GetNextState(filestate.EventKeyMissing)
 	}
-	if previous := fileState(file.state.Swap(uint32(state))); previous != state {
+	if previous := filestate.State(file.state.Swap(uint32(state))); previous != state {
 		p.indexFile(fileIndex, state)
 		// The entry of a verified file has just been written, so it can outdate only those of other files.
-		p.isWrittenListStale = p.isWrittenListStale || state == stateFinished && (previous != stateVerified || p.hasOtherEntries)
+		p.isWrittenListStale = p.isWrittenListStale || state == filestate.Finished && (previous != filestate.Verified || p.hasOtherEntries)
 	}
 }
 
@@ -80,33 +83,33 @@ func (p *pack) isWhole(fileIndex int) bool {
 
 func (p *pack) checkWhole(fileIndex int) {
 	if p.isWhole(fileIndex) {
-		p.applyEvent(fileIndex, eventPiecesHeld)
+		p.applyEvent(fileIndex, filestate.EventPiecesHeld)
 	}
 }
 
-func (p *pack) indexFile(fileIndex int, state fileState) {
+func (p *pack) indexFile(fileIndex int, state filestate.State) {
 	assign := func(set *bitmap.Bitmap, isMember bool) {
 		if set.Clear(fileIndex); isMember {
 			set.Set(fileIndex)
 		}
 	}
-	switch path := p.table.Files[fileIndex].Path; {
-	case state == stateFinished:
+	switch path := p.Table.Files[fileIndex].Path; {
+	case state == filestate.Finished:
 		p.isSynced = false
 		p.recentFiles = append([]string{path}, p.recentFiles[:min(len(p.recentFiles), maxRecentFiles-1)]...)
 	case p.finished.Has(fileIndex):
 		p.complete = false
 		p.recentFiles = slices.DeleteFunc(slices.Clone(p.recentFiles), func(recent string) bool { return recent == path })
 	}
-	if state == statePartial || state == stateOmitted {
-		p.record.owned.Clear(fileIndex)
+	if state == filestate.Partial || state == filestate.Omitted {
+		p.record.Owned.Clear(fileIndex)
 	}
 	delete(p.blocked, fileIndex)
-	assign(p.queued, state.awaitsHashing())
+	assign(p.queued, state.AwaitsHashing())
 	p.stopHashing(fileIndex)
-	assign(p.finalized, state.isFinalized())
-	assign(p.verified, state.awaitsCommit())
-	assign(p.embargoed, state == stateEmbargoed)
-	assign(p.intact, state.isIntact())
-	assign(p.finished, state == stateFinished)
+	assign(p.finalized, state.IsFinalized())
+	assign(p.verified, state.AwaitsCommit())
+	assign(p.embargoed, state == filestate.Embargoed)
+	assign(p.intact, state.IsIntact())
+	assign(p.finished, state == filestate.Finished)
 }

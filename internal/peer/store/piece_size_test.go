@@ -3,12 +3,13 @@ package store
 import (
 	"testing"
 
+	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
 )
 
 func TestRenameWithANewPieceSizeFetchesOnlyTheTable(t *testing.T) {
-	const filmSize, pieceSize = 2 * minSpaceReserve, 128 << 10
+	const filmSize, pieceSize = 2 * space.MinFreeBytes, 128 << 10
 	original := publishPack(t, map[string][]byte{"film": generateBytes("film", filmSize)}, manifest.BuildOptions{PieceSize: pieceSize})
 	for name, test := range map[string]struct{ pieceSize, freeBytes, expectedCount int }{
 		"no space for a copy": {2 * pieceSize, 0, 1},

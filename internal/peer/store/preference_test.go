@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
 )
@@ -17,7 +18,7 @@ func TestRemovalDeletesOnlyTheNamedOneOfSimilarPaths(t *testing.T) {
 	source := publishPack(t, files, manifest.BuildOptions{PieceSize: testPieceSize})
 	for typed, removed := range map[string]string{"Istanbul": "Istanbul", "ISTANBUL": "Istanbul", "İSTANBUL": "İstanbul", "films/\u200b": "films/\u200b"} {
 		m := newCompleteMember(t, disktest.New(), source)
-		m.applyPreference(PreferRemove, typed)
+		m.applyPreference(selection.PreferRemove, typed)
 		m.expectAllFilesExcept(removed)
 	}
 }
@@ -29,7 +30,7 @@ func TestSkipOfEverythingCoversADefaultPackWithoutItsTable(t *testing.T) {
 	named.reopenStore()
 	named.deliverTable()
 	m.reopenStore()
-	m.applyPreference(PreferSkip, ".")
+	m.applyPreference(selection.PreferSkip, ".")
 	if count := m.fetchSelection(); count != 0 {
 		t.Errorf("fetched %d pieces, expected none", count)
 	}
@@ -40,13 +41,13 @@ func TestGetFirstOnASkippedDirectoryMovesOnlyItsSelectedFiles(t *testing.T) {
 		m := newMember(t, disktest.New(), publishDefaultPack(t))
 		m.reopenStore()
 		m.deliverTable()
-		m.setPreference(PreferSkip, "films")
-		m.setPreference(PreferNormal, "films/extras/c")
-		m.applyPreference(PreferFirst, directory)
+		m.setPreference(selection.PreferSkip, "films")
+		m.setPreference(selection.PreferNormal, "films/extras/c")
+		m.applyPreference(selection.PreferFirst, directory)
 		m.fetchSelection()
 		m.expectAllFilesExcept(filmPath, "films/extras/b")
-		if index, _ := m.pack.findFile("films/extras/c"); m.Selection().preferences[index] != PreferFirst {
-			t.Errorf("%s: actual preference %s, expected %s", directory, m.Selection().preferences[index], PreferFirst)
+		if index, _ := m.pack.FindFile("films/extras/c"); m.Selection().Preferences[index] != selection.PreferFirst {
+			t.Errorf("%s: actual preference %s, expected %s", directory, m.Selection().Preferences[index], selection.PreferFirst)
 		}
 	}
 }
@@ -54,7 +55,7 @@ func TestGetFirstOnASkippedDirectoryMovesOnlyItsSelectedFiles(t *testing.T) {
 func TestRemovalOfADirectorySparesAPreloadedFileThatWasHiddenInIt(t *testing.T) {
 	m := newPreloadedMember(t, disktest.New(), publishEncrypted(t, generateFiles(), nil))
 	requireSuccess(t, m.receiveKeys(filmsKey))
-	m.applyPreference(PreferRemove, "films")
+	m.applyPreference(selection.PreferRemove, "films")
 	requireSuccess(t, m.receiveKeys(premiereKey))
 	m.expectDelivered("a.srt", "empty", "films/extras/b", "stills/d", premierePath)
 }
@@ -63,7 +64,7 @@ func TestKeysOfALaterFormatAreRefused(t *testing.T) {
 	m := newPreloadedMember(t, disktest.New(), publishEncrypted(t, generateFiles(), nil))
 	requireSuccess(t, m.receiveKeys(filmsKey))
 	m.closeStore()
-	m.overwriteFile(m.version.getKeysPath(), 0, []byte("pollen keys 2\n"))
+	m.overwriteFile(m.version.GetKeysPath(), 0, []byte("pollen keys 2\n"))
 	if err := m.openStore(); err == nil || !strings.Contains(err.Error(), "format 2") {
 		t.Errorf("actual error %v, expected one that names format 2", err)
 	}
@@ -76,7 +77,7 @@ func TestSkipKeepsALockedFileThatWasRemovedAndRenamed(t *testing.T) {
 		fileSystem, expected := disktest.New(), renamed.files
 		m := newCompleteMember(t, fileSystem, original)
 		fileSystem.OpenElsewhere(m.getPath("z.mp4"), false)
-		m.applyPreference(PreferRemove, "z.mp4")
+		m.applyPreference(selection.PreferRemove, "z.mp4")
 		m.switchVersion(renamed)
 		m.deliverTable()
 		if !isLockedUntilSkip {
@@ -84,8 +85,8 @@ func TestSkipKeepsALockedFileThatWasRemovedAndRenamed(t *testing.T) {
 			requireSuccess(t, m.Flush())
 			expected = changeFile(expected, "zz.mp4", nil)
 		}
-		m.setPreference(PreferNormal, "zz.mp4")
-		m.applyPreference(PreferSkip, "zz.mp4")
+		m.setPreference(selection.PreferNormal, "zz.mp4")
+		m.applyPreference(selection.PreferSkip, "zz.mp4")
 		fileSystem.OpenElsewhere("", false)
 		requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
 		m.expectOutput(expected)

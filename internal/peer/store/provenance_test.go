@@ -9,6 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/selection"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
@@ -43,8 +46,8 @@ func TestImportedFileStaysAndSuppliesItsRenamedSuccessor(t *testing.T) {
 
 func TestFileDownloadedAfterTheRemovalOfAnImportIsNotKept(t *testing.T) {
 	m := newImportingMember(t, disktest.New(), publishDefaultPack(t))
-	m.applyPreference(PreferRemove, filmPath)
-	m.applyPreference(PreferNormal, filmPath)
+	m.applyPreference(selection.PreferRemove, filmPath)
+	m.applyPreference(selection.PreferNormal, filmPath)
 	m.completeDownload()
 	m.expectWithdrawal(filmPath, false)
 }
@@ -55,7 +58,7 @@ func TestUndoAndRedoKeepOneCopyOfAnImportedFile(t *testing.T) {
 	for _, contents := range [][]byte{changeFourBytes(film), film, changeFourBytes(film)} {
 		m.completeVersion(m.source.publishChange(t, filmPath, contents))
 	}
-	m.expectOutput(changeFile(m.source.files, getEditedPath(filmPath, 1), film))
+	m.expectOutput(changeFile(m.source.files, layout.GetEditedPath(filmPath, 1), film))
 }
 
 func TestOwnCopyInTheTargetOfAMoveIsKept(t *testing.T) {
@@ -142,7 +145,7 @@ func TestKeptFileWithholdsTheConfirmationAfterALostState(t *testing.T) {
 	m.completeVersion(m.source)
 	requireSuccess(t, m.Flush())
 	m.expectTakedown(false, false)
-	if actual, expected := m.listCopies(), []string{getEditedPath(filmPath, 1)}; !slices.Equal(actual, expected) {
+	if actual, expected := m.listCopies(), []string{layout.GetEditedPath(filmPath, 1)}; !slices.Equal(actual, expected) {
 		t.Errorf("copies: actual %q, expected %q", actual, expected)
 	}
 }
@@ -169,7 +172,7 @@ func TestWithdrawnImportIsNamedIfAnotherPackNeedsItsPath(t *testing.T) {
 func newReinstalledMember(t *testing.T) *member {
 	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
 	m.loseStateAndHiddenFiles()
-	requireSuccess(t, os.Truncate(m.version.getReservedPath(markerFileName), 0))
+	requireSuccess(t, os.Truncate(m.version.GetReservedPath(layout.MarkerFileName), 0))
 	return m
 }
 
@@ -193,7 +196,7 @@ func newMemberWithReplacedDrive(t *testing.T, suffix string) *member {
 	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
 	m.closeStore()
 	copied, target := m.copyOutput(), m.settings.OutputDirectory+suffix
-	requireSuccess(t, errors.Join(os.RemoveAll(filepath.Join(copied, DefaultStateName)), os.Chtimes(filepath.Join(copied, filmPath), time.Time{}, time.Now().Add(-time.Hour))))
+	requireSuccess(t, errors.Join(os.RemoveAll(filepath.Join(copied, layout.DefaultStateName)), os.Chtimes(filepath.Join(copied, filmPath), time.Time{}, time.Now().Add(-time.Hour))))
 	requireSuccess(t, errors.Join(os.RemoveAll(m.settings.OutputDirectory), os.Rename(copied, target), m.moveOutput(target)))
 	m.completeVersion(m.source)
 	return m
@@ -211,7 +214,7 @@ func TestMoveBackLeavesTheOwnCopyInTheTarget(t *testing.T) {
 	source, target := m.settings.OutputDirectory, m.limitTargetVolume(15_000)
 	ownPath := filepath.Join(target, "a.srt")
 	m.overwriteFile(ownPath, 0, m.source.files["a.srt"])
-	expectError(t, m.moveOutput(target), ErrNoSpace)
+	expectError(t, m.moveOutput(target), space.ErrNoSpace)
 	requireSuccess(t, m.moveOutput(source))
 	_, err := m.settings.FS().Lstat(ownPath)
 	requireSuccess(t, err)
@@ -235,7 +238,7 @@ func TestFileEditedBeforeAMoveByHandIsRepaired(t *testing.T) {
 	target := m.settings.OutputDirectory + "-moved"
 	requireSuccess(t, errors.Join(os.Chtimes(m.getPath(filmPath), time.Time{}, time.Now().Add(time.Minute)), os.Rename(m.settings.OutputDirectory, target), m.moveOutput(target)))
 	m.completeVersion(m.source)
-	m.expectOutput(changeFile(m.source.files, getEditedPath(filmPath, 1), edit))
+	m.expectOutput(changeFile(m.source.files, layout.GetEditedPath(filmPath, 1), edit))
 }
 
 func TestDirectoryWithAnotherCutDoesNotReplaceAnUnpluggedOne(t *testing.T) {
@@ -246,7 +249,7 @@ func TestDirectoryWithAnotherCutDoesNotReplaceAnUnpluggedOne(t *testing.T) {
 		requireSuccess(t, errors.Join(os.MkdirAll(filepath.Dir(ownPath), 0o700), os.WriteFile(ownPath, contents, 0o600)))
 	}
 	unplugDirectory(t, m.settings.OutputDirectory)
-	expectError(t, m.moveOutput(target), ErrOutputUnavailable)
+	expectError(t, m.moveOutput(target), layout.ErrOutputUnavailable)
 }
 
 // limitedDisk reports freeBytes as its free space.
@@ -258,14 +261,14 @@ type limitedDisk struct {
 func (d limitedDisk) FreeSpace(string) (int64, error) { return d.freeBytes, nil }
 
 func TestTakedownKeepsThePredecessorOfASkippedFileUntilItsCopyFits(t *testing.T) {
-	film, fileSystem := generateBytes("large", 2*minSpaceReserve), disktest.New()
-	original := publishPack(t, changeFile(generateFiles(), filmPath, film), manifest.BuildOptions{PieceSize: minSpaceReserve / 16})
+	film, fileSystem := generateBytes("large", 2*space.MinFreeBytes), disktest.New()
+	original := publishPack(t, changeFile(generateFiles(), filmPath, film), manifest.BuildOptions{PieceSize: space.MinFreeBytes / 16})
 	m := newCompleteMember(t, fileSystem, original)
-	m.applyPreference(PreferSkip, filmPath)
+	m.applyPreference(selection.PreferSkip, filmPath)
 	m.switchVersion(publishPack(t, changeFile(original.files, filmPath, changeFourBytes(film)), manifest.BuildOptions{Previous: original.Source, PieceSize: original.header.PieceSize}))
 	m.fetchSelection()
 	m.takeDown(original.getDigest("a.srt"))
-	for _, freeBytes := range []int64{minSpaceReserve + 1, 9 * minSpaceReserve} {
+	for _, freeBytes := range []int64{space.MinFreeBytes + 1, 9 * space.MinFreeBytes} {
 		m.settings.FileSystem = limitedDisk{fileSystem, freeBytes}
 		m.reopenStore()
 		requireSuccess(t, errors.Join(m.Flush(), m.Flush()))

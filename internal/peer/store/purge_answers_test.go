@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"pollen/internal/peer/store/purge"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
@@ -29,19 +30,19 @@ func TestPurgeWaitsForTheAnswerToARequest(t *testing.T) {
 				m.completeVersion(original)
 				m.switchVersion(correction) // It lacks the file table.
 				m.takeDown(original.getDigest(filmPath))
-				purge := m.Flush
+				planned := m.Flush
 				if !isOpen {
 					m.closeStore()
-					findOwed := NewPurgeFinder(m.settings.FindOwedPieces, m.settings.HasUnansweredRequest, start)
-					purge = func() error { return PurgePack(m.settings.FS(), m.settings.StateDirectory, "", findOwed, nil) }
+					findOwed := purge.LimitAnswerWait(m.settings.FindOwedPieces, m.settings.HasUnansweredRequest, start)
+					planned = func() error { return purge.ApplyToPack(m.settings.FS(), m.settings.StateDirectory, "", findOwed, nil) }
 				}
-				if _ = purge(); m.isConfirmed() {
+				if _ = planned(); m.isConfirmed() {
 					t.Error("the takedown is confirmed before the answer")
 				}
 				if isUnanswered = !isAnswered; isUnanswered {
-					time.Sleep(answerTimeout)
+					time.Sleep(purge.AnswerTimeout)
 				}
-				requireSuccess(t, purge())
+				requireSuccess(t, planned())
 				if _, err := m.readOutput(filmPath); err == nil {
 					t.Error("the film is still there, expected it deleted")
 				}

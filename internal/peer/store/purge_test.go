@@ -12,6 +12,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"pollen/internal/peer/store/copies"
+	"pollen/internal/peer/store/edits"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/output"
+	"pollen/internal/peer/store/ownership"
+	"pollen/internal/peer/store/purge"
+	"pollen/internal/peer/store/selection"
+	"pollen/internal/peer/store/takedown"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/bitmap"
@@ -27,20 +35,20 @@ func (p *testPack) getDigest(tablePath string) manifest.Digest {
 func (m *member) takeDown(digest manifest.Digest) {
 	m.t.Helper()
 	versions := map[string]uint64{m.settings.PackName: m.source.header.Version}
-	takedowns, err := PrepareTakedowns(m.settings.FS(), m.settings.StateDirectory, []manifest.Digest{digest}, versions)
+	takedowns, err := takedown.Prepare(m.settings.FS(), m.settings.StateDirectory, []manifest.Digest{digest}, versions)
 	if index := slices.IndexFunc(m.source.Table().Files, func(file manifest.File) bool { return file.Digest == digest }); index >= 0 {
 		takedowns.Sizes = []int64{m.source.Table().Files[index].Size}
 	}
-	requireSuccess(m.t, errors.Join(err, SetTakedowns(m.settings.FS(), m.settings.StateDirectory, takedowns, nil)))
+	requireSuccess(m.t, errors.Join(err, purge.SetTakedowns(m.settings.FS(), m.settings.StateDirectory, takedowns, nil)))
 }
 
-func (l location) getWrittenListPath() string {
-	path, _ := l.readWrittenListPath()
+func getWrittenListPath(l layout.Location) string {
+	path, _ := ownership.ReadWrittenListPath(l)
 	return path
 }
 
 func (m *member) findCopies() (paths []string, err error) {
-	result, err := new(CopyFinder).FindCopies(m.settings.FS(), m.settings.StateDirectory, m.settings.OutputDirectory)
+	result, err := new(copies.Finder).FindCopies(m.settings.FS(), m.settings.StateDirectory, m.settings.OutputDirectory)
 	for _, found := range result.Copies {
 		paths = append(paths, found.Path)
 	}
@@ -84,11 +92,11 @@ func TestTakedownNamesAnUnlistedCopyUntilTheMemberDeletesIt(t *testing.T) {
 		requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
 		m.expectOutput(m.source.files)
 		m.expectTakedown(false, false)
-		if _, err := DeleteCopies(m.settings.FS(), m.settings.StateDirectory, filmPath, "z.mp4"); err == nil {
+		if _, err := copies.Delete(m.settings.FS(), m.settings.StateDirectory, filmPath, "z.mp4"); err == nil {
 			t.Error("DeleteCopies accepted z.mp4, expected a refusal")
 		}
 		m.expectOutput(m.source.files)
-		deleted, err := DeleteCopies(m.settings.FS(), m.settings.StateDirectory)
+		deleted, err := copies.Delete(m.settings.FS(), m.settings.StateDirectory)
 		if err != nil || !slices.Equal(deleted, []string{filmPath}) {
 			t.Errorf("deleted: actual %q and %v, expected the film", deleted, err)
 		}
@@ -122,10 +130,10 @@ func TestTakedownFindsTheFileOfAnInactivePackAfterACopyByHand(t *testing.T) {
 	m.settings.PackName = "jury"
 	m.reopenStore()
 	m.fetchSelection()
-	requireSuccess(t, os.Remove(m.version.getStatePath(metadataFileName)))
+	requireSuccess(t, os.Remove(m.version.GetStatePath(edits.StampsFileName)))
 	m.moveByCopying()
-	_, prepareErr := prepareLocation(disk.OS{}, m.settings.StateDirectory, m.settings.OutputDirectory)
-	_, err := SetActivePacks(disk.OS{}, m.settings.StateDirectory, nil)
+	_, prepareErr := output.PrepareLocation(disk.OS{}, m.settings.StateDirectory, m.settings.OutputDirectory)
+	_, err := layout.SetActivePacks(disk.OS{}, m.settings.StateDirectory, nil)
 	requireSuccess(t, errors.Join(prepareErr, err))
 	m.takeDown(m.source.getDigest(filmPath))
 	if found := m.findFilm(); found != "" {
@@ -222,7 +230,7 @@ func TestPackThatCannotBeOpenedIsPurged(t *testing.T) {
 	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
 	m.closeStore()
 	m.takeDown(m.source.getDigest(filmPath))
-	requireSuccess(t, PurgePack(m.settings.FS(), m.settings.StateDirectory, "", findNoOwedPieces, nil))
+	requireSuccess(t, purge.ApplyToPack(m.settings.FS(), m.settings.StateDirectory, "", purge.FindNoOwedPieces, nil))
 	m.expectTakedown(true, false)
 	m.reopenStore()
 	if count := m.fetchSelection(); count != 0 {
@@ -269,7 +277,7 @@ func TestTakedownDeletesThePartialFilesOfALostState(t *testing.T) {
 	requireSuccess(t, m.deliverPieces(0, 1, 2, 3, 4, 5, 6, 7, 8))
 	m.expectTakedown(false, false)
 	m.closeStore()
-	requireSuccess(t, m.version.Remove(filepath.Join(m.settings.StateDirectory, outputFileName)))
+	requireSuccess(t, m.version.Remove(filepath.Join(m.settings.StateDirectory, layout.OutputFileName)))
 	m.settings.StateDirectory += "-new"
 	m.switchVersion(original.publishChange(t, filmPath, nil))
 	m.takeDown(original.getDigest(filmPath))
@@ -297,8 +305,8 @@ func TestTakedownSparesTheRetainedFilesThatACorrectionHasYetToImport(t *testing.
 			t.Errorf("the takedown is confirmed beside %s", found)
 		}
 		m.reopenStore()
-		if count := m.fetchSelection(); count > 1+edgePieceCount {
-			t.Errorf("fetched %d pieces, expected at most %d", count, 1+edgePieceCount)
+		if count := m.fetchSelection(); count > 1+layout.EdgePieceCount {
+			t.Errorf("fetched %d pieces, expected at most %d", count, 1+layout.EdgePieceCount)
 		}
 		requireSuccess(t, m.Flush())
 		m.expectTakedown(true, true)
@@ -326,7 +334,7 @@ func TestPurgeSparesThePartialFilesOfAnotherDownload(t *testing.T) {
 	other.reopenStore()
 	requireSuccess(t, errors.Join(other.deliverPieces(0, 1, 2, 3, 4), other.Close()))
 	m.takeDown(m.source.getDigest(filmPath))
-	expectErrorType[*OutputInUseError](t, PurgePack(disk.OS{}, m.settings.StateDirectory, "", findNoOwedPieces, nil))
+	expectErrorType[*output.InUseError](t, purge.ApplyToPack(disk.OS{}, m.settings.StateDirectory, "", purge.FindNoOwedPieces, nil))
 	other.expectProgress(other.Held())
 }
 
@@ -342,7 +350,7 @@ func TestTakedownSparesThePredecessorOfASkippedFileUnlessItIsListed(t *testing.T
 		for piece := first; piece < last-1; piece++ {
 			requireSuccess(t, m.deliverPieces(piece))
 		}
-		m.applyPreference(PreferSkip, filmPath)
+		m.applyPreference(selection.PreferSkip, filmPath)
 		m.source = correction
 		m.takeDown(original.getDigest(takenDownPath))
 		m.reopenStore()
@@ -351,9 +359,9 @@ func TestTakedownSparesThePredecessorOfASkippedFileUnlessItIsListed(t *testing.T
 		if m.Status().TakedownsID == 0 {
 			t.Errorf("%s: the takedown is not confirmed", takenDownPath)
 		}
-		m.applyPreference(PreferNormal, filmPath)
+		m.applyPreference(selection.PreferNormal, filmPath)
 		count := m.fetchSelection()
-		if isReused := count <= 2+edgePieceCount; isReused != (takenDownPath != filmPath) {
+		if isReused := count <= 2+layout.EdgePieceCount; isReused != (takenDownPath != filmPath) {
 			t.Errorf("%s is taken down: fetched %d of the film's %d pieces", takenDownPath, count, last-first+1)
 		}
 	}
@@ -362,7 +370,7 @@ func TestTakedownSparesThePredecessorOfASkippedFileUnlessItIsListed(t *testing.T
 func TestTakedownDeletesAnUnlistedCutWhoseSuccessorIsSkipped(t *testing.T) {
 	original := publishDefaultPack(t)
 	m := newCompleteMember(t, disktest.New(), original)
-	m.applyPreference(PreferSkip, filmPath)
+	m.applyPreference(selection.PreferSkip, filmPath)
 	m.source = original.publishChange(t, filmPath, generateBytes("another cut", 9999))
 	m.takeDown(original.getDigest("z.mp4"))
 	m.reopenStore()
@@ -418,7 +426,7 @@ func TestPurgeKeepsASharedPieceAfterATransientReadError(t *testing.T) {
 	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
 	m.closeStore()
 	m.takeDown(m.source.getDigest(filmPath))
-	requireSuccess(t, PurgePack(&flakyDisk{m.settings.FS(), m.getPath(filmPath)}, m.settings.StateDirectory, "", findNoOwedPieces, nil))
+	requireSuccess(t, purge.ApplyToPack(&flakyDisk{m.settings.FS(), m.getPath(filmPath)}, m.settings.StateDirectory, "", purge.FindNoOwedPieces, nil))
 	m.reopenStore()
 	if count := m.fetchSelection(); count != 0 {
 		t.Errorf("fetched %d pieces, expected none", count)

@@ -2,14 +2,15 @@ package store
 
 import (
 	"errors"
-	"io"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/reclaim"
 	"pollen/internal/platform/disk"
 )
 
@@ -26,7 +27,7 @@ const (
 func (s *Store) recoverQuota(writeErr error) bool {
 	missingBytes := s.config.Header.PieceOffset(s.held.Len() - s.held.Count())
 	size := min(max(missingBytes, int64(s.config.Header.PieceSize)), maxQuotaProbeSize)
-	path := s.version.getReservedPath(quotaProbeName)
+	path := s.version.GetReservedPath(quotaProbeName)
 	if failure, ok := errors.AsType[*fs.PathError](writeErr); ok && strings.HasPrefix(failure.Path, s.config.StateDirectory+string(filepath.Separator)) {
 		path = filepath.Join(s.config.StateDirectory, quotaProbeName)
 	}
@@ -36,11 +37,11 @@ func (s *Store) recoverQuota(writeErr error) bool {
 	if time.Now().Before(s.nextQuotaProbe) {
 		return false
 	}
-	for reclaimable := s.version.listReclaimableFiles(); disk.IsFull(s.version.writeQuotaProbe(path, size)); {
+	for reclaimable := reclaim.ListFiles(s.version.Location); disk.IsFull(writeQuotaProbe(s.version.Location, path, size)); {
 		var freedBytes int64
 		for ; len(reclaimable) > 0 && freedBytes < size; reclaimable = reclaimable[1:] {
-			freedBytes += s.version.measureFiles(reclaimable[:1])
-			_ = s.version.removeFile(reclaimable[0]) // The next probe shows the result.
+			freedBytes += fileio.MeasureFiles(s.version.FS, reclaimable[:1])
+			_ = fileio.RemoveFile(s.version.FS, reclaimable[0]) // The next probe shows the result.
 		}
 		if freedBytes == 0 {
 			s.nextQuotaProbe = time.Now().Add(quotaProbeInterval)
@@ -51,15 +52,9 @@ func (s *Store) recoverQuota(writeErr error) bool {
 }
 
 // writeQuotaProbe does not sync: a local volume charges its quota at the write, and NFS by the close.
-func (l location) writeQuotaProbe(path string, size int64) error {
-	err := l.useFileAt(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600, func(file disk.File) error {
-		return writeIncompressible(file, size)
+func writeQuotaProbe(l layout.Location, path string, size int64) error {
+	err := fileio.UseFile(l.FS, path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600, func(file disk.File) error {
+		return fileio.WriteIncompressible(file, size)
 	})
-	return errors.Join(err, ignoreNotExist(l.Remove(path)))
-}
-
-// writeIncompressible fills file with size bytes that no volume can store in less space.
-func writeIncompressible(file disk.File, size int64) error {
-	_, err := io.CopyN(io.NewOffsetWriter(file, 0), rand.NewChaCha8([32]byte{}), size)
-	return err
+	return errors.Join(err, fileio.IgnoreNotExist(l.Remove(path)))
 }

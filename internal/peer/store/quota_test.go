@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
@@ -51,14 +52,14 @@ func TestPauseForAQuotaLastsUntilItIsRaised(t *testing.T) {
 		for range 60 {
 			time.Sleep(resumeInterval * 3 / 2)
 			m.expectState(Paused)
-			expectError(t, m.Status().Cause, ErrNoSpace)
+			expectError(t, m.Status().Cause, space.ErrNoSpace)
 		}
 		volume.isExhausted.Store(false)
 		time.Sleep(10 * time.Second)
 		m.expectState(Downloading)
 		stop()
 		m.completeDownload()
-		if _, err := volume.Lstat(m.version.getReservedPath("quota-probe")); !errors.Is(err, fs.ErrNotExist) {
+		if _, err := volume.Lstat(m.version.GetReservedPath("quota-probe")); !errors.Is(err, fs.ErrNotExist) {
 			t.Errorf("actual error %v for the probe, expected that it is deleted", err)
 		}
 	})
@@ -84,7 +85,7 @@ func TestRequiredSpaceCountsWholeClusters(t *testing.T) {
 	m.deliverTable()
 	m.expectState(Paused)
 	const expected = fileCount * largeClusterSize
-	if shortage, ok := errors.AsType[*SpaceError](m.Status().Cause); !ok || shortage.RequiredBytes > expected || shortage.RequiredBytes < expected-largeClusterSize {
+	if shortage, ok := errors.AsType[*space.ShortageError](m.Status().Cause); !ok || shortage.RequiredBytes > expected || shortage.RequiredBytes < expected-largeClusterSize {
 		t.Errorf("actual cause %v, expected a requirement of %d bytes", m.Status().Cause, expected)
 	}
 }

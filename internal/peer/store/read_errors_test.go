@@ -11,6 +11,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"pollen/internal/peer/store/edits"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/output"
+	"pollen/internal/peer/store/ownership"
+	"pollen/internal/peer/store/purge"
+	"pollen/internal/peer/store/takedown"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/identity/identitytest"
@@ -58,7 +64,7 @@ func TestReadErrorDuringACorrectionMakesNoEditedCopy(t *testing.T) {
 			m.overwriteFile(m.getPath("z.mp4"), 0, edit)
 			expected = changeFile(expected, "z (edited).mp4", edit)
 		}
-		fileSystem.paths = []string{m.getPath("z.mp4"), m.version.getStatePath(metadataFileName)}
+		fileSystem.paths = []string{m.getPath("z.mp4"), m.version.GetStatePath(edits.StampsFileName)}
 		m.switchVersion(correction)
 		m.fetchSelection()
 		if actual := m.Status().LockedFiles; !slices.Equal(actual, []string{"z.mp4"}) {
@@ -78,8 +84,8 @@ func TestReadErrorDuringARepairMakesNoEditedCopy(t *testing.T) {
 		if hasNewTimestamps {
 			m.overwriteFile(m.getPath(filmPath), 0, m.source.files[filmPath])
 		}
-		fileIndex, _ := m.pack.findFile(filmPath)
-		piece := m.pack.appendPieces(nil, fileIndex)[1]
+		fileIndex, _ := m.pack.FindFile(filmPath)
+		piece := m.pack.AppendPieces(nil, fileIndex)[1]
 		fileSystem.paths = []string{m.getPath(filmPath)}
 		requireSuccess(t, m.withdrawPieces([]int{piece}))
 		m.fetchSelection()
@@ -100,9 +106,9 @@ func TestReadErrorOnlyDelaysATakedown(t *testing.T) {
 			fileSystem := &failingReadDisk{FS: volume}
 			m := newCompleteMember(t, fileSystem, publishDefaultPack(t))
 			if name == "new timestamps" { // A file that lacks a piece is not hashed again.
-				fileIndex, _ := m.pack.findFile(filmPath)
+				fileIndex, _ := m.pack.FindFile(filmPath)
 				m.overwriteFile(m.getPath(filmPath), 0, m.source.files[filmPath])
-				requireSuccess(t, m.withdrawPieces(m.pack.appendPieces(nil, fileIndex)[1:2]))
+				requireSuccess(t, m.withdrawPieces(m.pack.AppendPieces(nil, fileIndex)[1:2]))
 			}
 			fileSystem.paths = []string{m.getPath(filmPath)}
 			m.takeDown(m.source.getDigest(filmPath))
@@ -122,7 +128,7 @@ func TestCorrectionReplacesAFileThatAReadErrorHidesAfterALostOwnership(t *testin
 	fileSystem := &failingReadDisk{FS: disktest.New()}
 	m := newCompleteMember(t, fileSystem, publishDefaultPack(t))
 	m.closeStore()
-	requireSuccess(t, m.version.restrictOwnership(func(*layout) ([]int, error) { return nil, nil }))
+	requireSuccess(t, output.RestrictOwnership(m.version.Location, func(*layout.Layout) ([]int, error) { return nil, nil }))
 	fileSystem.paths = []string{m.getPath("z.mp4")}
 	m.switchVersion(m.source.publishChange(t, "z.mp4", []byte("new cut")))
 	m.fetchSelection()
@@ -138,7 +144,7 @@ func TestFileWithABadSectorAndNewTimestampsIsReplaced(t *testing.T) {
 	for _, next := range []*testPack{original, original.publishChange(t, filmPath, []byte("new cut"))} {
 		synctest.Test(t, func(t *testing.T) {
 			fileSystem := &failingReadDisk{FS: disktest.New()}
-			m, editedPath := newCompleteMember(t, fileSystem, original), getEditedPath(filmPath, 1)
+			m, editedPath := newCompleteMember(t, fileSystem, original), layout.GetEditedPath(filmPath, 1)
 			m.overwriteFile(m.getPath(filmPath), 0, original.files[filmPath])
 			fileSystem.paths = []string{m.getPath(filmPath), m.getPath(editedPath)}
 			m.switchVersion(next)
@@ -179,7 +185,7 @@ func TestReadErrorOfTheWrittenListLosesNoOwnCopy(t *testing.T) {
 	t.Parallel()
 	m := newImportingMember(t, &failingReadDisk{FS: disktest.New()}, publishDefaultPack(t))
 	expected := m.source.files
-	m.runDuringReadError(m.version.getWrittenListPath(), m.source.publishChange(t, filmPath, nil))
+	m.runDuringReadError(getWrittenListPath(m.version.Location), m.source.publishChange(t, filmPath, nil))
 	m.completeVersion(m.source)
 	m.expectOutput(expected)
 }
@@ -187,7 +193,7 @@ func TestReadErrorOfTheWrittenListLosesNoOwnCopy(t *testing.T) {
 func TestReadErrorOfTheWrittenListConfirmsNoTakedown(t *testing.T) {
 	t.Parallel()
 	original := publishDefaultPack(t)
-	for _, getPath := range []func(location) string{location.getWrittenListPath, location.getIdentityPath} {
+	for _, getPath := range []func(layout.Location) string{getWrittenListPath, ownership.GetIdentityPath} {
 		fileSystem := &failingReadDisk{FS: disktest.New()}
 		m, authority := newMember(t, fileSystem, original), identitytest.NewAuthority(t)
 		m.saveIdentity(authority, 1)
@@ -195,7 +201,7 @@ func TestReadErrorOfTheWrittenListConfirmsNoTakedown(t *testing.T) {
 		m.loseState()
 		m.saveIdentity(authority, 1)
 		m.completeVersion(original.publishChange(t, filmPath, nil))
-		path := getPath(m.version.location)
+		path := getPath(m.version.Location)
 		fileSystem.paths = []string{path}
 		m.takeDown(original.getDigest(filmPath))
 		if err := m.Flush(); !disk.IsMediumError(err) || m.Status().TakedownsID != 0 || m.runDuringReadError(path, m.source).TakedownsID != 0 {
@@ -212,14 +218,14 @@ func TestReadErrorOfTheTakedownsEndsNone(t *testing.T) {
 	m := newCompleteMember(t, fileSystem, publishDefaultPack(t))
 	m.takeDown(m.source.getDigest(filmPath))
 	requireSuccess(t, m.Flush())
-	path, takedowns := m.version.getTakedownsPath(), m.version.readTakedowns()
+	path, takedowns := takedown.GetPath(m.version.Location), takedown.Read(m.version.Location)
 	m.runDuringReadError(path, m.source)
 	if _, err := m.readOutput(filmPath); err == nil {
 		t.Error("the film has returned")
 	}
 	fileSystem.paths = []string{path}
 	_, searchErr := m.findCopies()
-	if err := SetTakedowns(fileSystem, m.settings.StateDirectory, takedowns, nil); !disk.IsMediumError(err) || !disk.IsMediumError(searchErr) {
+	if err := purge.SetTakedowns(fileSystem, m.settings.StateDirectory, takedowns, nil); !disk.IsMediumError(err) || !disk.IsMediumError(searchErr) {
 		t.Errorf("SetTakedowns and FindCopies returned %v and %v, expected the read error", err, searchErr)
 	}
 }

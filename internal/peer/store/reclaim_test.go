@@ -6,13 +6,16 @@ import (
 	"path/filepath"
 	"testing"
 
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/selection"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
 )
 
 func TestHiddenFilesOfAnyPackYieldTheirSpace(t *testing.T) {
-	const filmSize = 2 * minSpaceReserve
+	const filmSize = 2 * space.MinFreeBytes
 	options := manifest.BuildOptions{PieceSize: manifest.MaxPieceSize}
 	hidden := publishPack(t, map[string][]byte{"a": generateBytes("a", 10), "old": generateBytes("old", filmSize)}, options)
 	withdrawal := hidden.publishChange(t, "old", nil)
@@ -23,11 +26,11 @@ func TestHiddenFilesOfAnyPackYieldTheirSpace(t *testing.T) {
 			m.fetchSelection()
 		},
 		"inactive": func(m *member) {
-			_, err := SetActivePacks(m.settings.FS(), m.settings.StateDirectory, nil)
+			_, err := layout.SetActivePacks(m.settings.FS(), m.settings.StateDirectory, nil)
 			requireSuccess(t, err)
 		},
 		"lost state": func(m *member) {
-			requireSuccess(t, m.version.Remove(filepath.Join(m.settings.StateDirectory, outputFileName)))
+			requireSuccess(t, m.version.Remove(filepath.Join(m.settings.StateDirectory, layout.OutputFileName)))
 			m.settings.StateDirectory += "-new"
 			m.switchVersion(withdrawal)
 		},
@@ -74,7 +77,7 @@ func TestFileThatCannotBeDeletedDelaysOnlyItself(t *testing.T) {
 	m := newCompleteMember(t, fileSystem, publishDefaultPack(t))
 	m.settings.FileSystem = protectedDirectoryDisk{fileSystem, m.getPath("films")}
 	m.reopenStore()
-	m.applyPreference(PreferRemove, filmPath, "z.mp4")
+	m.applyPreference(selection.PreferRemove, filmPath, "z.mp4")
 	m.expectOutput(changeFile(m.source.files, "z.mp4", nil))
 	if actual := m.Status().LockedFiles; len(actual) != 1 || actual[0] != filmPath {
 		t.Errorf("locked files: actual %q, expected %q", actual, filmPath)
@@ -101,7 +104,7 @@ func TestSpaceReserveSparesTheRetainedFilesOfAnotherPack(t *testing.T) {
 	m.reopenStore()
 	limited.capacity = limited.measureUsage(limited.root)
 	requireSuccess(t, m.Flush())
-	if actual := other.superseded[0].measureRetainedSpace(); actual == 0 {
+	if actual := measureRetainedSpace(other.superseded[0]); actual == 0 {
 		t.Error("the other pack retains nothing, expected its withdrawn file")
 	}
 }

@@ -5,11 +5,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/pieces"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/bitmap"
@@ -44,9 +47,9 @@ func (m *member) expectProgress(expected *bitmap.Bitmap) {
 
 func (m *member) rewriteStateFile(name string, change func(contents []byte) []byte) {
 	m.t.Helper()
-	contents, err := disk.ReadFile(m.version, m.version.getStatePath(name), 1<<20)
+	contents, err := disk.ReadFile(m.version, m.version.GetStatePath(name), 1<<20)
 	requireSuccess(m.t, err)
-	requireSuccess(m.t, disk.ReplaceFile(m.version, m.version.getStatePath(name), change(contents), 0o600))
+	requireSuccess(m.t, disk.ReplaceFile(m.version, m.version.GetStatePath(name), change(contents), 0o600))
 }
 
 func TestDamagedRecordOrHeaderNeitherAddsNorLosesPieces(t *testing.T) {
@@ -58,10 +61,11 @@ func TestDamagedRecordOrHeaderNeitherAddsNorLosesPieces(t *testing.T) {
 		"truncated": func(contents []byte) []byte { return contents[:len(contents)/3] },
 		"extended":  func(contents []byte) []byte { return append(contents, make([]byte, 5000)...) },
 	}
-	for offset := range 2 * blockSize {
+	const recordBlockSize = 64
+	for offset := range 2 * recordBlockSize {
 		changes[fmt.Sprint("byte ", offset)] = func(contents []byte) []byte { contents[offset%len(contents)] ^= 0x21; return contents }
 	}
-	for _, fileName := range []string{recordFileName, headerFileName} {
+	for _, fileName := range []string{layout.RecordFileName, layout.HeaderFileName} {
 		for name, change := range changes {
 			t.Run(fileName+" "+name, func(t *testing.T) {
 				m, expected := newUnfinishedMember(t, disktest.New(), source)
@@ -74,7 +78,7 @@ func TestDamagedRecordOrHeaderNeitherAddsNorLosesPieces(t *testing.T) {
 
 func TestDeletedRecordIsRebuilt(t *testing.T) {
 	m, expected := newUnfinishedMember(t, disktest.New(), publishDefaultPack(t))
-	requireSuccess(t, m.version.Remove(m.version.getStatePath(recordFileName)))
+	requireSuccess(t, m.version.Remove(m.version.GetStatePath(layout.RecordFileName)))
 	m.expectProgress(expected)
 }
 
@@ -85,7 +89,7 @@ func TestRebuiltRecordHoldsOnlyDurablePieces(t *testing.T) {
 	requireSuccess(t, m.deliverPieces(0))
 	requireSuccess(t, m.writePiece(5))
 	fileSystem.Restart()
-	m.rewriteStateFile(recordFileName, func([]byte) []byte { return nil })
+	m.rewriteStateFile(layout.RecordFileName, func([]byte) []byte { return nil })
 	m.reopenStore()
 	expected := m.Held()
 	if !expected.Has(5) {
@@ -102,23 +106,20 @@ func TestTornRecordNeedsNoRebuild(t *testing.T) {
 		fileSystem := disktest.New()
 		m := newMember(t, fileSystem, source)
 		m.reopenStore()
-		requireSuccess(t, m.deliverPieces(slices.Collect(m.version.newRecord().held.All())...))
-		next := m.version.newRecord()
-		oldCount := next.held.Count()
-		next.held = bitmap.NewFull(next.held.Len())
-		_, err := m.pack.recordFile.WriteAt(next.appendEncoding(nil), 0)
+		requireSuccess(t, m.deliverPieces(slices.Collect(pieces.NewRecord(m.version).Held.All())...))
+		next := pieces.NewRecord(m.version)
+		oldCount := next.Held.Count()
+		next.Held = bitmap.NewFull(next.Held.Len())
+		_, err := m.pack.recordFile.WriteAt(next.AppendEncoding(nil), 0)
 		requireSuccess(t, err)
 		fileSystem.LosePower(rand.New(rand.NewPCG(seed, 0)))
-		m.rewriteStateFile(recordFileName, func(contents []byte) []byte {
-			actual := m.version.newRecord()
-			if actual.decodeBlocks(contents) != nil {
-				t.Errorf("seed %d: the torn record has an invalid block", seed)
-			}
-			if actual.held.Count() > oldCount && !actual.held.IsFull() {
-				tornCount++
-			}
-			return contents
-		})
+		actual, uncertainPieces, err := pieces.DecodeRecordFile(m.version)
+		if err != nil || uncertainPieces != nil {
+			t.Errorf("seed %d: the torn record has an invalid block, or the error %v", seed, err)
+		}
+		if actual.Held.Count() > oldCount && !actual.Held.IsFull() {
+			tornCount++
+		}
 	}
 	if tornCount == 0 {
 		t.Error("no write was torn")
@@ -127,23 +128,26 @@ func TestTornRecordNeedsNoRebuild(t *testing.T) {
 
 func TestFormat1IsMigratedWithoutTrustingItsPieces(t *testing.T) {
 	m, expected := newUnfinishedMember(t, disktest.New(), publishDefaultPack(t))
-	before, _, err := m.version.readRecord()
+	before, _, err := pieces.ReadRecord(m.version)
 	requireSuccess(t, err)
-	m.rewriteStateFile(recordFileName, func([]byte) []byte {
-		return binary.LittleEndian.AppendUint64(bytes.Repeat([]byte{0xff}, wordSize), before.owned.Words()[0])
+	m.rewriteStateFile(layout.RecordFileName, func([]byte) []byte {
+		return binary.LittleEndian.AppendUint64(bytes.Repeat([]byte{0xff}, 8), before.Owned.Words()[0])
 	})
-	m.rewriteStateFile(headerFileName, func(contents []byte) []byte {
-		return append([]byte("pollen store 1\n"), contents[len(headerMagic):len(contents)-4]...)
+	m.rewriteStateFile(layout.HeaderFileName, func(contents []byte) []byte {
+		return append([]byte("pollen store 1\n"), contents[len("pollen store 2\n"):len(contents)-4]...)
 	})
-	if after, _, err := m.version.readRecord(); err != nil || after.owned.Count() == 0 || !after.owned.Equal(before.owned) {
-		t.Errorf("owned: actual %v, %v, expected %v", after.owned, err, before.owned)
+	if after, _, err := pieces.ReadRecord(m.version); err != nil || after.Owned.Count() == 0 || !after.Owned.Equal(before.Owned) {
+		t.Errorf("owned: actual %v, %v, expected %v", after.Owned, err, before.Owned)
 	}
 	m.expectProgress(expected)
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {
 	m, _ := newUnfinishedMember(t, disktest.New(), publishDefaultPack(t))
-	m.rewriteStateFile(headerFileName, func([]byte) []byte { return appendChecksum([]byte("pollen store 3\n")) })
+	m.rewriteStateFile(layout.HeaderFileName, func([]byte) []byte {
+		const magic = "pollen store 3\n"
+		return binary.LittleEndian.AppendUint32([]byte(magic), crc32.ChecksumIEEE([]byte(magic)))
+	})
 	if err := m.openStore(); err == nil || !strings.Contains(err.Error(), "update Pollen") {
 		t.Errorf("Open = %v, expected a request to update", err)
 	}

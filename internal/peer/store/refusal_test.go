@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
@@ -77,7 +78,7 @@ func (d refusingDisk) RenameExclusive(oldPath, newPath string) error {
 
 func isInFilms(path string) bool { return strings.Contains(filepath.ToSlash(path), "/films/") }
 
-// listChanges returns what can happen to a complete member of publishDefaultPack. Each change leaves m.source as the newest version.
+// ListChanges returns what can happen to a complete member of publishDefaultPack. Each change leaves m.source as the newest version.
 func listChanges() map[string]func(*member) {
 	correct := func(path string, contents []byte) func(*member) {
 		return func(m *member) { m.switchVersion(m.source.publishChange(m.t, path, contents)) }
@@ -94,7 +95,7 @@ func listChanges() map[string]func(*member) {
 		"renamed": func(m *member) {
 			m.switchVersion(publishPack(m.t, renameFiles(m.source.files, filmPath, "moved.mp4"), manifest.BuildOptions{Previous: m.source.Source}))
 		},
-		"removed":    func(m *member) { m.setPreference(PreferRemove, filmPath) },
+		"removed":    func(m *member) { m.setPreference(selection.PreferRemove, filmPath) },
 		"taken down": func(m *member) { m.takeDown(m.source.getDigest(filmPath)) },
 	}
 }

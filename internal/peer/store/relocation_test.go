@@ -8,15 +8,18 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/output"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/disk"
 )
 
 func TestRestoredPartialFileDoesNotDisplaceTheFinishedOne(t *testing.T) {
 	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
-	index, _ := m.pack.findFile(filmPath)
+	index, _ := m.pack.FindFile(filmPath)
 	m.closeStore()
-	requireSuccess(t, os.MkdirAll(m.version.partialDirectory, 0o700))
-	m.overwriteFile(m.version.getPartialPath(index), 0, m.source.files[filmPath][:2000])
+	requireSuccess(t, os.MkdirAll(m.version.PartialDirectory, 0o700))
+	m.overwriteFile(m.version.GetPartialPath(index), 0, m.source.files[filmPath][:2000])
 	m.reopenStore()
 	m.expectFetchedCount(0)
 	m.expectOutput(m.source.files)
@@ -38,10 +41,10 @@ func TestVisibleFilesThatWereMovedByHandNeedNoSkippedFile(t *testing.T) {
 	m := newMember(t, disk.OS{}, publishDefaultPack(t))
 	m.reopenStore()
 	m.deliverTable()
-	m.applyPreference(PreferSkip, filmPath)
+	m.applyPreference(selection.PreferSkip, filmPath)
 	m.fetchSelection()
 	m.closeStore()
-	requireSuccess(t, os.RemoveAll(m.getPath(DefaultStateName)))
+	requireSuccess(t, os.RemoveAll(m.getPath(layout.DefaultStateName)))
 	m.moveByCopying()
 	m.reopenStore()
 	m.fetchSelection()
@@ -61,14 +64,14 @@ func TestTargetIsClaimedAgainOnlyBeforeItHasFiles(t *testing.T) {
 	target := t.TempDir()
 	m.interruptMove(target)
 	unplugDirectory(t, target)
-	requireSuccess(t, errors.Join(os.Mkdir(target, 0o700), PrepareMove(disk.OS{}, m.settings.StateDirectory, target)))
-	expectError(t, m.moveOutput(target), ErrOutputUnavailable)
+	requireSuccess(t, errors.Join(os.Mkdir(target, 0o700), output.PrepareMove(disk.OS{}, m.settings.StateDirectory, target)))
+	expectError(t, m.moveOutput(target), layout.ErrOutputUnavailable)
 }
 
 func TestMoveLeavesNoOrphanedPartialFile(t *testing.T) {
 	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
 	m.closeStore()
-	orphanPath := m.version.newVersion(versionPrefix, 9).getPartialPath(0)
+	orphanPath := m.version.NewVersion(layout.VersionPrefix, 9).GetPartialPath(0)
 	requireSuccess(t, os.MkdirAll(filepath.Dir(orphanPath), 0o700))
 	m.overwriteFile(orphanPath, 0, []byte("film"))
 	requireSuccess(t, m.moveOutput(t.TempDir()))
@@ -80,20 +83,20 @@ func TestMoveWaitsForAnUnpluggedSourceThatHasOnlySkippedFiles(t *testing.T) {
 	m := newMember(t, disk.OS{}, publishDefaultPack(t).publishChange(t, "empty", nil))
 	m.reopenStore()
 	m.deliverTable()
-	m.applyPreference(PreferSkip, ".")
+	m.applyPreference(selection.PreferSkip, ".")
 	requireSuccess(t, errors.Join(m.deliverPieces(3, 4, 5, 6), m.Close()))
 	target := t.TempDir()
-	requireSuccess(t, PrepareMove(disk.OS{}, m.settings.StateDirectory, target))
+	requireSuccess(t, output.PrepareMove(disk.OS{}, m.settings.StateDirectory, target))
 	unplugDirectory(t, m.settings.OutputDirectory)
-	expectError(t, m.moveOutput(target), ErrOutputUnavailable)
+	expectError(t, m.moveOutput(target), layout.ErrOutputUnavailable)
 }
 
 func TestSkippedFileWhoseRenameWasUndoneReturnsAfterACopyByHand(t *testing.T) {
 	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
-	index, _ := m.pack.findFile(filmPath)
-	m.applyPreference(PreferSkip, ".")
+	index, _ := m.pack.FindFile(filmPath)
+	m.applyPreference(selection.PreferSkip, ".")
 	m.closeStore()
-	requireSuccess(t, errors.Join(m.version.makePartialDirectory(), os.Rename(m.getPath(filmPath), m.version.getPartialPath(index))))
+	requireSuccess(t, errors.Join(m.version.MakePartialDirectory(), os.Rename(m.getPath(filmPath), m.version.GetPartialPath(index))))
 	m.moveByCopying()
 	m.reopenStore()
 	requireSuccess(t, m.Flush())
@@ -102,10 +105,10 @@ func TestSkippedFileWhoseRenameWasUndoneReturnsAfterACopyByHand(t *testing.T) {
 
 func TestRestoredPartialFileDoesNotDisplaceAFinishedOneWithANewModificationTime(t *testing.T) {
 	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
-	index, _ := m.pack.findFile(filmPath)
+	index, _ := m.pack.FindFile(filmPath)
 	m.closeStore()
-	requireSuccess(t, errors.Join(m.version.makePartialDirectory(), os.Chtimes(m.getPath(filmPath), time.Time{}, time.Now().Add(-time.Hour))))
-	m.overwriteFile(m.version.getPartialPath(index), 0, m.source.files[filmPath][:2000])
+	requireSuccess(t, errors.Join(m.version.MakePartialDirectory(), os.Chtimes(m.getPath(filmPath), time.Time{}, time.Now().Add(-time.Hour))))
+	m.overwriteFile(m.version.GetPartialPath(index), 0, m.source.files[filmPath][:2000])
 	m.reopenStore()
 	m.expectFetchedCount(0)
 	m.expectOutput(m.source.files)
@@ -115,7 +118,7 @@ func TestFilesAreMovedByHandToAPreparedTarget(t *testing.T) {
 	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
 	m.closeStore()
 	former, target := m.settings.OutputDirectory, t.TempDir()
-	requireSuccess(t, errors.Join(PrepareMove(disk.OS{}, m.settings.StateDirectory, target), os.RemoveAll(m.getPath(DefaultStateName))))
+	requireSuccess(t, errors.Join(output.PrepareMove(disk.OS{}, m.settings.StateDirectory, target), os.RemoveAll(m.getPath(layout.DefaultStateName))))
 	requireSuccess(t, errors.Join(os.CopyFS(target, os.DirFS(former)), os.RemoveAll(former)))
 	requireSuccess(t, m.moveOutput(target))
 	m.reopenStore()

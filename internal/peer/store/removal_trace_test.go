@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/trace"
@@ -20,12 +21,12 @@ func TestTraceHasEveryPieceAtCompletionAfterARemovalOnAFullDisk(t *testing.T) {
 	m.reopenStore()
 	m.deliverTable()
 	first, last := m.getFilmPieces()
-	m.applyPreference(PreferSkip, filmPath)
+	m.applyPreference(selection.PreferSkip, filmPath)
 	requireSuccess(t, m.deliverPieces(last, first, first+1))
 	m.closeStore() // as pauseUntilReloaded does on a full disk
-	m.setPreference(PreferRemove, filmPath)
+	m.setPreference(selection.PreferRemove, filmPath)
 	m.removeFilesWithoutPack()
-	m.setPreference(PreferNormal, filmPath)
+	m.setPreference(selection.PreferNormal, filmPath)
 	requireSuccess(t, m.reloadStorage())
 	if held := m.Held(); held.Has(first) || !held.Has(last) {
 		t.Fatalf("held pieces: actual %v, expected %d but not %d", slices.Collect(held.All()), last, first)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
 )
@@ -21,7 +22,7 @@ func TestUnreadableFileDoesNotDelayTheRemovalOfItsNeighbour(t *testing.T) {
 		m.settings.FileSystem = unreadableFileDisk{fileSystem, m.getPath("b")}
 		requireSuccess(t, m.openStore())
 		requireSuccess(t, m.Flush())
-		m.applyPreference(PreferRemove, "a")
+		m.applyPreference(selection.PreferRemove, "a")
 		requireSuccess(t, m.Flush())
 		_, err := fileSystem.Lstat(m.getPath("a"))
 		_, editErr := fileSystem.Lstat(m.getPath("a (edited)"))

@@ -9,6 +9,9 @@ import (
 	"slices"
 	"sync"
 
+	"pollen/internal/peer/store/filestate"
+	"pollen/internal/peer/store/output"
+	"pollen/internal/peer/store/pieces"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/manifest"
 )
@@ -25,32 +28,32 @@ const (
 // isAlreadyHashed reports whether a file is unchanged since this process hashed it, for any
 // version. Each of its pieces then has the hash of a verified one, or was compared with it.
 func (p *pack) isAlreadyHashed(fileIndex int) bool {
-	hashed, exists := p.cache.hashedFiles[p.table.Files[fileIndex].Path]
-	if p.table.Files[fileIndex].IsEmbargoed() {
+	hashed, exists := p.hashedFiles[p.Table.Files[fileIndex].Path]
+	if p.Table.Files[fileIndex].IsEmbargoed() {
 		return exists // A correction changes its metadata. It is hashed again after its decryption.
 	}
-	return exists && p.files[fileIndex].getState() == stateUnchecked && hashed.matchesInfo(p.files[fileIndex].info)
+	return exists && p.files[fileIndex].getState() == filestate.Unchecked && hashed.MatchesInfo(p.files[fileIndex].info)
 }
 
 // prepareFile corrects what piece hashes do not cover: a file's size, and the
 // existence of an empty file. It then notes the file's metadata.
 func (p *pack) prepareFile(fileIndex int) (err error) {
-	if p.files[fileIndex].getState() == stateModified && p.table.Files[fileIndex].Size > 0 && p.isUnreadable(fileIndex) {
+	if p.files[fileIndex].getState() == filestate.Modified && p.Table.Files[fileIndex].Size > 0 && p.isUnreadable(fileIndex) {
 		p.markUnreadable(fileIndex)
 		return fs.ErrPermission // An open handle can still finish the agreed swaps.
 	}
 	if err := p.closeFile(fileIndex); err != nil {
 		return err
 	}
-	file, size := &p.files[fileIndex], p.table.Files[fileIndex].Size
+	file, size := &p.files[fileIndex], p.Table.Files[fileIndex].Size
 	err = p.readFileInfo(fileIndex)
 	if err == nil && file.info.Type.IsRegular() && file.info.Size == size || err != nil && size > 0 {
 		return err
 	}
-	if err := p.checkPresent(); err != nil {
+	if err := output.CheckVersionPresent(p.Version); err != nil {
 		return err
 	}
-	if err := p.makePartialDirectory(); err != nil {
+	if err := p.MakePartialDirectory(); err != nil {
 		return err
 	}
 	if file.isFinalized() {
@@ -67,18 +70,18 @@ func (p *pack) prepareFile(fileIndex int) (err error) {
 	if err := p.useFile(fileIndex, 0, disk.File.Sync); err != nil {
 		return err
 	}
-	file.info, err = p.Lstat(p.getPartialPath(fileIndex))
+	file.info, err = p.Lstat(p.GetPartialPath(fileIndex))
 	return err
 }
 
 // closeFile closes a file's handle, since its name may now refer to another file.
 func (p *pack) closeFile(fileIndex int) error {
-	if !p.handles.isOpen(fileIndex) {
+	if !p.handles.IsOpen(fileIndex) {
 		return nil
 	}
 	p.renameLock.Lock()
 	defer p.renameLock.Unlock()
-	return p.handles.closeFile(fileIndex)
+	return p.handles.CloseFile(fileIndex)
 }
 
 // countHashWorkers follows GOMAXPROCS, which a peer lowers on a slow link; more
@@ -86,20 +89,20 @@ func (p *pack) closeFile(fileIndex int) error {
 func (p *pack) countHashWorkers() int { return min(p.workerCount, runtime.GOMAXPROCS(0)) }
 
 func (p *pack) countBatchPieces() int {
-	return p.countHashWorkers() * hashBatchSize / p.header.PieceSize
+	return p.countHashWorkers() * hashBatchSize / p.Header.PieceSize
 }
 
 // findDamage hashes pieces. One that a locked file keeps from being read is not damaged.
-func (p *pack) findDamage(pieces []int) ([]int, error) {
-	workerCount := min(p.countHashWorkers(), 1+len(pieces)*p.header.PieceSize/minWorkerShare)
+func (p *pack) findDamage(pieceIndexes []int) ([]int, error) {
+	workerCount := min(p.countHashWorkers(), 1+len(pieceIndexes)*p.Header.PieceSize/minWorkerShare)
 	var lockedFiles sync.Map // file index by piece
-	damaged, err := p.hashPieces(pieces, p.hashBuffers[:workerCount], p.tags, func(extent manifest.Extent, data []byte) error {
+	damaged, err := pieces.HashPieces(p.Layout, pieceIndexes, p.hashBuffers[:workerCount], p.tags, func(extent manifest.Extent, data []byte) error {
 		err := p.readExtent(extent, data)
 		if !disk.IsInaccessible(err) {
 			return err
 		}
-		lockedFiles.Store(p.findPiece(extent), extent.FileIndex)
-		return io.EOF // It makes hashPieces continue and return the piece.
+		lockedFiles.Store(p.FindPiece(extent), extent.FileIndex)
+		return io.EOF // It makes pieces.HashPieces continue and return the piece.
 	})
 	return slices.DeleteFunc(damaged, func(piece int) bool {
 		fileIndex, isLocked := lockedFiles.Load(piece)
@@ -120,9 +123,9 @@ func (p *pack) scanIntactFiles() (err error) {
 			err = errors.Join(err, p.recordFinishedFiles(index))
 		default:
 			if p.embargoed.Has(index) {
-				delete(p.cache.hashedFiles, p.table.Files[index].Path)
+				delete(p.hashedFiles, p.Table.Files[index].Path)
 			}
-			p.applyEvent(index, eventModified)
+			p.applyEvent(index, filestate.EventModified)
 		}
 	}
 	return err
@@ -131,7 +134,7 @@ func (p *pack) scanIntactFiles() (err error) {
 // readFileInfo sets a file's info and dataVersion.
 func (p *pack) readFileInfo(fileIndex int) (err error) {
 	file, path := &p.files[fileIndex], p.getCurrentPath(fileIndex)
-	if file.isFinalized() && p.table.Files[fileIndex].Size >= minVersionedSize {
+	if file.isFinalized() && p.Table.Files[fileIndex].Size >= minVersionedSize {
 		file.dataVersion = p.ReadDataVersion(path)
 	}
 	file.info, err = p.Lstat(path)
@@ -141,7 +144,7 @@ func (p *pack) readFileInfo(fileIndex int) (err error) {
 // acceptAttributeChange updates info if the file has a new change time but the same data, as
 // after a player has set an extended attribute. It reports whether it did.
 func (p *pack) acceptAttributeChange(fileIndex int) bool {
-	file, path := &p.files[fileIndex], p.getFinalPath(fileIndex)
+	file, path := &p.files[fileIndex], p.GetFinalPath(fileIndex)
 	info, err := p.Lstat(path)
 	expected := file.info
 	expected.Changed = info.Changed
@@ -161,22 +164,22 @@ func (p *pack) isUnchanged(fileIndex int) bool {
 // withdrawPieces durably clears record.held for pieces, and all those of their files that are gone.
 // It returns the ones that were held. No file loses its final path here: any one of a
 // piece's files may be the wrong one.
-func (p *pack) withdrawPieces(pieces []int) (withdrawn []int, err error) {
-	if err := p.makePartialDirectory(); err != nil {
+func (p *pack) withdrawPieces(pieceIndexes []int) (withdrawn []int, err error) {
+	if err := p.MakePartialDirectory(); err != nil {
 		return nil, err
 	}
-	lost, err := p.releaseMissingFiles(p.listFiles(pieces))
+	lost, err := p.releaseMissingFiles(p.ListFiles(pieceIndexes))
 	if err != nil {
 		return nil, err
 	}
-	for _, piece := range slices.Concat(pieces, lost) {
-		if !p.record.held.Clear(piece) {
+	for _, piece := range slices.Concat(pieceIndexes, lost) {
+		if !p.record.Held.Clear(piece) {
 			continue
 		}
 		withdrawn = append(withdrawn, piece)
-		files, event := p.listFiles([]int{piece}), eventOwnPieceLost
+		files, event := p.ListFiles([]int{piece}), filestate.EventOwnPieceLost
 		if len(files) > 1 {
-			event = eventSharedPieceLost
+			event = filestate.EventSharedPieceLost
 		}
 		for _, index := range files {
 			p.files[index].missingCount++
@@ -196,10 +199,10 @@ func (p *pack) releaseMissingFiles(files []int) (lost []int, err error) {
 		if !p.files[index].isFinalized() {
 			continue
 		}
-		exists, err := p.mayBeAtFinalPath(index)
+		exists, err := p.MayBeAtFinalPath(index)
 		if err == nil && !exists {
-			lost = p.appendPieces(lost, index)
-			err = p.releaseFinalPath(index, eventVacated, skipMove)
+			lost = p.AppendPieces(lost, index)
+			err = p.releaseFinalPath(index, filestate.EventVacated, skipMove)
 		}
 		if err != nil {
 			return nil, err

@@ -7,13 +7,15 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/peer/store/inventory"
+	"pollen/internal/peer/store/layout"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 )
 
-func (m *member) verifyOutput() []Problem {
+func (m *member) verifyOutput() []inventory.Problem {
 	m.t.Helper()
-	report, err := Verify(m.t.Context(), m.settings.FileSystem, m.settings.StateDirectory, "")
+	report, err := inventory.Verify(m.t.Context(), m.settings.FileSystem, m.settings.StateDirectory, "")
 	requireSuccess(m.t, err)
 	return report.Problems
 }
@@ -39,7 +41,7 @@ func TestChangedFileIsReportedAndRepaired(t *testing.T) {
 				for _, restart := range []bool{false, true} {
 					time.Sleep(20 * time.Millisecond) // file timestamps advance once per kernel tick
 					test.change(m, m.getPath(test.path))
-					if problems := m.verifyOutput(); !slices.ContainsFunc(problems, func(p Problem) bool { return p.Path == test.path }) {
+					if problems := m.verifyOutput(); !slices.ContainsFunc(problems, func(p inventory.Problem) bool { return p.Path == test.path }) {
 						t.Errorf("Verify found %v, expected %s", problems, test.path)
 					}
 					if restart {
@@ -58,7 +60,7 @@ func TestCorruptPieceIsWithdrawnInsteadOfServed(t *testing.T) {
 	m := newMember(t, disk.OS{}, publishDefaultPack(t))
 	m.reopenStore()
 	requireSuccess(t, m.deliverPieces(0, 5))
-	path := m.version.getPartialPath(m.pack.listFiles([]int{5})[0])
+	path := m.version.GetPartialPath(m.pack.ListFiles([]int{5})[0])
 	info, err := os.Stat(path)
 	requireSuccess(t, err)
 	m.overwriteFile(path, info.Size()-4, []byte("edit"))
@@ -75,7 +77,7 @@ func TestCorruptPieceIsWithdrawnInsteadOfServed(t *testing.T) {
 }
 
 func FuzzDamagedStateFile(f *testing.F) {
-	names := []string{headerFileName, recordFileName, spoolFileName, tableFileName}
+	names := []string{layout.HeaderFileName, layout.RecordFileName, layout.SpoolFileName, layout.TableFileName}
 	for index := range names {
 		f.Add(uint8(index), uint16(0), []byte("\xff\xff\xff\xff\xff\xff\xff\xff\xff"))
 		f.Add(uint8(index), uint16(500), []byte{1})
@@ -86,14 +88,14 @@ func FuzzDamagedStateFile(f *testing.F) {
 		m := newMember(t, disktest.New(), source)
 		m.reopenStore()
 		requireSuccess(t, m.deliverPieces(1, 2, 3, 20))
-		if name != spoolFileName {
+		if name != layout.SpoolFileName {
 			requireSuccess(t, m.deliverPieces(0))
 		}
 		m.closeStore()
-		m.overwriteFile(m.version.getStatePath(name), int64(offset), data)
+		m.overwriteFile(m.version.GetStatePath(name), int64(offset), data)
 		if err := m.openStore(); err == nil {
 			m.completeDownload()
-		} else if name != headerFileName {
+		} else if name != layout.HeaderFileName {
 			t.Fatalf("Open with a damaged %s: %v", name, err)
 		}
 	})

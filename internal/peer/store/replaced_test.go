@@ -5,6 +5,11 @@ import (
 	"errors"
 	"testing"
 
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/purge"
+	"pollen/internal/peer/store/selection"
+	"pollen/internal/peer/store/space"
+	"pollen/internal/peer/store/takedown"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
 )
@@ -55,16 +60,16 @@ func TestEditOfAReplacedFileIsKept(t *testing.T) {
 	m, _, _ := startReplacement(t)
 	m.saveFile("film", []byte("edit"))
 	m.completeDownload()
-	m.expectOutput(changeFile(m.source.files, getEditedPath("film", 1), []byte("edit")))
+	m.expectOutput(changeFile(m.source.files, layout.GetEditedPath("film", 1), []byte("edit")))
 }
 
 func TestReplacedFileLeavesWhenItsSuccessorIsSkippedOrRemoved(t *testing.T) {
-	for _, preference := range []Preference{PreferSkip, PreferRemove} {
+	for _, preference := range []selection.Preference{selection.PreferSkip, selection.PreferRemove} {
 		m, fileSystem, former := startReplacement(t)
 		m.setPreference(preference, "film")
 		requireSuccess(t, errors.Join(m.Flush(), m.Flush())) // The deletion waits for an import, and for the next scan.
 		m.expectFormerFilm(former, false)
-		if path := findBytes(fileSystem, m.settings.OutputDirectory, former.files["film"][500_000:][:64]); (path == "") != (preference == PreferRemove) {
+		if path := findBytes(fileSystem, m.settings.OutputDirectory, former.files["film"][500_000:][:64]); (path == "") != (preference == selection.PreferRemove) {
 			t.Errorf("%v: the former film is at %q", preference, path)
 		}
 	}
@@ -72,7 +77,7 @@ func TestReplacedFileLeavesWhenItsSuccessorIsSkippedOrRemoved(t *testing.T) {
 
 func TestReplacedFileYieldsItsSpace(t *testing.T) {
 	m, _, former := startReplacement(t)
-	m.limitFreeSpace(deltaFilmSize/2 - minSpaceReserve)
+	m.limitFreeSpace(deltaFilmSize/2 - space.MinFreeBytes)
 	m.reopenStore()
 	m.expectFormerFilm(former, false)
 	m.completeDownload()
@@ -94,9 +99,9 @@ func TestTakedownReachesAReplacedFile(t *testing.T) {
 		if test.namesFilm {
 			digests[0] = former.Table().Files[0].Digest
 		}
-		takedowns, err := PrepareTakedowns(fileSystem, m.settings.StateDirectory, digests, map[string]uint64{"": test.publishedVersion})
+		takedowns, err := takedown.Prepare(fileSystem, m.settings.StateDirectory, digests, map[string]uint64{"": test.publishedVersion})
 		requireSuccess(t, err)
-		requireSuccess(t, SetTakedowns(fileSystem, m.settings.StateDirectory, takedowns, nil))
+		requireSuccess(t, purge.SetTakedowns(fileSystem, m.settings.StateDirectory, takedowns, nil))
 		requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
 		path := findBytes(fileSystem, m.settings.OutputDirectory, former.files["film"][500_000:][:64])
 		if actual := m.Status().TakedownsID; actual != takedowns.ID || (path != "") != test.expectsFilm {

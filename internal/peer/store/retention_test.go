@@ -11,6 +11,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"pollen/internal/peer/store/correction"
+	"pollen/internal/peer/store/pieces"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
@@ -83,18 +86,18 @@ func TestUndoingAReplacementFetchesNothing(t *testing.T) {
 
 func TestRetainedDataIsDeletedAfterTheRetentionPeriod(t *testing.T) {
 	original := publishDefaultPack(t)
-	correction := original.publishChange(t, filmPath, nil)
+	corrected := original.publishChange(t, filmPath, nil)
 	synctest.Test(t, func(t *testing.T) {
 		m := newCompleteMember(t, disktest.New(), original)
 		superseded := m.version
-		m.switchVersion(correction)
+		m.switchVersion(corrected)
 		m.completeDownload()
-		time.Sleep(RetentionPeriod - time.Minute)
+		time.Sleep(correction.RetentionPeriod - time.Minute)
 		m.reopenStore()
 		requireSuccess(t, errors.Join(m.Flush(), m.checkSupersededPieces(original, []int{5})))
 		time.Sleep(time.Minute)
 		m.expectFetchedCount(0)
-		for _, directory := range []string{superseded.directory, superseded.partialDirectory} {
+		for _, directory := range []string{superseded.Directory, superseded.PartialDirectory} {
 			if _, err := superseded.Lstat(directory); !errors.Is(err, fs.ErrNotExist) {
 				t.Errorf("Lstat(%s) = %v, expected it to be removed", directory, err)
 			}
@@ -111,7 +114,7 @@ func TestExpiryDuringADownloadDoesNotTurnADeliveredFileIntoAnEdit(t *testing.T) 
 		m := newCompleteMember(t, disktest.New(), original)
 		m.switchVersion(second)
 		requireSuccess(t, m.deliverPieces(0))
-		time.Sleep(RetentionPeriod)
+		time.Sleep(correction.RetentionPeriod)
 		requireSuccess(t, m.Flush())
 		m.switchVersion(third)
 		m.completeDownload()
@@ -128,11 +131,11 @@ func TestManySmallCorrectionsDoNotEvictAWithdrawnFilm(t *testing.T) {
 		m.completeDownload()
 	}
 	m.expectFetchedCount(0)
-	if versions, err := m.version.listSuperseded(); err != nil || len(versions) != maxRetainedVersions {
+	if versions, err := m.version.ListSuperseded(); err != nil || len(versions) != maxRetainedVersions {
 		t.Errorf("%d superseded versions, error %v, expected %d", len(versions), err, maxRetainedVersions)
 	}
-	notesIndex, _ := m.pack.findFile("notes")
-	if layouts, err := m.pack.readSupplierLayouts(m.superseded, []int{notesIndex}); err != nil || len(layouts) != 1 {
+	notesIndex, _ := m.pack.FindFile("notes")
+	if layouts, err := pieces.ReadSupplierLayouts(m.pack.Layout, m.superseded, []int{notesIndex}); err != nil || len(layouts) != 1 {
 		t.Errorf("%d tables stay loaded for one file, error %v, expected 1", len(layouts), err)
 	}
 	m.switchVersion(original.republish(100))
@@ -149,7 +152,7 @@ type quotaDisk struct {
 // limitFreeSpace leaves byteCount free beyond the reserve, from the next start on.
 func (m *member) limitFreeSpace(byteCount int64) {
 	limited := quotaDisk{FS: m.settings.FileSystem, root: m.settings.OutputDirectory}
-	limited.capacity = limited.measureUsage(limited.root) + minSpaceReserve + byteCount
+	limited.capacity = limited.measureUsage(limited.root) + space.MinFreeBytes + byteCount
 	m.settings.FileSystem = limited
 }
 
@@ -165,7 +168,7 @@ func (d quotaDisk) measureUsage(path string) int64 {
 }
 
 func TestRetainedFilesYieldTheirSpaceOnlyWhenItIsNeeded(t *testing.T) {
-	const filmSize = 2 * minSpaceReserve
+	const filmSize = 2 * space.MinFreeBytes
 	options := manifest.BuildOptions{PieceSize: manifest.MaxPieceSize}
 	original := publishPack(t, map[string][]byte{"a": generateBytes("a", filmSize), "b": generateBytes("b", filmSize)}, options)
 	options.Previous = original.Source
@@ -175,7 +178,7 @@ func TestRetainedFilesYieldTheirSpaceOnlyWhenItIsNeeded(t *testing.T) {
 	requireSuccess(t, m.deliverPieces(0))
 	requireSuccess(t, m.checkSupersededPieces(original, original.shufflePieces(1)))
 	m.completeDownload()
-	if actual := m.superseded[0].measureRetainedSpace(); actual != filmSize {
+	if actual := measureRetainedSpace(m.superseded[0]); actual != filmSize {
 		t.Errorf("%d bytes are retained, expected %d", actual, filmSize)
 	}
 }

@@ -6,6 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/output"
+	"pollen/internal/peer/store/ownership"
+	"pollen/internal/peer/store/pieces"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/trace"
@@ -92,14 +97,14 @@ func (s *Store) computeScanInterval(scanDuration time.Duration) time.Duration {
 }
 
 func (s *Store) scanOutput() error {
-	if err := s.version.checkPresent(); err != nil {
+	if err := output.CheckVersionPresent(s.version); err != nil {
 		return err
 	}
 	if s.pack == nil {
 		s.purgeWithoutPack()
 		return nil
 	}
-	s.leftoverPaths, s.awaitsLeftover = s.version.removeLeftovers()
+	s.leftoverPaths, s.awaitsLeftover = output.RemoveLeftovers(s.version.Location)
 	isChanged, err := s.releaseOccupants()
 	if err == nil && s.isSelectionStale() {
 		isChanged, err = true, s.reloadSelection()
@@ -127,7 +132,7 @@ func (s *Store) scanOutput() error {
 		}
 	}
 	s.publishStatus(nil)
-	s.version.createReserveFile()
+	space.CreateReserveFile(s.version.FS, s.version.StateDirectory, s.version.Header)
 	if s.pack.isWrittenListStale {
 		if err := s.reconcileWrittenList(); err != nil {
 			return err
@@ -165,7 +170,7 @@ func (s *Store) runStep(commit bool) error {
 			return err
 		}
 	}
-	if spool, ok := s.storage.(*spool); ok && spool.hasTable() {
+	if spool, ok := s.storage.(*pieces.Spool); ok && spool.HasTable() {
 		if err := s.reloadStorage(); err != nil {
 			return err
 		}
@@ -174,7 +179,7 @@ func (s *Store) runStep(commit bool) error {
 		if err := s.drainSpool(); err != nil {
 			return err
 		}
-		if s.suspendedCount > 0 && s.pack.record.held.IsFull() { // A complete store holds every piece.
+		if s.suspendedCount > 0 && s.pack.record.Held.IsFull() { // A complete store holds every piece.
 			s.updateSuspendedPieces()
 		}
 		if err := s.verifyFiles(); err != nil {
@@ -236,20 +241,20 @@ func (s *Store) handleFaults() error {
 }
 
 // withdrawPieces withdraws damaged or removed pieces, unless the output directory is absent.
-func (s *Store) withdrawPieces(pieces []int) (err error) {
-	if len(pieces) == 0 {
+func (s *Store) withdrawPieces(pieceIndexes []int) (err error) {
+	if len(pieceIndexes) == 0 {
 		return nil
 	}
 	// The files of an unplugged drive are missing, but not lost.
-	if err := s.version.checkPresent(); err != nil {
+	if err := output.CheckVersionPresent(s.version); err != nil {
 		return err
 	}
-	if pieces, err = s.pack.withdrawPieces(pieces); err != nil {
+	if pieceIndexes, err = s.pack.withdrawPieces(pieceIndexes); err != nil {
 		return err
 	}
-	s.pack.releaseExtents(s.pack.listExtents(pieces...))
+	s.pack.releaseExtents(s.pack.ListExtents(pieceIndexes...))
 	s.publishStatus(nil)
-	s.announceWithdrawn(pieces)
+	s.announceWithdrawn(pieceIndexes)
 	return nil
 }
 
@@ -271,24 +276,24 @@ func (s *Store) isCommitUrgent() bool {
 }
 
 func (s *Store) commitPending() error {
-	if err := s.releaseReplacedFiles(func(fileIndex int, _ replacedFile) bool { return s.pack.verified.Has(fileIndex) }); err != nil {
+	if err := s.releaseReplacedFiles(func(fileIndex int, _ ownership.ReplacedFile) bool { return s.pack.verified.Has(fileIndex) }); err != nil {
 		return err
 	}
 	if err := s.writeDeferred(); err != nil {
 		return err
 	}
 	s.mutex.Lock()
-	pieces := s.pending
+	pieceIndexes := s.pending
 	s.pending = nil
 	s.backlogTaken.Broadcast()
 	s.mutex.Unlock()
 	s.lastCommit = time.Now()
-	if err := s.storage.commitPieces(pieces); err != nil {
+	if err := s.storage.CommitPieces(pieceIndexes); err != nil {
 		return err
 	}
 	s.config.Trace.RecordDuration(trace.DiskSynced, s.lastCommit)
-	s.recordCommitRate(len(pieces), time.Since(s.lastCommit))
-	imported, received := s.pack.takeImported(pieces)
+	s.recordCommitRate(len(pieceIndexes), time.Since(s.lastCommit))
+	imported, received := s.pack.takeImported(pieceIndexes)
 	s.announceHeld(trace.PieceRestored, imported)
 	s.announceHeld(trace.PieceHeld, received)
 	if s.pack == nil {
@@ -300,16 +305,16 @@ func (s *Store) commitPending() error {
 // pauseUntilReloaded discards the uncommitted pieces, because the kernel may
 // have dropped their pages after a failed write or sync.
 func (s *Store) pauseUntilReloaded(ctx context.Context, cause error) {
-	if disk.IsFull(cause) && s.version.checkPresent() == nil { // Only retained files can be reclaimed. The reload repeats what fails.
-		_ = s.releaseReplacedFiles(func(int, replacedFile) bool { return true })
+	if disk.IsFull(cause) && output.CheckVersionPresent(s.version) == nil { // Only retained files can be reclaimed. The reload repeats what fails.
+		_ = s.releaseReplacedFiles(func(int, ownership.ReplacedFile) bool { return true })
 	}
 	for cause != nil {
-		if err := s.version.checkPresent(); err != nil {
+		if err := output.CheckVersionPresent(s.version); err != nil {
 			cause = err
 		}
-		s.publishStatus(ExplainNoSpace(errors.Join(cause, s.unloadStorage())))
-		s.announceWithdrawn(subtractPieces(s.accepted, s.held))
-		if s.purgeWithoutPack(); errors.Is(s.status.Cause, ErrNoSpace) {
+		s.publishStatus(space.ExplainNoSpace(errors.Join(cause, s.unloadStorage())))
+		s.announceWithdrawn(pieces.Subtract(s.accepted, s.held))
+		if s.purgeWithoutPack(); errors.Is(s.status.Cause, space.ErrNoSpace) {
 			s.removeFilesWithoutPack()
 		}
 		if !wait.Sleep(ctx, resumeInterval) {
@@ -326,15 +331,15 @@ func (s *Store) tryResume(cause error) error {
 	if s.isSelectionStale() { // The member may have skipped what did not fit.
 		return s.reloadStorage()
 	}
-	if conflict, ok := errors.AsType[*ConflictError](cause); ok && s.embargoKeys.Load() == s.appliedKeys {
-		if info, err := s.version.Lstat(conflict.Path); err == nil && info == conflict.info {
+	if conflict, ok := errors.AsType[*fileio.ConflictError](cause); ok && s.embargoKeys.Load() == s.appliedKeys {
+		if info, err := s.version.Lstat(conflict.Path); err == nil && info == conflict.Info {
 			return cause
 		}
 	}
 	if disk.IsFull(cause) && !s.recoverQuota(cause) {
 		return cause
 	}
-	if errors.Is(cause, ErrNoSpace) {
+	if errors.Is(cause, space.ErrNoSpace) {
 		if err := s.recoverSpace(cause); err != nil {
 			return err
 		}

@@ -28,5 +28,5 @@ func (s *Store) scrubBatch() error {
 	}
 	s.ioMutex.Lock()
 	defer s.ioMutex.Unlock()
-	return s.pack.handles.closeAll() // open files keep a drive from being ejected
+	return s.pack.handles.CloseAll() // open files keep a drive from being ejected
 }

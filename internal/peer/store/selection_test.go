@@ -10,8 +10,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"pollen/internal/peer/store/inventory"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/pieces"
+	"pollen/internal/peer/store/purge"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/platform/sorted"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
 )
@@ -29,13 +35,13 @@ type linkedFS struct {
 
 func (l linkedFS) CountLinks(string) (int, error) { return l.linkCount, nil }
 
-func (m *member) setPreference(preference Preference, paths ...string) {
+func (m *member) setPreference(preference selection.Preference, paths ...string) {
 	m.t.Helper()
-	requireSuccess(m.t, SetPreference(m.settings.FS(), m.settings.StateDirectory, preference, paths...))
+	requireSuccess(m.t, selection.SetPreference(m.settings.FS(), m.settings.StateDirectory, preference, paths...))
 	m.ReloadPreferences()
 }
 
-func (m *member) applyPreference(preference Preference, paths ...string) {
+func (m *member) applyPreference(preference selection.Preference, paths ...string) {
 	m.t.Helper()
 	m.setPreference(preference, paths...)
 	requireSuccess(m.t, m.Flush())
@@ -52,18 +58,18 @@ func (m *member) deliverTable() {
 func (m *member) fetchSelection() int {
 	m.t.Helper()
 	m.deliverTable()
-	pieces := slices.Collect(m.Held().Union(m.Selection().Skipped).Missing())
-	requireSuccess(m.t, m.deliverPieces(pieces...))
-	return len(pieces)
+	pieceIndexes := slices.Collect(m.Held().Union(m.Selection().Skipped).Missing())
+	requireSuccess(m.t, m.deliverPieces(pieceIndexes...))
+	return len(pieceIndexes)
 }
 
 // expectAllFilesExcept checks the state, the output and Verify of a member that skips paths.
 func (m *member) expectAllFilesExcept(paths ...string) {
 	m.t.Helper()
 	expected := m.source.files
-	var problems []Problem
+	var problems []inventory.Problem
 	for _, path := range paths {
-		expected, problems = changeFile(expected, path, nil), append(problems, Problem{path, reasonSkipped})
+		expected, problems = changeFile(expected, path, nil), append(problems, inventory.Problem{Path: path, Reason: inventory.ReasonSkipped})
 	}
 	m.expectOutput(expected)
 	if len(paths) == 0 {
@@ -72,31 +78,31 @@ func (m *member) expectAllFilesExcept(paths ...string) {
 	}
 	m.expectState(Partial)
 	requireSuccess(m.t, m.checkHeldPieces())
-	report, err := Verify(m.t.Context(), m.settings.FS(), m.settings.StateDirectory, "")
+	report, err := inventory.Verify(m.t.Context(), m.settings.FS(), m.settings.StateDirectory, "")
 	if err != nil || report.Verified || !slices.Equal(report.Problems, problems) || m.Status().SkippedFileCount != len(paths) {
 		m.t.Fatalf("Verify = %+v, %v with status %+v, expected problems %v", report, err, m.Status(), problems)
 	}
 }
 
 // listStoredFilmPieces returns the pieces that have a nonzero byte in the partial file of filmPath, or its bytes in the spool.
-func (m *member) listStoredFilmPieces() (pieces []int) {
-	index, _ := m.pack.findFile(filmPath)
-	data, _ := m.readOutput(fmt.Sprintf("%s/%s%d/%d", DefaultStateName, partialPrefix, m.version.generation, index))
+func (m *member) listStoredFilmPieces() (pieceIndexes []int) {
+	index, _ := m.pack.FindFile(filmPath)
+	data, _ := m.readOutput(fmt.Sprintf("%s/%s%d/%d", layout.DefaultStateName, layout.PartialPrefix, m.version.Generation, index))
 	for offset, value := range data {
 		if value != 0 {
-			pieces = append(pieces, (int(m.pack.table.Files[index].Offset)+offset)/testPieceSize)
+			pieceIndexes = append(pieceIndexes, (int(m.pack.Table.Files[index].Offset)+offset)/testPieceSize)
 		}
 	}
-	requireSuccess(m.t, m.version.useSpool(func(stored *spool) error {
-		pieces = append(pieces, slices.DeleteFunc(m.pack.appendPieces(nil, index), func(piece int) bool { return !stored.held.Has(piece) })...)
+	requireSuccess(m.t, pieces.UseSpool(m.version, func(stored *pieces.Spool) error {
+		pieceIndexes = append(pieceIndexes, slices.DeleteFunc(m.pack.AppendPieces(nil, index), func(piece int) bool { return !stored.Held.Has(piece) })...)
 		return nil
 	}))
-	return sortUnique(pieces)
+	return sorted.Unique(pieceIndexes)
 }
 
 func (m *member) getFilmPieces() (first, last int) {
-	index, _ := m.pack.findFile(filmPath)
-	first, end := m.source.header.PieceRange(m.pack.table.Files[index])
+	index, _ := m.pack.FindFile(filmPath)
+	first, end := m.source.header.PieceRange(m.pack.Table.Files[index])
 	return first, end - 1
 }
 
@@ -110,26 +116,26 @@ func (m *member) expectStoredFilmPieces(expected ...int) {
 func TestSkippedFilesAreNeitherFetchedNorCreated(t *testing.T) {
 	runOnBothDisks(t, func(t *testing.T, m *member) {
 		m.deliverTable()
-		m.applyPreference(PreferSkip, "films")
-		m.applyPreference(PreferRemove, "empty")
-		m.applyPreference(PreferNormal, "films/extras/c")
+		m.applyPreference(selection.PreferSkip, "films")
+		m.applyPreference(selection.PreferRemove, "empty")
+		m.applyPreference(selection.PreferNormal, "films/extras/c")
 		m.fetchSelection()
 		m.expectAllFilesExcept("empty", filmPath, "films/extras/b")
 		if m.Status().WasComplete {
 			t.Error("WasComplete is set, but the member never had every file")
 		}
-		m.applyPreference(PreferNormal, ".")
+		m.applyPreference(selection.PreferNormal, ".")
 		m.completeDownload()
 	})
 }
 
 func TestHoldingEveryPieceIsNotCompleteWithoutEveryFile(t *testing.T) {
 	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
-	m.applyPreference(PreferSkip, "a.srt")
+	m.applyPreference(selection.PreferSkip, "a.srt")
 	m.expectState(Complete)
-	m.applyPreference(PreferRemove, "a.srt")
+	m.applyPreference(selection.PreferRemove, "a.srt")
 	m.expectAllFilesExcept("a.srt")
-	m.applyPreference(PreferNormal, "a.srt")
+	m.applyPreference(selection.PreferNormal, "a.srt")
 	if count := m.completeDownload(); count != 0 {
 		t.Errorf("fetched %d pieces for a file within its neighbor's piece, expected none", count)
 	}
@@ -137,7 +143,7 @@ func TestHoldingEveryPieceIsNotCompleteWithoutEveryFile(t *testing.T) {
 
 func TestRemovalLastsAcrossRestartsAndCorrections(t *testing.T) {
 	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
-	m.applyPreference(PreferRemove, filmPath, "z.mp4")
+	m.applyPreference(selection.PreferRemove, filmPath, "z.mp4")
 	m.expectStoredFilmPieces(m.getFilmPieces())
 	m.reopenStore()
 	if count := m.fetchSelection(); count != 0 || !m.Status().WasComplete {
@@ -148,7 +154,7 @@ func TestRemovalLastsAcrossRestartsAndCorrections(t *testing.T) {
 	m.switchVersion(publishCorrection(t, m.source))
 	m.fetchSelection()
 	m.expectAllFilesExcept(filmPath, "y.mp4") // the new name of z.mp4
-	m.applyPreference(PreferNormal, ".")
+	m.applyPreference(selection.PreferNormal, ".")
 	m.completeDownload()
 }
 
@@ -159,7 +165,7 @@ func TestRemovalKeepsEditsAndTheMembersOwnFiles(t *testing.T) {
 		edited[5000]++
 		m.overwriteFile(m.getPath(filmPath), 0, edited)
 		m.overwriteFile(m.getPath("films/notes"), 0, []byte("notes"))
-		m.applyPreference(PreferRemove, ".")
+		m.applyPreference(selection.PreferRemove, ".")
 		m.expectOutput(map[string][]byte{filmPath: edited, "films/notes": []byte("notes")})
 		m.expectState(Partial)
 	})
@@ -173,13 +179,13 @@ func TestRemovalKeepsPiecesWhilePartnersMayAskForThem(t *testing.T) {
 		m.reopenStore()
 		m.completeDownload()
 		first, last := m.getFilmPieces()
-		m.applyPreference(PreferRemove, filmPath)
+		m.applyPreference(selection.PreferRemove, filmPath)
 		m.expectAllFilesExcept(filmPath)
 		if !m.Held().IsFull() {
 			t.Error("pieces were deleted while a request was unanswered")
 		}
 		owed.Set(first + 3)
-		time.Sleep(answerTimeout)
+		time.Sleep(purge.AnswerTimeout)
 		requireSuccess(t, m.Flush())
 		m.expectStoredFilmPieces(first, first+3, last)
 		_, _, err := m.ReadPiece(first+3, nil)
@@ -202,8 +208,8 @@ func TestRemovalDoesNotAwaitAnAbsentPartnerForever(t *testing.T) {
 				m.switchVersion(source)
 				m.completeDownload()
 			}
-			partialDirectory := DefaultStateName + "/" + partialPrefix + "1"
-			if m.applyPreference(PreferRemove, "."); len(m.listOutput(partialDirectory)) == 0 {
+			partialDirectory := layout.DefaultStateName + "/" + layout.PartialPrefix + "1"
+			if m.applyPreference(selection.PreferRemove, "."); len(m.listOutput(partialDirectory)) == 0 {
 				t.Errorf("version %d: owed pieces were deleted before settlementTimeout", version.header.Version)
 			}
 			time.Sleep(settlementTimeout)
@@ -217,7 +223,7 @@ func TestRemovalDoesNotAwaitAnAbsentPartnerForever(t *testing.T) {
 
 func TestMovedFileIsRemovedAfterItsNeighbourIsGone(t *testing.T) {
 	m := newCompleteMember(t, twoVolumeDisk{disktest.New()}, publishDefaultPack(t))
-	m.setPreference(PreferRemove, ".")
+	m.setPreference(selection.PreferRemove, ".")
 	m.closeStore()
 	requireSuccess(t, m.moveOutput(m.settings.OutputDirectory+otherVolumeSuffix))
 	requireSuccess(t, m.settings.FS().Remove(m.getPath("a.srt")))
@@ -233,7 +239,7 @@ func TestCrashAtEveryWriteOfARemoval(t *testing.T) {
 		for writeNumber, hasCrashed := 1, true; hasCrashed; writeNumber++ {
 			fileSystem := disktest.New()
 			m := newCompleteMember(t, sparseFS{linkedFS{fileSystem, 1 + int(seed/6)}}, source)
-			m.setPreference(PreferRemove, filmPath)
+			m.setPreference(selection.PreferRemove, filmPath)
 			fileSystem.CrashAt(writeNumber)
 			hasCrashed = errors.Is(m.Flush(), disktest.ErrCrashed)
 			if seed%6 == 0 {
@@ -265,7 +271,7 @@ func TestRunAppliesThePreferenceOfAnotherProcessEvenWhilePaused(t *testing.T) {
 			path     string
 			expected State
 		}{{"films", Paused}, {"z.mp4", Downloading}, {".", Partial}} {
-			requireSuccess(t, SetPreference(m.settings.FS(), m.settings.StateDirectory, PreferSkip, step.path))
+			requireSuccess(t, selection.SetPreference(m.settings.FS(), m.settings.StateDirectory, selection.PreferSkip, step.path))
 			time.Sleep(2 * rulesPollInterval)
 			m.expectState(step.expected)
 		}
@@ -277,18 +283,18 @@ func TestMembersOrderPrecedesTheOperators(t *testing.T) {
 	m.reopenStore()
 	m.deliverTable()
 	m.SetOrder([]string{"*.srt", "c", "b"})
-	m.applyPreference(PreferRemove, "FILMS\\Ame\u0301lie.mp4")
-	m.applyPreference(PreferFirst, "./films/")
-	m.applyPreference(PreferFirst, m.getPath("z.mp4"), "stills")
-	selection, previousRank := m.Selection(), -1000
+	m.applyPreference(selection.PreferRemove, "FILMS\\Ame\u0301lie.mp4")
+	m.applyPreference(selection.PreferFirst, "./films/")
+	m.applyPreference(selection.PreferFirst, m.getPath("z.mp4"), "stills")
+	selected, previousRank := m.Selection(), -1000
 	for _, path := range []string{"z.mp4", "stills/d", "films/extras/c", "films/extras/b", "a.srt", "empty"} {
-		index, _ := m.pack.findFile(path)
-		if selection.Ranks[index] <= previousRank {
-			t.Errorf("%s has rank %d, expected more than %d", path, selection.Ranks[index], previousRank)
+		index, _ := m.pack.FindFile(path)
+		if selected.Ranks[index] <= previousRank {
+			t.Errorf("%s has rank %d, expected more than %d", path, selected.Ranks[index], previousRank)
 		}
-		previousRank = selection.Ranks[index]
+		previousRank = selected.Ranks[index]
 	}
-	if selection.Removed.Count() == 0 {
+	if selected.Removed.Count() == 0 {
 		t.Error("moving a directory to the front undid a removal in it")
 	}
 }
@@ -296,27 +302,27 @@ func TestMembersOrderPrecedesTheOperators(t *testing.T) {
 func TestInvalidPreferencesAreRefusedAndChangeNothing(t *testing.T) {
 	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
 	for _, path := range []string{"", "film", "..", "/", "z.mp4/a"} {
-		err := SetPreference(m.settings.FS(), m.settings.StateDirectory, PreferRemove, "a.srt", path)
+		err := selection.SetPreference(m.settings.FS(), m.settings.StateDirectory, selection.PreferRemove, "a.srt", path)
 		if err == nil || !strings.Contains(err.Error(), "no file at or below") {
 			t.Errorf("SetPreference(%q) = %v, expected an error about the path", path, err)
 		}
 	}
-	if err := SetPreference(m.settings.FS(), m.settings.StateDirectory, "", "a.srt"); err == nil {
+	if err := selection.SetPreference(m.settings.FS(), m.settings.StateDirectory, "", "a.srt"); err == nil {
 		t.Error("SetPreference accepted an empty preference")
 	}
 	requireSuccess(t, m.Flush())
 	m.expectState(Complete)
 
-	m.overwriteFile(m.version.getRulesPath(), 0, []byte(`{"format":1,"rules":[{"path":"a.srt","preference":"other"}]}`))
-	if err := m.openStore(); err == nil || !strings.Contains(err.Error(), rulesFileName) {
-		t.Errorf("Open = %v, expected an error that names %s", err, rulesFileName)
+	m.overwriteFile(selection.GetRulesPath(m.version.Location), 0, []byte(`{"format":1,"rules":[{"path":"a.srt","preference":"other"}]}`))
+	if err := m.openStore(); err == nil || !strings.Contains(err.Error(), "selection.json") {
+		t.Errorf("Open = %v, expected an error that names %s", err, "selection.json")
 	}
 }
 
 func TestOmittedFileTakesNoSpaceWithoutSparseFiles(t *testing.T) {
-	for _, preference := range []Preference{PreferSkip, PreferRemove} {
+	for _, preference := range []selection.Preference{selection.PreferSkip, selection.PreferRemove} {
 		m, _ := openWithTable(t, disktest.New(), publishDefaultPack(t))
-		if preference == PreferRemove {
+		if preference == selection.PreferRemove {
 			m.completeDownload()
 		}
 		m.applyPreference(preference, filmPath)
@@ -327,11 +333,11 @@ func TestOmittedFileTakesNoSpaceWithoutSparseFiles(t *testing.T) {
 				t.Errorf("%s, version %d: fetched %d pieces, expected none", preference, version.header.Version, count)
 			}
 			m.expectAllFilesExcept(filmPath)
-			if index, _ := m.pack.findFile(filmPath); m.pack.getPartialSize(index) > testPieceSize {
+			if index, _ := m.pack.FindFile(filmPath); m.pack.getPartialSize(index) > testPieceSize {
 				t.Errorf("%s: the partial file has %d bytes, expected at most one piece", preference, m.pack.getPartialSize(index))
 			}
 		}
-		m.applyPreference(PreferNormal, ".")
+		m.applyPreference(selection.PreferNormal, ".")
 		m.completeDownload()
 	}
 }
@@ -347,8 +353,8 @@ func TestTrimmedRetainedFileSuppliesOnlyItsRemainingPieces(t *testing.T) {
 	m.reopenStore()
 	m.completeDownload()
 	m.followCorrection(changeFile(original.files, filmPath, []byte("corrected")))
-	m.applyPreference(PreferRemove, filmPath)
-	m.applyPreference(PreferNormal, filmPath)
+	m.applyPreference(selection.PreferRemove, filmPath)
+	m.applyPreference(selection.PreferNormal, filmPath)
 	m.switchVersion(original.republish(3))
 	requireSuccess(t, m.checkHeldPieces())
 }
@@ -370,7 +376,7 @@ func TestRandomPreferencesDeliveriesRestartsAndCorrections(t *testing.T) {
 					requireSuccess(t, m.checkHeldPieces())
 				}
 			}
-			m.applyPreference(PreferNormal, ".")
+			m.applyPreference(selection.PreferNormal, ".")
 			m.completeDownload()
 			m.expectOutput(original.files)
 		})
@@ -390,18 +396,18 @@ func (m *member) takeRandomStep(random *rand.Rand, fileSystem *disktest.FS) {
 		requireSuccess(m.t, m.Flush()) // A file is removed by the scan after its hashing.
 		expectedState := Complete
 		for index, file := range files {
-			err, preference := m.compareFiles(map[string][]byte{file.Path: m.source.files[file.Path]}), m.Selection().preferences[index]
-			if err != nil && !preference.IsSkipped() || err == nil && preference == PreferRemove {
+			err, preference := m.compareFiles(map[string][]byte{file.Path: m.source.files[file.Path]}), m.Selection().Preferences[index]
+			if err != nil && !preference.IsSkipped() || err == nil && preference == selection.PreferRemove {
 				m.t.Fatalf("%s has preference %s, and comparing it gives %v", file.Path, preference, err)
 			} else if err != nil {
 				expectedState = Partial
 			}
 		}
-		if state := m.Status().State; state != expectedState && (state != Partial || len(m.Selection().skippedFiles) == 0) {
+		if state := m.Status().State; state != expectedState && (state != Partial || len(m.Selection().SkippedFiles) == 0) {
 			m.t.Fatalf("state = %s, expected %s", state, expectedState)
 		}
 	default:
-		m.applyPreference([]Preference{PreferNormal, PreferFirst, PreferSkip, PreferRemove}[random.IntN(4)], files[random.IntN(len(files))].Path)
+		m.applyPreference([]selection.Preference{selection.PreferNormal, selection.PreferFirst, selection.PreferSkip, selection.PreferRemove}[random.IntN(4)], files[random.IntN(len(files))].Path)
 	}
 }
 
@@ -409,7 +415,7 @@ func TestSkippedFileReturnsAfterAPowerLossUndoesItsRename(t *testing.T) {
 	fileSystem := disktest.New()
 	m, _ := newUnfinishedMember(t, fileSystem, publishDefaultPack(t))
 	expected := m.listOutput(".")
-	m.setPreference(PreferSkip, ".")
+	m.setPreference(selection.PreferSkip, ".")
 	for range 2 {
 		fileSystem.LosePower(nil)
 		m.reopenStore()
@@ -426,7 +432,7 @@ func TestRemovalThatACorrectionInterruptsIsCompleted(t *testing.T) {
 	}
 	m.reopenStore()
 	m.completeDownload()
-	m.applyPreference(PreferRemove, filmPath)
+	m.applyPreference(selection.PreferRemove, filmPath)
 	requireSuccess(t, m.withdrawPieces([]int{5}))
 	m.followCorrection(changeFile(m.source.files, "notes", []byte("notes")))
 	m.expectStoredFilmPieces(m.getFilmPieces())
@@ -434,9 +440,9 @@ func TestRemovalThatACorrectionInterruptsIsCompleted(t *testing.T) {
 
 func TestGetFirstKeepsAFileThatWasExceptedFromARemoval(t *testing.T) {
 	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
-	m.setPreference(PreferRemove, "films")
-	m.setPreference(PreferNormal, filmPath)
-	m.applyPreference(PreferFirst, ".")
+	m.setPreference(selection.PreferRemove, "films")
+	m.setPreference(selection.PreferNormal, filmPath)
+	m.applyPreference(selection.PreferFirst, ".")
 	m.expectAllFilesExcept("films/extras/b", "films/extras/c")
 }
 
@@ -445,15 +451,15 @@ func TestSkippedFileStaysReadyAfterItsNeighbourIsDeleted(t *testing.T) {
 		runOnBothDisks(t, func(t *testing.T, m *member) {
 			m.completeDownload()
 			if isSkippedFirst {
-				m.applyPreference(PreferSkip, ".")
+				m.applyPreference(selection.PreferSkip, ".")
 			}
 			requireSuccess(t, errors.Join(m.settings.FS().Remove(m.getPath(filmPath)), m.Flush()))
 			if !isSkippedFirst {
-				m.setPreference(PreferSkip, ".")
+				m.setPreference(selection.PreferSkip, ".")
 			}
 			requireSuccess(t, m.Flush())
-			if count := m.fetchSelection(); count != edgePieceCount {
-				t.Errorf("isSkippedFirst %v: fetched %d pieces, expected the %d shared ones", isSkippedFirst, count, edgePieceCount)
+			if count := m.fetchSelection(); count != layout.EdgePieceCount {
+				t.Errorf("isSkippedFirst %v: fetched %d pieces, expected the %d shared ones", isSkippedFirst, count, layout.EdgePieceCount)
 			}
 			m.expectAllFilesExcept(filmPath)
 		})
@@ -462,7 +468,7 @@ func TestSkippedFileStaysReadyAfterItsNeighbourIsDeleted(t *testing.T) {
 
 func TestEditedSkippedFileIsNotDisplacedForItsSkippedNeighbour(t *testing.T) {
 	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
-	m.applyPreference(PreferSkip, ".")
+	m.applyPreference(selection.PreferSkip, ".")
 	edited := generateBytes("edit", len(m.source.files["films/extras/c"]))
 	m.overwriteFile(m.getPath("films/extras/c"), 0, edited)
 	requireSuccess(t, errors.Join(m.settings.FS().Remove(m.getPath(filmPath)), m.Flush(), m.Flush()))

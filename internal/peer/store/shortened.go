@@ -7,6 +7,10 @@ import (
 	"path/filepath"
 	"slices"
 
+	"pollen/internal/peer/store/edits"
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/ownership"
 	"pollen/internal/platform/disk"
 )
 
@@ -24,30 +28,30 @@ type shortenedFile struct {
 	Paths map[string]string `json:"paths"`
 }
 
-func (l location) getShortenedPath() string {
-	return filepath.Join(l.getPackDirectory(), shortenedFileName)
+func getShortenedPath(l layout.Location) string {
+	return filepath.Join(l.GetPackDirectory(), shortenedFileName)
 }
 
 // readShortenedFiles returns none if the file is absent or damaged. Any such files are then ordinary edits.
-func (l location) readShortenedFiles() map[string]string {
+func readShortenedFiles(l layout.Location) map[string]string {
 	var file shortenedFile
-	if !l.readJSON(l.getShortenedPath(), maxOccupantsFileSize, &file) || file.Format != shortenedFormat || file.Paths == nil {
+	if !fileio.ReadJSON(l.FS, getShortenedPath(l), ownership.MaxOccupantsFileSize, &file) || file.Format != shortenedFormat || file.Paths == nil {
 		return map[string]string{}
 	}
 	return file.Paths
 }
 
 func (p *pack) writeShortenedFiles() error {
-	return p.writeJSON(p.getShortenedPath(), shortenedFile{shortenedFormat, p.shortenedFiles})
+	return p.WriteJSON(getShortenedPath(p.Location), shortenedFile{shortenedFormat, p.shortenedFiles})
 }
 
-// recordIfShortened must precede keepEdit for the file at tablePath, which has size bytes.
+// recordIfShortened must precede edits.KeepEdit for the file at tablePath, which has size bytes.
 func (p *pack) recordIfShortened(tablePath string, size int64) error {
-	if index, exists := p.findFile(tablePath); !exists || size >= p.table.Files[index].Size {
+	if index, exists := p.FindFile(tablePath); !exists || size >= p.Table.Files[index].Size {
 		return nil
 	}
-	for editedPath := range p.listEditedPaths(tablePath, computeEditLimit(size)) {
-		if _, err := p.Lstat(p.getOutputPath(editedPath)); errors.Is(err, fs.ErrNotExist) {
+	for editedPath := range edits.ListEditedPaths(p.Layout, tablePath, edits.ComputeEditLimit(size)) {
+		if _, err := p.Lstat(p.GetOutputPath(editedPath)); errors.Is(err, fs.ErrNotExist) {
 			p.shortenedFiles[editedPath] = tablePath
 			return p.writeShortenedFiles()
 		}
@@ -60,55 +64,55 @@ func (p *pack) recordIfShortened(tablePath string, size int64) error {
 func (p *pack) restoreShortenedFiles() {
 	count := len(p.shortenedFiles)
 	for _, editedPath := range slices.Sorted(maps.Keys(p.shortenedFiles)) {
-		index, isInTable := p.findFile(p.shortenedFiles[editedPath])
-		exists, err := p.isFileAt(editedPath)
+		index, isInTable := p.FindFile(p.shortenedFiles[editedPath])
+		exists, err := p.IsFileAt(editedPath)
 		if !isInTable || !exists && err == nil || p.restoreShortenedFile(index, editedPath) {
 			delete(p.shortenedFiles, editedPath)
 		}
 	}
-	if len(p.shortenedFiles) < count && p.findOutput() == nil {
+	if len(p.shortenedFiles) < count && p.FindOutput() == nil {
 		_ = p.writeShortenedFiles()
 	}
 }
 
 func (p *pack) restoreShortenedFile(fileIndex int, editedPath string) (isRestored bool) {
-	file, path := p.table.Files[fileIndex], p.getOutputPath(editedPath)
+	file, path := p.Table.Files[fileIndex], p.GetOutputPath(editedPath)
 	info, err := p.Lstat(path)
 	isFinished := p.finished.Has(fileIndex) && p.isUnchanged(fileIndex)
 	isFree := !p.files[fileIndex].isFinalized() && p.isFinalPathFree(fileIndex)
 	if err != nil || info.Size != file.Size || info == p.editedInfos[editedPath] || p.files[fileIndex].preference.IsSkipped() || !isFinished && (!isFree || file.Digest == 0) {
 		return false
 	}
-	if isFinished && !p.isDurableCopy(path, p.getFinalPath(fileIndex)) || isFree && !p.hasDigest(path, info, fileIndex) {
-		if p.checkReadable(path) == nil {
+	if isFinished && !fileio.IsDurableCopy(p.FS, path, p.GetFinalPath(fileIndex)) || isFree && !p.hasDigest(path, info, fileIndex) {
+		if fileio.CheckReadable(p.FS, path) == nil {
 			p.editedInfos[editedPath] = info
 		}
 		return false
 	}
 	p.renameLock.Lock()
 	defer p.renameLock.Unlock()
-	if isFinished && p.replaceRepairedFile(fileIndex, path) != nil || isFree && p.RenameExclusive(path, p.getFinalPath(fileIndex)) != nil {
+	if isFinished && p.replaceRepairedFile(fileIndex, path) != nil || isFree && p.RenameExclusive(path, p.GetFinalPath(fileIndex)) != nil {
 		return false
 	}
-	return p.syncFinalPath(fileIndex) == nil
+	return p.SyncFinalPath(fileIndex) == nil
 }
 
 // replaceRepairedFile renames the identical file at path over a finished one. The entry of that one ends first, so
 // that a crash never leaves the member's file listed. The caller holds renameLock.
 func (p *pack) replaceRepairedFile(fileIndex int, path string) error {
-	written, err := p.readWrittenList()
-	if err := errors.Join(err, p.handles.closeFile(fileIndex), p.checkUnlocked(path), p.checkRemovable(p.getFinalPath(fileIndex))); err != nil {
+	written, err := ownership.ReadWrittenList(p.Location)
+	if err := errors.Join(err, p.handles.CloseFile(fileIndex), fileio.CheckUnlocked(p.FS, path), fileio.CheckRemovable(p.FS, p.GetFinalPath(fileIndex))); err != nil {
 		return err
 	}
-	if entry, exists := written.findEntry(p.table.Files[fileIndex].Path); exists {
-		if err := p.endWrittenFiles(entry); err != nil {
+	if entry, exists := written.FindEntry(p.Table.Files[fileIndex].Path); exists {
+		if err := ownership.EndWrittenFiles(p.Location, entry); err != nil {
 			return err
 		}
 	}
-	return p.Rename(path, p.getFinalPath(fileIndex))
+	return p.Rename(path, p.GetFinalPath(fileIndex))
 }
 
 func (p *pack) hasDigest(path string, info disk.Info, fileIndex int) bool {
-	digest, err := p.computeDigest(path, info.Size)
-	return err == nil && digest == p.table.Files[fileIndex].Digest
+	digest, err := fileio.ComputeDigest(p.FS, path, info.Size)
+	return err == nil && digest == p.Table.Files[fileIndex].Digest
 }

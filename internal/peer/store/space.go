@@ -3,29 +3,17 @@ package store
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
 	"slices"
 	"strconv"
 
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/reclaim"
+	"pollen/internal/peer/store/selection"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
-	"pollen/internal/platform/units"
 )
-
-// ErrNoSpace reports that the missing pieces do not fit on the disk.
-var ErrNoSpace = errors.New("not enough disk space")
-
-// NoSpaceRemedy ends each message about ErrNoSpace.
-const NoSpaceRemedy = "free some space and the download continues"
-
-// ExplainNoSpace wraps the error of a write to a full disk in ErrNoSpace, with the
-// remedy. It returns any other error unchanged.
-func ExplainNoSpace(err error) error {
-	if !disk.IsFull(err) {
-		return err
-	}
-	return fmt.Errorf("%w: %w; %s", ErrNoSpace, err, NoSpaceRemedy)
-}
 
 // checkOutput finds in advance what would keep the download from finishing.
 func (s *Store) checkOutput() error {
@@ -47,7 +35,7 @@ func (s *Store) checkOutput() error {
 			return err
 		}
 		s.pack.planDeltas(s.superseded)
-		s.version.createReserveFile()
+		space.CreateReserveFile(s.version.FS, s.version.StateDirectory, s.version.Header)
 	}
 	return s.checkRequiredSpace()
 }
@@ -58,7 +46,7 @@ func (s *Store) checkRequiredSpace() (err error) {
 	if s.requiredSpace, err = s.measureRequiredSpace(); err != nil {
 		return err
 	}
-	if err = s.checkSpace(s.requiredSpace); err != nil && !errors.Is(err, ErrNoSpace) {
+	if err = s.checkSpace(s.requiredSpace); err != nil && !errors.Is(err, space.ErrNoSpace) {
 		return err
 	}
 	if s.shortage = cmp.Or(s.pack.checkFileSizes(s.Selection()), err); s.shortage != nil && s.pack != nil {
@@ -69,13 +57,13 @@ func (s *Store) checkRequiredSpace() (err error) {
 }
 
 func (s *Store) recheckShortage() error {
-	if !errors.Is(s.shortage, ErrNoSpace) {
+	if !errors.Is(s.shortage, space.ErrNoSpace) {
 		return nil
 	}
 	if s.pack == nil {
 		s.removeFilesWithoutPack()
 	}
-	if s.shortage = s.checkSpace(s.requiredSpace); errors.Is(s.shortage, ErrNoSpace) {
+	if s.shortage = s.checkSpace(s.requiredSpace); errors.Is(s.shortage, space.ErrNoSpace) {
 		return nil
 	}
 	return s.checkOutput()
@@ -98,7 +86,7 @@ type allocationReader func(fileIndex int) (int64, error)
 
 // newAllocationReader returns one that needs no system call for a file that has yet to be created.
 func (p *pack) newAllocationReader() allocationReader {
-	names, listErr := p.ListDirectory(p.partialDirectory)
+	names, listErr := p.ListDirectory(p.PartialDirectory)
 	return func(fileIndex int) (int64, error) {
 		if _, isListed := slices.BinarySearch(names, strconv.Itoa(fileIndex)); listErr == nil && !isListed && !p.files[fileIndex].isFinalized() {
 			return 0, fs.ErrNotExist
@@ -113,13 +101,13 @@ func (s *Store) measureOccupiedSpace(getAllocatedSize allocationReader) (total i
 	total = s.config.Header.TotalSize // The table and the padding need no more space.
 	for index := range s.pack.files {
 		size, err := getAllocatedSize(index)
-		if ignoreNotExist(ignoreInaccessible(err)) != nil {
+		if fileio.IgnoreNotExist(fileio.IgnoreInaccessible(err)) != nil {
 			return 0, err
 		}
 		if disk.IsInaccessible(err) || s.pack.files[index].isImportable() || s.pack.files[index].isOmitted() {
-			size = s.pack.table.Files[index].Size
+			size = s.pack.Table.Files[index].Size
 		}
-		total -= max(0, s.pack.table.Files[index].Size-size)
+		total -= max(0, s.pack.Table.Files[index].Size-size)
 	}
 	return total, nil
 }
@@ -127,8 +115,8 @@ func (s *Store) measureOccupiedSpace(getAllocatedSize allocationReader) (total i
 // measureClusterWaste returns the space beyond their sizes that the unfinished files have yet to
 // take, because the volume allocates whole clusters.
 func (p *pack) measureClusterWaste(getAllocatedSize allocationReader) (total int64) {
-	unit := p.AllocationUnit(p.getReservedPath(markerFileName))
-	for index, file := range p.table.Files {
+	unit := p.AllocationUnit(p.GetReservedPath(layout.MarkerFileName))
+	for index, file := range p.Table.Files {
 		if state := &p.files[index]; file.Size%unit == 0 || state.isFinalized() || state.isImportable() || state.isOmitted() {
 			continue
 		}
@@ -142,72 +130,60 @@ func (p *pack) measureClusterWaste(getAllocatedSize allocationReader) (total int
 // recoverSpace frees the space whose lack was cause, if reclaimable files have enough.
 func (s *Store) recoverSpace(cause error) error {
 	requiredBytes := s.requiredSpace
-	if shortage, ok := errors.AsType[*SpaceError](cause); ok {
+	if shortage, ok := errors.AsType[*space.ShortageError](cause); ok {
 		requiredBytes = shortage.RequiredBytes
 	}
 	if err := s.checkSpace(requiredBytes); err != nil {
 		return err
 	}
-	return s.version.reclaimSpace(max(requiredBytes, minSpaceReserve))
+	return reclaim.FreeSpace(s.version.Location, max(requiredBytes, space.MinFreeBytes))
 }
 
 // checkSpace counts the space of reclaimable files as free.
 func (s *Store) checkSpace(requiredBytes int64) error {
-	err := s.version.checkFreeSpace(requiredBytes)
-	shortage, ok := errors.AsType[*SpaceError](err)
+	err := s.version.CheckFreeSpace(requiredBytes)
+	shortage, ok := errors.AsType[*space.ShortageError](err)
 	if !ok {
 		return err
 	}
-	shortage.AvailableBytes += s.version.measureFiles(s.version.listReclaimableFiles())
+	shortage.AvailableBytes += fileio.MeasureFiles(s.version.FS, reclaim.ListFiles(s.version.Location))
 	if shortage.AvailableBytes >= requiredBytes {
 		return nil
 	}
 	return shortage
 }
 
-func (l location) checkFreeSpace(requiredBytes int64) error {
-	availableBytes, err := l.FreeSpace(l.outputDirectory)
-	if err == nil && availableBytes < requiredBytes {
-		return &SpaceError{l.outputDirectory, requiredBytes, availableBytes}
-	}
-	return err
-}
-
-// SpaceError is an ErrNoSpace that was found before any write failed.
-type SpaceError struct {
-	Directory                     string
-	RequiredBytes, AvailableBytes int64
-}
-
-func (e *SpaceError) Error() string {
-	return fmt.Sprintf("%v: the pack needs another %s in %s, which has %s free; %s", ErrNoSpace,
-		units.FormatSize(e.RequiredBytes), e.Directory, units.FormatSize(e.AvailableBytes), NoSpaceRemedy)
-}
-
-func (*SpaceError) Unwrap() error { return ErrNoSpace }
-
-// FileSizeError reports a file that is larger than its volume allows.
-type FileSizeError struct {
-	Path        string // in the table
-	Size, Limit int64
-}
-
-func (e *FileSizeError) Error() string {
-	return fmt.Sprintf("%q has %s, but the file system allows at most %s in one file; choose a drive that is not FAT32",
-		e.Path, units.FormatSize(e.Size), units.FormatSize(e.Limit))
-}
-
 // checkFileSizes fails if a file cannot be stored. That includes a skipped one whose last
 // piece its neighbour needs. A nil pack has none.
-func (p *pack) checkFileSizes(selection *Selection) error {
+func (p *pack) checkFileSizes(selected *selection.Selection) error {
 	if p == nil {
 		return nil
 	}
-	limit := p.MaxFileSize(p.outputDirectory)
-	for index, file := range p.table.Files {
-		if _, end := p.header.PieceRange(file); file.Size > limit && !selection.Skipped.Has(end-1) && !p.files[index].isFinalized() {
-			return &FileSizeError{file.Path, file.Size, limit}
+	limit := p.MaxFileSize(p.OutputDirectory)
+	for index, file := range p.Table.Files {
+		if _, end := p.Header.PieceRange(file); file.Size > limit && !selected.Skipped.Has(end-1) && !p.files[index].isFinalized() {
+			return &space.FileSizeError{Path: file.Path, Size: file.Size, Limit: limit}
 		}
 	}
 	return nil
+}
+
+// keepSpaceReserve reclaims space as the disk fills, and not for the whole pack at once,
+// so that a large version that is soon undone costs little retained data. Another pack may
+// yet import from its files, so those are deleted only for missing pieces.
+func (s *Store) keepSpaceReserve() error {
+	reserve := s.version.GetSpaceReserve()
+	if s.mayUseRetainedFiles() || s.pack.deltas != nil {
+		reserve = space.MinFreeBytes
+	}
+	if len(s.superseded) > 0 {
+		if err := reclaim.RemoveUntilFree(s.version.Location, reserve, func() []string { return reclaim.CollectRetainedFiles(s.superseded) }); err != nil {
+			return err
+		}
+	}
+	if s.status.State != Downloading {
+		return nil
+	}
+	missingBytes := int64(s.held.Len()-s.Status().HeldCount) * int64(s.config.Header.PieceSize)
+	return reclaim.FreeSpace(s.version.Location, min(reserve, missingBytes))
 }

@@ -7,6 +7,9 @@ import (
 	"path/filepath"
 	"testing"
 
+	"pollen/internal/peer/store/purge"
+	"pollen/internal/peer/store/selection"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/bitmap"
@@ -55,8 +58,8 @@ func TestSmallDiskPausesAfterTheTableUntilTheRestFits(t *testing.T) {
 	for _, path := range []string{filmPath, "z.mp4"} {
 		m.reopenStore()
 		m.expectState(Paused)
-		expectError(t, m.Status().Cause, ErrNoSpace)
-		m.applyPreference(PreferSkip, path)
+		expectError(t, m.Status().Cause, space.ErrNoSpace)
+		m.applyPreference(selection.PreferSkip, path)
 	}
 	m.fetchSelection()
 	m.expectAllFilesExcept(filmPath, "z.mp4")
@@ -67,7 +70,7 @@ func TestRemovalNeedsNoFreeSpace(t *testing.T) {
 	m.skipWithoutSparseFiles()
 	m.fillDisk()
 	m.reopenStore()
-	m.applyPreference(PreferRemove, "film")
+	m.applyPreference(selection.PreferRemove, "film")
 	m.expectAllFilesExcept("film")
 	if freeBytes, _ := m.version.FreeSpace(""); freeBytes < 300_000 {
 		t.Errorf("%d bytes are free, expected the film's except for two pieces", freeBytes)
@@ -79,9 +82,9 @@ func TestRemovalWorksWhenAFullDiskRefusesACorrection(t *testing.T) {
 	m.fillDisk()
 	m.closeStore()
 	m.source = m.source.publishChange(t, "a", []byte("corrected"))
-	expectError(t, m.openStore(), ErrNoSpace)
-	requireSuccess(t, SetPreference(m.settings.FS(), m.settings.StateDirectory, PreferRemove, "film"))
-	ReclaimSpace(m.settings.FS(), m.settings.StateDirectory, nil)
+	expectError(t, m.openStore(), space.ErrNoSpace)
+	requireSuccess(t, selection.SetPreference(m.settings.FS(), m.settings.StateDirectory, selection.PreferRemove, "film"))
+	purge.ReclaimSpace(m.settings.FS(), m.settings.StateDirectory, nil)
 	_, err := m.readOutput("film")
 	expectError(t, err, fs.ErrNotExist)
 	m.reopenStore()
@@ -92,10 +95,10 @@ func TestRemovalWorksWhenAFullDiskRefusesACorrection(t *testing.T) {
 func TestReclaimSpaceLeavesThePiecesOfAnOpenPack(t *testing.T) {
 	m := newCompleteMember(t, disk.OS{}, publishLargePieces(t))
 	m.closeStore() // Its own removal would race with the comparison.
-	requireSuccess(t, SetPreference(m.settings.FS(), m.settings.StateDirectory, PreferRemove, "film"))
-	ReclaimSpace(m.settings.FS(), m.settings.StateDirectory, nil, m.settings.PackName)
+	requireSuccess(t, selection.SetPreference(m.settings.FS(), m.settings.StateDirectory, selection.PreferRemove, "film"))
+	purge.ReclaimSpace(m.settings.FS(), m.settings.StateDirectory, nil, m.settings.PackName)
 	requireSuccess(t, m.compareOutput())
-	ReclaimSpace(m.settings.FS(), m.settings.StateDirectory, nil, "another pack")
+	purge.ReclaimSpace(m.settings.FS(), m.settings.StateDirectory, nil, "another pack")
 	expectError(t, m.compareOutput(), fs.ErrNotExist)
 }
 
@@ -105,7 +108,7 @@ func TestRemovalOfAHardLinkedFileCopiesOnlySharedPieces(t *testing.T) {
 	m.settings.FileSystem = smallDisk{disk.OS{}}
 	m.reopenStore()
 	m.completeDownload()
-	m.applyPreference(PreferRemove, filmPath)
+	m.applyPreference(selection.PreferRemove, filmPath)
 	m.expectAllFilesExcept(filmPath)
 	m.expectStoredFilmPieces(m.getFilmPieces())
 	requireSuccess(t, m.compareFiles(map[string][]byte{link: m.source.files[filmPath]}))
@@ -125,20 +128,20 @@ func TestRemovalDeletesEarlierVersionsExceptOwedPieces(t *testing.T) {
 	m.followCorrection(changeFile(m.source.files, filmPath, generateBytes("second", 13_000)))
 	m.followCorrection(changeFile(m.source.files, filmPath, generateBytes("third", 14_000)))
 	m.followCorrection(renameFiles(m.source.files, filmPath, "films/B.mp4"))
-	m.applyPreference(PreferRemove, "films/B.mp4")
+	m.applyPreference(selection.PreferRemove, "films/B.mp4")
 	requireSuccess(t, m.checkSupersededPieces(original, []int{owedPiece}))
 	expectError(t, m.checkSupersededPieces(original, []int{owedPiece - 1}), ErrNotHeld)
 	isSettled = true
 	requireSuccess(t, m.Flush())
 	expectError(t, m.checkSupersededPieces(original, []int{owedPiece}), ErrNotHeld)
-	if size := m.superseded[1].measureRetainedSpace(); size >= 13_000 {
+	if size := measureRetainedSpace(m.superseded[1]); size >= 13_000 {
 		t.Errorf("version 2 retains %d bytes, expected no film", size)
 	}
 }
 
 func TestRetainedFilesAreReclaimedWhateverTheirAllocatedSize(t *testing.T) {
 	m := newCompleteMember(t, disktest.New(), publishLargePieces(t))
-	m.limitFreeSpace(200_000 - minSpaceReserve)
+	m.limitFreeSpace(200_000 - space.MinFreeBytes)
 	m.settings.FileSystem = sparseFS{m.settings.FileSystem}
 	m.followCorrection(map[string][]byte{"other": generateBytes("other", 400_000)})
 	m.expectState(Complete)
@@ -154,9 +157,9 @@ func TestRetainedFilesDoNotPreventAMove(t *testing.T) {
 
 func TestRemovalMakesSpaceForTheTableOfACorrection(t *testing.T) {
 	m := newCompleteMember(t, disk.OS{}, publishLargePieces(t))
-	m.limitFreeSpace(-minSpaceReserve)
+	m.limitFreeSpace(-space.MinFreeBytes)
 	m.switchVersion(m.source.publishChange(t, "a", []byte("corrected")))
 	m.expectState(Paused)
-	m.applyPreference(PreferRemove, "film")
+	m.applyPreference(selection.PreferRemove, "film")
 	m.expectState(Downloading)
 }

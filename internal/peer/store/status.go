@@ -5,6 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/peer/store/inventory"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/lineage"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
@@ -42,7 +45,7 @@ type Status struct {
 	CarriedBytes int64
 	// CarriedSkippedBytes is Progress.SkippedBytes of the previous version until the file table is whole.
 	CarriedSkippedBytes int64
-	Correction          Correction
+	Correction          lineage.Correction
 	// IsImporting means that missing pieces may yet be found on disk.
 	IsImporting bool
 	// IsBusy means that so much awaits hashing or decryption that the cores are the limit.
@@ -60,7 +63,7 @@ type Status struct {
 	// caller must not modify them.
 	RecentFiles []string
 	// TakenDownCount counts those of SkippedFileCount that the operator has taken down. TakedownsID is
-	// that of the last Takedowns of which the pack has no written or hidden file, or zero. CopyFinder finds any other.
+	// that of the last Takedowns of which the pack has no written or hidden file, or zero. copies.Finder finds any other.
 	TakenDownCount int
 	TakedownsID    uint64
 	// TakedownsAwaitTable means that no takedown can be confirmed until the file table is whole.
@@ -85,9 +88,9 @@ type Status struct {
 	// EditedFiles are the first paths that keep an edit, because they have reached their limit of edited copies.
 	EditedFiles []string
 	// Fingerprint is that of the files as they were hashed, for State Complete.
-	Fingerprint Fingerprint
+	Fingerprint inventory.Fingerprint
 
-	layout   *layout // for State Complete
+	layout   *layout.Layout // for State Complete
 	hasTable bool
 }
 
@@ -117,13 +120,13 @@ func (s *Store) computeStatus(cause error) Status {
 		status.LockedFiles, status.EditedFiles = s.pack.listBlockingFiles(s.leftoverPaths)
 		status.RefusedFiles = slices.DeleteFunc(slices.Clone(status.LockedFiles), func(tablePath string) bool { return !s.pack.refusedPaths[tablePath] })
 		status.UnreadablePieces = s.pack.getUnreadablePieces()
-		status.TakenDownFiles = s.Selection().takenDownFiles
+		status.TakenDownFiles = s.Selection().TakenDownFiles
 		status.TakenDownCount = len(status.TakenDownFiles)
 		status.EmbargoedFileCount, status.UnlockingFileCount = s.pack.countEncryptedFiles()
 		status.AwaitsLeftover = s.awaitsLeftover
 		if s.pack.complete && status.TakenDownCount == 0 {
-			status.State, status.layout, status.SkippedFileCount = Complete, s.pack.layout, 0
-			status.Fingerprint = s.pack.computeFingerprint(func(fileIndex int) disk.Info { return s.pack.files[fileIndex].info })
+			status.State, status.layout, status.SkippedFileCount = Complete, s.pack.Layout, 0
+			status.Fingerprint = inventory.ComputeFingerprint(s.pack.Layout, func(fileIndex int) disk.Info { return s.pack.files[fileIndex].info })
 		} else {
 			status.State, status.SkippedFileCount = s.pack.classifyProgress(s.Selection())
 		}
@@ -131,9 +134,9 @@ func (s *Store) computeStatus(cause error) Status {
 	if status.State.isQuiescent() && !s.pack.isSynced {
 		status.State = Verifying
 	}
-	status.WasComplete = status.SkippedFileCount > 0 && (s.version.hasMarker(completedMarkerName) || status.State == Partial && s.pack.hadLackedFiles())
+	status.WasComplete = status.SkippedFileCount > 0 && (s.version.HasMarker(layout.CompletedMarkerName) || status.State == Partial && s.pack.hadLackedFiles())
 	status.FileIndexes = s.pack.listFileIndexes(s.Selection())
-	status.HasOrderedFiles = s.pack != nil && s.Selection().hasOrderedFiles(status.FileIndexes)
+	status.HasOrderedFiles = s.pack != nil && hasOrderedFiles(s.Selection(), status.FileIndexes)
 	if s.shortage != nil {
 		status.State, status.Cause = Paused, s.shortage
 	}
@@ -220,7 +223,7 @@ func (s *Store) recordLosses(pieces []int) {
 	selection := s.Selection()
 	for _, piece := range pieces {
 		kind := trace.PieceWithdrawn
-		if selection != nil && selection.overlapsRemoved.Has(piece) {
+		if selection != nil && selection.OverlapsRemoved.Has(piece) {
 			kind = trace.PieceRemoved
 		}
 		s.recordPieces(kind, []int{piece})

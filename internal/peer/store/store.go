@@ -1,26 +1,3 @@
-// Package store keeps one pack's pieces on a member's disk and turns them into
-// the pack's files.
-//
-// A piece is written straight into the partial files that it covers, or into a
-// spool until they can take it. These invariants hold across any crash:
-//
-//   - A piece is reported held only when it is durable.
-//   - A file gets its final path only when it is whole and has been read back.
-//   - The store renames to or from a final path only while record.owned is durably set, or
-//     for an occupant. It sets that bit when the path is free or already has the right bytes.
-//   - A file at its final path is never written or deleted. It leaves that path only
-//     when it is withdrawn or its own bytes are known to be wrong. It is then
-//     retained for RetentionPeriod or, if the member changed it, kept permanently.
-//     The one exception is an unchanged file that the member asks to remove, or that is taken down.
-//   - A file outside the written list is hidden or deleted only by the member's own command (written.go).
-//   - Complete means that every file is durably finalized, has been hashed by this
-//     process, and was unchanged at the last scan.
-//
-// Each file follows the state machine in state.go.
-// After an I/O error the store pauses, then reloads its state as after a crash.
-//
-// Run and Close must not overlap; callbacks come from them, with no
-// lock held. The other methods are safe for concurrent use.
 package store
 
 import (
@@ -32,6 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pollen/internal/peer/store/correction"
+	"pollen/internal/peer/store/inventory"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/purge"
+	"pollen/internal/peer/store/selection"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/bitmap"
@@ -70,10 +53,10 @@ type Config struct {
 	Order []string
 	// EmbargoKeys are the keys that the operator has released.
 	EmbargoKeys    []embargo.Key
-	FindOwedPieces OwedPieceFinder
+	FindOwedPieces purge.OwedPieceFinder
 	// HasUnansweredRequest, unless nil, reports whether a partner has yet to answer a request for a piece of a version.
 	HasUnansweredRequest func(manifest.Header) bool
-	// LacksSpace, unless nil, reports whether any pack of the member is paused by ErrNoSpace.
+	// LacksSpace, unless nil, reports whether any pack of the member is paused by space.ErrNoSpace.
 	LacksSpace func() bool
 	Cache      *Cache
 
@@ -98,41 +81,33 @@ type Config struct {
 	// OnStateChange is called when Status.State, IsImporting, IsBusy, TakedownsID, TakedownsAwaitTable or UnreadablePieces has changed, and when the file table is whole.
 	OnStateChange func(Status)
 	// OnSelection receives, through ApplyChange, each Selection that follows the one of Open.
-	OnSelection func(*Selection)
-}
-
-// OwedPieceFinder returns the pieces of a version that partners are owed in open swaps, and
-// whether a message in flight may still add one.
-type OwedPieceFinder func(manifest.Header) (owed *bitmap.Bitmap, awaitsAnswer bool)
-
-type pieceReader interface {
-	// readPiece fills and verifies data.
-	readPiece(pieceIndex int, data []byte) (proof []byte, err error)
+	OnSelection func(*selection.Selection)
 }
 
 // pieceStorage is the spool or, once the file table is whole, the pack.
 type pieceStorage interface {
-	pieceReader
-	writePiece(pieceIndex int, proof, data []byte) error
-	// commitPieces makes written pieces durable.
-	commitPieces(pieces []int) error
-	close() error
+	// ReadPiece fills and verifies data.
+	ReadPiece(pieceIndex int, data []byte) (proof []byte, err error)
+	WritePiece(pieceIndex int, proof, data []byte) error
+	// CommitPieces makes written pieces durable.
+	CommitPieces(pieces []int) error
+	Close() error
 }
 
 // Store is the open storage of one version of a pack.
 type Store struct {
 	config      Config
-	version     *version
+	version     *layout.Version
 	wakeup      wait.Signal
 	scanRequest wait.Signal
 
-	archive archive
+	archive correction.Archive
 
 	order         atomic.Pointer[[]string]
 	embargoKeys   atomic.Pointer[[]embargo.Key]
 	reloadCount   atomic.Int64 // calls of ReloadPreferences
-	selection     atomic.Pointer[Selection]
-	listedLayout  atomic.Pointer[layout] // the previous one until the file table is whole
+	selection     atomic.Pointer[selection.Selection]
+	listedLayout  atomic.Pointer[layout.Layout] // the previous one until the file table is whole
 	deltaBase     atomic.Pointer[deltaBase]
 	hasCandidates atomic.Bool // for CountLocalPieces
 
@@ -162,30 +137,30 @@ type Store struct {
 	removalInputs          selectionInputs // of the last removeFilesWithoutPack
 	selectionInputs        selectionInputs
 	appliedKeys            *[]embargo.Key
-	inherited              Progress       // of the previous version
-	patchContents          map[int][]byte // during ApplyPatch
-	takedownsID            uint64         // see Status
-	takedownsAwaitTable    bool           // likewise
-	deletedSelection       *Selection     // see deleteUnownedFiles
-	purgedInputs           purgeInputs    // of the last runPurge that succeeded
-	tracedRemovals         map[int]bool   // the pieces of traceRemoval since the last load
+	inherited              inventory.Progress   // of the previous version
+	patchContents          map[int][]byte       // during ApplyPatch
+	takedownsID            uint64               // see Status
+	takedownsAwaitTable    bool                 // likewise
+	deletedSelection       *selection.Selection // see deleteUnownedFiles
+	purgedInputs           purgeInputs          // of the last runPurge that succeeded
+	tracedRemovals         map[int]bool         // the pieces of traceRemoval since the last load
 	lastFailedPurge        time.Time
-	isRemovalDue           bool       // after a scan or a change of the selection
-	superseded             []*version // oldest first
+	isRemovalDue           bool              // after a scan or a change of the selection
+	superseded             []*layout.Version // oldest first
 	lastCommit             time.Time
 	requiredSpace          int64 // bytes, as of the last checkRequiredSpace
 	nextQuotaProbe         time.Time
-	shortage               error      // set while requiredSpace is not available
-	removedSelection       *Selection // the last one whose removed files were all trimmed
-	trimmedOwedCount       int        // pieces of retained files that were owed at trimmedSelection
-	trimmedSelection       *Selection // the last one that was applied to retained files
-	skippedImportSelection *Selection // the last one whose skipped files were imported
-	isTrimDeferred         bool       // trimmedSelection was applied without findSettledLayout
-	leftoverPaths          []string   // of the last removeLeftovers
-	awaitsLeftover         bool       // its delaysExit
-	suspendedCount         int        // pieces, after the last updateSuspendedPieces
-	purgeStart             time.Time  // of the wait for answers, or zero
-	scrubIndex             int        // of the next piece
+	shortage               error                // set while requiredSpace is not available
+	removedSelection       *selection.Selection // the last one whose removed files were all trimmed
+	trimmedOwedCount       int                  // pieces of retained files that were owed at trimmedSelection
+	trimmedSelection       *selection.Selection // the last one that was applied to retained files
+	skippedImportSelection *selection.Selection // the last one whose skipped files were imported
+	isTrimDeferred         bool                 // trimmedSelection was applied without findSettledLayout
+	leftoverPaths          []string             // of the last output.RemoveLeftovers
+	awaitsLeftover         bool                 // its delaysExit
+	suspendedCount         int                  // pieces, after the last updateSuspendedPieces
+	purgeStart             time.Time            // of the wait for answers, or zero
+	scrubIndex             int                  // of the next piece
 }
 
 // Open loads the store, reading no piece that was committed to a pack file.
@@ -193,7 +168,7 @@ type Store struct {
 func Open(config Config) (*Store, error) {
 	store := newStore(config)
 	if err := store.loadInitialState(); err != nil {
-		return nil, fmt.Errorf("open storage: %w", ExplainNoSpace(errors.Join(err, store.unloadStorage())))
+		return nil, fmt.Errorf("open storage: %w", space.ExplainNoSpace(errors.Join(err, store.unloadStorage())))
 	}
 	return store, nil
 }
@@ -203,7 +178,7 @@ func newStore(config Config) *Store {
 		config.ApplyChange = func(change func()) { change() }
 	}
 	if config.FindOwedPieces == nil {
-		config.FindOwedPieces = findNoOwedPieces
+		config.FindOwedPieces = purge.FindNoOwedPieces
 	}
 	if config.OnRestored == nil {
 		config.OnRestored = config.OnHeld
@@ -261,7 +236,7 @@ func (s *Store) WritePiece(pieceIndex int, proof, data []byte) error {
 	if !isNew {
 		return nil
 	}
-	err := s.storage.writePiece(pieceIndex, proof, data)
+	err := s.storage.WritePiece(pieceIndex, proof, data)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -300,7 +275,7 @@ func (s *Store) ReadPiece(pieceIndex int, buffer []byte) (proof, data []byte, er
 	}
 	length := s.config.Header.PieceLength(pieceIndex)
 	data = slices.Grow(buffer[:0], length)[:length]
-	if proof, err = s.storage.readPiece(pieceIndex, data); err == nil {
+	if proof, err = s.storage.ReadPiece(pieceIndex, data); err == nil {
 		return proof, data, nil
 	}
 
@@ -316,5 +291,5 @@ func (s *Store) Close() error {
 	if s.storage == nil {
 		return nil
 	}
-	return ExplainNoSpace(errors.Join(s.commitPending(), s.unloadStorage()))
+	return space.ExplainNoSpace(errors.Join(s.commitPending(), s.unloadStorage()))
 }

@@ -14,6 +14,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/layout"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
@@ -38,8 +40,8 @@ func TestPiecesAreServedBeforeAndAfterTheTable(t *testing.T) {
 		if count := m.completeDownload(); count != 0 {
 			t.Errorf("fetched %d pieces after a restart, expected 0", count)
 		}
-		if _, err := m.version.Lstat(m.version.partialDirectory); !errors.Is(err, fs.ErrNotExist) {
-			t.Errorf("Lstat(%s) = %v, expected it to be removed", m.version.partialDirectory, err)
+		if _, err := m.version.Lstat(m.version.PartialDirectory); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("Lstat(%s) = %v, expected it to be removed", m.version.PartialDirectory, err)
 		}
 	})
 }
@@ -64,7 +66,7 @@ func TestRestartReadsNoCommittedPiece(t *testing.T) {
 	expected, before := m.Held(), fileSystem.Counters().ReadByteCount
 	fileSystem.LosePower(nil)
 	m.reopenStore()
-	listInfo, _ := fileSystem.Lstat(m.version.getWrittenListPath())
+	listInfo, _ := fileSystem.Lstat(getWrittenListPath(m.version.Location))
 	if count := fileSystem.Counters().ReadByteCount - before - 2*int(listInfo.Size); count > 2*testPieceSize || !m.Held().Equal(expected) {
 		t.Errorf("read %d bytes and kept %d pieces, expected only the metadata and %d pieces", count, m.Held().Count(), expected.Count())
 	}
@@ -73,7 +75,7 @@ func TestRestartReadsNoCommittedPiece(t *testing.T) {
 func TestConcurrentCallersCompleteWithBoundedOpenFiles(t *testing.T) {
 	const callerCount = 8
 	files := map[string][]byte{}
-	for index := range 3 * maxOpenFiles {
+	for index := range 3 * fileio.MaxOpenFiles {
 		files[fmt.Sprint(index%5, "/", index)] = generateBytes(fmt.Sprint(index), 37*index)
 	}
 	source := publishPack(t, files, manifest.BuildOptions{PieceSize: testPieceSize})
@@ -91,7 +93,7 @@ func TestConcurrentCallersCompleteWithBoundedOpenFiles(t *testing.T) {
 					if err == nil && m.Held().Has(piece) {
 						_, _, err = m.ReadPiece(piece, nil)
 					}
-					if count := fileSystem.Counters().OpenFileCount; err != nil || count > maxOpenFiles+2*callerCount {
+					if count := fileSystem.Counters().OpenFileCount; err != nil || count > fileio.MaxOpenFiles+2*callerCount {
 						t.Errorf("piece %d: error %v, %d open files", piece, err, count)
 					}
 					time.Sleep(10 * time.Millisecond)
@@ -150,7 +152,7 @@ func TestSpaceAllocatedAheadIsNotRequiredAgain(t *testing.T) {
 
 func expectConflict(t *testing.T, err error, path string) {
 	t.Helper()
-	if conflict, ok := errors.AsType[*ConflictError](err); !ok || conflict.Path != path {
+	if conflict, ok := errors.AsType[*fileio.ConflictError](err); !ok || conflict.Path != path {
 		t.Fatalf("error = %v, expected a conflict at %s", err, path)
 	}
 }
@@ -163,7 +165,7 @@ func TestForeignFileIsNeverOverwritten(t *testing.T) {
 			for range 2 {
 				expectConflict(t, m.deliverPieces(m.source.shufflePieces(1)...), m.getPath("a.srt"))
 				m.closeStore()
-				requireSuccess(t, m.version.removeFlatDirectory(m.version.partialDirectory))
+				requireSuccess(t, fileio.RemoveFlatDirectory(m.version.FS, m.version.PartialDirectory))
 				m.reopenStore()
 			}
 			if actual, err := m.readOutput("a.srt"); err != nil || !slices.Equal(actual, foreign) {
@@ -207,10 +209,10 @@ func TestOutputDirectoryCanBeMoved(t *testing.T) {
 		m := newMember(t, disk.OS{}, publishDefaultPack(t))
 		for _, expected := range []int{len(m.source.pieces), 0} {
 			if hasDefaultState {
-				m.settings.StateDirectory = m.getPath(DefaultStateName)
+				m.settings.StateDirectory = m.getPath(layout.DefaultStateName)
 			}
 			m.reopenStore()
-			if count := m.completeDownload(); count != expected || !m.pack.record.owned.IsFull() {
+			if count := m.completeDownload(); count != expected || !m.pack.record.Owned.IsFull() {
 				t.Errorf("default state %v: fetched %d pieces, expected %d and all names owned", hasDefaultState, count, expected)
 			}
 			moved := filepath.Join(t.TempDir(), "moved")

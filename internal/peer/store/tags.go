@@ -2,6 +2,7 @@ package store
 
 import (
 	"pollen/internal/peer/blocktag"
+	"pollen/internal/peer/store/pieces"
 	"pollen/internal/protocol/merkle"
 )
 
@@ -21,20 +22,11 @@ func (s *Store) VerifyProof(pieceIndex int, proof []byte) (blocktag.Verifier, er
 	return blocktag.Verifier{PieceVerifier: verifier}, err
 }
 
-// checkPiece reads a piece into data and verifies it.
-func (l *layout) checkPiece(pieceIndex int, data []byte, tags *blocktag.Cache, readExtent extentReader) error {
-	err := l.table.AssemblePiece(l.header, pieceIndex, data, readExtent)
-	if err == nil && (tags == nil || !tags.LoadEntry(pieceIndex, len(data)).MatchesBlocks(0, data)) {
-		_, err = l.tree.AppendProof(nil, pieceIndex, data)
-	}
-	return err
-}
-
 // ReadProof returns the proof of a held piece. If its blocks have no tags, it calls ReadPiece
 // with buffer and adds them.
 func (s *Store) ReadProof(pieceIndex int, buffer []byte) (proof []byte, _ error) {
 	s.useHeldPiece(pieceIndex, func(p *pack, entry blocktag.Entry) {
-		proof, _ = p.tree.AppendProofOfHashes(nil, pieceIndex, entry.BlockHashes()) // It is nil after a mismatch.
+		proof, _ = p.Tree.AppendProofOfHashes(nil, pieceIndex, entry.BlockHashes()) // It is nil after a mismatch.
 	})
 	if proof != nil {
 		return proof, nil
@@ -50,7 +42,7 @@ func (s *Store) ReadProof(pieceIndex int, buffer []byte) (proof []byte, _ error)
 // they match their tags. If not, only ReadPiece can tell whether the piece is damaged.
 func (s *Store) ReadBlocks(pieceIndex, blockIndex int, data []byte) (isVerified bool) {
 	s.useHeldPiece(pieceIndex, func(p *pack, entry blocktag.Entry) {
-		isVerified = p.readRange(pieceIndex, blockIndex*merkle.BlockSize, data, p.readExtent) == nil && entry.MatchesBlocks(blockIndex, data)
+		isVerified = pieces.ReadRange(p.Layout, pieceIndex, blockIndex*merkle.BlockSize, data, p.readExtent) == nil && entry.MatchesBlocks(blockIndex, data)
 	})
 	return isVerified
 }
@@ -65,24 +57,4 @@ func (s *Store) useHeldPiece(pieceIndex int, use func(*pack, blocktag.Entry)) {
 	if isHeld && s.pack != nil {
 		use(s.pack, s.pack.tags.LoadEntry(pieceIndex, s.config.Header.PieceLength(pieceIndex)))
 	}
-}
-
-// readRange fills data from offset in a piece, with zeros for the bytes that are in no file.
-func (l *layout) readRange(pieceIndex, offset int, data []byte, readExtent extentReader) error {
-	filledCount := 0
-	for extent := range l.table.Extents(l.header, pieceIndex) {
-		start, end := max(extent.PieceOffset-offset, 0), min(extent.PieceOffset+extent.Length-offset, len(data))
-		if start >= end {
-			continue
-		}
-		extent.FileOffset += int64(offset + start - extent.PieceOffset)
-		extent.PieceOffset, extent.Length = offset+start, end-start
-		if err := readExtent(extent, data[start:end]); err != nil {
-			return err
-		}
-		clear(data[filledCount:start])
-		filledCount = end
-	}
-	clear(data[filledCount:])
-	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"pollen/internal/peer/store/fileio"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
@@ -36,7 +37,7 @@ func newTaggingMember(t *testing.T) (*member, *disktest.FS) {
 }
 
 func (m *member) overwriteBytes(path string, offset int64, length int) {
-	requireSuccess(m.t, m.pack.useFileAt(path, os.O_WRONLY, 0, func(file disk.File) error {
+	requireSuccess(m.t, fileio.UseFile(m.pack.FS, path, os.O_WRONLY, 0, func(file disk.File) error {
 		return disk.WriteAndSync(file, generateBytes("damage", length), offset)
 	}))
 }
@@ -67,14 +68,14 @@ func TestUploadReadsATaggedPieceOnce(t *testing.T) {
 		t.Errorf("ReadProof of a tagged piece that is not held = %v, expected ErrNotHeld", err)
 	}
 	m.completeDownload()
-	if m.pack.hasMarker(tagsFileName) {
+	if m.pack.HasMarker(tagsFileName) {
 		t.Error("the tags of a complete pack remain")
 	}
 }
 
 func TestLostTagsAreComputedAgain(t *testing.T) {
 	m, _ := newTaggingMember(t)
-	m.overwriteBytes(m.pack.getStatePath(tagsFileName), 0, 4096)
+	m.overwriteBytes(m.pack.GetStatePath(tagsFileName), 0, 4096)
 	m.expectVerifiedBlocks(taggedPiece)
 	m.reopenStore()
 	m.expectVerifiedBlocks(taggedPiece)
@@ -85,7 +86,7 @@ func TestLostTagsAreComputedAgain(t *testing.T) {
 
 func TestDamageToATaggedPieceIsNeitherSentNorFinished(t *testing.T) {
 	m, _ := newTaggingMember(t)
-	m.overwriteBytes(m.pack.getPartialPath(0), m.source.header.PieceOffset(taggedPiece)-m.pack.table.Files[0].Offset, 8)
+	m.overwriteBytes(m.pack.GetPartialPath(0), m.source.header.PieceOffset(taggedPiece)-m.pack.Table.Files[0].Offset, 8)
 	if m.ReadBlocks(taggedPiece, 0, make([]byte, merkle.BlockSize)) {
 		t.Error("ReadBlocks verified a damaged block")
 	}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"pollen/internal/peer/store/purge"
+	"pollen/internal/peer/store/takedown"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
 )
@@ -13,8 +15,8 @@ func TestRepeatedTakedownDeletesACutThatWasWithdrawnSinceTheFirst(t *testing.T) 
 	m := newCompleteMember(t, disktest.New(), original)
 	takeDownEarlierCut := func(catalogIDs ...uint32) {
 		versions := map[string]uint64{m.settings.PackName: m.source.header.Version}
-		takedowns, err := PrepareTakedowns(m.settings.FS(), m.settings.StateDirectory, []manifest.Digest{7}, versions, catalogIDs...)
-		requireSuccess(t, errors.Join(err, SetTakedowns(m.settings.FS(), m.settings.StateDirectory, takedowns, nil), m.Flush()))
+		takedowns, err := takedown.Prepare(m.settings.FS(), m.settings.StateDirectory, []manifest.Digest{7}, versions, catalogIDs...)
+		requireSuccess(t, errors.Join(err, purge.SetTakedowns(m.settings.FS(), m.settings.StateDirectory, takedowns, nil), m.Flush()))
 	}
 	takeDownEarlierCut() // An earlier release stores no IDs.
 	m.switchVersion(original.publishChange(t, filmPath, nil))

@@ -7,6 +7,10 @@ import (
 	"path/filepath"
 	"testing"
 
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/purge"
+	"pollen/internal/peer/store/selection"
+	"pollen/internal/peer/store/takedown"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
@@ -28,7 +32,7 @@ func findBytes(fileSystem disk.FS, path string, data []byte) string {
 
 func TestTakedownIsConfirmedOnlyWhenNoCopyOutlastsAPowerLoss(t *testing.T) {
 	original := publishDefaultPack(t)
-	takedowns, sample := Takedowns{ID: 1, Digests: []manifest.Digest{original.Table().Files[2].Digest}}, original.files[filmPath][5000:5100]
+	takedowns, sample := takedown.Set{ID: 1, Digests: []manifest.Digest{original.Table().Files[2].Digest}}, original.files[filmPath][5000:5100]
 	for name, version := range map[string]*testPack{
 		"current":   original,
 		"renamed":   publishPack(t, renameFiles(original.files, filmPath, "renamed"), manifest.BuildOptions{Previous: original.Source}),
@@ -41,10 +45,10 @@ func TestTakedownIsConfirmedOnlyWhenNoCopyOutlastsAPowerLoss(t *testing.T) {
 			m := newCompleteMember(t, fileSystem, original)
 			m.switchVersion(version)
 			if m.completeDownload(); name == "removed" {
-				m.applyPreference(PreferRemove, filmPath)
+				m.applyPreference(selection.PreferRemove, filmPath)
 			}
-			requireSuccess(t, SetTakedowns(fileSystem, m.settings.StateDirectory, takedowns, nil))
-			m.setPreference(PreferNormal, ".")
+			requireSuccess(t, purge.SetTakedowns(fileSystem, m.settings.StateDirectory, takedowns, nil))
+			m.setPreference(selection.PreferNormal, ".")
 			fileSystem.CrashAt(writeNumber)
 			if hasCrashed = errors.Is(m.Flush(), disktest.ErrCrashed); m.Status().TakedownsID == 0 {
 				fileSystem.LosePower(rand.New(rand.NewPCG(uint64(writeNumber), 0)))
@@ -72,22 +76,22 @@ func TestTakedownKeepsEditsAndReachesAnInactivePack(t *testing.T) {
 		ownCopy, err := m.readOutput("jury/" + filmPath)
 		requireSuccess(t, err)
 		edit, err := m.readOutput("jury/z.mp4")
-		takedowns := Takedowns{ID: 1}
+		takedowns := takedown.Set{ID: 1}
 		for _, file := range m.source.Table().Files {
 			takedowns.Digests = append(takedowns.Digests, file.Digest)
 		}
 		if !isActive {
 			m.closeStore()
-			_, err = SetActivePacks(m.settings.FS(), m.settings.StateDirectory, nil)
+			_, err = layout.SetActivePacks(m.settings.FS(), m.settings.StateDirectory, nil)
 		}
-		requireSuccess(t, errors.Join(err, SetTakedowns(m.settings.FS(), m.settings.StateDirectory, takedowns, nil)))
+		requireSuccess(t, errors.Join(err, purge.SetTakedowns(m.settings.FS(), m.settings.StateDirectory, takedowns, nil)))
 		if isActive {
 			requireSuccess(t, m.Flush())
 		}
 		m.expectOutput(map[string][]byte{"jury/z.mp4": edit})
 		if !isActive {
 			requireSuccess(t, disk.ReplaceFile(m.settings.FS(), m.getPath("jury/"+filmPath), ownCopy, 0o644))
-			requireSuccess(t, SetTakedowns(m.settings.FS(), m.settings.StateDirectory, takedowns, nil))
+			requireSuccess(t, purge.SetTakedowns(m.settings.FS(), m.settings.StateDirectory, takedowns, nil))
 			m.expectOutput(map[string][]byte{"jury/z.mp4": edit, "jury/" + filmPath: ownCopy})
 		}
 	}

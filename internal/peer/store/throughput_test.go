@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -10,9 +9,10 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"pollen/internal/peer/store/edits"
+	"pollen/internal/peer/store/pieces"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
-	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -74,8 +74,8 @@ func TestManyFilesAreFinishedConcurrentlyOnTheRealDisk(t *testing.T) {
 	requireSuccess(t, m.deliverPieces(slices.Collect(m.Held().Missing())...))
 	m.expectState(Complete)
 	m.expectOutput(m.source.files)
-	for index, metadata := range m.version.readMetadata() {
-		if !metadata.matchesInfo(m.pack.files[index].info) || !m.pack.hasVerifiedEdges(index, metadata) {
+	for index, metadata := range edits.ReadStamps(m.version) {
+		if !metadata.MatchesInfo(m.pack.files[index].info) || !edits.HasVerifiedEdges(m.pack.Layout, index, metadata) {
 			t.Fatalf("file %d has the stored metadata %+v, expected that of %+v", index, metadata, m.pack.files[index].info)
 		}
 	}
@@ -94,7 +94,7 @@ func TestCrashWhileManyFilesAreFinishedLosesNoPiece(t *testing.T) {
 		held := m.Held()
 		fileSystem.LosePower(rand.New(rand.NewPCG(1, uint64(writeNumber))))
 		m.reopenStore()
-		if lost := subtractPieces(held, m.Held()); len(lost) > 0 {
+		if lost := pieces.Subtract(held, m.Held()); len(lost) > 0 {
 			t.Fatalf("crash at write %d: lost the pieces %v", writeNumber, lost)
 		}
 		m.completeDownload()
@@ -118,27 +118,6 @@ func TestCrashInAnyBatchOfADecryptionLosesNoPiece(t *testing.T) {
 		m.reopenStore()
 		if actual := m.completeDownload(); actual != 0 {
 			t.Fatalf("crash at write %d: fetched %d pieces, expected 0", writeNumber, actual)
-		}
-	}
-}
-
-func TestRecordUpdateCoversEveryChangeAndFewPages(t *testing.T) {
-	stored, random := record{held: bitmap.New(1_900_000), owned: bitmap.New(6000), checksumSeed: 5}, rand.New(rand.NewPCG(1, 2))
-	encoded := stored.appendEncoding(nil)
-	file := slices.Clone(encoded)
-	for changeCount := range 40 {
-		for range changeCount {
-			bits := []*bitmap.Bitmap{stored.held, stored.owned}[random.IntN(2)]
-			if index := random.IntN(bits.Len()); !bits.Set(index) {
-				bits.Clear(index)
-			}
-		}
-		byteCount := 0
-		for _, changed := range stored.updateEncoding(encoded) {
-			byteCount += copy(file[changed[0]:], encoded[changed[0]:changed[1]])
-		}
-		if !bytes.Equal(file, stored.appendEncoding(nil)) || byteCount > 2*pageSize*changeCount {
-			t.Fatalf("%d changes: wrote %d bytes, expected an exact record from at most two pages for each", changeCount, byteCount)
 		}
 	}
 }

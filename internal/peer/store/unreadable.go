@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/pieces"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/trace"
@@ -18,12 +20,12 @@ func (s *Store) updateSuspendedPieces() {
 	p, unreadable := s.pack, bitmap.New(s.config.Header.PieceCount())
 	if state, _ := p.classifyProgress(s.Selection()); state == Downloading && len(p.unreadableFiles) > 0 {
 		owed, _ := s.config.FindOwedPieces(s.config.Header)
-		buffer := make([]byte, p.header.PieceSize)
+		buffer := make([]byte, p.Header.PieceSize)
 		for piece := range owed.Difference(s.Selection().Skipped).All() {
-			if !p.record.held.Has(piece) || !p.getUnreadablePieces().Has(piece) {
+			if !p.record.Held.Has(piece) || !p.getUnreadablePieces().Has(piece) {
 				continue
 			}
-			if _, err := p.readPiece(piece, buffer[:p.header.PieceLength(piece)]); disk.IsInaccessible(err) {
+			if _, err := p.ReadPiece(piece, buffer[:p.Header.PieceLength(piece)]); disk.IsInaccessible(err) {
 				unreadable.Set(piece)
 			}
 		}
@@ -33,7 +35,7 @@ func (s *Store) updateSuspendedPieces() {
 	}
 	s.mutex.Lock()
 	suspended := slices.DeleteFunc(slices.Collect(unreadable.All()), func(piece int) bool { return !s.held.Has(piece) })
-	restored := slices.DeleteFunc(subtractPieces(p.record.held, unreadable), func(piece int) bool { return !s.accepted.Set(piece) })
+	restored := slices.DeleteFunc(pieces.Subtract(p.record.Held, unreadable), func(piece int) bool { return !s.accepted.Set(piece) })
 	s.mutex.Unlock()
 	s.suspendedCount = unreadable.Count()
 	s.announceWithdrawn(suspended)
@@ -46,25 +48,25 @@ func (s *Store) updateSuspendedPieces() {
 func (p *pack) isUnreadable(fileIndex int) bool {
 	info, err := p.Lstat(p.getCurrentPath(fileIndex))
 	if err == nil && info.Type.IsRegular() { // Opening a FIFO would block.
-		err = p.checkReadable(p.getCurrentPath(fileIndex))
+		err = fileio.CheckReadable(p.FS, p.getCurrentPath(fileIndex))
 	}
 	return disk.IsInaccessible(err)
 }
 
 func (p *pack) markUnreadable(fileIndex int) {
 	if p.unreadableFiles[fileIndex] == "" {
-		p.unreadableFiles[fileIndex], p.unreadablePieces = p.table.Files[fileIndex].Path, nil
+		p.unreadableFiles[fileIndex], p.unreadablePieces = p.Table.Files[fileIndex].Path, nil
 	}
 }
 
 // findUnreadableFiles precedes the first swap of a download. It leaves the files of
 // up to one piece, which can be many, to their hashing.
 func (p *pack) findUnreadableFiles() {
-	if p.record.held.IsFull() {
+	if p.record.Held.IsFull() {
 		return
 	}
-	for index, file := range p.table.Files {
-		if file.Size > int64(p.header.PieceSize) && p.files[index].isFinalized() && p.isUnreadable(index) {
+	for index, file := range p.Table.Files {
+		if file.Size > int64(p.Header.PieceSize) && p.files[index].isFinalized() && p.isUnreadable(index) {
 			p.markUnreadable(index)
 		}
 	}
@@ -80,9 +82,9 @@ func (p *pack) recheckUnreadableFiles() {
 // getUnreadablePieces returns Status.UnreadablePieces.
 func (p *pack) getUnreadablePieces() *bitmap.Bitmap {
 	if p.unreadablePieces == nil && len(p.unreadableFiles) > 0 {
-		p.unreadablePieces = bitmap.New(p.header.PieceCount())
+		p.unreadablePieces = bitmap.New(p.Header.PieceCount())
 		for index := range p.unreadableFiles {
-			p.unreadablePieces.SetRange(p.header.PieceRange(p.table.Files[index]))
+			p.unreadablePieces.SetRange(p.Header.PieceRange(p.Table.Files[index]))
 		}
 	}
 	return p.unreadablePieces

@@ -3,6 +3,7 @@ package store
 import (
 	"testing"
 
+	"pollen/internal/peer/store/purge"
 	"pollen/internal/platform/disk/disktest"
 )
 
@@ -74,9 +75,9 @@ func TestPurgeOutlastsAKillAndALaterPowerLoss(t *testing.T) {
 		m.closeStore()
 		m.takeDown(source.getDigest(filmPath))
 		fileSystem.CrashAt(writeNumber)
-		hasCrashed = PurgePack(fileSystem, m.settings.StateDirectory, "", findNoOwedPieces, nil) != nil
+		hasCrashed = purge.ApplyToPack(fileSystem, m.settings.StateDirectory, "", purge.FindNoOwedPieces, nil) != nil
 		fileSystem.Restart()
-		requireSuccess(t, PurgePack(fileSystem, m.settings.StateDirectory, "", findNoOwedPieces, nil))
+		requireSuccess(t, purge.ApplyToPack(fileSystem, m.settings.StateDirectory, "", purge.FindNoOwedPieces, nil))
 		fileSystem.LosePower(nil)
 		if path := m.findFilm(); path != "" {
 			t.Errorf("kill at write %d: the film is in %q, expected it nowhere", writeNumber, path)

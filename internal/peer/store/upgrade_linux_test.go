@@ -7,6 +7,11 @@ import (
 	"slices"
 	"testing"
 
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/output"
+	"pollen/internal/peer/store/purge"
+	"pollen/internal/peer/store/selection"
+	"pollen/internal/peer/store/takedown"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/manifest"
 )
@@ -22,12 +27,12 @@ func openReleasedMember(t *testing.T, name string) *member {
 	requireSuccess(t, os.CopyFS(".", archive))
 	m := newMember(t, disk.OS{}, nil)
 	m.settings.StateDirectory, m.settings.OutputDirectory = "/proc/self/cwd/state", "/proc/self/cwd/output"
-	stored, err := location{FS: disk.OS{}, stateDirectory: m.settings.StateDirectory}.readActiveLayout()
+	stored, err := layout.Location{FS: disk.OS{}, StateDirectory: m.settings.StateDirectory}.ReadActiveLayout()
 	requireSuccess(t, err)
-	source, err := manifest.OpenSource("source", stored.header, stored.table.Encode())
+	source, err := manifest.OpenSource("source", stored.Header, stored.Table.Encode())
 	requireSuccess(t, err)
 	files := map[string][]byte{}
-	for _, file := range stored.table.Files {
+	for _, file := range stored.Table.Files {
 		files[file.Path], err = os.ReadFile(filepath.Join("source", file.Path))
 		requireSuccess(t, err)
 	}
@@ -55,15 +60,15 @@ func TestCorrectionAfterAnUpgradeHidesOnlyRecordedDownloads(t *testing.T) {
 				}
 			}
 
-			takedowns := Takedowns{ID: 1, Digests: []manifest.Digest{published.getDigest(downloadedPath), published.getDigest(ownPath)}}
-			requireSuccess(t, SetTakedowns(disk.OS{}, m.settings.StateDirectory, takedowns, nil))
+			takedowns := takedown.Set{ID: 1, Digests: []manifest.Digest{published.getDigest(downloadedPath), published.getDigest(ownPath)}}
+			requireSuccess(t, purge.SetTakedowns(disk.OS{}, m.settings.StateDirectory, takedowns, nil))
 			m.completeVersion(m.source)
 			m.expectOutput(expected)
 			if actual := m.listCopies(); !slices.Equal(actual, expectedCopies) {
 				t.Errorf("copies: actual %q, expected %q", actual, expectedCopies)
 			}
 			for _, path := range listFilePaths(disk.OS{}, ".") {
-				if base := filepath.Base(path); base == importedFileName || base == leftoversFileName || filepath.Ext(base) == ".json" && filepath.Dir(path) == "output/.pollen" {
+				if base := filepath.Base(path); base == output.ImportedFileName || base == output.LeftoversFileName || filepath.Ext(base) == ".json" && filepath.Dir(path) == "output/.pollen" {
 					t.Errorf("%s exists, expected it to be converted", path)
 				}
 			}
@@ -75,7 +80,7 @@ func TestRemoveDeletesAFileOfAReleaseWithoutARecord(t *testing.T) {
 	for _, name := range []string{"b943de2", "9608cf5"} {
 		t.Run(name, func(t *testing.T) {
 			m := openReleasedMember(t, name)
-			m.applyPreference(PreferRemove, "films")
+			m.applyPreference(selection.PreferRemove, "films")
 			m.expectAllFilesExcept(downloadedPath)
 		})
 	}

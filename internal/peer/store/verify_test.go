@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"pollen/internal/peer/store/inventory"
+	"pollen/internal/peer/store/layout"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
@@ -18,8 +20,8 @@ func TestVerifyFailsForADamagedHeader(t *testing.T) {
 		first.closeStore()
 		m.reopenStore()
 		m.fetchSelection()
-		m.overwriteFile(m.version.getStatePath(headerFileName), 20, []byte("damage"))
-		if problems := m.verifyOutput(); !slices.ContainsFunc(problems, func(problem Problem) bool { return problem.Reason == reasonNoHeader }) {
+		m.overwriteFile(m.version.GetStatePath(layout.HeaderFileName), 20, []byte("damage"))
+		if problems := m.verifyOutput(); !slices.ContainsFunc(problems, func(problem inventory.Problem) bool { return problem.Reason == inventory.ReasonNoHeader }) {
 			t.Errorf("pack %q: Verify found %v, expected the damaged header", packName, problems)
 		}
 	}
@@ -33,7 +35,7 @@ func TestDeletedEmptyDirectoryIsReportedAndRestored(t *testing.T) {
 	requireSuccess(t, err)
 	m := newCompleteMember(t, disk.OS{}, newTestPack(t, source, nil))
 	requireSuccess(t, os.Remove(m.getPath("notes")))
-	if actual, expected := m.verifyOutput(), []Problem{{"notes", reasonMissing}}; !slices.Equal(actual, expected) {
+	if actual, expected := m.verifyOutput(), []inventory.Problem{{Path: "notes", Reason: inventory.ReasonMissing}}; !slices.Equal(actual, expected) {
 		t.Errorf("problems: actual %v, expected %v", actual, expected)
 	}
 	requireSuccess(t, m.Flush())
@@ -50,7 +52,7 @@ func TestVerifyPassesTheFinishedFilesOfAnUnfinishedDownload(t *testing.T) {
 				continue
 			}
 			for _, problem := range m.verifyOutput() {
-				if problem.Reason != reasonMissing {
+				if problem.Reason != inventory.ReasonMissing {
 					t.Fatalf("after piece %d: actual problem %v, expected only missing files", piece, problem)
 				}
 			}

@@ -7,6 +7,10 @@ import (
 	"strings"
 	"testing"
 
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/output"
+	"pollen/internal/peer/store/selection"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
@@ -42,7 +46,7 @@ func TestLockedFileDelaysOnlyItself(t *testing.T) {
 	}{
 		{func() { m.fetchSelection() }, Complete},
 		{m.reopenStore, Complete},
-		{func() { m.setPreference(PreferRemove, "z.mp4") }, Partial},
+		{func() { m.setPreference(selection.PreferRemove, "z.mp4") }, Partial},
 	} {
 		fileSystem.path = m.getPath("z.mp4")
 		step.run()
@@ -76,11 +80,11 @@ func TestOutputIsCheckedBeforeAMove(t *testing.T) {
 	m := newCompleteMember(t, twoVolumeDisk{disktest.New()}, publishDefaultPack(t))
 	check := func(fileSystem disk.FS, suffix string) error {
 		requireSuccess(t, disk.MakeDirectories(fileSystem, m.settings.OutputDirectory+suffix, 0o700))
-		return CheckOutput(fileSystem, m.settings.StateDirectory, m.settings.OutputDirectory+suffix)
+		return output.CheckTarget(fileSystem, m.settings.StateDirectory, m.settings.OutputDirectory+suffix)
 	}
 	requireSuccess(t, errors.Join(check(smallDisk{m.settings.FS()}, "-renamed"), check(m.settings.FS(), otherVolumeSuffix)))
-	expectError(t, check(smallDisk{m.settings.FS()}, otherVolumeSuffix), ErrNoSpace)
-	if err := check(fatDisk{m.settings.FS()}, otherVolumeSuffix); !errors.As(err, new(*FileSizeError)) {
+	expectError(t, check(smallDisk{m.settings.FS()}, otherVolumeSuffix), space.ErrNoSpace)
+	if err := check(fatDisk{m.settings.FS()}, otherVolumeSuffix); !errors.As(err, new(*space.FileSizeError)) {
 		t.Errorf("CheckOutput = %v, expected a FileSizeError", err)
 	}
 }
@@ -106,7 +110,7 @@ func TestZerosAreWrittenInBoundedStepsWhileTheirPiecesAreHeld(t *testing.T) {
 	}
 	requireSuccess(t, m.deliverPieces(slices.Collect(m.Held().Missing())...))
 	m.expectFetchedCount(0)
-	if info, err := m.version.Lstat(m.version.getStatePath(spoolFileName)); info.Size > 0 || err != nil {
+	if info, err := m.version.Lstat(m.version.GetStatePath(layout.SpoolFileName)); info.Size > 0 || err != nil {
 		t.Errorf("the spool of a complete pack has %d bytes (error: %v), expected none", info.Size, err)
 	}
 }
@@ -114,7 +118,7 @@ func TestZerosAreWrittenInBoundedStepsWhileTheirPiecesAreHeld(t *testing.T) {
 func TestPartialIsReportedOnlyWhenTheNamesAreDurable(t *testing.T) {
 	fileSystem := disktest.New()
 	m, _ := openWithTable(t, fileSystem, publishDefaultPack(t))
-	m.applyPreference(PreferSkip, "z.mp4")
+	m.applyPreference(selection.PreferSkip, "z.mp4")
 	m.fetchSelection()
 	m.expectState(Partial)
 	fileSystem.LosePower(nil)

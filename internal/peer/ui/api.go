@@ -11,7 +11,8 @@ import (
 	"sync/atomic"
 
 	"pollen/internal/peer"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/inventory"
+	"pollen/internal/peer/store/output"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/units"
 )
@@ -79,7 +80,7 @@ func (a *api) locateFiles(ctx context.Context, text string) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if current, _, _ := a.member.getState(); path != current.OutputDirectory && !store.HasDownload(disk.OS{}, a.getStateDirectory(), path) {
+	if current, _, _ := a.member.getState(); path != current.OutputDirectory && !output.HasDownload(disk.OS{}, a.getStateDirectory(), path) {
 		return nil, fmt.Errorf("%s does not have all that you have downloaded; choose the directory that does. "+
 			"If files are lost, choose Back, Change location and then Download everything again", path)
 	}
@@ -127,7 +128,7 @@ func (a *api) openOutput(_ context.Context, request openRequest) (any, error) {
 	path := current.OutputDirectory
 	if request.Path != "" {
 		files, err := a.listFiles()
-		if !slices.ContainsFunc(files, func(file store.FileProgress) bool { return file.Path == request.Path && isViewable(file) }) {
+		if !slices.ContainsFunc(files, func(file inventory.FileProgress) bool { return file.Path == request.Path && isViewable(file) }) {
 			return nil, cmp.Or(err, fmt.Errorf("%q is not a finished film, recording, picture or document", request.Path))
 		}
 		path = filepath.Join(path, request.Path)
@@ -140,7 +141,7 @@ func (a *api) openOutput(_ context.Context, request openRequest) (any, error) {
 }
 
 // isViewable reports whether file is ready, and of a type that cannot run as a program.
-func isViewable(file store.FileProgress) bool {
+func isViewable(file inventory.FileProgress) bool {
 	const extensions = ".mp4 .m4v .mkv .mov .avi .webm .mpg .mpeg .ts .m2ts .mxf .wmv .ogv .mp3 .m4a .aac .flac .wav .ogg .opus " +
 		".jpg .jpeg .png .gif .webp .tif .tiff .pdf .txt .srt .vtt .epub"
 	return file.IsReady && slices.Contains(strings.Fields(extensions), strings.ToLower(filepath.Ext(file.Path)))

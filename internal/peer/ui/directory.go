@@ -9,7 +9,8 @@ import (
 	"runtime"
 	"strings"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/output"
 	"pollen/internal/platform/disk"
 )
 
@@ -47,9 +48,9 @@ func (a *api) suggestOutputFor(stateDirectory string) string {
 	if stateDirectory == a.getStateDirectory() {
 		return current.OutputDirectory
 	}
-	preferred := cmp.Or(store.ReadOutputDirectory(disk.OS{}, stateDirectory), current.OutputDirectory, suggestOutputDirectory())
+	preferred := cmp.Or(layout.ReadOutputDirectory(disk.OS{}, stateDirectory), current.OutputDirectory, suggestOutputDirectory())
 	path := preferred
-	for number := 2; store.CheckOutputIsFree(disk.OS{}, stateDirectory, path) != nil; number++ {
+	for number := 2; output.CheckIsFree(disk.OS{}, stateDirectory, path) != nil; number++ {
 		path = fmt.Sprintf("%s %d", preferred, number)
 	}
 	return path
@@ -86,7 +87,7 @@ func (a *api) chooseOutputDirectory(path string) string {
 	current, _, _ := a.member.getState()
 	for ancestor := path; ; ancestor = filepath.Dir(ancestor) {
 		if strings.EqualFold(filepath.Base(ancestor), outputDirectoryName) || ancestor == current.OutputDirectory ||
-			store.IsOutputDirectory(disk.OS{}, a.getStateDirectory(), ancestor) {
+			layout.IsOutputDirectory(disk.OS{}, a.getStateDirectory(), ancestor) {
 			return ancestor
 		}
 		if ancestor == filepath.Dir(ancestor) {
@@ -127,7 +128,7 @@ func (a *api) createOutputDirectory(text, stateDirectory string) (string, error)
 	}
 	if path == current.OutputDirectory && stateDirectory == a.getStateDirectory() {
 		if isDirectory(path) { // It may be the target of a waiting move, which the member has created again.
-			_ = store.PrepareMove(disk.OS{}, stateDirectory, path) // The move names any fault.
+			_ = output.PrepareMove(disk.OS{}, stateDirectory, path) // The move names any fault.
 		}
 		return path, nil
 	}
@@ -136,10 +137,10 @@ func (a *api) createOutputDirectory(text, stateDirectory string) (string, error)
 	}
 	isNew := !isDirectory(path)
 	if err = os.MkdirAll(path, 0o777); err == nil {
-		err = store.CheckOutput(disk.OS{}, stateDirectory, path)
+		err = output.CheckTarget(disk.OS{}, stateDirectory, path)
 	}
 	if err == nil {
-		err = store.PrepareMove(disk.OS{}, stateDirectory, path)
+		err = output.PrepareMove(disk.OS{}, stateDirectory, path)
 	}
 	if err == nil {
 		return path, nil

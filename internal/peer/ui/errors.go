@@ -9,7 +9,9 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/output"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/units"
 	"pollen/internal/protocol/ledger"
@@ -18,7 +20,7 @@ import (
 // describeError returns the text of err for a member, in which no error of the system appears.
 func describeError(err error) string {
 	switch {
-	case errors.Is(err, store.ErrNoSpace) || findErrorPath(err) != "":
+	case errors.Is(err, space.ErrNoSpace) || findErrorPath(err) != "":
 		return describeStorageError(err)
 	case errors.As(err, new(*net.OpError)):
 		return "Pollen cannot use the network; check that no firewall blocks it and no other program has its port"
@@ -33,11 +35,11 @@ func describeStorageError(err error) string {
 		return fmt.Sprintf("Pollen cannot record its swaps in %s, because %s; check that drive and its free space", filepath.Dir(failure.Path), fault)
 	}
 	switch {
-	case errors.Is(store.ExplainNoSpace(err), store.ErrNoSpace):
+	case errors.Is(space.ExplainNoSpace(err), space.ErrNoSpace):
 		return fault + "; free some space, skip or remove files, or choose another location"
-	case errors.As(err, new(*store.ConflictError)):
+	case errors.As(err, new(*fileio.ConflictError)):
 		return fault + "; move it away, or skip it"
-	case errors.As(err, new(*store.FileSizeError)):
+	case errors.As(err, new(*space.FileSizeError)):
 		return fault + "; choose a location on a drive that is not formatted as FAT32"
 	case findErrorPath(err) == "":
 		return err.Error()
@@ -48,22 +50,22 @@ func describeStorageError(err error) string {
 }
 
 func describeStorageFault(err error) string {
-	if shortage, ok := errors.AsType[*store.SpaceError](err); ok {
+	if shortage, ok := errors.AsType[*space.ShortageError](err); ok {
 		return fmt.Sprintf("there is not enough disk space: %s is needed and %s is free", units.FormatSize(shortage.RequiredBytes), units.FormatSize(shortage.AvailableBytes))
 	}
-	if conflict, ok := errors.AsType[*store.ConflictError](err); ok {
+	if conflict, ok := errors.AsType[*fileio.ConflictError](err); ok {
 		return conflict.Path + " already exists and was not created by Pollen"
 	}
-	if excess, ok := errors.AsType[*store.FileSizeError](err); ok {
+	if excess, ok := errors.AsType[*space.FileSizeError](err); ok {
 		return fmt.Sprintf("%s has %s, and the drive allows only %s in one file", excess.Path, units.FormatSize(excess.Size), units.FormatSize(excess.Limit))
 	}
-	if nested, ok := errors.AsType[*store.NestedOutputError](err); ok {
+	if nested, ok := errors.AsType[*output.NestedError](err); ok {
 		return nested.Directory + " has the name of a directory of the pack"
 	}
 	switch {
-	case errors.As(err, new(*store.OutputInUseError)):
+	case errors.As(err, new(*output.InUseError)):
 		return "the download of another invitation is using that location"
-	case errors.Is(store.ExplainNoSpace(err), store.ErrNoSpace):
+	case errors.Is(space.ExplainNoSpace(err), space.ErrNoSpace):
 		return "there is not enough disk space"
 	case errors.Is(err, syscall.ENOTDIR) && !errors.Is(err, fs.ErrNotExist): // On Windows the two are one error.
 		return "a file has the name of a directory"

@@ -5,7 +5,7 @@ import (
 	"net/http"
 
 	"pollen/internal/peer/library"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/disk"
 )
 
@@ -20,8 +20,8 @@ type filmChoices struct {
 }
 
 type filmPreferenceRequest struct {
-	IDs        []string         `json:"ids"`
-	Preference store.Preference `json:"preference"`
+	IDs        []string             `json:"ids"`
+	Preference selection.Preference `json:"preference"`
 }
 
 func (a *api) addFilmMethods(methods *http.ServeMux) {

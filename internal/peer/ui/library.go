@@ -6,7 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/inventory"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/page"
 )
@@ -16,12 +17,12 @@ const libraryPageSize = 100
 
 var errNotRunning = errors.New("the download is not running; try again in a moment")
 
-// action is a button of the library: the name of a store.Preference, or one of the constants.
+// action is a button of the library: the name of a selection.Preference, or one of the constants.
 type action = string
 
 const (
 	actionOpen action = "open"
-	// actionUndoFirst differs from store.PreferNormal by leaving skipped files skipped.
+	// actionUndoFirst differs from selection.PreferNormal by leaving skipped files skipped.
 	actionUndoFirst action = "undo-first"
 )
 
@@ -52,12 +53,12 @@ type libraryEntry struct {
 	FileCount   int    `json:"files"`
 	ReadyCount  int    `json:"ready_files"`
 	State       string `json:"state"`
-	// Change is a store.Change, or "changed" for a directory with any.
+	// Change is a lineage.Change, or "changed" for a directory with any.
 	Change  string   `json:"change,omitempty"`
 	Actions []action `json:"actions"`
 
 	// unreadyCounts counts the files that are not ready.
-	unreadyCounts  map[store.Preference]int
+	unreadyCounts  map[selection.Preference]int
 	takenDownCount int
 	sortKey        string
 }
@@ -69,16 +70,16 @@ func (a *api) listLibrary(_ context.Context, query libraryQuery) (any, error) {
 		return buildLibraryPage(files, query), err
 	}
 	result := buildLibraryPage(files, query, member.ListWithdrawnFiles()...)
-	result.HasUnlistedFiles = len(store.OmitEmbargoed(files)) < member.CachedStatus().FileCount
+	result.HasUnlistedFiles = len(inventory.OmitEmbargoed(files)) < member.CachedStatus().FileCount
 	return result, err
 }
 
 // listFiles also works without a peer, which a full disk can keep from starting.
-func (a *api) listFiles() ([]store.FileProgress, error) {
+func (a *api) listFiles() ([]inventory.FileProgress, error) {
 	if _, member, _ := a.member.getState(); member != nil {
 		return member.ListFiles()
 	}
-	files, _ := store.ListFiles(disk.OS{}, a.getStateDirectory()) // The status names any fault.
+	files, _ := inventory.ListFiles(disk.OS{}, a.getStateDirectory()) // The status names any fault.
 	return files, nil
 }
 
@@ -88,15 +89,15 @@ type preferenceRequest struct {
 }
 
 func (a *api) setFilePreference(_ context.Context, request preferenceRequest) (any, error) {
-	preference, paths := store.Preference(request.Action), []string{request.Path}
+	preference, paths := selection.Preference(request.Action), []string{request.Path}
 	if request.Action == actionUndoFirst {
 		files, err := a.listFiles()
 		if err != nil {
 			return nil, err
 		}
-		preference, paths = store.PreferNormal, nil
+		preference, paths = selection.PreferNormal, nil
 		for _, file := range files {
-			if file.Preference == store.PreferFirst && strings.HasPrefix(file.Path+"/", request.Path+"/") {
+			if file.Preference == selection.PreferFirst && strings.HasPrefix(file.Path+"/", request.Path+"/") {
 				paths = append(paths, file.Path)
 			}
 		}
@@ -104,13 +105,13 @@ func (a *api) setFilePreference(_ context.Context, request preferenceRequest) (a
 	if _, member, _ := a.member.getState(); member != nil {
 		return nil, member.SetPreference(preference, paths...)
 	}
-	return nil, store.SetPreference(disk.OS{}, a.getStateDirectory(), preference, paths...)
+	return nil, selection.SetPreference(disk.OS{}, a.getStateDirectory(), preference, paths...)
 }
 
 // buildLibraryPage lists withdrawnPaths only among the changes and in a search.
-func buildLibraryPage(files []store.FileProgress, query libraryQuery, withdrawnPaths ...string) libraryPage {
+func buildLibraryPage(files []inventory.FileProgress, query libraryQuery, withdrawnPaths ...string) libraryPage {
 	isListed := query.newFilter()
-	entries := collectEntries(store.OmitEmbargoed(files), isListed)
+	entries := collectEntries(inventory.OmitEmbargoed(files), isListed)
 	if query.IsChangesOnly {
 		entries = slices.DeleteFunc(entries, func(entry *libraryEntry) bool { return entry.IsDirectory || entry.Change == "" })
 	}
@@ -128,7 +129,7 @@ func buildLibraryPage(files []store.FileProgress, query libraryQuery, withdrawnP
 }
 
 // appendWithdrawnEntries adds an entry without files for each listed one of paths that no pack has.
-func appendWithdrawnEntries(entries []*libraryEntry, files []store.FileProgress, paths []string, isListed func(path string) bool) []*libraryEntry {
+func appendWithdrawnEntries(entries []*libraryEntry, files []inventory.FileProgress, paths []string, isListed func(path string) bool) []*libraryEntry {
 	isUsed := map[string]bool{}
 	for _, file := range files {
 		isUsed[file.Path] = true
@@ -168,7 +169,7 @@ func sortEntries(entries []*libraryEntry) {
 }
 
 // collectEntries returns the listed directories, and then the listed files.
-func collectEntries(files []store.FileProgress, isListed func(path string) bool) []*libraryEntry {
+func collectEntries(files []inventory.FileProgress, isListed func(path string) bool) []*libraryEntry {
 	entries := []*libraryEntry{}
 	directories := map[string]*libraryEntry{} // nil for one that is not listed
 	for _, file := range files {
@@ -202,10 +203,10 @@ func collectEntries(files []store.FileProgress, isListed func(path string) bool)
 }
 
 func newLibraryEntry(path string, isDirectory bool) *libraryEntry {
-	return &libraryEntry{Path: path, IsDirectory: isDirectory, Actions: []action{}, unreadyCounts: map[store.Preference]int{}}
+	return &libraryEntry{Path: path, IsDirectory: isDirectory, Actions: []action{}, unreadyCounts: map[selection.Preference]int{}}
 }
 
-func (e *libraryEntry) addFile(file store.FileProgress) {
+func (e *libraryEntry) addFile(file inventory.FileProgress) {
 	e.FileCount++
 	e.Size += file.Size
 	e.HeldBytes += file.HeldBytes
@@ -223,8 +224,8 @@ func (e *libraryEntry) addFile(file store.FileProgress) {
 
 // deriveState sets State and Actions.
 func (e *libraryEntry) deriveState() {
-	firstCount, removedCount := e.unreadyCounts[store.PreferFirst], e.unreadyCounts[store.PreferRemove]
-	pendingCount, skippedCount := firstCount+e.unreadyCounts[store.PreferNormal], removedCount+e.unreadyCounts[store.PreferSkip]
+	firstCount, removedCount := e.unreadyCounts[selection.PreferFirst], e.unreadyCounts[selection.PreferRemove]
+	pendingCount, skippedCount := firstCount+e.unreadyCounts[selection.PreferNormal], removedCount+e.unreadyCounts[selection.PreferSkip]
 	switch {
 	case e.FileCount == 0:
 		e.State = "withdrawn"
@@ -244,14 +245,14 @@ func (e *libraryEntry) deriveState() {
 		e.State = "unfinished"
 	}
 	if e.State == "first" {
-		e.Actions = append(e.Actions, actionUndoFirst, action(store.PreferSkip))
+		e.Actions = append(e.Actions, actionUndoFirst, action(selection.PreferSkip))
 	} else if pendingCount > 0 {
-		e.Actions = append(e.Actions, action(store.PreferFirst), action(store.PreferSkip))
+		e.Actions = append(e.Actions, action(selection.PreferFirst), action(selection.PreferSkip))
 	}
 	if skippedCount > 0 {
-		e.Actions = append(e.Actions, action(store.PreferNormal))
+		e.Actions = append(e.Actions, action(selection.PreferNormal))
 	}
 	if e.ReadyCount > 0 || pendingCount == 0 && e.HeldBytes > 0 {
-		e.Actions = append(e.Actions, action(store.PreferRemove))
+		e.Actions = append(e.Actions, action(selection.PreferRemove))
 	}
 }

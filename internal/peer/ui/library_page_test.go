@@ -10,7 +10,8 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/inventory"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/page"
 	"pollen/internal/platform/page/pagetest"
 )
@@ -26,8 +27,8 @@ func TestPageListsTheFilesAfterATakedown(t *testing.T) {
 		return response, nil
 	}))
 	routes.Handle("POST /api/library", adaptMethod(func(_ context.Context, query libraryQuery) (any, error) {
-		return buildLibraryPage([]store.FileProgress{
-			{Path: "Low Tide.mkv", Size: 10, Preference: store.PreferRemove, IsTakenDown: isTakenDown.Load()},
+		return buildLibraryPage([]inventory.FileProgress{
+			{Path: "Low Tide.mkv", Size: 10, Preference: selection.PreferRemove, IsTakenDown: isTakenDown.Load()},
 			{Path: "Night Ferry.mkv", Size: 10, HeldBytes: 10, IsReady: true},
 		}, query), nil
 	}))

@@ -6,16 +6,18 @@ import (
 	"strings"
 	"testing"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/inventory"
+	"pollen/internal/peer/store/lineage"
+	"pollen/internal/peer/store/selection"
 )
 
 func TestLibraryEntriesHaveTheStateAndActionsOfTheirFiles(t *testing.T) {
-	files := []store.FileProgress{
-		{Path: "Amélie/film.mp4", Size: 100, Preference: store.PreferRemove},
-		{Path: "Amélie/stills/1.jpg", Size: 10, HeldBytes: 10, IsReady: true, Preference: store.PreferFirst},
-		{Path: "Tide/film.mp4", Size: 100, HeldBytes: 50, Preference: store.PreferFirst},
-		{Path: "Tide/fr.srt", Size: 10, HeldBytes: 5, Preference: store.PreferSkip},
-		{Path: "notes", Size: 1, HeldBytes: 1, Preference: store.PreferNormal},
+	files := []inventory.FileProgress{
+		{Path: "Amélie/film.mp4", Size: 100, Preference: selection.PreferRemove},
+		{Path: "Amélie/stills/1.jpg", Size: 10, HeldBytes: 10, IsReady: true, Preference: selection.PreferFirst},
+		{Path: "Tide/film.mp4", Size: 100, HeldBytes: 50, Preference: selection.PreferFirst},
+		{Path: "Tide/fr.srt", Size: 10, HeldBytes: 5, Preference: selection.PreferSkip},
+		{Path: "notes", Size: 1, HeldBytes: 1, Preference: selection.PreferNormal},
 	}
 	for query, expected := range map[libraryQuery][]string{
 		{}:                                   {"Amélie 10/110 partial [normal remove]", "Tide 55/110 first [undo-first skip normal]", "notes 1/1 unfinished [first skip]"},
@@ -35,11 +37,11 @@ func TestLibraryEntriesHaveTheStateAndActionsOfTheirFiles(t *testing.T) {
 }
 
 func TestLibraryIsSearchedAndSortedAsNamesAreRead(t *testing.T) {
-	var files []store.FileProgress
+	var files []inventory.FileProgress
 	for _, path := range []string{"1.mp4", "10.mp4", "100.sh", "2.mp4", "L’Avventura.mkv", "Łódź.mp4"} {
-		files = append(files, store.FileProgress{Path: path, IsReady: true})
+		files = append(files, inventory.FileProgress{Path: path, IsReady: true})
 	}
-	files[3].Change = store.ChangeReplaced
+	files[3].Change = lineage.ChangeReplaced
 	for query, expected := range map[libraryQuery]string{
 		{Search: "mp4"}:         "1.mp4 [open remove], 2.mp4 [open remove], 10.mp4 [open remove], Łódź.mp4 [open remove]",
 		{Search: "lodz"}:        "Łódź.mp4 [open remove]",

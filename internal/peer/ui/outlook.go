@@ -6,7 +6,8 @@ import (
 	"strings"
 
 	"pollen/internal/peer"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/lineage"
+	"pollen/internal/peer/store/output"
 	"pollen/internal/platform/units"
 	"pollen/internal/protocol/wire"
 )
@@ -95,7 +96,7 @@ func computeShare(status peer.Status) *float64 {
 }
 
 func judgeStatus(status peer.Status, chosen preferences, failure error) verdict {
-	moveError, isMoveFailed := errors.AsType[*store.MoveError](status.StorageError)
+	moveError, isMoveFailed := errors.AsType[*output.MoveError](status.StorageError)
 	switch {
 	case failure != nil:
 		return verdict{"stopped", toneError, fmt.Sprintf("Stopped: %s.", describeError(failure))}
@@ -210,7 +211,7 @@ func describeEmbargo(status peer.Status) string {
 	return strings.Join(sentences, " ")
 }
 
-func describeCorrection(correction store.Correction, packCount int) string {
+func describeCorrection(correction lineage.Correction, packCount int) string {
 	var parts []string
 	counts := []int{correction.ReplacedCount, correction.AddedCount, correction.RenamedCount, correction.WithdrawnCount}
 	for index, verb := range []string{"replaced", "added", "renamed", "withdrew"} {

@@ -13,7 +13,10 @@ import (
 	"time"
 
 	"pollen/internal/peer"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/lineage"
+	"pollen/internal/peer/store/output"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/page"
 	"pollen/internal/platform/page/pagetest"
@@ -50,7 +53,7 @@ func listOutlookCases() (cases []outlookCase) {
 	wrap := func(err error) error { return &fs.PathError{Op: "mkdir", Path: "/films", Err: err} }
 
 	add("on-time", "On time", func(in *input) { in.PartnerCount = 0 })
-	add("on-time", "replaced 2 files, withdrew 1 file", func(in *input) { in.Correction = store.Correction{ReplacedCount: 2, WithdrawnCount: 1} })
+	add("on-time", "replaced 2 files, withdrew 1 file", func(in *input) { in.Correction = lineage.Correction{ReplacedCount: 2, WithdrawnCount: 1} })
 	add("on-time", "cannot use a.mp4", func(in *input) { in.LockedFiles = []string{"a.mp4"} })
 	add("on-time", "taken down the contents of a.mp4", func(in *input) { in.TakenDownCopies = []string{"a.mp4"} })
 	add("on-time", "may not read saved", func(in *input) { in.UnsearchedDirectories = []string{"saved"} })
@@ -99,13 +102,13 @@ func listOutlookCases() (cases []outlookCase) {
 	add("incompatible", "update Pollen", func(in *input) { in.IsIncompatible, in.Cause = true, "update Pollen" })
 	add("stopped", "revoked", func(in *input) { in.failure = peer.ErrRevoked })
 	add("stopped", "cannot use /films, because it is protected", func(in *input) { in.failure = wrap(fs.ErrPermission) })
-	addFault("move-failed", "still in /old", &store.MoveError{Source: "/old", Target: "/new", Err: wrap(disk.ErrFull)})
-	addFault("move-failed", "moved to /new, because /films is protected", &store.MoveError{Source: "/old", Target: "/new", Err: wrap(fs.ErrPermission)})
-	addFault("storage-fault", "3 GB is needed and 1 GB is free", &store.SpaceError{RequiredBytes: 3e9, AvailableBytes: 1e9})
+	addFault("move-failed", "still in /old", &output.MoveError{Source: "/old", Target: "/new", Err: wrap(disk.ErrFull)})
+	addFault("move-failed", "moved to /new, because /films is protected", &output.MoveError{Source: "/old", Target: "/new", Err: wrap(fs.ErrPermission)})
+	addFault("storage-fault", "3 GB is needed and 1 GB is free", &space.ShortageError{RequiredBytes: 3e9, AvailableBytes: 1e9})
 	addFault("storage-fault", "disk space; free some space, skip", wrap(disk.ErrFull))
-	addFault("storage-fault", "/films/a already exists", &store.ConflictError{Path: "/films/a"})
+	addFault("storage-fault", "/films/a already exists", &fileio.ConflictError{Path: "/films/a"})
 	addFault("storage-fault", "swaps in profile, because there is not enough disk space", &ledger.SyncError{Path: "profile/ledger", Err: wrap(disk.ErrFull)})
-	addFault("storage-fault", "FAT32", &store.FileSizeError{Path: "a", Size: 5e9, Limit: 1 << 32})
+	addFault("storage-fault", "FAT32", &space.FileSizeError{Path: "a", Size: 5e9, Limit: 1 << 32})
 	addFault("storage-fault", "check the drive", wrap(fs.ErrInvalid))
 	add("complete", "every one has been checked", func(in *input) { in.State = "complete" })
 	return cases

@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/completion"
 	"pollen/internal/transport/proxy"
@@ -100,7 +100,7 @@ func (s settings) writeFile(profileDirectory string) error {
 	if err != nil {
 		return fmt.Errorf("encode settings: %w", err)
 	}
-	return store.WriteWithReserve(disk.OS{}, filepath.Join(profileDirectory, s.StateName), func() error {
+	return space.WriteWithReserve(disk.OS{}, filepath.Join(profileDirectory, s.StateName), func() error {
 		return disk.WriteFile(filepath.Join(profileDirectory, settingsFileName), encoded, 0o600)
 	})
 }

@@ -14,7 +14,8 @@ import (
 
 	"pollen/internal/peer"
 	"pollen/internal/peer/discovery"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/output"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -53,7 +54,7 @@ func (a *api) previewInvitation(ctx context.Context, text string) (any, error) {
 	pack := peer.PreviewStatus(current, invitation.Member, time.Now())
 	stateDirectory := a.findStateDirectoryFor(invitation)
 	outputDirectory := a.suggestOutputFor(stateDirectory)
-	isContinuation := outputDirectory == store.ReadOutputDirectory(disk.OS{}, stateDirectory)
+	isContinuation := outputDirectory == layout.ReadOutputDirectory(disk.OS{}, stateDirectory)
 	return previewResponse{pack, pack.RequiredRate(), outputDirectory, isContinuation}, nil
 }
 
@@ -136,7 +137,7 @@ func (a *api) chooseStateName(currentName string, invitation *identity.Invitatio
 			return name
 		}
 		// A deleted download, or one whose location another has taken, cannot continue.
-		if store.FindStateDirectory(disk.OS{}, store.ReadOutputDirectory(disk.OS{}, directory)) == directory {
+		if output.FindStateDirectory(disk.OS{}, layout.ReadOutputDirectory(disk.OS{}, directory)) == directory {
 			chosenName = name
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"pollen/internal/peer"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/layout"
 	"pollen/internal/testbed/namespacetest"
 )
 
@@ -168,7 +168,7 @@ func (s *testSwarm) startOtherMembers() {
 }
 
 func (s *testSwarm) readStatus(number int) peer.Status {
-	status, _ := peer.ReadStatus(filepath.Join(s.directory, fmt.Sprint("member", number), store.DefaultStateName)) // It has not started yet.
+	status, _ := peer.ReadStatus(filepath.Join(s.directory, fmt.Sprint("member", number), layout.DefaultStateName)) // It has not started yet.
 	return status
 }
 

@@ -15,7 +15,7 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/operator/roster"
 	"pollen/internal/peer"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/layout"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/freeport"
@@ -124,7 +124,7 @@ func (s *Swarm) Join(member *Member, flags ...string) (err error) {
 
 // ReadStatus returns what the member last reported, or the zero value.
 func (m *Member) ReadStatus() peer.Status {
-	status, _ := peer.ReadStatus(filepath.Join(m.OutputDirectory, store.DefaultStateName))
+	status, _ := peer.ReadStatus(filepath.Join(m.OutputDirectory, layout.DefaultStateName))
 	return status
 }
 

@@ -6,7 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/inventory"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/testbed/audit"
 )
 
@@ -16,7 +17,7 @@ const Choices audit.Rule = "choices"
 // choice is one run of "pollen files".
 type choice struct {
 	time       time.Time
-	preference store.Preference
+	preference selection.Preference
 	path       string
 	// versions are those of one pack that the member's file list may have shown.
 	versions []fileSet
@@ -59,9 +60,9 @@ func (m *member) setPreference(random *rand.Rand) {
 	if len(listed) == 0 {
 		return
 	}
-	preferences := []store.Preference{store.PreferSkip, store.PreferSkip, store.PreferRemove, store.PreferRemove, store.PreferFirst, store.PreferNormal}
+	preferences := []selection.Preference{selection.PreferSkip, selection.PreferSkip, selection.PreferRemove, selection.PreferRemove, selection.PreferFirst, selection.PreferNormal}
 	if m.swarm.plan.PutsFilesFirst {
-		preferences = []store.Preference{store.PreferFirst}
+		preferences = []selection.Preference{selection.PreferFirst}
 	}
 	made := choice{preference: drawElement(random, preferences), path: drawElement(random, listed).Path, finishedFiles: fileSet{}}
 	packName := getPackName(made.path)
@@ -76,10 +77,10 @@ func (m *member) setPreference(random *rand.Rand) {
 	for _, directory := range listOutputDirectories() { // A correction leaves an own file under its former name.
 		for name := range m.findOwnFiles(m.disk, directory) {
 			delete(before, name)
-			skipsOwnFile = skipsOwnFile || made.preference == store.PreferSkip && made.coversPath(name)
+			skipsOwnFile = skipsOwnFile || made.preference == selection.PreferSkip && made.coversPath(name)
 		}
 	}
-	err := store.SetPreference(m.getFileSystem(), m.getStateDirectory(), made.preference, made.path)
+	err := selection.SetPreference(m.getFileSystem(), m.getStateDirectory(), made.preference, made.path)
 	for name, data := range m.readFinishedFiles() {
 		if before.hasFile(name, data) {
 			made.finishedFiles[name] = data
@@ -99,9 +100,9 @@ func (m *member) setPreference(random *rand.Rand) {
 	m.choices = append(m.choices, made)
 }
 
-func (f fileSet) matchesList(listed []store.FileProgress, packName string) bool {
-	listed = slices.DeleteFunc(slices.Clone(listed), func(file store.FileProgress) bool { return getPackName(file.Path) != packName })
-	return slices.EqualFunc(f.listPaths(), listed, func(name string, file store.FileProgress) bool {
+func (f fileSet) matchesList(listed []inventory.FileProgress, packName string) bool {
+	listed = slices.DeleteFunc(slices.Clone(listed), func(file inventory.FileProgress) bool { return getPackName(file.Path) != packName })
+	return slices.EqualFunc(f.listPaths(), listed, func(name string, file inventory.FileProgress) bool {
 		return name == file.Path && int64(len(f[name])) == file.Size
 	})
 }
@@ -124,5 +125,5 @@ func (m *member) listChoices(instant time.Time) (kept []choice) {
 }
 
 func (m *member) removesFiles() bool {
-	return len(m.swarm.listTakedowns()) > 0 || slices.ContainsFunc(m.choices, func(made choice) bool { return made.preference == store.PreferRemove })
+	return len(m.swarm.listTakedowns()) > 0 || slices.ContainsFunc(m.choices, func(made choice) bool { return made.preference == selection.PreferRemove })
 }

@@ -14,7 +14,7 @@ import (
 
 	"pollen/internal/operator/keyrelease"
 	"pollen/internal/operator/publish"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/inventory"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/manifest"
@@ -163,10 +163,10 @@ func (s *swarm) checkKeyTimes() {
 	}
 }
 
-// listFiles is store.ListFiles with the true path of each embargoed file.
-func (m *member) listFiles() []store.FileProgress {
-	listed, _ := store.ListFiles(m.disk, m.getStateDirectory())
-	listed = slices.DeleteFunc(listed, func(file store.FileProgress) bool { return isEditionPath(file.Path) }) // A choice for "." reaches them.
+// listFiles is inventory.ListFiles with the true path of each embargoed file.
+func (m *member) listFiles() []inventory.FileProgress {
+	listed, _ := inventory.ListFiles(m.disk, m.getStateDirectory())
+	listed = slices.DeleteFunc(listed, func(file inventory.FileProgress) bool { return isEditionPath(file.Path) }) // A choice for "." reaches them.
 	m.swarm.operatorMutex.Lock()
 	defer m.swarm.operatorMutex.Unlock()
 	for _, published := range m.swarm.publications {
@@ -181,7 +181,7 @@ func (m *member) listFiles() []store.FileProgress {
 }
 
 // needsHiddenName reports whether c would cover an embargoed file by a part of its path that the member does not know.
-func (c choice) needsHiddenName(listed []store.FileProgress) bool {
-	isCovered := func(file store.FileProgress) bool { return file.IsEmbargoed && c.coversPath(file.Path) }
+func (c choice) needsHiddenName(listed []inventory.FileProgress) bool {
+	isCovered := func(file inventory.FileProgress) bool { return file.IsEmbargoed && c.coversPath(file.Path) }
 	return c.path != "." && c.path != getPackName(c.path) && slices.ContainsFunc(listed, isCovered)
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/selection"
 )
 
 // This file derives from the member guide what a member's choices imply for each file. It compares
@@ -58,14 +58,14 @@ func computeExpectation(versions []fileSet, choices []choice, path string, data 
 // file of the version shown, but not one that this version replaces and that only awaits its successor.
 func (c choice) applyPreference(previous expectation, shown fileSet, data []byte) expectation {
 	switch c.preference {
-	case store.PreferRemove:
+	case selection.PreferRemove:
 		return expectRemoved
-	case store.PreferSkip:
+	case selection.PreferSkip:
 		if previous == expectPresent && len(c.finishedFiles.findPaths(data)) == 1 && len(shown.findPaths(data)) > 0 {
 			return expectPresent
 		}
 		return expectSkipped
-	case store.PreferFirst: // It does not bring back what was skipped inside a directory.
+	case selection.PreferFirst: // It does not bring back what was skipped inside a directory.
 		return previous.addAlternative(expectPresent)
 	default:
 		return expectPresent

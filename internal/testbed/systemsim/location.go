@@ -10,7 +10,7 @@ import (
 	"path"
 	"time"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/output"
 	"pollen/internal/platform/disk"
 	"pollen/internal/testbed/audit"
 )
@@ -70,7 +70,7 @@ func (m *member) unplugDrive(random *rand.Rand, duration time.Duration) {
 	}
 	// As the page does when the member chooses a location.
 	err := errors.Join(disk.MakeDirectories(m.disk, mountPoint, 0o700), disk.MakeDirectories(m.disk, m.getOutputDirectory(), 0o700))
-	if err := cmp.Or(err, store.PrepareMove(m.getFileSystem(), stateDirectory, m.getOutputDirectory())); err != nil {
+	if err := cmp.Or(err, output.PrepareMove(m.getFileSystem(), stateDirectory, m.getOutputDirectory())); err != nil {
 		m.swarm.evidence.addViolation(Liveness, "%s could not choose %s: %v", m.name, m.getOutputDirectory(), err)
 	}
 	m.startProcess()

@@ -14,7 +14,8 @@ import (
 	"time"
 
 	"pollen/internal/peer"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/audit"
@@ -165,7 +166,7 @@ func (m *member) allowRemoval(made choice) {
 	m.own.mutex.Lock()
 	defer m.own.mutex.Unlock()
 	for key, file := range m.own.files {
-		if made.preference == store.PreferRemove && !strings.HasPrefix(file.path, "saved/") && (made.coversPath(file.path) || made.coversAnyPath(m.swarm.listVersions(), file.data)) {
+		if made.preference == selection.PreferRemove && !strings.HasPrefix(file.path, "saved/") && (made.coversPath(file.path) || made.coversAnyPath(m.swarm.listVersions(), file.data)) {
 			file.mayBeDeleted = true
 			m.own.files[key] = file
 		}
@@ -178,7 +179,7 @@ func (m *member) followAdvice(node *peer.Peer, status *peer.Status) {
 		own := m.findOwnFiles(m.disk, directory)
 		for _, name := range slices.Sorted(maps.Keys(own)) {
 			fullPath := path.Join(directory, name)
-			if conflict, isConflict := errors.AsType[*store.ConflictError](status.StorageError); isConflict && strings.HasPrefix(fullPath+"/", conflict.Path+"/") {
+			if conflict, isConflict := errors.AsType[*fileio.ConflictError](status.StorageError); isConflict && strings.HasPrefix(fullPath+"/", conflict.Path+"/") {
 				m.moveOwnFileAway(directory, fullPath, own[name])
 			}
 			if named := slices.IndexFunc(status.TakenDownCopies, func(found string) bool {

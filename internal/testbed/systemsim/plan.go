@@ -40,7 +40,7 @@ type Plan struct {
 	SharesFirstServer bool
 	// OpensLibrary makes every member list its films.
 	OpensLibrary bool
-	// PutsFilesFirst makes every file choice store.PreferFirst.
+	// PutsFilesFirst makes every file choice selection.PreferFirst.
 	PutsFilesFirst bool
 	// PlaysFiles makes every member read its files as a player does.
 	PlaysFiles bool

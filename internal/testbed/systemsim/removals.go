@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/audit"
 )
@@ -59,7 +59,7 @@ func (m *member) isPurgedWithoutTable(source publication, instant time.Time) boo
 
 func (m *member) mayRemoveFile(name string, data []byte, instant time.Time) bool {
 	removesFile := func(made choice) bool {
-		return made.preference == store.PreferRemove && computeExpectation(m.swarm.versions, []choice{made}, name, data).mayBeAbsent
+		return made.preference == selection.PreferRemove && computeExpectation(m.swarm.versions, []choice{made}, name, data).mayBeAbsent
 	}
 	takesDownFile := func(signed signedTakedown) bool {
 		return signed.contents.contains(data) || signed.possibleContents.contains(data)

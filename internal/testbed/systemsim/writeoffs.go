@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"pollen/internal/live"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/correction"
 	"pollen/internal/peer/swap"
 	"pollen/internal/peer/trade"
 	"pollen/internal/protocol/identity"
@@ -41,7 +41,7 @@ func (m *machine) allowPieceLoss() { m.pieceLossTime.CompareAndSwap(nil, new(tim
 
 // stepWallTime can end the retention of a superseded version.
 func (m *machine) stepWallTime(step time.Duration) {
-	if m.forwardStepSum += max(step, 0); m.forwardStepSum+time.Since(m.swarm.start)+recoveryTimeout >= store.RetentionPeriod {
+	if m.forwardStepSum += max(step, 0); m.forwardStepSum+time.Since(m.swarm.start)+recoveryTimeout >= correction.RetentionPeriod {
 		m.allowPieceLoss()
 	}
 	m.clock.StepWallTime(step)

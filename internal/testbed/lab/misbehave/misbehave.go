@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"pollen/internal/peer"
-	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/layout"
 	"pollen/internal/scenario"
 )
 
@@ -50,7 +50,7 @@ func runPeer(ctx context.Context, config peer.Config) error {
 // runWiper keeps its pieces and returns to its partners as a new device.
 func runWiper(ctx context.Context, config peer.Config) error {
 	if config.StateDirectory == "" {
-		config.StateDirectory = filepath.Join(config.OutputDirectory, store.DefaultStateName)
+		config.StateDirectory = filepath.Join(config.OutputDirectory, layout.DefaultStateName)
 	}
 	for {
 		lifetime, cancel := context.WithTimeout(ctx, wipeInterval)

@@ -1,0 +1,85 @@
+package correction
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+
+	"pollen/internal/peer/store/edits"
+	"pollen/internal/peer/store/filestate"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/lineage"
+	"pollen/internal/peer/store/ownership"
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/sorted"
+	"pollen/internal/protocol/bitmap"
+)
+
+func (m *handover) writeChanges() error {
+	changes := lineage.Changes{Format: lineage.ChangesFormat}
+	for position, from := range m.sources {
+		traced, earlier, wasComplete := lineage.Trace(m.Layout, from.Layout), lineage.ReadChanges(from.Version), from.HasMarker(layout.CompletedMarkerName)
+		if position == 0 {
+			changes.Files, changes.Correction = traced.ListChanges()
+			changes.WithdrawnPaths = traced.ListWithdrawnPaths()
+		}
+		delivered := from.findDeliveredFiles(m.occupants)
+		for index, oldIndex := range traced.Predecessors {
+			if delivered.Has(oldIndex) && traced.IsUnchanged(index) {
+				changes.Delivered = append(changes.Delivered, index)
+			}
+			if (wasComplete || earlier.WasCompleted(oldIndex)) && traced.IsUnchanged(index) {
+				changes.Completed = append(changes.Completed, index)
+			}
+		}
+	}
+	changes.Completed, changes.Delivered = sorted.Unique(changes.Completed), sorted.Unique(changes.Delivered)
+	data, err := json.Marshal(changes)
+	if err != nil {
+		return err
+	}
+	return disk.ReplaceFile(m, m.GetStatePath(lineage.ChangesFileName), data, 0o600)
+}
+
+func (s *source) findDeliveredFiles(occupants ownership.OccupantList) *bitmap.Bitmap {
+	delivered := lineage.FindReturningFiles(s.Layout)
+	for index, metadata := range edits.ReadStamps(s.Version) {
+		first, end := s.Header.PieceRange(s.Table.Files[index])
+		isStored := s.states[index] == filestate.Retained || occupants.IsLocked(s.Table.Files[index].Path)
+		if s.states[index].IsFinalized() || isStored && metadata.WasFinished() && s.record.Held.CountRange(first, end) >= end-first-layout.EdgePieceCount {
+			delivered.Set(index)
+		}
+	}
+	return delivered
+}
+
+// maxReplacedCount limits them to the largest files of a correction, since each leaves its path with several syncs.
+const maxReplacedCount = 256
+
+// keepReplacedFiles makes occupants of the files whose successors have their paths and start empty.
+func (m *handover) keepReplacedFiles() error {
+	type candidate struct {
+		layout.TableFile
+		from *source
+	}
+	var candidates []candidate
+	for _, from := range m.sources {
+		for oldIndex, file := range from.Table.Files {
+			index, exists := m.FindFile(file.Path)
+			if exists && from.states[oldIndex].IsFinalized() && file.Digest != 0 && file.Size > 0 && m.sourceVersions[index] == nil {
+				candidates = append(candidates, candidate{from.GetFile(oldIndex), from})
+			}
+		}
+	}
+	if len(candidates) == 0 || m.CheckFreeSpace(m.GetSpaceReserve()) != nil {
+		return nil
+	}
+	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(right.Size, left.Size) })
+	replaced := ownership.ReadReplacedFiles(m.Location, m.occupants)
+	for _, file := range candidates[:min(len(candidates), max(maxReplacedCount-len(replaced), 0))] {
+		replaced[file.Path] = ownership.ReplacedFile{Version: file.Layout.Header.Version, Digest: file.Digest, PublicDigest: file.PublicDigest()}
+		m.occupants[file.Path] = disk.Info{}
+		file.from.applyEvent(file.Index, filestate.EventKeptAsEdit)
+	}
+	return ownership.WriteReplacedFiles(m.Location, replaced)
+}

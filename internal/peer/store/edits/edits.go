@@ -1,0 +1,172 @@
+package edits
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"iter"
+	"path"
+	"slices"
+
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/ownership"
+	"pollen/internal/peer/store/pieces"
+)
+
+// A program that tags a film after each repair would otherwise fill the disk with edited copies.
+// Those of one file may take EditedCopiesSize bytes, within these bounds on their number.
+const (
+	EditedCopiesSize = 4 << 20
+	minEditLimit     = 2
+	maxEditLimit     = 10
+)
+
+var ErrNoEditedName = errors.New("the file has reached its limit of edited copies")
+
+// Detector tells a file that a superseded version delivered from a member's edit of it.
+type Detector struct {
+	Superseded []*layout.Layout // oldest first
+	current    *layout.Layout
+	metadata   map[*layout.Layout][]Stamp
+	finders    map[*layout.Layout]*pieces.Finder
+}
+
+func NewDetector(superseded []*layout.Layout, current *layout.Layout) *Detector {
+	d := &Detector{Superseded: superseded, current: current, metadata: map[*layout.Layout][]Stamp{}, finders: map[*layout.Layout]*pieces.Finder{}}
+	for _, packLayout := range superseded {
+		d.metadata[packLayout] = ReadStamps(packLayout.Version)
+	}
+	return d
+}
+
+// FindDeliveredFile returns the newest file of a superseded version that is at tablePath, or
+// nil if the file there may be an edit. It reads that file unless Stamp proves it unchanged.
+// Its only error is fileio.ErrMediumFailure.
+func (d *Detector) FindDeliveredFile(tablePath string) (*layout.TableFile, error) {
+	info, err := d.current.Lstat(d.current.GetOutputPath(tablePath))
+	if err != nil {
+		return nil, fileio.FilterMediumError(err)
+	}
+	candidates := slices.DeleteFunc(d.ListFiles(tablePath), func(file layout.TableFile) bool { return file.Size != info.Size })
+	hasMetadata := func(file layout.TableFile) bool {
+		return info.HasChangeTime() && d.metadata[file.Layout][file.Index].MatchesInfo(info)
+	}
+	if index := slices.IndexFunc(candidates, hasMetadata); index >= 0 {
+		return &candidates[index], nil
+	}
+	for _, file := range candidates {
+		isEqual, readErr := d.compareContents(file)
+		if isEqual {
+			return &file, nil
+		}
+		err = cmp.Or(err, readErr)
+	}
+	return nil, err
+}
+
+// IsEdited is also true for an unreadable file.
+func (d *Detector) IsEdited(tablePath string) bool {
+	file, _ := d.FindDeliveredFile(tablePath)
+	return file == nil
+}
+
+// ListFiles returns the files of the superseded versions at tablePath, newest first.
+func (d *Detector) ListFiles(tablePath string) (files []layout.TableFile) {
+	for _, packLayout := range slices.Backward(d.Superseded) {
+		if index, exists := packLayout.FindFile(tablePath); exists {
+			files = append(files, packLayout.GetFile(index))
+		}
+	}
+	return files
+}
+
+// HasContents reports whether the bytes at the final path of file are right for it.
+func (d *Detector) HasContents(file layout.TableFile) bool {
+	isEqual, _ := d.compareContents(file)
+	return isEqual
+}
+
+// compareContents is HasContents, and also returns fileio.ErrMediumFailure if the result is unknown.
+func (d *Detector) compareContents(file layout.TableFile) (isEqual bool, err error) {
+	if file.Digest != 0 {
+		actual, err := fileio.ComputeDigest(file.Layout.FS, file.Layout.GetFinalPath(file.Index), file.Size)
+		return err == nil && actual == file.Digest, fileio.FilterMediumError(err)
+	}
+	if d.finders[file.Layout] == nil {
+		d.finders[file.Layout] = pieces.NewFinder(file.Layout, append(slices.Clone(d.Superseded), d.current))
+	}
+	reader, buffer := d.finders[file.Layout], make([]byte, file.Layout.Header.PieceSize)
+	reader.Paths = map[int][]string{file.Index: {reader.GetFinalPath(file.Index)}}
+	checksum, err := ComputeEdgeChecksum(file)
+	hasEdges := err == nil && checksum == d.metadata[file.Layout][file.Index].EdgeChecksum
+	isEqual = !file.HasPiece(func(piece int) bool {
+		if hasEdges && file.IsEdge(piece) {
+			return false
+		}
+		_, readErr := reader.ReadPiece(piece, buffer[:reader.Header.PieceLength(piece)])
+		err = cmp.Or(err, readErr)
+		return readErr != nil
+	})
+	if isEqual {
+		return true, nil
+	}
+	return false, fileio.FilterMediumError(err)
+}
+
+// ComputeEditLimit returns the number of edited copies that repairs may make of a file with size bytes.
+func ComputeEditLimit(size int64) int {
+	return int(min(max(EditedCopiesSize/max(size, 1), minEditLimit), maxEditLimit))
+}
+
+// ListEditedPaths yields the first count edited paths that no file of the table has.
+func ListEditedPaths(l *layout.Layout, tablePath string, count int) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for number, yieldCount := 1, 0; yieldCount < count; number++ {
+			editedPath := layout.GetEditedPath(tablePath, number)
+			if _, isReserved := l.FindFile(editedPath); isReserved {
+				continue
+			}
+			if yieldCount++; !yield(editedPath) {
+				return
+			}
+		}
+	}
+}
+
+func HasFreeEditedName(l *layout.Layout, tablePath string, size int64) bool {
+	for editedPath := range ListEditedPaths(l, tablePath, ComputeEditLimit(size)) {
+		if _, err := l.Lstat(l.GetOutputPath(editedPath)); err != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// KeepEdit durably renames the file at tablePath to the first free one of limit edited names, or
+// deletes it if it is in the written list and an earlier one has the same bytes.
+func KeepEdit(l *layout.Layout, tablePath string, limit int) error {
+	if isFile, _ := fileio.IsRegularFile(l.FS, l.GetOutputPath(tablePath)); isFile {
+		if err := fileio.CheckReadable(l.FS, l.GetOutputPath(tablePath)); err != nil {
+			return err // Only its contents can show that it is an edit.
+		}
+	}
+	written, err := ownership.ReadWrittenList(l.Location)
+	if err != nil {
+		return err
+	}
+	_, isWritten := written.FindEntry(tablePath)
+	for editedPath := range ListEditedPaths(l, tablePath, limit) {
+		err := l.RenameExclusive(l.GetOutputPath(tablePath), l.GetOutputPath(editedPath))
+		if errors.Is(err, fs.ErrExist) && isWritten && fileio.IsDurableCopy(l.FS, l.GetOutputPath(editedPath), l.GetOutputPath(tablePath)) {
+			err = l.Remove(l.GetOutputPath(tablePath))
+		}
+		if err == nil {
+			return l.SyncDirectory(l.GetOutputPath(path.Dir(tablePath)))
+		}
+		if !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	return ErrNoEditedName
+}

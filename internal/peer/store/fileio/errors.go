@@ -1,0 +1,72 @@
+package fileio
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/merkle"
+)
+
+// ConflictError reports that a name of the pack is taken by something that the
+// store did not create.
+type ConflictError struct {
+	Path string
+	Info disk.Info
+}
+
+func (e *ConflictError) Error() string {
+	return fmt.Sprintf("%q already exists and was not created by Pollen; move it away or choose another output directory", e.Path)
+}
+
+// ErrMediumFailure makes a file count as locked while an I/O error hides whether it is an edit.
+var ErrMediumFailure = fmt.Errorf("an I/O error prevents reading the file: %w", fs.ErrPermission)
+
+// FilterMediumError returns ErrMediumFailure if err is an I/O error, and otherwise nil.
+func FilterMediumError(err error) error {
+	if disk.IsMediumError(err) {
+		return ErrMediumFailure
+	}
+	return nil
+}
+
+// FilterTransientError returns err if a later read may succeed, and otherwise nil.
+func FilterTransientError(err error) error {
+	if disk.IsMediumError(err) || disk.IsOutOfDescriptors(err) {
+		return err
+	}
+	return nil
+}
+
+// IsDamage reports whether a read failed because the bytes are wrong, missing or
+// unreadable from the medium.
+func IsDamage(err error) bool {
+	return errors.Is(err, merkle.ErrMismatch) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || disk.IsMediumError(err)
+}
+
+// IsDataLoss reports whether err shows that the bytes are wrong or missing. An I/O error may be transient.
+func IsDataLoss(err error) bool { return IsDamage(err) && !disk.IsMediumError(err) }
+
+func IgnoreNotExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// IgnoreAbsence is IgnoreNotExist, and also ignores a refused name, which no file can have.
+func IgnoreAbsence(err error) error {
+	if disk.IsNameRefused(err) {
+		return nil
+	}
+	return IgnoreNotExist(err)
+}
+
+func IgnoreInaccessible(err error) error {
+	if disk.IsInaccessible(err) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,58 @@
+package inventory
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"slices"
+
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/platform/disk"
+)
+
+// Fingerprint is a digest of the types, sizes and timestamps of a pack's files. With
+// it, any process can check that a complete pack is unchanged since it was hashed.
+type Fingerprint string
+
+// Matches reports whether f is the current fingerprints of packNames, or else of all packs,
+// joined by JoinFingerprints. It writes nothing, so it can run beside a peer.
+func (f Fingerprint) Matches(fileSystem disk.FS, stateDirectory string, packNames ...string) bool {
+	versions, listErr := listFullVersions(fileSystem, stateDirectory, "")
+	versions = slices.DeleteFunc(versions, func(v *layout.Version) bool { return len(packNames) > 0 && !slices.Contains(packNames, v.PackName) })
+	layouts, err := layout.ReadLayouts(versions)
+	var fingerprints []Fingerprint
+	for _, packLayout := range layouts {
+		fingerprints = append(fingerprints, ReadFingerprint(packLayout))
+	}
+	return listErr == nil && err == nil && len(layouts) == len(versions) && JoinFingerprints(fingerprints) == f
+}
+
+// JoinFingerprints returns the fingerprint of several packs, given in any order.
+func JoinFingerprints(fingerprints []Fingerprint) (joined Fingerprint) {
+	for _, fingerprint := range slices.Sorted(slices.Values(fingerprints)) {
+		joined += fingerprint
+	}
+	return joined
+}
+
+func ReadFingerprint(l *layout.Layout) Fingerprint {
+	return ComputeFingerprint(l, func(fileIndex int) disk.Info {
+		info, _ := l.Lstat(l.GetFinalPath(fileIndex)) // the zero value equals no file's
+		return info
+	})
+}
+
+func ComputeFingerprint(l *layout.Layout, getInfo func(fileIndex int) disk.Info) Fingerprint {
+	digest := sha256.New()
+	digest.Write(l.Header.Root[:])
+	var encoded []byte
+	for index := range l.Table.Files {
+		info := getInfo(index)
+		encoded = encoded[:0]
+		for _, value := range [...]int64{int64(info.Type), info.Size, info.Modified, info.Changed} {
+			encoded = binary.AppendVarint(encoded, value)
+		}
+		digest.Write(encoded)
+	}
+	return Fingerprint(hex.EncodeToString(digest.Sum(nil)))
+}

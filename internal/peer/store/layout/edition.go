@@ -1,0 +1,53 @@
+package layout
+
+import (
+	"path/filepath"
+
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/manifest"
+)
+
+const (
+	// editionFileName is in the state of a pack that is the smaller edition of another.
+	editionFileName    = "edition.json"
+	EditionFormat      = 1
+	MaxEditionFileSize = 4 << 10
+)
+
+type editionFile struct {
+	Format   int    `json:"format"`
+	FullName string `json:"full_pack"`
+}
+
+// AddEdition durably records that the member fetches the pack called name as the edition of that called fullName.
+// Verify and Fingerprint.Matches leave it out, because it is no part of what completes a member.
+func AddEdition(fileSystem disk.FS, stateDirectory, name, fullName string) error {
+	pack := Location{FS: fileSystem, StateDirectory: stateDirectory, PackName: name}
+	if err := disk.MakeDirectories(pack, pack.GetPackDirectory(), 0o700); err != nil {
+		return err
+	}
+	return pack.WriteJSON(filepath.Join(pack.GetPackDirectory(), editionFileName), editionFile{EditionFormat, fullName})
+}
+
+// HasEdition reports whether AddEdition has recorded name.
+func HasEdition(fileSystem disk.FS, stateDirectory, name string) bool {
+	return Location{FS: fileSystem, StateDirectory: stateDirectory, PackName: name}.IsEdition()
+}
+
+// HasTable reports whether header is the newest stored version of the pack called name, and has its file table.
+func HasTable(fileSystem disk.FS, stateDirectory, name string, header manifest.Header) bool {
+	versions, _ := Location{FS: fileSystem, StateDirectory: stateDirectory, PackName: name}.ListVersions() // none after an error
+	return len(versions) > 0 && versions[len(versions)-1].Header.ContentID() == header.ContentID() && versions[len(versions)-1].HasMarker(TableFileName)
+}
+
+func (l Location) ReadFullName() (fullName string, isEdition bool) {
+	var file editionFile
+	isEdition = l.PackName != "" && fileio.ReadJSON(l.FS, filepath.Join(l.GetPackDirectory(), editionFileName), MaxEditionFileSize, &file) && file.Format == EditionFormat
+	return file.FullName, isEdition
+}
+
+func (l Location) IsEdition() bool {
+	_, isEdition := l.ReadFullName()
+	return isEdition
+}

@@ -1,0 +1,155 @@
+package output
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"pollen/internal/peer/store/edits"
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/ownership"
+	"pollen/internal/peer/store/pieces"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/bitmap"
+)
+
+// PrepareLocation binds the state to the output directory, since record.owned
+// would be wrong in any other. It creates that directory only until a file table is
+// stored, and fails with layout.ErrOutputUnavailable afterwards.
+func PrepareLocation(fileSystem disk.FS, stateDirectory, outputDirectory string) (layout.Location, error) {
+	requested, err := layout.NewLocation(fileSystem, stateDirectory, outputDirectory)
+	if err != nil {
+		return layout.Location{}, err
+	}
+	if err := requested.CheckStatePresent(); err != nil {
+		return layout.Location{}, err
+	}
+	if err := cmp.Or(checkOutputUsable(requested), checkOutputIsUnused(requested)); err != nil {
+		return layout.Location{}, err
+	}
+	bound, err := layout.ReadLocation(fileSystem, requested.StateDirectory)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && bound.OutputDirectory != requested.OutputDirectory {
+		err = bindDirectories(requested)
+	}
+	if err != nil {
+		return layout.Location{}, err
+	}
+	return requested, writeMarkerIf(requested, func() error { return checkOutputUsable(requested) })
+}
+
+func checkOutputUsable(l layout.Location) error {
+	presenceErr := l.FindOutput()
+	if !errors.Is(presenceErr, layout.ErrOutputUnavailable) {
+		return presenceErr
+	}
+	if layouts, err := l.ListLayouts(); len(layouts) > 0 || err != nil {
+		return cmp.Or(err, presenceErr)
+	}
+	return nil
+}
+
+// bindDirectories adopts a directory that the member has moved or copied. A copy may be older than the record.
+func bindDirectories(l layout.Location) error {
+	if err := convertFileLists(l); err != nil && !disk.IsFull(err) {
+		return err
+	}
+	if err := cmp.Or(RestrictOwnership(l, listMovedFiles), reconcilePartialFiles(l, nil)); err != nil {
+		return err
+	}
+	if previous := layout.ReadOutputDirectory(l.FS, l.StateDirectory); previous != "" { // Its drive may return.
+		former := Former{Directory: previous, IsCleared: true} // Copies that are known from an earlier move have come along.
+		if err := cmp.Or(forgetKnownCopies(l, former), saveFormerOutput(l, former)); err != nil {
+			return err
+		}
+	}
+	return l.WriteOutputFile()
+}
+
+// RestrictOwnership durably clears record.owned for all but the files of listOwnFiles. The held
+// pieces remain, so any other file with the right bytes is hashed and owned again.
+func RestrictOwnership(l layout.Location, listOwnFiles func(*layout.Layout) ([]int, error)) error {
+	versions, err := l.ListAllVersions()
+	if err != nil {
+		return err
+	}
+	for _, version := range versions {
+		stored, found, err := pieces.ReadRecord(version)
+		if found {
+			if stored.Owned, err = filterOwned(version, stored.Owned, listOwnFiles); err == nil {
+				err = pieces.CreateRecord(version, stored)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func filterOwned(v *layout.Version, owned *bitmap.Bitmap, listOwnFiles func(*layout.Layout) ([]int, error)) (*bitmap.Bitmap, error) {
+	kept := bitmap.New(owned.Len())
+	packLayout, err := v.ReadLayout()
+	if err != nil {
+		return kept, nil // HasDeliveredFile then decides by the contents.
+	}
+	files, err := listOwnFiles(packLayout)
+	for _, index := range files {
+		if owned.Has(index) {
+			kept.Set(index)
+		}
+	}
+	return kept, err
+}
+
+// listMovedFiles is listUnmodifiedFiles and the files in the directory's written list, which may have been edited.
+func listMovedFiles(l *layout.Layout) ([]int, error) {
+	files, err := listUnmodifiedFiles(l)
+	written, listErr := ownership.ReadWrittenList(l.Location)
+	for index := range l.Table.Files {
+		if exists, _ := l.IsFileAtFinalPath(index); exists && !l.IsRetired() && written.HasFile(l.GetFile(index)) {
+			files = append(files, index)
+		}
+	}
+	return files, errors.Join(err, listErr)
+}
+
+// listUnmodifiedFiles recognizes the files after the member has moved the directory, by their
+// timestamps or, since a copy may have new ones, by their first and last bytes. It hashes a file that
+// a correction has left in place, if this version has yet to verify it.
+func listUnmodifiedFiles(l *layout.Layout) (files []int, err error) {
+	if l.IsRetired() {
+		return nil, nil
+	}
+	detector := edits.NewDetector([]*layout.Layout{l}, l)
+	for index, metadata := range edits.ReadStamps(l.Version) {
+		isUnverified := !metadata.WasFinished() && l.HasExpectedSize(index)
+		isPartial, _ := fileio.IsRegularFile(l.FS, l.GetPartialPath(index)) // A power loss may have undone its rename.
+		if _, statErr := l.Lstat(l.GetFinalPath(index)); isPartial && errors.Is(statErr, fs.ErrNotExist) || edits.IsUnmodified(l, index, metadata) || edits.HasVerifiedEdges(l, index, metadata) || isUnverified && detector.HasContents(l.GetFile(index)) {
+			files = append(files, index)
+		}
+	}
+	return files, l.FindOutput()
+}
+
+// Reset gives up the data in every unavailable directory, and lets the download
+// continue in outputDirectory. A paused store then resumes.
+func Reset(fileSystem disk.FS, stateDirectory, outputDirectory string) error {
+	requested, err := layout.NewLocation(fileSystem, stateDirectory, outputDirectory)
+	if err != nil {
+		return err
+	}
+	if err := writeMarker(requested); err != nil {
+		return err
+	}
+	isUnavailable := func(l layout.Location) bool { return errors.Is(l.FindOutput(), layout.ErrOutputUnavailable) }
+	involved, err := ReadMoveFile(requested)
+	if err == nil {
+		return writeMoveFile(requested, append(slices.DeleteFunc(involved, isUnavailable), requested))
+	}
+	if previous, readErr := layout.ReadLocation(fileSystem, requested.StateDirectory); readErr == nil && errors.Is(err, fs.ErrNotExist) && isUnavailable(previous) {
+		return bindDirectories(requested)
+	}
+	return fileio.IgnoreNotExist(err)
+}

@@ -1,0 +1,66 @@
+package ownership
+
+import (
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/platform/disk"
+)
+
+const (
+	occupantsFileName    = "occupants.json"
+	occupantsFormat      = 1
+	MaxOccupantsFileSize = 64 << 20
+)
+
+// OccupantList maps the table path of each occupant to the zero value if it is locked, and
+// otherwise to the metadata with which it was found to be an edit.
+type OccupantList map[string]disk.Info
+
+type occupantsFile struct {
+	Format    int          `json:"format"`
+	Occupants OccupantList `json:"occupants"`
+}
+
+func getOccupantsPath(l layout.Location) string {
+	return filepath.Join(l.GetPackDirectory(), occupantsFileName)
+}
+
+// ReadOccupants returns an empty list if the file is absent or damaged. Any occupants are then the member's own files.
+func ReadOccupants(l layout.Location) OccupantList {
+	var file occupantsFile
+	if !fileio.ReadJSON(l.FS, getOccupantsPath(l), MaxOccupantsFileSize, &file) || file.Format != occupantsFormat || file.Occupants == nil {
+		return OccupantList{}
+	}
+	return file.Occupants
+}
+
+func WriteOccupants(l layout.Location, occupants OccupantList) error {
+	if maps.Equal(occupants, ReadOccupants(l)) {
+		return nil
+	}
+	return l.WriteJSON(getOccupantsPath(l), occupantsFile{occupantsFormat, occupants})
+}
+
+// AddIfLocked returns nil if err makes tablePath an occupant, and otherwise err.
+func (o OccupantList) AddIfLocked(tablePath string, err error) error {
+	if !disk.IsInaccessible(err) {
+		return err
+	}
+	o[tablePath] = disk.Info{}
+	return nil
+}
+
+func (o OccupantList) IsEdit(tablePath string) bool { return o[tablePath] != disk.Info{} }
+
+func (o OccupantList) IsLocked(tablePath string) bool {
+	_, exists := o[tablePath]
+	return exists && !o.IsEdit(tablePath)
+}
+
+func (o OccupantList) ListLockedPaths() []string {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(o)), o.IsEdit)
+}

@@ -1,0 +1,93 @@
+package pieces
+
+import (
+	"cmp"
+	"os"
+
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/bitmap"
+)
+
+// fileRange is the part of a file that lies in one piece.
+type fileRange struct {
+	offset int64
+	data   []byte
+}
+
+// TrimFile replaces the file at path by a sparse partial file with only its bytes in kept,
+// which it holds in memory. On a full disk it deletes the file first, so that a crash then
+// loses those pieces.
+func TrimFile(l *layout.Layout, path string, fileIndex int, kept *bitmap.Bitmap) error {
+	ranges, err := readRanges(l, path, fileIndex, kept)
+	if err != nil {
+		return fileio.IgnoreNotExist(err)
+	}
+	if len(ranges) == 0 {
+		return l.Remove(path)
+	}
+	err = replacePartialFile(l, fileIndex, ranges)
+	if disk.IsFull(err) && l.Remove(path) == nil {
+		return replacePartialFile(l, fileIndex, ranges)
+	}
+	if err != nil || path == l.GetPartialPath(fileIndex) {
+		return err
+	}
+	if err := l.SyncDirectory(l.PartialDirectory); err != nil {
+		return err
+	}
+	if err = l.Remove(path); disk.IsInaccessible(err) { // The file stays, so it must not seem to be displaced.
+		return cmp.Or(fileio.RemoveFiles(l.FS, l.PartialDirectory, []string{l.GetPartialPath(fileIndex)}), err)
+	}
+	return err
+}
+
+// CopyKeptRanges is TrimFile for a file that stays at path.
+func CopyKeptRanges(l *layout.Layout, path string, fileIndex int, kept *bitmap.Bitmap) error {
+	ranges, err := readRanges(l, path, fileIndex, kept)
+	if err != nil || len(ranges) == 0 {
+		return fileio.IgnoreNotExist(err)
+	}
+	return replacePartialFile(l, fileIndex, ranges)
+}
+
+func readRanges(l *layout.Layout, path string, fileIndex int, pieces *bitmap.Bitmap) (ranges []fileRange, err error) {
+	file := l.Table.Files[fileIndex]
+	err = fileio.UseFile(l.FS, path, os.O_RDONLY, 0, func(source disk.File) error {
+		for _, piece := range l.AppendPieces(nil, fileIndex) {
+			if !pieces.Has(piece) {
+				continue
+			}
+			start, end := max(l.Header.PieceOffset(piece)-file.Offset, 0), min(l.Header.PieceOffset(piece+1)-file.Offset, file.Size)
+			data := make([]byte, end-start)
+			length, err := source.ReadAt(data, start)
+			if err != nil && !fileio.IsDamage(err) { // The next read of a damaged piece withdraws it.
+				return err
+			}
+			ranges = append(ranges, fileRange{start, data[:length]})
+		}
+		return nil
+	})
+	return ranges, err
+}
+
+func replacePartialFile(l *layout.Layout, fileIndex int, ranges []fileRange) error {
+	err := fileio.UseFile(l.FS, l.GetCopyPath(), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, l.GetPermissions(fileIndex), func(target disk.File) error {
+		for _, part := range ranges {
+			if _, err := target.WriteAt(part.data, part.offset); err != nil {
+				return err
+			}
+		}
+		return target.Sync()
+	})
+	if err != nil {
+		return err
+	}
+	return l.Rename(l.GetCopyPath(), l.GetPartialPath(fileIndex))
+}
+
+// MaxGapPieceCount bounds those zeros for a piece. One that is further away is spooled.
+const MaxGapPieceCount = 8
+
+func GetMaxGap(l *layout.Layout) int64 { return MaxGapPieceCount * int64(l.Header.PieceSize) }

@@ -1,0 +1,77 @@
+package purge
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+
+	"pollen/internal/peer/store/edits"
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/output"
+	"pollen/internal/peer/store/ownership"
+	"pollen/internal/peer/store/pieces"
+	"pollen/internal/peer/store/reclaim"
+	"pollen/internal/peer/store/selection"
+	"pollen/internal/peer/store/space"
+	"pollen/internal/peer/store/takedown"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/trace"
+)
+
+// ReclaimSpace frees removed, retained and reserved space when a full disk keeps a store from
+// opening. The caller must have locked stateDirectory. recorder may be nil. The stores
+// of openPackNames delete their own removed files, and keep the pieces that they owe.
+func ReclaimSpace(fileSystem disk.FS, stateDirectory string, recorder *trace.Recorder, openPackNames ...string) {
+	if location, err := layout.ReadLocation(fileSystem, stateDirectory); err == nil && output.FindOtherState(location) == "" {
+		packs, _ := location.ListPacks()
+		for _, pack := range packs {
+			if !slices.Contains(openPackNames, pack.PackName) {
+				DeleteRemovedFiles(pack, NewTracer(recorder))
+			}
+		}
+		space.HalveReserveFile(fileSystem, location.StateDirectory)
+		_ = reclaim.FreeSpace(location, space.MinFreeBytes) // Open repeats it.
+	}
+}
+
+// DeleteRemovedFiles is the removal for a disk that is too full to load the storage. The next
+// load finds the files missing, and the pieces that they shared are fetched again.
+func DeleteRemovedFiles(l layout.Location, traceRemoval Tracer) {
+	if len(takedown.Read(l).Digests) == 0 && !selection.HasRemoveRule(l) {
+		return
+	}
+	packLayout, err := l.ReadActiveLayout()
+	if err != nil {
+		return
+	}
+	_ = unlinkRemovedFiles(packLayout, traceRemoval)
+}
+
+// unlinkRemovedFiles deletes the removed files that are not edited, and the partial ones that have more
+// than shared pieces. The member's own files stay.
+func unlinkRemovedFiles(l *layout.Layout, traceRemoval Tracer) error {
+	record, _, recordErr := pieces.DecodeRecordFile(l.Version)
+	written, listErr := ownership.ReadWrittenList(l.Location)
+	err := errors.Join(fileio.IgnoreNotExist(recordErr), listErr)
+	preferences := selection.ReadPreferences(l)
+	detector, occupants := edits.NewDetector([]*layout.Layout{l}, l), ownership.ReadOccupants(l.Location)
+	for index, file := range l.Table.Files {
+		if preferences[index] != selection.PreferRemove {
+			continue
+		}
+		path := l.GetPartialPath(index)
+		isDelivered := record.Owned.Has(index) || occupants.IsLocked(file.Path)
+		if isDelivered && written.HasFile(l.GetFile(index)) && !detector.IsEdited(file.Path) {
+			path = l.GetFinalPath(index)
+		} else if record.Held.CountRange(l.Header.PieceRange(l.Table.Files[index])) <= layout.EdgePieceCount {
+			continue
+		}
+		if exists, _ := fileio.IsRegularFile(l.FS, path); !exists {
+			continue
+		}
+		TraceDeletion(l, traceRemoval, index, record.Held)
+		err = errors.Join(err, l.Remove(path), l.SyncDirectory(filepath.Dir(path)))
+	}
+	return errors.Join(err, ownership.EndAbsentFiles(l.Location, func(entry ownership.WrittenFile) bool { return entry.PackName == l.PackName }))
+}

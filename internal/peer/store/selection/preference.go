@@ -1,0 +1,117 @@
+package selection
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/ownership"
+	"pollen/internal/peer/store/pieces"
+	"pollen/internal/peer/store/space"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/manifest"
+)
+
+// Preference is what a member has asked for a file, or for all files of a directory.
+type Preference string
+
+// The preferences.
+const (
+	PreferNormal Preference = "normal"
+	// PreferFirst puts files before all others, including those that were moved there earlier.
+	PreferFirst Preference = "first"
+	// PreferSkip stops fetching files, and keeps what is stored of them.
+	PreferSkip Preference = "skip"
+	// PreferRemove is PreferSkip, and deletes what is stored. A file that the member edited stays.
+	PreferRemove Preference = "remove"
+)
+
+// IsSkipped reports whether files with the preference are not fetched.
+func (p Preference) IsSkipped() bool { return p == PreferSkip || p == PreferRemove }
+
+// UnmarshalText accepts only the defined preferences.
+func (p *Preference) UnmarshalText(text []byte) error {
+	*p = Preference(text)
+	return p.validate()
+}
+
+func (p Preference) validate() error {
+	if p != PreferNormal && p != PreferFirst && !p.IsSkipped() {
+		return fmt.Errorf("preference is %.40q, expected normal, first, skip or remove", p)
+	}
+	return nil
+}
+
+// SetPreference durably sets the preference of files or directories, given by their paths in
+// inventory.ListFiles; "." is all of them. It can run beside a peer, which applies the change within
+// seconds. A stopped peer applies it when it starts.
+func SetPreference(fileSystem disk.FS, stateDirectory string, preference Preference, paths ...string) error {
+	return setPreference(fileSystem, stateDirectory, preference, paths, applyRules)
+}
+
+// SetDerivedPreference is SetPreference for files that the member has not named, so PreferRemove deletes only what Pollen has written.
+func SetDerivedPreference(fileSystem disk.FS, stateDirectory string, preference Preference, paths ...string) error {
+	return setPreference(fileSystem, stateDirectory, preference, paths, AddRules)
+}
+
+func setPreference(fileSystem disk.FS, stateDirectory string, preference Preference, paths []string, addRules func(*layout.Layout, []Rule) error) error {
+	if err := preference.validate(); err != nil {
+		return err
+	}
+	layouts, err := layout.ReadActiveLayouts(fileSystem, stateDirectory)
+	if err != nil {
+		return err
+	}
+	added, isKnown := make([][]Rule, len(layouts)), make([]bool, len(paths))
+	for layoutIndex, packLayout := range layouts {
+		tablePaths := packLayout.IndexFoldedPaths()
+		for index, text := range slices.Backward(paths) { // The newest rule comes first in the order.
+			if relative, err := filepath.Rel(packLayout.OutputDirectory, text); err == nil && filepath.IsAbs(text) {
+				text = relative
+			}
+			if tablePath, exists := tablePaths[manifest.FoldPath(path.Clean(strings.ReplaceAll(text, `\`, "/")))]; exists && text != "" {
+				added[layoutIndex], isKnown[index] = append(added[layoutIndex], Rule{Path: tablePath, Choice: Choice{Preference: preference}}), true
+			}
+		}
+	}
+	if index := slices.Index(isKnown, false); index >= 0 {
+		return fmt.Errorf("the pack has no file at or below %q", paths[index])
+	}
+	for index, packLayout := range layouts {
+		if len(added[index]) > 0 {
+			err = errors.Join(err, addRules(packLayout, added[index]))
+		}
+	}
+	return space.ExplainNoSpace(err)
+}
+
+// applyRules is AddRules. A removal first adds the imported files that it covers to the written list, because the member
+// has named them. The rule itself never deletes an own file, such as one that the member saves there later.
+func applyRules(l *layout.Layout, added []Rule) error {
+	if added[0].Preference != PreferRemove {
+		return AddRules(l, added)
+	}
+	stored, _, _ := pieces.DecodeRecordFile(l.Version) // owns nothing after an error
+	written, err := ownership.ReadWrittenList(l.Location)
+	var named []ownership.WrittenFile
+	covering := newRuleSet(added)
+	for index := range stored.Owned.All() {
+		if file := l.GetFile(index); covering.findRule(file.Path).Preference == PreferRemove && !written.HasFile(file) && l.HasExpectedSize(index) {
+			named = append(named, ownership.NewWrittenFile(l, index))
+		}
+	}
+	if err == nil {
+		err = ownership.AddWrittenFiles(l.Location, named...)
+	}
+	if err != nil && len(named) > 0 {
+		return err
+	}
+	if err := AddRules(l, added); err != nil {
+		return errors.Join(err, ownership.EndWrittenFiles(l.Location, named...))
+	}
+	return nil
+}

@@ -1,0 +1,42 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"pollen/internal/peer/store/edits"
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/platform/disk"
+)
+
+// saveStamps stores the edits.Stamp of ascending finished files, if it has changed.
+func (p *pack) saveStamps(files []int) error {
+	files = slices.DeleteFunc(slices.Clone(files), func(index int) bool { return p.files[index].stamp.MatchesInfo(p.files[index].info) })
+	if len(files) == 0 {
+		return nil
+	}
+	readErr := cmp.Or(mapFiles(p, files, p.updateStamp)...)
+	return cmp.Or(edits.WriteStamps(p.Version, files, func(index int) edits.Stamp { return p.files[index].stamp }), readErr)
+}
+
+// updateStamp sets the edits.Stamp of a finished file from its info. Calls for different files may be concurrent.
+func (p *pack) updateStamp(fileIndex int) (err error) {
+	file, hashed := &p.files[fileIndex], p.hashedFiles[p.Table.Files[fileIndex].Path]
+	checksum := hashed.EdgeChecksum
+	if !hashed.MatchesInfo(file.info) || hashed.edges != edits.FindEdges(p.GetFile(fileIndex)) {
+		checksum, err = edits.ComputeEdgeChecksum(p.GetFile(fileIndex))
+	}
+	switch {
+	case fileio.IsDamage(err) || !p.isUnchanged(fileIndex):
+		return nil // The next scan or scrub finds the change.
+	case err != nil && !disk.IsInaccessible(err): // A wrong checksum only makes piece hashes decide.
+		return err
+	}
+	file.stamp = edits.Stamp{Size: file.info.Size, Modified: file.info.Modified, Changed: file.info.Changed, EdgeChecksum: checksum}
+	return nil
+}
+
+func (p *pack) writeStamp(fileIndex int, metadata edits.Stamp) error {
+	p.files[fileIndex].stamp = metadata
+	return edits.WriteStamp(p.Version, fileIndex, metadata)
+}

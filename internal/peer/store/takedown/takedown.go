@@ -1,0 +1,157 @@
+package takedown
+
+import (
+	"path/filepath"
+	"slices"
+
+	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/sorted"
+	"pollen/internal/protocol/embargo"
+	"pollen/internal/protocol/manifest"
+)
+
+const (
+	takedownsFileName        = "takedowns.json"
+	takedownVersionsFileName = "takedown-versions.json"
+	takedownsFormat          = 1
+	maxTakedownsFileSize     = 8 << 20
+)
+
+// Set lists the contents that the operator has taken down. They have selection.PreferRemove in every
+// pack and version, whatever the member prefers.
+type Set struct {
+	// ID is reported in Status.TakedownsID once the files are deleted.
+	ID      uint64            `json:"id"`
+	Digests []manifest.Digest `json:"digests"`
+	// Sizes has the size of each of Digests, in any order, or is empty if any is unknown.
+	Sizes []int64 `json:"sizes,omitempty"`
+	// Keys are the released ones, under which Digests lists the files that have had an embargo.
+	Keys []embargo.Key `json:"keys,omitempty"`
+	// CatalogIDs has the catalog.Takedown.ID of each takedown. Earlier releases stored none.
+	CatalogIDs []uint32 `json:"catalog_ids,omitempty"`
+}
+
+type takedownsFile struct {
+	Format int `json:"format"`
+	Set
+}
+
+type takedownVersionsFile struct {
+	Format   int               `json:"format"`
+	Versions map[string]uint64 `json:"versions"` // by pack name
+}
+
+// Covers reports whether Digests, which must be ascending, has all of digests.
+func (t Set) Covers(digests []manifest.Digest) bool {
+	return !slices.ContainsFunc(digests, func(digest manifest.Digest) bool { return !t.HasDigest(digest) })
+}
+
+func (t Set) HasDigest(digest manifest.Digest) bool {
+	_, isListed := slices.BinarySearch(t.Digests, digest)
+	return isListed
+}
+
+// SelectDigests returns those of digests that are taken down.
+func (t Set) SelectDigests(digests []manifest.Digest) []manifest.Digest {
+	return slices.DeleteFunc(slices.Clone(digests), func(digest manifest.Digest) bool { return !t.HasDigest(digest) })
+}
+
+func (t Set) hasSameEntries(other Set) bool {
+	return slices.Equal(t.Digests, other.Digests) && slices.Equal(t.CatalogIDs, other.CatalogIDs)
+}
+
+func (t Set) IsEqual(other Set) bool {
+	hasSameDetails := slices.Equal(t.Sizes, other.Sizes) && slices.Equal(t.Keys, other.Keys)
+	return t.ID == other.ID && t.hasSameEntries(other) && hasSameDetails
+}
+
+// Contains requires ascending Digests.
+func (t Set) Contains(file manifest.File) bool {
+	return file.IsListedIn(t.Digests)
+}
+
+func GetPath(l layout.Location) string {
+	return filepath.Join(l.StateDirectory, takedownsFileName)
+}
+
+// Read returns none if the file is absent or damaged. purge.SetTakedowns then writes it again.
+func Read(l layout.Location) Set {
+	takedowns, _ := Load(l)
+	return takedowns
+}
+
+// Load is Read, and also returns the error of fileio.LoadJSON.
+func Load(l layout.Location) (Set, error) {
+	var file takedownsFile
+	if isIntact, err := fileio.LoadJSON(l.FS, GetPath(l), maxTakedownsFileSize, &file); !isIntact || file.Format != takedownsFormat {
+		return Set{}, err
+	}
+	return file.Set, nil
+}
+
+func Write(l layout.Location, takedowns Set) error {
+	return l.WriteJSON(GetPath(l), takedownsFile{takedownsFormat, takedowns})
+}
+
+// Repair stores previous, the last argument of purge.SetTakedowns, again if reading it fails with a medium error.
+func Repair(fileSystem disk.FS, stateDirectory string, previous Set) error {
+	root := layout.Location{FS: fileSystem, StateDirectory: stateDirectory}
+	if _, err := Load(root); !disk.IsMediumError(err) {
+		return nil
+	}
+	return Write(root, previous)
+}
+
+// Prepare returns the argument of purge.SetTakedowns for digests and catalogIDs. Its ID is new unless those are
+// the stored ones. If any of them is new, it first stores packVersions, the published version of
+// each pack by name, so that SelectFiles applies to the earlier ones.
+func Prepare(fileSystem disk.FS, stateDirectory string, digests []manifest.Digest, packVersions map[string]uint64, catalogIDs ...uint32) (Set, error) {
+	root := layout.Location{FS: fileSystem, StateDirectory: stateDirectory}
+	stored, err := Load(root)
+	if err != nil { // An ID must not be used again.
+		return stored, err
+	}
+	next := Set{ID: stored.ID + 1, Digests: sorted.Unique(slices.Clone(digests)), CatalogIDs: catalogIDs}
+	hasNewID := stored.CatalogIDs != nil && slices.ContainsFunc(catalogIDs, func(id uint32) bool { return !slices.Contains(stored.CatalogIDs, id) })
+	if len(digests) > 0 && (hasNewID || !stored.Covers(digests) || ReadVersions(root) == nil) {
+		return next, root.WriteJSON(filepath.Join(stateDirectory, takedownVersionsFileName), takedownVersionsFile{takedownsFormat, packVersions})
+	}
+	if stored.hasSameEntries(next) {
+		return stored, nil
+	}
+	return next, nil
+}
+
+// ReadVersions returns nil if the file is absent or damaged. Prepare then writes it again.
+func ReadVersions(l layout.Location) map[string]uint64 {
+	var file takedownVersionsFile
+	if !fileio.ReadJSON(l.FS, filepath.Join(l.StateDirectory, takedownVersionsFileName), maxTakedownsFileSize, &file) || file.Format != takedownsFormat {
+		return nil
+	}
+	return file.Versions
+}
+
+// IsOutdated reports whether the version was already replaced when a takedown arrived. It may
+// then retain contents that the operator cannot name: of a table without digests, or of a lost version.
+func IsOutdated(v *layout.Version) bool {
+	return v.IsRetired() && v.Header.Version < ReadVersions(v.Location)[v.PackName]
+}
+
+// SelectFiles returns the indexes of the files of l that takedowns delete. Of an outdated
+// version those are all that newest lacks. newest is nil while a version may yet import from them.
+func SelectFiles(l *layout.Layout, takedowns Set, newest *layout.Layout) (files []int) {
+	isOutdated, isPublished := len(takedowns.Digests) > 0 && newest != nil && IsOutdated(l.Version), map[manifest.Digest]bool{}
+	if isOutdated {
+		for _, file := range newest.Table.Files {
+			isPublished[file.Digest] = file.Digest != 0
+		}
+	}
+	for index, file := range l.Table.Files {
+		if takedowns.Contains(file) || isOutdated && !isPublished[file.Digest] {
+			files = append(files, index)
+		}
+	}
+	return files
+}
