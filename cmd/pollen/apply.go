@@ -50,6 +50,9 @@ func printNotice(output io.Writer, notice catalog.Notice) {
 	if notice.MinVersion != "" {
 		fmt.Fprintf(output, "Builds below %s pause, and link to %s\n", notice.MinVersion, notice.DownloadURL)
 	}
+	if notice.InvitationPage != "" {
+		fmt.Fprintf(output, "Invitations are links to %s\n", notice.InvitationPage)
+	}
 	if ceremony := describeCeremony(notice.CeremonyTitle, notice.CeremonyStart); notice.CeremonyStart > time.Now().Unix() {
 		fmt.Fprintf(output, "Members see a countdown to %s.\n", ceremony)
 	} else if notice.CeremonyStart != 0 {

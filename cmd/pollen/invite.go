@@ -29,6 +29,8 @@ With a spreadsheet's CSV export, or - for standard input, it prints the same row
 with the columns pollen_member and pollen_invitation appended, ready for mail
 merge. A member who was invited before gets the same invitation again.
 
+Each invitation is a link if pollen.toml has invitation_page.
+
 With --status-column it follows a ticket export: it invites everybody with a valid
 row, and revokes those who have a refunded row and no valid one.`,
 		Example: `  pollen invite festival one@example.org --name "Member One"

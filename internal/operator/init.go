@@ -41,6 +41,9 @@ name = %q
 # support = "help@example.org"
 # release_end = "2030-05-08 23:00+02:00"
 
+# Where you host the download page of a release. Each invitation is then a link to it.
+# invitation_page = "https://example.org/pollen/"
+
 # The most that all origins together may send: "1.5copies/h", "72GB/h", "160Mbit/s".
 budget = %q
 

@@ -68,6 +68,7 @@ type Config struct {
 	ReleaseEnd        Instant `toml:"release_end"`
 	CeremonyTitle     string  `toml:"ceremony_title"`
 	CeremonyStart     Instant `toml:"ceremony_start"`
+	InvitationPage    string  `toml:"invitation_page"`
 
 	Coordinators []Coordinator `toml:"coordinators"`
 	Origins      []Origin      `toml:"origins"`
@@ -175,7 +176,7 @@ func (c Config) BuildNotice() catalog.Notice {
 	return catalog.Notice{
 		Message: strings.TrimSpace(strings.ReplaceAll(c.Message, "\r\n", "\n")), Support: strings.TrimSpace(c.Support),
 		MinVersion: buildversion.Version(strings.TrimSpace(c.MinClientVersion)), DownloadURL: strings.TrimSpace(c.ClientDownloadURL), End: int64(c.ReleaseEnd),
-		CeremonyTitle: strings.TrimSpace(c.CeremonyTitle), CeremonyStart: int64(c.CeremonyStart),
+		CeremonyTitle: strings.TrimSpace(c.CeremonyTitle), CeremonyStart: int64(c.CeremonyStart), InvitationPage: strings.TrimSpace(c.InvitationPage),
 	}
 }
 

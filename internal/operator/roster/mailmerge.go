@@ -25,7 +25,7 @@ const (
 const invitationBatchSize = 10_000
 
 // issueInvitations returns the encoded invitation of each member, signing on all cores. A member's
-// invitation is the same every time, as long as the coordinator addresses and the shop key of current are.
+// invitation is the same every time, as long as the coordinator addresses, the invitation page and the shop key of current are.
 func issueInvitations(authority *identity.Authority, current *catalog.Catalog, members []identity.MemberID) []string {
 	invitations := make([]string, len(members))
 	shop := authority.NewIssuer(current.ShopKey.Nonce)
@@ -35,7 +35,7 @@ func issueInvitations(authority *identity.Authority, current *catalog.Catalog, m
 		if shop.PublicKey() == current.ShopKey.PublicKey && slices.ContainsFunc(current.LaterRanges, isSold) {
 			inviter = shop // The buyer has had this text.
 		}
-		invitations[index] = inviter.Invite(members[index], current.Coordinators).Encode()
+		invitations[index] = current.Notice.FormatInvitation(inviter.Invite(members[index], current.Coordinators).Encode())
 		return nil
 	})
 	return invitations

@@ -9,6 +9,7 @@ import (
 
 	"pollen/internal/operator/state"
 	"pollen/internal/platform/textfile"
+	"pollen/internal/protocol/catalog"
 )
 
 // Limits of a member list's text. They are checked before any row is parsed, and so
@@ -18,8 +19,9 @@ const (
 	maxLineSize       = 64 << 10
 	maxLineCount      = state.MaxMemberCount + maxTitleRowCount + 1 // and as many empty ones
 	maxSeparatorCount = 20_000_000
-	// A mail merge has two more cells in each row. 1 GiB fits those of state.MaxMemberCount invitations with 170 bytes of coordinator addresses.
-	maxMailMergeSize = maxMemberListSize + 1<<30
+	// A mail merge has two more cells in each row. 1 GiB fits those of state.MaxMemberCount invitations with 170 bytes of coordinator addresses,
+	// and each may be a link.
+	maxMailMergeSize = maxMemberListSize + 1<<30 + state.MaxMemberCount*(catalog.MaxLinkSize+1)
 	// It also fills every row up with separators, beside the quoted ones, and escapes formulas.
 	maxMailMergeSeparatorCount = 2*maxSeparatorCount + 2*maxLineCount
 	maxMailMergeLineSize       = 4 * maxLineSize

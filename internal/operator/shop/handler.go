@@ -118,7 +118,7 @@ func (s *Service) answerRequest(served *operation, key *operator.ShopKey, receiv
 		}
 		s.config.WaitForCopies(context.WithoutCancel(ctx), result.view.Chain)
 		return served.formatBody(result, func(member identity.MemberID) string {
-			return key.Invite(member, result.view.Catalog.Coordinators).Encode()
+			return result.view.Catalog.Notice.FormatInvitation(key.Invite(member, result.view.Catalog.Coordinators).Encode())
 		}), nil
 	}
 }

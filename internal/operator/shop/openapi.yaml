@@ -214,7 +214,10 @@ components:
       required: [member, invitation, is_new]
       properties:
         member: {$ref: "#/components/schemas/MemberNumber"}
-        invitation: {type: string, pattern: "^pollen1[a-z2-7]+$", description: The secret to send to the buyer.}
+        invitation:
+          type: string
+          pattern: "^(https://[^#]+#)?pollen1[a-z2-7]+$"
+          description: The secret to send to the buyer. It is a link if pollen.toml has invitation_page.
         is_new: {type: boolean, description: The request with this Idempotency-Key has issued the member number.}
     Member:
       type: object

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/mail"
 	"net/url"
+	"regexp"
 	"strings"
 	"unicode"
 
@@ -31,6 +32,8 @@ type Notice struct {
 	// CeremonyTitle and CeremonyStart, in seconds since the Unix epoch, announce a live stream.
 	CeremonyTitle string `cbor:"6,keyasint,omitempty" json:"ceremony_title,omitempty"`
 	CeremonyStart int64  `cbor:"7,keyasint,omitempty" json:"ceremony_start,omitempty"`
+	// InvitationPage is the URL of the download page of packaging/release, which opens the invitation in its fragment.
+	InvitationPage string `cbor:"275,keyasint,omitempty" json:"-"`
 }
 
 // Validate returns an error, and the key of pollen.toml that causes it, unless n is safe
@@ -54,8 +57,22 @@ func (n Notice) Validate() (key string, err error) {
 		return "min_client_version", fmt.Errorf(`min_client_version is %.60q; write it like "1.4.0"`, n.MinVersion)
 	case (n.MinVersion != "" || n.DownloadURL != "") && !isWebAddress(n.DownloadURL):
 		return "client_download_url", fmt.Errorf("client_download_url is %.60q; write the https:// URL, of at most %d bytes, where members get Pollen", n.DownloadURL, MaxLinkSize)
+	case n.InvitationPage != "" && (!isWebAddress(n.InvitationPage) || !plainURL.MatchString(n.InvitationPage)):
+		return "invitation_page", fmt.Errorf(`invitation_page is %.60q; write the https:// URL of the download page, of at most %d bytes, without "?" or "#", and percent-encode special characters`, n.InvitationPage, MaxLinkSize)
 	}
 	return "", nil
+}
+
+// plainURL has no character at which a mail program ends a link, or that HTML or CSV would have to escape.
+var plainURL = regexp.MustCompile(`^[A-Za-z0-9:/._~%-]+$`)
+
+// FormatInvitation returns an encoded invitation as it is given out: as a link if there is an InvitationPage.
+// A browser sends the fragment to no server, and identity.ParseInvitation takes both forms.
+func (n Notice) FormatInvitation(encoded string) string {
+	if n.InvitationPage == "" {
+		return encoded
+	}
+	return n.InvitationPage + "#" + encoded
 }
 
 func isWebAddress(text string) bool {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -30,6 +31,9 @@ const (
 
 // ErrInvalidInvitation is wrapped by every error of ParseInvitation.
 var ErrInvalidInvitation = errors.New("invalid invitation")
+
+// percentEscape matches a byte that URLs have encoded once or more. None encodes a letter or digit.
+var percentEscape = regexp.MustCompile(`%(25)*[[:xdigit:]]{2}`)
 
 // Invitation is the secret that lets a device join as a member.
 type Invitation struct {
@@ -59,7 +63,7 @@ func (i *Invitation) Encode() string {
 
 // ParseInvitation decodes and verifies an invitation. It ignores what mail
 // programs and editors add: letter case, line breaks, spaces, quotation marks
-// and other punctuation, and any text around the invitation, which may repeat it.
+// and other punctuation, also percent-encoded in a link, and any text around the invitation, which may repeat it.
 func ParseInvitation(text string) (*Invitation, error) {
 	body, err := decodeInvitationBody(text)
 	if err != nil {
@@ -91,7 +95,7 @@ func decodeInvitationBody(text string) ([]byte, error) {
 	if len(text) > MaxInvitationSize {
 		return nil, fmt.Errorf("the text is longer than %d bytes; copy only the part with the invitation", MaxInvitationSize)
 	}
-	parts := strings.Split(strings.Map(normalizeInvitationRune, text), invitationPrefix)
+	parts := strings.Split(strings.Map(normalizeInvitationRune, percentEscape.ReplaceAllString(text, "")), invitationPrefix)
 	if len(parts) == 1 {
 		return nil, fmt.Errorf("expected text that starts with %q", invitationPrefix)
 	}

@@ -2,6 +2,7 @@ package identity_test
 
 import (
 	"errors"
+	"net/url"
 	"reflect"
 	"strings"
 	"testing"
@@ -28,6 +29,29 @@ func TestParseInvitationAsPasted(t *testing.T) {
 	} {
 		if actual, err := identity.ParseInvitation(pasted); !reflect.DeepEqual(actual, expected) {
 			t.Errorf("%q: actual %+v, %v, expected %+v", pasted, actual, err, expected)
+		}
+	}
+}
+
+func TestParseInvitationFromALinkAsMailProgramsChangeIt(t *testing.T) {
+	expected := identitytest.NewAuthority(t).Invite(120_000, []string{"pollen.example.org:7400"})
+	link := "https://example.org/pollen/1.0.0/#" + expected.Encode()
+	head, tail := link[:76], link[76:]
+	wrapInRedirect := func(target string) string {
+		return "https://links.example.net/?url=" + url.QueryEscape(target) + "&data=05%7C02%7C&reserved=0"
+	}
+	for _, changed := range []string{
+		link, "pollen:" + expected.Encode(), "pollen://" + expected.Encode() + "/",
+		"<" + link + ">.", "[Join](" + link + ")", "Join<" + link + "> " + link,
+		link + "?utm_source=newsletter&utm_medium=email",
+		head + "=\r\n" + tail, head + " \r\n> " + tail,
+		head + "%20" + tail, head + "%0D%0A" + tail, head + "%e2%80%8b" + tail, head + "%C2%AD" + tail,
+		strings.Replace(link, "#", "%23", 1),
+		wrapInRedirect(link), wrapInRedirect(wrapInRedirect(head + "%20" + tail)),
+		"https://links.example.net/v3/__" + strings.Replace(link, "#", "*", 1) + "__;Iw!!abc$",
+	} {
+		if actual, err := identity.ParseInvitation(changed); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%q: actual %+v, %v, expected %+v", changed, actual, err, expected)
 		}
 	}
 }
