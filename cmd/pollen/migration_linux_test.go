@@ -76,14 +76,14 @@ func checkReleasedState(t *testing.T, stage int) {
 }
 
 func TestReleasedOperatorDirectoryOpensWhole(t *testing.T) {
-	for release, stage := range map[string]int{"b943de2": 0, "e5322c3": 1, "9608cf5": 2, "bf0ac614": 2} {
+	for release, stage := range map[string]int{"0.1.0": 0, "0.2.0": 1, "0.3.0": 2, "0.4.0": 2} {
 		t.Run(release, func(t *testing.T) {
 			extractOperatorDirectory(t, release)
 			signed, err := os.ReadFile(filepath.Join("operator", "catalog"))
 			requireNoError(t, err)
 			checkReleasedState(t, stage)
 			checkServerCopyOpens(t, signed)
-			if release != "b943de2" { // That release cannot tell an extracted copy from its original.
+			if release != "0.1.0" { // That release cannot tell an extracted copy from its original.
 				assertContains(t, runCommand(t, exitFailure, "apply", "operator"), "pollen recover")
 			}
 			runCommand(t, exitSuccess, "recover", "operator", "--moved")

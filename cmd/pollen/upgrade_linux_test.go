@@ -20,7 +20,7 @@ import (
 	"pollen/internal/testbed/namespacetest"
 )
 
-// Properties of the archive that testdata/b943de2/README.md describes.
+// Properties of the archive that testdata/0.1.0/README.md describes.
 const (
 	storedPieceSize   = 4096
 	storedPieceCount  = 231
@@ -62,12 +62,12 @@ func enterNamespace(t *testing.T) bool {
 	return namespacetest.Enter(t)
 }
 
-func TestUpgradeKeepsTheTotalOfAReleaseOfE5322c3(t *testing.T) {
+func TestUpgradeKeepsTheTotalOfAReleaseOfVersion0_2(t *testing.T) {
 	const spentBytes, maxPackEgressBytes = 873298, 1_300_000 // The pack has 1 MB.
 	if !enterNamespace(t) {
 		return
 	}
-	swarm := extractStoredRelease(t, "e5322c3")
+	swarm := extractStoredRelease(t, "0.2.0")
 	// The former server has stopped during this boot. An older count may be that of a restored image.
 	requireNoError(t, os.Chtimes("operator/state/origin/0/egress", time.Time{}, time.Now()))
 	requireNoError(t, swarm.StartServer(t.Context(), "--dashboard", defaultDashboardAddress))
@@ -88,11 +88,11 @@ func TestUpgradeKeepsTheTotalOfAReleaseOfE5322c3(t *testing.T) {
 	}
 }
 
-func TestUpgradeContinuesAReleaseOfB943de2(t *testing.T) {
+func TestUpgradeContinuesAReleaseOfVersion0_1(t *testing.T) {
 	if !enterNamespace(t) {
 		return
 	}
-	swarm := extractStoredRelease(t, "b943de2")
+	swarm := extractStoredRelease(t, "0.1.0")
 	halfway, pageMember, outdated, revoked, unused := swarm.Members[0], swarm.Members[1], swarm.Members[2], swarm.Members[3], swarm.Members[4]
 
 	t.Log("with no server up, the members have their pieces and the page has its settings")

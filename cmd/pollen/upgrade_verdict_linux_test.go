@@ -46,15 +46,15 @@ func (s *storedVerdict) expectOutcomes(expected ...dashboard.Outcome) {
 	}
 }
 
-func TestUpgradeKeepsTheVerdictOfBf0ac614(t *testing.T) {
+func TestUpgradeKeepsTheVerdictOfVersion0_4(t *testing.T) {
 	if !enterNamespace(t) {
 		return
 	}
 	var stored dashboard.Summary
-	text, err := os.ReadFile("testdata/verdicts/bf0ac614/summary.json")
+	text, err := os.ReadFile("testdata/verdicts/0.4.0/summary.json")
 	requireNoError(t, err)
 	requireNoError(t, json.Unmarshal(text, &stored))
-	swarm := serveStoredVerdict(t, "bf0ac614")
+	swarm := serveStoredVerdict(t, "0.4.0")
 	expectVerdict := func(completedCount int) {
 		t.Helper()
 		actual := swarm.summary
@@ -75,12 +75,12 @@ func TestUpgradeKeepsTheVerdictOfBf0ac614(t *testing.T) {
 	expectVerdict(5)
 }
 
-// The file of 9608cf5 has only each member's last completion, which for member 1 is that of the correction.
-func TestLimitUpgradeFrom9608cf5AfterALateCorrectionIsUndetermined(t *testing.T) {
+// The file of 0.3.0 has only each member's last completion, which for member 1 is that of the correction.
+func TestLimitUpgradeFromVersion0_3AfterALateCorrectionIsUndetermined(t *testing.T) {
 	if !enterNamespace(t) {
 		return
 	}
-	if actual := serveStoredVerdict(t, "9608cf5").summary; actual.Verdict != dashboard.VerdictUndetermined || actual.CompletedCount != 1 {
+	if actual := serveStoredVerdict(t, "0.3.0").summary; actual.Verdict != dashboard.VerdictUndetermined || actual.CompletedCount != 1 {
 		t.Errorf("actual %q with %d complete, expected %q with 1", actual.Verdict, actual.CompletedCount, dashboard.VerdictUndetermined)
 	}
 }

@@ -9,9 +9,9 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"pollen/internal/migrations/serverfiles"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
-	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/ledger"
 	"pollen/internal/protocol/wire"
 )
@@ -43,38 +43,20 @@ func (f *deviceFile) loadRecords() (err error) {
 	}
 	for _, member := range f.records.Members() {
 		encoded := f.records.Get(member)
+		if converted, isConverted := serverfiles.ConvertDeviceRecord(encoded); isConverted {
+			encoded = converted
+			f.records.Put(member, encoded)
+		}
 		if len(encoded) == 0 { // It was handed to its replicas.
 			continue
 		}
-		record, err := decodeDeviceRecord(encoded)
-		if err != nil {
+		var record wire.DeviceRecord
+		if err := cbor.Unmarshal(encoded, &record); err != nil {
 			return fmt.Errorf("%s: record of member %d: %w", f.path, member, err)
 		}
 		f.table.mergeRecord(record)
 	}
 	return nil
-}
-
-// decodeDeviceRecord tells a record's version by its number of fields. Version 1 has
-// the first six, so any of its positions may be a change.
-func decodeDeviceRecord(encoded []byte) (record wire.DeviceRecord, err error) {
-	if cbor.Unmarshal(encoded, &record) == nil {
-		return record, nil
-	}
-	var version1 struct {
-		_                  struct{} `cbor:",toarray"`
-		Member             identity.MemberID
-		Generation         uint64
-		Position           wire.LedgerPosition
-		PositionGeneration uint64
-		IsFinal            bool
-		Takeover           cbor.RawMessage
-	}
-	err = cbor.Unmarshal(encoded, &version1)
-	return wire.DeviceRecord{
-		Member: version1.Member, Generation: version1.Generation, IsFinal: version1.IsFinal,
-		Position: version1.Position, LastChange: version1.Position, PositionGeneration: version1.PositionGeneration,
-	}, err
 }
 
 func (f *deviceFile) saveRecords(reader *deviceReader) error {

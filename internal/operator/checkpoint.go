@@ -8,7 +8,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"pollen/internal/operator/released"
+	"pollen/internal/migrations/operatorfiles"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/changelog"
@@ -85,7 +85,7 @@ func (d *Directory) checkOriginal() error {
 	}
 	isCopy, err := d.IsCopy()
 	if own := d.own.Load(); errors.Is(err, fs.ErrNotExist) {
-		isCopy, err = own.Chain != nil || own.Catalog == nil || released.NeedsCheckpoint(own.Catalog), nil
+		isCopy, err = own.Chain != nil || own.Catalog == nil || operatorfiles.NeedsCheckpoint(own.Catalog), nil
 	}
 	if err != nil || !isCopy {
 		return err

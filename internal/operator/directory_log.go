@@ -5,12 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"slices"
 	"time"
 
-	"pollen/internal/operator/released"
 	"pollen/internal/operator/state"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
@@ -96,7 +94,7 @@ func (d *Directory) listOrphans(views ...*state.View) []*catalog.Catalog {
 	})
 }
 
-// readLog reads what is new in the directory's storage. Until that has an entry, it reads the catalog file, with those that a released program kept beside it.
+// readLog reads what is new in the directory's storage. Until that has an entry, it uses readFilesWithoutLog.
 func (d *Directory) readLog() error {
 	d.logMutex.Lock()
 	defer d.logMutex.Unlock()
@@ -111,7 +109,7 @@ func (d *Directory) readLog() error {
 		own, err = own.Advance(operatorKey, d.keys, chain)
 	default:
 		if file, _ := disk.ReadFile(disk.OS{}, d.getPath(catalogFileName), catalog.MaxSize); own.Catalog == nil || file != nil && !bytes.Equal(file, d.catalogFile) {
-			if own, err = d.readReleasedFiles(0); err == nil {
+			if own, err = d.readFilesWithoutLog(0); err == nil {
 				d.catalogFile = file
 			}
 		}
@@ -120,23 +118,6 @@ func (d *Directory) readLog() error {
 		return fmt.Errorf("load the change log: %w", err)
 	}
 	return d.setOwnViewLocked(own)
-}
-
-// readReleasedFiles returns the view that an entry with id and those files would give, without a chain.
-func (d *Directory) readReleasedFiles(id changelog.ID) (*state.View, error) {
-	authority, _ := d.LoadAuthority() // A server has none.
-	change, err := released.Read(d.Path, d.Catalogs.OperatorKey(), authority)
-	if errors.Is(err, fs.ErrNotExist) {
-		return &state.View{}, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	converted, err := new(state.State).Apply(d.Catalogs.OperatorKey(), state.Entry{Stamp: changelog.Stamp{ID: id}, Change: change})
-	if err != nil {
-		return nil, err
-	}
-	return &state.View{State: *converted}, nil
 }
 
 func (d *Directory) setOwnViewLocked(own *state.View) error {

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/operator/released"
+	"pollen/internal/migrations/operatorfiles"
 	"pollen/internal/operator/state"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/catalog"
@@ -169,18 +169,16 @@ func (d *Directory) beginAfter(authority *identity.Authority, base *state.State,
 	return t, nil
 }
 
-// catchUpStorage writes the files of a released program as entry 0, and then each entry by which a branch of Log continues the storage.
+// catchUpStorage migrates the directory, stores each entry by which a branch of Log continues the storage, and restores missing keys.
 func (d *Directory) catchUpStorage() (*state.View, error) {
-	if own := d.own.Load(); own.Chain == nil && own.Catalog != nil && own.Catalog.Entry == (changelog.Stamp{}) {
-		if err := d.migrate(); err != nil {
-			return nil, err
-		}
+	if err := d.migrateToLog(); err != nil {
+		return nil, err
 	}
 	if err := d.fastForwardStorage(); err != nil {
 		return nil, err
 	}
 	_ = os.Remove(d.getPath(incompleteFileName)) // Only an Init that was killed at its last step leaves it.
-	return d.own.Load(), errors.Join(d.saveNamesKey(), released.Remove(d.Path), d.restoreOwnKeys())
+	return d.own.Load(), errors.Join(d.saveNamesKey(), operatorfiles.Remove(d.Path), d.restoreOwnKeys())
 }
 
 func (d *Directory) fastForwardStorage() error {
@@ -194,25 +192,6 @@ func (d *Directory) fastForwardStorage() error {
 		}
 	}
 	return nil
-}
-
-// migrate keeps the signed catalog, so members notice nothing.
-func (d *Directory) migrate() error {
-	draft := (*changelog.Chain)(nil).NewDraft()
-	converted, err := d.readReleasedFiles(draft.ID)
-	if err != nil {
-		return err
-	}
-	if _, statErr := os.Stat(d.getPath(PrivateDirectoryName, checkpointFileName)); statErr != nil && d.checkOriginal() == nil {
-		err = d.writeCheckpoint(changelog.Stamp{})
-	}
-	if err == nil {
-		draft.Payload, err = converted.EncodeSnapshot(d.Catalogs.OperatorKey())
-	}
-	if err != nil {
-		return err
-	}
-	return d.appendEntry(draft, &converted.State)
 }
 
 // commit appends t. A local log signs a catalog in a new epoch unless it has the marker of the last, so that members prefer it to any lost one.

@@ -5,11 +5,11 @@ import (
 	"context"
 	"maps"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
 	"pollen/internal/exchange/catalogsync"
+	"pollen/internal/migrations/serverfiles"
 	"pollen/internal/origin"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
@@ -40,16 +40,9 @@ func (p *Process) getAssistCountsPath() string {
 	return filepath.Join(p.roles[0].stateDirectory, assistCountsFileName)
 }
 
-// loadAssistCounts converts the keys "moved ADDRESS" of bf0ac614, which have the part of that count that continues under another.
 func (p *Process) loadAssistCounts() map[string]int64 {
 	byteCounts := loadRecord[map[string]int64](p.config.Host.FS(), p.getAssistCountsPath())
-	for key, byteCount := range byteCounts {
-		if address, isMoved := strings.CutPrefix(key, "moved "); isMoved {
-			if delete(byteCounts, key); catalog.FindShare(p.config.Directory.Catalog().Origins, address) == 0 {
-				byteCounts[address] -= byteCount
-			}
-		}
-	}
+	serverfiles.ConvertAssistCounts(byteCounts, p.config.Directory.Catalog().Origins)
 	return byteCounts
 }
 

@@ -77,7 +77,7 @@ func (p *Process) resolveEntry(added *role, configured *catalog.Catalog, declare
 	entry, isListed := current.FindServerEntry(kind, name)
 	added.entry.Store(&entry)
 	firstPath := directory.IndexedStateDirectory(kind, max(added.index, 0))
-	if added.index == NoIndex && isListed { // A release before bf0ac614 stored no name.
+	if added.index == NoIndex && isListed { // A directory without a name record, as versions up to 0.3.0 wrote it, belongs to the entry at its index.
 		firstPath = directory.IndexedStateDirectory(kind, slices.Index(entries, entry))
 	}
 	if p.loadName(firstPath).Name != "" {

@@ -118,11 +118,11 @@ func TestNameAndIndexFindOneStateDirectory(t *testing.T) {
 	}
 }
 
-// testdata/bf0ac614 has the record of an origin that was started with --index 1 as localhost:26902, after 127.0.0.1:26902.
-func TestAddressOfBf0ac614BecomesTheName(t *testing.T) {
+// testdata/0.4.0 has the record of an origin that was started with --index 1 as localhost:26902, after 127.0.0.1:26902.
+func TestAddressOfVersion0_4BecomesTheName(t *testing.T) {
 	f := newFixture(t, 1)
 	f.applyOrigins(newNamedOrigin("localhost:26902", f.second, 0.25), newOrigin(f.first, 0.75))
-	f.checkError(os.CopyFS(filepath.Join(f.directory.Path, "state", "origin", "1"), os.DirFS(filepath.Join("testdata", "bf0ac614"))))
+	f.checkError(os.CopyFS(filepath.Join(f.directory.Path, "state", "origin", "1"), os.DirFS(filepath.Join("testdata", "0.4.0"))))
 	process, _ := f.startOrigin(f.directory.Path, OriginConfig{Index: 1})
 	f.waitForRate(process, testBudget/4)
 }

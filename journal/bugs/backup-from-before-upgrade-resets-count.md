@@ -7,4 +7,4 @@ The conversion now derives the marker's key from the operator key and the direct
 **Still open** after a reboot or on another machine, where the marker is gone: nothing there tells the backup from the first start after an upgrade. Refusing every such file would stop each upgraded release. Starting a new total after the upgrade closes the gap, because the catalog then names another account.
 `TestKnownIssueRestoredFileOfFormat1ResetsTheCountAfterAReboot` shows it.
 
-**Failed attempt.** Charging the time since the file's modification, as for a current file, caught restores by `tar`. It was undone, because it also stopped the plain upgrade of a release that had been off for long: `TestUpgradeKeepsTheTotalOfAReleaseOfE5322c3` starts from the same bytes and timestamps as such a restore.
+**Failed attempt.** Charging the time since the file's modification, as for a current file, caught restores by `tar`. It was undone, because it also stopped the plain upgrade of a release that had been off for long: `TestUpgradeKeepsTheTotalOfAReleaseOfVersion0_2` starts from the same bytes and timestamps as such a restore.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pollen/internal/live"
+	"pollen/internal/migrations/serverfiles"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
 	"pollen/internal/protocol/wire"
@@ -56,7 +57,9 @@ func loadHistory(machine host.Host, stateDirectory string) (history feedHistory,
 		return history, fmt.Errorf("%s has version %d, expected at most %d", path, version, sequenceFileVersion)
 	case err != nil:
 	case version < sequenceFileVersion:
-		history, err = readLegacyHistory(reader, version, nextSequence)
+		var former serverfiles.FeedHistory
+		former, err = serverfiles.ReadFeedHistory(reader, version, nextSequence)
+		history = feedHistory{ownEpoch: former.OwnEpoch, streamID: former.StreamID, ranges: former.Ranges, position: position{SourcePosition: former.Position}}
 	default:
 		history, err = readHistory(reader)
 	}

@@ -50,7 +50,7 @@ type ServerStatus struct {
 	UnassignedBytes map[ContentID]int64 `cbor:"17,keyasint,omitempty"`
 	// LogHeads has the last entry of each branch in the process's copy of the change log.
 	LogHeads []LogStamp `cbor:"70,keyasint,omitempty"`
-	// Time is the process's clock, in Unix seconds. It is zero from an earlier release.
+	// Time is the process's clock, in Unix seconds. Zero means unknown.
 	Time int64 `cbor:"16,keyasint,omitempty"`
 }
 

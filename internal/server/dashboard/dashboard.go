@@ -57,7 +57,7 @@ type Config struct {
 	ListPacksWithFiles func(digests []manifest.Digest) []string
 	// FindFirstPublished returns when the job's version was first published. A new deadline moves only job.Published.
 	FindFirstPublished func(job *Job) time.Time
-	// AdoptEgressCount receives the count from a file of format 1, which was the only one of the first release.
+	// AdoptEgressCount receives the count from a file of format 1. Version 0.1.0 stored it nowhere else.
 	AdoptEgressCount func(byteCount int64)
 	// LoadAudience returns a sample of the members that the operator expects, in random order. It may be nil.
 	LoadAudience func(job *Job) []scenario.Member

@@ -9,9 +9,11 @@ import (
 	"io/fs"
 	"math"
 	"path/filepath"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"pollen/internal/migrations/serverfiles"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -115,9 +117,7 @@ func (d *Dashboard) restoreState(data []byte) error {
 		return err
 	}
 	if state.FormatVersion < stateFormatVersion {
-		if err := d.importState(data, &state); err != nil {
-			return err
-		}
+		return d.migrateState(data)
 	}
 	now := d.config.Host.WallTime().Unix()
 	for member, record := range state.Members {
@@ -130,6 +130,27 @@ func (d *Dashboard) restoreState(data []byte) error {
 	d.recordCount, state.Members = len(state.Members), nil
 	d.state = state
 	return nil
+}
+
+// migrateState is restoreState for an earlier format.
+func (d *Dashboard) migrateState(data []byte) error {
+	next := d.config.GetJob(nil)
+	var packs []serverfiles.DashboardPack
+	for _, job := range d.listJobs(next) {
+		if !slices.ContainsFunc(packs, func(pack serverfiles.DashboardPack) bool { return pack.Key == job.Pack.Key }) {
+			packs = append(packs, serverfiles.DashboardPack{
+				Key: job.Pack.Key, Group: job.Pack.Group, Version: job.Version, Content: job.Content, Published: job.Published, Deadline: job.Deadline,
+			})
+		}
+	}
+	converted, egressBytes, err := serverfiles.ConvertDashboardState(data, next.Catalog, packs, d.config.Host.WallTime())
+	if err != nil {
+		return err
+	}
+	if egressBytes > 0 {
+		d.config.AdoptEgressCount(egressBytes)
+	}
+	return d.restoreState(converted)
 }
 
 func (s *savedState) checkRecords() error {

@@ -1,6 +1,6 @@
 #!/bin/bash
-# Writes COMMIT.tar.gz beside this script: an operator directory in which a released program has run every command that it has.
-# Usage: unshare -rn ./record.sh COMMIT POLLEN_BINARY
+# Writes VERSION.tar.gz beside this script: an operator directory in which a released program has run every command that it has.
+# Usage: unshare -rn ./record.sh VERSION POLLEN_BINARY
 set -euo pipefail
 pollen=$(realpath "$2") archive=$(realpath "$(dirname "$0")")/$1.tar.gz
 work_directory=$(mktemp -d)

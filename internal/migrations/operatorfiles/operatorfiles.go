@@ -1,7 +1,8 @@
-// Package released reads the operator directory of the releases up to bf0ac614, which had no change log.
+// Package operatorfiles converts an operator directory of versions 0.1.0 to 0.4.0, which had no change log.
 //
-// Read changes nothing. Once its result is entry 0 of the log, Remove deletes the side files.
-package released
+// Read changes nothing. Only the operator's key can sign its result as entry 0 of the log, so the first command
+// that signs does that, and then calls Remove. Until then, and in a server's copy, Read is repeated at each start.
+package operatorfiles
 
 import (
 	"bytes"
@@ -99,7 +100,7 @@ func readCatalog(path string, operatorKey ed25519.PublicKey, isOperator bool) (*
 	return signed, nil
 }
 
-// NeedsCheckpoint reports whether the release that signed a catalog also wrote a checkpoint. Those releases gave it the key 32.
+// NeedsCheckpoint reports whether the program that signed the catalog also wrote a checkpoint. Exactly those programs set its CBOR key 32.
 func NeedsCheckpoint(signed *catalog.Catalog) bool {
 	var payload struct {
 		History cbor.RawMessage `cbor:"32,keyasint"`
