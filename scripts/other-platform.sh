@@ -2,10 +2,11 @@
 # Runs the storage and transport tests, and one member against a native server, on another platform.
 # Usage: scripts/other-platform.sh windows    Needs: wine64, binutils-mingw-w64-x86-64
 #        scripts/other-platform.sh arm64      Needs: qemu-user
+#        scripts/other-platform.sh arm        Needs: qemu-user
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-readonly packages=(./internal/platform/{disk,ledger,power,sendqueue} ./internal/peer/{autostart,blocklist,blocktag,store} ./internal/protocol/changelog ./internal/transport/...)
+readonly packages=(./internal/platform/{disk,power,sendqueue} ./internal/peer/{autostart,blocklist,blocktag,store/...} ./internal/protocol/{changelog,ledger} ./internal/transport/...)
 work_directory=$(mktemp -d)
 server_id=
 
@@ -57,8 +58,9 @@ windows)
 	emulator=wine64 target=(GOOS=windows GOARCH=amd64 "GOFLAGS=-overlay=$work_directory/overlay.json")
 	;;
 arm64) emulator=qemu-aarch64 target=(GOOS=linux GOARCH=arm64) ;;
+arm) emulator=qemu-arm target=(GOOS=linux GOARCH=arm GOARM=6) ;;
 *)
-	echo "usage: scripts/other-platform.sh windows|arm64" >&2
+	echo "usage: scripts/other-platform.sh windows|arm64|arm" >&2
 	exit 2
 	;;
 esac

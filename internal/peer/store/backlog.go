@@ -24,7 +24,7 @@ func (s *Store) IsBacklogFull() bool {
 
 func (s *Store) isBacklogFullLocked() bool {
 	limit := min(max(s.commitRate*targetCommitDuration.Seconds(), minBacklogLimit), maxBacklogLimit)
-	return float64((len(s.pending)+len(s.deferred))*s.config.Header.PieceSize) >= limit
+	return float64(s.config.Header.PieceOffset(len(s.pending)+len(s.deferred))) >= limit
 }
 
 // WaitForBacklog blocks until Run has begun to commit a backlog of maxWaitingBacklog. A source that sends
@@ -38,7 +38,7 @@ func (s *Store) WaitForBacklog() {
 }
 
 func (s *Store) mustWaitLocked() bool {
-	return len(s.pending)*s.config.Header.PieceSize >= maxWaitingBacklog
+	return s.config.Header.PieceOffset(len(s.pending)) >= maxWaitingBacklog
 }
 
 func (s *Store) recordCommitRate(pieceCount int, duration time.Duration) {
@@ -47,5 +47,5 @@ func (s *Store) recordCommitRate(pieceCount int, duration time.Duration) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.commitRate = float64(pieceCount*s.config.Header.PieceSize) / max(duration, time.Microsecond).Seconds()
+	s.commitRate = float64(s.config.Header.PieceOffset(pieceCount)) / max(duration, time.Microsecond).Seconds()
 }

@@ -164,7 +164,7 @@ func (p *pack) planDecryption(files []int, starts map[int]int64) *decryptionBatc
 
 // runExtentTasks calls task concurrently for the position of each of extents, with a buffer of its length.
 func (p *pack) runExtentTasks(extents []encryptedExtent, task func(position int, buffer []byte) error) error {
-	workerCount := min(p.countHashWorkers(), 1+len(extents)*p.Header.PieceSize/minWorkerShare)
+	workerCount := p.countWorkersFor(len(extents))
 	return parallel.Run(disk.LimitOpenFiles(workerCount), len(extents), func(_, position int) error {
 		buffer := bufferpool.Get(p.Header.PieceSize)
 		defer bufferpool.Put(buffer)

@@ -57,7 +57,7 @@ func (p *pack) compareExtent(extent manifest.Extent, expected []byte) error {
 }
 
 func (s *Store) deferPieceLocked(pieceIndex int, data []byte) {
-	if len(s.deferred)*s.config.Header.PieceSize >= maxDeferredSize {
+	if s.config.Header.PieceOffset(len(s.deferred)) >= maxDeferredSize {
 		data = nil
 	}
 	s.deferred = append(s.deferred, deferredPiece{pieceIndex, bytes.Clone(data)})

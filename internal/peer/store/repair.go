@@ -88,13 +88,17 @@ func (p *pack) closeFile(fileIndex int) error {
 // workers than that would only delay its swaps.
 func (p *pack) countHashWorkers() int { return min(p.workerCount, runtime.GOMAXPROCS(0)) }
 
+func (p *pack) countWorkersFor(pieceCount int) int {
+	return min(p.countHashWorkers(), 1+int(p.Header.PieceOffset(pieceCount)/minWorkerShare))
+}
+
 func (p *pack) countBatchPieces() int {
 	return p.countHashWorkers() * hashBatchSize / p.Header.PieceSize
 }
 
 // findDamage hashes pieces. One that a locked file keeps from being read is not damaged.
 func (p *pack) findDamage(pieceIndexes []int) ([]int, error) {
-	workerCount := min(p.countHashWorkers(), 1+len(pieceIndexes)*p.Header.PieceSize/minWorkerShare)
+	workerCount := p.countWorkersFor(len(pieceIndexes))
 	var lockedFiles sync.Map // file index by piece
 	damaged, err := pieces.HashPieces(p.Layout, pieceIndexes, p.hashBuffers[:workerCount], p.tags, func(extent manifest.Extent, data []byte) error {
 		err := p.readExtent(extent, data)

@@ -76,7 +76,7 @@ func (s *Spool) readSlot(slot int, buffer []byte) (pieceIndex int, proof []byte,
 	if _, err := s.File.ReadAt(prefix, s.getSlotOffset(slot)); err != nil && !errors.Is(err, io.EOF) {
 		return 0, nil, err
 	}
-	pieceIndex = int(binary.LittleEndian.Uint32(prefix))
+	pieceIndex = int(min(binary.LittleEndian.Uint32(prefix), manifest.MaxPieceCount)) // A torn index may not fit 31 bits.
 	data := buffer[:min(len(buffer), s.Header.PieceLength(pieceIndex))]
 	length, err := s.File.ReadAt(data, s.getSlotOffset(slot)+int64(len(prefix)))
 	if err != nil && !errors.Is(err, io.EOF) {
