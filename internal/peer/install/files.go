@@ -1,0 +1,138 @@
+package install
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/natefinch/atomic"
+
+	"pollen/internal/platform/buildversion"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/release"
+)
+
+// The update directory is beside the program, so that a rename between the two is atomic. Its suffix has the format version.
+const (
+	updateDirectorySuffix = ".update-1"
+	lockFileName          = "lock"
+	stagedFileName        = "staged.exe" // Windows needs the extension.
+	// sideBySidePrefix and a version name a directory with an accepted build, under the program's own file name.
+	sideBySidePrefix = "accepted-"
+)
+
+func getUpdateDirectory(programPath string) string {
+	return filepath.Join(filepath.Dir(programPath), "."+filepath.Base(programPath)+updateDirectorySuffix)
+}
+
+func getSideBySidePath(programPath string, version buildversion.Version) string {
+	return filepath.Join(getUpdateDirectory(programPath), sideBySidePrefix+string(version), filepath.Base(programPath))
+}
+
+func (i *Installer) getStagedPath() string {
+	return filepath.Join(getUpdateDirectory(i.programPath), stagedFileName)
+}
+
+// findExecutable follows symbolic links, which a rename would replace.
+func findExecutable() (string, error) {
+	path, err := os.Executable()
+	if resolved, resolveErr := filepath.EvalSymlinks(path); resolveErr == nil {
+		path = resolved
+	}
+	return path, err
+}
+
+// findProgramPath inverts getSideBySidePath. It returns any other executable unchanged.
+func findProgramPath(executable string) string {
+	updateDirectory := filepath.Dir(filepath.Dir(executable))
+	if programPath := filepath.Join(filepath.Dir(updateDirectory), filepath.Base(executable)); getUpdateDirectory(programPath) == updateDirectory {
+		return programPath
+	}
+	return executable
+}
+
+// listSideBySideBuilds returns the accepted builds that could not replace the program. A crash can leave one without its file.
+func listSideBySideBuilds(fileSystem disk.FS, programPath string) (builds []program) {
+	names, _ := fileSystem.ListDirectory(getUpdateDirectory(programPath)) // The directory is absent before the first update.
+	for _, name := range names {
+		if version, isBuild := strings.CutPrefix(name, sideBySidePrefix); isBuild {
+			builds = append(builds, program{getSideBySidePath(programPath, buildversion.Version(version)), buildversion.Version(version)})
+		}
+	}
+	return builds
+}
+
+// findSideBySideBuild returns the newest one, or newest if none is newer.
+func findSideBySideBuild(fileSystem disk.FS, programPath string, newest program) program {
+	for _, build := range listSideBySideBuilds(fileSystem, programPath) {
+		if _, err := fileSystem.Lstat(build.path); err == nil && newest.version.IsOlderThan(build.version) {
+			newest = build
+		}
+	}
+	return newest
+}
+
+// removeSupersededBuilds removes the side-by-side builds that the running one makes redundant. The system keeps any that still runs.
+func (i *Installer) removeSupersededBuilds() {
+	running := i.config.Program.Version
+	for _, build := range listSideBySideBuilds(i.fileSystem, i.programPath) {
+		if build.version.IsOlderThan(running) || build.version == running && i.runningPath == i.programPath {
+			_, _ = i.fileSystem.Remove(build.path), i.fileSystem.Remove(filepath.Dir(build.path))
+		}
+	}
+}
+
+// programFileSystem is disk.OS with a rename that is fit for programs.
+type programFileSystem struct{ disk.OS }
+
+// Rename keeps the permissions of a file that it replaces. On Windows it returns only once the new name is on disk.
+func (programFileSystem) Rename(oldPath, newPath string) error {
+	if replaced, err := os.Stat(newPath); err == nil {
+		_ = os.Chmod(oldPath, replaced.Mode().Perm()) // It fails on volumes without permissions.
+	}
+	return atomic.ReplaceFile(oldPath, newPath)
+}
+
+// writeStagedFile leaves a synced file that matches build, or none.
+func (i *Installer) writeStagedFile(build *release.Build, content io.Reader) error {
+	i.removeStagedFile() // A process may still run from it.
+	file, err := i.fileSystem.OpenFile(i.getStagedPath(), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o755)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.NewOffsetWriter(file, 0), io.LimitReader(content, build.Size+1))
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = i.verifyStagedFile(build)
+	}
+	if err != nil {
+		i.removeStagedFile()
+	}
+	return err
+}
+
+// verifyStagedFile also syncs the file, because the process that wrote it last may have been killed before its sync.
+func (i *Installer) verifyStagedFile(build *release.Build) error {
+	file, err := disk.OpenForSync(i.fileSystem, i.getStagedPath())
+	if err != nil {
+		return err
+	}
+	return errors.Join(build.VerifyFile(io.NewSectionReader(file, 0, build.Size+1)), file.Sync(), file.Close())
+}
+
+func (i *Installer) removeStagedFile() {
+	_ = i.fileSystem.Remove(i.getStagedPath()) // A file that remains is verified or replaced before any use.
+}
+
+// acceptStagedFile is the one rename after which every start of the program runs version. It returns the file's new path.
+func (i *Installer) acceptStagedFile(version buildversion.Version) (path string, err error) {
+	path = i.programPath
+	if i.locksRunningProgram {
+		path = getSideBySidePath(i.programPath, version)
+		if err := disk.MakeDirectories(i.fileSystem, filepath.Dir(path), 0o755); err != nil {
+			return "", err
+		}
+	}
+	return path, i.fileSystem.Rename(i.getStagedPath(), path)
+}

@@ -1,0 +1,161 @@
+package install
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"pollen/internal/platform/wait"
+)
+
+const (
+	pollInterval = 2 * time.Second
+	// retryDelay follows a trial that decided nothing, because each stops the member.
+	retryDelay = 10 * time.Minute
+)
+
+// The results of Supervise besides those of the member.
+var (
+	// ErrRestart asks the caller to release everything and to call Restart.
+	ErrRestart = errors.New("a newer build is accepted")
+	// ErrResume asks the caller to run the member again.
+	ErrResume = errors.New("the member was stopped for a trial, and no build was accepted")
+)
+
+// Supervise returns the result of runMember, unless a candidate appears while isPlaying is false. It then
+// cancels runMember, makes the candidate's trial, and returns ErrRestart or ErrResume. Calls must not overlap.
+func (i *Installer) Supervise(ctx context.Context, isPlaying func() bool, runMember func(context.Context) error) error {
+	if !i.canUpdate() {
+		return runMember(ctx)
+	}
+	memberContext, stopMember := context.WithCancel(ctx)
+	defer stopMember()
+	var candidate program
+	var unlock func()
+	stopWaiting := wait.StartTask(ctx, func(ctx context.Context) {
+		defer stopMember()
+		candidate, unlock = i.awaitCandidate(ctx, isPlaying)
+	})
+	err := runMember(memberContext)
+	stopWaiting()
+	if unlock == nil {
+		return err
+	}
+	defer unlock()
+	if err != nil || ctx.Err() != nil {
+		return err
+	}
+	i.changeState(func(s *state) { s.activity, s.problem = ActivityTrial, nil })
+	defer i.changeState(func(s *state) { s.activity = "" })
+	trialContext, stopTrial := context.WithCancel(ctx)
+	defer stopTrial()
+	defer wait.StartTask(trialContext, func(ctx context.Context) {
+		defer stopTrial()
+		for !isPlaying() && wait.Sleep(ctx, pollInterval/10) {
+		}
+	})()
+	isAccepted, err := i.tryCandidate(trialContext, candidate)
+	switch {
+	case ctx.Err() != nil:
+		return nil
+	case isAccepted:
+		return ErrRestart
+	case err != nil && trialContext.Err() == nil:
+		i.config.Logger.Warn("the update is postponed", "version", candidate.version, "error", err)
+		i.changeState(func(s *state) { s.problem, s.retryTime = err, time.Now().Add(retryDelay) })
+	}
+	return ErrResume
+}
+
+// awaitCandidate returns with what prepareCandidate has locked, or with a nil unlock when ctx is done.
+func (i *Installer) awaitCandidate(ctx context.Context, isPlaying func() bool) (candidate program, unlock func()) {
+	for wait.Sleep(ctx, wait.UntilTick(pollInterval)) {
+		i.refreshState(ctx)
+		if i.locksRunningProgram {
+			i.removeSupersededBuilds()
+		}
+		current := i.getState()
+		if i.findCandidate(current).path == "" || time.Now().Before(current.retryTime) {
+			continue
+		}
+		if isPlaying() {
+			i.changeState(func(s *state) { s.activity = ActivityDeferred })
+		} else if candidate, unlock = i.prepareCandidate(ctx); unlock != nil {
+			return candidate, unlock
+		}
+	}
+	return program{}, nil
+}
+
+// prepareCandidate locks and verifies a staged build. unlock is nil if no trial is possible now.
+func (i *Installer) prepareCandidate(ctx context.Context) (candidate program, unlock func()) {
+	if candidate = i.findCandidate(i.getState()); candidate.path != i.getStagedPath() {
+		if candidate.path == "" {
+			return candidate, nil
+		}
+		return candidate, func() {} // Another process has accepted it.
+	}
+	unlock, err := i.lockDirectory()
+	if err != nil {
+		i.recordProblem(err)
+		return candidate, nil
+	}
+	i.forgetProgramInfo() // The program may have been replaced between the start of this process and Open.
+	i.refreshState(ctx)
+	if current := i.getState(); i.findCandidate(current) == candidate {
+		if err = i.verifyStagedFile(current.staged); err == nil {
+			return candidate, unlock
+		}
+		i.config.Logger.Info("the staged build must be copied again", "version", candidate.version, "error", err)
+		i.changeState(func(s *state) { s.staged = nil })
+	}
+	unlock()
+	return candidate, nil
+}
+
+// tryCandidate makes the trial, and accepts or rejects the build. After an error it has done neither.
+func (i *Installer) tryCandidate(ctx context.Context, candidate program) (isAccepted bool, err error) {
+	logger, isStaged := i.config.Logger.With("version", candidate.version), candidate.path == i.getStagedPath()
+	logger.Info("trying the first start of a new build")
+	if failure := i.runTrial(ctx, candidate.path, candidate.version); failure != nil {
+		// A fault of the machine, or a signal to all processes, fails this trial too.
+		if err := i.runTrial(ctx, i.runningPath, i.config.Program.Version); err != nil {
+			return false, fmt.Errorf("neither version %s nor this one passes a trial start: %w", candidate.version, err)
+		}
+		if isStaged {
+			i.removeStagedFile() // That makes room for the record.
+		}
+		recordErr := i.recordFailure(candidate.version, sanitizeCause(failure.Error()))
+		logger.Warn("the new build has failed its first start, so this one stays", "cause", failure, "record_error", recordErr)
+		return false, nil
+	}
+	i.refreshState(ctx)
+	if i.findCandidate(i.getState()) != candidate || ctx.Err() != nil { // For example, the member has turned updates off meanwhile.
+		return false, nil
+	}
+	if isStaged {
+		if candidate.path, err = i.acceptStagedFile(candidate.version); err != nil {
+			return false, fmt.Errorf("replace %s: %w", i.programPath, err)
+		}
+		i.changeState(func(s *state) { s.accepted, s.staged = candidate, nil })
+	}
+	// The build must not convert anything before its name is durable, whichever process has renamed it.
+	if err := i.fileSystem.SyncDirectory(filepath.Dir(candidate.path)); err != nil {
+		return false, err
+	}
+	if directories := i.listRecordDirectories(); len(directories) > 1 {
+		if err := i.writeRecord(directories[1], updatedProgramFileName, i.programPath); err != nil {
+			logger.Warn("older copies of the program will not start the new build", "error", err)
+		}
+	}
+	logger.Info("the new build is accepted; restarting")
+	return true, nil
+}
+
+func (i *Installer) forgetProgramInfo() {
+	i.refreshMutex.Lock()
+	defer i.refreshMutex.Unlock()
+	i.programInfo.Size = -1
+}
