@@ -11,6 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/peer"
+	"pollen/internal/peer/install"
+	"pollen/internal/peer/playback"
 	"pollen/internal/peer/ui"
 	"pollen/internal/platform/buildversion"
 	"pollen/internal/platform/progress"
@@ -47,7 +49,9 @@ After the pack is complete, the command keeps repairing its files and following
 corrections, unless --exit-on-complete is set.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			if len(arguments) > 0 {
+			start := install.TakeStart()
+			isFirstStart := start == install.Start{}
+			if len(arguments) > 0 && isFirstStart {
 				if options.Invitation, err = readInvitation(command.InOrStdin(), arguments[0]); err != nil {
 					return err
 				}
@@ -59,11 +63,23 @@ corrections, unless --exit-on-complete is set.`,
 				options.EditionChoice = &editionChoice
 			}
 			options.UploadLimit, options.PortMapping, options.UsesPort443 = float64(uploadLimit), !noPortMapping, !noPort443
-			options.Logger, options.Version = newLogger(command), buildversion.Version(version)
+			options.Logger, options.Version, options.Playback = newLogger(command), buildversion.Version(version), new(playback.Library)
 			if directory, err := ui.FindProfileDirectory(); err == nil {
 				options.ProfileDirectory = directory
 			}
-			return joinSwarm(command.Context(), options, command.ErrOrStderr())
+			installer, err := openInstaller(&options, "")
+			if err != nil {
+				return err
+			}
+			if !isFirstStart {
+				clearOneTimeOptions(&options)
+			}
+			if start.IsTrial {
+				return install.PerformTrial(options.Version, func() error {
+					return peer.TryStart(command.Context(), options, func(member *peer.Peer) error { describeMember(member.Status()); return nil })
+				})
+			}
+			return restartIfUpdated(command.Context(), installer, joinSwarm(command.Context(), options, installer, command.ErrOrStderr()))
 		},
 	}
 	flags := command.Flags()
@@ -104,7 +120,12 @@ func readInvitation(stdin io.Reader, path string) (*identity.Invitation, error) 
 	return identity.ParseInvitation(string(text))
 }
 
-func joinSwarm(ctx context.Context, options peer.Config, output io.Writer) error {
+// clearOneTimeOptions leaves those that hold for a restart. The member may have changed the others since.
+func clearOneTimeOptions(options *peer.Config) {
+	options.Invitation, options.EditionChoice, options.DownloadAgain = nil, nil, false
+}
+
+func joinSwarm(ctx context.Context, options peer.Config, installer *install.Installer, output io.Writer) error {
 	member, err := peer.NewWithRetry(ctx, options)
 	if err != nil {
 		return err
@@ -112,10 +133,14 @@ func joinSwarm(ctx context.Context, options peer.Config, output io.Writer) error
 	stopPlayer := ui.ServePlayer(member, options.Logger)
 	stopTuning := wait.StartTask(ctx, member.TuneRuntime)
 	stopProgress := wait.StartTask(ctx, func(ctx context.Context) { showProgress(ctx, member, output) })
-	err = member.Run(ctx)
+	err = installer.Supervise(ctx, member.HasAudience, member.Run)
 	stopPlayer()
 	stopTuning()
 	stopProgress()
+	if errors.Is(err, install.ErrResume) {
+		clearOneTimeOptions(&options)
+		return joinSwarm(ctx, options, installer, output)
+	}
 	if err != nil {
 		return err
 	}
@@ -129,7 +154,7 @@ func joinSwarm(ctx context.Context, options peer.Config, output io.Writer) error
 	case ctx.Err() != nil:
 		return fmt.Errorf("stopped before the pack was complete: %w", ctx.Err())
 	default: // A correction arrived while the complete peer was exiting.
-		return joinSwarm(ctx, options, output)
+		return joinSwarm(ctx, options, installer, output)
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"pollen/internal/peer/install"
 )
 
 // Exit codes.
@@ -29,6 +31,7 @@ func main() {
 	if detachFromBundle() {
 		return
 	}
+	install.StartSideBySideBuild(getRunningProgram())
 	root := newRootCommand()
 	tuneProcess(root, os.Args[1:])
 	cobra.MousetrapHelpText = "" // A double click in Windows Explorer is the normal start.
@@ -79,7 +82,7 @@ func newRootCommand() *cobra.Command {
 		newInviteCommand(), newAddDeviceCommand(), newAddressCommand(), newGroupCommand(), newReleaseCommand(), newTakedownCommand(),
 		newLookupCommand(), newSearchCommand(), newReplaceCommand(), newRevokeCommand(), newAssistCommand(),
 		newServeCommand(), newKeyCommand(), newShopCommand(), newOriginCommand(), newCoordinatorCommand(), newBroadcastCommand(),
-		defaultCommand, newJoinCommand(), newWatchCommand(), newScreensCommand(), newVerifyCommand(), newFilesCommand(),
+		defaultCommand, newJoinCommand(), newWatchCommand(), newScreensCommand(), newVerifyCommand(), newFilesCommand(), newAutoUpdateCommand(),
 	)
 	return root
 }

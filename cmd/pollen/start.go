@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/rand"
 	"fmt"
 	"os"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"pollen/internal/peer"
 	"pollen/internal/peer/desktop"
+	"pollen/internal/peer/install"
 	"pollen/internal/peer/ui"
 	"pollen/internal/platform/buildversion"
 	"pollen/internal/platform/power"
@@ -18,6 +20,9 @@ import (
 
 // launchTimeout is how long a browser or file manager has to report a failure.
 const launchTimeout = time.Second
+
+// pageTokenVariable passes ui.Config.SuccessorToken across a restart. Other users cannot read it.
+const pageTokenVariable = "POLLEN_PAGE_TOKEN"
 
 // newStartCommand returns the command that also runs when none is given.
 func newStartCommand() *cobra.Command {
@@ -39,14 +44,29 @@ func newStartCommand() *cobra.Command {
 			if options.Desktop, err = describeProgram(options); err != nil {
 				return err
 			}
-			options.OpenDirectory = openPath
+			if options.Installer, err = openInstaller(&options.Peer, options.ProfileDirectory); err != nil {
+				return err
+			}
+			switch start := install.TakeStart(); {
+			case start.IsTrial:
+				return install.PerformTrial(options.Peer.Version, func() error { return ui.TryStart(command.Context(), options) })
+			case start.IsRestart:
+				noBrowser, options.ProxySetting, options.InheritedToken = true, "", os.Getenv(pageTokenVariable)
+				_ = os.Unsetenv(pageTokenVariable) // It fails only for an invalid name.
+			default:
+				if err := options.Installer.StartUpdatedCopy(command.Context()); err != nil {
+					return err
+				}
+			}
+			options.OpenDirectory, options.SuccessorToken = openPath, rand.Text()
 			options.OnReady = func(url string) {
 				fmt.Fprintf(command.OutOrStdout(), "Pollen is running. Its page is %s\n", url)
 				if !noBrowser && launchViewer(browser.OpenURL, ui.RequestLaunchURL(command.Context(), url)) != nil {
 					fmt.Fprintln(command.OutOrStdout(), `Open that address in a browser, or see "pollen --help" for the commands.`)
 				}
 			}
-			return ui.Run(command.Context(), options)
+			err = ui.Run(command.Context(), options)
+			return restartIfUpdated(command.Context(), options.Installer, err, pageTokenVariable+"="+options.SuccessorToken)
 		},
 	}
 	flags := command.Flags()

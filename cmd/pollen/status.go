@@ -77,6 +77,9 @@ func readMemberStatus(directory string) (value any, text string, err error) {
 	if status.Notice.Support != "" {
 		text += "\nHelp: " + status.Notice.Support
 	}
+	if status.Program.Version != "" {
+		text += "\n" + describeInstallation(status.Program)
+	}
 	return status, text, err
 }
 

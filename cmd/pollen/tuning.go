@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/peer"
+	"pollen/internal/peer/install"
 )
 
 // A lock taken in init keeps main on the main thread, which peer.ReexecuteTuned requires.
@@ -15,7 +16,7 @@ func init() { runtime.LockOSThread() }
 // tuneProcess may start the program again, so main calls it before any side effect.
 func tuneProcess(root *cobra.Command, arguments []string) {
 	defer runtime.UnlockOSThread()
-	if isMemberCommand(root, arguments) {
+	if isMemberCommand(root, arguments) && !install.ReadStart().IsTrial { // The path of a trial may name another build by now.
 		peer.ReexecuteTuned()
 	}
 }

@@ -24,6 +24,7 @@ import (
 	"pollen/internal/peer/blocklist"
 	"pollen/internal/peer/discovery"
 	"pollen/internal/peer/download"
+	"pollen/internal/peer/install"
 	"pollen/internal/peer/playback"
 	"pollen/internal/peer/store/copies"
 	"pollen/internal/peer/store/layout"
@@ -88,6 +89,8 @@ type Config struct {
 	Watch bool
 	// Playback reads the files during Run. Peers that replace each other share one, so that its readers continue.
 	Playback *playback.Library
+	// DescribeProgram, unless nil, supplies Status.Program.
+	DescribeProgram func() install.Status
 	// Version is that of this build.
 	Version        buildversion.Version
 	TraceDirectory string

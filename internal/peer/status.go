@@ -6,6 +6,7 @@ import (
 
 	"pollen/internal/live/viewer"
 	"pollen/internal/peer/download"
+	"pollen/internal/peer/install"
 	"pollen/internal/peer/store/copies"
 	"pollen/internal/peer/store/inventory"
 	"pollen/internal/peer/store/lineage"
@@ -115,10 +116,11 @@ type Status struct {
 	DeclinesDonation      bool  `json:"declines_donation,omitempty"`
 	DonorCapBytes         int64 `json:"donor_cap_bytes,omitempty"`
 
-	Embargo EmbargoStatus `json:"embargo,omitzero"`
-	Notice  Notice        `json:"notice,omitzero"`
-	Output  OutputStatus  `json:"output"`
-	Live    viewer.Status `json:"live"`
+	Program install.Status `json:"program,omitzero"`
+	Embargo EmbargoStatus  `json:"embargo,omitzero"`
+	Notice  Notice         `json:"notice,omitzero"`
+	Output  OutputStatus   `json:"output"`
+	Live    viewer.Status  `json:"live"`
 
 	// StorageError is the error that Cause states, if there is one.
 	StorageError error `json:"-"`
@@ -225,6 +227,9 @@ func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Statu
 	}
 	if !status.IsReceiving {
 		status.DownloadRate = 0
+	}
+	if p.config.DescribeProgram != nil {
+		status.Program = p.config.DescribeProgram()
 	}
 	p.describeObstacle(&status, progress)
 	p.describePaths(&status, progress)

@@ -39,7 +39,7 @@ type Config struct {
 	Logger           *slog.Logger
 }
 
-// Installer updates the program of one process.
+// Installer updates the program of one process. The zero value never does.
 type Installer struct {
 	config Config
 	machine
@@ -63,6 +63,7 @@ type machine struct {
 	queryVersion        func(ctx context.Context, path string) (buildversion.Version, error)
 	runTrial            func(ctx context.Context, path string, expected buildversion.Version) error
 	checkOwner          func(directory string) error
+	pollInterval        time.Duration
 }
 
 type state struct {
@@ -101,6 +102,7 @@ func Open(config Config) (*Installer, error) {
 
 func newInstaller(config Config, machine machine) *Installer {
 	i := &Installer{config: config, machine: machine}
+	i.pollInterval = defaultPollInterval
 	i.accepted = program{machine.runningPath, config.Program.Version}
 	i.programInfo, _ = i.fileSystem.Lstat(i.programPath) // refreshState handles a missing file.
 	if i.canUpdate() {

@@ -33,7 +33,7 @@ const (
 // So an accepted build stays in the update directory, and the program starts it.
 func StartSideBySideBuild(running release.Program) {
 	executable, err := findExecutable()
-	if err != nil || running.Key == nil || os.Getenv(startVariable) == startTrial {
+	if err != nil || running.Key == nil || ReadStart().IsTrial {
 		return
 	}
 	programPath := findProgramPath(executable)

@@ -5,14 +5,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"pollen/internal/platform/disk"
 )
 
-// Restart continues as the accepted build, with the same arguments. It returns only after a failure.
-func (i *Installer) Restart() error {
+// Restart continues as the accepted build, with the same arguments and additional variables. It returns only after a failure.
+func (i *Installer) Restart(environment ...string) error {
 	accepted := i.getState().accepted
-	err := executeProgram(accepted.path, append(os.Environ(), startVariable+"="+startRestart), i.config.Program)
+	err := executeProgram(accepted.path, slices.Concat(os.Environ(), environment, []string{startVariable + "=" + startRestart}), i.config.Program)
 	return fmt.Errorf("restart as version %s from %s: %w", accepted.version, accepted.path, err)
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	pollInterval = 2 * time.Second
+	defaultPollInterval = 2 * time.Second
 	// retryDelay follows a trial that decided nothing, because each stops the member.
 	retryDelay = 10 * time.Minute
 )
@@ -53,7 +53,7 @@ func (i *Installer) Supervise(ctx context.Context, isPlaying func() bool, runMem
 	defer stopTrial()
 	defer wait.StartTask(trialContext, func(ctx context.Context) {
 		defer stopTrial()
-		for !isPlaying() && wait.Sleep(ctx, pollInterval/10) {
+		for !isPlaying() && wait.Sleep(ctx, i.pollInterval/10) {
 		}
 	})()
 	isAccepted, err := i.tryCandidate(trialContext, candidate)
@@ -71,7 +71,7 @@ func (i *Installer) Supervise(ctx context.Context, isPlaying func() bool, runMem
 
 // awaitCandidate returns with what prepareCandidate has locked, or with a nil unlock when ctx is done.
 func (i *Installer) awaitCandidate(ctx context.Context, isPlaying func() bool) (candidate program, unlock func()) {
-	for wait.Sleep(ctx, wait.UntilTick(pollInterval)) {
+	for wait.Sleep(ctx, wait.UntilTick(i.pollInterval)) {
 		i.refreshState(ctx)
 		if i.locksRunningProgram {
 			i.removeSupersededBuilds()

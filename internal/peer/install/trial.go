@@ -43,11 +43,16 @@ var causePattern = regexp.MustCompile(`(?m)^(panic|fatal error|pollen|runtime|SI
 // Start says why this process was started. The zero value is a start by the member or the system.
 type Start struct{ IsTrial, IsRestart bool }
 
-// ReadStart may be called once, because it keeps child processes from inheriting the result.
+// ReadStart returns the same until TakeStart is called.
 func ReadStart() Start {
 	value := os.Getenv(startVariable)
-	_ = os.Unsetenv(startVariable) // It fails only for an invalid name.
 	return Start{value == startTrial, value == startRestart}
+}
+
+// TakeStart is ReadStart, and keeps child processes from inheriting the result.
+func TakeStart() Start {
+	defer os.Unsetenv(startVariable)
+	return ReadStart()
 }
 
 // PerformTrial is the trial's side of runTrial. tryStart must change nothing.

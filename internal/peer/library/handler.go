@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"pollen/internal/peer/playback"
 	"pollen/internal/peer/store/inventory"
@@ -125,7 +124,7 @@ func (w fileWriter) Write(data []byte) (int, error) {
 		return 0, errNotListed
 	}
 	if w.isVideo {
-		w.handler.lastPlayTime.Store(new(time.Now()))
+		w.handler.member.Playback().RecordPlayback()
 	}
 	return w.ResponseWriter.Write(data)
 }

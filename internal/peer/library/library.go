@@ -28,9 +28,6 @@ const (
 	lifetimeFactor      = 20
 )
 
-// playTimeout exceeds the time for which players buffer.
-const playTimeout = 10 * time.Minute
-
 // Member is the running peer.
 type Member interface {
 	ListPacks() []peer.PackListing
@@ -51,8 +48,6 @@ const (
 // Library is the films of one member.
 type Library struct {
 	member Member
-	// lastPlayTime is when a player last got bytes of a video, or nil.
-	lastPlayTime atomic.Pointer[time.Time]
 
 	mutex        sync.Mutex               // held while a snapshot is built, so that concurrent requests share it
 	snapshot     atomic.Pointer[snapshot] // Players read it without the mutex.
@@ -62,12 +57,6 @@ type Library struct {
 
 // New returns a Library that reads nothing until its first request.
 func New(member Member) *Library { return &Library{member: member} }
-
-// IsPlaying reports whether a player has read a video within playTimeout.
-func (l *Library) IsPlaying() bool {
-	last := l.lastPlayTime.Load()
-	return last != nil && time.Since(*last) < playTimeout
-}
 
 // getSnapshot returns one with the current packs, embargoes, takedowns and preferences.
 func (l *Library) getSnapshot() *snapshot {

@@ -61,6 +61,7 @@ func GetStatusCode(err error) int {
 func (l *Library) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	if name, isFile := strings.CutPrefix(request.URL.Path, FilesPrefix); isFile {
 		if version, filePath, _ := strings.Cut(name, "/"); version != "" {
+			defer l.RecordPlayback() // Only players get these URLs.
 			l.ServeFile(response, request, File{Path: filePath, Version: version})
 			return
 		}
@@ -81,6 +82,8 @@ func (l *Library) ServeFile(response http.ResponseWriter, request *http.Request,
 		http.Error(response, "files are read-only; expected GET or HEAD", http.StatusMethodNotAllowed)
 		return
 	}
+	l.responseCount.Add(1)
+	defer l.responseCount.Add(-1)
 	reader, err := l.Open(request.Context(), file)
 	if err != nil {
 		http.Error(response, err.Error(), GetStatusCode(err))

@@ -71,6 +71,7 @@ type File struct {
 
 // Library gives access to the files of whichever peer is attached. The zero value has none.
 type Library struct {
+	usage
 	timelines timelineCache
 
 	mutex     sync.Mutex

@@ -8,6 +8,7 @@ import (
 	"pollen/internal/live/viewer"
 	"pollen/internal/peer"
 	"pollen/internal/peer/desktop"
+	"pollen/internal/peer/install"
 	"pollen/internal/platform/buildversion"
 	"pollen/internal/protocol/wire"
 )
@@ -18,6 +19,8 @@ type desktopResponse struct {
 	StartsAtLogin bool                 `json:"starts_at_login"`
 	KeepsAwake    bool                 `json:"keeps_awake"`
 	Notice        peer.Notice          `json:"notice"`
+	Program       install.Status       `json:"program"`
+	Successor     successor            `json:"successor"`
 }
 
 func (a *api) addDesktopMethods(methods *http.ServeMux) {
@@ -25,6 +28,7 @@ func (a *api) addDesktopMethods(methods *http.ServeMux) {
 	methods.Handle("/api/desktop", adaptMethod(a.describeDesktop))
 	methods.Handle("/api/autostart", adaptSwitch(program.SetStartAtLogin))
 	methods.Handle("/api/keep-awake", adaptSwitch(program.SetKeepAwake))
+	methods.Handle("/api/auto-update", adaptSwitch(a.config.getInstaller().SetEnabled))
 }
 
 func adaptSwitch(set func(isEnabled bool) error) http.HandlerFunc {
@@ -37,6 +41,8 @@ func (a *api) describeDesktop(context.Context, struct{}) (any, error) {
 	}
 	program := a.config.Desktop
 	response := desktopResponse{Version: program.Version, StartsAtLogin: program.StartsAtLogin(), KeepsAwake: program.KeepsAwake()}
+	response.Program = a.config.getInstaller().Status()
+	response.Successor = successor{a.config.SuccessorToken, computeTokenProof(a.config.SuccessorToken)}
 	if _, member, _ := a.member.getState(); member != nil {
 		response.Notice = member.Notice()
 	}
@@ -51,12 +57,7 @@ func (s *supervisor) getActivity() desktop.Activity {
 	status := member.CachedStatus()
 	return desktop.Activity{
 		IsDownloading:   status.State == wire.StateDownloading.String() || status.State == wire.StateVerifying.String() && !isBlockedByFiles(status) || status.Output.IsMoving,
-		IsWatching:      status.Live.IsOnAir && status.Live.State != viewer.StateIdle || s.isPlayingFilm(),
+		IsWatching:      status.Live.IsOnAir && status.Live.State != viewer.StateIdle || s.playback.IsPlaying(),
 		HasReleaseEnded: member.Notice().HasEnded,
 	}
-}
-
-func (s *supervisor) isPlayingFilm() bool {
-	service := s.screens.Load()
-	return service != nil && service.library.IsPlaying()
 }

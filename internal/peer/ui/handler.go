@@ -41,6 +41,7 @@ func newHandler(a *api, token string) http.Handler {
 
 	routes := page.NewRoutes(assets, "index.html")
 	routes.HandleFunc("GET "+pageLaunchPrefix, launches.redeemCode)
+	routes.HandleFunc("GET "+tokenProofPath, serveTokenProof(token))
 	routes.Handle("POST /api/", requireToken(token, methods))
 	routes.HandleFunc("GET /", a.member.servePlayer)
 	routes.HandleFunc("POST /", a.member.servePlayer)

@@ -47,7 +47,7 @@ func TestPageListsTheFilesAfterATakedown(t *testing.T) {
 
 func TestEachStartHasANewToken(t *testing.T) {
 	profileDirectory := t.TempDir()
-	first, firstToken, err := listenForPage(profileDirectory, "")
+	first, firstToken, err := listenForPage(profileDirectory, "", "")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -55,7 +55,7 @@ func TestEachStartHasANewToken(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(profileDirectory, urlFileName), []byte("http://"+first.Addr().String()+"/#"+firstToken), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	second, secondToken, err := listenForPage(profileDirectory, "")
+	second, secondToken, err := listenForPage(profileDirectory, "", "")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pollen/internal/peer"
+	"pollen/internal/peer/install"
 	"pollen/internal/peer/playback"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
@@ -45,8 +46,8 @@ func newSupervisor(config Config) (*supervisor, error) {
 }
 
 // supervisePeer restarts the peer after each failure, because the user can remove most
-// causes, such as a disk that is too full.
-func (s *supervisor) supervisePeer(ctx context.Context) {
+// causes, such as a disk that is too full. It returns nil or install.ErrRestart.
+func (s *supervisor) supervisePeer(ctx context.Context) error {
 	for ctx.Err() == nil {
 		peerContext, restart := context.WithCancel(ctx)
 		s.mutex.Lock()
@@ -57,6 +58,13 @@ func (s *supervisor) supervisePeer(ctx context.Context) {
 		var retry <-chan time.Time
 		if current.StateName != "" {
 			err := s.runPeer(peerContext, current, invitation)
+			if errors.Is(err, install.ErrRestart) {
+				restart()
+				return err
+			} else if errors.Is(err, install.ErrResume) {
+				restart()
+				continue
+			}
 			s.setPeer(nil, err)
 			if !isFinalFailure(err) {
 				retry = time.After(restartInterval)
@@ -68,6 +76,7 @@ func (s *supervisor) supervisePeer(ctx context.Context) {
 		}
 		restart()
 	}
+	return nil
 }
 
 // isFinalFailure reports whether the peer stays stopped after err until the user starts it or enters an invitation.
@@ -75,12 +84,17 @@ func isFinalFailure(err error) bool {
 	return errors.Is(err, peer.ErrRevoked) || errors.Is(err, peer.ErrReplaced)
 }
 
-func (s *supervisor) runPeer(ctx context.Context, current settings, invitation *identity.Invitation) error {
+func (s *supervisor) buildPeerConfig(current settings, invitation *identity.Invitation) peer.Config {
 	config := s.config.Peer
 	config.Invitation, config.Logger = invitation, s.config.Logger
 	config.OutputDirectory = current.OutputDirectory
 	config.StateDirectory = filepath.Join(s.config.ProfileDirectory, current.StateName)
 	config.Proxy, config.Playback = s.selectProxy(current), &s.playback
+	return config
+}
+
+func (s *supervisor) runPeer(ctx context.Context, current settings, invitation *identity.Invitation) error {
+	config := s.buildPeerConfig(current, invitation)
 	member, err := peer.New(config)
 	if err != nil {
 		return err
@@ -94,7 +108,12 @@ func (s *supervisor) runPeer(ctx context.Context, current settings, invitation *
 	}
 	s.setPeer(member, nil)
 	defer wait.StartTask(ctx, member.TuneRuntime)()
-	err = member.Run(ctx)
+	return s.config.getInstaller().Supervise(ctx, member.HasAudience, func(ctx context.Context) error { return s.runToEnd(ctx, member) })
+}
+
+// runToEnd runs the current peer, after which there is none.
+func (s *supervisor) runToEnd(ctx context.Context, member *peer.Peer) error {
+	err := member.Run(ctx)
 	sentBytes := member.CachedStatus().SentBytes
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -8,6 +8,7 @@
 package ui
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -17,11 +18,12 @@ import (
 
 	"pollen/internal/peer"
 	"pollen/internal/peer/desktop"
+	"pollen/internal/peer/install"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
 )
 
-// Config configures Run. Every field is required.
+// Config configures Run. Every field is required, unless it says otherwise.
 type Config struct {
 	// ProfileDirectory holds the settings and the peer's state.
 	ProfileDirectory string
@@ -30,6 +32,10 @@ type Config struct {
 	// ProxySetting, unless it is empty, replaces the saved one.
 	ProxySetting string
 	Desktop      desktop.Program
+	// Installer may be nil. Run returns install.ErrRestart once it has accepted a build.
+	Installer *install.Installer
+	// SuccessorToken is for the page of that build. InheritedToken, unless empty, is the predecessor's SuccessorToken.
+	SuccessorToken, InheritedToken string
 	// OnReady receives the page's URL.
 	OnReady func(url string)
 	// OpenDirectory shows a directory in the file manager.
@@ -75,13 +81,12 @@ func Run(ctx context.Context, config Config) error {
 		config.Logger.Warn(listenerWarning, "error", err)
 	}
 	defer wait.StartTask(ctx, func(ctx context.Context) { config.Desktop.Run(ctx, member.getActivity, config.Logger) })()
-	member.supervisePeer(ctx)
-	return nil
+	return member.supervisePeer(ctx)
 }
 
 // servePage starts the HTTP server of the page and the player, and records the page's URL.
 func servePage(a *api) (stop func(), err error) {
-	listener, token, err := listenForPage(a.config.ProfileDirectory, a.member.settings.StateName)
+	listener, token, err := listenForPage(a.config.ProfileDirectory, a.member.settings.StateName, a.config.InheritedToken)
 	if err != nil {
 		return nil, err
 	}
@@ -97,10 +102,10 @@ func servePage(a *api) (stop func(), err error) {
 
 // listenForPage prefers the port of the last start, which is also the player's. The token is always
 // new: a page that was left open sends the old one to any program that takes the port meanwhile.
-func listenForPage(profileDirectory, stateName string) (listener net.Listener, token string, err error) {
+func listenForPage(profileDirectory, stateName, inheritedToken string) (listener net.Listener, token string, err error) {
 	if previous := readPageURL(profileDirectory); previous != nil {
 		if listener, err := net.Listen("tcp", previous.Host); err == nil {
-			return listener, rand.Text(), nil
+			return listener, cmp.Or(inheritedToken, rand.Text()), nil
 		}
 	}
 	listener, err = listenOnLoopback(filepath.Join(profileDirectory, stateName))

@@ -1,8 +1,17 @@
 // The program's own switches, and the organizer's notices.
 
-import { callMethod, getElement, handleEvent, ignoreRequestError, setTexts } from "./page.js";
+import { callMethod, fetchJSON, getElement, handleEvent, ignoreRequestError, setTexts } from "./page.js";
 
 const refreshMilliseconds = 3000;
+
+let successor;
+
+// followRestart loads the page of the build that has replaced this one, once the server has shown that it is that build.
+export async function followRestart() {
+  if (!successor || (await fetchJSON("/token-proof").catch(ignoreRequestError)) !== successor.proof) return;
+  location.hash = successor.token;
+  location.reload();
+}
 
 function renderLink(id, text, url) {
   setTexts({ [id]: text });
@@ -16,6 +25,10 @@ async function refreshDesktop() {
   getElement("autostart").checked = desktop.starts_at_login;
   getElement("autostart").disabled = Boolean(ended);
   getElement("keep-awake").checked = desktop.keeps_awake;
+  successor = desktop.successor;
+  getElement("auto-update").checked = desktop.program.mode === "automatic";
+  getElement("auto-update-option").hidden = !["automatic", "off"].includes(desktop.program.mode);
+  setTexts({ "program-state": desktop.program.description });
   setTexts({ "organizer-message": message, "min-version": min_version, "program-version": desktop.version });
   renderLink("upgrade-link", download_url, download_url);
   renderLink("support-link", support, support.startsWith("https://") ? support : `mailto:${support}`);
@@ -26,6 +39,7 @@ async function refreshDesktop() {
 
 handleEvent("autostart", "change", ({ target }) => callMethod("autostart", target.checked));
 handleEvent("keep-awake", "change", ({ target }) => callMethod("keep-awake", target.checked));
+handleEvent("auto-update", "change", ({ target }) => callMethod("auto-update", target.checked).finally(refreshDesktop));
 
 setInterval(() => document.hidden || refreshDesktop(), refreshMilliseconds);
 refreshDesktop();

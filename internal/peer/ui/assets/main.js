@@ -1,4 +1,4 @@
-import "./desktop.js";
+import { followRestart } from "./desktop.js";
 import { parseRate } from "./format.js";
 import { refreshLibrary } from "./library.js";
 import { setPlayerURL } from "./member_films.js";
@@ -20,6 +20,7 @@ let listedProgress;
 async function refreshStatus() {
   const status = await callMethod("status").catch((error) => ignoreRequestError(error) ?? error);
   if (status instanceof RequestError) {
+    if (status.status === forbiddenStatus) await followRestart();
     setTexts({ "stopped-title": status.status === forbiddenStatus ? "This page is from an earlier start of Pollen" : "Pollen is not running" });
     return showView("stopped");
   }

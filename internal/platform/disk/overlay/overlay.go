@@ -209,7 +209,9 @@ func (f *FS) MakeDirectory(path string, _ fs.FileMode) error {
 func (f *FS) Rename(oldPath, newPath string) error { return f.moveNode(oldPath, newPath, false) }
 
 // RenameExclusive implements disk.FS.
-func (f *FS) RenameExclusive(oldPath, newPath string) error { return f.moveNode(oldPath, newPath, true) }
+func (f *FS) RenameExclusive(oldPath, newPath string) error {
+	return f.moveNode(oldPath, newPath, true)
+}
 
 func (f *FS) moveNode(oldPath, newPath string, isExclusive bool) error {
 	return f.useNode("rename", oldPath, func(source entry) error {

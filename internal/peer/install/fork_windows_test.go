@@ -1,0 +1,3 @@
+package install
+
+func lockForks() (unlock func()) { return func() {} }
