@@ -25,7 +25,7 @@ func getRunningProgram() release.Program {
 func openInstaller(options *peer.Config, profileDirectory string) (*install.Installer, error) {
 	installer, err := install.Open(install.Config{Program: getRunningProgram(), Packager: packager, ProfileDirectory: profileDirectory, Logger: options.Logger})
 	if err == nil {
-		options.DescribeProgram = installer.Status
+		options.DescribeProgram, options.Installer = installer.Status, installer
 	}
 	return installer, err
 }

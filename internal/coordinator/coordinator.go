@@ -84,6 +84,7 @@ type Coordinator struct {
 	directory   *directory
 	unevenSwaps *unevenSwaps
 	devices     *deviceTable
+	updates     updateTable
 	// memberMessages outlives the sessions, so that registering again gains a member nothing.
 	memberMessages *keyedlimit.Limiter[identity.MemberID]
 	tasks          sync.WaitGroup

@@ -58,7 +58,7 @@ func (d *directory) updateSession(session *session) {
 }
 
 func (d *directory) publishSessionLocked(session *session, isNew bool) {
-	listing := wire.Listing{Contact: session.getContact(), Stream: session.report.Stream}
+	listing := wire.Listing{Contact: session.getContact(), Stream: session.report.Stream, Build: session.report.GetUpdate().Content}
 	if session.report.TradesPack && session.mayTrade(session.report.Content) {
 		listing.Pack = session.report.Content
 	}

@@ -17,6 +17,7 @@ func (c *Coordinator) acceptReport(ctx context.Context, session *session, report
 		session.report, session.reportTime = report, time.Now()
 		return nil
 	}
+	c.updates.recordReport(c.config.Catalogs.Current(), session.member, &report)
 	answer := &wire.Receipts{ByPeriod: map[uint32]wire.Receipt{}}
 	for index := range report.Periods {
 		period := &report.Periods[index]

@@ -117,6 +117,9 @@ func (c *Coordinator) registerSession(ctx context.Context, session *session) err
 			return err
 		}
 	}
+	if conn.IsUpdateOnly() {
+		return c.serveUpdateConnection(conn)
+	}
 	register, err := c.receiveRegistration(conn)
 	if err != nil {
 		return err
@@ -244,6 +247,8 @@ func (c *Coordinator) handleMemberMessage(ctx context.Context, session *session,
 		return c.handleMemberDocument(session, message)
 	case *wire.DocumentVersions:
 		c.handleDocumentVersions(session, message)
+	case *wire.UpdateQuery:
+		return c.handleUpdateQuery(session, message)
 	case *wire.Probe:
 		return session.handleProbe(len(message.Padding))
 	default:

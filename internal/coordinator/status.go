@@ -89,7 +89,7 @@ func (d *directory) takeStatusRows(revision *uint64) []wire.StatusRow {
 // changes it delivers one empty page. It also names the members that have a device record. Those are kept on
 // disk and replicated, so they cover a member whose reports a coordinator lost in a restart before it could pass them on.
 func (c *Coordinator) streamStatuses(ctx context.Context, deliver func(*wire.StatusBatch) error) error {
-	var revision uint64
+	var revision, updateRevision uint64
 	joinedCount := 0
 	for isFirst, isLast := true, false; ; isLast = !wait.Sleep(ctx, statusInterval) {
 		now := c.config.Host.WallTime().Unix()
@@ -99,6 +99,9 @@ func (c *Coordinator) streamStatuses(ctx context.Context, deliver func(*wire.Sta
 		}
 		for members := range slices.Chunk(c.devices.listJoinedMembers(joinedCount), wire.MaxDevicePageSize) {
 			pages, joinedCount = append(pages, &wire.StatusBatch{Joined: members}), joinedCount+len(members)
+		}
+		for rows := range slices.Chunk(c.updates.takeRows(&updateRevision), wire.MaxStatusBatchSize) {
+			pages = append(pages, &wire.StatusBatch{Updates: rows})
 		}
 		if len(pages) == 0 {
 			pages = append(pages, &wire.StatusBatch{})

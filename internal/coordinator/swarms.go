@@ -25,8 +25,8 @@ func newSwarms(packPolicy match.Config, random *rand.Rand) swarms {
 	return swarms{packPolicy, random, map[identity.MemberID]wire.Listing{}, map[swarmKey]*match.Matcher{}}
 }
 
-func listSwarmKeys(listing wire.Listing) [2]swarmKey {
-	return [2]swarmKey{{content: listing.Pack}, {content: listing.Stream, isLive: true}}
+func listSwarmKeys(listing wire.Listing) [3]swarmKey {
+	return [3]swarmKey{{content: listing.Pack}, {content: listing.Stream, isLive: true}, {content: listing.Build}}
 }
 
 func (s swarms) putListing(listing wire.Listing) {

@@ -13,6 +13,8 @@ type Directory interface {
 	CheckCurrent() error
 	CheckCaughtUp() error
 	OpenSource(header *manifest.Header) (*manifest.Source, error)
+	// OpenBuild returns the reader of one of catalog.Catalog.ListBuildPacks.
+	OpenBuild(header manifest.Header) (*manifest.Source, error)
 	FindSourceURL(header *manifest.Header) string
 	BuildPatch(pack catalog.Pack, baseVersion uint64) ([]byte, error)
 	LoadIdentity(role identity.Role) (*identity.Identity, error)

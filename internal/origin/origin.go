@@ -209,6 +209,9 @@ func (o *Origin) serveConnection(ctx context.Context, conn *transport.Conn) erro
 	if err != nil {
 		return err
 	}
+	if conn.IsUpdateOnly() && !o.isUpdateSession(first) {
+		return conn.Send(&wire.PackRelease{RetryAfter: versionRetryInterval, LacksContent: true})
+	}
 	if offer, isExchange := first.(*wire.Document); isExchange {
 		return catalogsync.Answer(conn, o.config.Catalogs, offer, o.describeServer)
 	}

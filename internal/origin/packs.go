@@ -38,15 +38,16 @@ func (o *Origin) findDistribution(content wire.ContentID) *distribution {
 
 // applyPacks stops serving a replaced version even if the current one cannot be opened.
 func (o *Origin) applyPacks(current *catalog.Catalog) (err error) {
+	packs := append(current.ListPacks(), current.ListBuildPacks()...)
 	for _, previous := range o.listDistributions() {
-		if _, isCurrent := current.FindContent(uint64(previous.content)); !isCurrent {
+		if !slices.ContainsFunc(packs, func(pack catalog.Pack) bool { return pack.Manifest.ContentID() == uint64(previous.content) }) {
 			o.stopDistribution(previous)
 		}
 	}
 	if catalog.FindShare(current.Origins, o.config.Address) == 0 {
 		return nil // The caller's checkRate reports it.
 	}
-	for _, pack := range current.ListPacks() {
+	for _, pack := range packs {
 		err = errors.Join(err, o.applyPack(current, pack))
 	}
 	return err
@@ -69,7 +70,7 @@ func (o *Origin) applyPack(current *catalog.Catalog, pack catalog.Pack) error {
 			return nil
 		}
 	}
-	source, err := o.config.Directory.OpenSource(&pack.Manifest)
+	source, err := o.openSource(pack)
 	if running != nil {
 		if err != nil || source.Directory() == running.source.Directory() {
 			return nil // Status reports the source's error.
@@ -102,12 +103,14 @@ func (o *Origin) getLog(pack catalog.Pack) *deliveryLog {
 func (o *Origin) buildSeederConfig(current *catalog.Catalog, pack catalog.Pack) superseed.Config {
 	header := &pack.Manifest
 	start, end := o.findShare(current)
-	assistLimit, otherPackBytes := o.computeAssistLimit(current), -header.TotalSize
-	if pack.IsEdition() { // The limit is for members that can still complete.
+	assistLimit, otherPackBytes := o.computeAssistLimit(current), int64(0)
+	if pack.IsEdition() || pack.IsBuild { // The limit is for members that can still complete.
 		assistLimit = 0
 	}
 	for _, other := range current.ListPacks() {
-		otherPackBytes += other.Manifest.TotalSize
+		if other.Name != pack.Name {
+			otherPackBytes += other.Manifest.TotalSize
+		}
 	}
 	return superseed.Config{
 		PieceCount: header.PieceCount(), TablePieceCount: header.TablePieceCount(), PieceSize: header.PieceSize,

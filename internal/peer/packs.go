@@ -102,6 +102,7 @@ func (p *Peer) setCatalogLocked(next *catalog.Catalog, storedEditions map[string
 	}
 	p.catalog, p.packs = next, packs
 	p.engine.SetRevoked(next.IsRevoked)
+	p.updater.NotifyChange()
 	p.endpoint.SetCoordinators(next.Coordinators)
 	p.packsChanged.Notify()
 	p.statusChanged.Notify()

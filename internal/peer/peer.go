@@ -31,6 +31,7 @@ import (
 	"pollen/internal/peer/store/output"
 	"pollen/internal/peer/store/space"
 	"pollen/internal/peer/trade"
+	"pollen/internal/peer/update"
 	"pollen/internal/platform/buildversion"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
@@ -42,6 +43,7 @@ import (
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/ledger"
 	"pollen/internal/protocol/presence"
+	"pollen/internal/protocol/release"
 	"pollen/internal/protocol/trace"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
@@ -92,7 +94,11 @@ type Config struct {
 	// DescribeProgram, unless nil, supplies Status.Program.
 	DescribeProgram func() install.Status
 	// Version is that of this build.
-	Version        buildversion.Version
+	Version buildversion.Version
+	// Program defaults to release.GetRunningProgram. Installer is nil in a member that only shows a notice of an update.
+	Program        release.Program
+	Installer      update.Installer
+	WireVersion    byte // see transport.Config
 	TraceDirectory string
 	Host           host.Host
 	WrapSender     func(*transport.Conn, transport.Sender) transport.Sender // see transport.Config
@@ -116,6 +122,7 @@ type Peer struct {
 	engine     *trade.Engine
 	random     *rand.Rand // shared by engine and download.Open
 	viewer     *viewer.Viewer
+	updater    *update.Updater
 	receipts   *receiptLog
 	closers    []io.Closer
 	shutdown   <-chan struct{} // of the context of Run
@@ -211,6 +218,7 @@ func (p *Peer) openResources() (err error) {
 	p.endpoint, err = listenAtFormerPort(transport.Config{
 		Identity: p.identity, Host: config.Host, Address: config.ListenAddress, PortMapping: config.PortMapping, WrapSender: config.WrapSender,
 		StateDirectory: config.StateDirectory, EntryRateScale: config.EntryRateScale, Proxy: config.Proxy, UsesPort443: config.UsesPort443,
+		WireVersion: config.WireVersion,
 	})
 	if err != nil {
 		return err
@@ -244,6 +252,7 @@ func (p *Peer) createServices() (err error) {
 		OnCatalog:      p.setCatalog,
 		OnReleasedKeys: p.setReleasedKeys,
 		OnConfirmation: p.statusChanged.Notify,
+		OnUnreachable:  func() { p.updater.NotifyChange() },
 		OnReceipts:     func(receipts *wire.Receipts) { p.receipts.acceptReceipts(receipts); p.statusChanged.Notify() },
 		OnPredecessors: p.savePredecessors,
 		OnStream:       func(payload []byte) { p.viewer.SetAnnouncement(payload) },
@@ -261,6 +270,7 @@ func (p *Peer) createServices() (err error) {
 		Host: config.Host, Engine: p.engine, Endpoint: p.endpoint, Catalog: p.getCatalog, OnTradingChange: p.discovery.NotifyChange,
 		Random: p.random, Trace: p.trace, Logger: config.Logger,
 	})
+	p.updater = p.createUpdater()
 	return err
 }
 
@@ -288,8 +298,10 @@ func (p *Peer) Run(ctx context.Context) error {
 	services.Go(func() { p.acceptPartners(serviceContext) })
 	services.Go(func() { p.publishStatus(serviceContext, stopDownload) })
 
+	stopUpdater := wait.StartTask(downloadContext, p.updater.Run)
 	p.waitForMissedDeadlines(downloadContext)
 	err := p.followCatalog(downloadContext)
+	stopUpdater()
 	if errors.Is(err, ErrRevoked) {
 		p.purgeStoppedPacks()
 	}

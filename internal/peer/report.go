@@ -31,7 +31,7 @@ func (p *Peer) buildCoordinatorReport() wire.Report {
 	report.UploadRate = int64(cmp.Or(p.endpoint.Uplink().Rate(), progress.GuessedUploadRate))
 	report.Takedowns, report.Keys = p.findAppliedTakedowns(signed), p.findReceivedKeys(signed)
 	report.LocationID = readLocationID(p.config.Host, p.config.StateDirectory, p.config.OutputDirectory)
-	report.OnlineHours = p.onlineHours.Load().String()
+	report.OnlineHours, report.Update = p.onlineHours.Load().String(), p.updater.Report()
 	report.ClientVersion = string(p.config.Version[:min(len(p.config.Version), wire.MaxClientVersionBytes)])
 	if signed != nil {
 		report.TakedownList, report.EmbargoList = signed.ComputeTakedownChecksum(report.Takedowns), signed.ComputeEmbargoChecksum(report.Keys)

@@ -10,6 +10,7 @@ import (
 	"pollen/internal/peer/store/copies"
 	"pollen/internal/peer/store/inventory"
 	"pollen/internal/peer/store/lineage"
+	"pollen/internal/peer/update"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -35,6 +36,9 @@ type Status struct {
 	Cause string `json:"cause,omitempty"`
 	// IsIncompatible reports that the servers have another wire version. Cause has the remedy.
 	IsIncompatible bool `json:"incompatible,omitempty"`
+
+	// Update describes the build that the operator offers for this platform.
+	Update update.Status `json:"update,omitzero"`
 
 	// ProxyError says why the proxy has not reached a coordinator, while none is reached otherwise.
 	ProxyError string `json:"proxy_error,omitempty"`
@@ -223,6 +227,7 @@ func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Statu
 		DeclinesDonation:      p.declinesDonation.Load(),
 		StorageError:          progress.StorageError,
 		Notice:                p.Notice(),
+		Update:                p.updater.Status(),
 		fingerprint:           progress.Fingerprint,
 	}
 	if !status.IsReceiving {

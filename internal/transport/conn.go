@@ -51,6 +51,7 @@ type Conn struct {
 	remoteAddress netip.AddrPort
 	established   time.Time
 	serverName    string // tells how the connection was dialled
+	isUpdateOnly  bool
 	path          pathEvidence
 	priority      atomic.Uint32
 	flow          *uplink.Flow // nil on a server
@@ -75,11 +76,12 @@ type Conn struct {
 
 // newConn takes ownership of a stream whose handshake has completed.
 func (e *Endpoint) newConn(stream stream, state tls.ConnectionState, address net.Addr) (conn *Conn, err error) {
-	if state.NegotiatedProtocol != wire.Protocol {
-		return nil, exchangeVersions(stream, state)
+	isUpdateOnly := state.NegotiatedProtocol == wire.UpdateProtocol
+	if state.NegotiatedProtocol != e.tlsConfig.NextProtos[0] && !isUpdateOnly {
+		return nil, e.exchangeVersions(stream, state)
 	}
 	conn = &Conn{endpoint: e, stream: stream, remoteAddress: e.nat64.UnmapAddress(host.ConvertAddress(address)), established: time.Now(), done: make(chan struct{})}
-	conn.sendSlot = make(semaphore, 1)
+	conn.sendSlot, conn.isUpdateOnly = make(semaphore, 1), isUpdateOnly
 	conn.reader.conn, conn.serverName, conn.path.kind = conn, state.ServerName, stream.getKind()
 	conn.remote, err = identity.ParseRemote(state)
 	if err == nil {

@@ -64,7 +64,9 @@ func (e *Endpoint) DialServer(ctx context.Context, address string, role identity
 	if actualRole != role {
 		conn, err = nil, fmt.Errorf("%s has the role %s, expected %s", address, actualRole, role)
 	}
-	e.recordServerVersion(serverKey{role, address}, err)
+	if !usesUpdateProtocol(ctx) {
+		e.recordServerVersion(serverKey{role, address}, err)
+	}
 	return conn, err
 }
 
@@ -91,7 +93,7 @@ func (e *Endpoint) dialHost(ctx context.Context, isRegistration bool, addresses 
 			tlsConfig = e.cloneTLSConfig(originDialName)
 		}
 		if e.isMember() {
-			tlsConfig = padClientHello(ctx, tlsConfig)
+			tlsConfig = padClientHello(ctx, selectProtocols(ctx, tlsConfig))
 		}
 		stream.Conn = tls.Client(&stream.batcher, tlsConfig)
 		if conn, err = e.authenticateTCP(ctx, stream, stream.HandshakeContext); err == nil {

@@ -48,7 +48,7 @@ func (e *VersionError) Error() string {
 
 // exchangeVersions takes ownership of a stream that did not negotiate wire.Protocol.
 // It returns a *VersionError, or why the exchange failed.
-func exchangeVersions(stream stream, state tls.ConnectionState) error {
+func (e *Endpoint) exchangeVersions(stream stream, state tls.ConnectionState) error {
 	defer stream.release()
 	remote, err := identity.ParseRemote(state)
 	switch {
@@ -60,7 +60,7 @@ func exchangeVersions(stream stream, state tls.ConnectionState) error {
 		return fmt.Errorf("the ALPN name is %q, expected %q", state.NegotiatedProtocol, wire.Protocol)
 	}
 	defer time.AfterFunc(handshakeTimeout, stream.release).Stop()
-	if _, err := stream.Write([]byte{wire.Version}); err != nil {
+	if _, err := stream.Write([]byte{e.config.WireVersion}); err != nil {
 		return fmt.Errorf("send the wire version: %w", err)
 	}
 	var version [1]byte
@@ -109,7 +109,7 @@ func (e *Endpoint) recordServerVersion(server serverKey, dialErr error) {
 	defer versions.mutex.Unlock()
 	switch {
 	case dialErr == nil:
-		versions.byServer[server] = wire.Version
+		versions.byServer[server] = int(e.config.WireVersion)
 	case isMismatch:
 		versions.byServer[server] = mismatch.Version
 	default:
@@ -129,7 +129,7 @@ func (e *Endpoint) CheckServerVersions() error {
 				versions = append(versions, version)
 			}
 		}
-		if len(versions) > 0 && !slices.Contains(versions, wire.Version) {
+		if len(versions) > 0 && !slices.Contains(versions, int(e.config.WireVersion)) {
 			return &VersionError{Role: role, Version: slices.Max(versions)}
 		}
 	}

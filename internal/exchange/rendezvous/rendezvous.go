@@ -151,7 +151,7 @@ func (s *Server) pickCandidatesLocked(current *catalog.Catalog, requester *clien
 	}
 	matcher := match.NewMatcher(policy, s.random)
 	for _, c := range s.clients {
-		if (c.listing.Pack == request.Content || c.listing.Stream == request.Content) && mayTrade(c) {
+		if slices.Contains([]wire.ContentID{c.listing.Pack, c.listing.Stream, c.listing.Build}, request.Content) && mayTrade(c) {
 			matcher.Put(c.listing.Contact)
 		}
 	}

@@ -6,6 +6,7 @@
 package fork
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -35,7 +36,7 @@ func Replay(transaction *state.Transaction, authority *identity.Authority, branc
 	r.replayPacks()
 	r.replayEmbargoes()
 	r.replayTakedowns()
-	err := r.replaySettings()
+	err := errors.Join(r.replayRollout(authority), r.replaySettings())
 	return r.notes, err
 }
 

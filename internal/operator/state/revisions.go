@@ -14,6 +14,7 @@ const (
 	LabelsRevision = "labels"
 	// AccountRevision is that of the account that counts the total, and of from where it counts.
 	AccountRevision = "account"
+	RolloutRevision = "rollout"
 	// These change only together with SettingsRecord, and not when a limit in copies follows the packs' size.
 	BudgetRevision      = "budget"
 	AssistLimitRevision = "assist_limit"
@@ -48,6 +49,9 @@ func listValues(current *catalog.Catalog, includesLimits bool) map[string]string
 	if includesLimits {
 		values[BudgetRevision], values[AssistLimitRevision] = fmt.Sprint(current.Budget), fmt.Sprint(current.AssistLimit)
 		values[TotalRevision] = fmt.Sprint(current.EgressLimit)
+	}
+	if rollout := current.GetRollout(); rollout != nil {
+		values[RolloutRevision] = fmt.Sprint(rollout.Time)
 	}
 	for _, pack := range current.ListPacks() {
 		values[FormatPackRevision(pack)] = fmt.Sprint(pack.Manifest.ContentID(), pack.Manifest.Deadline.Unix())

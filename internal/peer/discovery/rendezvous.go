@@ -138,6 +138,9 @@ func (s *Service) findStandIn(ctx context.Context, search *standInSearch) *stand
 			break
 		}
 		found := s.openStandIn(ctx, &standIn{rank: rank}, func(ctx context.Context) (*transport.Conn, error) {
+			if s.HasOtherWireVersion() {
+				ctx = transport.WithUpdateProtocol(ctx)
+			}
 			conn, err := s.config.Endpoint.DialServer(ctx, origin.Address, identity.RoleOrigin)
 			isConnected = err == nil
 			return conn, err
@@ -230,7 +233,7 @@ func (s *Service) adoptAddress(ctx context.Context, conn *transport.Conn) error 
 // sendListing sends the member's listing if it has changed or is due.
 func (s *Service) sendListing(target *standIn) {
 	report, self := s.describeSelf()
-	listing := wire.Listing{Contact: self, Stream: report.Stream}
+	listing := wire.Listing{Contact: self, Stream: report.Stream, Build: report.GetUpdate().Content}
 	if report.TradesPack {
 		listing.Pack = report.Content
 	}

@@ -38,6 +38,7 @@ type session struct {
 	// blocking, and closes closed after setting err.
 	estimates           chan int64
 	unevenIntroductions chan *wire.UnevenIntroductions
+	updateAnswers       chan *wire.UpdateAnswer
 	closed              chan struct{}
 	err                 error
 	receiptsArrived     wait.Signal
@@ -82,6 +83,7 @@ func (s *Service) runSession(ctx context.Context, address string, timeout time.D
 	session := &session{
 		conn: conn, registrationTime: registered, receiptsArrived: wait.NewSignal(), documents: newCoordinatorDocuments(registration.Versions), fallback: registration.Fallback,
 		estimates: make(chan int64, 1), unevenIntroductions: make(chan *wire.UnevenIntroductions, uneven.MaxPoolSize), closed: make(chan struct{}),
+		updateAnswers: make(chan *wire.UpdateAnswer, 1),
 	}
 	go func() {
 		defer close(session.closed)
@@ -238,7 +240,7 @@ func isStateChange(before, after wire.Report) bool {
 		before.TradesPack != after.TradesPack || before.Stream != after.Stream || before.Takedowns != after.Takedowns || before.Keys != after.Keys ||
 		!slices.Equal(before.OtherPacks, after.OtherPacks) || before.SkipsFiles != after.SkipsFiles || before.OnlineHours != after.OnlineHours ||
 		before.WasComplete != after.WasComplete || before.TakedownList != after.TakedownList || before.EmbargoList != after.EmbargoList ||
-		!slices.Equal(before.Details, after.Details) ||
+		!slices.Equal(before.Details, after.Details) || before.GetUpdate() != after.GetUpdate() ||
 		!slices.EqualFunc(before.Periods, after.Periods, func(left, right wire.Period) bool { return left.ID == right.ID })
 }
 
@@ -268,6 +270,9 @@ func (s *Service) receiveFromCoordinator(session *session) error {
 		case *wire.Candidates:
 			err = session.recordAnswer()
 			s.acceptIntroductions(message)
+		case *wire.UpdateAnswer:
+			err = session.recordAnswer()
+			trySend(session.updateAnswers, message)
 		case *wire.UploadQuota:
 			s.setQuota(*message)
 		case *wire.UnevenIntroductions:

@@ -62,6 +62,7 @@ type Config struct {
 	IsInAudience func(identity.MemberID) bool
 	// UsesEntrySwaps is the result of that method of Header.
 	UsesEntrySwaps bool
+	IsPreferred    bool // see trade.SwarmInfo
 	// BudgetRate is the origins' total budget in bytes per second.
 	BudgetRate float64
 	Uplink     Uplink

@@ -56,7 +56,7 @@ type swarm struct {
 
 // Info implements trade.Swarm.
 func (s *swarm) Info() trade.SwarmInfo {
-	return trade.SwarmInfo{Content: wire.ContentID(s.config.Header.ContentID()), PieceSize: s.config.Header.PieceSize}
+	return trade.SwarmInfo{Content: wire.ContentID(s.config.Header.ContentID()), PieceSize: s.config.Header.PieceSize, IsPreferred: s.config.IsPreferred}
 }
 
 // ReadPiece implements trade.Storage.

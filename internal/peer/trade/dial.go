@@ -137,5 +137,5 @@ func (s *swarmState) stopDialingLocked() {
 }
 
 func (s *swarmState) hasPriorityOver(other *swarmState) bool {
-	return s.info.IsUrgent && !other.info.IsUrgent
+	return !other.info.IsUrgent && (s.info.IsUrgent || s.info.IsPreferred && !other.info.IsPreferred)
 }

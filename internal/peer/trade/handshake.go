@@ -162,7 +162,7 @@ func (s *session) registerSessionLocked(swarm *swarmState) error {
 // sides. A member that connects again has lost the old connection, unless both
 // connected at once; then the connection from the lower member number stays.
 func (s *session) shouldReplace(existing *session) bool {
-	if !s.stats.IsInbound || s.swarm.info.IsUrgent != existing.swarm.info.IsUrgent {
+	if !s.stats.IsInbound || s.swarm.hasPriorityOver(existing.swarm) || existing.swarm.hasPriorityOver(s.swarm) {
 		return s.swarm.hasPriorityOver(existing.swarm)
 	}
 	simultaneous := !existing.stats.IsInbound && time.Since(existing.created) < handshakeTimeout

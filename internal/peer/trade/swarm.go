@@ -28,6 +28,8 @@ type SwarmInfo struct {
 	PieceSize int
 	// IsUrgent gives the swarm priority over the others, for partners and for the uplink.
 	IsUrgent bool
+	// IsPreferred gives the swarm priority for partners over those that are neither urgent nor preferred.
+	IsPreferred bool
 }
 
 // Storage moves a swarm's pieces. The engine calls it from many goroutines,

@@ -18,6 +18,7 @@ import (
 	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/release"
 	"pollen/internal/protocol/wire"
 )
 
@@ -95,10 +96,13 @@ type Catalog struct {
 	ServerNames map[string]string `cbor:"100,keyasint,omitempty"`
 	// ShareChanges is ascending by FormerSequence.
 	ShareChanges []ShareChange `cbor:"16,keyasint,omitempty"`
+	// SignedRollout is empty until the operator offers members a build. GetRollout has its contents.
+	SignedRollout []byte `cbor:"260,keyasint,omitempty"`
 	// Entry is the entry of the change log that carries the catalog. It is zero in a catalog from before the log.
 	Entry changelog.Stamp `cbor:"70,keyasint,omitzero"`
 
-	signed []byte
+	signed  []byte
+	rollout *release.Rollout
 	// published is nil, unless the change log has changed the members since signed.
 	published *Catalog
 	// base is nil, unless signed has an amendment.
@@ -136,6 +140,9 @@ func Decode(operatorKey ed25519.PublicKey, signed []byte) (*Catalog, error) {
 	err = cbor.Unmarshal(payload, catalog)
 	if err == nil {
 		err = catalog.validate()
+	}
+	if err == nil && len(catalog.SignedRollout) > 0 {
+		catalog.rollout, err = release.DecodeRollout(operatorKey, catalog.SignedRollout)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode catalog: %w", err)

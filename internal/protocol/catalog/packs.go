@@ -24,6 +24,8 @@ type Pack struct {
 	Group string `cbor:"4,keyasint,omitempty"`
 	// Edition is nil unless this is the smaller edition of another pack.
 	Edition *Edition `cbor:"246,keyasint,omitempty"`
+	// IsBuild marks a result of Catalog.ListBuildPacks.
+	IsBuild bool `cbor:"-"`
 }
 
 // ListPacks returns every published pack, the default one included, earliest deadline first. c may be nil.

@@ -48,7 +48,7 @@ const (
 	ProbePaddingBytes = 8000
 
 	maxContactBytes = 128
-	maxReportBytes  = 606 + 2*bitmap.MaxMaskLength/8 + (24+24)*maxOtherPackCount + maxReportPeriodCount*maxPeriodBytes + 5*MaxTakedownIDCount
+	maxReportBytes  = 606 + maxUpdateStateBytes + 2*bitmap.MaxMaskLength/8 + (24+24)*maxOtherPackCount + maxReportPeriodCount*maxPeriodBytes + 5*MaxTakedownIDCount
 	maxDeviceBytes  = 96
 )
 
@@ -68,7 +68,7 @@ func init() {
 	register[Signal](64 + maxAddressProofBytes + maxContactBytes)
 	register[PeerInfo](64 + maxContactBytes)
 	register[ShardSubscription](512)
-	register[ShardUpdate](32 + MaxShardSampleSize*(maxContactBytes+32))
+	register[ShardUpdate](32 + MaxShardSampleSize*(maxContactBytes+41))
 	register[StatusBatch](64 + MaxStatusBatchSize*(maxReportBytes+16))
 }
 
@@ -207,6 +207,7 @@ type Listing struct {
 	Contact Contact
 	Pack    ContentID
 	Stream  ContentID
+	Build   ContentID
 }
 
 // ShardUpdate changes the subscriber's sample of the sender's members.
@@ -234,6 +235,8 @@ type StatusBatch struct {
 	IsPartial bool `cbor:"42,keyasint,omitempty"`
 	// Joined has up to MaxDevicePageSize members of which the sender has a device record, in a batch without Rows.
 	Joined []identity.MemberID `cbor:"226,keyasint,omitempty"`
+	// Updates has up to MaxStatusBatchSize rows, in a batch without Rows.
+	Updates []UpdateRow `cbor:"260,keyasint,omitempty"`
 }
 
 // Type implements Message.

@@ -9,7 +9,7 @@ const (
 )
 
 func init() {
-	register[Rendezvous](32 + maxContactBytes)
+	register[Rendezvous](41 + maxContactBytes)
 	register[RendezvousAddress](32)
 }
 

@@ -134,6 +134,8 @@ type Report struct {
 	IsStreamInterrupted bool `cbor:"90,keyasint,omitempty"`
 	// Obstacle explains StallNoPartners and StallStarved.
 	Obstacle Obstacle `cbor:"170,keyasint,omitempty"`
+	// Update is nil while the member knows no rollout. It is immutable.
+	Update *UpdateState `cbor:"260,keyasint,omitempty"`
 }
 
 // UnknownAge marks the empty report of a member of which a coordinator knows only that it has joined.
@@ -186,7 +188,7 @@ type PackReport struct {
 func (r *Report) Validate() error {
 	isOutOfRange := func(other PackReport) bool { return other.Progress > FullProgress }
 	if r.Progress > FullProgress || len(r.OtherPacks) > maxOtherPackCount || len(r.Details) > 1+maxOtherPackCount || slices.ContainsFunc(r.OtherPacks, isOutOfRange) ||
-		min(r.UploadRate, r.DownloadRate, r.SwapRate, int64(r.Age)) < 0 || len(r.OnlineHours) > maxOnlineHoursBytes || len(r.ClientVersion) > MaxClientVersionBytes {
+		min(r.UploadRate, r.DownloadRate, r.SwapRate, int64(r.Age)) < 0 || len(r.OnlineHours) > maxOnlineHoursBytes || len(r.ClientVersion) > MaxClientVersionBytes || r.GetUpdate().isOutOfRange() {
 		return fmt.Errorf("%w: report %+v has a field out of range", ErrMalformed, *r)
 	}
 	if len(r.Periods) > maxReportPeriodCount || slices.ContainsFunc(r.Periods, Period.isOutOfRange) || CountTakedownIDs(r.Periods) > MaxTakedownIDCount {
@@ -196,7 +198,15 @@ func (r *Report) Validate() error {
 }
 
 // IsTrading reports whether the member accepts partners for any content.
-func (r *Report) IsTrading() bool { return r.TradesPack || r.Stream != 0 }
+func (r *Report) IsTrading() bool { return r.TradesPack || r.Stream != 0 || r.GetUpdate().Content != 0 }
+
+// GetUpdate returns Update, or the zero value.
+func (r *Report) GetUpdate() UpdateState {
+	if r.Update == nil {
+		return UpdateState{}
+	}
+	return *r.Update
+}
 
 // AssumedUploadRate, in bytes per second, replaces an upload rate of zero, which a
 // member states until it has measured its uplink.

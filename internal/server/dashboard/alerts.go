@@ -33,8 +33,10 @@ func (s *Summary) addAlerts() {
 	case s.EgressLimit > 0 && float64(s.EgressBytes+s.LeasedBytes) > totalAlertShare*float64(s.EgressLimit):
 		addAlert("the servers have sent %v of the egress total of %v, and stop when that is spent", units.Size(s.EgressBytes), units.Size(s.EgressLimit))
 	}
-	if text := s.describeRestriction(); text != "" {
-		addAlert("%s", text)
+	for _, text := range []string{s.describeRestriction(), s.describeRolloutFault()} {
+		if text != "" {
+			addAlert("%s", text)
+		}
 	}
 	if s.Verdict == VerdictBehind {
 		addAlert("%s is behind: under %d%% of its members are expected to finish by the deadline", describePack(s.Pack.Name), targetPercent)

@@ -71,6 +71,7 @@ func formatMetrics(summary *Summary, alerts []string) string {
 	text.addFamily("live_chunks", "Chunks that viewers reported, by outcome.", "outcome",
 		map[string]int{"on time": int(summary.Live.OnTimeChunkCount), "missed": int(summary.Live.MissedChunkCount)})
 	text.addFallbacks(summary)
+	text.addVersions(summary)
 	text.addAlerts(alerts)
 	text.addServers(summary)
 	return text.String()

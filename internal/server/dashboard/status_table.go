@@ -99,7 +99,7 @@ func (r *memberRecord) applyRow(source string, row wire.StatusRow, day presence.
 }
 
 // clientVersionPattern leaves out any text of a modified member that a spreadsheet could split into a formula.
-var clientVersionPattern = regexp.MustCompile(`^\w[\w.+-]*$`)
+var clientVersionPattern = regexp.MustCompile(`^\w[\w.+~-]*$`)
 
 const unknownClientVersion = "unknown"
 
@@ -147,6 +147,9 @@ func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
 		for _, record := range d.state.Deadlines {
 			record.UncertainTimes.addRange(start, end)
 		}
+	}
+	for _, row := range page.Updates {
+		d.applyUpdateRowLocked(row, now)
 	}
 	for _, row := range page.Rows {
 		if row.Report.Validate() != nil {

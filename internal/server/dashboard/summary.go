@@ -62,6 +62,9 @@ type Summary struct {
 	Live        LiveSummary       `json:"live"`
 	Takedowns   []TakedownSummary `json:"takedowns"`
 	Embargoes   []EmbargoSummary  `json:"embargoes"`
+	// Versions starts with that of Rollout, which is nil until the operator publishes a release.
+	Versions []VersionSummary `json:"versions"`
+	Rollout  *RolloutSummary  `json:"rollout,omitempty"`
 	// Edition is nil for a pack without a smaller edition, and OrderedFilesCount for one without an order. That includes CompletedCount.
 	Edition           *EditionSummary `json:"edition,omitempty"`
 	OrderedFilesCount *int            `json:"ordered_files_count,omitempty"`
@@ -123,6 +126,7 @@ func (d *Dashboard) summarizePack(packName *string) *Summary {
 		return count
 	}, future, &d.gains)
 	summary.addVerdict(v.verdict != nil, future.hasRates)
+	summary.addVersions(tallies)
 	summary.addAlerts()
 	return summary
 }

@@ -47,6 +47,7 @@ type tally struct {
 	histogram   [histogramBinCount]int
 	live        LiveSummary
 	fallbacks   fallbackCounts
+	versions    versionTally
 
 	statuses                 counter[Status]
 	causes, clients, sources counter[string]
@@ -97,6 +98,7 @@ func (t *tally) addBlock(v *view, index blockIndex, holderSets []*holderSet, gro
 				t.keyReports.addKey(keyReport{group, record.Report.Keys, record.Report.EmbargoList, record.isOnline()})
 			}
 		}
+		t.versions.addMember(entry.member, record)
 		if t.addDevice(record); entry.isInAudience {
 			t.addMember(v, entry)
 		}

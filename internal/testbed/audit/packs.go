@@ -24,6 +24,8 @@ type NamedPack struct {
 	Audience []identity.MemberID `json:"audience"`
 	// IsEdition marks a smaller edition. It is no part of a completion, and a member deletes its files as their originals arrive.
 	IsEdition bool `json:"edition,omitempty"`
+	// IsBuild marks a build of the program. It is no part of a completion.
+	IsBuild bool `json:"build,omitempty"`
 }
 
 func (p NamedPack) admits(member identity.MemberID) bool {
@@ -40,7 +42,7 @@ func (r *Run) findPack(content uint64) NamedPack {
 
 // listPacksOf includes the default pack, unless the run has only named ones.
 func (r *Run) listPacksOf(member identity.MemberID) []NamedPack {
-	packs := slices.DeleteFunc(slices.Clone(r.NamedPacks), func(p NamedPack) bool { return !p.admits(member) || p.IsEdition })
+	packs := slices.DeleteFunc(slices.Clone(r.NamedPacks), func(p NamedPack) bool { return !p.admits(member) || p.IsEdition || p.IsBuild })
 	if len(r.Files) > 0 || len(r.NamedPacks) == 0 {
 		packs = append(packs, NamedPack{Deadline: r.Deadline, Files: r.Files})
 	}
@@ -118,7 +120,7 @@ func (h *history) reportComplete(content uint64) {
 			return
 		}
 	}
-	if !h.run.findPack(content).IsEdition {
+	if named := h.run.findPack(content); !named.IsEdition && !named.IsBuild {
 		h.result.TracedCompletions.Merge(CompletionTimes{h.member.ID: h.now.UnixMilli()})
 	}
 	if content != pack.newestContent {

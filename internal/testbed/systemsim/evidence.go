@@ -82,7 +82,7 @@ func recordEgress(egress *audit.Origin, wireBytes int) {
 
 // describeRun makes the last observations of a history that has ended.
 func (s *swarm) describeRun() (run audit.Run, hiddenLossCount int) {
-	run.Deadline, run.UnevenSwapsPercent, run.NamedPacks = time.Now(), s.plan.UnevenSwapsPercent, s.describeNamedPacks()
+	run.Deadline, run.UnevenSwapsPercent, run.NamedPacks = time.Now(), s.plan.UnevenSwapsPercent, append(s.describeNamedPacks(), s.describeBuildPacks()...)
 	for path, data := range s.versions[len(s.versions)-1].selectPacks("") {
 		run.Files = append(run.Files, audit.File{Path: path, SHA256: fmt.Sprintf("%x", sha256.Sum256(data))})
 	}

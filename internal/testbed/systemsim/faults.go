@@ -55,6 +55,11 @@ const (
 	// Only the edition plans have this.
 	Edition FaultKind = "edition"
 
+	// Only the update plans have these.
+	Release     FaultKind = "release"
+	ShareChange FaultKind = "share-change"
+	WireChange  FaultKind = "wire-change"
+
 	// Only the catalog plans have this.
 	BulkRevocation FaultKind = "bulk-revocation"
 
@@ -174,6 +179,12 @@ func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
 		s.correctPack(random)
 	case Edition:
 		s.publishEditions(random)
+	case Release:
+		s.publishNextRelease(random)
+	case ShareChange:
+		s.changeShare(random)
+	case WireChange:
+		s.changeWireVersion()
 	case Remux:
 		s.remuxFile(random)
 	case KeyRevocation:

@@ -26,6 +26,7 @@ type member struct {
 	*machine
 	invitation *identity.Invitation
 	player     *player                   // nil without a stream
+	installer  *installer                // nil without Plan.Update
 	node       atomic.Pointer[peer.Peer] // nil unless it runs
 	// status is the last one of the current process, or nil.
 	status             atomic.Pointer[peer.Status]
@@ -62,6 +63,9 @@ func (s *swarm) addMembers() error {
 			invitation: authority.Invite(number, s.operator.Catalog().Coordinators),
 		}
 		added.runNode, added.traceDirectory = added.runPeer, audit.MemberDirectory(s.directory, number)
+		if s.plan.Update != nil {
+			added.addInstaller()
+		}
 		s.members = append(s.members, added)
 	}
 	return nil
@@ -86,10 +90,10 @@ func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
 	if m.plan.EditionChoice != edition.ChoiceAuto {
 		editionChoice = &m.plan.EditionChoice
 	}
-	node, err := peer.NewWithRetry(ctx, peer.Config{
+	node, err := peer.NewWithRetry(ctx, m.installer.configurePeer(peer.Config{
 		Invitation: m.invitation, OutputDirectory: m.getOutputDirectory(), StateDirectory: m.getStateDirectory(), EditionChoice: editionChoice, UploadLimit: m.plan.UploadLimit,
 		OnlineHours: hours, DeclinesDonation: m.plan.DeclinesDonation, ExitOnComplete: m.plan.ExitsOnComplete, TraceDirectory: m.traceDirectory, Host: nodeHost, Logger: m.logger,
-	})
+	}))
 	if err != nil && ctx.Err() != nil {
 		return nil // It was stopped while it waited for disk space.
 	} else if err != nil {

@@ -36,6 +36,8 @@ type Plan struct {
 	Releases []time.Duration
 	// Stream is nil in a history without a live stream.
 	Stream *StreamPlan
+	// Update is nil in a history without releases of the program.
+	Update *UpdatePlan
 	// SharesFirstServer runs the first origin and the first coordinator as "pollen serve" does.
 	SharesFirstServer bool
 	// OpensLibrary makes every member list its films.
@@ -208,6 +210,9 @@ func (p *Plan) String() string {
 	fmt.Fprintf(&text, "\ntotal %d bytes, pack lifetime %v, uneven swaps %d%%, releases %v", p.EgressLimit, p.PackLifetime, p.UnevenSwapsPercent, p.Releases)
 	if p.Stream != nil {
 		fmt.Fprintf(&text, "\nstream %+v", *p.Stream)
+	}
+	if p.Update != nil {
+		fmt.Fprintf(&text, "\nupdate %+v", *p.Update)
 	}
 	for index, member := range p.Members {
 		fmt.Fprintf(&text, "\n%s %+v", formatName(memberRole, index+1), member)

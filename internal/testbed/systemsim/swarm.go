@@ -79,6 +79,7 @@ type swarm struct {
 	takedowns     []signedTakedown
 	revocations   atomic.Pointer[[]revocation]
 	embargoes     embargoState
+	releases      releaseState
 }
 
 // Run executes plan and checks the history. It must be called in a testing/synctest bubble,
@@ -101,6 +102,7 @@ func newSwarm(plan Plan, directory string, logger *slog.Logger) (s *swarm, err e
 	s = &swarm{plan: plan, directory: directory, start: time.Now(), logger: logger, network: simnet.New(plan.Seed)}
 	s.total.swarm, s.packVersions = s, map[string][]fileSet{}
 	s.embargoes.releaseTimes = map[uint64]time.Time{}
+	s.releases.builds = map[string][]publishedBuild{}
 	s.addServers()
 	options := operator.InitOptions{Budget: fmt.Sprint(plan.Budget, "B/s"), UnevenSwapsPercent: plan.UnevenSwapsPercent}
 	options.VolatileFileSystem = disktest.New() // Processes with one seed draw the same names of markers.
@@ -149,6 +151,9 @@ func (s *swarm) runHistory() (recoveryTime time.Duration) {
 	if s.feed != nil {
 		s.total.liftLimit()
 		s.finishStream()
+	}
+	if s.plan.Update != nil {
+		s.finishUpdates()
 	}
 	s.awaitMembers()
 	if s.plan.hasFault(BulkRevocation) {

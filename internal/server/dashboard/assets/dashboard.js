@@ -130,6 +130,18 @@ function createFallbackLines({ edition, ordered_files_count: orderedCount, compl
   ].filter(Boolean).map((text) => createElement("p", {}, text));
 }
 
+function createVersionRow({ version, member_count: memberCount, failure_count: failureCount, failures = [] }) {
+  return createRow(version, formatCount(memberCount), formatCount(failureCount), failures.map(({ member, platform, cause }) => createDetail(`No. ${member}, ${platform}: ${cause}`)));
+}
+
+function renderVersions() {
+  const { rollout, versions } = summary;
+  const phases = Object.entries(rollout?.phase_counts ?? {}).map(([phase, count]) => `${phase}: ${formatCount(count)}`);
+  getElement("programs").hidden = !rollout && versions.length < 2;
+  setTexts({ rollout: rollout ? [`Version ${rollout.version} is offered to ${rollout.percent}% of the members`, ...phases].join(" · ") : "" });
+  updateChildren(getElement("versions"), versions.map(createVersionRow));
+}
+
 function renderCharts() {
   if (summary.version > 0) drawCompletion(getElement("completion-chart"), summary);
   drawHistogram(getElement("histogram"), summary);
@@ -147,6 +159,7 @@ async function refreshPage() {
     updateChildren(getElement("fallbacks"), createFallbackLines(summary));
     updateChildren(getElement("embargoes"), (summary.embargoes ?? []).map(createEmbargoLine));
     updateChildren(getElement("takedowns"), (summary.takedowns ?? []).map(createTakedownLine));
+    renderVersions();
     renderCharts();
     renderFilters(summary);
     await refreshMembers();

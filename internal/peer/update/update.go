@@ -1,0 +1,326 @@
+// Package update gets a member the newer build that the operator offers for its platform.
+//
+// The build is a pack of one file. The member trades it beside its other packs, through the same engine, ledger and
+// origin client, so the trade rule, the pair bound and the budget cover it. The Installer gets a build only if
+// release.Program accepts its description, the file matches that, and a coordinator has given a permit.
+//
+// All that the package stores can be downloaded again. Run owns the state, and the other methods are safe for concurrent use.
+package update
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"io"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"pollen/internal/peer/discovery"
+	"pollen/internal/peer/download"
+	"pollen/internal/peer/originclient"
+	"pollen/internal/peer/trade"
+	"pollen/internal/platform/buildversion"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/release"
+	"pollen/internal/protocol/wire"
+)
+
+const (
+	pollInterval = time.Second
+	// retryDelay follows a query without an answer, and an error of the disk.
+	retryDelay = 5 * time.Second
+	// idleQueryInterval is the least time between equal queries of a member that awaits no permit.
+	idleQueryInterval = 15 * time.Second
+	// maxQueryInterval limits what a coordinator can ask for.
+	maxQueryInterval = 6 * time.Hour
+)
+
+// Installer replaces the member's program.
+type Installer interface {
+	// Facts must not block.
+	Facts() release.InstallFacts
+	// Stage copies content, which is the file that build describes, and starts it at a suitable time.
+	Stage(ctx context.Context, build *release.Build, content io.Reader) error
+	// Discard drops a staged build that has not started.
+	Discard() error
+}
+
+// Config holds the dependencies of an Updater.
+type Config struct {
+	Program release.Program
+	// Installer is nil in a member that only shows a notice.
+	Installer   Installer
+	OperatorKey ed25519.PublicKey
+	// Directory belongs to the Updater, which creates it.
+	Directory string
+	Engine    *trade.Engine
+	Discovery *discovery.Service
+	// Download and Origins have the fields that do not depend on a pack.
+	Download download.Config
+	Origins  originclient.Config
+	// IsPaused reports whether the member's uplink is not to be used for a build.
+	IsPaused func() bool
+	// OnChange is called when the result of Report has changed. It must not block.
+	OnChange func()
+	Logger   *slog.Logger
+}
+
+// Status describes the offered build to the member. It is zero while there is none for its platform.
+type Status struct {
+	Version buildversion.Version `json:"version"`
+	// State is the name of a wire.UpdatePhase.
+	State string `json:"state"`
+	// Cause says why the build is refused, or cannot be stored or installed yet.
+	Cause string `json:"cause,omitempty"`
+	// HeldBytes of the compressed Size are downloaded.
+	HeldBytes int64 `json:"held_bytes"`
+	Size      int64 `json:"size"`
+}
+
+// Updater follows the operator's rollouts.
+type Updater struct {
+	config  Config
+	changed wait.Signal
+	status  atomic.Pointer[Status]
+	report  atomic.Pointer[wire.UpdateState]
+
+	// Run owns the other fields.
+	rollout *release.Rollout // the newest one, or nil
+	// build is the accepted description of the offer in rollout. If it is nil, refusal may say why.
+	build   *release.Build
+	refusal error
+	stored  map[string]*storedBuild // by the name of the directory
+	// answer is the last one about rollout, or nil. It was given to lastQuery.
+	answer    *wire.UpdateAnswer
+	lastQuery wire.UpdateQuery
+	queryTime time.Time // when lastQuery may be repeated
+	// servers is from the last answer under wire.UpdateProtocol, or nil.
+	servers *catalog.Catalog
+	// diskError lasts until retryTime.
+	diskError error
+	retryTime time.Time
+}
+
+// New returns an Updater that works once Run is called.
+func New(config Config) *Updater {
+	return &Updater{config: config, changed: wait.NewSignal(), stored: map[string]*storedBuild{}}
+}
+
+// NotifyChange is to be called for each catalog, and when no coordinator accepts the member. It never blocks.
+func (u *Updater) NotifyChange() { u.changed.Notify() }
+
+// Status returns a snapshot.
+func (u *Updater) Status() Status { return *cmp.Or(u.status.Load(), &Status{}) }
+
+// Report returns nil while the member knows no rollout. The caller must not modify the result.
+func (u *Updater) Report() *wire.UpdateState { return u.report.Load() }
+
+// Run works until ctx is done. The engine must run until it returns.
+func (u *Updater) Run(ctx context.Context) {
+	defer u.closeBuilds()
+	for u.openStoredBuilds(ctx); ctx.Err() == nil; {
+		u.adoptRollout(u.config.Discovery.Catalog().GetRollout())
+		phase := u.advanceUpdate(ctx)
+		if u.queryCoordinator(ctx, u.publishState(phase)) {
+			continue
+		}
+		var poll <-chan time.Time
+		if isFinal := phase == wire.UpdateUnavailable || phase == wire.UpdateCurrent; !isFinal || len(u.stored) > 0 {
+			poll = time.After(wait.UntilTick(pollInterval))
+		}
+		select {
+		case <-ctx.Done():
+		case <-u.changed:
+		case <-poll:
+		}
+	}
+}
+
+// adoptRollout ignores a rollout that is nil or not the newest, so that no server can bring back one that was stopped.
+func (u *Updater) adoptRollout(rollout *release.Rollout) {
+	if rollout.GetTime() <= u.rollout.GetTime() {
+		return
+	}
+	u.rollout, u.answer, u.build, u.refusal = rollout, nil, nil, nil
+	if offer := rollout.FindOffer(u.config.Program.Platform); offer != nil {
+		u.build, u.refusal = u.config.Program.Accept(offer.Description)
+	}
+	if u.refusal != nil && !errors.Is(u.refusal, release.ErrNotNewer) {
+		u.config.Logger.Warn("refused an update", "version", rollout.Version(), "error", u.refusal)
+	}
+}
+
+func (u *Updater) readFacts() release.InstallFacts {
+	if u.config.Installer == nil {
+		return release.InstallFacts{}
+	}
+	return u.config.Installer.Facts()
+}
+
+// classifyOffer returns wire.UpdateDownloading if the member is to get the build, whatever it has of it.
+func (u *Updater) classifyOffer(facts release.InstallFacts) wire.UpdatePhase {
+	own := u.config.Program
+	switch offer := u.rollout.FindOffer(own.Platform); {
+	case offer == nil:
+		return wire.UpdateUnavailable
+	case own.Version.IsValid() && !own.Version.IsOlderThan(offer.Build.Version):
+		return wire.UpdateCurrent
+	case u.build == nil:
+		return wire.UpdateRefused
+	case facts.FailedVersion != "" && !facts.FailedVersion.IsOlderThan(u.build.Version):
+		return wire.UpdateFailed
+	case !u.rollout.IncludesMember(u.config.Download.Member):
+		return wire.UpdateLaterStage
+	case u.answer != nil && u.answer.IsHalted:
+		return wire.UpdateHalted
+	case !facts.IsEnabled:
+		return wire.UpdateDisabled
+	}
+	return wire.UpdateDownloading
+}
+
+// advanceUpdate does what is due, and returns the resulting phase.
+func (u *Updater) advanceUpdate(ctx context.Context) wire.UpdatePhase {
+	facts := u.readFacts()
+	phase := u.classifyOffer(facts)
+	isStaged := phase == wire.UpdateDownloading && facts.StagedVersion == u.build.Version
+	if facts.StagedVersion != "" && !isStaged && u.rollout != nil {
+		u.tryDiskOperation(u.config.Installer.Discard)
+	}
+	u.retireBuilds(ctx, phase)
+	if isStaged {
+		return wire.UpdateInstalling
+	}
+	if phase != wire.UpdateDownloading {
+		return phase
+	}
+	stored := u.findOfferedBuild()
+	if stored == nil {
+		u.tryDiskOperation(func() error { return u.createBuild(ctx) })
+		return phase
+	}
+	if !stored.isWhole() {
+		stored.setTrading(ctx, u.answer != nil && !u.config.IsPaused(), u.rollout, u.getServers())
+		return phase
+	}
+	return u.installBuild(ctx, stored)
+}
+
+// installBuild verifies a whole build, and stages it once the member has a permit.
+func (u *Updater) installBuild(ctx context.Context, stored *storedBuild) wire.UpdatePhase {
+	stored.setTrading(ctx, false, nil, nil)
+	u.tryDiskOperation(func() error { return stored.verifyProgram(u.build) })
+	switch {
+	case errors.Is(u.diskError, release.ErrWrongContents):
+		u.build, u.refusal, u.diskError = nil, u.diskError, nil
+		return wire.UpdateRefused
+	case stored.verifiedBuild != u.build || stored.isSettling():
+		return wire.UpdateDownloading
+	case u.answer == nil || !u.answer.HasPermit:
+		return wire.UpdateAwaitingPermit
+	}
+	u.answer.HasPermit = false // A later attempt asks again, since the rollout may be halted by then.
+	u.tryDiskOperation(func() error {
+		return stored.readProgram(func(program io.Reader) error { return u.config.Installer.Stage(ctx, u.build, program) })
+	})
+	if u.diskError != nil {
+		return wire.UpdateAwaitingPermit
+	}
+	return wire.UpdateInstalling
+}
+
+// tryDiskOperation sets diskError to the result of operation, which it skips for retryDelay after an error.
+func (u *Updater) tryDiskOperation(operation func() error) {
+	if u.diskError != nil && time.Now().Before(u.retryTime) {
+		return
+	}
+	err := operation()
+	if err != nil && (u.diskError == nil || u.diskError.Error() != err.Error()) {
+		u.config.Logger.Warn("the update cannot proceed", "error", err)
+	}
+	u.diskError, u.retryTime = err, time.Now().Add(retryDelay)
+}
+
+// getServers returns a catalog that has at least the origins and the budget, or nil.
+func (u *Updater) getServers() *catalog.Catalog {
+	if u.servers != nil && !u.config.Discovery.IsRegistered() {
+		return u.servers
+	}
+	return u.config.Discovery.Catalog()
+}
+
+func (u *Updater) publishState(phase wire.UpdatePhase) wire.UpdateState {
+	facts, status := u.readFacts(), Status{}
+	state := wire.UpdateState{
+		Platform: u.config.Program.Platform, Phase: phase, FailedVersion: string(facts.FailedVersion),
+		FailureCause: strings.ToValidUTF8(facts.FailureCause[:min(len(facts.FailureCause), wire.MaxUpdateCauseBytes)], ""),
+	}
+	if offer := u.rollout.FindOffer(state.Platform); offer != nil {
+		status = Status{Version: offer.Build.Version, State: phase.String(), Size: offer.Manifest.TotalSize}
+	}
+	cause := cmp.Or(u.refusal, u.diskError)
+	if stored := u.findOfferedBuild(); stored != nil {
+		progress := stored.download.Status()
+		if status.HeldBytes, cause = progress.HeldBytes, cmp.Or(cause, progress.StorageError); progress.Trading {
+			state.Content = stored.getContent()
+		}
+	}
+	if cause != nil && phase != wire.UpdateCurrent {
+		status.Cause = cause.Error()
+	}
+	u.status.Store(&status)
+	if previous := u.report.Load(); u.rollout != nil && (previous == nil || *previous != state) {
+		u.report.Store(&state)
+		u.config.OnChange()
+	}
+	return state
+}
+
+// queryCoordinator sends state if that is due, and reports whether it got an answer. A member
+// with a session asks only while it gets a build, because its catalog and its reports do the rest.
+func (u *Updater) queryCoordinator(ctx context.Context, state wire.UpdateState) bool {
+	isGettingBuild := state.Phase >= wire.UpdateHalted && state.Phase <= wire.UpdateInstalling
+	if !isGettingBuild && !u.config.Discovery.HasOtherWireVersion() {
+		return false
+	}
+	state.Content = 0
+	version := u.config.Program.Version
+	query := wire.UpdateQuery{ClientVersion: string(version[:min(len(version), wire.MaxClientVersionBytes)]), State: state, RolloutTime: u.rollout.GetTime()}
+	if query == u.lastQuery && time.Now().Before(u.queryTime) {
+		return false
+	}
+	answer, err := u.config.Discovery.QueryUpdate(ctx, &query)
+	delay := retryDelay
+	if err == nil {
+		delay = min(max(answer.RetryAfter, pollInterval), maxQueryInterval)
+		if state.Phase != wire.UpdateAwaitingPermit {
+			delay = max(delay, idleQueryInterval)
+		}
+		u.applyAnswer(answer)
+	}
+	u.lastQuery, u.queryTime = query, time.Now().Add(delay+u.config.Download.Host.RandomDuration(delay/2))
+	return err == nil
+}
+
+func (u *Updater) applyAnswer(answer *wire.UpdateAnswer) {
+	if u.answer = answer; len(answer.OriginShares) > 0 {
+		u.servers = &catalog.Catalog{Budget: answer.Budget}
+		for _, address := range slices.Sorted(maps.Keys(answer.OriginShares)) {
+			u.servers.Origins = append(u.servers.Origins, catalog.Origin{Address: address, Share: answer.OriginShares[address]})
+		}
+	}
+	if len(answer.Rollout) == 0 {
+		return
+	}
+	rollout, err := release.DecodeRollout(u.config.OperatorKey, answer.Rollout)
+	if err != nil {
+		u.config.Logger.Warn("refused a coordinator's rollout", "error", err)
+	}
+	u.adoptRollout(rollout)
+}

@@ -1,0 +1,41 @@
+package peer
+
+import (
+	"path/filepath"
+	"slices"
+
+	"pollen/internal/peer/download"
+	"pollen/internal/peer/originclient"
+	"pollen/internal/peer/update"
+	"pollen/internal/protocol/release"
+)
+
+const updateDirectoryName = "update"
+
+func (p *Peer) createUpdater() *update.Updater {
+	config, member := p.config, p.identity.Member()
+	program := release.GetRunningProgram(config.Version)
+	if config.Program.Platform != "" {
+		program = config.Program
+	}
+	return update.New(update.Config{
+		Program: program, Installer: config.Installer, OperatorKey: p.identity.OperatorKey(),
+		Directory: filepath.Join(config.StateDirectory, updateDirectoryName), Engine: p.engine, Discovery: p.discovery,
+		Download: download.Config{
+			Member: member, Host: config.Host, Uplink: p.endpoint.Uplink(), Topology: p.discovery, Trace: p.trace, Engine: p.engine, Random: p.random,
+		},
+		Origins: originclient.Config{
+			Endpoint: p.endpoint, Member: member, Host: config.Host, Trace: p.trace, Logger: config.Logger,
+			GetRegistrationTime: p.discovery.GetRegistrationTime, AwaitUplink: p.viewer.AdmitPackBlock,
+		},
+		IsPaused: p.isUpdatePaused, Logger: config.Logger,
+		OnChange: func() { p.discovery.NotifyChange(); p.statusChanged.Notify() },
+	})
+}
+
+// isUpdatePaused keeps a build from taking the partners of a film that is played. Notice.IsOutdated pauses no update.
+func (p *Peer) isUpdatePaused() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.isPausedByMember.Load() || slices.ContainsFunc(p.packs, (*memberPack).isPlayedLocked)
+}

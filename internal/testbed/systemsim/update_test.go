@@ -1,0 +1,55 @@
+package systemsim
+
+import (
+	"testing"
+	"time"
+
+	"pollen/internal/testbed/simnet"
+)
+
+const updateSeedCount, shortUpdateSeedCount = 6, 1
+
+func TestUpdateHistories(t *testing.T) {
+	runSeeds(t, updateSeedCount, shortUpdateSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawUpdatePlan(seed)) })
+}
+
+// buildUpdatePlan returns a plan without a fault of a machine, whose first release is for everybody and lasts three minutes.
+func buildUpdatePlan(memberCount int, kind ReleaseKind, earlier ...Fault) Plan {
+	plan := Plan{
+		Seed: 1, PackSize: 100_000, PieceSize: 16 << 10, FileCount: 1, Budget: 1e6, Origins: make([]MachinePlan, 1), Coordinators: make([]MachinePlan, 1),
+		Update: &UpdatePlan{BuildSize: 100_000, Releases: []ReleasePlan{{kind, 100}}},
+		Faults: append(earlier, Fault{Kind: Release, Start: 20 * time.Second}, Fault{Kind: Offline, Machine: formatName(originRole, 0), Start: 200 * time.Second}),
+	}
+	for range memberCount {
+		plan.Members = append(plan.Members, MachinePlan{Link: simnet.Link{UplinkBytesPerSecond: 200e3, QueueDuration: time.Second, Delay: 10 * time.Millisecond}})
+	}
+	return plan
+}
+
+func TestFirstStartsOfARelease(t *testing.T) {
+	const memberCount = 7
+	wireChange := Fault{Kind: WireChange, Start: 10 * time.Second}
+	for name, test := range map[string]struct {
+		plan Plan
+		// Three members of the common platform try a build first, and so does the only one of the rare platform.
+		failedCount, installedCount int
+	}{
+		"good":                         {buildUpdatePlan(memberCount, GoodRelease), 0, 2 * memberCount},
+		"crashing":                     {buildUpdatePlan(memberCount, CrashingRelease), 3 + 1, memberCount},
+		"crashing, other wire version": {buildUpdatePlan(memberCount, CrashingRelease, wireChange), 3 + 1, memberCount},
+		"forged":                       {buildUpdatePlan(memberCount, ForgedRelease), 0, memberCount},
+		"older":                        {buildUpdatePlan(memberCount, OlderRelease), 0, memberCount},
+		"file of the other platform":   {buildUpdatePlan(memberCount, SwappedRelease), 0, memberCount},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if testing.Short() && test.failedCount == 0 {
+				t.Skip("simulates several minutes")
+			}
+			t.Parallel()
+			counts := checkHistory(t, test.plan).EvidenceCounts
+			if counts[FailedBuilds] != test.failedCount || counts[InstalledBuilds] != test.installedCount {
+				t.Errorf("%d first starts failed and %d succeeded, expected %d and %d", counts[FailedBuilds], counts[InstalledBuilds], test.failedCount, test.installedCount)
+			}
+		})
+	}
+}
