@@ -24,6 +24,7 @@ func stubOpener(t *testing.T) (takeArgument func() string) {
 	const script = "#!/bin/sh\nprintf %s \"$1\" >\"$0.new\" && mv \"$0.new\" \"$0.argument\"\n"
 	requireNoError(t, os.WriteFile(filepath.Join(directory, "xdg-open"), []byte(script), 0o700))
 	t.Setenv("PATH", directory+":"+os.Getenv("PATH"))
+	t.Setenv("XDG_DATA_HOME", t.TempDir()) // A start with a browser registers for links.
 	return func() string {
 		t.Helper()
 		waittest.Within(t, time.Minute, "xdg-open has run", func() bool { return !isAbsent(directory, "xdg-open.argument") })

@@ -17,8 +17,11 @@ func detachFromBundle() (hasDetached bool) {
 		return false
 	}
 	command := exec.Command(executable, "start")
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	command.SysProcAttr = getDetachedAttributes()
 	return command.Start() == nil
 }
+
+// getDetachedAttributes lets a process outlive the terminal or browser that has started it.
+func getDetachedAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setsid: true} }
 
 func showErrorDialog(error) {}

@@ -1,8 +1,17 @@
 package main
 
-import "golang.org/x/sys/windows"
+import (
+	"syscall"
+
+	"golang.org/x/sys/windows"
+)
 
 func detachFromBundle() (hasDetached bool) { return false }
+
+// getDetachedAttributes lets a process outlive the console that has started it.
+func getDetachedAttributes() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{CreationFlags: windows.DETACHED_PROCESS | windows.CREATE_NEW_PROCESS_GROUP}
+}
 
 // showErrorDialog reports a fatal error of the program without a console.
 func showErrorDialog(failure error) {

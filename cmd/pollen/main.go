@@ -83,6 +83,7 @@ func newRootCommand() *cobra.Command {
 		newLookupCommand(), newSearchCommand(), newReplaceCommand(), newRevokeCommand(), newAssistCommand(),
 		newServeCommand(), newKeyCommand(), newShopCommand(), newOriginCommand(), newCoordinatorCommand(), newBroadcastCommand(),
 		defaultCommand, newJoinCommand(), newWatchCommand(), newScreensCommand(), newVerifyCommand(), newFilesCommand(), newAutoUpdateCommand(),
+		newOpenCommand(), newPasswordCommand(),
 	)
 	return root
 }

@@ -33,15 +33,13 @@ func newStartCommand() *cobra.Command {
 		Short: "Open the member's page and continue the download (the default command)",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.ProfileDirectory == "" {
-				if options.ProfileDirectory, err = ui.FindProfileDirectory(); err != nil {
-					return err
-				}
+			if options.ProfileDirectory, err = resolveProfileDirectory(options.ProfileDirectory); err != nil {
+				return err
 			}
 			options.Peer.PortMapping, options.Logger = !noPortMapping, newLogger(command)
 			options.Peer.Proxy, options.Peer.UsesPort443 = proxy.ReadEnvironment(os.Getenv), !noPort443
 			options.Peer.Version = buildversion.Version(version)
-			if options.Desktop, err = describeProgram(options); err != nil {
+			if options.Desktop, err = describeProgram(options, !noBrowser); err != nil {
 				return err
 			}
 			if options.Installer, err = openInstaller(&options.Peer, options.ProfileDirectory); err != nil {
@@ -59,12 +57,7 @@ func newStartCommand() *cobra.Command {
 				}
 			}
 			options.OpenDirectory, options.SuccessorToken = openPath, rand.Text()
-			options.OnReady = func(url string) {
-				fmt.Fprintf(command.OutOrStdout(), "Pollen is running. Its page is %s\n", url)
-				if !noBrowser && launchViewer(browser.OpenURL, ui.RequestLaunchURL(command.Context(), url)) != nil {
-					fmt.Fprintln(command.OutOrStdout(), `Open that address in a browser, or see "pollen --help" for the commands.`)
-				}
-			}
+			options.OnReady = func(url string) { showPage(command, url, !noBrowser) }
 			err = ui.Run(command.Context(), options)
 			return restartIfUpdated(command.Context(), options.Installer, err, pageTokenVariable+"="+options.SuccessorToken)
 		},
@@ -77,20 +70,45 @@ func newStartCommand() *cobra.Command {
 	flags.BoolVar(&options.Peer.DeclinesDonation, "no-donation", false, noDonationUsage)
 	flags.BoolVar(&noPort443, "no-port-443", false, noPort443Usage)
 	flags.StringVar(&options.ProxySetting, "proxy", "", proxyUsage+"; saved as the page's setting")
-	flags.BoolVar(&noBrowser, "no-browser", false, "only print the page's address")
+	flags.BoolVar(&noBrowser, "no-browser", false, "only print the page's address, and do not register for invitation links")
+	addRemoteFlags(command, &options.Remote)
 	return command
 }
 
-func describeProgram(options ui.Config) (desktop.Program, error) {
+// resolveProfileDirectory returns the value of --profile, or its default.
+func resolveProfileDirectory(directory string) (string, error) {
+	if directory == "" {
+		return ui.FindProfileDirectory()
+	}
+	return directory, nil
+}
+
+func showPage(command *cobra.Command, url string, usesBrowser bool) {
+	fmt.Fprintf(command.OutOrStdout(), "Pollen is running. Its page is %s\n", url)
+	if usesBrowser && launchViewer(browser.OpenURL, ui.RequestLaunchURL(command.Context(), url)) != nil {
+		fmt.Fprintln(command.OutOrStdout(), `Open that address in a browser, or see "pollen --help" for the commands.`)
+	}
+}
+
+// describeProgram leaves the registration for links alone in a start without a browser, such as that of a service.
+func describeProgram(options ui.Config, usesBrowser bool) (desktop.Program, error) {
 	executable, err := os.Executable()
-	return desktop.Program{
+	flags := []string{
+		"--listen=" + options.Peer.ListenAddress, fmt.Sprintf("--no-port-mapping=%t", !options.Peer.PortMapping),
+		fmt.Sprintf("--no-port-search=%t", options.Peer.NoPortSearch), fmt.Sprintf("--no-port-443=%t", !options.Peer.UsesPort443),
+		fmt.Sprintf("--no-donation=%t", options.Peer.DeclinesDonation),
+	}
+	if remote := options.Remote; remote.ListenAddress != "" {
+		flags = append(flags, "--page-listen="+remote.ListenAddress, "--page-host="+remote.HostName)
+	}
+	program := desktop.Program{
 		ProfileDirectory: options.ProfileDirectory, Version: options.Peer.Version, Executable: executable, Power: power.System{},
-		LoginArguments: []string{
-			"start", "--no-browser", "--listen=" + options.Peer.ListenAddress, fmt.Sprintf("--no-port-mapping=%t", !options.Peer.PortMapping),
-			fmt.Sprintf("--no-port-search=%t", options.Peer.NoPortSearch), fmt.Sprintf("--no-port-443=%t", !options.Peer.UsesPort443),
-			fmt.Sprintf("--no-donation=%t", options.Peer.DeclinesDonation),
-		},
-	}, err
+		LoginArguments: append([]string{"start", "--no-browser"}, flags...),
+	}
+	if usesBrowser {
+		program.LinkArguments = append([]string{"open"}, flags...)
+	}
+	return program, err
 }
 
 // openPath passes an absolute path as it is, which every system's opener takes. browser.OpenFile

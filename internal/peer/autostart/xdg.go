@@ -15,9 +15,11 @@ func getEntryPath() (string, error) {
 	return filepath.Join(directory, "autostart", "pollen.desktop"), err
 }
 
-// formatArgument returns a part of the Exec value, which is unescaped twice, first
-// as a string and then as quoted arguments, so each backslash is doubled.
-func formatArgument(argument string) string {
+func formatArgument(argument string) string { return QuoteDesktopArgument(argument) }
+
+// QuoteDesktopArgument returns a part of the Exec value of a desktop entry, which is unescaped
+// twice, first as a string and then as quoted arguments, so each backslash is doubled.
+func QuoteDesktopArgument(argument string) string {
 	escaper := strings.NewReplacer(`\`, `\\\\`, `"`, `\\"`, "`", "\\\\`", "$", `\\$`, "%", "%%", "\n", `\n`)
 	return `"` + escaper.Replace(argument) + `"`
 }

@@ -1,7 +1,7 @@
 // Package desktop lets the member's program work unattended: it keeps the computer awake
-// while there is work, and starts the program at login until the release ends.
+// while there is work, and starts the program at login until the release ends, and for invitation links.
 //
-// Its only state is in the profile directory and the system's login items, so a Program
+// Its only state is in the profile directory and the system's login items and link handlers, so a Program
 // is a plain value. Only the process that holds the profile's lock may use it.
 package desktop
 
@@ -23,6 +23,8 @@ type Program struct {
 	// Executable and LoginArguments repeat this start silently.
 	Executable     string
 	LoginArguments []string
+	// LinkArguments open an invitation link that follows them. Without any, the program does not register for links.
+	LinkArguments []string
 	// Power may be nil, which lets the computer sleep.
 	Power Power
 }
@@ -38,6 +40,11 @@ func (p Program) Run(ctx context.Context, getActivity func() Activity, logger *s
 	if p.StartsAtLogin() {
 		if err := p.SetStartAtLogin(true); err != nil {
 			logger.Warn("an earlier build will start at login", "error", err)
+		}
+	}
+	if p.LinkArguments != nil {
+		if err := p.registerForLinks(ctx); err != nil {
+			logger.Warn("links will not open this program; paste the invitation instead", "error", err)
 		}
 	}
 	request := powerRequest{power: p.Power, logger: logger}

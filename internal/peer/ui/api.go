@@ -27,6 +27,8 @@ type api struct {
 	stop   context.CancelFunc
 	// isQuitting is set before a quit is confirmed. The server stops a moment later.
 	isQuitting atomic.Bool
+	// offeredText is the last link that no page has shown yet.
+	offeredText atomic.Pointer[string]
 }
 
 type statusResponse struct {
@@ -36,9 +38,10 @@ type statusResponse struct {
 	RequiredRate float64     `json:"required_rate"`
 	Outlook      outlook     `json:"outlook"`
 	Proxy        proxyForm   `json:"proxy"`
+	IsRemote     bool        `json:"remote"`
 }
 
-func (a *api) getStatus(context.Context, struct{}) (any, error) {
+func (a *api) getStatus(ctx context.Context, _ struct{}) (any, error) {
 	current, member, failure := a.member.getState()
 	status := peer.Status{State: peer.StateStopped}
 	if member != nil {
@@ -47,9 +50,13 @@ func (a *api) getStatus(context.Context, struct{}) (any, error) {
 		status.Cause = failure.Error()
 	}
 	status.SentBytes = a.member.sumSentBytes(member, status.SentBytes)
+	remotePath := getRemotePlayerPath(ctx)
+	if remotePath != "" && status.Live.PlayerURL != "" {
+		status.Live.PlayerURL = remotePath
+	}
 	form := describeProxy(current.Proxy)
 	current.Proxy = ""
-	return statusResponse{current, status, status.IsLate(), status.RequiredRate(), buildOutlook(status, current.preferences, failure), form}, nil
+	return statusResponse{current, status, status.IsLate(), status.RequiredRate(), buildOutlook(status, current.preferences, failure), form, remotePath != ""}, nil
 }
 
 // setPreferences changes only the fields that change has.

@@ -35,14 +35,16 @@ func adaptSwitch(set func(isEnabled bool) error) http.HandlerFunc {
 	return adaptMethod(func(_ context.Context, isEnabled bool) (any, error) { return nil, set(isEnabled) })
 }
 
-func (a *api) describeDesktop(context.Context, struct{}) (any, error) {
+func (a *api) describeDesktop(ctx context.Context, _ struct{}) (any, error) {
 	if a.isQuitting.Load() {
 		return nil, errors.New("the program is quitting") // A new process would take this one for running, and exit.
 	}
 	program := a.config.Desktop
 	response := desktopResponse{Version: program.Version, StartsAtLogin: program.StartsAtLogin(), KeepsAwake: program.KeepsAwake()}
 	response.Program = a.config.getInstaller().Status()
-	response.Successor = successor{a.config.SuccessorToken, computeTokenProof(a.config.SuccessorToken)}
+	if getRemotePlayerPath(ctx) == "" {
+		response.Successor = successor{a.config.SuccessorToken, computeTokenProof(a.config.SuccessorToken)}
+	}
 	if _, member, _ := a.member.getState(); member != nil {
 		response.Notice = member.Notice()
 	}

@@ -14,10 +14,12 @@ const maxRequestSize = 128 << 10
 //go:embed assets
 var assets embed.FS
 
-// newHandler serves the static files, which hold no data, the API and the player.
-func newHandler(a *api, token string) http.Handler {
+// newMethods returns the API without any access control. Other computers reach all of it but localMethods.
+func (a *api) newMethods() *http.ServeMux {
 	methods := http.NewServeMux()
 	methods.Handle("/api/status", adaptMethod(a.getStatus))
+	methods.Handle("/api/"+offerMethod, adaptMethod(a.offerInvitation))
+	methods.Handle("/api/take-offer", adaptMethod(a.takeOffer))
 	methods.Handle("/api/preview", adaptMethod(a.previewInvitation))
 	methods.Handle("/api/directory", adaptMethod(a.describeDirectory))
 	methods.Handle("/api/join", adaptMethod(a.joinSwarm))
@@ -35,7 +37,12 @@ func newHandler(a *api, token string) http.Handler {
 	a.addFilmMethods(methods)
 	methods.Handle("/api/open", adaptMethod(a.openOutput))
 	methods.Handle("/api/quit", adaptMethod(a.quitProgram))
+	return methods
+}
 
+// newHandler serves the static files, which hold no data, the API and the player.
+func newHandler(a *api, token string) http.Handler {
+	methods := a.newMethods()
 	launches := &launcher{baseURL: "http://" + a.member.host + pageLaunchPrefix, targetURL: "/#" + token}
 	methods.HandleFunc("/api/"+launchMethod, launches.serveNewURL)
 

@@ -1,6 +1,7 @@
 package ui
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,7 +11,6 @@ import (
 	"net/url"
 	"path"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"pollen/internal/platform/disk"
@@ -36,9 +36,9 @@ func lockProfile(ctx context.Context, config Config) (lock io.Closer, runningURL
 		}
 		if running := readPageURL(config.ProfileDirectory); running != nil {
 			var state desktopResponse
-			code := callRunningProcess(ctx, running, "desktop", &state)
+			code := callRunningProcess(ctx, running, "desktop", nil, &state)
 			if code == http.StatusNotFound || state.Version.IsOlderThan(config.Desktop.Version) {
-				callRunningProcess(ctx, running, "quit", new(any))
+				callRunningProcess(ctx, running, "quit", nil, new(any))
 			} else if code == http.StatusOK {
 				return nil, running.String(), nil
 			}
@@ -60,8 +60,12 @@ func readPageURL(profileDirectory string) *url.URL {
 }
 
 // callRunningProcess calls a method of the page's or the player's API. The status code is zero without a valid response.
-func callRunningProcess(ctx context.Context, pageURL *url.URL, method string, output any) (statusCode int) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+pageURL.Host+path.Join("/", pageURL.Path, "api", method), strings.NewReader("{}"))
+func callRunningProcess(ctx context.Context, pageURL *url.URL, method string, input, output any) (statusCode int) {
+	body, err := json.Marshal(input)
+	if err != nil {
+		return 0
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+pageURL.Host+path.Join("/", pageURL.Path, "api", method), bytes.NewReader(body))
 	if err != nil {
 		return 0
 	}

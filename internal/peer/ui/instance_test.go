@@ -36,7 +36,7 @@ func startBuild(t *testing.T, profile string, version buildversion.Version) (url
 func checkRunningVersion(t *testing.T, profile string, expected buildversion.Version) {
 	t.Helper()
 	var actual desktopResponse
-	if code := callRunningProcess(t.Context(), readPageURL(profile), "desktop", &actual); actual.Version != expected {
+	if code := callRunningProcess(t.Context(), readPageURL(profile), "desktop", nil, &actual); actual.Version != expected {
 		t.Errorf("actual version %q with status %d, expected %q", actual.Version, code, expected)
 	}
 }
@@ -56,7 +56,7 @@ func TestOnlyANewerBuildTakesOver(t *testing.T) {
 		t.Errorf("build 1.2: actual URL %s, expected the stored one, %s, on the port of %s", actual, current, former)
 	}
 	checkRunningVersion(t, profile, "1.2")
-	if code := callRunningProcess(t.Context(), former, "desktop", new(any)); code != http.StatusForbidden {
+	if code := callRunningProcess(t.Context(), former, "desktop", nil, new(any)); code != http.StatusForbidden {
 		t.Errorf("actual status %d for the token of the earlier start, expected %d", code, http.StatusForbidden)
 	}
 	<-firstExited
@@ -67,7 +67,7 @@ func TestStartDirectlyAfterQuitKeepsRunning(t *testing.T) {
 	for range 20 {
 		startBuild(t, profile, "1.0")
 		checkRunningVersion(t, profile, "1.0")
-		callRunningProcess(t.Context(), readPageURL(profile), "quit", new(any))
+		callRunningProcess(t.Context(), readPageURL(profile), "quit", nil, new(any))
 	}
 }
 
@@ -82,9 +82,11 @@ func TestProcessThatHasConfirmedAQuitIsNotRunning(t *testing.T) {
 	server := httptest.NewServer(newHandler(&api{config: config, member: member, stop: func() {}}, "token"))
 	defer server.Close()
 	pageURL := &url.URL{Host: server.Listener.Addr().String(), Fragment: "token"}
-	isRunning := func() bool { return callRunningProcess(t.Context(), pageURL, "desktop", new(any)) == http.StatusOK }
+	isRunning := func() bool {
+		return callRunningProcess(t.Context(), pageURL, "desktop", nil, new(any)) == http.StatusOK
+	}
 	wasRunning := isRunning()
-	callRunningProcess(t.Context(), pageURL, "quit", new(any))
+	callRunningProcess(t.Context(), pageURL, "quit", nil, new(any))
 	if actual := isRunning(); !wasRunning || actual {
 		t.Errorf("running before and after the quit: actual %t and %t, expected true and false", wasRunning, actual)
 	}

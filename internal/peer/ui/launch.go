@@ -65,7 +65,7 @@ func RequestLaunchURL(ctx context.Context, targetURL string) string {
 	defer cancel()
 	var launchURL string
 	if parsed, err := url.Parse(targetURL); err == nil {
-		callRunningProcess(ctx, parsed, launchMethod, &launchURL)
+		callRunningProcess(ctx, parsed, launchMethod, nil, &launchURL)
 	}
 	return cmp.Or(launchURL, targetURL)
 }

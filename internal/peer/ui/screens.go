@@ -103,18 +103,21 @@ func (s *screenService) serveStatus(response http.ResponseWriter, _ *http.Reques
 	page.WriteJSON(response, map[string]any{"name": status.Name, "on_air": status.Live.IsOnAir, "live_message": status.Live.Message, "ceremony": status.Live.Ceremony})
 }
 
-// serveBrowsers serves the library and the live player below the token. The player is the
+// newViewingRoutes serves the library and the live player to another device. The player is the
 // member's own, so the same deadlines apply.
-func (s *screenService) serveBrowsers(ctx context.Context, endpoint screens.Endpoint) error {
+func (s *screenService) newViewingRoutes() http.Handler {
 	routes := http.NewServeMux()
 	routes.Handle("GET /"+LibraryPath, s.libraryPage)
 	routes.Handle("POST /"+LibraryPath, s.libraryPage)
 	routes.Handle("GET /", s.member.Player())
 	routes.Handle("POST /skipped", s.member.Player())
-	routes.HandleFunc("POST /", func(response http.ResponseWriter, _ *http.Request) {
-		http.Error(response, "This works only on the computer that runs Pollen.", http.StatusForbidden)
-	})
-	prefix := "/" + endpoint.Token
+	routes.HandleFunc("POST /", refuseRemoteRequest)
+	return routes
+}
+
+// serveBrowsers serves those routes below the token.
+func (s *screenService) serveBrowsers(ctx context.Context, endpoint screens.Endpoint) error {
+	routes, prefix := s.newViewingRoutes(), "/"+endpoint.Token
 	return page.Serve(ctx, endpoint.Listener, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if path := request.URL.Path; !page.MatchesSecret(path[:min(len(path), len(prefix)+1)], prefix+"/") {
 			response.Header().Set("Connection", "close")

@@ -31,7 +31,17 @@ type previewResponse struct {
 	RequiredRate    float64     `json:"required_rate"`
 	OutputDirectory string      `json:"output_directory"` // a suggestion
 	// IsContinuation means that the invitation continues a download in OutputDirectory.
-	IsContinuation bool `json:"is_continuation"`
+	IsContinuation bool                 `json:"is_continuation"`
+	Organizer      organizerDescription `json:"organizer"`
+}
+
+// organizerDescription compares the key that has signed an invitation with that of the current download.
+// Before the first one it is neither current nor other.
+type organizerDescription struct {
+	Servers     []string `json:"servers"`
+	IsCurrent   bool     `json:"is_current"`
+	IsOther     bool     `json:"is_other"`
+	CurrentName string   `json:"current_name"`
 }
 
 type joinRequest struct {
@@ -55,7 +65,20 @@ func (a *api) previewInvitation(ctx context.Context, text string) (any, error) {
 	stateDirectory := a.findStateDirectoryFor(invitation)
 	outputDirectory := a.suggestOutputFor(stateDirectory)
 	isContinuation := outputDirectory == layout.ReadOutputDirectory(disk.OS{}, stateDirectory)
-	return previewResponse{pack, pack.RequiredRate(), outputDirectory, isContinuation}, nil
+	return previewResponse{pack, pack.RequiredRate(), outputDirectory, isContinuation, a.describeOrganizer(invitation)}, nil
+}
+
+func (a *api) describeOrganizer(invitation *identity.Invitation) organizerDescription {
+	current, member, _ := a.member.getState()
+	description := organizerDescription{Servers: append([]string{}, invitation.Coordinators...)}
+	if device := a.loadDevice(); device != nil {
+		description.IsCurrent = device.OperatorKey().Equal(invitation.OperatorKey)
+	}
+	description.IsOther = current.StateName != "" && !description.IsCurrent
+	if member != nil {
+		description.CurrentName = member.CachedStatus().Name
+	}
+	return description
 }
 
 // fetchCatalog asks a coordinator for the catalog with a temporary device key,

@@ -1,7 +1,7 @@
 // Package ui is the member's one local HTTP server. It serves the player and the page,
 // which takes an invitation and a directory, runs the peer, and shows its progress.
 //
-// It listens on loopback only. The page's API needs a random token, which is in
+// It listens on loopback only, unless Config.Remote adds a server behind a password. The page's API needs a random token, which is in
 // the fragment of the page's URL and in a file that only the user can read, so
 // other web pages can neither drive nor read it. Settings are durable before
 // they take effect, and a restart resumes from them without the invitation.
@@ -32,6 +32,8 @@ type Config struct {
 	// ProxySetting, unless it is empty, replaces the saved one.
 	ProxySetting string
 	Desktop      desktop.Program
+	// Remote may be zero.
+	Remote RemoteConfig
 	// Installer may be nil. Run returns install.ErrRestart once it has accepted a build.
 	Installer *install.Installer
 	// SuccessorToken is for the page of that build. InheritedToken, unless empty, is the predecessor's SuccessorToken.
@@ -54,6 +56,9 @@ func Run(ctx context.Context, config Config) error {
 	if lock == nil && config.ProxySetting != "" {
 		return fmt.Errorf("another process has the profile; quit it, or enter the proxy on its page, %s", runningURL)
 	}
+	if lock == nil && config.Remote.ListenAddress != "" {
+		return fmt.Errorf("another process has the profile; quit it on its page, %s", runningURL)
+	}
 	if lock == nil {
 		config.OnReady(runningURL)
 		return nil
@@ -70,7 +75,13 @@ func Run(ctx context.Context, config Config) error {
 	}
 	ctx, quit := context.WithCancel(ctx)
 	defer quit()
-	stopServer, err := servePage(&api{config: config, member: member, stop: quit})
+	methods := &api{config: config, member: member, stop: quit}
+	stopRemoteServer, err := serveRemotePage(methods)
+	if err != nil {
+		return err
+	}
+	defer stopRemoteServer()
+	stopServer, err := servePage(methods)
 	switch {
 	case err == nil:
 		// The page ends before the peer does, so that a new process does not take this one for running.

@@ -98,7 +98,7 @@ export function createFilmDialog({ getBaseURL, controls, onChange }) {
   function renderControls() {
     const { seconds } = loadPosition(film.id);
     const isAvailable = film.state !== "skipped" && Boolean(film.video_url) && !finalStatuses.includes(readiness?.status);
-    const opensFile = Boolean(controls) && film.state === "ready";
+    const opensFile = Boolean(controls) && !document.documentElement.classList.contains("remote") && film.state === "ready";
     const playLabel = seconds ? `Resume at ${formatPosition(seconds)}` : readiness?.state === "waiting" ? "Play when ready" : "Play";
     setTexts({ "film-readiness": describeReadiness(), "film-play": awaitedStart === undefined ? playLabel : "Play now, with pauses" });
     dialog.classList.toggle("playing", player.isActive);

@@ -5,12 +5,14 @@ import { setPlayerURL } from "./member_films.js";
 import { callMethod, getElement, handleEvent, ignoreRequestError, isViewShown, RequestError, setTexts, showView } from "./page.js";
 import { renderProgress } from "./progress.js";
 import { renderProxy } from "./proxy.js";
-import { showLocationView } from "./setup.js";
+import { markRemote, showLogin } from "./remote.js";
+import { showLocationView, showOffer } from "./setup.js";
 
 const refreshMilliseconds = 1000;
 // A report of "complete" costs the program one stat call for each file.
 const completeRefreshMilliseconds = 5000;
 const bytesPerMegabit = 125_000;
+const unauthorizedStatus = 401;
 const forbiddenStatus = 403;
 
 let settings;
@@ -20,10 +22,12 @@ let listedProgress;
 async function refreshStatus() {
   const status = await callMethod("status").catch((error) => ignoreRequestError(error) ?? error);
   if (status instanceof RequestError) {
+    if (status.status === unauthorizedStatus) return showLogin();
     if (status.status === forbiddenStatus) await followRestart();
     setTexts({ "stopped-title": status.status === forbiddenStatus ? "This page is from an earlier start of Pollen" : "Pollen is not running" });
     return showView("stopped");
   }
+  if (status.remote) markRemote();
   renderProxy(status.proxy);
   if (isViewShown("invitation") || isViewShown("setup")) return;
   const previous = isViewShown("progress") ? settings : undefined;
@@ -84,4 +88,4 @@ handleEvent("quit", "click", () => callMethod("quit").catch(ignoreRequestError).
 
 setInterval(() => document.hidden || performance.now() < nextRefreshTime || refreshStatus(), refreshMilliseconds);
 document.addEventListener("visibilitychange", refreshStatus);
-refreshStatus();
+refreshStatus().then(showOffer);

@@ -27,7 +27,7 @@ export const isViewShown = (name) => !getElement(`${name}-view`).hidden;
 
 export function showView(name) {
   for (const view of document.querySelectorAll(".view")) view.hidden = view.id !== `${name}-view`;
-  getElement("quit").hidden = name === "stopped";
+  getElement("quit").hidden = name === "stopped" || name === "login";
   getElement("proxy-panel").hidden = name !== "invitation" && name !== "progress";
 }
 

@@ -2,6 +2,7 @@
 // The second also changes the location later.
 
 import { formatCount, formatRate, formatSize, formatTime } from "./format.js";
+import { renderOrganizer } from "./organizer.js";
 import { callMethod, createElement, getElement, handleEvent, ignoreRequestError, setTexts, showView } from "./page.js";
 
 let packSize = 0;
@@ -9,6 +10,17 @@ let packSize = 0;
 let continuedDirectory;
 // The method that takes the directory, or undefined for an invitation.
 let locationMethod;
+let isFromLink = false;
+
+// showOffer previews the link that has opened this page, if there is one.
+export async function showOffer() {
+  const text = await callMethod("take-offer").catch(ignoreRequestError);
+  if (!text) return;
+  isFromLink = true;
+  getElement("invitation").value = text;
+  showView("invitation");
+  getElement("invitation-view").requestSubmit();
+}
 
 // showLocationView asks only for the directory. Leaving the view reloads the page.
 export function showLocationView(method) {
@@ -45,7 +57,9 @@ async function showChooser(path) {
 }
 
 handleEvent("invitation-view", "submit", async () => {
-  const { pack, required_rate, output_directory, is_continuation } = await callMethod("preview", getElement("invitation").value);
+  const preview = await callMethod("preview", getElement("invitation").value);
+  const { pack, required_rate, output_directory, is_continuation } = preview;
+  renderOrganizer(preview, isFromLink);
   packSize = pack.total_bytes;
   continuedDirectory = is_continuation ? output_directory : undefined;
   getElement("costs").hidden = packSize === 0;
