@@ -6,7 +6,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-readonly packages=(./internal/platform/{disk,power,sendqueue} ./internal/peer/{autostart,blocklist,blocktag,store/...} ./internal/protocol/{changelog,ledger} ./internal/transport/...)
+readonly packages=(./internal/platform/{disk,power,sendqueue} ./internal/peer/{autostart,blocklist,blocktag,install,store/...} ./internal/protocol/{changelog,ledger} ./internal/transport/...)
 work_directory=$(mktemp -d)
 server_id=
 
@@ -65,4 +65,7 @@ arm) emulator=qemu-arm target=(GOOS=linux GOARCH=arm GOARM=6) ;;
 	;;
 esac
 env "${target[@]}" go test -short -timeout 30m -exec "$emulator" "${packages[@]}"
+if [[ $emulator == wine64 ]]; then
+	POLLEN_TEST_WINE_OVERLAY=$work_directory/overlay.json go test -count 1 -run '^TestMembersUpdateToARealBuild$' ./cmd/pollen
+fi
 run_member

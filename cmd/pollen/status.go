@@ -78,7 +78,7 @@ func readMemberStatus(directory string) (value any, text string, err error) {
 		text += "\nHelp: " + status.Notice.Support
 	}
 	if status.Program.Version != "" {
-		text += "\n" + describeInstallation(status.Program)
+		text += "\n" + describeProgramStatus(status)
 	}
 	return status, text, err
 }

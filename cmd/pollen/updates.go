@@ -60,7 +60,7 @@ The choice holds for every member that runs from this file, and for the member's
 				err = installer.SetEnabled(arguments[0] == "on")
 			}
 			if err == nil {
-				_, err = fmt.Fprintln(command.OutOrStdout(), describeInstallation(installer.Status()))
+				_, err = fmt.Fprintln(command.OutOrStdout(), describeProgramStatus(peer.Status{Program: installer.Status()}))
 			}
 			return err
 		},
@@ -69,6 +69,7 @@ The choice holds for every member that runs from this file, and for the member's
 	return command
 }
 
-func describeInstallation(status install.Status) string {
-	return fmt.Sprintf("Pollen %s: %s", status.Version, status.Description)
+func describeProgramStatus(status peer.Status) string {
+	text, _ := status.DescribeUpdate()
+	return fmt.Sprintf("Pollen %s: %s", status.Program.Version, text)
 }

@@ -251,6 +251,9 @@ func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Statu
 	if err := p.endpoint.CheckServerVersions(); err != nil {
 		status.IsIncompatible, status.Cause = true, err.Error()
 	}
+	if status.AwaitsUpdate() && (status.IsIncompatible || progress.Stall == wire.StallUserPaused) {
+		status.Cause = fmt.Sprintf("waiting for Pollen %s, which installs itself", status.Update.Version)
+	}
 	if current == nil {
 		return status
 	}

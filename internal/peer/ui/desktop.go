@@ -15,12 +15,14 @@ import (
 
 // desktopResponse describes the program itself. A later build reads Version to decide whether to take over.
 type desktopResponse struct {
-	Version       buildversion.Version `json:"version"`
-	StartsAtLogin bool                 `json:"starts_at_login"`
-	KeepsAwake    bool                 `json:"keeps_awake"`
-	Notice        peer.Notice          `json:"notice"`
-	Program       install.Status       `json:"program"`
-	Successor     successor            `json:"successor"`
+	Version         buildversion.Version `json:"version"`
+	StartsAtLogin   bool                 `json:"starts_at_login"`
+	KeepsAwake      bool                 `json:"keeps_awake"`
+	Notice          peer.Notice          `json:"notice"`
+	UpdateMode      install.Mode         `json:"update_mode"`
+	UpdateText      string               `json:"update_text"`
+	HasUpdateNotice bool                 `json:"update_notice"`
+	Successor       successor            `json:"successor"`
 }
 
 func (a *api) addDesktopMethods(methods *http.ServeMux) {
@@ -41,13 +43,16 @@ func (a *api) describeDesktop(ctx context.Context, _ struct{}) (any, error) {
 	}
 	program := a.config.Desktop
 	response := desktopResponse{Version: program.Version, StartsAtLogin: program.StartsAtLogin(), KeepsAwake: program.KeepsAwake()}
-	response.Program = a.config.getInstaller().Status()
 	if getRemotePlayerPath(ctx) == "" {
 		response.Successor = successor{a.config.SuccessorToken, computeTokenProof(a.config.SuccessorToken)}
 	}
+	status := peer.Status{Program: a.config.getInstaller().Status()}
 	if _, member, _ := a.member.getState(); member != nil {
-		response.Notice = member.Notice()
+		status.Notice, status.Update = member.Notice(), member.CachedStatus().Update
 	}
+	response.Notice, response.UpdateMode = status.Notice, status.Program.Mode
+	response.UpdateText, response.HasUpdateNotice = status.DescribeUpdate()
+	response.Notice.IsOutdated = status.Notice.IsOutdated && !status.AwaitsUpdate() // The member need not download anything.
 	return response, nil
 }
 

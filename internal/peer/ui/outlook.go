@@ -100,6 +100,8 @@ func judgeStatus(status peer.Status, chosen preferences, failure error) verdict 
 	switch {
 	case failure != nil:
 		return verdict{"stopped", toneError, fmt.Sprintf("Stopped: %s.", describeError(failure))}
+	case status.AwaitsUpdate():
+		return verdict{"updating", toneActive, fmt.Sprintf("Paused until Pollen %s has installed itself. Your progress is kept.", status.Update.Version)}
 	case status.IsIncompatible:
 		return verdict{"incompatible", toneError, fmt.Sprintf("Cannot connect: %s.", status.Cause)}
 	case status.Output.IsMoving:

@@ -17,6 +17,7 @@ import (
 	"pollen/internal/peer/store/lineage"
 	"pollen/internal/peer/store/output"
 	"pollen/internal/peer/store/space"
+	"pollen/internal/platform/buildversion"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/page"
 	"pollen/internal/platform/page/pagetest"
@@ -85,6 +86,14 @@ func listOutlookCases() (cases []outlookCase) {
 	add("unpublished", "not published", func(in *input) { in.Status = peer.Status{State: "starting", IsRegistered: true} })
 	add("starting", "Starting.", func(in *input) { in.Status = peer.Status{State: peer.StateStopped} })
 	add("outdated", "until you install", func(in *input) { in.Notice.IsOutdated, in.Notice.MinVersion = true, "1.2.0" })
+	addOffer := func(condition, text string, version buildversion.Version, phase wire.UpdatePhase) {
+		add(condition, text, func(in *input) {
+			in.Notice.IsOutdated, in.Notice.MinVersion, in.Update.Version, in.Update.State = true, "1.2.0", version, phase.String()
+		})
+	}
+	addOffer("updating", "1.2.0 has installed itself", "1.2.0", wire.UpdateDownloading)
+	addOffer("outdated", "until you install", "1.1.0", wire.UpdateDownloading)
+	addOffer("outdated", "until you install", "1.2.0", wire.UpdateFailed)
 	add("ended", "has ended", func(in *input) { in.Notice.HasEnded, in.IsRegistered, in.IsReceiving = true, false, false })
 	add("paused", "Choose Resume", func(in *input) { in.IsPaused = true })
 	add("verifying", "Checking", func(in *input) { in.IsImporting = true })

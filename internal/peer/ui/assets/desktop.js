@@ -26,9 +26,9 @@ async function refreshDesktop() {
   getElement("autostart").disabled = Boolean(ended);
   getElement("keep-awake").checked = desktop.keeps_awake;
   successor = desktop.successor;
-  getElement("auto-update").checked = desktop.program.mode === "automatic";
-  getElement("auto-update-option").hidden = !["automatic", "off"].includes(desktop.program.mode);
-  setTexts({ "program-state": desktop.program.description });
+  getElement("auto-update").checked = desktop.update_mode === "automatic";
+  getElement("auto-update-option").hidden = !["automatic", "off"].includes(desktop.update_mode);
+  setTexts({ "program-state": desktop.update_text, "update-notice": desktop.update_notice ? desktop.update_text : "" });
   setTexts({ "organizer-message": message, "min-version": min_version, "program-version": desktop.version });
   renderLink("upgrade-link", download_url, download_url);
   renderLink("support-link", support, support.startsWith("https://") ? support : `mailto:${support}`);
