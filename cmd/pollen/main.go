@@ -81,7 +81,7 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(), newApplyCommand(), newPublishCommand(), newRecoverCommand(), newBucketCommand(), newForecastCommand(),
 		newInviteCommand(), newAddDeviceCommand(), newAddressCommand(), newGroupCommand(), newReleaseCommand(), newTakedownCommand(),
 		newLookupCommand(), newSearchCommand(), newReplaceCommand(), newRevokeCommand(), newAssistCommand(),
-		newServeCommand(), newKeyCommand(), newShopCommand(), newOriginCommand(), newCoordinatorCommand(), newBroadcastCommand(),
+		newUpdateCommand(), newServeCommand(), newKeyCommand(), newShopCommand(), newOriginCommand(), newCoordinatorCommand(), newBroadcastCommand(),
 		defaultCommand, newJoinCommand(), newWatchCommand(), newScreensCommand(), newVerifyCommand(), newFilesCommand(), newAutoUpdateCommand(),
 		newOpenCommand(), newPasswordCommand(),
 	)
