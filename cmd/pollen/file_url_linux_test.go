@@ -98,6 +98,9 @@ func TestAddressSurvivesACrashButNoCorrectionOrTakedown(t *testing.T) {
 }
 
 func TestResponseContinuesWhileThePageMovesTheFiles(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	s, source := createTestSwarm(t, 1e5, 1), t.TempDir()
 	writeRandomFile(t, source, "Film.mkv", longFilmSize)
 	s.publishNamedPack("Day 1", source)

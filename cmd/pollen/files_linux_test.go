@@ -35,6 +35,7 @@ func (s *testSwarm) waitForFileTable(member *localswarm.Member) {
 
 func TestMembersSkipAndRemoveFilesWhileTrading(t *testing.T) {
 	const film = "Low Tide/film.mp4"
+	t.Parallel()
 	swarm := startTestSwarm(t, 16e6, 4)
 	skipper, remover := swarm.Members[0], swarm.Members[1]
 	skipper.RemovesFiles, remover.RemovesFiles = true, true
@@ -73,6 +74,7 @@ func TestMembersSkipAndRemoveFilesWhileTrading(t *testing.T) {
 }
 
 func TestOriginFollowsThePreferencesOfALoneMember(t *testing.T) {
+	t.Parallel()
 	swarm := startTestSwarm(t, 64e6, 1)
 	member := swarm.Members[0]
 	swarm.Server.Stop()
@@ -93,6 +95,7 @@ func TestOriginFollowsThePreferencesOfALoneMember(t *testing.T) {
 }
 
 func TestMembersFollowThePublishedOrder(t *testing.T) {
+	t.Parallel()
 	swarm := startTestSwarm(t, 8e6, 4)
 	configPath := filepath.Join(swarm.Operator.Path, operator.ConfigFileName)
 	text, err := os.ReadFile(configPath)
@@ -119,6 +122,9 @@ func TestMembersFollowThePublishedOrder(t *testing.T) {
 func TestLibraryPage(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts a browser")
+	}
+	if !enterOwnProcess(t) {
+		return
 	}
 	home := t.TempDir()
 	t.Setenv("HOME", home)

@@ -16,6 +16,7 @@ import (
 )
 
 func TestForecastCommand(t *testing.T) {
+	t.Parallel()
 	directory, source := filepath.Join(t.TempDir(), "operator"), t.TempDir()
 	runCommand(t, exitSuccess, "init", directory, "--address", findServerAddresses(t)[0])
 	assertContains(t, runCommand(t, exitFailure, "forecast", directory), "--size")

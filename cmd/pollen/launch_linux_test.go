@@ -37,6 +37,9 @@ func stubOpener(t *testing.T) (takeArgument func() string) {
 }
 
 func TestBrowserArgumentsHaveNoTokenAndWorkOnce(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	takeArgument := stubOpener(t)
 	s := startTestSwarm(t, 1e5, 1)
 	t.Setenv("HOME", t.TempDir())

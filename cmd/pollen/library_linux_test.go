@@ -149,6 +149,9 @@ func TestLibraryPlaysThroughCrashCorrectionAndTakedown(t *testing.T) {
 }
 
 func TestPageListsAQueuedPackAndChoosesFilmsThatFit(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	s, browser := joinSlowSwarm(t, "20m")
 	browser.WaitUntil(selectCard("Day 1"))
 	pagetest.Evaluate[bool](browser, `{

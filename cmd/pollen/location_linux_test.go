@@ -47,6 +47,9 @@ func startInLocation(browser *pagetest.Browser, directory string) {
 }
 
 func TestInvitationOfAnotherOrganizerKeepsTheUnfinishedDownload(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	first, second := startTestSwarm(t, 16e6, 1), startTestSwarm(t, 2e6, 1)
 	first.Server.Stop()
 	requireNoError(t, first.StartServer(t.Context(), "--budget", "100kB/s"))
@@ -95,6 +98,9 @@ func TestInvitationOfAnotherOrganizerKeepsTheUnfinishedDownload(t *testing.T) {
 }
 
 func TestVerifyChecksTheNamedDirectoryWhileAMoveWaits(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	swarm := startTestSwarm(t, 1e6, 1)
 	browser := swarm.openMemberPage()
 	startInLocation(browser, enterInvitation(t, browser, swarm))
@@ -127,6 +133,9 @@ func TestStorageFaultAtAStartPausesAMemberThatHasPieces(t *testing.T) {
 }
 
 func TestMoveContinuesWhenItsDeletedTargetIsChosenAgain(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	swarm := startTestSwarm(t, 1e6, 1)
 	browser := swarm.openMemberPage()
 	startInLocation(browser, enterInvitation(t, browser, swarm))

@@ -12,6 +12,9 @@ import (
 )
 
 func TestChangeOfLocationNamesAMissingDirectoryAndKeepsTheUploadCount(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	s := startTestSwarm(t, 8e6, 2)
 	s.Server.Stop()
 	requireNoError(t, s.StartServer(t.Context(), "--budget", "200kB/s"))
@@ -41,6 +44,9 @@ func TestChangeOfLocationNamesAMissingDirectoryAndKeepsTheUploadCount(t *testing
 }
 
 func TestFindTheFilesRefusesADirectoryWithoutThem(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	s := startTestSwarm(t, 1e6, 1)
 	browser := s.openMemberPage()
 	output, partialCopy := enterInvitation(t, browser, s), t.TempDir()

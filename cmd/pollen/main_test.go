@@ -63,6 +63,7 @@ func assertContains(t *testing.T, actual, expected string) {
 }
 
 func TestOperatorCommands(t *testing.T) {
+	t.Parallel()
 	directory, source := filepath.Join(t.TempDir(), "festival"), t.TempDir()
 	list := filepath.Join(source, "members.csv")
 	requireNoError(t, os.WriteFile(list, []byte("email\na@example.org\n"), 0o644))

@@ -13,6 +13,9 @@ func TestPageFollowsTheOperatorsNotice(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts a browser")
 	}
+	if !enterOwnProcess(t) {
+		return
+	}
 	swarm := startTestSwarm(t, 1e6, 1)
 	configPath := filepath.Join(swarm.Operator.Path, operator.ConfigFileName)
 	original, err := os.ReadFile(configPath)

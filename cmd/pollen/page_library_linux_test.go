@@ -8,6 +8,9 @@ import (
 )
 
 func TestPageKeepsTheNeighboursOfADeletedFilmReady(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	s, source := startTestSwarm(t, 1e5, 1), t.TempDir()
 	for _, name := range []string{"a.mp4", "b.mp4", "c.mp4"} {
 		writeRandomFile(t, source, name, 5000) // They share a piece at any piece size.
@@ -28,6 +31,9 @@ func TestPageKeepsTheNeighboursOfADeletedFilmReady(t *testing.T) {
 }
 
 func TestPageListsAQueuedPackExceptForItsEmbargo(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	s, browser := joinSlowSwarm(t, "20m")
 	s.publishSlowPack("Day 2", "30h")
 	source := t.TempDir()
@@ -45,6 +51,9 @@ func TestPageListsAQueuedPackExceptForItsEmbargo(t *testing.T) {
 }
 
 func TestPageNamesFilesThatTheOrganizerHasRemoved(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	s, source := startTestSwarm(t, 1e5, 1), t.TempDir()
 	for _, name := range []string{"kept.mp4", "taken.mp4", "withdrawn.mp4"} {
 		writeRandomFile(t, source, name, 1e6)
@@ -65,6 +74,9 @@ func TestPageNamesFilesThatTheOrganizerHasRemoved(t *testing.T) {
 }
 
 func TestPageReadsSettingsAsMembersTypeThem(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	browser, _ := startTestSwarm(t, 1e5, 1).joinThroughPage()
 	browser.WaitForText("#state", "complete")
 	for _, test := range []struct{ field, button, text, selector, expected string }{

@@ -16,6 +16,9 @@ func TestPageJoinsThroughAProxy(t *testing.T) {
 	if _, err := exec.LookPath("microsocks"); err != nil || testing.Short() {
 		t.Skip("needs microsocks and a browser")
 	}
+	if !enterOwnProcess(t) {
+		return
+	}
 	const password = "p@ss/#word"
 	addresses, err := freeport.FindLoopbackAddresses(1)
 	requireNoError(t, err)

@@ -59,6 +59,9 @@ func waitForTextAcrossReload(browser *pagetest.Browser, selector, text string) {
 }
 
 func TestPageReportsAnOverduePackBesideALaterOne(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	s, browser := joinSlowSwarm(t, "5s")
 	browser.WaitForText("#outlook", "The deadline has passed")
 	s.publishSlowPack("Day 2", "30h")
@@ -69,6 +72,9 @@ func TestPageReportsAnOverduePackBesideALaterOne(t *testing.T) {
 }
 
 func TestPageAsksForMoreHoursBesideALaterPack(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	s, browser := joinSlowSwarm(t, "13h")
 	enterHours(browser, -5*time.Hour, 3*time.Minute)
 	browser.WaitForText("#outlook", "on for more hours")
@@ -80,6 +86,9 @@ func TestPageAsksForMoreHoursBesideALaterPack(t *testing.T) {
 }
 
 func TestPageNamesTheHoursIfNonePrecedesTheDeadline(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	_, browser := joinSlowSwarm(t, "3h")
 	enterHours(browser, 6*time.Hour, 11*time.Hour)
 	waitForTextAcrossReload(browser, "#outlook", "None of your hours is before")
@@ -90,6 +99,9 @@ func TestPageNamesTheHoursIfNonePrecedesTheDeadline(t *testing.T) {
 }
 
 func TestPageOpensFilesWithURLCharacters(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	takeArgument, s := stubOpener(t), startTestSwarm(t, 1e5, 1)
 	paths := []string{"#Alive.mp4", "100% Wolf.mp4", "Shorts #2/A.mp4"}
 	for _, path := range paths {
@@ -110,6 +122,9 @@ func TestPageOpensFilesWithURLCharacters(t *testing.T) {
 }
 
 func TestRevokedPageRefusesAMoveAndARemoval(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	s := startTestSwarm(t, 1e5, 2)
 	browser, output := s.joinThroughPage()
 	browser.WaitForText("#state", "complete")
@@ -134,6 +149,9 @@ func TestRevokedPageRefusesAMoveAndARemoval(t *testing.T) {
 }
 
 func TestNewInvitationDownloadsADeletedDirectoryAgain(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	s := startTestSwarm(t, 1e5, 2)
 	browser, output := s.joinThroughPage()
 	browser.WaitForText("#state", "complete")
@@ -149,6 +167,9 @@ func TestNewInvitationDownloadsADeletedDirectoryAgain(t *testing.T) {
 }
 
 func TestPageFollowsEmbargoedFilesAndCorrectionsOfTwoPacks(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	s, source := startTestSwarm(t, 1e5, 1), t.TempDir()
 	writeRandomFile(t, source, "Premiere/cut.mp4", 1e5)
 	writeRandomFile(t, source, "Premiere/cut.srt", 100)
@@ -173,6 +194,9 @@ func TestPageFollowsEmbargoedFilesAndCorrectionsOfTwoPacks(t *testing.T) {
 }
 
 func TestPageListsAReleaseWhilePaused(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	s, source := startTestSwarm(t, 1e5, 1), t.TempDir()
 	s.Server.Stop()
 	writeRandomFile(t, source, "premiere.mp4", 40e6)
@@ -187,6 +211,9 @@ func TestPageListsAReleaseWhilePaused(t *testing.T) {
 }
 
 func TestPageExplainsAListThatACorrectionHasEmptied(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	s := startTestSwarm(t, 1e5, 1)
 	browser, _ := s.joinThroughPage()
 	browser.WaitForText("#state", "complete")
@@ -209,6 +236,9 @@ func TestPageExplainsAListThatACorrectionHasEmptied(t *testing.T) {
 }
 
 func TestSecondTabFollowsTheSettings(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	s := startTestSwarm(t, 1e5, 1)
 	first, output := s.joinThroughPage()
 	second := pagetest.Open(t, pagetest.Evaluate[string](first, "location.href"))

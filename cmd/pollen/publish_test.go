@@ -76,6 +76,7 @@ func (p *publication) readHeader() manifest.Header {
 }
 
 func TestPublishNeedsConfirmationOnlyForALargeChange(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		modify       func(*publication)
 		flags        string

@@ -319,6 +319,9 @@ func TestPageShowsACodeForOtherDevices(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts a browser")
 	}
+	if !enterOwnProcess(t) {
+		return
+	}
 	if !namespacetest.Enter(t) {
 		return
 	}

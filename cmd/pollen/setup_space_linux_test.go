@@ -12,6 +12,9 @@ func TestPageAsksForThePacksSpaceOnlyForANewDownload(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts a browser")
 	}
+	if !enterOwnProcess(t) {
+		return
+	}
 	t.Setenv("HOME", t.TempDir())
 	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
 	swarm := startTestSwarm(t, 1e6, 2)

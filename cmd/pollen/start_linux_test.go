@@ -37,6 +37,9 @@ func TestMemberPage(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts a browser")
 	}
+	if !enterOwnProcess(t) {
+		return
+	}
 	home := t.TempDir()
 	t.Setenv("HOME", home)
 	t.Setenv("XDG_CONFIG_HOME", filepath.Join(home, ".config"))
@@ -160,6 +163,9 @@ func TestMemberPage(t *testing.T) {
 func TestPageKeepsPartialFilesForAReplacementInvitation(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts a browser")
+	}
+	if !enterOwnProcess(t) {
+		return
 	}
 	t.Setenv("HOME", t.TempDir())
 	t.Setenv("XDG_CONFIG_HOME", t.TempDir())

@@ -8,6 +8,9 @@ import (
 )
 
 func TestStartIsTunedAndItsBrowserIsNot(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	swarm, directory := startTestSwarm(t, 1e5, 1), t.TempDir()
 	const browserScript = `#!/bin/sh
 echo "parent=$(grep -cz ^GOMAXPROCS=1 /proc/$PPID/environ) slack=$(cat /proc/self/timerslack_ns) cores=$GOMAXPROCS end"

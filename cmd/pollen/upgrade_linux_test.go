@@ -57,9 +57,7 @@ func extractStoredRelease(t *testing.T, release string) *testSwarm {
 
 // enterNamespace is needed because the stored addresses have fixed ports.
 func enterNamespace(t *testing.T) bool {
-	t.Setenv(runMainVariable, "") // The process in the namespace runs this test, not main.
-	defer t.Setenv(runMainVariable, "1")
-	return namespacetest.Enter(t)
+	return enterOwnProcess(t) && namespacetest.Enter(t)
 }
 
 func TestUpgradeKeepsTheTotalOfAReleaseOfVersion0_2(t *testing.T) {

@@ -45,6 +45,9 @@ func TestPageNamesAnIncompatibleServer(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts a browser")
 	}
+	if !enterOwnProcess(t) {
+		return
+	}
 	swarm := startTestSwarm(t, 1e6, 2)
 	joined := swarm.pasteInvitation(swarm.Members[0])
 	joined.WaitForText("#free-space", "is free there")
