@@ -57,7 +57,7 @@ add_edit "$go_source/runtime/mem_linux.go" 's/if debug.disablethp != 0 {/sysHuge
 add_edit "$PWD/internal/testbed/systemsim/machine.go" 's/isRuntimeSeeded = false/isRuntimeSeeded = true/'
 
 (IFS=, && echo "{\"Replace\": {${replacements[*]}}}") >"$scratch_directory/overlay.json"
-go test -c -vet=off -overlay "$scratch_directory/overlay.json" -o bin/histories ./internal/testbed/systemsim
+go test -c -tags long -vet=off -overlay "$scratch_directory/overlay.json" -o bin/histories ./internal/testbed/systemsim
 report=$(GOMAXPROCS=1 GOGC=off bin/histories -test.run ^TestSeededRuntime) || { echo "$report" >&2 && exit 1; }
 
 # One process for each seed, on one core and without garbage collection below the memory limit.

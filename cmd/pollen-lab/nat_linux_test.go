@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"pollen/internal/testbed/longtest"
 	"pollen/internal/testbed/namespacetest"
 	"pollen/internal/testbed/report"
 )
@@ -26,6 +27,7 @@ func enterWithNAT(t *testing.T) bool {
 }
 
 func TestRunAppliesAndReportsEmulation(t *testing.T) {
+	longtest.Require(t)
 	if err := unix.Access("/dev/net/tun", unix.R_OK|unix.W_OK); err != nil {
 		t.Skipf("/dev/net/tun: %v", err)
 	}
@@ -48,6 +50,7 @@ func TestRunAppliesAndReportsEmulation(t *testing.T) {
 
 // No member is reachable, so without a path between them the origin would send six copies.
 func TestMembersBehindKernelNATTradeDirectly(t *testing.T) {
+	longtest.Require(t)
 	if !enterWithNAT(t) {
 		return
 	}

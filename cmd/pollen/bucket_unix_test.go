@@ -27,6 +27,7 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/changelog/bucket/buckettest"
+	"pollen/internal/testbed/longtest"
 )
 
 // bucketProxy stands between the programs and the bucket. It drops the answer to every fifth new entry.
@@ -163,6 +164,7 @@ func (h *rosterHistory) waitForMore(t *testing.T, result rosterResult, count int
 }
 
 func TestCommandsAreLinearizableWhileTheBucketFails(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	const clientCount, callsPerAddress, callsPerPhase = 4, 4, 15
 	bucketServer, s := buckettest.Start(t), newRemoteSwarm(t)

@@ -13,6 +13,7 @@ import (
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/page/pagetest"
 	"pollen/internal/testbed/localswarm"
+	"pollen/internal/testbed/longtest"
 )
 
 // requestFileURL waits until the member knows the file.
@@ -27,6 +28,7 @@ func (s *testSwarm) requestFileURL(member *localswarm.Member, path string) (file
 }
 
 func TestPlayersSeekInFilmsWhileTheyDownload(t *testing.T) {
+	longtest.Require(t)
 	if _, err := exec.LookPath("ffmpeg"); err != nil || testing.Short() {
 		t.Skip("needs ffmpeg, and starts players")
 	}

@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"pollen/internal/testbed/longtest"
 )
 
 // runUntilWrite runs pollen, and kills it as it enters the write after the first writeCount. It reports whether it did.
@@ -65,6 +67,7 @@ func runUntilWrite(t *testing.T, writeCount int, arguments ...string) (isKilled 
 // After a kill, servers can run from the directory. The repetition ends as one or two uninterrupted runs
 // do, also if another command comes first, and fails only if the first run had already done everything.
 func TestEveryCommandCanBeKilledAtAnyWriteAndRepeated(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	template := newCommandTemplate(t)
 	for _, line := range []string{

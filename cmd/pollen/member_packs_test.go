@@ -8,6 +8,7 @@ import (
 
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/demo"
+	"pollen/internal/testbed/longtest"
 )
 
 func TestMembersGetThePacksOfTheirGroups(t *testing.T) {
@@ -36,6 +37,7 @@ func TestMembersGetThePacksOfTheirGroups(t *testing.T) {
 }
 
 func TestPackWithADamagedSourceBlocksNoOther(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	swarm := startTestSwarm(t, 2e6, 1)
 	path := filepath.Join(t.TempDir(), "film")

@@ -22,6 +22,7 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/platform/parallel"
 	"pollen/internal/protocol/changelog/bucket/buckettest"
+	"pollen/internal/testbed/longtest"
 )
 
 // shopCluster has the servers "a" and "b", two servers of the shop, and clients of both the API and the commands.
@@ -161,6 +162,7 @@ func isListening(address string) bool {
 }
 
 func TestShopIsLinearizableWithALocalLogWhileServersFail(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	c := newShopCluster(t)
 	path := c.swarm.Operator.Path
@@ -189,6 +191,7 @@ func startCuttableProxy(t *testing.T, target string, isCut *atomic.Bool) (proxie
 }
 
 func TestShopIsLinearizableWhileServersAndTheBucketFail(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	bucketServer, c := buckettest.Start(t), newShopCluster(t)
 	path, proxy, isCut := c.swarm.Operator.Path, startBucketProxy(t, bucketServer), new(atomic.Bool)

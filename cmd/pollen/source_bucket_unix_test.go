@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"pollen/internal/protocol/changelog/bucket/buckettest"
+	"pollen/internal/testbed/longtest"
 )
 
 // sourceBucket has the same files as the source directory of swarm, against which members are compared.
@@ -62,6 +63,7 @@ func (r *remoteServer) waitForCachedFile(name string, expected []byte) (path str
 }
 
 func TestOriginsCopyAPackFromItsBucketUnderFaults(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	b := newSourceBucket(t)
 	s, film, newCut := b.swarm, bytes.Repeat([]byte(rand.Text()), 20_000), bytes.Repeat([]byte(rand.Text()), 20_000)

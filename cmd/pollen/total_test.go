@@ -17,6 +17,7 @@ import (
 	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/freeport"
 	"pollen/internal/testbed/localswarm"
+	"pollen/internal/testbed/longtest"
 )
 
 const spentText = "the egress total is spent"
@@ -88,6 +89,7 @@ func TestTotalCountsFromItsSigningPlusWhatIsStated(t *testing.T) {
 }
 
 func TestTotalHoldsWhenOriginsAndDisksChange(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	const limit = 8e6
 	s, traceDirectory := startTestSwarm(t, 3*limit, 2), t.TempDir()

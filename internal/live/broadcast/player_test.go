@@ -16,6 +16,7 @@ import (
 	"pollen/internal/live/hls"
 	"pollen/internal/platform/page/pagetest"
 	"pollen/internal/platform/wait"
+	"pollen/internal/testbed/longtest"
 )
 
 // encoderArguments is the command of docs/manual/live.md, with a generated input and
@@ -85,6 +86,7 @@ func TestFFmpegDecodesIdenticalFrames(t *testing.T) {
 }
 
 func TestChromiumPlaysThroughAMissAndAnEncoderRestart(t *testing.T) {
+	longtest.Require(t)
 	runForEachContainer(t, func(s *swarm, encoderOption string) {
 		playlist, v := s.startIngest(), s.startViewer()
 		browser := pagetest.Open(s.T, v.Status().Live.PlayerURL)
@@ -108,6 +110,7 @@ func TestChromiumPlaysThroughAMissAndAnEncoderRestart(t *testing.T) {
 }
 
 func TestChromiumFollowsAChangeOfFormat(t *testing.T) {
+	longtest.Require(t)
 	t.Parallel()
 	for name, options := range map[string][2]string{"container": {"-hls_segment_type fmp4", ""}, "no audio": {"", "-an"}} {
 		t.Run(name, func(t *testing.T) {
@@ -155,6 +158,7 @@ func TestChromiumOffersSoundAndExplainsAFrozenPicture(t *testing.T) {
 }
 
 func TestChromiumPlaysSeparateAudioAndSubtitlesThroughAChangeOfRendition(t *testing.T) {
+	longtest.Require(t)
 	runForEachContainer(t, func(s *swarm, encoderOption string) {
 		directory, v := filepath.Dir(s.startIngest(testRate/4)), s.startViewer()
 		subtitles := filepath.Join(s.TempDir(), "text.vtt")

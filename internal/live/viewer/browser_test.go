@@ -23,6 +23,7 @@ import (
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/testbed/longtest"
 )
 
 const (
@@ -206,6 +207,7 @@ func (p *pageTest) checkUnshownSegmentsAreMissed() []int {
 }
 
 func TestPageReplaysNothingAfterARestartOfTheBroadcaster(t *testing.T) {
+	longtest.Require(t)
 	p := startPageTest(t)
 	p.deliverUntilShown()
 	p.endStream()
@@ -216,6 +218,7 @@ func TestPageReplaysNothingAfterARestartOfTheBroadcaster(t *testing.T) {
 }
 
 func TestPageShowsOrCountsSegmentsThatAreReleasedAtOnce(t *testing.T) {
+	longtest.Require(t)
 	p := startPageTest(t)
 	p.deliverUntilShown()
 	var chunks []*live.Chunk
@@ -232,6 +235,7 @@ func TestPageShowsOrCountsSegmentsThatAreReleasedAtOnce(t *testing.T) {
 }
 
 func TestPageSkipsAndCountsSegmentsThatItLoadsTooLate(t *testing.T) {
+	longtest.Require(t)
 	p := startPageTest(t)
 	p.deliverUntilShown()
 	p.requestGate.Lock()
@@ -245,6 +249,7 @@ func TestPageSkipsAndCountsSegmentsThatItLoadsTooLate(t *testing.T) {
 }
 
 func TestReloadedPageShowsNoSegmentWhoseTimeIsOver(t *testing.T) {
+	longtest.Require(t)
 	for name, isEnded := range map[string]bool{"stalled stream": false, "ended stream": true} {
 		t.Run(name, func(t *testing.T) {
 			p := startPageTest(t)
@@ -266,6 +271,7 @@ func TestReloadedPageShowsNoSegmentWhoseTimeIsOver(t *testing.T) {
 
 // The buffer bridges a short restart of the encoder, so the page then plays ahead of the schedule.
 func TestPageThatIsReloadedAfterARestartOfTheEncoderRepeatsNothing(t *testing.T) {
+	longtest.Require(t)
 	p := startPageTest(t)
 	p.deliverUntilShown()
 	p.nextPublication += 2 * filmSegmentDuration
@@ -280,6 +286,7 @@ func TestPageThatIsReloadedAfterARestartOfTheEncoderRepeatsNothing(t *testing.T)
 }
 
 func TestSeekKeysChangeNothing(t *testing.T) {
+	longtest.Require(t)
 	p := startPageTest(t)
 	p.deliverUntilShown()
 	pagetest.Evaluate[any](p.browser, `{
@@ -308,6 +315,7 @@ func TestSeekKeysChangeNothing(t *testing.T) {
 }
 
 func TestPausedPageMissesNothingAndResumesLive(t *testing.T) {
+	longtest.Require(t)
 	const pausedCount = 8
 	p := startPageTest(t)
 	p.deliverUntilShown()
@@ -335,6 +343,7 @@ func TestPageStatesTheEndOnlyAfterTheLastPicture(t *testing.T) {
 }
 
 func TestPageThatTheBrowserBlocksCountsNoMiss(t *testing.T) {
+	longtest.Require(t)
 	for name, test := range map[string]struct{ script, expectedNotice string }{
 		"hidden tab": {script: `Object.defineProperty(document, "hidden", { value: true }); Hls.prototype.attachMedia = () => {}`},
 		"unsupported codec": {
@@ -359,6 +368,7 @@ func TestPageThatTheBrowserBlocksCountsNoMiss(t *testing.T) {
 
 // After a gap in the audio, hls.js can stop delivering playable segments without an error.
 func TestPageReplacesAPlayerThatStallsWithoutAnError(t *testing.T) {
+	longtest.Require(t)
 	p := startPageTest(t)
 	p.deliverUntilShown()
 	pagetest.Evaluate[any](p.browser, `{
@@ -386,6 +396,7 @@ func (p *pageTest) deliverAcrossStop() {
 
 // hls.js omits FRAG_BUFFERED for a segment that it is appending when it stops.
 func TestPageCountsASegmentThatAStoppedPlayerStillAppended(t *testing.T) {
+	longtest.Require(t)
 	p := startPageTest(t)
 	p.deliverUntilShown()
 	pagetest.Evaluate[any](p.browser, `{

@@ -12,6 +12,7 @@ import (
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/scenario"
+	"pollen/internal/testbed/longtest"
 	"pollen/internal/testbed/report"
 	"pollen/internal/testbed/sim"
 )
@@ -41,6 +42,7 @@ func assertNear(t *testing.T, name string, actual, expected, tolerance statistic
 }
 
 func TestForecastAgreesWithSimulation(t *testing.T) {
+	longtest.Require(t)
 	if testing.Short() {
 		t.Skip("the simulation is slow under the race detector")
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/testbed/longtest"
 )
 
 // crashTest takes a member through a list of versions, with crashes.
@@ -122,6 +123,7 @@ func (c *crashTest) runWithCrashes(writeNumber int) (crashed bool, err error) {
 }
 
 func TestCrashAtEveryWriteOfADownloadItsCorrectionAndTheUndoing(t *testing.T) {
+	longtest.Require(t)
 	skipIfShort(t)
 	original := publishDefaultPack(t)
 	versions := []*testPack{original, publishCorrection(t, original), original.republish(3)}

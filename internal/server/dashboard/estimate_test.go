@@ -16,6 +16,7 @@ import (
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/scenario"
+	"pollen/internal/testbed/longtest"
 	"pollen/internal/testbed/report"
 	"pollen/internal/testbed/sim"
 )
@@ -88,6 +89,7 @@ func followSimulation(t *testing.T, name string, unevenPercent int) (outcome flo
 }
 
 func TestEstimateFollowsSimulatedAudiences(t *testing.T) {
+	longtest.Require(t)
 	if testing.Short() {
 		t.Skip("the simulation is slow under the race detector")
 	}

@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"pollen/internal/testbed/longtest"
 )
 
 // translateHome gives a home a NAT that changes TCP ports, so that two such homes need QUIC.
@@ -42,6 +44,7 @@ func (s *testSwarm) startNAT64() (commandPrefix string) {
 }
 
 func TestMemberTradesFromABrokenNetwork(t *testing.T) {
+	longtest.Require(t)
 	buildPrograms(t)
 	expectTrading := func(s *testSwarm, commandPrefix string) {
 		s.startServer(7400)

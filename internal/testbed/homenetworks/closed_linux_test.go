@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"pollen/internal/testbed/longtest"
 )
 
 const (
@@ -23,6 +25,7 @@ func (s *testSwarm) startTinyproxy() {
 }
 
 func TestMemberTradesFromAClosedNetwork(t *testing.T) {
+	longtest.Require(t)
 	buildPrograms(t)
 	runInNamespace(t, "port443", nil, func(s *testSwarm) {
 		s.filterHome(1, "iifname link1 tcp dport 443 accept")

@@ -16,10 +16,12 @@ import (
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/localswarm"
+	"pollen/internal/testbed/longtest"
 	"pollen/internal/testbed/namespacetest"
 )
 
 func TestMemberKeepsItsSwapLogsAfterASuspendAndAnAddressChange(t *testing.T) {
+	longtest.Require(t)
 	if _, err := exec.LookPath("nft"); err != nil || testing.Short() {
 		t.Skip("needs nft, and 30 s for every connection timeout to expire")
 	}

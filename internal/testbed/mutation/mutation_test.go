@@ -108,7 +108,7 @@ func runCheckers(t *testing.T, mutation Mutation) []verdict {
 		t.Fatal(err)
 	}
 	if mutation.Test != "" {
-		return []verdict{runCommand(t, "go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-failfast", "-run=^"+mutation.Test+"$", "./"+mutation.Package)}
+		return []verdict{runCommand(t, "go", "test", "-tags=long", "-overlay", overlay, "-vet=off", "-count=1", "-failfast", "-run=^"+mutation.Test+"$", "./"+mutation.Package)}
 	}
 	// The lab and its misbehaving members are built without the mutation.
 	for _, arguments := range [][]string{{"-overlay", overlay, "./cmd/pollen"}, {"./cmd/pollen-lab"}} {

@@ -1,0 +1,6 @@
+//go:build !long
+
+package longtest
+
+// IsEnabled reports whether the build tag "long" is set.
+const IsEnabled = false
