@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"flag"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -28,6 +31,9 @@ func TestMain(m *testing.M) {
 	os.Setenv(runMainVariable, "1")
 	os.Setenv("no_proxy", "*")
 	os.Setenv("GORACE", "halt_on_error=1 atexit_sleep_ms=0")
+	// A test mostly waits for its processes, and uses a sixth of a core. -parallel overrides this.
+	coreCount := runtime.GOMAXPROCS(0)
+	_ = flag.Set("test.parallel", strconv.Itoa(max(coreCount, min(2*coreCount, 16))))
 	m.Run()
 }
 
