@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pollen/internal/migrations"
 	"pollen/internal/peer/store/copies"
 	"pollen/internal/peer/store/inventory"
 	"pollen/internal/peer/store/output"
@@ -44,7 +45,7 @@ func newListFilesCommand() *cobra.Command {
 		Short: "List every file with its progress",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			files, err := readMemberState(arguments[0], func(stateDirectory string) ([]inventory.FileProgress, error) {
+			files, err := readMemberPacks(arguments[0], func(stateDirectory string) ([]inventory.FileProgress, error) {
 				return inventory.ListFiles(disk.OS{}, stateDirectory)
 			})
 			if err != nil {
@@ -71,7 +72,7 @@ directory as "pollen files list" shows it, or "." for the whole pack. A running
 member applies the change within seconds, and a stopped one when it starts.`,
 		Args: cobra.MinimumNArgs(2),
 		RunE: func(_ *cobra.Command, arguments []string) error {
-			_, err := readMemberState(arguments[0], func(stateDirectory string) (any, error) {
+			_, err := readMemberPacks(arguments[0], func(stateDirectory string) (any, error) {
 				if err := disk.CheckOwner(stateDirectory); err != nil {
 					return nil, err
 				}
@@ -93,7 +94,7 @@ any other copy. DIR is the member's output or state directory. Each PATH is a
 file as the status names it. Without PATH, every such copy is deleted.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			deleted, err := readMemberState(arguments[0], func(stateDirectory string) ([]string, error) {
+			deleted, err := readMemberPacks(arguments[0], func(stateDirectory string) ([]string, error) {
 				return copies.Delete(disk.OS{}, stateDirectory, arguments[1:]...)
 			})
 			for _, path := range deleted {
@@ -142,4 +143,14 @@ func printFiles(output io.Writer, files []inventory.FileProgress) error {
 		fmt.Fprintf(table, "%s\t%s\t%v\t%q\n", progress, file.Preference, units.Size(file.Size), file.Path)
 	}
 	return table.Flush()
+}
+
+// readMemberPacks is readMemberState for a function that reads the stored packs, whose old formats it converts first.
+func readMemberPacks[T any](directory string, read func(stateDirectory string) (T, error)) (T, error) {
+	return readMemberState(directory, func(stateDirectory string) (value T, err error) {
+		if err := migrations.ConvertPackUnlessCurrent(disk.OS{}, stateDirectory); err != nil {
+			return value, err
+		}
+		return read(stateDirectory)
+	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pollen/internal/migrations"
 	"pollen/internal/peer/store/inventory"
 	"pollen/internal/peer/store/layout"
 	"pollen/internal/platform/disk"
@@ -47,9 +48,12 @@ func newVerifyCommand() *cobra.Command {
 
 func verifyDirectory(ctx context.Context, directory, stateDirectory string) (inventory.Report, error) {
 	if stateDirectory != "" {
+		if err := migrations.ConvertPackUnlessCurrent(disk.OS{}, stateDirectory); err != nil {
+			return inventory.Report{}, err
+		}
 		return inventory.Verify(ctx, disk.OS{}, stateDirectory, directory)
 	}
-	report, err := readMemberState(directory, func(stateDirectory string) (inventory.Report, error) {
+	report, err := readMemberPacks(directory, func(stateDirectory string) (inventory.Report, error) {
 		if stateDirectory == directory {
 			return inventory.Verify(ctx, disk.OS{}, stateDirectory, "")
 		}

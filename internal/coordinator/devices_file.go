@@ -9,6 +9,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"pollen/internal/migrations/ledgerfile"
 	"pollen/internal/migrations/serverfiles"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
@@ -35,7 +36,9 @@ func (f *deviceFile) loadRecords() (err error) {
 	if f.records != nil {
 		return nil
 	}
-	f.records, err = ledger.Open(f.fileSystem, f.path)
+	if err = ledgerfile.Convert(f.fileSystem, f.path); err == nil {
+		f.records, err = ledger.Open(f.fileSystem, f.path)
+	}
 	if errors.Is(err, ledger.ErrCorrupt) {
 		return errors.Join(fmt.Errorf("%s is damaged and will be rebuilt", f.path), f.fileSystem.Remove(f.path))
 	} else if err != nil {

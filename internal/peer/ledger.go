@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 
 	"pollen/internal/live/viewer"
+	"pollen/internal/migrations"
 	"pollen/internal/peer/discovery"
 	"pollen/internal/protocol/ledger"
 	"pollen/internal/protocol/trace"
@@ -15,10 +16,13 @@ const ledgerFileName = "ledger"
 // ErrReplaced is returned by Run when another device takes over the invitation.
 var ErrReplaced = discovery.ErrReplaced
 
-// openMembership opens the ledger, the identity and the trace. A first start
+// openMembership converts old formats, and opens the ledger, the identity and the trace. A first start
 // creates the ledger before the identity, so an identity alone proves a lost ledger.
 func (p *Peer) openMembership() (err error) {
 	config, hadIdentity := p.config, p.hasIdentity()
+	if err := migrations.ConvertState(config.Host, config.StateDirectory); err != nil {
+		return err
+	}
 	owner, err := p.describeLedgerOwner()
 	if err != nil {
 		return err
@@ -33,6 +37,7 @@ func (p *Peer) openMembership() (err error) {
 		return err
 	}
 	p.closers = append(p.closers, p.ledger)
+	migrations.ConvertAccounts(p.ledger)
 	if p.identity, err = loadIdentity(config.Host.FS(), config.StateDirectory, config.Invitation); err != nil {
 		return err
 	}

@@ -53,9 +53,6 @@ type receiptLog struct {
 // openReceiptLog continues without a file that it cannot read, and without the periods of another member.
 func openReceiptLog(machine host.Host, stateDirectory string, member identity.MemberID, logger *slog.Logger) *receiptLog {
 	file, err := readReceiptsFile(machine.FS(), stateDirectory)
-	if errors.Is(err, fs.ErrNotExist) {
-		file, err = importCompletions(machine, stateDirectory)
-	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("continuing without the receipts for completed packs", "directory", stateDirectory, "error", err)
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/migrations"
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
@@ -177,12 +178,15 @@ func TestRemovalAfterATakedownKeepsTheCompletion(t *testing.T) {
 	}
 }
 
-// The file is that of member 1 in cmd/pollen/testdata/verdicts/bf0ac614.
+// The file is that of member 1 in cmd/pollen/testdata/verdicts/0.4.0.
 func TestStoredCompletionBecomesAPeriodWithoutAReceipt(t *testing.T) {
 	log := newReceiptLog(nil)
-	stored, err := os.ReadFile("testdata/completions-bf0ac614.json")
+	stored, err := os.ReadFile("testdata/completions-0.4.0.json")
 	if err == nil {
 		err = disk.ReplaceFile(log.host.FS(), "/completions.json", stored, 0o600)
+	}
+	if err == nil {
+		err = migrations.ConvertState(log.host, "/")
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -52,7 +52,7 @@ func decodeCounts(data []byte) (tally live.Tally, nextGeneration uint32, err err
 		}
 	}
 	if nextGeneration == 0 {
-		tally, err = decodeLegacyCounts(data)
+		err = errCountsDamaged
 	}
 	return tally, nextGeneration, err
 }

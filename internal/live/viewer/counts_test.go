@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"pollen/internal/live"
+	"pollen/internal/migrations"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/wire"
@@ -234,6 +235,9 @@ func TestCountsOfEarlierVersionsAreRead(t *testing.T) {
 		v := newTestViewer(t)
 		data, _ := hex.DecodeString(record)
 		if err := disk.ReplaceFile(v.config.Host.FS(), filepath.Join(v.config.StateDirectory, countsFileName), data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if err := migrations.ConvertState(v.config.Host, v.config.StateDirectory); err != nil {
 			t.Fatal(err)
 		}
 		v.openViewer(v.config)

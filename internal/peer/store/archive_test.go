@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -82,19 +83,24 @@ func TestAbsentPieceOfASupersededVersionIsNotHeld(t *testing.T) {
 func TestArchiveOfAnEarlierReleaseIsRead(t *testing.T) {
 	original := publishDefaultPack(t)
 	m := newCompleteMember(t, disktest.New(), original.publishChange(t, filmPath, nil))
-	archived := m.version.NewVersion(layout.ArchivePrefix, 1)
-	archived.Header = original.Header()
+	archived := m.version.NewVersion(1)
+	archived.Header, archived.Directory = original.Header(), filepath.Join(m.settings.StateDirectory, "archive-1")
 	encoded, err := cbor.Marshal(archived.Header)
 	requireSuccess(t, errors.Join(err, archived.MakeDirectory(archived.Directory, 0o700)))
-	m.overwriteFile(archived.GetStatePath(layout.HeaderFileName), 0, append([]byte(layout.HeaderMagicFormat1), encoded...))
+	m.overwriteFile(archived.GetStatePath(layout.HeaderFileName), 0, append([]byte("pollen store 1\n"), encoded...))
 	spool, err := pieces.OpenSpool(archived)
 	requireSuccess(t, err)
-	requireSuccess(t, errors.Join(spool.WritePiece(5, original.proofs[5], original.pieces[5]), spool.Close()))
-	for range 2 {
-		m.reopenStore()
-		m.expectFetchedCount(0)
-		requireSuccess(t, m.checkSupersededPieces(original, []int{5}))
-	}
+	requireSuccess(t, errors.Join(spool.WritePiece(5, original.proofs[5], original.pieces[5]), spool.CommitPieces([]int{5}), spool.Close(), archived.SyncDirectory(m.settings.StateDirectory)))
+	m.checkConversionWithCrashes(func() {
+		for range 2 {
+			m.reopenStore()
+			m.expectFetchedCount(0)
+			requireSuccess(t, m.checkSupersededPieces(original, []int{5}))
+		}
+		if paths := listFilePaths(m.settings.FileSystem, archived.Directory); len(paths) > 0 {
+			t.Errorf("%q exist, expected them to be converted", paths)
+		}
+	})
 }
 
 func TestCorrectionOfAFilmKeepsThePiecesOfBothVersionsWithACrashAtEveryWrite(t *testing.T) {

@@ -8,16 +8,19 @@ import (
 	"path/filepath"
 	"testing"
 
+	"pollen/internal/migrations"
 	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
 )
 
-// The archive has the directory of a member that ran release e5322c3, and the source of
+// The archive has the directory of a member that ran release 0.2.0, and the source of
 // version 2. The member completed version 1, removed "removed" and skipped "harbour". Version 2
 // withdrew "withdrawn".
 func TestStateOfThePreviousReleaseOpensWhole(t *testing.T) {
-	archive, err := zip.OpenReader("testdata/e5322c3.zip")
+	archive, err := zip.OpenReader("testdata/selection-0.2.0.zip")
 	requireSuccess(t, err)
 	defer archive.Close()
 	directory := t.TempDir()
@@ -30,6 +33,7 @@ func TestStateOfThePreviousReleaseOpensWhole(t *testing.T) {
 	m := newMember(t, disk.OS{}, nil)
 	m.settings.OutputDirectory = filepath.Join(directory, "output")
 	m.settings.StateDirectory = m.getPath(layout.DefaultStateName)
+	requireSuccess(t, m.convertState())
 	stored, err := layout.Location{FS: disk.OS{}, StateDirectory: m.settings.StateDirectory}.ReadActiveLayout()
 	// An unreadable time restarts the retention period, which has ended since.
 	requireSuccess(t, errors.Join(err, os.Truncate(m.getPath(".pollen/pack-1/retired"), 0)))
@@ -52,4 +56,36 @@ func TestStateOfThePreviousReleaseOpensWhole(t *testing.T) {
 	}
 	// That release did not record who wrote the film, so it stays.
 	m.expectOutput(changeFile(changeFile(files, "renamed", nil), "harbour/film", files["port/film"]))
+}
+
+func (m *member) convertState() error {
+	return migrations.ConvertState(m.settings.Host, m.settings.StateDirectory)
+}
+
+// checkConversionWithCrashes calls check for each copy of the disk whose conversion was interrupted and repeated.
+func (m *member) checkConversionWithCrashes(check func()) {
+	m.closeStore()
+	convert := func(fileSystem *disktest.FS) error {
+		m.Store, m.settings.FileSystem = nil, fileSystem
+		return m.convertState()
+	}
+	disktest.CrashAtEveryWrite(m.settings.FileSystem.(*disktest.FS), func(fileSystem *disktest.FS) { _ = convert(fileSystem) }, func(fileSystem *disktest.FS, fault string) {
+		m.t.Log(fault)
+		requireSuccess(m.t, convert(fileSystem))
+		check()
+	})
+}
+
+func TestRulesOfFormat1FollowACorrection(t *testing.T) {
+	original := publishDefaultPack(t)
+	renamed := publishPack(t, renameFiles(original.files, "z.mp4", "zz.mp4"), manifest.BuildOptions{Previous: original.Source})
+	m, _ := openWithTable(t, disktest.New(), original)
+	m.switchVersion(renamed)
+	rules := []byte(`{"format":1,"rules":[{"path":"z.mp4","preference":"skip"}]}`)
+	requireSuccess(t, disk.ReplaceFile(m.version, selection.GetRulesPath(m.version.Location), rules, 0o600))
+	m.checkConversionWithCrashes(func() {
+		m.reopenStore()
+		m.fetchSelection()
+		m.expectAllFilesExcept("zz.mp4")
+	})
 }

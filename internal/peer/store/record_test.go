@@ -136,10 +136,14 @@ func TestFormat1IsMigratedWithoutTrustingItsPieces(t *testing.T) {
 	m.rewriteStateFile(layout.HeaderFileName, func(contents []byte) []byte {
 		return append([]byte("pollen store 1\n"), contents[len("pollen store 2\n"):len(contents)-4]...)
 	})
-	if after, _, err := pieces.ReadRecord(m.version); err != nil || after.Owned.Count() == 0 || !after.Owned.Equal(before.Owned) {
-		t.Errorf("owned: actual %v, %v, expected %v", after.Owned, err, before.Owned)
-	}
-	m.expectProgress(expected)
+	version := *m.version
+	m.checkConversionWithCrashes(func() {
+		version.FS = m.settings.FileSystem
+		if after, _, err := pieces.ReadRecord(&version); err != nil || after.Owned.Count() == 0 || !after.Owned.Equal(before.Owned) {
+			t.Errorf("owned: actual %v, %v, expected %v", after.Owned, err, before.Owned)
+		}
+		m.expectProgress(expected)
+	})
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {

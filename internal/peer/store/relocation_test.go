@@ -71,7 +71,7 @@ func TestTargetIsClaimedAgainOnlyBeforeItHasFiles(t *testing.T) {
 func TestMoveLeavesNoOrphanedPartialFile(t *testing.T) {
 	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
 	m.closeStore()
-	orphanPath := m.version.NewVersion(layout.VersionPrefix, 9).GetPartialPath(0)
+	orphanPath := m.version.NewVersion(9).GetPartialPath(0)
 	requireSuccess(t, os.MkdirAll(filepath.Dir(orphanPath), 0o700))
 	m.overwriteFile(orphanPath, 0, []byte("film"))
 	requireSuccess(t, m.moveOutput(t.TempDir()))

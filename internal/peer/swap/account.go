@@ -40,7 +40,6 @@ const (
 	// CreditDivisor is the number of delivered bytes that add one byte to the credit window.
 	CreditDivisor = 8
 
-	// recordVersion 1 ends after the log, and 2 after the partner's tag.
 	recordVersion = 3
 	// donorRecordVersion appends a PackKey of packKeySize bytes. It is never sent.
 	donorRecordVersion = 4
@@ -224,8 +223,8 @@ func DecodeAccount(record []byte) (Account, error) {
 	a.donationPack, record = SplitRecord(record)
 	cursor := wire.NewCursor(record)
 	version := cursor.ReadUvarint(math.MaxUint64)
-	if version < 1 || version > recordVersion {
-		return a, fmt.Errorf("account record has version %d, expected 1 to %d", version, recordVersion)
+	if version != recordVersion {
+		return a, fmt.Errorf("account record has version %d, expected %d", version, recordVersion)
 	}
 	a.agreed = cursor.ReadUvarint(maxCounter)
 	a.received = cursor.ReadUvarint(a.agreed)
@@ -247,14 +246,10 @@ func DecodeAccount(record []byte) (Account, error) {
 			UploadPiece:   wire.PieceID(cursor.ReadUvarint(math.MaxUint64)),
 		}
 	}
-	if version > 1 {
-		a.lossCount = uint32(cursor.ReadUvarint(math.MaxUint32))
-		a.partnerPosition = cursor.ReadLedgerPosition()
-		a.partnerTag = cursor.ReadUvarint(math.MaxUint64)
-	}
-	if version > 2 {
-		a.donatedBytes, a.receivedDonationBytes = int64(cursor.ReadUvarint(maxCounter)), int64(cursor.ReadUvarint(maxCounter))
-	}
+	a.lossCount = uint32(cursor.ReadUvarint(math.MaxUint32))
+	a.partnerPosition = cursor.ReadLedgerPosition()
+	a.partnerTag = cursor.ReadUvarint(math.MaxUint64)
+	a.donatedBytes, a.receivedDonationBytes = int64(cursor.ReadUvarint(maxCounter)), int64(cursor.ReadUvarint(maxCounter))
 	if err := cursor.Finish(); err != nil {
 		return Account{}, fmt.Errorf("account record: %w", err)
 	}

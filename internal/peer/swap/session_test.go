@@ -3,7 +3,6 @@ package swap
 import (
 	"bytes"
 	"errors"
-	"reflect"
 	"testing"
 
 	"pollen/internal/protocol/wire"
@@ -273,17 +272,6 @@ func TestOldLedgerDoesNotGiveTwoPiecesAgain(t *testing.T) {
 	agreeSwaps(t, first, second, 3)
 	expectBlockCount(t, first, 0)
 	closePair(t, first, second) // The partner has given nothing, so it sends first.
-}
-
-func TestVersion2RecordOpens(t *testing.T) {
-	actual, err := DecodeAccount([]byte{2, 5, 4, 4, 5, 100, 1, 9, 0, 0, 1, 1, 64, 7, 8, 3, 11, 12, 13})
-	expected := Account{
-		log: []Swap{{1, 64, 7, 8}}, pruned: 4, agreed: 5, received: 4, acknowledged: 4, started: 5, deliveredBytes: 100,
-		lostPieces: 1, lostBytes: 9, lossCount: 3, partnerPosition: wire.LedgerPosition{Run: 11, Sequence: 12}, partnerTag: 13,
-	}
-	if err != nil || !reflect.DeepEqual(actual, expected) {
-		t.Errorf("actual %+v and error %v, expected %+v", actual, err, expected)
-	}
 }
 
 // The old record ends in an unanswered request, so it has as many swaps as the partner's.

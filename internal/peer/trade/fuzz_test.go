@@ -121,11 +121,11 @@ func (p *scriptedPartner) runStep(operation, first, second byte, fuzzedAccount [
 
 // mirrorAccount encodes an account that claims agreed swaps, of which settled are complete.
 func (p *scriptedPartner) mirrorAccount(agreed, settled uint64) []byte {
-	record := wire.AppendUvarints(nil, 1, agreed, settled, settled, settled, 0, 0, 0, 0, 0, agreed-settled)
+	record := wire.AppendUvarints(nil, 3, agreed, settled, settled, settled, 0, 0, 0, 0, 0, agreed-settled)
 	for sequence := settled + 1; sequence <= agreed; sequence++ {
 		record = wire.AppendUvarints(record, uint64(fuzzInfo.Content), testPieceSize, uint64(p.givenBySequence[sequence]), uint64(p.takenBySequence[sequence]))
 	}
-	return record
+	return append(record, make([]byte, 6)...) // no loss, position, tag or donation
 }
 
 func (p *scriptedPartner) closeSession() {

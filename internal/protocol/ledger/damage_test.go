@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 
 	"pollen/internal/platform/disk"
@@ -97,14 +96,6 @@ func TestDamageToBothCopiesIsNotASilentRollback(t *testing.T) {
 func TestTornLastBatchIsDiscarded(t *testing.T) {
 	contents := bytes.ReplaceAll(encodeBatches(t, "durable", "torn"), []byte("torn"), []byte("to\x00\x00"))
 	expectRecords(t, "torn batch", contents, "durable", "")
-}
-
-func TestVersion2FileOpens(t *testing.T) {
-	records := map[identity.MemberID][]byte{1: []byte("snapshot"), 2: []byte("batch")}
-	snapshot := appendBatch([]byte("pollen ledger 2\n"), []identity.MemberID{1}, records)
-	log := make([]byte, 64<<10)
-	copy(log, appendBatch(nil, []identity.MemberID{2}, records))
-	expectRecords(t, "version 2", slices.Concat(snapshot, log, snapshot, log), "snapshot", "batch")
 }
 
 func TestOpenSucceedsOnAFullDiskAndSyncFails(t *testing.T) {

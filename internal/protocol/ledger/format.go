@@ -17,15 +17,13 @@ import (
 const (
 	fileMagic   = "pollen ledger 5\n"
 	fileVersion = 5
+	magicFormat = "pollen ledger %d\n"
 	copyCount   = 2
 	// minLogSize is the least space for batches after a snapshot.
 	minLogSize      = 64 << 10
 	batchHeaderSize = 8
 	entryHeaderSize = 6
 )
-
-// readableMagics start the files of this layout. Version 2 has no header entry, and versions 3 and 4 shorter ones.
-var readableMagics = []string{fileMagic, "pollen ledger 4\n", "pollen ledger 3\n", "pollen ledger 2\n"}
 
 // headerMember is the key of the header's entry. No member has that number.
 const headerMember identity.MemberID = 0
@@ -63,10 +61,21 @@ func encodeFile(snapshot []byte) []byte {
 	return contents
 }
 
+// EncodeFile returns the contents of a ledger file with entries, of which the one for member 0 is the header.
+func EncodeFile(entries map[identity.MemberID][]byte) []byte {
+	return encodeFile(encodeSnapshot(entries))
+}
+
+// DecodeFile is the inverse of EncodeFile for a file of version, which must have the same batches as the current one.
+func DecodeFile(contents []byte, version int) (entries map[identity.MemberID][]byte, err error) {
+	entries = map[identity.MemberID][]byte{}
+	return entries, decodeFile(contents, fmt.Sprintf(magicFormat, version), entries)
+}
+
 // decodeFile applies each batch to records, from any copy in which it is valid. A
 // crash can tear only the last batch, so an invalid one before a valid one is ErrCorrupt.
-func decodeFile(contents []byte, records map[identity.MemberID][]byte) error {
-	copies, err := splitCopies(contents)
+func decodeFile(contents []byte, magic string, records map[identity.MemberID][]byte) error {
+	copies, err := splitCopies(contents, magic)
 	if err != nil {
 		return err
 	}
@@ -91,10 +100,10 @@ func decodeFile(contents []byte, records map[identity.MemberID][]byte) error {
 
 // splitCopies takes the size of a copy from the first valid snapshot. Only the
 // second copy may be truncated or absent.
-func splitCopies(contents []byte) ([][]byte, error) {
+func splitCopies(contents []byte, magic string) ([][]byte, error) {
 	for _, candidate := range [][]byte{contents, contents[len(contents)/copyCount:]} {
 		entries, valid := readBatch(len(fileMagic), candidate)
-		if !valid || !slices.Contains(readableMagics, string(candidate[:len(fileMagic)])) {
+		if !valid || !bytes.HasPrefix(candidate, []byte(magic)) {
 			continue
 		}
 		copySize := computeCopySize(len(fileMagic) + batchHeaderSize + len(entries))
@@ -104,10 +113,10 @@ func splitCopies(contents []byte) ([][]byte, error) {
 		return [][]byte{contents[:copySize], contents[copySize:]}, nil
 	}
 	var version int
-	if _, err := fmt.Sscanf(string(contents[:min(len(contents), 2*len(fileMagic))]), "pollen ledger %d\n", &version); err == nil && version > fileVersion {
+	if _, err := fmt.Sscanf(string(contents[:min(len(contents), 2*len(fileMagic))]), magicFormat, &version); err == nil && version > fileVersion {
 		return nil, fmt.Errorf("format is %d, expected at most %d; use the release of Pollen that wrote it", version, fileVersion)
 	}
-	return nil, fmt.Errorf("no valid snapshot in format %q: %w", fileMagic, ErrCorrupt)
+	return nil, fmt.Errorf("no valid snapshot in format %q: %w", magic, ErrCorrupt)
 }
 
 // readBatch returns the entries of the batch at offset in the first of copies in

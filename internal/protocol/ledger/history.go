@@ -58,8 +58,7 @@ func encodeHeader(h header) []byte {
 	return append(wire.AppendUvarints(record, h.lastChange.Run, h.lastChange.Sequence), h.fileID...)
 }
 
-// decodeHeader takes the last sync of a version 3 header for a change, unless the ledger is unused.
-func decodeHeader(record []byte, hasRecords bool) (h header, err error) {
+func decodeHeader(record []byte) (h header, err error) {
 	cursor := wire.NewCursor(record)
 	copy(h.tagKey[:], cursor.ReadBytes(len(h.tagKey)))
 	h.history.LossCount = uint32(cursor.ReadUvarint(math.MaxUint32))
@@ -70,12 +69,8 @@ func decodeHeader(record []byte, hasRecords bool) (h header, err error) {
 	for range cursor.ReadUvarint(maxRunCount) {
 		h.lostRuns = append(h.lostRuns, cursor.ReadUvarint(math.MaxUint64))
 	}
-	if cursor.Len() > 0 {
-		h.lastChange = cursor.ReadLedgerPosition()
-		h.fileID = string(cursor.ReadBytes(cursor.Len()))
-	} else if hasRecords || h.history.LossCount > 0 {
-		h.lastChange = h.history.LastPosition()
-	}
+	h.lastChange = cursor.ReadLedgerPosition()
+	h.fileID = string(cursor.ReadBytes(cursor.Len()))
 	if err := cursor.Finish(); err != nil {
 		return header{}, fmt.Errorf("header: %w: %w", err, ErrCorrupt)
 	}

@@ -1,12 +1,10 @@
 package ledger
 
 import (
-	"slices"
 	"testing"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
-	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
 
@@ -96,20 +94,5 @@ func TestLastChangeSurvivesRestarts(t *testing.T) {
 	expected := syncRecord(t, ledger)
 	if report, _ := openCopy(t, openCopy(t, ledger)).Report(); report.LastChange != expected {
 		t.Errorf("actual %+v, expected LastChange %+v", report, expected)
-	}
-}
-
-func TestVersion3FileOpensWithItsHistory(t *testing.T) {
-	position := wire.LedgerPosition{Run: 7, Sequence: 9}
-	records := map[identity.MemberID][]byte{headerMember: append(make([]byte, 16), 0, 0, 1, 7, 9, 0), 1: []byte("record")}
-	for expected, members := range map[wire.LedgerPosition][]identity.MemberID{{}: {headerMember}, position: {headerMember, 1}} {
-		ledger, err := openContents(t, encodeFile(appendBatch([]byte("pollen ledger 3\n"), members, records)))
-		if err != nil {
-			t.Fatal(err)
-		}
-		expectLossCount(t, "version 3", ledger, 0, position)
-		if report, _ := ledger.Report(); report.LastChange != expected || !slices.Equal(ledger.Members(), members[1:]) {
-			t.Errorf("actual %+v and members %v, expected LastChange %+v and %v", report, ledger.Members(), expected, members[1:])
-		}
 	}
 }

@@ -100,15 +100,13 @@ func (l *Ledger) loadFile() error {
 	} else if err != nil {
 		return err
 	}
-	if err := decodeFile(contents, l.records); err != nil {
+	if err := decodeFile(contents, fileMagic, l.records); err != nil {
 		return err
 	}
-	if record, hasHeader := l.records[headerMember]; hasHeader {
-		if l.header, err = decodeHeader(record, len(l.records) > 1); err != nil {
-			return err
-		}
-		l.syncedLossCount = l.header.history.LossCount
+	if l.header, err = decodeHeader(l.records[headerMember]); err != nil {
+		return err
 	}
+	l.syncedLossCount = l.header.history.LossCount
 	l.checkLocalEvidence(false)
 	if l.writeSnapshot() == nil {
 		return nil

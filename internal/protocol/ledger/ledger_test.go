@@ -108,11 +108,11 @@ func FuzzDecode(f *testing.F) {
 	f.Add(appendBatch(nil, []identity.MemberID{3}, seed)[batchHeaderSize:])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		expected, actual := map[identity.MemberID][]byte{}, map[identity.MemberID][]byte{}
-		_ = decodeFile(data, expected)
-		_ = decodeFile(encodeFile(data), expected)
-		_, _ = decodeHeader(data, true)
+		_ = decodeFile(data, fileMagic, expected)
+		_ = decodeFile(encodeFile(data), fileMagic, expected)
+		_, _ = decodeHeader(data)
 		_ = applyEntries(data, expected) // behind a checksum that a fuzzer cannot guess
-		err := decodeFile(encodeFile(encodeSnapshot(expected)), actual)
+		err := decodeFile(EncodeFile(expected), fileMagic, actual)
 		if err != nil || !maps.EqualFunc(actual, expected, bytes.Equal) {
 			t.Fatalf("round trip = %v, %v, expected %v", actual, err, expected)
 		}

@@ -7,10 +7,8 @@ import (
 	"slices"
 	"testing"
 
-	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/platform/host"
-	"pollen/internal/protocol/identity"
 )
 
 // memberDisk is a member's ledger on a real disk, which has file IDs.
@@ -120,19 +118,6 @@ func TestLossOfTheFileSurvivesACrashAtTheStart(t *testing.T) {
 	}
 	fileSystem.LosePower(nil)
 	expectLossCount(t, "restarted", openLedger(t, fileSystem, "/ledger"), 1)
-}
-
-func TestVersion4FileOpensWithoutALoss(t *testing.T) {
-	d := &memberDisk{t: t, path: filepath.Join(t.TempDir(), "ledger")}
-	d.rebootMachine()
-	records := map[identity.MemberID][]byte{headerMember: append(make([]byte, 16), 0, 0, 1, 7, 9, 0, 7, 9), 1: []byte("record")}
-	d.requireSuccess(os.WriteFile(d.path, encodeFile(appendBatch([]byte("pollen ledger 4\n"), []identity.MemberID{headerMember, 1}, records)), 0o600))
-	if actual := d.runProcess(false); actual != 0 {
-		t.Errorf("actual LossCount %d, expected 0", actual)
-	}
-	if actual := openLedger(t, disk.OS{}, d.path).Get(1); string(actual) != "record" {
-		t.Errorf("actual record %q, expected %q", actual, "record")
-	}
 }
 
 func TestSyncLeavesTheSharedVolatileDirectoryUnchanged(t *testing.T) {

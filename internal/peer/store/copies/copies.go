@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/former"
 	"pollen/internal/peer/store/layout"
 	"pollen/internal/peer/store/output"
 	"pollen/internal/peer/store/ownership"
@@ -169,35 +170,35 @@ func (s *copySearch) searchDirectories() (err error) {
 	if s.TakedownsID = s.takedowns.ID; len(s.takedowns.Digests) == 0 {
 		return nil
 	}
-	formerOutputs, formerErr := output.ReadFormerOutputs(s.output)
+	formerOutputs, formerErr := former.ListOutputs(s.output)
 	if err := cmp.Or(formerErr, s.loadEarlierCuts(), s.checkOutputPresent()); err != nil {
 		return err
 	}
 	s.roots = []string{s.output.OutputDirectory}
-	for _, former := range formerOutputs {
-		if !slices.ContainsFunc(s.roots, func(root string) bool { return s.output.SelectOutput(root).IsOutputDirectory(former.Directory) }) {
-			s.roots = append(s.roots, former.Directory)
+	for _, previous := range formerOutputs {
+		if !slices.ContainsFunc(s.roots, func(root string) bool { return s.output.SelectOutput(root).IsOutputDirectory(previous.Directory) }) {
+			s.roots = append(s.roots, previous.Directory)
 		}
 	}
 	written, err := ownership.ReadWrittenList(s.output)
 	if err := cmp.Or(err, s.searchDirectory(s.output, written, ".")); err != nil {
 		return err
 	}
-	for _, former := range formerOutputs {
-		if !slices.Contains(s.roots[1:], former.Directory) {
+	for _, previous := range formerOutputs {
+		if !slices.Contains(s.roots[1:], previous.Directory) {
 			continue
 		}
-		foundCount, hadSentinel, hadFile := len(s.Copies), output.HasSentinel(s.output, former), s.hasUnsearchedFile(former)
+		foundCount, hadSentinel, hadFile := len(s.Copies), former.HasSentinel(s.output, previous), s.hasUnsearchedFile(previous)
 		// Its written files are leftovers, which are named like any copy.
-		if err := s.searchDirectory(s.output.SelectOutput(former.Directory), nil, "."); err != nil {
+		if err := s.searchDirectory(s.output.SelectOutput(previous.Directory), nil, "."); err != nil {
 			return err
 		}
-		if err := s.recordKnownCopies(former, s.Copies[foundCount:], hadSentinel, hadFile); err != nil {
+		if err := s.recordKnownCopies(previous, s.Copies[foundCount:], hadSentinel, hadFile); err != nil {
 			return err
 		}
 	}
-	for _, former := range formerOutputs {
-		s.addHiddenLeftovers(former)
+	for _, previous := range formerOutputs {
+		s.addHiddenLeftovers(previous)
 	}
 	return s.checkOutputPresent()
 }
@@ -215,15 +216,15 @@ func (s *copySearch) checkOutputPresent() error {
 }
 
 // addHiddenLeftovers names a former directory whose leftovers the search cannot see, because they are partial files or the drive is absent.
-func (s *copySearch) addHiddenLeftovers(outputLocation output.Former) {
-	former := s.output.SelectOutput(outputLocation.Directory)
+func (s *copySearch) addHiddenLeftovers(outputLocation former.Output) {
+	previous := s.output.SelectOutput(outputLocation.Directory)
 	if s.output.IsOutputDirectory(outputLocation.Directory) || !outputLocation.MayHaveTakenDownLeftover(s.takedowns) {
 		return
 	}
-	if !former.HasOutputMarker() {
+	if !previous.HasOutputMarker() {
 		s.addAbsentDirectory(outputLocation.Directory, outputLocation.LeftoverDigests)
-	} else if former.HasPartialFiles() && output.FindOtherState(former) == "" {
-		s.Copies = append(s.Copies, Copy{Path: former.GetReservedPath("."), readErr: errors.New("its unfinished files are locked or read-only")})
+	} else if previous.HasPartialFiles() && output.FindOtherState(previous) == "" {
+		s.Copies = append(s.Copies, Copy{Path: previous.GetReservedPath("."), readErr: errors.New("its unfinished files are locked or read-only")})
 	}
 }
 

@@ -16,11 +16,10 @@ import (
 )
 
 // A header file is a magic line, the manifest header in CBOR and a CRC-32. Every later
-// format must also end in that checksum, to be told from damage. Format 1 has none.
+// format must also end in that checksum, to be told from damage.
 const (
-	headerMagic        = "pollen store 2\n"
-	HeaderMagicFormat1 = "pollen store 1\n"
-	maxHeaderFileSize  = 4 << 10
+	headerMagic       = "pollen store 2\n"
+	maxHeaderFileSize = 4 << 10
 )
 
 // errNoHeader reports that a header file is absent or damaged. The catalog supplies
@@ -35,14 +34,11 @@ func readHeader(fileSystem disk.FS, directory string) (header manifest.Header, e
 	} else if err != nil {
 		return header, err
 	}
-	encoded, isKnownFormat := bytes.CutPrefix(contents, []byte(HeaderMagicFormat1))
-	if !isKnownFormat {
-		body := bytes.Clone(contents[:max(0, len(contents)-crc32.Size)])
-		if !bytes.Equal(appendChecksum(body), contents) {
-			return header, errNoHeader
-		}
-		encoded, isKnownFormat = bytes.CutPrefix(body, []byte(headerMagic))
+	body := bytes.Clone(contents[:max(0, len(contents)-crc32.Size)])
+	if !bytes.Equal(appendChecksum(body), contents) {
+		return header, errNoHeader
 	}
+	encoded, isKnownFormat := bytes.CutPrefix(body, []byte(headerMagic))
 	if !isKnownFormat {
 		return header, fmt.Errorf("the format of %s is newer than %q; update Pollen", path, headerMagic)
 	}
@@ -52,8 +48,8 @@ func readHeader(fileSystem disk.FS, directory string) (header manifest.Header, e
 	return header, nil
 }
 
-// writeHeader durably creates the version's directory and header file.
-func (v *Version) writeHeader() error {
+// WriteHeader durably creates the version's directory and header file.
+func (v *Version) WriteHeader() error {
 	encoded, err := cbor.Marshal(v.Header)
 	if err != nil {
 		return err

@@ -108,7 +108,7 @@ func (l *Layout) FindExclusivePieces(isIncluded func(fileIndex int) bool) *bitma
 
 // Relocate returns the layout of the same version in the output directory of other.
 func (l *Layout) Relocate(other Location) *Layout {
-	moved := other.SelectPack(l.PackName).NewVersion(VersionPrefix, l.Generation)
+	moved := other.SelectPack(l.PackName).NewVersion(l.Generation)
 	moved.Header, moved.Directory = l.Header, l.Directory
 	return &Layout{moved, l.Table, l.Tree}
 }

@@ -20,7 +20,7 @@ const DefaultStateName = manifest.StateDirectoryName
 
 const (
 	OutputFileName    = "output"
-	MaxOutputPathSize = 64 << 10
+	maxOutputPathSize = 64 << 10
 )
 
 // Location is the pair of directories that a store uses.
@@ -49,7 +49,7 @@ func ReadOutputDirectory(fileSystem disk.FS, stateDirectory string) string {
 }
 
 func ReadLocation(fileSystem disk.FS, stateDirectory string) (Location, error) {
-	contents, err := disk.ReadFile(fileSystem, filepath.Join(stateDirectory, OutputFileName), MaxOutputPathSize)
+	contents, err := disk.ReadFile(fileSystem, filepath.Join(stateDirectory, OutputFileName), maxOutputPathSize)
 	outputDirectory := string(contents)
 	if !filepath.IsAbs(outputDirectory) {
 		outputDirectory = filepath.Join(stateDirectory, outputDirectory)
@@ -113,3 +113,6 @@ func (l Location) CheckFreeSpace(requiredBytes int64) error {
 	}
 	return err
 }
+
+// GetMoveFilePath returns the path of the file that exists while a move of the output directory is unfinished.
+func (l Location) GetMoveFilePath() string { return filepath.Join(l.StateDirectory, "move") }

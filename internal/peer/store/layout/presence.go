@@ -36,8 +36,8 @@ func (l Location) HasOutputMarker() bool {
 	return exists
 }
 
-// recognizeOutput fails unless the output directory has its marker or, since format 1 has
-// none and a member may delete it, any stored file. It writes nothing.
+// recognizeOutput fails unless the output directory has its marker or, since a member
+// may delete that, any stored file. It writes nothing.
 func (l Location) recognizeOutput() error {
 	if l.HasOutputMarker() {
 		return nil

@@ -19,10 +19,8 @@ import (
 )
 
 const (
-	VersionPrefix = "pack-"
+	versionPrefix = "pack-"
 	PartialPrefix = "partial-"
-	// ArchivePrefix names a version that an earlier release reduced to a spool.
-	ArchivePrefix = "archive-"
 
 	HeaderFileName = "header"
 	RecordFileName = "record"
@@ -44,8 +42,8 @@ type Version struct {
 	PartialDirectory string // in the output directory, so that renames stay on one volume
 }
 
-// NewVersion takes VersionPrefix or ArchivePrefix.
-func (l Location) NewVersion(prefix string, generation uint64) *Version {
+// NewVersion returns the paths of the version with generation, and a zero Header. It does no I/O.
+func (l Location) NewVersion(generation uint64) *Version {
 	number := strconv.FormatUint(generation, 10)
 	partialName := PartialPrefix + number
 	if l.PackName != "" {
@@ -54,7 +52,7 @@ func (l Location) NewVersion(prefix string, generation uint64) *Version {
 	return &Version{
 		Location:         l,
 		Generation:       generation,
-		Directory:        filepath.Join(l.GetPackDirectory(), prefix+number),
+		Directory:        filepath.Join(l.GetPackDirectory(), versionPrefix+number),
 		PartialDirectory: l.GetReservedPath(partialName),
 	}
 }
@@ -73,12 +71,12 @@ func (l Location) ReadVersions() (versions []*Version, isNewestDamaged bool, err
 	}
 	var newestGeneration uint64
 	for _, name := range names {
-		prefix := strings.TrimRight(name, "0123456789")
-		generation, err := strconv.ParseUint(name[len(prefix):], 10, 64)
-		if err != nil || prefix != VersionPrefix && prefix != ArchivePrefix {
+		number, hasPrefix := strings.CutPrefix(name, versionPrefix)
+		generation, err := strconv.ParseUint(number, 10, 64)
+		if err != nil || !hasPrefix {
 			continue
 		}
-		stored := l.NewVersion(prefix, generation)
+		stored := l.NewVersion(generation)
 		newestGeneration = max(newestGeneration, generation)
 		stored.Header, err = readHeader(l, stored.Directory)
 		if err == nil {
@@ -131,9 +129,9 @@ func (l Location) AddVersion(header manifest.Header) (*Version, error) {
 		}
 		generation = max(generation, newest.Generation+1)
 	}
-	added := l.NewVersion(VersionPrefix, generation)
+	added := l.NewVersion(generation)
 	added.Header = header
-	return added, added.writeHeader()
+	return added, added.WriteHeader()
 }
 
 func (v *Version) GetStatePath(name string) string { return filepath.Join(v.Directory, name) }

@@ -6,8 +6,10 @@ import (
 	"io/fs"
 	"slices"
 
+	"pollen/internal/migrations"
 	"pollen/internal/peer/store/edits"
 	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/former"
 	"pollen/internal/peer/store/layout"
 	"pollen/internal/peer/store/ownership"
 	"pollen/internal/peer/store/pieces"
@@ -52,15 +54,15 @@ func checkOutputUsable(l layout.Location) error {
 
 // bindDirectories adopts a directory that the member has moved or copied. A copy may be older than the record.
 func bindDirectories(l layout.Location) error {
-	if err := convertFileLists(l); err != nil && !disk.IsFull(err) {
+	if _, err := migrations.ConvertOutputDirectory(l); err != nil && !disk.IsFull(err) {
 		return err
 	}
 	if err := cmp.Or(RestrictOwnership(l, listMovedFiles), reconcilePartialFiles(l, nil)); err != nil {
 		return err
 	}
 	if previous := layout.ReadOutputDirectory(l.FS, l.StateDirectory); previous != "" { // Its drive may return.
-		former := Former{Directory: previous, IsCleared: true} // Copies that are known from an earlier move have come along.
-		if err := cmp.Or(forgetKnownCopies(l, former), saveFormerOutput(l, former)); err != nil {
+		entry := former.Output{Directory: previous, IsCleared: true} // Copies that are known from an earlier move have come along.
+		if err := cmp.Or(former.ForgetKnownCopies(l, entry), former.SaveOutput(l, entry)); err != nil {
 			return err
 		}
 	}

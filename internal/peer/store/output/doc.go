@@ -9,7 +9,7 @@
 //   - During a move every file is whole in some directory, and the move file lists all of those directories.
 //     After a crash, MoveFiles continues with the same or any other target.
 //   - A move overwrites no file that differs, and deletes only files in the written list.
-//   - A directory is recorded as a Former one before its first file moves.
+//   - A directory is recorded in package former before its first file moves.
 //
 // MoveFiles must not overlap an open Store. Other functions state whether they can run beside a peer.
 package output

@@ -5,32 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
+	"pollen/internal/migrations"
 	"pollen/internal/peer/store/fileio"
 	"pollen/internal/peer/store/layout"
 	"pollen/internal/platform/disk"
 )
-
-// The marker tells the output directory from an empty mount point, or from a new directory of the
-// same name. It is a line with the format and the two paths of a marker, each preceded by a NUL byte. It is
-// empty if the disk was full. It shows nothing about who wrote a file.
-
-const (
-	markerLine   = "pollen marker %d\n"
-	markerFormat = 2
-)
-
-type marker struct {
-	format int
-	// stateDirectory owns the partial files. It is relative if it is in the output directory.
-	stateDirectory string
-	// outputDirectory is where the marker was written. It differs once the member has moved the directory.
-	outputDirectory string
-}
 
 // InUseError reports an output directory that another state directory uses. Partial files
 // are named by version and file index, so the two would overwrite each other's pieces.
@@ -74,19 +56,19 @@ func checkOutputIsUnused(l layout.Location) error {
 // has since been given another output directory, or has the original of this copy. An empty marker
 // names the default state directory, unless l's already uses the output directory.
 func FindOtherState(l layout.Location) string {
-	stored := readMarker(l)
-	other := cmp.Or(stored.stateDirectory, layout.DefaultStateName)
+	stored := l.ReadMarker()
+	other := cmp.Or(stored.StateDirectory, layout.DefaultStateName)
 	if !filepath.IsAbs(other) {
 		other = l.GetOutputPath(other)
 	}
 	if other == l.StateDirectory || l.IsSameFile(other, l.StateDirectory) {
 		return ""
 	}
-	if stored == (marker{}) && l.IsSameFile(layout.ReadOutputDirectory(l.FS, l.StateDirectory), l.OutputDirectory) {
+	if stored == (layout.Marker{}) && l.IsSameFile(layout.ReadOutputDirectory(l.FS, l.StateDirectory), l.OutputDirectory) {
 		return ""
 	}
-	isCopy := stored != (marker{}) && !l.IsSameFile(stored.outputDirectory, l.OutputDirectory)
-	if original := (layout.Location{FS: l.FS, OutputDirectory: stored.outputDirectory}); isCopy && readMarker(original) == stored {
+	isCopy := stored != (layout.Marker{}) && !l.IsSameFile(stored.OutputDirectory, l.OutputDirectory)
+	if original := (layout.Location{FS: l.FS, OutputDirectory: stored.OutputDirectory}); isCopy && original.ReadMarker() == stored {
 		return ""
 	}
 	bound, err := layout.ReadLocation(l.FS, other)
@@ -96,23 +78,12 @@ func FindOtherState(l layout.Location) string {
 	involved, _ := ReadMoveFile(bound) // none without a move
 	isOutput := func(used layout.Location) bool {
 		_, statErr := l.Lstat(used.OutputDirectory)
-		return l.IsSameFile(used.OutputDirectory, l.OutputDirectory) || used.OutputDirectory == stored.outputDirectory && statErr != nil
+		return l.IsSameFile(used.OutputDirectory, l.OutputDirectory) || used.OutputDirectory == stored.OutputDirectory && statErr != nil
 	}
 	if err == nil && slices.ContainsFunc(append(involved, bound), isOutput) {
 		return other
 	}
 	return ""
-}
-
-// readMarker returns the zero value if the file is absent, empty or damaged.
-func readMarker(l layout.Location) marker {
-	contents, _ := disk.ReadFile(l, l.GetReservedPath(layout.MarkerFileName), 2*layout.MaxOutputPathSize)
-	var format int
-	fields := strings.Split(string(contents), "\x00")
-	if _, err := fmt.Sscanf(fields[0], markerLine, &format); err != nil || len(fields) != 3 {
-		return marker{}
-	}
-	return marker{format, fields[1], fields[2]}
 }
 
 // writeMarker durably creates the output directory and claims it for the state directory, unless
@@ -122,32 +93,24 @@ func writeMarker(l layout.Location) error { return writeMarkerIf(l, func() error
 // writeMarkerIf is writeMarker, but fails with the error of check. It calls that only if the marker
 // must be written, and last, so that a drive that is unplugged meanwhile is not created again.
 func writeMarkerIf(l layout.Location, check func() error) error {
-	expected := marker{markerFormat, l.StateDirectory, l.OutputDirectory}
-	if l.IsStateInOutput() {
-		expected.stateDirectory = filepath.Base(l.StateDirectory)
-	}
-	if readMarker(l) == expected {
+	if l.ReadMarker() == l.NewMarker() {
 		return nil
 	}
 	if err := cmp.Or(checkOutputIsUnused(l), check()); err != nil {
 		return err
 	}
-	needsConversion := readMarker(l).format == 1
-	if err := convertFileLists(l); disk.IsFull(err) || disk.IsReadOnly(err) || disk.IsInaccessible(err) {
+	removeConvertedFiles, err := migrations.ConvertOutputDirectory(l)
+	if disk.IsFull(err) || disk.IsReadOnly(err) || disk.IsInaccessible(err) {
 		return nil // Each scan repeats it.
-	} else if err := cmp.Or(err, check()); err != nil {
+	}
+	if err := cmp.Or(err, check()); err != nil {
 		return err
 	}
 	if err := createMarkerFile(l); err != nil {
 		return err
 	}
-	contents := []byte(strings.Join([]string{fmt.Sprintf(markerLine, markerFormat), expected.stateDirectory, expected.outputDirectory}, "\x00"))
-	// A full or read-only disk must not stop a removal or a move. Each scan repeats the write.
-	err := fileio.UseFile(l.FS, l.GetReservedPath(layout.MarkerFileName), os.O_WRONLY, 0, func(file disk.File) error {
-		return errors.Join(file.Truncate(int64(len(contents))), disk.WriteAndSync(file, contents, 0))
-	})
-	if err == nil && needsConversion {
-		removeFormat1Lists(l)
+	if l.OverwriteMarker() == nil { // A full or read-only disk must not stop a removal or a move. Each scan repeats the write.
+		removeConvertedFiles()
 	}
 	return nil
 }

@@ -7,12 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path/filepath"
 	"slices"
 	"strings"
 
+	"pollen/internal/migrations"
 	"pollen/internal/peer/store/edits"
 	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/former"
 	"pollen/internal/peer/store/layout"
 	"pollen/internal/peer/store/ownership"
 	"pollen/internal/peer/store/pieces"
@@ -25,7 +26,6 @@ import (
 // The move file exists while the pack's files may be spread over several directories.
 // It is moveMagic and then those directories, each preceded by a NUL byte.
 const (
-	moveFileName    = "move"
 	moveMagic       = "pollen move 1\n"
 	maxMoveFileSize = 1 << 20
 )
@@ -78,7 +78,7 @@ func findMoveSources(l layout.Location) ([]layout.Location, error) {
 		return nil, err
 	}
 	isMovedHere := func(source layout.Location) bool {
-		return source.OutputDirectory != l.OutputDirectory && source.OutputDirectory == readMarker(l).outputDirectory && source.FindOutput() != nil
+		return source.OutputDirectory != l.OutputDirectory && source.OutputDirectory == l.ReadMarker().OutputDirectory && source.FindOutput() != nil
 	}
 	if index := slices.IndexFunc(sources, isMovedHere); index >= 0 {
 		sources[index] = l
@@ -112,7 +112,7 @@ func isMovedFrom(l layout.Location, previous layout.Location) bool {
 	if l.FindOutput() != nil {
 		return false
 	}
-	writtenIn := readMarker(l).outputDirectory
+	writtenIn := l.ReadMarker().OutputDirectory
 	layouts, _ := l.ListLayouts() // none after an error
 	hasStoredFile := slices.ContainsFunc(layouts, (*layout.Layout).HasStoredFile)
 	hasOtherSize, isTarget := slices.ContainsFunc(layouts, hasOwnedFileOfOtherSize), isInTargetFile(l)
@@ -225,17 +225,17 @@ func moveFrom(ctx context.Context, l layout.Location, involved []layout.Location
 		return err
 	}
 	for _, source := range sources {
-		setLeftovers := func(former *Former) {
-			former.LeftoverDigests = sorted.Unique(listDigests(transfer.leftovers, source))
+		setLeftovers := func(previous *former.Output) {
+			previous.LeftoverDigests = sorted.Unique(listDigests(transfer.leftovers, source))
 		}
-		if err := UpdateFormerOutput(l, source.OutputDirectory, setLeftovers); err != nil {
+		if err := former.UpdateOutput(l, source.OutputDirectory, setLeftovers); err != nil {
 			return err
 		}
 	}
 	if err := l.WriteOutputFile(); err != nil {
 		return err
 	}
-	if err := errors.Join(l.Remove(GetMoveFilePath(l)), removeTargetFile(l), l.SyncDirectory(l.StateDirectory)); err != nil {
+	if err := errors.Join(l.Remove(l.GetMoveFilePath()), removeTargetFile(l), l.SyncDirectory(l.StateDirectory)); err != nil {
 		return err
 	}
 	RemoveLeftovers(l)
@@ -299,9 +299,9 @@ func removeEmptyDirectories(l layout.Location) {
 		_ = l.Remove(directory)
 	}
 	if listPath, err := ownership.ReadWrittenListPath(l); err == nil {
-		earlierPaths, _ := listFormat1Lists(l)
-		_ = fileio.RemoveFiles(l.FS, l.GetReservedPath("."), append(earlierPaths, listPath))
+		_ = fileio.RemoveFile(l.FS, listPath)
 	}
+	migrations.RemoveFileLists(l)
 	for _, name := range []string{layout.MarkerFileName, "."} {
 		_ = l.Remove(l.GetReservedPath(name))
 	}
@@ -309,16 +309,14 @@ func removeEmptyDirectories(l layout.Location) {
 	_ = fileio.SyncParents(l.FS, l.GetReservedPath(layout.MarkerFileName))
 }
 
-func GetMoveFilePath(l layout.Location) string { return filepath.Join(l.StateDirectory, moveFileName) }
-
 func ReadMoveFile(l layout.Location) ([]layout.Location, error) {
-	contents, err := disk.ReadFile(l, GetMoveFilePath(l), maxMoveFileSize)
+	contents, err := disk.ReadFile(l, l.GetMoveFilePath(), maxMoveFileSize)
 	if err != nil {
 		return nil, err
 	}
 	fields := strings.Split(string(contents), "\x00")
 	if fields[0] != moveMagic {
-		return nil, fmt.Errorf("the format of %s is not %q; update Pollen, or delete the file", GetMoveFilePath(l), moveMagic)
+		return nil, fmt.Errorf("the format of %s is not %q; update Pollen, or delete the file", l.GetMoveFilePath(), moveMagic)
 	}
 	var involved []layout.Location
 	for _, directory := range fields[1:] {
@@ -332,5 +330,5 @@ func writeMoveFile(l layout.Location, involved []layout.Location) error {
 	for _, directory := range involved {
 		fields = append(fields, directory.OutputDirectory)
 	}
-	return disk.ReplaceFile(l, GetMoveFilePath(l), []byte(strings.Join(fields, "\x00")), 0o600)
+	return disk.ReplaceFile(l, l.GetMoveFilePath(), []byte(strings.Join(fields, "\x00")), 0o600)
 }

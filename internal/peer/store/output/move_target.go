@@ -44,7 +44,7 @@ func HasDownload(fileSystem disk.FS, stateDirectory, directory string) bool {
 	if err != nil || l.FindOutput() != nil {
 		return false
 	}
-	original := layout.Location{FS: fileSystem, StateDirectory: stateDirectory, OutputDirectory: readMarker(l).outputDirectory}
+	original := layout.Location{FS: fileSystem, StateDirectory: stateDirectory, OutputDirectory: l.ReadMarker().OutputDirectory}
 	isInMove := isInMoveFile(l) || isInMoveFile(original) || isInTargetFile(original) && previous.FindOutput() == nil
 	return isInMove || l.IsSameFile(previous.OutputDirectory, directory) || isMovedFrom(l, previous)
 }

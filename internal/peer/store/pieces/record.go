@@ -14,7 +14,7 @@ import (
 )
 
 // A record file is a sequence of blocks: blockWordCount words of a bitmap, the
-// format number and a checksum. Format 1 is the words alone.
+// format number and a checksum.
 const (
 	recordFormat   = 2
 	wordSize       = bitmap.WordBits / 8
@@ -48,7 +48,7 @@ func NewRecord(v *layout.Version) Record {
 }
 
 // ReadRecord returns NewRecord and false if the file is absent. A file that is
-// damaged or has format 1 is rebuilt from the pack's files and replaced.
+// damaged is rebuilt from the pack's files and replaced.
 func ReadRecord(v *layout.Version) (stored Record, found bool, err error) {
 	stored, uncertainPieces, err := DecodeRecordFile(v)
 	if err != nil {
@@ -69,11 +69,7 @@ func DecodeRecordFile(v *layout.Version) (stored Record, uncertainPieces *bitmap
 		encoded, err = io.ReadAll(io.NewSectionReader(file, 0, int64(len(stored.AppendEncoding(nil)))))
 		return err
 	})
-	if len(encoded) == wordSize*(len(stored.Held.Words())+len(stored.Owned.Words())) {
-		uncertainPieces = stored.decodeFormat1(encoded)
-	} else {
-		uncertainPieces = stored.decodeBlocks(encoded)
-	}
+	uncertainPieces = stored.decodeBlocks(encoded)
 	if v.IsRetired() {
 		stored.Owned = bitmap.New(stored.Owned.Len())
 	}
@@ -165,17 +161,6 @@ func (r Record) decodeBlocks(encoded []byte) (uncertainPieces *bitmap.Bitmap) {
 	return uncertainPieces
 }
 
-// decodeFormat1 sets both bitmaps. Without a checksum, every piece is uncertain.
-func (r Record) decodeFormat1(encoded []byte) (uncertainPieces *bitmap.Bitmap) {
-	for index := range r.Held.Words() {
-		r.Held.SetWord(index, decodeWord(encoded, index))
-	}
-	for index := range r.Owned.Words() {
-		r.Owned.SetWord(index, decodeWord(encoded, len(r.Held.Words())+index))
-	}
-	return bitmap.NewFull(r.Held.Len())
-}
-
 func decodeWord(encoded []byte, wordIndex int) uint64 {
 	return binary.LittleEndian.Uint64(encoded[wordIndex*wordSize:])
 }
@@ -193,4 +178,14 @@ func ClearHeldPieces(v *layout.Version, pieces []int) error {
 	return fileio.UseFile(v.FS, v.GetStatePath(layout.RecordFileName), os.O_WRONLY, 0, func(file disk.File) error {
 		return disk.WriteAndSync(file, stored.AppendEncoding(nil), 0)
 	})
+}
+
+// CreateUnverifiedRecord durably replaces the record by one with owned, whose blocks of held pieces are invalid.
+// The next ReadRecord therefore hashes the files.
+func CreateUnverifiedRecord(v *layout.Version, owned *bitmap.Bitmap) error {
+	unverified := NewRecord(v)
+	unverified.Owned = owned
+	encoded := unverified.AppendEncoding(nil)
+	clear(encoded[:(len(unverified.Held.Words())+blockWordCount-1)/blockWordCount*blockSize])
+	return disk.ReplaceFile(v, v.GetStatePath(layout.RecordFileName), encoded, 0o600)
 }

@@ -70,7 +70,7 @@ func purgeClosedPacks(fileSystem disk.FS, stateDirectory string, isSelected func
 	if err := cmp.Or(takedownsErr, err); err != nil || len(takedowns.Digests) == 0 {
 		return fileio.IgnoreNotExist(err)
 	}
-	if isMoving, err := fileio.IsRegularFile(root.FS, output.GetMoveFilePath(root)); isMoving || err != nil {
+	if isMoving, err := fileio.IsRegularFile(root.FS, root.GetMoveFilePath()); isMoving || err != nil {
 		return errors.Join(err, errors.New("the files are spread over several output directories"))
 	}
 	packs, err := root.ListPacks()

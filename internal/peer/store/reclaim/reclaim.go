@@ -24,7 +24,7 @@ func listOrphanedDirectories(l layout.Location) []string {
 	return slices.DeleteFunc(directories, func(directory string) bool {
 		number, _, _ := strings.Cut(strings.TrimPrefix(filepath.Base(directory), layout.PartialPrefix), "-")
 		generation, _ := strconv.ParseUint(number, 10, 64) // After an error the paths differ.
-		return directory != l.NewVersion(layout.VersionPrefix, generation).PartialDirectory ||
+		return directory != l.NewVersion(generation).PartialDirectory ||
 			slices.ContainsFunc(versions, func(stored *layout.Version) bool { return stored.Generation == generation })
 	})
 }

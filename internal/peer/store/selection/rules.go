@@ -25,9 +25,8 @@ import (
 )
 
 const (
-	rulesFileName = "selection.json"
-	rulesLockName = "selection.lock"
-	// rulesFormat 1, which is also read, has only each rule's path and preference.
+	rulesFileName    = "selection.json"
+	rulesLockName    = "selection.lock"
 	rulesFormat      = 2
 	maxRulesFileSize = 64 << 20
 )
@@ -182,13 +181,13 @@ func (s ruleSet) narrowFirstRules(added []Rule) (narrowed []Rule) {
 
 type rulesFile struct {
 	Format int `json:"format"`
-	// Generation is that of the version whose paths the rules name, or 0 in format 1.
+	// Generation is that of the version whose paths the rules name.
 	Generation uint64 `json:"generation"`
 	Rules      []Rule `json:"rules"` // oldest first
 }
 
 func (f rulesFile) validate() error {
-	if f.Format < 1 || f.Format > rulesFormat {
+	if f.Format != rulesFormat {
 		return fmt.Errorf("format is %d, expected %d", f.Format, rulesFormat)
 	}
 	for _, entry := range f.Rules {
@@ -245,9 +244,6 @@ func readStoredRules(l *layout.Layout) ([]Rule, error) {
 		return nil, err
 	}
 	layouts, err := layout.ReadLayouts(slices.DeleteFunc(slices.Clone(others), func(other *layout.Version) bool {
-		if stored.Generation == 0 {
-			return other.Generation > l.Generation || other.IsRetired()
-		}
 		return other.Generation != stored.Generation
 	}))
 	if len(layouts) == 0 {

@@ -1,8 +1,8 @@
 #!/bin/bash
-# Writes member-COMMIT.zip beside this script: a complete member, as the released program of COMMIT has stored it.
+# Writes member-VERSION.zip beside this script: a complete member, as the released program of VERSION has stored it.
 # The member had "own.mp4" before it joined, and downloaded the rest. With "move", it then moved from the read-only
 # directory "former" to "output", so that it has leftovers. Stored absolute paths start with /proc/self/cwd.
-# Usage: unshare -rnm ./record_member.sh POLLEN_BINARY COMMIT [move]
+# Usage: unshare -rnm ./record_member.sh POLLEN_BINARY VERSION [move]
 set -euo pipefail
 pollen=$(realpath "$1") archive=$(realpath "$(dirname "$0")")/member-$2${3:+-$3}.zip
 root=/proc/self/cwd work_directory=$(mktemp -d) output=output

@@ -1,7 +1,6 @@
-package output
+package former
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -10,7 +9,6 @@ import (
 	"pollen/internal/peer/store/fileio"
 	"pollen/internal/peer/store/layout"
 	"pollen/internal/peer/store/ownership"
-	"pollen/internal/platform/disk"
 	"pollen/internal/platform/sorted"
 	"pollen/internal/protocol/manifest"
 )
@@ -24,34 +22,34 @@ const (
 	knownCopiesFormat   = 1
 )
 
-// knownCopies maps a former output directory to the ascending digests of its known copies, with 0 for unknown contents.
-type knownCopies map[string][]manifest.Digest
+// KnownCopies maps a former output directory to the ascending digests of its known copies, with 0 for unknown contents.
+type KnownCopies map[string][]manifest.Digest
 
 type knownCopiesFile struct {
 	Format      int         `json:"format"`
-	Directories knownCopies `json:"directories"`
+	Directories KnownCopies `json:"directories"`
 }
 
 // ReadKnownCopies returns none if the file is absent or damaged.
-func ReadKnownCopies(l layout.Location) (knownCopies, error) {
+func ReadKnownCopies(l layout.Location) (KnownCopies, error) {
 	var file knownCopiesFile
 	isIntact, err := fileio.LoadJSON(l.FS, filepath.Join(l.StateDirectory, knownCopiesFileName), maxFormerOutputsFileSize, &file)
 	if !isIntact || file.Format != knownCopiesFormat || file.Directories == nil {
-		return knownCopies{}, err
+		return KnownCopies{}, err
 	}
 	return file.Directories, nil
 }
 
 // getSentinelName includes the time of the move, which tells the directory from that of another drive with its path.
-func (o Former) getSentinelName() string { return fmt.Sprint("former-", o.Time) }
+func (o Output) getSentinelName() string { return fmt.Sprint("former-", o.Time) }
 
-func HasSentinel(l layout.Location, former Former) bool {
+func HasSentinel(l layout.Location, former Output) bool {
 	exists, _ := fileio.IsRegularFile(l.FS, l.SelectOutput(former.Directory).GetReservedPath(former.getSentinelName())) // false after an error
 	return exists
 }
 
 // UpdateKnownCopies durably deletes the digests of former that satisfy isGone, and adds added. isGone is nil for a move.
-func UpdateKnownCopies(l layout.Location, former Former, isGone func(manifest.Digest) bool, added []manifest.Digest) error {
+func UpdateKnownCopies(l layout.Location, former Output, isGone func(manifest.Digest) bool, added []manifest.Digest) error {
 	return ownership.UpdateWithLock(l, func(string) error { // for its lock
 		stored, err := ReadKnownCopies(l)
 		if err != nil {
@@ -75,38 +73,16 @@ func UpdateKnownCopies(l layout.Location, former Former, isGone func(manifest.Di
 	})
 }
 
-func forgetKnownCopies(l layout.Location, former Former) error {
+func ForgetKnownCopies(l layout.Location, former Output) error {
 	return UpdateKnownCopies(l, former, func(manifest.Digest) bool { return true }, nil)
 }
 
 // createSentinel ignores errors, as on a read-only drive. The copies then stay known until the member's declaration.
-func createSentinel(l layout.Location, former Former) {
+func createSentinel(l layout.Location, former Output) {
 	directory := l.SelectOutput(former.Directory)
 	path := directory.GetReservedPath(former.getSentinelName())
 	_ = l.MakeDirectory(filepath.Dir(path), 0o777)
 	if fileio.CreateEmptyFile(l.FS, path) == nil {
 		_ = fileio.SyncParents(l.FS, path, filepath.Dir(path))
 	}
-}
-
-// ForgetDirectories stores the member's declaration that former output directories, or all files of the packs in them, are deleted.
-// It can run beside a peer.
-func ForgetDirectories(fileSystem disk.FS, stateDirectory string, directories ...string) error {
-	output := layout.Location{FS: fileSystem, StateDirectory: stateDirectory}
-	formerOutputs, err := ReadFormerOutputs(output)
-	if err != nil {
-		return err
-	}
-	for _, directory := range directories {
-		index := slices.IndexFunc(formerOutputs, func(former Former) bool { return former.Directory == filepath.Clean(directory) })
-		if index < 0 {
-			return fmt.Errorf("%q is not a former output directory", directory)
-		}
-		former := formerOutputs[index]
-		forget := func(stored *Former) { stored.LeftoverDigests, stored.FileSizes = nil, nil }
-		if err := errors.Join(forgetKnownCopies(output, former), UpdateFormerOutput(output, former.Directory, forget)); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -1,4 +1,4 @@
-package output
+package former
 
 import (
 	"path"
@@ -38,14 +38,14 @@ func ListOwnFileSizes(l layout.Location, output layout.Location) (sizes []int64)
 }
 
 // ListUnsearchedDigests returns those of takedowns that a file of the directory may have, and that no search has ruled out.
-func (o Former) ListUnsearchedDigests(takedowns takedown.Set) []manifest.Digest {
+func (o Output) ListUnsearchedDigests(takedowns takedown.Set) []manifest.Digest {
 	if len(o.FileSizes) == 0 || len(takedowns.Sizes) > 0 && !slices.ContainsFunc(takedowns.Sizes, o.HasFileSize) {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(takedowns.Digests), func(digest manifest.Digest) bool { return slices.Contains(o.SearchedDigests, digest) })
 }
 
-func (o Former) HasFileSize(size int64) bool {
+func (o Output) HasFileSize(size int64) bool {
 	_, exists := slices.BinarySearch(o.FileSizes, size)
 	return exists
 }

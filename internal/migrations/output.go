@@ -1,4 +1,4 @@
-package output
+package migrations
 
 import (
 	"errors"
@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/former"
 	"pollen/internal/peer/store/layout"
 	"pollen/internal/peer/store/lineage"
 	"pollen/internal/peer/store/ownership"
@@ -17,23 +18,28 @@ import (
 	"pollen/internal/protocol/manifest"
 )
 
-// An output directory with a marker of format 1 has lists of downloaded and kept files for each pack, and its state
+// An output directory of 0.4.0, whose marker has format 1, has lists of downloaded and kept files for each pack, and its state
 // has lists of imports and leftovers. They are converted to the written list before the marker gets format 2.
-// Releases with an empty marker or none did not record who wrote a file, so all of their files are the member's own.
+// Earlier releases, with an empty marker or none, did not record who wrote a file, so all of their files are the member's own.
 
 const (
 	downloadedListPrefix = "downloaded"
 	keptListPrefix       = "kept"
-	ImportedFileName     = "imported.json"
-	LeftoversFileName    = "leftovers.json"
+	importedFileName     = "imported.json"
+	leftoversFileName    = "leftovers.json"
 	earlierOutputName    = "earlier-output.json"
 )
 
-// convertFileLists can be repeated after a crash or an error, until the marker is rewritten.
-func convertFileLists(l layout.Location) error {
-	if readMarker(l).format != 1 {
-		return nil
+// ConvertOutputDirectory must precede each rewrite of a marker. That rewrite commits the conversion, and the caller
+// then calls removeConvertedFiles. Until then the conversion can be repeated after a crash or an error.
+func ConvertOutputDirectory(l layout.Location) (removeConvertedFiles func(), err error) {
+	if l.ReadMarker().Format != 1 {
+		return func() {}, nil
 	}
+	return func() { RemoveFileLists(l); removeStateLists(l) }, convertFileLists(l)
+}
+
+func convertFileLists(l layout.Location) error {
 	listPaths, err := listFormat1Lists(l)
 	entries, ownedErr := listOwnedDownloads(l)
 	err = errors.Join(err, ownedErr)
@@ -52,18 +58,23 @@ func convertFileLists(l layout.Location) error {
 	return errors.Join(ownership.AddWrittenFiles(l, entries...), convertLeftovers(l))
 }
 
-// removeFormat1Lists follows the rewrite of the marker. A list that stays is never read again, so it ignores errors.
-func removeFormat1Lists(l layout.Location) {
+// RemoveFileLists deletes the lists of 0.4.0 from an output directory that is converted or no longer used.
+// A list that stays is never read again, so it ignores errors.
+func RemoveFileLists(l layout.Location) {
 	paths, _ := listFormat1Lists(l)
 	if len(paths) > 0 {
 		_ = fileio.RemoveFiles(l.FS, l.GetReservedPath("."), paths)
 	}
-	if _, err := l.Lstat(GetMoveFilePath(l)); err == nil { // Another directory of the move may await its conversion.
+}
+
+// removeStateLists is RemoveFileLists for the state directory.
+func removeStateLists(l layout.Location) {
+	if _, err := l.Lstat(l.GetMoveFilePath()); err == nil { // Another directory of the move may await its conversion.
 		return
 	}
 	packs, _ := l.ListPacks()
 	for _, pack := range packs {
-		for _, name := range []string{ImportedFileName, LeftoversFileName, earlierOutputName} {
+		for _, name := range []string{importedFileName, leftoversFileName, earlierOutputName} {
 			if exists, _ := fileio.IsRegularFile(l.FS, filepath.Join(pack.GetPackDirectory(), name)); exists {
 				_ = fileio.RemoveFile(l.FS, filepath.Join(pack.GetPackDirectory(), name))
 			}
@@ -106,7 +117,7 @@ func readImports(l layout.Location) (map[manifest.Digest]bool, error) {
 	var file struct {
 		Digests []manifest.Digest `json:"digests"`
 	}
-	_, err := fileio.LoadJSON(l.FS, filepath.Join(l.GetPackDirectory(), ImportedFileName), ownership.MaxWrittenListSize, &file)
+	_, err := fileio.LoadJSON(l.FS, filepath.Join(l.GetPackDirectory(), importedFileName), ownership.MaxWrittenListSize, &file)
 	imports := map[manifest.Digest]bool{}
 	for _, digest := range file.Digests {
 		imports[digest] = true
@@ -117,7 +128,9 @@ func readImports(l layout.Location) (map[manifest.Digest]bool, error) {
 // listOwnedDownloads returns the owned files that are no imports, since a list of downloads lacks the latest ones and
 // those without a digest. It gives its final path to each import that was in its partial path during a rename.
 func listOwnedDownloads(l layout.Location) (entries []ownership.WrittenFile, err error) {
-	if _, moveErr := l.Lstat(GetMoveFilePath(l)); moveErr == nil || !l.IsStateInOutput() && readMarker(l).outputDirectory != layout.ReadOutputDirectory(l.FS, l.StateDirectory) {
+	_, moveErr := l.Lstat(l.GetMoveFilePath())
+	isBound := l.IsStateInOutput() || l.ReadMarker().OutputDirectory == layout.ReadOutputDirectory(l.FS, l.StateDirectory)
+	if isMoving := moveErr == nil; isMoving || !isBound {
 		return nil, nil // The records may describe another directory.
 	}
 	layouts, err := l.ListLayouts()
@@ -153,7 +166,7 @@ func convertLeftovers(l layout.Location) error {
 			MarkerPath string             `json:"marker_path"`
 		} `json:"leftovers"`
 	}
-	_, err := fileio.LoadJSON(l.FS, filepath.Join(l.StateDirectory, LeftoversFileName), ownership.MaxWrittenListSize, &file)
+	_, err := fileio.LoadJSON(l.FS, filepath.Join(l.StateDirectory, leftoversFileName), ownership.MaxWrittenListSize, &file)
 	packs, listErr := l.ListPacks()
 	imports := map[manifest.Digest]bool{} // A move has tried to delete those too.
 	for _, pack := range packs {
@@ -166,7 +179,7 @@ func convertLeftovers(l layout.Location) error {
 	}
 	for len(file.Leftovers) > 0 { // Those of one move are adjacent.
 		first := file.Leftovers[0]
-		former := Former{Directory: first.Directory, Time: first.Time, MarkerPath: first.MarkerPath}
+		previous := former.Output{Directory: first.Directory, Time: first.Time, MarkerPath: first.MarkerPath}
 		var entries []ownership.WrittenFile
 		for ; len(file.Leftovers) > 0 && file.Leftovers[0].Directory == first.Directory; file.Leftovers = file.Leftovers[1:] {
 			leftover := file.Leftovers[0]
@@ -174,11 +187,11 @@ func convertLeftovers(l layout.Location) error {
 				continue
 			}
 			relativePath, _ := filepath.Rel(leftover.Directory, leftover.Path) // Both are absolute.
-			former.LeftoverDigests = append(former.LeftoverDigests, leftover.Digests[:]...)
+			previous.LeftoverDigests = append(previous.LeftoverDigests, leftover.Digests[:]...)
 			entries = append(entries, ownership.WrittenFile{Path: filepath.ToSlash(relativePath), Size: leftover.Size, Digest: leftover.Digests[0], PublicDigest: leftover.Digests[1]})
 		}
-		_ = ownership.AddWrittenFiles(l.SelectOutput(former.Directory), entries...)
-		err = errors.Join(err, saveFormerOutput(l, former))
+		_ = ownership.AddWrittenFiles(l.SelectOutput(previous.Directory), entries...)
+		err = errors.Join(err, former.SaveOutput(l, previous))
 	}
 	return err
 }
