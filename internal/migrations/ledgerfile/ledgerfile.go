@@ -26,9 +26,9 @@ const (
 	currentVersion = 5
 	maxFileSize    = 1 << 30
 	// headerMember is the key of the header entry.
-	headerMember identity.MemberID = 0
-	tagKeySize                     = 16
-	maxRunCount                    = 32
+	headerMember = 0
+	tagKeySize   = 16
+	maxRunCount  = 32
 )
 
 // Convert does nothing unless the file at path has version 2, 3 or 4. For a damaged one it returns ledger.ErrCorrupt.
