@@ -55,7 +55,8 @@ func (d *Directory) writeCheckpoint(entry changelog.Stamp) error {
 	return errors.Join(disk.WriteAndSync(file, []byte(fileID), int64(len(encoded))), file.Close())
 }
 
-// IsCopy returns fs.ErrNotExist without a checkpoint. A file without an ID is from an interrupted command, not a copy.
+// IsCopy reports whether a local log is a copy or a restored backup, or returns fs.ErrNotExist without a checkpoint.
+// A checkpoint without a file ID is from an interrupted command, not a copy.
 func (d *Directory) IsCopy() (bool, error) {
 	if !d.isLogLocal() {
 		return false, nil

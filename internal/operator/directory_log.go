@@ -43,7 +43,8 @@ func (d *Directory) RefreshCatalog() {
 	_ = d.readLog() // WatchCatalog logs a failure.
 }
 
-// CheckCurrent returns an error that wraps ErrOutdated if Log or Catalogs has something that the highest branch lacks. Its text has no path.
+// CheckCurrent returns an error that wraps ErrOutdated if Log or Catalogs has something that the highest branch lacks. The
+// error's text has no path, so a server may show it.
 func (d *Directory) CheckCurrent() error {
 	d.RefreshCatalog()
 	return d.checkUnforked()
@@ -58,7 +59,7 @@ func (d *Directory) HasStoredCatalog() bool {
 func (d *Directory) checkUnforked() error {
 	d.logMutex.Lock()
 	defer d.logMutex.Unlock()
-	if err := d.applyLogLocked(); err != nil { // A branch that has just arrived is no fork.
+	if err := d.applyLogLocked(); err != nil { // An entry that has just arrived must not be mistaken for a fork.
 		return err
 	}
 	return d.checkIncluded(d.highest.Load())
@@ -82,7 +83,7 @@ func (d *Directory) listMissingBranches(own *state.View) []*changelog.Chain {
 	return slices.DeleteFunc(slices.Clone(d.Log.ListBranches()), own.Chain.Includes)
 }
 
-// listOrphans returns the catalogs that none of views has signed or taken in.
+// listOrphans returns the catalogs that none of views has signed, superseded or merged in a recovery.
 func (d *Directory) listOrphans(views ...*state.View) []*catalog.Catalog {
 	return slices.DeleteFunc(slices.Clone(d.Catalogs.List()), func(held *catalog.Catalog) bool {
 		return slices.ContainsFunc(views, func(view *state.View) bool {

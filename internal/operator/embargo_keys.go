@@ -72,7 +72,7 @@ func (d *Directory) lockReleasedKeys() (io.Closer, error) {
 	return disk.OS{}.LockFile(path, true)
 }
 
-// ReleaseKeys ends entries as one change. It takes the schedule of catalog.Holder.ReleaseKeys.
+// ReleaseKeys adds the keys of entries to Catalogs, in memory and all at once. It passes schedule to catalog.Holder.ReleaseKeys.
 func (d *Directory) ReleaseKeys(schedule *catalog.Catalog, entries ...catalog.Embargo) (err error) {
 	var selected []embargo.KeySet
 	loadKeys := sync.OnceValue(d.LoadEmbargoKeys)
@@ -90,7 +90,7 @@ func (d *Directory) ReleaseKeys(schedule *catalog.Catalog, entries ...catalog.Em
 	return err
 }
 
-// LoadEmbargoKeys returns no keys if the record is absent. A caller that needs one returns newMissingKeyError.
+// LoadEmbargoKeys returns the keys of all embargoes from the change log, released or not. The set is empty if that record is absent.
 func (d *Directory) LoadEmbargoKeys() embargo.KeySet {
 	keys, _ := embargo.KeySet{}.Merge(d.Catalogs.OperatorKey(), d.State().Records[state.EmbargoKeysRecord])
 	return keys

@@ -20,9 +20,9 @@ const (
 	markerSize            = 8
 )
 
-// marker is a file outside the operator directory. It names an entry, and exists only while nothing has followed that
-// entry. A local log may be a restored disk image, which nothing on that disk shows, so it continues its epoch and its range
-// of member numbers only if it can delete their markers.
+// marker is a file outside the operator directory. It exists only while the entry that it names is the newest.
+// A disk image can roll a local log back without a trace on that disk. So a command continues the log's epoch, or its
+// range of member numbers, only if it can delete the marker, and otherwise starts a new one.
 //
 // An image of the whole machine may have the markers too. So a marker has the wall clock minus the time since boot. A reboot
 // changes that, and so does the correction of the clock after a restore of the machine's memory.
@@ -45,12 +45,12 @@ func (m marker) readBootTime() time.Time {
 	return m.machine.WallTime().Add(-m.machine.LocalTime())
 }
 
-// getEpochMarker returns the marker that any entry after chain ends.
+// getEpochMarker returns the marker of the head of chain. The writer of the next entry deletes it.
 func (d *Directory) getEpochMarker(chain *changelog.Chain) marker {
 	return d.getMarker("epoch", chain.Head().ID)
 }
 
-// getRangeMarker returns the marker that any member number after those of current ends.
+// getRangeMarker returns the marker of the last member number of current. The command that issues the next number deletes it.
 func (d *Directory) getRangeMarker(current *state.State) marker {
 	return d.getMarker("members", current.Revisions[state.MembersRevision])
 }

@@ -58,7 +58,7 @@ func (d *Directory) JoinBranches(now time.Time, edit func(next *catalog.Catalog)
 			return err
 		}
 		t.Catalog.MinPackVersion = max(t.Catalog.MinPackVersion, uint64(now.UnixMilli()))
-		t.Catalog.RecoveryCount = max(t.Catalog.RecoveryCount, len(t.Catalog.LaterRanges)) + 1 // Catalogs without it have a range for each.
+		t.Catalog.RecoveryCount = max(t.Catalog.RecoveryCount, len(t.Catalog.LaterRanges)) + 1 // A catalog without RecoveryCount has one range for each recovery.
 		notes = slices.Concat(joinNotes, edit(t.Catalog))
 		if _, err := roster.StartRange(t.Catalog, false); err != nil {
 			return err
@@ -68,7 +68,7 @@ func (d *Directory) JoinBranches(now time.Time, edit func(next *catalog.Catalog)
 			if len(t.Catalog.Groups[name]) == 0 {
 				break
 			}
-			t.Catalog.ChangeSet(name, catalog.SetChange{Removed: t.Catalog.Groups[name]}) // It gives nobody more.
+			t.Catalog.ChangeSet(name, catalog.SetChange{Removed: t.Catalog.Groups[name]}) // An empty group grants no access that either branch denied.
 			notes = append(notes, fmt.Sprintf(`group %q is empty, because the catalog had no room for it; "pollen group" adds members`, name))
 		}
 		if err != nil {

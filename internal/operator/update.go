@@ -47,7 +47,8 @@ func (d *Directory) Apply() error {
 	})
 }
 
-// ConfirmShares signs that the origins at addresses have saved the current catalog, so that no other waits for them. It signs nothing if none does.
+// ConfirmShares signs that the origins at addresses have saved the current catalog, so that the other
+// origins can use their raised shares. It signs nothing if no share awaits those origins.
 func (d *Directory) ConfirmShares(addresses []string) error {
 	return d.UpdateCatalog(func(next *catalog.Catalog) error {
 		next.ConfirmShareChanges(func(address string) bool { return slices.Contains(addresses, address) })
@@ -194,7 +195,8 @@ func (d *Directory) fastForwardStorage() error {
 	return nil
 }
 
-// commit appends t. A local log signs a catalog in a new epoch unless it has the marker of the last, so that members prefer it to any lost one.
+// commit appends t. Without the epoch marker a local log may have lost entries, so it signs its catalog in a new
+// epoch, which members prefer to the catalog of any lost entry.
 func (d *Directory) commit(t *Transaction) error {
 	next, err := d.prepareCatalog(t)
 	if err != nil {
@@ -268,7 +270,7 @@ func (d *Directory) writeCatalogFile() error {
 	return disk.WriteFile(path, signed, 0o644)
 }
 
-// appendEntry stores draft, which gives next.
+// appendEntry stores draft. next is the state after it.
 func (d *Directory) appendEntry(draft *changelog.Draft, next *state.State) error {
 	chain, err := changelog.Append(context.Background(), d.storage, d.keys, draft)
 	if errors.Is(err, changelog.ErrUnknownOutcome) {
@@ -279,13 +281,14 @@ func (d *Directory) appendEntry(draft *changelog.Draft, next *state.State) error
 	}
 	d.logMutex.Lock()
 	defer d.logMutex.Unlock()
-	if d.own.Load().Chain.Includes(chain) { // A watcher has read it.
+	if d.own.Load().Chain.Includes(chain) { // WatchCatalog has already read the entry.
 		return nil
 	}
 	return d.setOwnViewLocked(&state.View{Chain: chain, State: *next})
 }
 
-// prepareCatalog returns the catalog of t for signing, or nil if members need no new one. Every member fetches it, so invitations alone give none.
+// prepareCatalog returns the catalog of t for signing, or nil if members need no new one. Every member would
+// fetch it, so a change that only adds invitations gets no new catalog.
 func (d *Directory) prepareCatalog(t *Transaction) (*catalog.Catalog, error) {
 	current, next := t.Base.Catalog, d.Config.ApplyTo(*t.Catalog)
 	if err := d.assignEgressAccount(&next); err != nil {
@@ -306,7 +309,7 @@ func (d *Directory) prepareCatalog(t *Transaction) (*catalog.Catalog, error) {
 		next.BudgetRaiseTime = time.Now().Unix()
 	}
 	next.RecordShareChange(current)
-	if d.AreServersSilent && current.NewestVersion() == 0 { // No origin runs, or has a piece to send at its former share.
+	if d.AreServersSilent && current.NewestVersion() == 0 { // No origin is running, and none has a pack that it could send at its former share.
 		next.ConfirmShareChanges(func(string) bool { return true })
 	}
 	return &next, nil

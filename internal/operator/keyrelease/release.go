@@ -16,7 +16,7 @@ import (
 	"pollen/internal/protocol/manifest"
 )
 
-// EndEmbargo takes a number from 1. It durably adds the key to Catalogs.ReleasedKeys, and signs nothing.
+// EndEmbargo durably adds an embargo's key to Catalogs.ReleasedKeys, and signs nothing. number counts from 1.
 func EndEmbargo(directory *operator.Directory, number int) error {
 	entry, err := FindEmbargo(directory.Catalog(), number)
 	if err == nil {
@@ -61,7 +61,7 @@ func SetTime(next *catalog.Catalog, index int, at time.Time) {
 	next.Embargoes[index].Time = max(at.Unix(), 0)
 }
 
-// FindEmbargo takes a number from 1.
+// FindEmbargo returns the embargo with number, which counts from 1.
 func FindEmbargo(current *catalog.Catalog, number int) (catalog.Embargo, error) {
 	if number < 1 || number > len(current.Embargoes) {
 		return catalog.Embargo{}, fmt.Errorf("there is no embargo %d; there are %d", number, len(current.Embargoes))

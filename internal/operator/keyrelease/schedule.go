@@ -26,7 +26,7 @@ type Schedule struct {
 	awaitedTimes map[embargo.ID]int64
 }
 
-// NewSchedule starts the period.
+// NewSchedule returns a Schedule whose period starts now.
 func NewSchedule(directory *operator.Directory) *Schedule {
 	return &Schedule{directory: directory, start: time.Now(), awaitedTimes: map[embargo.ID]int64{}}
 }

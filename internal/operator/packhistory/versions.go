@@ -22,7 +22,7 @@ type Version struct {
 	Header         manifest.Header
 	FirstPublished time.Time
 	Table          *manifest.Table
-	Files          []*File // by index in table.Files
+	Files          []*File // by index in Table.Files
 	// Departed has the files of the pack's previous version whose contents have left their path.
 	Departed []*File
 }
@@ -90,7 +90,7 @@ func newPackVersion(record operator.PackRecord, table *manifest.Table) *Version 
 	return version
 }
 
-// linkPredecessors takes the pack's previous version, or nil.
+// linkPredecessors sets Departed and each file's Predecessor from the pack's previous version, which may be nil.
 func (v *Version) linkPredecessors(previous *Version) {
 	if previous == nil {
 		return
@@ -132,7 +132,7 @@ func ListLastFiles(versions []*Version) (files []*File) {
 	return files
 }
 
-// FindFileAt returns the zero File if table has none at filePath.
+// FindFileAt returns the file of table at filePath, or the zero File.
 func FindFileAt(table *manifest.Table, filePath string) manifest.File {
 	if index, exists := table.FindPath(filePath); exists {
 		return table.Files[index]

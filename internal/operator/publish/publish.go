@@ -20,7 +20,7 @@ import (
 // with their layout. Members retain no more.
 const maxEarlierVersions = 16
 
-// DefaultPack is Pack for the default pack.
+// DefaultPack calls Pack with the zero PackOptions.
 func DefaultPack(ctx context.Context, directory *operator.Directory, sourceDirectory string, options manifest.BuildOptions) (*manifest.Source, error) {
 	return Pack(ctx, directory, PackOptions{}, sourceDirectory, options)
 }

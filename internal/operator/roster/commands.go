@@ -96,7 +96,7 @@ func RegisterList(directory Directory, list *MemberList, areNewRowsConfirmed boo
 	return members, result, err
 }
 
-// WriteMailMerge is writeMailMerge for the current catalog.
+// WriteMailMerge writes the rows of list as CSV, each with the number and the invitation of its member. It omits revoked members.
 func WriteMailMerge(directory Directory, list *MemberList, members []identity.MemberID, output io.Writer) error {
 	authority, err := directory.LoadAuthority()
 	if err != nil {

@@ -11,7 +11,7 @@ import (
 	"pollen/internal/protocol/manifest"
 )
 
-// Exceptions has the files whose fate the paths of a takedown do not show, because it deletes by contents.
+// Exceptions has the files for which a takedown's effect differs from its paths, because it deletes by contents.
 type Exceptions struct {
 	// SparedPaths are at its paths, and stay because their contents were also published elsewhere.
 	SparedPaths []string
@@ -40,7 +40,7 @@ func ListExceptions(directory *operator.Directory) (map[uint32]Exceptions, error
 		var spared, outside []string
 		due := targets.listDue(current.Takedowns, now, dueTime)
 		_, dueDigests := catalog.FindDueTakedowns(current.Takedowns, dueTime)
-		if takedown.MayLackFiles || takedown.OmitsLaterFiles { // The files that it lacks are not shared.
+		if takedown.MayLackFiles || takedown.OmitsLaterFiles { // Files that the signed takedown lacks must not be reported as spared.
 			dueDigests = append(dueDigests, planTakedown(versions, target, due).addDigests(takedown).Digests...)
 		}
 		isDue := newDigestSet(dueDigests)

@@ -130,7 +130,7 @@ func planTakedown(versions []*packhistory.Version, target takedownTarget, earlie
 		name := manifest.File{Path: file.Path, Size: file.Size}
 		hasFile[name], isSpared[name] = true, isSpared[name] || hasOtherFile[file.Digest]
 	}
-	for file, hasBytes := range isUnidentified { // Members have no record of it either, so they name it as a copy.
+	for file, hasBytes := range isUnidentified { // The file has no digest, so members recognize it by its path and size.
 		if name := (manifest.File{Path: file.Path, Size: file.Size}); hasBytes && !isSpared[name] {
 			if plan.sizes[manifest.ComputeNameDigest(file.Path, file.Size)] = file.Size; !hasFile[name] {
 				files[name] = true
@@ -170,7 +170,7 @@ func amendDigests(takedown catalog.Takedown, added map[manifest.Digest]int64, is
 	}
 	maps.Copy(sizes, added)
 	if maps.DeleteFunc(sizes, func(digest manifest.Digest, _ int64) bool { return digest == 0 || isRemoved(digest) }); len(sizes) == 0 {
-		sizes[0] = 0 // It matches no file. No digest at all would cancel the takedown.
+		sizes[0] = 0 // The digest 0 matches no file. An empty list would mean that the takedown is cancelled.
 	}
 	takedown.Digests, takedown.Sizes = slices.Sorted(maps.Keys(sizes)), nil
 	if areSizesKnown {

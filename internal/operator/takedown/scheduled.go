@@ -46,7 +46,7 @@ func AmendScheduled(directory *operator.Directory, t *operator.Transaction, now 
 		}
 		plan := planTakedown(versions, target, targets.listDue(next.Takedowns, pendingTime, time.Unix(takedown.Time, 0)))
 		switch {
-		case takedown.IsDue(now): // Nothing shows here whether now is right, because the servers may share this machine's clock.
+		case takedown.IsDue(now): // Every clock may be fast, so the digests stay, and the operator is told if files are missing.
 			takedown.OmitsLaterFiles = target.paths == nil || plan.addDigests(takedown).CountFiles() > takedown.CountFiles()
 		case target.paths == nil && addsVersion && !replacesLostVersion: // No takedown can be repeated while a version is lost.
 			return fmt.Errorf("this directory has lost the paths of the scheduled takedown %d, which therefore would not cover this version; %s",
@@ -86,7 +86,7 @@ func describeRepetition(number int, takedown catalog.Takedown) string {
 const OmittedFilesNotice = `lacks files that were published while a clock was past its time; check the clock, and repeat the last "pollen publish" before that time to add them`
 
 // CheckClock returns an error if only the servers' clocks, or only this machine's, have reached the time of
-// a takedown. Until then it takes in what is published at its paths, and afterwards it must not.
+// a takedown. A version that is published before that time must be added to the takedown, and a later one must not.
 func CheckClock(directory *operator.Directory) error {
 	now, offset := time.Now(), directory.ClockOffsets.EstimateOffset()
 	for index, takedown := range directory.Catalog().Takedowns {

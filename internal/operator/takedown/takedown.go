@@ -56,7 +56,7 @@ func (t takedownTargets) listDue(takedowns []catalog.Takedown, now, instant time
 	return due
 }
 
-// NewPlan is NewPlanAt for now.
+// NewPlan is NewPlanAt for an immediate takedown.
 func NewPlan(directory *operator.Directory, paths []string) (Plan, error) {
 	return NewPlanAt(directory, paths, time.Time{})
 }
@@ -115,7 +115,7 @@ func Add(directory *operator.Directory, plan Plan, at time.Time) error {
 	})
 }
 
-// updateTakedowns is Update for a change of Catalog.Takedowns, which is a copy.
+// updateTakedowns is Directory.Update for a change of Catalog.Takedowns, which change may modify in place.
 func updateTakedowns(directory *operator.Directory, change func(*operator.Transaction) error) error {
 	return directory.Update(func(t *operator.Transaction) error {
 		t.Catalog.Takedowns = slices.Clone(t.Catalog.Takedowns)
@@ -126,7 +126,7 @@ func updateTakedowns(directory *operator.Directory, change func(*operator.Transa
 	})
 }
 
-// Cancel takes a number from 1. It lets members keep the files, or fetch them again.
+// Cancel lets members keep the files of a takedown, or fetch them again. number counts from 1.
 func Cancel(directory *operator.Directory, number int) error {
 	return updateTakedowns(directory, func(t *operator.Transaction) error {
 		next := t.Catalog
