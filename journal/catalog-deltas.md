@@ -64,6 +64,19 @@ The delta coder is 80 lines of its own. `protocol/delta` works on chunks of 4 Ki
 - **200 embargoes with one release time** took about a minute on real processes, because each key verified all others again and was pushed alone.
 - **An imitated swarm on a scaled budget** collapsed, twice: its own trading exceeded 17 bytes a second for each member, and then all who had arrived within 30 s tested their routers again ten minutes later. The test now lowers the budget once members are idle.
 
+## Members that know nobody
+
+The histories came to excuse a member that had exchanged no packets with the others, and any member that said it was unregistered. Without those excuses 5 of 200 catalog histories failed.
+
+| Cause | Change |
+|---|---|
+| A registration named the last four members to register, which after a wave of restarts were gone | It names the last four that are connected, of 32 |
+| Those were polled only if the address book had no other entry, however stale | They are always among the targets |
+| Idle members of different coordinators never met | Coordinators exchange those four, and tell their sentinels. Telling every member would cost a packet each; making all poll the sentinels would send one home 5,000 polls a second |
+| A member that has never registered waits for the retry spread, up to three minutes | None: that spread keeps the attempts within the budget. The check allows exactly it, and no longer trusts the member beyond that |
+
+Every running member must again get a revocation within two minutes without servers, and 240 histories had no such failure.
+
 ## What remains
 
 - Without any public member, the servers send each new or idle member a large update themselves. Members with partners still get it from those.

@@ -88,7 +88,10 @@ func (c *Coordinator) handleMemberDocument(session *session, document *wire.Docu
 			session.outbox.Enqueue(request)
 		}
 	case document.Kind == wire.KeysDocument && len(document.Data) == 0:
-		c.pushDocuments(session, wire.MaxPushBytes, &wire.Document{Kind: wire.KeysDocument, IsSentinel: c.sentinels.offerVacancy(session)})
+		isSentinel := c.sentinels.offerVacancy(session)
+		if c.pushDocuments(session, wire.MaxPushBytes, &wire.Document{Kind: wire.KeysDocument, IsSentinel: isSentinel}); isSentinel {
+			c.sendPollContacts(session)
+		}
 	default:
 		return c.acceptDocument(document)
 	}

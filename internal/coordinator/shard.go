@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,6 +36,8 @@ type shardLink struct {
 	address string
 	outbox  *outbox.Queue[wire.Message]
 	devices *deviceReader
+	// recentContacts are the last that the other coordinator has sent.
+	recentContacts atomic.Pointer[[]wire.Contact]
 }
 
 // computeShardInterval returns the time between two updates on a link. It grows with the number of links, so that their packets' headers cost about the same.
@@ -110,6 +113,7 @@ func (c *Coordinator) serveShardLink(ctx context.Context, conn *transport.Conn, 
 	group.Go(func() error { return c.receiveShardMessages(conn, link) })
 	group.Go(func() error { return c.sendShardUpdates(ctx, conn, subscription.Versions) })
 	group.Go(func() error { return c.sendDevicePages(ctx, conn, link.devices) })
+	group.Go(func() error { return c.sendRecentContacts(ctx, conn) })
 	if subscription.IncludeStatuses {
 		group.Go(func() error {
 			return c.streamStatuses(ctx, func(page *wire.StatusBatch) error { return conn.Send(page) })
@@ -151,6 +155,8 @@ func (c *Coordinator) handleShardMessage(link *shardLink, message wire.Message) 
 	switch message := message.(type) {
 	case *wire.ShardUpdate:
 		c.directory.applyShardUpdate(link, message)
+	case *wire.Candidates:
+		link.recentContacts.Store(&message.Contacts)
 	case *wire.DevicePage:
 		return c.applyDevicePage(link.devices, message)
 	case *wire.DeliveryReport:

@@ -47,10 +47,12 @@ func (e *bookEntry) tradesContent(content wire.ContentID) bool {
 type addressBook struct {
 	entries map[identity.MemberID]*bookEntry
 	matcher *match.Matcher
+	// pollContacts are the last that a coordinator has sent this member as a sentinel.
+	pollContacts []wire.Contact
 }
 
 func newAddressBook(random *rand.Rand) *addressBook {
-	return &addressBook{map[identity.MemberID]*bookEntry{}, match.NewMatcher(match.Config{}, random)}
+	return &addressBook{entries: map[identity.MemberID]*bookEntry{}, matcher: match.NewMatcher(match.Config{}, random)}
 }
 
 func (b *addressBook) addContact(contact wire.Contact, content wire.ContentID, now time.Time) *bookEntry {

@@ -230,6 +230,9 @@ func (s *Service) acceptIntroductions(answer *wire.Candidates) {
 		minInterval = match.ComputeIntroductionFloor(current.CountAudience(pack), float64(current.Budget))
 	}
 	s.updateSources(func() {
+		if answer.Content == 0 {
+			s.book.pollContacts = answer.Contacts
+		}
 		queue := s.queues[answer.Content]
 		if queue == nil {
 			return

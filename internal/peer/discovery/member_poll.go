@@ -105,8 +105,15 @@ func (s *Service) drawPollTargets(count int) []wire.Contact {
 			ready = append(ready, entry.contact)
 		}
 	}
-	if len(ready) == 0 && s.session != nil {
-		ready = slices.Clone(s.session.fallback)
+	stated := s.book.pollContacts
+	if s.session != nil {
+		stated = slices.Concat(stated, s.session.fallback)
+	}
+	for _, contact := range stated {
+		isListed := slices.ContainsFunc(ready, func(other wire.Contact) bool { return other.Route.Public == contact.Route.Public })
+		if !isListed && s.links[contact.Member] == nil && !current.IsRevoked(contact.Member) {
+			ready = append(ready, contact)
+		}
 	}
 	s.mutex.Unlock()
 	for _, contacts := range [][]wire.Contact{ready, failed} {

@@ -44,7 +44,7 @@ var (
 const fullBudget = 20e6
 
 func TestCatalogHistories(t *testing.T) {
-	runSeeds(t, 3, 1, func(t *testing.T, seed uint64) { checkHistory(t, DrawCatalogPlan(seed)) }, 109, 399)
+	runSeeds(t, 3, 1, func(t *testing.T, seed uint64) { checkHistory(t, DrawCatalogPlan(seed)) }, 109, 169, 399)
 }
 
 // audience is the product's servers and operator, with members that run only the discovery service. A third are public.

@@ -1,6 +1,7 @@
 package systemsim
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 
 	"pollen/internal/operator/roster"
 	"pollen/internal/peer"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/simnet"
@@ -92,26 +94,36 @@ func lacksRevocation(node *peer.Peer, made revocation) bool {
 
 // revocationCheck is the state of checkRevocations for one process.
 type revocationCheck struct {
-	// registrationTime is the last time at which the member knew that it had no coordinator. revokeDuringOutage covers that case.
-	registrationTime time.Time
+	// registrationTime is the last time at which the member knew that it had no coordinator.
+	processStart, registrationTime time.Time
 	// The first checkedCount revocations are known to hold.
 	checkedCount int
 }
 
 // checkRevocations requires each revocation that node has had documentBound to get, without a fault of its machine or a server.
+// That time starts when node has registered, but at most the catalog's retry spread after it could have.
 func (m *member) checkRevocations(node *peer.Peer, check *revocationCheck) {
-	if check.registrationTime.IsZero() || !m.status.Load().IsRegistered {
+	if check.processStart = cmp.Or(check.processStart, time.Now()); !m.status.Load().IsRegistered {
 		check.registrationTime = time.Now()
 	}
 	for _, made := range m.swarm.listRevocations()[check.checkedCount:] {
 		start := time.Now().Add(-documentBound)
-		if !m.swarm.plan.hasFault(BulkRevocation) || made.time.After(start) || check.registrationTime.After(start) || m.hasOutageSince(start) {
+		faultlessStart := start
+		if check.registrationTime.After(start) {
+			faultlessStart = start.Add(-m.swarm.computeRetrySpread())
+		}
+		if !m.swarm.plan.hasFault(BulkRevocation) || made.time.After(start) || check.processStart.After(faultlessStart) || m.hasOutageSince(faultlessStart) {
 			break
 		}
 		if check.checkedCount++; lacksRevocation(node, made) {
 			m.swarm.evidence.addViolation(Revocations, "%s at %v lacks the revocation at %v", m.name, time.Since(m.swarm.start), made.time.Sub(m.swarm.start))
 		}
 	}
+}
+
+// computeRetrySpread returns how long a member waits after a failed registration, so that the audience's attempts fit the budget.
+func (s *swarm) computeRetrySpread() time.Duration {
+	return (&catalog.Catalog{MemberCount: len(s.members) + s.plan.AbsentMemberCount, Budget: int64(s.plan.Budget)}).ComputeRetrySpread()
 }
 
 func (m *member) hasOutageSince(start time.Time) bool {
@@ -123,48 +135,20 @@ func (m *member) hasOutageSince(start time.Time) bool {
 	})
 }
 
-func (s *swarm) countBytesBetweenMembers() map[[2]*member]int64 {
-	byteCounts := map[[2]*member]int64{}
-	for _, sender := range s.members {
-		for _, receiver := range s.members {
-			byteCounts[[2]*member{sender, receiver}] = sender.network.SentBytesTo(receiver.network.Address())
-		}
-	}
-	return byteCounts
-}
-
 // revokeDuringOutage follows the last fault. One member hears of a revocation, and then no server answers for documentBound.
 func (s *swarm) revokeDuringOutage() {
-	earlierBytes := s.countBytesBetweenMembers()
-	time.Sleep(documentBound + 2*pollInterval) // checkRevocations covers the earlier ones.
-	laterBytes := s.countBytesBetweenMembers()
+	time.Sleep(documentBound + s.computeRetrySpread() + 2*pollInterval) // checkRevocations covers the earlier ones.
 	running := slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool { return m.node.Load() == nil })
 	if len(running) == 0 {
 		return
 	}
 	random := rand.New(rand.NewPCG(s.plan.Seed, math.MaxUint64-233))
 	informed := drawElement(random, running)
-	// A member that knows nobody, and that nobody knows, cannot hear of it. Connections since the last fault show who knows whom.
-	// A refused dial, as to the port of a former process, takes less than handshakeBytes.
-	const handshakeBytes = 1500
-	hasSent := func(sender, receiver *member) bool {
-		key := [2]*member{sender, receiver}
-		return laterBytes[key]-earlierBytes[key] >= handshakeBytes
-	}
-	acquainted := []*member{informed}
-	for index := 0; index < len(acquainted); index++ {
-		for _, other := range running {
-			if known := acquainted[index]; hasSent(known, other) && hasSent(other, known) && !slices.Contains(acquainted, other) {
-				acquainted = append(acquainted, other)
-			}
-		}
-	}
-	s.logger.Info("members that must hear of the revocation", "count", len(acquainted), "running", len(running))
 	side := []*simnet.Host{informed.network}
 	for _, server := range s.servers {
 		side = append(side, server.network)
 	}
-	s.evidence.addOutage(nil, 4*documentBound)
+	s.evidence.addOutage(nil, 3*documentBound)
 	s.network.Partition(side...)
 	s.revokeAbsentMembers(random)
 	made := s.listRevocations()[len(s.listRevocations())-1]
@@ -172,16 +156,16 @@ func (s *swarm) revokeDuringOutage() {
 		node := m.node.Load()
 		return node != nil && lacksRevocation(node, made)
 	}
-	waitUntilEnforced := func(members []*member, timeout time.Duration, condition string) {
-		for deadline := time.Now().Add(timeout); slices.ContainsFunc(members, isLacking) && time.Now().Before(deadline); {
+	waitUntilEnforced := func(members []*member, condition string) {
+		for deadline := time.Now().Add(documentBound); slices.ContainsFunc(members, isLacking) && time.Now().Before(deadline); {
 			time.Sleep(pollInterval)
 		}
 		if index := slices.IndexFunc(members, isLacking); index >= 0 {
-			s.evidence.addViolation(Revocations, "%s lacks a revocation after %v %s", members[index].name, timeout, condition)
+			s.evidence.addViolation(Revocations, "%s lacks a revocation after %v %s", members[index].name, documentBound, condition)
 		}
 	}
-	waitUntilEnforced([]*member{informed}, 3*documentBound, "with only the servers") // It may have yet to register again.
+	waitUntilEnforced([]*member{informed}, "with only the servers")
 	s.network.Partition(side[1:]...)
-	waitUntilEnforced(acquainted, documentBound, "without servers, although "+informed.name+" has it")
+	waitUntilEnforced(running, "without servers, although "+informed.name+" has it")
 	s.network.Heal()
 }
