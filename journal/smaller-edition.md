@@ -20,7 +20,9 @@ It needs no new transfer, storage or wire format: one catalog field names the fu
 | **The edition names the root that it stands for, and is suspended while the pack has another** | Chosen. It fails safe: a correction that leaves the originals alone moves the root in the same change, and anything else suspends |
 
 A suspended edition was first closed on the member. Two of 140 simulated histories then wrote off a piece, because a partner still waited for its repayment, and enough write-offs
-exhaust a pair. It now stays open and paused, without its keys. One whose table has not arrived is still closed, and its open swaps are written off; the member logs that, and the histories excuse nothing else.
+exhaust a pair. It now stays open and paused, without its keys. One whose table has not arrived is still closed, since an open store could confirm no takedown without it.
+Its open swaps were at first written off, which the histories excused. It now sends the owed pieces from its spool without a store, and a takedown spares them for five minutes, as it does in an open one.
+`TestEditionThatIsSuspendedBeforeItsTableSettlesItsSwaps` had nine or ten write-offs before that.
 
 ## Who takes it
 

@@ -7,16 +7,20 @@ import (
 	"time"
 
 	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/correction"
+	"pollen/internal/peer/store/layout"
 	"pollen/internal/peer/trade"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/protocol/wire"
 )
 
 // archiveSwarm is the trade.Swarm of a superseded version of the pack. It agrees
 // no swap and only settles the open ones.
 type archiveSwarm struct {
-	store  *store.Store // nil for a pack that the member no longer gets
 	header manifest.Header
+	// readPiece is like store.Store.ReadSupersededPiece.
+	readPiece func(header manifest.Header, pieceIndex int, buffer []byte) (proof, data []byte, err error)
 }
 
 func (a archiveSwarm) Info() trade.SwarmInfo {
@@ -24,10 +28,7 @@ func (a archiveSwarm) Info() trade.SwarmInfo {
 }
 
 func (a archiveSwarm) ReadPiece(piece wire.PieceID, buffer []byte) (proof, data []byte, err error) {
-	if a.store == nil {
-		return nil, nil, trade.ErrPieceLost
-	}
-	proof, data, err = a.store.ReadSupersededPiece(a.header, piece.PackIndex(), buffer)
+	proof, data, err = a.readPiece(a.header, piece.PackIndex(), buffer)
 	if errors.Is(err, store.ErrNotHeld) {
 		err = fmt.Errorf("%w: %w", trade.ErrPieceLost, err)
 	}
@@ -48,12 +49,16 @@ func (archiveSwarm) Holds(wire.PieceID) bool                                 { r
 func (archiveSwarm) Reserve(wire.PieceID) bool                               { return false }
 func (archiveSwarm) Release(wire.PieceID)                                    {}
 
-// addArchives adds a swarm for each of headers that has open swaps.
+// addArchives adds a swarm for each of headers that has open swaps. source is nil for packs without a store.
 // The result removes them.
 func (p *Peer) addArchives(source *store.Store, headers []manifest.Header) (removeArchives func(context.Context)) {
+	readPiece := p.readClosedEditionPiece
+	if source != nil {
+		readPiece = source.ReadSupersededPiece
+	}
 	var contents []wire.ContentID
 	for _, header := range headers {
-		swarm := archiveSwarm{source, header}
+		swarm := archiveSwarm{header, readPiece}
 		if content := swarm.Info().Content; p.engine.FindOpenSwaps(content).Count > 0 {
 			p.engine.AddSwarm(swarm)
 			contents = append(contents, content)
@@ -64,4 +69,28 @@ func (p *Peer) addArchives(source *store.Store, headers []manifest.Header) (remo
 			p.engine.RemoveSwarm(ctx, content)
 		}
 	}
+}
+
+// readClosedEditionPiece reads from the edition of one of the member's packs. It returns store.ErrNotHeld
+// for a pack that the member no longer gets, because it may not send that.
+func (p *Peer) readClosedEditionPiece(header manifest.Header, pieceIndex int, buffer []byte) (proof, data []byte, err error) {
+	if !p.moveMutex.TryLock() {
+		return nil, nil, errors.New("the files are being moved or purged")
+	}
+	defer p.moveMutex.Unlock()
+	current, data := p.getCatalog(), buffer[:header.PieceLength(pieceIndex)]
+	for _, full := range current.ListPacksOf(p.identity.Member()) {
+		pack, exists := current.FindEdition(full.Name)
+		if !exists || !layout.HasVersion(p.config.Host.FS(), p.config.StateDirectory, pack.Name, header) {
+			continue
+		}
+		proof, err = correction.ReadClosedPiece(p.config.Host.FS(), p.config.StateDirectory, pack.Name, header, pieceIndex, data)
+		if err == nil {
+			p.trace.Record(trace.Event{Kind: trace.PieceRestored, Content: header.ContentID(), Piece: uint64(pieceIndex), Length: 1})
+		}
+		if !errors.Is(err, correction.ErrNotStored) {
+			return proof, data, err
+		}
+	}
+	return nil, nil, store.ErrNotHeld
 }

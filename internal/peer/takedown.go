@@ -41,6 +41,10 @@ type takedownState struct {
 	search         copies.SearchResult // of the last search that finished
 	keyCount       int                 // of the released keys that are stored with them
 	nextSearchTime time.Time           // zero while a search is unfinished
+
+	// purgeStart is when the last of saved was first applied. keepsOwedPieces means that a closed edition has pieces for its open swaps.
+	purgeStart      time.Time
+	keepsOwedPieces bool
 }
 
 // checkTakedowns calls saveTakedowns if another takedown has become due, a key has arrived or the last call was
@@ -52,7 +56,8 @@ func (p *Peer) checkTakedowns(current *catalog.Catalog, timer *time.Timer) {
 	}
 	timer.Reset(takedownInterval)
 	released := p.getReleasedKeys()
-	if !state.isApplied || state.keyCount != released.Len() || !isSameDueSet(state.saved[len(state.saved)-1], current.Takedowns, p.config.Host.WallTime()) {
+	hasExpiredPieces := state.keepsOwedPieces && time.Since(state.purgeStart) >= purge.SettlementTimeout
+	if !state.isApplied || hasExpiredPieces || state.keyCount != released.Len() || !isSameDueSet(state.saved[len(state.saved)-1], current.Takedowns, p.config.Host.WallTime()) {
 		p.saveTakedowns(current, timer)
 		return
 	}
@@ -101,7 +106,7 @@ func listDueIDs(takedowns []catalog.Takedown, now time.Time) (ids []uint32) {
 func (p *Peer) saveTakedowns(current *catalog.Catalog, timer *time.Timer) {
 	var next takedownState
 	if previous := p.takedowns.Load(); previous != nil {
-		next.saved, next.search = previous.saved, previous.search
+		next.saved, next.search, next.purgeStart = previous.saved, previous.search, previous.purgeStart
 	}
 	for _, pack := range current.ListPacksOf(p.identity.Member()) {
 		next.packNames = append(next.packNames, pack.Name)
@@ -139,9 +144,25 @@ func (p *Peer) storeTakedowns(current *catalog.Catalog, released embargo.KeySet,
 	if len(digests) > 0 {
 		takedowns.Sizes, takedowns.Keys = catalog.FindDueSizes(current.Takedowns, now), released.Keys()
 	}
+	if len(state.saved) == 0 || state.saved[len(state.saved)-1].ID != takedowns.ID {
+		state.purgeStart = time.Now()
+	}
 	state.saved = appendTakedowns(state.saved, takedowns)
 	err = output.AddLostPacks(fileSystem, p.config.StateDirectory, p.config.OutputDirectory, state.packNames)
-	return errors.Join(err, purge.SetTakedowns(fileSystem, p.config.StateDirectory, takedowns, p.trace))
+	return errors.Join(err, purge.SetTakedowns(fileSystem, p.config.StateDirectory, takedowns, p.trace), p.purgeClosedEditions(state))
+}
+
+// purgeClosedEditions keeps the owed pieces for purge.SettlementTimeout, like an open store.
+func (p *Peer) purgeClosedEditions(state *takedownState) error {
+	findOwed := func(header manifest.Header) (*bitmap.Bitmap, bool) {
+		if time.Since(state.purgeStart) >= purge.SettlementTimeout {
+			return purge.FindNoOwedPieces(header)
+		}
+		owed, awaitsAnswer := p.findOwedPieces(header)
+		state.keepsOwedPieces = state.keepsOwedPieces || owed.Count() > 0
+		return owed, awaitsAnswer
+	}
+	return purge.ApplyToClosedEditions(p.config.Host.FS(), p.config.StateDirectory, purge.LimitAnswerWait(findOwed, p.hasUnansweredRequest, state.purgeStart), p.trace)
 }
 
 // searchCopies replaces state.search if the search finishes. It requires moveMutex.

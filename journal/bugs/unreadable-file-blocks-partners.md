@@ -23,7 +23,7 @@ A lock changes no metadata, so only a read finds it, and the partner that had ca
 | Withdraw the piece like a damaged one | Loses a verified piece if nobody supplies it |
 | **Suspend it: it stays in the record, but is fetched again into the spool** | Chosen. It costs one piece for each owed one, and needs no new state on disk |
 
-The piece counts as held again as soon as the lock, the debt or the download ends. A skipped piece is not fetched, so its partner still waits.
+The piece counts as held again as soon as the lock, the debt or the download ends. A skipped piece at first was not fetched, so its partner waited. It now leaves the skipped set while it is suspended, since the member has that film anyway (`TestOwedPieceOfALockedAndSkippedFileIsFetchedAgainAndSent`). That of a removed file is not fetched.
 
 **Tests.** `TestPiecesOfAnUnreadableFileAreNotOfferedAndFetchedOnlyIfOwed` and `TestSuspendedPieceIsNotLost`. `TestOwedPieceOfALockedFileIsFetchedAgainAndSent` replaces `TestKnownIssueLockedFileIsOfferedUntilAReadFails`, which asserted the offer: no program can withdraw that before it reads.
 

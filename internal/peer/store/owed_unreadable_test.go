@@ -83,12 +83,19 @@ func TestSuspendedPieceIsNotLost(t *testing.T) {
 	}
 }
 
-// The partner can swap nothing else with this member until the lock ends.
-func TestKnownIssueOwedPieceOfALockedAndSkippedFileIsNeitherSentNorFetched(t *testing.T) {
+func TestOwedPieceOfALockedAndSkippedFileIsFetchedAgainAndSent(t *testing.T) {
 	m, _, owedPiece := newMemberWithLockedFilm(t)
 	m.applyPreference(selection.PreferSkip, filmPath)
 	requireSuccess(t, m.Flush())
-	if _, _, err := m.ReadPiece(owedPiece, nil); err == nil || !m.Held().Has(owedPiece) {
-		t.Errorf("piece %d is readable or missing, expected the known issue; if it is fixed, make this an ordinary test", owedPiece)
+	if skipped := m.Selection().Skipped; m.Held().Has(owedPiece) || skipped.Has(owedPiece) || !skipped.Has(owedPiece+1) {
+		t.Fatalf("piece %d is held or skipped, or the next is not skipped; expected only the owed one to be fetched", owedPiece)
+	}
+	requireSuccess(t, m.deliverPieces(owedPiece))
+	requireSuccess(t, m.Flush())
+	if _, data, err := m.ReadPiece(owedPiece, nil); err != nil || !slices.Equal(data, m.source.pieces[owedPiece]) {
+		t.Errorf("reading piece %d during the lock returned %v, expected its bytes", owedPiece, err)
+	}
+	if !m.Selection().Skipped.Has(owedPiece) {
+		t.Errorf("piece %d is not skipped again", owedPiece)
 	}
 }

@@ -23,10 +23,6 @@ import (
 	"pollen/internal/protocol/trace"
 )
 
-// settlementTimeout is how long a removal keeps the pieces that open swaps owe. A partner
-// may never return, and one that returns later writes off at most two pieces.
-const settlementTimeout = 5 * time.Minute
-
 // removeFiles deletes the files with selection.PreferRemove. Each becomes a partial file again, and
 // keeps only the pieces that it shares with another file or that a partner is owed.
 func (s *Store) removeFiles() error {
@@ -263,10 +259,10 @@ func (s *Store) awaitsSupersededAnswer() bool {
 		slices.ContainsFunc(s.superseded, func(older *layout.Version) bool { return s.config.HasUnansweredRequest(older.Header) })
 }
 
-// findOwedPieces is Config.FindOwedPieces, limited by purge.AnswerTimeout and settlementTimeout.
+// findOwedPieces is Config.FindOwedPieces, limited by purge.AnswerTimeout and purge.SettlementTimeout.
 func (s *Store) findOwedPieces(header manifest.Header) (owed *bitmap.Bitmap, awaitsAnswer bool) {
 	age := time.Since(s.Selection().Created)
-	if age >= settlementTimeout {
+	if age >= purge.SettlementTimeout {
 		return bitmap.New(header.PieceCount()), false
 	}
 	owed, awaitsAnswer = s.config.FindOwedPieces(header)

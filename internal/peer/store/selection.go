@@ -70,7 +70,7 @@ func (s *Store) loadSelection() error {
 		selected.Skipped.Clear(piece)
 	}
 	s.selection.Store(selected)
-	s.isRemovalDue = true
+	s.isRemovalDue, s.unskippedPieces = true, nil
 	return nil
 }
 

@@ -210,12 +210,12 @@ func TestRemovalDoesNotAwaitAnAbsentPartnerForever(t *testing.T) {
 			}
 			partialDirectory := layout.DefaultStateName + "/" + layout.PartialPrefix + "1"
 			if m.applyPreference(selection.PreferRemove, "."); len(m.listOutput(partialDirectory)) == 0 {
-				t.Errorf("version %d: owed pieces were deleted before settlementTimeout", version.header.Version)
+				t.Errorf("version %d: owed pieces were deleted before SettlementTimeout", version.header.Version)
 			}
-			time.Sleep(settlementTimeout)
+			time.Sleep(purge.SettlementTimeout)
 			requireSuccess(t, m.Flush())
 			if actual := m.listOutput(partialDirectory); len(actual) > 0 {
-				t.Errorf("version %d: %q exist after settlementTimeout, expected no file", version.header.Version, actual)
+				t.Errorf("version %d: %q exist after SettlementTimeout, expected no file", version.header.Version, actual)
 			}
 		})
 	}

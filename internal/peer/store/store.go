@@ -159,6 +159,7 @@ type Store struct {
 	leftoverPaths          []string             // of the last output.RemoveLeftovers
 	awaitsLeftover         bool                 // its delaysExit
 	suspendedCount         int                  // pieces, after the last updateSuspendedPieces
+	unskippedPieces        []int                // that the selection would skip if they were not suspended
 	purgeStart             time.Time            // of the wait for answers, or zero
 	scrubIndex             int                  // of the next piece
 }

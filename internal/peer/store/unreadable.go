@@ -21,7 +21,7 @@ func (s *Store) updateSuspendedPieces() {
 	if state, _ := p.classifyProgress(s.Selection()); state == Downloading && len(p.unreadableFiles) > 0 {
 		owed, _ := s.config.FindOwedPieces(s.config.Header)
 		buffer := make([]byte, p.Header.PieceSize)
-		for piece := range owed.Difference(s.Selection().Skipped).All() {
+		for piece := range owed.Difference(s.Selection().Removed).All() {
 			if !p.record.Held.Has(piece) || !p.getUnreadablePieces().Has(piece) {
 				continue
 			}
@@ -38,11 +38,28 @@ func (s *Store) updateSuspendedPieces() {
 	restored := slices.DeleteFunc(pieces.Subtract(p.record.Held, unreadable), func(piece int) bool { return !s.accepted.Set(piece) })
 	s.mutex.Unlock()
 	s.suspendedCount = unreadable.Count()
+	hasChangedSelection := s.unskipPieces(unreadable)
 	s.announceWithdrawn(suspended)
 	s.announceHeld(trace.PieceRestored, restored)
-	if len(suspended)+len(restored) > 0 {
+	if len(suspended)+len(restored) > 0 || hasChangedSelection {
 		p.unreadablePieces = nil // A new bitmap makes the next status announce which of them are held.
 	}
+}
+
+// unskipPieces replaces the selection with one that skips none of suspended, and skips again those of the last call.
+func (s *Store) unskipPieces(suspended *bitmap.Bitmap) (isChanged bool) {
+	selected := *s.Selection()
+	skipped := selected.Skipped.Clone()
+	for _, piece := range s.unskippedPieces {
+		skipped.Set(piece)
+	}
+	unskipped := slices.DeleteFunc(slices.Collect(suspended.All()), func(piece int) bool { return !skipped.Clear(piece) })
+	if slices.Equal(unskipped, s.unskippedPieces) {
+		return false
+	}
+	selected.Skipped, s.unskippedPieces = skipped, unskipped
+	s.selection.Store(&selected)
+	return true
 }
 
 func (p *pack) isUnreadable(fileIndex int) bool {

@@ -16,8 +16,6 @@ import (
 // evidence collects what is observed from outside the nodes. It is safe for concurrent use.
 type evidence struct {
 	refusedPairs sync.Map // The keys are the pairs that have logged swap.ErrExhausted or swap.ErrHistoryLost.
-	// editionCloseTimes has, by member name, the time.Time of the first peer.ErrSuspendedWithoutTable.
-	editionCloseTimes sync.Map
 
 	mutex      sync.Mutex
 	observed   audit.Result

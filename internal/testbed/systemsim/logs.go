@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/peer"
 	"pollen/internal/peer/swap"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
@@ -46,9 +45,6 @@ func (c logChecker) Handle(ctx context.Context, record slog.Record) error {
 		case error:
 			if errors.Is(value, swap.ErrProtocol) || errors.Is(value, wire.ErrMalformed) {
 				c.swarm.evidence.addViolation(Protocol, "%s at %v: %s: %v", c.name, record.Time.Sub(c.swarm.start), record.Message, value)
-			}
-			if errors.Is(value, peer.ErrSuspendedWithoutTable) {
-				c.swarm.evidence.editionCloseTimes.LoadOrStore(c.name, record.Time)
 			}
 			if isPairError(value) {
 				logged.err = value

@@ -111,9 +111,6 @@ func (s *swarm) isForced(logged pairError) bool {
 	}
 	switch m, partner := s.findMember(source), s.getMember(logged.partner); {
 	case errors.Is(logged.err, trade.ErrPieceLost):
-		if closeTime, isClosed := s.evidence.editionCloseTimes.Load(logged.memberName); isClosed && !closeTime.(time.Time).After(logged.time) {
-			return true
-		}
 		start := m.pieceLossTime.Load()
 		deletesOwedPiece := func(full audit.Period) bool { // Retained versions and removed files are deleted.
 			return !full.Start.After(logged.time) && m.hasRequestedBefore(partner, full.End)

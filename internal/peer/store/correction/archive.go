@@ -1,6 +1,7 @@
 package correction
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 
@@ -8,6 +9,7 @@ import (
 	"pollen/internal/peer/store/layout"
 	"pollen/internal/peer/store/output"
 	"pollen/internal/peer/store/pieces"
+	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -52,6 +54,20 @@ func (a *Archive) ReadPiece(current *layout.Version, header manifest.Header, pie
 		return nil, err
 	}
 	return nil, ErrNotStored
+}
+
+// ReadClosedPiece is Archive.ReadPiece for any version of the pack called packName, which has no open Store.
+func ReadClosedPiece(fileSystem disk.FS, stateDirectory, packName string, header manifest.Header, pieceIndex int, data []byte) ([]byte, error) {
+	root, err := layout.ReadLocation(fileSystem, stateDirectory)
+	if err != nil {
+		return nil, err
+	}
+	var archive Archive
+	defer func() { _ = archive.Unload() }() // Nothing was written.
+	if err := archive.loadLocked(root.SelectPack(packName)); err != nil || len(archive.versions) == 0 {
+		return nil, cmp.Or(err, ErrNotStored)
+	}
+	return archive.ReadPiece(archive.versions[len(archive.versions)-1], header, pieceIndex, data)
 }
 
 // listReadersLocked returns the spools and files that may have a piece.

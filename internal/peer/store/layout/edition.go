@@ -2,6 +2,7 @@ package layout
 
 import (
 	"path/filepath"
+	"slices"
 
 	"pollen/internal/peer/store/fileio"
 	"pollen/internal/platform/disk"
@@ -39,6 +40,12 @@ func HasEdition(fileSystem disk.FS, stateDirectory, name string) bool {
 func HasTable(fileSystem disk.FS, stateDirectory, name string, header manifest.Header) bool {
 	versions, _ := Location{FS: fileSystem, StateDirectory: stateDirectory, PackName: name}.ListVersions() // none after an error
 	return len(versions) > 0 && versions[len(versions)-1].Header.ContentID() == header.ContentID() && versions[len(versions)-1].HasMarker(TableFileName)
+}
+
+// HasVersion reports whether the pack called name has a stored version with header. It is true if that cannot be read.
+func HasVersion(fileSystem disk.FS, stateDirectory, name string, header manifest.Header) bool {
+	versions, err := Location{FS: fileSystem, StateDirectory: stateDirectory, PackName: name}.ListVersions()
+	return err != nil || slices.ContainsFunc(versions, func(version *Version) bool { return version.Header.ContentID() == header.ContentID() })
 }
 
 func (l Location) ReadFullName() (fullName string, isEdition bool) {

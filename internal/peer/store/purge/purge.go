@@ -31,6 +31,10 @@ type OwedPieceFinder func(manifest.Header) (owed *bitmap.Bitmap, awaitsAnswer bo
 // may name any piece that was offered then.
 const AnswerTimeout = time.Minute
 
+// SettlementTimeout is how long a removal keeps the pieces that open swaps owe. A partner
+// may never return, and one that returns later writes off at most two pieces.
+const SettlementTimeout = 5 * time.Minute
+
 // Plan is one run for one pack.
 type Plan struct {
 	pack         layout.Location
@@ -245,7 +249,7 @@ func disownDeletedFiles(l *layout.Layout, files []int) error {
 }
 
 // SetTakedowns durably replaces the takedowns, which an open Store applies within seconds. It
-// applies them itself to the packs that layout.SetActivePacks has left out, so it must not run during output.MoveFiles. recorder may be nil.
+// applies them itself to the packs that layout.SetActivePacks has left out, except editions, so it must not run during output.MoveFiles. recorder may be nil.
 func SetTakedowns(fileSystem disk.FS, stateDirectory string, takedowns takedown.Set, recorder *trace.Recorder) error {
 	root := layout.Location{FS: fileSystem, StateDirectory: stateDirectory}
 	takedowns.Digests = sorted.Unique(slices.Clone(takedowns.Digests))
@@ -254,5 +258,10 @@ func SetTakedowns(fileSystem disk.FS, stateDirectory string, takedowns takedown.
 			return fmt.Errorf("save the takedowns: %w", err)
 		}
 	}
-	return purgeClosedPacks(fileSystem, stateDirectory, layout.Location.IsInactive, FindNoOwedPieces, recorder)
+	return purgeClosedPacks(fileSystem, stateDirectory, func(pack layout.Location) bool { return pack.IsInactive() && !pack.IsEdition() }, FindNoOwedPieces, recorder)
+}
+
+// ApplyToClosedEditions is ApplyToPack for the editions that layout.SetActivePacks has left out, which may still settle their swaps.
+func ApplyToClosedEditions(fileSystem disk.FS, stateDirectory string, findOwed OwedPieceFinder, recorder *trace.Recorder) error {
+	return purgeClosedPacks(fileSystem, stateDirectory, func(pack layout.Location) bool { return pack.IsInactive() && pack.IsEdition() }, findOwed, recorder)
 }
