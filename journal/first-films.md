@@ -68,6 +68,9 @@ all that it had not skipped or lost to a takedown. `pollen-lab audit` found no v
 - Simulated, `buildOutagePlan(12)` with uplinks of 100 kB/s, a `FileChoice` with `PutsFilesFirst` for each member at 3 s, and a crash of the origin at 14 s:
   **all 12 stayed incomplete** in 6 of 13 runs of seed 2, and in none of nine other seeds. One or two pieces had a `PieceGranted` up to 130 ms before the choice, and no `PieceHeld` anywhere until the origin returned;
   the others were held by 4.5 s. A `FileChoice` can also stop the member or fill its disk, so the likely cause is a piece lost between its receipt and its commit, which the origin
-  did not assign again within 10 s. That would be independent of urgent pieces. It is not confirmed.
+  did not assign again within 10 s. That would be independent of urgent pieces.
+
+  The cause was then found by reading. A member reports the granted pieces that await their sync as held, and one that a full disk had withdrawn stayed in that set until the process ended.
+  So every sample showed a holder (`TestGrantedPieceThatTheStoreWithdrawsIsNotReportedToTheOrigin`). The plan itself no longer failed in 16 runs before the fix.
 
 The timing in 5b2cd4e4 showed no fault on reading. `pollen forecast` does not apply that commit's larger pieces to an unpublished pack.

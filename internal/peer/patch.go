@@ -29,6 +29,10 @@ const (
 // outagePatchBackoff separates the checks of startOutagePatch.
 var outagePatchBackoff = wait.Backoff{Initial: time.Second, Maximum: time.Minute, Jitter: 0.5}
 
+// patchRepeatBackoff separates the repetitions of an unanswered request, which the server ignores. The answer may be
+// queued for long, and only a write reveals that the server has lost power meanwhile.
+var patchRepeatBackoff = wait.Backoff{Initial: minPatchTimeout, Maximum: time.Minute}
+
 var (
 	errServerLacksContent = errors.New("the server lacks this version")
 	errServerUnreachable  = errors.New("the server is unreachable")
@@ -134,9 +138,11 @@ func (p *Peer) requestPatch(ctx context.Context, role identity.Role, address str
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	if err := conn.Send(request); err != nil {
-		return nil, err
-	}
+	defer wait.StartTask(ctx, func(ctx context.Context) {
+		for count := 0; conn.Send(request) == nil && wait.Sleep(ctx, patchRepeatBackoff.ComputeDelay(count)); count++ {
+		}
+		conn.Close()
+	})()
 	message, err := conn.Receive()
 	switch answer, isPatch := message.(*wire.Patch); {
 	case err != nil:

@@ -1,6 +1,10 @@
 package superseed
 
-import "pollen/internal/protocol/identity"
+import (
+	"slices"
+
+	"pollen/internal/protocol/identity"
+)
 
 // pieceRange is the pieces first <= index < end.
 type pieceRange struct{ first, end int }
@@ -53,9 +57,27 @@ func (s *Seeder) findUnassigned(pieces pieceRange) (piece int, ok bool) {
 	return piece, pieces.first <= piece && piece < pieces.end
 }
 
-// selectSeedingPiece returns a piece that the swarm lacks. hasPending must be true. Another member's
+// tableResendDivisor limits the results of findTablePiece to that fraction of what is left of the first copy.
+const tableResendDivisor = 8
+
+// findTablePiece returns a piece of the file table that r cannot trade for. Members that have the table may have found
+// all of its pieces on their disks, and so lack none of those that r would get.
+func (s *Seeder) findTablePiece(r *recipient) (piece int, ok bool) {
+	candidates := r.demand.Candidates
+	if !r.demand.IsStarved || len(candidates) == 0 || tableResendDivisor*s.tableResendCount >= s.UnassignedCount() {
+		return 0, false
+	}
+	piece = candidates[0]
+	return piece, piece < s.config.TablePieceCount && s.seedQueue.isAssignable(piece) && s.seedQueue.delivered.Has(piece) && !slices.Contains(r.outstanding, piece)
+}
+
+// selectSeedingPiece returns a piece that the swarm lacks, or that of findTablePiece. hasPending must be true. Another member's
 // preference overtakes no piece of the file table, no lost one, and none that the operator's order puts earlier.
 func (s *Seeder) selectSeedingPiece(r *recipient) int {
+	if piece, ok := s.findTablePiece(r); ok {
+		s.tableResendCount++
+		return piece
+	}
 	if piece, ok := s.findUnassigned(r.preferred); ok {
 		return piece
 	}

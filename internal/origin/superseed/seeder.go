@@ -97,6 +97,8 @@ type Seeder struct {
 	matched   matchedAccount
 	// excessRescue paces, in pieces, the members that are beyond their rescue share.
 	excessRescue *rate.Limiter
+	// tableResendCount counts the grants of findTablePiece.
+	tableResendCount int
 }
 
 // recipient is a Seeder's record of one member.

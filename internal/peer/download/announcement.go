@@ -36,6 +36,9 @@ const (
 	barterEnded
 )
 
+// Twice the piece count plus retainedPieces is followed by the length and bytes of picker.Picker.ListRetainedPieces.
+const retainedPieces = barterEnded + 1
+
 const (
 	// maxStaleDivisor bounds the unannounced part of the pieces that a partner needs.
 	maxStaleDivisor = 4
@@ -48,6 +51,8 @@ const (
 	// maxBarterSignalBytes bounds the answers of one round to a partner that floods this member with proposals.
 	maxBarterSignalBytes = 256
 )
+
+var errSnapshotRate = fmt.Errorf("the partner sends more than %d bitmaps a second", maxSnapshotsPerSecond)
 
 // announcement holds the changes that one partner has not been told. In a packet
 // of its own a change costs a hundred times its size, so it waits for the next
@@ -62,8 +67,20 @@ type announcement struct {
 }
 
 func newSnapshot(held *bitmap.Bitmap) announcement {
-	encoded := held.Encode()
-	return announcement{data: append(wire.AppendUvarints(nil, uint64(len(encoded))), encoded...), isForced: true, isFirst: true}
+	return announcement{data: appendBitmap(nil, held), isForced: true, isFirst: true}
+}
+
+func appendBitmap(data []byte, pieces *bitmap.Bitmap) []byte {
+	encoded := pieces.Encode()
+	return append(wire.AppendUvarints(data, uint64(len(encoded))), encoded...)
+}
+
+func readBitmap(cursor *wire.Cursor, pieceCount int) (*bitmap.Bitmap, error) {
+	pieces, err := bitmap.Decode(cursor.ReadBytes(int(cursor.ReadUvarint(uint64(bitmap.MaxEncodedSize(pieceCount))))), pieceCount)
+	if err != nil {
+		return nil, fmt.Errorf("decode the partner's bitmap: %w", errors.Join(err, cursor.Finish()))
+	}
+	return pieces, nil
 }
 
 // addChange and isDue accept nil for a partner whose holdings are unknown.
@@ -126,6 +143,9 @@ func (p *partner) Announce() []byte {
 	if len(p.barterSignals) > 0 { // They are kept apart because a snapshot replaces the pending announcement.
 		p.announcement.data, p.announcement.isForced, p.barterSignals = append(p.announcement.data, p.barterSignals...), true, nil
 	}
+	if retained := p.swarm.outage.announcement; !bytes.Equal(retained, p.announcedRetained) && retained != nil {
+		p.announcement.data, p.announcement.isForced, p.announcedRetained = append(p.announcement.data, retained...), true, retained
+	}
 	if !p.announcement.isDue(p.holdings) {
 		return nil
 	}
@@ -149,15 +169,14 @@ func (p *partner) ApplyAnnouncement(data []byte) error {
 	if p.holdings != nil {
 		data, hasSnapshot = bytes.CutPrefix(data, encodeSnapshotMarker(pieceCount))
 		if hasSnapshot && !p.allowSnapshot() {
-			return fmt.Errorf("the partner replaces its bitmap more than %d times a second", maxSnapshotsPerSecond)
+			return errSnapshotRate
 		}
 	}
 	cursor := wire.NewCursor(data)
 	if hasSnapshot {
-		encoded := cursor.ReadBytes(int(cursor.ReadUvarint(uint64(bitmap.MaxEncodedSize(pieceCount)))))
-		snapshot, err := bitmap.Decode(encoded, pieceCount)
+		snapshot, err := readBitmap(cursor, pieceCount)
 		if err != nil {
-			return fmt.Errorf("decode the partner's bitmap: %w", errors.Join(err, cursor.Finish()))
+			return err
 		}
 		if p.holdings == nil {
 			p.holdings = picker.AddPartner(snapshot)
@@ -167,9 +186,13 @@ func (p *partner) ApplyAnnouncement(data []byte) error {
 	}
 	for cursor.Len() > 0 {
 		// After an error this applies one change to piece 0, and the session ends.
-		switch value := int(cursor.ReadUvarint(2*uint64(pieceCount) + barterEnded)); {
+		switch value := int(cursor.ReadUvarint(2*uint64(pieceCount) + retainedPieces)); {
 		case value == 2*pieceCount:
 			return errors.New("the partner's bitmap is not at the start of its announcement")
+		case value == 2*pieceCount+retainedPieces:
+			if err := p.applyRetainedPieces(cursor); err != nil {
+				return err
+			}
 		case value >= 2*pieceCount+barterProposed:
 			p.applyBarterSignal(uint64(value-2*pieceCount), int(cursor.ReadUvarint(uint64(pieceCount-1))))
 		case value > 2*pieceCount:

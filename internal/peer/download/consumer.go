@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pollen/internal/peer/originclient"
+	"pollen/internal/peer/picker"
 	"pollen/internal/peer/store"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
@@ -112,17 +113,31 @@ func (s *swarm) computeDemand() originclient.Demand {
 // maxPiecesBeforeTable is enough to trade for the file table. Pieces without it form no file, and a correction cannot keep them.
 const maxPiecesBeforeTable = 8
 
-func (s *swarm) selectOriginCandidates(pieceCount int) []int {
-	tablePieceCount := s.config.Header.TablePieceCount()
-	pieces := manifest.ListMissingPieces(s.picker.Held(), tablePieceCount, tablePieceCount)
-	hasTable := len(pieces) == 0 || pieces[0] >= tablePieceCount
+// needsTableFirst reports whether the member lacks the file table, and further pieces would be of no use without it.
+func (s *swarm) needsTableFirst() bool {
+	held, tablePieceCount := s.picker.Held(), s.config.Header.TablePieceCount()
 	isNew := s.config.Header.Version == 1 && !s.store.MayReuseFiles()
+	return held.CountRange(0, tablePieceCount) < tablePieceCount && (!isNew || held.Count() > tablePieceCount+maxPiecesBeforeTable)
+}
+
+// isTableOverdue reports whether needsTableFirst has held for a stall timeout, in which no swap for a piece of the table was open.
+// Partners that lack it too can go on swapping with the member, which then never appears starved.
+func (s *swarm) isTableOverdue(now time.Time) bool {
+	table := picker.PieceRange{End: s.config.Header.TablePieceCount()}
+	if s.tableWaitStart.IsZero() || s.picker.Held().Count() == 0 || !s.needsTableFirst() || s.picker.HasReserved(table) {
+		s.tableWaitStart = now
+	}
+	return now.Sub(s.tableWaitStart) > s.partnerSet.Timers().Stall
+}
+
+func (s *swarm) selectOriginCandidates(pieceCount int) []int {
 	if window := s.play.window; len(s.partners) == 0 && !window.IsEmpty() {
 		return s.picker.ListFirstMissing(window, pieceCount)
 	}
-	if hasTable || isNew && s.picker.Held().Count() <= tablePieceCount+maxPiecesBeforeTable {
+	if !s.needsTableFirst() {
 		return s.picker.RarestMissing(pieceCount)
 	}
-	pieces = slices.DeleteFunc(pieces, s.picker.IsReserved)
+	tablePieceCount := s.config.Header.TablePieceCount()
+	pieces := slices.DeleteFunc(manifest.ListMissingPieces(s.picker.Held(), tablePieceCount, tablePieceCount), s.picker.IsReserved)
 	return pieces[:min(len(pieces), pieceCount)]
 }

@@ -27,6 +27,8 @@ type partner struct {
 	delivery     deliveryMeter
 	isDeferred   bool // the last Pick left the missing pieces to faster partners
 
+	announcedRetained []byte // the last outage.announcement that it was sent
+
 	leg           *leg // nil unless the session is part of a barter
 	acceptedCount int  // proposals
 	barterSignals []byte
@@ -138,6 +140,7 @@ func (p *partner) updateRecord(now time.Time) {
 	p.delivery.advanceTime(now, p.stats.OpenCount > 0 || tradable && !p.isDeferred)
 	if p.holdings != nil {
 		p.record.SetNeed(p.swarm.picker.Held().Len()-p.holdings.Count(), tradable)
+		p.record.SetOutlasting(p.swarm.picker.IsOutlastedBy(p.holdings))
 	}
 	p.swarm.partnerSet.Observe(now, p.record, tradable && p.mayAgreeSwap(), p.stats.ReceivedBytes)
 }

@@ -47,9 +47,11 @@ type swarm struct {
 	urgency   urgency
 	play      playPlan
 	newcomer  newcomer
+	outage    outage
 	swapMeter demand.SwapMeter
 	// tradingStart is since when the member has been trading with a piece to offer, or zero.
-	tradingStart time.Time
+	tradingStart   time.Time
+	tableWaitStart time.Time // see isTableOverdue
 	// grantedPieces are reserved for an origin or as a donor's extra pieces. swapMeter omits them.
 	grantedPieces map[int]bool
 }
@@ -87,10 +89,11 @@ func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 	}
 	s.planBarters(now)
 	s.planUrgentSwaps(now)
-	s.partnerSet.UpdateReserve(now, partners.ReserveTerms{IsOriginLost: s.isOriginLost, MissingCount: s.picker.MissingCount(), TimeLeft: s.config.Header.Deadline.Sub(now)})
+	s.planOutage(now)
 	s.partnerSet.AdaptTarget(now, s.readBottleneckUtilization())
 	s.partnerSet.Rotate(now, s.config.Uplink.Utilization())
-	s.isStarved = s.isTrading() && s.partnerSet.IsStarved(now, s.picker.HeldOrSkipped().Count())
+	isTableOverdue := s.isTableOverdue(now)
+	s.isStarved = s.isTrading() && (s.partnerSet.IsStarved(now, s.picker.HeldOrSkipped().Count()) || isTableOverdue)
 	if !s.isTrading() || s.picker.Held().Count() == 0 {
 		s.tradingStart = time.Time{}
 	} else if s.tradingStart.IsZero() {
@@ -220,6 +223,7 @@ func (s *swarm) withdrawPieces(pieces []int) {
 	for _, piece := range pieces {
 		s.picker.Withdraw(piece)
 		s.picker.Release(piece)
+		delete(s.grantedPieces, piece)
 	}
 	s.withdrawnCount += len(pieces)
 	s.announceChanges(pieces, changeLost)

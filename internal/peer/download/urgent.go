@@ -60,6 +60,11 @@ func (s *swarm) planUrgentSwaps(now time.Time) {
 // reservePiece returns an urgent piece if the partner has one, and otherwise another if the uplink has room for it.
 func (p *partner) reservePiece() (piece int, ok bool) {
 	s := p.swarm
+	if !s.play.isBufferLow() {
+		if piece, ok = s.picker.PickEndangered(p.holdings); ok {
+			return piece, true
+		}
+	}
 	if piece, ok = p.pickUrgentPiece(); ok {
 		return piece, true
 	}

@@ -69,6 +69,7 @@ type Partner struct {
 	// The arguments of SetNeed.
 	missingCount int
 	canSwap      bool
+	isOutlasting bool // the argument of SetOutlasting
 
 	added         time.Time
 	lastDelivery  time.Time // or when it was added

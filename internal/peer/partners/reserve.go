@@ -15,6 +15,8 @@ const (
 	maxReserveShare = 0.1
 	// A pair may use the reserve if one of the two lacks over needyShare of what the neediest partner lacks.
 	needyShare = 0.9
+	// It also keeps handoverFactor swaps for each endangered piece, since several partners take the same one.
+	handoverFactor = 2
 	// A member waits for at most maxWaitShare of the time that its uplink needs for the pack.
 	maxWaitShare = 0.25
 	// reserveDeadlineMargin multiplies the time that the missing pieces need before it is compared with the deadline.
@@ -27,6 +29,8 @@ type ReserveTerms struct {
 	IsOriginLost bool
 	// MissingCount counts the pieces that are neither held nor reserved for a swap.
 	MissingCount int
+	// EndangeredCount counts the held pieces that would leave the swarm with this member and its faster partners.
+	EndangeredCount int
 	// TimeLeft is the time until the deadline, and negative after it.
 	TimeLeft time.Duration
 }
@@ -34,6 +38,8 @@ type ReserveTerms struct {
 // reserve is the state of UpdateReserve.
 type reserve struct {
 	swapCount int
+	// handoverCount swaps are only for outlasting partners.
+	handoverCount int
 	// neediestCount is the most pieces that a delivering partner lacks.
 	neediestCount int
 	waitTime      time.Duration
@@ -45,14 +51,17 @@ func (p *Partner) SetNeed(missingCount int, canSwap bool) {
 	p.missingCount, p.canSwap = missingCount, canSwap
 }
 
+// SetOutlasting records whether the partner will go on trading long after this member has completed.
+func (p *Partner) SetOutlasting(isOutlasting bool) { p.isOutlasting = isOutlasting }
+
 // UpdateReserve decides what CountAllowedSwaps returns until the next call. A member never
 // waits for partners that do not deliver, or at the risk of missing the deadline itself.
 func (s *Set) UpdateReserve(now time.Time, terms ReserveTerms) {
 	r := &s.reserve
-	if r.swapCount > 0 && terms.MissingCount <= r.swapCount {
+	if keptCount := max(r.swapCount, r.handoverCount); keptCount > 0 && terms.MissingCount <= keptCount {
 		r.waitTime += min(now.Sub(r.updated), s.timers.Rotation)
 	}
-	r.swapCount, r.neediestCount, r.updated = 0, 0, now
+	r.swapCount, r.handoverCount, r.neediestCount, r.updated = 0, 0, 0, now
 	jobSeconds, pieceCount := s.computeJobSeconds(s.parameters.UploadRate), float64(s.parameters.PackSize)/float64(s.parameters.PieceSize)
 	neededSeconds := jobSeconds*float64(terms.MissingCount)/pieceCount + s.timers.Rotation.Seconds()
 	isAtRisk := terms.TimeLeft > 0 && reserveDeadlineMargin*neededSeconds > terms.TimeLeft.Seconds()
@@ -62,6 +71,9 @@ func (s *Set) UpdateReserve(now time.Time, terms ReserveTerms) {
 	partnerCount := 0.0
 	for _, partner := range s.partners {
 		isDelivering := partner.canSwap && now.Sub(partner.lastDelivery) < s.timers.Stall
+		if isDelivering && partner.isOutlasting {
+			r.handoverCount = handoverFactor * terms.EndangeredCount
+		}
 		if isDelivering && float64(partner.missingCount) <= maxNeedShare*pieceCount {
 			partnerCount++
 			r.neediestCount = max(r.neediestCount, partner.missingCount)
@@ -72,6 +84,12 @@ func (s *Set) UpdateReserve(now time.Time, terms ReserveTerms) {
 
 // CountAllowedSwaps returns how many more swaps with partner the reserve permits a member that lacks missingCount pieces.
 func (s *Set) CountAllowedSwaps(partner *Partner, missingCount int) int {
+	if s.reserve.handoverCount > 0 {
+		if partner.isOutlasting {
+			return missingCount
+		}
+		return max(missingCount-s.reserve.handoverCount, 0)
+	}
 	if float64(max(missingCount, partner.missingCount)) > needyShare*float64(s.reserve.neediestCount) {
 		return missingCount
 	}

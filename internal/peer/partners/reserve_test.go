@@ -41,3 +41,20 @@ func TestLastSwapsAreKeptForTheNeediestPartner(t *testing.T) {
 		}
 	}
 }
+
+func TestSwapsAreKeptForEndangeredPiecesOnlyWhileAnOutlastingPartnerDelivers(t *testing.T) {
+	const missingCount, endangeredCount = 30, 10
+	for elapsed, expected := range map[time.Duration]int{0: missingCount - handoverFactor*endangeredCount, time.Minute: missingCount} {
+		start := time.Unix(0, 0)
+		set := NewSet(start, Parameters{PackSize: 1e9, PieceSize: 1e6, UploadRate: 1e6, BudgetRate: 1e7})
+		slow, fast := set.Add(start), set.Add(start)
+		slow.SetNeed(800, true)
+		slow.SetOutlasting(true)
+		fast.SetNeed(missingCount, true)
+		set.Observe(start, slow, true, 1)
+		set.UpdateReserve(start.Add(elapsed), ReserveTerms{IsOriginLost: true, MissingCount: missingCount, EndangeredCount: endangeredCount})
+		if fastCount, slowCount := set.CountAllowedSwaps(fast, missingCount), set.CountAllowedSwaps(slow, missingCount); fastCount != expected || slowCount != missingCount {
+			t.Errorf("%v after a delivery: %d swaps with the fast partner and %d with the slow one, expected %d and %d", elapsed, fastCount, slowCount, expected, missingCount)
+		}
+	}
+}

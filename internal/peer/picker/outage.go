@@ -1,5 +1,7 @@
 package picker
 
+import "pollen/internal/protocol/bitmap"
+
 // A partner is leaving if it lacks at most leavingMissingShare of the pack, and this member lacks
 // leavingRatio times as many pieces (journal/lost-origin.md).
 const (
@@ -18,16 +20,68 @@ func IsLeaving(partnerCount, heldCount, pieceCount int) bool {
 // ignores the file order for the pieces that only leaving partners hold.
 func (p *Picker) SetOriginLost(isLost bool) { p.isOriginLost = isLost }
 
-// sampleLeavingPieces adds to an empty sample the candidates that only leaving partners hold.
-func (p *Picker) sampleLeavingPieces(partner *Holdings) {
-	isLeaving := func(other *Holdings) bool { return IsLeaving(other.Count(), p.heldOrSkipped.Count(), p.held.Len()) }
-	if !p.isOriginLost || p.sample.CandidateCount() > 0 || !isLeaving(partner) {
+func (p *Picker) isLeaving(partner *Holdings) bool {
+	return IsLeaving(partner.Count(), p.heldOrSkipped.Count(), p.held.Len())
+}
+
+// IsOutlastedBy reports whether this peer is a leaving partner of partner.
+func (p *Picker) IsOutlastedBy(partner *Holdings) bool {
+	return IsLeaving(p.heldOrSkipped.Count(), partner.Count(), p.held.Len())
+}
+
+// A peer has too few partners to tell a piece that is about to leave the swarm from one that they happen to lack.
+// So while the origin is lost, each tells its partners of its retained pieces: those that it or a partner that is not leaving holds.
+
+// ListRetainedPieces returns those of this peer.
+func (p *Picker) ListRetainedPieces() *bitmap.Bitmap {
+	retained := p.held.Clone()
+	for _, partner := range p.partners {
+		if !p.isLeaving(partner) {
+			retained = retained.Union(partner.pieces)
+		}
+	}
+	return retained
+}
+
+// SetRetainedPieces takes ownership of pieces, which partner has announced. It is an unverified claim.
+func (h *Holdings) SetRetainedPieces(pieces *bitmap.Bitmap) { h.retained = pieces }
+
+// CountEndangered returns how many held pieces no partner that outlasts this peer retains. It is zero unless one has announced those.
+func (p *Picker) CountEndangered() int {
+	endangered, isKnown := p.held, false
+	for _, partner := range p.partners {
+		if partner.retained != nil && p.IsOutlastedBy(partner) {
+			endangered, isKnown = endangered.Difference(partner.retained).Difference(partner.pieces), true
+		}
+	}
+	if !isKnown {
+		return 0
+	}
+	return endangered.Count()
+}
+
+// PickEndangered is Pick for the file table and for the pieces of a leaving partner that no other partner retains, while the origin is lost.
+func (p *Picker) PickEndangered(partner *Holdings) (piece int, ok bool) {
+	if !p.isOriginLost {
+		return 0, false
+	}
+	p.sampleTable(partner)
+	p.sampleLeavingPieces(partner, true)
+	return p.reserveRarest(p.holders)
+}
+
+// sampleLeavingPieces adds to an empty sample the candidates that only leaving partners hold, or with usesRetained that no other retains either.
+func (p *Picker) sampleLeavingPieces(partner *Holdings, usesRetained bool) {
+	if !p.isOriginLost || p.sample.CandidateCount() > 0 || !p.isLeaving(partner) {
 		return
 	}
 	var holders [][]uint64
 	for _, other := range p.partners {
-		if !isLeaving(other) {
-			holders = append(holders, other.pieces.Words())
+		if p.isLeaving(other) {
+			continue
+		}
+		if holders = append(holders, other.pieces.Words()); usesRetained && other.retained != nil {
+			holders = append(holders, other.retained.Words())
 		}
 	}
 	p.sample.AddUnheld(1, holders, p.buildChoice(partner.pieces, p.excluded))

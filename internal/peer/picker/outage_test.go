@@ -28,3 +28,35 @@ func TestWithoutAnOriginPickTakesFirstWhatOnlyLeavingPartnersHold(t *testing.T) 
 		}
 	}
 }
+
+// The member's one slow partner lacks half of the pack, and that partner's partners lack only one piece.
+func TestRetainedPiecesSingleOutThePieceThatWouldLeave(t *testing.T) {
+	const pieceCount, exclusivePiece = 1000, 900
+	newPicker := func(held *bitmap.Bitmap) *Picker {
+		picker := New(held, 0, rand.New(rand.NewPCG(1, 2)))
+		picker.SetOriginLost(true)
+		return picker
+	}
+	middle := newPicker(bitmap.New(pieceCount))
+	middle.AddPartner(bitmap.NewFull(pieceCount))
+	for first := 0; first < pieceCount; first += pieceCount / 4 {
+		pieces := bitmap.New(pieceCount)
+		pieces.SetRange(first, first+pieceCount/4)
+		pieces.Clear(exclusivePiece)
+		middle.AddPartner(pieces)
+	}
+	slow, fast := newPicker(bitmap.New(pieceCount)), newPicker(bitmap.NewFull(pieceCount))
+	for _, picker := range []*Picker{slow, fast} {
+		picker.AddPartner(bitmap.New(pieceCount)).SetRetainedPieces(middle.ListRetainedPieces())
+	}
+	leaving := slow.AddPartner(bitmap.NewFull(pieceCount))
+	if actual, _ := slow.PickEndangered(leaving); actual != exclusivePiece {
+		t.Errorf("actual pick %d, expected %d", actual, exclusivePiece)
+	}
+	if actual, ok := slow.PickEndangered(leaving); ok {
+		t.Errorf("a second pick is %d, expected none", actual)
+	}
+	if fastCount, slowCount := fast.CountEndangered(), slow.CountEndangered(); fastCount != 1 || slowCount != 0 {
+		t.Errorf("endangered pieces: %d of the fast member and %d of the slow one, expected 1 and 0", fastCount, slowCount)
+	}
+}

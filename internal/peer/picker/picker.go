@@ -42,6 +42,8 @@ type Picker struct {
 // Holdings is a Picker's view of one partner. Only the Picker modifies it.
 type Holdings struct {
 	pieces *bitmap.Bitmap
+	// retained is the last argument of SetRetainedPieces, or nil.
+	retained *bitmap.Bitmap
 	// pickableWords indexes the words that contain a pickable piece, so Pick skips 4,096 pieces at a time.
 	pickableWords *bitmap.Bitmap
 	pickableCount int
@@ -101,6 +103,11 @@ func (p *Picker) MissingCount() int { return p.excluded.Len() - p.excluded.Count
 // IsReserved reports whether piece is reserved.
 func (p *Picker) IsReserved(piece int) bool { return p.heldOrReserved.Has(piece) && !p.held.Has(piece) }
 
+// HasReserved reports whether one of pieces is reserved.
+func (p *Picker) HasReserved(pieces PieceRange) bool {
+	return p.heldOrReserved.CountRange(pieces.First, pieces.End) > p.held.CountRange(pieces.First, pieces.End)
+}
+
 // AddPartner takes ownership of pieces, which must have the pack's length.
 func (p *Picker) AddPartner(pieces *bitmap.Bitmap) *Holdings {
 	partner := new(Holdings)
@@ -129,7 +136,7 @@ func (p *Picker) ApplyBatch(change func()) {
 
 // countHoldings resets partner to pieces, 64 of them per operation.
 func (p *Picker) countHoldings(partner *Holdings, pieces *bitmap.Bitmap) {
-	*partner = Holdings{pieces: pieces, pickableWords: bitmap.New(len(pieces.Words()))}
+	*partner = Holdings{pieces: pieces, retained: partner.retained, pickableWords: bitmap.New(len(pieces.Words()))}
 	held, excluded := p.held.Words(), p.excluded.Words()
 	for wordIndex, word := range pieces.Words() {
 		partner.offeredCount += bits.OnesCount64(word &^ held[wordIndex])
@@ -173,7 +180,7 @@ func (p *Picker) RemovePartnerPiece(partner *Holdings, piece int) {
 func (p *Picker) Pick(partner *Holdings) (piece int, ok bool) {
 	p.sampleTable(partner)
 	if first, end := p.FindPreferredRange(); first == end {
-		p.sampleLeavingPieces(partner)
+		p.sampleLeavingPieces(partner, false)
 		p.fillEmptySample(partner, p.excludedOrDeferred)
 	}
 	p.fillEmptySample(partner, p.excluded)

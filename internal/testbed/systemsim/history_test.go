@@ -58,11 +58,16 @@ func checkHistory(t *testing.T, plan Plan) Result {
 	return checkHistoryIn(t, plan, *recordsDirectory)
 }
 
-func checkHistoryIn(t *testing.T, plan Plan, directory string) (result Result) {
-	logger := slog.New(slog.DiscardHandler)
+// newLogger returns the nodes' logger, which prints only with -logs.
+func newLogger(t *testing.T) *slog.Logger {
 	if *printsLogs {
-		logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug}))
+		return slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
+	return slog.New(slog.DiscardHandler)
+}
+
+func checkHistoryIn(t *testing.T, plan Plan, directory string) (result Result) {
+	logger := newLogger(t)
 	hasReturned := false // It stays false if synctest panics for a leaked goroutine.
 	defer func() {
 		if t.Failed() || !hasReturned {

@@ -1,9 +1,9 @@
 package systemsim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -60,12 +60,12 @@ func checkNamedMembersAtDeadline(t *testing.T, uplinkBytesPerSecond float64) {
 	server := MachinePlan{Link: simnet.Link{Delay: 5 * time.Millisecond}}
 	member := MachinePlan{Link: simnet.Link{Delay: 10 * time.Millisecond, UplinkBytesPerSecond: uplinkBytesPerSecond, QueueDuration: time.Second}}
 	directory, plan := t.TempDir(), Plan{
-		Seed: 1, PackSize: packSize, PieceSize: 32 << 10, FileCount: 1, Budget: 2_000_000, PackLifetime: lifetime,
+		Seed: cmp.Or(*selectedSeed, 1), PackSize: packSize, PieceSize: 32 << 10, FileCount: 1, Budget: 2_000_000, PackLifetime: lifetime,
 		Origins: []MachinePlan{server}, Coordinators: []MachinePlan{server}, Members: slices.Repeat([]MachinePlan{member}, 9),
 		Faults: []Fault{{Kind: Offline, Machine: formatName(originRole, 0), Start: lifetime + time.Second}}, // The history lasts until then.
 	}
 	synctest.Test(t, func(t *testing.T) {
-		s, err := newSwarm(plan, directory, slog.New(slog.DiscardHandler))
+		s, err := newSwarm(plan, directory, newLogger(t))
 		if err != nil {
 			t.Fatal(err)
 		}
