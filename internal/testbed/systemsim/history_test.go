@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/cryptotest"
 	"testing/synctest"
+
+	"pollen/internal/testbed/longtest"
 )
 
 const packSeedCount, shortSeedCount = 96, 8
@@ -22,15 +24,17 @@ func TestPackHistories(t *testing.T) {
 	runSeeds(t, packSeedCount, shortSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawPackPlan(seed)) })
 }
 
-// runSeeds calls check in a subtest for each seed from 1 to seedCount, to shortCount with -short, or for -seed alone.
-// Without -short it adds fixedSeeds, each of which has shown a bug.
+func runsAllSeeds() bool { return longtest.IsEnabled && !testing.Short() }
+
+// runSeeds calls check in a subtest for each seed from 1 to shortCount, or for -seed alone. If runsAllSeeds, it
+// continues to seedCount and adds fixedSeeds, each of which has shown a bug.
 func runSeeds(t *testing.T, seedCount, shortCount uint64, check func(*testing.T, uint64), fixedSeeds ...uint64) {
 	if *selectedSeed != 0 {
 		cryptotest.SetGlobalRandom(t, *selectedSeed)
 		check(t, *selectedSeed)
 		return
 	}
-	if testing.Short() {
+	if !runsAllSeeds() {
 		seedCount, fixedSeeds = shortCount, nil
 	}
 	var seeds []uint64

@@ -35,7 +35,7 @@ func TestStrandedMembersMeetTheDeadline(t *testing.T) {
 func TestStrandedHistories(t *testing.T) {
 	var matchedBytes atomic.Int64
 	t.Cleanup(func() {
-		if matchedBytes.Load() == 0 && *selectedSeed == 0 && !testing.Short() {
+		if matchedBytes.Load() == 0 && *selectedSeed == 0 && runsAllSeeds() {
 			t.Error("no history used matched rescue, expected some")
 		}
 	})

@@ -31,7 +31,7 @@ func TestEncoderHistories(t *testing.T) {
 func TestUnevenHistories(t *testing.T) {
 	var recipientCount atomic.Int64
 	t.Cleanup(func() {
-		if recipientCount.Load() == 0 && *selectedSeed == 0 && !testing.Short() {
+		if recipientCount.Load() == 0 && *selectedSeed == 0 && runsAllSeeds() {
 			t.Error("no history had an uneven swap, expected some")
 		}
 	})
