@@ -6,7 +6,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-readonly packages=(./internal/platform/{disk,power,sendqueue} ./internal/peer/{autostart,blocklist,blocktag,install,store/...} ./internal/protocol/{changelog,ledger} ./internal/transport/...)
+readonly packages=(./internal/platform/{disk,power,sendqueue} ./internal/peer/{autostart,blocklist,blocktag,install,store/...,urlscheme} ./internal/protocol/{changelog,ledger} ./internal/transport/...)
 work_directory=$(mktemp -d)
 server_id=
 

@@ -67,7 +67,7 @@ corrections, unless --exit-on-complete is set.`,
 			if directory, err := ui.FindProfileDirectory(); err == nil {
 				options.ProfileDirectory = directory
 			}
-			installer, err := openInstaller(&options, "")
+			installer, err := openInstaller(command, &options, "")
 			if err != nil {
 				return err
 			}

@@ -42,7 +42,7 @@ func newStartCommand() *cobra.Command {
 			if options.Desktop, err = describeProgram(options, !noBrowser); err != nil {
 				return err
 			}
-			if options.Installer, err = openInstaller(&options.Peer, options.ProfileDirectory); err != nil {
+			if options.Installer, err = openInstaller(command, &options.Peer, options.ProfileDirectory); err != nil {
 				return err
 			}
 			switch start := install.TakeStart(); {

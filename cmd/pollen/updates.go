@@ -22,8 +22,8 @@ func getRunningProgram() release.Program {
 }
 
 // openInstaller connects a new installer to options. profileDirectory may be empty.
-func openInstaller(options *peer.Config, profileDirectory string) (*install.Installer, error) {
-	installer, err := install.Open(install.Config{Program: getRunningProgram(), Packager: packager, ProfileDirectory: profileDirectory, Logger: options.Logger})
+func openInstaller(command *cobra.Command, options *peer.Config, profileDirectory string) (*install.Installer, error) {
+	installer, err := install.Open(install.Config{Program: getRunningProgram(), Packager: packager, ProfileDirectory: profileDirectory, Logger: newLogger(command)})
 	if err == nil {
 		options.DescribeProgram, options.Installer = installer.Status, installer
 	}
@@ -55,7 +55,7 @@ The choice holds for every member that runs from this file, and for the member's
 			if defaultDirectory, err := ui.FindProfileDirectory(); err == nil && profileDirectory == "" {
 				profileDirectory = defaultDirectory
 			}
-			installer, err := openInstaller(&peer.Config{Logger: newLogger(command)}, profileDirectory)
+			installer, err := openInstaller(command, new(peer.Config), profileDirectory)
 			if err == nil && len(arguments) > 0 {
 				err = installer.SetEnabled(arguments[0] == "on")
 			}

@@ -74,7 +74,7 @@ type state struct {
 	// accepted is the newest build that the program's path starts.
 	accepted program
 	activity Activity
-	problem  error // of the last attempt, if it was not the build's fault
+	problem  error // of the last attempt at a trial, if it was not the build's fault
 	// retryTime is the earliest start of the next trial.
 	retryTime time.Time
 }
@@ -194,7 +194,6 @@ func (i *Installer) Stage(_ context.Context, build *release.Build, content io.Re
 		err = i.writeStagedFile(build, content)
 	}
 	if err != nil {
-		i.recordProblem(err)
 		return fmt.Errorf("stage build %s: %w", build.Version, err)
 	}
 	i.changeState(func(s *state) { s.staged, s.problem = build, nil })
@@ -212,13 +211,6 @@ func (i *Installer) Discard() error {
 		i.removeStagedFile()
 	}
 	return nil
-}
-
-// recordProblem keeps err for the status. A directory that another process is using is no problem.
-func (i *Installer) recordProblem(err error) {
-	if !errors.Is(err, disk.ErrLocked) {
-		i.changeState(func(s *state) { s.problem = err })
-	}
 }
 
 // lockDirectory creates the update directory if necessary. It fails with disk.ErrLocked instead of waiting.

@@ -298,7 +298,6 @@ func TestFullDiskPostponesAnUpdateAndKeepsAFailure(t *testing.T) {
 		if _, err := c.Lstat(installer.getStagedPath()); !errors.Is(err, fs.ErrNotExist) {
 			t.Errorf("a partial file remains: %v", err)
 		}
-		c.expectDescription(installer, "postponed")
 		c.SetFull(false)
 		c.stageBuild(installer, "2.0.0", "panics")
 		c.SetFull(true)

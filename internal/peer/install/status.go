@@ -38,7 +38,7 @@ type Status struct {
 	// FailedVersion, unless empty, is newer than Version and has failed its first start, for FailureCause.
 	FailedVersion buildversion.Version `json:"failed_version,omitempty"`
 	FailureCause  string               `json:"failure_cause,omitempty"`
-	// Problem, such as a full disk, has postponed an update.
+	// Problem has postponed NextVersion.
 	Problem string `json:"problem,omitempty"`
 	// Description states the other fields, except Version, in one clause.
 	Description string `json:"description"`
@@ -68,7 +68,7 @@ func (i *Installer) Status() Status {
 	if status.Version.IsOlderThan(current.failedVersion) {
 		status.FailedVersion, status.FailureCause = current.failedVersion, current.failureCause
 	}
-	if current.problem != nil && status.Mode == ModeAutomatic {
+	if current.problem != nil && status.NextVersion != "" {
 		status.Problem = sanitizeCause(current.problem.Error())
 	}
 	status.Description = i.describeStatus(status)

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
 )
 
@@ -99,7 +100,9 @@ func (i *Installer) prepareCandidate(ctx context.Context) (candidate program, un
 	}
 	unlock, err := i.lockDirectory()
 	if err != nil {
-		i.recordProblem(err)
+		if !errors.Is(err, disk.ErrLocked) { // Another process is making the trial.
+			i.changeState(func(s *state) { s.problem = err })
+		}
 		return candidate, nil
 	}
 	i.forgetProgramInfo() // The program may have been replaced between the start of this process and Open.
