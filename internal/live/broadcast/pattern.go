@@ -48,7 +48,7 @@ func (t *TestPattern) ReadSegment(ctx context.Context) (hls.SourceSegment, bool,
 	}
 	segment := hls.SourceSegment{Renditions: t.BuildSegment(t.nextIndex), Duration: t.SegmentDuration, Sequence: uint64(t.nextIndex)}
 	readyAt := t.Start.Add(time.Duration(t.nextIndex) * t.SegmentDuration)
-	segment.Fingerprint = t.computeFingerprint(segment.Sequence, segment.Renditions)
+	segment.Fingerprint, segment.IsDated = t.computeFingerprint(segment.Sequence, segment.Renditions), true
 	if !wait.Sleep(ctx, time.Until(readyAt)) {
 		return hls.SourceSegment{}, false, ctx.Err()
 	}

@@ -97,8 +97,11 @@ func (f *feed) identifyEncoder(ctx context.Context, segment queuedSegment, strea
 		if segment.Sequence > 0 {
 			segment.firstFingerprint = cmp.Or(f.findFingerprint(ctx, segment.Run, 0), segment.firstFingerprint)
 		}
-		run := segment.firstFingerprint + uint32(streamID)
-		if run == uint32(streamID) || run == 0 || slices.ContainsFunc(ranges, func(segments wire.SegmentRange) bool { return segments.EncoderRun == run }) {
+		run := segment.firstFingerprint
+		if !segment.IsDated { // The encoder of a later stream can have the same output.
+			run += uint32(streamID)
+		}
+		if segment.firstFingerprint == 0 || run == 0 || slices.ContainsFunc(ranges, func(segments wire.SegmentRange) bool { return segments.EncoderRun == run }) {
 			run = 1 + f.config.Host.NewRandom().Uint32N(math.MaxUint32)
 		}
 		f.encoder = encoderIdentity{segment.Run, run, true}

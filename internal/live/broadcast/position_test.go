@@ -448,6 +448,17 @@ func TestBroadcasterThatStartsLaterAgreesOnTheRunWithoutContact(t *testing.T) {
 	}
 }
 
+// A standby that has missed the end of a stream continues that one, while the primary begins another.
+func TestBroadcastersOfTwoStreamsAgreeOnTheRunOfADatedEncoder(t *testing.T) {
+	for _, isDated := range []bool{true, false} {
+		segment := queuedSegment{SourceSegment: hls.SourceSegment{IsDated: isDated}, firstFingerprint: 7}
+		first, second := new(feed).identifyEncoder(t.Context(), segment, 100, nil), new(feed).identifyEncoder(t.Context(), segment, 108, nil)
+		if (first == second) != isDated {
+			t.Errorf("IsDated %t: encoder runs %d and %d, expected equal ones only for a dated encoder", isDated, first, second)
+		}
+	}
+}
+
 func TestRestartedEncoderWithTheSameOutputGetsAnotherRun(t *testing.T) {
 	runVenue(t, ceremonyRate/10, func(v *venue) {
 		v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), filteredSource{v.newPattern(6), func(segment *hls.SourceSegment) error {

@@ -217,6 +217,7 @@ func (i *Ingest) consumeEntry(version segmentVersion) SourceSegment {
 	}
 	if version.isKnown() {
 		segment.Fingerprint, i.lastModifiedAt = ComputeFingerprint(segment.Sequence, version.modifiedAt, version.hash), version.modifiedAt
+		segment.IsDated = !version.modifiedAt.IsZero()
 		i.knownVersions = append(i.knownVersions[max(0, len(i.knownVersions)+1-maxKnownCount):], version)
 	}
 	i.nextIndex, i.last = i.nextIndex+1, lastSegment{version, writtenAt, i.playlist.source}

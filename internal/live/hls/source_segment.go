@@ -23,6 +23,8 @@ type SourceSegment struct {
 	Sequence uint64
 	// Fingerprint is equal for all readers of one segment. It is zero if unknown.
 	Fingerprint uint32
+	// IsDated means that Fingerprint covers a modification time, so no other run of the encoder repeats it.
+	IsDated bool
 	// Age is a lower bound on the time since the encoder wrote the segment.
 	Age time.Duration
 }

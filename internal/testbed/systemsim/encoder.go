@@ -58,6 +58,7 @@ func (e *encoder) ReadSegment(ctx context.Context) (hls.SourceSegment, bool, err
 		if segment := e.writeSegments(int((offset - e.plan.PreRoll.Truncate(duration)) / duration)); segment.renditions != nil {
 			return hls.SourceSegment{
 				Renditions: slices.Clone(segment.renditions), Duration: duration, Run: segment.run, Sequence: segment.sequence, Fingerprint: segment.computeFingerprint(),
+				IsDated: true, // The index in the media stands for a modification time.
 			}, true, nil
 		}
 	}
