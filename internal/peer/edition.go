@@ -133,10 +133,9 @@ func (p *Peer) planEdition(full packProgress, published catalog.Pack, isSuspende
 	}
 	if full.edition != nil {
 		p.compareEdition(full, &plan)
-	} else if plan.isPreferred {
-		plan.isPreferred = p.openEdition(published)
+		return plan
 	}
-	return plan
+	return editionPlan{choice: plan.choice, isPreferred: plan.isPreferred && p.openEdition(published)} // The rest describes an open edition.
 }
 
 // needsEdition begins no edition until the member has traded full for long enough to know its uplink, and none that would leave full without space.

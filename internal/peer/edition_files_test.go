@@ -6,6 +6,7 @@ import (
 
 	"pollen/internal/peer/store/inventory"
 	"pollen/internal/peer/store/selection"
+	"pollen/internal/protocol/catalog"
 )
 
 func TestSmallFileFollowsItsOriginal(t *testing.T) {
@@ -32,5 +33,16 @@ func TestSmallFileFollowsItsOriginal(t *testing.T) {
 		if actual := fmt.Sprint(comparison); actual != test.expected {
 			t.Errorf("%s: actual %s, expected %s", name, actual, test.expected)
 		}
+	}
+}
+
+// The member held an earlier version, and the current one was suspended before its file table arrived.
+func TestClosedEditionIsNoLongerHeld(t *testing.T) {
+	t.Parallel()
+	member := &Peer{config: Config{StateDirectory: t.TempDir()}}
+	var full packProgress
+	full.editionPlan = editionPlan{isHeld: true, hasReplacedFiles: true}
+	if actual := member.planEdition(full, catalog.Pack{}, true, 0); actual != (editionPlan{}) {
+		t.Errorf("actual %+v, expected an empty plan", actual)
 	}
 }
