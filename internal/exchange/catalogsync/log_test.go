@@ -2,6 +2,7 @@ package catalogsync
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"strings"
@@ -168,6 +169,18 @@ func TestServerForwardsOnlyTheNewChanges(t *testing.T) {
 	if sentBytes := first.endpoint.SentBytes(); sentBytes > snapshotSize/10 {
 		t.Errorf("the server has sent %d bytes, expected no snapshot", sentBytes)
 	}
+}
+
+func TestServerWithARevokedKeyIsToldWhyItGetsNoLog(t *testing.T) {
+	f := newFixture(t, 1)
+	key, replica := f.newKey(identity.RoleOrigin), f.newReplica()
+	f.servers[0].endpoint.SetRevocationNotice(NewDocument(f.catalog))
+	f.servers[0].endpoint.SetRevokedKeys([]identity.DeviceKey{key.DeviceKey()})
+	f.checkError(replica.runWithEndpoint(t.Context(), key, func(endpoint *transport.Endpoint) {
+		if err := replica.pullLog(t.Context(), endpoint, f.servers[0].LocalServers[0], pollTimeout); err == nil || errors.Is(err, wire.ErrMalformed) {
+			t.Errorf("pullLog returned %v, expected a refusal", err)
+		}
+	}))
 }
 
 func TestMembersAndFeedsGetNoLog(t *testing.T) {

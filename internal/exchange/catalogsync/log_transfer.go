@@ -20,6 +20,8 @@ import (
 // errUnsaved reports a server that follows a change, but could not store it.
 var errUnsaved = errors.New("the server cannot save the change log, and forgets the change if it restarts")
 
+var errOwnKeyRevoked = errors.New("the server refuses this machine's key, which the operator has revoked")
+
 func encodeStamps(stamps []changelog.Stamp) (encoded []wire.LogStamp) {
 	for _, stamp := range stamps {
 		encoded = append(encoded, wire.LogStamp{Epoch: stamp.Position.Epoch, Index: stamp.Position.Index, ID: uint64(stamp.ID)})
@@ -39,6 +41,9 @@ func receiveMessage[M wire.Message](conn *transport.Conn, timeout time.Duration)
 	timer := time.AfterFunc(timeout, func() { conn.Close() })
 	defer timer.Stop()
 	message, err := conn.Receive()
+	if _, isRevocationNotice := message.(*wire.Document); isRevocationNotice { // The next exchange of catalogs accepts it.
+		return expected, errOwnKeyRevoked
+	}
 	expected, isExpected := message.(M)
 	if err == nil && !isExpected {
 		err = fmt.Errorf("%w: received %T, expected %T", wire.ErrMalformed, message, expected)
