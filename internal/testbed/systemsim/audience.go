@@ -101,7 +101,7 @@ func (s *swarm) describeNamedPacks() (packs []audit.NamedPack) {
 	return packs
 }
 
-// recordPartialFiles adds to partialFiles each file of a version of juryPack that the output lacks.
+// recordPartialFiles adds to partialFiles each file of a version of juryPack or an edition that the output lacks.
 func (m *member) recordPartialFiles(fullDiskStart time.Time) {
 	finished := m.readFinishedFiles()
 	m.swarm.operatorMutex.Lock()

@@ -25,7 +25,7 @@ func TestLateMembersBarterForTheirFirstPieces(t *testing.T) {
 	}
 	// Each newcomer assembles two pieces, and each of its two partners one.
 	actual, expected := checkHistory(t, plan).AssembledCount, 4*(len(plan.Members)/2)
-	if t.Logf("assembled_pieces=%d", actual); actual < expected/2 {
+	if t.Logf("assembled_pieces=%d", actual); actual < expected*3/4 {
 		t.Errorf("%d pieces were assembled from fragments, expected about %d", actual, expected)
 	}
 }

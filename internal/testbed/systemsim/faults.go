@@ -242,7 +242,7 @@ func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
 // fillDisk makes every write of data fail during action, and for duration after it.
 func (m *machine) fillDisk(duration time.Duration, action func()) {
 	start := time.Now()
-	if target := m.swarm.findMember(m); target != nil && target.wasJuror.Load() {
+	if target := m.swarm.findMember(m); target != nil && (target.wasJuror.Load() || m.swarm.plan.hasFault(Edition)) {
 		target.recordPartialFiles(start)
 	}
 	m.disk.SetFull(true)

@@ -78,8 +78,8 @@ func TestRemainingReplicaAloneProvesAWipe(t *testing.T) {
 					lossTime = cmp.Or(lossTime, event.Time)
 				}
 			})
-			if elapsed := time.Duration(lossTime - startTime); err != nil || lossTime == 0 || elapsed >= time.Minute {
-				t.Errorf("loss recorded: %t, after %v (%v); expected it before the partner or a stopped replica returns", lossTime != 0, elapsed, err)
+			if elapsed := time.Duration(lossTime - startTime); err != nil || lossTime == 0 || elapsed > 17*time.Second+registrationAllowance {
+				t.Errorf("loss recorded: %t, after %v (%v); expected it at the first registration after the wipe", lossTime != 0, elapsed, err)
 			}
 		})
 	}
