@@ -1,295 +1,281 @@
 #!/usr/bin/env python3
-"""Checks the promises with entry swaps, uneven swaps, an edition, an embargo, revocations and HTTP readers in one swarm.
+"""Checks the promises with all features in one swarm, while machines crash, pause, lose their network or power, and fill their disks.
 
-Usage, as root: exercise_together.py POLLEN WORK_DIRECTORY SEED [OLDER_POLLEN]
+Usage, as root: exercise_together.py POLLEN WORK_DIRECTORY SEED
 
-Members, two origins and four coordinators are killed and paused throughout. With OLDER_POLLEN, that build
-writes all state and is replaced during the download. The output is that of exercise.py.
+WORK_DIRECTORY/record.jsonl has each command, request, answer and fault. The output is that of exercise.py.
 """
 
 import csv
-import hashlib
 import json
-import os
-import signal
-import subprocess
 import sys
 import threading
 import time
-import urllib.error
-import urllib.request
-from collections import defaultdict
+from collections.abc import Callable
+from datetime import datetime
 from functools import partial
 from pathlib import Path
 
 import observe
-from exercise import SERVER_GROUP, get_output, get_state, hash_tree, read_counter, read_trace
-from exercise_embargo import Festival
+from exercise import get_output, get_state, hash_tree, read_trace
+from together import machines, shop
+from together.ceremony import SEGMENT_DURATION, Encoder
+from together.festival import BUDGET, COMMAND_TIMEOUT, COMPLETION_TIMEOUT, OPERATOR, REVOCATION_TIMEOUT, Festival, wait_until
+from together.machines import Machine
+from together.members import CANCELLED, CORRECTED, EDITION, JURY_PACK, JURY_SECRET, SECRET, TAKEN_DOWN, Household
 
-BUDGET, INVITATION_COUNT = 2_000_000, 60_000  # bytes per second; enough members for entry swaps
-MEMBERS, FIRST_MEMBERS, SLOW, REVOKED = range(1, 25), range(1, 13), (5, 6, 21, 22), (19, 20)
-EDITION_TAKERS, READERS = (4, 6, 12, 22), (1, 4, 6, 9, 12, 15, 21)
-REVOCATION_TIMEOUT, COMPLETION_TIMEOUT = 120, 240  # seconds
+INVITATION_COUNT = 60_000  # enough for entry swaps
+# These are indexes of households. The first half is invited by command, and the second buys tickets and arrives later.
+HOUSEHOLD_COUNT, SLOW, REFUNDED, REVOKED, JURY, DECLINERS = 24, (4, 5, 20, 21), 18, 11, (0, 1, 13), (3, 7)
+EDITION_TAKERS, READERS, VIEWERS, SCREENS = (3, 5, 10, 21), (0, 3, 5, 8, 14, 21), (0, 1, 2, 3, 6, 7, 9, 10), (1, 3, 10, 13)
+NETWORKS = [machines.PUBLIC, machines.NAT, machines.PUBLIC, machines.NAT, machines.NAT, machines.SYMMETRIC_NAT]
+NETWORKS += [machines.PUBLIC, machines.NAT, machines.NO_UDP, machines.PUBLIC, machines.NAT, machines.SYMMETRIC_NAT]
 OWED_PIECE_TIMEOUT = 330  # A member keeps a piece that it owes to a partner until it has run for 5 minutes.
-EDITION, SECRET = "Smaller edition", "EMBARGOED"
-CORRECTED, TAKEN_DOWN, CANCELLED = "corrected", "taken-down", f"{SECRET}-cancelled"
 FILMS = ["first", "second", "third", CORRECTED, TAKEN_DOWN, f"{SECRET}-premiere", CANCELLED]
-PIECE_ASSEMBLED, DASHBOARD = 29, "http://127.0.0.1:7480"
+PIECE_ASSEMBLED, NO_PIECE = 29, 2**64 - 1  # in traces; a donor takes NO_PIECE for an extra piece
 CONFIGURATION = f"""budget = "{BUDGET}B/s"
 uneven_swaps_percent = 20
-coordinators = ["127.0.0.1:7400", "127.0.0.1:7410", "127.0.0.1:7420", "127.0.0.1:7430"]
-origins = [{{address = "127.0.0.1:7401", share = 0.5}}, {{address = "127.0.0.1:7411", share = 0.5}}]
+ceremony_title = "Opening"
+ceremony_start = "{{}}"
+coordinators = ["198.18.1.2:7400", "198.18.2.2:7400", "198.18.3.2:7400", "198.18.4.2:7400"]
+origins = [{{{{address = "198.18.1.2:7401", share = 0.5}}}}, {{{{address = "198.18.2.2:7401", share = 0.5}}}}]
 """
-SERVER_COMMANDS = {"server": "serve festival", "origin": "origin festival --index=1"}
-SERVER_COMMANDS |= {f"coordinator{index}": f"coordinator festival --index={index}" for index in (1, 2, 3)}
+REQUIRED_CHECKS = ["secret is unreadable", "URL serves one version", "revoked member exits", "revoked link is refused"]
+REQUIRED_CHECKS += ["fragments swapped", "edition bytes served", "bytes served to phones", "television lists no film of a group"]
+REQUIRED_CHECKS += ["shop: repetition gets the same answer", "recording has consecutive segments", "outcome at the deadline is true"]
 
 
 class CombinedFestival(Festival):
-    """Adds an edition, readers and the servers' faults."""
+    """Adds a ticket shop, a ceremony, an edition, players and other screens."""
 
     def __init__(self, binary: str, seed: int) -> None:
-        super().__init__(binary, seed)
-        self.release_times = {SECRET: float("inf"), f"<{CANCELLED}>": float("inf")}
-        self.contents: dict[str, list[bytes]] = defaultdict(list)  # every version, by the path in the output directory
-        self.versions: dict[int, dict[Path, bytes]] = {}  # of the full pack
-        self.url_versions: dict[str, set[int]] = {}  # the versions that agree with all responses of a URL
-        self.reader_urls: dict[int, set[tuple[str, str]]] = defaultdict(set)
-        self.takedown_times: dict[int, float] = {}  # when each member confirmed the takedown of TAKEN_DOWN
-        self.samples: list[observe.CounterSample] = []
+        super().__init__(binary, seed, server_count=4)
+        self.seed, self.encoder = seed, Encoder(seed, self.record)
+        self.shop_poller, self.encoder_poller = observe.Poller(), observe.Poller()
+        self.venue = Machine("venue", 5, machines.NAT, self.record)
+        self.revoked: list[Household] = []
 
-    def write_film(self, name: str) -> None:
-        for source, path, size in (("source", f"{name}.mkv", 4_000_003), ("small", f"{EDITION}/{name}.mp4", 700_001)):
-            data = b"".join(f"<{name}>".encode() + self.random.randbytes(4096) for _ in range(size // 4096 + 1))[:size]
-            Path(source).mkdir(exist_ok=True)
-            Path(source, Path(path).name).write_bytes(data)
-            self.contents[path].append(data)
-            self.published.add((Path(path), hashlib.sha256(data).digest()))
-
-    def publish_source(self, *flags: str) -> None:
-        self.expected_files = hash_tree(Path("source"))
-        self.run_command("publish", "festival", "source", "--yes", *flags)
-        self.versions[json.loads(self.run_command("status", "festival", "--json"))["version"]] = self.expected_files
+    def write_both_editions(self, title: str) -> None:
+        self.write_film(f"{title}.mkv")
+        self.write_film(f"{title}.mp4", "small", EDITION, 700_001)
 
     def publish_edition(self) -> None:
-        self.run_command("publish", "festival", "small", "--edition", "--yes", "--outside-embargo=*")
+        self.run_command("publish", "small", "--edition", "--yes", "--outside-embargo=*")
 
-    def start_process(self, name: int | str) -> None:
-        if isinstance(name, str):
-            command = SERVER_COMMANDS[name]
-        else:
-            command = f"join invitation{name} --output={get_output(name)} --state={get_state(name)} --listen=127.0.0.1:0 --no-port-mapping"
-            command += f" --upload-limit={120 if name in SLOW else 300 + name % 4 * 100}kB/s --trace=traces/{name}"
-        with open(f"{name}.log", "a") as log:
-            group = SERVER_GROUP if isinstance(name, str) else None
-            self.processes[name] = subprocess.Popen([self.binary, *command.split(), "--verbose"], stdout=log, stderr=log, group=group)
+    def start_household(self, number: int, invitation: str) -> None:
+        index = len(self.households)
+        flags = f"--upload-limit={120 if index in SLOW else 300 + index % 4 * 100}kB/s --watch={index in VIEWERS} --no-donation={index in DECLINERS}"
+        household = self.add_household(number, invitation, NETWORKS[index % len(NETWORKS)], flags)
+        household.machine.start_process("member")
+        polls = [(household.poll_film, 0.5, index in READERS), (household.poll_player, 0.5, index in VIEWERS)]
+        polls += [(household.poll_library, 1, index in SCREENS), (household.poll_television, 3, index in SCREENS)]
+        polls += [(household.poll_phone_player, 0.5, index in SCREENS and index in VIEWERS)]
+        for poll, interval, is_enabled in polls:
+            if is_enabled:
+                self.poller.start_polling(poll, interval)
+
+    def configure_households(self, indexes: range) -> None:
+        for index in indexes:
+            household = self.households[index]
+            if index in SCREENS:
+                household.check("screens are turned on", wait_until(partial(household.change_link, "on"), COMMAND_TIMEOUT))
+                household.change_link("on", "--dlna")
+            if index in EDITION_TAKERS:
+                household.machine.run_command(self.binary, "files", "edition", str(get_state(household.number)), "always")
+
+    def start_servers(self) -> None:
+        self.servers[0].start_process("serve", [self.binary, "serve", OPERATOR, "--verbose"])
+        self.servers[0].start_process("shop", [self.binary, "shop", "serve", OPERATOR, "--verbose"])
+        for index, server in enumerate(self.servers):
+            for role in ["coordinator"] * (index > 0) + ["origin"] * (index == 1):
+                server.start_process(role, [self.binary, role, f"{server.name}/festival", f"--index={index}", "--verbose"])
+        self.start_counting()
+        self.poller.start_polling(self.poll_dashboard, 3)
+
+    def start_festival(self) -> None:
+        for title in FILMS:
+            self.write_both_editions(title)
+        self.run_command("init")
+        Path(OPERATOR, "pollen.toml").write_text(CONFIGURATION.format(time.strftime("%Y-%m-%d %H:%M+00:00", time.gmtime(time.time() + 60))))
+        self.run_command("invite", f"--count={INVITATION_COUNT}")
+        self.publish_pack("source", "", "--deadline=200s", "--piece-size=256KiB", f"--embargo={SECRET}*")
+        token = self.run_command("shop issue-key").strip()
+        self.clients = [shop.ShopClient(name, token, self.seed + index, self.record) for index, name in enumerate(("household", "web", "counter"))]
+        for machine in [*self.servers[1:], self.venue]:
+            self.run_command("key issue", machine.address, f"{machine.name}/festival/keys", *["--role=feed"] * (machine is self.venue))
+        invitations = [self.run_command("lookup", str(number)).split()[-1] for number in range(1, HOUSEHOLD_COUNT // 2 + 1)]
+        machines.run_shell(f"sync {OPERATOR}/pollen.toml")
+        self.start_servers()
+        for number, invitation in enumerate(invitations, 1):
+            self.start_household(number, invitation)
+        for client in self.clients[1:]:
+            self.shop_poller.start_polling(client.send_random_request, 0.2)
+        self.configure_households(range(HOUSEHOLD_COUNT // 2))
+
+    def start_broadcast(self) -> None:
+        self.venue.start_process("feed", [self.binary, *"broadcast venue/festival hls --bitrate=400kbit/s --record=recording --trace=traces/feed".split()])
+        time.sleep(5)
+        self.encoder_poller.start_polling(self.encoder.write_segment, SEGMENT_DURATION)
+
+    def end_broadcast(self) -> None:
+        self.encoder_poller.stop_polling()
+        with self.venue.fault_lock:
+            self.encoder.write_segment(is_last=True)
+            process = self.venue.processes.pop("feed")
+            self.record.record_check("broadcaster exits at the end", wait_until(lambda: process.poll() is not None, COMMAND_TIMEOUT), "")
+        self.encoder.check_recording(Path("recording"))
+        for path in Path("recording").iterdir():
+            self.publications.add_file(f"Ceremony/{path.name}", path.read_bytes())
 
     def inject_faults(self, fault_count: int) -> None:
         for _ in range(fault_count):
             time.sleep(1)
-            names = list(SERVER_COMMANDS) if self.random.random() < 0.15 else [name for name in self.processes if name not in (*SERVER_COMMANDS, *REVOKED)]
-            name = self.random.choice(names)
-            is_pause = self.random.random() < 0.3
-            self.result.counts[f"faults: {'pause' if is_pause else 'crash'} of a {'server' if name in SERVER_COMMANDS else 'member'}"] += 1
-            if is_pause:
-                self.processes[name].send_signal(signal.SIGSTOP)
-                threading.Timer(6, self.processes[name].send_signal, [signal.SIGCONT]).start()
-            else:
-                self.stop_process(name)
-                self.start_process(name)
+            members = [household.machine for household in self.households if household not in self.revoked]
+            machine = self.random.choice(self.servers if self.random.random() < 0.2 else members)
+            fault, duration = self.random.choice(machines.FAULTS), self.random.uniform(1, 10)
+            if not machine.fault_lock.locked():
+                self.threads.append(machine.inject_fault(fault, duration))
 
-    def poll_member(self, number: int) -> None:
-        status, files = self.read_status(number), hash_tree(get_output(number))
-        for path, digest in files.items():
-            self.result.record_check("named file is whole", (path, digest) in self.published, f"member {number}: {path}")
-        later_status = self.read_status(number)
-        if status["state"] == later_status["state"] == "complete" and status["version"] == later_status["version"]:
-            self.result.record_check("complete is true", self.versions[status["version"]].items() <= files.items(), f"member {number}: {status}")
-        for edition in status.get("editions", []):
-            self.result.counts[f"edition {edition['state']}, member {status['state']}"] += 1
-        if status.get("taken_down_files", 0) >= 2 and status.get("applied_takedowns") and not status.get("takedown_pending"):
-            self.takedown_times.setdefault(number, time.time())
-        if self.takedown_times.get(number, float("inf")) < time.time() - 5:
-            names = [path for path in hash_tree(get_output(number)) if TAKEN_DOWN in path.name]
-            self.result.record_check("confirmed takedown leaves no file", not names, f"member {number}: {names}")
-        for secret in filter(self.is_secret, self.release_times):
-            found = self.search_disk(number, secret)
-            self.result.record_check("secret is unreadable", not (found and self.is_secret(secret)), f"{secret} is in {found}")
-
-    def search_disk(self, number: int, text: str) -> list[str]:
-        output = subprocess.run(["grep", "-rlsF", text, f"member{number}"], capture_output=True, text=True, check=False).stdout
-        return [*output.splitlines(), *map(str, Path(f"member{number}").rglob(f"*{text}*"))]
-
-    def poll_reader(self, number: int) -> None:
-        """Reads a random range, from a new or an earlier URL."""
-        path, request_time = self.random.choice(list(self.contents)), time.time()
-        url = subprocess.run([self.binary, "files", "url", str(get_state(number)), path], capture_output=True, text=True, check=False).stdout.strip()
-        if url:
-            self.result.record_check("embargoed film has no URL", SECRET not in path or not self.is_secret(SECRET), f"member {number}: {path}")
-            self.reader_urls[number].add((path, url))
-        elif self.reader_urls[number]:
-            path, url = self.random.choice(sorted(self.reader_urls[number]))
-        else:
-            return
-        start, data = self.random.randrange(len(self.contents[path][0])), b""
-        try:
-            with observe.HTTP_CLIENT.open(urllib.request.Request(url, headers={"Range": f"bytes={start}-{start + 1_500_000}"}), timeout=4) as response:
-                self.result.counts[f"HTTP {response.status}"] += 1
-                while chunk := response.read1(1 << 16):
-                    data += chunk
-        except urllib.error.HTTPError as error:
-            self.result.counts[f"HTTP {error.code}"] += 1
-        finally:
-            if data:
-                self.check_response(number, path, url, start, data, request_time)
-
-    def check_response(self, number: int, path: str, url: str, start: int, data: bytes, request_time: float) -> None:
-        matching = {index for index, contents in enumerate(self.contents[path]) if contents[start : start + len(data)] == data}
-        self.url_versions[url] = self.url_versions.get(url, matching) & matching
-        self.result.counts["edition bytes served" if EDITION in path else "bytes served"] += len(data)
-        self.result.record_check("URL serves one version", bool(self.url_versions[url]), f"member {number}: {path} at {start}")
-        is_removed = CANCELLED in path or TAKEN_DOWN in path and request_time > self.takedown_times.get(number, float("inf"))
-        self.result.record_check("taken-down film is not served", not is_removed, f"member {number}: {path}")
-
-    def poll_dashboard(self) -> None:
-        rows = csv.DictReader(observe.fetch_url(f"{DASHBOARD}/members.csv?status=complete", 10).decode("utf-8-sig").splitlines())
-        for row in rows:
-            number = int(next(iter(row.values())))
-            names = {path.name for path in get_output(number).glob("*.mkv")}
-            self.result.record_check("dashboard's complete is true", {"first.mkv", "second.mkv", "third.mkv"} <= names, str(row))
-
-    def revoke_member(self, number: int) -> None:
-        self.run_command("revoke", "festival", str(number))
-        process, start = self.processes.pop(number), time.time()
+    def revoke_member(self, household: Household, revoke: Callable[[], object]) -> None:
+        self.revoked.append(household)
+        with household.machine.fault_lock:
+            process = household.machine.processes.pop("member")
+        revoke()
+        start = time.time()
 
         def wait_for_exit() -> None:
-            while process.poll() is None and time.time() < start + REVOCATION_TIMEOUT:
-                time.sleep(0.2)
-            self.result.record_check("revoked member exits", process.poll() == 1, f"member {number}")
-            self.result.record_maximum("seconds until a revoked member exits", time.time() - start)
-            process.kill()
+            household.check("revoked member exits", wait_until(lambda: process.poll() == 1, REVOCATION_TIMEOUT))
+            self.record.record_maximum("seconds until a revoked member exits", time.time() - start)
 
-        threading.Thread(target=wait_for_exit).start()
+        self.threads.append(threading.Thread(target=wait_for_exit))
+        self.threads[-1].start()
 
-    def start_swarm(self) -> None:
-        for name in FILMS:
-            self.write_film(name)
-        self.run_command("init", "festival")
-        Path("festival/pollen.toml").write_text(CONFIGURATION)
-        for number, invitation in zip(MEMBERS, self.run_command("invite", "festival", f"--count={INVITATION_COUNT}").split(), strict=False):
-            Path(f"invitation{number}").write_text(invitation)
-        self.publish_source("--deadline=200s", "--piece-size=256KiB", f"--embargo={SECRET}*", "--outside-embargo=*")
-        for process_name in list[int | str]([*SERVER_COMMANDS, *FIRST_MEMBERS]):
-            self.start_process(process_name)
-        time.sleep(20)
+    def revoke_links(self) -> None:
+        for index in SCREENS:
+            household = self.households[index]
+            household.change_link("revoke")
+            self.threads.append(household.machine.inject_fault(self.random.choice([Machine.cut_power, Machine.crash_processes]), 1))
 
-    def replace_binary(self, binary: str) -> None:
-        """Without an older build, this is a crash of every process."""
-        self.binary = binary
-        for name in list(self.processes):
-            self.stop_process(name)
-            self.start_process(name)
+    def open_jury_pack(self) -> None:
+        for index in JURY:
+            self.households[index].is_juror = True
+        for index in JURY[:-1]:
+            self.run_command("group", "--name=jury", f"#{self.households[index].number}")
+        self.clients[0].send_write("group-changes", member=self.households[JURY[-1]].number, add=["jury"])
+        self.write_film(f"{JURY_SECRET}.mkv", "jury", JURY_PACK, 1_500_000)
+        self.publish_pack("jury", JURY_PACK, "--group=jury", "--deadline=10m")
 
     def run_actions(self) -> None:
         self.publish_edition()
-        self.inject_faults(30)  # The first copy ends, so later members barter for their first pieces.
-        for number in sorted(set(MEMBERS) - set(FIRST_MEMBERS)):
-            self.start_process(number)
-        time.sleep(5)
-        for number in EDITION_TAKERS:
-            self.run_command("files", "edition", str(get_state(number)), "always")
-        self.inject_faults(35)
-        self.revoke_member(REVOKED[0])
-        self.run_command("takedown", "festival", f"{CANCELLED}.mkv", "--yes")
+        self.start_broadcast()
+        self.inject_faults(50)  # The first copy ends, so later members barter for their first pieces.
+        while len(self.households) < HOUSEHOLD_COUNT:
+            _, sale = self.clients[0].sell_ticket()
+            self.start_household(sale["member"], sale["invitation"])
+        self.configure_households(range(HOUSEHOLD_COUNT // 2, HOUSEHOLD_COUNT))
+        self.threads.append(self.venue.inject_fault(Machine.crash_processes, 8))
+        self.inject_faults(25)
+        self.open_jury_pack()
+        self.revoke_links()
         self.inject_faults(10)
-        self.write_film(CORRECTED)
-        self.publish_source("--outside-embargo=*")
+        self.revoke_member(self.households[REFUNDED], partial(self.clients[0].revoke_address, f"household-{REFUNDED - HOUSEHOLD_COUNT // 2}@example.org"))
+        self.run_command("takedown", f"{CANCELLED}.mkv", "--yes")
+        self.threads.append(self.venue.inject_fault(self.random.choice([Machine.cut_network, Machine.pause_processes]), 10))
         self.inject_faults(10)
-        self.run_command("takedown", "festival", f"{TAKEN_DOWN}.mkv", "--yes")  # The edition is suspended.
+        self.write_both_editions(CORRECTED)
+        self.publish_pack("source", "")  # The edition is suspended.
         self.inject_faults(10)
-        for name in (CANCELLED, TAKEN_DOWN):
-            Path(f"small/{name}.mp4").unlink()
+        self.run_command("takedown", f"{TAKEN_DOWN}.mkv", "--yes")
+        self.inject_faults(10)
+        for title in (CANCELLED, TAKEN_DOWN):
+            Path(f"small/{title}.mp4").unlink()
         self.publish_edition()
-        self.revoke_member(REVOKED[1])
+        self.revoke_member(self.households[REVOKED], partial(self.run_command, "revoke", f"#{self.households[REVOKED].number}"))
         self.inject_faults(10)
-        self.release_times[SECRET] = time.time()
-        self.run_command("release", "festival", "1", "--yes")
+        self.publications.release_time = time.time()
+        self.run_command("release", "1", "--yes")
+        self.revoke_links()
         self.inject_faults(15)
-        for name in (CANCELLED, TAKEN_DOWN):
-            Path(f"source/{name}.mkv").unlink()
-        self.publish_source()
-        self.inject_faults(10)
+        for title in (CANCELLED, TAKEN_DOWN):
+            Path(f"source/{title}.mkv").unlink()
+        self.publish_pack("source", "")
+        self.end_broadcast()
+        self.inject_faults(20)
+        self.publish_pack("recording", "Ceremony", "--deadline=40s")
+        self.inject_faults(50)
+        for thread in self.threads:
+            thread.join()
+        self.shop_poller.stop_polling()
 
-    def is_complete(self, number: int) -> bool:
-        status = self.read_status(number)
-        return (status["state"], status.get("version")) == ("complete", max(self.versions)) and self.expected_files.items() <= hash_tree(
-            get_output(number)
-        ).items()
+    def poll_dashboard(self) -> None:
+        pack = json.loads(self.fetch_dashboard("/api/members?status=complete&pack="))
+        for household in self.households:
+            if any(row["member"] == household.number for row in pack["rows"] or []):
+                with household.machine.disk_lock:
+                    names = {path.name for path in get_output(household.number).glob("*.mkv")}
+                household.check("dashboard's complete is true", {"first.mkv", "second.mkv", "third.mkv"} <= names, names)
+
+    def is_complete(self, household: Household) -> bool:
+        status, files = household.read_status(), hash_tree(get_output(household.number))
+        versions = {version for name, version in self.versions.items() if name != JURY_PACK or household.is_juror}
+        has_files = all(self.publications.versions[version].items() <= files.items() for version in versions)
+        return status["state"] == "complete" and versions == {pack["version"] for pack in status.get("packs", [])} and has_files
 
     def check_outputs(self) -> None:
-        start, members = time.time(), sorted(set(MEMBERS) - set(REVOKED))
-        while time.time() < start + COMPLETION_TIMEOUT and not all(map(self.is_complete, members)):
-            time.sleep(1)
-        self.result.record_maximum("seconds from the last fault to completion", time.time() - start)
-        for number in members:
-            self.result.record_check("member completes", self.is_complete(number), str(self.read_status(number)))
-        start = time.time()
-        for number in members:
-            while (found := self.search_disk(number, f"<{TAKEN_DOWN}>")) and time.time() < start + OWED_PIECE_TIMEOUT:
-                time.sleep(2)
-            self.result.record_check("taken-down contents are deleted", not found, str(found))
+        start, households = time.time(), [household for household in self.households if household not in self.revoked]
+        for household in households:
+            is_complete = wait_until(partial(self.is_complete, household), start + COMPLETION_TIMEOUT - time.time())
+            household.check("member completes", is_complete, household.read_status())
+        self.record.record_maximum("seconds from the last fault to completion", time.time() - start)
+        for household in households:
+            search = partial(household.search_disk, f"<{TAKEN_DOWN}>")
+            is_deleted = wait_until(lambda: not search(), start + OWED_PIECE_TIMEOUT - time.time())  # noqa: B023
+            household.check("taken-down contents are deleted", is_deleted, search())
+        shop.check_accounts(self.clients, self.record)
+
+    def check_verdict(self) -> None:
+        """Compares each outcome of the recording's deadline, which has a resolution of one second, with the member's trace."""
+        deadline = datetime.fromisoformat(json.loads(self.fetch_dashboard("/api/summary?pack=Ceremony"))["deadline"]).timestamp()
+        rows = csv.reader(self.fetch_dashboard("/members.csv?pack=Ceremony").splitlines())
+        outcomes = {row[0]: row[-1] for row in rows}
+        for household in self.households:
+            events, outcome = read_trace(household.number), outcomes.get(str(household.number), "")
+            contents = {event.content for event in events if event.kind == observe.OPENED and event.sequence == self.versions["Ceremony"]}
+            delay = min((event.nanoseconds / 1e9 - deadline for event in events if event.kind == observe.COMPLETE and event.content in contents), default=1e9)
+            self.record.counts[f"outcomes: {outcome or 'none'}"] += 1
+            household.check("outcome at the deadline is true", not (outcome == "on_time" and delay > 1 or outcome == "late" and delay < -1), (outcome, delay))
 
     def check_traces(self) -> None:
-        traces = {number: read_trace(number) for number in MEMBERS}
-        for number, events in traces.items():
-            member = observe.Member(Path(f"member{number}"), self.result)
-            member.number = number
-            member.check_partners(events, traces, {})
-            member.check_trade_rule(traces)
-            member.check_restarts(events)
-            self.result.record_check("no partner sends invalid data", all(event.kind != observe.BANNED for event in events), f"member {number}")
-            self.result.counts["pieces assembled"] += sum(event.kind == PIECE_ASSEMBLED for event in events)
-            self.result.counts["fragments swapped"] += sum(event.kind == observe.RECEIVED and event.piece >> 56 == 0xFE for event in events)
-            self.result.counts["bytes donated"] += self.read_status(number).get("donated_bytes", 0)
-        observe.check_budget({"name": "all servers", "bytes_per_second": BUDGET, "window_nanoseconds": 10e9}, 0, self.samples, self.result)
+        super().check_traces()
+        deadlines, hashes = observe.read_deadlines(Path("traces/feed")), dict[int, bytes]()
+        unsent = observe.find_unsent_segments(Path("logs/venue-feed.log").read_text(), deadlines)
+        for index, household in enumerate(self.households):
+            events = read_trace(household.number)
+            for player in (household.player, household.phone):
+                player.check_playback([event for event in events if event.kind != observe.MISSED or event.sequence not in unsent], deadlines, hashes)
+            donation_count = len({(event.partner, event.sequence) for event in events if event.kind == observe.AGREED and event.other_piece == NO_PIECE})
+            household.check("member that declines donates nothing", index not in DECLINERS or not donation_count, donation_count)
+            self.record.counts["pieces donated"] += donation_count
+            self.record.counts["segments played"] += sum(event.kind == observe.PLAYED for event in events)
+            self.record.counts["segments missed"] += sum(event.kind == observe.MISSED for event in events)
+            self.record.counts["pieces assembled"] += sum(event.kind == PIECE_ASSEMBLED for event in events)
+            self.record.counts["fragments swapped"] += sum(event.kind == observe.RECEIVED and event.piece >> 56 == 0xFE for event in events)
+        self.encoder.check_played_segments(hashes)
 
-
-def run_festival(binary: str, seed: int, first_binary: str) -> int:
-    subprocess.run("ip link set lo up mtu 1500 gso_max_size 1500 gso_max_segs 1".split(), check=True)
-    rules = f"""add table inet egress; add counter inet egress server
-        add chain inet egress output {{ type filter hook output priority 0; }}
-        add rule inet egress output th sport 7480 accept
-        add rule inet egress output th sport 7400-7431 counter name server accept
-        add rule inet egress output meta skgid {SERVER_GROUP} counter name server"""
-    subprocess.run(["nft", rules], check=True)
-    festival, poller = CombinedFestival(first_binary, seed), observe.Poller()
-    try:
-        festival.start_swarm()
-        festival.replace_binary(binary)
-        poller.start_polling(lambda: festival.samples.append(read_counter()), 0.2)
-        poller.start_polling(festival.poll_dashboard, 3)
-        for number in MEMBERS:
-            poller.start_polling(partial(festival.poll_member, number), 3)
-        for number in READERS:
-            poller.start_polling(partial(festival.poll_reader, number), 0.5)
-        festival.run_actions()
-        festival.check_outputs()
-    except subprocess.CalledProcessError as error:
-        festival.result.record_check("command succeeds", False, f"{error.cmd}: {error.stderr}")
-    finally:
-        poller.stop_polling()
-        for name in list(festival.processes):
-            festival.stop_process(name)
-    festival.check_traces()
-    required_checks = ["budget", "secret is unreadable", "URL serves one version", "revoked member exits", "fragments swapped", "edition bytes served"]
-    return festival.result.print_summary([*observe.PACK_CHECKS, *required_checks])
+    def run_checks(self) -> None:
+        try:
+            self.start_festival()
+            self.run_actions()
+            self.check_outputs()
+            self.check_verdict()
+        finally:
+            self.shop_poller.stop_polling()
+            self.encoder_poller.stop_polling()
 
 
 if __name__ == "__main__":
-    if sys.argv[1:2] == ["--inside"]:
-        binaries = [str(Path(argument).resolve()) for argument in [sys.argv[2], *sys.argv[5:]]]
-        os.makedirs(sys.argv[3])
-        os.chdir(sys.argv[3])
-        sys.exit(run_festival(binaries[0], int(sys.argv[4]), binaries[-1]))
-    if len(sys.argv) < 4:
+    if len(sys.argv) != 4:
         sys.exit(__doc__)
-    os.execvp("unshare", ["unshare", "--net", sys.executable, __file__, "--inside", *sys.argv[1:]])
+    binary_path = str(Path(sys.argv[1]).resolve())
+    machines.enter_namespaces(sys.argv[2])
+    sys.exit(CombinedFestival(binary_path, int(sys.argv[3])).run_festival([*observe.LIVE_CHECKS, *REQUIRED_CHECKS]))

@@ -129,7 +129,10 @@ class Member:
         self.segment_hashes: dict[int, bytes] = {}
 
     def poll_player(self) -> None:
-        url, request_time = (self.disk / "state/player.url").read_text(), time.time()
+        self.poll_playlist((self.disk / "state/player.url").read_text())
+
+    def poll_playlist(self, url: str) -> None:
+        request_time = time.time()
         playlist = fetch_playlist(url)
         entries = re.findall(r"(DISCONTINUITY\n)?#EXTINF.*\nsegments/(\d+)", playlist)
         numbers = [int(number) for _, number in entries]

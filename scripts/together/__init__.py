@@ -1,0 +1,1 @@
+"""The parts of exercise_together.py and exercise_upgrade.py."""
