@@ -48,6 +48,41 @@ func TestEditionComesFirstAndGivesWayToTheFullFilms(t *testing.T) {
 	}
 }
 
+// A correction renames a film, which nobody can fetch, and gives its former name to a short one.
+func TestSmallFilmDoesNotGiveWayToAnotherFilmWithItsFormerName(t *testing.T) {
+	t.Parallel()
+	swarm, smallDirectory, lostPath := createTestSwarm(t, 1e5, 1), t.TempDir(), filepath.Join(t.TempDir(), "lost")
+	member, formerPath, newPath := swarm.Members[0], filepath.Join(swarm.sourceDirectory, "Moth.mkv"), filepath.Join(swarm.sourceDirectory, "Tide.mkv")
+	waitForFile := func(name string) {
+		swarm.waitUntil("the member has "+name, func() bool { _, err := os.Stat(filepath.Join(member.OutputDirectory, name)); return err == nil })
+	}
+	requireNoError(t, os.WriteFile(formerPath, bytes.Repeat([]byte("full"), 2e5), 0o600))
+	requireNoError(t, os.WriteFile(filepath.Join(smallDirectory, "Moth.mp4"), bytes.Repeat([]byte("small"), 2e4), 0o600))
+	swarm.publishSource()
+	runCommand(t, exitSuccess, "publish", swarm.Operator.Path, smallDirectory, "--edition")
+	requireNoError(t, os.Rename(formerPath, lostPath))
+	requireNoError(t, swarm.StartServer(t.Context()))
+	swarm.startMembers(swarm.Members, "--edition", "always")
+	waitForFile("Smaller edition/Moth.mp4")
+
+	swarm.Server.Stop()
+	requireNoError(t, os.Rename(lostPath, newPath))
+	requireNoError(t, os.WriteFile(formerPath, bytes.Repeat([]byte("short"), 2e3), 0o600))
+	runCommand(t, exitSuccess, "publish", swarm.Operator.Path, swarm.sourceDirectory, "--yes")
+	requireNoError(t, os.Rename(newPath, lostPath))
+	requireNoError(t, swarm.StartServer(t.Context()))
+	waitForFile("Moth.mkv")
+	swarm.waitUntil("only the renamed film is missing", func() bool { status := member.ReadStatus(); return status.FinishedFileCount == status.FileCount-1 })
+
+	requireNoError(t, os.Rename(filepath.Join(smallDirectory, "Moth.mp4"), filepath.Join(smallDirectory, "Tide.mp4")))
+	runCommand(t, exitSuccess, "publish", swarm.Operator.Path, smallDirectory, "--edition", "--yes")
+	swarm.waitUntil("the edition is held", func() bool {
+		editions := member.ReadStatus().Editions
+		return len(editions) == 1 && editions[0].State == peer.EditionHeld && !editions[0].IsSuspended
+	})
+	waitForFile("Smaller edition/Tide.mp4")
+}
+
 func TestSuspendedEditionDecryptsNoWithdrawnPremiere(t *testing.T) {
 	t.Parallel()
 	swarm, smallDirectory := startTestSwarm(t, 1e5, 1), t.TempDir()

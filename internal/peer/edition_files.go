@@ -15,22 +15,30 @@ type editionRevision [2]struct {
 	version                                     uint64
 	state                                       wire.MemberState
 	finishedCount, skippedCount, embargoedCount int
+	isStale                                     bool
 }
 
 // compareEdition updates plan from the files of full and of its edition, if they have changed. It removes each small
 // file whose original is ready or removed, and skips each whose original is skipped.
 func (p *Peer) compareEdition(full packProgress, plan *editionPlan) {
-	var revision editionRevision
+	listings := p.ListPacks()
+	editionIndex := slices.IndexFunc(listings, func(listing PackListing) bool { return listing.Name == full.edition.Name })
+	if editionIndex < 0 {
+		return
+	}
+	small, revision := listings[editionIndex], editionRevision{}
 	for index, pack := range []packProgress{full, *full.edition} {
 		entry := &revision[index]
-		entry.version, entry.state = pack.Manifest.Version, pack.State
+		entry.version, entry.state, entry.isStale = pack.Manifest.Version, pack.State, small.IsStaleEdition
 		entry.finishedCount, entry.skippedCount, entry.embargoedCount = pack.FinishedFileCount, pack.SkippedFileCount, pack.EmbargoedFileCount
 	}
 	if revision == plan.compared && !plan.hasReplacedFiles && !plan.hasPlayedFiles {
 		return
 	}
-	files, err := p.ListFiles()
-	comparison := compareFiles(files, full.edition.Name, p.Playback().IsInUse)
+	files, originals := small.ListFiles(), listings[editionIndex+1].ListFiles()
+	small.LinkOriginals(files, originals)
+	comparison := compareFiles(slices.Concat(files, originals), small.Name, p.Playback().IsInUse)
+	var err error
 	for preference, paths := range comparison.changes {
 		err = errors.Join(err, selection.SetDerivedPreference(p.config.Host.FS(), p.config.StateDirectory, preference, paths...))
 	}
@@ -38,7 +46,7 @@ func (p *Peer) compareEdition(full packProgress, plan *editionPlan) {
 	if full.edition.State == wire.StateVerifying { // It also removes files in that state.
 		plan.isHeld = full.editionPlan.isHeld && comparison.isHeld
 	}
-	if err == nil {
+	if err == nil && len(files) > 0 && len(originals) > 0 {
 		plan.compared = revision
 	}
 }

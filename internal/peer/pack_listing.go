@@ -13,10 +13,21 @@ type PackListing struct {
 	IsQueued bool
 	// IsPreferredEdition means that the pack is an edition that goes before its full pack.
 	IsPreferredEdition bool
+	// IsStaleEdition means that the pack is an edition whose listed names may be those of other films in its full pack:
+	// it is suspended, or one of the two still lists its previous version.
+	IsStaleEdition bool
 	// Selection is replaced whenever the file table, an embargo, a takedown or a preference changes. It may be nil.
 	Selection *selection.Selection
 	// ListFiles returns nothing until the file table is whole, and while the store is closed or has a fault.
 	ListFiles func() []inventory.FileProgress
+}
+
+// LinkOriginals is inventory.LinkOriginals for the files of an edition and of its full pack. It leaves the originals of a stale one unknown.
+func (l PackListing) LinkOriginals(files, fullFiles []inventory.FileProgress) {
+	if l.IsStaleEdition {
+		fullFiles = nil
+	}
+	inventory.LinkOriginals(files, l.Name, fullFiles, l.Edition.FullName)
 }
 
 // ListPacks returns the member's packs, earliest deadline first, each after any edition of it. It does no I/O.
@@ -31,6 +42,10 @@ func (p *Peer) ListPacks() (packs []PackListing) {
 				files, _ := state.download.Store().ListFiles() // The status names any fault.
 				return files
 			}
+		}
+		if index > 0 && packs[index-1].IsEdition() {
+			small := &packs[index-1]
+			small.IsStaleEdition = small.Edition.FullRoot != pack.Manifest.Root || small.Selection == nil || pack.Selection == nil
 		}
 		packs = append(packs, pack)
 	}

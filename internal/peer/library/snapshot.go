@@ -137,7 +137,7 @@ func (l *Library) buildSnapshotLocked(listings []peer.PackListing) *snapshot {
 func (s *snapshot) addPack(full, edition packContents, reader *descriptionReader) {
 	s.packs = append(s.packs, packSummary{full.Name, full.Manifest.Deadline, full.isUnlisted, full.IsQueued, edition.IsQueued})
 	if len(edition.files) > 0 {
-		inventory.LinkOriginals(edition.files, edition.Name, full.files, full.Name)
+		edition.LinkOriginals(edition.files, full.files)
 		full.films = mergeEdition(full.Name, full.films, edition.films)
 	}
 	for _, film := range full.films {

@@ -47,14 +47,15 @@ func TestFullFilmsReplaceTheSmallOnesOneByOne(t *testing.T) {
 	full := newListing(catalog.Pack{}, inventory.FileProgress{Path: "A.mkv", IsReady: true}, inventory.FileProgress{Path: "B.mkv"}, inventory.FileProgress{Path: "C.mkv"})
 	small := newListing(catalog.Pack{Name: "Small", Edition: &catalog.Edition{}},
 		inventory.FileProgress{Path: "Small/A.mp4", IsReady: true}, inventory.FileProgress{Path: "Small/B.mp4", IsReady: true}, inventory.FileProgress{Path: "Small/C.mp4"})
-	preferred := small
-	preferred.IsPreferredEdition = true
+	preferred, stale := small, small
+	preferred.IsPreferredEdition, stale.IsStaleEdition = true, true
 	for name, test := range map[string]struct {
 		edition, full peer.PackListing
 		expected      []string
 	}{
 		"preferred":     {preferred, full, []string{"A.mkv", "Small/B.mp4", "Small/C.mp4"}},
 		"declined":      {small, full, []string{"A.mkv", "Small/B.mp4", "C.mkv"}},
+		"stale":         {stale, full, []string{"A.mkv", "Small/A.mp4", "B.mkv", "Small/B.mp4", "C.mkv"}},
 		"no full table": {preferred, newListing(catalog.Pack{}), []string{"Small/A.mp4", "Small/B.mp4", "Small/C.mp4"}},
 	} {
 		if actual := listVideoPaths(PublicPacks, test.edition, test.full); !slices.Equal(actual, test.expected) {
