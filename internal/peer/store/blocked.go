@@ -51,7 +51,7 @@ func (p *pack) retryBlockedFiles() {
 				p.verified.Set(index)
 			}
 		case !state.AwaitsHashing():
-			delete(p.blocked, index) // The next removal or drain blocks it again.
+			delete(p.blocked, index) // If it is still locked, the next removal or drain blocks it again.
 		case !p.isHashing(index):
 			p.queued.Set(index)
 		}

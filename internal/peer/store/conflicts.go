@@ -7,7 +7,7 @@ import (
 	"pollen/internal/peer/store/fileio"
 )
 
-// A member cannot know the paths under an embargo, so a fileio.ConflictError
+// The member could not know the paths under an embargo before the release, so a fileio.ConflictError
 // pauses the store only once the other released files are finished.
 
 // deferConflict returns nil if err is a conflict that must wait, and otherwise err. It leaves files unfinished.

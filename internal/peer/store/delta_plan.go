@@ -53,7 +53,8 @@ func (p *pack) planDeltas(superseded []*layout.Version) {
 	var targets []int
 	for index, file := range p.Table.Files {
 		// A change of the plaintext changes all of the ciphertext.
-		if p.isLacking(index) && file.Size >= minDeltaFileSize && file.Encryption == nil && (p.deltas == nil || !p.deltas.targets[index]) {
+		mayHaveBase, hasBase := file.Size >= minDeltaFileSize && file.Encryption == nil, p.deltas != nil && p.deltas.targets[index]
+		if p.isLacking(index) && mayHaveBase && !hasBase {
 			targets = append(targets, index)
 		}
 	}
@@ -88,7 +89,8 @@ func (p *pack) addBases(older *layout.Layout, targets []int) []int {
 		base := older.GetFile(oldIndex)
 		first, end := older.Header.PieceRange(base.File)
 		heldCount := stored.Held.CountRange(first, end)
-		if base.Size < minDeltaFileSize || heldCount == 0 || !file.Differs(base.File) && base.Digest != 0 || !pieces.IsStored(base) {
+		hasEnoughData, isIdentical := base.Size >= minDeltaFileSize && heldCount > 0, base.Digest != 0 && !file.Differs(base.File)
+		if !hasEnoughData || isIdentical || !pieces.IsStored(base) {
 			return false
 		}
 		p.addBase(file, base)

@@ -166,14 +166,14 @@ func (p *pack) finishDisplacement(fileIndex int) error {
 	switch exists, err := p.IsFileAtFinalPath(fileIndex); {
 	case err != nil:
 		return err
-	case !exists: // The rename must be durable before record.owned is cleared.
+	case !exists: // The rename must be durable before Record.Owned is cleared.
 		if p.CheckDirectory(path.Dir(p.Table.Files[fileIndex].Path)) != nil {
 			return nil
 		}
 		return p.SyncFinalPath(fileIndex)
 	case p.HasMarker(layout.TrimmingMarkerName) && edits.IsUnmodified(p.Layout, fileIndex, p.files[fileIndex].stamp):
 		if written, err := ownership.ReadWrittenList(p.Location); !written.HasFile(p.GetFile(fileIndex)) {
-			return err // The member's own file stays.
+			return err // A removal never deletes the member's own file.
 		}
 		return p.finishVacating(fileIndex, p.Remove(p.GetFinalPath(fileIndex)))
 	case !p.isOccupied(fileIndex) && p.files[fileIndex].missingCount == 0 && fileio.IsDurableCopy(p.FS, p.GetFinalPath(fileIndex), p.GetPartialPath(fileIndex)):
@@ -190,7 +190,7 @@ func (p *pack) finishDisplacement(fileIndex int) error {
 // fileIndex, or nil if the file at that path is an edit.
 func (p *pack) findOutdatedFile(fileIndex int) (*layout.TableFile, error) {
 	if p.files[fileIndex].stamp != (edits.Stamp{}) {
-		return nil, nil // It has been right in this version.
+		return nil, nil // It was verified in this version, so it cannot be a file of an older one.
 	}
 	return p.findSupersededFile(p.Table.Files[fileIndex].Path)
 }

@@ -130,7 +130,7 @@ func (p *pack) loadSpool() error {
 		}
 	}
 	for _, extent := range p.spooled.listExtents() {
-		p.applyEvent(extent.FileIndex, filestate.EventSharedPieceLost) // The record alone made the file whole.
+		p.applyEvent(extent.FileIndex, filestate.EventSharedPieceLost) // locateFiles counted the file as whole, but this extent is still only in the spool.
 	}
 	return nil
 }
@@ -143,7 +143,7 @@ func (p *pack) loadSpooledPiece(pieceIndex int, buffer []byte) error {
 	if !isMismatch(err) {
 		return err
 	}
-	// After a crash, the copy of a displaced file that lacks no piece would count as an import.
+	// The piece is withdrawn first. Otherwise, after a crash, finishDisplacement would take the repair copy for a finished import.
 	if _, err := p.withdrawPieces([]int{pieceIndex}); err != nil {
 		return err
 	}

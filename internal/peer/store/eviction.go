@@ -15,7 +15,7 @@ import (
 	"pollen/internal/protocol/manifest"
 )
 
-// A migration clears the final paths of the version that it replaces. Files of other versions can remain: after a loss
+// A handover clears the final paths of the version that it replaces. Files of other versions can remain: after a loss
 // of the state, in an earlier copy of the output directory, or because they are the member's own. Eviction makes occupants of those that must leave.
 
 // reconcileWrittenList ends the pack's entries whose files are gone, and evicts the written files that it no longer has.
@@ -57,7 +57,8 @@ func (p *pack) selectWithdrawnFiles(entries []ownership.WrittenFile) []ownership
 		isEarlier := entry.Version != 0 && entry.Version < p.Header.Version
 		index, exists := p.FindFile(entry.Path)
 		isInTable := exists && (p.files[index].isFinalized() || entry.MayEqual(p.Table.Files[index]))
-		return !isEarlier || isInTable || isAwaited[entry.Digest] || isAwaited[entry.PublicDigest]
+		maySupplyFile := isAwaited[entry.Digest] || isAwaited[entry.PublicDigest]
+		return !isEarlier || isInTable || maySupplyFile
 	})
 }
 
@@ -159,7 +160,7 @@ func (s *Store) evictFiles(written []ownership.WrittenFile, paths []string) erro
 			edited = append(edited, entry)
 		}
 	}
-	_ = ownership.EndWrittenFiles(p.Location, edited...) // An entry that stays protects the edit by its digest.
+	_ = ownership.EndWrittenFiles(p.Location, edited...) // After an error the entry stays, and its differing digest still prevents the edit's deletion.
 	if len(paths) == 0 {
 		return nil
 	}

@@ -79,7 +79,7 @@ func (p *pack) makeParents(files ...int) error {
 	return p.makeFreeDirectories(layout.AddAncestors(directories))
 }
 
-// acquireFinalPaths sets record.owned for each file whose final path is free or, as after
+// acquireFinalPaths sets Record.Owned for each file whose final path is free or, as after
 // a loss of the state directory, already has the right bytes.
 func (p *pack) acquireFinalPaths(files []int) error {
 	directoryErr := p.makeParents(files...)
@@ -148,7 +148,7 @@ type moveFunc func(partialPath, finalPath string) error
 
 func skipMove(_, _ string) error { return nil }
 
-// releaseFinalPath calls move to vacate a final path, and clears record.owned. The caller saves the record.
+// releaseFinalPath calls move to vacate a final path, and clears Record.Owned. The caller saves the record.
 func (p *pack) releaseFinalPath(fileIndex int, event filestate.Event, move moveFunc) error {
 	if err := p.moveFile(fileIndex, event, move); err != nil {
 		return err
@@ -192,7 +192,8 @@ func (p *pack) syncFinishedFiles() error {
 // checkComplete sets complete once every file is finished, durably named and
 // unchanged since it was hashed.
 func (p *pack) checkComplete() error {
-	if p.complete || p.finished.Count() < len(p.files) || !p.record.Held.IsFull() || p.hasLockedOccupant() {
+	hasEverything := p.finished.Count() == len(p.files) && p.record.Held.IsFull()
+	if p.complete || !hasEverything || p.hasLockedOccupant() {
 		return nil
 	}
 	if err := p.makeEmptyDirectories(); err != nil || len(p.blockedDirectories) > 0 {

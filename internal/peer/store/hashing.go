@@ -145,7 +145,7 @@ func (p *pack) startHashing(batch *hashBatch) (lost []int, err error) {
 		if len(batch.pieces) >= pieceLimit {
 			break
 		}
-		if p.mayHaveCiphertext(index) || hasUnlockingFile && !p.isUnlocking(index) { // A released film comes first.
+		if p.mayHaveCiphertext(index) || hasUnlockingFile && !p.isUnlocking(index) { // Decrypted files of a released embargo are hashed before all others.
 			continue
 		}
 		err := p.prepareFile(index)

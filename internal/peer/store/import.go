@@ -70,7 +70,8 @@ func (p *pack) planImportOf(isIncluded func(*packFile) bool, superseded []*layou
 			continue
 		}
 		missing := p.appendPiecesIf(nil, index, false)
-		if len(missing) > 0 && !isSupplied(index) && !file.isImportable() && !returning.Has(index) {
+		hasCurrentSource := func() bool { return isSupplied(index) || file.isImportable() || returning.Has(index) }
+		if len(missing) > 0 && !hasCurrentSource() {
 			if len(superseded) == 0 {
 				continue
 			}
@@ -154,7 +155,7 @@ func (s *Store) importBatch() error {
 	if p.countImportPieces() == 0 || p.importer.copiesUnownedFiles && p.hasUnhashedPartialFile() {
 		return nil
 	}
-	// Only a commit lets a whole copy be hashed, and deletes a verified one.
+	// On a nearly full disk a commit comes first: it lets whole copies be hashed, and deletes the verified ones.
 	if p.importer.copiesUnownedFiles && p.verified.Count()+len(p.imported) > 0 && p.CheckFreeSpace(space.MaxFreeBytes) != nil {
 		return s.commitPending()
 	}

@@ -43,11 +43,11 @@ func (s *Store) loadInitialState() (err error) {
 	if packDirectory := s.version.GetPackDirectory(); s.config.PackName != "" {
 		directories = append(directories, packDirectory, filepath.Dir(packDirectory))
 	}
-	// A migration trusts the records and the retirements that a killed process may not have synced.
+	// A handover trusts the records and the retirements that a killed process may not have synced.
 	for _, stored := range append(slices.Clone(s.superseded), s.version) {
 		directories = append(directories, stored.GetStatePath(layout.RecordFileName))
 	}
-	// A marker that returned after a power loss would let a takedown purge the pieces that arrive from now on.
+	// The inactive marker's removal must be durable. If a power loss restored it, a takedown would purge this open pack.
 	if err := cmp.Or(fileio.RemoveFile(location.FS, s.version.GetInactiveMarkerPath()), fileio.SyncParents(location.FS, directories...)); err != nil {
 		return err
 	}

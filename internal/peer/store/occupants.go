@@ -18,9 +18,6 @@ import (
 	"pollen/internal/protocol/manifest"
 )
 
-// An occupant is a file or directory that must leave its path, but is locked or has no free edited
-// name. No version owns it, so corrections go on without it. Only a file that needs its path waits.
-
 // badSectorTimeout is how long I/O errors must hide the contents of an occupant before it is kept as an edit.
 const badSectorTimeout = 5 * time.Minute
 

@@ -80,7 +80,7 @@ type pack struct {
 	editedInfos    map[string]disk.Info // of those that were last found to differ from the pack's
 
 	isWrittenListStale bool // until reconcileWrittenList
-	hasOtherEntries    bool // That has found entries of the pack for other than its finalized files.
+	hasOtherEntries    bool // Its last call found entries of this pack that belong to no finalized file.
 }
 
 // openPack locates the files and moves the pieces of the spool into them.
@@ -157,8 +157,8 @@ func (p *pack) locateFiles() error {
 		return err
 	}
 	var lost []int
-	for index, metadata := range edits.ReadStamps(p.Version) {
-		p.files[index].stamp = metadata
+	for index, stamp := range edits.ReadStamps(p.Version) {
+		p.files[index].stamp = stamp
 		_, isPartial := slices.BinarySearch(partialNames, strconv.Itoa(index))
 		if err := p.locateFile(index, isPartial); err != nil {
 			return err
@@ -188,7 +188,8 @@ func (p *pack) locateFile(fileIndex int, isPartial bool) (err error) {
 	}
 	if !isFinalized {
 		// A whole file stays owned while its final path is free: a power loss may have undone its rename.
-		if file.missingCount > 0 || !isPartial && p.Table.Files[fileIndex].Size > 0 || !p.isFinalPathFree(fileIndex) {
+		isGone := !isPartial && p.Table.Files[fileIndex].Size > 0
+		if file.missingCount > 0 || isGone || !p.isFinalPathFree(fileIndex) {
 			p.record.Owned.Clear(fileIndex)
 		}
 		p.checkWhole(fileIndex)
@@ -205,9 +206,10 @@ func (p *pack) locateFile(fileIndex int, isPartial bool) (err error) {
 // isIntactBesidePartialFile reports whether a file's partial file is stale, as one from a restored
 // backup is. If a repair had begun instead, the next hashing repeats it.
 func (p *pack) isIntactBesidePartialFile(fileIndex int) bool {
-	metadata := p.files[fileIndex].stamp
-	return p.record.Owned.Has(fileIndex) && !p.isOccupied(fileIndex) && !p.HasMarker(layout.TrimmingMarkerName) &&
-		(edits.IsUnmodified(p.Layout, fileIndex, metadata) || edits.HasVerifiedEdges(p.Layout, fileIndex, metadata))
+	stamp := p.files[fileIndex].stamp
+	hasFinalPath := p.record.Owned.Has(fileIndex) && !p.isOccupied(fileIndex) && !p.HasMarker(layout.TrimmingMarkerName)
+	return hasFinalPath &&
+		(edits.IsUnmodified(p.Layout, fileIndex, stamp) || edits.HasVerifiedEdges(p.Layout, fileIndex, stamp))
 }
 
 // appendPiecesIf appends those of a file's pieces whose bit in the record is held.
@@ -221,9 +223,12 @@ func (p *pack) appendPiecesIf(pieceIndexes []int, fileIndex int, held bool) []in
 }
 
 // findFinalizedFile also accepts an unowned final path if all of the file's pieces are held and
-// its size is right. record.owned is set for it after every piece verifies.
+// its size is right. Record.Owned is set for it after every piece verifies.
 func (p *pack) findFinalizedFile(fileIndex int) (bool, error) {
-	if !p.record.Owned.Has(fileIndex) && (p.files[fileIndex].missingCount > 0 || !p.HasExpectedSize(fileIndex) || p.isOccupied(fileIndex)) {
+	mayBeWhole := func() bool {
+		return p.files[fileIndex].missingCount == 0 && p.HasExpectedSize(fileIndex) && !p.isOccupied(fileIndex)
+	}
+	if !p.record.Owned.Has(fileIndex) && !mayBeWhole() {
 		return false, nil
 	}
 	return p.MayBeAtFinalPath(fileIndex)
@@ -309,7 +314,7 @@ func (p *pack) readFileExtent(extent manifest.Extent, data []byte) error {
 }
 
 // CommitPieces syncs the pieces' files and then the record. The same record
-// write sets record.owned for the verified files.
+// write sets Record.Owned for the verified files.
 func (p *pack) CommitPieces(pieceIndexes []int) error {
 	if len(pieceIndexes)+p.verified.Count() == 0 {
 		return nil
@@ -322,7 +327,7 @@ func (p *pack) CommitPieces(pieceIndexes []int) error {
 	}
 	for _, piece := range pieceIndexes {
 		if !p.record.Held.Set(piece) {
-			continue // It was suspended.
+			continue // A suspended piece stayed in the record while it was fetched again.
 		}
 		for extent := range p.Table.Extents(p.Header, piece) {
 			p.files[extent.FileIndex].missingCount--

@@ -72,8 +72,10 @@ func (p *pack) applyEvent(fileIndex int, event filestate.Event) {
 	}
 	if previous := filestate.State(file.state.Swap(uint32(state))); previous != state {
 		p.indexFile(fileIndex, state)
-		// The entry of a verified file has just been written, so it can outdate only those of other files.
-		p.isWrittenListStale = p.isWrittenListStale || state == filestate.Finished && (previous != filestate.Verified || p.hasOtherEntries)
+		// A file that was Verified already has a current entry in the written list, so only other entries can be stale.
+		if state == filestate.Finished && (previous != filestate.Verified || p.hasOtherEntries) {
+			p.isWrittenListStale = true
+		}
 	}
 }
 

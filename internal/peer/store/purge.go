@@ -41,8 +41,12 @@ func (s *Store) purgeWithoutPack() {
 	if inputs != s.purgedInputs && !s.runPurge(takedowns, inputs) {
 		return
 	}
-	isMigrating := slices.ContainsFunc(s.superseded, func(older *layout.Version) bool { return !older.IsRetired() })
-	isUnknown := isMigrating && inputs.hasTable || !inputs.hasTable && s.hasUnidentifiedPieces() || s.hasFilesWithoutDigests()
+	isHandoverPending := slices.ContainsFunc(s.superseded, func(older *layout.Version) bool { return !older.IsRetired() })
+	hasUnassignedData := isHandoverPending // With a table, the unfinished handover may leave data in either version.
+	if !inputs.hasTable {
+		hasUnassignedData = s.hasUnidentifiedPieces()
+	}
+	isUnknown := hasUnassignedData || s.hasFilesWithoutDigests()
 	if s.version.FindOutput() != nil {
 		return
 	}

@@ -153,8 +153,10 @@ func (s *Store) deleteUnownedFiles(selected *selection.Selection) error {
 	_, err = ownership.DeleteWrittenFiles(p.Location, slices.DeleteFunc(written.ListEntries(), func(entry ownership.WrittenFile) bool {
 		index, exists := p.FindFile(entry.Path)
 		_, isOccupant := p.occupants[entry.Path]
-		isRemoved := exists && !isOccupant && p.files[index].preference == selection.PreferRemove && entry.MayEqual(p.Table.Files[index])
-		return entry.PackName != p.PackName || exists && p.files[index].isFinalized() || !isRemoved && !entry.IsTakenDown(selected.Takedowns)
+		isTableFile := exists && !isOccupant && entry.MayEqual(p.Table.Files[index])
+		isRemoved := isTableFile && p.files[index].preference == selection.PreferRemove
+		isOwned, mustBeDeleted := exists && p.files[index].isFinalized(), isRemoved || entry.IsTakenDown(selected.Takedowns)
+		return entry.PackName != p.PackName || isOwned || !mustBeDeleted
 	}))
 	if err != nil {
 		s.deletedSelection = nil // The next scan repeats it.
@@ -318,7 +320,8 @@ type distantPiece struct {
 // readDistantPieces returns those of a file's held pieces that are readable and not yet spooled.
 func (p *pack) readDistantPieces(fileIndex int) (distant []distantPiece) {
 	for _, extent := range p.ListExtents(p.appendPiecesIf(nil, fileIndex, true)...) {
-		if !p.needsExtension || extent.FileIndex != fileIndex || extent.FileOffset <= pieces.GetMaxGap(p.Layout) || p.spooled.contains(extent) {
+		isDistant := p.needsExtension && extent.FileOffset > pieces.GetMaxGap(p.Layout)
+		if !isDistant || extent.FileIndex != fileIndex || p.spooled.contains(extent) {
 			continue
 		}
 		data := make([]byte, p.Header.PieceLength(p.FindPiece(extent)))

@@ -40,14 +40,15 @@ func (p *pack) isAlreadyHashed(fileIndex int) bool {
 func (p *pack) prepareFile(fileIndex int) (err error) {
 	if p.files[fileIndex].getState() == filestate.Modified && p.Table.Files[fileIndex].Size > 0 && p.isUnreadable(fileIndex) {
 		p.markUnreadable(fileIndex)
-		return fs.ErrPermission // An open handle can still finish the agreed swaps.
+		return fs.ErrPermission // The cached handle stays open, so that agreed swaps can still read the file.
 	}
 	if err := p.closeFile(fileIndex); err != nil {
 		return err
 	}
 	file, size := &p.files[fileIndex], p.Table.Files[fileIndex].Size
 	err = p.readFileInfo(fileIndex)
-	if err == nil && file.info.Type.IsRegular() && file.info.Size == size || err != nil && size > 0 {
+	hasRightSize, isUnrepairable := err == nil && file.info.Type.IsRegular() && file.info.Size == size, err != nil && size > 0
+	if hasRightSize || isUnrepairable {
 		return err
 	}
 	if err := output.CheckVersionPresent(p.Version); err != nil {
@@ -152,7 +153,8 @@ func (p *pack) acceptAttributeChange(fileIndex int) bool {
 	info, err := p.Lstat(path)
 	expected := file.info
 	expected.Changed = info.Changed
-	if err != nil || info != expected || file.dataVersion == (disk.DataVersion{}) || p.ReadDataVersion(path) != file.dataVersion {
+	hasOnlyNewChangeTime := err == nil && info == expected
+	if !hasOnlyNewChangeTime || file.dataVersion == (disk.DataVersion{}) || p.ReadDataVersion(path) != file.dataVersion {
 		return false
 	}
 	file.info = info
@@ -165,7 +167,7 @@ func (p *pack) isUnchanged(fileIndex int) bool {
 	return err == nil && info == p.files[fileIndex].info
 }
 
-// withdrawPieces durably clears record.held for pieces, and all those of their files that are gone.
+// withdrawPieces durably clears Record.Held for pieces, and all those of their files that are gone.
 // It returns the ones that were held. No file loses its final path here: any one of a
 // piece's files may be the wrong one.
 func (p *pack) withdrawPieces(pieceIndexes []int) (withdrawn []int, err error) {

@@ -46,6 +46,7 @@ func (s *Store) reviewReplacedFiles() error {
 	outdatedVersion := takedown.ReadVersions(s.version.Location)[s.version.PackName]
 	return s.releaseReplacedFiles(func(fileIndex int, file ownership.ReplacedFile) bool {
 		isTakenDown := selection.Takedowns.HasDigest(file.Digest) || selection.Takedowns.HasDigest(file.PublicDigest) || file.Version < outdatedVersion
-		return lacksSpace || s.pack.files[fileIndex].preference.IsSkipped() || len(selection.Takedowns.Digests) > 0 && isTakenDown
+		isDeleted := len(selection.Takedowns.Digests) > 0 && isTakenDown
+		return lacksSpace || s.pack.files[fileIndex].preference.IsSkipped() || isDeleted
 	})
 }

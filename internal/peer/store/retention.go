@@ -31,7 +31,8 @@ func (s *Store) maintainSuperseded() error {
 // expireVersions deletes the superseded versions that are too old or too many. It waits
 // while a file is locked or has no edits.Stamp of the current version, because only theirs tell it from an edit.
 func (s *Store) expireVersions() error {
-	if len(s.superseded) == 0 || s.mayUseRetainedFiles() || edits.HasUnverifiedFile(s.version) || s.pack.hasLockedOccupant() {
+	needsOldStamps := func() bool { return edits.HasUnverifiedFile(s.version) || s.pack.hasLockedOccupant() }
+	if len(s.superseded) == 0 || s.mayUseRetainedFiles() || needsOldStamps() {
 		return nil
 	}
 	for _, version := range slices.Clone(s.superseded) {
@@ -105,7 +106,7 @@ func (s *Store) trimRetainedFiles(selected *selection.Selection) error {
 		} else if err != nil {
 			return err
 		}
-		// A file that newer withdrew may have returned since.
+		// The current version's preferences override those of newer, since it may have restored a file that newer withdrew.
 		olderPreferences := make([]selection.Preference, len(older.Table.Files))
 		copyPreferences(older, olderPreferences, newer, preferences)
 		copyPreferences(older, olderPreferences, s.pack.Layout, selected.Preferences)

@@ -209,7 +209,8 @@ func (s *Store) verifyFiles() error {
 	if state != Downloading {
 		s.pack.closeVolume()
 	}
-	if isFinished := state.isQuiescent() || s.pack.finished.Count() == len(s.pack.files); isFinished && !s.pack.isSynced && s.pack.isWrittenListStale {
+	isFinished := state.isQuiescent() || s.pack.finished.Count() == len(s.pack.files)
+	if isFinished && !s.pack.isSynced && s.pack.isWrittenListStale {
 		if err := s.reconcileWrittenList(); err != nil {
 			return err
 		}
@@ -272,7 +273,8 @@ func (s *Store) getCommitDelay() (delay time.Duration, hasWork bool) {
 func (s *Store) isCommitUrgent() bool {
 	tablePieceCount := s.config.Header.TablePieceCount()
 	hasTablePiece := s.pack == nil && slices.ContainsFunc(s.pending, func(piece int) bool { return piece < tablePieceCount })
-	return hasTablePiece || s.accepted.IsFull() || s.isBacklogFullLocked() || s.mustWaitLocked() || len(s.pending)*urgentCommitRatio >= s.held.Count()
+	isBacklogLarge := s.isBacklogFullLocked() || s.mustWaitLocked() || len(s.pending)*urgentCommitRatio >= s.held.Count()
+	return hasTablePiece || s.accepted.IsFull() || isBacklogLarge
 }
 
 func (s *Store) commitPending() error {

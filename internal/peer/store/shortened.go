@@ -66,7 +66,7 @@ func (p *pack) restoreShortenedFiles() {
 	for _, editedPath := range slices.Sorted(maps.Keys(p.shortenedFiles)) {
 		index, isInTable := p.FindFile(p.shortenedFiles[editedPath])
 		exists, err := p.IsFileAt(editedPath)
-		if !isInTable || !exists && err == nil || p.restoreShortenedFile(index, editedPath) {
+		if isGone := !exists && err == nil; !isInTable || isGone || p.restoreShortenedFile(index, editedPath) {
 			delete(p.shortenedFiles, editedPath)
 		}
 	}
@@ -80,10 +80,13 @@ func (p *pack) restoreShortenedFile(fileIndex int, editedPath string) (isRestore
 	info, err := p.Lstat(path)
 	isFinished := p.finished.Has(fileIndex) && p.isUnchanged(fileIndex)
 	isFree := !p.files[fileIndex].isFinalized() && p.isFinalPathFree(fileIndex)
-	if err != nil || info.Size != file.Size || info == p.editedInfos[editedPath] || p.files[fileIndex].preference.IsSkipped() || !isFinished && (!isFree || file.Digest == 0) {
+	hasNewFullSize := err == nil && info.Size == file.Size && info != p.editedInfos[editedPath]
+	isComparable := isFinished || isFree && file.Digest != 0
+	if !hasNewFullSize || !isComparable || p.files[fileIndex].preference.IsSkipped() {
 		return false
 	}
-	if isFinished && !fileio.IsDurableCopy(p.FS, path, p.GetFinalPath(fileIndex)) || isFree && !p.hasDigest(path, info, fileIndex) {
+	differsFromFinishedFile := isFinished && !fileio.IsDurableCopy(p.FS, path, p.GetFinalPath(fileIndex))
+	if differsFromFinishedFile || isFree && !p.hasDigest(path, info, fileIndex) {
 		if fileio.CheckReadable(p.FS, path) == nil {
 			p.editedInfos[editedPath] = info
 		}
@@ -91,7 +94,12 @@ func (p *pack) restoreShortenedFile(fileIndex int, editedPath string) (isRestore
 	}
 	p.renameLock.Lock()
 	defer p.renameLock.Unlock()
-	if isFinished && p.replaceRepairedFile(fileIndex, path) != nil || isFree && p.RenameExclusive(path, p.GetFinalPath(fileIndex)) != nil {
+	if isFinished {
+		err = p.replaceRepairedFile(fileIndex, path)
+	} else {
+		err = p.RenameExclusive(path, p.GetFinalPath(fileIndex))
+	}
+	if err != nil {
 		return false
 	}
 	return p.SyncFinalPath(fileIndex) == nil

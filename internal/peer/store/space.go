@@ -117,7 +117,8 @@ func (s *Store) measureOccupiedSpace(getAllocatedSize allocationReader) (total i
 func (p *pack) measureClusterWaste(getAllocatedSize allocationReader) (total int64) {
 	unit := p.AllocationUnit(p.GetReservedPath(layout.MarkerFileName))
 	for index, file := range p.Table.Files {
-		if state := &p.files[index]; file.Size%unit == 0 || state.isFinalized() || state.isImportable() || state.isOmitted() {
+		state := &p.files[index]
+		if needsNoSpace := state.isFinalized() || state.isImportable() || state.isOmitted(); needsNoSpace || file.Size%unit == 0 {
 			continue
 		}
 		if allocated, _ := getAllocatedSize(index); allocated < file.Size { // zero for an absent file

@@ -29,14 +29,14 @@ func (p *pack) updateStamp(fileIndex int) (err error) {
 	switch {
 	case fileio.IsDamage(err) || !p.isUnchanged(fileIndex):
 		return nil // The next scan or scrub finds the change.
-	case err != nil && !disk.IsInaccessible(err): // A wrong checksum only makes piece hashes decide.
+	case err != nil && !disk.IsInaccessible(err): // A locked file gets a wrong checksum, after which its piece hashes are used instead.
 		return err
 	}
 	file.stamp = edits.Stamp{Size: file.info.Size, Modified: file.info.Modified, Changed: file.info.Changed, EdgeChecksum: checksum}
 	return nil
 }
 
-func (p *pack) writeStamp(fileIndex int, metadata edits.Stamp) error {
-	p.files[fileIndex].stamp = metadata
-	return edits.WriteStamp(p.Version, fileIndex, metadata)
+func (p *pack) writeStamp(fileIndex int, stamp edits.Stamp) error {
+	p.files[fileIndex].stamp = stamp
+	return edits.WriteStamp(p.Version, fileIndex, stamp)
 }

@@ -134,7 +134,10 @@ func (s *Store) computeStatus(cause error) Status {
 	if status.State.isQuiescent() && !s.pack.isSynced {
 		status.State = Verifying
 	}
-	status.WasComplete = status.SkippedFileCount > 0 && (s.version.HasMarker(layout.CompletedMarkerName) || status.State == Partial && s.pack.hadLackedFiles())
+	hadLackedFiles := func() bool {
+		return s.version.HasMarker(layout.CompletedMarkerName) || status.State == Partial && s.pack.hadLackedFiles()
+	}
+	status.WasComplete = status.SkippedFileCount > 0 && hadLackedFiles()
 	status.FileIndexes = s.pack.listFileIndexes(s.Selection())
 	status.HasOrderedFiles = s.pack != nil && hasOrderedFiles(s.Selection(), status.FileIndexes)
 	if s.shortage != nil {
@@ -144,12 +147,15 @@ func (s *Store) computeStatus(cause error) Status {
 	return status
 }
 
+// listAnnouncedFields returns the values whose change causes a call of Config.OnStateChange.
+func (s Status) listAnnouncedFields() [7]any {
+	return [...]any{s.State, s.IsImporting, s.IsBusy, s.TakedownsID, s.TakedownsAwaitTable, s.UnreadablePieces, s.hasTable}
+}
+
 // publishStatus updates Status; a non-nil cause makes it Paused.
 func (s *Store) publishStatus(cause error) {
 	status := s.computeStatus(cause)
-	changed := status.State != s.status.State || status.IsImporting != s.status.IsImporting || status.TakedownsID != s.status.TakedownsID ||
-		status.TakedownsAwaitTable != s.status.TakedownsAwaitTable || status.UnreadablePieces != s.status.UnreadablePieces || status.IsBusy != s.status.IsBusy ||
-		status.hasTable != s.status.hasTable
+	changed := status.listAnnouncedFields() != s.status.listAnnouncedFields()
 	if status.State == Complete && s.status.State != Complete {
 		s.recordEvent(trace.Event{Kind: trace.Complete})
 	}

@@ -129,7 +129,7 @@ type Store struct {
 	commitRate       float64        // of the last commit, in bytes per second
 	deferred         []deferredPiece
 	drainableCount   int   // of spooled extents, before the last drainSpool
-	failedReadPieces []int // failed a read
+	failedReadPieces []int // await their check by Run
 	failure          error // of a write
 	status           Status
 
@@ -139,8 +139,8 @@ type Store struct {
 	appliedKeys            *[]embargo.Key
 	inherited              inventory.Progress   // of the previous version
 	patchContents          map[int][]byte       // during ApplyPatch
-	takedownsID            uint64               // see Status
-	takedownsAwaitTable    bool                 // likewise
+	takedownsID            uint64               // Status.TakedownsID
+	takedownsAwaitTable    bool                 // Status.TakedownsAwaitTable
 	deletedSelection       *selection.Selection // see deleteUnownedFiles
 	purgedInputs           purgeInputs          // of the last runPurge that succeeded
 	tracedRemovals         map[int]bool         // the pieces of traceRemoval since the last load
@@ -157,7 +157,7 @@ type Store struct {
 	skippedImportSelection *selection.Selection // the last one whose skipped files were imported
 	isTrimDeferred         bool                 // trimmedSelection was applied without findSettledLayout
 	leftoverPaths          []string             // of the last output.RemoveLeftovers
-	awaitsLeftover         bool                 // its delaysExit
+	awaitsLeftover         bool                 // the delaysExit of that call
 	suspendedCount         int                  // pieces, after the last updateSuspendedPieces
 	unskippedPieces        []int                // that the selection would skip if they were not suspended
 	purgeStart             time.Time            // of the wait for answers, or zero

@@ -156,7 +156,7 @@ func Delete(fileSystem disk.FS, stateDirectory string, paths ...string) (deleted
 			deleted = append(deleted, found.Path)
 		}
 	}
-	if len(deleted) > 0 { // It records the deletion of known copies, before the member can unplug their drive.
+	if len(deleted) > 0 { // A second search records the deletions now, since the member may then unplug the drive.
 		search.SearchResult = SearchResult{}
 		_ = search.searchDirectories()
 	}
@@ -189,7 +189,7 @@ func (s *copySearch) searchDirectories() (err error) {
 			continue
 		}
 		foundCount, hadSentinel, hadFile := len(s.Copies), former.HasSentinel(s.output, previous), s.hasUnsearchedFile(previous)
-		// Its written files are leftovers, which are named like any copy.
+		// The nil list makes the search report the leftovers there, as it does the member's own copies.
 		if err := s.searchDirectory(s.output.SelectOutput(previous.Directory), nil, "."); err != nil {
 			return err
 		}
@@ -266,7 +266,8 @@ func listEarlierCuts(l layout.Location, takedowns takedown.Set, sizes map[string
 func (s *copySearch) searchDirectory(root layout.Location, written ownership.WrittenList, directory string) error {
 	names, err := root.ListDirectory(root.GetOutputPath(directory))
 	isFormer := root.OutputDirectory != s.output.OutputDirectory
-	if directory == "." && (isFormer && !errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist)) {
+	mayBeAbsent := errors.Is(err, fs.ErrNotExist) || isFormer && !errors.Is(err, fs.ErrPermission)
+	if directory == "." && mayBeAbsent {
 		err = nil
 	}
 	newCopy := func(tablePath string) Copy {
@@ -294,13 +295,13 @@ func (s *copySearch) searchDirectory(root layout.Location, written ownership.Wri
 		}
 	}
 	if errors.Is(err, fs.ErrPermission) {
-		if found := newCopy(directory); !manifest.IsSystemPath(directory) { // Only the system may read those, as on every drive's root.
+		if found := newCopy(directory); !manifest.IsSystemPath(directory) { // A system directory, such as lost+found, is unreadable on every drive.
 			found.Kind, found.readErr = UnreadableDirectory, err
 			s.Copies = append(s.Copies, found)
 		}
 		return nil
 	}
-	if errors.Is(err, fs.ErrNotExist) { // The entry may have got a name that this pass has missed.
+	if errors.Is(err, fs.ErrNotExist) { // The entry may have been renamed to a path that this pass has already visited.
 		return ErrSearchUnfinished
 	}
 	return err
@@ -314,14 +315,16 @@ func (s *copySearch) isExcludedDirectory(directory string) bool {
 // examineFile adds found if it is a copy. entry is its entry in the written list, or has another path.
 func (s *copySearch) examineFile(found Copy, tablePath string, entry ownership.WrittenFile) error {
 	isWritten, areSizesKnown := entry.Path == tablePath && entry.Size == found.info.Size, len(s.takedowns.Sizes) > 0
+	isWrittenAndTakenDown := isWritten && entry.IsTakenDown(s.takedowns)
+	isWrittenWithOtherDigest := isWritten && entry.Digest != 0 && !isWrittenAndTakenDown
 	switch {
-	case isWritten && entry.IsTakenDown(s.takedowns): // Only its digest tells it from an edit, which no store deletes.
+	case isWrittenAndTakenDown: // It is hashed, because the member may have edited it, and no store deletes an edit.
 	case !isWritten && s.earlierCuts[tablePath] == found.info.Size:
 		s.Copies = append(s.Copies, found)
 		return nil
 	case areSizesKnown && !slices.Contains(s.takedowns.Sizes, found.info.Size):
 		return nil
-	case !areSizesKnown && isWritten && entry.Digest != 0 && !entry.IsTakenDown(s.takedowns):
+	case !areSizesKnown && isWrittenWithOtherDigest:
 		return nil
 	}
 	digest, err := s.resumeDigest(found.absolutePath, found.info)
@@ -329,13 +332,14 @@ func (s *copySearch) examineFile(found Copy, tablePath string, entry ownership.W
 		return err
 	}
 	if err != nil {
-		// An unreadable file is suspected only for its size or its entry.
-		if found.readErr = err; isWritten && entry.IsTakenDown(s.takedowns) || !isWritten && areSizesKnown {
+		// An unreadable file is reported only if its size or its written entry matches a takedown.
+		hasTakenDownSize := !isWritten && areSizesKnown
+		if found.readErr = err; isWrittenAndTakenDown || hasTakenDownSize {
 			s.Copies = append(s.Copies, found)
 		}
 		return nil
 	}
-	if isWritten && entry.IsTakenDown(s.takedowns) && digest == entry.Digest {
+	if isWrittenAndTakenDown && digest == entry.Digest {
 		if err := fileio.CheckRemovable(s.output.FS, found.absolutePath); err == nil || errors.Is(err, fs.ErrNotExist) {
 			s.awaitsDeletion = true
 			return nil
@@ -345,7 +349,7 @@ func (s *copySearch) examineFile(found Copy, tablePath string, entry ownership.W
 	for _, key := range s.takedowns.Keys {
 		found.digests = append(found.digests, digest.Conceal(key))
 	}
-	if !isWritten || entry.Digest == 0 { // A repair or a correction may have given it an edited name.
+	if !isWritten || entry.Digest == 0 { // A takedown for a table without digests names a path, which a repair may have changed to an edited one.
 		for _, name := range []string{tablePath, editedSuffix.ReplaceAllString(tablePath, "$1")} {
 			found.digests = append(found.digests, manifest.ComputeNameDigest(name, found.info.Size))
 		}

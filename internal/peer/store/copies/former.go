@@ -24,7 +24,8 @@ func (s *copySearch) recordKnownCopies(previous former.Output, found []Copy, had
 	if isExhaustive || len(digests) > 0 {
 		err = former.UpdateKnownCopies(s.output, previous, isGone, digests)
 	}
-	if len(unsearched) > 0 && areAllReadable && (isExhaustive || hadFile && s.hasUnsearchedFile(previous)) {
+	wasPresent := func() bool { return isExhaustive || hadFile && s.hasUnsearchedFile(previous) }
+	if len(unsearched) > 0 && areAllReadable && wasPresent() {
 		if unsearched = nil; err == nil {
 			err = former.UpdateOutput(s.output, previous.Directory, func(stored *former.Output) { stored.SearchedDigests = s.takedowns.Digests })
 		}

@@ -33,6 +33,8 @@ func (a *Archive) SpoolPiece(older *layout.Version, pieceIndex int, proof, data 
 	}
 }
 
+// ReadPiece fills data with a verified piece of the version with header, and returns its proof. It returns ErrNotStored
+// only if the output directory of current is present.
 func (a *Archive) ReadPiece(current *layout.Version, header manifest.Header, pieceIndex int, data []byte) ([]byte, error) {
 	if len(data) == 0 {
 		return nil, ErrNotStored

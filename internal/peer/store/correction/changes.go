@@ -15,15 +15,15 @@ import (
 	"pollen/internal/protocol/bitmap"
 )
 
-func (m *handover) writeChanges() error {
+func (h *handover) writeChanges() error {
 	changes := lineage.Changes{Format: lineage.ChangesFormat}
-	for position, from := range m.sources {
-		traced, earlier, wasComplete := lineage.Trace(m.Layout, from.Layout), lineage.ReadChanges(from.Version), from.HasMarker(layout.CompletedMarkerName)
+	for position, from := range h.sources {
+		traced, earlier, wasComplete := lineage.Trace(h.Layout, from.Layout), lineage.ReadChanges(from.Version), from.HasMarker(layout.CompletedMarkerName)
 		if position == 0 {
 			changes.Files, changes.Correction = traced.ListChanges()
 			changes.WithdrawnPaths = traced.ListWithdrawnPaths()
 		}
-		delivered := from.findDeliveredFiles(m.occupants)
+		delivered := from.findDeliveredFiles(h.occupants)
 		for index, oldIndex := range traced.Predecessors {
 			if delivered.Has(oldIndex) && traced.IsUnchanged(index) {
 				changes.Delivered = append(changes.Delivered, index)
@@ -38,15 +38,16 @@ func (m *handover) writeChanges() error {
 	if err != nil {
 		return err
 	}
-	return disk.ReplaceFile(m, m.GetStatePath(lineage.ChangesFileName), data, 0o600)
+	return disk.ReplaceFile(h, h.GetStatePath(lineage.ChangesFileName), data, 0o600)
 }
 
 func (s *source) findDeliveredFiles(occupants ownership.OccupantList) *bitmap.Bitmap {
 	delivered := lineage.FindReturningFiles(s.Layout)
-	for index, metadata := range edits.ReadStamps(s.Version) {
+	for index, stamp := range edits.ReadStamps(s.Version) {
 		first, end := s.Header.PieceRange(s.Table.Files[index])
 		isStored := s.states[index] == filestate.Retained || occupants.IsLocked(s.Table.Files[index].Path)
-		if s.states[index].IsFinalized() || isStored && metadata.WasFinished() && s.record.Held.CountRange(first, end) >= end-first-layout.EdgePieceCount {
+		isKeptWhole := isStored && stamp.WasFinished() && s.record.Held.CountRange(first, end) >= end-first-layout.EdgePieceCount
+		if s.states[index].IsFinalized() || isKeptWhole {
 			delivered.Set(index)
 		}
 	}
@@ -57,29 +58,30 @@ func (s *source) findDeliveredFiles(occupants ownership.OccupantList) *bitmap.Bi
 const maxReplacedCount = 256
 
 // keepReplacedFiles makes occupants of the files whose successors have their paths and start empty.
-func (m *handover) keepReplacedFiles() error {
+func (h *handover) keepReplacedFiles() error {
 	type candidate struct {
 		layout.TableFile
 		from *source
 	}
 	var candidates []candidate
-	for _, from := range m.sources {
+	for _, from := range h.sources {
 		for oldIndex, file := range from.Table.Files {
-			index, exists := m.FindFile(file.Path)
-			if exists && from.states[oldIndex].IsFinalized() && file.Digest != 0 && file.Size > 0 && m.sourceVersions[index] == nil {
+			index, exists := h.FindFile(file.Path)
+			hasEmptySuccessor, hasKnownContents := exists && h.sourceVersions[index] == nil, file.Digest != 0 && file.Size > 0
+			if hasEmptySuccessor && hasKnownContents && from.states[oldIndex].IsFinalized() {
 				candidates = append(candidates, candidate{from.GetFile(oldIndex), from})
 			}
 		}
 	}
-	if len(candidates) == 0 || m.CheckFreeSpace(m.GetSpaceReserve()) != nil {
+	if len(candidates) == 0 || h.CheckFreeSpace(h.GetSpaceReserve()) != nil {
 		return nil
 	}
 	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(right.Size, left.Size) })
-	replaced := ownership.ReadReplacedFiles(m.Location, m.occupants)
+	replaced := ownership.ReadReplacedFiles(h.Location, h.occupants)
 	for _, file := range candidates[:min(len(candidates), max(maxReplacedCount-len(replaced), 0))] {
 		replaced[file.Path] = ownership.ReplacedFile{Version: file.Layout.Header.Version, Digest: file.Digest, PublicDigest: file.PublicDigest()}
-		m.occupants[file.Path] = disk.Info{}
+		h.occupants[file.Path] = disk.Info{}
 		file.from.applyEvent(file.Index, filestate.EventKeptAsEdit)
 	}
-	return ownership.WriteReplacedFiles(m.Location, replaced)
+	return ownership.WriteReplacedFiles(h.Location, replaced)
 }

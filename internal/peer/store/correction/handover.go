@@ -35,7 +35,7 @@ type handover struct {
 	sourceVersions []*source // by file index; nil for a file that starts empty
 }
 
-// source is an older version in a migration.
+// source is an older version in a handover.
 type source struct {
 	pieces.MatchedVersion
 	record pieces.Record
@@ -50,7 +50,7 @@ func (s *source) getCurrentPath(fileIndex int) string {
 	return getPath(s.Layout, fileIndex, s.states[fileIndex])
 }
 
-// HandOverVersions completes the migration to each version that has a file table. The
+// HandOverVersions completes the handover to each version that has a file table. The
 // versions in superseded precede current, oldest first. recoverVersion completes what a crash interrupted in one of them.
 func HandOverVersions(superseded []*layout.Version, current *layout.Layout, patchContents map[int][]byte, now time.Time, recoverVersion func(*layout.Layout) error) error {
 	firstActive := slices.IndexFunc(superseded, func(older *layout.Version) bool { return !older.IsRetired() })
@@ -84,11 +84,12 @@ func HandOverVersions(superseded []*layout.Version, current *layout.Layout, patc
 	return nil
 }
 
-// readRetiredSources returns the retired versions that a migration to l needs besides active. If
+// readRetiredSources returns the retired versions that a handover to l needs besides active. If
 // a file has no edits.Stamp in active, any of them may tell it from an edit. Any of them may
 // also have delivered a locked occupant.
 func readRetiredSources(l *layout.Layout, retired []*layout.Version, active []*layout.Layout, patchContents map[int][]byte) ([]*layout.Layout, error) {
-	if len(active) != 1 || l.HasMarker(layout.RecordFileName) || edits.HasUnverifiedFile(active[0].Version) || len(ownership.ReadOccupants(l.Location).ListLockedPaths()) > 0 {
+	isFirstAttempt := len(active) == 1 && !l.HasMarker(layout.RecordFileName)
+	if !isFirstAttempt || edits.HasUnverifiedFile(active[0].Version) || len(ownership.ReadOccupants(l.Location).ListLockedPaths()) > 0 {
 		return layout.ReadLayouts(retired)
 	}
 	var changed []int
@@ -113,29 +114,29 @@ func handOverFiles(older []*layout.Layout, target *layout.Layout, recoverVersion
 			return err
 		}
 	}
-	m := handover{Layout: target, record: record, occupants: ownership.ReadOccupants(target.Location), sourceVersions: make([]*source, len(target.Table.Files))}
+	h := handover{Layout: target, record: record, occupants: ownership.ReadOccupants(target.Location), sourceVersions: make([]*source, len(target.Table.Files))}
 	for _, matched := range pieces.NewFinder(target, older).MatchedVersions {
 		source, err := openSource(matched)
 		if err != nil {
 			return err
 		}
-		m.sources = append(m.sources, source)
+		h.sources = append(h.sources, source)
 	}
-	if err := m.keepEdits(edits.NewDetector(older, target)); err != nil {
+	if err := h.keepEdits(edits.NewDetector(older, target)); err != nil {
 		return err
 	}
-	if err := m.releaseOwnFiles(); err != nil {
+	if err := h.releaseOwnFiles(); err != nil {
 		return err
 	}
-	if err := cmp.Or(m.chooseSourceVersions(), m.FindOutput()); err != nil { // No plan must omit the files of an unplugged drive.
+	if err := cmp.Or(h.chooseSourceVersions(), h.FindOutput()); err != nil { // No plan must omit the files of an unplugged drive.
 		return err
 	}
 	if !isPlanned {
-		if err := m.writePlan(); err != nil {
+		if err := h.writePlan(); err != nil {
 			return err
 		}
 	}
-	return m.moveFiles()
+	return h.moveFiles()
 }
 
 func openSource(older pieces.MatchedVersion) (*source, error) {
@@ -166,24 +167,24 @@ func openSource(older pieces.MatchedVersion) (*source, error) {
 }
 
 // isStaying reports whether from has a file at its new final path, possibly unchanged.
-func (m *handover) isStaying(fileIndex int, from *source) bool {
+func (h *handover) isStaying(fileIndex int, from *source) bool {
 	oldIndex := from.Matches[fileIndex]
-	return oldIndex >= 0 && from.getCurrentPath(oldIndex) == m.GetFinalPath(fileIndex) && m.GetFile(fileIndex).MayEqual(from.GetFile(oldIndex))
+	return oldIndex >= 0 && from.getCurrentPath(oldIndex) == h.GetFinalPath(fileIndex) && h.GetFile(fileIndex).MayEqual(from.GetFile(oldIndex))
 }
 
 // findStayingFiles returns isStaying by the file index of from.
-func (m *handover) findStayingFiles(from *source) map[int]bool {
+func (h *handover) findStayingFiles(from *source) map[int]bool {
 	staying := map[int]bool{}
 	for index, oldIndex := range from.Matches {
-		staying[oldIndex] = m.isStaying(index, from)
+		staying[oldIndex] = h.isStaying(index, from)
 	}
 	return staying
 }
 
 // keepEdits renames the edited files among those that lose their final paths.
-func (m *handover) keepEdits(detector *edits.Detector) error {
-	for _, from := range m.sources {
-		staying := m.findStayingFiles(from)
+func (h *handover) keepEdits(detector *edits.Detector) error {
+	for _, from := range h.sources {
+		staying := h.findStayingFiles(from)
 		// All are checked first, because the check of one file can read its neighbours.
 		var edited []int
 		readErrors := map[int]error{}
@@ -198,9 +199,9 @@ func (m *handover) keepEdits(detector *edits.Detector) error {
 		for _, index := range edited {
 			tablePath, err := from.Table.Files[index].Path, readErrors[index]
 			if err == nil {
-				err = edits.KeepEdit(m.Layout, tablePath, math.MaxInt)
+				err = edits.KeepEdit(h.Layout, tablePath, math.MaxInt)
 			}
-			if err := m.occupants.AddIfLocked(tablePath, err); err != nil {
+			if err := h.occupants.AddIfLocked(tablePath, err); err != nil {
 				return err
 			}
 			from.applyEvent(index, filestate.EventKeptAsEdit)
@@ -210,10 +211,10 @@ func (m *handover) keepEdits(detector *edits.Detector) error {
 }
 
 // releaseOwnFiles leaves in place the member's own files among those that lose their final paths. They still supply pieces.
-func (m *handover) releaseOwnFiles() error {
-	written, err := ownership.ReadWrittenList(m.Location)
-	for _, from := range m.sources {
-		staying := m.findStayingFiles(from)
+func (h *handover) releaseOwnFiles() error {
+	written, err := ownership.ReadWrittenList(h.Location)
+	for _, from := range h.sources {
+		staying := h.findStayingFiles(from)
 		for index, state := range from.states {
 			if state.IsFinalized() && !staying[index] && !written.HasFile(from.GetFile(index)) {
 				from.applyEvent(index, filestate.EventKeptAsEdit)
@@ -225,21 +226,21 @@ func (m *handover) releaseOwnFiles() error {
 
 // chooseSourceVersions selects, for each file, the newest version that can hand it over. A
 // changed file is retained and copied, unless there is no space for both.
-func (m *handover) chooseSourceVersions() error {
-	spareBytes, err := m.FreeSpace(m.OutputDirectory)
+func (h *handover) chooseSourceVersions() error {
+	spareBytes, err := h.FreeSpace(h.OutputDirectory)
 	if err != nil {
 		return err
 	}
-	spareBytes -= m.GetSpaceReserve()
-	for index, file := range m.Table.Files {
-		unchanged, changed, err := m.findSourceVersions(index)
+	spareBytes -= h.GetSpaceReserve()
+	for index, file := range h.Table.Files {
+		unchanged, changed, err := h.findSourceVersions(index)
 		switch {
 		case err != nil:
 			return err
 		case unchanged != nil:
-			m.sourceVersions[index] = unchanged
+			h.sourceVersions[index] = unchanged
 		case file.Size > spareBytes:
-			m.sourceVersions[index] = changed
+			h.sourceVersions[index] = changed
 		case changed != nil:
 			spareBytes -= file.Size
 		}
@@ -249,21 +250,21 @@ func (m *handover) chooseSourceVersions() error {
 
 // findSourceVersions returns the newest version whose file may be unchanged or, without one,
 // the newest whose file has some of the same pieces and may be overwritten.
-func (m *handover) findSourceVersions(fileIndex int) (unchanged, changed *source, err error) {
-	isMoved, err := fileio.IsRegularFile(m.FS, m.GetPartialPath(fileIndex))
+func (h *handover) findSourceVersions(fileIndex int) (unchanged, changed *source, err error) {
+	isMoved, err := fileio.IsRegularFile(h.FS, h.GetPartialPath(fileIndex))
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, from := range m.sources {
-		if m.isStaying(fileIndex, from) {
+	for _, from := range h.sources {
+		if h.isStaying(fileIndex, from) {
 			return from, nil, nil
 		}
 		oldIndex := from.Matches[fileIndex]
-		// The source version of a file that was moved before a crash no longer has it.
+		// If a crash followed the move, the source is a version that no longer has the file. Otherwise it is one that has it.
 		if oldIndex < 0 || (from.states[oldIndex] == filestate.Released) != isMoved {
 			continue
 		}
-		switch file, oldFile := m.GetFile(fileIndex), from.GetFile(oldIndex); {
+		switch file, oldFile := h.GetFile(fileIndex), from.GetFile(oldIndex); {
 		case from.states[oldIndex].IsFinalized() && file.HasSameDigest(oldFile.File): // Its pieces are imported in place.
 			return from, nil, nil
 		case !file.HasEqualPiece(oldFile):
@@ -277,40 +278,40 @@ func (m *handover) findSourceVersions(fileIndex int) (unchanged, changed *source
 }
 
 // writePlan creates the record that describes the files as they will be after moveFiles.
-func (m *handover) writePlan() error {
-	for _, from := range m.sources {
+func (h *handover) writePlan() error {
+	for _, from := range h.sources {
 		var exposed []int
-		for index, chosen := range m.sourceVersions {
+		for index, chosen := range h.sourceVersions {
 			if chosen != from {
 				continue
 			}
-			changed := m.keepPieces(index)
-			if m.isStaying(index, from) {
-				m.record.Owned.Set(index)
-			} else if file, oldFile := m.GetFile(index), from.GetFile(from.Matches[index]); file.HasEqualPiece(oldFile) && file.MayEqual(oldFile) {
+			changed := h.keepPieces(index)
+			if h.isStaying(index, from) {
+				h.record.Owned.Set(index)
+			} else if file, oldFile := h.GetFile(index), from.GetFile(from.Matches[index]); file.HasEqualPiece(oldFile) && file.MayEqual(oldFile) {
 				exposed = append(exposed, changed...)
 			}
 		}
-		if err := errors.Join(pieces.UseSpool(from.Version, m.inheritSpool(from)), pieces.SpoolPieces(from.Layout, sorted.Unique(exposed))); err != nil {
+		if err := errors.Join(pieces.UseSpool(from.Version, h.inheritSpool(from)), pieces.SpoolPieces(from.Layout, sorted.Unique(exposed))); err != nil {
 			return err
 		}
 	}
-	if err := m.writeChanges(); err != nil {
+	if err := h.writeChanges(); err != nil {
 		return err
 	}
-	return pieces.CreateRecord(m.Version, m.record)
+	return pieces.CreateRecord(h.Version, h.record)
 }
 
 // keepPieces marks the pieces of a file that its source version holds with the same hash and in
 // the same files. It returns the other pieces that the source version holds in that file.
-func (m *handover) keepPieces(fileIndex int) (changed []int) {
-	from := m.sourceVersions[fileIndex]
-	file, oldFile := m.GetFile(fileIndex), from.GetFile(from.Matches[fileIndex])
-	for _, piece := range m.AppendPieces(nil, fileIndex) {
+func (h *handover) keepPieces(fileIndex int) (changed []int) {
+	from := h.sourceVersions[fileIndex]
+	file, oldFile := h.GetFile(fileIndex), from.GetFile(from.Matches[fileIndex])
+	for _, piece := range h.AppendPieces(nil, fileIndex) {
 		switch oldPiece, isEqual := file.FindEqualPiece(piece, oldFile); {
 		case !from.record.Held.Has(oldPiece):
-		case isEqual && m.hasSameExtents(piece, from, oldPiece):
-			m.record.Held.Set(piece)
+		case isEqual && h.hasSameExtents(piece, from, oldPiece):
+			h.record.Held.Set(piece)
 		default:
 			changed = append(changed, oldPiece)
 		}
@@ -320,10 +321,10 @@ func (m *handover) keepPieces(fileIndex int) (changed []int) {
 
 // hasSameExtents reports whether from hands over every file of piece, with the bytes
 // of oldPiece at the same offsets.
-func (m *handover) hasSameExtents(piece int, from *source, oldPiece int) bool {
+func (h *handover) hasSameExtents(piece int, from *source, oldPiece int) bool {
 	var extents []manifest.Extent
-	for extent := range m.Table.Extents(m.Header, piece) {
-		if m.sourceVersions[extent.FileIndex] != from {
+	for extent := range h.Table.Extents(h.Header, piece) {
+		if h.sourceVersions[extent.FileIndex] != from {
 			return false
 		}
 		extent.FileIndex = from.Matches[extent.FileIndex]
@@ -334,22 +335,22 @@ func (m *handover) hasSameExtents(piece int, from *source, oldPiece int) bool {
 
 // inheritSpool returns a function that copies the pieces with an equal hash from the spool of
 // from, since its files may lack them.
-func (m *handover) inheritSpool(from *source) func(*pieces.Spool) error {
+func (h *handover) inheritSpool(from *source) func(*pieces.Spool) error {
 	return func(older *pieces.Spool) error {
 		oldPieces := map[merkle.Hash]int{}
 		for piece := range older.Held.All() {
 			oldPieces[from.Tree.PieceHash(piece)] = piece
 		}
-		newer, err := pieces.OpenSpool(m.Version)
+		newer, err := pieces.OpenSpool(h.Version)
 		if err != nil {
 			return err
 		}
 		buffer := make([]byte, from.Header.PieceSize)
-		for piece := m.Header.TablePieceCount(); piece < m.Header.PieceCount() && err == nil; piece++ {
-			if oldPiece, exists := oldPieces[m.Tree.PieceHash(piece)]; exists {
+		for piece := h.Header.TablePieceCount(); piece < h.Header.PieceCount() && err == nil; piece++ {
+			if oldPiece, exists := oldPieces[h.Tree.PieceHash(piece)]; exists {
 				data := buffer[:from.Header.PieceLength(oldPiece)]
 				if _, err = older.ReadPiece(oldPiece, data); err == nil {
-					err = newer.AddPiece(m.Layout, piece, data)
+					err = newer.AddPiece(h.Layout, piece, data)
 				}
 			}
 		}
@@ -357,41 +358,41 @@ func (m *handover) inheritSpool(from *source) func(*pieces.Spool) error {
 	}
 }
 
-func (m *handover) moveFiles() error {
-	if err := m.PreparePartialDirectory(); err != nil {
+func (h *handover) moveFiles() error {
+	if err := h.PreparePartialDirectory(); err != nil {
 		return err
 	}
-	for index, from := range m.sourceVersions {
+	for index, from := range h.sourceVersions {
 		if from == nil {
 			continue
 		}
-		if err := m.handOverFile(index, from); err != nil {
+		if err := h.handOverFile(index, from); err != nil {
 			return err
 		}
 	}
-	if err := m.keepReplacedFiles(); err != nil {
+	if err := h.keepReplacedFiles(); err != nil {
 		return err
 	}
-	for _, from := range m.sources {
-		if err := m.releaseFinalPaths(from); err != nil {
+	for _, from := range h.sources {
+		if err := h.releaseFinalPaths(from); err != nil {
 			return err
 		}
 	}
-	return errors.Join(m.SyncDirectory(m.PartialDirectory), ownership.WriteOccupants(m.Location, m.occupants))
+	return errors.Join(h.SyncDirectory(h.PartialDirectory), ownership.WriteOccupants(h.Location, h.occupants))
 }
 
-func (m *handover) handOverFile(fileIndex int, from *source) error {
+func (h *handover) handOverFile(fileIndex int, from *source) error {
 	oldIndex := from.Matches[fileIndex]
-	path, isStaying := from.getCurrentPath(oldIndex), m.isStaying(fileIndex, from)
+	path, isStaying := from.getCurrentPath(oldIndex), h.isStaying(fileIndex, from)
 	if path == "" {
 		return nil
 	}
-	if executable := m.Table.Files[fileIndex].Executable; executable != from.Table.Files[oldIndex].Executable {
-		_ = m.SetExecutable(path, executable) // FAT volumes have no such permission
+	if executable := h.Table.Files[fileIndex].Executable; executable != from.Table.Files[oldIndex].Executable {
+		_ = h.SetExecutable(path, executable) // FAT volumes have no such permission
 	}
 	if !isStaying {
-		if err := pieces.MoveToPartial(m.Layout, path, fileIndex); disk.IsInaccessible(err) {
-			return m.releaseUnmovedPieces(fileIndex)
+		if err := pieces.MoveToPartial(h.Layout, path, fileIndex); disk.IsInaccessible(err) {
+			return h.releaseUnmovedPieces(fileIndex)
 		} else if err != nil {
 			return err
 		}
@@ -402,16 +403,16 @@ func (m *handover) handOverFile(fileIndex int, from *source) error {
 
 // releaseUnmovedPieces follows a hand-over that a lock has prevented. The load finds the file's pieces missing and
 // imports them, except that it would take another file of the right size at the final path for this one.
-func (m *handover) releaseUnmovedPieces(fileIndex int) error {
-	if !m.HasExpectedSize(fileIndex) {
+func (h *handover) releaseUnmovedPieces(fileIndex int) error {
+	if !h.HasExpectedSize(fileIndex) {
 		return nil
 	}
-	return pieces.ClearHeldPieces(m.Version, m.AppendPieces(nil, fileIndex))
+	return pieces.ClearHeldPieces(h.Version, h.AppendPieces(nil, fileIndex))
 }
 
 // releaseFinalPaths durably retains the files that from still has at final paths, and
 // removes its directories that have become empty.
-func (m *handover) releaseFinalPaths(from *source) error {
+func (h *handover) releaseFinalPaths(from *source) error {
 	if from.IsRetired() {
 		return nil
 	}
@@ -422,17 +423,17 @@ func (m *handover) releaseFinalPaths(from *source) error {
 		if from.applyEvent(index, filestate.EventSuperseded); !state.IsFinalized() {
 			continue
 		}
-		if err := m.occupants.AddIfLocked(from.Table.Files[index].Path, RetainFile(from.Layout, index)); err != nil {
+		if err := h.occupants.AddIfLocked(from.Table.Files[index].Path, RetainFile(from.Layout, index)); err != nil {
 			return err
 		}
 	}
-	required := m.ListDirectories()
+	required := h.ListDirectories()
 	for _, directory := range slices.Backward(from.ListDirectories()) {
-		if err := m.occupants.AddIfLocked(directory, ReleaseDirectory(m.Layout, directory, required, m.occupants)); err != nil {
+		if err := h.occupants.AddIfLocked(directory, ReleaseDirectory(h.Layout, directory, required, h.occupants)); err != nil {
 			return err
 		}
 	}
-	return m.SyncDirectory(m.OutputDirectory)
+	return h.SyncDirectory(h.OutputDirectory)
 }
 
 // ReleaseDirectory syncs a directory that files have left, and removes it unless it is in the sorted
@@ -451,7 +452,7 @@ func ReleaseDirectory(l *layout.Layout, directory string, required []string, occ
 	}
 	for tablePath := range occupants {
 		if exists, _ := l.IsFileAt(tablePath); exists && strings.HasPrefix(tablePath, directory+"/") {
-			return nil // Its release repeats this call.
+			return nil // The store calls ReleaseDirectory again when that occupant has left.
 		}
 	}
 	return edits.KeepEdit(l, directory, math.MaxInt)

@@ -19,8 +19,8 @@ const (
 	maxRetiredFileSize = 64
 )
 
-// retire durably starts the version's retention period, and then clears its record.owned. In the
-// other order, a migration that is repeated after a crash would not find the files that stay.
+// retire durably starts the version's retention period, and then clears its Record.Owned. In the
+// other order, a handover that is repeated after a crash would not find the files that stay.
 func retire(v *layout.Version, now time.Time) error {
 	if v.IsRetired() {
 		return nil

@@ -13,25 +13,27 @@ import (
 type Deliveries struct {
 	*layout.Layout
 	record    pieces.Record
-	metadata  []Stamp
+	stamps    []Stamp
 	IsRetired bool
 	detector  *Detector
 }
 
+// NewDeliveries takes the record of l.
 func NewDeliveries(l *layout.Layout, stored pieces.Record) Deliveries {
 	return Deliveries{l, stored, ReadStamps(l.Version), l.IsRetired(), NewDetector([]*layout.Layout{l}, l)}
 }
 
 // HasDeliveredFile reports whether the version has a file, possibly edited, at the final path of
-// fileIndex. record.owned is cleared when in doubt, as after the loss of the record. Such a file
+// fileIndex. Record.Owned is cleared when in doubt, as after the loss of the record. Such a file
 // counts if the version has finished it or holds all of its pieces there, and it is not known to differ.
 func (o Deliveries) HasDeliveredFile(fileIndex int) (bool, error) {
 	if o.record.Owned.Has(fileIndex) {
 		return o.MayBeAtFinalPath(fileIndex)
 	}
 	first, end := o.Header.PieceRange(o.Table.Files[fileIndex])
-	isWhole := first < end && o.record.Held.CountRange(first, end) == end-first && o.metadata[fileIndex].Size != RemovedSize
-	if o.IsRetired || !isWhole && !o.metadata[fileIndex].WasFinished() || !o.HasExpectedSize(fileIndex) {
+	isWhole := first < end && o.record.Held.CountRange(first, end) == end-first && o.stamps[fileIndex].Size != RemovedSize
+	mayBeDelivered := isWhole || o.stamps[fileIndex].WasFinished()
+	if o.IsRetired || !mayBeDelivered || !o.HasExpectedSize(fileIndex) {
 		return false, nil
 	}
 	if isPartial, err := fileio.IsRegularFile(o.FS, o.GetPartialPath(fileIndex)); isPartial || err != nil {

@@ -22,20 +22,22 @@ const (
 	maxEditLimit     = 10
 )
 
+// ErrNoEditedName reports that every edited name within the limit is taken by a file with other bytes.
 var ErrNoEditedName = errors.New("the file has reached its limit of edited copies")
 
 // Detector tells a file that a superseded version delivered from a member's edit of it.
 type Detector struct {
 	Superseded []*layout.Layout // oldest first
 	current    *layout.Layout
-	metadata   map[*layout.Layout][]Stamp
+	stamps     map[*layout.Layout][]Stamp
 	finders    map[*layout.Layout]*pieces.Finder
 }
 
+// NewDetector takes superseded oldest first. It may include current.
 func NewDetector(superseded []*layout.Layout, current *layout.Layout) *Detector {
-	d := &Detector{Superseded: superseded, current: current, metadata: map[*layout.Layout][]Stamp{}, finders: map[*layout.Layout]*pieces.Finder{}}
+	d := &Detector{Superseded: superseded, current: current, stamps: map[*layout.Layout][]Stamp{}, finders: map[*layout.Layout]*pieces.Finder{}}
 	for _, packLayout := range superseded {
-		d.metadata[packLayout] = ReadStamps(packLayout.Version)
+		d.stamps[packLayout] = ReadStamps(packLayout.Version)
 	}
 	return d
 }
@@ -49,10 +51,10 @@ func (d *Detector) FindDeliveredFile(tablePath string) (*layout.TableFile, error
 		return nil, fileio.FilterMediumError(err)
 	}
 	candidates := slices.DeleteFunc(d.ListFiles(tablePath), func(file layout.TableFile) bool { return file.Size != info.Size })
-	hasMetadata := func(file layout.TableFile) bool {
-		return info.HasChangeTime() && d.metadata[file.Layout][file.Index].MatchesInfo(info)
+	matchesStamp := func(file layout.TableFile) bool {
+		return info.HasChangeTime() && d.stamps[file.Layout][file.Index].MatchesInfo(info)
 	}
-	if index := slices.IndexFunc(candidates, hasMetadata); index >= 0 {
+	if index := slices.IndexFunc(candidates, matchesStamp); index >= 0 {
 		return &candidates[index], nil
 	}
 	for _, file := range candidates {
@@ -99,7 +101,7 @@ func (d *Detector) compareContents(file layout.TableFile) (isEqual bool, err err
 	reader, buffer := d.finders[file.Layout], make([]byte, file.Layout.Header.PieceSize)
 	reader.Paths = map[int][]string{file.Index: {reader.GetFinalPath(file.Index)}}
 	checksum, err := ComputeEdgeChecksum(file)
-	hasEdges := err == nil && checksum == d.metadata[file.Layout][file.Index].EdgeChecksum
+	hasEdges := err == nil && checksum == d.stamps[file.Layout][file.Index].EdgeChecksum
 	isEqual = !file.HasPiece(func(piece int) bool {
 		if hasEdges && file.IsEdge(piece) {
 			return false
@@ -134,6 +136,7 @@ func ListEditedPaths(l *layout.Layout, tablePath string, count int) iter.Seq[str
 	}
 }
 
+// HasFreeEditedName reports whether a repair may make another edited copy of a file with size bytes.
 func HasFreeEditedName(l *layout.Layout, tablePath string, size int64) bool {
 	for editedPath := range ListEditedPaths(l, tablePath, ComputeEditLimit(size)) {
 		if _, err := l.Lstat(l.GetOutputPath(editedPath)); err != nil {
@@ -148,7 +151,7 @@ func HasFreeEditedName(l *layout.Layout, tablePath string, size int64) bool {
 func KeepEdit(l *layout.Layout, tablePath string, limit int) error {
 	if isFile, _ := fileio.IsRegularFile(l.FS, l.GetOutputPath(tablePath)); isFile {
 		if err := fileio.CheckReadable(l.FS, l.GetOutputPath(tablePath)); err != nil {
-			return err // Only its contents can show that it is an edit.
+			return err // An unreadable file may be unedited, so it counts as locked until it can be compared.
 		}
 	}
 	written, err := ownership.ReadWrittenList(l.Location)

@@ -36,6 +36,7 @@ type Stamp struct {
 	EdgeChecksum uint32
 }
 
+// MatchesInfo reports whether info is that of a regular file with the size and both timestamps of s.
 func (s Stamp) MatchesInfo(info disk.Info) bool {
 	return disk.Info{Size: s.Size, Modified: s.Modified, Changed: s.Changed} == info
 }
@@ -44,19 +45,19 @@ func (s Stamp) MatchesInfo(info disk.Info) bool {
 func (s Stamp) WasFinished() bool { return s != Stamp{} && s.Size != RemovedSize }
 
 // IsUnmodified reports whether the file at a final path has the size and the modification time
-// of metadata. Unlike the change time, these outlast a rename or an unlink of another name.
-func IsUnmodified(l *layout.Layout, fileIndex int, metadata Stamp) bool {
+// of stamp. Unlike the change time, these outlast a rename or an unlink of another name.
+func IsUnmodified(l *layout.Layout, fileIndex int, stamp Stamp) bool {
 	info, err := l.Lstat(l.GetFinalPath(fileIndex))
-	return err == nil && info.Size == metadata.Size && info.Modified == metadata.Modified
+	return err == nil && info.Size == stamp.Size && info.Modified == stamp.Modified
 }
 
-// HasVerifiedEdges reports whether the file at a final path has the size and the EdgeChecksum of metadata.
-func HasVerifiedEdges(l *layout.Layout, fileIndex int, metadata Stamp) bool {
-	if !metadata.WasFinished() || !l.HasExpectedSize(fileIndex) {
+// HasVerifiedEdges reports whether the file at a final path has the size and the EdgeChecksum of stamp.
+func HasVerifiedEdges(l *layout.Layout, fileIndex int, stamp Stamp) bool {
+	if !stamp.WasFinished() || !l.HasExpectedSize(fileIndex) {
 		return false
 	}
 	checksum, err := ComputeEdgeChecksum(l.GetFile(fileIndex))
-	return err == nil && checksum == metadata.EdgeChecksum
+	return err == nil && checksum == stamp.EdgeChecksum
 }
 
 // FindEdges returns the offsets in f at which its first piece ends and its last one starts.
@@ -90,12 +91,12 @@ func ComputeEdgeChecksum(f layout.TableFile) (uint32, error) {
 
 // ReadStamps returns the Stamp by file index. They are zero if the file is unreadable.
 func ReadStamps(v *layout.Version) []Stamp {
-	metadata := make([]Stamp, v.Header.FileCount)
-	encoded, _ := disk.ReadFile(v, v.GetStatePath(StampsFileName), getStampOffset(len(metadata)))
+	stamps := make([]Stamp, v.Header.FileCount)
+	encoded, _ := disk.ReadFile(v, v.GetStatePath(StampsFileName), getStampOffset(len(stamps)))
 	if encoded, hasMagic := bytes.CutPrefix(encoded, []byte(stampsMagic)); hasMagic {
-		_, _ = binary.Decode(encoded, binary.LittleEndian, metadata[:len(encoded)/stampSize]) // the length fits
+		_, _ = binary.Decode(encoded, binary.LittleEndian, stamps[:len(encoded)/stampSize]) // the length fits
 	}
-	return metadata
+	return stamps
 }
 
 func getStampOffset(fileIndex int) int64 {
@@ -117,6 +118,7 @@ func WriteStamps(v *layout.Version, files []int, getStamp func(fileIndex int) St
 	})
 }
 
+// SyncStamps makes the written stamps durable.
 func SyncStamps(v *layout.Version) error {
 	return errors.Join(useStampsFile(v, disk.File.Sync), v.SyncDirectory(v.Directory))
 }
@@ -133,8 +135,8 @@ func WriteStamp(v *layout.Version, fileIndex int, stamp Stamp) error {
 // HasUnverifiedFile reports whether an owned file may lack Stamp of this version.
 func HasUnverifiedFile(v *layout.Version) bool {
 	stored, _, err := pieces.DecodeRecordFile(v)
-	for index, metadata := range ReadStamps(v) {
-		if stored.Owned.Has(index) && metadata == (Stamp{}) {
+	for index, stamp := range ReadStamps(v) {
+		if stored.Owned.Has(index) && stamp == (Stamp{}) {
 			return true
 		}
 	}

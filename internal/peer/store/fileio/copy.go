@@ -105,6 +105,7 @@ func SyncIdenticalFile(fileSystem disk.FS, path string, info disk.Info, referenc
 func IsDurableCopy(fileSystem disk.FS, copyPath, path string) bool {
 	copyInfo, copyErr := fileSystem.Lstat(copyPath)
 	info, err := fileSystem.Lstat(path)
-	return cmp.Or(copyErr, err) == nil && (copyInfo.Type | info.Type).IsRegular() && copyInfo.Size == info.Size &&
+	areRegular := cmp.Or(copyErr, err) == nil && (copyInfo.Type | info.Type).IsRegular()
+	return areRegular && copyInfo.Size == info.Size &&
 		SyncIdenticalFile(fileSystem, copyPath, copyInfo, path, func(int64) error { return nil }) == nil
 }

@@ -43,12 +43,14 @@ func FilterTransientError(err error) error {
 // IsDamage reports whether a read failed because the bytes are wrong, missing or
 // unreadable from the medium.
 func IsDamage(err error) bool {
-	return errors.Is(err, merkle.ErrMismatch) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || disk.IsMediumError(err)
+	isMissing := errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF)
+	return isMissing || errors.Is(err, merkle.ErrMismatch) || disk.IsMediumError(err)
 }
 
 // IsDataLoss reports whether err shows that the bytes are wrong or missing. An I/O error may be transient.
 func IsDataLoss(err error) bool { return IsDamage(err) && !disk.IsMediumError(err) }
 
+// IgnoreNotExist returns nil for fs.ErrNotExist, and otherwise err.
 func IgnoreNotExist(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -64,6 +66,7 @@ func IgnoreAbsence(err error) error {
 	return IgnoreNotExist(err)
 }
 
+// IgnoreInaccessible returns nil if disk.IsInaccessible holds for err, and otherwise err.
 func IgnoreInaccessible(err error) error {
 	if disk.IsInaccessible(err) {
 		return nil

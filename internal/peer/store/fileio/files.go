@@ -25,6 +25,7 @@ func UseFile(fileSystem disk.FS, path string, flag int, permissions fs.FileMode,
 	return errors.Join(use(file), file.Close())
 }
 
+// CheckReadable returns the error of opening path for reading.
 func CheckReadable(fileSystem disk.FS, path string) error {
 	return UseFile(fileSystem, path, os.O_RDONLY, 0, func(disk.File) error { return nil })
 }
@@ -49,6 +50,7 @@ func readChunks(fileSystem disk.FS, path string, size int64, consume func(chunk 
 	})
 }
 
+// ComputeDigest returns the digest of the first size bytes of the file at path.
 func ComputeDigest(fileSystem disk.FS, path string, size int64) (digest manifest.Digest, err error) {
 	err = UseFile(fileSystem, path, os.O_RDONLY, 0, func(file disk.File) (err error) {
 		digest, err = manifest.ComputeDigest(file, size)
@@ -86,11 +88,13 @@ func LoadJSON(fileSystem disk.FS, path string, maxSize int64, value any) (isInta
 	return err == nil && json.Unmarshal(data, value) == nil, FilterTransientError(err)
 }
 
+// IsRegularFile follows no symbolic link. An absent path is no error.
 func IsRegularFile(fileSystem disk.FS, path string) (bool, error) {
 	info, err := fileSystem.Lstat(path)
 	return err == nil && info.Type.IsRegular(), IgnoreAbsence(err)
 }
 
+// CreateEmptyFile creates path unless it exists. It neither truncates nor syncs.
 func CreateEmptyFile(fileSystem disk.FS, path string) error {
 	return UseFile(fileSystem, path, os.O_WRONLY|os.O_CREATE, 0o666, func(disk.File) error { return nil })
 }

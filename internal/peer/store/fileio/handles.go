@@ -108,6 +108,7 @@ func (c *HandleCache) removeHandle(fileIndex int) disk.File {
 	return removed.file
 }
 
+// IsOpen reports whether the cache has a handle for fileIndex.
 func (c *HandleCache) IsOpen(fileIndex int) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

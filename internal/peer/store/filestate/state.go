@@ -9,7 +9,7 @@ const (
 	Partial   State = iota // It lacks pieces.
 	Omitted                // The member skips or removed it, so it gets no final path.
 	Assembled              // It is whole, and awaits hashing.
-	Verified               // It awaits the commit that sets record.owned.
+	Verified               // It awaits the commit that sets Record.Owned.
 	Duplicate              // As Verified, with an identical file at the final path.
 	Embargoed              // It is whole and hashed, and awaits its key.
 
@@ -98,6 +98,7 @@ var transitions = [eventCount]map[State]State{
 	EventSuperseded: {Partial: Retained, Unconfirmed: Retained},
 }
 
+// GetNextState returns the state after event, which is s if event does not apply.
 func (s State) GetNextState(event Event) State {
 	if next, exists := transitions[event][s]; exists {
 		return next
@@ -113,13 +114,16 @@ func (s State) IsIntact() bool {
 	return s == Unconfirmed || s == Unchecked || s == Finished
 }
 
+// AwaitsHashing reports whether the file is whole and must be read back.
 func (s State) AwaitsHashing() bool {
 	return s == Assembled || s == Unchecked || s == Modified
 }
 
+// AwaitsCommit reports whether the file is hashed, and gets its final path after the next commit.
 func (s State) AwaitsCommit() bool { return s == Verified || s == Duplicate }
 
 // IsIdle reports whether only a piece or another preference can finish the file.
 func (s State) IsIdle() bool {
-	return s != Finished && s != Embargoed && !s.AwaitsHashing() && !s.AwaitsCommit()
+	isInProgress := s.AwaitsHashing() || s.AwaitsCommit()
+	return s != Finished && s != Embargoed && !isInProgress
 }

@@ -64,7 +64,7 @@ func SaveOutput(l layout.Location, former Output) error {
 
 // UpdateOutput durably applies update to the entry of directory, or to a new one.
 func UpdateOutput(l layout.Location, directory string, update func(*Output)) error {
-	return ownership.UpdateWithLock(l, func(string) error { // for its lock
+	return ownership.UpdateWithLock(l, func(string) error { // Only the lock of the written list is needed.
 		outputs, err := ListOutputs(l)
 		if err != nil {
 			return err

@@ -43,6 +43,7 @@ func ReadKnownCopies(l layout.Location) (KnownCopies, error) {
 // getSentinelName includes the time of the move, which tells the directory from that of another drive with its path.
 func (o Output) getSentinelName() string { return fmt.Sprint("former-", o.Time) }
 
+// HasSentinel reports whether the directory of former is present, and on the drive that the move left.
 func HasSentinel(l layout.Location, former Output) bool {
 	exists, _ := fileio.IsRegularFile(l.FS, l.SelectOutput(former.Directory).GetReservedPath(former.getSentinelName())) // false after an error
 	return exists
@@ -50,7 +51,7 @@ func HasSentinel(l layout.Location, former Output) bool {
 
 // UpdateKnownCopies durably deletes the digests of former that satisfy isGone, and adds added. isGone is nil for a move.
 func UpdateKnownCopies(l layout.Location, former Output, isGone func(manifest.Digest) bool, added []manifest.Digest) error {
-	return ownership.UpdateWithLock(l, func(string) error { // for its lock
+	return ownership.UpdateWithLock(l, func(string) error { // Only the lock of the written list is needed.
 		stored, err := ReadKnownCopies(l)
 		if err != nil {
 			return err
@@ -66,13 +67,15 @@ func UpdateKnownCopies(l layout.Location, former Output, isGone func(manifest.Di
 			err = l.WriteJSON(filepath.Join(l.StateDirectory, knownCopiesFileName), knownCopiesFile{knownCopiesFormat, next})
 		}
 		isPresent := isGone == nil || len(added) > 0
-		if err == nil && isPresent && len(next[former.Directory]) > 0 && !HasSentinel(l, former) {
+		needsSentinel := isPresent && len(next[former.Directory]) > 0
+		if err == nil && needsSentinel && !HasSentinel(l, former) {
 			createSentinel(l, former)
 		}
 		return err
 	})
 }
 
+// ForgetKnownCopies durably deletes all digests of former.
 func ForgetKnownCopies(l layout.Location, former Output) error {
 	return UpdateKnownCopies(l, former, func(manifest.Digest) bool { return true }, nil)
 }

@@ -45,6 +45,7 @@ func (o Output) ListUnsearchedDigests(takedowns takedown.Set) []manifest.Digest 
 	return slices.DeleteFunc(slices.Clone(takedowns.Digests), func(digest manifest.Digest) bool { return slices.Contains(o.SearchedDigests, digest) })
 }
 
+// HasFileSize reports whether the move left a file of size bytes.
 func (o Output) HasFileSize(size int64) bool {
 	_, exists := slices.BinarySearch(o.FileSizes, size)
 	return exists

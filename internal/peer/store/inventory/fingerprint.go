@@ -24,7 +24,8 @@ func (f Fingerprint) Matches(fileSystem disk.FS, stateDirectory string, packName
 	for _, packLayout := range layouts {
 		fingerprints = append(fingerprints, ReadFingerprint(packLayout))
 	}
-	return listErr == nil && err == nil && len(layouts) == len(versions) && JoinFingerprints(fingerprints) == f
+	areAllLoaded := listErr == nil && err == nil && len(layouts) == len(versions)
+	return areAllLoaded && JoinFingerprints(fingerprints) == f
 }
 
 // JoinFingerprints returns the fingerprint of several packs, given in any order.
@@ -35,6 +36,7 @@ func JoinFingerprints(fingerprints []Fingerprint) (joined Fingerprint) {
 	return joined
 }
 
+// ReadFingerprint returns the fingerprint of the files at the final paths of l, with one stat call for each.
 func ReadFingerprint(l *layout.Layout) Fingerprint {
 	return ComputeFingerprint(l, func(fileIndex int) disk.Info {
 		info, _ := l.Lstat(l.GetFinalPath(fileIndex)) // the zero value equals no file's
@@ -42,6 +44,7 @@ func ReadFingerprint(l *layout.Layout) Fingerprint {
 	})
 }
 
+// ComputeFingerprint is ReadFingerprint for the metadata that getInfo returns.
 func ComputeFingerprint(l *layout.Layout, getInfo func(fileIndex int) disk.Info) Fingerprint {
 	digest := sha256.New()
 	digest.Write(l.Header.Root[:])

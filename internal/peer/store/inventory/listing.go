@@ -56,6 +56,7 @@ func ListFiles(fileSystem disk.FS, stateDirectory string) (all []FileProgress, e
 	return all, err
 }
 
+// ReadFileProgress is ListFiles for one version.
 func ReadFileProgress(l *layout.Layout) ([]FileProgress, error) {
 	choices, err := selection.ReadChoices(l)
 	if err != nil {
@@ -67,14 +68,14 @@ func ReadFileProgress(l *layout.Layout) ([]FileProgress, error) {
 	}
 	changes, takedowns := lineage.ReadChanges(l.Version), takedown.Read(l.Location)
 	partialNames, _ := l.ListDirectory(l.PartialDirectory) // absent for a complete pack
-	readMetadata := sync.OnceValue(func() []edits.Stamp { return edits.ReadStamps(l.Version) })
+	readStamps := sync.OnceValue(func() []edits.Stamp { return edits.ReadStamps(l.Version) })
 	list := make([]FileProgress, len(l.Table.Files))
 	for index, file := range l.Table.Files {
 		heldBytes := file.Size
 		if first, end := l.Header.PieceRange(file); first < end {
 			heldBytes = int64(float64(file.Size) * (float64(stored.Held.CountRange(first, end)) / float64(end-first)))
 		}
-		if heldBytes < file.Size && stored.Owned.Has(index) && lacksOnlyOthersBytes(l, index, stored.Held, readMetadata()[index]) {
+		if heldBytes < file.Size && stored.Owned.Has(index) && lacksOnlyOthersBytes(l, index, stored.Held, readStamps()[index]) {
 			heldBytes = file.Size
 		}
 		isReady, preference := stored.Owned.Has(index) && heldBytes == file.Size, choices[index].Stated
@@ -94,14 +95,14 @@ func ReadFileProgress(l *layout.Layout) ([]FileProgress, error) {
 
 // lacksOnlyOthersBytes reports whether a file is as it was when it was verified, and every piece of it
 // that held lacks is shared with another file, as when that one has been deleted.
-func lacksOnlyOthersBytes(l *layout.Layout, fileIndex int, held *bitmap.Bitmap, metadata edits.Stamp) bool {
+func lacksOnlyOthersBytes(l *layout.Layout, fileIndex int, held *bitmap.Bitmap, stamp edits.Stamp) bool {
 	first, end := l.Header.PieceRange(l.Table.Files[fileIndex])
 	for piece := first; piece < end; piece++ {
 		if !held.Has(piece) && len(l.ListFiles([]int{piece})) == 1 {
 			return false
 		}
 	}
-	return edits.IsUnmodified(l, fileIndex, metadata) && edits.HasVerifiedEdges(l, fileIndex, metadata)
+	return edits.IsUnmodified(l, fileIndex, stamp) && edits.HasVerifiedEdges(l, fileIndex, stamp)
 }
 
 // OmitEmbargoed returns those of files whose names the member knows.

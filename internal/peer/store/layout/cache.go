@@ -73,6 +73,7 @@ func (c *Cache) ReadDigest(l Location, path string, info disk.Info) (manifest.Di
 	return digest, nil
 }
 
+// FileDigest is the digest that a file had while it had Info.
 type FileDigest struct {
 	Info   disk.Info
 	Digest manifest.Digest

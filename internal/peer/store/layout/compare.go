@@ -10,6 +10,7 @@ type TableFile struct {
 	Index  int
 }
 
+// GetFile returns the file at fileIndex of the table.
 func (l *Layout) GetFile(fileIndex int) TableFile {
 	return TableFile{l.Table.Files[fileIndex], l, fileIndex}
 }
@@ -44,6 +45,7 @@ func (f TableFile) MayEqual(other TableFile) bool {
 	return !f.Differs(other.File) && !f.HasPiece(func(piece int) bool { return f.DiffersAt(piece, other) })
 }
 
+// HasEqualPiece reports whether FindEqualPiece succeeds for any piece of f.
 func (f TableFile) HasEqualPiece(other TableFile) bool {
 	return f.HasPiece(func(piece int) bool {
 		_, exists := f.FindEqualPiece(piece, other)
@@ -73,6 +75,7 @@ func (f TableFile) IsEdge(piece int) bool {
 	return piece == first || piece == end-1
 }
 
+// HasPiece reports whether predicate holds for any piece of f.
 func (f TableFile) HasPiece(predicate func(piece int) bool) bool {
 	for piece, end := f.Layout.Header.PieceRange(f.File); piece < end; piece++ {
 		if predicate(piece) {

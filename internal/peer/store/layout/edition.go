@@ -54,6 +54,7 @@ func (l Location) ReadFullName() (fullName string, isEdition bool) {
 	return file.FullName, isEdition
 }
 
+// IsEdition reports whether AddEdition has recorded this pack.
 func (l Location) IsEdition() bool {
 	_, isEdition := l.ReadFullName()
 	return isEdition

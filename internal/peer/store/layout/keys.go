@@ -17,6 +17,7 @@ const (
 	keysFormat   = 1
 )
 
+// GetKeysPath returns the path of the pack's released embargo keys.
 func (l Location) GetKeysPath() string { return filepath.Join(l.GetPackDirectory(), keysFileName) }
 
 // ReadEmbargoKeys returns the keys with which every table of the pack is decoded. A damaged key

@@ -19,14 +19,17 @@ type Layout struct {
 	Tree  *merkle.Tree
 }
 
+// GetFinalPath returns the absolute path that a file has once it is finished.
 func (l *Layout) GetFinalPath(fileIndex int) string {
 	return l.GetOutputPath(l.Table.Files[fileIndex].Path)
 }
 
+// FindFile returns the index of the file at tablePath, in the same letter case.
 func (l *Layout) FindFile(tablePath string) (fileIndex int, exists bool) {
 	return l.Table.FindPath(tablePath)
 }
 
+// GetPermissions returns the mode with which a file is created, before the umask.
 func (l *Layout) GetPermissions(fileIndex int) fs.FileMode {
 	if l.Table.Files[fileIndex].Executable {
 		return 0o777
@@ -42,6 +45,7 @@ func (l *Layout) AppendPieces(pieces []int, fileIndex int) []int {
 	return pieces
 }
 
+// ListExtents returns the parts of files that pieces cover, in the order of pieces.
 func (l *Layout) ListExtents(pieces ...int) (extents []manifest.Extent) {
 	for _, piece := range pieces {
 		extents = slices.AppendSeq(extents, l.Table.Extents(l.Header, piece))
@@ -49,6 +53,7 @@ func (l *Layout) ListExtents(pieces ...int) (extents []manifest.Extent) {
 	return extents
 }
 
+// FindPiece returns the index of the piece that contains extent.
 func (l *Layout) FindPiece(extent manifest.Extent) int {
 	return int((l.Table.Files[extent.FileIndex].Offset + extent.FileOffset) / int64(l.Header.PieceSize))
 }
@@ -73,8 +78,10 @@ func (l *Layout) ListDirectories() []string {
 	return AddAncestors(directories)
 }
 
+// HasDigests is false for a file table of format 1, which 0.1.0 and 0.2.0 published.
 func (l *Layout) HasDigests() bool { return len(l.Table.Files) == 0 || l.Table.Files[0].Digest != 0 }
 
+// GetCopyPath returns the path of the one temporary copy in the partial directory.
 func (l *Layout) GetCopyPath() string { return filepath.Join(l.PartialDirectory, copyFileName) }
 
 // copyFileName is the temporary name of a copy in the partial directory.

@@ -23,7 +23,7 @@ const (
 	maxOutputPathSize = 64 << 10
 )
 
-// Location is the pair of directories that a store uses.
+// Location is the pair of directories that a store uses, and one pack in them. Copies are independent, except for Cache.
 type Location struct {
 	disk.FS
 	StateDirectory  string
@@ -33,6 +33,7 @@ type Location struct {
 	Member          identity.MemberID // 0 outside a Store
 }
 
+// NewLocation makes both paths absolute, and selects the default pack. It writes nothing.
 func NewLocation(fileSystem disk.FS, stateDirectory, outputDirectory string) (Location, error) {
 	stateDirectory, stateErr := filepath.Abs(stateDirectory)
 	outputDirectory, outputErr := filepath.Abs(outputDirectory)
@@ -48,6 +49,8 @@ func ReadOutputDirectory(fileSystem disk.FS, stateDirectory string) string {
 	return bound.OutputDirectory
 }
 
+// ReadLocation returns stateDirectory with the output directory that WriteOutputFile stored. It fails with
+// fs.ErrNotExist if no store has been opened there.
 func ReadLocation(fileSystem disk.FS, stateDirectory string) (Location, error) {
 	contents, err := disk.ReadFile(fileSystem, filepath.Join(stateDirectory, OutputFileName), maxOutputPathSize)
 	outputDirectory := string(contents)
@@ -57,6 +60,7 @@ func ReadLocation(fileSystem disk.FS, stateDirectory string) (Location, error) {
 	return Location{FS: fileSystem, StateDirectory: stateDirectory, OutputDirectory: outputDirectory}, err
 }
 
+// WriteOutputFile durably records the output directory in the state directory.
 func (l Location) WriteOutputFile() error {
 	reference := l.OutputDirectory
 	if l.IsStateInOutput() {
@@ -65,6 +69,7 @@ func (l Location) WriteOutputFile() error {
 	return disk.ReplaceFile(l, filepath.Join(l.StateDirectory, OutputFileName), []byte(reference), 0o600)
 }
 
+// IsStateInOutput reports whether the state directory is a child of the output directory.
 func (l Location) IsStateInOutput() bool { return filepath.Dir(l.StateDirectory) == l.OutputDirectory }
 
 // SelectOutput returns l with another output directory.
@@ -73,6 +78,7 @@ func (l Location) SelectOutput(directory string) Location {
 	return l
 }
 
+// IsOutputDirectory reports whether directory is the output directory of l, under any name.
 func (l Location) IsOutputDirectory(directory string) bool {
 	return directory == l.OutputDirectory || l.IsSameFile(directory, l.OutputDirectory)
 }
@@ -92,6 +98,7 @@ func (l Location) ListPartialDirectories() []string {
 	return slices.DeleteFunc(fileio.ListEntryPaths(l.FS, l.GetReservedPath(".")), func(path string) bool { return !strings.HasPrefix(filepath.Base(path), PartialPrefix) })
 }
 
+// HasPartialFiles reports whether any partial directory, of any pack or version, has an entry.
 func (l Location) HasPartialFiles() bool {
 	return slices.ContainsFunc(l.ListPartialDirectories(), func(directory string) bool { return len(fileio.ListEntryPaths(l.FS, directory)) > 0 })
 }

@@ -20,11 +20,13 @@ const (
 	inactiveMarkerName = "inactive"
 )
 
+// SelectPack returns l for the pack called name, or for the default pack if name is empty.
 func (l Location) SelectPack(name string) Location {
 	l.PackName = name
 	return l
 }
 
+// GetPackDirectory returns the directory of the pack's state.
 func (l Location) GetPackDirectory() string {
 	if l.PackName == "" {
 		return l.StateDirectory
@@ -54,10 +56,12 @@ func (l Location) ListAllVersions() (all []*Version, err error) {
 	return all, err
 }
 
+// GetInactiveMarkerPath returns the path of the empty file that SetActivePacks creates.
 func (l Location) GetInactiveMarkerPath() string {
 	return filepath.Join(l.GetPackDirectory(), inactiveMarkerName)
 }
 
+// IsInactive reports whether the member no longer gets the pack.
 func (l Location) IsInactive() bool {
 	isInactive, _ := fileio.IsRegularFile(l.FS, l.GetInactiveMarkerPath()) // false after an error
 	return isInactive

@@ -47,6 +47,7 @@ func (l Location) MakeDirectories(directories []string) error {
 	return l.SyncDirectories(sorted.Unique(parents), 1)
 }
 
+// CheckDirectory fails unless the table path directory is a directory. Any other type is a *fileio.ConflictError.
 func (l Location) CheckDirectory(directory string) error {
 	info, err := l.Lstat(l.GetOutputPath(directory))
 	if err == nil && !info.Type.IsDir() {
@@ -55,6 +56,7 @@ func (l Location) CheckDirectory(directory string) error {
 	return err
 }
 
+// SyncDirectories syncs directories, which are table paths, with up to workerCount goroutines.
 func (l Location) SyncDirectories(directories []string, workerCount int) error {
 	return parallel.Run(disk.LimitOpenFiles(workerCount), len(directories), func(_, index int) error {
 		return fileio.IgnoreInaccessible(l.SyncDirectory(l.GetOutputPath(directories[index]))) // This user has no way to sync it.
@@ -79,6 +81,7 @@ func (l Location) SyncDeletions(tablePaths ...string) error {
 	return nil
 }
 
+// SyncFinalPath makes the presence or absence of a file's final path durable.
 func (l *Layout) SyncFinalPath(fileIndex int) error {
 	return l.SyncDirectory(filepath.Dir(l.GetFinalPath(fileIndex)))
 }
@@ -93,6 +96,7 @@ func (l Location) IsFileAt(tablePath string) (bool, error) {
 	return fileio.IsRegularFile(l.FS, l.GetOutputPath(tablePath))
 }
 
+// IsFileAtFinalPath is IsFileAt for a file's final path.
 func (l *Layout) IsFileAtFinalPath(fileIndex int) (bool, error) {
 	return l.IsFileAt(l.Table.Files[fileIndex].Path)
 }
@@ -112,6 +116,7 @@ func (l *Layout) InspectFinalPath(fileIndex int) (disk.Info, error) {
 	return info, err
 }
 
+// HasExpectedSize reports whether a regular file with the table's size is at a file's final path.
 func (l *Layout) HasExpectedSize(fileIndex int) bool {
 	_, err := l.InspectFinalPath(fileIndex)
 	return err == nil

@@ -9,6 +9,7 @@ import (
 	"pollen/internal/platform/disk"
 )
 
+// MarkerFileName is the name of the Marker's file, for GetReservedPath.
 const MarkerFileName = "marker"
 
 // ErrOutputUnavailable reports that the directory with the downloaded data was moved,
@@ -31,6 +32,7 @@ func IsOutputDirectory(fileSystem disk.FS, stateDirectory, directory string) boo
 	return Location{FS: fileSystem, StateDirectory: stateDirectory, OutputDirectory: directory}.recognizeOutput() == nil
 }
 
+// HasOutputMarker reports whether the Marker's file exists, with any contents.
 func (l Location) HasOutputMarker() bool {
 	exists, _ := fileio.IsRegularFile(l.FS, l.GetReservedPath(MarkerFileName)) // false after an error
 	return exists
@@ -52,6 +54,7 @@ func (l Location) recognizeOutput() error {
 	return newUnavailableError(l.OutputDirectory, nil)
 }
 
+// HasStoredFile reports whether any file of l is at its partial path, or with the right size at its final path.
 func (l *Layout) HasStoredFile() bool {
 	for index, file := range l.Table.Files {
 		isPartial, _ := fileio.IsRegularFile(l.FS, l.GetPartialPath(index))

@@ -20,12 +20,24 @@ import (
 
 const (
 	versionPrefix = "pack-"
+	// PartialPrefix starts the name of each partial directory.
 	PartialPrefix = "partial-"
+)
 
+// The files in a version's directory.
+const (
 	HeaderFileName = "header"
 	RecordFileName = "record"
 	SpoolFileName  = "spool"
 	TableFileName  = "table"
+	// RetiredFileName has the time at which a later version took over.
+	RetiredFileName = "retired"
+	// DecryptionLogName exists while a batch of extents is decrypted in place.
+	DecryptionLogName = "decryption"
+	// CompletedMarkerName is empty, and exists once the version has been complete.
+	CompletedMarkerName = "completed"
+	// TrimmingMarkerName is empty, and exists while partial files may have the bytes of deleted pieces.
+	TrimmingMarkerName = "trimming"
 )
 
 // ErrNoTable reports that a version's table file is absent or damaged.
@@ -36,7 +48,7 @@ type Version struct {
 	Location
 	Header manifest.Header
 	// Generation orders the versions as this member received them. It equals
-	// header.Version unless that has failed to increase.
+	// Header.Version unless that has failed to increase.
 	Generation       uint64
 	Directory        string // in the state directory
 	PartialDirectory string // in the output directory, so that renames stay on one volume
@@ -134,6 +146,7 @@ func (l Location) AddVersion(header manifest.Header) (*Version, error) {
 	return added, added.WriteHeader()
 }
 
+// GetStatePath returns the path of the file called name in the version's directory.
 func (v *Version) GetStatePath(name string) string { return filepath.Join(v.Directory, name) }
 
 // GetPartialPath names a file by its index, so no final path is ever extended.
@@ -163,6 +176,7 @@ func (v *Version) ReadLayout() (*Layout, error) {
 	return layout, nil
 }
 
+// DecodeLayout verifies an encoded table against the header's root, and reveals the paths that keys unlock.
 func (v *Version) DecodeLayout(encoded []byte, keys []embargo.Key) (*Layout, error) {
 	table, err := manifest.DecodeTable(v.Header, encoded, keys...)
 	if err != nil {
@@ -213,11 +227,13 @@ func (v *Version) PreparePartialDirectory() error {
 	return errors.Join(v.MakePartialDirectory(), fileio.SyncParents(v.FS, v.PartialDirectory, filepath.Dir(v.PartialDirectory)))
 }
 
+// HasMarker reports whether the version's directory has a file called name. It is false after an error.
 func (v *Version) HasMarker(name string) bool {
 	_, err := v.Lstat(v.GetStatePath(name))
 	return err == nil
 }
 
+// CreateMarker durably creates the empty file called name in the version's directory.
 func (v *Version) CreateMarker(name string) error {
 	if err := fileio.UseFile(v.FS, v.GetStatePath(name), os.O_WRONLY|os.O_CREATE, 0o600, disk.File.Sync); err != nil {
 		return err
@@ -225,8 +241,7 @@ func (v *Version) CreateMarker(name string) error {
 	return v.SyncDirectory(v.Directory)
 }
 
-const RetiredFileName = "retired"
-
+// IsRetired reports whether the handover to a later version is complete. The version then owns no final path.
 func (v *Version) IsRetired() bool { return v.HasMarker(RetiredFileName) }
 
 // ListSuperseded returns the other stored versions, oldest first.
@@ -243,19 +258,10 @@ func (v *Version) ListRetainedFiles() []string {
 	return fileio.ListEntryPaths(v.FS, v.PartialDirectory)
 }
 
+// GetSpaceReserve returns the free bytes below which retained files are deleted.
 func (v *Version) GetSpaceReserve() int64 {
 	return min(max(v.Header.TotalSize/space.SpaceReserveRatio, space.MinFreeBytes), space.MaxFreeBytes)
 }
-
-const (
-
-	// Empty files in a version's directory. The first exists once the version has been
-	// complete, the second while partial files may have the bytes of deleted pieces.
-	CompletedMarkerName = "completed"
-	TrimmingMarkerName  = "trimming"
-)
-
-const DecryptionLogName = "decryption"
 
 // ReadLayouts returns the layouts of those versions that have a file table.
 func ReadLayouts(versions []*Version) ([]*Layout, error) {

@@ -38,7 +38,7 @@ type Correction struct {
 	WithdrawnCount int `json:"withdrawn"`
 }
 
-// Changes is what a migration found out about a version's files.
+// Changes is what a handover found out about a version's files.
 type Changes struct {
 	Format int `json:"format"`
 	Correction
@@ -51,6 +51,7 @@ type Changes struct {
 	Delivered []int `json:"delivered"`
 }
 
+// WasCompleted reports whether Completed has fileIndex.
 func (c Changes) WasCompleted(fileIndex int) bool {
 	_, isFound := slices.BinarySearch(c.Completed, fileIndex)
 	return isFound
@@ -67,15 +68,16 @@ func ReadChanges(v *layout.Version) (changes Changes) {
 
 // FindReturningFiles returns those of Changes.Delivered that this version has neither finished nor removed.
 func FindReturningFiles(l *layout.Layout) *bitmap.Bitmap {
-	returning, metadata := bitmap.New(len(l.Table.Files)), edits.ReadStamps(l.Version)
+	returning, stamps := bitmap.New(len(l.Table.Files)), edits.ReadStamps(l.Version)
 	for _, index := range ReadChanges(l.Version).Delivered {
-		if index >= 0 && index < returning.Len() && metadata[index] == (edits.Stamp{}) {
+		if index >= 0 && index < returning.Len() && stamps[index] == (edits.Stamp{}) {
 			returning.Set(index)
 		}
 	}
 	return returning
 }
 
+// ListChanges returns the change of each file of Current that has one, by file index, and their counts.
 func (g *Lineage) ListChanges() (files map[int]Change, counts Correction) {
 	files = map[int]Change{}
 	for index, oldIndex := range g.Predecessors {
@@ -97,6 +99,7 @@ func (g *Lineage) ListChanges() (files map[int]Change, counts Correction) {
 	return files, counts
 }
 
+// ListWithdrawnPaths returns the paths of the files of Previous without a successor, except embargoed ones.
 func (g *Lineage) ListWithdrawnPaths() (paths []string) {
 	for oldIndex, file := range g.Previous.Table.Files {
 		if !g.HasSuccessor[oldIndex] && !file.IsEmbargoed() {

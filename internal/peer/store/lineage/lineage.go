@@ -18,6 +18,7 @@ type Lineage struct {
 	Directories       map[string]string // path in previous by that in current
 }
 
+// Trace matches the files and directories of l with those of previous.
 func Trace(l *layout.Layout, previous *layout.Layout) Lineage {
 	traced := Lineage{l, previous, l.Table.MatchFiles(previous.Table), make([]bool, len(previous.Table.Files)), map[string]string{".": "."}}
 	for index, oldIndex := range traced.Predecessors {
@@ -65,7 +66,8 @@ func (g *Lineage) findDirectoryOrigins() map[string]string {
 		copyCounts[file.Digest]++
 	}
 	for index, oldIndex := range g.Predecessors {
-		if file := g.Current.Table.Files[index]; oldIndex < 0 || file.Size == 0 || file.Digest != 0 && copyCounts[file.Digest] > 1 {
+		file := g.Current.Table.Files[index]
+		if isAmbiguous := file.Size == 0 || file.Digest != 0 && copyCounts[file.Digest] > 1; oldIndex < 0 || isAmbiguous {
 			continue
 		}
 		directory, origin := path.Dir(g.Current.Table.Files[index].Path), path.Dir(g.Previous.Table.Files[oldIndex].Path)

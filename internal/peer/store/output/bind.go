@@ -17,7 +17,7 @@ import (
 	"pollen/internal/protocol/bitmap"
 )
 
-// PrepareLocation binds the state to the output directory, since record.owned
+// PrepareLocation binds the state to the output directory, since Record.Owned
 // would be wrong in any other. It creates that directory only until a file table is
 // stored, and fails with layout.ErrOutputUnavailable afterwards.
 func PrepareLocation(fileSystem disk.FS, stateDirectory, outputDirectory string) (layout.Location, error) {
@@ -60,8 +60,8 @@ func bindDirectories(l layout.Location) error {
 	if err := cmp.Or(RestrictOwnership(l, listMovedFiles), reconcilePartialFiles(l, nil)); err != nil {
 		return err
 	}
-	if previous := layout.ReadOutputDirectory(l.FS, l.StateDirectory); previous != "" { // Its drive may return.
-		entry := former.Output{Directory: previous, IsCleared: true} // Copies that are known from an earlier move have come along.
+	if previous := layout.ReadOutputDirectory(l.FS, l.StateDirectory); previous != "" { // A takedown must search it if its drive is connected again.
+		entry := former.Output{Directory: previous, IsCleared: true} // The member has moved its files, and its known copies, to l.
 		if err := cmp.Or(former.ForgetKnownCopies(l, entry), former.SaveOutput(l, entry)); err != nil {
 			return err
 		}
@@ -69,7 +69,7 @@ func bindDirectories(l layout.Location) error {
 	return l.WriteOutputFile()
 }
 
-// RestrictOwnership durably clears record.owned for all but the files of listOwnFiles. The held
+// RestrictOwnership durably clears Record.Owned for all but the files of listOwnFiles. The held
 // pieces remain, so any other file with the right bytes is hashed and owned again.
 func RestrictOwnership(l layout.Location, listOwnFiles func(*layout.Layout) ([]int, error)) error {
 	versions, err := l.ListAllVersions()
@@ -125,10 +125,14 @@ func listUnmodifiedFiles(l *layout.Layout) (files []int, err error) {
 		return nil, nil
 	}
 	detector := edits.NewDetector([]*layout.Layout{l}, l)
-	for index, metadata := range edits.ReadStamps(l.Version) {
-		isUnverified := !metadata.WasFinished() && l.HasExpectedSize(index)
+	for index, stamp := range edits.ReadStamps(l.Version) {
+		isUnverified := !stamp.WasFinished() && l.HasExpectedSize(index)
 		isPartial, _ := fileio.IsRegularFile(l.FS, l.GetPartialPath(index)) // A power loss may have undone its rename.
-		if _, statErr := l.Lstat(l.GetFinalPath(index)); isPartial && errors.Is(statErr, fs.ErrNotExist) || edits.IsUnmodified(l, index, metadata) || edits.HasVerifiedEdges(l, index, metadata) || isUnverified && detector.HasContents(l.GetFile(index)) {
+		_, statErr := l.Lstat(l.GetFinalPath(index))
+		awaitsRename := isPartial && errors.Is(statErr, fs.ErrNotExist)
+		matchesStamp := func() bool { return edits.IsUnmodified(l, index, stamp) || edits.HasVerifiedEdges(l, index, stamp) }
+		matchesTable := func() bool { return isUnverified && detector.HasContents(l.GetFile(index)) }
+		if awaitsRename || matchesStamp() || matchesTable() {
 			files = append(files, index)
 		}
 	}

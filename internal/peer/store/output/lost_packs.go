@@ -40,7 +40,8 @@ func AddLostPacks(fileSystem disk.FS, stateDirectory, outputDirectory string, ac
 	}
 	for _, name := range sorted.Unique(names) {
 		pack, isActive := root.SelectPack(name), slices.ContainsFunc(activeNames, func(active string) bool { return manifest.IsSameName(active, name) })
-		if name != "" && manifest.CheckPackName(name) == nil && !isActive && !pack.IsInactive() {
+		isNamedPack := name != "" && manifest.CheckPackName(name) == nil
+		if isNamedPack && !isActive && !pack.IsInactive() {
 			err = errors.Join(err, disk.MakeDirectories(root, pack.GetPackDirectory(), 0o700), fileio.CreateEmptyFile(pack.FS, pack.GetInactiveMarkerPath()))
 		}
 	}

@@ -135,6 +135,7 @@ func syncMarker(l layout.Location) error {
 // CheckPresent is FindOutput, and then writeMarker.
 func CheckPresent(l layout.Location) error { return writeMarkerIf(l, l.FindOutput) }
 
+// CheckVersionPresent is CheckPresent, and also fails if the version's state is missing.
 func CheckVersionPresent(v *layout.Version) error {
 	if err := CheckPresent(v.Location); err != nil {
 		return err

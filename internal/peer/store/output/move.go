@@ -116,7 +116,9 @@ func isMovedFrom(l layout.Location, previous layout.Location) bool {
 	layouts, _ := l.ListLayouts() // none after an error
 	hasStoredFile := slices.ContainsFunc(layouts, (*layout.Layout).HasStoredFile)
 	hasOtherSize, isTarget := slices.ContainsFunc(layouts, hasOwnedFileOfOtherSize), isInTargetFile(l)
-	mayBeMoved := !hasOtherSize && (hasStoredFile || !isTarget) || !isTarget && l.HasOutputMarker() && writtenIn != l.OutputDirectory
+	hasPlausibleFiles := !hasOtherSize && (hasStoredFile || !isTarget)
+	hasMovedMarker := !isTarget && l.HasOutputMarker() && writtenIn != l.OutputDirectory
+	mayBeMoved := hasPlausibleFiles || hasMovedMarker
 	if writtenIn == previous.OutputDirectory || mayBeMoved && hasAllFilesIn(l, []layout.Location{l}, !l.HasOutputMarker()) {
 		return true
 	}
@@ -187,7 +189,7 @@ func moveFrom(ctx context.Context, l layout.Location, involved []layout.Location
 			return err
 		}
 	}
-	// The name of a file that no longer exists may be the member's own in the target.
+	// A deleted file must lose its Owned bit, or the member's own file at its path in the target would become the pack's.
 	err = RestrictOwnership(involved[0], func(stored *layout.Layout) ([]int, error) {
 		return listFilesIn(stored, involved), checkAllPresent(involved)
 	})
@@ -204,7 +206,7 @@ func moveFrom(ctx context.Context, l layout.Location, involved []layout.Location
 	if err := cmp.Or(checkAllPresent(append(sources, l)), err); err != nil {
 		return err
 	}
-	// Once l is in the move file, the records own its files at the pack's paths.
+	// Conflicts are checked before l enters the move file, because from then on its files at owned paths count as the pack's.
 	if err := transfer.checkConflicts(ctx); err != nil {
 		return err
 	}
@@ -309,6 +311,7 @@ func removeEmptyDirectories(l layout.Location) {
 	_ = fileio.SyncParents(l.FS, l.GetReservedPath(layout.MarkerFileName))
 }
 
+// ReadMoveFile returns the directories of an unfinished move. Without one it fails with fs.ErrNotExist.
 func ReadMoveFile(l layout.Location) ([]layout.Location, error) {
 	contents, err := disk.ReadFile(l, l.GetMoveFilePath(), maxMoveFileSize)
 	if err != nil {

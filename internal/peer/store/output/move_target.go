@@ -30,7 +30,7 @@ func PrepareMove(fileSystem disk.FS, stateDirectory, outputDirectory string) err
 		return fileio.IgnoreNotExist(err)
 	}
 	target := layout.Location{FS: fileSystem, StateDirectory: stateDirectory, OutputDirectory: outputDirectory}
-	if isInMoveFile(target) { // Its files may be on an unplugged drive.
+	if isInMoveFile(target) { // The move already uses it, and creating it could hide an unplugged drive.
 		return nil
 	}
 	return space.WriteWithReserve(fileSystem, stateDirectory, func() error { return prepareTarget(target, func() error { return nil }) })
@@ -45,7 +45,8 @@ func HasDownload(fileSystem disk.FS, stateDirectory, directory string) bool {
 		return false
 	}
 	original := layout.Location{FS: fileSystem, StateDirectory: stateDirectory, OutputDirectory: l.ReadMarker().OutputDirectory}
-	isInMove := isInMoveFile(l) || isInMoveFile(original) || isInTargetFile(original) && previous.FindOutput() == nil
+	isMovedTarget := isInTargetFile(original) && previous.FindOutput() == nil
+	isInMove := isInMoveFile(l) || isInMoveFile(original) || isMovedTarget
 	return isInMove || l.IsSameFile(previous.OutputDirectory, directory) || isMovedFrom(l, previous)
 }
 
@@ -76,7 +77,7 @@ func prepareTarget(l layout.Location, check func() error) error {
 	if err := writeMarkerIf(l, check); err != nil {
 		return err
 	}
-	if err := syncMarker(l); err != nil || isInTargetFile(l) { // A killed process may have written it.
+	if err := syncMarker(l); err != nil || isInTargetFile(l) { // A killed process may have written the marker without syncing its name.
 		return err
 	}
 	return disk.ReplaceFile(l, getTargetFilePath(l), []byte(targetMagic+l.OutputDirectory), 0o600)
@@ -115,7 +116,7 @@ func spoolRemovedFiles(l *layout.Layout) error {
 		pieceIndexes = l.AppendPieces(pieceIndexes, index)
 	}
 	if err := pieces.SpoolPieces(l, slices.DeleteFunc(sorted.Unique(pieceIndexes), func(piece int) bool { return !stored.Held.Has(piece) })); disk.IsFull(err) {
-		return nil // The files are then copied.
+		return nil // The move then copies the partial files instead.
 	} else if err != nil {
 		return err
 	}

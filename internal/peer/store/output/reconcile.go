@@ -48,7 +48,8 @@ func reconcileVersion(l *layout.Layout, sources []layout.Location) error {
 		if !slices.ContainsFunc(candidates, func(other *layout.Layout) bool {
 			isFinalized, _ := other.IsFileAtFinalPath(index) // false after an error
 			isPartial, _ := fileio.IsRegularFile(other.FS, other.GetPartialPath(index))
-			return isFinalized && stored.Owned.Has(index) || isPartial && other != l
+			hasFinishedFile, hasNewerPartialFile := isFinalized && stored.Owned.Has(index), isPartial && other != l
+			return hasFinishedFile || hasNewerPartialFile
 		}) {
 			pieceIndexes = l.AppendPieces(pieceIndexes, index)
 		} else if err := l.Remove(l.GetPartialPath(index)); err != nil {

@@ -258,14 +258,14 @@ func (t *transfer) moveFile(ctx context.Context, file transferFile) error {
 		}
 		rename = t.RenameExclusive
 	}
-	// After a failure the volumes differ or the file is locked, or else the copy fails with the cause.
+	// A rename fails across volumes or for a locked file. The file is then copied, which also reports any other cause.
 	requiredBytes := t.remainingSpace
 	if file.isOwn {
 		requiredBytes = file.allocatedSize
 	} else if err := rename(file.sourcePath, file.targetPath); err == nil {
 		return nil
 	} else if disk.IsInaccessible(err) {
-		requiredBytes = file.allocatedSize // The other files may need no copy.
+		requiredBytes = file.allocatedSize // Only this file is locked, so the others may still be renamed without a copy.
 	}
 	if file.state == filestate.Retained && errors.Is(t.CheckFreeSpace(requiredBytes+file.size), space.ErrNoSpace) {
 		return t.removeSource(file)
@@ -317,7 +317,8 @@ func (t *transfer) checkConflicts(ctx context.Context) error {
 		return err
 	}
 	for _, file := range t.files {
-		if entry, exists := written.FindEntry(file.entry.Path); exists && file.state.IsFinalized() && entry.Digest != file.entry.Digest && !file.isOwn {
+		isWrittenFile := file.state.IsFinalized() && !file.isOwn
+		if entry, exists := written.FindEntry(file.entry.Path); exists && isWrittenFile && entry.Digest != file.entry.Digest {
 			_, _ = ownership.DeleteWrittenFiles(t.Location, []ownership.WrittenFile{entry}) // A file that stays is a conflict.
 		}
 		if info, err := t.Lstat(file.targetPath); err == nil && file.state.IsFinalized() {

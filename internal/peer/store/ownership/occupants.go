@@ -10,6 +10,9 @@ import (
 	"pollen/internal/platform/disk"
 )
 
+// An occupant is a file or directory that must leave its path, but is locked or has no free edited
+// name. No version owns it, so corrections go on without it. Only a file that needs its path waits.
+
 const (
 	occupantsFileName    = "occupants.json"
 	occupantsFormat      = 1
@@ -38,6 +41,7 @@ func ReadOccupants(l layout.Location) OccupantList {
 	return file.Occupants
 }
 
+// WriteOccupants durably replaces the list, unless it is unchanged.
 func WriteOccupants(l layout.Location, occupants OccupantList) error {
 	if maps.Equal(occupants, ReadOccupants(l)) {
 		return nil
@@ -54,13 +58,16 @@ func (o OccupantList) AddIfLocked(tablePath string, err error) error {
 	return nil
 }
 
+// IsEdit reports whether the occupant at tablePath is an edit without a free edited name.
 func (o OccupantList) IsEdit(tablePath string) bool { return o[tablePath] != disk.Info{} }
 
+// IsLocked reports whether tablePath has an occupant that is no such edit.
 func (o OccupantList) IsLocked(tablePath string) bool {
 	_, exists := o[tablePath]
 	return exists && !o.IsEdit(tablePath)
 }
 
+// ListLockedPaths returns the paths for which IsLocked holds, in no fixed order.
 func (o OccupantList) ListLockedPaths() []string {
 	return slices.DeleteFunc(slices.Collect(maps.Keys(o)), o.IsEdit)
 }

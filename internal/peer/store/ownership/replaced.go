@@ -36,7 +36,8 @@ func getReplacedPath(l layout.Location) string {
 // ReadReplacedFiles returns those that are among occupants. If their list is damaged, they leave their paths like any other.
 func ReadReplacedFiles(l layout.Location, occupants OccupantList) map[string]ReplacedFile {
 	var file replacedListFile
-	if len(occupants) == 0 || !fileio.ReadJSON(l.FS, getReplacedPath(l), MaxOccupantsFileSize, &file) || file.Format != replacedFormat || file.Files == nil {
+	isRead := len(occupants) > 0 && fileio.ReadJSON(l.FS, getReplacedPath(l), MaxOccupantsFileSize, &file)
+	if !isRead || file.Format != replacedFormat || file.Files == nil {
 		return map[string]ReplacedFile{}
 	}
 	maps.DeleteFunc(file.Files, func(tablePath string, _ ReplacedFile) bool { return !occupants.IsLocked(tablePath) })

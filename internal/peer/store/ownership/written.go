@@ -57,11 +57,13 @@ type writtenLine struct {
 // WrittenList maps manifest.FoldPath of a path to its entry.
 type WrittenList map[string]WrittenFile
 
+// NewWrittenFile returns the entry for a file of l, without a Member.
 func NewWrittenFile(l *layout.Layout, fileIndex int) WrittenFile {
 	file := l.Table.Files[fileIndex]
 	return WrittenFile{Path: file.Path, Size: file.Size, Digest: file.Digest, PublicDigest: file.PublicDigest(), PackName: l.PackName, Version: l.Header.Version}
 }
 
+// IsTakenDown reports whether takedowns has either digest of e.
 func (e WrittenFile) IsTakenDown(takedowns takedown.Set) bool {
 	return e.Digest != 0 && (takedowns.HasDigest(e.Digest) || takedowns.HasDigest(e.PublicDigest))
 }
@@ -71,6 +73,7 @@ func (e WrittenFile) MayEqual(file manifest.File) bool {
 	return !file.Differs(manifest.File{Size: e.Size, Digest: e.Digest})
 }
 
+// FindEntry returns the entry for tablePath, in the same letter case.
 func (w WrittenList) FindEntry(tablePath string) (entry WrittenFile, exists bool) {
 	entry = w[manifest.FoldPath(tablePath)]
 	return entry, entry.Path == tablePath
@@ -87,6 +90,7 @@ func (w WrittenList) ListEntries() []WrittenFile {
 	return slices.SortedFunc(maps.Values(w), func(a, b WrittenFile) int { return cmp.Compare(a.Path, b.Path) })
 }
 
+// GetIdentityPath returns the path of the member's identity file.
 func GetIdentityPath(l layout.Location) string {
 	return filepath.Join(l.StateDirectory, identity.FileName)
 }
@@ -101,6 +105,7 @@ func ReadOperatorSuffix(l layout.Location) (string, error) {
 	return fmt.Sprintf(".%.8x", []byte(key)), nil
 }
 
+// ReadWrittenListPath returns the path of the written list, whose name depends on the operator's key.
 func ReadWrittenListPath(l layout.Location) (string, error) {
 	suffix, err := ReadOperatorSuffix(l)
 	return l.GetReservedPath(writtenListPrefix + suffix + ".jsonl"), err
@@ -233,8 +238,10 @@ func SelectAbsentFiles(l layout.Location, entries []WrittenFile) (absent []Writt
 	return absent
 }
 
+// SelectEveryEntry is an argument of EndAbsentFiles.
 func SelectEveryEntry(WrittenFile) bool { return true }
 
+// EndAbsentFiles durably ends each entry for which isSelected holds and whose file is gone.
 func EndAbsentFiles(l layout.Location, isSelected func(WrittenFile) bool) error {
 	written, err := ReadWrittenList(l)
 	selected := slices.DeleteFunc(written.ListEntries(), func(entry WrittenFile) bool { return !isSelected(entry) })
@@ -280,7 +287,7 @@ func DeleteWrittenFiles(l layout.Location, entries []WrittenFile) (remaining []W
 func deleteWrittenFile(l layout.Location, entry WrittenFile) error {
 	path := l.GetOutputPath(entry.Path)
 	if l.HasSizeOf(entry.Path, entry.Size) {
-		if err := fileio.CheckRemovable(l.FS, path); err != nil { // It saves the hashing.
+		if err := fileio.CheckRemovable(l.FS, path); err != nil { // A file that cannot be deleted need not be hashed.
 			return err
 		}
 	}

@@ -68,6 +68,7 @@ func ListPaths(f layout.TableFile) []string {
 	return []string{f.Layout.GetPartialPath(f.Index), f.Layout.GetFinalPath(f.Index), f.Layout.GetOutputPath(layout.GetEditedPath(f.Path, 1))}
 }
 
+// IsStored reports whether a regular file is at any of ListPaths.
 func IsStored(f layout.TableFile) bool {
 	return slices.ContainsFunc(ListPaths(f), func(path string) bool {
 		exists, _ := fileio.IsRegularFile(f.Layout.FS, path) // false after an error
@@ -94,7 +95,7 @@ func (f *Finder) ListPaths(fileIndex int) []string {
 	}
 	file := f.GetFile(fileIndex)
 	candidates := ListPaths(file)
-	if !f.IsRetired() { // An edited name has no bytes of the current version that its partial file lacks.
+	if !f.IsRetired() { // A repair copies a file to its partial path before it keeps the edit, so the edit adds nothing.
 		candidates = candidates[:2]
 	}
 	candidates = append(candidates, f.EqualFiles[FileContents{file.Size, file.Digest}]...)

@@ -76,10 +76,12 @@ func DecodeRecordFile(v *layout.Version) (stored Record, uncertainPieces *bitmap
 	return stored, uncertainPieces, err
 }
 
+// CreateRecord atomically and durably replaces the record file of v.
 func CreateRecord(v *layout.Version, initial Record) error {
 	return disk.ReplaceFile(v, v.GetStatePath(layout.RecordFileName), initial.AppendEncoding(nil), 0o600)
 }
 
+// AppendEncoding appends the contents of the record file to encoded.
 func (r Record) AppendEncoding(encoded []byte) []byte {
 	blockIndex := 0
 	for _, bits := range []*bitmap.Bitmap{r.Held, r.Owned} {
@@ -166,7 +168,7 @@ func decodeWord(encoded []byte, wordIndex int) uint64 {
 }
 
 // ClearHeldPieces durably removes pieces from the record of a version that is not loaded, so that no
-// load or migration inherits them. It writes in place, which needs no free space.
+// load or handover inherits them. It writes in place, which needs no free space.
 func ClearHeldPieces(v *layout.Version, pieces []int) error {
 	stored, isFound, err := ReadRecord(v)
 	if !isFound || !slices.ContainsFunc(pieces, stored.Held.Has) {

@@ -20,7 +20,7 @@ import (
 const slotIndexSize = 4
 
 // Spool stores the pieces that arrive before the file table is whole, or that a file cannot take
-// yet (drain.go). Each slot of its file is a piece index, a proof and the data. A slot
+// yet. Each slot of its file is a piece index, a proof and the data. A slot
 // verifies itself against the root, so the spool needs no record.
 type Spool struct {
 	*layout.Version
@@ -32,6 +32,7 @@ type Spool struct {
 	slotCount int
 }
 
+// NewSpool returns an empty spool on file, which may be read-only. ScanSlots loads it.
 func NewSpool(version *layout.Version, file disk.File) *Spool {
 	return &Spool{Version: version, File: file, Held: bitmap.New(version.Header.PieceCount()), slots: map[int]int{}}
 }
@@ -49,6 +50,7 @@ func OpenSpool(version *layout.Version) (*Spool, error) {
 	return s, nil
 }
 
+// ScanSlots verifies every slot, and adds the valid ones to Held. It writes nothing.
 func (s *Spool) ScanSlots() error {
 	info, err := s.Lstat(s.GetStatePath(layout.SpoolFileName))
 	if err != nil || info.Size == 0 {
@@ -86,6 +88,7 @@ func (s *Spool) readSlot(slot int, buffer []byte) (pieceIndex int, proof []byte,
 	return pieceIndex, proof, s.Header.VerifyPiece(pieceIndex, proof, data[:length])
 }
 
+// WritePiece stores a piece in a free slot. It is durable after CommitPieces.
 func (s *Spool) WritePiece(pieceIndex int, proof, data []byte) error {
 	offset := s.getSlotOffset(s.allocateSlot(pieceIndex))
 	prefix := append(binary.LittleEndian.AppendUint32(nil, uint32(pieceIndex)), proof...)
@@ -96,6 +99,7 @@ func (s *Spool) WritePiece(pieceIndex int, proof, data []byte) error {
 	return err
 }
 
+// ReadPiece fills and verifies data, and returns the proof.
 func (s *Spool) ReadPiece(pieceIndex int, data []byte) ([]byte, error) {
 	slot, _ := s.findSlot(pieceIndex)
 	storedIndex, proof, err := s.readSlot(slot, data)
@@ -105,6 +109,7 @@ func (s *Spool) ReadPiece(pieceIndex int, data []byte) ([]byte, error) {
 	return proof, err
 }
 
+// CommitPieces adds written pieces to Held, and syncs the file.
 func (s *Spool) CommitPieces(pieces []int) error {
 	for _, piece := range pieces {
 		s.Held.Set(piece)
@@ -112,8 +117,10 @@ func (s *Spool) CommitPieces(pieces []int) error {
 	return s.File.Sync()
 }
 
+// Close closes the file without syncing it.
 func (s *Spool) Close() error { return s.File.Close() }
 
+// HasTable reports whether Held has every piece of the file table.
 func (s *Spool) HasTable() bool {
 	for piece := range s.Header.TablePieceCount() {
 		if !s.Held.Has(piece) {
@@ -185,6 +192,7 @@ func (s *Spool) ReleaseSlot(pieceIndex int) {
 	delete(s.slots, pieceIndex)
 }
 
+// HasFreeSlot reports whether CompactSlots would shorten the file.
 func (s *Spool) HasFreeSlot() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -252,7 +260,7 @@ func SpoolPieces(l *layout.Layout, pieces []int, others ...*layout.Layout) error
 	for _, piece := range slices.DeleteFunc(pieces, spool.Held.Has) {
 		data := buffer[:l.Header.PieceLength(piece)]
 		proof, err := reader.ReadPiece(piece, data)
-		if err != nil && !fileio.IsDataLoss(err) { // It may be transient.
+		if err != nil && !fileio.IsDataLoss(err) { // An I/O error or a lock may be transient.
 			proof, err = reader.ReadPiece(piece, data)
 		}
 		if fileio.IsDamage(err) || disk.IsInaccessible(err) {
@@ -282,6 +290,7 @@ func TrimSpool(v *layout.Version, kept *bitmap.Bitmap) error {
 	})
 }
 
+// Subtract returns the ascending indexes that minuend has and subtrahend lacks.
 func Subtract(minuend, subtrahend *bitmap.Bitmap) []int {
 	return slices.Collect(minuend.Difference(subtrahend).All())
 }

@@ -90,4 +90,5 @@ func replacePartialFile(l *layout.Layout, fileIndex int, ranges []fileRange) err
 // MaxGapPieceCount bounds those zeros for a piece. One that is further away is spooled.
 const MaxGapPieceCount = 8
 
+// GetMaxGap returns MaxGapPieceCount in bytes.
 func GetMaxGap(l *layout.Layout) int64 { return MaxGapPieceCount * int64(l.Header.PieceSize) }

@@ -48,6 +48,7 @@ type Plan struct {
 // errAwaitsAnswer postpones a purge, because a partner's answer may name any piece that it would delete.
 var errAwaitsAnswer = errors.New("a request is unanswered")
 
+// FindNoOwedPieces is the OwedPieceFinder of a pack without open swaps.
 func FindNoOwedPieces(header manifest.Header) (*bitmap.Bitmap, bool) {
 	return bitmap.New(header.PieceCount()), false
 }
@@ -81,7 +82,7 @@ func purgeClosedPacks(fileSystem disk.FS, stateDirectory string, isSelected func
 	for _, pack := range slices.DeleteFunc(packs, func(pack layout.Location) bool { return !isSelected(pack) }) {
 		versions, listErr := pack.ListVersions()
 		if count := len(versions); count > 0 && !pack.IsInactive() && !versions[count-1].HasMarker(layout.TableFileName) {
-			versions = versions[:count-1] // Its Store sorts out its pieces once the table is whole.
+			versions = versions[:count-1] // The newest version's Store deletes its taken-down pieces once it has the table.
 		}
 		if err = errors.Join(err, listErr); listErr == nil {
 			err = errors.Join(err, NewPlan(pack, takedowns, versions, findOwed, NewTracer(recorder)).DeleteFiles())
@@ -90,6 +91,7 @@ func purgeClosedPacks(fileSystem disk.FS, stateDirectory string, isSelected func
 	return err
 }
 
+// NewPlan asks findOwed about each of versions, which are those of the pack of l, oldest first. It writes nothing.
 func NewPlan(l layout.Location, takedowns takedown.Set, versions []*layout.Version, findOwed OwedPieceFinder, traceRemoval Tracer) Plan {
 	p := Plan{l, takedowns, versions, map[*layout.Version]*bitmap.Bitmap{}, traceRemoval, false}
 	for _, stored := range versions {
@@ -99,6 +101,7 @@ func NewPlan(l layout.Location, takedowns takedown.Set, versions []*layout.Versi
 	return p
 }
 
+// DeleteFiles carries out the plan durably. It deletes nothing and fails if AwaitsAnswer is set.
 func (p Plan) DeleteFiles() error {
 	if p.AwaitsAnswer {
 		return errAwaitsAnswer
@@ -116,7 +119,7 @@ func (p Plan) DeleteFiles() error {
 	}
 	for _, stored := range layouts {
 		var newest *layout.Layout
-		if pack.IsInactive() { // No version will import from its retained files.
+		if pack.IsInactive() { // An inactive pack imports nothing, so its retained files may be deleted.
 			newest = layouts[len(layouts)-1]
 		}
 		selected[stored] = takedown.SelectFiles(stored, p.takedowns, newest)
@@ -149,7 +152,7 @@ func (p Plan) deleteWrittenFiles() error {
 func (p Plan) releaseUnidentifiedPieces(v *layout.Version) error {
 	err := pieces.UseSpool(v, func(opened *pieces.Spool) error {
 		for _, piece := range pieces.Subtract(opened.Held, p.owed[v]) {
-			if piece >= v.Header.TablePieceCount() && v == p.versions[len(p.versions)-1] && v.IsInactive() { // No other is opened again.
+			if piece >= v.Header.TablePieceCount() && v == p.versions[len(p.versions)-1] && v.IsInactive() { // Only the newest version can be loaded again, so only its losses are traced.
 				p.traceRemoval(v, piece)
 			}
 		}
@@ -233,12 +236,12 @@ func disownDeletedFiles(l *layout.Layout, files []int) error {
 	if err != nil {
 		return err
 	}
-	isChanged, metadata := false, edits.ReadStamps(l.Version)
+	isChanged, stamps := false, edits.ReadStamps(l.Version)
 	for _, index := range files {
 		if exists, err := fileio.IsRegularFile(l.FS, l.GetFinalPath(index)); err != nil || exists && written.HasFile(l.GetFile(index)) {
 			continue
 		}
-		if isChanged = stored.Owned.Clear(index) || isChanged; metadata[index].Size != edits.RemovedSize {
+		if isChanged = stored.Owned.Clear(index) || isChanged; stamps[index].Size != edits.RemovedSize {
 			_ = edits.WriteStamp(l.Version, index, edits.Stamp{Size: edits.RemovedSize}) // A full disk must not stop the purge.
 		}
 	}

@@ -9,6 +9,7 @@ import (
 // Tracer records the loss of a piece whose file is deleted outside withdrawPieces.
 type Tracer func(v *layout.Version, piece int)
 
+// NewTracer returns a Tracer that writes to recorder, which may be nil.
 func NewTracer(recorder *trace.Recorder) Tracer {
 	return func(v *layout.Version, piece int) {
 		recorder.Record(trace.Event{Kind: trace.PieceRemoved, Content: v.Header.ContentID(), Piece: uint64(piece), Length: 1})

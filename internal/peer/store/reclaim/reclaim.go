@@ -18,7 +18,8 @@ import (
 func listOrphanedDirectories(l layout.Location) []string {
 	directories := l.ListPartialDirectories() // first, because a version is stored before its directory is created
 	versions, isNewestDamaged, err := l.ReadVersions()
-	if (len(versions) == 0 || isNewestDamaged) && !l.IsInactive() || err != nil {
+	isNewestUnknown := len(versions) == 0 || isNewestDamaged
+	if err != nil || isNewestUnknown && !l.IsInactive() {
 		return nil
 	}
 	return slices.DeleteFunc(directories, func(directory string) bool {
@@ -29,6 +30,7 @@ func listOrphanedDirectories(l layout.Location) []string {
 	})
 }
 
+// RemoveOrphanedFiles durably empties the pack's partial directories that belong to no stored version.
 func RemoveOrphanedFiles(l layout.Location) (err error) {
 	for _, directory := range listOrphanedDirectories(l) {
 		err = errors.Join(err, fileio.RemoveFiles(l.FS, directory, fileio.ListEntryPaths(l.FS, directory)))
@@ -36,6 +38,7 @@ func RemoveOrphanedFiles(l layout.Location) (err error) {
 	return err
 }
 
+// CollectRetainedFiles returns the paths of the retained files of versions, in their order.
 func CollectRetainedFiles(versions []*layout.Version) (paths []string) {
 	for _, stored := range versions {
 		paths = append(paths, stored.ListRetainedFiles()...)
@@ -69,6 +72,7 @@ func FreeSpace(l layout.Location, requiredBytes int64) error {
 	return RemoveUntilFree(l, requiredBytes, func() []string { return ListFiles(l) })
 }
 
+// RemoveUntilFree deletes the paths that listFiles returns, in order, until requiredBytes are free. Too little space is no error.
 func RemoveUntilFree(l layout.Location, requiredBytes int64, listFiles func() []string) error {
 	if err := l.CheckFreeSpace(requiredBytes); !errors.Is(err, space.ErrNoSpace) {
 		return err

@@ -46,9 +46,10 @@ func refreshRules(l *layout.Layout, rules []Rule) []Rule {
 		}
 	}
 	rules = slices.DeleteFunc(slices.Clone(rules), func(entry Rule) bool { return !entry.IsWithdrawn && isObsolete[entry.Path] })
-	metadata := edits.ReadStamps(l.Version)
+	stamps := edits.ReadStamps(l.Version)
 	for position, entry := range rules {
-		if index, exists := l.FindFile(entry.Path); exists && entry.IsDelivered && !entry.IsWithdrawn && metadata[index].Size == edits.RemovedSize {
+		isForDeliveredFile := entry.IsDelivered && !entry.IsWithdrawn
+		if index, exists := l.FindFile(entry.Path); exists && isForDeliveredFile && stamps[index].Size == edits.RemovedSize {
 			rules[position].Choice = Choice{Preference: entry.Preference}
 		}
 	}
@@ -113,7 +114,7 @@ func (i *inheritance) exchangeWithdrawnRules(rules []Rule) (withdrawn []numbered
 		for _, file := range added[entry.getContents()] {
 			hasSameHiddenPath := file.Encryption != nil && !entry.IsRenamed && entry.Path == file.Encryption.PlaceholderPath()
 			if hasSameHiddenPath && !entry.Preference.IsSkipped() {
-				continue // The rule of its real path applies, as if it had stayed.
+				continue // Once the key reveals its path, the rule for that path applies.
 			}
 			restored := entry.Choice
 			restored.IsRenamed = file.IsEmbargoed() && !hasSameHiddenPath

@@ -69,7 +69,7 @@ func setPreference(fileSystem disk.FS, stateDirectory string, preference Prefere
 	added, isKnown := make([][]Rule, len(layouts)), make([]bool, len(paths))
 	for layoutIndex, packLayout := range layouts {
 		tablePaths := packLayout.IndexFoldedPaths()
-		for index, text := range slices.Backward(paths) { // The newest rule comes first in the order.
+		for index, text := range slices.Backward(paths) { // Later rules rank first, so the reverse keeps this order.
 			if relative, err := filepath.Rel(packLayout.OutputDirectory, text); err == nil && filepath.IsAbs(text) {
 				text = relative
 			}

@@ -165,7 +165,7 @@ func (s ruleSet) narrowFirstRules(added []Rule) (narrowed []Rule) {
 	for _, entry := range added {
 		count := len(narrowed)
 		if entry.Preference == PreferFirst && s.findRule(entry.Path).Preference.IsSkipped() {
-			for _, name := range slices.Backward(slices.Sorted(maps.Keys(s))) { // The newest rule comes first in the order.
+			for _, name := range slices.Backward(slices.Sorted(maps.Keys(s))) { // Later rules rank first, so the reverse keeps this order.
 				isBelow := entry.Path == "." || strings.HasPrefix(name, entry.Path+"/")
 				if isBelow && !s[name].Preference.IsSkipped() {
 					narrowed = append(narrowed, Rule{Path: name, Choice: entry.Choice})
@@ -198,10 +198,12 @@ func (f rulesFile) validate() error {
 	return nil
 }
 
+// GetRulesPath returns the path of the pack's rules, whose metadata changes with them.
 func GetRulesPath(l layout.Location) string {
 	return filepath.Join(l.GetPackDirectory(), rulesFileName)
 }
 
+// ReadRulesFile returns the rules as they are stored, or none if the file is absent.
 func ReadRulesFile(l layout.Location) (file rulesFile, err error) {
 	data, err := disk.ReadFile(l, GetRulesPath(l), maxRulesFileSize)
 	if err != nil {
@@ -250,7 +252,7 @@ func readStoredRules(l *layout.Layout) ([]Rule, error) {
 		return stored.Rules, err
 	}
 	source, rules := layouts[len(layouts)-1], stored.Rules
-	if source.IsRetired() { // The member chose during a migration. Only the successor knows what was delivered.
+	if source.IsRetired() { // The rules were set during a handover. A retired record owns no file, so they pass through its successors.
 		successors, err := layout.ReadLayouts(slices.DeleteFunc(others, func(other *layout.Version) bool {
 			return other.IsRetired() || other.Generation < source.Generation || other.Generation > l.Generation
 		}))

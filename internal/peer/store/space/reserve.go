@@ -10,7 +10,6 @@ import (
 )
 
 const (
-
 	// Retained files are deleted to keep this fraction of the pack's size free, within
 	// the two limits in bytes.
 	SpaceReserveRatio = 10

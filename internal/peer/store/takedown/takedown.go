@@ -48,6 +48,7 @@ func (t Set) Covers(digests []manifest.Digest) bool {
 	return !slices.ContainsFunc(digests, func(digest manifest.Digest) bool { return !t.HasDigest(digest) })
 }
 
+// HasDigest reports whether Digests, which must be ascending, has digest.
 func (t Set) HasDigest(digest manifest.Digest) bool {
 	_, isListed := slices.BinarySearch(t.Digests, digest)
 	return isListed
@@ -62,6 +63,7 @@ func (t Set) hasSameEntries(other Set) bool {
 	return slices.Equal(t.Digests, other.Digests) && slices.Equal(t.CatalogIDs, other.CatalogIDs)
 }
 
+// IsEqual reports whether all fields are equal.
 func (t Set) IsEqual(other Set) bool {
 	hasSameDetails := slices.Equal(t.Sizes, other.Sizes) && slices.Equal(t.Keys, other.Keys)
 	return t.ID == other.ID && t.hasSameEntries(other) && hasSameDetails
@@ -72,6 +74,7 @@ func (t Set) Contains(file manifest.File) bool {
 	return file.IsListedIn(t.Digests)
 }
 
+// GetPath returns the path of the stored Set, whose metadata changes with it.
 func GetPath(l layout.Location) string {
 	return filepath.Join(l.StateDirectory, takedownsFileName)
 }
@@ -91,6 +94,7 @@ func Load(l layout.Location) (Set, error) {
 	return file.Set, nil
 }
 
+// Write durably replaces the stored Set.
 func Write(l layout.Location, takedowns Set) error {
 	return l.WriteJSON(GetPath(l), takedownsFile{takedownsFormat, takedowns})
 }
@@ -110,12 +114,13 @@ func Repair(fileSystem disk.FS, stateDirectory string, previous Set) error {
 func Prepare(fileSystem disk.FS, stateDirectory string, digests []manifest.Digest, packVersions map[string]uint64, catalogIDs ...uint32) (Set, error) {
 	root := layout.Location{FS: fileSystem, StateDirectory: stateDirectory}
 	stored, err := Load(root)
-	if err != nil { // An ID must not be used again.
+	if err != nil { // Without the stored ID, the next one could repeat an earlier one.
 		return stored, err
 	}
 	next := Set{ID: stored.ID + 1, Digests: sorted.Unique(slices.Clone(digests)), CatalogIDs: catalogIDs}
 	hasNewID := stored.CatalogIDs != nil && slices.ContainsFunc(catalogIDs, func(id uint32) bool { return !slices.Contains(stored.CatalogIDs, id) })
-	if len(digests) > 0 && (hasNewID || !stored.Covers(digests) || ReadVersions(root) == nil) {
+	needsVersions := func() bool { return hasNewID || !stored.Covers(digests) || ReadVersions(root) == nil }
+	if len(digests) > 0 && needsVersions() {
 		return next, root.WriteJSON(filepath.Join(stateDirectory, takedownVersionsFileName), takedownVersionsFile{takedownsFormat, packVersions})
 	}
 	if stored.hasSameEntries(next) {
