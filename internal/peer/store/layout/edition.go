@@ -48,6 +48,7 @@ func HasVersion(fileSystem disk.FS, stateDirectory, name string, header manifest
 	return err != nil || slices.ContainsFunc(versions, func(version *Version) bool { return version.Header.ContentID() == header.ContentID() })
 }
 
+// ReadFullName returns the fullName that AddEdition recorded for this pack.
 func (l Location) ReadFullName() (fullName string, isEdition bool) {
 	var file editionFile
 	isEdition = l.PackName != "" && fileio.ReadJSON(l.FS, filepath.Join(l.GetPackDirectory(), editionFileName), MaxEditionFileSize, &file) && file.Format == EditionFormat
