@@ -168,8 +168,8 @@ func (s *storedBuild) isSettling() bool {
 func (s *storedBuild) setTrading(ctx context.Context, isTrading bool, rollout *release.Rollout, servers *catalog.Catalog) {
 	if !isTrading {
 		s.cohortTime = time.Time{}
-	} else if start := time.Now().Add(rollout.ComputeCohortDelay(s.config.Download.Host.WallTime())); s.cohortTime.IsZero() || start.Before(s.cohortTime) {
-		s.cohortTime = start
+	} else if s.cohortTime.IsZero() {
+		s.cohortTime = time.Now().Add(rollout.ComputeCohortDelay(s.config.Download.Host.WallTime(), s.config.Discovery.HasOtherWireVersion()))
 	}
 	asksOrigins, status := isTrading && servers != nil && !time.Now().Before(s.cohortTime), s.download.Status()
 	if isPaused := !isTrading || !asksOrigins && status.HeldBytes == 0; isPaused != status.IsPaused {

@@ -23,11 +23,11 @@ const MaxBuildCount = 32
 // ArchiveName is the only file of an Offer's pack: the executable file, compressed with gzip.
 const ArchiveName = "program.gz"
 
-// Members begin to ask the origins for a build only in the first cohortWindow of each cohortInterval. An updated
-// member uploads nothing, so each that arrived alone would cost a copy, while a cohort shares one.
+// Members begin to ask the origins for a build once in each cohortInterval. An updated member uploads nothing, so each that
+// arrived alone would cost a copy, while a cohort shares one. The first has the members that a catalog reaches within firstCohortWindow.
 const (
-	cohortInterval = 2 * time.Minute
-	cohortWindow   = 20 * time.Second
+	cohortInterval    = 2 * time.Minute
+	firstCohortWindow = 20 * time.Second
 )
 
 const rolloutDomain = "rollout/1"
@@ -149,10 +149,11 @@ func (r *Rollout) IncludesMember(member identity.MemberID) bool {
 }
 
 // ComputeCohortDelay returns how long a member that needs the build at now waits until it asks the origins.
-func (r *Rollout) ComputeCohortDelay(now time.Time) time.Duration {
-	phase := (now.Sub(time.UnixMilli(r.Time))%cohortInterval + cohortInterval) % cohortInterval
-	if phase < cohortWindow {
+// Members that poll learn of a rollout one by one, so they skip the first cohort.
+func (r *Rollout) ComputeCohortDelay(now time.Time, isPolled bool) time.Duration {
+	age := now.Sub(time.UnixMilli(r.Time))
+	if !isPolled && age.Abs() < firstCohortWindow {
 		return 0
 	}
-	return cohortInterval - phase
+	return (cohortInterval - age%cohortInterval) % cohortInterval
 }

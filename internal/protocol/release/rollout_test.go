@@ -69,10 +69,14 @@ func TestCohortDelay(t *testing.T) {
 	t.Parallel()
 	start := time.Unix(1e9, 0)
 	for offset, expected := range map[time.Duration]time.Duration{
-		0: 0, cohortWindow - 1: 0, cohortWindow: cohortInterval - cohortWindow, 7*cohortInterval + time.Second: 0, -5 * time.Second: 5 * time.Second,
+		0: 0, firstCohortWindow - 1: 0, firstCohortWindow: cohortInterval - firstCohortWindow, 7 * cohortInterval: 0,
+		7*cohortInterval + time.Second: cohortInterval - time.Second, -5 * time.Second: 0, -cohortInterval - time.Minute: time.Minute,
 	} {
-		if actual := (&Rollout{Time: start.UnixMilli()}).ComputeCohortDelay(start.Add(offset)); actual != expected {
+		if actual := (&Rollout{Time: start.UnixMilli()}).ComputeCohortDelay(start.Add(offset), false); actual != expected {
 			t.Errorf("%v after the rollout: actual %v, expected %v", offset, actual, expected)
 		}
+	}
+	if actual := (&Rollout{Time: start.UnixMilli()}).ComputeCohortDelay(start.Add(time.Second), true); actual != cohortInterval-time.Second {
+		t.Errorf("a member that polls waits %v, expected %v", actual, cohortInterval-time.Second)
 	}
 }
