@@ -68,7 +68,9 @@ def build_releases(steps: list[str]) -> None:
     for index, step in enumerate(["good", *steps]):
         version, key_name = format_version(index), "forged" if step == "forged" else "genuine"
         build_program(version, keys["genuine"], step == "crashing", steps[:index].count("wire"))
-        run_command("./pollen-tool", "update", "sign", f"{key_name}.key", f"release-{version}", version, platform, f"pollen-{version}")
+        run_command(
+            "./pollen-tool", "update", "sign", f"{key_name}.key", f"release-{version}", version, platform, f"pollen-{version}", f"--next-key={keys['genuine']}"
+        )
         Path(f"release-{version}/key").write_text(keys[key_name])
 
 

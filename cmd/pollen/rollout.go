@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -41,7 +42,8 @@ func newReleaseKeyCommand(name, description string, getKey func(path string) (ed
 }
 
 func newUpdateSignCommand() *cobra.Command {
-	return &cobra.Command{
+	var nextKey string
+	command := &cobra.Command{
 		Use:   "sign KEY_FILE RELEASE_DIR VERSION PLATFORM PROGRAM",
 		Short: "Add one executable file to a release",
 		Long:  "Sign adds PROGRAM to RELEASE_DIR. VERSION and PLATFORM, such as linux-amd64, must be\nthose that it was built with. packaging/release runs this for each platform.",
@@ -51,6 +53,9 @@ func newUpdateSignCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := builds.CheckProgram(arguments[4], arguments[3], cmp.Or(strings.TrimSpace(nextKey), fmt.Sprintf("%x", key.Public()))); err != nil {
+				return err
+			}
 			build, err := builds.SignFile(key, buildversion.Version(arguments[2]), arguments[3], arguments[4], arguments[1])
 			if err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "Signed version %s for %s, %v.\n", build.Version, build.Platform, units.Size(build.Size))
@@ -58,6 +63,8 @@ func newUpdateSignCommand() *cobra.Command {
 			return err
 		},
 	}
+	command.Flags().StringVar(&nextKey, "next-key", "", "the public key in PROGRAM, if this release replaces the release key")
+	return command
 }
 
 func newUpdatePublishCommand() *cobra.Command {

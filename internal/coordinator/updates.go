@@ -24,9 +24,11 @@ const (
 
 // updateTable is what a coordinator knows about the rollout of a build.
 type updateTable struct {
-	mutex   sync.Mutex
-	catalog *catalog.Catalog // that permits has
-	permits permits.Table
+	mutex sync.Mutex
+	// rolloutTime and revokedCount are those of the catalog that permits has.
+	rolloutTime  int64
+	revokedCount int
+	permits      permits.Table
 	// queries has the last changed query of each member without a session, for the observers.
 	queries  map[identity.MemberID]updateEntry
 	revision uint64
@@ -38,9 +40,10 @@ type updateEntry struct {
 	revision  uint64
 }
 
+// followCatalogLocked ignores a catalog that another goroutine has overtaken, and the many that only add members.
 func (u *updateTable) followCatalogLocked(current *catalog.Catalog) {
-	if u.catalog != current {
-		u.catalog = current
+	if rolloutTime := current.GetRollout().GetTime(); rolloutTime > u.rolloutTime || rolloutTime == u.rolloutTime && len(current.Revoked) != u.revokedCount {
+		u.rolloutTime, u.revokedCount = rolloutTime, len(current.Revoked)
 		u.permits.SetRollout(current.GetRollout(), current.IsRevoked)
 	}
 }

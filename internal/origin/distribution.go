@@ -34,6 +34,7 @@ const (
 
 // distribution serves one version of the pack.
 type distribution struct {
+	isBuild  bool
 	packName string
 	source   *manifest.Source
 	header   manifest.Header
@@ -97,7 +98,7 @@ func startDistribution(o *Origin, current *catalog.Catalog, pack catalog.Pack, s
 		superSeeder: superseed.NewSeeder(policy, o.config.Host.NewRandom()),
 		sessions:    make(map[identity.MemberID]*session), readErrors: make(map[int]error), withdrawn: bitmap.New(policy.PieceCount),
 		sessionLimit:          superseed.NewSessionLimit(o.config.MaxSessions, policy.PieceSize),
-		accountedMatchedBytes: balance.countedBytes, packName: pack.Name, isMirrored: !pack.IsBuild && o.config.Directory.FindSourceURL(&pack.Manifest) != "",
+		accountedMatchedBytes: balance.countedBytes, packName: pack.Name, isBuild: pack.IsBuild, isMirrored: !pack.IsBuild && o.config.Directory.FindSourceURL(&pack.Manifest) != "",
 	}
 	d.sessionLimit.RestoreAbsences(policy.StartTime, past.absenceExpiries)
 	d.superSeeder.SetAbsentCount(d.sessionLimit.CountAbsent(policy.StartTime))

@@ -87,8 +87,10 @@ func (d *distribution) addStatus(status *Status) {
 	defer d.mutex.Unlock()
 	unassignedCount := d.superSeeder.UnassignedCount()
 	status.SessionCount += len(d.sessions)
-	status.UnassignedCount += unassignedCount
-	status.UnassignedBytes[d.content] = min(int64(unassignedCount)*int64(d.header.PieceSize), d.header.TotalSize)
+	if !d.isBuild { // A platform may have no member.
+		status.UnassignedCount += unassignedCount
+		status.UnassignedBytes[d.content] = min(int64(unassignedCount)*int64(d.header.PieceSize), d.header.TotalSize)
+	}
 	if d.isMirrored {
 		if d.scanError != nil || len(d.readErrors) > 0 {
 			status.SourceError = cmp.Or(status.SourceError, ErrCopyingSource.Error())

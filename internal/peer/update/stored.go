@@ -16,6 +16,7 @@ import (
 
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/originclient"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
@@ -69,21 +70,34 @@ func (u *Updater) findOfferedBuild() *storedBuild {
 }
 
 // openStoredBuilds opens what earlier processes have left, because a pair that has an open swap of a build trades nothing else without it.
-func (u *Updater) openStoredBuilds(ctx context.Context) {
-	fileSystem := u.config.Download.Host.FS()
-	names, _ := fileSystem.ListDirectory(u.config.Directory) // It is absent before the first update.
+func (u *Updater) openStoredBuilds(ctx context.Context) error {
+	names, err := u.config.Download.Host.FS().ListDirectory(u.config.Directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
 	for _, name := range names {
-		directory := filepath.Join(u.config.Directory, name)
-		signed, _ := disk.ReadFile(fileSystem, filepath.Join(directory, rolloutFileName), wire.MaxRolloutBytes)
-		rollout, _ := release.DecodeRollout(u.config.OperatorKey, signed)
-		u.adoptRollout(rollout)
-		index := slices.IndexFunc(rollout.ListOffers(), func(offer release.Offer) bool { return formatDirectoryName(&offer) == name })
-		if index < 0 {
-			u.tryDiskOperation(func() error { return removeTree(fileSystem, directory) })
-		} else {
-			u.tryDiskOperation(func() error { return u.openBuild(ctx, &rollout.Offers[index]) })
+		if u.stored[name] == nil {
+			err = errors.Join(err, u.openStoredBuild(ctx, name))
 		}
 	}
+	u.hasOpenedStored = err == nil
+	return err
+}
+
+func (u *Updater) openStoredBuild(ctx context.Context, name string) error {
+	fileSystem, directory := u.config.Download.Host.FS(), filepath.Join(u.config.Directory, name)
+	signed, err := disk.ReadFile(fileSystem, filepath.Join(directory, rolloutFileName), wire.MaxRolloutBytes)
+	if disk.IsMediumError(err) {
+		return err
+	}
+	rollout, _ := release.DecodeRollout(u.config.OperatorKey, signed) // It is nil for a directory that was being created or deleted.
+	u.adoptRollout(rollout)
+	for _, offer := range rollout.ListOffers() {
+		if formatDirectoryName(&offer) == name {
+			return u.openBuild(ctx, &offer)
+		}
+	}
+	return removeTree(fileSystem, directory)
 }
 
 // createBuild starts or resumes the download of the current rollout's build.
@@ -100,7 +114,7 @@ func (u *Updater) createBuild(ctx context.Context) error {
 	return u.openBuild(ctx, offer)
 }
 
-// openBuild deletes a store that it cannot open, as after a move of the state directory.
+// openBuild deletes a store that it cannot open, unless the disk is full or failing.
 func (u *Updater) openBuild(ctx context.Context, offer *release.Offer) (err error) {
 	name, config := formatDirectoryName(offer), u.config.Download
 	stored := &storedBuild{config: &u.config, directory: filepath.Join(u.config.Directory, name), header: offer.Manifest}
@@ -110,7 +124,10 @@ func (u *Updater) openBuild(ctx context.Context, offer *release.Offer) (err erro
 		config.BudgetRate = float64(max(u.getServers().Budget, 1))
 	}
 	if stored.download, err = download.Open(config); err != nil {
-		return errors.Join(fmt.Errorf("open the store of build %s: %w", offer.Build.Version, err), stored.removeFiles())
+		if !errors.Is(err, space.ErrNoSpace) && !disk.IsMediumError(err) {
+			err = errors.Join(err, stored.removeFiles())
+		}
+		return fmt.Errorf("open the store of build %s: %w", offer.Build.Version, err)
 	}
 	stored.download.SetPaused(true)
 	stored.stopStore = wait.StartTask(context.WithoutCancel(ctx), stored.download.Run)

@@ -93,9 +93,10 @@ type Updater struct {
 	// Run owns the other fields.
 	rollout *release.Rollout // the newest one, or nil
 	// build is the accepted description of the offer in rollout. If it is nil, refusal may say why.
-	build   *release.Build
-	refusal error
-	stored  map[string]*storedBuild // by the name of the directory
+	build           *release.Build
+	refusal         error
+	stored          map[string]*storedBuild // by the name of the directory
+	hasOpenedStored bool
 	// answer is the last one about rollout, or nil. It was given to lastQuery.
 	answer    *wire.UpdateAnswer
 	lastQuery wire.UpdateQuery
@@ -124,14 +125,16 @@ func (u *Updater) Report() *wire.UpdateState { return u.report.Load() }
 // Run works until ctx is done. The engine must run until it returns.
 func (u *Updater) Run(ctx context.Context) {
 	defer u.closeBuilds()
-	for u.openStoredBuilds(ctx); ctx.Err() == nil; {
-		u.adoptRollout(u.config.Discovery.Catalog().GetRollout())
+	for ctx.Err() == nil {
+		if u.adoptRollout(u.config.Discovery.Catalog().GetRollout()); !u.hasOpenedStored {
+			u.tryDiskOperation(func() error { return u.openStoredBuilds(ctx) })
+		}
 		phase := u.advanceUpdate(ctx)
 		if u.queryCoordinator(ctx, u.publishState(phase)) {
 			continue
 		}
 		var poll <-chan time.Time
-		if isFinal := phase == wire.UpdateUnavailable || phase == wire.UpdateCurrent; !isFinal || len(u.stored) > 0 {
+		if isFinal := phase == wire.UpdateUnavailable || phase == wire.UpdateCurrent; !isFinal || len(u.stored) > 0 || !u.hasOpenedStored {
 			poll = time.After(wait.UntilTick(pollInterval))
 		}
 		select {
@@ -260,6 +263,9 @@ func (u *Updater) publishState(phase wire.UpdatePhase) wire.UpdateState {
 	state := wire.UpdateState{
 		Platform: u.config.Program.Platform, Phase: phase, FailedVersion: string(facts.FailedVersion),
 		FailureCause: strings.ToValidUTF8(facts.FailureCause[:min(len(facts.FailureCause), wire.MaxUpdateCauseBytes)], ""),
+	}
+	if u.rollout != nil {
+		state.Version = string(u.rollout.Version())
 	}
 	if offer := u.rollout.FindOffer(state.Platform); offer != nil {
 		status = Status{Version: offer.Build.Version, State: phase.String(), Size: offer.Manifest.TotalSize}

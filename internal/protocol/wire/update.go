@@ -22,7 +22,7 @@ const (
 	MaxUpdateCauseBytes = 160
 	MaxRolloutBytes     = 32 << 10
 	maxPlatformBytes    = 32
-	maxUpdateStateBytes = 32 + maxPlatformBytes + MaxClientVersionBytes + MaxUpdateCauseBytes
+	maxUpdateStateBytes = 32 + maxPlatformBytes + 2*MaxClientVersionBytes + MaxUpdateCauseBytes
 )
 
 func init() {
@@ -67,10 +67,12 @@ type UpdateState struct {
 	// FailedVersion is the highest version that has failed its first start on the member, for FailureCause.
 	FailedVersion string `cbor:"4,keyasint,omitempty"`
 	FailureCause  string `cbor:"5,keyasint,omitempty"`
+	// Version is that of the rollout to which Phase refers.
+	Version string `cbor:"6,keyasint,omitempty"`
 }
 
 func (s UpdateState) isOutOfRange() bool {
-	return len(s.Platform) > maxPlatformBytes || len(s.FailedVersion) > MaxClientVersionBytes || len(s.FailureCause) > MaxUpdateCauseBytes
+	return len(s.Platform) > maxPlatformBytes || max(len(s.Version), len(s.FailedVersion)) > MaxClientVersionBytes || len(s.FailureCause) > MaxUpdateCauseBytes
 }
 
 // UpdateQuery asks a coordinator about the rollout. In UpdateAwaitingPermit it also asks for a permit.

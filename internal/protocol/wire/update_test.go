@@ -16,7 +16,7 @@ func TestUpdateProtocolKeepsItsFrames(t *testing.T) {
 		message Message
 		frame   string
 	}{
-		{&UpdateQuery{"1.0.0", UpdateState{"linux-arm", UpdateAwaitingPermit, 9, "0.9.0", "cause"}, 5}, "f5000029a30165312e302e3002a501696c696e75782d61726d020603090465302e392e30056563617573650305"},
+		{&UpdateQuery{"1.0.0", UpdateState{"linux-arm", UpdateAwaitingPermit, 9, "0.9.0", "cause", "1.1.0"}, 5}, "f5000030a30165312e302e3002a601696c696e75782d61726d020603090465302e392e30056563617573650665312e312e300305"},
 		{&UpdateAnswer{true, true, time.Second, []byte{1}, map[string]float64{"a:1": 0.5}, 1000}, "f6000021a601f502f5031a3b9aca0004410105a163613a31fb3fe0000000000000061903e8"},
 		{&Rendezvous{Listing{Contact: contact, Pack: 1, Stream: 2, Build: 3}}, "aa000017a1018483071903e84b0106c0000201a00f000000010203"},
 		{&RendezvousAddress{contact.Route.Public.Addr()}, "ab000007a10144c0000201"},

@@ -98,7 +98,7 @@ func (t *tally) addBlock(v *view, index blockIndex, holderSets []*holderSet, gro
 				t.keyReports.addKey(keyReport{group, record.Report.Keys, record.Report.EmbargoList, record.isOnline()})
 			}
 		}
-		t.versions.addMember(entry.member, record)
+		t.versions.addMember(entry.member, record, current.GetRollout())
 		if t.addDevice(record); entry.isInAudience {
 			t.addMember(v, entry)
 		}

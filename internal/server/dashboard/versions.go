@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/release"
 	"pollen/internal/protocol/wire"
 )
 
@@ -37,7 +38,7 @@ type StartFailure struct {
 type RolloutSummary struct {
 	Version string `json:"version"`
 	Percent uint8  `json:"percent"`
-	// PhaseCounts has the members that have reported since they knew of any release, by the name of their last wire.UpdatePhase.
+	// PhaseCounts has the members that know of Version, by the name of their last wire.UpdatePhase.
 	PhaseCounts map[string]int `json:"phase_counts"`
 }
 
@@ -48,13 +49,15 @@ type versionTally struct {
 	failures map[string][]StartFailure // by version
 }
 
-func (t *versionTally) addMember(member identity.MemberID, record *memberRecord) {
+func (t *versionTally) addMember(member identity.MemberID, record *memberRecord, rollout *release.Rollout) {
 	t.running.addKey(record.getClientVersion())
 	state := record.Report.Update
 	if state == nil {
 		return
 	}
-	t.phases.addKey(state.Phase.String())
+	if rollout != nil && state.Version == string(rollout.Version()) {
+		t.phases.addKey(state.Phase.String())
+	}
 	if state.FailedVersion != "" && clientVersionPattern.MatchString(state.FailedVersion) {
 		if t.failures == nil {
 			t.failures = map[string][]StartFailure{}

@@ -23,16 +23,17 @@ func newRolloutFixture(t *testing.T) *fixture {
 
 func TestSummaryCountsEachVersionAndItsFailures(t *testing.T) {
 	f := newRolloutFixture(t)
-	failed := wire.UpdateState{Platform: "linux-arm", Phase: wire.UpdateFailed, FailedVersion: "2.0.0~rc1", FailureCause: "exit status 2"}
-	f.applyReport(firstSource, 1, true, wire.Report{ClientVersion: "2.0.0~rc1", Update: &wire.UpdateState{Phase: wire.UpdateCurrent}})
+	failed := wire.UpdateState{Platform: "linux-arm", Version: "2.0.0~rc1", Phase: wire.UpdateFailed, FailedVersion: "2.0.0~rc1", FailureCause: "exit status 2"}
+	f.applyReport(firstSource, 1, true, wire.Report{ClientVersion: "2.0.0~rc1", Update: &wire.UpdateState{Version: "2.0.0~rc1", Phase: wire.UpdateCurrent}})
 	f.applyReport(firstSource, 2, false, wire.Report{ClientVersion: "1.0.0", Update: &failed})
-	f.applyReport(firstSource, 3, true, wire.Report{ClientVersion: "1.0.0", Update: &wire.UpdateState{Phase: wire.UpdateHalted}})
+	f.applyReport(firstSource, 3, true, wire.Report{ClientVersion: "1.0.0", Update: &wire.UpdateState{Version: "2.0.0~rc1", Phase: wire.UpdateHalted}})
+	f.applyReport(firstSource, 5, false, wire.Report{ClientVersion: "1.0.0", Update: &wire.UpdateState{Version: "1.0.0", Phase: wire.UpdateCurrent}})
 	f.applyReport(firstSource, 4, false, wire.Report{ClientVersion: "1.0.0", State: wire.StateDownloading, Progress: 500})
 	f.now = f.now.Add(time.Minute)
 	query := wire.UpdateQuery{ClientVersion: "1.0.0", State: failed}
 	f.ApplyPage(secondSource, &wire.StatusBatch{Time: f.now.Unix(), Updates: []wire.UpdateRow{{Member: 4, Query: query}, {Member: 1, Query: query, Age: time.Hour}}})
 	summary := f.Summarize()
-	expected := []VersionSummary{{"2.0.0~rc1", 1, 2, []StartFailure{{2, "linux-arm", "exit status 2"}, {4, "linux-arm", "exit status 2"}}}, {"1.0.0", 3, 0, nil}}
+	expected := []VersionSummary{{"2.0.0~rc1", 1, 2, []StartFailure{{2, "linux-arm", "exit status 2"}, {4, "linux-arm", "exit status 2"}}}, {"1.0.0", 4, 0, nil}}
 	if difference := cmp.Diff(expected, summary.Versions) + cmp.Diff(map[string]int{"current": 1, "failed": 2, "halted": 1}, summary.Rollout.PhaseCounts); difference != "" {
 		t.Errorf("(-expected +actual):\n%s", difference)
 	}
