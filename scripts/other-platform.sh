@@ -66,6 +66,6 @@ arm) emulator=qemu-arm target=(GOOS=linux GOARCH=arm GOARM=6) ;;
 esac
 env "${target[@]}" go test -short -timeout 30m -exec "$emulator" "${packages[@]}"
 if [[ $emulator == wine64 ]]; then
-	POLLEN_TEST_WINE_OVERLAY=$work_directory/overlay.json go test -count 1 -run '^TestMembersUpdateToARealBuild$' ./cmd/pollen
+	POLLEN_TEST_WINE_OVERLAY=$work_directory/overlay.json go test -tags long -count 1 -run '^TestMembersUpdateToARealBuild$' ./cmd/pollen
 fi
 run_member

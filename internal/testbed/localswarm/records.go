@@ -15,7 +15,7 @@ func (s *Swarm) getOriginTraceDirectory() string { return filepath.Join(s.TraceD
 // Audit checks the traces and outputs of the members that have run against the
 // promises. files is the source of the pack's last version. Call Close first.
 func (s *Swarm) Audit(files []audit.File) (audit.Result, error) {
-	run := audit.Run{Files: files, UnevenSwapsPercent: int(s.Operator.Catalog().DonorPercent)}
+	run := audit.Run{Files: files, NamedPacks: s.NamedPacks, UnevenSwapsPercent: int(s.Operator.Catalog().DonorPercent)}
 	run.Rescue = audit.RescueLimit{BytesPerSecond: float64(s.Operator.Catalog().Budget) * float64(s.Operator.Catalog().GetMatchedRescuePercent()) / 100, Start: s.start}
 	if header := s.Operator.Catalog().Manifest; header != nil {
 		run.Deadline = header.Deadline

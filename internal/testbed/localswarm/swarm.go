@@ -32,6 +32,8 @@ type Swarm struct {
 	Members  []*Member
 	// Server is the origin and coordinator; it is set by StartServer.
 	Server *Process
+	// NamedPacks tells Audit of the packs beside the default one.
+	NamedPacks []audit.NamedPack
 
 	executable string
 	directory  string
