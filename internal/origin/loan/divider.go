@@ -140,6 +140,10 @@ func (d *Divider) applyPortionLocked() (nextExpiry time.Time) {
 	for address, remote := range d.coordinators {
 		addTerm(remote.term, d.computeShareRangeLocked(address).base, -d.originRate)
 	}
+	if now.Before(d.inheritedUntil) { // The assumed terms add up to more than a predecessor can have lent.
+		unlentRate := d.originRate - convertFraction(MaxFraction).applyTo(d.originRate)
+		portion.Rate, portion.BurstRate = max(portion.Rate, unlentRate), max(portion.BurstRate, unlentRate)
+	}
 	base := d.computeShareRangeLocked(d.coordinatorAddress).base
 	for _, remote := range d.origins {
 		if d.originRate == 0 { // A coordinator beside an origin uses only that one's rate.

@@ -237,6 +237,43 @@ func TestBudgetFollowsTheDemand(t *testing.T) {
 	})
 }
 
+func TestSurvivorsBorrowTheShareOfLostCoordinatorsAndReturnIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, 3, 10*time.Millisecond)
+		f.setCoordinatorDemand(saturating)
+		f.coordinators[0].stop()
+		f.expectFractions("one coordinator lost", 0.18, 0.72)
+		f.origins[0].stop()
+		f.origins[0].start()
+		f.expectFractions("the origin restarted", 0.18, 0.72)
+		f.coordinators[0].start()
+		f.expectFractions("the coordinator restarted", 0.18, 0.76)
+		for index, coordinator := range f.coordinators {
+			if actual, expected := coordinator.limiter.Portion().Rate, 0.95*loan.MaxFraction*testBudget/3; float64(actual) < expected {
+				t.Errorf("coordinator %d has %d bytes per second, expected at least %.0f", index, actual, expected)
+			}
+		}
+	})
+}
+
+func TestSumStaysWithinTheBudgetUnderUnevenDemand(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		random, f := rand.New(rand.NewPCG(1, 0)), newFixture(t, 1, 5, 20*time.Millisecond)
+		for range 24 {
+			if target := f.listServers()[max(random.IntN(10)-4, 0)]; random.IntN(2) == 0 { // Half of the restarts are the origin's.
+				target.stop()
+				target.start()
+			}
+			for _, coordinator := range f.coordinators {
+				coordinator.demand.Store(int64(random.IntN(2)) * saturating)
+			}
+			f.advanceTime(time.Duration(1+random.IntN(60)) * sampleInterval)
+		}
+	})
+}
+
 func TestBurstsLeaveTheOriginMostOfWhatTheyDoNotUse(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -27,6 +27,8 @@ var errReplacedLink = errors.New("the coordinator has opened another link")
 // remoteCoordinator is what an origin withholds for one coordinator.
 type remoteCoordinator struct {
 	term term
+	// requested is the share of its last request, which counts until the term ends.
+	requested share
 	// conn is its last link, or nil. A delayed request on any other could contradict the later ones.
 	conn *transport.Conn
 }
@@ -134,6 +136,23 @@ func (d *Divider) removeLink(remote *remoteCoordinator, conn *transport.Conn) {
 	})
 }
 
+// computeUnclaimedShareLocked returns what the other coordinators leave of poolFraction for the one at address. Each claims what it
+// has, at least its base share, and its request up to an equal part. So one that has more gives that back with its next renewal.
+func (d *Divider) computeUnclaimedShareLocked(address string, poolFraction float64) share {
+	now, unclaimed := time.Now(), convertFraction(poolFraction)
+	equalPart := unclaimed / share(max(len(d.catalog.Coordinators), 1))
+	for otherAddress, other := range d.coordinators {
+		claimed := d.computeShareRangeLocked(otherAddress).base
+		if now.Before(other.term.expiry) {
+			claimed = max(claimed, other.term.share, min(other.requested, equalPart))
+		}
+		if otherAddress != address {
+			unclaimed -= min(claimed, unclaimed)
+		}
+	}
+	return unclaimed
+}
+
 // grantShare returns nil if conn has been replaced. The coordinator has sent request after previousResponseTime.
 func (d *Divider) grantShare(address string, conn *transport.Conn, request *wire.LoanRequest, previousResponseTime time.Time) (response *wire.LoanResponse) {
 	live := budget.Usage{SpentBytes: d.config.Limiter.MeasureUsage().LiveSeedingBytes}
@@ -144,8 +163,9 @@ func (d *Divider) grantShare(address string, conn *transport.Conn, request *wire
 		}
 		// Live seeding precedes control messages, as it does within one process.
 		lendableFraction := 1 - liveReserveFactor*d.live.estimateDemand(time.Now(), live, 0)/float64(max(d.originRate, 1))
-		limit := max(limits.base, min(limits.maximum, convertFraction(lendableFraction/float64(max(len(d.catalog.Coordinators), 1)))))
-		granted := min(share(request.RequestedShare), limit)
+		limit := max(limits.base, min(limits.maximum, d.computeUnclaimedShareLocked(address, min(lendableFraction, MaxFraction))))
+		remote.requested = share(request.RequestedShare)
+		granted := min(remote.requested, limit)
 		if remote.term = (term{max(granted, share(request.UsedShare)), time.Now().Add(Duration)}); remote.term.share < limits.base {
 			remote.term.expiry = previousResponseTime.Add(Duration - expiryMargin)
 		}

@@ -14,6 +14,9 @@ const (
 	MinFraction = 0.01
 	// MaxFraction is the most that they borrow, so a restarted origin may use the rest at once.
 	MaxFraction = 0.80
+	// MaxPartCount is the most of the equal parts of MaxFraction that one coordinator borrows while others need less than theirs.
+	// A restarted origin must assume that much for each coordinator that is down.
+	MaxPartCount = 2
 	// unlistedFraction is for a coordinator that the catalog no longer lists. It fits in the headroom of package budget.
 	unlistedFraction = 0.001
 )
@@ -47,7 +50,7 @@ func (s share) applyTo(bytesPerSecond int64) int64 {
 	return int64(float64(s) / wire.LoanShareScale * float64(bytesPerSecond))
 }
 
-// shareRange has one coordinator's part of MinFraction, BaseFraction and MaxFraction.
+// shareRange has one coordinator's part of MinFraction and BaseFraction, and MaxPartCount parts of MaxFraction.
 type shareRange struct{ minimum, base, maximum share }
 
 // computeShareRange takes the number of listed coordinators, and whether this one is among them.
@@ -57,7 +60,7 @@ func computeShareRange(coordinatorCount int, isListed bool) shareRange {
 		return shareRange{unlisted, unlisted, unlisted}
 	}
 	count := float64(coordinatorCount)
-	return shareRange{convertFraction(MinFraction / count), convertFraction(BaseFraction / count), convertFraction(MaxFraction / count)}
+	return shareRange{convertFraction(MinFraction / count), convertFraction(BaseFraction / count), convertFraction(MaxFraction * min(MaxPartCount/count, 1))}
 }
 
 // term is a coordinator's share of one origin's rate until expiry. Afterwards the coordinator has its base share.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"pollen/internal/origin/budget"
@@ -45,10 +46,14 @@ func (s *swarm) divideBudget() {
 			}
 		}
 	}
+	maxLinkFraction := loan.MaxFraction
+	if maxLinkCount := float64(slices.Max(linkCounts)); maxLinkCount > 0 { // The linked coordinators also borrow the parts of the others.
+		maxLinkFraction = min(loan.MaxFraction+(loan.MaxFraction-loan.BaseFraction)*(float64(len(nodes))/maxLinkCount-1), loan.MaxPartCount*loan.MaxFraction)
+	}
 	backlogBytes := s.computeCoordinatorBacklog()
-	linkFraction := min(max((heldFactor*backlogBytes-unlinkedBytes)/(pairBytes*float64(max(linkCount, 1))), loan.MinFraction), loan.MaxFraction)
+	linkFraction := min(max((heldFactor*backlogBytes-unlinkedBytes)/(pairBytes*float64(max(linkCount, 1))), loan.MinFraction), maxLinkFraction)
 	refillShare := budget.ComputeLimits(s.origins[0].rate).RefillRate / float64(max(s.origins[0].rate, 1))
-	state.maxStepBytes = refillShare * (unlinkedBytes + loan.MaxFraction*pairBytes*float64(linkCount))
+	state.maxStepBytes = refillShare * (unlinkedBytes + maxLinkFraction*pairBytes*float64(linkCount))
 	state.stepBytes = min(backlogBytes, state.maxStepBytes)
 	state.paidBytes += state.stepBytes
 	for _, o := range s.origins {
