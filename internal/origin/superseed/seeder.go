@@ -20,6 +20,8 @@ const (
 	initialGrantWindow = 2
 	maxGrantWindow     = 128
 	windowDuration     = 500 * time.Millisecond
+	// bootstrapStretch is the share of a member's least completion time by which faster members may delay its first piece.
+	bootstrapStretch = 0.1
 )
 
 // Config describes one origin's part in distributing one pack.
@@ -123,6 +125,7 @@ type recipient struct {
 	isDemoted         bool    // a piece assigned to it did not spread
 	outrunsSeeding    bool    // it would complete before a piece assigned to it now has spread
 	hasBootstrapPiece bool
+	emptySince        time.Time // of its first demand for a first piece, or zero
 	rescuedCount      int
 	assistedCount     int
 	// assistCommitment is the number of pieces that assist has reserved for it.
@@ -223,6 +226,9 @@ func (s *Seeder) Update(now time.Time, member identity.MemberID, demand Demand) 
 	r.lastUploadRate = demand.UploadRate
 	s.fairQueue.replaceRate(r.demand.UploadRate, demand.UploadRate)
 	demand.IsEmpty = demand.IsEmpty && len(r.outstanding) == 0
+	if demand.IsEmpty && r.emptySince.IsZero() {
+		r.emptySince = now
+	}
 	if demand.IsEmpty && demand.HasEarlierVersion {
 		s.seedQueue.returnInheritedPieces(s.config.TablePieceCount)
 	}
@@ -402,10 +408,17 @@ func (s *Seeder) selectBootstrapPiece() (piece int, ok bool) {
 	return s.seedQueue.selectAny(0)
 }
 
+// computeBootstrapOrder returns the time, in seconds from the start, at which the wait of r for its first piece has
+// added bootstrapStretch to its stretch. By rate alone, the slowest would wait for as long as faster members arrive.
+func (s *Seeder) computeBootstrapOrder(r *recipient) float64 {
+	boundSeconds := float64(s.config.PieceCount) * float64(s.config.PieceSize) / s.fairQueue.computeCreditedRate(r)
+	return r.emptySince.Sub(s.config.StartTime).Seconds() + bootstrapStretch*boundSeconds
+}
+
 // updateQueues puts r in exactly the queues that it qualifies for.
 func (s *Seeder) updateQueues(r *recipient) {
 	isOpen := r.presentIndex >= 0 && len(r.outstanding) < r.window
-	s.updateQueue(GrantBootstrap, r, isOpen && r.demand.IsEmpty && !r.hasBootstrapPiece, -s.fairQueue.computeCreditedRate(r))
+	s.updateQueue(GrantBootstrap, r, isOpen && r.demand.IsEmpty && !r.hasBootstrapPiece, s.computeBootstrapOrder(r))
 	s.updateQueue(GrantSeeding, r, isOpen && !r.demand.NeedsOnlyTable, s.fairQueue.computeVirtualFinish(r, s.config.PieceSize))
 	s.updateQueue(GrantRescue, r, isOpen && s.needsRescue(r) && s.canAffordRescue(r), float64(r.rescuedCount))
 	s.updateQueue(GrantAssist, r, isOpen && r.credit > 0 && s.isWithinAssistLimit(r), s.computeAssistOrder(r))

@@ -96,6 +96,22 @@ func TestInitialSeedingServesEmptyMembersAndThenFollowsUploadRate(t *testing.T) 
 	}
 }
 
+func TestFasterArrivalsDelayAFirstPieceByABoundedTime(t *testing.T) {
+	const slowRate, fastRate = 100e3, 125e3
+	f := newSeederFixture(skipSeeding)
+	f.addMembers(10, Demand{UploadRate: fastRate}) // A swarm of a few counts similar rates as equal.
+	f.addMembers(1, Demand{IsEmpty: true, UploadRate: slowRate})
+	slow, start := identity.MemberID(len(f.held)), f.now
+	for ; f.held[slow].Count() == 0 && f.now.Sub(start) < time.Hour; f.now = f.now.Add(time.Second) {
+		f.addMembers(1, Demand{IsEmpty: true, UploadRate: fastRate})
+		f.deliverGrants(1)
+	}
+	packBytes := float64(fixturePieceCount * f.config.PieceSize)
+	if actual, expected := f.now.Sub(start).Seconds(), bootstrapStretch*(packBytes/slowRate-packBytes/fastRate); actual < expected || actual > expected+2 {
+		t.Errorf("the slow member waited %.0f s for its first piece, expected %.0f s", actual, expected)
+	}
+}
+
 func TestUnknownUploadRateCountsAsTheMedian(t *testing.T) {
 	f := newSeederFixture()
 	f.addMembers(1, Demand{UploadRate: 60e3})
