@@ -20,6 +20,9 @@ const (
 	registrationsPerSecond = 1500
 	minimumBackoff         = 200 * time.Millisecond
 	maximumBackoff         = 4 * time.Second
+	// The range of the delay doubles up to the catalog's retry spread, which applies after fullSpreadRoundCount failed rounds.
+	// It allows for the attempts of all members, while the loss of some coordinators displaces only a part of them.
+	fullSpreadRoundCount = 3
 	// The registration timeout doubles after a round in which it expired, so that an
 	// overloaded coordinator does not complete handshakes for members that have given up.
 	FirstRegistrationTimeout   = 4 * time.Second
@@ -42,7 +45,7 @@ func DrawRegistrationDelay(machine host.Host, current *catalog.Catalog, failedRo
 	}
 	delay := DrawReconnectDelay(machine, membersPerCoordinator, failedRoundCount)
 	if spread := current.ComputeRetrySpread(); failedRoundCount > 0 && spread > maximumBackoff {
-		return max(delay, machine.RandomDuration(spread))
+		return max(delay, machine.RandomDuration(spread>>max(fullSpreadRoundCount-failedRoundCount, 0)))
 	}
 	return delay
 }
