@@ -56,6 +56,9 @@ That leaves open:
 3. Where does the time go with a pack of gigabytes on real disks? One machine has room for four members of 8 GB, on one disk. Sixteen small machines give each member its own.
 4. Do real servers carry 1,200,000 emulated members through the loss of a third of the coordinators? That takes 64 coordinators and about 150 GB.
 5. Do the fixes end the collapse of question 2? A third of the members on a third of the budget loads each byte of it alike.
+6. With a shorter probe that ends before the first piece, do the origins keep up with the arrivals? One machine says so for 600 members, but an origin releases
+   sessions only beyond 4,096. 10,000 members on two origins and a twelfth of the budget are the least that shows it.
+7. Do 120,000 then meet the targets through the same faults as in question 2? Only the full size has 40,000 members looking for a coordinator at once.
 
 ## What a core carries
 

@@ -32,8 +32,8 @@ func isProbed(current *catalog.Catalog, member identity.MemberID, byteCount int)
 
 // probe estimates an upload rate from the arrival times of padding.
 type probe struct {
-	// roundTrip is not measured from RegisterResponse to the first padding: a member behind
-	// NAT waits for its dial-back in between. A probe that long overflows the
+	// roundTrip is not measured from RegisterResponse to the first padding: a distant member
+	// waits for its dial-back in between. A probe that long overflows the
 	// router's queue, and retransmissions distort the arrival times.
 	roundTrip time.Duration
 	arrivals  []time.Time

@@ -45,6 +45,8 @@ type session struct {
 	generation    uint64
 	initialDevice wire.DeviceRecord
 	ledgerCheck   ledgerCheck
+	// minReportInterval is that of the wire.RegisterResponse.
+	minReportInterval time.Duration
 
 	// These fields belong to the goroutine that receives.
 	report   wire.Report
@@ -84,7 +86,7 @@ func (s *session) computeSilenceTimeout() time.Duration {
 	if !s.report.IsTrading() {
 		return idleMemberTimeout
 	}
-	return firstMessageTimeout + 2*match.ComputeReportInterval(time.Since(s.started))
+	return firstMessageTimeout + 2*match.ComputeReportInterval(time.Since(s.started), s.minReportInterval)
 }
 
 // serveMember takes ownership of conn. If the member registers, its session outlives the call.
@@ -161,6 +163,10 @@ func (c *Coordinator) registerSession(ctx context.Context, session *session) err
 	}
 	registration := &wire.RegisterResponse{Versions: snapshot.Versions, ObservedAddress: conn.RemoteAddress()}
 	registration.Generation, registration.Device, registration.PositionInterval = generation, device, computePositionInterval(snapshot.Catalog)
+	if current := snapshot.Catalog; current != nil {
+		session.minReportInterval = match.ComputeMinReportInterval(current.MemberCount, float64(current.Budget))
+	}
+	registration.MinReportInterval = session.minReportInterval
 	registration.IsDeviceUnknown, registration.IsSentinel = check.isRecordUnknown, c.sentinels.offerVacancy(session)
 	if byteCount := computeProbeBytes(snapshot.Catalog); isProbed(snapshot.Catalog, session.member, byteCount) && register.Report.UploadRate == 0 {
 		session.probe, registration.ProbeBytes = &probe{roundTrip: conn.HandshakeDuration()}, byteCount

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"pollen/internal/platform/host"
+	"pollen/internal/platform/sendqueue"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/transport/dial"
 	"pollen/internal/transport/nat/entries"
@@ -169,12 +171,13 @@ func (e *Endpoint) newTCPStream(socket host.TCPSocket) *tcpStream {
 func (e *Endpoint) authenticateTCP(ctx context.Context, stream *tcpStream, handshake func(context.Context) error) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	start := time.Now()
+	start, roundTrip := time.Now(), sendqueue.ReadWindow(stream.socket).RoundTrip
 	if err := handshake(ctx); err != nil {
 		stream.release()
 		return nil, fmt.Errorf("%w: %w", errHandshake, err)
 	}
 	stream.handshakeDuration = time.Since(start)
+	stream.initialRoundTrip = cmp.Or(roundTrip, stream.handshakeDuration)
 	stream.expectBytes(0)
 	state := stream.ConnectionState()
 	owner, err := e.findOwner(state.ServerName)

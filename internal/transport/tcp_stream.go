@@ -21,6 +21,7 @@ type tcpStream struct {
 	socket            host.TCPSocket
 	batcher           recordBatcher
 	handshakeDuration time.Duration
+	initialRoundTrip  time.Duration
 	kind              pathKind
 
 	// windowOpenTime, if not nil, is a time before which the last write keeps the window full.

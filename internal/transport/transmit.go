@@ -66,6 +66,23 @@ func estimateFullDuration(window sendqueue.Window, byteCount int) time.Duration 
 	return time.Duration(roundCount) * min(window.RoundTrip, maxRoundTrip) * 3 / 4
 }
 
+// InitialRoundTrip returns the kernel's estimate before the TLS handshake, which omits a server's wait for
+// its budget. Without that estimate it returns HandshakeDuration.
+func (c *Conn) InitialRoundTrip() time.Duration {
+	if tcp, ok := c.stream.(*tcpStream); ok {
+		return tcp.initialRoundTrip
+	}
+	return 0
+}
+
+// CountUnacknowledged returns the result of sendqueue.CountUnacknowledged, or zero for QUIC.
+func (c *Conn) CountUnacknowledged() int {
+	if tcp, ok := c.stream.(*tcpStream); ok {
+		return sendqueue.CountUnacknowledged(tcp.socket)
+	}
+	return 0
+}
+
 // minReportedWait is above the duration of a write that does not wait.
 const minReportedWait = 2 * time.Millisecond
 

@@ -99,6 +99,7 @@ type Service struct {
 	// lacksCoordinator is set from when every coordinator has failed until the next registration.
 	lacksCoordinator atomic.Bool
 	swarmHours       atomic.Pointer[presence.Swarm]
+	probeEnded       atomic.Pointer[chan struct{}] // closed at the end of the latest probe
 	rendezvousServer *rendezvous.Server
 	// isConfirmed is set while the last server to state its pack stated the member's.
 	isConfirmed atomic.Bool

@@ -99,7 +99,7 @@ func (s *Service) runSession(ctx context.Context, address string, timeout time.D
 		if session.isDistant() && wait.Sleep(ctx, conn.HandshakeDuration()) { // The first CandidateRequest precedes the padding.
 			s.measureUploadRate(ctx, session, registration.ProbeBytes)
 		}
-		s.sendReports(ctx, session)
+		s.sendReports(ctx, session, registration.MinReportInterval)
 		s.setSession(nil)
 		defer stopConfirming() // It may be sending until conn is closed.
 	}
@@ -156,10 +156,10 @@ func (s *Service) sendRegistration(ctx context.Context, conn *transport.Conn) (*
 // publishRoute learns the member's rate and addresses and sends them, with any
 // document that the coordinator lacks.
 func (s *Service) publishRoute(ctx context.Context, session *session, registration *wire.RegisterResponse) error {
-	route := s.config.Endpoint.DiscoverRoute(ctx, session.conn, registration.ObservedAddress, s.listServers()...)
-	if !session.isDistant() {
+	if !session.isDistant() { // It comes first, so that it has begun when the origin client calls AwaitProbe.
 		s.measureUploadRate(ctx, session, registration.ProbeBytes)
 	}
+	route := s.config.Endpoint.DiscoverRoute(ctx, session.conn, registration.ObservedAddress, s.listServers()...)
 	s.mutex.Lock()
 	s.self.Route = route
 	s.addressProof = registration.AddressProof
@@ -185,10 +185,10 @@ func (s *Service) listServers() (addresses []string) {
 // sendReports reports important changes at once and progress periodically,
 // until the session ends. The last report is sent after ctx is cancelled, so a
 // member that exits on completion is counted.
-func (s *Service) sendReports(ctx context.Context, session *session) {
+func (s *Service) sendReports(ctx context.Context, session *session, minInterval time.Duration) {
 	var sent wire.Report
 	var nextRateReport time.Time // A fluctuating rate must not multiply the reports.
-	timer := time.NewTimer(match.ComputeReportInterval(0))
+	timer := time.NewTimer(match.ComputeReportInterval(0, minInterval))
 	defer timer.Stop()
 	for registered := time.Now(); ctx.Err() == nil; {
 		isDue := false
@@ -208,7 +208,7 @@ func (s *Service) sendReports(ctx context.Context, session *session) {
 			s.announcePeerInfo()
 			interval := match.IdleReportInterval
 			if report.IsTrading() {
-				interval = match.ComputeReportInterval(time.Since(registered))
+				interval = match.ComputeReportInterval(time.Since(registered), minInterval)
 			}
 			timer.Reset(interval)
 			sent, nextRateReport = report, time.Now().Add(interval/4)

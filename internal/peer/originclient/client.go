@@ -54,6 +54,8 @@ type Config struct {
 	GetRegistrationTime func() time.Time
 	// AwaitUplink, if not nil, blocks while something more urgent needs the uplink, or until cancel is closed.
 	AwaitUplink func(cancel <-chan struct{})
+	// AwaitProbe, if not nil, blocks while a coordinator measures the uplink, or until its context is done.
+	AwaitProbe func(context.Context)
 	// Trace and Logger may be nil.
 	Trace  *trace.Recorder
 	Logger *slog.Logger

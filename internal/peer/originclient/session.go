@@ -36,6 +36,8 @@ const (
 	// A member of a small swarm is connected to every origin, so its needs also go to the
 	// next one after only 1/earlyFailoverDivisor of the reply timeout.
 	earlyFailoverDivisor = 8
+	// maxProbeWait is half of an origin's timeout for the first message.
+	maxProbeWait = 5 * time.Second
 	// minStatusGrace is the least time by which a repeated PackStatus may be late.
 	minStatusGrace = 2 * time.Second
 )
@@ -97,6 +99,7 @@ func (l *link) runSession(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { _ = conn.Close() }) // The receiver gets any error.
+	l.awaitProbe(ctx)
 	s := l.newSession(conn)
 	goroutines.Go(func() { s.receiveMessages(ctx, cancel) })
 	goroutines.Go(func() { s.sendUploads(ctx) })
@@ -105,6 +108,16 @@ func (l *link) runSession(ctx context.Context) error {
 	}
 	acquireSlots(s.receiptSlots, maxVerifierCount)()
 	return nil
+}
+
+// awaitProbe precedes the first demand. The acknowledgements of a piece would wait behind the probe's padding, and
+// the origin would retransmit it at the cost of its budget (journal/where-the-time-goes.md).
+func (l *link) awaitProbe(ctx context.Context) {
+	if l.AwaitProbe != nil {
+		ctx, cancel := context.WithTimeout(ctx, maxProbeWait)
+		defer cancel()
+		l.AwaitProbe(ctx)
+	}
 }
 
 // acquireSlots waits for holders that may be writing to the connection, whose close ends the wait.

@@ -29,3 +29,5 @@ func newCounters(isOpen bool, bufferedBytes, segmentSize, congestionWindow uint3
 	}
 	return Counters{int(bufferedBytes), int(segmentSize), retransmittedCount, int(congestionWindow / segmentSize)}
 }
+
+func countSystemUnacknowledged(socket syscall.Conn) int { return ReadCounters(socket).BufferedBytes }

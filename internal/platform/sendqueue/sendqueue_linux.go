@@ -47,3 +47,11 @@ func isWritable(descriptor uintptr) bool {
 func setLowWaterMark(descriptor uintptr, byteCount int) error {
 	return unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, byteCount)
 }
+
+func countSystemUnacknowledged(socket syscall.Conn) int {
+	var byteCount uint32
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetUint32(int(descriptor), unix.SIOCOUTQ) }) // Both fail only on a closed socket.
+	}
+	return int(byteCount)
+}

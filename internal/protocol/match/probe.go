@@ -10,6 +10,8 @@ const (
 	// MaxProbeBytes is the most padding with which a member has its upload rate measured.
 	MaxProbeBytes = 1 << 20
 	minProbeBytes = 64 << 10
+	// MaxProbeDuration is the upper limit of ComputeProbeDuration.
+	MaxProbeDuration = 600 * time.Millisecond
 	// A probe uses at most 1/probePackDivisor of the member's upload for the pack.
 	probePackDivisor = 32
 	// Ingress is free but its acknowledgements, about 1/40 of it, are not. All
@@ -39,8 +41,8 @@ func ComputeProbeBytes(packSize int64, budgetRate float64, memberCount int, dura
 
 // ComputeProbeDuration returns the time after which a coordinator ends a probe. It allows for TCP slow start.
 func ComputeProbeDuration(roundTrip time.Duration) time.Duration {
-	const baseDuration, roundTripCount, maxDuration = 80 * time.Millisecond, 7, 600 * time.Millisecond
-	return min(baseDuration+roundTripCount*roundTrip, maxDuration)
+	const baseDuration, roundTripCount = 80 * time.Millisecond, 7
+	return min(baseDuration+roundTripCount*roundTrip, MaxProbeDuration)
 }
 
 // IsProbed reports whether member is in the sample that sends probeBytes. A shorter probe for all would end within

@@ -31,9 +31,20 @@ func ComputeCandidateLifetime(uptime time.Duration) time.Duration {
 	return min(max(uptime/16, time.Second), MaximumControlInterval)
 }
 
-// ComputeReportInterval returns the interval between a member's progress reports.
-func ComputeReportInterval(uptime time.Duration) time.Duration {
-	return min(max(uptime/8, 2*time.Second), MaximumControlInterval)
+// ComputeReportInterval returns the interval between a member's progress reports. minInterval is the result of ComputeMinReportInterval.
+func ComputeReportInterval(uptime, minInterval time.Duration) time.Duration {
+	return min(max(uptime/8, 2*time.Second, minInterval), MaximumControlInterval)
+}
+
+// ComputeMinReportInterval returns the interval at which the reports of memberCount members take a twentieth of budgetRate
+// bytes per second. Members that register together, as at a release or after a failover, would otherwise all report every 2 s.
+func ComputeMinReportInterval(memberCount int, budgetRate float64) time.Duration {
+	const reportBytes, budgetShare = 160, 0.05 // The bytes are those of the acknowledgement and of the copy for a dashboard.
+	if budgetRate <= 0 {
+		return 0
+	}
+	seconds := float64(memberCount) * reportBytes / (budgetShare * budgetRate)
+	return time.Duration(min(seconds, MaximumControlInterval.Seconds()) * float64(time.Second))
 }
 
 // ComputeIntroductionFloor returns the least sustained interval between the requests for candidates of an audience that

@@ -122,6 +122,8 @@ type RegisterResponse struct {
 	IsDeviceUnknown bool `cbor:"227,keyasint,omitempty"`
 	// PositionInterval is the least time between two LedgerPosition messages that no Report accompanies.
 	PositionInterval time.Duration `cbor:"7,keyasint,omitempty"`
+	// MinReportInterval is the least time between two periodic reports.
+	MinReportInterval time.Duration `cbor:"285,keyasint,omitempty"`
 	// AddressProof certifies the IP address of ObservedAddress.
 	AddressProof AddressProof `cbor:"8,keyasint,omitempty"`
 	// Predecessors has up to MaxPredecessorCount of the members that this one has replaced.

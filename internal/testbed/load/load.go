@@ -93,6 +93,7 @@ type member struct {
 	uploadRate                  int64 // bytes per second, or zero before the first registration
 	firstGeneration, generation uint64
 	position                    wire.LedgerPosition
+	versions                    wire.Versions
 }
 
 // run reconnects after a failure with the product's backoff.

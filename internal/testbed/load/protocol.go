@@ -45,13 +45,16 @@ func sendAndReceive[M wire.Message](m *member, deadline time.Time, messages ...w
 func (m *member) requestCandidates(ctx context.Context) error {
 	content := wire.ContentID(m.config.Catalog.Manifest.ContentID())
 	report := wire.Report{Content: content, State: wire.StateDownloading, UploadRate: m.uploadRate, TradesPack: true}
-	registration, err := sendAndReceive[*wire.RegisterResponse](m, m.setupDeadline, &wire.Register{Report: report, HasLedger: true, FirstGeneration: m.firstGeneration, Generation: m.generation})
+	registration, err := sendAndReceive[*wire.RegisterResponse](m, m.setupDeadline, &wire.Register{
+		Versions: m.versions, Report: report, HasLedger: true, FirstGeneration: m.firstGeneration, Generation: m.generation,
+	})
 	if err != nil {
 		return err
 	}
 	if m.isRegistered = true; !m.lossTime.IsZero() {
 		m.recorder.addFailover(time.Since(m.lossTime))
 	}
+	m.versions = registration.Versions
 	m.firstGeneration, m.generation = cmp.Or(m.firstGeneration, registration.Generation), registration.Generation
 	if m.uploadRate == 0 {
 		m.uploadRate, m.position.Run = drawUploadRate(), rand.Uint64()
@@ -72,7 +75,7 @@ func (m *member) requestCandidates(ctx context.Context) error {
 			err, nextRequest = m.timeIntroduction(content, updates), time.Now().Add(m.config.RequestInterval)
 		}
 		if err == nil {
-			err = m.discardInput(min(time.Until(nextRequest), match.ComputeReportInterval(time.Since(registered))))
+			err = m.discardInput(min(time.Until(nextRequest), match.ComputeReportInterval(time.Since(registered), registration.MinReportInterval)))
 		}
 		if err != nil {
 			return err

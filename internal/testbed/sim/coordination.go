@@ -122,7 +122,8 @@ func (c *coordination) updateRegistration(m *member) {
 	if !state.isListed || state.registeredRate != m.getReportedRate() {
 		c.updateContact(m)
 	}
-	for ; state.nextReport <= s.now; state.nextReport += match.ComputeReportInterval(state.nextReport - m.started) {
+	minInterval := match.ComputeMinReportInterval(len(s.members)*s.scale, s.parameters.BudgetRate)
+	for ; state.nextReport <= s.now; state.nextReport += match.ComputeReportInterval(state.nextReport-m.started, minInterval) {
 		c.matcher.SetProgress(m.plan.ID(), m.computeProgress())
 		state.quotaShare = c.matcher.ComputeQuotaShare(c.describeContact(m).Route.Reachability)
 		if state.quotaShare > 0 {

@@ -15,3 +15,13 @@ func (s *tcpSocket) ReadWindow() (window sendqueue.Window) {
 	})
 	return window
 }
+
+// CountUnacknowledged implements sendqueue.UnacknowledgedCounter.
+func (s *tcpSocket) CountUnacknowledged() (byteCount int) {
+	_ = s.controlSocket(func() { // A closed socket has none.
+		if s.failure == nil {
+			byteCount = int(s.sentOffset-s.acknowledgedOffset) + s.unsentBytes
+		}
+	})
+	return byteCount
+}
