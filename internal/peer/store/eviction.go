@@ -100,7 +100,7 @@ func (s *Store) evictBlockingFiles() error {
 // listBlockingPaths returns the final paths of the unfinished, selected files that exist, and the directories of the table that are files.
 func (p *pack) listBlockingPaths() map[string]bool {
 	blocking := map[string]bool{}
-	files := p.listFilesAwaitingPaths()
+	files := p.OmitFilesInEmptyDirectories(p.listFilesAwaitingPaths())
 	for position, exists := range mapFiles(p, files, func(index int) bool {
 		_, err := p.Lstat(p.GetFinalPath(index))
 		return err == nil

@@ -24,7 +24,7 @@ func (p *pack) inspectOutput() error {
 	if err := p.makeUsableDirectories(); err != nil {
 		return err
 	}
-	return cmp.Or(mapFiles(p, p.listFilesAwaitingPaths(), func(index int) error {
+	return cmp.Or(mapFiles(p, p.OmitFilesInEmptyDirectories(p.listFilesAwaitingPaths()), func(index int) error {
 		_, err := p.InspectFinalPath(index)
 		return fileio.IgnoreInaccessible(fileio.IgnoreNotExist(err))
 	})...)

@@ -29,7 +29,11 @@ func (p *pack) findImportableFiles() bool {
 	for index := range p.files {
 		if p.files[index].missingCount > 0 {
 			files = append(files, index)
-		} else {
+		}
+	}
+	files = p.OmitFilesInEmptyDirectories(files)
+	for index := range p.files {
+		if _, isCandidate := slices.BinarySearch(files, index); !isCandidate {
 			p.files[index].importInfo = disk.Info{}
 		}
 	}

@@ -167,3 +167,25 @@ func GetEditedPath(tablePath string, number int) string {
 	stem := strings.TrimSuffix(name, extension)
 	return directory + strings.ToValidUTF8(stem[:min(len(stem), manifest.MaxNameSize-len(suffix))], "") + suffix
 }
+
+// minListedFileCount is the number of stat calls that cost as much as listing a small directory.
+const minListedFileCount = 4
+
+// OmitFilesInEmptyDirectories returns files without those whose final paths are free because their directory is empty or absent.
+// It compares no names, since a volume may fold them. Early in a download this saves a stat call for nearly every file.
+func (l *Layout) OmitFilesInEmptyDirectories(files []int) []int {
+	getDirectory := func(index int) string {
+		directory, _ := path.Split(l.Table.Files[index].Path)
+		return directory
+	}
+	fileCounts, isEmpty := map[string]int{}, map[string]bool{}
+	for _, index := range files {
+		directory := getDirectory(index)
+		if fileCounts[directory]++; fileCounts[directory] == minListedFileCount {
+			names, err := l.ListDirectory(l.GetOutputPath(directory))
+			hasOnlyState := directory == "" && slices.Equal(names, []string{DefaultStateName})
+			isEmpty[directory] = fileio.IgnoreNotExist(err) == nil && (len(names) == 0 || hasOnlyState)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(files), func(index int) bool { return isEmpty[getDirectory(index)] })
+}
