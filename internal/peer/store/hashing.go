@@ -151,6 +151,7 @@ func (p *pack) startHashing(batch *hashBatch) (lost []int, err error) {
 		err := p.prepareFile(index)
 		p.queued.Clear(index)
 		batch.files.Set(index)
+		p.files[index].hasHashedChecksum = false
 		switch {
 		case err == nil && p.isAlreadyHashed(index):
 		case err == nil:

@@ -22,11 +22,14 @@ type packFile struct {
 	preference    selection.Preference
 	mustStay      bool // It has selection.PreferRemove, but is the member's own.
 	stamp         edits.Stamp
-	info          disk.Info        // from before it was hashed
-	dataVersion   disk.DataVersion // as of info
-	importInfo    disk.Info        // of the final path, when an import from it was last planned
-	duplicateInfo disk.Info        // of the final path, before it was compared with the partial file
-	editInfo      disk.Info        // of the final path, when a removal last found it edited
+	// hashedChecksum is Stamp.EdgeChecksum as of the file's last hashing, if hasHashedChecksum is set.
+	hashedChecksum    uint32
+	hasHashedChecksum bool
+	info              disk.Info        // from before it was hashed
+	dataVersion       disk.DataVersion // as of info
+	importInfo        disk.Info        // of the final path, when an import from it was last planned
+	duplicateInfo     disk.Info        // of the final path, before it was compared with the partial file
+	editInfo          disk.Info        // of the final path, when a removal last found it edited
 }
 
 func (f *packFile) getState() filestate.State { return filestate.State(f.state.Load()) }

@@ -103,6 +103,9 @@ func (p *pack) findDamage(pieceIndexes []int) ([]int, error) {
 	var lockedFiles sync.Map // file index by piece
 	damaged, err := pieces.HashPieces(p.Layout, pieceIndexes, p.hashBuffers[:workerCount], p.tags, func(extent manifest.Extent, data []byte) error {
 		err := p.readExtent(extent, data)
+		if err == nil {
+			p.noteHashedChecksum(extent, data)
+		}
 		if !disk.IsInaccessible(err) {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"pollen/internal/peer/store/edits"
 	"pollen/internal/peer/store/fileio"
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/manifest"
 )
 
 // saveStamps stores the edits.Stamp of ascending finished files, if it has changed.
@@ -19,9 +20,22 @@ func (p *pack) saveStamps(files []int) error {
 	return cmp.Or(edits.WriteStamps(p.Version, files, func(index int) edits.Stamp { return p.files[index].stamp }), readErr)
 }
 
+// noteHashedChecksum takes the data of an extent that is being hashed. If that is a whole file, updateStamp need not read
+// it again. Wrong data needs no handling, because its file is hashed again. Calls for different pieces may be concurrent.
+func (p *pack) noteHashedChecksum(extent manifest.Extent, data []byte) {
+	file := &p.Table.Files[extent.FileIndex]
+	if isWholePlaintext := int64(len(data)) == file.Size && file.Encryption == nil; isWholePlaintext && p.isHashing(extent.FileIndex) {
+		p.files[extent.FileIndex].hashedChecksum, p.files[extent.FileIndex].hasHashedChecksum = edits.ComputeWholeChecksum(data), true
+	}
+}
+
 // updateStamp sets the edits.Stamp of a finished file from its info. Calls for different files may be concurrent.
 func (p *pack) updateStamp(fileIndex int) (err error) {
 	file, hashed := &p.files[fileIndex], p.hashedFiles[p.Table.Files[fileIndex].Path]
+	if file.hasHashedChecksum {
+		file.stamp = edits.NewStamp(file.info, file.hashedChecksum)
+		return nil
+	}
 	checksum := hashed.EdgeChecksum
 	if !hashed.MatchesInfo(file.info) || hashed.edges != edits.FindEdges(p.GetFile(fileIndex)) {
 		checksum, err = edits.ComputeEdgeChecksum(p.GetFile(fileIndex))
@@ -32,7 +46,7 @@ func (p *pack) updateStamp(fileIndex int) (err error) {
 	case err != nil && !disk.IsInaccessible(err): // A locked file gets a wrong checksum, after which its piece hashes are used instead.
 		return err
 	}
-	file.stamp = edits.Stamp{Size: file.info.Size, Modified: file.info.Modified, Changed: file.info.Changed, EdgeChecksum: checksum}
+	file.stamp = edits.NewStamp(file.info, checksum)
 	return nil
 }
 

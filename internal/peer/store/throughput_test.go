@@ -13,6 +13,7 @@ import (
 	"pollen/internal/peer/store/pieces"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -147,5 +148,36 @@ func TestWaitForBacklogEndsWithACommitOrAPause(t *testing.T) {
 				t.Error("WaitForBacklog still blocks, expected it to return")
 			}
 		})
+	}
+}
+
+func TestSmallFilesAreReadOnceAndGetTheirChecksums(t *testing.T) {
+	fileSystem := disktest.New()
+	m := newMember(t, fileSystem, publishSmallFiles(t, 1000))
+	m.reopenStore()
+	m.deliverTable()
+	startCount := fileSystem.Counters().ReadByteCount
+	requireSuccess(t, m.deliverPieces(slices.Collect(m.Held().Missing())...))
+	m.expectState(Complete)
+	header := m.source.Header()
+	if actual, limit := fileSystem.Counters().ReadByteCount-startCount, int(header.TotalSize-header.DataOffset())*3/2; actual > limit {
+		t.Errorf("%d bytes were read, expected at most %d", actual, limit)
+	}
+	for index, stamp := range edits.ReadStamps(m.version) {
+		if !edits.HasVerifiedEdges(m.pack.Layout, index, stamp) {
+			t.Fatalf("file %d does not match its stamp %+v", index, stamp)
+		}
+	}
+}
+
+func TestOnlyAnEmptyDirectorySparesTheStatCalls(t *testing.T) {
+	m, _ := openWithTable(t, disktest.New(), publishSmallFiles(t, 70))
+	files := slices.Collect(bitmap.NewFull(70).All())
+	if actual := m.pack.OmitFilesInEmptyDirectories(files); len(actual) > 0 {
+		t.Errorf("actual files %v, expected none", actual)
+	}
+	m.overwriteFile(m.getPath("0/any name"), 0, nil)
+	if actual := m.pack.OmitFilesInEmptyDirectories(files); !slices.Equal(actual, files[:10]) {
+		t.Errorf("actual files %v, expected the 10 of the directory with an entry", actual)
 	}
 }

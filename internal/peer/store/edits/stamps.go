@@ -36,6 +36,11 @@ type Stamp struct {
 	EdgeChecksum uint32
 }
 
+// NewStamp returns the stamp of a file that had info when it was verified.
+func NewStamp(info disk.Info, edgeChecksum uint32) Stamp {
+	return Stamp{info.Size, info.Modified, info.Changed, edgeChecksum}
+}
+
 // MatchesInfo reports whether info is that of a regular file with the size and both timestamps of s.
 func (s Stamp) MatchesInfo(info disk.Info) bool {
 	return disk.Info{Size: s.Size, Modified: s.Modified, Changed: s.Changed} == info
@@ -88,6 +93,9 @@ func ComputeEdgeChecksum(f layout.TableFile) (uint32, error) {
 	})
 	return checksum, err
 }
+
+// ComputeWholeChecksum is ComputeEdgeChecksum for the contents of a file that lies in one piece.
+func ComputeWholeChecksum(contents []byte) uint32 { return crc32.ChecksumIEEE(contents) }
 
 // ReadStamps returns the Stamp by file index. They are zero if the file is unreadable.
 func ReadStamps(v *layout.Version) []Stamp {
