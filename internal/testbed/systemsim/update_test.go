@@ -1,9 +1,14 @@
 package systemsim
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/release"
+	"pollen/internal/protocol/trace"
+	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/simnet"
 )
 
@@ -51,5 +56,54 @@ func TestFirstStartsOfARelease(t *testing.T) {
 				t.Errorf("%d first starts failed and %d succeeded, expected %d and %d", counts[FailedBuilds], counts[InstalledBuilds], test.failedCount, test.installedCount)
 			}
 		})
+	}
+}
+
+// Alone, each of these members would get a whole copy as rescue.
+func TestMembersThatArriveOneByOneShareACopy(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates several minutes")
+	}
+	t.Parallel()
+	const memberCount, buildSize = 9, 1 << 20
+	plan, directory := buildUpdatePlan(memberCount, GoodRelease), t.TempDir()
+	plan.Update.BuildSize, plan.PackSize = buildSize, 1000
+	for index := range plan.Members {
+		plan.Members[index].Arrival = time.Duration(45+10*index) * time.Second
+	}
+	checkHistoryIn(t, plan, directory)
+	var start, grantedBytes int64
+	for member := range identity.MemberID(memberCount - 1) { // The last has another platform.
+		err := trace.ReadDirectory(audit.MemberDirectory(directory, member+1), func(event trace.Event) {
+			if start = cmp.Or(start, event.Time); event.Kind == trace.PieceGranted && time.Duration(event.Time-start) < 150*time.Second {
+				grantedBytes += int64(event.Length)
+			}
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	copyCount := float64(grantedBytes) / buildSize
+	if t.Logf("%.2f copies", copyCount); copyCount < 1 || copyCount > 3 {
+		t.Errorf("the origin sent %.2f copies of the first release, expected 1 to 3", copyCount)
+	}
+}
+
+func TestOnlyTheShareOfAReleaseInstallsIt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates several minutes")
+	}
+	t.Parallel()
+	const memberCount, percent = 7, 50
+	plan, expected := buildUpdatePlan(memberCount, GoodRelease), memberCount
+	plan.Update.Releases[0].Percent = percent
+	staged := release.Rollout{Percent: percent, Offers: []release.Offer{{Build: &release.Build{Version: "1.1.0"}}}}
+	for member := range identity.MemberID(memberCount) {
+		if staged.IncludesMember(member + 1) {
+			expected++
+		}
+	}
+	if actual := checkHistory(t, plan).EvidenceCounts[InstalledBuilds]; actual != expected || expected%memberCount == 0 {
+		t.Errorf("%d first starts, expected %d: some members for the first release, and all for the last", actual, expected)
 	}
 }
