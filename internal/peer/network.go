@@ -85,6 +85,8 @@ type partnerConn struct {
 	peer   *Peer
 	link   *discovery.Link
 	urgent bool
+	// isPreferred gives a build most of the uplink, which ends its download sooner and costs the pack nothing in all.
+	isPreferred bool
 	// first is the message that opened an inbound connection, until Receive has handled it.
 	first wire.Message
 }
@@ -92,7 +94,7 @@ type partnerConn struct {
 func (c *partnerConn) Member() identity.MemberID { return c.Remote().Member }
 
 func (c *partnerConn) Establish(info trade.SwarmInfo, post func(wire.Message)) (detach func()) {
-	c.urgent = info.IsUrgent
+	c.urgent, c.isPreferred = info.IsUrgent, info.IsPreferred
 	c.link = c.peer.discovery.Attach(c.Conn, info.Content, post)
 	return c.link.Close
 }
@@ -102,7 +104,7 @@ func (c *partnerConn) SetExpedited(expedited bool) {
 	case c.urgent:
 		c.SetPriority(uplink.Live)
 	// A symmetric member has few possible partners, so each must carry a large share.
-	case expedited || c.peer.discovery.HasScarcePath(c.Member()):
+	case expedited || c.isPreferred || c.peer.discovery.HasScarcePath(c.Member()):
 		c.SetPriority(uplink.Expedited)
 	default:
 		c.SetPriority(uplink.Pack)
