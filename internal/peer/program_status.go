@@ -26,7 +26,7 @@ func (s Status) DescribeUpdate() (text string, isNotice bool) {
 			text += "; get it from " + s.Notice.DownloadURL
 		}
 		return text, true
-	case program.Mode != install.ModeAutomatic || program.NextVersion != "" || isInPhase(wire.UpdateFailed):
+	case program.Mode != install.ModeAutomatic, program.NextVersion != "", isInPhase(wire.UpdateFailed), s.State == StateStopped:
 	case isInPhase(wire.UpdateRefused):
 		return fmt.Sprintf("version %s was refused: %s", offer.Version, offer.Cause), false
 	case offer.Cause != "":

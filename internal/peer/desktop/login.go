@@ -63,6 +63,9 @@ func (p Program) installProgram() (executable string, err error) {
 		return filepath.Join(directory, strings.TrimPrefix(path, filepath.Dir(root)))
 	}
 	executable, versionPath := getTarget(p.Executable), filepath.Join(directory, versionFileName)
+	if strings.HasPrefix(p.Executable, directory+string(filepath.Separator)) { // The copy runs, or a build with which it has updated itself.
+		return executable, disk.WriteFile(versionPath, []byte(p.Version), 0o644)
+	}
 	installedVersion, _ := os.ReadFile(versionPath) // It is absent before the first copy.
 	if _, err := os.Stat(executable); err == nil && p.Version.IsOlderThan(buildversion.Version(installedVersion)) {
 		return executable, nil

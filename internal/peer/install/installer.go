@@ -75,8 +75,8 @@ type state struct {
 	accepted program
 	activity Activity
 	problem  error // of the last attempt at a trial, if it was not the build's fault
-	// retryTime is the earliest start of the next trial.
-	retryTime time.Time
+	// retryTime is the earliest start of the next trial, and playTime the last at which something was playing.
+	retryTime, playTime time.Time
 }
 
 // program is an executable file.

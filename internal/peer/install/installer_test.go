@@ -319,6 +319,8 @@ func TestPlaybackDefersAndEndsATrial(t *testing.T) {
 		c.expectOutcome(installer, nil, "1.0.0")
 		c.expectDescription(installer, "2.0.0 starts once nothing is playing")
 		c.isPlaying.Store(false)
+		c.expectOutcome(installer, nil, "1.0.0") // A player is still fetching the end of the stream.
+		time.Sleep(quietPeriod)
 		c.beforeTrial = func(ctx context.Context) error { c.isPlaying.Store(true); <-ctx.Done(); return ctx.Err() }
 		c.expectOutcome(installer, ErrResume, "1.0.0")
 		c.beforeTrial = nil

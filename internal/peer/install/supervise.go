@@ -13,6 +13,8 @@ import (
 
 const (
 	defaultPollInterval = 2 * time.Second
+	// quietPeriod follows playback, because a player is behind the stream.
+	quietPeriod = 2 * time.Minute
 	// retryDelay follows a trial that decided nothing, because each stops the member.
 	retryDelay = 10 * time.Minute
 )
@@ -25,7 +27,7 @@ var (
 	ErrResume = errors.New("the member was stopped for a trial, and no build was accepted")
 )
 
-// Supervise returns the result of runMember, unless a candidate appears while isPlaying is false. It then
+// Supervise returns the result of runMember, unless there is a candidate and isPlaying has been false for quietPeriod. It then
 // cancels runMember, makes the candidate's trial, and returns ErrRestart or ErrResume. Calls must not overlap.
 func (i *Installer) Supervise(ctx context.Context, isPlaying func() bool, runMember func(context.Context) error) error {
 	if !i.canUpdate() {
@@ -77,11 +79,14 @@ func (i *Installer) awaitCandidate(ctx context.Context, isPlaying func() bool) (
 		if i.locksRunningProgram {
 			i.removeSupersededBuilds()
 		}
+		if isPlaying() {
+			i.changeState(func(s *state) { s.playTime = time.Now() })
+		}
 		current := i.getState()
 		if i.findCandidate(current).path == "" || time.Now().Before(current.retryTime) {
 			continue
 		}
-		if isPlaying() {
+		if time.Since(current.playTime) < quietPeriod {
 			i.changeState(func(s *state) { s.activity = ActivityDeferred })
 		} else if candidate, unlock = i.prepareCandidate(ctx); unlock != nil {
 			return candidate, unlock
