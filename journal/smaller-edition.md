@@ -64,7 +64,7 @@ In `regional-800` only eight members take one of 7.5 GB. All of them end with it
 
 One trap showed only at `--scale 8`. The edition of `households` cost 1.52 copies of the full pack, 1.06 of them in [matched rescue](matched-rescue.md).
 A member that once lagged uploaded to the origin with its whole uplink, so its swaps with four to six partners stayed under 10%, and it went on lagging.
-Without matched rescue the shares were the same (96.3%). An edition now uses it only for a member without partners, and costs 0.37. Full packs still have the mechanism.
+Without matched rescue the shares were the same (96.3%). An edition now uses it only for a member without partners, and costs 0.37. The upload [now yields to swaps](matched-rescue.md#the-upload-goes-last).
 
 ## Real processes
 

@@ -134,7 +134,9 @@ func (c *Conn) waitForUplink(messages []wire.Message, byteCount int) (uplink.Sen
 			return *record, true
 		}
 		priority = uplink.Priority(c.priority.Load())
-		if c.flow.IsPartnerFaster() {
+		if c.isUpload(messages) {
+			priority = uplink.Spare
+		} else if c.flow.IsPartnerFaster() {
 			priority = max(priority, uplink.Expedited)
 		}
 	} else if byteCount <= smallWriteBytes {

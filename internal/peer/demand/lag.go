@@ -84,7 +84,7 @@ func (m *LagMeter) MeasureLag(now time.Time, header *manifest.Header, progress P
 	if timeLeft <= 0 || isLinkTooSlow && !isRateOpen {
 		return Lag{}
 	}
-	if progress.IsEdition && progress.PartnerCount > 0 { // Matched rescue would take the uplink from its swaps (journal/smaller-edition.md).
+	if progress.IsEdition && progress.PartnerCount > 0 { // Its slow members would cost the origin a copy of the full pack (journal/smaller-edition.md).
 		return Lag{}
 	}
 	if isIdle {

@@ -94,7 +94,9 @@ func (s *swarm) runOrigins() {
 		o.now, o.stepBytes = s.now, 0
 	}
 	for _, m := range s.active {
+		m.client.stepUploadBytes = 0
 		for _, o := range m.origins {
+			o.sendUploads(m, s.now)
 			o.updateSession(m)
 		}
 	}

@@ -24,8 +24,9 @@ type originClient struct {
 	candidateGrantCount int
 	// receivingUntil is when the last piece that an origin has sent arrives.
 	receivingUntil time.Duration
-	// uploadingUntil is when its uplink has carried all that origins have requested.
-	uploadingUntil time.Duration
+	// uploadingUntil is when its uplink has carried what sendUploads has scheduled.
+	uploadingUntil  time.Duration
+	stepUploadBytes float64 // in this step
 }
 
 // observeProgress updates the snapshot from which the demands of m are built.

@@ -23,8 +23,8 @@ type originSession struct {
 	// demand is the latest one. isDue is set until it has been sent.
 	demand wire.PackDemand
 	isDue  bool
-	// uploadingBytes have been requested, and have not arrived.
-	uploadingBytes int64
+	// uploadingBytes have been requested, and have not arrived. unsentBytes of them await the uplink.
+	uploadingBytes, unsentBytes int64
 	// A released member connects only with a need, and not before retryAt.
 	isReleased bool
 	retryAt    time.Duration
@@ -140,7 +140,7 @@ func (o *origin) closeSession(m *member) {
 	o.connected[session.index], last.client.sessions[o.index].index = last, session.index
 	o.connected = o.connected[:len(o.connected)-1]
 	o.superSeeder.Remove(m.plan.ID())
-	session.serial, session.uploadingBytes = 0, 0
+	session.serial, session.uploadingBytes, session.unsentBytes = 0, 0, 0
 }
 
 func (o *origin) enforceSessionLimit() {

@@ -31,7 +31,7 @@ func (s *swarm) recordTiming() {
 }
 
 func (s *swarm) divideStep(m *member) (times report.ActivityTimes) {
-	busyShare := m.stepBytes/s.step.Seconds()/m.capacity + s.computeOriginUploadShare(m)
+	busyShare := (m.stepBytes + m.client.stepUploadBytes) / s.step.Seconds() / m.capacity
 	times[report.Sending] = time.Duration(min(busyShare, 1) * float64(s.step))
 	if idleTime := s.step - times[report.Sending]; idleTime > 0 {
 		times[m.classifyIdleTime()] = idleTime

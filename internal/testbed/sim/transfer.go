@@ -62,7 +62,7 @@ func (s *swarm) computeDemand(l *link) float64 {
 func (s *swarm) allocateUplink(m *member, pass int) {
 	a := &s.allocations[m.index]
 	if pass == 0 {
-		a.capacity, a.flows = m.capacity*max(1-s.computeUnevenShare(m)-s.computeOriginUploadShare(m), 0), a.flows[:0]
+		a.capacity, a.flows = m.capacity*max(1-s.computeUnevenShare(m), 0), a.flows[:0]
 		for _, l := range m.links {
 			demand := s.computeDemand(l)
 			a.flows = append(a.flows, flow{demand, min(demand, l.reverse.rateOffer), float32(l.weight), float32(l.reverse.weight), l.partnerIndex})

@@ -20,36 +20,43 @@ type upload struct {
 	serial    int // of the session
 }
 
-// requestUpload has m send what its demand requires. In the current step that gets the part of the
-// uplink which swaps have left, and in later ones it goes first.
+// requestUpload has m send what its demand requires.
 func (o *origin) requestUpload(m *member) {
-	s, session := o.swarm, &m.client.sessions[o.index]
+	session := &m.client.sessions[o.index]
 	dueBytes := o.superSeeder.ComputeUploadDue(toTime(o.now), m.plan.ID()) - session.uploadingBytes
 	if dueBytes <= 0 || m.behavior.uploadsNothing {
 		return
 	}
 	o.controlBytes += acknowledgementBytes
 	session.uploadingBytes += dueBytes
-	delay := s.plan.ServerDelay() + m.plan.Delay + queueingDelay
-	end, stepEnd := max(m.client.uploadingUntil, o.now+delay), s.now+s.step
-	rate := min(m.capacity, wire.MaxUploadConnections*lossWindowBytes/math.Sqrt(m.loss)/(2*delay).Seconds())
-	spareRate := min(max(m.capacity-m.stepBytes/s.step.Seconds(), 0), rate)
-	for ; dueBytes > 0; dueBytes -= int64(s.pieceSize) {
-		byteCount := min(float64(dueBytes), s.pieceSize)
-		if spareBytes := spareRate * max(stepEnd-end, 0).Seconds(); byteCount <= spareBytes {
-			end += toDuration(byteCount / spareRate)
-		} else {
-			end = max(end, stepEnd) + toDuration((byteCount-spareBytes)/rate)
-		}
-		index := sort.Search(len(o.uploads), func(index int) bool { return o.uploads[index].arrival > end+delay })
-		o.uploads = slices.Insert(o.uploads, index, upload{m, int64(byteCount), end + delay, session.serial})
-	}
-	m.client.uploadingUntil = end
+	session.unsentBytes += dueBytes
+	o.sendUploads(m, o.now+o.computeUploadDelay(m))
 }
 
-// computeOriginUploadShare returns the part of this step in which the uplink of m carries uploads to an origin.
-func (s *swarm) computeOriginUploadShare(m *member) float64 {
-	return min(max(m.client.uploadingUntil-s.now, 0).Seconds()/s.step.Seconds(), 1)
+func (o *origin) computeUploadDelay(m *member) time.Duration {
+	return o.swarm.plan.ServerDelay() + m.plan.Delay + queueingDelay
+}
+
+// sendUploads gives the upload of m the part of the uplink that swaps have left in this step, from start on.
+func (o *origin) sendUploads(m *member, start time.Duration) {
+	s, session := o.swarm, &m.client.sessions[o.index]
+	if session.unsentBytes == 0 {
+		return
+	}
+	delay, end := o.computeUploadDelay(m), max(m.client.uploadingUntil, start)
+	rate := min(m.capacity-m.stepBytes/s.step.Seconds(), wire.MaxUploadConnections*lossWindowBytes/math.Sqrt(m.loss)/(2*delay).Seconds())
+	for stepEnd := s.now + s.step; end < stepEnd; {
+		byteCount := min(session.unsentBytes, int64(s.pieceSize), int64(rate*(stepEnd-end).Seconds()))
+		if byteCount <= 0 {
+			break
+		}
+		session.unsentBytes -= byteCount
+		m.client.stepUploadBytes += float64(byteCount)
+		end += toDuration(float64(byteCount)/rate) + 1
+		index := sort.Search(len(o.uploads), func(index int) bool { return o.uploads[index].arrival > end+delay })
+		o.uploads = slices.Insert(o.uploads, index, upload{m, byteCount, end + delay, session.serial})
+	}
+	m.client.uploadingUntil = end
 }
 
 func (o *origin) settleUploads() {

@@ -35,6 +35,7 @@ type Flow struct {
 	// The fields below require pacer.mutex.
 	hasFeedback    bool
 	priority       Priority
+	isSpare        bool // also after promoteWaiter
 	overtakenCount int
 	pendingBytes   int
 	drainCount     int // pacer.drainCount when the flow last wrote into an empty queue
@@ -62,7 +63,7 @@ func (p *Pacer) NewFlow(hasFeedback bool) *Flow {
 func (f *Flow) Charge(byteCount int) SendRecord {
 	f.pacer.mutex.Lock()
 	defer f.pacer.mutex.Unlock()
-	return f.pacer.chargeWriteLocked(f.pacer.readClock(), byteCount)
+	return f.pacer.chargeWriteLocked(f.pacer.readClock(), byteCount, false)
 }
 
 // ChargeReceived accounts for the acknowledgements of byteCount received bytes.
@@ -101,9 +102,12 @@ func (f *Flow) Wait(byteCount int, priority Priority, cancel <-chan struct{}) (S
 	defer func() { <-f.waitSlot }()
 	pacer := f.pacer
 	pacer.mutex.Lock()
-	f.pendingBytes, f.priority = byteCount, priority
+	f.pendingBytes, f.priority, f.isSpare = byteCount, priority, priority == Spare
 	pacer.addWaiterLocked(f)
 	pacer.mutex.Unlock()
+	if priority == Spare {
+		defer time.AfterFunc(maxSpareWait, func() { pacer.promoteWaiter(f) }).Stop()
+	}
 	select {
 	case record := <-f.admitted:
 		return record, true

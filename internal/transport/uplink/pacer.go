@@ -19,11 +19,13 @@ import (
 )
 
 // Priority orders the writes that wait for the uplink. A higher value goes first.
-type Priority uint8
+type Priority int8
 
 // The priorities, in ascending order.
 const (
-	Pack Priority = iota
+	// Spare is an upload to an origin. It takes what swaps leave, and Utilization omits it.
+	Spare Priority = iota - 1
+	Pack
 	// Expedited is pack traffic that overtakes other pack traffic, but cannot starve it.
 	Expedited
 	Live
@@ -32,6 +34,9 @@ const (
 
 // maxOvertakenCount is how many Expedited writes may overtake one Pack write.
 const maxOvertakenCount = 16
+
+// A Spare write that has waited for maxSpareWait counts as Pack, so that its connection does not look dead.
+const maxSpareWait = 2 * time.Second
 
 // The user's limit counts bytes on the wire, estimated for an MTU of 1,500.
 const (
@@ -81,6 +86,7 @@ type Pacer struct {
 	limitPaidAt      time.Duration // when the limit has covered all writes so far
 	readsPaidAt      time.Duration // the same for Flow.ReserveAcknowledgements
 	sendRate         float64
+	spareRate        float64 // the part of sendRate that is Spare
 	sendRateTime     time.Duration
 	sentBytes        int64
 	drainEnd         time.Duration
@@ -138,16 +144,16 @@ func (p *Pacer) Utilization() float64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.updateSendRateLocked(p.readClock(), 0)
-	rate := p.computeRateLocked()
+	rate, usedRate := p.computeRateLocked(), p.sendRate-p.spareRate
 	switch {
 	case rate == 0:
 		return 0
 	case p.limit == 0 && p.model.isCapacityDoubtful():
-		return min(p.sendRate/rate, maxDoubtfulUtilization)
-	case len(p.waiters) > 1 || p.model.capacity == 0 && p.model.queueStart.delay > 0:
+		return min(usedRate/rate, maxDoubtfulUtilization)
+	case p.countWaitersLocked(Pack) > 1 || p.model.capacity == 0 && p.model.queueStart.delay > 0:
 		return 1
 	default:
-		return min(p.sendRate/rate, 1)
+		return min(usedRate/rate, 1)
 	}
 }
 
@@ -160,9 +166,13 @@ func (p *Pacer) CountSentBytes() int64 {
 
 // CountWaiters returns the number of connections whose next write waits for the
 // uplink at priority or above.
-func (p *Pacer) CountWaiters(priority Priority) (count int) {
+func (p *Pacer) CountWaiters(priority Priority) int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	return p.countWaitersLocked(priority)
+}
+
+func (p *Pacer) countWaitersLocked(priority Priority) (count int) {
 	for count < len(p.waiters) && p.waiters[count].priority >= priority {
 		count++
 	}
@@ -177,15 +187,19 @@ func (p *Pacer) computeRateLocked() float64 {
 	return min(cmp.Or(capacity, limit), cmp.Or(limit, capacity))
 }
 
-func (p *Pacer) updateSendRateLocked(now time.Duration, byteCount int) {
+// updateSendRateLocked returns what byteCount has added to sendRate.
+func (p *Pacer) updateSendRateLocked(now time.Duration, byteCount int) (addedRate float64) {
 	window := max(minAveragingTime, computeDuration(averagingBlockCount*blockBytes, p.computeRateLocked())).Seconds()
-	p.sendRate = p.sendRate*math.Exp((p.sendRateTime-now).Seconds()/window) + float64(byteCount)/window
-	p.sendRateTime = now
+	decay, addedRate := math.Exp((p.sendRateTime-now).Seconds()/window), float64(byteCount)/window
+	p.sendRate, p.spareRate, p.sendRateTime = p.sendRate*decay+addedRate, p.spareRate*decay, now
+	return addedRate
 }
 
-func (p *Pacer) chargeWriteLocked(now time.Duration, byteCount int) SendRecord {
+func (p *Pacer) chargeWriteLocked(now time.Duration, byteCount int, isSpare bool) SendRecord {
 	p.chargeLimitLocked(now, float64(byteCount)*(1+headerShare)+writeOverheadBytes+float64(p.receivedBytes.Swap(0))*acknowledgementShare)
-	p.updateSendRateLocked(now, byteCount)
+	if addedRate := p.updateSendRateLocked(now, byteCount); isSpare {
+		p.spareRate += addedRate
+	}
 	p.sentBytes += int64(byteCount)
 	p.contention.chargeFloor(now, byteCount)
 	return p.model.enqueueWrite(now, byteCount)
@@ -220,7 +234,7 @@ func (p *Pacer) scheduleDrainLocked(now time.Duration) {
 func (p *Pacer) addWaiterLocked(flow *Flow) {
 	index := len(p.waiters)
 	for ; index > 0 && p.waiters[index-1].priority < flow.priority; index-- {
-		if ahead := p.waiters[index-1]; flow.priority == Expedited {
+		if ahead := p.waiters[index-1]; flow.priority == Expedited && ahead.priority == Pack {
 			if ahead.overtakenCount == maxOvertakenCount {
 				break
 			}
@@ -230,6 +244,16 @@ func (p *Pacer) addWaiterLocked(flow *Flow) {
 	flow.overtakenCount = 0
 	p.waiters = slices.Insert(p.waiters, index, flow)
 	p.endDueWaitsLocked(p.readClock())
+}
+
+// promoteWaiter moves a flow that waits as Spare behind the Pack writes.
+func (p *Pacer) promoteWaiter(flow *Flow) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if index := slices.Index(p.waiters, flow); index >= 0 && flow.priority == Spare {
+		p.waiters, flow.priority = slices.Delete(p.waiters, index, index+1), Pack
+		p.addWaiterLocked(flow)
+	}
 }
 
 // admitWaitersLocked admits the writes that are due, and returns the latest time for the next one.
@@ -244,7 +268,7 @@ func (p *Pacer) admitWaitersLocked(now time.Duration) (nextDeadline time.Duratio
 			p.drainedFlowCount++
 		}
 		p.waiters = slices.Delete(p.waiters, 0, 1)
-		flow.admitted <- p.chargeWriteLocked(now, flow.pendingBytes)
+		flow.admitted <- p.chargeWriteLocked(now, flow.pendingBytes, flow.isSpare)
 		p.scheduleDrainLocked(now)
 	}
 	return noDeadline
