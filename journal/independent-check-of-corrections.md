@@ -43,7 +43,7 @@ Keeping the base would delay the confirmation until the correction ends, which h
 | 14 to 20 s | 100% in three, 97.5% in three, and 12.5% in one (seed 72, at 18 s) |
 
 In that run the five fastest held 75% to 80% at the kill, under the [handover's](lost-origin.md) 85%. They gave about 650 more pieces to slower members, but left with 10 of 1,242, and the other 35 members waited for an origin.
-The ten lay within 120 consecutive pieces. `AddUnheld` samples whole words of the bitmap, which may pick a piece in such a cluster less often; that is a guess, and no change was tried.
+The ten lay within 120 consecutive pieces. `AddUnheld` samples whole words of the bitmap, which may pick a piece in such a cluster less often; that guess was [wrong](lost-origin.md#two-hops-of-knowledge).
 No data is lost and no status is wrong, but the runbook said that the others finish whenever the origin is lost. It now says when. The failure is random, so it has no expected failure.
 
 ## Earlier bugs

@@ -89,6 +89,23 @@ not one in every half of them. Here parity is better: with 3% the half completed
   then rejected. The recipient's next reply now decides.
 - **A handover straight after the first copy** sent 88 of 258 pieces where 40 sufficed later.
 
+## Two hops of knowledge
+
+One real run in seven still lost ten pieces, when the origin died just before its handover. The guess then was a bias in the sampling of clustered pieces. The cause is the one under
+[Failures](#failures): six slow partners that each hold a fifth lack a quarter of the pack by chance, so few of the picks go to the pieces that nobody slow has. Their partners' partners are
+nearly the whole of a small swarm, and a sufficient sample of a large one. So without an origin each member tells its partners which pieces it and its slow partners hold, and both sides act on that:
+the slow one takes the others first, and the fast one keeps swaps for them. That is the rule which had failed with one hop. It needs no recursion and no ageing, and costs nothing while an origin answers.
+
+The product's code in virtual time, with 3 fast and 15 slow members, whose first copy ends after about 4 s. Runs in which a piece left the swarm:
+
+| Origin killed at | Before | After |
+|---|---|---|
+| 5 s | 4 of 12 | 2 of 12 |
+| 8 s | 8 of 12 | 1 of 48 |
+| 11 s | 7 of 12 | 0 of 48 |
+
+The two rules were not measured apart. The large simulator shows no such loss with or without them, and does not model them.
+
 ## The last member
 
 Each swap gives two members one piece. If the members together lack an odd number, one stays incomplete whatever they choose, so

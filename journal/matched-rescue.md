@@ -98,8 +98,31 @@ last release, and across a correction, a restart, a pause, an address change and
 
 Where the link is shaped on the member's own interface, the stated upload rate can stay at 1.5 to 2.3 times the true one. Behind a router it is 0.95 of it.
 
+## The upload goes last
+
+The upload first had the priority of a swap and up to 16 connections, and counted as use of the uplink. A member that once lagged then swapped little, looked for no further partners, and
+[went on lagging](smaller-edition.md#the-editions-swarm). The guess was that `detectIdleUplink` was wrong, but it measured truly: the swaps were idle, because of the upload.
+
+A swap and a matched piece cost the same byte, and only the swap is free for the origin. So the upload now has the lowest priority and is left out of the utilization. With a strict priority a starved
+connection would time out, so a block that has waited for 2 s queues like a swap's. Beside four partners at 20 Mbit/s, 16 connections now take under a tenth of the uplink instead of four fifths.
+
+It does not help `regional-800`, whose lagging members have too few partners to be displaced. Stretch p90, simulated, before and after: 2.06 and 2.08 in seed 2, 2.11 and 2.12 in seed 31, and 2.01 and 1.88 in seed 1 with 4 MiB pieces.
+
+## Assist on an uplink that swaps fill
+
+`TestAssistServesNamedMembersThatMakeNoSwap` failed in 2 of 140 runs, twice over. Its uplinks of 12 kB/s carry the acknowledgements of 200 to 400 kB/s. In each failure two named members had found a swap that did not stall.
+It brought 3 kB/s and filled the uplink's queue, so the origin's pieces came at 65 kB/s. One of them then waited 11 s for its last reserved pieces, with a whole pack still to come.
+
+| Change | The last named member's last piece, of 60 s |
+|---|---|
+| None | 45 to 54 s in 138 runs, and late in two |
+| A window of grants as large as the budget allows. The wrong guess was that the receipts' delay limits the rate | Late in 1 of 16: the acknowledgements do |
+| A named member whose swaps would bring under an eighth has no partners while an origin's pieces arrive. Reserved pieces count as overdue while a later pack needs assist | 42 to 52 s in 24 runs |
+| The same during the first copy | 41 to 54 s in 60 |
+| No demand without a candidate, whose repetition took 2 s | 39 to 53 s in 48 |
+
+What remains is the time for the acknowledgements, and one stalled swap at the start of the second pack. An earlier cause was that a grant which superseded a swap counted as a swap.
+
 ## Open
 
-- `TestAssistServesNamedMembersThatMakeNoSwap` still failed in 2 of about 140 runs. In the one with a log, no upload was requested: stalled swaps filled the 12 kB/s uplink, and the
-  origin's pieces took three times as long. One earlier cause is fixed: a grant that superseded a swap counted as a swap, so the member claimed a quarter of its shortfall.
 - Real `cgnat-200` completed 95% and 91% on four cores that were so overloaded that fast members had a stretch of 38 and 55. With half the members it completed 100%.

@@ -235,7 +235,7 @@ func (m *memberPack) runOriginClient(ctx context.Context, header *manifest.Heade
 			Endpoint: p.endpoint, Member: p.identity.Member(), Catalog: current, Header: header, Host: p.config.Host,
 			Trace: p.trace, Consumer: plannedDownload{active, p}, OnBudget: active.SetBudgetRate, OnUnserved: m.deferTurn, Logger: p.config.Logger,
 			GetRegistrationTime: p.discovery.GetRegistrationTime, OnStatus: p.endOutageDeferrals, AwaitUplink: p.viewer.AdmitPackBlock,
-			SeedRequests: active.SeedRequests(), OnSeedTime: active.ScheduleBarter, AwaitProbe: p.discovery.AwaitProbe,
+			SeedRequests: active.SeedRequests(), OnSeedTime: active.ScheduleBarter, AwaitProbe: p.discovery.AwaitProbe, OnFullAssist: active.SuspendSwaps,
 		}
 		stopOriginClient := wait.StartTask(ctx, func(ctx context.Context) { originclient.Run(ctx, config) })
 		current, state = m.awaitState(ctx, func(next *catalog.Catalog, state packState) bool {

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -13,9 +12,6 @@ import (
 
 // A member that holds 1/tradedShareDivisor of a pack has used its uplink, even if it now lacks partners.
 const tradedShareDivisor = 128
-
-// ErrSuspendedWithoutTable is logged for a chosen edition that the member cannot keep open. Its open swaps are written off.
-var ErrSuspendedWithoutTable = errors.New("the edition was suspended before its file table arrived")
 
 // editionPlan is the part of a full pack's state that concerns its smaller edition. Only planEditions changes it.
 type editionPlan struct {
@@ -48,8 +44,8 @@ func (p *Peer) listStoredEditions(current *catalog.Catalog) map[string]bool {
 }
 
 // listPacksLocked returns the member's packs in current, each after its edition if that is open or in stored, the result of listStoredEditions.
-// Any other edition has no store, so it costs the member nothing. A suspended one stays open to settle its swaps, unless it
-// lacks its file table: nobody would supply that, and an open store needs it for a takedown.
+// Any other edition has no store, so it costs the member nothing. A suspended one stays open, unless it lacks its file table:
+// nobody would supply that, and an open store needs it for a takedown. readClosedEditionPiece then settles its swaps.
 func (p *Peer) listPacksLocked(current *catalog.Catalog, stored map[string]bool) (packs []catalog.Pack) {
 	for _, full := range current.ListPacksOf(p.identity.Member()) {
 		if pack, exists := current.FindEdition(full.Name); exists {
@@ -59,8 +55,6 @@ func (p *Peer) listPacksLocked(current *catalog.Catalog, stored map[string]bool)
 			}
 			if isChosen && (hasTable || !current.IsSuspended(pack)) {
 				packs = append(packs, pack)
-			} else if isChosen {
-				p.config.Logger.Debug("the smaller edition is closed", "pack", pack.Name, "error", ErrSuspendedWithoutTable)
 			}
 		}
 		packs = append(packs, full)

@@ -84,6 +84,13 @@ func estimateShortfallAt(now time.Time, header *manifest.Header, progress Progre
 	return int(math.Ceil(download.EstimateShortfall(now, target)))
 }
 
+// NeedsFullAssist reports whether the member is named for assist, and swaps would bring under 1/fullAssistDivisor of what it lacks. Its
+// uplink then gains far more by acknowledging an origin's pieces, which a swap would delay.
+func NeedsFullAssist(now time.Time, header *manifest.Header, progress Progress) bool {
+	const fullAssistDivisor = 8
+	return progress.HasPriority && fullAssistDivisor*(progress.MissingCount-EstimateShortfall(now, header, progress)) < progress.MissingCount
+}
+
 // LaterPack is a pack that waits for its turn.
 type LaterPack struct {
 	Header       *manifest.Header
@@ -109,9 +116,13 @@ func computeAssistClaim(now time.Time, header *manifest.Header, progress Progres
 	return claimCount
 }
 
-// AreSwapsOverdue reports whether every missing piece is reserved for a swap, and the member lags or the deadline is
-// imminent. The member then counts as stalled, so that one slow partner cannot make it late.
+// AreSwapsOverdue reports whether every missing piece is reserved for a swap, and the member lags, the deadline is imminent or a
+// later pack that needs assist is waiting. The member then counts as stalled, so that one slow partner cannot make it late.
 func AreSwapsOverdue(now time.Time, header *manifest.Header, progress Progress) bool {
+	if progress.MissingCount > 0 {
+		return false
+	}
 	isImminent := now.Before(header.Deadline) && now.After(grants.ComputeAssistTarget(header.Published, header.Deadline))
-	return progress.MissingCount == 0 && (isImminent || progress.Lag.PieceCount > 0)
+	progress.MissingCount = header.PieceCount() - progress.HeldCount
+	return isImminent || progress.Lag.PieceCount > 0 || len(progress.LaterPacks) > 0 && computeAssistClaim(now, header, progress) > 0
 }

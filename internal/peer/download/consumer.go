@@ -51,6 +51,13 @@ func (d *Download) SetOriginLost(isLost bool) {
 	})
 }
 
+// SuspendSwaps is the function for originclient.Config.OnFullAssist. The member has no partners for one stall timeout.
+func (d *Download) SuspendSwaps() {
+	d.applyEvent(func() { d.swarm.swapsResumeTime = time.Now().Add(d.swarm.partnerSet.Timers().Stall) })
+}
+
+func (s *swarm) areSwapsSuspended() bool { return time.Now().Before(s.swapsResumeTime) }
+
 // Reserve implements originclient.Consumer.
 func (d *Download) Reserve(piece int) (wasMissing bool) {
 	d.applyEvent(func() {

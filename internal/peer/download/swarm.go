@@ -50,8 +50,9 @@ type swarm struct {
 	outage    outage
 	swapMeter demand.SwapMeter
 	// tradingStart is since when the member has been trading with a piece to offer, or zero.
-	tradingStart   time.Time
-	tableWaitStart time.Time // see isTableOverdue
+	tradingStart    time.Time
+	tableWaitStart  time.Time // see isTableOverdue
+	swapsResumeTime time.Time // see SuspendSwaps
 	// grantedPieces are reserved for an origin or as a donor's extra pieces. swapMeter omits them.
 	grantedPieces map[int]bool
 }
@@ -119,7 +120,7 @@ func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 	if s.config.Uplink.Rate() == 0 && s.guessedRate == 0 {
 		config.RoundInterval = min(config.RoundInterval, maxInitialRound)
 	}
-	if s.isTrading() {
+	if s.isTrading() && !s.areSwapsSuspended() {
 		config.FreeSlots = s.countDials(now)
 	} else {
 		config.PollInterval = timers.Stall
@@ -243,5 +244,5 @@ func (s *swarm) setStoreStatus(status store.Status) {
 func (s *swarm) isTrading() bool { return s.canStorePieces() && !s.isUserPaused.Load() }
 
 func (s *swarm) mayTradeWith(member identity.MemberID) bool {
-	return s.isTrading() && (s.config.IsInAudience == nil || s.config.IsInAudience(member))
+	return s.isTrading() && !s.areSwapsSuspended() && (s.config.IsInAudience == nil || s.config.IsInAudience(member))
 }

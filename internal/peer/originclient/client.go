@@ -48,6 +48,8 @@ type Config struct {
 	// OnUnserved, if not nil, is called periodically while nothing arrives, and each origin is unreachable, or cannot read or withholds what the member lacks.
 	// isOutage means that all are unreachable.
 	OnUnserved func(isOutage bool)
+	// OnFullAssist, if not nil, is called for each grant while demand.NeedsFullAssist holds.
+	OnFullAssist func()
 	// OnStatus, if not nil, is called for each PackStatus, which shows that an origin is reachable.
 	OnStatus func()
 	// GetRegistrationTime, if not nil, returns when the member's session with a coordinator began, or last announced an origin's restart.

@@ -214,6 +214,9 @@ func (s *session) applyGrant(grant *wire.PackGrant) {
 	if s.schedule.AwaitsCandidate() {
 		s.grantedCount++
 	}
+	if s.OnFullAssist != nil && demand.NeedsFullAssist(time.Now(), &s.header, *s.getLastDemand()) {
+		s.OnFullAssist()
+	}
 	s.schedule.RecordGrant(time.Now(), grant.EndsDemand, s.stallDetector.LastProgress())
 	s.timeoutCount = 0
 	s.setLost(false)
@@ -230,7 +233,9 @@ func (s *session) updateDemand(next *wire.PackDemand, hasPartners bool) error {
 	}
 	defer acquireSlots(s.demandLock, 1)()
 	if next.NeedsCandidates() {
-		next.Candidates = s.chooseCandidates()
+		if next.Candidates = s.chooseCandidates(); len(next.Candidates) == 0 && !s.demandTime.IsZero() {
+			return nil // A piece of the file table is on its way. The origin would drop the demand, whose repetition takes seconds.
+		}
 	}
 	s.demandTime = time.Now()
 	s.schedule.RecordDemand(s.demandTime, next)

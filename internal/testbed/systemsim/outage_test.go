@@ -10,6 +10,7 @@ import (
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/audit"
+	"pollen/internal/testbed/longtest"
 	"pollen/internal/testbed/simnet"
 )
 
@@ -77,6 +78,23 @@ func TestSlowMembersCompleteWithoutTheOrigin(t *testing.T) {
 				t.Errorf("members %v were incomplete when the origin returned, expected at most %d", incomplete, maxLeftoverCount)
 			}
 		})
+	}
+}
+
+// The fast members are about to complete, and the origin has handed over only some of the pieces that they alone hold.
+func TestFastMembersLeaveNoPieceBehindWithoutTheOrigin(t *testing.T) {
+	longtest.Require(t)
+	t.Parallel()
+	const runCount = 3
+	failedCount := 0
+	for index := range uint64(runCount) {
+		plan := buildOutagePlan(18, Fault{Kind: Crash, Machine: formatName(originRole, 0), Start: 11 * time.Second, Duration: outageDuration})
+		if plan.Seed += index; len(listIncompleteMembers(t, plan, outageDuration)) > maxLeftoverCount {
+			failedCount++
+		}
+	}
+	if failedCount > 1 { // A piece still leaves in about one run in 100.
+		t.Errorf("a piece left the swarm in %d of %d runs, expected at most 1", failedCount, runCount)
 	}
 }
 
