@@ -89,6 +89,7 @@ func TestOperatorHistoriesLoseNothingUnderWrongClocks(t *testing.T) {
 
 // runOperatorHistories runs as many seeds as POLLEN_OPERATOR_HISTORIES says, if it is set.
 func runOperatorHistories(t *testing.T, hasWrongClocks, hasShop bool) {
+	t.Parallel()
 	seedCount, err := strconv.ParseUint(os.Getenv("POLLEN_OPERATOR_HISTORIES"), 10, 64)
 	if err != nil {
 		seedCount = historySeedCount

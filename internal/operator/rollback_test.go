@@ -56,6 +56,7 @@ func TestLimitRolledBackBucketWithoutAWitnessReusesAMemberNumber(t *testing.T) {
 
 func TestInvitationsAfterRebootsNeverRunOutOfNumbers(t *testing.T) {
 	const rebootCount = 10_000
+	t.Parallel()
 	directory := operatortest.InitDirectory(t)
 	operatortest.RequireNoError(t, directory.UpdateCatalog(func(next *catalog.Catalog) (err error) {
 		for ; next.MemberCount < rebootCount && err == nil; next.AddMember() {

@@ -42,6 +42,7 @@ func openWriter(t *testing.T, original *operator.Directory) *operator.Directory 
 
 func TestConcurrentCommandsAllSucceed(t *testing.T) {
 	const commandCount = 30
+	t.Parallel()
 	for _, sharesLock := range []bool{true, false} {
 		original := operatortest.InitDirectory(t)
 		members, errs := make([]identity.MemberID, commandCount), make([]error, commandCount)

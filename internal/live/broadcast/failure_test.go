@@ -187,6 +187,7 @@ func TestStandbyAllowsForLongSegments(t *testing.T) {
 }
 
 func TestShortOutageOfTheOriginCausesNoTakeover(t *testing.T) {
+	t.Parallel()
 	for outage := 2600 * time.Millisecond; outage < venueChunkDuration; outage += 150 * time.Millisecond {
 		runVenue(t, ceremonyRate/10, func(v *venue) {
 			distant := v.network.AddHost(simnet.HostConfig{Link: simnet.Link{Delay: 100 * time.Millisecond}}) // It reconnects after the standby.

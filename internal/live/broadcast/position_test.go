@@ -161,6 +161,7 @@ func (v *venue) checkEachSegmentHasItsNumber(pattern *TestPattern) {
 }
 
 func TestRestartedFeedCountsTheSegmentsOfItsDowntime(t *testing.T) {
+	t.Parallel()
 	for _, downtime := range []time.Duration{time.Second, 9 * time.Second, time.Minute} {
 		for _, lostState := range []string{"none", "feed", "origin"} {
 			t.Run(fmt.Sprint(downtime, " and lost state ", lostState), func(t *testing.T) {
@@ -238,6 +239,7 @@ func TestSmallWallClockStepDuringARestartCountsNoMiss(t *testing.T) {
 }
 
 func TestWallClockStepDuringARestartWithoutARebootChangesNoCount(t *testing.T) {
+	t.Parallel()
 	for step, isKilledAgain := range map[time.Duration]bool{-time.Hour: true, -15 * time.Second: true, 0: true, 3 * time.Second: true, time.Minute: false, time.Hour: true} {
 		t.Run(step.String(), func(t *testing.T) {
 			runVenue(t, ceremonyRate/10, func(v *venue) { v.checkEachSegmentHasItsNumber(v.restartWithClockStep(step, "first", isKilledAgain)) })
@@ -246,6 +248,7 @@ func TestWallClockStepDuringARestartWithoutARebootChangesNoCount(t *testing.T) {
 }
 
 func TestWallClockStepDuringARebootChangesNoCount(t *testing.T) {
+	t.Parallel()
 	for _, step := range []time.Duration{-time.Hour, time.Minute, time.Hour} {
 		for _, isKilledAgain := range []bool{false, true} {
 			t.Run(fmt.Sprint(step, isKilledAgain), func(t *testing.T) {
@@ -256,6 +259,7 @@ func TestWallClockStepDuringARebootChangesNoCount(t *testing.T) {
 }
 
 func TestEncoderThatRestartsWithTheFeedIsAnInterruptionWhateverTheClocksSay(t *testing.T) {
+	t.Parallel()
 	for _, step := range []time.Duration{0, time.Minute, time.Hour, -time.Hour} {
 		for bootID, sequenceOffset := range map[string]uint64{"first": 1000, "second": 0} { // The numbers may continue by chance.
 			runVenue(t, ceremonyRate/10, func(v *venue) {
@@ -336,6 +340,7 @@ func TestStreamWithoutASignedEndOwesItsDowntimeHoweverLong(t *testing.T) {
 }
 
 func TestSourceThatWritesInBurstsLosesNothing(t *testing.T) {
+	t.Parallel()
 	for _, interval := range []time.Duration{10 * time.Second, 12 * time.Second} {
 		runVenue(t, ceremonyRate/10, func(v *venue) {
 			pattern := v.newPattern(20)
@@ -470,6 +475,7 @@ func TestRestartedEncoderWithTheSameOutputGetsAnotherRun(t *testing.T) {
 }
 
 func TestTakeoverContinuesAfterThePrimarysLastSegment(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{3 * time.Second, 16 * time.Second} {
 		runVenue(t, ceremonyRate/10, func(v *venue) {
 			getDelay := func(sequence uint64) time.Duration { return map[uint64]time.Duration{2: delay}[sequence] }
@@ -486,6 +492,7 @@ func TestTakeoverContinuesAfterThePrimarysLastSegment(t *testing.T) {
 
 func TestTakeoverByAnotherEncoderIsAnInterruptionWithoutFalseMisses(t *testing.T) {
 	const segmentCount = 12
+	t.Parallel()
 	for offset := -7 * time.Second; offset <= 9*time.Second; offset += 2 * time.Second {
 		t.Run(fmt.Sprint(offset), func(t *testing.T) {
 			runVenue(t, ceremonyRate/10, func(v *venue) {
@@ -547,6 +554,7 @@ func TestLimitTakeoverByAnUnrelatedEncoderIsOffByItsDelay(t *testing.T) {
 }
 
 func TestTakeoverByAnEncoderWithCloseNumbersCountsNoMiss(t *testing.T) {
+	t.Parallel()
 	for sequenceOffset := range uint64(4) {
 		runVenue(t, ceremonyRate/10, func(v *venue) {
 			pattern := v.newPattern(10)
@@ -567,6 +575,7 @@ func TestTakeoverByAnEncoderWithCloseNumbersCountsNoMiss(t *testing.T) {
 // The checkpoint lists only the last live.MaxRangeCount runs.
 func TestViewerThatIsOfflineFromThePreRollCountsEveryRestartOfTheEncoder(t *testing.T) {
 	const runCount, runLength = live.MaxRangeCount + 5, 2
+	t.Parallel()
 	runVenue(t, ceremonyRate/10, func(v *venue) {
 		source := filteredSource{v.newPattern(runCount * runLength), func(segment *hls.SourceSegment) error {
 			segment.Run, segment.Sequence = int(segment.Sequence/runLength), segment.Sequence%runLength

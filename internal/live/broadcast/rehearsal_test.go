@@ -10,6 +10,7 @@ import (
 
 // A broadcast of two segments is killed, and one of three follows on another machine.
 func TestKilledBroadcastSharesItsCountsOnlyWithOneOfItsKind(t *testing.T) {
+	t.Parallel()
 	for _, kinds := range [][2]bool{{true, false}, {false, true}, {true, true}, {false, false}} {
 		runVenue(t, ceremonyRate/10, func(v *venue) {
 			first := v.startBroadcaster(v.addMachine(simnet.Link{}), v.newPattern(12), false, func(config *Config) { config.IsRehearsal = kinds[0] })

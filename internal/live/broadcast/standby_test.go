@@ -31,6 +31,7 @@ func (s *stallingSource) ReadSegment(ctx context.Context) (segment hls.SourceSeg
 
 func TestStandbyTakesOverWithinThreeSegments(t *testing.T) {
 	const segmentCount = 12
+	t.Parallel()
 	for _, fault := range []string{"none", "killed", "offline", "encoder stalled"} {
 		for offset := time.Second / 10; offset < venueChunkDuration; offset += 1900 * time.Millisecond {
 			t.Run(fmt.Sprint(fault, " at ", offset), func(t *testing.T) {
@@ -112,6 +113,7 @@ func TestBurstOfTheStandbysSegmentsCausesNoTakeover(t *testing.T) {
 }
 
 func TestStallOfASharedEncoderCausesNoTakeover(t *testing.T) {
+	t.Parallel()
 	for _, standbyDelay := range []time.Duration{0, time.Second} {
 		for stall := 13 * time.Second; stall < 17*time.Second; stall += 1500 * time.Millisecond {
 			t.Run(fmt.Sprint(stall, " and delay ", standbyDelay), func(t *testing.T) {
@@ -163,6 +165,7 @@ func (v *venue) startHandback(source Source) (primary, standby *venueProcess) {
 }
 
 func TestHandbackWaitsForTheNewEncoder(t *testing.T) {
+	t.Parallel()
 	for _, earlierCount := range []int{8, 9, 14} {
 		t.Run(fmt.Sprint(earlierCount), func(t *testing.T) {
 			runVenue(t, ceremonyRate/10, func(v *venue) {
@@ -181,6 +184,7 @@ func TestHandbackWaitsForTheNewEncoder(t *testing.T) {
 }
 
 func TestPrimaryWithoutAnEncoderGoesOnAirOnlyAfterTheOtherStreamEnds(t *testing.T) {
+	t.Parallel()
 	for fault, isOnAirExpected := range map[string]bool{"none": false, "killed": false, "expired": true, "ended": true} {
 		t.Run(fault, func(t *testing.T) {
 			runVenue(t, ceremonyRate/10, func(v *venue) {
@@ -210,6 +214,7 @@ func TestPrimaryWithoutAnEncoderGoesOnAirOnlyAfterTheOtherStreamEnds(t *testing.
 }
 
 func TestPrimaryReplacedInItsPreRollOutlivesTheStandbysStream(t *testing.T) {
+	t.Parallel()
 	// The standby is stopped after 8.5 segment durations. An encoder that has delivered by then belongs to the ended stream.
 	for delayCount, expectedCount := range map[int]int{5: 0, 8: 8, 14: 8} {
 		t.Run(fmt.Sprint(delayCount), func(t *testing.T) {
@@ -237,6 +242,7 @@ func TestPrimaryReplacedInItsPreRollOutlivesTheStandbysStream(t *testing.T) {
 }
 
 func TestRestartBeforeATakeoverInThePreRollHidesNoMiss(t *testing.T) {
+	t.Parallel()
 	// With a downtime of zero the primary restarts. The longest one overflows the backlog.
 	for originDowntime, duration := range map[time.Duration]time.Duration{0: venueChunkDuration, 5 * time.Second: venueChunkDuration, 70 * time.Second: time.Second} {
 		t.Run(fmt.Sprint(originDowntime), func(t *testing.T) {

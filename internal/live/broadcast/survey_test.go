@@ -35,6 +35,7 @@ func listSecondOrigin(config *Config) {
 
 func TestHandbackWaitsForTheNewEncoderIfNoOriginShowsTheStandbyAtOnce(t *testing.T) {
 	const earlierCount = 14
+	t.Parallel()
 	for _, fault := range []string{"primary offline", "standby offline", "origin restarted", "second origin first", "second origin only"} {
 		t.Run(fault, func(t *testing.T) {
 			runVenue(t, ceremonyRate/10, func(v *venue) {

@@ -24,6 +24,7 @@ func findLatestArrival(arrivals []arrival) time.Duration {
 
 func TestEveryChunkCrossesALossyLinkInTime(t *testing.T) {
 	const segmentCount, loss = 20, 0.02
+	t.Parallel()
 	for _, uplinkRate := range []float64{5e6 / 8, 20e6 / 8} {
 		runVenue(t, ceremonyRate, func(v *venue) {
 			v.originHost.SetLink(simnet.Link{Loss: loss})
@@ -46,6 +47,7 @@ func TestEveryChunkCrossesALossyLinkInTime(t *testing.T) {
 
 func TestFeedOnASlowLinkSkipsChunksAndSaysSo(t *testing.T) {
 	const segmentCount = 20
+	t.Parallel()
 	runVenue(t, ceremonyRate, func(v *venue) {
 		v.connectViewer(v.recordArrivals)
 		machine := v.addMachine(simnet.Link{})

@@ -41,6 +41,7 @@ func updateFiles(files, changes operatortest.SourceFiles) operatortest.SourceFil
 }
 
 func TestNewCutNeedsADeclarationAfterAnyHistory(t *testing.T) {
+	t.Parallel()
 	first := operatortest.SourceFiles{"Moth": "film", "Moth.srt": "text", "Surprise": "placeholder"}
 	withdrawal := operatortest.SourceFiles{"Moth": ""}
 	for name, test := range map[string]struct {

@@ -44,6 +44,7 @@ type declarationHistory struct {
 // declared for it, and that the declarations which a refusal asks for are accepted.
 func TestDeclarationHistories(t *testing.T) {
 	const stepCount = 40
+	t.Parallel()
 	for seed := range uint64(*declarationSeedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -23,6 +23,7 @@ func inviteByNumber(t *testing.T, directory *operator.Directory, areNewRowsConfi
 }
 
 func TestInviteListRefusesKeysThatASpreadsheetHasReformatted(t *testing.T) {
+	t.Parallel()
 	for original, reformatted := range map[string]string{
 		"00417": "417", "417": "00417", "418": "418.00", "1417": "1,417", "1418": "1 418", "+447700900123": "447700900123",
 		"123456789012": "1.23457E+11", "1234567890123456": "1234567890123450", "1234567890123457": "1234567890123460",

@@ -20,6 +20,7 @@ func TestMailMergeLimitAdmitsEveryMember(t *testing.T) {
 
 func TestOnlyAMailMergeMayExceedTheLimitsOfAMemberList(t *testing.T) {
 	const rowSize = 10_000
+	t.Parallel()
 	for cell, totalSize := range map[string]int{"a": maxMemberListSize, ",": maxSeparatorCount} {
 		text := bytes.Repeat([]byte(strings.Repeat(cell, rowSize)+"\n"), totalSize/rowSize+2)
 		for _, column := range []string{"name", invitationColumn} {
@@ -33,6 +34,7 @@ func TestOnlyAMailMergeMayExceedTheLimitsOfAMemberList(t *testing.T) {
 
 func TestMailMergeOfAListAtTheLimitsCanBeRead(t *testing.T) {
 	const rowCount = 2000
+	t.Parallel()
 	var text strings.Builder
 	text.WriteString("email" + strings.Repeat(",c", maxSeparatorCount/rowCount) + "\n")
 	for index := range rowCount {

@@ -76,6 +76,7 @@ func TestLoadMemberListNamesEveryBadRow(t *testing.T) {
 }
 
 func TestLoadMemberListRejectsUnusableFile(t *testing.T) {
+	t.Parallel()
 	for text, expected := range map[string]string{
 		"":                                       "--key-column",
 		"One,a@example.org\nTwo,b@example.org\n": "--key-column",

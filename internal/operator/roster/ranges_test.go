@@ -10,6 +10,7 @@ import (
 )
 
 func TestRangesKeepTheirDistanceAndDoNotRunOut(t *testing.T) {
+	t.Parallel()
 	var next catalog.Catalog
 	for _, test := range []struct {
 		rangeCount  int

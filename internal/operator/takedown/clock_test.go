@@ -28,6 +28,7 @@ func expectOmitsLaterFiles(t *testing.T, directory *operator.Directory, expected
 }
 
 func TestCutUnderAFastClockMarksTheTakedownUntilItIsAdded(t *testing.T) {
+	t.Parallel()
 	directory, fastTime := operatortest.InitDirectory(t), time.Now().Add(24*time.Hour)
 	runTakedownSteps(t, directory, "publish one film=A", "later one/film")
 	publishFilmAt(t, directory, "two", "B", fastTime)

@@ -39,6 +39,7 @@ func mergeMissedSteps(t *testing.T, missedSteps, ownSteps string) *operator.Dire
 }
 
 func TestTakedownThatMissedAVersionSaysSoAndItsRepetitionIsExact(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ missedSteps, lastStep, repetition, expected string }{
 		{"publish one film=C x=B", "publish one film=C x=B", "one/film", "AC"},
 		{"publish one film=C x=B", "publish one x=B", "one/film", "A"},
@@ -108,6 +109,7 @@ type trackedFile struct {
 // TestTakedownHistories renames, replaces, copies and withdraws files under a scheduled takedown, and loses
 // versions. Without a loss it must delete exactly the expiring contents, and otherwise it must say that it may not.
 func TestTakedownHistories(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(*takedownSeedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -110,6 +110,7 @@ func (k *modelKernel) saturateLimiter(limiter *Limiter, connCount int, roundTrip
 
 // The kernel retransmits everything at the worst instants that it can draw, as often as once in each poll.
 func TestEveryWindowHoldsWithRetransmissions(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -137,6 +138,7 @@ func TestEveryWindowHoldsWithRetransmissions(t *testing.T) {
 }
 
 func TestReserveCostsOneRoundTripOfEachWindow(t *testing.T) {
+	t.Parallel()
 	for roundTrip, expectedShare := range map[time.Duration]float64{30 * time.Millisecond: 0.975, 300 * time.Millisecond: 0.95, time.Second: 0.88} {
 		synctest.Test(t, func(t *testing.T) {
 			const rate, duration = 1_000_000, time.Minute

@@ -351,6 +351,7 @@ func TestServersTogetherSpendNearlyAllOfTheTotal(t *testing.T) {
 }
 
 func TestTotalHoldsInRandomHistories(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		synctest.Test(t, func(t *testing.T) {
 			f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
@@ -405,6 +406,7 @@ func TestTotalHoldsInRandomHistories(t *testing.T) {
 
 // The operator states what is spent at random times, from counts that are outdated, while servers crash and lose their disks.
 func TestTotalCountsFromEachStatement(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		synctest.Test(t, func(t *testing.T) {
 			f, random := newFixture(t), rand.New(rand.NewPCG(seed, 1))

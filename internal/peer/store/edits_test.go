@@ -84,6 +84,7 @@ func TestIntactFileNeverLeavesItsName(t *testing.T) {
 }
 
 func TestEditIsKeptUnderAnotherName(t *testing.T) {
+	t.Parallel()
 	original := publishDefaultPack(t)
 	for _, path := range []string{"a.srt", filmPath} {
 		contents := original.files[path]

@@ -56,6 +56,7 @@ func TestImportKeepsTheValidPiecesOfADamagedFile(t *testing.T) {
 }
 
 func TestCrashAtEveryWriteOfAnImport(t *testing.T) {
+	t.Parallel()
 	source := publishDefaultPack(t)
 	for writeNumber, crashed := 1, true; crashed; writeNumber++ {
 		fileSystem := disktest.New()

@@ -37,6 +37,7 @@ func (m *member) expectFilmIsReused() {
 }
 
 func TestCorrectionKeepsAnImportedFileThroughAPowerLossAtEveryWrite(t *testing.T) {
+	t.Parallel()
 	original, prepared := publishDefaultPack(t), disktest.New()
 	film := original.files[filmPath]
 	newImportingMember(t, prepared, original)
@@ -118,6 +119,7 @@ func TestKeptFileWithholdsTheConfirmationAfterAMoveAndTheExpiryOfItsVersion(t *t
 }
 
 func TestRenamedImportStaysVisibleOnASmallDiskAfterAPowerLossAtEveryWrite(t *testing.T) {
+	t.Parallel()
 	original, prepared := publishDefaultPack(t), disktest.New()
 	newImportingMember(t, prepared, original)
 	expected := map[string][]byte{filmPath: original.files[filmPath]}

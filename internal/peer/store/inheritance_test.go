@@ -40,6 +40,7 @@ func (m *member) followCorrection(files map[string][]byte) {
 }
 
 func TestPreferencesFollowContents(t *testing.T) {
+	t.Parallel()
 	type contents map[string]string // the seed of each file, by path; all files have one size
 	original := contents{"audio/English": "en", "audio/German": "de", "extras/interview": "interview", "film": "film"}
 	for name, test := range map[string]struct {

@@ -29,6 +29,7 @@ func expectErrorType[T error](t testing.TB, actual error) {
 }
 
 func TestOutputWithThePartialFilesOfAnotherStateIsRefused(t *testing.T) {
+	t.Parallel()
 	for _, isStateInOutput := range []bool{false, true} {
 		m := newMember(t, disk.OS{}, publishDefaultPack(t))
 		if isStateInOutput {

@@ -262,6 +262,7 @@ func (d sparseSourceDisk) AllocatedSize(path string) (int64, error) {
 
 func TestRemovedFileTakesNoSpaceOnATargetWithoutSparseFiles(t *testing.T) {
 	const capacity = 15_000
+	t.Parallel()
 	source := publishDefaultPack(t)
 	for writeNumber, hasCrashed := 1, true; hasCrashed; writeNumber++ {
 		fileSystem := disktest.New()

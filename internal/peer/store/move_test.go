@@ -85,6 +85,7 @@ func TestMoveKeepsAllProgressAndLeavesOnlyForeignFiles(t *testing.T) {
 }
 
 func TestCrashAtEveryWriteOfAMove(t *testing.T) {
+	t.Parallel()
 	skipIfShort(t)
 	source := publishDefaultPack(t)
 	for _, firstSuffix := range []string{"-renamed", otherVolumeSuffix} {

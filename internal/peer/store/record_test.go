@@ -53,6 +53,7 @@ func (m *member) rewriteStateFile(name string, change func(contents []byte) []by
 }
 
 func TestDamagedRecordOrHeaderNeitherAddsNorLosesPieces(t *testing.T) {
+	t.Parallel()
 	source := publishDefaultPack(t)
 	changes := map[string]func([]byte) []byte{
 		"ones":      func(contents []byte) []byte { return bytes.Repeat([]byte{0xff}, len(contents)) },

@@ -233,6 +233,7 @@ func TestMovedFileIsRemovedAfterItsNeighbourIsGone(t *testing.T) {
 }
 
 func TestCrashAtEveryWriteOfARemoval(t *testing.T) {
+	t.Parallel()
 	skipIfShort(t)
 	source := publishDefaultPack(t)
 	for seed := range uint64(12) {

@@ -74,6 +74,7 @@ func TestRestartReadsNoCommittedPiece(t *testing.T) {
 
 func TestConcurrentCallersCompleteWithBoundedOpenFiles(t *testing.T) {
 	const callerCount = 8
+	t.Parallel()
 	files := map[string][]byte{}
 	for index := range 3 * fileio.MaxOpenFiles {
 		files[fmt.Sprint(index%5, "/", index)] = generateBytes(fmt.Sprint(index), 37*index)
@@ -158,6 +159,7 @@ func expectConflict(t *testing.T, err error, path string) {
 }
 
 func TestForeignFileIsNeverOverwritten(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{5, 700} { // 700 is the size of the pack's file
 		runOnBothDisks(t, func(t *testing.T, m *member) {
 			foreign := generateBytes("foreign", size)
@@ -205,6 +207,7 @@ func TestOwnershipDoesNotApplyToAnotherOutputDirectory(t *testing.T) {
 }
 
 func TestOutputDirectoryCanBeMoved(t *testing.T) {
+	t.Parallel()
 	for _, hasDefaultState := range []bool{false, true} {
 		m := newMember(t, disk.OS{}, publishDefaultPack(t))
 		for _, expected := range []int{len(m.source.pieces), 0} {

@@ -222,6 +222,7 @@ func (p *pair) finishTrading() error {
 }
 
 func TestSwapSurvivesACrashAtEveryBoundary(t *testing.T) {
+	t.Parallel()
 	skipIfShort(t)
 	source := publishSwapPack(t, 8)
 	for name, test := range map[string]struct {

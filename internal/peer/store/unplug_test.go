@@ -39,6 +39,7 @@ func (d unpluggingDisk) ListDirectory(path string) ([]string, error) {
 }
 
 func TestDriveThatIsUnpluggedDuringAStartLosesNoPiece(t *testing.T) {
+	t.Parallel()
 	m, expected := newUnfinishedMember(t, disk.OS{}, publishDefaultPack(t))
 	output := m.settings.OutputDirectory
 	for callNumber := 1; ; callNumber++ {

@@ -24,6 +24,7 @@ func (m *member) applyTakedowns(outputDirectory string) error {
 
 // A killed process leaves its last deletion visible but not durable.
 func TestConfirmedTakedownOutlastsAKillAndALaterPowerLoss(t *testing.T) {
+	t.Parallel()
 	original := publishDefaultPack(t)
 	withoutDirectory := original.publishChange(t, filmPath, nil).publishChange(t, "films/extras/b", nil).publishChange(t, "films/extras/c", nil)
 	untrackFilm := func(m *member, _ *disktest.FS) {

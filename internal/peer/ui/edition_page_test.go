@@ -15,6 +15,7 @@ import (
 )
 
 func TestPageOffersTheEdition(t *testing.T) {
+	t.Parallel()
 	var isChosen atomic.Bool
 	routes := page.NewRoutes(assets, "index.html")
 	routes.Handle("POST /api/status", adaptMethod(func(context.Context, struct{}) (any, error) {

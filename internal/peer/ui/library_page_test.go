@@ -17,6 +17,7 @@ import (
 )
 
 func TestPageListsTheFilesAfterATakedown(t *testing.T) {
+	t.Parallel()
 	var isTakenDown atomic.Bool
 	routes := page.NewRoutes(assets, "index.html")
 	routes.Handle("POST /api/status", adaptMethod(func(context.Context, struct{}) (any, error) {

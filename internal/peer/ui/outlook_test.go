@@ -138,6 +138,7 @@ func TestOutlookNamesEachConditionWithoutSystemErrors(t *testing.T) {
 }
 
 func TestPageShowsEachCondition(t *testing.T) {
+	t.Parallel()
 	var current atomic.Pointer[statusResponse]
 	cases := listOutlookCases()
 	current.Store(&cases[0].response)

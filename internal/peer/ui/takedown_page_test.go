@@ -14,6 +14,7 @@ import (
 )
 
 func TestPageDeletesTheCopiesThatItNames(t *testing.T) {
+	t.Parallel()
 	copies := []string{"saved/<b>film</b>.mkv"}
 	absent := []string{"/media/<b>usb</b>"}
 	var isDeleted, isForgotten atomic.Bool

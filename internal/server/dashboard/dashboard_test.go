@@ -246,6 +246,7 @@ func TestCompletionIsWithdrawnOnlyByRepairOrCorrection(t *testing.T) {
 
 func TestRestartKeepsCompletions(t *testing.T) {
 	const memberCount = 140_000 // Above the CBOR decoder's default limit.
+	t.Parallel()
 	f := newFixture(t, memberCount)
 	for member := range identity.MemberID(memberCount) {
 		f.applyReport(firstSource, member+1, true, buildReport(500+500*int(member%2), 0))

@@ -12,6 +12,7 @@ import (
 )
 
 func TestPageShowsWhoIsPreloadedAndWhoHasTheKey(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 4)
 	f.job.Catalog.Embargoes = []catalog.Embargo{{}, {Time: f.job.Deadline.Unix()}}
 	preloaded, unlocking, complete := buildReport(wire.FullProgress, 0), buildReport(wire.FullProgress, 0), buildReport(wire.FullProgress, 0)

@@ -183,6 +183,7 @@ func TestEstimateLearnsHoursThatTheAssumedAudienceLacks(t *testing.T) {
 
 func TestSummaryStatesTheGainOfUnevenSwaps(t *testing.T) {
 	const memberCount, slowCount = 500, 50
+	t.Parallel()
 	f := newFixture(t, memberCount)
 	f.job.PieceSize, f.now = 64<<20, f.now.Add(time.Hour)
 	for member := range identity.MemberID(memberCount) {

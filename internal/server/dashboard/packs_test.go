@@ -11,6 +11,7 @@ import (
 )
 
 func TestEachPackHasItsOwnAudienceCompletionsAndEstimate(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 3)
 	jury := PackSummary{Name: "Jury", Group: "jury", Key: 5, Content: testContent + 1, Bytes: 48e9}
 	f.job.Packs, f.job.Catalog.Groups = []PackSummary{{Content: testContent, Bytes: 48e9}, jury}, map[string]catalog.MemberSet{"jury": {1, 2}}

@@ -230,6 +230,7 @@ func TestMembersTextNeverReachesTheExportUnchecked(t *testing.T) {
 }
 
 func TestPageRecoversFromAnUnansweredRequest(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, 1)
 	var hasHung atomic.Bool
 	handler := f.Handler("")

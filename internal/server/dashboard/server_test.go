@@ -78,6 +78,7 @@ func TestPrometheusParsesTheMetrics(t *testing.T) {
 }
 
 func TestPageInChromium(t *testing.T) {
+	t.Parallel()
 	memberCount := 2000
 	if os.Getenv("POLLEN_SCREENSHOTS") != "" {
 		memberCount = 120_000

@@ -34,6 +34,7 @@ func TestPageAndExportShowWhoHasNotConfirmedATakedown(t *testing.T) {
 }
 
 func TestNobodyConfirmsATakedownThatLacksFiles(t *testing.T) {
+	t.Parallel()
 	f, report := newFixture(t, 1), buildReport(wire.FullProgress, 0)
 	f.job.Catalog.Takedowns = []catalog.Takedown{{Digests: []manifest.Digest{0}}, {Digests: []manifest.Digest{1}, MayLackFiles: true}}
 	report.Takedowns = bitmap.NewMask(0, 1)

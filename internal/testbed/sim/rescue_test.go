@@ -33,6 +33,7 @@ func TestMembersThatUploadNothingGetAtMostAFifth(t *testing.T) {
 }
 
 func TestScarceReachableUploadCompletesSomeMembers(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	summary, _ := runSimulation(t, restrictedAudience, "members=200", `pack={size="40MB", piece_size="64KiB"}`, "deadline=300s", "origin.budget=2MB/s", "origin.matched_rescue_percent=10")
 	assertBetween(t, "complete share", summary.CompleteShare, 0.79, 0.9) // An even division completes 74%.

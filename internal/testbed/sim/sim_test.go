@@ -226,6 +226,7 @@ func TestFixedNeighborsStrandMembers(t *testing.T) {
 }
 
 func TestAssistCompletesNarrowMisses(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	// Trading alone takes about 3% too long.
 	const members, pack, budget = "members=100", "pack.size=36MB", "origin.budget=20MB/s"

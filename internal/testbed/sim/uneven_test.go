@@ -23,6 +23,7 @@ func runUnevenScenario(t *testing.T, overrides ...string) (*report.Summary, *rep
 }
 
 func TestUnevenSwapsCompleteSlowMembersWithinTheCap(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	// A cap of 1% allows each of 180 donors 2 extra pieces, and each of 20 slow members lacks about 37, so at most 9 of those complete.
 	for _, test := range []struct {
@@ -49,6 +50,7 @@ func TestUnevenSwapsUnderFaultsDoNotDependOnCoreCount(t *testing.T) {
 }
 
 func TestLossRaisesThePartnerCount(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	job := []string{"members=80", "deadline=200s", "pack.size=400MB", "origin.budget=20MB/s", `links=[{upload="40Mbit/s", share=1.0}]`, "network.round_trip=40ms"}
 	_, clean := runSimulation(t, job...)

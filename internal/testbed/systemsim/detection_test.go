@@ -9,6 +9,7 @@ import (
 
 // The member's only partner is away from before the rollback until the member is complete.
 func TestCoordinatorAloneProvesARollback(t *testing.T) {
+	t.Parallel()
 	member := MachinePlan{Link: simnet.Link{UplinkBytesPerSecond: 100e3}}
 	for snapshotSeed := range uint64(12) {
 		checkHistory(t, Plan{

@@ -43,6 +43,7 @@ func TestEmbargoHistories(t *testing.T) {
 // Every member is preloaded, so none has a partner, and runs only the discovery service. The
 // coordinator that remains shares the origin's budget.
 func TestKeyReachesMembersWithACoordinatorDown(t *testing.T) {
+	t.Parallel()
 	for name, failure := range map[string]struct {
 		closeSockets func(*simnet.Process)
 		leadTime     time.Duration

@@ -16,6 +16,7 @@ import (
 
 func TestSecondOriginTakesOverWithinThreeSegments(t *testing.T) {
 	const mediaRate, viewerCount = 32_000, 24
+	t.Parallel()
 	server := MachinePlan{Link: simnet.Link{Delay: 5 * time.Millisecond}}
 	viewer := MachinePlan{Link: simnet.Link{Delay: 25 * time.Millisecond, UplinkBytesPerSecond: 3 * mediaRate, QueueDuration: time.Second}}
 	for _, kind := range []FaultKind{Crash, Offline} {

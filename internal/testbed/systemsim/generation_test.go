@@ -8,6 +8,7 @@ import (
 // The member restarts, wiped or not, at a coordinator whose clock is behind, and which learns of the
 // previous process only afterwards. Its preferred coordinator may be either.
 func TestRestartedMemberIsNotReplacedByItsPreviousProcess(t *testing.T) {
+	t.Parallel()
 	for _, names := range [][2]string{{"coordinator0", "coordinator1"}, {"coordinator1", "coordinator0"}} {
 		for clockSeed := range uint64(16) {
 			first, second := names[0], names[1]

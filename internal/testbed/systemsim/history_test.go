@@ -34,6 +34,7 @@ func runSeeds(t *testing.T, seedCount, shortCount uint64, check func(*testing.T,
 		check(t, *selectedSeed)
 		return
 	}
+	t.Parallel() // Otherwise a test with few seeds would leave the other cores idle.
 	if !runsAllSeeds() {
 		seedCount, fixedSeeds = shortCount, nil
 	}

@@ -11,6 +11,7 @@ import (
 
 // The nine hold the file table, which the tenth once got as its first piece. Their uplinks are full, so they replace nobody.
 func TestTenthMemberTradesWithinTenSeconds(t *testing.T) {
+	t.Parallel()
 	member := MachinePlan{Link: simnet.Link{UplinkBytesPerSecond: 80e3, QueueDuration: 300 * time.Millisecond, Delay: 5 * time.Millisecond}}
 	plan := Plan{
 		Seed: max(*selectedSeed, 1), PackSize: 6 << 20, PieceSize: 64 << 10, FileCount: 4, Budget: 1e6,

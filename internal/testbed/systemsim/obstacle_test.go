@@ -15,6 +15,7 @@ import (
 // In each case the origin's budget is too small to finish the pack before the status is read.
 func TestMemberThatCannotTradeIsToldWhy(t *testing.T) {
 	const statusTime = 40 * time.Second
+	t.Parallel()
 	wipe := func(number int) Fault {
 		return Fault{Kind: Wipe, Machine: formatName(memberRole, number), Start: 10 * time.Second, Duration: time.Second}
 	}

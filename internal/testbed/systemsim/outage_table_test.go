@@ -13,6 +13,7 @@ func TestKnownIssueMemberWithoutTheFormerTableWaitsForAnOrigin(t *testing.T) {
 	if testing.Short() {
 		t.Skip("trades 12 MB")
 	}
+	t.Parallel()
 	const minTradeTime = 18 * time.Second
 	link := simnet.Link{UplinkBytesPerSecond: 60e3, QueueDuration: 300 * time.Millisecond}
 	plan := Plan{

@@ -33,6 +33,7 @@ type correctionCase struct {
 }
 
 func TestCorrectionTransfersOnlyChangedBlocks(t *testing.T) {
+	t.Parallel()
 	film := drawBytes(rand.New(rand.NewPCG(1, 1)), 6<<20)
 	withTrack := insertTrack(film, 200_000)
 	for name, test := range map[string]correctionCase{
@@ -118,6 +119,7 @@ func checkFilmStaysUsable(t *testing.T, m *member, former, expected []byte) {
 // The urgent pack fits beside the corrected film, but not beside the former one.
 func TestReplacedFileYieldsItsSpaceToAPackWithAnEarlierDeadline(t *testing.T) {
 	const correctionTime, urgentTime = time.Minute, time.Minute + 3*time.Second
+	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 1))
 	plan := Plan{
 		Seed: 4, PackSize: 1, PieceSize: 64 << 10, FileCount: 1, Budget: 200e3, Origins: make([]MachinePlan, 1), Coordinators: make([]MachinePlan, 1),

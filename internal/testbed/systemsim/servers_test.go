@@ -49,10 +49,14 @@ func TestServerHistories(t *testing.T) {
 
 // Swaps bring a member all of the first pack by the deadline, and only a tenth of the second.
 func TestAssistPlansForADeadlineThatTwoPacksShare(t *testing.T) {
+	t.Parallel()
 	checkNamedMembersAtDeadline(t, 80_000)
 }
 
-func TestAssistServesNamedMembersThatMakeNoSwap(t *testing.T) { checkNamedMembersAtDeadline(t, 12_000) }
+func TestAssistServesNamedMembersThatMakeNoSwap(t *testing.T) {
+	t.Parallel()
+	checkNamedMembersAtDeadline(t, 12_000)
+}
 
 // checkNamedMembersAtDeadline fails t unless every named member is complete at the deadline of two packs.
 func checkNamedMembersAtDeadline(t *testing.T, uplinkBytesPerSecond float64) {

@@ -44,6 +44,7 @@ func TestShardHistories(t *testing.T) {
 
 // The member's only partner is away, and its machine has restarted. Two of its three replicas have lost their disks or are down.
 func TestRemainingReplicaAloneProvesAWipe(t *testing.T) {
+	t.Parallel()
 	// On this budget seven servers need some seconds to link. A wipe before the first swap would be no loss.
 	const coordinatorCount, arrival = 6, 10 * time.Second
 	var addresses []string

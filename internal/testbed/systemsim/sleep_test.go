@@ -7,6 +7,7 @@ import (
 
 // In most of the sleeps, a segment has been released that the player has yet to fetch.
 func TestViewerPlaysNothingStaleAfterASleep(t *testing.T) {
+	t.Parallel()
 	plan := Plan{
 		Seed: 1, PackSize: 1 << 16, PieceSize: 1 << 12, FileCount: 1, Budget: 1e6,
 		Origins: make([]MachinePlan, 1), Coordinators: make([]MachinePlan, 1), Members: make([]MachinePlan, 4),

@@ -8,6 +8,7 @@ import (
 
 // The time is simulated, because a busy machine misses real deadlines.
 func TestSmallSwarmsPlayEverySegment(t *testing.T) {
+	t.Parallel()
 	for _, viewerCount := range []int{1, 3, 10} {
 		t.Run(fmt.Sprint(viewerCount), func(t *testing.T) {
 			result := checkHistory(t, Plan{

@@ -27,6 +27,7 @@ func buildWipePlan(memberCount int, wipeTime time.Duration) Plan {
 
 func TestStrandedMembersMeetTheDeadline(t *testing.T) {
 	const wipeTime = 18 * time.Second
+	t.Parallel()
 	if actual := wipeTime + wipeDowntime + checkHistory(t, buildWipePlan(6, wipeTime)).RecoveryTime; actual > strandedLifetime {
 		t.Errorf("the last member finished at %v, expected at most %v", actual, strandedLifetime)
 	}
@@ -47,6 +48,7 @@ func TestStrandedHistories(t *testing.T) {
 }
 
 func TestLimitViewersThatHaveAllLostTheirLedgersCannotPlay(t *testing.T) {
+	t.Parallel()
 	plan := buildWipePlan(8, 20*time.Second)
 	plan.PackSize, plan.Budget = 1<<16, 100e3
 	plan.Stream = &StreamPlan{Rates: []int64{20e3}, ChunkDuration: 2 * time.Second, Deadline: 8 * time.Second}
@@ -57,6 +59,7 @@ func TestLimitViewersThatHaveAllLostTheirLedgersCannotPlay(t *testing.T) {
 
 // Two members keep their ledgers. Each swaps only for the pieces that it lacks, so together they supply under two streams.
 func TestLimitViewersThatShareTwoPartnersCannotAllPlay(t *testing.T) {
+	t.Parallel()
 	plan := buildWipePlan(10, 30*time.Second)
 	plan.PackSize, plan.Budget, plan.Faults = 1<<16, 1e6, plan.Faults[2:]
 	plan.Stream = &StreamPlan{Rates: []int64{8500}, ChunkDuration: 4 * time.Second, Deadline: 16 * time.Second}
