@@ -64,7 +64,12 @@ arm) emulator=qemu-arm target=(GOOS=linux GOARCH=arm GOARM=6) ;;
 	exit 2
 	;;
 esac
-env "${target[@]}" go test -short -timeout 30m -exec "$emulator" "${packages[@]}"
+if [[ $1 == arm && $(go env GOARCH) == amd64 ]]; then
+	# These have the same integers and alignment, and run several times as fast.
+	GOARCH=386 go test -short -timeout 30m "${packages[@]}"
+else
+	env "${target[@]}" go test -short -timeout 30m -exec "$emulator" "${packages[@]}"
+fi
 if [[ $emulator == wine64 ]]; then
 	POLLEN_TEST_WINE_OVERLAY=$work_directory/overlay.json go test -tags long -count 1 -run '^TestMembersUpdateToARealBuild$' ./cmd/pollen
 fi

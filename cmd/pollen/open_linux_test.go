@@ -63,6 +63,9 @@ func (s *testSwarm) quitProfile() {
 }
 
 func TestLinkOpensTheProgramAndAsks(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
 	opener, err := exec.LookPath("xdg-open")
 	if err != nil {
 		t.Skip("xdg-open is not on PATH")
