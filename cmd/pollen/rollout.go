@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -89,6 +90,7 @@ func newUpdatePublishCommand() *cobra.Command {
 			if err := rollout.Publish(command.Context(), directory, arguments[1], releaseKey, percent); err != nil {
 				return err
 			}
+			fmt.Fprintf(command.OutOrStdout(), "Copy %s to each origin that runs from another directory.\n", filepath.Join(directory.Path, builds.DirectoryName))
 			return announceRollout(command, directory)
 		},
 	}
