@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/url"
 	"path"
@@ -19,7 +20,8 @@ import (
 )
 
 const (
-	urlFileName = "url"
+	urlFileName      = "url"
+	urlRetryInterval = time.Second
 	// lockTimeout is longer than a member takes to finish its swaps and exit.
 	lockTimeout       = time.Minute
 	lockRetryInterval = 100 * time.Millisecond
@@ -31,7 +33,10 @@ func lockProfile(ctx context.Context, config Config) (lock io.Closer, runningURL
 	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
 	defer cancel()
 	for {
-		if lock, err = disk.LockDirectory(disk.OS{}, config.ProfileDirectory); !errors.Is(err, disk.ErrLocked) {
+		lock, err = disk.LockDirectory(disk.OS{}, config.ProfileDirectory)
+		if errors.Is(err, fs.ErrPermission) { // Docker creates a missing volume for root.
+			return nil, "", fmt.Errorf("%w; give that directory, or a container's volume, to the user who runs Pollen", err)
+		} else if !errors.Is(err, disk.ErrLocked) {
 			return lock, "", err
 		}
 		if running := readPageURL(config.ProfileDirectory); running != nil {
@@ -47,6 +52,23 @@ func lockProfile(ctx context.Context, config Config) (lock io.Closer, runningURL
 			return nil, "", fmt.Errorf("another Pollen process uses the profile and does not answer; end it or restart the computer: %w", err)
 		}
 	}
+}
+
+// recordPageURL retries until stop is called, because no other process can reach this one without the file. The
+// write fails on a full disk, and on Windows while another process reads the file.
+func recordPageURL(config Config, url string) (stop func()) {
+	writeURL := func() error {
+		return disk.WriteFile(filepath.Join(config.ProfileDirectory, urlFileName), []byte(url), 0o600)
+	}
+	err := writeURL()
+	if err == nil {
+		return func() {}
+	}
+	config.Logger.Warn("starting Pollen again cannot reopen this page yet", "error", err)
+	return wait.StartTask(context.Background(), func(ctx context.Context) {
+		for wait.Sleep(ctx, urlRetryInterval) && writeURL() != nil {
+		}
+	})
 }
 
 // readPageURL returns the page's URL as of the last start, or nil. Its fragment is the token.

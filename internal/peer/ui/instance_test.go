@@ -1,18 +1,22 @@
 package ui
 
 import (
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"testing"
+	"time"
 
 	"pollen/internal/peer/desktop"
 	"pollen/internal/platform/buildversion"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/wait/waittest"
 )
 
 // startBuild returns the URL that a build shows, and a channel that is closed when it has exited.
@@ -60,6 +64,25 @@ func TestOnlyANewerBuildTakesOver(t *testing.T) {
 		t.Errorf("actual status %d for the token of the earlier start, expected %d", code, http.StatusForbidden)
 	}
 	<-firstExited
+}
+
+func TestPageURLIsRecordedOnceItCanBeWritten(t *testing.T) {
+	profile := t.TempDir()
+	path := filepath.Join(profile, urlFileName)
+	var removeObstacle func() error
+	if runtime.GOOS == "windows" { // Windows replaces no file that another process is reading, as "pollen open" does.
+		_ = os.WriteFile(path, nil, 0o600)
+		reader, _ := disk.OS{}.OpenFile(path, os.O_RDONLY, 0)
+		removeObstacle = reader.Close
+	} else {
+		_ = os.Mkdir(path+".tmp", 0o700)
+		removeObstacle = func() error { return os.Remove(path + ".tmp") }
+	}
+	expected, _ := startBuild(t, profile, "1.0")
+	if actual := readPageURL(profile); actual != nil || removeObstacle() != nil {
+		t.Fatalf("actual URL %v, expected an obstacle to its write", actual)
+	}
+	waittest.Within(t, time.Minute, "the URL is recorded", func() bool { return fmt.Sprint(readPageURL(profile)) == expected })
 }
 
 func TestStartDirectlyAfterQuitKeepsRunning(t *testing.T) {

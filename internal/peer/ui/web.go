@@ -19,7 +19,6 @@ import (
 	"pollen/internal/peer"
 	"pollen/internal/peer/desktop"
 	"pollen/internal/peer/install"
-	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
 )
 
@@ -102,13 +101,11 @@ func servePage(a *api) (stop func(), err error) {
 		return nil, err
 	}
 	url := fmt.Sprintf("http://%s/#%s", listener.Addr(), token)
-	if err := disk.WriteFile(filepath.Join(a.config.ProfileDirectory, urlFileName), []byte(url), 0o600); err != nil {
-		a.config.Logger.Warn("starting Pollen again will not reopen this page", "error", err)
-	}
+	stopRecording := recordPageURL(a.config, url)
 	a.member.host = listener.Addr().String()
-	stop = startServer(listener, newHandler(a, token), a.config.Logger)
+	stopServer := startServer(listener, newHandler(a, token), a.config.Logger)
 	a.config.OnReady(url)
-	return stop, nil
+	return func() { stopRecording(); stopServer() }, nil
 }
 
 // listenForPage prefers the port of the last start, which is also the player's. The token is always
