@@ -105,6 +105,8 @@ Each page records one design decision: the problem, every option that was tried 
 - [Other screens](other-screens.md)
 - [CPU and memory of a peer](peer-cost.md)
 - [The floor of a member's CPU time, and its buffers](cpu-floor.md)
+- [An invitation as a link](invitation-link.md)
+- [A member on a NAS or Raspberry Pi](small-computers.md)
 
 ## The operator
 
