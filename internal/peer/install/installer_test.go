@@ -149,6 +149,7 @@ func runOnBothSystems(t *testing.T, test func(t *testing.T, computer *fakeComput
 	t.Parallel()
 	for name, locksRunningProgram := range map[string]bool{"unix": false, "windows": true} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			synctest.Test(t, func(t *testing.T) { test(t, newFakeComputer(t, locksRunningProgram)) })
 		})
 	}
