@@ -25,10 +25,13 @@ func (d *Directory) BuildPatch(pack catalog.Pack, baseVersion uint64) ([]byte, e
 }
 
 // BuildTablePatch is BuildPatch for a server without the files: the patch has only the file table, and may be larger.
-func (d *Directory) BuildTablePatch(pack catalog.Pack, baseVersion uint64) ([]byte, error) {
-	base, err := d.readBaseRecord(pack, baseVersion)
-	if err != nil {
-		return nil, err
+// A baseVersion of 0 stands for an empty table.
+func (d *Directory) BuildTablePatch(pack catalog.Pack, baseVersion uint64) (_ []byte, err error) {
+	var base PackRecord
+	if baseVersion != 0 {
+		if base, err = d.readBaseRecord(pack, baseVersion); err != nil {
+			return nil, err
+		}
 	}
 	next, err := d.ReadPackRecord(pack.Manifest.Version)
 	if err != nil {

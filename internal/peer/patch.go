@@ -42,12 +42,15 @@ var (
 // the table is traded like other pieces. The result is the request for a table that is still missing, or nil.
 func (m *memberPack) applyPatch(ctx context.Context, header *manifest.Header, target *store.Store) *wire.PatchRequest {
 	base, exists := target.FindPatchBase()
-	if !exists {
+	if !exists && !target.HasUnmappedPieces() {
 		return nil
 	}
 	request, outagePatch := &wire.PatchRequest{Content: wire.ContentID(header.ContentID()), BaseVersion: base.Version}, m.outagePatch
 	patch := outagePatch.data
 	if m.outagePatch = (fetchedPatch{}); outagePatch.request != *request {
+		if !exists { // A whole table is traded while an origin answers.
+			return request
+		}
 		patch = m.peer.fetchPatch(ctx, request)
 	}
 	if patch == nil {

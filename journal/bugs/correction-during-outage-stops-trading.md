@@ -11,5 +11,7 @@
   the members stalled each other at the start and two of them never had the first table.
 - **Review,** by a model that wrote none of this. The replacement is weaker than the plan that it replaced: on that plan 7 of 60 runs still need 30 s or more after the outage. In the one examined, two members never asked for a patch.
   A patch needs the former table, and so does the reuse of stored pieces, so such a member starts the new version empty. With 20 real members that all had the table, trading went on to 91% with both servers down, also across restarts.
-- **Open.** `TestKnownIssueMemberWithoutTheFormerTableWaitsForAnOrigin` shows the remainder: 23-39 s after the outage, against 9-16 s if the member has the table. A threefold stall timeout before a session's first piece,
-  while a rate is unknown, left 2 of 60 slow runs, but keeps a free rider three times as long, and was dropped. A fix needs a server to send the former table, which the member then has to verify against a header that it no longer follows.
+- **A member without the former table** first stayed empty until an origin returned. A threefold stall timeout before a session's first piece, while a rate is unknown, left 2 of 60 slow runs, but keeps a free rider three
+  times as long, and was dropped. The guess was that a server must send the former table, which would show every member the names in a withdrawn version. But the new table has the hash of each piece. So the member
+  asks for that one whole, and looks up the pieces of its spool. In `TestMemberWithoutTheFormerTableTradesDuringAnOutage`, formerly an expected failure, it then got 640 to 694 of about 770 pieces during the outage in 11 of 12 runs, and 76 in one.
+  The limit on the patch stays, so in an audience of over 8,192 such a member still waits, like one that arrives during the outage.
