@@ -6,7 +6,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-readonly packages=(./internal/platform/{disk,power,sendqueue} ./internal/peer/{autostart,blocklist,blocktag,install,store/...,urlscheme} ./internal/protocol/{changelog,ledger} ./internal/transport/...)
+readonly packages=(./internal/platform/{disk,power,sendqueue} ./internal/peer/{autostart,blocklist,blocktag,store/...,urlscheme} ./internal/protocol/{changelog,ledger} ./internal/transport/...)
 work_directory=$(mktemp -d)
 server_id=
 
@@ -70,7 +70,9 @@ if [[ $1 == arm && $(go env GOARCH) == amd64 ]]; then
 else
 	env "${target[@]}" go test -short -timeout 30m -exec "$emulator" "${packages[@]}"
 fi
-if [[ $emulator == wine64 ]]; then
+if [[ $emulator == wine64 ]]; then # A program under qemu cannot start another.
+	env "${target[@]}" go test -exec "$emulator" ./internal/peer/install
+	env "${target[@]}" go test -exec "$emulator" -run PageURL ./internal/peer/ui
 	POLLEN_TEST_WINE_OVERLAY=$work_directory/overlay.json go test -tags long -count 1 -run '^TestMembersUpdateToARealBuild$' ./cmd/pollen
 fi
 run_member
