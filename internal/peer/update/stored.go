@@ -145,9 +145,10 @@ func (u *Updater) retireBuilds(ctx context.Context, phase wire.UpdatePhase) {
 			continue
 		}
 		stored.setTrading(ctx, false, nil, nil)
-		mayResume := stored == offered && (phase == wire.UpdateLaterStage || phase == wire.UpdateHalted)
+		// Without a refused build, each restart would download it again.
+		isKept := stored == offered && phase != wire.UpdateCurrent && phase != wire.UpdateFailed
 		isExpired := u.config.Download.Host.WallTime().Sub(stored.header.Published) > retentionPeriod
-		if !mayResume && stored.download.Status().PartnerCount == 0 && (isExpired || !stored.hasOpenSwaps()) {
+		if !isKept && stored.download.Status().PartnerCount == 0 && (isExpired || !stored.hasOpenSwaps()) {
 			delete(u.stored, name)
 			if err := errors.Join(stored.close(), stored.removeFiles()); err != nil {
 				u.config.Logger.Warn("a downloaded build stays until the next start", "error", err)

@@ -205,7 +205,9 @@ func (u *Updater) advanceUpdate(ctx context.Context) wire.UpdatePhase {
 	}
 	stored := u.findOfferedBuild()
 	if stored == nil {
-		u.tryDiskOperation(func() error { return u.createBuild(ctx) })
+		if u.answer != nil { // Until then the rollout may be from a saved catalog that an earlier process had already replaced.
+			u.tryDiskOperation(func() error { return u.createBuild(ctx) })
+		}
 		return phase
 	}
 	if !stored.isWhole() {
