@@ -70,6 +70,7 @@ func listIncompleteMembers(t *testing.T, plan Plan, offset time.Duration) (incom
 const maxLeftoverCount = 3
 
 func TestSlowMembersCompleteWithoutTheOrigin(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []Fault{{Kind: Crash, Start: 14 * time.Second}, {Kind: Offline, Start: 14 * time.Second}} {
 		t.Run(fmt.Sprint(fault.Kind), func(t *testing.T) {
 			t.Parallel()
@@ -100,6 +101,7 @@ func TestFastMembersLeaveNoPieceBehindWithoutTheOrigin(t *testing.T) {
 
 // In each case the coordinator fails first, and then no member's saved addresses or partners are enough.
 func TestMembersMeetAgainWithoutACoordinator(t *testing.T) {
+	t.Parallel()
 	const memberCount, faultTime = 12, 24 * time.Second
 	for name, test := range map[string]struct {
 		kind FaultKind
@@ -144,6 +146,7 @@ func TestMembersMeetAgainWithoutACoordinator(t *testing.T) {
 
 // The members trade what the correction keeps, and fetch only its new bytes once the origin is back.
 func TestTradingGoesOnAfterACorrectionDuringAnOutageOfEveryOrigin(t *testing.T) {
+	t.Parallel()
 	const minTradeTime = 30 * time.Second
 	for _, kind := range []FaultKind{Crash, Offline} {
 		t.Run(fmt.Sprint(kind), func(t *testing.T) {

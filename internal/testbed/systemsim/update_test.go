@@ -32,6 +32,7 @@ func buildUpdatePlan(memberCount int, kind ReleaseKind, earlier ...Fault) Plan {
 }
 
 func TestFirstStartsOfARelease(t *testing.T) {
+	t.Parallel()
 	const memberCount = 7
 	wireChange := Fault{Kind: WireChange, Start: 10 * time.Second}
 	for name, test := range map[string]struct {
