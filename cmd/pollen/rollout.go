@@ -87,8 +87,12 @@ func newUpdatePublishCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			former := directory.Catalog().GetRollout()
 			if err := rollout.Publish(command.Context(), directory, arguments[1], releaseKey, percent); err != nil {
 				return err
+			}
+			if former != nil && directory.Catalog().GetRollout().Version().IsOlderThan(former.Version()) {
+				fmt.Fprintf(command.ErrOrStderr(), "Warning: this precedes version %s, and no member goes back; only those with a still older one get it.\n", former.Version())
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Copy %s to each origin that runs from another directory.\n", filepath.Join(directory.Path, builds.DirectoryName))
 			return announceRollout(command, directory)

@@ -221,9 +221,6 @@ func (s *storedBuild) readProgram(read func(io.Reader) error) error {
 
 // verifyProgram sets verifiedBuild. It returns release.ErrWrongContents if the pack is intact and yet lacks the file that build describes.
 func (s *storedBuild) verifyProgram(build *release.Build) error {
-	if s.verifiedBuild == build {
-		return nil
-	}
 	err := s.readProgram(build.VerifyFile)
 	isMalformed := errors.As(err, new(flate.CorruptInputError)) || slices.ContainsFunc(
 		[]error{release.ErrWrongContents, fs.ErrNotExist, gzip.ErrHeader, gzip.ErrChecksum, io.EOF, io.ErrUnexpectedEOF},

@@ -35,6 +35,8 @@ const (
 	pollInterval = time.Second
 	// retryDelay follows a query without an answer, and an error of the disk.
 	retryDelay = 5 * time.Second
+	// stageRetryDelay is longer, because each attempt can fill the disk.
+	stageRetryDelay = 30 * time.Second
 	// idleQueryInterval is the least time between equal queries of a member that awaits no permit.
 	idleQueryInterval = 15 * time.Second
 	// maxQueryInterval limits what a coordinator can ask for.
@@ -194,7 +196,9 @@ func (u *Updater) advanceUpdate(ctx context.Context) wire.UpdatePhase {
 	phase := u.classifyOffer(facts)
 	isStaged := phase == wire.UpdateDownloading && facts.StagedVersion == u.build.Version
 	if facts.StagedVersion != "" && !isStaged && u.rollout != nil {
-		u.tryDiskOperation(u.config.Installer.Discard)
+		if err := u.config.Installer.Discard(); err != nil {
+			u.config.Logger.Warn("a build that is no longer offered stays staged", "error", err)
+		}
 	}
 	u.retireBuilds(ctx, phase)
 	if isStaged {
@@ -220,7 +224,9 @@ func (u *Updater) advanceUpdate(ctx context.Context) wire.UpdatePhase {
 // installBuild verifies a whole build, and stages it once the member has a permit.
 func (u *Updater) installBuild(ctx context.Context, stored *storedBuild) wire.UpdatePhase {
 	stored.setTrading(ctx, false, nil, nil)
-	u.tryDiskOperation(func() error { return stored.verifyProgram(u.build) })
+	if stored.verifiedBuild != u.build {
+		u.tryDiskOperation(func() error { return stored.verifyProgram(u.build) })
+	}
 	switch {
 	case errors.Is(u.diskError, release.ErrWrongContents):
 		u.build, u.refusal, u.diskError = nil, u.diskError, nil
@@ -231,7 +237,7 @@ func (u *Updater) installBuild(ctx context.Context, stored *storedBuild) wire.Up
 		return wire.UpdateAwaitingPermit
 	}
 	u.answer.HasPermit = false // A later attempt asks again, since the rollout may be halted by then.
-	u.tryDiskOperation(func() error {
+	u.tryDiskOperationEvery(stageRetryDelay, func() error {
 		return stored.readProgram(func(program io.Reader) error { return u.config.Installer.Stage(ctx, u.build, program) })
 	})
 	if u.diskError != nil {
@@ -240,8 +246,12 @@ func (u *Updater) installBuild(ctx context.Context, stored *storedBuild) wire.Up
 	return wire.UpdateInstalling
 }
 
-// tryDiskOperation sets diskError to the result of operation, which it skips for retryDelay after an error.
 func (u *Updater) tryDiskOperation(operation func() error) {
+	u.tryDiskOperationEvery(retryDelay, operation)
+}
+
+// tryDiskOperationEvery sets diskError to the result of operation. After an error, every operation is skipped for delay.
+func (u *Updater) tryDiskOperationEvery(delay time.Duration, operation func() error) {
 	if u.diskError != nil && time.Now().Before(u.retryTime) {
 		return
 	}
@@ -249,7 +259,7 @@ func (u *Updater) tryDiskOperation(operation func() error) {
 	if err != nil && (u.diskError == nil || u.diskError.Error() != err.Error()) {
 		u.config.Logger.Warn("the update cannot proceed", "error", err)
 	}
-	u.diskError, u.retryTime = err, time.Now().Add(retryDelay)
+	u.diskError, u.retryTime = err, time.Now().Add(delay)
 }
 
 // getServers returns a catalog that has at least the origins and the budget, or nil.

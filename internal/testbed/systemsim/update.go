@@ -63,6 +63,8 @@ type UpdatePlan struct {
 	BuildSize int
 	// Releases are used in turn by the faults of the kind Release. A good release for everybody follows the last fault.
 	Releases []ReleasePlan
+	// StageFailureCount is how often each member's Stage fails at first, as on a full disk.
+	StageFailureCount int
 	// SetsMinVersion makes that last release pause the older programs.
 	SetsMinVersion bool
 }
@@ -221,6 +223,8 @@ type installer struct {
 	mutex                  sync.Mutex
 	version, failedVersion buildversion.Version
 	staged                 publishedBuild // or zero
+	stageFailureCount      int
+	stageFailureTime       time.Time
 }
 
 func (m *member) addInstaller() {
@@ -314,6 +318,9 @@ func (i *installer) Stage(_ context.Context, build *release.Build, content io.Re
 	s.operatorMutex.Unlock()
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
+	if i.stageFailureCount < s.plan.Update.StageFailureCount {
+		return i.failStageLocked()
+	}
 	switch index := slices.IndexFunc(offered, func(other publishedBuild) bool { return bytes.Equal(other.program, program) }); {
 	case index < 0 || offered[index].kind != GoodRelease && offered[index].kind != CrashingRelease:
 		s.evidence.addViolation(Updates, "%s has staged a file as version %s that is no genuine build for %s", m.name, build.Version, i.platform)
@@ -324,6 +331,17 @@ func (i *installer) Stage(_ context.Context, build *release.Build, content io.Re
 		i.needsRestart.Notify()
 	}
 	return nil
+}
+
+// failStageLocked requires that the member has waited since the last failure, and still shows it.
+func (i *installer) failStageLocked() error {
+	const minRetryDelay = 20 * time.Second
+	m, delay := i.member, time.Since(i.stageFailureTime)
+	if i.stageFailureCount > 0 && (delay < minRetryDelay || m.status.Load().Update.Cause == "") {
+		m.swarm.evidence.addViolation(Updates, "%s stages again %v after a failure, with the status %+v", m.name, delay, m.status.Load().Update)
+	}
+	i.stageFailureCount, i.stageFailureTime = i.stageFailureCount+1, time.Now()
+	return errors.New("no space is left beside the program")
 }
 
 // Discard implements update.Installer.
