@@ -141,7 +141,7 @@ func TestMembersUpdateToARealBuild(t *testing.T) {
 
 	t.Log("a forged build is refused, and one that crashes at its start is rejected")
 	crashing, good := releases.buildProgram("1.2.0", `panic("broken build")`), releases.buildProgram("1.3.0", "")
-	forger.publishProgram(swarm, "1.1.0", good)
+	forger.publishProgram(swarm, "1.1.0", forger.buildProgram("1.1.0", ""))
 	swarm.waitForProgram(member, "Pollen 1.0.0: version 1.1.0 was refused: the build is not signed by the release key")
 	releases.publishProgram(swarm, "1.2.0", crashing)
 	const failure = "Pollen 1.0.0: version 1.2.0 did not start on this computer (exit status 2: panic: broken build)"
