@@ -31,6 +31,22 @@ The parts of 6b1e4011 were not measured apart. The record's pages matter only fo
 On the quiet machine, alternately: 32.4, 27.2 and 33.0 s before, and **5.2, 5.6 and 6.2 s** after. **600,000 files take 69-71 s**, which misses the target, with 614 MB of memory.
 One goroutine still syncs, hashes and renames in turn. Overlapping those would need a second owner of the files' states, and was not tried.
 
+## The load, and the second read
+
+Timers around each phase of the store's goroutine, with 200,000 files of 2 GB on tmpfs and three cores, showed where its 16.3 s went: the load and the first scan 4.5 s,
+the read-back 4.1 s, renames 3.5 s, and stamps 1.6 s. The load made three `lstat` calls for each file and the scan a fourth, all in directories that it had just created empty.
+Making those calls concurrent (032390de, above) had been the wrong remedy. A stamp's checksum opened and read each file a second time.
+
+| After | That phase | Seconds, four alternating runs | CPU seconds, median |
+|---|---|---|---|
+| Nothing (1c5db1ac) | | 16.7, 16.0, 13.8, 13.1 | 24.1 |
+| 2a247bbd: one listing shows that a directory is empty | 4.5 s to 1.4 s | 14.2, 13.9, 12.9, 12.8 | 22.1 |
+| 21df9932: a file within one piece gets its checksum from the read-back | 1.4 s to 0.4 s | 12.6, 10.5, 12.0, 12.7 | 20.7 |
+
+These are real processes on a heavily loaded machine, so the medians, 14.9 s and 12.3 s, are rough. The listing is used only when it is empty, because comparing names would miss a file on a volume that folds them.
+On ext4 the same run took 45 s, of which 31 s were `syncfs` waiting beside other programs' writes. No quiet machine was available, so **600,000 files have not been timed again**.
+What remains is serial in one goroutine: the sync, the read-back and the renames, during which piece writes wait.
+
 ## One sync for the volume
 
 | | Quiet disk | Disk that others keep busy |
