@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Checks the promises with all features in one swarm, while machines crash, pause, lose their network or power, and fill their disks.
 
-Usage, as root: exercise_together.py POLLEN WORK_DIRECTORY SEED
+Usage, as root: exercise_together.py WORK_DIRECTORY SEED
 
+It builds three versions of this source tree, of which one crashes at its start.
 WORK_DIRECTORY/record.jsonl has each command, request, answer and fault. The output is that of exercise.py.
 """
 
@@ -18,7 +19,8 @@ from pathlib import Path
 
 import observe
 from exercise import get_output, get_state, hash_tree, read_trace
-from together import machines, shop
+from exercise_update import build_releases
+from together import machines, shop, updates
 from together.ceremony import SEGMENT_DURATION, Encoder
 from together.festival import BUDGET, COMMAND_TIMEOUT, COMPLETION_TIMEOUT, OPERATOR, REVOCATION_TIMEOUT, Festival, wait_until
 from together.machines import Machine
@@ -30,18 +32,21 @@ HOUSEHOLD_COUNT, SLOW, REFUNDED, REVOKED, JURY, DECLINERS = 24, (4, 5, 20, 21), 
 EDITION_TAKERS, READERS, VIEWERS, SCREENS = (3, 5, 10, 21), (0, 3, 5, 8, 14, 21), (0, 1, 2, 3, 6, 7, 9, 10), (1, 3, 10, 13)
 NETWORKS = [machines.PUBLIC, machines.NAT, machines.PUBLIC, machines.NAT, machines.NAT, machines.SYMMETRIC_NAT]
 NETWORKS += [machines.PUBLIC, machines.NAT, machines.NO_UDP, machines.PUBLIC, machines.NAT, machines.SYMMETRIC_NAT]
+UPDATE_TIMEOUT = 600  # seconds
 OWED_PIECE_TIMEOUT = 330  # A member keeps a piece that it owes to a partner until it has run for 5 minutes.
 FILMS = ["first", "second", "third", CORRECTED, TAKEN_DOWN, f"{SECRET}-premiere", CANCELLED]
 PIECE_ASSEMBLED, NO_PIECE = 29, 2**64 - 1  # in traces; a donor takes NO_PIECE for an extra piece
 CONFIGURATION = f"""budget = "{BUDGET}B/s"
 uneven_swaps_percent = 20
+invitation_page = "https://example.org/pollen/"
 ceremony_title = "Opening"
-ceremony_start = "{{}}"
+ceremony_start = "2020-05-01 19:00+00:00" # Within 15 minutes of it, nobody would install an update.
 coordinators = ["198.18.1.2:7400", "198.18.2.2:7400", "198.18.3.2:7400", "198.18.4.2:7400"]
-origins = [{{{{address = "198.18.1.2:7401", share = 0.5}}}}, {{{{address = "198.18.2.2:7401", share = 0.5}}}}]
+origins = [{{address = "198.18.1.2:7401", share = 0.5}}, {{address = "198.18.2.2:7401", share = 0.5}}]
 """
 REQUIRED_CHECKS = ["secret is unreadable", "URL serves one version", "revoked member exits", "revoked link is refused"]
 REQUIRED_CHECKS += ["fragments swapped", "edition bytes served", "bytes served to phones", "television lists no film of a group"]
+REQUIRED_CHECKS += ["update interrupts nothing", "member installs the good build"]
 REQUIRED_CHECKS += ["shop: repetition gets the same answer", "recording has consecutive segments", "outcome at the deadline is true"]
 
 
@@ -51,7 +56,8 @@ class CombinedFestival(Festival):
     def __init__(self, binary: str, seed: int) -> None:
         super().__init__(binary, seed, server_count=4)
         self.seed, self.encoder = seed, Encoder(seed, self.record)
-        self.shop_poller, self.encoder_poller = observe.Poller(), observe.Poller()
+        self.shop_poller, self.encoder_poller, self.player_poller = observe.Poller(), observe.Poller(), observe.Poller()
+        self.installations: list[updates.Installation] = []
         self.venue = Machine("venue", 5, machines.NAT, self.record)
         self.revoked: list[Household] = []
 
@@ -62,17 +68,26 @@ class CombinedFestival(Festival):
     def publish_edition(self) -> None:
         self.run_command("publish", "small", "--edition", "--yes", "--outside-embargo=*")
 
+    def publish_update(self, version: str) -> None:
+        self.run_command("update publish", f"release-{version}", "--share=100")
+        for thread in self.threads:
+            thread.join()
+        with self.servers[0].disk_lock, self.servers[1].fault_lock:
+            machines.run_shell(f"cp -r {OPERATOR}/releases server2/festival; sync -f server2")
+
     def start_household(self, number: int, invitation: str) -> None:
         index = len(self.households)
         flags = f"--upload-limit={120 if index in SLOW else 300 + index % 4 * 100}kB/s --watch={index in VIEWERS} --no-donation={index in DECLINERS}"
         household = self.add_household(number, invitation, NETWORKS[index % len(NETWORKS)], flags)
+        self.installations.append(updates.Installation(household))
+        self.poller.start_polling(self.installations[-1].poll_program, 2)
         household.machine.start_process("member")
         polls = [(household.poll_film, 0.5, index in READERS), (household.poll_player, 0.5, index in VIEWERS)]
         polls += [(household.poll_library, 1, index in SCREENS), (household.poll_television, 3, index in SCREENS)]
         polls += [(household.poll_phone_player, 0.5, index in SCREENS and index in VIEWERS)]
         for poll, interval, is_enabled in polls:
             if is_enabled:
-                self.poller.start_polling(poll, interval)
+                self.player_poller.start_polling(poll, interval)
 
     def configure_households(self, indexes: range) -> None:
         for index in indexes:
@@ -96,7 +111,7 @@ class CombinedFestival(Festival):
         for title in FILMS:
             self.write_both_editions(title)
         self.run_command("init")
-        Path(OPERATOR, "pollen.toml").write_text(CONFIGURATION.format(time.strftime("%Y-%m-%d %H:%M+00:00", time.gmtime(time.time() + 60))))
+        Path(OPERATOR, "pollen.toml").write_text(CONFIGURATION)
         self.run_command("invite", f"--count={INVITATION_COUNT}")
         self.publish_pack("source", "", "--deadline=200s", "--piece-size=256KiB", f"--embargo={SECRET}*")
         token = self.run_command("shop issue-key").strip()
@@ -121,6 +136,7 @@ class CombinedFestival(Festival):
         self.encoder_poller.stop_polling()
         with self.venue.fault_lock:
             self.encoder.write_segment(is_last=True)
+            self.stream_end_time = time.time()
             process = self.venue.processes.pop("feed")
             self.record.record_check("broadcaster exits at the end", wait_until(lambda: process.poll() is not None, COMMAND_TIMEOUT), "")
         self.encoder.check_recording(Path("recording"))
@@ -174,6 +190,7 @@ class CombinedFestival(Festival):
             self.start_household(sale["member"], sale["invitation"])
         self.configure_households(range(HOUSEHOLD_COUNT // 2, HOUSEHOLD_COUNT))
         self.threads.append(self.venue.inject_fault(Machine.crash_processes, 8))
+        self.publish_update(updates.CRASHING_VERSION)
         self.inject_faults(25)
         self.open_jury_pack()
         self.revoke_links()
@@ -200,9 +217,14 @@ class CombinedFestival(Festival):
             Path(f"source/{title}.mkv").unlink()
         self.publish_pack("source", "")
         self.end_broadcast()
+        self.publish_update(updates.GOOD_VERSION)
         self.inject_faults(20)
         self.publish_pack("recording", "Ceremony", "--deadline=40s")
         self.inject_faults(50)
+        self.player_poller.stop_polling()
+        for index in {*READERS, *SCREENS}:  # A process that has played a film defers an update for ten minutes.
+            self.threads.append(self.households[index].machine.inject_fault(Machine.crash_processes, 1))
+        self.inject_faults(60)
         for thread in self.threads:
             thread.join()
         self.shop_poller.stop_polling()
@@ -231,7 +253,18 @@ class CombinedFestival(Festival):
             search = partial(household.search_disk, f"<{TAKEN_DOWN}>")
             is_deleted = wait_until(lambda: not search(), start + OWED_PIECE_TIMEOUT - time.time())  # noqa: B023
             household.check("taken-down contents are deleted", is_deleted, search())
+        for installation in self.installations:
+            if installation.household in households:
+                is_updated = wait_until(lambda: installation.version == updates.GOOD_VERSION, start + UPDATE_TIMEOUT - time.time())  # noqa: B023
+                installation.household.check("member installs the good build", is_updated, installation.household.read_status().get("update"))
+        builds = json.loads(self.fetch_dashboard("/api/summary"))["versions"]
+        self.record.counts["failed starts of a build"] = sum(build["failure_count"] for build in builds)
+        self.record.record_maximum("seconds from the last fault to the last check of a member", time.time() - start)
         shop.check_accounts(self.clients, self.record)
+        logs = "".join(path.read_text(errors="replace") for path in Path("logs").iterdir())
+        for household in self.households:
+            page, _, token = Path(f"invitation{household.number}").read_text().partition("#")
+            household.check("invitation is a link whose token is in no log", page.startswith("https://") and token[-40:] not in logs)
 
     def check_verdict(self) -> None:
         """Compares each outcome of the recording's deadline, which has a resolution of one second, with the member's trace."""
@@ -253,6 +286,7 @@ class CombinedFestival(Festival):
             events = read_trace(household.number)
             for player in (household.player, household.phone):
                 player.check_playback([event for event in events if event.kind != observe.MISSED or event.sequence not in unsent], deadlines, hashes)
+            self.installations[index].check_restarts(events, self.stream_end_time)
             donation_count = len({(event.partner, event.sequence) for event in events if event.kind == observe.AGREED and event.other_piece == NO_PIECE})
             household.check("member that declines donates nothing", index not in DECLINERS or not donation_count, donation_count)
             self.record.counts["pieces donated"] += donation_count
@@ -269,13 +303,14 @@ class CombinedFestival(Festival):
             self.check_outputs()
             self.check_verdict()
         finally:
-            self.shop_poller.stop_polling()
-            self.encoder_poller.stop_polling()
+            for poller in (self.shop_poller, self.encoder_poller, self.player_poller):
+                poller.stop_polling()
 
 
 if __name__ == "__main__":
-    if len(sys.argv) != 4:
+    if len(sys.argv) != 3:
         sys.exit(__doc__)
-    binary_path = str(Path(sys.argv[1]).resolve())
-    machines.enter_namespaces(sys.argv[2])
-    sys.exit(CombinedFestival(binary_path, int(sys.argv[3])).run_festival([*observe.LIVE_CHECKS, *REQUIRED_CHECKS]))
+    machines.enter_namespaces(sys.argv[1])
+    build_releases(updates.STEPS)
+    binary_path = str(Path(f"pollen-{updates.FIRST_VERSION}").absolute())
+    sys.exit(CombinedFestival(binary_path, int(sys.argv[2])).run_festival([*observe.LIVE_CHECKS, *REQUIRED_CHECKS]))

@@ -32,6 +32,12 @@ def run_shell(script: str) -> None:
     subprocess.run(["sh", "-ec", script], check=True)
 
 
+def signal_group(process: subprocess.Popen[bytes], signal_number: int) -> None:
+    """The group includes the trial of a new build."""
+    with suppress(ProcessLookupError):
+        os.killpg(process.pid, signal_number)
+
+
 def enter_namespaces(work_directory: str) -> None:
     """Re-executes the script in private namespaces, so that no packet, mount or process outlives it."""
     if os.getpid() != 1:
@@ -92,6 +98,7 @@ class Machine:
         self.router = f"router-{name}"  # Other devices of the household run here.
         self.commands: dict[str, list[str]] = {}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.start_times: list[float] = []
         self.disk_lock = threading.Lock()  # held while another program than the machine's own uses the disk
         self.fault_lock = threading.Lock()
         self.create_network(index, network)
@@ -147,12 +154,14 @@ class Machine:
         """Without arguments, it repeats the role's last command. Only the ticket shop's API runs on the backbone."""
         self.commands[role] = arguments or self.commands[role]
         with open(f"logs/{self.name}-{role}.log", "a") as log:
-            self.processes[role] = subprocess.Popen(self.build_command(self.commands[role], role == "shop"), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            command = self.build_command(self.commands[role], role == "shop")
+            self.start_times.append(time.time())
+            self.processes[role] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
 
     def kill_process(self, role: str) -> None:
         process = self.processes.pop(role)
         self.record.record_check("process runs until it is killed", process.poll() is None, f"{role} on {self.name}: exit code {process.returncode}")
-        process.kill()
+        signal_group(process, signal.SIGKILL)
         process.wait()
 
     def kill_processes(self) -> list[str]:
@@ -169,10 +178,10 @@ class Machine:
 
     def pause_processes(self, duration: float) -> None:
         for process in self.processes.values():
-            process.send_signal(signal.SIGSTOP)
+            signal_group(process, signal.SIGSTOP)
         time.sleep(duration)
         for process in self.processes.values():
-            process.send_signal(signal.SIGCONT)
+            signal_group(process, signal.SIGCONT)
 
     @contextmanager
     def drop_packets(self) -> Iterator[None]:

@@ -49,6 +49,7 @@ class Household:
         self.takedown_time = NEVER  # when it confirmed the takedown of TAKEN_DOWN
         self.film_urls: set[tuple[str, str, str]] = set()  # with their namespaces and paths
         self.url_versions: dict[str, set[int]] = {}  # the versions that agree with all responses of a URL
+        self.read_times: list[float] = []  # of the requests that got bytes of a film
         self.link = ""
         self.revoked_links: list[str] = []
 
@@ -64,7 +65,8 @@ class Household:
         return [f"<{CANCELLED}>", *[SECRET] * (time.time() < self.publications.release_time), *[JURY_SECRET] * (not self.is_juror)]
 
     def search_disk(self, text: str) -> list[str]:
-        output = subprocess.run(["grep", "-rlsF", "--exclude=filler", text, self.machine.name], capture_output=True, text=True, check=False).stdout
+        command = ["grep", "-rlsF", "--exclude=filler", "--exclude-dir=bin", text, self.machine.name]
+        output = subprocess.run(command, capture_output=True, text=True, check=False).stdout
         return [*output.splitlines(), *map(str, Path(self.machine.name).rglob(f"*{text}*"))]
 
     def poll_disk(self) -> None:
@@ -153,6 +155,7 @@ class Household:
             self.record.record_event("read", member=self.number, device=namespace, path=path, url=url, start=start, status=status_code, length=len(data))
             self.record.counts[f"films: status {status_code}"] += 1
             if data:
+                self.read_times.append(request_time)
                 matching = {index for index, version in enumerate(contents) if version[start : start + len(data)] == data}
                 self.url_versions[url] = self.url_versions.get(url, matching) & matching
                 self.record.counts["edition bytes served" if EDITION in path else "bytes served"] += len(data)
