@@ -238,7 +238,9 @@ func (m *member) listImportablePieces() (ranges []audit.PieceRange) {
 			isInOtherPack := false // of which m has opened a version with those contents
 			for otherIndex, other := range m.swarm.publications {
 				if other.packName != source.packName && isOpened[other.Header().ContentID()] {
-					isInOtherPack = isInOtherPack || len(m.swarm.versions[otherIndex].selectPacks(other.packName).findPaths(data)) > 0
+					for _, otherData := range m.swarm.versions[otherIndex].selectPacks(other.packName) { // Files of one byte can be equal by chance.
+						isInOtherPack = isInOtherPack || bytes.Equal(otherData, data)
+					}
 				}
 			}
 			if start, end := source.Header().PieceRange(file); isOwn || isInOtherPack {
