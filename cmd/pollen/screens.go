@@ -50,6 +50,9 @@ func newSwitchCommand(name, action, summary string) *cobra.Command {
 				if err == nil {
 					fmt.Fprintln(command.ErrOrStderr(), "Saved. The member is not running, so nothing is shared now.")
 				}
+				if err == nil && useJSON {
+					err = json.NewEncoder(command.OutOrStdout()).Encode(ui.ScreensStatus{})
+				}
 				return err
 			}
 			playerURL, err := findPlayer(arguments[0])
