@@ -16,6 +16,7 @@ import (
 	"pollen/internal/peer"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/edition"
+	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/audit"
 )
@@ -237,28 +238,34 @@ func (m *member) hasOpened(published publication) (isOpened bool) {
 }
 
 // mayRemoveEditionFile reports whether m had received, before instant, contents that the file at editionPath has stood for, or may remove those.
-func (m *member) mayRemoveEditionFile(editionPath string, instant time.Time) bool {
+// Those that it stands for in version may have had any name.
+func (m *member) mayRemoveEditionFile(editionPath string, version fileSet, instant time.Time) bool {
 	originalPath, isInEdition := findOriginalPath(editionPath)
 	if !isInEdition {
 		return false
 	}
 	for index, published := range m.swarm.publications {
-		fileIndex, exists := published.Table().FindPath(strings.TrimPrefix(originalPath, published.packName+"/"))
-		if !exists || published.packName != getPackName(originalPath) {
-			continue
-		}
-		first, end := published.Header().PieceRange(published.Table().Files[fileIndex])
-		held := map[uint64]bool{}
-		m.visitEvents(func(event trace.Event) {
-			if (event.Kind == trace.PieceHeld || event.Kind == trace.PieceRestored) && event.Content == published.Header().ContentID() && event.Time <= instant.UnixNano() {
-				for piece := max(event.Piece, uint64(first)); piece < min(event.Piece+max(uint64(event.Length), 1), uint64(end)); piece++ {
-					held[piece] = true
-				}
+		for _, file := range published.Table().Files {
+			name := path.Join(published.packName, file.Path)
+			data := m.swarm.versions[index][name]
+			isOriginal := name == originalPath || published.packName == getPackName(originalPath) && version.hasFile(originalPath, data)
+			if isOriginal && (m.hasHeldFile(published, file, instant) || m.mayRemoveFile(name, data, instant)) {
+				return true
 			}
-		})
-		if len(held) == end-first || m.mayRemoveFile(originalPath, m.swarm.versions[index][originalPath], instant) {
-			return true
 		}
 	}
 	return false
+}
+
+func (m *member) hasHeldFile(published publication, file manifest.File, instant time.Time) bool {
+	first, end := published.Header().PieceRange(file)
+	held := map[uint64]bool{}
+	m.visitEvents(func(event trace.Event) {
+		if (event.Kind == trace.PieceHeld || event.Kind == trace.PieceRestored) && event.Content == published.Header().ContentID() && event.Time <= instant.UnixNano() {
+			for piece := max(event.Piece, uint64(first)); piece < min(event.Piece+max(uint64(event.Length), 1), uint64(end)); piece++ {
+				held[piece] = true
+			}
+		}
+	})
+	return len(held) == end-first
 }

@@ -24,7 +24,7 @@ func (m *member) checkRemovals() {
 			}
 			for extent := range source.Table().Extents(source.Header(), int(event.Piece)) {
 				name := path.Join(source.packName, source.Table().Files[extent.FileIndex].Path)
-				if m.mayRemoveFile(name, m.swarm.versions[index][name], instant) || m.mayRemoveEditionFile(name, instant) {
+				if m.mayRemoveFile(name, m.swarm.versions[index][name], instant) || m.mayRemoveEditionFile(name, m.swarm.versions[index], instant) {
 					return
 				}
 			}
