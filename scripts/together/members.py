@@ -108,6 +108,8 @@ class Household:
 
     def poll_library(self) -> None:
         """Lists the films and reads one from a phone."""
+        if not self.link:  # It was revoked while the member was stopped.
+            self.change_link("status")
         link, request_time = self.link, time.time()
         with use_namespace(self.machine.router):
             for revoked_link in self.revoked_links[-3:]:
@@ -132,7 +134,7 @@ class Household:
 
     def change_link(self, action: str, *flags: str) -> bool:
         result = self.machine.run_command(self.binary, "screens", action, str(get_state(self.number)), "--json", *flags)
-        link = json.loads(result.stdout)["browser"].get("link", "") if result.returncode == 0 else ""
+        link = json.loads(result.stdout).get("browser", {}).get("link", "") if result.returncode == 0 else ""
         if action == "revoke" and result.returncode == 0 and self.link:
             self.revoked_links.append(self.link)
         self.link = link if result.returncode == 0 else self.link
