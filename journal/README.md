@@ -157,6 +157,7 @@ Each page records one design decision: the problem, every option that was tried 
 - [Independent check](independent-check.md)
 - [Independent check of corrections, restarts and a lost origin](independent-check-of-corrections.md)
 - [Independent check of scale and playing](independent-check-of-scale-and-playing.md)
+- [Independent check of all features together](independent-check-of-all-features.md)
 - [Reproductions whose contract changed](replaced-reproductions.md)
 - [Results up to the first release](first-release-results.md)
 

@@ -17,18 +17,23 @@ for release in "${!release_commits[@]}"; do
 	rm -r "$work_directory/source"
 done
 
-# run_check NAME SCRIPT [OLDER_POLLEN] leaves the script's output in NAME.json.
+# run_check NAME SCRIPT ARGUMENT... leaves the script's output in NAME.json.
 run_check() {
 	local verdict=PASS
-	python3 -B "scripts/$2" "$work_directory/bin/pollen" "$work_directory/$1" "$seed" "${@:3}" >"$work_directory/$1.json" || verdict=FAIL
+	python3 -B "scripts/$2" "${@:3}" >"$work_directory/$1.json" || verdict=FAIL
 	echo "$verdict $1" | tee -a "$work_directory/verdicts"
 }
 
-run_check together exercise_together.py &
+# run_program_check NAME SCRIPT [OLDER_POLLEN] is for the scripts that take a built program.
+run_program_check() {
+	run_check "$1" "$2" "$work_directory/bin/pollen" "$work_directory/$1" "$seed" "${@:3}"
+}
+
+run_check together exercise_together.py "$work_directory/together" "$seed" &
 for release in "${!release_commits[@]}"; do
-	run_check "upgrade-from-$release" exercise_upgrade.py "$work_directory/bin/pollen-$release"
+	run_program_check "upgrade-from-$release" exercise_upgrade.py "$work_directory/bin/pollen-$release"
 done
+run_program_check damage exercise.py "$work_directory/bin/pollen-0.4.0"
+run_program_check embargo exercise_embargo.py
 wait
-run_check damage exercise.py "$work_directory/bin/pollen-0.4.0"
-run_check embargo exercise_embargo.py
 ! grep -q FAIL "$work_directory/verdicts"

@@ -46,7 +46,7 @@ origins = [{{address = "198.18.1.2:7401", share = 0.5}}, {{address = "198.18.2.2
 """
 REQUIRED_CHECKS = ["secret is unreadable", "URL serves one version", "revoked member exits", "revoked link is refused"]
 REQUIRED_CHECKS += ["fragments swapped", "edition bytes served", "bytes served to phones", "television lists no film of a group"]
-REQUIRED_CHECKS += ["update interrupts nothing", "member installs the good build"]
+REQUIRED_CHECKS += ["update interrupts nothing", "failed starts of a build", "member installs the good build"]
 REQUIRED_CHECKS += ["shop: repetition gets the same answer", "recording has consecutive segments", "outcome at the deadline is true"]
 
 
@@ -249,17 +249,18 @@ class CombinedFestival(Festival):
             is_complete = wait_until(partial(self.is_complete, household), start + COMPLETION_TIMEOUT - time.time())
             household.check("member completes", is_complete, household.read_status())
         self.record.record_maximum("seconds from the last fault to completion", time.time() - start)
-        for household in households:
-            search = partial(household.search_disk, f"<{TAKEN_DOWN}>")
-            is_deleted = wait_until(lambda: not search(), start + OWED_PIECE_TIMEOUT - time.time())  # noqa: B023
-            household.check("taken-down contents are deleted", is_deleted, search())
         for installation in self.installations:
             if installation.household in households:
                 is_updated = wait_until(lambda: installation.version == updates.GOOD_VERSION, start + UPDATE_TIMEOUT - time.time())  # noqa: B023
                 installation.household.check("member installs the good build", is_updated, installation.household.read_status().get("update"))
         builds = json.loads(self.fetch_dashboard("/api/summary"))["versions"]
         self.record.counts["failed starts of a build"] = sum(build["failure_count"] for build in builds)
-        self.record.record_maximum("seconds from the last fault to the last check of a member", time.time() - start)
+        self.record.record_maximum("seconds from the last fault to the last update", time.time() - start)
+        for household in households:
+            search = partial(household.search_disk, f"<{TAKEN_DOWN}>")
+            start = max(event.nanoseconds / 1e9 for event in read_trace(household.number) if event.kind == observe.STARTED)
+            is_deleted = wait_until(lambda: not search(), start + OWED_PIECE_TIMEOUT - time.time())  # noqa: B023
+            household.check("taken-down contents are deleted", is_deleted, search())
         shop.check_accounts(self.clients, self.record)
         logs = "".join(path.read_text(errors="replace") for path in Path("logs").iterdir())
         for household in self.households:
