@@ -223,6 +223,29 @@ func TestLiveSeederSpendsOnlyWhatTheAudienceNeeds(t *testing.T) {
 	}
 }
 
+func TestLiveExtraSeedsAreMarkedAndOmittedDuringABacklog(t *testing.T) {
+	const viewerCount = 1000
+	seeder, chunk := NewSeeder(newLiveTestParameters(), rand.New(rand.NewPCG(1, 1))), newLiveTestChunk(1)
+	seeder.SetBudget(1e5, 1)
+	for member := range identity.MemberID(viewerCount) {
+		seeder.AddViewer(member)
+	}
+	seeder.AddChunk(chunk)
+	countSeeds := func(assignPiece func(time.Duration) (Assignment, bool)) map[bool]int {
+		countsByIsExtra := map[bool]int{}
+		for assignment, ok := assignPiece(time.Second); ok; assignment, ok = assignPiece(time.Second) {
+			countsByIsExtra[assignment.IsExtra]++
+		}
+		return countsByIsExtra
+	}
+	if counts := countSeeds(seeder.NextSeed); counts[false] != chunk.PieceCount || counts[true] != 0 {
+		t.Errorf("NextSeed gave %d distinct and %d extra seeds, expected %d and 0", counts[false], counts[true], chunk.PieceCount)
+	}
+	if counts, expected := countSeeds(seeder.Next), extraSeedFactor*viewerCount/liveTestPieceCount; counts[false] != 0 || counts[true] != expected {
+		t.Errorf("Next then gave %d distinct and %d extra seeds, expected 0 and %d", counts[false], counts[true], expected)
+	}
+}
+
 func TestLiveChunkDelayedByAnOutageIsSeededAfterTheNewest(t *testing.T) {
 	seeder := NewSeeder(newLiveTestParameters(), rand.New(rand.NewPCG(1, 1)))
 	seeder.SetBudget(1e6, 1)

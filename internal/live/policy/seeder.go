@@ -17,7 +17,7 @@ const (
 	// shortens the path to the farthest viewer. A lower k means fewer swaps a second,
 	// so each seed reaches fewer viewers in time.
 	extraSeedFactor = 3
-	// Seeds precede all other egress, so they take at most extraSeedShare of what the distinct pieces and the viewers'
+	// Extra seeds precede handshakes and packs, so they take at most extraSeedShare of what the distinct pieces and the viewers'
 	// control traffic leave. That is viewerControlRate bytes per second for each: probes, reports and renewals.
 	extraSeedShare    = 0.5
 	viewerControlRate = 12
@@ -30,6 +30,8 @@ type Assignment struct {
 	Member  identity.MemberID
 	Piece   live.Piece
 	IsGrant bool
+	// IsExtra marks a seed beyond the distinct pieces of its chunk.
+	IsExtra bool
 }
 
 // Seeder is an origin's policy for one stream. It seeds every piece of each
@@ -168,7 +170,7 @@ func (s *Seeder) Next(now time.Duration) (Assignment, bool) {
 	if !s.canAssign(now) {
 		return Assignment{}, false
 	}
-	first, second := s.assignGrant, s.assignSeed
+	first, second := s.assignGrant, func(now time.Duration) (Assignment, bool) { return s.assignSeed(now, extraSeedShare) }
 	if s.isSeedingBehind(now) {
 		first, second = second, first
 	}
@@ -178,12 +180,12 @@ func (s *Seeder) Next(now time.Duration) (Assignment, bool) {
 	return second(now)
 }
 
-// NextSeed is Next without grants.
+// NextSeed is Next without grants and extra seeds.
 func (s *Seeder) NextSeed(now time.Duration) (Assignment, bool) {
 	if !s.canAssign(now) {
 		return Assignment{}, false
 	}
-	return s.assignSeed(now)
+	return s.assignSeed(now, 0)
 }
 
 // canAssign expires chunks and adds budget, and reports whether both remain.
@@ -211,11 +213,11 @@ func (s *Seeder) isSeedingBehind(now time.Duration) bool {
 }
 
 // chooseSeededChunk returns the chunk of which the smallest share is out, or nil. A chunk
-// that an outage has delayed comes last, because it may be too late to spread.
-func (s *Seeder) chooseSeededChunk(now time.Duration, isBlocked [live.MaxRenditionCount]bool) (best *seededChunk) {
+// that an outage has delayed comes last, because it may be too late to spread. Extra seeds may take extraShare of the spare budget.
+func (s *Seeder) chooseSeededChunk(now time.Duration, extraShare float64, isBlocked [live.MaxRenditionCount]bool) (best *seededChunk) {
 	isDelayed := func(chunk *seededChunk) bool { return now-chunk.Published > s.parameters.ChunkDuration*3/2 }
 	spareRate := max(0, s.pieceRate-s.share*s.parameters.SeedingRate-float64(len(s.rings[0].viewers))*s.parameters.ViewerControlRate)
-	extraBudget := extraSeedShare * spareRate * s.parameters.ChunkDuration.Seconds() / float64(max(1, len(s.parameters.Renditions)))
+	extraBudget := extraShare * spareRate * s.parameters.ChunkDuration.Seconds() / float64(max(1, len(s.parameters.Renditions)))
 	for _, chunk := range slices.Backward(s.chunks) {
 		viewerCount := len(s.rings[chunk.Rendition].viewers)
 		extraCount := min(extraSeedFactor*viewerCount/chunk.DataPieceCount, int(extraBudget/s.getRenditionWeight(chunk.Sequence)))
@@ -234,9 +236,9 @@ func (s *Seeder) chooseSeededChunk(now time.Duration, isBlocked [live.MaxRenditi
 	return best
 }
 
-func (s *Seeder) assignSeed(now time.Duration) (Assignment, bool) {
+func (s *Seeder) assignSeed(now time.Duration, extraShare float64) (Assignment, bool) {
 	for isBlocked := [live.MaxRenditionCount]bool{}; ; {
-		chunk := s.chooseSeededChunk(now, isBlocked)
+		chunk := s.chooseSeededChunk(now, extraShare, isBlocked)
 		if chunk == nil {
 			return Assignment{}, false
 		}
@@ -248,7 +250,7 @@ func (s *Seeder) assignSeed(now time.Duration) (Assignment, bool) {
 			s.chargeAdmission(viewer, chunk)
 			chunk.seedCount++
 			chunk.sentCounts[viewer.member]++
-			return s.recordAssignment(now, viewer, Assignment{Piece: piece}), true
+			return s.recordAssignment(now, viewer, Assignment{Piece: piece, IsExtra: chunk.seedCount > chunk.PieceCount}), true
 		}
 		isBlocked[chunk.Rendition] = true
 	}

@@ -165,7 +165,7 @@ func (s *Seeder) assignPieces() bool {
 	s.policy.SetBudget(pieceRate, share)
 	maxWaiterCount, assignPiece := int(pieceRate*maxLimiterBacklog.Seconds()), s.policy.Next
 	if grantWaiterCount > maxWaiterCount {
-		assignPiece = s.policy.NextSeed // The whole audience depends on the seeds, which wait for no other traffic.
+		assignPiece = s.policy.NextSeed // The whole audience depends on the distinct seeds, which wait for no other traffic.
 	}
 	for seedWaiterCount <= maxWaiterCount {
 		assignment, ok := assignPiece(now)
@@ -185,7 +185,10 @@ func (s *Seeder) queueAssignmentLocked(now time.Duration, assignment policy.Assi
 	}
 	priority, count := budget.LiveSeeding, &s.totals.SeededCount
 	if assignment.IsGrant {
-		priority, count = budget.LiveGrant, &s.totals.GrantedCount
+		count = &s.totals.GrantedCount
+	}
+	if assignment.IsGrant || assignment.IsExtra { // Viewers whose answers are late reconnect, which costs more than either gains.
+		priority = budget.LiveGrant
 	}
 	*count++
 	s.viewers[assignment.Member].enqueueMessage(priority, func() (wire.Message, error) { return chunk.ReadPiece(assignment.Piece.Index) })

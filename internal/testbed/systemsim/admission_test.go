@@ -57,8 +57,22 @@ func (s *swarm) logAdmission(ctx context.Context, t *testing.T) {
 	}
 }
 
-// TestViewerAdmission runs the product's own viewers and servers with the budget that each of 600,000 viewers has.
 func TestViewerAdmission(t *testing.T) {
+	if !playAtLargeAudienceBudget(t) {
+		t.Error("expected at least 99.9% of the segments on time")
+	}
+}
+
+// It shows with -viewers 1200. See journal/viewer-admission.md.
+func TestKnownIssueViewersMissSegmentsAtTheBudgetOfALargeAudience(t *testing.T) {
+	if playAtLargeAudienceBudget(t) {
+		t.Error("99.9% of the segments were on time; remove this test and its line in docs/known-issues.md")
+	}
+}
+
+// playAtLargeAudienceBudget runs the product's own viewers and servers with the budget that each of 600,000 viewers has.
+// It reports whether 99.9% of the segments were on time.
+func playAtLargeAudienceBudget(t *testing.T) (isOnTime bool) {
 	if *viewerCount == 0 {
 		t.Skip("set -viewers to run this measurement; see docs/testing/simulated-network.md")
 	}
@@ -76,8 +90,7 @@ func TestViewerAdmission(t *testing.T) {
 			t.Errorf("%d violations of %s: %v", violations.Count, rule, violations.Examples)
 		}
 		t.Logf("%d segments on time, %d missed", playback.OnTimeCount, playback.MissedCount)
-		if 1000*playback.MissedCount >= playback.OnTimeCount {
-			t.Error("expected at least 99.9% of the segments on time")
-		}
+		isOnTime = 1000*playback.MissedCount < playback.OnTimeCount
 	})
+	return isOnTime
 }
