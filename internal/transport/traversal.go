@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -40,6 +41,9 @@ func (e *Endpoint) SetRoute(route wire.Route) { e.traversal.SetRoute(route) }
 
 // NetworkChanged returns a channel that is closed when the route must be discovered again.
 func (e *Endpoint) NetworkChanged() <-chan struct{} { return e.traversal.NetworkChanged() }
+
+// PostponeRetest calls that method of nat.Traversal.
+func (e *Endpoint) PostponeRetest(delay time.Duration) { e.traversal.PostponeRetest(delay) }
 
 // SetPortSearch sets whether the member starts and answers port searches. The default is true.
 func (e *Endpoint) SetPortSearch(isEnabled bool) { e.traversal.SetPortSearch(isEnabled) }

@@ -23,6 +23,8 @@ const (
 	// The range of the delay doubles up to the catalog's retry spread, which applies after fullSpreadRoundCount failed rounds.
 	// It allows for the attempts of all members, while the loss of some coordinators displaces only a part of them.
 	fullSpreadRoundCount = 3
+	// Over retestSpreadFactor times that spread, one registration of each member takes about 2% of the budget.
+	retestSpreadFactor = 60
 	// The registration timeout doubles after a round in which it expired, so that an
 	// overloaded coordinator does not complete handshakes for members that have given up.
 	FirstRegistrationTimeout   = 4 * time.Second
@@ -48,6 +50,14 @@ func DrawRegistrationDelay(machine host.Host, current *catalog.Catalog, failedRo
 		return max(delay, machine.RandomDuration(spread>>max(fullSpreadRoundCount-failedRoundCount, 0)))
 	}
 	return delay
+}
+
+// spreadRetest keeps the members that have started together from registering again together, 10 minutes
+// later, which in a large audience would take a quarter of the budget (journal/viewer-admission.md).
+func (s *Service) spreadRetest() {
+	if spread := s.Catalog().ComputeRetrySpread(); spread > maximumBackoff {
+		s.config.Endpoint.PostponeRetest(s.config.Host.RandomDuration(retestSpreadFactor * spread))
+	}
 }
 
 // listCoordinators returns the addresses in order of preference.

@@ -48,7 +48,7 @@ type session struct {
 	fallback []wire.Contact
 }
 
-// runSession registers at address within timeout and reports until the session
+// runSession connects to address within timeout, registers, and reports until the session
 // ends. It returns for how long the member was registered, and why it no longer is.
 func (s *Service) runSession(ctx context.Context, address string, timeout time.Duration) (time.Duration, error) {
 	setupContext, cancel := context.WithTimeout(ctx, timeout)
@@ -60,6 +60,11 @@ func (s *Service) runSession(ctx context.Context, address string, timeout time.D
 		return 0, err
 	}
 	defer conn.Close()
+	// The handshake has shown that the coordinator runs, and has cost its budget. Behind a full
+	// uplink it can take most of timeout, and would take as long at the next coordinator.
+	timeout += time.Since(dialTime)
+	setupContext, cancel = context.WithTimeout(ctx, timeout)
+	defer cancel()
 	registration, offer, err := s.sendRegistration(setupContext, conn)
 	if offer != nil {
 		s.fetchOffer(ctx, offer) // The coordinator sends what is still missing.
@@ -75,6 +80,7 @@ func (s *Service) runSession(ctx context.Context, address string, timeout time.D
 	s.config.Trace.RecordDuration(trace.Registered, dialTime)
 	defer s.config.Trace.Record(trace.Event{Kind: trace.RegistrationEnded})
 	s.lacksCoordinator.Store(false)
+	s.spreadRetest()
 	if s.setSentinel(registration.IsSentinel) && s.documents.Snapshot().Versions != formerVersions {
 		s.hasNews.Notify() // The others may still wait for its former coordinator.
 	}

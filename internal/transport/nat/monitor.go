@@ -37,6 +37,9 @@ const (
 // mapping, and while it is provisional. Call it again for the change after that.
 func (t *Traversal) NetworkChanged() <-chan struct{} { return t.networkChanged.Changed() }
 
+// PostponeRetest sets how long after consentDelay the member tests its reachability once more.
+func (t *Traversal) PostponeRetest(delay time.Duration) { t.retestDelay.Store(int64(delay)) }
+
 // monitorNetwork closes all of a member's connections when they are known to be
 // dead, long before they would time out.
 func (t *Traversal) monitorNetwork(ctx context.Context) {
@@ -56,7 +59,7 @@ func (t *Traversal) monitorNetwork(ctx context.Context) {
 			t.invalidateLocation(current)
 		case current.coordinator.IsValid() && current.route.Local.IsValid() && current.testedPort == 0 && t.forwarding.getPort() != 0:
 			t.invalidateLocation(current) // The router granted the mapping after the discovery.
-		case current.isFirst && current.route.Reachability != wire.Public && time.Since(current.discoveryTime) > consentDelay:
+		case current.isFirst && current.route.Reachability != wire.Public && time.Since(current.discoveryTime) > consentDelay+time.Duration(t.retestDelay.Load()):
 			retestOnce()
 		case !current.isProvisional(resetTime):
 			recheckDelay = firstRecheckDelay

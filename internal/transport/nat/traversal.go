@@ -51,6 +51,7 @@ type Traversal struct {
 	config         Config
 	location       atomic.Pointer[location]
 	hasDiscovered  atomic.Bool
+	retestDelay    atomic.Int64 // a time.Duration
 	networkChanged wait.Broadcast
 	datagrams      wait.Map[datagramID, netip.AddrPort]
 	forwarding     portForwarding
