@@ -19,8 +19,8 @@ And coordinators must go on when the origins are lost, which they cannot tell fr
 
 Only the first and the last were worked out in numbers; only the last was built. The base does not follow the number of members, because
 each invitation would then change the division, and two servers with different catalogs could exceed the budget.
-Each coordinator may borrow only its own part of 80%. Pooling would give the survivors of an outage more, but a restarted origin would then have to assume the
-whole pool as lent while any coordinator is down.
+At first each coordinator could borrow only its own part of 80%. With one pool, a restarted origin would have to assume all of it as lent while any coordinator is down.
+So one may now have two parts, which serves the loss of half of them: with one of three lost, the others send 75% of the budget instead of at most 53%.
 
 ## Asking for the right amount
 

@@ -81,7 +81,19 @@ The product's code, with 1,200 viewers, one run each. A member with partners now
 | 16 kB/s | Sent | 1,198 | Stopped at 80 s |
 | 16 kB/s | Suspended | 1,199 | Ran to its end: 99.5% on time |
 
-Suspending the extra seeds is the next thing to try. It is not on main, because its cost to the depth of a large swarm was not measured.
+Counting the servers' messages by type then showed a cost that has nothing to do with the stream. Ten minutes after its start, each member behind NAT tests its reachability once more, by registering again.
+These viewers start ten minutes before the pre-roll, so 21 sessions ended every 10 s, and their handshakes, retries and polls of the origin went on into the programme. A large audience now spreads that test over hours.
+Extra seeds now wait behind control messages, like grants, instead of being suspended: where the budget suffices, that costs them nothing. With 7 kB/s added, one run each:
+
+| Extra seeds wait | [Fewer reports](where-the-time-goes.md#the-first-piece-was-not-the-limit) | Tests spread | All admitted after | Viewers with partners, 90 s into the programme | On time |
+|---|---|---|---|---|---|
+| Yes | No | No | 130 s | 1,091 | Stopped |
+| Yes | Yes | No | 130 s | 1,200 | 97.5% |
+| No | Yes | Yes | By 150 s | 1,145 | Stopped |
+| **Yes** | **Yes** | **Yes** | 110 s | 1,200 | **99.2%** |
+
+The collapse is gone, and 99.9% is missed. The budget is full throughout the programme: pieces take about half of it, introductions and their signals 6%, statuses 4%, and headers and acknowledgements most of the rest.
+`TestKnownIssueViewersMissSegmentsAtTheBudgetOfALargeAudience` keeps the case.
 
 ## Connecting ahead
 

@@ -6,43 +6,43 @@ whose tunnels share their cores and whose speeds differ by up to a factor of two
 
 ## The table
 
-| | `simultaneous` | A third of it, after the fixes | `large-pack` | `festival` | `households` |
-|---|---|---|---|---|---|
-| Kind | Real, aeb92357 | Real, 3ebdbe0a | Real, ext4 | Simulated, `--scale 3` | Simulated, `--scale 3` |
-| Members × pack | 120,000 × 10 MB | 40,000 × 10 MB | 16 × 10 GB | 120,000 × 48 GB | 120,000 × 48 GB |
-| Machines × cores | 108 × 8 | 36 × 8 | 16 × 2 | | |
-| Complete | **81.8%** | **97.7%** | 100% | 97.0% | 86.5% |
-| Stretch p50 / p90 | 1.24 / **infinite** | 1.18 / **1.64** | 1.06 / 1.07 | 1.12 / 1.18 | 1.09 / 1.10 |
-| **Half / 90% / last** | seconds | seconds | seconds | hours | hours |
-| Registered | 176 / 320 / 695 | 175 / 315 / 400 | 0.1 / 0.1 / 0.1 | 0.10 / 0.16 / 0.38 | 1.0 / 13.2 / 32.0 |
-| First piece | 251 / 584 / 737 | 224 / 425 / 520 | 0.2 / 0.3 / 0.3 | 0.33 / 0.53 / 0.82 | 1.0 / 13.2 / 32.0 |
-| File table | 263 / 593 / 768 | 235 / 435 / 539 | 0.4 / 0.6 / 0.6 | not modelled | not modelled |
-| First swap | 260 / 587 / 749 | 230 / 427 / 527 | 0.2 / 0.4 / 0.4 | 0.33 / 0.53 / 0.83 | 1.0 / 13.2 / 32.0 |
-| Half | 503 / 841 / never | 453 / 678 / 819 | 266 / 266 / 266 | 3.6 / 11.7 / never | 8.5 / 31.0 / never |
-| Last piece, and verified within 0.1 s | 736 / never / never | 675 / 929 / never | 532 / 532 / 535 | 6.7 / 23.0 / never | 13.2 / never / never |
-| **Limit** | 581 / 730 / 849 | 580 / 730 / 849 | 500 / 500 / 500 | 5.9 / 20.8 / never | 12.4 / never / never |
-| **Requests: typical / slowest 1%** | seconds | seconds | seconds | not modelled | not modelled |
-| Registration | 0.22 / 15 | 0.06 / 5.8 | 0.11 / 0.19 | | |
-| Failover | **72 / 263** | 4.1 / 53 | 0.23 / 0.33 | | |
-| Swap | 9.8 / 34 | 9.8 / 30 | 0.07 / 0.28 | | |
-| **Online time until the 90%** | | | | | |
-| Sending | 78.8% | 89.8% | 73.7% | 96.0% | 98.4% |
-| Waiting for a coordinator | 0.5% | 0.01% | 0 | 0 | 0 |
-| For a first piece | **17.1%** | **8.0%** | 0.01% | 2.6% | 0.1% |
-| For a partner or a possible swap | 1.0% | 0.5% | 0.4% | 0.4% | 0.2% |
-| For an open swap's blocks | 2.6% | 1.6% | 25.9% | 1.0% | 1.4% |
-| Overlapping: computing; on disk | 0.2%; in memory | 0.2%; in memory | 18%; 6.6% | not modelled | not modelled |
-| **Why the last 10% were last** | 94% waited for a first piece | 82% waited for a first piece, 18% arrived late | No tail: 3 s | All have slower links | 46% a slower link, 34% hours offline, 20% a late start |
+| | `simultaneous` | The same, first run | A third of it, after the first fixes | `large-pack` | `festival` | `households` |
+|---|---|---|---|---|---|---|
+| Kind | Real, 1c5db1ac | Real, aeb92357 | Real, 3ebdbe0a | Real, ext4 | Simulated, `--scale 3` | Simulated, `--scale 3` |
+| Members × pack | 120,000 × 10 MB | 120,000 × 10 MB | 40,000 × 10 MB | 16 × 10 GB | 120,000 × 48 GB | 120,000 × 48 GB |
+| Machines × cores | 108 × 8 | 108 × 8 | 36 × 8 | 16 × 2 | | |
+| Complete | **98.9%** | **81.8%** | **97.7%** | 100% | 97.0% | 86.5% |
+| Stretch p50 / p90 | 1.15 / 1.23 | 1.24 / **infinite** | 1.18 / **1.64** | 1.06 / 1.07 | 1.12 / 1.18 | 1.09 / 1.10 |
+| **Half / 90% / last** | seconds | seconds | seconds | seconds | hours | hours |
+| Registered | 176 / 322 / 601 | 176 / 320 / 695 | 175 / 315 / 400 | 0.1 / 0.1 / 0.1 | 0.10 / 0.16 / 0.38 | 1.0 / 13.2 / 32.0 |
+| First piece | 180 / 329 / 688 | 251 / 584 / 737 | 224 / 425 / 520 | 0.2 / 0.3 / 0.3 | 0.33 / 0.53 / 0.82 | 1.0 / 13.2 / 32.0 |
+| File table | 186 / 337 / 723 | 263 / 593 / 768 | 235 / 435 / 539 | 0.4 / 0.6 / 0.6 | not modelled | not modelled |
+| First swap | 184 / 334 / 702 | 260 / 587 / 749 | 230 / 427 / 527 | 0.2 / 0.4 / 0.4 | 0.33 / 0.53 / 0.83 | 1.0 / 13.2 / 32.0 |
+| Half | 414 / 573 / never | 503 / 841 / never | 453 / 678 / 819 | 266 / 266 / 266 | 3.6 / 11.7 / never | 8.5 / 31.0 / never |
+| Last piece, and verified within 0.1 s | 644 / 817 / never | 736 / never / never | 675 / 929 / never | 532 / 532 / 535 | 6.7 / 23.0 / never | 13.2 / never / never |
+| **Limit** | 581 / 730 / 849 | 581 / 730 / 849 | 580 / 730 / 849 | 500 / 500 / 500 | 5.9 / 20.8 / never | 12.4 / never / never |
+| **Requests: typical / slowest 1%** | seconds | seconds | seconds | seconds | not modelled | not modelled |
+| Registration | 0.21 / 9.8 | 0.22 / 15 | 0.06 / 5.8 | 0.11 / 0.19 | | |
+| Failover | **69 / 287** | **72 / 263** | 4.1 / 53 | 0.23 / 0.33 | | |
+| Swap | 9.8 / 33 | 9.8 / 34 | 9.8 / 30 | 0.07 / 0.28 | | |
+| **Online time until the 90%** | | | | | | |
+| Sending | 95.1% | 78.8% | 89.8% | 73.7% | 96.0% | 98.4% |
+| Waiting for a coordinator | 0.8% | 0.5% | 0.01% | 0 | 0 | 0 |
+| For a first piece | 0.4% | **17.1%** | **8.0%** | 0.01% | 2.6% | 0.1% |
+| For a partner or a possible swap | 0.4% | 1.0% | 0.5% | 0.4% | 0.4% | 0.2% |
+| For an open swap's blocks | 3.3% | 2.6% | 1.6% | 25.9% | 1.0% | 1.4% |
+| Overlapping: computing; on disk | 0.3%; in memory | 0.2%; in memory | 0.2%; in memory | 18%; 6.6% | not modelled | not modelled |
+| **Why the last 10% were last** | 82% arrived late, 11% waited for a coordinator, 4% had a slower link | 94% waited for a first piece | 82% waited for a first piece, 18% arrived late | No tail: 3 s | All have slower links | 46% a slower link, 34% hours offline, 20% a late start |
 
 **The limit** is when a member has been online for the pack ÷ its own nominal link rate, which the trade rule does not let it beat, or for one copy at the budget if that is longer, as in
 `large-pack`. Links there are 25% faster than the origin, which is their idle time. The limit ignores headers, which add 6.5% at an MTU of 1,500; the real runs had 17,000. "Never" means not by the deadline:
 1,000 s, or 36 h. The limit itself completes 97.0% of `festival` and 88.0% of `households`.
 
-`simultaneous` has links of 0.16-0.24 Mbit/s, arrivals over 350 s, and at 375 s the loss of one of four origins and a third of the coordinators. The second column has a third of the members and
-of the budget, and six coordinators for twelve, because the first had used most of the machine time. So it does not show the fixes at full size.
+`simultaneous` has links of 0.16-0.24 Mbit/s, arrivals over 350 s, and at 375 s the loss of one of four origins and a third of the coordinators. The third column has a third of the members and
+of the budget, and six coordinators for twelve. [The second full run](#the-second-full-run) explains the first column.
 
 **What it says.** Members are busy sending, and half and 90% of the full job finish within 1.13 of the limit. Computing and disks do not matter. What is left to gain
-is at the servers: the first piece, and recovery from a fault.
+is the time that a member needs to find another coordinator, during which it goes on trading.
 
 ## Questions for many machines
 
@@ -109,7 +109,7 @@ Accepting everything and serving the newest first was not built: each attempt wo
 
 **A mistake in it.** One second without a wait restored the whole backlog. With 260,000 members retrying, it then filled at once and overdrew the budget. It now doubles each second: see the next table.
 
-[one-budget.md](one-budget.md) has the fixes of the first and the third. The second column of the table has all three, before that correction: the origins got 63% of the budget instead of 51%,
+[one-budget.md](one-budget.md) has the fixes of the first and the third. The third column of the table has all three, before that correction: the origins got 63% of the budget instead of 51%,
 92% of the members traded at once, and the uplinks of those with a piece stayed above 96% busy through the fault. What each fix gains there was not separated.
 
 ## Real servers, emulated members
@@ -129,14 +129,78 @@ A process had 20,000 descriptors, so 43 coordinators hold 800,000 members and no
 Percentiles are the median over 64 generators. A coordinator with 12,500 members had 323 MB, and had used 0.3 cores on average. One with 18,750 had 458 MB.
 In the last column the survivors were full within seconds, and the restarted ones registered 700 members a second together: 33 each, as the 43 did in the second column.
 
+## The first piece was not the limit
+
+The run of 40,000 suggested that whole first pieces need the whole budget, and that [entry swaps](entry-swaps.md) were the cure. Both were wrong. Each arrival has 58 kB of budget, and
+a piece with its session costs 37 kB and the coordinators 8. The rest was wasted, mostly because of the rate probe.
+
+Real members of `simultaneous` on one machine, with 58 kB for each arrival. One run each, of 280 to 540 members. Times are from a member's start: p50 / p90.
+
+| | Registrations for each | First piece from a partner, s | 20 pieces, s | At the origin |
+|---|---|---|---|---|
+| Before | 1.77 | 15.5 / 61 | 44 / 53 | Saturated. A tenth waited over 57 s |
+| Entry swaps, forced for pieces of 32 KiB | 1.55 | 46 / 65 | 75 / 95 | A barter took 29 / 42 s |
+| The probe follows its acknowledgements | 1.00 | 5.5 / 8.3 | 36 / 42 | **Worse**: 82 resets for 282 members, of which a third had no piece |
+| And the first demand waits for the probe | 1.01 | 6.1 / 10.2 | 37 / 45 | 37 kB for each piece, and nobody waited |
+
+Times are of the members that had got that far when the run was stopped. A barter is 16 swaps in turn, each behind its partner's queue. It adds 30 s, or 0.075 of stretch, so the thresholds of entry swaps stay.
+
+1. **The probe took the uplink for 12 s.** The socket accepted all 312 kB at once. The member gave up after 8 s and registered again.
+2. **The origin retransmitted first pieces** whose acknowledgements waited behind the probe. Those bytes used its reserve, so it reset the sockets and sent the pieces again, as rescue, after
+   every other first piece. A shorter probe alone made that worse: the handshake now ended before the queue formed, so the origin's timeout was short. An MTU of 17,000 magnifies it, since each retransmitted segment is half a piece.
+
+With 10,000 members on nine machines and a twelfth of the budget, 13% still had no piece after 270 s, and 17% of the origins' bytes were retransmissions. Three changes followed, which were measured together:
+
+3. **A wait for budget looked like distance.** A member whose handshake takes over 75 ms probes later, and so during its first piece. It now takes the kernel's round trip.
+4. **Reports.** An acknowledgement and a dashboard's copy cost 160 bytes, every 2 s at first. They now start at the interval at which they take 5% of the budget: 19 s here.
+5. **The slowest waited until the arrivals ended**, because faster ones always went first. The order is now that in which the waits reach a tenth of each member's least time. In `festival` (simulated,
+   `--scale 64`, with the change before), stretch p90 went from 1.164 to 1.161, and that of the fastest class from 1.42 to 1.38, but its p99, the second worst of 150, from 1.54 to 2.68.
+
+The origins then needed 1.09 MB/s instead of all the 1.16 that they got, and the coordinators 0.23 instead of 0.29. Through the loss of one of two origins and one of three coordinators, all 10,000 completed, at a stretch of 1.13 / 1.17,
+and the longest wait for a first piece was 15 s.
+
+## The second full run
+
+| 120,000 members | Result | Target |
+|---|---|---|
+| Complete | **98.9%** | 99.5% |
+| Stretch p90 | 1.233 | 1.25 |
+| The swarm's upload before the loss, and in the next two intervals of 17 s | 2.78; 2.81, 2.78 GB/s | 90% after 30 s |
+| Violations, in 37 million transfers | None | None |
+
+The origins sent 13 to 16 MB/s during the arrivals and the coordinators' listening ports 1.4 to 4.0. The fullest window had 82% of the budget.
+
+**Who missed.** 1,246 of the 1,337 were on three machines that were 96% busy and carried under half of the others' traffic. The other 105 machines completed 99.92%. That does not excuse the product:
+1,180 of the 1,337 had not registered by 380 s, and some waited for 395 s, which fits three rounds over twelve coordinators with timeouts of 4, 8 and 16 s.
+
+**Failover took 69 s in the median**, and 8 s with 10,000 members and three coordinators. The coordinators' listening ports sent only 3.5 MB/s meanwhile. 60,000 emulated members with the same servers and faults
+were half back within 10 s, which points to the members' uplinks. A registration takes three round trips, each behind a queue of a second or more, and had 4 s for all of them. A member abandoned
+a handshake that was paid for, and did the same at every coordinator before its timeout doubled. The timeout now starts again after the handshake, and grows by that one's duration. With 400 real members, twelve coordinators and ample budget, one run each:
+
+| | Registrations abandoned after a handshake | Failover p50 / p90 / p99 |
+|---|---|---|
+| As in the full run | 80, for 123 failovers | 7 / 19 / 53 s |
+| After | 0, for 142 | 7 / 13 / 18 s |
+
+**That change has not run with 120,000**, and 400 members do not show that it explains all of the 69 s. In the full run, links between surviving coordinators also ended repeatedly for two minutes, which no smaller run showed.
+
+## Failover at 17 B/s for each member
+
+36,000 emulated members, six real coordinators and 600 kB/s, on one machine. Two coordinators are killed for good. One run each.
+
+| Each adds to those above it | Registered again | p50 / p99 |
+|---|---|---|
+| Before | 98.7% after 290 s | 95 / 222 s |
+| Survivors borrow the lost ones' part, and reports start at a minute | All after 200 s | 83 / 196 s |
+| The spread of retries starts at a quarter of its 3 minutes, and doubles | All after 162 s | 43 / 124 s |
+
+The guess was that the budget bounds a failover. It did for 20 s. After that the members slept, and in the second row three quarters of the coordinators' budget were unused. The runs with 800,000 and 1,200,000 also
+overstated the cost: the emulated members did not state their catalog, and so got it again with each registration. They were not repeated.
+
 ## What stands in the way
 
-- **The first piece.** A member of `simultaneous` costs the origins a piece of 32 KiB and a session, and the coordinators a registration and a probe, so 343 a second need about the whole budget. The servers
-  sent 81% of it. An origin's limiter spent 1.07 of its 1.25 MB/s, since it reserves room to resend 1.5 MB that wait for acknowledgements behind the members' own probes, and a coordinator's 0.23 of 0.28.
-  The queue serves fast members first, so the slowest wait longest. In `festival` the median member waits 15 minutes. [Entry swaps](entry-swaps.md) avoid that cost, but apply to neither job: their first
-  pieces fit in one copy, or are under 64 KiB. No large real run has used them.
-- **Failover is bound by the budget.** The 43 survivors may borrow 54% of it, since each has a fixed 64th of 80%, and they registered 1,400 members a second. At that rate 400,000 take 5 minutes, and twice that on the 21 alone. Members that fail a whole round then wait up to 3 minutes, while the queues are already empty.
-- **A lost origin takes its share with it.** The origins' rate fell from 4.05 to 3.25 MB/s with members waiting.
-- **The probe on a very slow link.** At an MTU of 17,000 its first window exceeds the router's queue. A third of the first registrations ended after 8 to 13 s and were repeated. Those count as failovers in the table.
+- **A lost origin takes its share with it.** The others cannot tell its loss from a partition, in which it goes on sending. Removing it from `pollen.toml` frees the share.
+- **First pieces leave little margin.** 343 arrivals a second take over four fifths of the budget, and loans and the reserve for retransmissions most of the rest. Beyond that members queue. In `festival` the median member waits 15 minutes.
+- **Members redial a dead origin** every few seconds. Its machine's resets cost 150 kB/s for 4,000 of them.
 - **Matched rescue keeps some members.** With 4,480 members and a close deadline, 3.6% took over 10 of 190 pieces from the origin, some over 100, and together most of its egress. Their upload to it leaves their swaps too little to look served.
 - **Not explained:** in `large-pack` each member's registration ended every 30 to 60 s, and was back in 0.2 s. Four smaller runs on one machine did not show it.
