@@ -15,4 +15,7 @@
 - **Why it varies.** The interleaving decides which pairs end. The history excuses only a viewer with under two pairs, or whose partners are the only ones of too many.
   Of five runs on two threads, three failed and two ended with that excuse. The rule was not widened.
 - **Why it stays.** No choice of partners closes the deficit. That takes pieces given without a return, which the pair bound forbids, or a stream from the origin for anybody who claims to have no partners.
-- **Test.** `TestKnownIssueViewersThatShareTwoPartnersCannotAllPlay` is an expected failure.
+- **Attempts,** on ten viewers of which eight have lost their ledgers. Granting the rest of any chunk in audiences of up to 16, instead of 4, changed nothing in three runs: all viewers beyond their allowance
+  share two copies of a chunk. Without that limit too, all played after 26 s and missed nothing. But the origin then sends the whole stream to whoever asks, so neither change was kept.
+  What could work is a grant for an equal upload, as in [matched rescue](../matched-rescue.md). It was not built.
+- **Test.** `TestLimitViewersThatShareTwoPartnersCannotAllPlay` passes only while they cannot.
