@@ -61,10 +61,11 @@ all that it had not skipped or lost to a takedown. `pollen-lab audit` found no v
 - Eight kills of requesters, four members stopped for 25 s, and a server that is killed for 20 s.
 - In Chromium: pause, resume and fullscreen by scripted clicks. A killed `--rehearsal` and a real broadcast on one encoder had separate counts, with no miss, also across a pause.
 
-**Open: first films make the loss of the origin worse.** No wrong byte results, but members wait for the origin's return.
+**First films made the loss of the origin worse.** No wrong byte results, but members wait for the origin's return.
 
 - Real, with the server killed when a member holds 70%: the last member stayed incomplete in 12 of 19 runs, by 2 to 24 of 1,106 pieces.
-  Without `files first` that was 2 of 18 runs, by 2 pieces. The cause is unknown, and no older program was compared.
+  Without `files first` that was 2 of 18 runs, by 2 pieces. A member with a file that it had put first never took the pieces of leaving partners first, which is the likely cause. It [now does](lost-origin.md#two-hops-of-knowledge).
+  With 12 real members, somebody stayed incomplete in 6 of 10 runs before that change, in 3 of 10 after it, and in 2 of 10 without `files first`. Those are the last members of any swarm without an origin.
 - Simulated, `buildOutagePlan(12)` with uplinks of 100 kB/s, a `FileChoice` with `PutsFilesFirst` for each member at 3 s, and a crash of the origin at 14 s:
   **all 12 stayed incomplete** in 6 of 13 runs of seed 2, and in none of nine other seeds. One or two pieces had a `PieceGranted` up to 130 ms before the choice, and no `PieceHeld` anywhere until the origin returned;
   the others were held by 4.5 s. A `FileChoice` can also stop the member or fill its disk, so the likely cause is a piece lost between its receipt and its commit, which the origin

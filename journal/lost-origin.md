@@ -104,6 +104,7 @@ The product's code in virtual time, with 3 fast and 15 slow members, whose first
 | 8 s | 8 of 12 | 1 of 48 |
 | 11 s | 7 of 12 | 0 of 48 |
 
+With 40 real members and the origin killed after 12 to 19 s, no piece left in eight runs. Two further runs are left out, because the whole machine stood still for a minute and the slow half missed the deadline.
 The two rules were not measured apart. The large simulator shows no such loss with or without them, and does not model them.
 
 ## The last member

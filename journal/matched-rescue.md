@@ -108,6 +108,9 @@ connection would time out, so a block that has waited for 2 s queues like a swap
 
 It does not help `regional-800`, whose lagging members have too few partners to be displaced. Stretch p90, simulated, before and after: 2.06 and 2.08 in seed 2, 2.11 and 2.12 in seed 31, and 2.01 and 1.88 in seed 1 with 4 MiB pieces.
 
+What stands in the way there is the limit's pace. Those two seeds spend 37 of its 54 copies, because the rest accrues after the last arrival. With 60% of the budget they spend 43, still less than half of it until the deadline, and reach 1.91 and 1.95.
+A share that starts higher and falls would do the same. It was not built, because a correction or a new deadline restarts any such curve, and only a stored count would then keep the half.
+
 ## Assist on an uplink that swaps fill
 
 `TestAssistServesNamedMembersThatMakeNoSwap` failed in 2 of 140 runs, twice over. Its uplinks of 12 kB/s carry the acknowledgements of 200 to 400 kB/s. In each failure two named members had found a swap that did not stall.
