@@ -107,6 +107,8 @@ Each page records one design decision: the problem, every option that was tried 
 - [The floor of a member's CPU time, and its buffers](cpu-floor.md)
 - [An invitation as a link](invitation-link.md)
 - [A member on a NAS or Raspberry Pi](small-computers.md)
+- [Updates by barter](updates-by-barter.md)
+- [The first start of a new build](first-start.md)
 
 ## The operator
 
@@ -157,11 +159,16 @@ Each page records one design decision: the problem, every option that was tried 
 - [Independent check](independent-check.md)
 - [Independent check of corrections, restarts and a lost origin](independent-check-of-corrections.md)
 - [Independent check of scale and playing](independent-check-of-scale-and-playing.md)
-- [Independent check of all features together](independent-check-of-all-features.md)
 - [Reproductions whose contract changed](replaced-reproductions.md)
 - [Results up to the first release](first-release-results.md)
+- [The time of `go test ./...`](test-time.md)
+- [Independent check of all features together](independent-check-of-all-features.md)
 
 ## Code and documents
 
 - [Writing each mechanism once](shared-mechanisms.md)
 - [A manual by task, under 18,000 words](manual.md)
+- [Layers, and the packages of the operator](layers.md)
+- [Splitting the member's store](store-packages.md)
+- [Converting a member's old files once](member-migrations.md)
+- [Old formats of the operator's and the servers' files](server-migrations.md)
