@@ -246,6 +246,7 @@ func TestSurvivorsBorrowTheShareOfLostCoordinatorsAndReturnIt(t *testing.T) {
 		f.expectFractions("one coordinator lost", 0.18, 0.72)
 		f.origins[0].stop()
 		f.origins[0].start()
+		f.advanceTime(loan.Duration) // It withholds the lost coordinator's share for that long, and the loans settle only afterwards.
 		f.expectFractions("the origin restarted", 0.18, 0.72)
 		f.coordinators[0].start()
 		f.expectFractions("the coordinator restarted", 0.18, 0.76)

@@ -32,6 +32,9 @@ func TestProbeOfASlowUplinkIsShortAndPrecedesTheFirstPiece(t *testing.T) {
 
 func TestLargeAudienceDoesNotRetestItsReachabilityAtOnce(t *testing.T) {
 	t.Parallel()
+	if testing.Short() {
+		t.Skip("it takes over 20 s with the race detector")
+	}
 	const memberCount = 4
 	for absentCount, expectedCount := range map[int]int{0: 2 * memberCount, 20_000: memberCount} {
 		plan := Plan{
