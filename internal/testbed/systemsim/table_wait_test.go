@@ -13,6 +13,9 @@ import (
 
 // The member that gets the table imports its files, and then lacks none of the first pieces that the others have to give for it.
 func TestMembersThatStartWithFilesGetTheTableDuringTheFirstCopy(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow under the race detector")
+	}
 	t.Parallel()
 	const memberCount, maxWait = 12, 10 * time.Second
 	directory, plan := t.TempDir(), Plan{
@@ -48,6 +51,9 @@ func TestMembersThatStartWithFilesGetTheTableDuringTheFirstCopy(t *testing.T) {
 
 // So many members are invited that each would wait for its patch for half an hour.
 func TestMembersNoticeThatTheOriginHasLostTheirPatchRequests(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow under the race detector")
+	}
 	t.Parallel()
 	plan := buildOutagePlan(6, Fault{Kind: Correction, Start: time.Minute, Seed: 1})
 	plan.PackSize, plan.Budget, plan.AbsentMemberCount = 256<<10, 8e3, 200
