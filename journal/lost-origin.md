@@ -73,6 +73,7 @@ Simulated, six seeds: half of `origin-lost` is cut off from the rest and from th
 
 A half of 20 members lacks about 20 pieces at the cut, which no choice can bring back. The handover keeps one copy of each piece among the slow members,
 not one in every half of them. Here parity is better: with 3% the half completed in four of six runs at 18 s. A partition that heals always completes.
+`TestKnownIssueHalfOfASmallSwarmLacksPiecesAfterAPermanentPartition` has a seed that shows it.
 
 ## Failures
 
