@@ -59,6 +59,7 @@ Real processes on loopback, one member, three cores of a busy machine, and a pro
 - "No update interrupts the stream" was first "while it is on air". A real broadcast restarted its viewer 2 s after the last segment was published, while a player is at least 12 s behind. Two quiet minutes now follow any playback.
 - A film played at the address of `pollen files url` did not count as playing, since only the library's page recorded that.
 - Of two members with one program, the one that found the lock taken kept saying "postponed" after the other had rejected the build.
+- That member also treated the lock as a disk error, and its retry delay made it miss the first cohort of the next release, in 1 of 4 runs. Staging now waits for the lock, and a new rollout ends the delay.
 - The first design stored the staged build's description, so that a restart could try it at once. That would have tried a build whose rollout was halted meanwhile. Keeping it in memory removed the file and the case.
 
 ## Limits

@@ -26,6 +26,7 @@ import (
 
 	"pollen/internal/platform/buildversion"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/release"
 )
 
@@ -176,8 +177,9 @@ func (i *Installer) Facts() release.InstallFacts {
 	}
 }
 
-// Stage copies a build beside the program, for Supervise. The caller may retry after any error.
-func (i *Installer) Stage(_ context.Context, build *release.Build, content io.Reader) error {
+// Stage copies a build beside the program, for Supervise. It waits for another process that is using the
+// directory, and does nothing if that has decided about the build meanwhile. The caller may retry after any error.
+func (i *Installer) Stage(ctx context.Context, build *release.Build, content io.Reader) error {
 	build, err := i.config.Program.Accept(build.Signed())
 	if err != nil {
 		return err
@@ -189,8 +191,15 @@ func (i *Installer) Stage(_ context.Context, build *release.Build, content io.Re
 		return fmt.Errorf("build %s is not installed, because %s has failed its first start", build.Version, current.failedVersion)
 	}
 	unlock, err := i.lockDirectory()
+	for errors.Is(err, disk.ErrLocked) && wait.Sleep(ctx, i.pollInterval/10) {
+		unlock, err = i.lockDirectory()
+	}
 	if err == nil {
 		defer unlock()
+		i.refreshState(ctx)
+		if current := i.getState(); current.isRejected(build.Version) || current.accepted.version == build.Version {
+			return nil
+		}
 		err = i.writeStagedFile(build, content)
 	}
 	if err != nil {

@@ -367,6 +367,24 @@ func TestMembersThatShareAProgram(t *testing.T) {
 	})
 }
 
+func TestStageWaitsForTheTrialOfAnotherMember(t *testing.T) {
+	runOnBothSystems(t, func(t *testing.T, c *fakeComputer) {
+		first, second := c.startProgram(), c.startProgram()
+		c.stageBuild(first, "2.0.0", "panics")
+		c.beforeTrial = func(context.Context) error { time.Sleep(5 * time.Second); return nil }
+		result := make(chan error)
+		go func() { result <- c.superviseFor(first, time.Minute) }()
+		time.Sleep(defaultPollInterval + time.Second)
+		err := stageProgram(second, "2.0.0", formatFakeProgram("2.0.0", "panics"))
+		if actual := <-result; !errors.Is(actual, ErrResume) {
+			t.Errorf("Supervise: actual %v, expected %v", actual, ErrResume)
+		}
+		if actual := second.Facts(); err != nil || actual.FailedVersion != "2.0.0" || actual.StagedVersion != "" {
+			t.Errorf("actual error %v and facts %+v, expected only the other member's failure", err, actual)
+		}
+	})
+}
+
 type readOnlyFileSystem struct{ disk.FS }
 
 func (readOnlyFileSystem) MakeDirectory(string, fs.FileMode) error { return fs.ErrPermission }

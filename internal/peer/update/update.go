@@ -153,6 +153,7 @@ func (u *Updater) adoptRollout(rollout *release.Rollout) {
 		return
 	}
 	u.rollout, u.answer, u.build, u.refusal = rollout, nil, nil, nil
+	u.diskError = nil // Its delay would make the member miss the first cohort.
 	if offer := rollout.FindOffer(u.config.Program.Platform); offer != nil {
 		u.build, u.refusal = u.config.Program.Accept(offer.Description)
 	}
