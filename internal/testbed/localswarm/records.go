@@ -2,7 +2,9 @@ package localswarm
 
 import (
 	"path/filepath"
+	"slices"
 
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/audit"
 )
@@ -12,11 +14,34 @@ func (s *Swarm) TraceDirectory() string { return filepath.Join(s.directory, "tra
 
 func (s *Swarm) getOriginTraceDirectory() string { return filepath.Join(s.TraceDirectory(), "origin") }
 
+func (s *Swarm) recordServerBudget(flags []string) error {
+	var budget units.Budget
+	if index := slices.Index(flags, "--budget"); index >= 0 {
+		if err := budget.Set(flags[index+1]); err != nil {
+			return err
+		}
+	}
+	s.serverBudgets = append(s.serverBudgets, budget)
+	return nil
+}
+
+// computeHighestBudget returns the bytes per second that a server was allowed, by its --budget or else by the catalog.
+func (s *Swarm) computeHighestBudget() (rate float64) {
+	current := s.Operator.Catalog()
+	if len(s.serverBudgets) == 0 || slices.Contains(s.serverBudgets, units.Budget{}) {
+		rate = float64(current.Budget)
+	}
+	for _, budget := range s.serverBudgets {
+		rate = max(rate, float64(budget.Rate(current.TotalPackSize())))
+	}
+	return rate
+}
+
 // Audit checks the traces and outputs of the members that have run against the
 // promises. files is the source of the pack's last version. Call Close first.
 func (s *Swarm) Audit(files []audit.File) (audit.Result, error) {
 	run := audit.Run{Files: files, NamedPacks: s.NamedPacks, UnevenSwapsPercent: int(s.Operator.Catalog().DonorPercent)}
-	run.Rescue = audit.RescueLimit{BytesPerSecond: float64(s.Operator.Catalog().Budget) * float64(s.Operator.Catalog().GetMatchedRescuePercent()) / 100, Start: s.start}
+	run.Rescue = audit.RescueLimit{BytesPerSecond: s.computeHighestBudget() * float64(s.Operator.Catalog().GetMatchedRescuePercent()) / 100, Start: s.start}
 	if header := s.Operator.Catalog().Manifest; header != nil {
 		run.Deadline = header.Deadline
 	}

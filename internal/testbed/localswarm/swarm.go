@@ -16,6 +16,7 @@ import (
 	"pollen/internal/operator/roster"
 	"pollen/internal/peer"
 	"pollen/internal/peer/store/layout"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/freeport"
@@ -39,6 +40,8 @@ type Swarm struct {
 	directory  string
 	start      time.Time
 	processes  []*Process
+	// serverBudgets has the --budget of each StartServer, or the zero value where the signed budget applied.
+	serverBudgets []units.Budget
 }
 
 // Member is one invited member and its directories.
@@ -78,6 +81,9 @@ func (s *Swarm) Close() {
 // StartServer runs "pollen serve" with flags appended, and waits until it
 // accepts connections.
 func (s *Swarm) StartServer(ctx context.Context, flags ...string) (err error) {
+	if err := s.recordServerBudget(flags); err != nil {
+		return err
+	}
 	arguments := []string{"serve", s.Operator.Path, "--dashboard", anyLoopbackPort, "--trace", s.getOriginTraceDirectory()}
 	s.Server, err = s.Start("server", append(arguments, flags...)...)
 	if err != nil {
