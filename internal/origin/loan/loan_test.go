@@ -243,12 +243,14 @@ func TestSurvivorsBorrowTheShareOfLostCoordinatorsAndReturnIt(t *testing.T) {
 		f := newFixture(t, 1, 3, 10*time.Millisecond)
 		f.setCoordinatorDemand(saturating)
 		f.coordinators[0].stop()
+		f.advanceTime(loan.Duration) // The origin withholds the lost coordinator's share for that long, and the loans settle only afterwards.
 		f.expectFractions("one coordinator lost", 0.18, 0.72)
 		f.origins[0].stop()
 		f.origins[0].start()
-		f.advanceTime(loan.Duration) // It withholds the lost coordinator's share for that long, and the loans settle only afterwards.
+		f.advanceTime(loan.Duration)
 		f.expectFractions("the origin restarted", 0.18, 0.72)
 		f.coordinators[0].start()
+		f.advanceTime(loan.Duration)
 		f.expectFractions("the coordinator restarted", 0.18, 0.76)
 		for index, coordinator := range f.coordinators {
 			if actual, expected := coordinator.limiter.Portion().Rate, 0.95*loan.MaxFraction*testBudget/3; float64(actual) < expected {
