@@ -54,6 +54,9 @@ func (s *Service) addLink(partner identity.MemberID, content wire.ContentID, sen
 		limiter: rate.NewLimiter(linkMessagesPerSecond, linkMessageBurst),
 	}
 	s.mutex.Lock()
+	if older := s.links[partner]; older != nil {
+		s.olderLinks = append(s.olderLinks, older)
+	}
 	s.links[link.partner], s.attempts = link, attemptRecord{}
 	s.mutex.Unlock()
 	link.announcePeerInfo()
@@ -61,13 +64,27 @@ func (s *Service) addLink(partner identity.MemberID, content wire.ContentID, sen
 	return link
 }
 
-// Close ends gossip with the partner.
+// Close ends gossip over this link. An older one to the same partner resumes, because a
+// superseded session can attach after its successor.
 func (l *Link) Close() {
-	l.discovery.mutex.Lock()
-	defer l.discovery.mutex.Unlock()
-	if l.discovery.links[l.partner] == l {
-		delete(l.discovery.links, l.partner)
+	if resumed := l.discovery.removeLink(l); resumed != nil {
+		resumed.announcePeerInfo()
 	}
+}
+
+// removeLink returns the link that replaces closed, or nil.
+func (s *Service) removeLink(closed *Link) (resumed *Link) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.links[closed.partner] == closed {
+		delete(s.links, closed.partner)
+		if index := slices.IndexFunc(s.olderLinks, func(link *Link) bool { return link.partner == closed.partner }); index >= 0 {
+			resumed = s.olderLinks[index]
+			s.links[closed.partner] = resumed
+		}
+	}
+	s.olderLinks = slices.DeleteFunc(s.olderLinks, func(link *Link) bool { return link == closed || link == resumed })
+	return resumed
 }
 
 // Handle processes a message from the partner, and reports whether its type belongs to the discovery service.

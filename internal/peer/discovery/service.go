@@ -116,6 +116,7 @@ type Service struct {
 	session     *session // nil unless registered with a coordinator
 	standIn     *standIn // or nil
 	links       map[identity.MemberID]*Link
+	olderLinks  []*Link // open, but replaced in links by a later one to the same partner
 	book        *addressBook
 	answerQuota answerQuota
 	attempts    attemptRecord
