@@ -35,4 +35,4 @@ A tagged file would hide its tests from `go vet`, the linter and `go test -list`
 
 `cmd/pollen` has about 1,800 s of waiting in 16 slots, and `systemsim` starts only after about three minutes. The order of packages cannot be set from inside a module.
 
-At a load average above 300, `TestFilmThatMovesToANamedPackIsImported` failed once: the origin sent 108 pieces before the member had imported the film, and the test allows 89. In 16 further runs, eight at a time on 4 cores, it sent 2 to 10.
+At a load average above 300, `TestFilmThatMovesToANamedPackIsImported` failed once: the origin sent 108 pieces before the member had imported the film, and the test allows 89. In 16 further runs, eight at a time on 4 cores, it sent 2 to 10. That was [a race in the member](bugs/first-copy-outruns-the-import.md).

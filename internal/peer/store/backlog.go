@@ -28,12 +28,27 @@ func (s *Store) isBacklogFullLocked() bool {
 }
 
 // WaitForBacklog blocks until Run has begun to commit a backlog of maxWaitingBacklog. A source that sends
-// without requests calls it before WritePiece, which bounds what a crash loses.
+// without requests calls it before WritePiece, which bounds what a crash loses. It also blocks while Run loads a whole
+// file table, because until Status.IsImporting is known that source would send pieces that are on disk.
 func (s *Store) WaitForBacklog() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for s.mustWaitLocked() {
+	for s.mustWaitLocked() || s.isLoadingTableLocked() {
 		s.backlogTaken.Wait()
+	}
+}
+
+func (s *Store) isLoadingTableLocked() bool {
+	tablePieceCount := s.config.Header.TablePieceCount()
+	return s.awaitsTable && s.accepted.CountRange(0, tablePieceCount) == tablePieceCount
+}
+
+func (s *Store) setAwaitsTable(awaitsTable bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.awaitsTable != awaitsTable {
+		s.awaitsTable = awaitsTable
+		s.backlogTaken.Broadcast()
 	}
 }
 

@@ -42,7 +42,9 @@ func (s *Store) Run(ctx context.Context) {
 	rulesPollTime := time.Now()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	defer s.setAwaitsTable(false)
 	for ctx.Err() == nil {
+		s.setAwaitsTable(s.pack == nil)
 		var err error
 		select {
 		case <-ctx.Done():
@@ -75,6 +77,7 @@ func (s *Store) Run(ctx context.Context) {
 			err = s.runStep(hasWork && delay <= 0)
 		}
 		if err != nil {
+			s.setAwaitsTable(false)
 			s.pauseUntilReloaded(ctx, err)
 		}
 		if delay, hasWork := s.getCommitDelay(); hasWork {

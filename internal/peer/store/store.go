@@ -125,7 +125,8 @@ type Store struct {
 	held             *bitmap.Bitmap
 	accepted         *bitmap.Bitmap // held, pending or being written
 	pending          []int          // written and not yet committed
-	backlogTaken     sync.Cond      // is signalled when pending is emptied
+	backlogTaken     sync.Cond      // is signalled when pending is emptied or awaitsTable changes
+	awaitsTable      bool           // Run is active and not paused, and has not published a status with the file table
 	commitRate       float64        // of the last commit, in bytes per second
 	deferred         []deferredPiece
 	drainableCount   int   // of spooled extents, before the last drainSpool
