@@ -52,4 +52,7 @@ func TestOperatorChangesTheShareOfARelease(t *testing.T) {
 	shown := runCommand(t, exitSuccess, "update", "show", directory)
 	assertContains(t, shown, "offered to 0%")
 	assertContains(t, shown, "for each platform: 4")
+	_, err = builds.SignFile(key, "1.0.0", "linux-arm", keyPath, releaseDirectory)
+	requireNoError(t, err)
+	assertContains(t, runCommand(t, exitSuccess, append(publish, "--release-key", fmt.Sprintf("%x", key.Public()))...), "precedes version 1.1.0")
 }
