@@ -45,7 +45,7 @@ func containsArgument(entry, argument string) bool {
 
 func formatArguments(command []string) string {
 	var arguments []string
-	for _, argument := range command {
+	for _, argument := range adaptCommand(command) {
 		arguments = append(arguments, formatArgument(argument))
 	}
 	return strings.Join(arguments, " ")

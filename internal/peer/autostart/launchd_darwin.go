@@ -21,6 +21,8 @@ func getEntryPath() (string, error) {
 	return filepath.Join(home, "Library", "LaunchAgents", "pollen.member.plist"), err
 }
 
+func adaptCommand(command []string) []string { return command }
+
 func formatArgument(argument string) string {
 	return "<string>" + html.EscapeString(argument) + "</string>"
 }

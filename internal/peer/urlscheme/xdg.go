@@ -38,7 +38,7 @@ func writeHandler(ctx context.Context, command []string) error {
 		return err
 	}
 	var arguments []string
-	for _, argument := range command {
+	for _, argument := range autostart.AdaptDesktopCommand(command) {
 		if !plainArgument.MatchString(argument) {
 			argument = autostart.QuoteDesktopArgument(argument)
 		}
