@@ -30,7 +30,7 @@ Both members restore a disk image and restart their machines, and no coordinator
 | Way to close it | Why not |
 |---|---|
 | More local evidence | The disk is bit for bit that of a machine that lost power when the image was taken, and the memory is new. Only the clock differs, as it does for a machine that was off |
-| Two restarted members never trade until a coordinator answers | Households switch off at night, so a coordinator's outage of one night would stop the swarm. The brief forbids that |
+| Two restarted members never trade until a coordinator answers | Households switch off at night, so a coordinator's outage of one night would stop the swarm. The promise of completion forbids that |
 | The same, but with an answer | An answer shows only what was reported. It excludes a loss only if no block is sent before a coordinator has stored its swap, and then a coordinator's crash stops all trading |
 | Partners as witnesses | They already are. The pair's only witness is the partner, which has lost the swap too |
 

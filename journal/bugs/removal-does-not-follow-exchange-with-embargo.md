@@ -17,6 +17,6 @@ under embargo, but counted only the releases that it knew of.
 **Second fix.** A key can be released from another directory before its time. So `publish` also refuses the move while no server answers, and says to start one.
 
 **Limit.** A key can still be released after the correction is signed and before it arrives, or by a server that is cut off from those that answer. Matching the choices again at the release would delete a preloaded
-file at its premiere, which the store [avoids on purpose](../../docs/manual/embargo.md#corrections-choices-and-takedowns).
+file at its premiere, which the store [avoids on purpose](../../docs/design/embargo.md#corrections-choices-and-takedowns).
 
 **Test.** `TestContentsOfAnOverdueEmbargoDoNotMoveToAnother`, `TestContentsMoveToAnotherEmbargoOnlyIfAServerAnswers`, and the history with the original check. `TestKnownIssueReleaseDuringAMoveBetweenEmbargoesUndoesARemoval` shows the limit.

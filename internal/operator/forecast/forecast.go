@@ -28,7 +28,7 @@ const (
 	// firstCopyResolution bounds the iterations of findFirstCopyEnd.
 	firstCopyResolution = 1000
 	// swapEfficiency is the median share of a nominal uplink that becomes received payload, and
-	// originEfficiency the payload share of the origin's egress. See docs/manual/forecast.md.
+	// originEfficiency the payload share of the origin's egress. See docs/design/forecast.md.
 	swapEfficiency   = 0.92
 	originEfficiency = 0.95
 	// assistEfficiency is the share of assist that a member turns out to need and to finish with.
