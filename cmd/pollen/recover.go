@@ -55,6 +55,9 @@ func recoverDirectory(command *cobra.Command, directory *operator.Directory) err
 	if err != nil {
 		return err
 	}
+	if err := replaceRevokedKeys(command, directory); err != nil { // The losing branch of a fork may have revoked them.
+		return err
+	}
 	printList(command, `Servers that do not answer; run "pollen recover" again if one returns and is outdated`, silent, catalogsync.Server.String)
 	exposedPaths := publish.ListExposedFiles(directory)
 	for index, entry := range directory.Catalog().Embargoes {
@@ -74,16 +77,22 @@ func recoverDirectory(command *cobra.Command, directory *operator.Directory) err
 func askEveryServer(command *cobra.Command, directory *operator.Directory) (silent []catalogsync.Server, err error) {
 	for asked := (*catalog.Catalog)(nil); asked != directory.Catalog(); {
 		asked = directory.Catalog()
-		if isReplaced, err := directory.ReplaceRevokedKeys(); err != nil {
+		if err := replaceRevokedKeys(command, directory); err != nil {
 			return nil, err
-		} else if isReplaced {
-			fmt.Fprintf(command.OutOrStdout(), "Replaced the keys in %s, which were revoked after this copy was made. Restart its servers.\n", directory.Path)
 		}
 		if silent, _, err = deliverToServers(command, directory, &wire.Document{Kind: wire.CatalogDocument}); err != nil {
 			return nil, err
 		}
 	}
 	return silent, nil
+}
+
+func replaceRevokedKeys(command *cobra.Command, directory *operator.Directory) error {
+	isReplaced, err := directory.ReplaceRevokedKeys()
+	if isReplaced && err == nil {
+		fmt.Fprintf(command.OutOrStdout(), "Replaced the keys in %s, which were revoked after this copy was made. Restart its servers.\n", directory.Path)
+	}
+	return err
 }
 
 func printRecovery(output io.Writer, directory *operator.Directory) {
