@@ -22,7 +22,7 @@ import shutil
 import subprocess
 import sys
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -204,12 +204,17 @@ class Swarm:
 
     def check_records(self) -> None:
         traces, source = self.read_traces(), hash_files(Path("source"))
+        pair_events: dict[tuple[int, int], list[observe.Event]] = defaultdict(list)
+        for number, events in traces.items():
+            for event in events:
+                pair_events[number, event.partner].append(event)
         for number in self.members:
             self.result.record_check("member completes", hash_files(Path(f"member{number}/output")) == source, f"member {number}")
             member = observe.Member(Path(f"member{number}"), self.result)
             member.number = number
-            member.check_partners(traces[number], traces, {})
-            member.check_trade_rule(traces)
+            for other in self.members:
+                member.check_partners(pair_events[number, other], {other: pair_events[other, number]}, {})
+            member.check_trade_rule({other: pair_events[other, number] for other in self.members} | {number: traces[number]})
             member.check_restarts(traces[number])
 
 
