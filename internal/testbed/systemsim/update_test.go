@@ -14,8 +14,11 @@ import (
 
 const updateSeedCount, shortUpdateSeedCount = 6, 1
 
+// refusedBuildSeed restarts a member that has downloaded and refused a build.
+const refusedBuildSeed = 385
+
 func TestUpdateHistories(t *testing.T) {
-	runSeeds(t, updateSeedCount, shortUpdateSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawUpdatePlan(seed)) })
+	runSeeds(t, updateSeedCount, shortUpdateSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawUpdatePlan(seed)) }, refusedBuildSeed)
 }
 
 // buildUpdatePlan returns a plan without a fault of a machine, whose first release is for everybody and lasts three minutes.
