@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"pollen/internal/peer/store/former"
 	"pollen/internal/peer/store/layout"
 	"pollen/internal/peer/store/output"
 	"pollen/internal/peer/store/selection"
@@ -52,6 +53,21 @@ func TestBlockedMoveWaitsForEitherUnpluggedDrive(t *testing.T) {
 		reconnect()
 		requireSuccess(t, errors.Join(os.Remove(m.getPath("a.srt")), m.moveOutput(target)))
 		m.expectProgress(expected)
+	}
+}
+
+// A takedown must search the target once its drive is connected again.
+func TestAbandonedTargetOnAnUnpluggedDriveBecomesAFormerOutput(t *testing.T) {
+	m, _ := newUnfinishedMember(t, disk.OS{}, publishDefaultPack(t))
+	source, target, backup := m.settings.OutputDirectory, t.TempDir(), t.TempDir()
+	requireSuccess(t, os.CopyFS(backup, os.DirFS(source)))
+	ctx, cancel := context.WithCancel(t.Context())
+	expectError(t, output.MoveFiles(ctx, disk.OS{}, m.settings.StateDirectory, target, func(float64) { cancel() }), context.Canceled)
+	unplugDirectory(t, target)
+	requireSuccess(t, errors.Join(os.RemoveAll(source), os.CopyFS(source, os.DirFS(backup)), m.moveOutput(source)))
+	outputs, err := former.ListOutputs(layout.Location{FS: disk.OS{}, StateDirectory: m.settings.StateDirectory})
+	if !slices.ContainsFunc(outputs, func(entry former.Output) bool { return entry.Directory == target }) {
+		t.Errorf("former outputs %+v and error %v, expected %s among them", outputs, err, target)
 	}
 }
 

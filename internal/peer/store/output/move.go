@@ -68,7 +68,7 @@ func (e *MoveError) Error() string {
 
 func (e *MoveError) Unwrap() error { return e.Err }
 
-// findMoveSources returns the directories that a move to l involves, or none if no move is needed.
+// findMoveSources returns the directories that a move to l involves, or none if no move is needed. It records an absent one that it omits as a former output.
 func findMoveSources(l layout.Location) ([]layout.Location, error) {
 	sources, err := ReadMoveFile(l)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -86,13 +86,23 @@ func findMoveSources(l layout.Location) ([]layout.Location, error) {
 			return nil, err
 		}
 	}
+	var absentDirectories []string
 	sources = slices.DeleteFunc(sources, func(source layout.Location) bool {
 		presenceErr := checkSourcePresent(source)
-		err = errors.Join(err, presenceErr)
+		if err = errors.Join(err, presenceErr); presenceErr != nil {
+			absentDirectories = append(absentDirectories, source.OutputDirectory)
+		}
 		return presenceErr != nil
 	})
 	if err != nil && (len(sources) == 0 || !hasAllFilesIn(l, sources, false)) {
 		return nil, err
+	}
+	for _, directory := range absentDirectories { // The move forgets it, and a takedown must search it if its drive is connected again.
+		clearIfNew := func(entry *former.Output) { entry.IsCleared = entry.IsCleared || entry.Time == 0 }
+		save := func() error { return former.UpdateOutput(l, directory, clearIfNew) }
+		if err := space.WriteWithReserve(l.FS, l.StateDirectory, save); err != nil {
+			return nil, err
+		}
 	}
 	return sources, nil
 }
