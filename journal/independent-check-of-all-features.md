@@ -16,21 +16,25 @@ The [previous check](independent-check-of-scale-and-playing.md) ran on loopback 
 ## Simulated histories
 
 10,000 new histories of 25 kinds ran on 0dcbe234, with seeds from 40000001. **14 failed**, in ten ways. Pack seed 308, once reported at 1.0004 times the budget, reached 0.991.
+Each row's first seed was traced. The others were assigned by their symptom, and pass with the fix.
 
 | Seeds | Cause | Result |
 |---|---|---|
-| Edition 41500251, 41500364, Library 41400251 | **A loss.** Small films were paired with originals by name, also while the edition was suspended or listed its previous version. When a correction gave a name to another film, the member deleted a small film whose original it lacked, and never fetched it again | Fixed. A first attempt compared only the catalog's roots, and its test still failed: a store lists its previous version until the new table arrives |
-| Edition 41500047 | **A wrong answer.** "Held" outlasted an edition that was closed, and was shown for its next version | Fixed. The seed then showed the loss above |
+| Edition 41500047 after the next row's fix, 41500251, 41500364, Library 41400251 | **A loss.** Small films were paired with originals by name, also while the edition was suspended or listed its previous version. When a correction gave a name to another film, the member deleted a small film whose original it lacked, and never fetched it again | Fixed. A first attempt compared only the catalog's roots, and its test still failed: a store lists its previous version until the new table arrives |
+| Edition 41500047 | **A wrong answer.** "Held" outlasted an edition that was closed, and was shown for its next version | Fixed |
 | Pack 40001456 | **A wrong answer.** The ID of all packs was the XOR of theirs, and each is a root XOR a version. After two undone corrections, versions 1 and 3 equalled 7 and 5, so a server confirmed the former. The files were the same | Fixed by a factor for each pack |
 | Live 40200094 | **A wrong answer**: 80 segments counted of 65. An encoder run's ID included the stream's, so a standby that had missed an end gave the run a second one | Fixed where segments have a modification time, as the histories' encoder now declares. Without the stream ID every test passed, but an undated encoder that repeats its output would be taken for a repetition and not played |
 | Catalog 41800012 | A server with a revoked key logged the notice as a malformed message | Fixed |
 | Edition 41500072, Library 41400262 | The audit lets a full disk reclaim a suspended edition's partial files, but the histories recorded those only for jurors | The check is corrected |
 | Live 40200443 | Two files of one byte were equal by chance, and the check did not expect the import | The check is corrected |
-| OwnChoice 41000292 | A loss of power undid a removal, which was repeated without a trace event. The pieces were of the removed film | [A limit](../docs/testing/histories.md#limits) of the check |
-| Live 40200515 | A swap was agreed 7 s after its requests crossed, and its live piece had expired a second later. The write-off is documented, but the check expects the expiry at the agreement | The same |
+| OwnChoice 41000292 | A loss of power undid a removal, and the pieces were gone again later, without a trace event. They were of a film that was removed and taken down | [A limit](../docs/testing/histories.md#limits) of the check |
+| Live 40200515 | A swap was agreed 7 s after its requests crossed, and its live piece was gone a second later. Such a write-off is documented, but the check expects the expiry by the agreement | The same |
 | Encoder 40300213, Live 40200511 | | [Open](#open) |
 
 With the fixes, 498 of 500 further edition histories passed. In the other two a member rightly removed a small film whose original it had received under another name, which the check now follows.
+
+Later histories on eeb5a2b6 found one more **wrong answer**, OwnStorage 45100033. A member abandoned a move whose target drive was unplugged, forgot that directory, and confirmed a takedown once the drive was back with the film.
+The directory is now recorded as a former one, and 200 further storage histories pass.
 
 ## Open
 
@@ -48,11 +52,17 @@ With the fixes, 498 of 500 further edition histories passed. In the other two a 
 | Seed 4 | | **Failed**: `screens revoke --json` printed nothing for a stopped member. Fixed |
 | Seed 5 | | **Failed** by the script's fault. An update restarted a member, and the script did not restart the 5 minutes for which an owed piece stays. The crashing build failed three starts, and 22 of 22 installed the good one |
 | `exercise_upgrade.py` from 0.1.0, 0.2.0, 0.3.0, 0.4.0 and 31475d45 | Before the migrations moved | No violation |
+| `check-promises.sh`, seed 11, at a load average of 150 to 450 | eeb5a2b6 | The four upgrades and the embargo's week passed. `exercise_together.py` **failed** by the open bug below. `exercise.py` **failed** twice: by a [slow import](full-copy-on-a-slow-disk.md), and because it damaged a ledger again before the member had rewritten it, which then refused to start, as documented |
+| `demo`; `lab-200`, seed 4601, on five cores | eeb5a2b6 | All complete, and no violation |
+
+**Open:** a newcomer's ledger retains the fragments of an entry swap that it may owe. After a takedown, one member of 22 still had five markers of the film there, about 20 kB, 330 s after its last start.
 
 Viewers missed 30% to 43% of the segments, and reported each. A server or the viewer itself was failing for much of the time. Also, 60,000 invitations on 2 MB/s space a viewer's probes, so one
 whose origin had lost power in the pre-roll noticed that after 43 s, and said meanwhile that the stream had not started.
 
-Of 223 scripts that reproduce earlier bugs, 211 passed on 0dcbe234. The other twelve are exactly those [whose contract changed](replaced-reproductions.md), and four of those pass with `pollen/4`. The one that needs miniupnpd was not run.
+Of 223 scripts that reproduce earlier bugs, 211 passed on 0dcbe234. The other twelve are exactly those [whose contract changed](replaced-reproductions.md), and four of those pass with `pollen/4`. The one that needs miniupnpd was not run, nor those that measure scale.
+On eeb5a2b6, 210 passed. `total_exceeded_by_closing_connections` also failed, at 101.7% of the total, while the load average was 450. In ten further runs, each commit failed once, by 0.3% and 0.4%.
+In those two the kernel had dropped over 20,000 connection attempts and retransmitted over 30,000 handshake packets. Answers to packets that never become a connection are [not charged](../docs/design/origin.md#budget); that this is the whole excess was not shown.
 
 Not checked on real processes with faults: buckets, recovery, a standby, the egress total's end, browsers, the link handler and the password, IPv6, delay or loss on links, Windows, and any audience above 24.
 
@@ -66,3 +76,4 @@ Not checked on real processes with faults: buckets, recovery, a standby, the egr
 | The test of the layers, and those of old ledgers and accounts | Stricter: every layer, and a crash at every write |
 | The histories' checks of revocations and write-offs | Stricter, by three exemptions. A member that cannot register gets the retry spread, where it was exempt |
 | The tests of an interrupted entry swap, and two former expected failures | They assert the new result for the same input |
+| `TestSurvivorsBorrowTheShareOfLostCoordinatorsAndReturnIt` | Slower to assert, by one loan's term after each fault, for which the origin must withhold the share. The thresholds are the same |
