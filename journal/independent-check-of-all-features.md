@@ -60,8 +60,8 @@ The directory is now recorded as a former one, and 200 further storage histories
 Viewers missed 30% to 43% of the segments, and reported each. A server or the viewer itself was failing for much of the time. Also, 60,000 invitations on 2 MB/s space a viewer's probes, so one
 whose origin had lost power in the pre-roll noticed that after 43 s, and said meanwhile that the stream had not started.
 
-Of 223 scripts that reproduce earlier bugs, 211 passed on 0dcbe234. The other twelve are exactly those [whose contract changed](replaced-reproductions.md), and four of those pass with `pollen/4`. The one that needs miniupnpd was not run, nor those that measure scale.
-On eeb5a2b6, 210 passed. `total_exceeded_by_closing_connections` also failed, at 101.7% of the total, while the load average was 450. In ten further runs, each commit failed once, by 0.3% and 0.4%.
+Of 223 scripts that reproduce earlier bugs, 210 passed on 0dcbe234. The other thirteen are exactly those [whose contract changed](replaced-reproductions.md), and four of those pass with `pollen/4`. The one that needs miniupnpd was not run, nor those that measure scale.
+On eeb5a2b6, 209 passed. `total_exceeded_by_closing_connections` also failed, at 101.7% of the total, while the load average was 450. In ten further runs, each commit failed once, by 0.3% and 0.4%.
 In those two the kernel had dropped over 20,000 connection attempts and retransmitted over 30,000 handshake packets. Answers to packets that never become a connection are [not charged](../docs/design/origin.md#budget); that this is the whole excess was not shown.
 
 Not checked on real processes with faults: buckets, recovery, a standby, the egress total's end, browsers, the link handler and the password, IPv6, delay or loss on links, Windows, and any audience above 24.
