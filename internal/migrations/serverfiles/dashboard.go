@@ -96,6 +96,10 @@ func ConvertDashboardState(data []byte, current *catalog.Catalog, packs []Dashbo
 	if former.HasLostReports {
 		state.Coverage.Gaps[0][0] = 0
 	}
+	state.Coverage.Sources = map[string]sourceRecord{}
+	for _, address := range current.Coordinators { // Without a record, all time is a gap until the coordinator's first page.
+		state.Coverage.Sources[address] = sourceRecord{Time: min(saveTime, now.Unix())}
+	}
 	converted, err = cbor.Marshal(state)
 	return converted, former.EgressBytes, err
 }

@@ -21,7 +21,8 @@ type dashboardState struct {
 	Members       map[identity.MemberID]*memberRecord `cbor:"30,keyasint"`
 	Deadlines     map[uint32]*deadlineRecord          `cbor:"31,keyasint"`
 	Coverage      struct {
-		Gaps [][2]int64 `cbor:"1,keyasint"`
+		Gaps    [][2]int64              `cbor:"1,keyasint"`
+		Sources map[string]sourceRecord `cbor:"2,keyasint"`
 	} `cbor:"32,keyasint"`
 	Clock struct {
 		_             struct{} `cbor:",toarray"`
@@ -36,6 +37,10 @@ type unchangedFields struct {
 	Releases    cbor.RawMessage `cbor:"6,keyasint,omitempty"`
 	OtherEgress cbor.RawMessage `cbor:"11,keyasint,omitempty"`
 	Successors  cbor.RawMessage `cbor:"16,keyasint,omitempty"`
+}
+
+type sourceRecord struct {
+	Time int64 `cbor:"1,keyasint"`
 }
 
 type memberRecord struct {
