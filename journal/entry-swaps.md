@@ -81,6 +81,8 @@ failed, six of them with a pair that was exhausted for good: two write-offs of 4
 | **The fragment goes into the pair's record** | Chosen. That record is synced before the request anyway, and drops it with the swap |
 
 A resumed proof has up to 12 KiB of the same block. A partner that requests out of order can get those early, once, which with the fragment is the one block that any new peer gets.
+An independent run found the price: bytes of a taken-down film stayed in the ledger, in open records and in the superseded batches of its log. With a takedown, the records now lose their fragments after
+the five minutes that owed pieces get, and the file is rewritten (`TestTakedownRemovesTheFragmentsInANewcomersLedger`).
 A newcomer's record is 12 to 40 KiB during its barter instead of 100 bytes. `TestInterruptedEntrySwapIsResumedFromTheNewcomersRecord` and
 `TestEntrySwapThatIsStatedWithAWholePieceIsNotResumed` replace `TestInterruptedEntrySwapIsNotResumed`.
 

@@ -55,6 +55,7 @@ func (p *Peer) checkTakedowns(current *catalog.Catalog, timer *time.Timer) {
 		return
 	}
 	timer.Reset(takedownInterval)
+	p.purgeFragments(current)
 	released := p.getReleasedKeys()
 	hasExpiredPieces := state.keepsOwedPieces && time.Since(state.purgeStart) >= purge.SettlementTimeout
 	if !state.isApplied || hasExpiredPieces || state.keyCount != released.Len() || !isSameDueSet(state.saved[len(state.saved)-1], current.Takedowns, p.config.Host.WallTime()) {
@@ -71,6 +72,16 @@ func (p *Peer) checkTakedowns(current *catalog.Catalog, timer *time.Timer) {
 	hasSamePath := func(a, b copies.Copy) bool { return a.Path == b.Path }
 	if next.search.TakedownsID != state.search.TakedownsID || !slices.EqualFunc(next.search.Copies, state.search.Copies, hasSamePath) {
 		p.statusChanged.Notify() // It causes a report.
+	}
+}
+
+// purgeFragments erases the fragments in the ledger once a takedown is due. A newcomer may have had no file table to tell whose they are.
+func (p *Peer) purgeFragments(current *catalog.Catalog) {
+	if len(listDueIDs(current.Takedowns, p.config.Host.WallTime())) == 0 || !p.engine.DiscardFragments(purge.SettlementTimeout) {
+		return
+	}
+	if err := p.ledger.Compact(); err != nil { // The engine repeats a failed sync.
+		p.config.Logger.Debug("could not rewrite the ledger without its fragments", "error", err)
 	}
 }
 

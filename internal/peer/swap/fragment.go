@@ -45,6 +45,12 @@ func (a *Account) prependFragments(record []byte) []byte {
 	return append(prefix, record...)
 }
 
+// StripFragments returns a stored record without its retained fragments, and whether it had any.
+func StripFragments(record []byte) (stripped []byte, hadFragments bool) {
+	retained, stripped := cutFragments(record)
+	return stripped, len(retained) > 0
+}
+
 // cutFragments undoes prependFragments. It returns a malformed record unchanged, whose version DecodeAccount refuses.
 func cutFragments(record []byte) (retained []RetainedFragment, rest []byte) {
 	if len(record) == 0 || record[0] != newcomerRecordVersion {

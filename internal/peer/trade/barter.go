@@ -59,6 +59,29 @@ func (s *session) requestFragmentLocked(now time.Time, partner BarteringPartner)
 	s.traceRequestLocked(requested, isAgreed)
 }
 
+func (e *Engine) recordFragmentsLocked(record []byte) {
+	if _, hasFragments := swap.StripFragments(record); hasFragments {
+		e.fragmentTime = time.Now()
+	}
+}
+
+// DiscardFragments removes the retained fragments from the ledger's records, if the last was stored at least minAge ago.
+// It reports whether the file may still have their bytes. Their swaps can then be settled only from whole pieces.
+func (e *Engine) DiscardFragments(minAge time.Duration) (needsCompaction bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.fragmentTime.IsZero() || time.Since(e.fragmentTime) < minAge {
+		return false
+	}
+	for member := range e.unsettledMembers {
+		if stripped, hadFragments := swap.StripFragments(e.config.Ledger.Get(member)); hadFragments {
+			e.config.Ledger.Put(member, stripped)
+		}
+	}
+	e.fragmentTime = time.Time{}
+	return true
+}
+
 func newFragmentSwarm(storage Storage, pieces *swarmState) *swarmState {
 	info := SwarmInfo{Content: pieces.info.Content, PieceSize: merkle.FragmentSize}
 	return &swarmState{Swarm: fragmentSwarm{storage, pieces.Swarm, info}, info: info}

@@ -119,6 +119,8 @@ type Engine struct {
 	verification verification
 	// unsettledMembers are those whose record in the ledger has open swaps.
 	unsettledMembers map[identity.MemberID]struct{}
+	// fragmentTime is when a record with retained fragments was last stored or loaded, or zero after DiscardFragments.
+	fragmentTime time.Time
 	// needsSync makes the next round sync the ledger even if no message waits for it.
 	needsSync bool
 }

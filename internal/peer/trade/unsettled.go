@@ -70,6 +70,7 @@ func (e *Engine) loadAccounts() {
 		account, _ := swap.DecodeAccount(e.config.Ledger.Get(member)) // A handshake reports the error.
 		e.replaceDonationsLocked(pairDonations{}, getDonations(&account))
 		e.markUnsettledLocked(member, &account)
+		e.recordFragmentsLocked(e.config.Ledger.Get(member))
 	}
 }
 
@@ -80,6 +81,7 @@ func (s *session) putRecordLocked(record []byte) {
 	}
 	s.engine.config.Ledger.Put(s.member, record)
 	s.engine.markUnsettledLocked(s.member, &s.swaps.Account)
+	s.engine.recordFragmentsLocked(record)
 }
 
 func (e *Engine) markUnsettledLocked(member identity.MemberID, account *swap.Account) {

@@ -174,6 +174,17 @@ func (l *Ledger) Sync() error {
 	return nil
 }
 
+// Compact is Sync, but replaces the file by a snapshot, which has no bytes of earlier records. After a failure, the next Sync does so.
+func (l *Ledger) Compact() error {
+	l.syncMutex.Lock()
+	err := l.closeFile()
+	l.syncMutex.Unlock()
+	l.mutex.Lock()
+	l.changeCount++
+	l.mutex.Unlock()
+	return errors.Join(err, l.Sync())
+}
+
 // Close syncs the ledger and closes its file.
 func (l *Ledger) Close() error {
 	err := l.Sync()
