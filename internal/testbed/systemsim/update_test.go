@@ -51,7 +51,7 @@ func TestFirstStartsOfARelease(t *testing.T) {
 		"file of the other platform":   {buildUpdatePlan(memberCount, SwappedRelease), 0, memberCount},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if testing.Short() && test.failedCount == 0 {
+			if testing.Short() && name != "crashing" {
 				t.Skip("simulates several minutes")
 			}
 			t.Parallel()
