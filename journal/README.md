@@ -9,6 +9,7 @@ Each page records one design decision: the problem, every option that was tried 
 - [No one-for-one schedule completes 90% of `households`](households-bound.md)
 - [What the barter literature offers a one-for-one swarm](literature.md)
 - [Baseline](baseline.md)
+- [The figures of 0.5.0, run by run](final-figures.md)
 - [Are the limits proved?](limits-audit.md)
 
 ## Trading
