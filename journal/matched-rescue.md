@@ -122,7 +122,7 @@ It brought 3 kB/s and filled the uplink's queue, so the origin's pieces came at 
 | A window of grants as large as the budget allows. The wrong guess was that the receipts' delay limits the rate | Late in 1 of 16: the acknowledgements do |
 | A named member whose swaps would bring under an eighth has no partners while an origin's pieces arrive. Reserved pieces count as overdue while a later pack needs assist | 42 to 52 s in 24 runs |
 | The same during the first copy | 41 to 54 s in 60 |
-| No demand without a candidate, whose repetition took 2 s | 39 to 53 s in 48 |
+| No demand without a candidate, whose repetition took 2 s | 38 to 54 s in 268 |
 
 What remains is the time for the acknowledgements, and one stalled swap at the start of the second pack. An earlier cause was that a grant which superseded a swap counted as a swap.
 
