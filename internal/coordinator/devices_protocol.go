@@ -27,9 +27,9 @@ const (
 	queryBatchDelay = 50 * time.Millisecond
 )
 
-// computePositionInterval returns the least time between two LedgerReport
+// ComputePositionInterval returns the least time between two LedgerReport
 // messages that a member sends apart from its reports.
-func computePositionInterval(current *catalog.Catalog) time.Duration {
+func ComputePositionInterval(current *catalog.Catalog) time.Duration {
 	if current == nil || current.Budget <= 0 {
 		return minPositionInterval
 	}
@@ -92,7 +92,7 @@ func isClosedByMember(cause error) bool {
 func (c *Coordinator) sendDevicePages(ctx context.Context, conn *transport.Conn, reader *deviceReader) error {
 	for positionsSent := time.Now(); ; {
 		current := c.documents.Snapshot().Catalog
-		arePositionsDue := time.Since(positionsSent) >= positionReplicationFactor*computePositionInterval(current)
+		arePositionsDue := time.Since(positionsSent) >= positionReplicationFactor*ComputePositionInterval(current)
 		if arePositionsDue {
 			positionsSent = time.Now()
 		}

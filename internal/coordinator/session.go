@@ -162,7 +162,7 @@ func (c *Coordinator) registerSession(ctx context.Context, session *session) err
 		return cmp.Or(conn.Send(c.listRevocation(register.Versions, metadata.AnySize)...), io.EOF)
 	}
 	registration := &wire.RegisterResponse{Versions: snapshot.Versions, ObservedAddress: conn.RemoteAddress()}
-	registration.Generation, registration.Device, registration.PositionInterval = generation, device, computePositionInterval(snapshot.Catalog)
+	registration.Generation, registration.Device, registration.PositionInterval = generation, device, ComputePositionInterval(snapshot.Catalog)
 	if current := snapshot.Catalog; current != nil {
 		session.minReportInterval = match.ComputeMinReportInterval(current.MemberCount, float64(current.Budget))
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"pollen/internal/coordinator"
 	"pollen/internal/platform/host"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/ledger"
@@ -98,7 +99,11 @@ func (m *member) hadTimeToReport(fault audit.DiskFault) bool {
 		if swapTime.IsZero() {
 			return false
 		}
-		start = slices.MaxFunc([]time.Time{start, swapTime.Add(reportAllowance - registrationAllowance)}, time.Time.Compare)
+		allowance := reportAllowance
+		if m.swarm.plan.AbsentMemberCount > 0 { // A large audience reports its positions less often.
+			allowance = max(allowance, coordinator.ComputePositionInterval(m.swarm.operator.Catalog()))
+		}
+		start = slices.MaxFunc([]time.Time{start, swapTime.Add(allowance - registrationAllowance)}, time.Time.Compare)
 	}
 	return m.swarm.evidence.findQuietPeriodEnd(m.machine, start, registrationAllowance).Before(fault.Time)
 }
