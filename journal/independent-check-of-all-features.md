@@ -55,10 +55,10 @@ made the first reports less frequent. **That widens the window of the pair bound
 | Seed 4 | | **Failed**: `screens revoke --json` printed nothing for a stopped member. Fixed |
 | Seed 5 | | **Failed** by the script's fault. An update restarted a member, and the script did not restart the 5 minutes for which an owed piece stays. The crashing build failed three starts, and 22 of 22 installed the good one |
 | `exercise_upgrade.py` from 0.1.0, 0.2.0, 0.3.0, 0.4.0 and 31475d45 | Before the migrations moved | No violation |
-| `check-promises.sh`, seed 11, at a load average of 150 to 450 | eeb5a2b6 | The four upgrades and the embargo's week passed. `exercise_together.py` **failed** by the open bug below. `exercise.py` **failed** twice: by a [slow import](full-copy-on-a-slow-disk.md), and because it damaged a ledger again before the member had rewritten it, which then refused to start, as documented |
+| `check-promises.sh`, seed 11, at a load average of 150 to 450 | eeb5a2b6 | The four upgrades and the embargo's week passed. `exercise_together.py` **failed** by the bug below. `exercise.py` **failed** twice: by a [slow import](full-copy-on-a-slow-disk.md), and because it damaged a ledger again before the member had rewritten it, which then refused to start, as documented |
 | `demo`; `lab-200`, seed 4601, on five cores | eeb5a2b6 | All complete, and no violation |
 
-**Open:** a newcomer's ledger retains the fragments of an entry swap that it may owe. After a takedown, one member of 22 still had five markers of the film there, about 20 kB, 330 s after its last start.
+**A takedown missed a copy.** A newcomer's ledger retains the fragments of an entry swap that it may owe. After a takedown, one member of 22 still had five markers of the film there, about 20 kB, 330 s after its last start. Since de41746c they are erased like owed pieces.
 
 Viewers missed 30% to 43% of the segments, and reported each. A server or the viewer itself was failing for much of the time. Also, 60,000 invitations on 2 MB/s space a viewer's probes, so one
 whose origin had lost power in the pre-roll noticed that after 43 s, and said meanwhile that the stream had not started.
@@ -78,5 +78,7 @@ Not checked on real processes with faults: buckets, recovery, a standby, the egr
 | `TestSilentCoordinatorIsBypassedAndThenDropped` | As strict. Its mock answers each registration and still nothing else, and both assertions concern one session |
 | The test of the layers, and those of old ledgers and accounts | Stricter: every layer, and a crash at every write |
 | The histories' checks of revocations and write-offs | Stricter, by three exemptions. A member that cannot register gets the retry spread, where it was exempt |
-| The tests of an interrupted entry swap, and two former expected failures | They assert the new result for the same input |
+| The tests of an interrupted entry swap, and of an owed piece of a locked file | They assert the new result for the same input |
+| `TestMemberWithoutTheFormerTableKeepsItsPiecesDuringAnOutage` | The same plan as its expected failure. **It asserts less than that one's opposite**: the member keeps its pieces, but it need not trade before the origin returns |
+| The limit of matched rescue in the audit of a local swarm | Right: it follows `--budget`, which overrides the signed one, in both directions. With several starts it takes the highest |
 | `TestSurvivorsBorrowTheShareOfLostCoordinatorsAndReturnIt` | Slower to assert, by one loan's term after each fault, for which the origin must withhold the share. The thresholds are the same |
