@@ -33,10 +33,10 @@ Each row's first seed was traced. The others were assigned by their symptom, and
 
 With the fixes, 498 of 500 further edition histories passed. In the other two a member rightly removed a small film whose original it had received under another name, which the check now follows.
 
-Later histories on eeb5a2b6 found one more **wrong answer**, OwnStorage 45100033. A member abandoned a move whose target drive was unplugged, forgot that directory, and confirmed a takedown once the drive was back with the film.
+Of 5,150 further histories on eeb5a2b6, with updates, four failed. One was a **wrong answer**, OwnStorage 45100033. A member abandoned a move whose target drive was unplugged, forgot that directory, and confirmed a takedown once the drive was back with the film.
 The directory is now recorded as a former one, and 200 further storage histories pass.
 
-Entry histories had all passed on 0dcbe234, and then failed in about 1 of 30 (45900054, 45900062, 45900081): a member never learned of a rollback. With 5,000 members on that budget only reports carry a position, and 1c5db1ac
+Entry histories had all passed on 0dcbe234, and then failed in 3 of 125 (45900054, 45900062, 45900081): a member never learned of a rollback. With 5,000 members on that budget only reports carry a position, and 1c5db1ac
 made the first reports less frequent. **That widens the window of the pair bound's exception in a young session**, within its documented position interval. The check had assumed 2 s for every audience, and now uses that interval for a large one. No pair exceeded the bound.
 
 ## Open
