@@ -12,6 +12,7 @@ import (
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store/copies"
 	"pollen/internal/peer/store/takedown"
+	"pollen/internal/peer/trade"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
@@ -45,7 +46,7 @@ func TestConfirmationThatReturnsAfterACorrectionCausesAReport(t *testing.T) {
 	current := &catalog.Catalog{Takedowns: []catalog.Takedown{{Digests: []manifest.Digest{1}}}}
 	p := &Peer{
 		config:   Config{StateDirectory: t.TempDir(), OutputDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)},
-		identity: identitytest.NewMember(t, identitytest.NewAuthority(t), 1), catalog: current, statusChanged: wait.NewSignal(),
+		identity: identitytest.NewMember(t, identitytest.NewAuthority(t), 1), catalog: current, statusChanged: wait.NewSignal(), engine: new(trade.Engine),
 	}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -106,7 +107,7 @@ func TestRepeatedSearchCausesAReportOnlyIfItFindsAChange(t *testing.T) {
 	digest, _ := manifest.ComputeDigest(strings.NewReader("film"), 4)
 	current := &catalog.Catalog{Takedowns: []catalog.Takedown{{Digests: []manifest.Digest{digest}, Sizes: []int64{4}}, {ID: 1, Digests: []manifest.Digest{1}, Sizes: []int64{9}}}}
 	config := Config{StateDirectory: t.TempDir(), OutputDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
-	p := &Peer{config: config, identity: identitytest.NewMember(t, identitytest.NewAuthority(t), 1), catalog: current, statusChanged: wait.NewSignal()}
+	p := &Peer{config: config, identity: identitytest.NewMember(t, identitytest.NewAuthority(t), 1), catalog: current, statusChanged: wait.NewSignal(), engine: new(trade.Engine)}
 	timer, copyPath := time.NewTimer(0), filepath.Join(config.OutputDirectory, "copy")
 	defer timer.Stop()
 	p.saveTakedowns(current, timer)
