@@ -245,7 +245,7 @@ func TestTelevisionGetsOnlyPublicFilms(t *testing.T) {
 		writeRandomFile(t, source, "Long.mp4", longFilmSize)
 		writeRandomFile(t, source, "Premiere.mp4", 1e5)
 		writeRandomFile(t, jurySource, "Screener.mp4", 1e5)
-		runCommand(t, exitSuccess, "group", s.Operator.Path, "#1", "--name", "jury")
+		runCommand(t, exitSuccess, "group", s.Operator.Path, fmt.Sprint("#", s.Members[0].ID), "--name", "jury")
 		s.publishNamedPack("Jury", jurySource, "--group", "jury")
 		laterSource = t.TempDir()
 		writeRandomFile(t, laterSource, "Later.mp4", longFilmSize)
