@@ -9,7 +9,6 @@ Each page records one design decision: the problem, every option that was tried 
 - [No one-for-one schedule completes 90% of `households`](households-bound.md)
 - [What the barter literature offers a one-for-one swarm](literature.md)
 - [Baseline](baseline.md)
-- [The figures of 0.5.0, run by run](final-figures.md)
 - [Are the limits proved?](limits-audit.md)
 
 ## Trading
@@ -163,7 +162,9 @@ Each page records one design decision: the problem, every option that was tried 
 - [Reproductions whose contract changed](replaced-reproductions.md)
 - [Results up to the first release](first-release-results.md)
 - [The time of `go test ./...`](test-time.md)
+- [The figures of 0.5.0, run by run](final-figures.md)
 - [Independent check of all features together](independent-check-of-all-features.md)
+- [Alternating runs, or simultaneous ones](side-by-side.md)
 
 ## Code and documents
 
