@@ -1,7 +1,7 @@
 # The figures of 0.5.0, run by run
 
 [results.md](../docs/results.md) has the medians. These are all the runs: real processes on a virtual machine with 32 cores (AMD EPYC), a new one for each comparison.
-The two sides alternate, the older first, without a warm-up. Each release runs with its own lab. 961cd80d, 637c4c2d, d29cf6a0 and 701fcb7d are builds from the last hours before 0.5.0.
+The two sides alternate, the older first, without a warm-up. Each release runs with its own lab. 961cd80d, 637c4c2d, d29cf6a0, 701fcb7d and 62483fb7 are builds from the last hours before 0.5.0.
 Steal time is the sum over the 32 cores for the whole run, as the host measured it.
 
 ## Home links
@@ -29,7 +29,14 @@ Every member completed in every run, without a violation.
 | 701fcb7d, no crashes | 921 | 1.179 / 1.735 / 2.756 | 1.11 | 24.4 | 16.5 | 454 |
 | | 922 | 1.138 / 1.335 / 1.614 | 1.08 | 22.4 | 17.3 | 227 |
 | | 923 | 1.115 / 1.244 / 1.344 | 1.09 | 22.5 | 17.9 | 225 |
+| 0.4.0, crashes | 931 | 1.103 / 1.178 / 1.383 | 1.08 | 21.6 | 16.4 | 4 |
+| | 932 | 1.125 / 1.229 / 1.332 | 1.08 | 21.1 | 14.6 | 51 |
+| | 933 | 1.153 / 1.350 / 1.678 | 1.08 | 23.7 | 15.4 | 185 |
+| 62483fb7, crashes | 931 | 1.122 / 1.225 / 1.379 | 1.11 | 21.1 | 18.0 | 19 |
+| | 932 | 1.167 / 1.514 / 2.434 | 1.09 | 25.6 | 16.9 | 402 |
+| | 933 | 1.141 / 1.291 / 1.519 | 1.11 | 23.1 | 18.4 | 79 |
 
+results.md uses the later seeds. The steal time of 62483fb7 includes the `commands` benchmark, which followed each run.
 libtorrent maps the pack's files into memory, so its PSS is not comparable.
 
 | `lab-200` | Seed | Stretch p50 / p90 / p99 | Origin copies | CPU s/GB | PSS, MB | Steal, s |
@@ -46,13 +53,20 @@ libtorrent maps the pack's files into memory, so its PSS is not comparable.
 | 701fcb7d | 921 | 1.435 / 2.871 / 8.88 | 1.31 | 32.3 | 10.5 | 454 |
 | | 922 | 1.278 / 2.168 / 4.90 | 1.40 | 30.9 | 10.5 | 227 |
 | | 923 | 1.177 / 1.592 / 2.95 | 1.53 | 30.6 | 10.2 | 225 |
+| b277176 | 931 | 1.124 / 1.431 / 3.86 | 1.27 | 36.2 | 14.3 | 4 |
+| | 932 | 1.118 / 1.410 / 2.93 | 1.21 | 35.2 | 13.8 | 51 |
+| | 933 | 1.165 / 1.450 / 3.36 | 1.43 | 38.3 | 14.2 | 185 |
+| 62483fb7 | 931 | 1.178 / 1.491 / 2.69 | 1.28 | 28.0 | 10.3 | 19 |
+| | 932 | 1.339 / 2.625 / 6.22 | 1.46 | 33.5 | 10.4 | 402 |
+| | 933 | 1.207 / 1.772 / 3.46 | 1.32 | 29.4 | 10.2 | 79 |
 
 ### What is noise and what is not
 
-- **p90 follows steal time.** 0.4.0 has 1.32 in `lab-200` with 5 s of it and 3.14 with 467 s. The new builds had more of it in most rounds. The seed with equal steal time, 921, shows no loss in p90.
+- **p90 follows steal time.** 0.4.0 has 1.32 in `lab-200` with 5 s of it and 3.14 with 467 s. The new builds had more of it in seven of nine rounds. The seed with equal steal time, 921, shows no loss in p90.
+  But b277176 kept 1.45 under 185 s, where 62483fb7 had 1.77 under 79 s. So later builds may be more sensitive to it, or cause more of it.
 - **The slowest links lose 1.5 to 3%, whatever the steal time.** At 5 Mbit/s, p50 is 1.124, 1.093 and 1.093 for 0.4.0, and 1.141, 1.125 and 1.120 for 701fcb7d.
   Members receive 1.021 to 1.024 packs where they received 1.000 to 1.001. That fits the [padding between files](file-alignment.md), of which `lab-200` may have 4.4%. No run without padding has confirmed it.
-- **Origin copies in `lab-200` rose in all six rounds**, from 1.15-1.26 to 1.26-1.53. The cause is not known.
+- **Origin copies in `lab-200` rose in all six rounds against 0.4.0**, from 1.15-1.26 to 1.26-1.53. The cause is not known.
 - A member's PSS rose by about 1.2 MB.
 
 ## Fast links
@@ -79,8 +93,11 @@ Part of the bytes come from the origin, so size ÷ time can exceed what a member
 | The same: a new file is finished | 637c4c2d | 0.36, 0.30, 0.26 s |
 | `many_files`, 60,000 | d29cf6a0 | 4.8, 4.9, 5.0 s |
 | | 31475d45 | 6.2, 6.1, 5.6 s |
+| `commands`, 120,000 members: `invite` of the list; correction; download | 62483fb7 | 1.95, 2.33, 1.69 s; 2.39, 2.49, 2.37 s; 4.0, 4.7, 3.7 s |
+| The same: `publish`; `address --erase`; the slowest other | 62483fb7 | 0.59, 0.65, 0.56 s; 0.45, 0.68, 0.44 s; 0.34, 0.38, 0.31 s |
+| `commands --files 60000`, one run | 62483fb7 | No figures: the whole script exceeded the 110 s that it was given |
 | `commands`, 120,000 members, one run at a load of 60 | d29cf6a0 | `invite` 2.9 s; the others under 0.5 s, apart from the 2 s that `publish` waits |
-| `commands --files 60000`, 1,200,000 members, likewise | d29cf6a0 | `invite` 49 s (signing, in parallel); download 21 s; the others at most 5.1 s |
+| `commands --files 60000`, 1,200,000 members, at that load | d29cf6a0 | `invite` 49 s (signing, in parallel); download 21 s; the others at most 5.1 s |
 
 ## An earlier comparison
 
