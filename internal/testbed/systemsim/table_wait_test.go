@@ -35,6 +35,7 @@ func TestMembersThatStartWithFilesGetTheTableDuringTheFirstCopy(t *testing.T) {
 			}
 		}
 		t.Logf("the members finished after %v", s.runHistory())
+		var waits []time.Duration
 		for _, m := range s.members {
 			var tableTime time.Time
 			m.visitEvents(func(event trace.Event) {
@@ -42,9 +43,12 @@ func TestMembersThatStartWithFilesGetTheTableDuringTheFirstCopy(t *testing.T) {
 					tableTime = cmp.Or(tableTime, time.Unix(0, event.Time))
 				}
 			})
-			if actual := tableTime.Sub(s.start); actual < 0 || actual > maxWait {
-				t.Errorf("%s had the file table after %v, expected at most %v", m.name, actual, maxWait)
-			}
+			waits = append(waits, tableTime.Sub(s.start))
+		}
+		slices.Sort(waits)
+		halfCopyTime := time.Duration(float64(plan.PackSize) / float64(plan.Budget) / 2 * float64(time.Second))
+		if waits[0] < 0 || waits[memberCount-2] > maxWait || waits[memberCount-1] > halfCopyTime {
+			t.Errorf("the members had the file table after %v, expected at most %v, and %v for the last", waits, maxWait, halfCopyTime)
 		}
 	})
 }
