@@ -82,3 +82,17 @@ Not checked on real processes with faults: buckets, recovery, a standby, the egr
 | `TestMemberWithoutTheFormerTableKeepsItsPiecesDuringAnOutage` | The same plan as its expected failure. **It asserts less than that one's opposite**: the member keeps its pieces, but it need not trade before the origin returns |
 | The limit of matched rescue in the audit of a local swarm | Right: it follows `--budget`, which overrides the signed one, in both directions. With several starts it takes the highest |
 | `TestSurvivorsBorrowTheShareOfLostCoordinatorsAndReturnIt` | Slower to assert, by one loan's term after each fault, for which the origin must withhold the share. The thresholds are the same |
+
+## The last check
+
+It ran on cddfe16b, after the last change of the product. `scripts/check-promises.sh` passed all seven parts. The combined run had 24 households behind NAT, four servers and 271 faults, and no violation:
+all 22 unrevoked members completed and updated, the pair balance reached 2 and the budget 96.4%. Viewers missed 57% of the segments, and reported each. The upgrades from 0.1.0 to 0.4.0 passed.
+
+Of 4,371 new histories, two failed. Neither is fixed:
+
+| History | What happens |
+|---|---|
+| `TestVerdictIsNeverWrongUnderFaults`, seed 50400037 | **A wrong answer.** A member that is replaced just after a takedown of every file counts as late. The cause is not established |
+| Entry 49900042 | A delayed request for a fragment crosses one for a whole piece, and the session ends with a protocol error |
+
+The reproduction of a total that closing connections exceed reached 101.7% on eeb5a2b6, at a load average of 450, and had failed once on 0dcbe234. Uncharged retransmissions of handshakes are the likely cause; that is not proved.
