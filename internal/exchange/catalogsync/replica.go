@@ -50,6 +50,7 @@ type Replica struct {
 	arrivingHeads []changelog.Stamp
 
 	acknowledgementBytes atomic.Int64
+	currency             currency
 
 	saveMutex sync.Mutex
 	saved     savedState
@@ -64,6 +65,8 @@ type Result struct {
 	Status *wire.ServerStatus
 	// SentBytes is that of the last answer.
 	SentBytes int64
+	// Clock is the zero value unless Status states a time.
+	Clock ClockCheck
 }
 
 // DescribeFault returns "" for a server that is ready.
@@ -120,7 +123,7 @@ func (r *Replica) AskServersOnce(ctx context.Context, self *identity.Identity, o
 			} else {
 				r.Logger.Debug("no transfer of the change log", "error", err)
 			}
-			r.recordResult(server, nil)
+			r.recordResult(server, nil, 0)
 		})
 	})
 }
@@ -144,7 +147,7 @@ func (r *Replica) PollServers(ctx context.Context, endpoint *transport.Endpoint)
 	loggedFaults := map[Server]string{}
 	for {
 		serverCount := len(r.LocalServers) + len(r.listRemoteServers())
-		if !wait.Sleep(ctx, ComputeInterval(r.Catalogs.Current(), serverCount*(serverCount-1))) {
+		if !r.waitForPoll(ctx, ComputeInterval(r.Catalogs.Current(), serverCount*(serverCount-1))) {
 			return
 		}
 		r.askServers(ctx, endpoint, NewDocument(r.Catalogs.Current()), pollTimeout)
@@ -182,10 +185,10 @@ func (r *Replica) ListResults() (results []Result) {
 	return results
 }
 
-func (r *Replica) recordResult(server Server, status *wire.ServerStatus) {
+func (r *Replica) recordResult(server Server, status *wire.ServerStatus, roundTrip time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	result := Result{server, true, status, r.results[server].SentBytes}
+	result := Result{server, true, status, r.results[server].SentBytes, r.compareClock(status, roundTrip)}
 	if status != nil {
 		result.SentBytes = status.SentBytes
 	}
@@ -276,6 +279,7 @@ func (r *Replica) askServer(ctx context.Context, endpoint *transport.Endpoint, s
 	for _, known := range r.Catalogs.List() {
 		held = append(held, known.Signed())
 	}
+	askTime := r.Host.LocalTime()
 	status, err := Exchange(ctx, endpoint, server, offer, func(document *wire.Document) error {
 		return AcceptDocument(r.Catalogs, document)
 	}, append(held, r.Catalogs.ReleasedKeys().Signed())...)
@@ -283,7 +287,8 @@ func (r *Replica) askServer(ctx context.Context, endpoint *transport.Endpoint, s
 		r.Logger.Debug("no catalog exchange", "error", err)
 	} else {
 		answer = cmp.Or(status.Server, &wire.ServerStatus{})
+		r.recordAnswer(server, askTime)
 	}
-	r.recordResult(server, answer)
+	r.recordResult(server, answer, r.Host.LocalTime()-askTime)
 	return answer
 }
