@@ -18,6 +18,7 @@ import (
 	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
+	"pollen/internal/protocol/ledger"
 )
 
 // ConvertState converts a member's state directory, which the caller has locked. It needs no output directory.
@@ -26,7 +27,7 @@ func ConvertState(machine host.Host, stateDirectory string) error {
 	err := space.WriteWithReserve(root.FS, stateDirectory, func() error {
 		return errors.Join(
 			convertPack(root),
-			ledgerfile.Convert(root.FS, filepath.Join(stateDirectory, "ledger")),
+			convertLedger(root.FS, filepath.Join(stateDirectory, "ledger")),
 			convertCompletions(machine, stateDirectory),
 			convertPlaybackCounts(root.FS, stateDirectory),
 		)
@@ -65,4 +66,12 @@ func readInput(fileSystem disk.FS, path string, maxSize int64) []byte {
 		return nil
 	}
 	return data
+}
+
+// convertLedger leaves a damaged file to ledger.OpenMember, which counts it as lost.
+func convertLedger(fileSystem disk.FS, path string) error {
+	if err := ledgerfile.Convert(fileSystem, path); !errors.Is(err, ledger.ErrCorrupt) {
+		return err
+	}
+	return nil
 }

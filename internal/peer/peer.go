@@ -262,6 +262,7 @@ func (p *Peer) createServices() (err error) {
 	})
 	p.engine = trade.NewEngine(trade.Config{
 		Self: p.identity.Member(), Ledger: p.ledger, IsLedgerVerified: p.discovery.IsLedgerVerified, Network: network{p},
+		CountInterruptions: p.discovery.CountInterruptions, ConfirmLedger: p.discovery.ConfirmLedger,
 		BlockPool: blocklist.NewPool(config.Host.FS(), filepath.Join(config.StateDirectory, "blocks")),
 		Random:    p.random, Trace: p.trace, Logger: config.Logger,
 	})

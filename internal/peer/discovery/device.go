@@ -33,8 +33,11 @@ type deviceState struct {
 	isFirstRecordUnknown        bool              // its wire.RegisterResponse.IsDeviceUnknown
 	lastReport                  wire.LedgerReport // in the current session
 	// The ledger lacks a position of each of these runs, none of which has reported a swap that it lacks.
-	awaitedExits map[uint64]wire.LedgerPosition
-	exitedRuns   map[uint64]bool
+	awaitedExits  map[uint64]wire.LedgerPosition
+	exitedRuns    map[uint64]bool
+	interruptions interruptions
+	// queryRequested is nil without a registration at a coordinator that knows the member's record.
+	queryRequested wait.Signal
 }
 
 func newDeviceState() *deviceState {
@@ -87,14 +90,17 @@ func (s *Service) handleDeviceRecord(session *session, record *wire.DeviceRecord
 		return nil
 	}
 	if record.Takeover.Replaces(s.device.getGenerations()) && !record.Takeover.IsAnswer {
-		report, _ := s.takeLedgerReport()
-		report.IsQuery = true
-		return session.conn.Send(&report)
+		s.sendQuery(session)
+		return nil
 	}
-	if err := s.acceptDeviceRecord(record); !errors.Is(err, ErrReplaced) {
+	err := s.acceptDeviceRecord(record)
+	if errors.Is(err, ErrReplaced) {
+		return session.recordAnswer()
+	} else if err != nil || !record.Takeover.IsAnswer {
 		return err
 	}
-	return nil
+	s.recordConfirmation(time.Duration(session.queryTime.Swap(0)))
+	return session.recordAnswer()
 }
 
 func (s *Service) acceptDeviceRecord(record *wire.DeviceRecord) error {

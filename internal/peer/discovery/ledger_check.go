@@ -15,7 +15,7 @@ const exitTimeout = 2 * time.Second
 type Ledger interface {
 	// Report returns false while nothing may be reported.
 	Report() (wire.LedgerReport, bool)
-	History() wire.LedgerHistory
+	FullHistory() wire.LedgerHistory
 	// Synced signals each change of Report.
 	Synced() <-chan struct{}
 	// CheckPosition receives a position that a process of this member has reported.
@@ -26,13 +26,17 @@ type Ledger interface {
 }
 
 // IsLedgerVerified reports whether Config.Ledger has been checked against the
-// position at which the member's previous process ended.
-func (s *Service) IsLedgerVerified() bool { return s.device.isLedgerVerified.Load() }
+// position at which the member's previous process ended, and again after every interruption.
+func (s *Service) IsLedgerVerified() bool {
+	s.device.mutex.Lock()
+	defer s.device.mutex.Unlock()
+	return s.device.isLedgerVerified.Load() && !s.isInterruptedLocked()
+}
 
 // checkLedger records a loss if the ledger lacks the position of record, unless
 // the process that reported it exits without a swap that the ledger lacks.
 func (s *Service) checkLedger(record *wire.DeviceRecord) {
-	history, run := s.config.Ledger.History(), record.Position.Run
+	history, run := s.config.Ledger.FullHistory(), record.Position.Run
 	switch {
 	case !history.Lacks(record.Position):
 	case !history.Contains(record.LastChange):
@@ -86,7 +90,7 @@ func (d *deviceState) resolveExitLocked(run uint64) {
 // updateVerification verifies the ledger if the first record accounts for all that the
 // member did before the last run of the history, which is this process's.
 func (s *Service) updateVerification() (isCovered bool) {
-	history := s.config.Ledger.History()
+	history := s.config.Ledger.FullHistory()
 	s.device.mutex.Lock()
 	defer s.device.mutex.Unlock()
 	record := &s.device.firstRecord

@@ -182,6 +182,7 @@ func (s *Service) Run(ctx context.Context) error {
 	tasks.Go(func() { s.pollFirstOrigin(ctx) })
 	tasks.Go(func() { s.requestKeys(ctx) })
 	tasks.Go(func() { s.maintainRendezvous(ctx) })
+	tasks.Go(func() { s.watchForPauses(ctx) })
 	for ctx.Err() == nil {
 		if err := s.registerUntilNetworkChanges(ctx); err != nil {
 			return err

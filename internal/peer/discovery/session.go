@@ -43,6 +43,7 @@ type session struct {
 	err                 error
 	receiptsArrived     wait.Signal
 	ticket              atomic.Pointer[wire.ShortfallTicket]
+	queryTime           atomic.Int64 // the Host.LocalTime of the unanswered query for the device record, or zero
 	documents           *coordinatorDocuments
 	// fallback is that of the registration. It joins the address book when the session ends.
 	fallback []wire.Contact
@@ -99,6 +100,9 @@ func (s *Service) runSession(ctx context.Context, address string, timeout time.D
 	var positions sync.WaitGroup
 	defer positions.Wait()
 	positions.Go(func() { s.sendPositions(session, registration.PositionInterval) })
+	if !registration.IsDeviceUnknown {
+		positions.Go(func() { s.sendQueries(session) })
+	}
 	if s.publishRoute(ctx, session, registration) == nil {
 		s.setSession(session)
 		stopConfirming := wait.StartTask(ctx, func(ctx context.Context) { s.confirmDocuments(ctx, session) })
@@ -135,6 +139,7 @@ func (s *Service) sendRegistration(ctx context.Context, conn *transport.Conn) (*
 		register.Versions = retry.Versions
 	}
 	register.FirstGeneration, register.Generation = s.device.getGenerations()
+	requestTime := s.config.Host.LocalTime()
 	if err := conn.Send(register); err != nil {
 		return nil, nil, err
 	}
@@ -145,7 +150,10 @@ func (s *Service) sendRegistration(ctx context.Context, conn *transport.Conn) (*
 			if s.config.OnPredecessors != nil && len(message.Predecessors) > 0 {
 				s.config.OnPredecessors(message.Predecessors)
 			}
-			return message, nil, s.acceptGeneration(message)
+			if err = s.acceptGeneration(message); err == nil && !message.IsDeviceUnknown {
+				s.recordConfirmation(requestTime)
+			}
+			return message, nil, err
 		case *wire.DocumentOffer:
 			return nil, message, nil
 		case *wire.Document, *wire.DocumentUpdate, *wire.CatalogStatus:

@@ -26,9 +26,9 @@ func (a *Account) PartnerPosition() (position wire.LedgerPosition, tag uint64) {
 	return a.partnerPosition, a.partnerTag
 }
 
-// isStale reports whether s.Account may lack swaps: its ledger has recorded a loss
+// IsStale reports whether s.Account may lack swaps: its ledger has recorded a loss
 // since it last received a piece of the pair, or lacks the position that it stated in the last session.
-func (s *Statement) isStale(other *Statement) bool {
+func (s *Statement) IsStale(other *Statement) bool {
 	return s.Account.lossCount != s.History.LossCount || s.History.Lacks(other.Account.partnerPosition)
 }
 
@@ -36,7 +36,7 @@ func (s *Statement) isStale(other *Statement) bool {
 func (s *Statement) prepareAccount(other *Statement) Account {
 	account := s.Account
 	account.log = slices.Clone(account.log)
-	account.stale = s.isStale(other)
+	account.stale = s.IsStale(other)
 	account.partnerPosition, account.partnerTag = other.History.LastPosition(), other.History.Tag
 	return account
 }

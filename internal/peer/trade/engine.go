@@ -47,7 +47,7 @@ type Ledger interface {
 	History() wire.LedgerHistory
 	// VerifyTag reports whether History once returned tag with position.
 	VerifyTag(position wire.LedgerPosition, tag uint64) bool
-	// CheckPosition counts a loss if History lacks position.
+	// CheckPosition counts a loss if the ledger lacks position.
 	CheckPosition(position wire.LedgerPosition)
 	LossCount() uint32
 	// IsUnconfirmedCopy keeps the ledger unverified without a timeout.
@@ -81,7 +81,7 @@ type Conn interface {
 	Close() error
 }
 
-// Config holds an Engine's dependencies. Only BlockPool, IsLedgerVerified and Trace may be nil.
+// Config holds an Engine's dependencies. Only BlockPool, Trace and the functions may be nil.
 type Config struct {
 	Self      identity.MemberID
 	Ledger    Ledger
@@ -89,6 +89,10 @@ type Config struct {
 	BlockPool *blocklist.Pool
 	// IsLedgerVerified reports whether a coordinator has excluded an unknown loss. It must not block.
 	IsLedgerVerified func() bool
+	// CountInterruptions returns a number that grows whenever IsLedgerVerified may have become false again. It must not block.
+	CountInterruptions func() uint64
+	// ConfirmLedger asks a coordinator for evidence of a loss, and waits briefly. Without an answer it counts an interruption.
+	ConfirmLedger func()
 	// Random is part of the trading state, so the swarms' policies may share it.
 	Random *rand.Rand
 	Trace  *trace.Recorder

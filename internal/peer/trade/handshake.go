@@ -49,7 +49,13 @@ func (s *session) initiateHandshake(swarm *swarmState) error {
 	if remote.Content != swarm.info.Content {
 		return fmt.Errorf("%w: Handshake for content %x, expected %x", swap.ErrProtocol, remote.Content, swarm.info.Content)
 	}
-	return s.updateState(func() error { return s.openSwapsLocked(own, remote) })
+	hasAsked := s.confirmLedger(remote)
+	return s.updateState(func() error {
+		if hasAsked { // A change of either field can only refuse the session.
+			own.History, own.IsUnverified = s.engine.config.Ledger.History(), s.engine.isLedgerUnverifiedLocked(time.Now())
+		}
+		return s.openSwapsLocked(own, remote)
+	})
 }
 
 // answerHandshake performs the other side's handshake.
@@ -60,6 +66,7 @@ func (s *session) answerHandshake() error {
 		return err
 	}
 	s.isUneven = remote.IsUneven
+	s.confirmLedger(remote)
 	var own *wire.Handshake
 	err = s.updateState(func() error {
 		swarm, err := s.engine.findSwarmLocked(remote.Content)
@@ -228,9 +235,13 @@ func (s *session) reconcileAccountsLocked(local, remote *wire.Handshake) (*swap.
 	s.lossCount, s.countedDonations = local.History.LossCount, getDonations(&own)
 	// Without VerifyTag, a member could invent a position for each of its partners. All of
 	// them would record a loss, and then refuse each other with swap.ErrHistoryLost.
-	if position, tag := stated.PartnerPosition(); local.History.Lacks(position) && s.engine.config.Ledger.VerifyTag(position, tag) {
+	if position, tag := stated.PartnerPosition(); !local.History.Contains(position) && s.engine.config.Ledger.VerifyTag(position, tag) {
 		s.engine.config.Ledger.CheckPosition(position)
-		s.engine.needsSync, s.lossCount = true, s.engine.config.Ledger.History().LossCount
+		if lossCount := s.engine.config.Ledger.LossCount(); lossCount != s.lossCount {
+			if s.engine.needsSync, s.lossCount = true, lossCount; !local.History.Lacks(position) {
+				return nil, errLossRecorded // The partner cannot derive that loss from local.History.
+			}
+		}
 	}
 	swaps, err := swap.Open(
 		swap.Statement{Account: own, History: local.History, IsUnverified: local.IsUnverified},

@@ -29,7 +29,7 @@ const (
 const headerMember identity.MemberID = 0
 
 // ErrCorrupt reports damage that a crash cannot explain.
-var ErrCorrupt = errors.New("the file is damaged; delete this file only, which keeps the downloaded pieces")
+var ErrCorrupt = errors.New("the file is damaged")
 
 func appendBatch(buffer []byte, members []identity.MemberID, records map[identity.MemberID][]byte) []byte {
 	start := len(buffer)

@@ -60,6 +60,8 @@ type Ledger struct {
 	header            header // with durable positions only
 	syncedLossCount   uint32
 	isUnconfirmedCopy bool
+	// isEveryRecordStale is set from a lost position until the next Put.
+	isEveryRecordStale bool
 
 	syncMutex         sync.Mutex // held across I/O; taken before mutex
 	file              disk.File  // nil when the next Sync must write a snapshot
@@ -94,16 +96,17 @@ func openFile(fileSystem disk.FS, path string, witness *witness) (*Ledger, error
 
 func (l *Ledger) loadFile() error {
 	contents, err := disk.ReadFile(l.fileSystem, l.path, maxFileSize)
+	if err == nil {
+		err = l.decodeContents(contents)
+	}
+	if errors.Is(err, ErrCorrupt) && l.witness != nil {
+		l.header, l.records, l.witness.isExpected = newHeader(), map[identity.MemberID][]byte{}, true
+		err = fs.ErrNotExist
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		l.checkLocalEvidence(true)
 		return l.writeSnapshot()
 	} else if err != nil {
-		return err
-	}
-	if err := decodeFile(contents, fileMagic, l.records); err != nil {
-		return err
-	}
-	if l.header, err = decodeHeader(l.records[headerMember]); err != nil {
 		return err
 	}
 	l.syncedLossCount = l.header.history.LossCount
@@ -113,6 +116,20 @@ func (l *Ledger) loadFile() error {
 	}
 	l.changeCount++ // The next Sync repeats the snapshot and reports its error.
 	return l.syncExistingFile()
+}
+
+func (l *Ledger) decodeContents(contents []byte) (err error) {
+	if err := decodeFile(contents, fileMagic, l.records); err != nil {
+		return err
+	}
+	if l.header, err = decodeHeader(l.records[headerMember]); err != nil {
+		return err
+	}
+	return l.loadSupplement()
+}
+
+func isReserved(member identity.MemberID) bool {
+	return member == headerMember || member == supplementMember
 }
 
 // syncExistingFile covers a batch that a killed process wrote and did not sync.
@@ -135,12 +152,12 @@ func (l *Ledger) Get(member identity.MemberID) []byte {
 func (l *Ledger) Members() []identity.MemberID {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.records)), func(member identity.MemberID) bool { return member == headerMember })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.records)), isReserved)
 }
 
 // Put replaces member's record with a copy of record. It never waits for I/O.
 func (l *Ledger) Put(member identity.MemberID, record []byte) {
-	if member == headerMember || len(record) > MaxRecordSize {
+	if isReserved(member) || len(record) > MaxRecordSize {
 		panic(fmt.Sprintf("ledger: member %d is invalid or its record of %d bytes exceeds MaxRecordSize", member, len(record)))
 	}
 	l.mutex.Lock()
@@ -148,7 +165,7 @@ func (l *Ledger) Put(member identity.MemberID, record []byte) {
 	l.records[member] = append(l.records[member][:0], record...)
 	l.dirty[member] = struct{}{}
 	l.changeCount++
-	l.lastChangeCount = l.changeCount
+	l.lastChangeCount, l.isEveryRecordStale = l.changeCount, false
 }
 
 // Sync makes every earlier Put durable. After a failure, such as a full disk,
@@ -201,6 +218,9 @@ func (l *Ledger) writeBatch() error {
 	}
 	l.mutex.Lock()
 	staged := l.stageHeaderLocked()
+	if _, isDirty := l.dirty[supplementMember]; isDirty {
+		l.stageSupplementLocked(staged)
+	}
 	l.batch = appendBatch(l.batch[:0], append(slices.Collect(maps.Keys(l.dirty)), headerMember), l.records)
 	clear(l.dirty)
 	changeCount := l.changeCount
@@ -239,11 +259,11 @@ func (l *Ledger) stageHeaderLocked() header {
 // commitHeader publishes the position of staged, which is durable.
 func (l *Ledger) commitHeader(staged header) {
 	if l.witness != nil {
-		l.witness.recordChange(staged.lastChange)
+		l.witness.recordChange(staged)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.header.history.Runs, l.header.history.PrunedSequence = staged.history.Runs, staged.history.PrunedSequence
+	l.header.history.Runs, l.header.history.PrunedSequence, l.header.earlier = staged.history.Runs, staged.history.PrunedSequence, staged.earlier
 	if staged.lastChange == staged.history.LastPosition() {
 		l.header.lastChange = staged.lastChange
 	}
@@ -261,6 +281,7 @@ func (l *Ledger) writeSnapshot() (err error) {
 	l.mutex.Lock()
 	l.header.fileID = fileID
 	staged := l.stageHeaderLocked()
+	l.stageSupplementLocked(staged)
 	snapshot := encodeSnapshot(l.records)
 	changeCount := l.changeCount
 	l.mutex.Unlock()

@@ -41,18 +41,24 @@ func deriveKey(text string) uint64 {
 
 // witness keeps the marker of one ledger. Ledger.syncMutex guards it.
 type witness struct {
-	machine    host.Host
-	isExpected bool // the member has had a ledger at this path
-	foundLoss  bool
-	own        marker
-	stored     map[string]marker // by directory: the one that own replaces, or the zero value
+	machine       host.Host
+	isExpected    bool // the member has had a ledger at this path
+	foundLoss     bool
+	own           marker
+	initialChange wire.LedgerPosition // the last change in the file that was opened
+	stored        map[string]marker   // by directory: the one that own replaces, or the zero value
 	// cacheDirectory has positionFiles, one for each key of own. It may be empty.
 	cacheDirectory string
 	positionFiles  []positionFile
 }
 
 // recordChange precedes the return of Sync, so no block is sent for a swap that the marker lacks.
-func (w *witness) recordChange(lastChange wire.LedgerPosition) {
+// An unconfirmed copy leaves none until its first change, or the marker would confirm the next restore of the same backup.
+func (w *witness) recordChange(staged header) {
+	lastChange := staged.lastChange
+	if staged.fileID == unconfirmedCopyID && lastChange == w.initialChange {
+		return
+	}
 	if w.own.lastChange != lastChange {
 		for _, file := range w.positionFiles {
 			file.writePosition(lastChange)
@@ -105,6 +111,7 @@ func (w *witness) closePositionFiles() {
 // true, if machine shows that the ledger may lack a swap:
 //
 //   - isExpected is set, and the file is missing.
+//   - The file is damaged in both copies. An empty ledger replaces it.
 //   - A marker has a change that the ledger lacks. That shows any wipe or rollback since the machine's start.
 //   - A positionFile has one. That also shows the earlier ones, unless the user's cache was lost or restored too.
 //
@@ -133,7 +140,7 @@ func (l *Ledger) checkLocalEvidence(isMissing bool) {
 	if w == nil {
 		return
 	}
-	w.own.ledgerKey = deriveKey(string(l.header.tagKey[:]))
+	w.own.ledgerKey, w.initialChange = deriveKey(string(l.header.tagKey[:])), l.header.lastChange
 	lossCount, hasMarker := l.header.history.LossCount, false
 	for _, found := range w.loadMarkers() {
 		hasMarker = hasMarker || found.ledgerKey == w.own.ledgerKey

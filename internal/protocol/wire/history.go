@@ -23,9 +23,13 @@ type LedgerPosition struct {
 	// Run is a random number drawn by the process that wrote the state. A restored
 	// ledger reuses sequence numbers, but never in the same run.
 	Run uint64
-	// Sequence counts the ledger's syncs, from 1.
+	// Sequence counts the ledger's syncs in its low LedgerCounterBits, from 1. The bits above
+	// have the ledger's ID, which its copies share. Releases up to 0.5.0 left those zero.
 	Sequence uint64
 }
+
+// LedgerCounterBits is the width of the counter in LedgerPosition.Sequence.
+const LedgerCounterBits = 40
 
 // ReadLedgerPosition reads Run and Sequence as uvarints.
 func (c *Cursor) ReadLedgerPosition() LedgerPosition {
@@ -56,7 +60,9 @@ func (h LedgerHistory) LastPosition() LedgerPosition {
 // the member once stated position, its ledger has since been wiped, rolled back or
 // replaced by another device's.
 func (h LedgerHistory) Lacks(position LedgerPosition) bool {
-	return position.Sequence > h.PrunedSequence && !h.Contains(position)
+	ledgerID := position.Sequence >> LedgerCounterBits
+	mayBePruned := position.Sequence <= h.PrunedSequence && (ledgerID == 0 || ledgerID == h.PrunedSequence>>LedgerCounterBits)
+	return !mayBePruned && !h.Contains(position)
 }
 
 // Contains reports whether the ledger certainly passed through position. Every ledger starts at the zero position.
