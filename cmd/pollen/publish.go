@@ -79,8 +79,7 @@ any extension, and gets its embargo and takedowns.`,
 			if err != nil {
 				return err
 			}
-			previous, err := publish.SelectPack(directory.Catalog(), target)
-			if err := cmp.Or(err, directory.ClockOffsets.CheckTime(releaseTime.Time, releaseTime.isRelative), takedown.CheckClock(directory)); err != nil {
+			if err := directory.ClockOffsets.CheckTime(releaseTime.Time, releaseTime.isRelative); err != nil {
 				return err
 			}
 			clockOffset := directory.ClockOffsets.EstimateOffset() // Servers and members pace the job between Published and Deadline.
@@ -89,19 +88,12 @@ any extension, and gets its embargo and takedowns.`,
 			}
 			now := time.Now().Add(clockOffset)
 			options := manifest.BuildOptions{PieceSize: int(pieceSize), Published: now, Deadline: cmp.Or(deadline.Time, releaseTime.Time, now.Add(defaultDeadline))}
-			if previous.Manifest.Version > 0 && deadline.IsZero() {
-				options.Deadline = previous.Manifest.Deadline
-			}
-			if options.Deadline.Equal(previous.Manifest.Deadline) {
-				if err := directory.ClockOffsets.CheckDeadline(options.Deadline); err != nil {
-					return err
-				}
-			}
-			options.SettleTime = settleTime
+			target.KeepsDeadline, options.SettleTime = deadline.IsZero(), settleTime
 			options.Now = func() time.Time { return time.Now().Add(clockOffset) }
 			options.Review = func(report *manifest.Report) error {
 				err := reviewPublication(command, report, isConfirmed)
-				return cmp.Or(err, checkNewTimes(directory.Catalog(), previous, options.Deadline, releaseTime.Time, options.Now()))
+				previous, _ := publish.SelectPack(directory.Catalog(), target) // Pack has accepted target.
+				return cmp.Or(err, checkNewTimes(directory.Catalog(), previous, report.Header.Deadline, releaseTime.Time, options.Now()))
 			}
 			if isDryRun {
 				options.Review = func(report *manifest.Report) error { return printPrice(command, report) }

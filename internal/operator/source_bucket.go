@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"net/url"
 	"path/filepath"
 	"time"
 
@@ -24,7 +25,14 @@ func (d *Directory) findSourceLocation(record PackRecord) string {
 	if err != nil {
 		configuration = d.Config
 	}
-	return cmp.Or(configuration.FindPack(record.PackName).SourceDirectory, string(record.SourceDirectory))
+	return cmp.Or(configuration.FindPack(record.PackName).SourceDirectory, getRecordedLocation(record))
+}
+
+func getRecordedLocation(record PackRecord) string {
+	if location := string(record.SourceDirectory); bucket.IsURL(location) {
+		return bucket.EscapeStoredURL(location)
+	}
+	return string(record.SourceDirectory)
 }
 
 // FindSourceURL returns the bucket that has the files of header, or "" if they are local or unknown.
@@ -48,8 +56,9 @@ func (d *Directory) resolveSource(location string) string {
 	}
 }
 
-func (d *Directory) getMirrorPath(url string) string {
-	hash := sha256.Sum256([]byte(bucket.NormalizeURL(url)))
+func (d *Directory) getMirrorPath(location string) string {
+	unescaped, _ := url.PathUnescape(bucket.NormalizeURL(location)) // Only a malformed URL fails, and that has no mirror.
+	hash := sha256.Sum256([]byte(unescaped))
 	return filepath.Join(cmp.Or(d.MirrorParent, d.getPath("state")), "sources", fmt.Sprintf("%x", hash[:8]))
 }
 
@@ -75,24 +84,16 @@ func (d *Directory) OpenMirror(ctx context.Context, storage *bucket.Storage) (*m
 	}
 }
 
-// MirrorSource copies the bucket at url, and calls use with the directory of the copy and the normalized URL. It holds
-// the mirror's lock until use returns, so that no origin removes the files of a version that is not yet signed.
-func (d *Directory) MirrorSource(ctx context.Context, url string, use func(mirrorPath, url string) error) error {
-	storage, err := d.OpenSourceBucket(url)
-	if err != nil {
-		return err
+// ListMirroredFiles returns the files of each current pack that is published from storage, or that the origins copy from there.
+func (d *Directory) ListMirroredFiles(storage *bucket.Storage) (files []manifest.File) {
+	for _, pack := range d.Catalog().ListPacks() {
+		record, _ := d.ReadPackRecord(pack.Manifest.Version) // No origin serves a version whose record is lost.
+		if bucket.NormalizeURL(d.findSourceLocation(record)) != storage.String() && getRecordedLocation(record) != storage.String() {
+			continue
+		}
+		if source, err := d.OpenSource(&pack.Manifest); err == nil {
+			files = append(files, source.Table().Files...)
+		}
 	}
-	defer storage.CloseIdleConnections()
-	if log, isBucket := d.storage.(*bucket.Storage); isBucket && storage.Contains(log) {
-		return fmt.Errorf("%v contains the change log in %v, which has the keys of embargoes; give the files a prefix of their own", storage, log)
-	}
-	copied, err := d.OpenMirror(ctx, storage)
-	if err != nil {
-		return err
-	}
-	defer copied.Close() // A lost index only costs time.
-	if err := copied.CopyBucket(ctx); err != nil {
-		return err
-	}
-	return use(d.resolveSource(url), storage.String())
+	return files
 }

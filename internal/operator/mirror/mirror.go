@@ -1,6 +1,8 @@
-// Package mirror keeps a local copy of a pack's files that are in a bucket. A command copies
-// whatever the bucket has, to publish it. An origin copies the files of the published
-// version, and replaces none by an object that differs from it.
+// Package mirror keeps a local copy of a pack's files that are in a bucket.
+//
+// The copy takes only files of a signed version. A command collects whatever the bucket has in a
+// staging directory, and publishes that. Once the version is signed, the command moves its files
+// into the copy. If it is killed first, the next origin or command does.
 package mirror
 
 import (
@@ -14,7 +16,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"strings"
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
@@ -43,17 +44,23 @@ type entry struct {
 	ETag string
 }
 
-// rejection is an object that was found to lack Expected, so that it is not fetched again.
+func (e entry) matches(file manifest.File) bool {
+	return !file.Differs(manifest.File{Size: e.Size, Digest: e.Digest})
+}
+
+// rejection is an object that had Actual instead of Expected. One answer may have been damaged in transit, so only
+// a second one with the same Actual confirms it. The object is then not fetched again.
 type rejection struct {
-	_        struct{} `cbor:",toarray"`
-	ETag     string
-	Expected manifest.Digest
+	_                struct{} `cbor:",toarray"`
+	ETag             string
+	Expected, Actual manifest.Digest
+	IsConfirmed      bool
 }
 
 // index is by path. It only saves work, so a damaged one counts as empty.
 type index struct {
 	Entries    map[string]entry     `cbor:"1,keyasint"`
-	Rejections map[string]rejection `cbor:"2,keyasint"`
+	Rejections map[string]rejection `cbor:"3,keyasint"`
 }
 
 // Mirror is a locked copy of one location in a bucket.
@@ -63,6 +70,7 @@ type Mirror struct {
 	lock      io.Closer
 	mutex     sync.Mutex // guards index
 	index     index
+	saved     index // as Open has read it
 }
 
 // GetFilesDirectory returns where the Mirror in directory has the files.
@@ -77,12 +85,8 @@ func Open(storage *bucket.Storage, directory string) (*Mirror, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Mirror{storage: storage, directory: directory, lock: lock}
-	encoded, _ := disk.ReadFile(disk.OS{}, filepath.Join(directory, indexFileName), maxIndexSize)
-	decoder, _ := cbor.DecOptions{MaxMapPairs: manifest.MaxFileCount}.DecMode() // The option is in range.
-	if decoder.Unmarshal(encoded, &m.index) != nil || m.index.Entries == nil || m.index.Rejections == nil {
-		m.index = index{map[string]entry{}, map[string]rejection{}}
-	}
+	m := &Mirror{storage: storage, directory: directory, lock: lock, saved: readIndex(directory)}
+	m.index = index{maps.Clone(m.saved.Entries), maps.Clone(m.saved.Rejections)}
 	temporaryDirectory := filepath.Join(directory, temporaryDirectoryName)
 	if err := errors.Join(os.RemoveAll(temporaryDirectory), os.Mkdir(temporaryDirectory, 0o700)); err != nil {
 		return nil, errors.Join(err, lock.Close())
@@ -90,8 +94,25 @@ func Open(storage *bucket.Storage, directory string) (*Mirror, error) {
 	return m, nil
 }
 
-// Close saves the index and releases the directory.
+// readIndex returns an index whose maps are not nil.
+func readIndex(directory string) index {
+	saved := index{map[string]entry{}, map[string]rejection{}}
+	encoded, _ := disk.ReadFile(disk.OS{}, filepath.Join(directory, indexFileName), maxIndexSize)
+	decoder, _ := cbor.DecOptions{MaxMapPairs: manifest.MaxFileCount}.DecMode() // The option is in range.
+	if decoder.Unmarshal(encoded, &saved) != nil || saved.Entries == nil || saved.Rejections == nil {
+		return index{map[string]entry{}, map[string]rejection{}}
+	}
+	return saved
+}
+
+// GetFilesDirectory returns where m has the files.
+func (m *Mirror) GetFilesDirectory() string { return GetFilesDirectory(m.directory) }
+
+// Close saves the index if it has changed, and releases the directory.
 func (m *Mirror) Close() error {
+	if maps.Equal(m.index.Entries, m.saved.Entries) && maps.Equal(m.index.Rejections, m.saved.Rejections) {
+		return m.lock.Close()
+	}
 	encoded, err := cbor.Marshal(m.index)
 	if err == nil {
 		err = disk.ReplaceFile(disk.OS{}, filepath.Join(m.directory, indexFileName), encoded, 0o600)
@@ -99,65 +120,10 @@ func (m *Mirror) Close() error {
 	return errors.Join(err, m.lock.Close())
 }
 
-// CopyBucket makes the files equal to the bucket's objects.
-func (m *Mirror) CopyBucket(ctx context.Context) error {
-	objects, err := m.storage.ListObjects(ctx, manifest.MaxFileCount)
-	if err != nil {
-		return err
-	}
-	names, err := checkNames(objects)
-	if err != nil {
-		return fmt.Errorf("%v: %w", m.storage, err)
-	}
-	if err := m.removeOtherFiles(names); err != nil {
-		return err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxDownloadCount)
-	for _, object := range objects {
-		if known, isKnown := m.findEntry(object.Name); strings.HasSuffix("/"+object.Name, "/") || isKnown && known.ETag == object.ETag && known.ETag != "" {
-			continue
-		}
-		group.Go(func() error {
-			return m.downloadFile(ctx, object.Name, "", object.Size, func(fetched entry) error {
-				if fetched.ETag != object.ETag || fetched.Size != object.Size {
-					return fmt.Errorf("%v/%s changed while it was read; publish again when the upload has finished", m.storage, object.Name)
-				}
-				return nil
-			})
-		})
-	}
-	return group.Wait()
-}
-
-// checkNames returns the names of the objects that are files. Many tools create others, which end with a slash, for directories.
-func checkNames(objects []bucket.Object) (map[string]bool, error) {
-	names, byFoldedName := map[string]bool{}, map[string]string{}
-	for _, object := range objects {
-		switch name, other := object.Name, byFoldedName[manifest.FoldPath(object.Name)]; {
-		case strings.HasSuffix("/"+name, "/"):
-		case !fs.ValidPath(name) || !filepath.IsLocal(name) || strings.Contains(name, `\`):
-			return nil, fmt.Errorf("the object %q has no valid path; rename it", name)
-		case other != "":
-			return nil, fmt.Errorf("the objects %q and %q would be one file on Windows and macOS; rename one", other, name)
-		default:
-			names[name], byFoldedName[manifest.FoldPath(name)] = true, name
-		}
-	}
-	if len(names) == 0 {
-		return nil, errors.New("it has no file; check the bucket and the prefix")
-	}
-	return names, nil
-}
-
 // CopyFiles makes the files equal to published, as far as the bucket has them, and returns the first
 // failure. With isIndexSuspect it hashes every file, and not only those whose size or time has changed.
 func (m *Mirror) CopyFiles(ctx context.Context, published []manifest.File, isIndexSuspect bool) error {
-	names := map[string]bool{}
-	for _, file := range published {
-		names[file.Path] = true
-	}
-	if err := m.removeOtherFiles(names); err != nil {
+	if err := m.CommitStage(published); err != nil {
 		return err
 	}
 	var group errgroup.Group
@@ -169,7 +135,6 @@ func (m *Mirror) CopyFiles(ctx context.Context, published []manifest.File, isInd
 }
 
 func (m *Mirror) copyFile(ctx context.Context, file manifest.File, isIndexSuspect bool) error {
-	matches := func(found entry) bool { return !file.Differs(manifest.File{Size: found.Size, Digest: found.Digest}) }
 	known, isKnown := m.findEntry(file.Path)
 	if ctx.Err() == nil && (!isKnown || isIndexSuspect) {
 		found, err := describeFile(m.getPath(file.Path))
@@ -179,19 +144,22 @@ func (m *Mirror) copyFile(ctx context.Context, file manifest.File, isIndexSuspec
 		known = found
 		m.updateIndex(func() { m.index.Entries[file.Path] = found })
 	}
-	if isKnown && matches(known) || ctx.Err() != nil {
+	if isKnown && known.matches(file) || ctx.Err() != nil {
 		return ctx.Err()
 	}
 	var rejected rejection
-	if m.updateIndex(func() { rejected = m.index.Rejections[file.Path] }); rejected.Expected != file.Digest {
-		rejected.ETag = ""
+	var rejectedETag string
+	if m.updateIndex(func() { rejected = m.index.Rejections[file.Path] }); rejected.IsConfirmed && rejected.Expected == file.Digest {
+		rejectedETag = rejected.ETag
 	}
 	errDifferent := fmt.Errorf("%v/%s differs from the published file; upload that, or publish again", m.storage, file.Path)
-	err := m.downloadFile(ctx, file.Path, rejected.ETag, file.Size+1, func(fetched entry) error {
-		if matches(fetched) {
+	err := m.downloadFile(ctx, file.Path, rejectedETag, file.Size+1, func(fetched entry, _ string) error {
+		if fetched.matches(file) {
 			return nil
 		}
-		m.updateIndex(func() { m.index.Rejections[file.Path] = rejection{ETag: fetched.ETag, Expected: file.Digest} })
+		found := rejection{ETag: fetched.ETag, Expected: file.Digest, Actual: fetched.Digest}
+		found.IsConfirmed = found == rejected
+		m.updateIndex(func() { m.index.Rejections[file.Path] = found })
 		return errDifferent
 	})
 	if errors.Is(err, bucket.ErrUnchanged) {
@@ -200,8 +168,8 @@ func (m *Mirror) copyFile(ctx context.Context, file manifest.File, isIndexSuspec
 	return err
 }
 
-// downloadFile replaces the file called name by its object, if that passes check.
-func (m *Mirror) downloadFile(ctx context.Context, name, knownETag string, sizeLimit int64, check func(fetched entry) error) error {
+// downloadFile replaces the file called name by its object, if that passes check, which also gets the path of the download.
+func (m *Mirror) downloadFile(ctx context.Context, name, knownETag string, sizeLimit int64, check func(fetched entry, path string) error) error {
 	file, err := os.OpenFile(filepath.Join(m.directory, temporaryDirectoryName, rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
@@ -219,16 +187,21 @@ func (m *Mirror) downloadFile(ctx context.Context, name, knownETag string, sizeL
 		return err
 	}
 	fetched.ETag = eTag
-	if err := check(fetched); err != nil {
+	if err := check(fetched, file.Name()); err != nil {
 		return err
 	}
+	return m.addFile(name, fetched, file.Name(), os.Rename)
+}
+
+// addFile makes the file at sourcePath, which source describes, the one called name. transfer must keep its modification time.
+func (m *Mirror) addFile(name string, source entry, sourcePath string, transfer func(sourcePath, targetPath string) error) error {
 	if err := os.MkdirAll(m.getPath(path.Dir(name)), 0o700); err != nil {
 		return err
 	}
-	if err := os.Rename(file.Name(), m.getPath(name)); err != nil {
+	if err := transfer(sourcePath, m.getPath(name)); err != nil {
 		return err
 	}
-	m.updateIndex(func() { m.index.Entries[name] = fetched })
+	m.updateIndex(func() { m.index.Entries[name] = source })
 	return nil
 }
 

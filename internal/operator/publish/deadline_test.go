@@ -3,6 +3,7 @@ package publish_test
 import (
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -56,5 +57,22 @@ func TestCorrectionWhoseBuildSpansTheDeadlineFollowsIt(t *testing.T) {
 	operatortest.RequireNoError(t, err)
 	if !second.Header().Published.After(deadline) || first.Header().Published.After(deadline) {
 		t.Errorf("actual publications at %v and %v, expected only the second after %v", first.Header().Published, second.Header().Published, deadline)
+	}
+}
+
+func TestCorrectionKeepsADeadlineThatMovesWhileItRuns(t *testing.T) {
+	directory, now := operatortest.InitDirectory(t), time.Now().Truncate(time.Second)
+	firstPath, movedDeadline, moveTime := operatortest.WriteSourceFiles(t, operatortest.SourceFiles{"film": "first"}), now.Add(50*time.Hour), now.Add(time.Minute)
+	_, err := publish.DefaultPack(t.Context(), directory, firstPath, manifest.BuildOptions{Published: now, Deadline: now.Add(2 * time.Hour)})
+	operatortest.RequireNoError(t, err)
+	moveDeadline := sync.OnceValue(func() error {
+		_, err := publish.DefaultPack(t.Context(), directory, firstPath, manifest.BuildOptions{Published: moveTime, Deadline: movedDeadline})
+		return err
+	})
+	options := manifest.BuildOptions{Published: now, Deadline: now.Add(2 * time.Hour), Now: func() time.Time { return moveTime }, Review: func(*manifest.Report) error { return moveDeadline() }}
+	_, err = publish.Pack(t.Context(), directory, publish.PackOptions{KeepsDeadline: true}, operatortest.WriteSourceFiles(t, operatortest.SourceFiles{"film": "second"}), options)
+	operatortest.RequireNoError(t, err)
+	if actual := directory.Catalog().Manifest; actual.Version != 2 || !actual.Deadline.Equal(movedDeadline) || actual.Published.Before(moveTime) {
+		t.Errorf("actual version %d from %v to %v, expected 2 from %v to %v", actual.Version, actual.Published, actual.Deadline, moveTime, movedDeadline)
 	}
 }

@@ -155,12 +155,12 @@ func checkEditionFile(file, original manifest.File, takenDown []manifest.Digest)
 }
 
 // checkNotEditionSource refuses the source directory of an edition for a full pack, as after an omitted --edition.
-func checkNotEditionSource(directory *operator.Directory, published catalog.Pack, source *manifest.Source) error {
+func checkNotEditionSource(directory *operator.Directory, published catalog.Pack, servedDirectory string) error {
 	for _, pack := range directory.Catalog().Packs {
 		if !pack.IsEdition() || published.IsEdition() {
 			continue
 		}
-		if other, err := directory.OpenSource(&pack.Manifest); err == nil && isSameDirectory(other.Directory(), source.Directory()) {
+		if other, err := directory.OpenSource(&pack.Manifest); err == nil && isSameDirectory(other.Directory(), servedDirectory) {
 			return fmt.Errorf("this is the source directory of %q; select that with %s", pack.Name, FormatEditionFlags(pack.Edition.FullName))
 		}
 	}

@@ -33,6 +33,8 @@ type PackOptions struct {
 	JoinedPaths []EmbargoPath
 	// IsEdition selects the smaller edition of the pack called Name. That pack decides its audience, deadline and embargoes.
 	IsEdition bool
+	// KeepsDeadline means that manifest.BuildOptions.Deadline applies only if the pack is new.
+	KeepsDeadline bool
 
 	// findInheritedEmbargo, unless nil, returns the embargo that the file at path must have, or nil.
 	findInheritedEmbargo func(path string) *plannedEmbargo
@@ -94,9 +96,10 @@ func checkPackDirectories(directory *operator.Directory, next *catalog.Catalog, 
 
 // checkAudienceImplied refuses a source that is a group's, as it is after a mistyped or omitted pack name: it comes
 // from that pack's directory, or is a new pack that mostly repeats it. previous is the version of published, or nil.
-func checkAudienceImplied(directory *operator.Directory, published catalog.Pack, previous, source *manifest.Source) error {
+// servedDirectory is that of the location of source.
+func checkAudienceImplied(directory *operator.Directory, published catalog.Pack, previous, source *manifest.Source, servedDirectory string) error {
 	isNew := published.Manifest.Version == 0
-	if previous != nil && isSameDirectory(previous.Directory(), source.Directory()) {
+	if previous != nil && isSameDirectory(previous.Directory(), servedDirectory) {
 		return nil
 	}
 	for _, pack := range directory.Catalog().Packs {
@@ -104,7 +107,7 @@ func checkAudienceImplied(directory *operator.Directory, published catalog.Pack,
 			continue
 		}
 		restricted, err := directory.OpenSource(&pack.Manifest)
-		if err == nil && isSameDirectory(restricted.Directory(), source.Directory()) {
+		if err == nil && isSameDirectory(restricted.Directory(), servedDirectory) {
 			return fmt.Errorf("this is the source directory of pack %q, which is only for group %q; correct --pack, or add --group %s", pack.Name, pack.Group, cmp.Or(published.Group, roster.Everybody))
 		}
 		if !isNew {

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"pollen/internal/operator"
 	"pollen/internal/operator/takedown"
@@ -30,76 +31,108 @@ func DefaultPack(ctx context.Context, directory *operator.Directory, sourceDirec
 // the audience's size. If no file changed, the version stays and only the deadline, the
 // audience and the pack record are updated.
 func Pack(ctx context.Context, directory *operator.Directory, target PackOptions, sourceDirectory string, options manifest.BuildOptions) (source *manifest.Source, err error) {
-	if !bucket.IsURL(sourceDirectory) {
-		return publishDirectory(ctx, directory, target, sourceDirectory, "", options)
+	if bucket.IsURL(sourceDirectory) {
+		return publishBucket(ctx, directory, target, sourceDirectory, options)
 	}
-	options.SettleTime = 0
-	err = directory.MirrorSource(ctx, sourceDirectory, func(mirrorPath, url string) (err error) {
-		source, err = publishDirectory(ctx, directory, target, mirrorPath, url, options)
+	if err := directory.CheckKeysOutside(sourceDirectory); err != nil {
+		return nil, err
+	}
+	return publishLocation(ctx, directory, target, location{servedDirectory: sourceDirectory, prepareFiles: func() (string, error) { return sourceDirectory, nil }}, options)
+}
+
+// location is where the files of a publication are.
+type location struct {
+	// url is empty unless they are in a bucket.
+	url string
+	// servedDirectory is where an origin on this machine reads them once the version is signed.
+	servedDirectory string
+	// prepareFiles returns the directory to hash. It changes no file that an origin serves.
+	prepareFiles func() (string, error)
+}
+
+// publishLocation reads everything that another command can change inside the transaction, which is repeated after such a change.
+func publishLocation(ctx context.Context, directory *operator.Directory, target PackOptions, files location, options manifest.BuildOptions) (*manifest.Source, error) {
+	var source *manifest.Source
+	err := directory.UpdateSlowly(func(t *operator.Transaction) (err error) {
+		if isRepeated := source != nil; isRepeated && options.Now != nil {
+			options.Published = options.Now()
+		}
+		source, err = addVersion(ctx, directory, t, target, files, options)
 		return err
 	})
 	return source, err
 }
 
-// publishDirectory records url, unless it is empty, as the location of the files in sourceDirectory.
-func publishDirectory(ctx context.Context, directory *operator.Directory, target PackOptions, sourceDirectory, url string, options manifest.BuildOptions) (*manifest.Source, error) {
-	if err := directory.CheckKeysOutside(sourceDirectory); err != nil {
+// addVersion adds the next version of the pack of target to t.
+func addVersion(ctx context.Context, directory *operator.Directory, t *operator.Transaction, target PackOptions, files location, options manifest.BuildOptions) (source *manifest.Source, err error) {
+	authority, next := t.Authority, t.Catalog
+	pack, err := SelectPack(next, target)
+	if err != nil {
 		return nil, err
 	}
-	var source *manifest.Source
-	err := directory.UpdateSlowly(func(t *operator.Transaction) error {
-		authority, next, options, target := t.Authority, t.Catalog, options, target
-		pack, err := SelectPack(next, target)
-		if err != nil {
-			return err
+	if target.KeepsDeadline && pack.Manifest.Version > 0 {
+		options.Deadline = pack.Manifest.Deadline
+	}
+	if err := checkClock(directory, pack, options.Deadline); err != nil {
+		return nil, err
+	}
+	options.Version, options.Exclude, options.PackName = next.NextPackVersion(), directory.Config.Exclude, pack.Name
+	options.MemberCount, options.HasUnevenSwaps = cmp.Or(options.MemberCount, next.CountAudience(pack)), directory.Config.UnevenSwapsPercent > 0 && !pack.IsEdition()
+	options.BudgetRate = int64(directory.Config.Budget.BytesPerSecond)
+	options.Layout = cmp.Or(options.Layout, manifest.Isolated)
+	if previous := pack.Manifest; previous.Version > 0 {
+		options.PreviousHeader, options.Earlier = &previous, openEarlierVersions(directory, pack)
+		options.Previous, _ = directory.OpenSource(&previous) // A lost record must not block a correction.
+	}
+	target.Name = pack.Name
+	embargoes, err := addEmbargoes(directory, authority, next, target, options.Published)
+	if err != nil {
+		return nil, err
+	}
+	sourceDirectory, err := files.prepareFiles()
+	if err != nil {
+		return nil, err
+	}
+	var originals []manifest.Digest
+	if pack.IsEdition() {
+		source, originals, err = buildEdition(ctx, directory, embargoes, target, pack, sourceDirectory, options)
+	} else {
+		source, err = buildVersion(ctx, directory, embargoes, target, pack.Group, sourceDirectory, options)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if target.Group == "" {
+		if err := checkAudienceImplied(directory, pack, options.Previous, source, files.servedDirectory); err != nil {
+			return nil, err
 		}
-		options.Version, options.Exclude, options.PackName = next.NextPackVersion(), directory.Config.Exclude, pack.Name
-		options.MemberCount, options.HasUnevenSwaps = cmp.Or(options.MemberCount, next.CountAudience(pack)), directory.Config.UnevenSwapsPercent > 0 && !pack.IsEdition()
-		options.BudgetRate = int64(directory.Config.Budget.BytesPerSecond)
-		options.Layout = cmp.Or(options.Layout, manifest.Isolated)
-		if previous := pack.Manifest; previous.Version > 0 {
-			options.PreviousHeader, options.Earlier = &previous, openEarlierVersions(directory, pack)
-			options.Previous, _ = directory.OpenSource(&previous) // A lost record must not block a correction.
-		}
-		target.Name = pack.Name
-		embargoes, err := addEmbargoes(directory, authority, next, target, options.Published)
-		if err != nil {
-			return err
-		}
-		var originals []manifest.Digest
-		if pack.IsEdition() {
-			source, originals, err = buildEdition(ctx, directory, embargoes, target, pack, sourceDirectory, options)
-		} else {
-			source, err = buildVersion(ctx, directory, embargoes, target, pack.Group, sourceDirectory, options)
-		}
-		if err != nil {
-			return err
-		}
-		if target.Group == "" {
-			if err := checkAudienceImplied(directory, pack, options.Previous, source); err != nil {
-				return err
-			}
-		}
-		if err := checkNotEditionSource(directory, pack, source); err != nil {
-			return err
-		}
-		record := buildPackRecord(directory, pack, source, url)
-		record.Originals = originals
-		if record.Header.Version != pack.Manifest.Version && record.Header.Published.After(options.Published) {
-			record.FirstPublished = options.Published.Unix()
-		}
-		pack.Manifest = source.Header()
-		next.SetPack(pack)
-		rebindEdition(directory, next, pack, source)
-		if err := takedown.AmendScheduled(directory, t, options.Published, record); err != nil {
-			return err
-		}
-		if err := checkPackDirectories(directory, next, pack, source); err != nil {
-			return err
-		}
-		return t.AddPackVersion(record, source)
-	})
-	return source, err
+	}
+	if err := checkNotEditionSource(directory, pack, files.servedDirectory); err != nil {
+		return nil, err
+	}
+	record := buildPackRecord(directory, pack, source, files.url)
+	record.Originals = originals
+	if record.Header.Version != pack.Manifest.Version && record.Header.Published.After(options.Published) {
+		record.FirstPublished = options.Published.Unix()
+	}
+	pack.Manifest = source.Header()
+	next.SetPack(pack)
+	rebindEdition(directory, next, pack, source)
+	if err := takedown.AmendScheduled(directory, t, options.Published, record); err != nil {
+		return nil, err
+	}
+	if err := checkPackDirectories(directory, next, pack, source); err != nil {
+		return nil, err
+	}
+	return source, t.AddPackVersion(record, source)
+}
+
+// checkClock refuses a version of pack with deadline whose effect depends on whether this machine's clock or the servers' is right.
+func checkClock(directory *operator.Directory, pack catalog.Pack, deadline time.Time) error {
+	if err := takedown.CheckClock(directory); err != nil || !deadline.Equal(pack.Manifest.Deadline) {
+		return err
+	}
+	return directory.ClockOffsets.CheckDeadline(deadline)
 }
 
 // buildPackRecord returns the record of source, which replaces the current version of pack or has the same files.

@@ -40,6 +40,21 @@ func IsSystemPath(relativePath string) bool {
 	})
 }
 
+// NewOmissionFinder returns a function that gives the first entry at or above a relative, slash-separated path
+// that Build leaves out with excludePatterns as BuildOptions.Exclude, or "".
+func NewOmissionFinder(excludePatterns []string) func(relativePath string) string {
+	patterns := compilePatterns(excludePatterns)
+	return func(relativePath string) string {
+		end := -1
+		for name := range strings.SplitSeq(relativePath, "/") {
+			if end += 1 + len(name); IsSystemPath(name) || patterns.findMatch(relativePath[:end]) >= 0 {
+				return relativePath[:end]
+			}
+		}
+		return ""
+	}
+}
+
 // CheckExclusions returns an error unless patterns is valid as BuildOptions.Exclude.
 func CheckExclusions(patterns []string) error {
 	if len(patterns) > MaxExclusionCount {

@@ -115,18 +115,21 @@ func (s *scanner) recordUnusedPatterns() {
 }
 
 func (s *scanner) addEntry(relativePath string, entry fs.DirEntry) error {
-	switch {
-	case entry.IsDir():
+	if entry.IsDir() {
 		return s.addDirectory(relativePath)
-	case entry.Type().IsRegular():
-		info, err := entry.Info()
+	}
+	// Unlike entry.Type, info.Type counts a cloud placeholder on Windows as a regular file.
+	switch info, err := (disk.OS{}).Lstat(filepath.Join(s.root, relativePath)); {
+	case err != nil:
+		return err
+	case info.Type.IsRegular():
+		entryInfo, err := entry.Info()
 		if err != nil {
 			return err
 		}
-		s.table.Files = append(s.table.Files, File{Path: relativePath, Size: info.Size(), Executable: info.Mode()&0o100 != 0})
-		s.infos[relativePath], err = disk.OS{}.Lstat(filepath.Join(s.root, relativePath))
-		return err
-	case entry.Type()&fs.ModeSymlink != 0:
+		s.table.Files = append(s.table.Files, File{Path: relativePath, Size: info.Size, Executable: entryInfo.Mode()&0o100 != 0})
+		s.infos[relativePath] = info
+	case info.Type&fs.ModeSymlink != 0:
 		s.problems = append(s.problems, PathProblem{relativePath, "is a symbolic link; replace it with a copy of its target"})
 	default:
 		s.problems = append(s.problems, PathProblem{relativePath, "is a special file (device, pipe or socket); remove it"})

@@ -10,19 +10,22 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
+	mathrand "math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"pollen/internal/protocol/changelog"
@@ -33,10 +36,16 @@ const (
 	requestTimeout  = 10 * time.Second
 	minTransferRate = 50e3
 	maxIdleCount    = 32
+	// The delays between maxAttemptCount attempts add up to 1.5 to 3 s.
+	maxAttemptCount = 5
+	minRetryDelay   = 100 * time.Millisecond
 )
 
 // ErrUnconditional reports a bucket on which two writers could both create one entry.
 var ErrUnconditional = errors.New("the bucket ignores If-None-Match, so it cannot hold the change log")
+
+// transientStatusCodes are those below 500 after which a request is repeated.
+var transientStatusCodes = []int{http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests}
 
 // Storage implements changelog.Storage.
 type Storage struct {
@@ -61,12 +70,36 @@ func New(config Config) (*Storage, error) {
 		BaseEndpoint: &location.endpoint, UsePathStyle: true, Region: cmp.Or(config.Region, defaultRegion),
 		Credentials:                 aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return credentials, nil }),
 		DisableS3ExpressSessionAuth: new(true),
-		Retryer:                     aws.NopRetryer{}, // A hidden repetition of a PUT would hide that its outcome is unknown.
+		Retryer:                     newRetryer(),
+		APIOptions:                  []func(*middleware.Stack) error{removeAcceptEncoding},
 		HTTPClient: &http.Client{
 			Transport:     transport,
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
 	})}, nil
+}
+
+// newRetryer repeats a request after a failure that S3 documents as transient. The request's context limits all attempts together.
+func newRetryer() aws.Retryer {
+	return retry.NewStandard(func(options *retry.StandardOptions) {
+		options.MaxAttempts, options.RateLimiter = maxAttemptCount, ratelimit.None
+		options.Backoff = retry.BackoffDelayerFunc(func(attemptCount int, _ error) (time.Duration, error) { return computeRetryDelay(attemptCount), nil })
+		options.Retryables = append(options.Retryables, retry.IsErrorRetryableFunc(func(err error) aws.Ternary {
+			return aws.BoolTernary(slices.Contains(transientStatusCodes, getStatusCode(err)))
+		}))
+	})
+}
+
+// computeRetryDelay returns a random delay after attemptCount failures, which doubles with each.
+func computeRetryDelay(attemptCount int) time.Duration {
+	delay := minRetryDelay << (attemptCount - 1)
+	return delay + mathrand.N(delay)
+}
+
+// removeAcceptEncoding keeps that header out of the signature, because Google Cloud Storage changes it first. The transport asks for no compression.
+func removeAcceptEncoding(stack *middleware.Stack) error {
+	_, _ = stack.Finalize.Remove("DisableAcceptEncodingGzip") // An operation without it sends no such header.
+	return nil
 }
 
 // SetDialer makes dial open every connection, so that a server can charge them to its budget. Call it before the first request.
@@ -86,7 +119,8 @@ func (s *Storage) Create(ctx context.Context, name string, data []byte) error {
 	if err := s.checkConditionalWrites(ctx); err != nil {
 		return err
 	}
-	err := s.putIfAbsent(ctx, name, data)
+	// A hidden repetition of this PUT would hide that its outcome is unknown.
+	err := s.putIfAbsent(ctx, name, data, func(options *s3.Options) { options.Retryer = aws.NopRetryer{} })
 	if err != nil && !isRefused(err) {
 		return fmt.Errorf("%w: %w", changelog.ErrUnknownOutcome, err)
 	}
@@ -116,23 +150,24 @@ func (s *Storage) checkConditionalWrites(ctx context.Context) error {
 	return nil
 }
 
-func (s *Storage) putIfAbsent(ctx context.Context, name string, data []byte) error {
+func (s *Storage) putIfAbsent(ctx context.Context, name string, data []byte, options ...func(*s3.Options)) error {
 	ctx, cancel := context.WithTimeout(ctx, computeTimeout(int64(len(data))))
 	defer cancel()
-	_, err := s.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &s.bucket, Key: new(s.prefix + name), Body: bytes.NewReader(data), IfNoneMatch: new("*")})
+	_, err := s.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &s.bucket, Key: new(s.prefix + name), Body: bytes.NewReader(data), IfNoneMatch: new("*")}, options...)
 	if getStatusCode(err) == http.StatusPreconditionFailed {
 		err = fs.ErrExist
 	}
 	return s.wrapError("create", name, err)
 }
 
-// isRefused reports whether a PUT that failed with err has certainly stored nothing. Status 409 asks for a repetition.
+// isRefused reports whether a PUT that failed with err has certainly stored nothing. Statuses 409 and 429 ask for a
+// repetition, and a gateway can answer 408 after it has forwarded the request.
 func isRefused(err error) bool {
 	if network, isNetwork := errors.AsType[*net.OpError](err); isNetwork && network.Op == "dial" {
 		return true
 	}
 	code := getStatusCode(err)
-	isRejected := code >= http.StatusMultipleChoices && code < http.StatusInternalServerError && code != http.StatusConflict
+	isRejected := code >= http.StatusMultipleChoices && code < http.StatusInternalServerError && !slices.Contains(transientStatusCodes, code)
 	return isRejected || errors.Is(err, fs.ErrExist)
 }
 
@@ -168,26 +203,14 @@ func (e requestError) Error() string {
 
 // Read implements changelog.Storage. A missing bucket is not fs.ErrNotExist, so it never passes for an empty log.
 func (s *Storage) Read(ctx context.Context, name string, sizeLimit int64) ([]byte, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timer := time.AfterFunc(requestTimeout, func() { cancel(context.DeadlineExceeded) })
-	defer timer.Stop()
-	object, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: new(s.prefix + name)})
-	if _, isAbsent := errors.AsType[*types.NoSuchKey](err); isAbsent {
-		err = fs.ErrNotExist
-	} else if err != nil {
-		err = cmp.Or(context.Cause(ctx), err)
+	var data bytes.Buffer
+	if _, err := s.CopyObject(ctx, name, "", sizeLimit+1, &data); err != nil {
+		return nil, err
 	}
-	if err != nil {
-		return nil, s.wrapError("read", name, err)
-	}
-	defer object.Body.Close()
-	timer.Reset(computeTimeout(min(aws.ToInt64(object.ContentLength), sizeLimit)))
-	data, err := io.ReadAll(io.LimitReader(object.Body, sizeLimit+1))
-	if int64(len(data)) > sizeLimit {
+	if int64(data.Len()) > sizeLimit {
 		return nil, s.wrapError("read", name, fmt.Errorf("it has more than the limit of %d bytes", sizeLimit))
 	}
-	return data, s.wrapError("read", name, err)
+	return data.Bytes(), nil
 }
 
 // List implements changelog.Storage.

@@ -44,7 +44,7 @@ func TestBucketWithoutConditionalWritesIsRefused(t *testing.T) {
 
 func TestCreateClassifiesFailures(t *testing.T) {
 	const closedConnection = 0
-	for code, isUnknown := range map[int]bool{closedConnection: true, 409: true, 500: true, 503: true, 307: false, 403: false, 404: false} {
+	for code, isUnknown := range map[int]bool{closedConnection: true, 408: true, 409: true, 429: true, 500: true, 503: true, 307: false, 403: false, 404: false} {
 		config := startMock(t, func(writer http.ResponseWriter, request *http.Request) {
 			switch {
 			case strings.HasPrefix(request.URL.Path, "/pollen/probes/"):
@@ -88,7 +88,8 @@ func TestRequestsGoOnlyToTheStatedEndpoint(t *testing.T) {
 }
 
 func TestInvalidURLIsRefused(t *testing.T) {
-	for _, text := range []string{"", "pollen", "s3://pollen/log", "https://127.0.0.1", "https:///pollen", "https://id:hidden@127.0.0.1/pollen", "https://127.0.0.1/pollen?key=hidden"} {
+	for _, text := range []string{"", "pollen", "s3://pollen/log", "https://127.0.0.1", "https:///pollen", "https://id:hidden@127.0.0.1/pollen", "https://127.0.0.1/pollen?key=hidden",
+		"https://127.0.0.1/pollen/#1 hidden", "https://127.0.0.1/pollen/films#", "https://127.0.0.1/pollen/Why?"} {
 		_, err := bucket.New(bucket.Config{URL: text, AccessKeyID: "id", SecretAccessKey: "secret"})
 		if err == nil || !strings.Contains(err.Error(), "https://HOST/BUCKET") || strings.Contains(err.Error(), "hidden") {
 			t.Errorf("URL %q: error is %v, expected the form of a URL and no secret", text, err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"regexp"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -44,13 +45,24 @@ func NormalizeURL(url string) string {
 	return url
 }
 
-func (l location) String() string {
-	return strings.TrimSuffix(l.endpoint+"/"+l.bucket+"/"+l.prefix, "/")
+// EscapeStoredURL returns a URL for New. Releases up to 0.5.0 stored the prefix without escapes, and could do so only if that is malformed.
+func EscapeStoredURL(stored string) string {
+	if _, err := (Config{URL: stored}).parseURL(); err == nil {
+		return stored
+	}
+	return NormalizeURL(escapeSyntax(stored))
 }
 
-// Contains reports whether other is at or below the location of s.
-func (s *Storage) Contains(other *Storage) bool {
-	return strings.HasPrefix(other.String()+"/", s.String()+"/")
+// syntaxCharacter matches what parseURL would not read literally.
+var syntaxCharacter = regexp.MustCompile(`[%#?\pC]|\pZ$`)
+
+func escapeSyntax(text string) string {
+	return syntaxCharacter.ReplaceAllStringFunc(text, url.PathEscape)
+}
+
+// String returns a URL that parseURL reads as l.
+func (l location) String() string {
+	return l.endpoint + escapeSyntax(strings.TrimSuffix("/"+l.bucket+"/"+l.prefix, "/"))
 }
 
 // location is a parsed Config.URL.
@@ -62,8 +74,8 @@ type location struct {
 func (c Config) parseURL() (location, error) {
 	const expected = "expected https://HOST/BUCKET or https://HOST/BUCKET/PREFIX"
 	parsed, err := url.Parse(strings.TrimSpace(c.URL))
-	if err != nil || parsed.User != nil || parsed.RawQuery != "" { // The text may have a secret.
-		return location{}, errors.New("the bucket's URL is malformed or has a user name or a query, " + expected)
+	if err != nil || parsed.User != nil || strings.ContainsAny(c.URL, "?#") { // The text may have a secret.
+		return location{}, errors.New("the bucket's URL is malformed or has a user name, a query or a fragment, " + expected + `; in PREFIX write %23 for "#", %25 for "%" and %3F for "?"`)
 	}
 	bucket, prefix, _ := strings.Cut(strings.Trim(parsed.Path, "/"), "/")
 	isHTTP := parsed.Scheme == "https" || parsed.Scheme == "http"

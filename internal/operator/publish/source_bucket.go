@@ -1,0 +1,42 @@
+package publish
+
+import (
+	"context"
+	"errors"
+
+	"pollen/internal/operator"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/changelog"
+	"pollen/internal/protocol/manifest"
+)
+
+// publishBucket is Pack for the objects at url. It holds the mirror's lock throughout, so that no origin discards the staged files.
+func publishBucket(ctx context.Context, directory *operator.Directory, target PackOptions, url string, options manifest.BuildOptions) (*manifest.Source, error) {
+	storage, err := directory.OpenSourceBucket(url)
+	if err != nil {
+		return nil, err
+	}
+	defer storage.CloseIdleConnections()
+	copied, err := directory.OpenMirror(ctx, storage)
+	if err != nil {
+		return nil, err
+	}
+	defer copied.Close() // A lost index only costs time.
+	// Only a complete stage is discarded. That of a failed download lets a repetition resume.
+	var mustDiscardStage bool
+	stageFiles := func() (string, error) {
+		stagingDirectory, err := copied.StageBucket(ctx, directory.Config.Exclude, directory.ListMirroredFiles(storage))
+		mustDiscardStage = err == nil || disk.IsFull(err)
+		return stagingDirectory, err
+	}
+	options.SettleTime = 0
+	source, err := publishLocation(ctx, directory, target, location{storage.String(), copied.GetFilesDirectory(), stageFiles}, options)
+	if err == nil {
+		_ = copied.CommitStage(directory.ListMirroredFiles(storage)) // The version is signed, and the next origin or command repeats this step.
+		return directory.OpenSource(new(source.Header()))
+	}
+	if mustDiscardStage && !errors.Is(err, changelog.ErrUnknownOutcome) {
+		_ = copied.DiscardStage() // A leftover only costs space.
+	}
+	return nil, err
+}
