@@ -2,7 +2,6 @@ package operator_test
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -60,9 +59,7 @@ func (h *operatorHistory) runShopRequest(directory *operator.Directory, t *opera
 		added, err = t.Replace(named)
 		return h.listSuccessorDirectives(person, added, h.listMembers(t.Base, person)), err
 	case 2:
-		if added, err = t.Revoke(named); err == nil && len(added) == 0 {
-			err = errors.New("it is revoked already")
-		}
+		_, err = t.Revoke(named)
 		return []directive{{description: "revoke " + address, person: person, revokesPerson: true}}, err
 	case 3:
 		_, err = t.ChangeGroups(named, group, nil)

@@ -52,11 +52,25 @@ func (e *Editor) changeSet(name string, selection Selection, isIncluded bool) (m
 	if isIncluded {
 		members, err = e.selectMembers(selection, "")
 		e.addToSet(name, members)
+		e.endRevokedExclusions(name, members)
 	} else {
 		members, err = e.selectMembers(selection, name)
 		e.removeMembers(name, members)
 	}
 	return members, err
+}
+
+// endRevokedExclusions ends the exclusions from the set called name of the revoked members that added stand for: those of
+// their address, and those that they have replaced. A join would otherwise apply them to that person's new invitations.
+func (e *Editor) endRevokedExclusions(name string, added []identity.MemberID) {
+	base := e.transaction.Base
+	for _, member := range added {
+		for _, former := range slices.Concat(base.ListPredecessors(member, len(base.Links)), e.listAddressMembers(e.getAddress(member))) {
+			if e.catalog.IsRevoked(former) {
+				e.transaction.EndExclusions(name, former)
+			}
+		}
+	}
 }
 
 // addToSet also drops the revoked members of the set.

@@ -6,13 +6,16 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"sync"
+
+	"pollen/internal/protocol/identity"
 )
 
 // ErrOtherKeyColumn reports a list whose new rows may be members that were invited by another column.
 var ErrOtherKeyColumn = errors.New("nobody was invited, because earlier lists seem to have had another key column")
 
 // checkKeyColumn returns an error if inviting list could give an invitation to a row that is no
-// person, or a second one to a known person, even a revoked one.
+// person, give a second one to a known person, even a revoked one, or miss a refund.
 func (e *Editor) checkKeyColumn(list *MemberList) error {
 	// A member that has a row of its own is not also the person in a new row.
 	known, isListed := e.getIndex().byLabel, map[string]bool{}
@@ -33,8 +36,8 @@ func (e *Editor) checkKeyColumn(list *MemberList) error {
 			return fmt.Errorf("nobody was invited, because %s seems to be a total or a footer; delete the row, or add --new-people if it is a member", list.describeKey(index))
 		}
 	}
-	if len(newRows) == 0 || len(known) == 0 {
-		return nil
+	if err := e.checkUnmatchedRefunds(list, isListed); err != nil || len(newRows) == 0 || len(known) == 0 {
+		return err
 	}
 	earlier := newKeyIndex(maps.Keys(known), func(key string) bool { return isListed[key] })
 	for _, index := range newRows {
@@ -51,6 +54,45 @@ func (e *Editor) checkKeyColumn(list *MemberList) error {
 			return fmt.Errorf("nobody was invited, because %s may be an earlier key, such as %q, that a spreadsheet has reformatted; "+
 				"open the original list with column %q as text, or add --new-people if nobody in the new rows was invited before",
 				list.describeKey(index), original, list.header[list.keyColumn])
+		}
+	}
+	return nil
+}
+
+// checkUnmatchedRefunds returns an error if a refunded row that matches nobody may mean a valid member without a row of
+// its own. isListed has the normalized keys of the rows.
+func (e *Editor) checkUnmatchedRefunds(list *MemberList, isListed map[string]bool) error {
+	if list.status == nil {
+		return nil
+	}
+	refunds, known := &list.status.refunds, e.getIndex().byLabel
+	findAbsentMember := func(key string) identity.MemberID {
+		if isListed[NormalizeAddress(key)] {
+			return 0
+		}
+		return e.findUnrevoked(e.listAddressMembers(key))
+	}
+	indexKeys := sync.OnceValue(func() *keyIndex {
+		return newKeyIndex(maps.Keys(known), func(key string) bool { return findAbsentMember(key) == 0 })
+	})
+	for index, label := range refunds.Labels() {
+		if len(known) == 0 || e.listAddressMembers(label) != nil {
+			continue
+		}
+		for column, cell := range refunds.rows[index] {
+			if member := findAbsentMember(cell); member != 0 {
+				return fmt.Errorf("%w: the refunded %s matches nobody, but its column %q names %s",
+					ErrOtherKeyColumn, refunds.describeKey(index), refunds.header[column], e.describeMember(member))
+			}
+		}
+		key := NormalizeLabel(label)
+		if !indexKeys().hasKind(key) {
+			return fmt.Errorf("%w: of the refunded %s and the earlier keys, one is an email address and the other is not", ErrOtherKeyColumn, refunds.describeKey(index))
+		}
+		if original := indexKeys().findOriginal(key); findAbsentMember(original) != 0 {
+			return fmt.Errorf("nothing was changed, because the refunded %s matches nobody, and may be an earlier key, such as %q, that a spreadsheet has reformatted; "+
+				"open the original list with column %q as text, or add --new-people if that buyer was never invited",
+				refunds.describeKey(index), original, refunds.header[refunds.keyColumn])
 		}
 	}
 	return nil

@@ -32,6 +32,14 @@ func (e *Editor) RevokeMembers(selection Selection) ([]identity.MemberID, error)
 	return members, nil
 }
 
+// excludeAddress records the revocation of an address whose members are all revoked already. A branch of
+// the log that is still missing may have a later invitation of it.
+func (e *Editor) excludeAddress(members []identity.MemberID) {
+	for _, member := range members {
+		e.transaction.AddExclusion(state.ValidSet, member, state.ScopeAddress)
+	}
+}
+
 // selectMembers returns every member that matches selection. Unless excludingSet is empty, it records their exclusion from that.
 func (e *Editor) selectMembers(selection Selection, excludingSet string) (members []identity.MemberID, err error) {
 	replacements := e.transaction.ListReplacements()
@@ -65,6 +73,9 @@ func (e *Editor) ReplaceMembers(selection Selection, mayReadmit bool) (successor
 				return err
 			}
 			replacements[predecessor], predecessors[successor] = successor, slices.DeleteFunc(slices.Clone(matches), e.catalog.IsRevoked)
+			if valid == 0 {
+				e.transaction.AddExclusion(state.HeirSet, successor, state.ScopeNumber)
+			}
 			if scope == state.ScopeAddress {
 				e.transaction.AddExclusion(state.ValidSet, predecessor, state.ScopeEarlierInvitations)
 			}

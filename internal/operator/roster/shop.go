@@ -219,6 +219,7 @@ func (e ShopEditor) AddDevice(person Person) ([]identity.MemberID, error) {
 func (e ShopEditor) Revoke(person Person) ([]identity.MemberID, error) {
 	valid, err := e.listValidMembers(person)
 	if errors.Is(err, ErrRevoked) {
+		e.editor.excludeAddress(e.editor.listAddressMembers(person.Address))
 		return valid, nil
 	}
 	if err == nil {

@@ -117,9 +117,13 @@ func (e *Editor) revokeRefunds(list *MemberList) (err error) {
 				badRows = append(badRows, badRow{refunds.lines[index], refunds.rows[index], err})
 			}
 		}
-		if valid := slices.DeleteFunc(members, e.catalog.IsRevoked); len(valid) > 0 && !hasValidRow[NormalizeLabel(label)] {
+		switch valid := slices.DeleteFunc(slices.Clone(members), e.catalog.IsRevoked); {
+		case hasValidRow[NormalizeLabel(label)]:
+		case len(valid) > 0:
 			selected.rows, selected.lines = append(selected.rows, refunds.rows[index]), append(selected.lines, refunds.lines[index])
 			list.status.revoked = append(list.status.revoked, valid...)
+		case list.status.AreRefundsConfirmed:
+			e.excludeAddress(members)
 		}
 	}
 	switch {

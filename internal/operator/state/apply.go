@@ -48,7 +48,7 @@ func (s *State) Apply(operatorKey ed25519.PublicKey, entries ...Entry) (*State, 
 		} else {
 			labels.ascending = slices.Grow(labels.ascending, len(added))
 			for _, label := range added {
-				label.Revision = entry.ID
+				label.Revision = cmp.Or(label.Revision, entry.ID)
 				labels.put(label)
 			}
 		}
@@ -57,20 +57,12 @@ func (s *State) Apply(operatorKey ed25519.PublicKey, entries ...Entry) (*State, 
 		}
 		maps.Copy(next.PrivateRecords, entry.Change.Private.Records)
 		for hash, address := range entry.Change.Personal.FormerAddresses {
-			next.FormerAddresses[hash] = FormerAddress{Member: address.Member, Revision: entry.ID}
+			next.FormerAddresses[hash] = FormerAddress{Member: address.Member, Revision: cmp.Or(address.Revision, entry.ID)}
 		}
 		next.Requests = next.Requests.extend(entry.Change.Personal.RequestOffset, entry.Change.Personal.Requests)
 	}
 	next.Links, next.Labels = links.applyTo(s.Links), labels.applyTo(mergeRows(s.Labels, joinRuns(soldRuns)))
 	return &next, nil
-}
-
-// selectRevision returns the revision of a value of e that states the revision stated. Only those in a summary have one.
-func (e Entry) selectRevision(stated changelog.ID) changelog.ID {
-	if e.IsDelegated && stated != 0 {
-		return stated
-	}
-	return e.ID
 }
 
 // applyPublic modifies the maps of s. It leaves out the links.
@@ -104,10 +96,7 @@ func (s *State) applyPublic(operatorKey ed25519.PublicKey, entry Entry) (err err
 		s.Revisions[FormatSetRevision(name)] = entry.ID
 		endExclusions(s.Exclusions, name, slices.Concat(setChange.Added, change.Membership.Sets[name].Added))
 	}
-	for _, exclusion := range change.Exclusions {
-		exclusion.Revision = entry.selectRevision(exclusion.Revision)
-		s.Exclusions[exclusion.Key] = exclusion
-	}
+	applyExclusions(s.Exclusions, change, entry.ID)
 	for name, data := range change.Records {
 		if s.Records[name] = data; !isChunkRecord(name) {
 			s.Revisions[FormatRecordRevision(name)] = entry.ID

@@ -26,6 +26,8 @@ type PublicChange struct {
 	Membership catalog.Membership `cbor:"3,keyasint,omitzero"`
 	Links      []Link             `cbor:"4,keyasint,omitempty"`
 	Exclusions []Exclusion        `cbor:"5,keyasint,omitempty"`
+	// EndedExclusions apply before Exclusions.
+	EndedExclusions []ExclusionKey `cbor:"31,keyasint,omitempty"`
 	// Amendment is the argument of catalog.Catalog.Amend, or nil if members need no new catalog.
 	Amendment []byte `cbor:"7,keyasint,omitempty"`
 

@@ -30,7 +30,7 @@ func restrictToDelegate(current *catalog.Catalog, change Change) Change {
 	}
 	return Change{
 		Public: PublicChange{
-			Time: public.Time, Membership: membership, Exclusions: public.Exclusions, Amendment: public.Amendment,
+			Time: public.Time, Membership: membership, Exclusions: public.Exclusions, EndedExclusions: public.EndedExclusions, Amendment: public.Amendment,
 			Links: removeRows(public.Links, isOld),
 		},
 		Personal: PersonalChange{Labels: removeRows(change.Personal.Labels, isOld), Requests: change.Personal.Requests, RequestOffset: change.Personal.RequestOffset},
@@ -133,10 +133,8 @@ func Summarize(records []changelog.Record) (changelog.Payload, error) {
 			})
 			endExclusions(exclusions, name, later.Added)
 		}
-		for _, exclusion := range public.Exclusions {
-			exclusion.Revision = cmp.Or(exclusion.Revision, record.ID)
-			exclusions[exclusion.Key] = exclusion
-		}
+		applyExclusions(exclusions, public, record.ID)
+		summary.Public.EndedExclusions = append(summary.Public.EndedExclusions, public.EndedExclusions...)
 		for _, link := range public.Links {
 			links.put(link)
 		}
@@ -150,7 +148,7 @@ func Summarize(records []changelog.Record) (changelog.Payload, error) {
 		requests = requests.extend(change.Personal.RequestOffset-summary.Personal.RequestOffset, change.Personal.Requests)
 	}
 	membership.Revoked = catalog.UniteMembers(membership.Revoked, nil)
-	summary.Public.Links, summary.Public.Exclusions = links.applyTo(nil), slices.Collect(maps.Values(exclusions))
+	summary.Public.Links, summary.Public.Exclusions = links.applyTo(nil), encodeExclusions(exclusions)
 	summary.Personal.Labels, summary.Personal.Requests = labels.applyTo(nil), slices.Concat(requests.chunks...)
 	return summary.Encode()
 }

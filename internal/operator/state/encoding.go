@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"runtime"
 	"slices"
@@ -90,7 +89,7 @@ func (s *State) EncodeSnapshot(operatorKey ed25519.PublicKey) (changelog.Payload
 	}
 	public := PublicChange{
 		Time: s.Time, Catalog: signed.Signed(), Membership: catalog.DiffMembership(signed, s.Catalog), Links: s.Links,
-		Exclusions: slices.Collect(maps.Values(s.Exclusions)), Records: s.Records, Revisions: s.Revisions,
+		Exclusions: encodeExclusions(s.Exclusions), Records: s.Records, Revisions: s.Revisions,
 		MembershipEntry: s.Catalog.Entry,
 	}
 	personal := PersonalChange{Labels: s.Labels, FormerAddresses: s.FormerAddresses, Requests: slices.Concat(s.Requests.chunks...)}
@@ -108,8 +107,6 @@ func restoreSnapshot(operatorKey ed25519.PublicKey, snapshot Change) (*State, er
 		PrivateRecords: snapshot.Private.Records, Labels: snapshot.Personal.Labels, FormerAddresses: snapshot.Personal.FormerAddresses,
 		Exclusions: make(map[ExclusionKey]Exclusion, len(public.Exclusions)),
 	}
-	for _, exclusion := range public.Exclusions {
-		s.Exclusions[exclusion.Key] = exclusion
-	}
+	applyExclusions(s.Exclusions, public, 0)
 	return s, nil
 }

@@ -5,10 +5,12 @@
 // FormerAddresses, Requests and PrivateRecords.
 //
 // Each value that an entry can replace has a revision: the ID of the entry that last set it. The package fork
-// uses revisions to find what one branch of the log has changed without the other's knowledge.
+// uses revisions to find what one branch of the log has changed without the other's knowledge. A label, a former
+// address and an exclusion keep the revision of their command in a summary and in a join.
 package state
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -69,6 +71,9 @@ type FormerAddress struct {
 // ValidSet stands, like catalog.PrioritySet, where a group's name is expected. It has the members that are not revoked.
 const ValidSet = " valid"
 
+// HeirSet stands where a group's name is expected. It has the successors that inherit the sets of their predecessors, which a readmission does not.
+const HeirSet = " heirs"
+
 // ExclusionKey names a set of members, and whom the operator has removed from it.
 type ExclusionKey struct {
 	_      struct{} `cbor:",toarray"`
@@ -97,6 +102,42 @@ type Exclusion struct {
 	// RangeStart is the first number of the range of members that was then in use.
 	RangeStart identity.MemberID
 	Revision   changelog.ID
+	// ConcurrentRevisions has the entries of joined branches that have recorded Key without knowledge of Revision.
+	// A Change has one more Exclusion with that Key for each.
+	ConcurrentRevisions []changelog.ID `cbor:"-"`
+}
+
+// ListRevisions returns Revision and ConcurrentRevisions.
+func (e Exclusion) ListRevisions() []changelog.ID {
+	return append([]changelog.ID{e.Revision}, e.ConcurrentRevisions...)
+}
+
+// encodeExclusions returns the form of exclusions in a Change.
+func encodeExclusions(exclusions map[ExclusionKey]Exclusion) (rows []Exclusion) {
+	for _, exclusion := range exclusions {
+		for _, revision := range exclusion.ListRevisions() {
+			rows = append(rows, Exclusion{Key: exclusion.Key, RangeStart: exclusion.RangeStart, Revision: revision})
+		}
+	}
+	return rows
+}
+
+// applyExclusions changes exclusions by change, which is that of the entry with id.
+func applyExclusions(exclusions map[ExclusionKey]Exclusion, change PublicChange, id changelog.ID) {
+	for _, key := range change.EndedExclusions {
+		if key.Set != ValidSet { // A delegated key cannot end a revocation.
+			delete(exclusions, key)
+		}
+	}
+	for index, row := range change.Exclusions {
+		row.Revision = cmp.Or(row.Revision, id)
+		if index > 0 && change.Exclusions[index-1].Key == row.Key {
+			first := exclusions[row.Key]
+			first.ConcurrentRevisions = append(first.ConcurrentRevisions, row.Revision)
+			row = first
+		}
+		exclusions[row.Key] = row
+	}
 }
 
 // FindLabel returns the label of member, or false if it never had one.

@@ -2,9 +2,7 @@ package state
 
 import (
 	"bytes"
-	"maps"
 	"reflect"
-	"slices"
 	"strings"
 
 	"pollen/internal/protocol/catalog"
@@ -58,6 +56,9 @@ func (t *Transaction) SetLabel(label Label) {
 	}
 }
 
+// PutLabel is SetLabel for a label of another branch. It keeps its revision.
+func (t *Transaction) PutLabel(label Label) { t.labels.put(label) }
+
 // ListLinks is State.Links with the changes of t. The result is valid until the next change, and must not be modified.
 func (t *Transaction) ListLinks() []Link { return t.links.applyTo(t.Base.Links) }
 
@@ -71,7 +72,12 @@ func (t *Transaction) AddLink(link Link) { t.links.put(link) }
 
 // AddFormerAddress records that member had the address with hash.
 func (t *Transaction) AddFormerAddress(hash string, member identity.MemberID) {
-	t.change.Personal.FormerAddresses = putValue(t.change.Personal.FormerAddresses, hash, FormerAddress{Member: member})
+	t.PutFormerAddress(hash, FormerAddress{Member: member})
+}
+
+// PutFormerAddress is AddFormerAddress for one of another branch. It keeps its revision.
+func (t *Transaction) PutFormerAddress(hash string, address FormerAddress) {
+	t.change.Personal.FormerAddresses = putValue(t.change.Personal.FormerAddresses, hash, address)
 }
 
 // AddExclusion records that the operator removes member from set. The caller changes Catalog.
@@ -79,9 +85,20 @@ func (t *Transaction) AddExclusion(set string, member identity.MemberID, scope S
 	t.PutExclusion(Exclusion{Key: ExclusionKey{Set: set, Member: member, Scope: scope}, RangeStart: t.Catalog.LastMemberRange().First})
 }
 
-// PutExclusion is AddExclusion for one that was made earlier.
+// PutExclusion is AddExclusion for one that was made earlier. It keeps its revisions.
 func (t *Transaction) PutExclusion(exclusion Exclusion) {
 	t.exclusions = putValue(t.exclusions, exclusion.Key, exclusion)
+}
+
+// EndExclusions ends those of member from set. Only a revoked member needs it, because the addition of any other does.
+func (t *Transaction) EndExclusions(set string, member identity.MemberID) {
+	for _, scope := range []Scope{ScopeNumber, ScopeAddress} {
+		key := ExclusionKey{Set: set, Member: member, Scope: scope}
+		if _, exists := t.Base.Exclusions[key]; exists {
+			t.change.Public.EndedExclusions = append(t.change.Public.EndedExclusions, key)
+		}
+		delete(t.exclusions, key)
+	}
 }
 
 // RenewRevision makes the entry the revision of the value with key, even if that stays the same.
@@ -118,7 +135,7 @@ func putRecord(changed *map[string][]byte, base map[string][]byte, name string, 
 // IsEmpty reports whether BuildChange, without a signed catalog, would change nothing.
 func (t *Transaction) IsEmpty() bool {
 	public := t.change.Public
-	return catalog.DiffMembership(t.Base.Catalog, t.Catalog).IsEmpty() && t.links.count()+t.labels.count()+len(t.exclusions)+len(t.change.Personal.Requests)+len(public.Records)+
+	return catalog.DiffMembership(t.Base.Catalog, t.Catalog).IsEmpty() && t.links.count()+t.labels.count()+len(t.exclusions)+len(public.EndedExclusions)+len(t.change.Personal.Requests)+len(public.Records)+
 		len(t.change.Private.Records)+len(t.change.Personal.FormerAddresses) == 0
 }
 
@@ -126,7 +143,7 @@ func (t *Transaction) IsEmpty() bool {
 // the membership of Catalog is kept, and members get no new catalog.
 func (t *Transaction) BuildChange(unixTime int64, signed *catalog.Catalog) Change {
 	change := t.change
-	change.Public.Time, change.Public.Exclusions = unixTime, slices.Collect(maps.Values(t.exclusions))
+	change.Public.Time, change.Public.Exclusions = unixTime, encodeExclusions(t.exclusions)
 	change.Public.Links, change.Personal.Labels = t.links.applyTo(nil), t.labels.applyTo(nil)
 	if signed != nil {
 		change.Public.Catalog = signed.Signed()
