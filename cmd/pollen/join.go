@@ -122,14 +122,17 @@ func readInvitation(stdin io.Reader, path string) (*identity.Invitation, error) 
 
 // clearOneTimeOptions leaves those that hold for a restart. The member may have changed the others since.
 func clearOneTimeOptions(options *peer.Config) {
-	options.Invitation, options.EditionChoice, options.DownloadAgain = nil, nil, false
+	options.Invitation, options.EditionChoice, options.DownloadAgain, options.IsResumed = nil, nil, false, true
 }
 
 func joinSwarm(ctx context.Context, options peer.Config, installer *install.Installer, output io.Writer) error {
 	member, err := peer.NewWithRetry(ctx, options)
-	if err != nil {
+	if err != nil && options.IsResumed && ctx.Err() != nil && !options.ExitOnComplete {
+		return nil // The member has stopped the wait.
+	} else if err != nil {
 		return err
 	}
+	clearOneTimeOptions(&options)
 	stopPlayer := ui.ServePlayer(member, options.Logger)
 	stopTuning := wait.StartTask(ctx, member.TuneRuntime)
 	stopProgress := wait.StartTask(ctx, func(ctx context.Context) { showProgress(ctx, member, output) })
@@ -137,8 +140,7 @@ func joinSwarm(ctx context.Context, options peer.Config, installer *install.Inst
 	stopPlayer()
 	stopTuning()
 	stopProgress()
-	if errors.Is(err, install.ErrResume) {
-		clearOneTimeOptions(&options)
+	if errors.Is(err, install.ErrResume) || errors.Is(err, peer.ErrStateLost) {
 		return joinSwarm(ctx, options, installer, output)
 	}
 	if err != nil {
@@ -149,8 +151,11 @@ func joinSwarm(ctx context.Context, options peer.Config, installer *install.Inst
 	switch {
 	case !options.ExitOnComplete || status.IsComplete():
 		return nil
+	case status.IsPartial() && status.SkippedFileCount == status.TakenDownCount:
+		return fmt.Errorf("the pack is not complete, because the organizer has taken down %d files; all others are finished", status.TakenDownCount)
 	case status.IsPartial():
-		return fmt.Errorf("the pack is not complete, because %d files are skipped or removed; all others are finished", status.SkippedFileCount)
+		return fmt.Errorf("the pack is not complete, because %d files are skipped or removed%s; all others are finished",
+			status.SkippedFileCount-status.TakenDownCount, describeTakenDownFiles(status.TakenDownCount))
 	case ctx.Err() != nil:
 		return fmt.Errorf("stopped before the pack was complete: %w", ctx.Err())
 	default: // A correction arrived while the complete peer was exiting.

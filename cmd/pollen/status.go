@@ -68,6 +68,9 @@ func readMemberStatus(directory string) (value any, text string, err error) {
 		text += fmt.Sprintf("\n  %s: %s, %s of %s, %d of %d files, due %s", cmp.Or(pack.Name, "default pack"), pack.State,
 			units.Size(pack.HeldBytes+pack.CarriedBytes), units.Size(pack.TotalBytes), pack.FinishedFileCount, pack.FileCount, pack.Deadline.Local().Format(deadlineLayout))
 	}
+	if status.Notice.HasEnded {
+		text += "\nThe release has ended, so files that are still missing may no longer be available."
+	}
 	if status.Notice.Message != "" {
 		text += "\nMessage from the organizer: " + status.Notice.Message
 	}

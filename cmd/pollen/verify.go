@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/migrations"
+	"pollen/internal/peer"
 	"pollen/internal/peer/store/inventory"
 	"pollen/internal/peer/store/layout"
 	"pollen/internal/platform/disk"
@@ -51,13 +52,13 @@ func verifyDirectory(ctx context.Context, directory, stateDirectory string) (inv
 		if err := migrations.ConvertPackUnlessCurrent(disk.OS{}, stateDirectory); err != nil {
 			return inventory.Report{}, err
 		}
-		return inventory.Verify(ctx, disk.OS{}, stateDirectory, directory)
+		return peer.Verify(ctx, stateDirectory, directory)
 	}
 	report, err := readMemberPacks(directory, func(stateDirectory string) (inventory.Report, error) {
 		if stateDirectory == directory {
-			return inventory.Verify(ctx, disk.OS{}, stateDirectory, "")
+			return peer.Verify(ctx, stateDirectory, "")
 		}
-		return inventory.Verify(ctx, disk.OS{}, stateDirectory, directory)
+		return peer.Verify(ctx, stateDirectory, directory)
 	})
 	if errors.Is(err, layout.ErrNoPack) {
 		err = fmt.Errorf("%w; if join was given --state, give it to verify too", err)
@@ -70,13 +71,23 @@ func explainReport(report inventory.Report) error {
 	switch {
 	case report.Verified:
 		return nil
-	case report.SkippedCount == len(report.Problems):
-		return fmt.Errorf(`%d of %d files are skipped or removed, and all others are right; "pollen files get" selects them again`,
-			report.SkippedCount, report.FileCount)
-	case report.SkippedCount+report.EmbargoedCount == len(report.Problems):
+	case report.TakenDownCount == len(report.Problems):
+		return fmt.Errorf("the organizer has taken down %d of %d files, and all others are right", report.TakenDownCount, report.FileCount)
+	case report.SkippedCount+report.TakenDownCount == len(report.Problems):
+		return fmt.Errorf(`%d of %d files are skipped or removed%s, and all others are right; "pollen files get" selects the skipped and removed ones again`,
+			report.SkippedCount, report.FileCount, describeTakenDownFiles(report.TakenDownCount))
+	case report.SkippedCount+report.TakenDownCount+report.EmbargoedCount == len(report.Problems):
 		return fmt.Errorf("%d of %d files are under embargo until the organizer releases them, and everything stored is right", report.EmbargoedCount, report.FileCount)
 	}
-	return fmt.Errorf(`%d of %d files failed verification; start Pollen as before, by its page or with "pollen join", to fetch what is missing or damaged`, len(report.Problems)-report.EmbargoedCount, report.FileCount)
+	return fmt.Errorf(`%d of %d files failed verification; start Pollen as before, by its page or with "pollen join", to fetch what is missing or damaged`, len(report.Problems)-report.EmbargoedCount-report.TakenDownCount, report.FileCount)
+}
+
+// describeTakenDownFiles continues a text that counts the skipped files.
+func describeTakenDownFiles(count int) string {
+	if count == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", %d taken down by the organizer", count)
 }
 
 func printVerification(output io.Writer, report inventory.Report) {

@@ -15,7 +15,6 @@ import (
 	"pollen/internal/peer/store/fileio"
 	"pollen/internal/peer/store/layout"
 	"pollen/internal/peer/store/pieces"
-	"pollen/internal/peer/store/selection"
 	"pollen/internal/protocol/bitmap"
 )
 
@@ -139,7 +138,7 @@ func copySpool(source *pieces.Spool, version *layout.Version) (err error) {
 // readOldRules returns nil unless the file has format 1.
 func readOldRules(root layout.Location) *rulesFile {
 	var file rulesFile
-	if json.Unmarshal(readInput(root.FS, selection.GetRulesPath(root), maxRulesSize), &file) != nil || file.Format != 1 {
+	if json.Unmarshal(readInput(root.FS, root.GetRulesPath(), maxRulesSize), &file) != nil || file.Format != 1 {
 		return nil
 	}
 	return &file
@@ -159,5 +158,5 @@ func convertRules(root layout.Location) error {
 	if index := slices.IndexFunc(versions, func(v *layout.Version) bool { return !v.IsRetired() && v.HasMarker(layout.TableFileName) }); index >= 0 {
 		file.Generation = versions[index].Generation
 	}
-	return root.WriteJSON(selection.GetRulesPath(root), file)
+	return root.WriteJSON(root.GetRulesPath(), file)
 }

@@ -8,8 +8,10 @@ import (
 	"path/filepath"
 	"slices"
 
+	"pollen/internal/peer/store/layout"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
+	"pollen/internal/protocol/manifest"
 )
 
 // locationDirectoryName, in the profile directory, has an empty file for each pair of an
@@ -30,6 +32,10 @@ func (p *Peer) checkLocationIsNew() error {
 		return nil
 	}
 	names, _ := fileSystem.ListDirectory(config.OutputDirectory) // none if it is absent
+	hasMarker := layout.Location{FS: fileSystem, OutputDirectory: config.OutputDirectory}.HasOutputMarker()
+	names = slices.DeleteFunc(names, func(name string) bool { // An empty mount point can have these.
+		return !hasMarker && (name == layout.DefaultStateName || manifest.IsSystemPath(name))
+	})
 	_, err := fileSystem.Lstat(p.getLocationPath(config.Invitation.OperatorKey))
 	if err == nil && len(names) == 0 {
 		return fmt.Errorf("the earlier download in %s is unavailable; connect its drive, give its new location as --output, "+

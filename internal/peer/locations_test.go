@@ -36,8 +36,11 @@ func TestInvitationDoesNotRestartADownloadThatHasDisappeared(t *testing.T) {
 	}{
 		"absent":            {func(*Config, string) error { return nil }, true},
 		"empty mount point": {func(c *Config, _ string) error { return os.Mkdir(c.OutputDirectory, 0o700) }, true},
-		"new location":      {func(c *Config, moved string) error { c.OutputDirectory = moved; return nil }, false},
-		"download again":    {func(c *Config, _ string) error { c.DownloadAgain = true; return nil }, false},
+		"mount point with hidden files": {func(c *Config, _ string) error {
+			return os.MkdirAll(filepath.Join(c.OutputDirectory, ".Trashes"), 0o700)
+		}, true},
+		"new location":   {func(c *Config, moved string) error { c.OutputDirectory = moved; return nil }, false},
+		"download again": {func(c *Config, _ string) error { c.DownloadAgain = true; return nil }, false},
 		"another operator": {func(c *Config, _ string) error {
 			c.Invitation = identitytest.NewAuthority(t).Invite(1, addresses)
 			return nil

@@ -85,6 +85,8 @@ type Config struct {
 	// ExitOnComplete makes Run return once the pack is complete and every agreed
 	// swap has finished.
 	ExitOnComplete bool
+	// IsResumed means that an earlier Peer of this run has used StateDirectory. NewWithRetry then waits while that is absent.
+	IsResumed bool
 	// DownloadAgain makes New call Peer.DownloadAgain.
 	DownloadAgain bool
 	// Watch trades a live stream even while no player is open.
@@ -125,6 +127,7 @@ type Peer struct {
 	updater    *update.Updater
 	receipts   *receiptLog
 	closers    []io.Closer
+	stateLock  io.Closer       // one of closers
 	shutdown   <-chan struct{} // of the context of Run
 	openPermit chan struct{}   // full while a pack moves or opens its store
 	// observePermit is full during observePacks, so that observations are recorded in order.
@@ -172,41 +175,51 @@ func New(config Config) (*Peer, error) {
 	return p, nil
 }
 
-// NewWithRetry is New, but waits while the disk is full or has an I/O error. Meanwhile ReadStatus reports
-// the member as paused.
+// NewWithRetry is New, but waits while the disk is full or has an I/O error, while another program has a state file
+// open, and while the state of a resumed member is absent. Meanwhile ReadStatus reports the member as paused.
 func NewWithRetry(ctx context.Context, config Config) (*Peer, error) {
 	config.applyDefaults()
-	isTransient := func(err error) bool { return errors.Is(err, space.ErrNoSpace) || disk.IsMediumError(err) }
 	p, err := New(config)
-	if !isTransient(err) {
+	if !isStartFaultTransient(config, err) {
 		return p, err
-	}
-	if isStatusFileLocked(config.StateDirectory) {
-		return nil, fmt.Errorf("lock %s: %w", config.StateDirectory, disk.ErrLocked)
 	}
 	config.Logger.Warn("paused", "cause", err)
 	waiting := &Peer{config: config}
-	defer waiting.lockStatusFile().Close()
-	for isTransient(err) {
+	var statusLock io.Closer
+	releaseStatusLock := func() {
+		if statusLock != nil {
+			_ = statusLock.Close() // It ends with the process at the latest.
+			statusLock = nil
+		}
+	}
+	defer releaseStatusLock()
+	for ; isStartFaultTransient(config, err); p, err = New(config) {
+		if disk.IsLockLost(statusLock) {
+			releaseStatusLock()
+		}
+		if statusLock == nil && waiting.checkResumedState() == nil {
+			if isStatusFileLocked(config.StateDirectory) {
+				return nil, fmt.Errorf("lock %s: %w", config.StateDirectory, disk.ErrLocked)
+			}
+			statusLock = waiting.lockStatusFile()
+		}
 		waiting.writeStatusFile(Status{Time: config.Host.WallTime(), State: wire.StatePaused.String(), Cause: err.Error()}, replaceStatusFile)
 		if !wait.Sleep(ctx, openRetryInterval) {
 			break
 		}
-		p, err = New(config)
 	}
 	return p, err
 }
 
 func (p *Peer) openResources() (err error) {
 	config := p.config
-	if err := cmp.Or(p.checkIdentityAvailable(), p.checkLocationIsNew()); err != nil {
+	if err := cmp.Or(p.checkResumedState(), p.checkIdentityAvailable(), p.checkLocationIsNew()); err != nil {
 		return err
 	}
-	lock, err := disk.LockDirectory(config.Host.FS(), config.StateDirectory)
-	if err != nil {
+	if p.stateLock, err = p.lockState(); err != nil {
 		return err
 	}
-	p.closers = append(p.closers, lock)
+	p.closers = append(p.closers, p.stateLock)
 	defer func() { p.reclaimSpaceAfter(err) }()
 	if err := switchMembership(config.Host.FS(), config.StateDirectory, config.Invitation); err != nil {
 		return err

@@ -49,6 +49,9 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 	timer := time.NewTimer(wait.UntilTick(statusInterval))
 	defer timer.Stop()
 	for writtenState, isRefreshDue := "", false; ; {
+		if disk.IsLockLost(p.stateLock) {
+			stop(ErrStateLost)
+		}
 		current, packs := p.observePacks()
 		p.planEditions(current, packs)
 		p.hurryOrderedFiles()

@@ -10,7 +10,6 @@ import (
 
 	"pollen/internal/migrations"
 	"pollen/internal/peer/store/layout"
-	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
@@ -82,7 +81,7 @@ func TestRulesOfFormat1FollowACorrection(t *testing.T) {
 	m, _ := openWithTable(t, disktest.New(), original)
 	m.switchVersion(renamed)
 	rules := []byte(`{"format":1,"rules":[{"path":"z.mp4","preference":"skip"}]}`)
-	requireSuccess(t, disk.ReplaceFile(m.version, selection.GetRulesPath(m.version.Location), rules, 0o600))
+	requireSuccess(t, disk.ReplaceFile(m.version, m.version.Location.GetRulesPath(), rules, 0o600))
 	m.checkConversionWithCrashes(func() {
 		m.reopenStore()
 		m.fetchSelection()

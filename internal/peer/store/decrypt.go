@@ -157,7 +157,7 @@ func (p *pack) planDecryption(files []int, starts map[int]int64) *decryptionBatc
 	batch.Extents = slices.DeleteFunc(batch.Extents, func(extent encryptedExtent) bool { return len(extent.Samples) == 0 })
 	batch.encoded = bufferpool.Get(cap(*batch.samples))
 	encoded := bytes.NewBuffer(*batch.encoded)
-	batch.err = cmp.Or(batch.err, cbor.MarshalToBuffer(batch.decryptionLog, encoded))
+	batch.err = cmp.Or(batch.err, p.FindOutput(), cbor.MarshalToBuffer(batch.decryptionLog, encoded))
 	*batch.encoded = encoded.Bytes()
 	return batch
 }
@@ -175,7 +175,7 @@ func (p *pack) runExtentTasks(extents []encryptedExtent, task func(position int,
 // sampleExtent reads an extent into data, and appends to its Samples if that is ciphertext.
 func (p *pack) sampleExtent(extent *encryptedExtent, data []byte) error {
 	start := manifest.Extent{FileIndex: int(extent.FileIndex), FileOffset: int64(extent.FileOffset)}
-	if err := p.useFile(start.FileIndex, 0, fileio.ReadInto(data, start.FileOffset)); err != nil || !pieces.IsCiphertext(p.Layout, start, data) {
+	if err := p.readStoredBytes(start.FileIndex, data, start.FileOffset); err != nil || !pieces.IsCiphertext(p.Layout, start, data) {
 		return err
 	}
 	for start, end := range extent.splitSectors {
@@ -213,7 +213,7 @@ func (p *pack) applyDecryptionLog(log decryptionLog) error {
 		}
 		files = append(files, written...)
 	}
-	if err := p.syncFiles(sorted.Unique(files)); err != nil {
+	if err := cmp.Or(p.syncFiles(sorted.Unique(files)), p.FindOutput()); err != nil { // The files of an unplugged drive are missing, but not damaged.
 		return err
 	}
 	return fileio.RemoveFile(p.FS, p.GetStatePath(layout.DecryptionLogName))
@@ -243,11 +243,11 @@ func (p *pack) decryptExtents(extents []encryptedExtent) (files []int, err error
 
 // decryptInPlace takes two buffers of the extent's length.
 func (p *pack) decryptInPlace(extent encryptedExtent, stored, decrypted []byte) error {
+	offset, samples := int64(extent.FileOffset), extent.Samples
+	if err := p.readStoredBytes(int(extent.FileIndex), stored, offset); err != nil {
+		return err
+	}
 	return p.useFile(int(extent.FileIndex), 0, func(file disk.File) error {
-		offset, samples := int64(extent.FileOffset), extent.Samples
-		if _, err := file.ReadAt(stored, offset); err != nil {
-			return err
-		}
 		p.Table.Files[extent.FileIndex].XORKeyStream(decrypted, stored, offset)
 		for start, end := range extent.splitSectors {
 			length := min(manifest.SampleSize, end-start, len(samples))

@@ -142,10 +142,10 @@ func (p *pack) prepareDisplacement(fileIndex int, readErr error) (moveFunc, erro
 		return nil, err
 	}
 	hasNoEdit := isOnlyUnreadable && written.HasFile(p.GetFile(fileIndex))
-	cannotBeRetained := outdated != nil && written.HasFile(*outdated) && p.CheckFreeSpace(info.Size) != nil
+	cannotBeRetained := outdated != nil && written.HasFile(outdated.TableFile) && p.CheckFreeSpace(info.Size) != nil
 	if hasNoEdit || cannotBeRetained {
 		return func(_, finalPath string) error {
-			return errors.Join(pieces.MoveToPartial(p.Layout, finalPath, fileIndex), p.SyncDirectory(p.PartialDirectory))
+			return errors.Join(pieces.MoveToPartial(p.Layout, fileio.CheckedFile{Path: finalPath, Info: info}, fileIndex), p.SyncDirectory(p.PartialDirectory))
 		}, nil
 	}
 	copyPath, err := pieces.MakeRepairCopy(p.Layout, p.GetFinalPath(fileIndex), fileIndex)
@@ -175,7 +175,11 @@ func (p *pack) finishDisplacement(fileIndex int) error {
 		if written, err := ownership.ReadWrittenList(p.Location); !written.HasFile(p.GetFile(fileIndex)) {
 			return err // A removal never deletes the member's own file.
 		}
-		return p.finishVacating(fileIndex, p.Remove(p.GetFinalPath(fileIndex)))
+		if current, err := p.findCurrentFile(p.Table.Files[fileIndex].Path); current != nil {
+			return p.finishVacating(fileIndex, current.Checked.Remove(p.FS))
+		} else if err != nil {
+			return p.finishVacating(fileIndex, err)
+		}
 	case !p.isOccupied(fileIndex) && p.files[fileIndex].missingCount == 0 && fileio.IsDurableCopy(p.FS, p.GetFinalPath(fileIndex), p.GetPartialPath(fileIndex)):
 		return nil
 	}
@@ -188,14 +192,14 @@ func (p *pack) finishDisplacement(fileIndex int) error {
 
 // findOutdatedFile returns the file of a superseded version at the final path of
 // fileIndex, or nil if the file at that path is an edit.
-func (p *pack) findOutdatedFile(fileIndex int) (*layout.TableFile, error) {
+func (p *pack) findOutdatedFile(fileIndex int) (*edits.DeliveredFile, error) {
 	if p.files[fileIndex].stamp != (edits.Stamp{}) {
 		return nil, nil // It was verified in this version, so it cannot be a file of an older one.
 	}
 	return p.findSupersededFile(p.Table.Files[fileIndex].Path)
 }
 
-func (p *pack) findSupersededFile(tablePath string) (*layout.TableFile, error) {
+func (p *pack) findSupersededFile(tablePath string) (*edits.DeliveredFile, error) {
 	if p.detector == nil {
 		superseded, err := p.ListSuperseded()
 		if err != nil {
@@ -210,24 +214,29 @@ func (p *pack) findSupersededFile(tablePath string) (*layout.TableFile, error) {
 	return p.detector.FindDeliveredFile(tablePath)
 }
 
+// findCurrentFile is edits.Detector.FindDeliveredFile for the version of p.
+func (p *pack) findCurrentFile(tablePath string) (*edits.DeliveredFile, error) {
+	return edits.NewDetector([]*layout.Layout{p.Layout}, p.Layout).FindDeliveredFile(tablePath)
+}
+
 // hasCurrentContents fails only with fileio.ErrMediumFailure.
 func (p *pack) hasCurrentContents(tablePath string) (bool, error) {
-	file, err := edits.NewDetector([]*layout.Layout{p.Layout}, p.Layout).FindDeliveredFile(tablePath)
+	file, err := p.findCurrentFile(tablePath)
 	return file != nil, err
 }
 
-func (p *pack) vacateFinalPath(fileIndex int, outdated *layout.TableFile) error {
+func (p *pack) vacateFinalPath(fileIndex int, outdated *edits.DeliveredFile) error {
 	return p.finishVacating(fileIndex, p.moveDisplacedFile(p.Table.Files[fileIndex].Path, outdated))
 }
 
 // moveDisplacedFile retains the file at tablePath as outdated or, if that is nil or the member's own, keeps it as an edit.
-func (p *pack) moveDisplacedFile(tablePath string, outdated *layout.TableFile) error {
+func (p *pack) moveDisplacedFile(tablePath string, outdated *edits.DeliveredFile) error {
 	written, err := ownership.ReadWrittenList(p.Location)
 	if err != nil {
 		return err
 	}
-	if outdated != nil && written.HasFile(*outdated) {
-		return errors.Join(outdated.Layout.PreparePartialDirectory(), correction.RetainFile(outdated.Layout, outdated.Index))
+	if outdated != nil && written.HasFile(outdated.TableFile) {
+		return errors.Join(outdated.Layout.PreparePartialDirectory(), correction.RetainFile(*outdated))
 	}
 	info, err := p.Lstat(p.GetOutputPath(tablePath))
 	if err == nil {

@@ -32,7 +32,7 @@ func (s *Store) reconcileWrittenList() error {
 		case entry.PackName != p.PackName:
 		case !exists || !p.files[index].isFinalized() || !list.HasFile(p.GetFile(index)):
 			others = append(others, entry)
-		case p.finished.Has(index) && entry.PublicDigest != p.Table.Files[index].PublicDigest():
+		case p.finished.Has(index) && !entry.NeedsConsent && entry.PublicDigest != p.Table.Files[index].PublicDigest():
 			identified = append(identified, ownership.NewWrittenFile(p.Layout, index))
 		}
 	}
@@ -154,7 +154,7 @@ func (s *Store) evictFiles(written []ownership.WrittenFile, paths []string) erro
 		if _, isOccupant := p.occupants[entry.Path]; isOccupant {
 			continue
 		}
-		if isAsWritten, err := ownership.IsAsWritten(p.Location, entry); isAsWritten || disk.IsInaccessible(err) {
+		if file, err := ownership.FindUneditedFile(p.Location, entry); file != nil || disk.IsInaccessible(err) {
 			paths = append(paths, entry.Path)
 		} else if exists, _ := p.IsFileAt(entry.Path); exists && err == nil && entry.Digest != 0 {
 			edited = append(edited, entry)

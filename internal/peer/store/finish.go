@@ -133,7 +133,7 @@ func (p *pack) relistDuplicates(files []int) error {
 	for _, index := range files {
 		file := p.Table.Files[index]
 		switch entry, exists := list[manifest.FoldPath(file.Path)]; {
-		case !exists || !p.IsSameFile(p.GetOutputPath(entry.Path), p.GetFinalPath(index)):
+		case !exists || entry.NeedsConsent && entry.MayEqual(file) || !p.IsSameFile(p.GetOutputPath(entry.Path), p.GetFinalPath(index)):
 		case entry.MayEqual(file):
 			added = append(added, ownership.NewWrittenFile(p.Layout, index))
 		default:

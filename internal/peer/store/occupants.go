@@ -148,10 +148,11 @@ func (p *pack) deleteIfWritten(tablePath string) (isDeleted bool, err error) {
 	if !exists {
 		return false, err
 	}
-	if isDeleted, err = ownership.IsAsWritten(p.Location, entry); !isDeleted {
+	file, err := ownership.FindUneditedFile(p.Location, entry)
+	if file == nil {
 		return false, cmp.Or(fileio.FilterMediumError(err), err)
 	}
-	return true, p.Remove(p.GetOutputPath(tablePath))
+	return true, file.Remove(p.FS)
 }
 
 // keepUnreadableOccupant fails with fileio.ErrMediumFailure until badSectorTimeout after its first call for

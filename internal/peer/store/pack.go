@@ -104,17 +104,19 @@ func openPack(packLayout *layout.Layout, renameLock sync.Locker, workerCount int
 		hashBuffers:    make([][]byte, workerCount),
 	}
 	p.readFailureTimes, p.unreadableFiles, p.refusedPaths = map[string]time.Time{}, map[int]string{}, map[string]bool{}
-	p.shortenedFiles, p.editedInfos = readShortenedFiles(p.Location), map[string]disk.Info{}
+	p.editedInfos = map[string]disk.Info{}
 	if p.recordFile, err = p.OpenFile(p.GetStatePath(layout.RecordFileName), os.O_WRONLY, 0); err != nil {
 		return nil, err
 	}
 	if p.spool, err = pieces.OpenSpool(packLayout.Version); err != nil {
 		return nil, errors.Join(err, p.recordFile.Close())
 	}
-	if err := errors.Join(p.setOccupants(ownership.ReadOccupants(p.Location)), p.locateFiles()); err != nil {
+	if err := p.loadPathLists(); err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
-	p.replaced = ownership.ReadReplacedFiles(p.Location, p.occupants)
+	if err := p.locateFiles(); err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
 	if len(p.files) >= minVolumeSyncFileCount {
 		p.volume = disk.OpenVolume(p.FS, p.PartialDirectory)
 	}
@@ -128,6 +130,21 @@ func openPack(packLayout *layout.Layout, renameLock sync.Locker, workerCount int
 	p.findUnreadableFiles()
 	p.renameLock = renameLock
 	return p, nil
+}
+
+// loadPathLists reads the occupants, the replaced files and the shortened files.
+func (p *pack) loadPathLists() (err error) {
+	occupants, err := ownership.ReadOccupants(p.Location)
+	if err != nil {
+		return err
+	}
+	if p.replaced, err = ownership.ReadReplacedFiles(p.Location, occupants); err != nil {
+		return err
+	}
+	if p.shortenedFiles, err = readShortenedFiles(p.Location); err != nil {
+		return err
+	}
+	return p.setOccupants(occupants)
 }
 
 // syncPendingDirectories makes the directories of the files that await their final paths durable. A killed process may
@@ -307,8 +324,17 @@ func (p *pack) readExtent(extent manifest.Extent, data []byte) error {
 	return p.readFileExtent(extent, data)
 }
 
+// readStoredBytes fills data from offset in a file. After an I/O error it calls layout.Location.RetryRead with a new
+// handle, since the cached one may belong to a former mount of the drive.
+func (p *pack) readStoredBytes(fileIndex int, data []byte, offset int64) error {
+	if err := p.useFile(fileIndex, 0, fileio.ReadInto(data, offset)); !disk.IsMediumError(err) {
+		return err
+	}
+	return p.RetryRead(func() error { return fileio.ReadAt(p.FS, p.getCurrentPath(fileIndex), data, offset) })
+}
+
 func (p *pack) readFileExtent(extent manifest.Extent, data []byte) error {
-	err := p.useFile(extent.FileIndex, 0, fileio.ReadInto(data, extent.FileOffset))
+	err := p.readStoredBytes(extent.FileIndex, data, extent.FileOffset)
 	pieces.RestoreCiphertext(p.Layout, extent, data, !p.mayHaveCiphertext(extent.FileIndex))
 	return err
 }

@@ -29,6 +29,7 @@ type packFile struct {
 	dataVersion       disk.DataVersion // as of info
 	importInfo        disk.Info        // of the final path, when an import from it was last planned
 	duplicateInfo     disk.Info        // of the final path, before it was compared with the partial file
+	removalInfo       disk.Info        // of the final path, before a removal last examined it
 	editInfo          disk.Info        // of the final path, when a removal last found it edited
 }
 

@@ -46,7 +46,7 @@ func (s *Store) purgeWithoutPack() {
 	if !inputs.hasTable {
 		hasUnassignedData = s.hasUnidentifiedPieces()
 	}
-	isUnknown := hasUnassignedData || s.hasFilesWithoutDigests()
+	isUnknown := hasUnassignedData || s.hasFilesWithoutDigests(takedowns)
 	if s.version.FindOutput() != nil {
 		return
 	}
@@ -87,9 +87,9 @@ func (s *Store) hasUnidentifiedPieces() bool {
 
 // hasFilesWithoutDigests reports whether a superseded version whose table has no digests may still have a file.
 // A takedown cannot name that, so only the current version's import shows whether it must be deleted.
-func (s *Store) hasFilesWithoutDigests() bool {
+func (s *Store) hasFilesWithoutDigests(takedowns takedown.Set) bool {
 	return slices.ContainsFunc(s.superseded, func(older *layout.Version) bool {
-		if older.IsRetired() && (!takedown.IsOutdated(older) || len(older.ListRetainedFiles()) == 0) {
+		if older.IsRetired() && (!takedowns.IsOutdated(older) || len(older.ListRetainedFiles()) == 0) {
 			return false
 		}
 		stored, err := older.ReadLayout()

@@ -123,7 +123,7 @@ func (p *pack) releaseRemovedFiles() (unwritable []int, err error) {
 			}
 		} else if err == nil {
 			released = append(released, index)
-			err = p.releaseFinalPath(index, filestate.EventRemoved, func(partialPath, finalPath string) error { return p.Rename(finalPath, partialPath) })
+			err = p.releaseFinalPath(index, filestate.EventRemoved, func(partialPath, _ string) error { return p.getRemovedFile(index).RenameTo(p.FS, partialPath) })
 		}
 		if errors.Is(err, disk.ErrCrossDevice) {
 			unwritable, err = append(unwritable, index), nil
@@ -195,7 +195,7 @@ func (p *pack) commitRemoval(files []int) error {
 func (p *pack) isAsDelivered(fileIndex int) bool {
 	file := &p.files[fileIndex]
 	info, err := p.Lstat(p.GetFinalPath(fileIndex))
-	switch {
+	switch file.removalInfo = info; {
 	case disk.IsInaccessible(err):
 		p.blockFile(fileIndex)
 		return false
@@ -218,6 +218,11 @@ func (p *pack) isAsDelivered(fileIndex int) bool {
 		file.editInfo = info
 	}
 	return outdated != nil
+}
+
+// getRemovedFile returns a finalized file as isAsDelivered last found it.
+func (p *pack) getRemovedFile(fileIndex int) fileio.CheckedFile {
+	return fileio.CheckedFile{Path: p.GetFinalPath(fileIndex), Info: p.files[fileIndex].removalInfo}
 }
 
 // confirmContents is isAsDelivered by reading a file whose metadata, info, could hide an edit.
@@ -296,11 +301,7 @@ func (s *Store) trimRemovedFile(fileIndex int) error {
 		if spoolErr != nil && !disk.IsFull(spoolErr) {
 			return spoolErr
 		}
-		trimFile := pieces.TrimFile
-		if p.files[fileIndex].isFinalized() && p.files[fileIndex].mustStay {
-			trimFile = pieces.CopyKeptRanges
-		}
-		err := trimFile(p.Layout, p.getCurrentPath(fileIndex), fileIndex, kept)
+		err := p.trimFile(fileIndex, kept)
 		if err == nil && spoolErr != nil {
 			err = spoolDistantPieces()
 		}
@@ -309,6 +310,17 @@ func (s *Store) trimRemovedFile(fileIndex int) error {
 		}
 		return err
 	})
+}
+
+// trimFile leaves a partial file with only the bytes of the pieces in kept.
+func (p *pack) trimFile(fileIndex int, kept *bitmap.Bitmap) error {
+	switch file := &p.files[fileIndex]; {
+	case !file.isFinalized():
+		return pieces.TrimPartialFile(p.Layout, fileIndex, kept)
+	case file.mustStay:
+		return pieces.CopyKeptRanges(p.Layout, p.GetFinalPath(fileIndex), fileIndex, kept)
+	}
+	return pieces.TrimFile(p.Layout, p.getRemovedFile(fileIndex), fileIndex, kept)
 }
 
 // distantPiece is a piece whose extent would keep most of its file allocated.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -178,7 +179,7 @@ func (p *pack) withdrawPieces(pieceIndexes []int) (withdrawn []int, err error) {
 		return nil, err
 	}
 	lost, err := p.releaseMissingFiles(p.ListFiles(pieceIndexes))
-	if err != nil {
+	if err := cmp.Or(err, p.FindOutput()); err != nil { // The files of an unplugged drive are missing, but not lost.
 		return nil, err
 	}
 	for _, piece := range slices.Concat(pieceIndexes, lost) {

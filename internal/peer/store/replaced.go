@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"pollen/internal/peer/store/ownership"
-	"pollen/internal/peer/store/takedown"
 )
 
 // listLockedOccupants returns the paths of the occupants that wait for a lock to end.
@@ -43,7 +42,7 @@ func (s *Store) reviewReplacedFiles() error {
 	selection := s.Selection()
 	missingCount := s.held.Len() - s.Held().Union(selection.Skipped).Count()
 	lacksSpace := s.checkSpace(s.config.Header.PieceOffset(missingCount)+s.version.GetSpaceReserve()) != nil || s.config.LacksSpace != nil && s.config.LacksSpace()
-	outdatedVersion := takedown.ReadVersions(s.version.Location)[s.version.PackName]
+	outdatedVersion := selection.Takedowns.Versions[s.version.PackName]
 	return s.releaseReplacedFiles(func(fileIndex int, file ownership.ReplacedFile) bool {
 		isTakenDown := selection.Takedowns.HasDigest(file.Digest) || selection.Takedowns.HasDigest(file.PublicDigest) || file.Version < outdatedVersion
 		isDeleted := len(selection.Takedowns.Digests) > 0 && isTakenDown

@@ -164,7 +164,7 @@ func trimRemovedFiles(l *layout.Layout, files []int, owed *bitmap.Bitmap) error 
 		if err := pieces.ClearHeldPieces(l.Version, l.AppendPieces(nil, index)); err != nil {
 			return err
 		}
-		if err := pieces.TrimFile(l, l.GetPartialPath(index), index, owed); err != nil {
+		if err := pieces.TrimPartialFile(l, index, owed); err != nil {
 			return err
 		}
 	}

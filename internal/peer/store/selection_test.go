@@ -314,7 +314,7 @@ func TestInvalidPreferencesAreRefusedAndChangeNothing(t *testing.T) {
 	requireSuccess(t, m.Flush())
 	m.expectState(Complete)
 
-	m.overwriteFile(selection.GetRulesPath(m.version.Location), 0, []byte(`{"format":2,"rules":[{"path":"a.srt","preference":"other"}]}`))
+	m.overwriteFile(m.version.Location.GetRulesPath(), 0, []byte(`{"format":2,"rules":[{"path":"a.srt","preference":"other"}]}`))
 	if err := m.openStore(); err == nil || !strings.Contains(err.Error(), "selection.json") {
 		t.Errorf("Open = %v, expected an error that names %s", err, "selection.json")
 	}

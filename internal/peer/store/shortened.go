@@ -33,12 +33,12 @@ func getShortenedPath(l layout.Location) string {
 }
 
 // readShortenedFiles returns none if the file is absent or damaged. Any such files are then ordinary edits.
-func readShortenedFiles(l layout.Location) map[string]string {
+func readShortenedFiles(l layout.Location) (map[string]string, error) {
 	var file shortenedFile
-	if !fileio.ReadJSON(l.FS, getShortenedPath(l), ownership.MaxOccupantsFileSize, &file) || file.Format != shortenedFormat || file.Paths == nil {
-		return map[string]string{}
+	if isIntact, err := fileio.LoadJSON(l.FS, getShortenedPath(l), ownership.MaxOccupantsFileSize, &file); !isIntact || file.Format != shortenedFormat || file.Paths == nil {
+		return map[string]string{}, err
 	}
-	return file.Paths
+	return file.Paths, nil
 }
 
 func (p *pack) writeShortenedFiles() error {
@@ -117,7 +117,8 @@ func (p *pack) replaceRepairedFile(fileIndex int, path string) error {
 			return err
 		}
 	}
-	return p.Rename(path, p.GetFinalPath(fileIndex))
+	_, err = fileio.CheckedFile{Path: p.GetFinalPath(fileIndex), Info: p.files[fileIndex].info}.ReplaceWith(p.FS, path)
+	return err
 }
 
 func (p *pack) hasDigest(path string, info disk.Info, fileIndex int) bool {

@@ -41,7 +41,7 @@ func (p *pack) updateStamp(fileIndex int) (err error) {
 		checksum, err = edits.ComputeEdgeChecksum(p.GetFile(fileIndex))
 	}
 	switch {
-	case fileio.IsDamage(err) || !p.isUnchanged(fileIndex):
+	case fileio.IsDataLoss(err) || disk.IsMediumError(err) || !p.isUnchanged(fileIndex):
 		return nil // The next scan or scrub finds the change.
 	case err != nil && !disk.IsInaccessible(err): // A locked file gets a wrong checksum, after which its piece hashes are used instead.
 		return err

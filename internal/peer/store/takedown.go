@@ -15,7 +15,7 @@ import (
 // findSettledLayout returns the current layout if it is no older than the takedowns and has imported
 // all that it can from retained files, and otherwise nil.
 func (s *Store) findSettledLayout() *layout.Layout {
-	if s.mayUseRetainedFiles() || s.version.Header.Version < takedown.ReadVersions(s.version.Location)[s.version.PackName] {
+	if s.mayUseRetainedFiles() || s.version.Header.Version < s.Selection().Takedowns.Versions[s.version.PackName] {
 		return nil
 	}
 	return s.pack.Layout
@@ -24,7 +24,7 @@ func (s *Store) findSettledLayout() *layout.Layout {
 // hasOutdatedFiles reports whether an outdated version retains any file.
 func (s *Store) hasOutdatedFiles() bool {
 	return slices.ContainsFunc(s.superseded, func(older *layout.Version) bool {
-		return takedown.IsOutdated(older) && len(older.ListRetainedFiles()) > 0
+		return s.Selection().Takedowns.IsOutdated(older) && len(older.ListRetainedFiles()) > 0
 	})
 }
 

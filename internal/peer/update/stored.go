@@ -104,7 +104,7 @@ func (u *Updater) openStoredBuild(ctx context.Context, name string) error {
 func (u *Updater) createBuild(ctx context.Context) error {
 	offer, fileSystem := u.rollout.FindOffer(u.config.Program.Platform), u.config.Download.Host.FS()
 	directory := filepath.Join(u.config.Directory, formatDirectoryName(offer))
-	err := disk.MakeDirectories(fileSystem, filepath.Join(directory, stateDirectoryName), 0o700)
+	err := disk.MakeDirectoriesExcept(fileSystem, filepath.Join(directory, stateDirectoryName), 0o700, filepath.Dir(u.config.Directory))
 	if err == nil {
 		err = disk.ReplaceFile(fileSystem, filepath.Join(directory, rolloutFileName), u.rollout.Signed(), 0o600)
 	}

@@ -20,12 +20,12 @@ func WriteFile(path string, data []byte, permissions fs.FileMode) error {
 // path + ".tmp", so calls for one path must not overlap.
 func ReplaceFile(fileSystem FS, path string, data []byte, permissions fs.FileMode) error {
 	temporaryPath := path + ".tmp"
-	file, err := fileSystem.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, permissions)
+	file, err := OpenStateFile(fileSystem, temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, permissions)
 	if err != nil {
 		return err
 	}
 	if err = errors.Join(WriteAndSync(file, data, 0), file.Close()); err == nil {
-		err = fileSystem.Rename(temporaryPath, path)
+		err = retryWhileShared(func() error { return fileSystem.Rename(temporaryPath, path) })
 	}
 	if err != nil {
 		_ = fileSystem.Remove(temporaryPath) // the next call truncates a leftover
@@ -56,7 +56,7 @@ func ReadFile(fileSystem FS, path string, sizeLimit int64) ([]byte, error) {
 	case info.Size > sizeLimit:
 		return nil, fmt.Errorf("read %s: %w: %d bytes, limit %d", path, ErrTooLarge, info.Size, sizeLimit)
 	}
-	file, err := fileSystem.OpenFile(path, os.O_RDONLY, 0)
+	file, err := OpenStateFile(fileSystem, path, os.O_RDONLY, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -71,6 +71,12 @@ func ReadFile(fileSystem FS, path string, sizeLimit int64) ([]byte, error) {
 
 // MakeDirectories durably creates path and its missing parents.
 func MakeDirectories(fileSystem FS, path string, permissions fs.FileMode) error {
+	return MakeDirectoriesExcept(fileSystem, path, permissions, "")
+}
+
+// MakeDirectoriesExcept is MakeDirectories, but fails with fs.ErrNotExist instead of creating existingDirectory or an
+// ancestor of it. If that is missing, its drive is unplugged, and the new directories would be in the empty mount point.
+func MakeDirectoriesExcept(fileSystem FS, path string, permissions fs.FileMode, existingDirectory string) error {
 	parent := filepath.Dir(filepath.Clean(path))
 	_, err := fileSystem.Lstat(path)
 	if err == nil {
@@ -78,10 +84,11 @@ func MakeDirectories(fileSystem FS, path string, permissions fs.FileMode) error 
 		// parent that this user may not open, such as a drive's root on Windows.
 		_ = fileSystem.SyncDirectory(parent)
 	}
-	if !errors.Is(err, fs.ErrNotExist) || parent == path {
+	relativePath, _ := filepath.Rel(path, existingDirectory) // empty for unrelated paths
+	if mustExist := existingDirectory != "" && filepath.IsLocal(relativePath); !errors.Is(err, fs.ErrNotExist) || parent == path || mustExist {
 		return err
 	}
-	if err := MakeDirectories(fileSystem, parent, permissions); err != nil {
+	if err := MakeDirectoriesExcept(fileSystem, parent, permissions, existingDirectory); err != nil {
 		return err
 	}
 	if err := fileSystem.MakeDirectory(path, permissions); err != nil && !errors.Is(err, fs.ErrExist) {

@@ -41,7 +41,7 @@ func (OS) Lstat(path string) (Info, error) {
 func (OS) IsSameFile(path, otherPath string) bool {
 	info, _ := os.Stat(path) // SameFile is false after any error.
 	otherInfo, _ := os.Stat(otherPath)
-	return os.SameFile(info, otherInfo)
+	return os.SameFile(info, otherInfo) && !hasAmbiguousID(path, otherPath)
 }
 
 // ListDirectory implements FS.
@@ -113,7 +113,7 @@ func (OS) AllocatedSize(path string) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return getAllocatedSize(info), nil
+	return getAllocatedSize(path, info), nil
 }
 
 // CountLinks implements FS.

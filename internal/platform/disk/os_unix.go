@@ -52,7 +52,7 @@ func isDirectorySyncUnsupported(err error) bool {
 	return errors.Is(err, unix.EINVAL) || errors.Is(err, errors.ErrUnsupported)
 }
 
-func getAllocatedSize(info fs.FileInfo) int64 {
+func getAllocatedSize(_ string, info fs.FileInfo) int64 {
 	const statBlockSize = 512
 	return info.Sys().(*syscall.Stat_t).Blocks * statBlockSize
 }
@@ -87,13 +87,22 @@ const ErrFull = unix.ENOSPC
 // IsFull reports whether err was caused by a full volume or an exhausted quota.
 func IsFull(err error) bool { return errors.Is(err, ErrFull) || errors.Is(err, unix.EDQUOT) }
 
+// ErrMedium is one of the errors for which IsMediumError holds.
+const ErrMedium = unix.EIO
+
 // IsMediumError reports whether err means that the drive could not read or write the data.
-func IsMediumError(err error) bool { return errors.Is(err, unix.EIO) }
+func IsMediumError(err error) bool { return errors.Is(err, ErrMedium) }
 
 // IsInaccessible reports whether err means that one file is locked, is closed to this user, or has a refused name.
 func IsInaccessible(err error) bool {
 	return errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EBUSY) || IsNameRefused(err)
 }
+
+// IsSharingViolation reports whether err means that another program has the file open, which only Windows enforces.
+func IsSharingViolation(error) bool { return false }
+
+// hasAmbiguousID is false, because inode numbers are unique on a device.
+func hasAmbiguousID(_, _ string) bool { return false }
 
 // ErrNameRefused is the error of a name that is too long for its volume.
 const ErrNameRefused = unix.ENAMETOOLONG

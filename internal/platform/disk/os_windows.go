@@ -43,7 +43,7 @@ func (f osFile) WriteBack() (isOnDrive bool, err error) {
 // offset of each write. FAT and exFAT refuse the request and work without it.
 func openFile(path string, flag int, permissions fs.FileMode) (*os.File, error) {
 	if flag == os.O_RDONLY {
-		return openForReading(path)
+		return openShared(path, windows.GENERIC_READ)
 	}
 	file, err := os.OpenFile(path, flag, permissions)
 	if err == nil && flag&os.O_CREATE != 0 {
@@ -53,14 +53,14 @@ func openFile(path string, flag int, permissions fs.FileMode) (*os.File, error) 
 	return file, err
 }
 
-// openForReading adds FILE_SHARE_DELETE to the share mode of os.Open. A rename keeps the file open for
+// openShared adds FILE_SHARE_DELETE to the share mode of os.Open. A rename keeps the file open for
 // deletion until after its new name is visible, and Windows refuses every open without that mode meanwhile.
-func openForReading(path string) (*os.File, error) {
+func openShared(path string, access uint32) (*os.File, error) {
 	const shareMode = windows.FILE_SHARE_READ | windows.FILE_SHARE_WRITE | windows.FILE_SHARE_DELETE
 	var handle windows.Handle
 	name, err := windows.UTF16PtrFromString(path)
 	if err == nil {
-		handle, err = windows.CreateFile(name, windows.GENERIC_READ, shareMode, nil, windows.OPEN_EXISTING, windows.FILE_FLAG_BACKUP_SEMANTICS, 0)
+		handle, err = windows.CreateFile(name, access, shareMode, nil, windows.OPEN_EXISTING, windows.FILE_FLAG_BACKUP_SEMANTICS, 0)
 	}
 	if err != nil {
 		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
@@ -88,11 +88,30 @@ func renameExclusive(oldPath, newPath string) error {
 	return windows.MoveFileEx(from, to, 0)
 }
 
-func getAllocatedSize(info fs.FileInfo) int64 {
+// getAllocatedSize is 0 for a sparse file that cannot be opened. A file that is not sparse can be a cloud placeholder
+// or compressed, and needs no more space either way.
+func getAllocatedSize(path string, info fs.FileInfo) int64 {
 	if info.Sys().(*syscall.Win32FileAttributeData).FileAttributes&windows.FILE_ATTRIBUTE_SPARSE_FILE != 0 {
-		return 0
+		return readAllocationSize(path)
 	}
 	return info.Size()
+}
+
+// openAttributes opens a file or directory without access to its data, which no other program's share mode prevents.
+func openAttributes(path string) (*os.File, error) {
+	return openShared(path, windows.FILE_READ_ATTRIBUTES)
+}
+
+// readAllocationSize reads the file's FILE_STANDARD_INFO, which begins with its allocation size. It is 0 after an error.
+func readAllocationSize(path string) int64 {
+	file, err := openAttributes(path)
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	var info [3]int64
+	_ = windows.GetFileInformationByHandleEx(windows.Handle(file.Fd()), windows.FileStandardInfo, (*byte)(unsafe.Pointer(&info)), uint32(unsafe.Sizeof(info)))
+	return info[0]
 }
 
 func countLinks(file *os.File) (int, error) {
@@ -113,17 +132,7 @@ func getFreeSpace(path string) (int64, error) {
 	return int64(available), err
 }
 
-// getAllocationUnit reads the file's FILE_STANDARD_INFO, which begins with its allocation size.
-func getAllocationUnit(smallFilePath string) int64 {
-	file, err := openFile(smallFilePath, os.O_RDONLY, 0)
-	if err != nil {
-		return 0
-	}
-	defer file.Close()
-	var info [3]int64 // zero after an error
-	_ = windows.GetFileInformationByHandleEx(windows.Handle(file.Fd()), windows.FileStandardInfo, (*byte)(unsafe.Pointer(&info)), uint32(unsafe.Sizeof(info)))
-	return info[0]
-}
+func getAllocationUnit(smallFilePath string) int64 { return readAllocationSize(smallFilePath) }
 
 func getChangeTime(info fs.FileInfo) int64 {
 	return info.Sys().(*syscall.Win32FileAttributeData).CreationTime.Nanoseconds()
@@ -137,14 +146,32 @@ func IsFull(err error) bool {
 	return isAnyOf(err, ErrFull, windows.ERROR_HANDLE_DISK_FULL, windows.ERROR_DISK_QUOTA_EXCEEDED)
 }
 
+// ErrMedium is one of the errors for which IsMediumError holds.
+const ErrMedium = windows.ERROR_CRC
+
 // IsMediumError reports whether err means that the drive could not read or write the data.
 func IsMediumError(err error) bool {
-	return isAnyOf(err, windows.ERROR_CRC, windows.ERROR_SECTOR_NOT_FOUND, windows.ERROR_READ_FAULT, windows.ERROR_IO_DEVICE)
+	return isAnyOf(err, ErrMedium, windows.ERROR_SECTOR_NOT_FOUND, windows.ERROR_READ_FAULT, windows.ERROR_IO_DEVICE)
 }
 
-// IsInaccessible reports whether err means that one file is locked, is closed to this user, or has a refused name.
+// IsInaccessible reports whether err means that one file is locked, is closed to this user, has a refused name, is
+// blocked by a virus scanner, is corrupt, or is a cloud placeholder whose provider cannot supply it.
 func IsInaccessible(err error) bool {
-	return isAnyOf(err, fs.ErrPermission, windows.ERROR_SHARING_VIOLATION, windows.ERROR_LOCK_VIOLATION, windows.ERROR_USER_MAPPED_FILE) || IsNameRefused(err)
+	isBlocked := isAnyOf(err, fs.ErrPermission, windows.ERROR_VIRUS_INFECTED, windows.ERROR_VIRUS_DELETED, windows.ERROR_FILE_CORRUPT, windows.ERROR_CANT_ACCESS_FILE)
+	return isBlocked || IsSharingViolation(err) || isCloudFileError(err) || IsNameRefused(err)
+}
+
+// IsSharingViolation reports whether err means that another program has the file open. A rename over an open file
+// fails with ERROR_ACCESS_DENIED.
+func IsSharingViolation(err error) bool {
+	isRenameDenied := errors.As(err, new(*os.LinkError)) && errors.Is(err, windows.ERROR_ACCESS_DENIED)
+	return isRenameDenied || isAnyOf(err, windows.ERROR_SHARING_VIOLATION, windows.ERROR_LOCK_VIOLATION, windows.ERROR_USER_MAPPED_FILE)
+}
+
+// isCloudFileError recognizes the ERROR_CLOUD_FILE_* codes of winerror.h.
+func isCloudFileError(err error) bool {
+	codes := []syscall.Errno{358, 362, 363, 364, 365, 366, 374, 375, 377, 378, 379, 380, 381, 382, 383, 386, 387, 388, 389, 390, 391, 392, 393, 394, 395, 396, 397, 398, 404, 426, 475}
+	return slices.ContainsFunc(codes, func(code syscall.Errno) bool { return errors.Is(err, code) })
 }
 
 // ErrNameRefused is the error of a name that is too long for its volume.

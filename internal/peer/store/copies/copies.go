@@ -63,8 +63,11 @@ func (c Copy) MayHaveContentsOf(digests []manifest.Digest) bool {
 
 // IsUnchanged reports whether the file is as FindCopies saw it.
 func (c Copy) IsUnchanged(fileSystem disk.FS) bool {
-	info, err := fileSystem.Lstat(c.absolutePath)
-	return err == nil && info == c.info && c.readErr == nil
+	return c.getCheckedFile().VerifyUnchanged(fileSystem) == nil && c.readErr == nil
+}
+
+func (c Copy) getCheckedFile() fileio.CheckedFile {
+	return fileio.CheckedFile{Path: c.absolutePath, Info: c.info}
 }
 
 // SearchResult is the result of FindCopies.
@@ -142,11 +145,11 @@ func Delete(fileSystem disk.FS, stateDirectory string, paths ...string) (deleted
 	}
 	for _, found := range copies {
 		deleteErr := found.readErr
-		if deleteErr == nil && !found.IsUnchanged(fileSystem) {
-			continue
-		}
 		if deleteErr == nil {
-			deleteErr = fileio.RemoveFile(outputLocation.FS, found.absolutePath)
+			if deleteErr = found.getCheckedFile().Remove(fileSystem); errors.Is(deleteErr, fileio.ErrChanged) || errors.Is(deleteErr, fs.ErrNotExist) {
+				continue
+			}
+			deleteErr = errors.Join(deleteErr, fileSystem.SyncDirectory(filepath.Dir(found.absolutePath)))
 		}
 		if found.Kind != FileCopy {
 			err = errors.Join(err, fmt.Errorf("search the directory %q: %w", found.Path, deleteErr))

@@ -51,9 +51,10 @@ func (s *copySearch) addAbsentDirectory(directory string, digests []manifest.Dig
 	s.Copies = append(s.Copies, absent)
 }
 
-// hasUnsearchedFile reports whether former awaits a search, and has a file of a size that the move left. That tells it from
+// hasUnsearchedFile reports whether former awaits a search, and has its marker or a file of a size that the move left. That tells it from
 // a mount point without a sentinel, which would keep a hidden directory in every former one that has any file.
 func (s *copySearch) hasUnsearchedFile(previous former.Output) bool {
+	directory := s.output.SelectOutput(previous.Directory)
 	return len(previous.ListUnsearchedDigests(s.takedowns)) > 0 &&
-		slices.ContainsFunc(former.ListOwnFileSizes(s.output.SelectOutput(previous.Directory), s.output), previous.HasFileSize)
+		(directory.HasOutputMarker() && !directory.HasPartialFiles() || slices.ContainsFunc(former.ListOwnFileSizes(directory, s.output), previous.HasFileSize))
 }

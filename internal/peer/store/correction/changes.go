@@ -77,7 +77,10 @@ func (h *handover) keepReplacedFiles() error {
 		return nil
 	}
 	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(right.Size, left.Size) })
-	replaced := ownership.ReadReplacedFiles(h.Location, h.occupants)
+	replaced, err := ownership.ReadReplacedFiles(h.Location, h.occupants)
+	if err != nil {
+		return err
+	}
 	for _, file := range candidates[:min(len(candidates), max(maxReplacedCount-len(replaced), 0))] {
 		replaced[file.Path] = ownership.ReplacedFile{Version: file.Layout.Header.Version, Digest: file.Digest, PublicDigest: file.PublicDigest()}
 		h.occupants[file.Path] = disk.Info{}

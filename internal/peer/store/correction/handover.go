@@ -40,6 +40,8 @@ type source struct {
 	pieces.MatchedVersion
 	record pieces.Record
 	states []filestate.State // by its own file index
+	// unedited has, by that index, the metadata with which keepEdits found each file that loses its final path.
+	unedited map[int]disk.Info
 }
 
 func (s *source) applyEvent(fileIndex int, event filestate.Event) {
@@ -48,6 +50,11 @@ func (s *source) applyEvent(fileIndex int, event filestate.Event) {
 
 func (s *source) getCurrentPath(fileIndex int) string {
 	return getPath(s.Layout, fileIndex, s.states[fileIndex])
+}
+
+// getUneditedFile returns a file at its final path. Unless keepEdits has checked it, its Info matches no file.
+func (s *source) getUneditedFile(fileIndex int) fileio.CheckedFile {
+	return fileio.CheckedFile{Path: s.GetFinalPath(fileIndex), Info: s.unedited[fileIndex]}
 }
 
 // HandOverVersions completes the handover to each version that has a file table. The
@@ -89,7 +96,11 @@ func HandOverVersions(superseded []*layout.Version, current *layout.Layout, patc
 // also have delivered a locked occupant.
 func readRetiredSources(l *layout.Layout, retired []*layout.Version, active []*layout.Layout, patchContents map[int][]byte) ([]*layout.Layout, error) {
 	isFirstAttempt := len(active) == 1 && !l.HasMarker(layout.RecordFileName)
-	if !isFirstAttempt || edits.HasUnverifiedFile(active[0].Version) || len(ownership.ReadOccupants(l.Location).ListLockedPaths()) > 0 {
+	occupants, err := ownership.ReadOccupants(l.Location)
+	if err != nil {
+		return nil, err
+	}
+	if !isFirstAttempt || edits.HasUnverifiedFile(active[0].Version) || len(occupants.ListLockedPaths()) > 0 {
 		return layout.ReadLayouts(retired)
 	}
 	var changed []int
@@ -114,7 +125,11 @@ func handOverFiles(older []*layout.Layout, target *layout.Layout, recoverVersion
 			return err
 		}
 	}
-	h := handover{Layout: target, record: record, occupants: ownership.ReadOccupants(target.Location), sourceVersions: make([]*source, len(target.Table.Files))}
+	occupants, err := ownership.ReadOccupants(target.Location)
+	if err != nil {
+		return err
+	}
+	h := handover{Layout: target, record: record, occupants: occupants, sourceVersions: make([]*source, len(target.Table.Files))}
 	for _, matched := range pieces.NewFinder(target, older).MatchedVersions {
 		source, err := openSource(matched)
 		if err != nil {
@@ -148,7 +163,7 @@ func openSource(older pieces.MatchedVersion) (*source, error) {
 	if fileio.IgnoreNotExist(err) != nil {
 		return nil, err
 	}
-	s, owner := &source{MatchedVersion: older, record: record, states: make([]filestate.State, len(older.Table.Files))}, edits.NewDeliveries(older.Layout, record)
+	s, owner := &source{MatchedVersion: older, record: record, unedited: map[int]disk.Info{}, states: make([]filestate.State, len(older.Table.Files))}, edits.NewDeliveries(older.Layout, record)
 	for index := range s.states {
 		_, exists := slices.BinarySearch(partialNames, strconv.Itoa(index))
 		if !exists {
@@ -194,6 +209,8 @@ func (h *handover) keepEdits(detector *edits.Detector) error {
 			}
 			if delivered, err := detector.FindDeliveredFile(from.Table.Files[index].Path); delivered == nil {
 				edited, readErrors[index] = append(edited, index), err
+			} else {
+				from.unedited[index] = delivered.Checked.Info
 			}
 		}
 		for _, index := range edited {
@@ -369,6 +386,7 @@ func (h *handover) moveFiles() error {
 		if err := h.handOverFile(index, from); err != nil {
 			return err
 		}
+		h.updatePermissions(index, from)
 	}
 	if err := h.keepReplacedFiles(); err != nil {
 		return err
@@ -387,11 +405,15 @@ func (h *handover) handOverFile(fileIndex int, from *source) error {
 	if path == "" {
 		return nil
 	}
-	if executable := h.Table.Files[fileIndex].Executable; executable != from.Table.Files[oldIndex].Executable {
-		_ = h.SetExecutable(path, executable) // FAT volumes have no such permission
-	}
 	if !isStaying {
-		if err := pieces.MoveToPartial(h.Layout, path, fileIndex); disk.IsInaccessible(err) {
+		file, err := from.getUneditedFile(oldIndex), error(nil)
+		if !from.states[oldIndex].IsFinalized() {
+			file, err = fileio.InspectFile(h.FS, path)
+		}
+		if err == nil {
+			err = pieces.MoveToPartial(h.Layout, file, fileIndex)
+		}
+		if disk.IsInaccessible(err) {
 			return h.releaseUnmovedPieces(fileIndex)
 		} else if err != nil {
 			return err
@@ -399,6 +421,19 @@ func (h *handover) handOverFile(fileIndex int, from *source) error {
 	}
 	from.applyEvent(oldIndex, filestate.EventHandedOver)
 	return nil
+}
+
+// updatePermissions follows handOverFile, because it sets the change time. It also covers a file that moved before a crash.
+func (h *handover) updatePermissions(fileIndex int, from *source) {
+	executable := h.Table.Files[fileIndex].Executable
+	if executable == from.Table.Files[from.Matches[fileIndex]].Executable {
+		return
+	}
+	path := h.GetPartialPath(fileIndex)
+	if h.record.Owned.Has(fileIndex) {
+		path = h.GetFinalPath(fileIndex)
+	}
+	_ = h.SetExecutable(path, executable) // FAT volumes have no such permission
 }
 
 // releaseUnmovedPieces follows a hand-over that a lock has prevented. The load finds the file's pieces missing and
@@ -423,7 +458,7 @@ func (h *handover) releaseFinalPaths(from *source) error {
 		if from.applyEvent(index, filestate.EventSuperseded); !state.IsFinalized() {
 			continue
 		}
-		if err := h.occupants.AddIfLocked(from.Table.Files[index].Path, RetainFile(from.Layout, index)); err != nil {
+		if err := h.occupants.AddIfLocked(from.Table.Files[index].Path, RetainFile(edits.DeliveredFile{TableFile: from.GetFile(index), Checked: from.getUneditedFile(index)})); err != nil {
 			return err
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"time"
 
-	"pollen/internal/peer/store/fileio"
+	"pollen/internal/peer/store/edits"
 	"pollen/internal/peer/store/layout"
 	"pollen/internal/peer/store/pieces"
 	"pollen/internal/platform/disk"
@@ -56,10 +56,11 @@ func CheckExpiry(v *layout.Version, now time.Time) (isExpired bool, err error) {
 }
 
 // RetainFile moves a file of a superseded version from its final to its partial path, or deletes it if that needs a copy which does not fit.
-func RetainFile(l *layout.Layout, fileIndex int) error {
-	err := fileio.RenameOrCopy(l.FS, l.Rename, l.GetFinalPath(fileIndex), l.GetPartialPath(fileIndex), l.GetPermissions(fileIndex))
+func RetainFile(file edits.DeliveredFile) error {
+	l := file.Layout
+	err := file.Checked.MoveTo(l.FS, l.GetPartialPath(file.Index), l.GetPermissions(file.Index))
 	if disk.IsFull(err) {
-		return l.Remove(l.GetFinalPath(fileIndex))
+		return file.Checked.Remove(l.FS)
 	}
 	return err
 }

@@ -42,25 +42,31 @@ func NewDetector(superseded []*layout.Layout, current *layout.Layout) *Detector 
 	return d
 }
 
+// DeliveredFile is a file of some version that was found unedited at its final path.
+type DeliveredFile struct {
+	layout.TableFile
+	Checked fileio.CheckedFile
+}
+
 // FindDeliveredFile returns the newest file of a superseded version that is at tablePath, or
 // nil if the file there may be an edit. It reads that file unless Stamp proves it unchanged.
 // Its only error is fileio.ErrMediumFailure.
-func (d *Detector) FindDeliveredFile(tablePath string) (*layout.TableFile, error) {
-	info, err := d.current.Lstat(d.current.GetOutputPath(tablePath))
+func (d *Detector) FindDeliveredFile(tablePath string) (*DeliveredFile, error) {
+	checked, err := fileio.InspectFile(d.current.FS, d.current.GetOutputPath(tablePath))
 	if err != nil {
 		return nil, fileio.FilterMediumError(err)
 	}
-	candidates := slices.DeleteFunc(d.ListFiles(tablePath), func(file layout.TableFile) bool { return file.Size != info.Size })
+	candidates := slices.DeleteFunc(d.ListFiles(tablePath), func(file layout.TableFile) bool { return file.Size != checked.Info.Size })
 	matchesStamp := func(file layout.TableFile) bool {
-		return info.HasChangeTime() && d.stamps[file.Layout][file.Index].MatchesInfo(info)
+		return checked.Info.HasChangeTime() && d.stamps[file.Layout][file.Index].MatchesInfo(checked.Info)
 	}
 	if index := slices.IndexFunc(candidates, matchesStamp); index >= 0 {
-		return &candidates[index], nil
+		return &DeliveredFile{candidates[index], checked}, nil
 	}
 	for _, file := range candidates {
 		isEqual, readErr := d.compareContents(file)
 		if isEqual {
-			return &file, nil
+			return &DeliveredFile{file, checked}, nil
 		}
 		err = cmp.Or(err, readErr)
 	}
@@ -161,8 +167,10 @@ func KeepEdit(l *layout.Layout, tablePath string, limit int) error {
 	_, isWritten := written.FindEntry(tablePath)
 	for editedPath := range ListEditedPaths(l, tablePath, limit) {
 		err := l.RenameExclusive(l.GetOutputPath(tablePath), l.GetOutputPath(editedPath))
-		if errors.Is(err, fs.ErrExist) && isWritten && fileio.IsDurableCopy(l.FS, l.GetOutputPath(editedPath), l.GetOutputPath(tablePath)) {
-			err = l.Remove(l.GetOutputPath(tablePath))
+		if errors.Is(err, fs.ErrExist) && isWritten {
+			if edit, statErr := fileio.InspectFile(l.FS, l.GetOutputPath(tablePath)); statErr == nil && fileio.IsDurableCopy(l.FS, l.GetOutputPath(editedPath), edit.Path) {
+				err = edit.Remove(l.FS)
+			}
 		}
 		if err == nil {
 			return l.SyncDirectory(l.GetOutputPath(path.Dir(tablePath)))

@@ -42,24 +42,36 @@ func RenameOrCopy(fileSystem disk.FS, rename func(oldPath, newPath string) error
 	if err := rename(oldPath, newPath); !errors.Is(err, disk.ErrCrossDevice) {
 		return err
 	}
-	info, err := fileSystem.Lstat(oldPath)
+	file, err := InspectFile(fileSystem, oldPath)
 	if err != nil {
 		return err
 	}
+	return file.moveAcrossDrives(fileSystem, rename, newPath, permissions)
+}
+
+func (f CheckedFile) moveAcrossDrives(fileSystem disk.FS, rename func(oldPath, newPath string) error, newPath string, permissions fs.FileMode) error {
 	stagingPath := filepath.Join(filepath.Dir(newPath), StagingFileName)
-	if err := CopyFile(fileSystem, oldPath, stagingPath, info.Size, permissions, func(_ int64, readErr error) error { return readErr }); err != nil {
+	if err := CopyFile(fileSystem, f.Path, stagingPath, f.Info.Size, permissions, func(_ int64, readErr error) error { return readErr }); err != nil {
 		return err
 	}
-	if err := rename(stagingPath, newPath); err != nil {
+	staged, err := InspectFile(fileSystem, stagingPath)
+	if err == nil {
+		err = rename(stagingPath, newPath)
+	}
+	if err != nil {
 		return errors.Join(err, RemoveFile(fileSystem, stagingPath))
 	}
 	if err := fileSystem.SyncDirectory(filepath.Dir(newPath)); err != nil {
 		return err
 	}
-	if err := fileSystem.Remove(oldPath); err != nil {
-		return errors.Join(err, RemoveFile(fileSystem, newPath))
+	if err := f.Remove(fileSystem); err != nil {
+		copied, undoErr := staged.followRename(fileSystem, newPath)
+		if undoErr == nil && !errors.Is(err, fs.ErrNotExist) { // Without the original, the copy is the only one.
+			undoErr = errors.Join(copied.Remove(fileSystem), fileSystem.SyncDirectory(filepath.Dir(newPath)))
+		}
+		return errors.Join(err, undoErr)
 	}
-	return fileSystem.SyncDirectory(filepath.Dir(oldPath))
+	return fileSystem.SyncDirectory(filepath.Dir(f.Path))
 }
 
 // writeSparse writes data at offset, except for its blocks of zeros.

@@ -34,21 +34,23 @@ func FilterMediumError(err error) error {
 
 // FilterTransientError returns err if a later read may succeed, and otherwise nil.
 func FilterTransientError(err error) error {
-	if disk.IsMediumError(err) || disk.IsOutOfDescriptors(err) {
+	if disk.IsMediumError(err) || disk.IsOutOfDescriptors(err) || disk.IsSharingViolation(err) {
 		return err
 	}
 	return nil
 }
 
-// IsDamage reports whether a read failed because the bytes are wrong, missing or
-// unreadable from the medium.
-func IsDamage(err error) bool {
-	isMissing := errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF)
-	return isMissing || errors.Is(err, merkle.ErrMismatch) || disk.IsMediumError(err)
-}
+// ErrBadSector is an I/O error that layout.Location.RetryRead has found to recur on a working drive.
+var ErrBadSector = fmt.Errorf("the data is unreadable: %w", disk.ErrMedium)
+
+// IsDamage reports whether a read failed because the bytes are wrong, missing or in a bad sector.
+func IsDamage(err error) bool { return IsDataLoss(err) || errors.Is(err, ErrBadSector) }
 
 // IsDataLoss reports whether err shows that the bytes are wrong or missing. An I/O error may be transient.
-func IsDataLoss(err error) bool { return IsDamage(err) && !disk.IsMediumError(err) }
+func IsDataLoss(err error) bool {
+	isMissing := errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF)
+	return (isMissing || errors.Is(err, merkle.ErrMismatch)) && !disk.IsMediumError(err)
+}
 
 // IgnoreNotExist returns nil for fs.ErrNotExist, and otherwise err.
 func IgnoreNotExist(err error) error {

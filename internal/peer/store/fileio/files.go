@@ -50,6 +50,11 @@ func readChunks(fileSystem disk.FS, path string, size int64, consume func(chunk 
 	})
 }
 
+// ReadAt opens the file at path, and fills data from offset.
+func ReadAt(fileSystem disk.FS, path string, data []byte, offset int64) error {
+	return UseFile(fileSystem, path, os.O_RDONLY, 0, ReadInto(data, offset))
+}
+
 // ComputeDigest returns the digest of the first size bytes of the file at path.
 func ComputeDigest(fileSystem disk.FS, path string, size int64) (digest manifest.Digest, err error) {
 	err = UseFile(fileSystem, path, os.O_RDONLY, 0, func(file disk.File) (err error) {
@@ -76,16 +81,14 @@ func ListEntryPaths(fileSystem disk.FS, directory string) []string {
 	return paths
 }
 
-// ReadJSON decodes the file at path into value, and reports whether it is present, readable and intact.
-func ReadJSON(fileSystem disk.FS, path string, maxSize int64, value any) bool {
-	isIntact, _ := LoadJSON(fileSystem, path, maxSize, value)
-	return isIntact
-}
-
-// LoadJSON is ReadJSON, and also returns the error of FilterTransientError.
+// LoadJSON decodes the file at path into value, and reports whether it is present and intact. It fails if the file
+// exists and cannot be read, since that says nothing about its contents.
 func LoadJSON(fileSystem disk.FS, path string, maxSize int64, value any) (isIntact bool, err error) {
 	data, err := disk.ReadFile(fileSystem, path, maxSize)
-	return err == nil && json.Unmarshal(data, value) == nil, FilterTransientError(err)
+	if errors.As(err, new(*fs.PathError)) || disk.IsMediumError(err) {
+		return false, IgnoreAbsence(err)
+	}
+	return err == nil && json.Unmarshal(data, value) == nil, nil
 }
 
 // IsRegularFile follows no symbolic link. An absent path is no error.

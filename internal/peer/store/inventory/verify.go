@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 
@@ -13,6 +14,7 @@ import (
 	"pollen/internal/peer/store/layout"
 	"pollen/internal/peer/store/pieces"
 	"pollen/internal/peer/store/selection"
+	"pollen/internal/peer/store/takedown"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/sorted"
 	"pollen/internal/protocol/manifest"
@@ -29,8 +31,12 @@ type Report struct {
 	Problems []Problem `json:"problems"`
 	// SkippedCount counts the Problems that are files which the member skips or has removed.
 	SkippedCount int `json:"skipped_files"`
+	// TakenDownCount counts those that the operator has taken down.
+	TakenDownCount int `json:"taken_down_files,omitempty"`
 	// EmbargoedCount counts those whose ciphertext is right, and whose key has not arrived.
 	EmbargoedCount int `json:"embargoed_files,omitempty"`
+
+	versions map[string]uint64 // the newest stored one of each pack, by name
 }
 
 // Problem says why one file failed verification.
@@ -45,6 +51,7 @@ const (
 	ReasonNoHeader     = "the stored manifest of this pack is damaged"
 	ReasonMissing      = "missing"
 	ReasonSkipped      = "skipped or removed"
+	reasonTakenDown    = "taken down by the organizer"
 	reasonEmbargoed    = "under embargo"
 	reasonWrongSize    = "wrong size or type"
 	reasonWrongContent = "wrong content"
@@ -59,8 +66,9 @@ func Verify(ctx context.Context, fileSystem disk.FS, stateDirectory, outputDirec
 	if err != nil {
 		return Report{}, err
 	}
-	report := Report{OutputDirectory: versions[0].OutputDirectory, Problems: []Problem{}}
+	report := Report{OutputDirectory: versions[0].OutputDirectory, Problems: []Problem{}, versions: map[string]uint64{}}
 	for _, version := range versions {
+		report.versions[version.PackName] = version.Header.Version
 		report.Version, report.FileCount = max(report.Version, version.Header.Version), report.FileCount+version.Header.FileCount
 		if err := report.addPack(ctx, version); errors.Is(err, layout.ErrNoTable) && len(versions) > 1 {
 			report.Problems = append(report.Problems, Problem{cmp.Or(version.PackName, "."), reasonNoTable})
@@ -73,6 +81,16 @@ func Verify(ctx context.Context, fileSystem disk.FS, stateDirectory, outputDirec
 	}
 	report.Verified = len(report.Problems) == 0
 	return report, nil
+}
+
+// AddUnstoredPacks adds a problem for each of published, the versions by pack name, that is newer than the verified one.
+func (r *Report) AddUnstoredPacks(published map[string]uint64) {
+	for _, name := range slices.Sorted(maps.Keys(published)) {
+		hasProblem := slices.ContainsFunc(r.Problems, func(problem Problem) bool { return problem.Path == cmp.Or(name, ".") })
+		if r.versions[name] < published[name] && !hasProblem {
+			r.Problems, r.Verified = append(r.Problems, Problem{cmp.Or(name, "."), fmt.Sprintf("the download of version %d has not begun", published[name])}), false
+		}
+	}
 }
 
 // addDamagedPacks adds a problem for each pack whose newest version is unknown.
@@ -92,16 +110,20 @@ func (r *Report) addPack(ctx context.Context, version *layout.Version) error {
 	if err != nil {
 		return fmt.Errorf("read %s: %w", version.StateDirectory, err)
 	}
+	takedowns, takedownsErr := takedown.Load(version.Location)
 	reasons, err := findProblems(ctx, packLayout)
-	if err != nil {
+	if err := cmp.Or(takedownsErr, err); err != nil {
 		return err
 	}
 	for index, file := range packLayout.Table.Files {
 		r.ByteCount += file.Size
-		if reasons[index] == ReasonSkipped {
+		switch {
+		case reasons[index] == ReasonSkipped && takedowns.Contains(file):
+			reasons[index] = reasonTakenDown
+			r.TakenDownCount++
+		case reasons[index] == ReasonSkipped:
 			r.SkippedCount++
-		}
-		if reasons[index] == reasonEmbargoed {
+		case reasons[index] == reasonEmbargoed:
 			r.EmbargoedCount++
 		}
 		if reasons[index] != "" {
@@ -151,7 +173,7 @@ func findProblems(ctx context.Context, l *layout.Layout) ([]string, error) {
 			return nil, fs.ErrNotExist
 		}
 		return l.OpenFile(l.GetFinalPath(fileIndex), os.O_RDONLY, 0)
-	})
+	}, retryWithoutProbe)
 	for _, piece := range excludeSpooledPieces(l, damaged, isFinal) {
 		files := l.ListFiles([]int{piece})
 		for _, index := range files {
@@ -163,6 +185,14 @@ func findProblems(ctx context.Context, l *layout.Layout) ([]string, error) {
 		}
 	}
 	return reasons, err
+}
+
+// retryWithoutProbe replaces layout.Location.RetryRead, which writes. Verify stores nothing that a wrong fileio.ErrBadSector could change.
+func retryWithoutProbe(read func() error) error {
+	if err := read(); !disk.IsMediumError(err) {
+		return err
+	}
+	return fileio.ErrBadSector
 }
 
 // excludeSpooledPieces returns those of damaged that do not verify with the partial files' bytes from the spool.

@@ -25,10 +25,10 @@ type editionFile struct {
 // Verify and Fingerprint.Matches leave it out, because it is no part of what completes a member.
 func AddEdition(fileSystem disk.FS, stateDirectory, name, fullName string) error {
 	pack := Location{FS: fileSystem, StateDirectory: stateDirectory, PackName: name}
-	if err := disk.MakeDirectories(pack, pack.GetPackDirectory(), 0o700); err != nil {
+	if err := pack.MakeOwnDirectory(pack.GetPackDirectory(), 0o700); err != nil {
 		return err
 	}
-	return pack.WriteJSON(filepath.Join(pack.GetPackDirectory(), editionFileName), editionFile{EditionFormat, fullName})
+	return pack.WriteJSON(pack.getEditionPath(), editionFile{EditionFormat, fullName})
 }
 
 // HasEdition reports whether AddEdition has recorded name.
@@ -48,15 +48,21 @@ func HasVersion(fileSystem disk.FS, stateDirectory, name string, header manifest
 	return err != nil || slices.ContainsFunc(versions, func(version *Version) bool { return version.Header.ContentID() == header.ContentID() })
 }
 
-// ReadFullName returns the fullName that AddEdition recorded for this pack.
-func (l Location) ReadFullName() (fullName string, isEdition bool) {
+// ReadFullName returns the fullName that AddEdition recorded for this pack. It is not known after an error.
+func (l Location) ReadFullName() (fullName string, isKnown bool) {
 	var file editionFile
-	isEdition = l.PackName != "" && fileio.ReadJSON(l.FS, filepath.Join(l.GetPackDirectory(), editionFileName), MaxEditionFileSize, &file) && file.Format == EditionFormat
-	return file.FullName, isEdition
+	if l.PackName != "" {
+		isKnown, _ = fileio.LoadJSON(l.FS, l.getEditionPath(), MaxEditionFileSize, &file)
+	}
+	return file.FullName, isKnown && file.Format == EditionFormat
 }
 
-// IsEdition reports whether AddEdition has recorded this pack.
+// IsEdition reports whether AddEdition has recorded this pack. That needs no read, because only editions have the file.
 func (l Location) IsEdition() bool {
-	_, isEdition := l.ReadFullName()
-	return isEdition
+	exists, _ := fileio.IsRegularFile(l.FS, l.getEditionPath()) // The pack's other state files report the error.
+	return l.PackName != "" && exists
+}
+
+func (l Location) getEditionPath() string {
+	return filepath.Join(l.GetPackDirectory(), editionFileName)
 }

@@ -54,7 +54,7 @@ func (v *Version) WriteHeader() error {
 	if err != nil {
 		return err
 	}
-	if err := disk.MakeDirectories(v, v.Directory, 0o700); err != nil {
+	if err := v.MakeOwnDirectory(v.Directory, 0o700); err != nil {
 		return err
 	}
 	return disk.ReplaceFile(v, v.GetStatePath(HeaderFileName), appendChecksum(append([]byte(headerMagic), encoded...)), 0o600)

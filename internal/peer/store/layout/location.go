@@ -3,6 +3,7 @@ package layout
 import (
 	"encoding/json"
 	"errors"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -101,6 +102,11 @@ func (l Location) ListPartialDirectories() []string {
 // HasPartialFiles reports whether any partial directory, of any pack or version, has an entry.
 func (l Location) HasPartialFiles() bool {
 	return slices.ContainsFunc(l.ListPartialDirectories(), func(directory string) bool { return len(fileio.ListEntryPaths(l.FS, directory)) > 0 })
+}
+
+// MakeOwnDirectory durably creates path and its missing parents, but neither the state directory nor an ancestor of that.
+func (l Location) MakeOwnDirectory(path string, permissions fs.FileMode) error {
+	return disk.MakeDirectoriesExcept(l.FS, path, permissions, l.StateDirectory)
 }
 
 // WriteJSON durably replaces the file at path, also on a full disk.

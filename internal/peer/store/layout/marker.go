@@ -14,8 +14,9 @@ import (
 // The marker tells the output directory from an empty mount point, or from a new directory of the same name. Its file is
 // markerLine and the two paths of a Marker, each preceded by a NUL byte. It is empty if the disk was full.
 const (
-	markerLine   = "pollen marker %d\n"
-	markerFormat = 2
+	markerLine    = "pollen marker %d\n"
+	markerFormat  = 2
+	maxMarkerSize = 2 * maxOutputPathSize
 )
 
 // Marker is the contents of the file MarkerFileName.
@@ -37,7 +38,7 @@ func (l Location) NewMarker() Marker {
 
 // ReadMarker returns the zero value if the file is absent, empty or damaged.
 func (l Location) ReadMarker() Marker {
-	contents, _ := disk.ReadFile(l, l.GetReservedPath(MarkerFileName), 2*maxOutputPathSize)
+	contents, _ := disk.ReadFile(l, l.GetReservedPath(MarkerFileName), maxMarkerSize)
 	var format int
 	fields := strings.Split(string(contents), "\x00")
 	if _, err := fmt.Sscanf(fields[0], markerLine, &format); err != nil || len(fields) != 3 {

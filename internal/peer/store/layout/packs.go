@@ -34,6 +34,9 @@ func (l Location) GetPackDirectory() string {
 	return filepath.Join(l.StateDirectory, packsDirectoryName, l.PackName)
 }
 
+// GetRulesPath returns the path of the member's preferences for the pack, whose metadata changes with them.
+func (l Location) GetRulesPath() string { return filepath.Join(l.GetPackDirectory(), "selection.json") }
+
 // ListPacks returns the default pack, which may have no version, and every named one.
 func (l Location) ListPacks() ([]Location, error) {
 	names, err := l.ListDirectory(filepath.Join(l.StateDirectory, packsDirectoryName))

@@ -14,6 +14,7 @@ import (
 	"pollen/internal/peer/store/ownership"
 	"pollen/internal/peer/store/pieces"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/sorted"
 	"pollen/internal/protocol/bitmap"
 )
 
@@ -57,16 +58,36 @@ func bindDirectories(l layout.Location) error {
 	if _, err := migrations.ConvertOutputDirectory(l); err != nil && !disk.IsFull(err) {
 		return err
 	}
+	storedSizes, err := listStoredFileSizes(l)
+	if err != nil {
+		return err
+	}
 	if err := cmp.Or(RestrictOwnership(l, listMovedFiles), reconcilePartialFiles(l, nil)); err != nil {
 		return err
 	}
 	if previous := layout.ReadOutputDirectory(l.FS, l.StateDirectory); previous != "" { // A takedown must search it if its drive is connected again.
-		entry := former.Output{Directory: previous, IsCleared: true} // The member has moved its files, and its known copies, to l.
+		entry := former.Output{Directory: previous, IsCleared: true}                                    // The member has moved its files, and its known copies, to l.
+		if l.ReadMarker().OutputDirectory != previous && l.SelectOutput(previous).FindOutput() != nil { // Nothing shows that they have left it.
+			entry.FileSizes = storedSizes
+		}
 		if err := cmp.Or(former.ForgetKnownCopies(l, entry), former.SaveOutput(l, entry)); err != nil {
 			return err
 		}
 	}
 	return l.WriteOutputFile()
+}
+
+// listStoredFileSizes returns the ascending sizes of the files of which any version holds a piece.
+func listStoredFileSizes(l layout.Location) (sizes []int64, err error) {
+	layouts, err := l.ListLayouts()
+	for _, packLayout := range layouts {
+		stored, _, readErr := pieces.DecodeRecordFile(packLayout.Version)
+		err = cmp.Or(err, fileio.IgnoreNotExist(readErr))
+		for _, index := range packLayout.ListFiles(slices.Collect(stored.Held.All())) {
+			sizes = append(sizes, packLayout.Table.Files[index].Size)
+		}
+	}
+	return sorted.Unique(sizes), err
 }
 
 // RestrictOwnership durably clears Record.Owned for all but the files of listOwnFiles. The held

@@ -42,7 +42,7 @@ func AddLostPacks(fileSystem disk.FS, stateDirectory, outputDirectory string, ac
 		pack, isActive := root.SelectPack(name), slices.ContainsFunc(activeNames, func(active string) bool { return manifest.IsSameName(active, name) })
 		isNamedPack := name != "" && manifest.CheckPackName(name) == nil
 		if isNamedPack && !isActive && !pack.IsInactive() {
-			err = errors.Join(err, disk.MakeDirectories(root, pack.GetPackDirectory(), 0o700), fileio.CreateEmptyFile(pack.FS, pack.GetInactiveMarkerPath()))
+			err = errors.Join(err, pack.MakeOwnDirectory(pack.GetPackDirectory(), 0o700), fileio.CreateEmptyFile(pack.FS, pack.GetInactiveMarkerPath()))
 		}
 	}
 	return err

@@ -45,7 +45,7 @@ func checkOutputIsUnused(l layout.Location) error {
 		return nil
 	}
 	if !l.HasPartialFiles() {
-		if lock, err := disk.LockDirectory(l, other); err == nil {
+		if lock, err := disk.LockExistingDirectory(l, other); err == nil {
 			return lock.Close()
 		}
 	}
@@ -96,6 +96,7 @@ func writeMarkerIf(l layout.Location, check func() error) error {
 	if l.ReadMarker() == l.NewMarker() {
 		return nil
 	}
+	hadMarker := l.HasOutputMarker() // If it is missing later, its drive has been unplugged since.
 	if err := cmp.Or(checkOutputIsUnused(l), check()); err != nil {
 		return err
 	}
@@ -106,8 +107,10 @@ func writeMarkerIf(l layout.Location, check func() error) error {
 	if err := cmp.Or(err, check()); err != nil {
 		return err
 	}
-	if err := createMarkerFile(l); err != nil {
-		return err
+	if !hadMarker {
+		if err := createMarkerFile(l); err != nil {
+			return err
+		}
 	}
 	if l.OverwriteMarker() == nil { // A full or read-only disk must not stop a removal or a move. Each scan repeats the write.
 		removeConvertedFiles()
@@ -119,7 +122,7 @@ func createMarkerFile(l layout.Location) error {
 	if hasMarker, err := fileio.IsRegularFile(l.FS, l.GetReservedPath(layout.MarkerFileName)); hasMarker || err != nil {
 		return err
 	}
-	if err := disk.MakeDirectories(l, l.GetReservedPath("."), 0o777); err != nil {
+	if err := l.MakeOwnDirectory(l.GetReservedPath("."), 0o777); err != nil {
 		return err
 	}
 	if err := fileio.CreateEmptyFile(l.FS, l.GetReservedPath(layout.MarkerFileName)); err != nil {

@@ -125,22 +125,28 @@ func isMovedFrom(l layout.Location, previous layout.Location) bool {
 	writtenIn := l.ReadMarker().OutputDirectory
 	layouts, _ := l.ListLayouts() // none after an error
 	hasStoredFile := slices.ContainsFunc(layouts, (*layout.Layout).HasStoredFile)
-	hasOtherSize, isTarget := slices.ContainsFunc(layouts, hasOwnedFileOfOtherSize), isInTargetFile(l)
-	hasPlausibleFiles := !hasOtherSize && (hasStoredFile || !isTarget)
+	isTarget := isInTargetFile(l)
+	hasPlausibleFiles := func() bool {
+		return (hasStoredFile || !isTarget) && !slices.ContainsFunc(layouts, hasOwnedPathWithOtherFile)
+	}
 	hasMovedMarker := !isTarget && l.HasOutputMarker() && writtenIn != l.OutputDirectory
-	mayBeMoved := hasPlausibleFiles || hasMovedMarker
-	if writtenIn == previous.OutputDirectory || mayBeMoved && hasAllFilesIn(l, []layout.Location{l}, !l.HasOutputMarker()) {
+	if writtenIn == previous.OutputDirectory || hasAllFilesIn(l, []layout.Location{l}, !l.HasOutputMarker()) && (hasMovedMarker || hasPlausibleFiles()) {
 		return true
 	}
 	return writtenIn == "" && l.HasOutputMarker() && hasStoredFile
 }
 
-// hasOwnedFileOfOtherSize reports whether the final path of an owned file has a file whose size differs from the table's.
-func hasOwnedFileOfOtherSize(l *layout.Layout) bool {
+// hasOwnedPathWithOtherFile reports whether the final path of an owned file has a file that is not the verified one: by
+// its size or, if its modification time is another, by its contents.
+func hasOwnedPathWithOtherFile(l *layout.Layout) bool {
 	stored, _, err := pieces.DecodeRecordFile(l.Version)
+	stamps, detector := edits.ReadStamps(l.Version), edits.NewDetector([]*layout.Layout{l}, l)
 	return err == nil && slices.ContainsFunc(slices.Collect(stored.Owned.All()), func(index int) bool {
 		info, err := l.Lstat(l.GetFinalPath(index))
-		return err == nil && info.Size != l.Table.Files[index].Size
+		if err != nil || edits.IsUnmodified(l, index, stamps[index]) {
+			return false
+		}
+		return info.Size != l.Table.Files[index].Size || stamps[index].WasFinished() && !detector.HasContents(l.GetFile(index))
 	})
 }
 

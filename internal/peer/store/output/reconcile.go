@@ -70,7 +70,7 @@ func reconcileVersion(l *layout.Layout, sources []layout.Location) error {
 			err = fs.ErrNotExist // Its pieces are imported or fetched again.
 		}
 		return file, err
-	})
+	}, l.RetryRead)
 	if err := cmp.Or(err, checkAllPresent(append(slices.Clone(sources), l.Location))); err != nil {
 		return err
 	}

@@ -79,10 +79,11 @@ func planTransfer(sources []layout.Location, target layout.Location, probePath s
 
 func (t *transfer) addVersion(from, to *layout.Layout, written ownership.WrittenList, hasOwnPartialFiles bool) error {
 	stored, _, err := pieces.DecodeRecordFile(from.Version)
-	if fileio.IgnoreNotExist(err) != nil {
+	occupants, listErr := ownership.ReadOccupants(from.Location)
+	if err := cmp.Or(fileio.IgnoreNotExist(err), listErr); err != nil {
 		return err
 	}
-	owner, occupants, removedFiles := edits.NewDeliveries(from, stored), ownership.ReadOccupants(from.Location), listSparseRemovedFiles(from, stored)
+	owner, removedFiles := edits.NewDeliveries(from, stored), listSparseRemovedFiles(from, stored)
 	for index, file := range from.Table.Files {
 		entry := ownership.NewWrittenFile(from, index)
 		exists, err := owner.HasDeliveredFile(index)
@@ -131,7 +132,7 @@ func (t *transfer) addRemainingFiles(source layout.Location, written ownership.W
 				t.directories = append(t.directories, side.GetOutputPath(path.Dir(entry.Path)))
 			}
 		}
-		if isAsWritten, readErr := ownership.IsAsWritten(source, entry); isAsWritten || readErr != nil {
+		if unedited, readErr := ownership.FindUneditedFile(source, entry); unedited != nil || readErr != nil {
 			t.writtenParents, t.directories = append(t.writtenParents, path.Dir(entry.Path)), append(t.directories, filepath.Dir(file.targetPath))
 			err = errors.Join(err, t.addFile(source, file))
 		}
@@ -248,13 +249,17 @@ func (t *transfer) reportProgress(ctx context.Context, offset int64) error {
 
 // moveFile replaces a partial file in the target, but never a file at its final path.
 func (t *transfer) moveFile(ctx context.Context, file transferFile) error {
+	source, err := fileio.InspectFile(t.FS, file.sourcePath)
+	if err != nil {
+		return err
+	}
 	rename := t.Rename
-	if file.state.IsFinalized() {
+	if file.size = source.Info.Size; file.state.IsFinalized() {
 		if info, err := t.Lstat(file.targetPath); err == nil {
 			if err := t.syncDuplicate(ctx, file, info); err != nil {
 				return err
 			}
-			return t.removeSource(file)
+			return t.removeSource(file, source)
 		}
 		rename = t.RenameExclusive
 	}
@@ -268,11 +273,12 @@ func (t *transfer) moveFile(ctx context.Context, file transferFile) error {
 		requiredBytes = file.allocatedSize // Only this file is locked, so the others may still be renamed without a copy.
 	}
 	if file.state == filestate.Retained && errors.Is(t.CheckFreeSpace(requiredBytes+file.size), space.ErrNoSpace) {
-		return t.removeSource(file)
+		return t.removeSource(file, source)
 	}
 	incomingPath := t.GetReservedPath(incomingFileName)
-	if err := t.copyToVolume(ctx, file, incomingPath, requiredBytes); err != nil {
-		return err
+	copyErr := t.copyToVolume(ctx, file, incomingPath, requiredBytes)
+	if err := cmp.Or(source.VerifyUnchanged(t.FS), copyErr); err != nil { // The next call of MoveFiles copies an edited file again.
+		return errors.Join(err, fileio.IgnoreNotExist(t.Remove(incomingPath)))
 	}
 	if err := fileio.RenameOrCopy(t.FS, rename, incomingPath, file.targetPath, file.permissions); err != nil {
 		return err
@@ -280,15 +286,16 @@ func (t *transfer) moveFile(ctx context.Context, file transferFile) error {
 	if err := t.SyncDirectory(filepath.Dir(file.targetPath)); err != nil {
 		return err
 	}
-	return t.removeSource(file)
+	return t.removeSource(file, source)
 }
 
-// removeSource makes a file a leftover if it is locked, or its drive is unplugged before its deletion is durable.
-func (t *transfer) removeSource(file transferFile) error {
+// removeSource makes a file a leftover if it is locked, has changed since source was inspected, or its drive is unplugged before its
+// deletion is durable. An edited leftover stays as the member's own file.
+func (t *transfer) removeSource(file transferFile, source fileio.CheckedFile) error {
 	if file.isOwn {
 		return nil
 	}
-	err := t.Remove(file.sourcePath)
+	err := source.Remove(t.FS)
 	if err == nil {
 		err = t.SyncDirectory(filepath.Dir(file.sourcePath))
 	}

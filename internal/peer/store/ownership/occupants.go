@@ -33,17 +33,17 @@ func getOccupantsPath(l layout.Location) string {
 }
 
 // ReadOccupants returns an empty list if the file is absent or damaged. Any occupants are then the member's own files.
-func ReadOccupants(l layout.Location) OccupantList {
+func ReadOccupants(l layout.Location) (OccupantList, error) {
 	var file occupantsFile
-	if !fileio.ReadJSON(l.FS, getOccupantsPath(l), MaxOccupantsFileSize, &file) || file.Format != occupantsFormat || file.Occupants == nil {
-		return OccupantList{}
+	if isIntact, err := fileio.LoadJSON(l.FS, getOccupantsPath(l), MaxOccupantsFileSize, &file); !isIntact || file.Format != occupantsFormat || file.Occupants == nil {
+		return OccupantList{}, err
 	}
-	return file.Occupants
+	return file.Occupants, nil
 }
 
 // WriteOccupants durably replaces the list, unless it is unchanged.
 func WriteOccupants(l layout.Location, occupants OccupantList) error {
-	if maps.Equal(occupants, ReadOccupants(l)) {
+	if stored, err := ReadOccupants(l); err == nil && maps.Equal(occupants, stored) {
 		return nil
 	}
 	return l.WriteJSON(getOccupantsPath(l), occupantsFile{occupantsFormat, occupants})

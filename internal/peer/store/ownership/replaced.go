@@ -34,14 +34,16 @@ func getReplacedPath(l layout.Location) string {
 }
 
 // ReadReplacedFiles returns those that are among occupants. If their list is damaged, they leave their paths like any other.
-func ReadReplacedFiles(l layout.Location, occupants OccupantList) map[string]ReplacedFile {
+func ReadReplacedFiles(l layout.Location, occupants OccupantList) (map[string]ReplacedFile, error) {
+	if len(occupants) == 0 {
+		return map[string]ReplacedFile{}, nil
+	}
 	var file replacedListFile
-	isRead := len(occupants) > 0 && fileio.ReadJSON(l.FS, getReplacedPath(l), MaxOccupantsFileSize, &file)
-	if !isRead || file.Format != replacedFormat || file.Files == nil {
-		return map[string]ReplacedFile{}
+	if isIntact, err := fileio.LoadJSON(l.FS, getReplacedPath(l), MaxOccupantsFileSize, &file); !isIntact || file.Format != replacedFormat || file.Files == nil {
+		return map[string]ReplacedFile{}, err
 	}
 	maps.DeleteFunc(file.Files, func(tablePath string, _ ReplacedFile) bool { return !occupants.IsLocked(tablePath) })
-	return file.Files
+	return file.Files, nil
 }
 
 // WriteReplacedFiles durably replaces the list, which is keyed by table path.

@@ -46,6 +46,8 @@ type WrittenFile struct {
 	// Version is a version of the pack that has the file. Like Member, it is 0 if unknown.
 	Version uint64            `json:"version,omitempty"`
 	Member  identity.MemberID `json:"member,omitempty"`
+	// NeedsConsent marks one of the member's own files. The entry counts only while RemovalConsent has Path.
+	NeedsConsent bool `json:"needs_consent,omitempty"`
 }
 
 // writtenLine adds an entry or, with IsEnded, ends an equal one.
@@ -120,7 +122,7 @@ func readMember(l layout.Location) identity.MemberID {
 }
 
 // ReadWrittenList omits the entries of other members, which a copy of their directory has. Those of a
-// replaced invitation count.
+// replaced invitation count. It also omits the own files whose removal the member has undone.
 func ReadWrittenList(l layout.Location) (WrittenList, error) {
 	list, _, err := decodeWrittenList(l)
 	member := readMember(l)
@@ -131,7 +133,7 @@ func ReadWrittenList(l layout.Location) (WrittenList, error) {
 		}
 		return !isOwn[entry.Member]
 	})
-	return list, err
+	return list, cmp.Or(err, list.omitEntriesWithoutConsent(l))
 }
 
 func decodeWrittenList(l layout.Location) (list WrittenList, lineCount int, err error) {
@@ -248,18 +250,19 @@ func EndAbsentFiles(l layout.Location, isSelected func(WrittenFile) bool) error 
 	return cmp.Or(err, EndWrittenFiles(l, SelectAbsentFiles(l, selected)...))
 }
 
-// IsAsWritten reports whether the file of entry exists and has its digest.
-func IsAsWritten(l layout.Location, entry WrittenFile) (bool, error) {
+// FindUneditedFile returns the file of entry, or nil unless it exists and has the entry's digest.
+func FindUneditedFile(l layout.Location, entry WrittenFile) (*fileio.CheckedFile, error) {
 	if exists, err := l.IsFileAt(entry.Path); !exists || entry.Digest == 0 {
-		return false, err
+		return nil, err
 	}
-	path := l.GetOutputPath(entry.Path)
-	info, err := l.Lstat(path)
-	if err != nil || info.Size != entry.Size {
-		return false, err
+	file, err := fileio.InspectFile(l.FS, l.GetOutputPath(entry.Path))
+	if err != nil || file.Info.Size != entry.Size {
+		return nil, err
 	}
-	digest, err := l.Cache.ReadDigest(l, path, info)
-	return err == nil && digest == entry.Digest, err
+	if digest, err := l.Cache.ReadDigest(l, file.Path, file.Info); err != nil || digest != entry.Digest {
+		return nil, err
+	}
+	return &file, nil
 }
 
 // DeleteWrittenFiles durably deletes the files of entries, except edited ones, which become the member's own.
@@ -291,9 +294,9 @@ func deleteWrittenFile(l layout.Location, entry WrittenFile) error {
 			return err
 		}
 	}
-	isAsWritten, err := IsAsWritten(l, entry)
-	if isAsWritten {
-		return fileio.IgnoreNotExist(l.Remove(path))
+	file, err := FindUneditedFile(l, entry)
+	if file != nil {
+		err = file.Remove(l.FS)
 	}
 	return fileio.IgnoreNotExist(err)
 }

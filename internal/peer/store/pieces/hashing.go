@@ -57,12 +57,21 @@ func HashPieces(l *layout.Layout, pieces []int, buffers [][]byte, tags *blocktag
 }
 
 // HashStoredPieces is HashPieces on all cores, for the files that open returns. isDecrypted
-// reports whether one must have no ciphertext.
-func HashStoredPieces(ctx context.Context, l *layout.Layout, pieces []int, isDecrypted func(fileIndex int) bool, open func(fileIndex int) (disk.File, error)) ([]int, error) {
+// reports whether one must have no ciphertext. retryRead follows an I/O error, like layout.Location.RetryRead.
+func HashStoredPieces(ctx context.Context, l *layout.Layout, pieces []int, isDecrypted func(fileIndex int) bool, open func(fileIndex int) (disk.File, error), retryRead func(read func() error) error) ([]int, error) {
 	var handles fileio.HandleCache
 	damaged, err := HashPieces(l, pieces, make([][]byte, runtime.GOMAXPROCS(0)), nil, func(extent manifest.Extent, data []byte) error {
 		openFile := func() (disk.File, error) { return open(extent.FileIndex) }
 		err := handles.UseFile(extent.FileIndex, openFile, fileio.ReadInto(data, extent.FileOffset))
+		if disk.IsMediumError(err) {
+			err = retryRead(func() error {
+				file, err := openFile()
+				if err != nil {
+					return err
+				}
+				return errors.Join(fileio.ReadInto(data, extent.FileOffset)(file), file.Close())
+			})
+		}
 		RestoreCiphertext(l, extent, data, isDecrypted(extent.FileIndex))
 		return cmp.Or(ctx.Err(), err)
 	})

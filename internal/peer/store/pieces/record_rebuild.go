@@ -44,7 +44,7 @@ func rebuildRecord(v *layout.Version, stored Record, uncertainPieces *bitmap.Bit
 	} else if err != nil {
 		return err
 	}
-	absent, err := HashStoredPieces(context.Background(), packLayout, pieces, func(int) bool { return false }, func(fileIndex int) (disk.File, error) { return OpenStoredFile(packLayout, fileIndex) })
+	absent, err := HashStoredPieces(context.Background(), packLayout, pieces, func(int) bool { return false }, func(fileIndex int) (disk.File, error) { return OpenStoredFile(packLayout, fileIndex) }, v.RetryRead)
 	if err := cmp.Or(err, v.FindOutput()); err != nil {
 		return err
 	}

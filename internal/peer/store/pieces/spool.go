@@ -159,7 +159,15 @@ func (s *Spool) AddPiece(packLayout *layout.Layout, pieceIndex int, data []byte)
 // ReadExtent fills data from the start of an extent of a piece, and verifies nothing.
 func (s *Spool) ReadExtent(pieceIndex int, extent manifest.Extent, data []byte) error {
 	slot, _ := s.findSlot(pieceIndex)
-	return fileio.ReadInto(data, s.getSlotOffset(slot)+int64(slotIndexSize+s.Header.MaxProofSize()+extent.PieceOffset))(s.File)
+	return s.readAt(data, s.getSlotOffset(slot)+int64(slotIndexSize+s.Header.MaxProofSize()+extent.PieceOffset))
+}
+
+// readAt classifies an I/O error with layout.Location.RetryRead.
+func (s *Spool) readAt(data []byte, offset int64) error {
+	if _, err := s.File.ReadAt(data, offset); !disk.IsMediumError(err) {
+		return err
+	}
+	return s.RetryRead(func() error { return fileio.ReadAt(s.FS, s.GetStatePath(layout.SpoolFileName), data, offset) })
 }
 
 func (s *Spool) findSlot(pieceIndex int) (slot int, exists bool) {
@@ -220,9 +228,10 @@ func (s *Spool) CompactSlots() error {
 		if s.slots[piece] < len(s.slots) {
 			break
 		}
-		length, err := s.File.ReadAt(buffer, s.getSlotOffset(s.slots[piece]))
+		clear(buffer) // The last slot may be short.
+		err := s.readAt(buffer, s.getSlotOffset(s.slots[piece]))
 		if err == nil || fileio.IsDamage(err) { // The next read of a damaged piece withdraws it.
-			_, err = s.File.WriteAt(buffer[:length], s.getSlotOffset(s.allocateSlot(piece)))
+			_, err = s.File.WriteAt(buffer, s.getSlotOffset(s.allocateSlot(piece)))
 		}
 		if err != nil {
 			return err
@@ -247,7 +256,7 @@ func UseSpool(v *layout.Version, use func(*Spool) error) error {
 }
 
 // SpoolPieces durably copies pieces into the spool, before their files are overwritten or
-// deleted. It also looks in the files of others, and omits the pieces that are wrong, or locked or unreadable twice.
+// deleted. It also looks in the files of others, and omits the pieces that are wrong, in a bad sector, or locked twice.
 func SpoolPieces(l *layout.Layout, pieces []int, others ...*layout.Layout) error {
 	if len(pieces) == 0 {
 		return nil
@@ -259,9 +268,14 @@ func SpoolPieces(l *layout.Layout, pieces []int, others ...*layout.Layout) error
 	reader, buffer := NewFinder(l, others), make([]byte, l.Header.PieceSize)
 	for _, piece := range slices.DeleteFunc(pieces, spool.Held.Has) {
 		data := buffer[:l.Header.PieceLength(piece)]
-		proof, err := reader.ReadPiece(piece, data)
-		if err != nil && !fileio.IsDataLoss(err) { // An I/O error or a lock may be transient.
+		var proof []byte
+		readPiece := func() (err error) {
 			proof, err = reader.ReadPiece(piece, data)
+			return err
+		}
+		err := l.RetryRead(readPiece)
+		if disk.IsInaccessible(err) { // A lock may be transient.
+			err = l.RetryRead(readPiece)
 		}
 		if fileio.IsDamage(err) || disk.IsInaccessible(err) {
 			continue
@@ -273,7 +287,7 @@ func SpoolPieces(l *layout.Layout, pieces []int, others ...*layout.Layout) error
 			return errors.Join(err, spool.Close())
 		}
 	}
-	return errors.Join(spool.File.Sync(), spool.Close())
+	return errors.Join(spool.File.Sync(), spool.Close(), l.FindOutput()) // The files of an unplugged drive are missing, but not lost.
 }
 
 // TrimSpool durably reduces a spool that is not open to the pieces in kept and those of the file table.

@@ -2,6 +2,8 @@ package pieces
 
 import (
 	"cmp"
+	"errors"
+	"io"
 	"os"
 
 	"pollen/internal/peer/store/fileio"
@@ -16,28 +18,37 @@ type fileRange struct {
 	data   []byte
 }
 
-// TrimFile replaces the file at path by a sparse partial file with only its bytes in kept,
+// TrimPartialFile is TrimFile for the partial file of fileIndex, if that exists.
+func TrimPartialFile(l *layout.Layout, fileIndex int, kept *bitmap.Bitmap) error {
+	file, err := fileio.InspectFile(l.FS, l.GetPartialPath(fileIndex))
+	if err != nil {
+		return fileio.IgnoreNotExist(err)
+	}
+	return TrimFile(l, file, fileIndex, kept)
+}
+
+// TrimFile replaces file by a sparse partial file with only its bytes in kept,
 // which it holds in memory. On a full disk it deletes the file first, so that a crash then
 // loses those pieces.
-func TrimFile(l *layout.Layout, path string, fileIndex int, kept *bitmap.Bitmap) error {
-	ranges, err := readRanges(l, path, fileIndex, kept)
+func TrimFile(l *layout.Layout, file fileio.CheckedFile, fileIndex int, kept *bitmap.Bitmap) error {
+	ranges, err := readRanges(l, file.Path, fileIndex, kept)
 	if err != nil {
 		return fileio.IgnoreNotExist(err)
 	}
 	if len(ranges) == 0 {
-		return l.Remove(path)
+		return file.Remove(l.FS)
 	}
 	err = replacePartialFile(l, fileIndex, ranges)
-	if disk.IsFull(err) && l.Remove(path) == nil {
+	if disk.IsFull(err) && file.Remove(l.FS) == nil {
 		return replacePartialFile(l, fileIndex, ranges)
 	}
-	if err != nil || path == l.GetPartialPath(fileIndex) {
+	if err != nil || file.Path == l.GetPartialPath(fileIndex) {
 		return err
 	}
 	if err := l.SyncDirectory(l.PartialDirectory); err != nil {
 		return err
 	}
-	if err = l.Remove(path); disk.IsInaccessible(err) { // The file stays, so it must not seem to be displaced.
+	if err = file.Remove(l.FS); disk.IsInaccessible(err) { // The file stays, so it must not seem to be displaced.
 		return cmp.Or(fileio.RemoveFiles(l.FS, l.PartialDirectory, []string{l.GetPartialPath(fileIndex)}), err)
 	}
 	return err
@@ -54,22 +65,22 @@ func CopyKeptRanges(l *layout.Layout, path string, fileIndex int, kept *bitmap.B
 
 func readRanges(l *layout.Layout, path string, fileIndex int, pieces *bitmap.Bitmap) (ranges []fileRange, err error) {
 	file := l.Table.Files[fileIndex]
-	err = fileio.UseFile(l.FS, path, os.O_RDONLY, 0, func(source disk.File) error {
-		for _, piece := range l.AppendPieces(nil, fileIndex) {
-			if !pieces.Has(piece) {
-				continue
-			}
-			start, end := max(l.Header.PieceOffset(piece)-file.Offset, 0), min(l.Header.PieceOffset(piece+1)-file.Offset, file.Size)
-			data := make([]byte, end-start)
-			length, err := source.ReadAt(data, start)
-			if err != nil && !fileio.IsDamage(err) { // The next read of a damaged piece withdraws it.
-				return err
-			}
-			ranges = append(ranges, fileRange{start, data[:length]})
+	if err := fileio.CheckReadable(l.FS, path); err != nil {
+		return nil, err
+	}
+	for _, piece := range l.AppendPieces(nil, fileIndex) {
+		if !pieces.Has(piece) {
+			continue
 		}
-		return nil
-	})
-	return ranges, err
+		start, end := max(l.Header.PieceOffset(piece)-file.Offset, 0), min(l.Header.PieceOffset(piece+1)-file.Offset, file.Size)
+		data := make([]byte, end-start)
+		err := l.RetryRead(func() error { return fileio.ReadAt(l.FS, path, data, start) })
+		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, fileio.ErrBadSector) { // The next read of a damaged piece withdraws it.
+			return nil, err
+		}
+		ranges = append(ranges, fileRange{start, data})
+	}
+	return ranges, nil
 }
 
 func replacePartialFile(l *layout.Layout, fileIndex int, ranges []fileRange) error {

@@ -53,25 +53,26 @@ func DeleteRemovedFiles(l layout.Location, traceRemoval Tracer) {
 func unlinkRemovedFiles(l *layout.Layout, traceRemoval Tracer) error {
 	record, _, recordErr := pieces.DecodeRecordFile(l.Version)
 	written, listErr := ownership.ReadWrittenList(l.Location)
-	err := errors.Join(fileio.IgnoreNotExist(recordErr), listErr)
+	occupants, occupantsErr := ownership.ReadOccupants(l.Location)
+	err := errors.Join(fileio.IgnoreNotExist(recordErr), listErr, occupantsErr)
 	preferences := selection.ReadPreferences(l)
-	detector, occupants := edits.NewDetector([]*layout.Layout{l}, l), ownership.ReadOccupants(l.Location)
+	detector := edits.NewDetector([]*layout.Layout{l}, l)
 	for index, file := range l.Table.Files {
 		if preferences[index] != selection.PreferRemove {
 			continue
 		}
-		path := l.GetPartialPath(index)
-		isDelivered := record.Owned.Has(index) || occupants.IsLocked(file.Path)
-		if isDelivered && written.HasFile(l.GetFile(index)) && !detector.IsEdited(file.Path) {
-			path = l.GetFinalPath(index)
-		} else if record.Held.CountRange(l.Header.PieceRange(l.Table.Files[index])) <= layout.EdgePieceCount {
-			continue
+		var delivered *edits.DeliveredFile
+		if (record.Owned.Has(index) || occupants.IsLocked(file.Path)) && written.HasFile(l.GetFile(index)) {
+			delivered, _ = detector.FindDeliveredFile(file.Path) // An unreadable file stays.
 		}
-		if exists, _ := fileio.IsRegularFile(l.FS, path); !exists {
+		removed, statErr := fileio.InspectFile(l.FS, l.GetPartialPath(index))
+		if delivered != nil {
+			removed = delivered.Checked
+		} else if statErr != nil || record.Held.CountRange(l.Header.PieceRange(file)) <= layout.EdgePieceCount {
 			continue
 		}
 		TraceDeletion(l, traceRemoval, index, record.Held)
-		err = errors.Join(err, l.Remove(path), l.SyncDirectory(filepath.Dir(path)))
+		err = errors.Join(err, removed.Remove(l.FS), l.SyncDirectory(filepath.Dir(removed.Path)))
 	}
 	return errors.Join(err, ownership.EndAbsentFiles(l.Location, func(entry ownership.WrittenFile) bool { return entry.PackName == l.PackName }))
 }

@@ -216,7 +216,7 @@ func (p Plan) trimPartialFiles(l *layout.Layout, files []int) error {
 		return err
 	}
 	for _, index := range files {
-		trimErr := pieces.TrimFile(l, l.GetPartialPath(index), index, stored.Held)
+		trimErr := pieces.TrimPartialFile(l, index, stored.Held)
 		if exists, _ := fileio.IsRegularFile(l.FS, l.GetPartialPath(index)); disk.IsFull(trimErr) && !exists && !l.IsRetired() {
 			TraceDeletion(l, p.traceRemoval, index, stored.Held)
 		}

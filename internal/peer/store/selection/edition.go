@@ -1,6 +1,7 @@
 package selection
 
 import (
+	"cmp"
 	"path/filepath"
 
 	"pollen/internal/peer/store/fileio"
@@ -27,9 +28,9 @@ func SetEditionChoice(fileSystem disk.FS, stateDirectory string, choice edition.
 // ReadEditionChoice returns edition.ChoiceAuto if none is stored. Its error is one that a later read may not have.
 func ReadEditionChoice(fileSystem disk.FS, stateDirectory string) (edition.Choice, error) {
 	var file editionChoiceFile
-	isIntact, err := fileio.LoadJSON(layout.Location{FS: fileSystem}.FS, filepath.Join(stateDirectory, editionChoiceFileName), layout.MaxEditionFileSize, &file)
+	isIntact, err := fileio.LoadJSON(fileSystem, filepath.Join(stateDirectory, editionChoiceFileName), layout.MaxEditionFileSize, &file)
 	if !isIntact || file.Format != layout.EditionFormat {
-		return edition.ChoiceAuto, err
+		return edition.ChoiceAuto, cmp.Or(err, layout.Location{FS: fileSystem, StateDirectory: stateDirectory}.CheckStatePresent())
 	}
 	return file.Choice, nil
 }

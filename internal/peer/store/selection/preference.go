@@ -90,7 +90,8 @@ func setPreference(fileSystem disk.FS, stateDirectory string, preference Prefere
 }
 
 // applyRules is AddRules. A removal first adds the imported files that it covers to the written list, because the member
-// has named them. The rule itself never deletes an own file, such as one that the member saves there later.
+// has named them. Those entries count only together with the rule, which itself never deletes an own file, such as one
+// that the member saves there later.
 func applyRules(l *layout.Layout, added []Rule) error {
 	if added[0].Preference != PreferRemove {
 		return AddRules(l, added)
@@ -98,10 +99,13 @@ func applyRules(l *layout.Layout, added []Rule) error {
 	stored, _, _ := pieces.DecodeRecordFile(l.Version) // owns nothing after an error
 	written, err := ownership.ReadWrittenList(l.Location)
 	var named []ownership.WrittenFile
+	var paths []string
 	covering := newRuleSet(added)
 	for index := range stored.Owned.All() {
 		if file := l.GetFile(index); covering.findRule(file.Path).Preference == PreferRemove && !written.HasFile(file) && l.HasExpectedSize(index) {
-			named = append(named, ownership.NewWrittenFile(l, index))
+			entry := ownership.NewWrittenFile(l, index)
+			entry.NeedsConsent = true
+			named, paths = append(named, entry), append(paths, entry.Path)
 		}
 	}
 	if err == nil {
@@ -110,8 +114,5 @@ func applyRules(l *layout.Layout, added []Rule) error {
 	if err != nil && len(named) > 0 {
 		return err
 	}
-	if err := AddRules(l, added); err != nil {
-		return errors.Join(err, ownership.EndWrittenFiles(l.Location, named...))
-	}
-	return nil
+	return addRulesWithConsent(l, added, paths)
 }

@@ -16,19 +16,20 @@ import (
 	"pollen/internal/peer/store/fileio"
 	"pollen/internal/peer/store/layout"
 	"pollen/internal/peer/store/lineage"
+	"pollen/internal/peer/store/ownership"
 	"pollen/internal/peer/store/pieces"
 	"pollen/internal/peer/store/space"
 	"pollen/internal/peer/store/takedown"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/sorted"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/manifest"
 )
 
 const (
-	rulesFileName    = "selection.json"
 	rulesLockName    = "selection.lock"
 	rulesFormat      = 2
-	maxRulesFileSize = 64 << 20
+	maxRulesFileSize = ownership.MaxRulesFileSize
 )
 
 // Rule applies to Path and all below it that has no rule of its own.
@@ -184,6 +185,7 @@ type rulesFile struct {
 	// Generation is that of the version whose paths the rules name.
 	Generation uint64 `json:"generation"`
 	Rules      []Rule `json:"rules"` // oldest first
+	ownership.RemovalConsent
 }
 
 func (f rulesFile) validate() error {
@@ -198,14 +200,9 @@ func (f rulesFile) validate() error {
 	return nil
 }
 
-// GetRulesPath returns the path of the pack's rules, whose metadata changes with them.
-func GetRulesPath(l layout.Location) string {
-	return filepath.Join(l.GetPackDirectory(), rulesFileName)
-}
-
 // ReadRulesFile returns the rules as they are stored, or none if the file is absent.
 func ReadRulesFile(l layout.Location) (file rulesFile, err error) {
-	data, err := disk.ReadFile(l, GetRulesPath(l), maxRulesFileSize)
+	data, err := disk.ReadFile(l, l.GetRulesPath(), maxRulesFileSize)
 	if err != nil {
 		return file, fileio.IgnoreNotExist(err)
 	}
@@ -213,7 +210,7 @@ func ReadRulesFile(l layout.Location) (file rulesFile, err error) {
 		err = file.validate()
 	}
 	if err != nil {
-		return rulesFile{}, fmt.Errorf("decode %s: %w; deleting it selects every file again", GetRulesPath(l), err)
+		return rulesFile{}, fmt.Errorf("decode %s: %w; deleting it selects every file again", l.GetRulesPath(), err)
 	}
 	return file, nil
 }
@@ -278,25 +275,34 @@ func SaveInheritedRules(l *layout.Layout) error {
 }
 
 // AddRules replaces the rules file under a lock that excludes other processes.
-func AddRules(l *layout.Layout, added []Rule) error {
+func AddRules(l *layout.Layout, added []Rule) error { return addRulesWithConsent(l, added, nil) }
+
+// addRulesWithConsent is AddRules, and adds consentPaths to ownership.RemovalConsent. A path leaves that when one of added ends its removal.
+func addRulesWithConsent(l *layout.Layout, added []Rule, consentPaths []string) error {
 	return space.WriteWithReserve(l, l.StateDirectory, func() (err error) {
 		lock, err := l.LockFile(filepath.Join(l.GetPackDirectory(), rulesLockName), true)
 		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, lock.Close()) }()
+		stored, fileErr := ReadRulesFile(l.Location)
 		rules, err := readStoredRules(l)
-		if err != nil {
+		if err := cmp.Or(fileErr, err); err != nil {
 			return err
 		}
-		data, err := json.Marshal(rulesFile{rulesFormat, l.Generation, appendRules(rules, added)})
+		rules = appendRules(rules, added)
+		addedSet, nextSet := newRuleSet(added), newRuleSet(rules)
+		paths := slices.DeleteFunc(append(stored.Paths, consentPaths...), func(tablePath string) bool {
+			return addedSet.findRule(tablePath).number > 0 && nextSet.findRule(tablePath).Preference != PreferRemove
+		})
+		data, err := json.Marshal(rulesFile{rulesFormat, l.Generation, rules, ownership.RemovalConsent{Paths: sorted.Unique(paths)}})
 		if err != nil {
 			return err
 		}
 		if len(data) > maxRulesFileSize {
 			return fmt.Errorf("the preferences take %d bytes, more than the limit of %d; name directories instead of files", len(data), maxRulesFileSize)
 		}
-		return disk.ReplaceFile(l, GetRulesPath(l.Location), data, 0o600)
+		return disk.ReplaceFile(l, l.Location.GetRulesPath(), data, 0o600)
 	})
 }
 

@@ -1,6 +1,7 @@
 package takedown
 
 import (
+	"maps"
 	"path/filepath"
 	"slices"
 
@@ -31,6 +32,8 @@ type Set struct {
 	Keys []embargo.Key `json:"keys,omitempty"`
 	// CatalogIDs has the catalog.Takedown.ID of each takedown. Earlier releases stored none.
 	CatalogIDs []uint32 `json:"catalog_ids,omitempty"`
+	// Versions has, by pack name, the version that was published when a takedown last became due. It is stored in a file of its own.
+	Versions map[string]uint64 `json:"-"`
 }
 
 type takedownsFile struct {
@@ -65,7 +68,7 @@ func (t Set) hasSameEntries(other Set) bool {
 
 // IsEqual reports whether all fields are equal.
 func (t Set) IsEqual(other Set) bool {
-	hasSameDetails := slices.Equal(t.Sizes, other.Sizes) && slices.Equal(t.Keys, other.Keys)
+	hasSameDetails := slices.Equal(t.Sizes, other.Sizes) && slices.Equal(t.Keys, other.Keys) && maps.Equal(t.Versions, other.Versions)
 	return t.ID == other.ID && t.hasSameEntries(other) && hasSameDetails
 }
 
@@ -91,11 +94,28 @@ func Load(l layout.Location) (Set, error) {
 	if isIntact, err := fileio.LoadJSON(l.FS, GetPath(l), maxTakedownsFileSize, &file); !isIntact || file.Format != takedownsFormat {
 		return Set{}, err
 	}
+	var versions takedownVersionsFile
+	isIntact, err := fileio.LoadJSON(l.FS, getVersionsPath(l), maxTakedownsFileSize, &versions)
+	if err != nil {
+		return Set{}, err
+	}
+	if isIntact && versions.Format == takedownsFormat { // Otherwise Prepare sets them again.
+		file.Versions = versions.Versions
+	}
 	return file.Set, nil
+}
+
+func getVersionsPath(l layout.Location) string {
+	return filepath.Join(l.StateDirectory, takedownVersionsFileName)
 }
 
 // Write durably replaces the stored Set.
 func Write(l layout.Location, takedowns Set) error {
+	if takedowns.Versions != nil {
+		if err := l.WriteJSON(getVersionsPath(l), takedownVersionsFile{takedownsFormat, takedowns.Versions}); err != nil {
+			return err
+		}
+	}
 	return l.WriteJSON(GetPath(l), takedownsFile{takedownsFormat, takedowns})
 }
 
@@ -109,19 +129,18 @@ func Repair(fileSystem disk.FS, stateDirectory string, previous Set) error {
 }
 
 // Prepare returns the argument of purge.SetTakedowns for digests and catalogIDs. Its ID is new unless those are
-// the stored ones. If any of them is new, it first stores packVersions, the published version of
-// each pack by name, so that SelectFiles applies to the earlier ones.
+// the stored ones. If any of them is new, its Versions are packVersions, so that SelectFiles applies to the earlier ones.
 func Prepare(fileSystem disk.FS, stateDirectory string, digests []manifest.Digest, packVersions map[string]uint64, catalogIDs ...uint32) (Set, error) {
 	root := layout.Location{FS: fileSystem, StateDirectory: stateDirectory}
 	stored, err := Load(root)
 	if err != nil { // Without the stored ID, the next one could repeat an earlier one.
 		return stored, err
 	}
-	next := Set{ID: stored.ID + 1, Digests: sorted.Unique(slices.Clone(digests)), CatalogIDs: catalogIDs}
+	next := Set{ID: stored.ID + 1, Digests: sorted.Unique(slices.Clone(digests)), CatalogIDs: catalogIDs, Versions: stored.Versions}
 	hasNewID := stored.CatalogIDs != nil && slices.ContainsFunc(catalogIDs, func(id uint32) bool { return !slices.Contains(stored.CatalogIDs, id) })
-	needsVersions := func() bool { return hasNewID || !stored.Covers(digests) || ReadVersions(root) == nil }
-	if len(digests) > 0 && needsVersions() {
-		return next, root.WriteJSON(filepath.Join(stateDirectory, takedownVersionsFileName), takedownVersionsFile{takedownsFormat, packVersions})
+	if needsVersions := hasNewID || !stored.Covers(digests) || stored.Versions == nil; len(digests) > 0 && needsVersions {
+		next.Versions = packVersions
+		return next, nil
 	}
 	if stored.hasSameEntries(next) {
 		return stored, nil
@@ -129,25 +148,16 @@ func Prepare(fileSystem disk.FS, stateDirectory string, digests []manifest.Diges
 	return next, nil
 }
 
-// ReadVersions returns nil if the file is absent or damaged. Prepare then writes it again.
-func ReadVersions(l layout.Location) map[string]uint64 {
-	var file takedownVersionsFile
-	if !fileio.ReadJSON(l.FS, filepath.Join(l.StateDirectory, takedownVersionsFileName), maxTakedownsFileSize, &file) || file.Format != takedownsFormat {
-		return nil
-	}
-	return file.Versions
-}
-
 // IsOutdated reports whether the version was already replaced when a takedown arrived. It may
 // then retain contents that the operator cannot name: of a table without digests, or of a lost version.
-func IsOutdated(v *layout.Version) bool {
-	return v.IsRetired() && v.Header.Version < ReadVersions(v.Location)[v.PackName]
+func (t Set) IsOutdated(v *layout.Version) bool {
+	return v.IsRetired() && v.Header.Version < t.Versions[v.PackName]
 }
 
 // SelectFiles returns the indexes of the files of l that takedowns delete. Of an outdated
 // version those are all that newest lacks. newest is nil while a version may yet import from them.
 func SelectFiles(l *layout.Layout, takedowns Set, newest *layout.Layout) (files []int) {
-	isOutdated, isPublished := len(takedowns.Digests) > 0 && newest != nil && IsOutdated(l.Version), map[manifest.Digest]bool{}
+	isOutdated, isPublished := len(takedowns.Digests) > 0 && newest != nil && takedowns.IsOutdated(l.Version), map[manifest.Digest]bool{}
 	if isOutdated {
 		for _, file := range newest.Table.Files {
 			isPublished[file.Digest] = file.Digest != 0
