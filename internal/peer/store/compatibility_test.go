@@ -81,7 +81,7 @@ func TestRulesOfFormat1FollowACorrection(t *testing.T) {
 	m, _ := openWithTable(t, disktest.New(), original)
 	m.switchVersion(renamed)
 	rules := []byte(`{"format":1,"rules":[{"path":"z.mp4","preference":"skip"}]}`)
-	requireSuccess(t, disk.ReplaceFile(m.version, m.version.Location.GetRulesPath(), rules, 0o600))
+	requireSuccess(t, disk.ReplaceFile(m.version, m.version.GetRulesPath(), rules, 0o600))
 	m.checkConversionWithCrashes(func() {
 		m.reopenStore()
 		m.fetchSelection()

@@ -75,10 +75,30 @@ func listFilmDeletions(t *testing.T, source *testPack) map[string]func(*member) 
 	}
 }
 
+// editingDisk edits the file at path before the call on that file which ends countdown. An edit has the same effect
+// anywhere between two such calls.
+type editingDisk struct {
+	path      string
+	countdown int
+	previous  disktest.Call
+	edit      func()
+}
+
+func (d *editingDisk) observeCall(call disktest.Call) error {
+	// No system call compares and unlinks at once, so the comparison must be the directly preceding call.
+	unlinksFile := call.Operation == disktest.OperationRemove && call.Path == d.path || call.NewPath == d.path
+	isUnavoidable := unlinksFile && d.previous == disktest.Call{Operation: disktest.OperationStat, Path: d.path}
+	if d.previous = call; call.Path == d.path || call.NewPath == d.path {
+		if d.countdown--; d.countdown == 0 && !isUnavoidable {
+			d.edit()
+		}
+	}
+	return nil
+}
+
 func TestEditAtAnyDiskCallIsKept(t *testing.T) {
 	t.Parallel()
 	source := publishFilmAndNotes(t)
-	edit := generateBytes("edit", len(source.files[filmPath]))
 	for volumeName, wrap := range map[string]func(disk.FS) disk.FS{
 		"plain":      func(volume disk.FS) disk.FS { return volume },
 		"hard links": func(volume disk.FS) disk.FS { return linkedFS{volume, 2} },
@@ -87,48 +107,39 @@ func TestEditAtAnyDiskCallIsKept(t *testing.T) {
 		initial := disktest.New()
 		original := newCompleteMember(t, wrap(initial), source)
 		original.closeStore()
-		path := original.getPath(filmPath)
 		for eventName, applyEvent := range listFilmDeletions(t, source) {
 			t.Run(volumeName+"/"+eventName, func(t *testing.T) {
 				t.Parallel()
-				editCount := 0
-				for callNumber, countdown := 1, 0; countdown <= 0; callNumber++ {
-					volume, isEdited, previous := initial.Clone(), false, disktest.Call{}
-					countdown = callNumber
-					m := original.cloneMember(twoVolumeDisk{wrap(disktest.Intercept(volume, func(call disktest.Call) error {
-						// No system call compares and unlinks at once, so the last comparison must be the preceding call.
-						unlinksFilm := call.Operation == disktest.OperationRemove && call.Path == path || call.NewPath == path
-						isUnavoidable := unlinksFilm && previous == disktest.Call{Operation: disktest.OperationStat, Path: path}
-						// An edit has the same effect anywhere between two calls on the film.
-						if previous = call; call.Path != path && call.NewPath != path {
-							return nil
-						}
-						if countdown--; countdown == 0 && !isUnavoidable {
-							if _, err := volume.Lstat(path); err == nil {
-								original.cloneMember(volume).overwriteFile(path, 0, edit)
-								isEdited = true
-							}
-						}
-						return nil
-					}))})
-					m.t = t
-					applyEvent(m)
-					requireSuccess(t, m.settleStore(3))
-					hasEdit := func(path string) bool {
-						contents, _ := disk.ReadFile(volume, path, 1<<20)
-						return bytes.Equal(contents, edit) && !strings.Contains(path, layout.DefaultStateName)
-					}
-					if paths := listFilePaths(volume, filepath.Dir(m.settings.StateDirectory)); isEdited && !slices.ContainsFunc(paths, hasEdit) {
-						t.Fatalf("the edit before call %d on the film is in no visible file of %q", callNumber, paths)
-					} else if isEdited {
-						editCount++
-					}
-				}
-				if editCount == 0 {
-					t.Error("no call was preceded by an edit")
-				}
+				checkEditAtEachCall(t, original, initial, wrap, applyEvent)
 			})
 		}
+	}
+}
+
+func checkEditAtEachCall(t *testing.T, original *member, initial *disktest.FS, wrap func(disk.FS) disk.FS, applyEvent func(*member)) {
+	edit, path, editCount := generateBytes("edit", len(original.source.files[filmPath])), original.getPath(filmPath), 0
+	for callNumber, editor := 1, new(editingDisk); editor.countdown <= 0; callNumber++ {
+		volume, isEdited := initial.Clone(), false
+		editor = &editingDisk{path: path, countdown: callNumber, edit: func() {
+			if _, err := volume.Lstat(path); err == nil {
+				original.cloneMember(volume).overwriteFile(path, 0, edit)
+				isEdited, editCount = true, editCount+1
+			}
+		}}
+		m := original.cloneMember(twoVolumeDisk{wrap(disktest.Intercept(volume, editor.observeCall))})
+		m.t = t
+		applyEvent(m)
+		requireSuccess(t, m.settleStore(3))
+		hasEdit := func(path string) bool {
+			contents, _ := disk.ReadFile(volume, path, 1<<20)
+			return bytes.Equal(contents, edit) && !strings.Contains(path, layout.DefaultStateName)
+		}
+		if paths := listFilePaths(volume, filepath.Dir(m.settings.StateDirectory)); isEdited && !slices.ContainsFunc(paths, hasEdit) {
+			t.Fatalf("the edit before call %d on the film is in no visible file of %q", callNumber, paths)
+		}
+	}
+	if editCount == 0 {
+		t.Error("no call was preceded by an edit")
 	}
 }
 

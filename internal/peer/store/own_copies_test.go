@@ -5,12 +5,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"pollen/internal/peer/store/edits"
 	"pollen/internal/peer/store/fileio"
 	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/output"
 	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
@@ -34,10 +36,13 @@ func TestOwnCopyThatReplacesALostDriveOutlastsItsTakedown(t *testing.T) {
 	m := newMemberWithReplacedDrive(t, "-new")
 	m.expectWithdrawal(filmPath, true)
 	m.expectKeptFilmAfterTakedown(true)
-	if actual := m.listCopies(); !slices.Equal(actual, []string{filmPath}) {
-		t.Errorf("copies: actual %q, expected %q", actual, filmPath)
+	lostDirectory := strings.TrimSuffix(m.settings.OutputDirectory, "-new")
+	if actual := m.listCopies(); !slices.Equal(actual, []string{filmPath, lostDirectory}) {
+		t.Errorf("copies: actual %q, expected %q and %q", actual, filmPath, lostDirectory)
 	}
 	requireSuccess(t, errors.Join(os.Remove(m.getPath(filmPath)), m.Flush()))
+	m.expectTakedown(true, false)
+	requireSuccess(t, output.ForgetDirectories(disk.OS{}, m.settings.StateDirectory, lostDirectory))
 	m.expectTakedown(true, true)
 }
 

@@ -45,7 +45,7 @@ func (s *Store) ReloadPreferences() {
 }
 
 func (s *Store) readSelectionInputs() selectionInputs {
-	info, _ := s.version.Lstat(s.version.Location.GetRulesPath()) // selection.readRules reports an error
+	info, _ := s.version.Lstat(s.version.GetRulesPath()) // selection.readRules reports an error
 	takedownsInfo, _ := s.version.Lstat(takedown.GetPath(s.version.Location))
 	return selectionInputs{info, takedownsInfo, s.order.Load(), s.reloadCount.Load()}
 }

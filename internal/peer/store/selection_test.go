@@ -69,7 +69,11 @@ func (m *member) expectAllFilesExcept(paths ...string) {
 	expected := m.source.files
 	var problems []inventory.Problem
 	for _, path := range paths {
-		expected, problems = changeFile(expected, path, nil), append(problems, inventory.Problem{Path: path, Reason: inventory.ReasonSkipped})
+		reason := inventory.ReasonSkipped
+		if slices.ContainsFunc(m.Status().TakenDownFiles, func(file manifest.File) bool { return file.Path == path }) {
+			reason = inventory.ReasonTakenDown
+		}
+		expected, problems = changeFile(expected, path, nil), append(problems, inventory.Problem{Path: path, Reason: reason})
 	}
 	m.expectOutput(expected)
 	if len(paths) == 0 {
@@ -314,7 +318,7 @@ func TestInvalidPreferencesAreRefusedAndChangeNothing(t *testing.T) {
 	requireSuccess(t, m.Flush())
 	m.expectState(Complete)
 
-	m.overwriteFile(m.version.Location.GetRulesPath(), 0, []byte(`{"format":2,"rules":[{"path":"a.srt","preference":"other"}]}`))
+	m.overwriteFile(m.version.GetRulesPath(), 0, []byte(`{"format":2,"rules":[{"path":"a.srt","preference":"other"}]}`))
 	if err := m.openStore(); err == nil || !strings.Contains(err.Error(), "selection.json") {
 		t.Errorf("Open = %v, expected an error that names %s", err, "selection.json")
 	}

@@ -51,7 +51,7 @@ const (
 	ReasonNoHeader     = "the stored manifest of this pack is damaged"
 	ReasonMissing      = "missing"
 	ReasonSkipped      = "skipped or removed"
-	reasonTakenDown    = "taken down by the organizer"
+	ReasonTakenDown    = "taken down by the organizer"
 	reasonEmbargoed    = "under embargo"
 	reasonWrongSize    = "wrong size or type"
 	reasonWrongContent = "wrong content"
@@ -119,7 +119,7 @@ func (r *Report) addPack(ctx context.Context, version *layout.Version) error {
 		r.ByteCount += file.Size
 		switch {
 		case reasons[index] == ReasonSkipped && takedowns.Contains(file):
-			reasons[index] = reasonTakenDown
+			reasons[index] = ReasonTakenDown
 			r.TakenDownCount++
 		case reasons[index] == ReasonSkipped:
 			r.SkippedCount++

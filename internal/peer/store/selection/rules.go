@@ -302,7 +302,7 @@ func addRulesWithConsent(l *layout.Layout, added []Rule, consentPaths []string) 
 		if len(data) > maxRulesFileSize {
 			return fmt.Errorf("the preferences take %d bytes, more than the limit of %d; name directories instead of files", len(data), maxRulesFileSize)
 		}
-		return disk.ReplaceFile(l, l.Location.GetRulesPath(), data, 0o600)
+		return disk.ReplaceFile(l, l.GetRulesPath(), data, 0o600)
 	})
 }
 
