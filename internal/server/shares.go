@@ -202,12 +202,20 @@ func (p *Process) openDialEndpoint() (*transport.Endpoint, error) {
 func (p *Process) offerCatalog(ctx context.Context, timeout time.Duration, address string, offered *catalog.Catalog) (*wire.ServerStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	status, err := p.exchangeCatalogs(ctx, catalogsync.Server{Role: identity.RoleOrigin, Address: address}, offered)
+	if status != nil && status.IsCatalogUnsaved {
+		err = fmt.Errorf("origin %s cannot save the catalog", address)
+	}
+	return status, err
+}
+
+// exchangeCatalogs offers a catalog to server, takes those of its answer, and returns its status, if it has stated one. ctx must have a deadline.
+func (p *Process) exchangeCatalogs(ctx context.Context, server catalogsync.Server, offered *catalog.Catalog) (*wire.ServerStatus, error) {
 	endpoint, err := p.openDialEndpoint()
 	if err != nil {
 		return nil, err
 	}
 	defer endpoint.Close()
-	server := catalogsync.Server{Role: identity.RoleOrigin, Address: address}
 	status, err := catalogsync.Exchange(ctx, endpoint, server, catalogsync.NewDocument(offered),
 		func(document *wire.Document) error {
 			return catalogsync.AcceptDocument(p.config.Directory.Catalogs, document)
@@ -217,9 +225,6 @@ func (p *Process) offerCatalog(ctx context.Context, timeout time.Duration, addre
 	}
 	p.limiter.ChargeBytes(exchangeBytes + len(offered.Signed()))
 	p.recordCounts(server, status.Server)
-	if status.Server != nil && status.Server.IsCatalogUnsaved {
-		return status.Server, fmt.Errorf("origin %s cannot save the catalog", address)
-	}
 	return status.Server, nil
 }
 

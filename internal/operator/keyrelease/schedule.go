@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"pollen/internal/operator"
@@ -18,12 +19,22 @@ const Delay = time.Minute
 // Schedule ends embargoes at their times, for one uninterrupted period in which a server listens.
 // It is not safe for concurrent use.
 type Schedule struct {
+	// Witnesses, unless it is nil, can withhold a key.
+	Witnesses *Witnesses
+
 	directory *operator.Directory
 	start     time.Time
 	// startWallTime is the wallTime of the first call of ReleaseDueKeys.
 	startWallTime time.Time
 	// awaitedTimes has each release time that was seen before it was due.
 	awaitedTimes map[embargo.ID]int64
+	// holdWaits has the keys that were due in the last call of ReleaseDueKeys.
+	holdWaits map[scheduledKey]holdWait
+}
+
+type scheduledKey struct {
+	id       embargo.ID
+	unixTime int64
 }
 
 // NewSchedule returns a Schedule whose period starts now.
@@ -34,11 +45,11 @@ func NewSchedule(directory *operator.Directory) *Schedule {
 // ReleaseDueKeys adds the keys that are due at wallTime to Catalogs.ReleasedKeys. Its error names each that it withholds.
 //
 // A key that was due at the start of the period waits for Delay. In a restored backup every key does, and one
-// that was overdue when it was first seen needs a command.
+// that was overdue when it was first seen needs a command. Every key needs the consent of Witnesses.
 func (s *Schedule) ReleaseDueKeys(wallTime time.Time) (err error) {
 	s.startWallTime = cmp.Or(s.startWallTime, wallTime)
 	var due []catalog.Embargo
-	current := s.directory.Catalog()
+	current, checkWitnesses := s.directory.Catalog(), s.beginChecks()
 	for index, entry := range current.Embargoes {
 		if !entry.IsDue(wallTime) {
 			s.awaitedTimes[entry.ID] = entry.Time
@@ -47,12 +58,14 @@ func (s *Schedule) ReleaseDueKeys(wallTime time.Time) (err error) {
 		if s.directory.Catalogs.ReleasedKeys().Contains(entry.ID) {
 			continue
 		}
-		isCopy, _ := s.directory.IsCopy() // A server without the operator key has no checkpoint.
-		switch {
+		isCopy, _ := s.directory.IsCopy()             // A server without the operator key has no checkpoint.
+		switch witnessErr := checkWitnesses(entry); { // That may bring a hold, so it comes first.
 		case s.directory.Catalogs.IsHeld(entry.ID, wallTime):
 			err = errors.Join(err, fmt.Errorf(`embargo %d is held or postponed in another branch of the change log; run "pollen recover"`, index+1))
 		case isCopy && s.awaitedTimes[entry.ID] != entry.Time:
 			err = errors.Join(err, fmt.Errorf(`embargo %d is overdue, but %w, which may lack a hold; "pollen release" ends it`, index+1, operator.ErrCopied))
+		case witnessErr != nil:
+			err = errors.Join(err, fmt.Errorf("embargo %d %w", index+1, witnessErr))
 		case (isCopy || entry.IsDue(s.startWallTime)) && time.Since(s.start) < Delay:
 			err = errors.Join(err, fmt.Errorf("embargo %d waits until this server has listened for %v, because it may have missed a hold", index+1, Delay))
 		default:
@@ -60,4 +73,20 @@ func (s *Schedule) ReleaseDueKeys(wallTime time.Time) (err error) {
 		}
 	}
 	return errors.Join(err, s.directory.ReleaseKeys(current, due...))
+}
+
+// beginChecks returns Witnesses.checkRelease for one call of ReleaseDueKeys, which asks the servers at most once. It drops the wait of each key that it does not get.
+func (s *Schedule) beginChecks() func(catalog.Embargo) error {
+	if s.Witnesses == nil {
+		return func(catalog.Embargo) error { return nil }
+	}
+	formerWaits, askServers := s.holdWaits, sync.OnceValue(s.Witnesses.AskServers)
+	s.holdWaits = map[scheduledKey]holdWait{}
+	return func(entry catalog.Embargo) error {
+		key := scheduledKey{entry.ID, entry.Time}
+		wait := formerWaits[key]
+		err := s.Witnesses.checkRelease(time.Unix(entry.Time, 0), &wait, askServers)
+		s.holdWaits[key] = wait
+		return err
+	}
 }

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"fmt"
+	"path"
 	"slices"
 
 	"pollen/internal/operator/packhistory"
@@ -12,8 +13,9 @@ const newNameReason = "has a new name, which would be public"
 
 // versionContents has the contents of the new version.
 type versionContents struct {
-	isReadable  map[manifest.Digest]bool
-	isConcealed map[manifest.Digest]bool // by public digest
+	isReadable         map[manifest.Digest]bool
+	isConcealed        map[manifest.Digest]bool // by public digest
+	hasAddedHiddenFile map[string]bool          // by directory
 }
 
 // checkVersion refuses an embargo that would not hold, and completes report.
@@ -24,10 +26,14 @@ func (p *embargoPlan) checkVersion(report *manifest.Report) error {
 	if err := p.checkNewEmbargoes(); err != nil || report.Header.Root == report.Previous.Root {
 		return err
 	}
-	contents, changeKinds := versionContents{map[manifest.Digest]bool{}, map[manifest.Digest]bool{}}, map[string]manifest.ChangeKind{}
+	contents, changeKinds := versionContents{map[manifest.Digest]bool{}, map[manifest.Digest]bool{}, map[string]bool{}}, map[string]manifest.ChangeKind{}
 	for _, file := range p.files {
 		if file.isHidden() {
 			contents.isConcealed[file.Digest.Conceal(file.embargo.key)] = true
+			isAdded := !p.isInPack[file.Digest.Conceal(file.embargo.key)]
+			for directory := path.Dir(file.Path); directory != "." && isAdded; directory = path.Dir(directory) {
+				contents.hasAddedHiddenFile[directory] = true
+			}
 		} else {
 			contents.isReadable[file.Digest] = true
 		}
@@ -86,7 +92,13 @@ func (p *embargoPlan) findMissingDeclaration(file plannedFile, kind manifest.Cha
 	declared := file.declaration
 	suggested := p.findSuggestedEmbargo(file.File)
 	keepsEmbargo := file.isHidden() && p.isInAnyPack[file.Digest.Conceal(file.embargo.key)]
-	if declared.isNamed || keepsEmbargo && (suggested == nil || suggested.pattern == "*") { // That pattern hides no particular name.
+	if declared.isNamed {
+		return ""
+	}
+	if keepsEmbargo && !p.isInPack[file.Digest.Conceal(file.embargo.key)] && !p.mayAdoptEmbargo(file, suggested) {
+		return fmt.Sprintf("has the contents of a file of embargo %d of %s, and would open with that; declare its path", file.embargo.number, describePack(file.embargo.Pack))
+	}
+	if keepsEmbargo && (suggested == nil || suggested.pattern == "*") { // That pattern hides no particular name.
 		return ""
 	}
 	if suggested != nil && file.isHidden() && suggested != file.embargo {
@@ -99,20 +111,38 @@ func (p *embargoPlan) findMissingDeclaration(file plannedFile, kind manifest.Cha
 		return fmt.Sprintf("would reveal the name %q, which is under embargo %d; declare its path", directory, p.hiddenDirectories[directory].number)
 	}
 	if file.Size == 0 || p.wasReadable(file.File) {
-		last := p.findLastFile(file.File)
-		isKnownName := last.Path != "" && p.findHiding(last) == nil
-		isRenamed := kind == manifest.Moved && file.Size > 0 // An empty file does not show where it was.
-		if file.isHidden() || isKnownName || isRenamed || declared.isOutside || p.guardCause == "" {
-			return ""
-		}
-		return newNameReason
+		return p.findUndeclaredName(file, kind, contents)
 	}
+	return p.findUndeclaredContents(file, suggested, contents)
+}
+
+// findUndeclaredName is findMissingDeclaration for a file whose contents are no secret.
+func (p *embargoPlan) findUndeclaredName(file plannedFile, kind manifest.ChangeKind, contents versionContents) string {
+	declared := file.declaration
+	last := p.findLastFile(file.File)
+	isKnownName := last.Path != "" && p.findHiding(last) == nil
+	// An empty file does not show where it was. The name of a moved one may be that of an embargo's directory.
+	isRenamed := kind == manifest.Moved && file.Size > 0 && !p.entersHiddenDirectory(file.Path, contents) && !declared.isJoinedByPath
+	if file.isHidden() || isKnownName || isRenamed || declared.isOutside || p.guardCause == "" {
+		return ""
+	}
+	return newNameReason
+}
+
+// findUndeclaredContents is findMissingDeclaration for contents that are new to the pack. suggested may be nil.
+func (p *embargoPlan) findUndeclaredContents(file plannedFile, suggested *plannedEmbargo, contents versionContents) string {
+	declared := file.declaration
 	hasContents := func(e *plannedEmbargo) bool {
 		concealed := file.Digest.Conceal(e.key)
 		return e != file.embargo && (p.isInAnyPack[concealed] || contents.isConcealed[concealed])
 	}
 	if other := p.embargoes.findUnreleased(hasContents); other != nil {
 		return fmt.Sprintf("has the contents of a file of embargo %d; to copy them, declare its path", other.number)
+	}
+	// An edition's file stands for a known original.
+	if unknown := p.embargoes.findUnreleased(func(e *plannedEmbargo) bool { return e != file.embargo && p.hasUnknownFiles[e] }); unknown != nil && p.declarations.findInheritedEmbargo == nil {
+		return fmt.Sprintf("may be a copy of a file of embargo %d, whose record is lost; first publish %s again, or declare this path with --outside-embargo, which keeps any --embargo",
+			unknown.number, describePack(unknown.Pack))
 	}
 	switch {
 	case declared.embargo != nil || declared.isOutside || p.guardCause == "":
@@ -121,6 +151,23 @@ func (p *embargoPlan) findMissingDeclaration(file plannedFile, kind manifest.Cha
 		return fmt.Sprintf("has new contents at a path of embargo %d", suggested.number)
 	}
 	return "has new contents"
+}
+
+// mayAdoptEmbargo reports whether file may keep the embargo of another pack without a declaration of its path. No declaration may name
+// another embargo, and that release must open the contents only for members who get them anyway, unless they are declared public.
+func (p *embargoPlan) mayAdoptEmbargo(file plannedFile, suggested *plannedEmbargo) bool {
+	isPublic := file.declaration.isOutside && suggested == nil
+	return file.declaration.embargo == nil && (isPublic || p.isInWiderPack[file.Digest.Conceal(file.embargo.key)])
+}
+
+// entersHiddenDirectory reports whether the new version has filePath in a directory that the previous one lacks, and that has new hidden contents.
+func (p *embargoPlan) entersHiddenDirectory(filePath string, contents versionContents) bool {
+	for directory := path.Dir(filePath); directory != "."; directory = path.Dir(directory) {
+		if _, isKnown := p.hiddenDirectories[directory]; !isKnown && contents.hasAddedHiddenFile[directory] {
+			return true
+		}
+	}
+	return false
 }
 
 // checkHiddenFile takes a file that is added or changed under an unreleased embargo.

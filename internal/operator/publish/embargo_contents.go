@@ -6,6 +6,7 @@ import (
 
 	"pollen/internal/operator"
 	"pollen/internal/operator/packhistory"
+	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -16,6 +17,10 @@ type contentRecord struct {
 	previous  *manifest.Table // empty for a new pack, or if its record is lost
 	// isInPack has the public digests of the pack's versions, and isInAnyPack those of every pack's.
 	isInPack, isInAnyPack map[manifest.Digest]bool
+	// isInWiderPack has the public digests of the versions of each pack that every member of this one gets.
+	isInWiderPack map[manifest.Digest]bool
+	// hasUnknownFiles has each existing embargo for which a version that may have its files has no record.
+	hasUnknownFiles map[*plannedEmbargo]bool
 	// lastFiles has, by manifest.FoldPath, the last file that a version of the pack had at each path.
 	lastFiles map[string]manifest.File
 	// publicCopies has the readable files of the other packs, by digest.
@@ -36,7 +41,9 @@ func loadContentRecord(directory *operator.Directory, embargoes embargoList, gro
 	r := &contentRecord{
 		embargoes: embargoes, previous: new(manifest.Table), isInPack: map[manifest.Digest]bool{}, isInAnyPack: map[manifest.Digest]bool{},
 		lastFiles: map[string]manifest.File{}, publicCopies: map[manifest.Digest]publicCopy{}, hiddenDirectories: map[string]*plannedEmbargo{},
+		isInWiderPack: map[manifest.Digest]bool{}, hasUnknownFiles: map[*plannedEmbargo]bool{},
 	}
+	hasKnownFile, hasCurrentRecord := map[embargo.ID]bool{}, map[string]bool{}
 	for _, version := range directory.State().ListPackVersions() {
 		record, _ := directory.ReadPackRecord(version) // The contents of a damaged record count as new.
 		table, err := manifest.DecodeTable(record.Header, record.Table, embargoes.listKeys()...)
@@ -44,8 +51,15 @@ func loadContentRecord(directory *operator.Directory, embargoes embargoList, gro
 			continue
 		}
 		pack, isCurrent := directory.Catalog().FindContent(record.Header.ContentID())
+		hasCurrentRecord[record.PackName] = hasCurrentRecord[record.PackName] || isCurrent
+		owner, _ := directory.Catalog().FindPack(record.PackName)
 		for _, file := range table.Files {
-			r.isInAnyPack[file.PublicDigest()] = true
+			if r.isInAnyPack[file.PublicDigest()] = true; cmp.Or(owner.Group, group) == group {
+				r.isInWiderPack[file.PublicDigest()] = true
+			}
+			if file.Encryption != nil {
+				hasKnownFile[file.Encryption.Embargo] = true
+			}
 			if record.PackName == options.PackName {
 				r.isInPack[file.PublicDigest()], r.lastFiles[manifest.FoldPath(file.Path)] = true, file
 			} else if r.findHiding(file) == nil && !r.publicCopies[file.Digest].isClearForAudience {
@@ -53,6 +67,9 @@ func loadContentRecord(directory *operator.Directory, embargoes embargoList, gro
 				r.publicCopies[file.Digest] = publicCopy{path.Join(record.PackName, file.Path), coversAudience && file.Encryption == nil}
 			}
 		}
+	}
+	for _, planned := range embargoes {
+		r.hasUnknownFiles[planned] = !planned.isNew && (!hasKnownFile[planned.ID] || !hasCurrentRecord[planned.Pack])
 	}
 	if options.Previous != nil {
 		r.previous = options.Previous.Table()

@@ -31,6 +31,8 @@ type declaration struct {
 	isOutside bool
 	// isNamed means that the operator has typed a path, and not just AllPaths, to override what the records suggest.
 	isNamed bool
+	// isJoinedByPath means that --into-embargo names the file or a directory above it.
+	isJoinedByPath bool
 }
 
 // declarationSet has the declarations of one command, by normalizePath.
@@ -79,7 +81,7 @@ func (s declarationSet) findDeclaration(file manifest.File) (found declaration) 
 	isWholePath, isBelowOutsidePath := true, false
 	for ancestor := range pathset.ListAncestors(file.Path) {
 		if joined := s.joinedPaths[ancestor]; joined != nil && !isBelowOutsidePath {
-			return declaration{embargo: joined, isExplicit: isWholePath, isNamed: isWholePath}
+			return declaration{embargo: joined, isExplicit: isWholePath, isNamed: isWholePath, isJoinedByPath: true}
 		}
 		isWholePath, isBelowOutsidePath = false, isBelowOutsidePath || s.outsidePaths[ancestor]
 	}

@@ -89,13 +89,23 @@ func TestWrongPackOpensNoNewCut(t *testing.T) {
 }
 
 func TestNewEmbargoDeclaresItsFiles(t *testing.T) {
-	for name, directory := range map[string]*operator.Directory{"stored record": operatortest.InitDirectory(t), "lost record": recoverWithoutRecord(t)} {
-		t.Run(name, func(t *testing.T) {
-			expectUndeclared(t, directory, newScheduledPack("Day 4", operatortest.DistantTime), operatortest.SourceFiles{"film": "4"})
-			expectUndeclared(t, directory, newScheduledPack("Day 3", operatortest.DistantTime.Add(-time.Hour)), operatortest.SourceFiles{"film": "3"})
-			expectUndeclared(t, directory, newScheduledPack("Day 4 HD", operatortest.DistantTime), operatortest.SourceFiles{"film": "4 HD"})
-			expectUndeclared(t, directory, publish.PackOptions{Name: "Day 5", Embargoes: []string{"film"}}, operatortest.SourceFiles{"film": "5", "notes": "N"}, "notes")
-		})
+	for hasRecord, directory := range map[bool]*operator.Directory{true: operatortest.InitDirectory(t), false: recoverWithoutRecord(t)} {
+		expectEmbargo := func(target publish.PackOptions, files operatortest.SourceFiles, undeclared ...string) {
+			if !hasRecord { // The film may be a copy of the held one.
+				expectUndeclared(t, directory, target, files, slices.Sorted(maps.Keys(files))...)
+				target.OutsidePaths = []string{"film"}
+			}
+			if expectUndeclared(t, directory, target, files, undeclared...); undeclared == nil {
+				pack, _ := directory.Catalog().FindPack(target.Name)
+				if source, err := directory.OpenSource(&pack.Manifest); err != nil || source.Table().Files[0].Encryption == nil {
+					t.Errorf("hasRecord %t: the film of %q is clear or unknown, expected its embargo: %v", hasRecord, target.Name, err)
+				}
+			}
+		}
+		expectEmbargo(newScheduledPack("Day 4", operatortest.DistantTime), operatortest.SourceFiles{"film": "4"})
+		expectEmbargo(newScheduledPack("Day 3", operatortest.DistantTime.Add(-time.Hour)), operatortest.SourceFiles{"film": "3"})
+		expectEmbargo(newScheduledPack("Day 4 HD", operatortest.DistantTime), operatortest.SourceFiles{"film": "4 HD"})
+		expectEmbargo(publish.PackOptions{Name: "Day 5", Embargoes: []string{"film"}}, operatortest.SourceFiles{"film": "5", "notes": "N"}, "notes")
 	}
 }
 

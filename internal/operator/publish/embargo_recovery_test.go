@@ -79,3 +79,17 @@ func TestLostCorrectionKeepsItsVersion(t *testing.T) {
 		t.Errorf("actual version %d, expected 2", backup.Catalog().PackVersion())
 	}
 }
+
+func TestNewContentsNeedTheirPathWhileAHeldFilmsRecordIsLost(t *testing.T) {
+	original, film := operatortest.InitDirectory(t), generateFilm(1)
+	backup := operatortest.CopyDirectory(t, original)
+	operatortest.PublishFiles(t, original, newHeldPack("Day 3"), operatortest.SourceFiles{"Moth": film})
+	operatortest.RecoverFrom(t, backup, original)
+	for _, target := range []publish.PackOptions{{Name: "Awards", Embargoes: []string{"Winner"}}, {Name: "Awards", OutsidePaths: []string{publish.AllPaths}}} {
+		_, _, err := operatortest.PublishDeclared(t, backup, target, operatortest.SourceFiles{"Winner": film})
+		operatortest.AssertErrorContains(t, err, `"Winner" may be a copy of a file of embargo 1`)
+	}
+	operatortest.ExpectEmbargoes(t, backup, publish.PackOptions{Name: "Day 3"}, operatortest.SourceFiles{"Moth": film}, "Day 3/Moth")
+	_, _, err := operatortest.PublishDeclared(t, backup, newHeldPack("Awards"), operatortest.SourceFiles{"Winner": generateFilm(2)})
+	operatortest.RequireNoError(t, err)
+}
