@@ -144,7 +144,7 @@ func (d *distribution) applyDemandLocked(s *session, demand *wire.PackDemand) er
 		UploadRate: demand.UploadRate, MissingCount: demand.MissingCount, IsEmpty: demand.IsEmpty, IsBartering: demand.IsBartering,
 		IsStarved: demand.IsStarved, Shortfall: demand.Shortfall, ConfirmedShortfall: demand.Ticket.PieceCount, Candidates: demand.Candidates,
 		IsAtRisk: demand.IsAtRisk, Lag: demand.Lag, SlowLag: demand.SlowLag, DeadlineLag: demand.DeadlineLag, HasEarlierVersion: demand.IsDelta,
-		NeedsOnlyTable: demand.NeedsOnlyTable,
+		NeedsOnlyTable: demand.NeedsOnlyTable, IsOwing: demand.IsOwing,
 	})
 	d.requestUploadLocked(s, time.Now())
 	return nil

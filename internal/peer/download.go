@@ -176,7 +176,7 @@ func (m *memberPack) runDownload(ctx context.Context, header *manifest.Header, a
 	stopUnevenSwaps := func() {}
 	for m.awaitTurn(ctx, header) {
 		if !m.isEdition {
-			stopUnevenSwaps = p.startUnevenSwaps(ctx, header, active)
+			stopUnevenSwaps = p.startUnevenSwaps(ctx, active)
 		}
 		if !m.runOriginClient(ctx, header, active) {
 			break
@@ -214,6 +214,7 @@ func (m *memberPack) setDownload(header *manifest.Header, active *download.Downl
 	if m.hasVersion(header) {
 		m.download = active
 		m.peer.loadChanged.Notify()
+		active.SetHeader(m.published.Manifest)
 		active.Store().SetOrder(m.published.Order)
 		active.Store().SetEmbargoKeys(m.getKeysLocked())
 	}
@@ -232,7 +233,7 @@ func (m *memberPack) runOriginClient(ctx context.Context, header *manifest.Heade
 	current, state := m.getState()
 	for current != nil && state.isCurrent && state.hasVersion(header) {
 		config := originclient.Config{
-			Endpoint: p.endpoint, Member: p.identity.Member(), Catalog: current, Header: header, Host: p.config.Host,
+			Endpoint: p.endpoint, Member: p.identity.Member(), Catalog: current, Header: header, GetHeader: active.GetHeader, Host: p.config.Host,
 			Trace: p.trace, Consumer: plannedDownload{active, p}, OnBudget: active.SetBudgetRate, OnUnserved: m.deferTurn, Logger: p.config.Logger,
 			GetRegistrationTime: p.discovery.GetRegistrationTime, OnStatus: p.endOutageDeferrals, AwaitUplink: p.viewer.AdmitPackBlock,
 			SeedRequests: active.SeedRequests(), OnSeedTime: active.ScheduleBarter, AwaitProbe: p.discovery.AwaitProbe, OnFullAssist: active.SuspendSwaps,

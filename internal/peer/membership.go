@@ -6,9 +6,12 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"pollen/internal/migrations/ledgerfile"
 	"pollen/internal/peer/store/ownership"
+	"pollen/internal/peer/swap"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/ledger"
 )
 
 // switchMembership lets another invitation of the same operator, which may be nil, take
@@ -45,6 +48,38 @@ func (p *Peer) savePredecessors(members []identity.MemberID) {
 	if err := ownership.AddPredecessors(p.config.Host.FS(), p.config.StateDirectory, members); err != nil {
 		p.config.Logger.Warn("the downloads of a replaced invitation count as the member's own files", "error", err)
 	}
+}
+
+// sumFormerDonations returns the extra bytes that the inactive ledgers in stateDirectory have given, by pack.
+// It fails if one of them may lack a donation.
+func sumFormerDonations(fileSystem disk.FS, stateDirectory string) (map[swap.PackKey]int64, error) {
+	names, err := fileSystem.ListDirectory(stateDirectory)
+	if err != nil {
+		return nil, err
+	}
+	donatedBytes := map[swap.PackKey]int64{}
+	for _, name := range names {
+		var member identity.MemberID
+		if _, err := fmt.Sscanf(name, ledgerFileName+"-%d", &member); err != nil || name != getInactivePath(ledgerFileName, member) {
+			continue
+		}
+		path := filepath.Join(stateDirectory, name)
+		if err := ledgerfile.Convert(fileSystem, path); err != nil {
+			return nil, err
+		}
+		former, err := ledger.Read(fileSystem, path)
+		if err != nil {
+			return nil, err
+		}
+		if former.LossCount() > 0 {
+			return nil, fmt.Errorf("%s has recorded a loss", path)
+		}
+		for _, partner := range former.Members() {
+			account, _ := swap.DecodeAccount(former.Get(partner)) // The versions that it refuses have no donations.
+			donatedBytes[account.DonationPack()] += account.DonatedBytes()
+		}
+	}
+	return donatedBytes, nil
 }
 
 func getInactivePath(path string, member identity.MemberID) string {

@@ -124,6 +124,7 @@ func (m *memberPack) setPublishedLocked(next catalog.Pack) {
 		}
 	}
 	if m.published = next; m.download != nil {
+		m.download.SetHeader(next.Manifest)
 		m.download.Store().SetOrder(next.Order)
 	}
 	m.changed.Notify()

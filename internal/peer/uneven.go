@@ -23,16 +23,34 @@ type unevenTrader struct {
 	content  wire.ContentID
 	download plannedDownload
 	planner  *demand.UnevenPlanner
+	// formerDonations is the result of sumFormerDonations. If it is nil, the member gives none.
+	formerDonations map[swap.PackKey]int64
 }
 
 // startUnevenSwaps has active take part in uneven swaps whenever the catalog enables them, and report
-// its partners' deliveries. Only stop interrupts the swaps that are open.
-func (p *Peer) startUnevenSwaps(ctx context.Context, header *manifest.Header, active *download.Download) (stop func()) {
-	trader := unevenTrader{p, header, wire.ContentID(header.ContentID()), plannedDownload{active, p}, new(demand.UnevenPlanner)}
+// its partners' deliveries. Only stop and a new deadline, from which every interval follows, interrupt the swaps that are open.
+func (p *Peer) startUnevenSwaps(ctx context.Context, active *download.Download) (stop func()) {
 	return wait.StartTask(context.WithoutCancel(ctx), func(ctx context.Context) {
-		defer wait.StartTask(ctx, func(ctx context.Context) { p.discovery.ReportDeliveries(ctx, header, p.engine.TakeDeliveries) })()
-		p.discovery.ArrangeUnevenSwaps(ctx, header, trader)
+		for ctx.Err() == nil {
+			headerChanged := active.HeaderChanged()
+			stopTrader := wait.StartTask(ctx, func(ctx context.Context) { p.runUnevenTrader(ctx, active) })
+			select {
+			case <-ctx.Done():
+			case <-headerChanged:
+			}
+			stopTrader()
+		}
 	})
+}
+
+func (p *Peer) runUnevenTrader(ctx context.Context, active *download.Download) {
+	header := active.GetHeader()
+	formerDonations, err := sumFormerDonations(p.config.Host.FS(), p.config.StateDirectory)
+	if err != nil {
+		p.config.Logger.Debug("the member donates nothing, because the donations of an earlier invitation are unknown", "error", err)
+	}
+	defer wait.StartTask(ctx, func(ctx context.Context) { p.discovery.ReportDeliveries(ctx, header, p.engine.TakeDeliveries) })()
+	p.discovery.ArrangeUnevenSwaps(ctx, header, unevenTrader{p, header, wire.ContentID(header.ContentID()), plannedDownload{active, p}, new(demand.UnevenPlanner), formerDonations})
 }
 
 // SetDonation replaces the negation of Config.DeclinesDonation. The swaps that are agreed still finish.
@@ -43,7 +61,11 @@ func (t unevenTrader) computeCap() trade.DonationCap {
 	current := t.peer.getCatalog()
 	for _, pack := range current.ListPacksOf(t.peer.identity.Member()) {
 		if pack.Manifest.Version == t.header.Version {
-			return trade.DonationCap{Pack: swap.NewPackKey(pack.Key()), MaxBytes: uneven.ComputeDonationCap(&pack.Manifest, int(current.DonorPercent))}
+			limit := trade.DonationCap{Pack: swap.NewPackKey(pack.Key()), MaxBytes: uneven.ComputeDonationCap(&pack.Manifest, int(current.DonorPercent))}
+			if limit.FormerBytes = t.formerDonations[limit.Pack] + t.formerDonations[swap.UnknownPack]; t.formerDonations == nil {
+				limit.FormerBytes = limit.MaxBytes
+			}
+			return limit
 		}
 	}
 	return trade.DonationCap{}

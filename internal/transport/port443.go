@@ -60,8 +60,19 @@ func (e *Endpoint) selectTLSConfig(hello *tls.ClientHelloInfo) (*tls.Config, err
 	return owner.padServerFlight(hello), nil
 }
 
+// updatePort443 follows each change of the route: the member listens on port 443 exactly if Route says so.
+func (e *Endpoint) updatePort443() {
+	if !e.Route().AcceptsPort443 || !e.listenOnPort443() {
+		e.replacePort443(nil)
+	}
+}
+
 // openPort443 reports whether a member listens on port 443 too, and coordinator reaches it there before ctx ends.
 func (e *Endpoint) openPort443(ctx context.Context, coordinator *Conn) bool {
+	return e.listenOnPort443() && e.requestDialBack(ctx, coordinator, webPort)
+}
+
+func (e *Endpoint) listenOnPort443() (isListening bool) {
 	if e.listenExclusively == nil || e.address.Port() == webPort {
 		return false
 	}
@@ -76,7 +87,7 @@ func (e *Endpoint) openPort443(ctx context.Context, coordinator *Conn) bool {
 		e.replacePort443(listener)
 		e.startTask(func() { e.acceptTCP(listener) })
 	}
-	return e.requestDialBack(ctx, coordinator, webPort)
+	return true
 }
 
 // replacePort443 closes the member's listener on port 443, and takes ownership of listener, which may be nil.

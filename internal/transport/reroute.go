@@ -14,6 +14,7 @@ import (
 func (e *Endpoint) AdaptRoute(ctx context.Context, standIn *Conn, observed netip.Addr) wire.Route {
 	isServer := standIn.remote.Role != identity.RoleMember
 	_, hasMoved := e.traversal.AdaptRoute(ctx, nat.Observation{StandIn: standIn.remoteAddress, Address: observed.Unmap().WithZone(""), IsServer: isServer})
+	e.updatePort443()
 	if hasMoved && isServer {
 		e.abortConnections(func(conn *Conn) bool { return conn != standIn })
 		e.pacer.Reset()

@@ -37,7 +37,10 @@ func (e *Endpoint) Route() wire.Route {
 }
 
 // SetRoute restores a route from before a restart, for use until a coordinator answers.
-func (e *Endpoint) SetRoute(route wire.Route) { e.traversal.SetRoute(route) }
+func (e *Endpoint) SetRoute(route wire.Route) {
+	e.traversal.SetRoute(route)
+	e.updatePort443()
+}
 
 // NetworkChanged returns a channel that is closed when the route must be discovered again.
 func (e *Endpoint) NetworkChanged() <-chan struct{} { return e.traversal.NetworkChanged() }
@@ -71,9 +74,7 @@ func (e *Endpoint) DiscoverRoute(ctx context.Context, coordinator *Conn, observe
 		IsProxyMandatory: e.config.Proxy.IsMandatory(),
 		IsClosed:         coordinator.IsClosed,
 	})
-	if !route.AcceptsPort443 {
-		e.replacePort443(nil)
-	}
+	e.updatePort443()
 	if hasMoved {
 		e.abortConnections(func(conn *Conn) bool { return conn != coordinator })
 		e.pacer.Reset()

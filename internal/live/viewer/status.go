@@ -2,6 +2,7 @@ package viewer
 
 import (
 	"fmt"
+	"time"
 
 	"pollen/internal/live/hls"
 	"pollen/internal/protocol/wire"
@@ -117,6 +118,9 @@ func (s *session) describeStateLocked() (State, string) {
 		return StateInterrupted, "The broadcast has been interrupted. Playback resumes if the broadcaster returns."
 	case s.viewer.hasSpoolFailed.Load():
 		return StateInterrupted, "The stream cannot be written to this device's disk. Free some space on it."
+	case s.isBlockedByPackLocked():
+		return StateInterrupted, "This device cannot trade with its partners, because it still owes them pieces of a download whose files it cannot read. " +
+			"If those are on an external drive, connect that drive."
 	case !hasCounted && s.playout.IsIdle():
 		return StateWaiting, "The stream has not started. It will play as soon as it does."
 	case !s.hasOutcome && !s.playout.IsIdle():
@@ -142,4 +146,11 @@ func (s *session) describeStateLocked() (State, string) {
 	default:
 		return StatePlaying, ""
 	}
+}
+
+// isBlockedByPackLocked reports whether the viewer does not play, and has lately had to refuse a partner for an open swap of a pack.
+func (s *session) isBlockedByPackLocked() bool {
+	const causeLifetime = time.Minute
+	isPlaying := s.hasOutcome && !s.hasMissedLast || !s.hasOutcome && s.playout.IsIdle()
+	return !isPlaying && time.Since(s.viewer.config.Engine.GetBlockedStreamTime()) < causeLifetime
 }

@@ -49,6 +49,7 @@ type Engine interface {
 	AddSwarm(swarm trade.Swarm)
 	Wake()
 	FindOpenSwaps(content wire.ContentID) trade.OpenSwaps
+	GetBlockedStreamTime() time.Time
 }
 
 // Config holds a Viewer's dependencies. Only Host and Trace may be zero.

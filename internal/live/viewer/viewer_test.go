@@ -28,6 +28,8 @@ func (idleEngine) AddSwarm(trade.Swarm) {}
 
 func (idleEngine) Wake() {}
 
+func (idleEngine) GetBlockedStreamTime() time.Time { return time.Time{} }
+
 func (idleEngine) FindOpenSwaps(wire.ContentID) trade.OpenSwaps { return trade.OpenSwaps{} }
 
 // testViewer is a Viewer whose rounds and clock the test drives.

@@ -58,6 +58,8 @@ type Demand struct {
 	HasEarlierVersion bool
 	// IsStarved asks for rescue. It is ignored during initial seeding, and must be repeated afterwards.
 	IsStarved bool
+	// IsOwing makes Candidates the member's next pieces of the first copy.
+	IsOwing bool
 	// NeedsOnlyTable means that the member will leave once it has the file table. It gets no part of the first copy,
 	// and its rescue, also during initial seeding, has the reduced rate.
 	NeedsOnlyTable bool

@@ -71,9 +71,27 @@ func (s *Seeder) findTablePiece(r *recipient) (piece int, ok bool) {
 	return piece, piece < s.config.TablePieceCount && s.seedQueue.isAssignable(piece) && s.seedQueue.delivered.Has(piece) && !slices.Contains(r.outstanding, piece)
 }
 
-// selectSeedingPiece returns a piece that the swarm lacks, or that of findTablePiece. hasPending must be true. Another member's
+// findOwedPiece returns a piece without which a pair of r cannot trade. A preference would not do, since other members' parts follow it.
+func (s *Seeder) findOwedPiece(r *recipient) (piece int, ok bool) {
+	mayResend := tableResendDivisor*s.tableResendCount < s.UnassignedCount()
+	for _, piece := range r.demand.Candidates {
+		if r.demand.IsOwing && s.seedQueue.isAssignable(piece) && (mayResend || s.seedQueue.unassigned.Has(piece)) && !slices.Contains(r.outstanding, piece) {
+			return piece, true
+		}
+	}
+	return 0, false
+}
+
+// selectSeedingPiece returns a piece that the swarm lacks, or that of findOwedPiece or findTablePiece. hasPending must be true. Another member's
 // preference overtakes no piece of the file table, no lost one, and none that the operator's order puts earlier.
 func (s *Seeder) selectSeedingPiece(r *recipient) int {
+	if piece, ok := s.findOwedPiece(r); ok {
+		if !s.seedQueue.unassigned.Has(piece) {
+			s.tableResendCount++
+		}
+		r.demand.Candidates = slices.DeleteFunc(r.demand.Candidates, func(candidate int) bool { return candidate == piece })
+		return piece
+	}
 	if piece, ok := s.findTablePiece(r); ok {
 		s.tableResendCount++
 		return piece

@@ -99,7 +99,7 @@ type Seeder struct {
 	matched   matchedAccount
 	// excessRescue paces, in pieces, the members that are beyond their rescue share.
 	excessRescue *rate.Limiter
-	// tableResendCount counts the grants of findTablePiece.
+	// tableResendCount counts the grants of findTablePiece, and those of findOwedPiece that were assigned before.
 	tableResendCount int
 }
 
@@ -371,7 +371,7 @@ func (s *Seeder) selectPiece(r *recipient, reason GrantReason) (piece int, ok bo
 	case reason == GrantSeeding:
 		piece, ok = s.selectSeedingPiece(r), true
 		s.fairQueue.recordAssignment(r, s.config.PieceSize)
-		if r.credit == 0 {
+		if _, isOwing := s.findOwedPiece(r); r.credit == 0 && !isOwing {
 			r.demand.IsEmpty, r.demand.IsStarved, r.demand.Candidates = false, false, nil
 		}
 	case r.demand.IsEmpty:

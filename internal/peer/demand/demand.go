@@ -27,7 +27,9 @@ type Progress struct {
 	MissingCount int
 	// IsStarved reports that no partner can swap with the member and that looking
 	// for one has not helped.
-	IsStarved    bool
+	IsStarved bool
+	// IsOwing reports that a pair cannot trade until the origin sends a piece which the member owes and has lost.
+	IsOwing      bool
 	PartnerCount int
 	// HasOpenSwaps reports that a piece is reserved for a swap.
 	HasOpenSwaps bool
@@ -90,7 +92,8 @@ func Build(now time.Time, header *manifest.Header, progress Progress, isStalled,
 		return demand
 	}
 	demand.IsEmpty = progress.MissingCount == pieceCount
-	demand.IsStarved = progress.IsStarved && !demand.IsEmpty
+	demand.IsStarved = (progress.IsStarved || progress.IsOwing) && !demand.IsEmpty
+	demand.IsOwing = progress.IsOwing && demand.IsStarved
 	demand.Lag, demand.SlowLag, demand.DeadlineLag = progress.Lag.PieceCount, progress.Lag.SlowCount, progress.Lag.DeadlineCount
 	demand.IsAtRisk = progress.Lag.IsAtRisk
 	if shortfall := computeAssistClaim(now, header, progress); shortfall > 0 {

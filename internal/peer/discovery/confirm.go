@@ -18,20 +18,28 @@ const (
 	// minOriginDelay gives a coordinator time to answer before an origin is asked.
 	minOriginDelay         = time.Second
 	keptFormerCatalogCount = 4
+	confirmationLifetime   = 10 * time.Minute
 )
 
 // Catalog returns the newest catalog, which Config.OnCatalog may not have received yet, or nil.
 func (s *Service) Catalog() *catalog.Catalog { return s.documents.Snapshot().Catalog }
 
 // IsConfirmed reports whether current names the newest pack that the discovery service knows,
-// and a server has confirmed that pack, or one that it corrects, since New.
+// and a server has confirmed that pack, or one that it corrects, since New. A member that has since
+// had no coordinator, and no answer from an origin, for confirmationLifetime or three polls may have missed a correction.
 func (s *Service) IsConfirmed(current *catalog.Catalog) bool {
-	return s.isConfirmed.Load() && current.CombinedContentID() == s.Catalog().CombinedContentID()
+	if !s.isConfirmed.Load() {
+		return false
+	}
+	newest, silence := s.Catalog(), s.config.Host.LocalTime()-time.Duration(s.serverContactTime.Load())
+	isExpired := !s.hasSession.Load() && silence > confirmationLifetime && (newest == nil || silence > 3*catalogsync.ComputeInterval(newest, newest.MemberCount))
+	return !isExpired && current.CombinedContentID() == newest.CombinedContentID()
 }
 
 // applyCatalogStatus reports whether the server's pack is the member's.
 func (s *Service) applyCatalogStatus(status *wire.CatalogStatus) bool {
 	isConfirmed := uint64(status.Content) == s.Catalog().CombinedContentID()
+	s.serverContactTime.Store(int64(s.config.Host.LocalTime()))
 	s.isConfirmed.Store(isConfirmed)
 	if s.config.OnConfirmation != nil {
 		s.config.OnConfirmation()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -60,13 +61,19 @@ func (s *Service) spreadRetest() {
 	}
 }
 
-// listCoordinators returns the addresses in order of preference.
-func (s *Service) listCoordinators() []string {
-	addresses := s.config.Identity.Coordinators()
-	if current := s.Catalog(); current != nil && len(current.Coordinators) > 0 {
-		addresses = current.Coordinators
+// listCoordinators returns the addresses in order of preference. Those that only the invitation has come last:
+// a saved catalog may be so old that none of its own still answers.
+func (s *Service) listCoordinators() (addresses []string) {
+	member := s.config.Identity.Member()
+	if current := s.Catalog(); current != nil {
+		addresses = catalog.RankCoordinators(member, current.Coordinators)
 	}
-	return catalog.RankCoordinators(s.config.Identity.Member(), addresses)
+	for _, address := range catalog.RankCoordinators(member, s.config.Identity.Coordinators()) {
+		if !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
 }
 
 // registerUntilNetworkChanges returns nil when the device wakes or changes its address.

@@ -12,6 +12,7 @@ import (
 	"pollen/internal/coordinator/coordinatortest"
 	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/platform/host"
+	"pollen/internal/platform/host/hosttest"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
@@ -23,7 +24,7 @@ import (
 // startIdleMember runs a complete member on machine, and returns once it is registered.
 func startIdleMember(t *testing.T, cluster *coordinatortest.Cluster, machine *simnet.Host) *Service {
 	t.Helper()
-	device, system := identitytest.NewMember(t, cluster.Authority, 1, cluster.Addresses...), host.Host{Network: machine.NewProcess()}
+	device, system := identitytest.NewMember(t, cluster.Authority, 1, cluster.Addresses...), host.Host{Network: machine.NewProcess(), Clock: new(hosttest.SteppedClock)}
 	endpoint, err := transport.Listen(transport.Config{Identity: device, Host: system, Address: ":7410"})
 	if err != nil {
 		t.Fatal(err)

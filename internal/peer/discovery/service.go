@@ -103,6 +103,9 @@ type Service struct {
 	rendezvousServer *rendezvous.Server
 	// isConfirmed is set while the last server to state its pack stated the member's.
 	isConfirmed atomic.Bool
+	// serverContactTime is the Host.LocalTime of that statement or of the last session's end, whichever is later.
+	serverContactTime atomic.Int64
+	hasSession        atomic.Bool
 	// offeredFormerCatalog is the last of metadata.Snapshot.FormerCatalogs that a coordinator was sent.
 	offeredFormerCatalog atomic.Pointer[catalog.Catalog]
 	// cutOffStatus is the coordinator's last status if that has IsCutOff, else nil.
@@ -197,7 +200,7 @@ func (s *Service) Run(ctx context.Context) error {
 func (s *Service) NotifyChange() { s.reportChanged.Notify() }
 
 // IsRegistered reports whether the member has a session with a coordinator.
-func (s *Service) IsRegistered() bool { return s.getSession() != nil }
+func (s *Service) IsRegistered() bool { return s.hasSession.Load() }
 
 func (s *Service) getSession() *session {
 	s.mutex.Lock()

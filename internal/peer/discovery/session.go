@@ -356,6 +356,8 @@ func (s *session) recordAnswer() error {
 func (s *Service) setSession(current *session) {
 	s.updateSources(func() {
 		s.session = current
+		s.serverContactTime.Store(int64(s.config.Host.LocalTime()))
+		s.hasSession.Store(current != nil)
 		for _, queue := range s.queues {
 			queue.requested = time.Time{}
 		}

@@ -96,9 +96,10 @@ func (s *swarm) computeDemand() originclient.Demand {
 		HeldCount:    s.picker.HeldOrSkipped().Count(),
 		Skipped:      s.picker.Skipped(),
 		MissingCount: s.picker.MissingCount(),
-		SwapRate:     s.swapMeter.ReadRate(now, &s.config.Header),
+		SwapRate:     s.swapMeter.ReadRate(now, s.GetHeader()),
 		TradingStart: s.tradingStart,
 		IsStarved:    s.isStarved,
+		IsOwing:      len(s.listUnobtainablePieces()) > 0,
 		PartnerCount: s.partnerSet.Len(),
 		UploadRate:   int64(s.config.Uplink.Rate()),
 		HasDeltaBase: s.store.HasAnyDeltaBase(),
@@ -138,6 +139,9 @@ func (s *swarm) isTableOverdue(now time.Time) bool {
 }
 
 func (s *swarm) selectOriginCandidates(pieceCount int) []int {
+	if owed := s.listUnobtainablePieces(); len(owed) > 0 {
+		return owed[:min(len(owed), pieceCount)]
+	}
 	if window := s.play.window; len(s.partners) == 0 && !window.IsEmpty() {
 		return s.picker.ListFirstMissing(window, pieceCount)
 	}

@@ -46,8 +46,8 @@ type Engine interface {
 
 // Config holds a Download's dependencies. Trace may be nil.
 type Config struct {
-	Header               manifest.Header
-	PackName             string // see store.Config
+	Header               manifest.Header // GetHeader has its current Deadline and Published
+	PackName             string          // see store.Config
 	Member               identity.MemberID
 	Host                 host.Host
 	StateDirectory       string
@@ -86,11 +86,14 @@ type Download struct {
 	seedRequests  chan originclient.SeedRequest
 	isUserPaused  atomic.Bool
 	snapshot      atomic.Pointer[progress]
+	header        atomic.Pointer[manifest.Header]
+	headerChanged wait.Broadcast
 }
 
 // Open opens the store. The caller must call Run and then Close.
 func Open(config Config) (*Download, error) {
 	d := &Download{config: config, demandChanged: wait.NewSignal(), seedRequests: make(chan originclient.SeedRequest, 1)}
+	d.header.Store(&config.Header)
 	s := &swarm{Download: d, budgetRate: config.BudgetRate, grantedPieces: map[int]bool{}}
 	var err error
 	d.store, err = store.Open(store.Config{
@@ -150,6 +153,20 @@ func (d *Download) Close() error { return d.store.Close() }
 
 // Store returns the store, which also has the pieces of superseded versions.
 func (d *Download) Store() *store.Store { return d.store }
+
+// GetHeader returns Config.Header with its latest deadline and time of publication. The caller must not modify it.
+func (d *Download) GetHeader() *manifest.Header { return d.header.Load() }
+
+// HeaderChanged returns a channel that the next change of GetHeader closes.
+func (d *Download) HeaderChanged() <-chan struct{} { return d.headerChanged.Changed() }
+
+// SetHeader takes the header of a later catalog, which must have the same content. It never blocks.
+func (d *Download) SetHeader(header manifest.Header) {
+	if previous := d.header.Swap(&header); !previous.Deadline.Equal(header.Deadline) || !previous.Published.Equal(header.Published) {
+		d.headerChanged.Notify()
+		d.demandChanged.Notify()
+	}
+}
 
 // SetPaused stops or resumes the agreement of swaps and requests to the origin.
 // Swaps that are already agreed still finish.

@@ -19,7 +19,7 @@ type outage struct {
 
 // planOutage updates the retained pieces, and the swaps that the member keeps for slower partners.
 func (s *swarm) planOutage(now time.Time) {
-	terms := partners.ReserveTerms{IsOriginLost: s.isOriginLost, MissingCount: s.picker.MissingCount(), TimeLeft: s.config.Header.Deadline.Sub(now)}
+	terms := partners.ReserveTerms{IsOriginLost: s.isOriginLost, MissingCount: s.picker.MissingCount(), TimeLeft: s.GetHeader().Deadline.Sub(now)}
 	if !s.isOriginLost {
 		s.outage = outage{}
 	} else if terms.EndangeredCount = s.picker.CountEndangered(); now.Sub(s.outage.updateTime) >= max(s.partnerSet.Timers().Starvation, minRetainedInterval) {

@@ -71,6 +71,10 @@ func (p *partner) pickPiece(now time.Time, isAnswer bool) (piece int, ok bool) {
 	if p.isQueueFull(now, isAnswer) {
 		return 0, false
 	}
+	if piece, ok = p.reserveAwaitedPiece(); ok {
+		p.countSwap(piece)
+		return piece, true
+	}
 	piece, ok = p.reservePiece()
 	p.isDeferred = ok && p.wouldDelayCompletion(piece, p.stats.OpenCount)
 	if p.isDeferred {

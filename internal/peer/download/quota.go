@@ -20,7 +20,7 @@ type Topology interface {
 }
 
 func (s *swarm) updateQuota(now time.Time) {
-	header, quota := &s.config.Header, s.config.Topology.GetQuota(s.Info().Content)
+	header, quota := s.GetHeader(), s.config.Topology.GetQuota(s.Info().Content)
 	for _, p := range s.partners {
 		p.record.SetReachability(s.config.Topology.Reachability(p.stats.Member))
 		if p.holdings != nil {

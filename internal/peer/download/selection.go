@@ -50,11 +50,13 @@ func (s *swarm) markRestored(pieces []int) {
 }
 
 // explainReadError marks a piece as lost if it is neither held nor going to be fetched again,
-// so that the pair writes off its swap instead of waiting for it.
+// so that the pair writes off its swap instead of waiting for it. Any other absent piece is fetched first.
 func (s *swarm) explainReadError(piece int, err error) error {
 	isAbsent := errors.Is(err, store.ErrNotHeld) && !errors.Is(err, store.ErrUnreadable)
 	if selected := s.store.Selection(); isAbsent && selected != nil && selected.Skipped.Has(piece) {
 		return fmt.Errorf("%w: %w", trade.ErrPieceLost, err)
+	} else if isAbsent {
+		s.awaitOwedPieces()
 	}
 	return err
 }

@@ -187,7 +187,7 @@ func (s *swarm) publishProgress() {
 	s.heldBytes, s.missingBytes = header.SumPieceLengths(s.picker.Held())+s.unreadableBytes, header.TotalSize-header.SumPieceLengths(s.picker.HeldOrSkipped())
 	s.rateWindow, s.partnerCount = s.partnerSet.Timers().Rotation, len(s.partners)
 	s.swapRate, s.isBarterAwaited = 0, s.awaitsBarter(time.Now())
-	if measured := s.swapMeter.ReadRate(time.Now(), header); s.partnerCount > 0 && measured.MeasuredTime >= s.rateWindow {
+	if measured := s.swapMeter.ReadRate(time.Now(), s.GetHeader()); s.partnerCount > 0 && measured.MeasuredTime >= s.rateWindow {
 		s.swapRate = measured.BytesPerSecond
 	}
 	old := s.snapshot.Swap(new(s.progress))

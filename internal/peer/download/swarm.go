@@ -55,6 +55,7 @@ type swarm struct {
 	swapsResumeTime time.Time // see SuspendSwaps
 	// grantedPieces are reserved for an origin or as a donor's extra pieces. swapMeter omits them.
 	grantedPieces map[int]bool
+	owedPieces    []int // see listAwaitedPieces
 }
 
 // Info implements trade.Swarm.
@@ -210,7 +211,7 @@ func (s *swarm) raiseGuessedRate(now time.Time) {
 func (s *swarm) markHeld(pieces []int) {
 	for _, piece := range pieces {
 		if s.picker.IsReserved(piece) && !s.grantedPieces[piece] {
-			s.swapMeter.AddBytes(time.Now(), &s.config.Header, int64(s.config.Header.PieceSize))
+			s.swapMeter.AddBytes(time.Now(), s.GetHeader(), int64(s.config.Header.PieceSize))
 		}
 		delete(s.grantedPieces, piece)
 	}

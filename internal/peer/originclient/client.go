@@ -37,8 +37,10 @@ type Config struct {
 	// Catalog names the origins, and has the limit of matched rescue.
 	Catalog *catalog.Catalog
 	// Header is that of the pack. It defaults to Catalog.Manifest.
-	Header   *manifest.Header
-	Consumer Consumer
+	Header *manifest.Header
+	// GetHeader, if not nil, returns Header with its current Deadline and Published.
+	GetHeader func() *manifest.Header
+	Consumer  Consumer
 	// SeedRequests may be nil. So may OnSeedTime, which is called with the Delay of each wire.SeedTime.
 	OnSeedTime   func(delay time.Duration)
 	SeedRequests <-chan SeedRequest
@@ -107,6 +109,9 @@ type link struct {
 func Run(ctx context.Context, config Config) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &client{Config: config, header: *cmp.Or(config.Header, config.Catalog.Manifest), faultChanged: wait.NewSignal(), supplyChanged: wait.NewSignal()}
+	if c.GetHeader == nil {
+		c.GetHeader = func() *manifest.Header { return &c.header }
+	}
 	pack, _ := config.Catalog.FindContent(c.header.ContentID())
 	c.memberCount = config.Catalog.CountAudience(pack)
 	for _, origin := range catalog.RankOrigins(config.Member, config.Catalog.Origins) {

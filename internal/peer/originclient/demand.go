@@ -16,9 +16,9 @@ import (
 func (l *link) buildDemand(state Demand) *wire.PackDemand {
 	state.MatchedShare, state.MemberCount, state.GrantedCount = float64(l.Catalog.GetMatchedRescuePercent())/100, l.memberCount, int(l.storedCount.Load())
 	state.MayUploadFaster = !l.hasMeasuredUpload.Load()
-	state.Lag = l.lagMeter.MeasureLag(time.Now(), &l.header, state, l.budgetRate/l.origin.Share)
+	state.Lag = l.lagMeter.MeasureLag(time.Now(), l.GetHeader(), state, l.budgetRate/l.origin.Share)
 	l.observeProgress(state)
-	next := demand.Build(time.Now(), &l.header, state, l.isStalled.Load(), l.isPrimary())
+	next := demand.Build(time.Now(), l.GetHeader(), state, l.isStalled.Load(), l.isPrimary())
 	if l != l.links[0] && !state.HasPriority { // Only the first choice assists such a member.
 		next.Shortfall, next.Ticket = 0, wire.ShortfallTicket{}
 	}
@@ -36,7 +36,7 @@ func (l *link) observeProgress(state Demand) {
 	l.isStalled.Store(l.stallDetector.DetectStall(time.Now(), partners.TradeState{
 		PieceCount: l.header.PieceCount(), HeldCount: state.HeldCount, PartnerCount: state.PartnerCount,
 		GrantedCount: int(l.storedCount.Load()), HasOpenSwaps: state.HasOpenSwaps, IsStarved: state.IsStarved, Timers: parameters.Timers(),
-	}) || demand.AreSwapsOverdue(time.Now(), &l.header, state))
+	}) || demand.AreSwapsOverdue(time.Now(), l.GetHeader(), state))
 }
 
 // chooseCandidates returns the pieces from which the origin may grant.

@@ -214,7 +214,7 @@ func (s *session) applyGrant(grant *wire.PackGrant) {
 	if s.schedule.AwaitsCandidate() {
 		s.grantedCount++
 	}
-	if s.OnFullAssist != nil && demand.NeedsFullAssist(time.Now(), &s.header, *s.getLastDemand()) {
+	if s.OnFullAssist != nil && demand.NeedsFullAssist(time.Now(), s.GetHeader(), *s.getLastDemand()) {
 		s.OnFullAssist()
 	}
 	s.schedule.RecordGrant(time.Now(), grant.EndsDemand, s.stallDetector.LastProgress())

@@ -8,7 +8,8 @@
 //     pieces received whole by at most MaxBalance.
 //   - Credit window: the bytes sent exceed the bytes received by at most one block
 //     plus an eighth of what the partner has ever delivered. The extra pieces of an
-//     uneven swap stop counting as sent once the donor has its piece.
+//     uneven swap stop counting as sent once the donor has its piece. They add their
+//     size to the recipient's window, and at least that of the piece which it sends.
 //
 // Both limits are positions in the log, not running totals, so repeating a transfer
 // after a failure uses no further credit. A ledger that has lost a receipt only lowers
@@ -148,6 +149,15 @@ func (a *Account) creditWindow() int64 {
 
 // availableCredit returns the bytes that this side may send ahead in a settled pair.
 func (a *Account) availableCredit() int64 { return a.creditWindow() - a.lostBytes }
+
+// computeRecipientCredit returns what the recipient of an uneven swap may send beyond availableCredit, with pieces of pieceSize bytes.
+// The donor's balance is at MaxBalance, so the recipient must send a whole piece first, even one that is larger than its extra pieces were.
+func (a *Account) computeRecipientCredit(pieceSize int) int64 {
+	if a.receivedDonationBytes == 0 || a.lostPieces > 0 {
+		return 0
+	}
+	return max(0, int64(pieceSize)-a.receivedDonationBytes)
+}
 
 // acknowledgeReceipt records the partner's durable receipt counter.
 func (a *Account) acknowledgeReceipt(sequence uint64) {

@@ -76,3 +76,9 @@ func (a *Account) IsUnused() bool { return a.lastRequested() == 0 }
 func (a *Account) hasSameUnit(answer wire.PieceID) bool {
 	return answer.IsFragment() == a.Unanswered()[0].DownloadPiece.IsFragment()
 }
+
+// CrossesOtherUnit reports whether request has crossed one of this side with the same number, of which one is for a
+// fragment and the other for a piece. They agree no swap: each side takes the other's request for a Reject.
+func (a *Account) CrossesOtherUnit(request *wire.Request) bool {
+	return request.Sequence == a.agreed+1 && a.lastRequested() > a.agreed && request.Piece != NoPiece && !a.hasSameUnit(request.Piece)
+}

@@ -38,10 +38,9 @@ func Open(ownStatement, partnerStatement Statement) (*Session, error) {
 		own, partner = own.writeOff(&partner), partner.writeOff(&own)
 	}
 	session := &Session{
-		Account: own, partnerCredit: partner.availableCredit(), ledgerLossCount: ownStatement.History.LossCount,
+		Account: own, partner: partner, ledgerLossCount: ownStatement.History.LossCount,
 		confirmed: ownStatement.Account.agreed, partnerConfirmed: partnerStatement.Account.agreed,
 		sent: own.acknowledged, resumed: own.agreed, dirty: !own.Settled(),
-		partnerDueBytes: partner.sumDueDonationBytes(),
 	}
 	discardsSwaps := func(stated *Account) bool { return !isResumed || stated.lastRequested() > own.agreed }
 	session.hasDiscardedSwaps = discardsSwaps(&ownStatement.Account)
@@ -71,14 +70,19 @@ func (s *Session) CheckLimits(pieceSize int) error {
 		}
 		return lostPieces < MaxBalance && credit >= int64(requiredBytes)
 	}
-	canBegin := canSendFirst(s.lostPieces, s.partnerLostPieces, s.availableCredit()+s.sumDueDonationBytes())
-	if canBegin && !s.isYielding() || canSendFirst(s.partnerLostPieces, s.lostPieces, s.partnerCredit+s.partnerDueBytes) {
+	canBegin := canSendFirst(s.lostPieces, s.partnerLostPieces, s.availableCredit()+s.computeRecipientCredit(pieceSize)+s.sumDueDonationBytes())
+	if canBegin && !s.isYielding() || canSendFirst(s.partnerLostPieces, s.lostPieces, s.computePartnerCredit(pieceSize)+s.partner.sumDueDonationBytes()) {
 		return nil
 	}
 	if canBegin {
 		return ErrInitiatorExhausted
 	}
 	return fmt.Errorf("%w: %d and %d pieces written off, piece size %d", ErrExhausted, s.lostPieces, s.partnerLostPieces, pieceSize)
+}
+
+// computePartnerCredit returns the bytes that the partner could send ahead, in pieces of pieceSize bytes, when the session opened.
+func (s *Session) computePartnerCredit(pieceSize int) int64 {
+	return s.partner.availableCredit() + s.partner.computeRecipientCredit(pieceSize)
 }
 
 // adoptWriteOffs restores the write-offs that only other has recorded.

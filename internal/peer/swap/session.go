@@ -34,9 +34,8 @@ type Session struct {
 	yielding      bool
 	pieceLost     bool // the UploadPiece of swap sent+1 can never be read
 
-	partnerCredit   int64  // the partner's availableCredit when the session opened
-	partnerDueBytes int64  // the partner's sumDueDonationBytes at that time
-	ledgerLossCount uint32 // the LossCount that this side stated
+	partner         Account // as reconciled when the session opened
+	ledgerLossCount uint32  // the LossCount that this side stated
 
 	hasDiscardedSwaps, isProvisional bool // see AwaitConfirmation
 	closeQueued, closeReceived       bool

@@ -45,7 +45,7 @@ func (s *Session) NextBlock() (Position, bool) {
 	entry := s.getEntry(sequence)
 	sentBytes := s.sumSizes(s.sent) + int64(min(s.sendOffset+wire.BlockSize, entry.PieceSize))
 	receivedBytes := s.sumSizes(s.received) + int64(s.receiveOffset)
-	if sentBytes-receivedBytes > s.availableCredit() {
+	if sentBytes-receivedBytes > s.availableCredit()+s.computeRecipientCredit(entry.PieceSize) {
 		return Position{}, false
 	}
 	return Position{Agreement{*entry, sequence}, s.sendOffset}, true
@@ -76,7 +76,7 @@ func (s *Session) TryAbandon() bool {
 	}
 	next := s.received + 1
 	s.abandoned = next > s.agreed || next+s.partnerLostPieces > s.sent+MaxBalance ||
-		s.sumSizes(next)-s.sumSizes(s.sent) > s.partnerCredit
+		s.sumSizes(next)-s.sumSizes(s.sent) > s.computePartnerCredit(s.getEntry(next).PieceSize)
 	return s.abandoned
 }
 

@@ -26,17 +26,18 @@ const (
 	maxAbortCount = 3
 	// After promptRedialCount refusals in a row the delay doubles with each, up to maxRefusalDoublings times.
 	promptRedialCount, maxRefusalDoublings = 8, 4
+	// A preferred swarm that has had nothing to swap for a RedialInterval leaves the pair to the others for yieldFactor times as long.
+	yieldFactor = 16
 )
 
-// backoff keeps the engine from reconnecting to a member too soon.
+// backoff keeps the engine from reconnecting to a member too soon. It belongs to one swarm, so that
+// a failure of one content never keeps a pair from trading another.
 type backoff struct {
 	until time.Time
 	// abortCount counts towards maxAbortCount and refusalCount towards promptRedialCount. Both are kept until expiry.
 	abortCount, refusalCount int
 	expiry                   time.Time
-	// isUrgent is that of the session's swarm. A pair that is exhausted for a pack may still trade a stream's smaller pieces.
-	isUrgent bool
-	// refuseInbound is set for a member that stalled without delivering a piece.
+	// refuseInbound is set for a member that stalled without delivering a piece, and after a session that has yielded.
 	refuseInbound bool
 }
 
@@ -85,27 +86,55 @@ func (e *Engine) dialPartner(ctx, dialContext context.Context, swarm *swarmState
 func (e *Engine) shouldSkip(member identity.MemberID, swarm *swarmState) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if existing := e.sessions[member]; existing != nil {
-		return !swarm.hasPriorityOver(existing.swarm)
+	if existing := e.sessions[member]; existing != nil && !swarm.hasPriorityOver(existing.swarm) {
+		return true
 	}
-	entry := e.backoffs[member]
-	isBackingOff := time.Now().Before(entry.until) && (entry.isUrgent || entry.refuseInbound || !swarm.info.IsUrgent)
-	return member == e.config.Self || e.isRevoked(member) || isBackingOff
+	if _, isUnsettled := e.unsettledMembers[member]; isUnsettled {
+		if account, err := swap.DecodeAccount(e.config.Ledger.Get(member)); err == nil && e.awaitsOwedPieceLocked(&account) {
+			return true
+		}
+	}
+	return member == e.config.Self || e.isRevoked(member) || time.Now().Before(swarm.backoffs[member].until)
+}
+
+// isDisplacingLocked reports whether a session of swarm, which is preferred, can keep the pair from a swarm that trades.
+func (e *Engine) isDisplacingLocked(swarm *swarmState) bool {
+	for _, other := range e.swarms {
+		if swarm.info.IsPreferred && swarm.hasPriorityOver(other) && time.Since(other.lastFreeSlot) < yieldFactor*swarm.config.RedialInterval {
+			return true
+		}
+	}
+	return false
+}
+
+// shouldYieldLocked reports whether the session must leave the pair to other swarms, because it has nothing to swap.
+func (s *session) shouldYieldLocked(now time.Time) bool {
+	if s.stats.OpenCount > 0 || s.idleStart.IsZero() {
+		s.idleStart = now
+	}
+	return now.Sub(s.idleStart) > s.swarm.config.RedialInterval && s.engine.isDisplacingLocked(s.swarm)
 }
 
 // recordBackoffLocked delays the next session with s.member, unless cause is a change of
 // this peer's own address or requires this peer to dial.
 func (e *Engine) recordBackoffLocked(now time.Time, s *session, cause error) {
-	maps.DeleteFunc(e.backoffs, func(_ identity.MemberID, entry backoff) bool { return now.After(entry.expiry) })
-	previous, config := e.backoffs[s.member], &s.swarm.config
+	backoffs, config := s.swarm.backoffs, &s.swarm.config
+	maps.DeleteFunc(backoffs, func(_ identity.MemberID, entry backoff) bool { return now.After(entry.expiry) })
+	previous := backoffs[s.member]
 	if previous.refuseInbound || errors.Is(cause, transport.ErrNetworkChanged) || errors.Is(cause, swap.ErrInitiatorExhausted) {
 		return
 	}
-	next := backoff{isUrgent: s.swarm.info.IsUrgent}
-	if len(s.reserved) > 0 && s.stats.ReceivedBytes == 0 && !next.isUrgent && !errors.As(cause, new(*ledger.SyncError)) {
+	// Both sides yield, whichever has closed the session. A dial that was refused has ended another session in vain.
+	if hasFinished := errors.Is(cause, errFinished); hasFinished && e.isDisplacingLocked(s.swarm) || s.hasDisplaced && errors.Is(cause, errRefused) {
+		until := now.Add(yieldFactor * config.RedialInterval)
+		backoffs[s.member] = backoff{until: until, expiry: until, refuseInbound: hasFinished}
+		return
+	}
+	var next backoff
+	if len(s.reserved) > 0 && s.stats.ReceivedBytes == 0 && !s.swarm.info.IsUrgent && !errors.As(cause, new(*ledger.SyncError)) {
 		next.abortCount = previous.abortCount + 1
 	}
-	next.refuseInbound = next.abortCount >= maxAbortCount || errors.Is(cause, errStalled) && !s.hasSlowPartner && s.stats.ReceivedBytes < int64(s.swarm.info.PieceSize)
+	next.refuseInbound = next.abortCount >= maxAbortCount || errors.Is(cause, errStalled) && !s.hasSlowPartner && !s.hasReceivedPiece
 	isUnproductive := next.refuseInbound || errors.Is(cause, errInvalidData) || isPairUnusable(cause)
 	if isPairUnusable(cause) {
 		e.unusablePairTime.Store(&now)
@@ -120,13 +149,19 @@ func (e *Engine) recordBackoffLocked(now time.Time, s *session, cause error) {
 	}
 	next.until = now.Add(partners.ComputeRedialDelay(redialInterval, config.StallTimeout, isUnproductive))
 	next.expiry = now.Add(partners.ComputeRedialDelay(config.RedialInterval, config.StallTimeout, isUnproductive || next.abortCount+next.refusalCount > 0))
-	e.backoffs[s.member] = next
+	backoffs[s.member] = next
 }
 
 // GetUnusablePairTime returns when a session last failed because its pair is exhausted or has lost its history,
 // or the zero value. It never blocks.
 func (e *Engine) GetUnusablePairTime() time.Time {
 	return *cmp.Or(e.unusablePairTime.Load(), &time.Time{})
+}
+
+// GetBlockedStreamTime returns when a session for a stream last failed at an open swap of a pack that this
+// peer cannot read, or the zero value. It never blocks.
+func (e *Engine) GetBlockedStreamTime() time.Time {
+	return *cmp.Or(e.blockedStreamTime.Load(), &time.Time{})
 }
 
 func (s *swarmState) stopDialingLocked() {

@@ -101,12 +101,13 @@ type Config struct {
 
 // Engine trades the pieces of its swarms with other members.
 type Engine struct {
-	config           Config
-	wake             wait.Signal // starts a round once the round interval has passed
-	swarmAdded       wait.Signal // starts a round at once
-	roundEnded       wait.Signal // wakes the committer
-	unusablePairTime atomic.Pointer[time.Time]
-	timerDelay       atomic.Int64 // mean, in nanoseconds
+	config            Config
+	wake              wait.Signal // starts a round once the round interval has passed
+	swarmAdded        wait.Signal // starts a round at once
+	roundEnded        wait.Signal // wakes the committer
+	unusablePairTime  atomic.Pointer[time.Time]
+	blockedStreamTime atomic.Pointer[time.Time]
+	timerDelay        atomic.Int64 // mean, in nanoseconds
 
 	eventMutex     sync.Mutex // no other mutex is taken while it is held
 	events         []func()
@@ -115,7 +116,6 @@ type Engine struct {
 	mutex        sync.Mutex
 	swarms       map[wire.ContentID]*swarmState
 	sessions     map[identity.MemberID]*session
-	backoffs     map[identity.MemberID]backoff
 	isRevoked    func(identity.MemberID) bool
 	roundTime    time.Time // of the last round
 	totals       Totals
@@ -138,6 +138,7 @@ type swarmState struct {
 	config       RoundConfig
 	isDraining   bool
 	dialCount    int
+	backoffs     map[identity.MemberID]backoff
 	refusals     partners.RefusalMeter
 	lastFreeSlot time.Time
 	dialContext  context.Context
@@ -163,7 +164,6 @@ func NewEngine(config Config) *Engine {
 		isRevoked:      func(identity.MemberID) bool { return false },
 		swarms:         map[wire.ContentID]*swarmState{},
 		sessions:       map[identity.MemberID]*session{},
-		backoffs:       map[identity.MemberID]backoff{},
 
 		donatedBytes:     map[swap.PackKey]int64{},
 		unsettledMembers: map[identity.MemberID]struct{}{},
@@ -174,7 +174,7 @@ func NewEngine(config Config) *Engine {
 
 // AddSwarm starts trading swarm's content.
 func (e *Engine) AddSwarm(swarm Swarm) {
-	state := &swarmState{Swarm: swarm, info: swarm.Info()}
+	state := &swarmState{Swarm: swarm, info: swarm.Info(), backoffs: map[identity.MemberID]backoff{}}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for member := range e.unsettledMembers {

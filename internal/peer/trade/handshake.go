@@ -151,14 +151,15 @@ func (s *session) registerSessionLocked(swarm *swarmState) error {
 	if e.isRevoked(s.member) {
 		return errRevoked
 	}
-	if entry := e.backoffs[s.member]; s.member == e.config.Self || entry.refuseInbound && time.Now().Before(entry.until) {
-		return fmt.Errorf("%w: the member is this peer or stalled recently", errRefused)
+	if entry := swarm.backoffs[s.member]; s.member == e.config.Self || entry.refuseInbound && time.Now().Before(entry.until) {
+		return fmt.Errorf("%w: the member is this peer, or stalled or had nothing to swap recently", errRefused)
 	}
 	s.swarm = swarm
 	if existing := e.sessions[s.member]; existing != nil {
 		if !s.shouldReplace(existing) {
 			return fmt.Errorf("%w: the member is already connected", errRefused)
 		}
+		s.hasDisplaced = swarm.info.IsPreferred && existing.swarm != swarm
 		existing.stopLocked(errSuperseded)
 	}
 	e.sessions[s.member] = s
@@ -252,8 +253,11 @@ func (s *session) reconcileAccountsLocked(local, remote *wire.Handshake) (*swap.
 	}
 	for _, open := range swaps.Unsettled() {
 		if _, err := s.engine.findSwarmLocked(open.Content); err != nil {
-			return nil, fmt.Errorf("settle an open swap: %w", err)
+			return nil, fmt.Errorf("%w: %w", errUnsettledContent, err)
 		}
+	}
+	if s.engine.awaitsOwedPieceLocked(&swaps.Account) {
+		return nil, fmt.Errorf("%w: a piece that this peer owes must first be fetched again", errRefused)
 	}
 	if s.stats.IsInbound {
 		swaps.YieldFirstBlock()

@@ -68,6 +68,9 @@ func (r *receiver) handleControlLocked(now time.Time, message wire.Message) erro
 		}
 		return r.partner.ApplyAnnouncement(message.Data)
 	case *wire.Request:
+		if r.swaps.CrossesOtherUnit(message) {
+			return r.handleRejectLocked(now, &wire.Reject{Sequence: message.Sequence})
+		}
 		agreement, agreed, err := r.swaps.HandleRequest(message)
 		if agreed {
 			r.retryInterval = 0
@@ -75,18 +78,7 @@ func (r *receiver) handleControlLocked(now time.Time, message wire.Message) erro
 		}
 		return err
 	case *wire.Reject:
-		rejected, err := r.swaps.HandleReject(message)
-		for _, entry := range rejected {
-			if r.takeReservationLocked(entry) {
-				r.swarm.Release(entry.DownloadPiece)
-			}
-		}
-		if message.Sequence <= r.timedSequence {
-			r.proposedAt = time.Time{}
-		}
-		r.retryInterval = max(r.swarm.config.RetryInterval, min(2*r.retryInterval, r.swarm.config.MaxRetryInterval))
-		r.retryAt = now.Add(r.retryInterval)
-		return err
+		return r.handleRejectLocked(now, message)
 	case *wire.SlowSync:
 		r.hasSlowPartner = true
 		return nil
@@ -99,6 +91,21 @@ func (r *receiver) handleControlLocked(now time.Time, message wire.Message) erro
 	default:
 		return fmt.Errorf("%w: unexpected %T", swap.ErrProtocol, message)
 	}
+}
+
+func (r *receiver) handleRejectLocked(now time.Time, message *wire.Reject) error {
+	rejected, err := r.swaps.HandleReject(message)
+	for _, entry := range rejected {
+		if r.takeReservationLocked(entry) {
+			r.swarm.Release(entry.DownloadPiece)
+		}
+	}
+	if message.Sequence <= r.timedSequence {
+		r.proposedAt = time.Time{}
+	}
+	r.retryInterval = max(r.swarm.config.RetryInterval, min(2*r.retryInterval, r.swarm.config.MaxRetryInterval))
+	r.retryAt = now.Add(r.retryInterval)
+	return err
 }
 
 // sampleAgreementDelayLocked ends the timing if confirmedSequence covers the timed request. An earlier swap's confirmation would understate the delay.
@@ -184,6 +191,7 @@ func (r *receiver) creditBlockLocked(position swap.Position, length int, whole b
 	r.tracePiece(trace.BlockReceived, position, position.DownloadPiece, length)
 	if whole {
 		r.tracePiece(trace.PieceReceived, position, position.DownloadPiece, 0)
+		r.hasReceivedPiece = true
 		r.engine.Wake()
 	}
 	r.swaps.MarkReceived(length, whole)

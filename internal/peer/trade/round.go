@@ -107,7 +107,7 @@ func (s *session) runRoundLocked(now time.Time) {
 	if s.partner != nil && s.stats.OpenCount == 0 {
 		s.lastProgress = now // No download is outstanding, so the partner cannot stall.
 	}
-	if s.partner != nil && (s.swarm.isDraining || s.partner.ShouldDrain(now)) {
+	if s.partner != nil && (s.swarm.isDraining || s.partner.ShouldDrain(now) || s.shouldYieldLocked(now)) {
 		s.startDrainLocked()
 	}
 	switch {

@@ -90,7 +90,7 @@ func TestPartnerWithSlowSyncsIsNotRefused(t *testing.T) {
 					slow.connectTo(fast, packInfo.Content)
 				}
 				fast.mutex.Lock()
-				isRefused := fast.backoffs[slow.member].refuseInbound
+				isRefused := fast.swarms[packInfo.Content].backoffs[slow.member].refuseInbound
 				fast.mutex.Unlock()
 				if isRefused {
 					t.Fatalf("a partner with syncs of %v was refused after %v", syncDelay, time.Since(start))

@@ -145,6 +145,9 @@ func (s *sender) readPiece() error {
 			return nil
 		})
 	}
+	if err != nil && s.piece.swarm.info.Content != s.swarm.info.Content {
+		err = fmt.Errorf("%w: %w", errUnsettledContent, err)
+	}
 	if err != nil {
 		return fmt.Errorf("read piece %d: %w", s.piece.id, err)
 	}

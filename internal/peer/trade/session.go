@@ -24,7 +24,9 @@ var (
 	errSuperseded   = errors.New("a newer connection replaced this one")
 	errLossRecorded = errors.New("the ledger has recorded a loss since the handshake")
 	errRevoked      = errors.New("the operator has revoked the partner")
-	errInvalidData  = errors.New("the partner sent invalid data")
+	// errUnsettledContent means that this peer cannot read a content of which the pair has an open swap, which precedes all others in its log.
+	errUnsettledContent = errors.New("an open swap cannot be settled")
+	errInvalidData      = errors.New("the partner sent invalid data")
 )
 
 // session is one connection to one member.
@@ -54,6 +56,9 @@ type session struct {
 	outbox            []wire.Message
 	offered           deltaExchange
 	fragments         *swarmState // of the latest entry swap, or nil
+	hasReceivedPiece  bool
+	hasDisplaced      bool      // it is for a preferred swarm, and has replaced a session for another
+	idleStart         time.Time // see shouldYieldLocked
 	closeSent         bool
 	hasSentSlowSync   bool
 	hasSlowPartner    bool // it has sent wire.SlowSync
@@ -139,6 +144,9 @@ func (s *session) stopLocked(cause error) {
 	}
 	delete(e.sessions, s.member)
 	e.recordBackoffLocked(time.Now(), s, cause)
+	if s.swarm.info.IsUrgent && errors.Is(cause, errUnsettledContent) {
+		e.blockedStreamTime.Store(new(time.Now()))
+	}
 	if s.swaps == nil {
 		return
 	}

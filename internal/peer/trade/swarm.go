@@ -28,7 +28,7 @@ type SwarmInfo struct {
 	PieceSize int
 	// IsUrgent gives the swarm priority over the others, for partners and for the uplink.
 	IsUrgent bool
-	// IsPreferred gives the swarm priority for partners over those that are neither urgent nor preferred.
+	// IsPreferred gives the swarm priority for partners over those that are neither urgent nor preferred, while the pair has something to swap.
 	IsPreferred bool
 }
 
@@ -80,6 +80,12 @@ type DeferringPolicy interface {
 	// DeferPiece reports a piece of an interrupted swap. If the pair meets again, it
 	// is transferred and paid for even if this peer holds it by then.
 	DeferPiece(now time.Time, piece wire.PieceID)
+}
+
+// OwingPolicy is a Policy that can fetch a piece again which it has lost while a partner is owed it.
+type OwingPolicy interface {
+	// IsAwaited reports whether piece is such a one. The pair has no session until it is back.
+	IsAwaited(piece wire.PieceID) bool
 }
 
 // RoundConfig is what a swarm asks of the engine until the next round.

@@ -25,6 +25,8 @@ type UnevenPolicy interface {
 type DonationCap struct {
 	Pack     swap.PackKey
 	MaxBytes int64
+	// FormerBytes is the part of MaxBytes that the download has used under earlier invitations.
+	FormerBytes int64
 }
 
 // Donate offers the member at conn one uneven swap of content, unless that would
@@ -68,7 +70,7 @@ func (e *Engine) computeDonationRoomLocked(limit DonationCap) int64 {
 	if e.isLedgerUnverifiedLocked(time.Now()) || e.config.Ledger.LossCount() > 0 {
 		return 0
 	}
-	return max(0, limit.MaxBytes-e.donatedBytes[limit.Pack]-e.donatedBytes[swap.UnknownPack])
+	return max(0, limit.MaxBytes-limit.FormerBytes-e.donatedBytes[limit.Pack]-e.donatedBytes[swap.UnknownPack])
 }
 
 func (e *Engine) hasDonationRoomLocked(swarm *swarmState, limit DonationCap) bool {

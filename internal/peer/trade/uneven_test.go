@@ -18,7 +18,9 @@ func (m *memorySwarm) AddUnevenPartner(now time.Time, stats *PartnerStats) Partn
 	return m.AddPartner(now, stats)
 }
 
-func newTestCap(maxBytes int64) DonationCap { return DonationCap{swap.NewPackKey(0), maxBytes} }
+func newTestCap(maxBytes int64) DonationCap {
+	return DonationCap{Pack: swap.NewPackKey(0), MaxBytes: maxBytes}
+}
 
 func (n *testNode) donateTo(recipient *testNode, capBytes int64) {
 	conn := recipient.acceptConn(n.member)
@@ -65,7 +67,7 @@ func TestCapHoldsAcrossConcurrentSessionsAndRestarts(t *testing.T) {
 
 func TestDonationCountsAgainstItsOwnPackUnlessThatIsUnknown(t *testing.T) {
 	runPair(t, 30, func(t *testing.T, donor, recipient *testNode) {
-		otherCap := DonationCap{swap.NewPackKey(7), extraBytes}
+		otherCap := DonationCap{Pack: swap.NewPackKey(7), MaxBytes: extraBytes}
 		donor.donateTo(recipient, extraBytes)
 		time.Sleep(time.Minute)
 		for range 2 {

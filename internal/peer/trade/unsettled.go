@@ -64,6 +64,18 @@ func (s *swarmState) deferOutstandingLocked(account *swap.Account) {
 	}
 }
 
+// awaitsOwedPieceLocked reports whether a session with the partner of account would end at a piece that this peer cannot read.
+func (e *Engine) awaitsOwedPieceLocked(account *swap.Account) bool {
+	return slices.ContainsFunc(account.Unacknowledged(), func(entry swap.Swap) bool {
+		swarm := e.swarms[entry.Content]
+		if swarm == nil {
+			return false
+		}
+		policy, isOwing := swarm.Swarm.(OwingPolicy)
+		return isOwing && policy.IsAwaited(entry.UploadPiece)
+	})
+}
+
 // loadAccounts derives the engine's summaries of its ledger.
 func (e *Engine) loadAccounts() {
 	for _, member := range e.config.Ledger.Members() {

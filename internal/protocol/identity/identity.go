@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"pollen/internal/platform/disk"
 )
@@ -133,6 +134,14 @@ func (i *Identity) OperatorKey() ed25519.PublicKey { return i.operatorKey }
 
 // Coordinators returns the addresses from a member's invitation.
 func (i *Identity) Coordinators() []string { return i.coordinators }
+
+// AddCoordinators puts the addresses that Coordinators lacks before the others, and reports whether there were any.
+// It must precede any concurrent use of the identity.
+func (i *Identity) AddCoordinators(addresses []string) (hasChanged bool) {
+	added := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return slices.Contains(i.coordinators, address) })
+	i.coordinators = append(added, i.coordinators...)
+	return len(added) > 0
+}
 
 // MatchesInvitation reports whether invitation names the same operator and member.
 func (i *Identity) MatchesInvitation(invitation *Invitation) bool {

@@ -76,6 +76,19 @@ type Ledger struct {
 // on a full disk, and Sync fails until there is space.
 func Open(fileSystem disk.FS, path string) (*Ledger, error) { return openFile(fileSystem, path, nil) }
 
+// Read loads the ledger at path and writes nothing. Only the methods that read may be called.
+func Read(fileSystem disk.FS, path string) (*Ledger, error) {
+	ledger := &Ledger{records: map[identity.MemberID][]byte{}}
+	contents, err := disk.ReadFile(fileSystem, path, maxFileSize)
+	if err == nil {
+		err = ledger.decodeContents(contents)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read ledger %s: %w", path, err)
+	}
+	return ledger, nil
+}
+
 func openFile(fileSystem disk.FS, path string, witness *witness) (*Ledger, error) {
 	ledger := &Ledger{
 		witness:    witness,

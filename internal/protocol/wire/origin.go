@@ -53,6 +53,8 @@ type PackDemand struct {
 	IsBartering bool `cbor:"238,keyasint,omitempty"`
 	// NeedsOnlyTable, with IsStarved, asks for the file table of a pack that the member does not trade yet.
 	NeedsOnlyTable bool `cbor:"224,keyasint,omitempty"`
+	// IsOwing, with IsStarved, says that the member owes Candidates to partners and has lost them.
+	IsOwing bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Type implements Message.

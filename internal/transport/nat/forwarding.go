@@ -26,6 +26,9 @@ func (f *portForwarding) getPort() uint16 { return uint16(f.externalPort.Load())
 // requestPort returns the mapped external port, or 0 if there is none within mappingWaitTimeout.
 func (f *portForwarding) requestPort(ctx context.Context) uint16 {
 	answered := f.answered.Changed()
+	if port := f.getPort(); port != 0 { // It answers the request of restoreLocation.
+		return port
+	}
 	f.requested.Notify()
 	select {
 	case <-answered:

@@ -32,16 +32,13 @@ func (t *Traversal) AdaptRoute(ctx context.Context, observation Observation) (ro
 	next.discoveryTime, next.testedPort = time.Now(), t.forwarding.getPort()
 	next.allocation, next.observers = previous.allocation, previous.observers
 	next.route = moveRoute(previous.route, observation.Address, netip.AddrPortFrom(next.source, port))
-	switch isPublic := next.route.Reachability == wire.Public; {
-	case !isPublic && next.ipv6Source.IsValid():
+	if next.route.Reachability != wire.Public && next.ipv6Source.IsValid() {
 		next.route.IPv6 = netip.AddrPortFrom(next.ipv6Source, port)
-	case isPublic && next.route.Local.IsValid() && t.config.PortMapping:
-		t.forwarding.requested.Notify() // An earlier process has deleted its mapping.
 	}
 	if observation.IsServer && next.route.UDP.IsValid() {
 		next.route.UDP = cmp.Or(t.requestObservation(ctx, kindObserve, observation.StandIn, unlikelyAnswerTimeout), next.route.UDP)
 	}
-	t.location.Store(next)
+	t.restoreLocation(next)
 	return next.route, previous.route.Public.Addr() != observation.Address
 }
 
@@ -61,7 +58,7 @@ func moveRoute(previous wire.Route, public netip.Addr, local netip.AddrPort) wir
 	if previous.Reachability == wire.Public && route.Local.IsValid() && !isSameSocket {
 		route.Reachability = wire.Punchable // It reaches public members whatever its class is, and most routers allow a punch.
 	}
-	route.Public = moveAddress(previous.Public)
+	route.Public, route.AcceptsPort443 = moveAddress(previous.Public), previous.AcceptsPort443 && route.Reachability == wire.Public
 	if previous.UDP.IsValid() || route.Reachability != previous.Reachability {
 		route.UDP = moveAddress(previous.UDP)
 	}

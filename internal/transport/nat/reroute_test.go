@@ -44,3 +44,14 @@ func TestStandInCannotNarrowTheScopeOfTheAddress(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoredRouteThatWasMappedRequestsItsMapping(t *testing.T) {
+	for reachability, expected := range map[wire.Reachability]int{wire.Public: 1, wire.Punchable: 0} {
+		m := newMember(t) // It does not run, so the request reaches no router.
+		m.config.PortMapping = true
+		m.SetRoute(wire.Route{Reachability: reachability, Public: publicAddress, Local: localAddress})
+		if actual := len(m.forwarding.requested); actual != expected {
+			t.Errorf("%v: actual %d requests, expected %d", reachability, actual, expected)
+		}
+	}
+}

@@ -74,7 +74,16 @@ type classification struct {
 func (t *Traversal) Route() wire.Route { return t.location.Load().route }
 
 // SetRoute restores a route from before a restart, for use until a coordinator answers.
-func (t *Traversal) SetRoute(route wire.Route) { t.location.Store(&location{route: route}) }
+// If the member is public behind a router, it asks for the mapping again, which the earlier process has deleted.
+func (t *Traversal) SetRoute(route wire.Route) { t.restoreLocation(&location{route: route}) }
+
+// restoreLocation stores a location whose route no coordinator has tested.
+func (t *Traversal) restoreLocation(next *location) {
+	t.location.Store(next)
+	if next.route.Reachability == wire.Public && next.route.Local.IsValid() && t.config.PortMapping {
+		t.forwarding.requested.Notify()
+	}
+}
 
 // DiscoverRoute determines how other members reach this one. hasMoved reports that the
 // public address has changed, so that connections older than registration are dead.
