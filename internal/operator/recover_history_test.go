@@ -72,7 +72,8 @@ type operatorHistory struct {
 	chains  []*changelog.Chain
 
 	directives []directive
-	carried    map[changelog.ID]directiveSet // by the head of a chain
+	carried    map[changelog.ID]directiveSet     // by the head of a chain
+	published  map[changelog.ID]*catalog.Catalog // likewise
 	owners     map[identity.MemberID]string
 	// addresses has every address that each person has had.
 	addresses map[string][]string
@@ -120,7 +121,7 @@ func startOperatorHistory(t *testing.T, seed uint64) *operatorHistory {
 	directory := operatortest.InitDirectory(t)
 	h := &operatorHistory{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), path: directory.Path, servers: changelog.NewCopy(directory.Catalogs.OperatorKey()),
-		carried: map[changelog.ID]directiveSet{}, owners: map[identity.MemberID]string{}, addresses: map[string][]string{},
+		carried: map[changelog.ID]directiveSet{}, published: map[changelog.ID]*catalog.Catalog{}, owners: map[identity.MemberID]string{}, addresses: map[string][]string{},
 	}
 	for _, group := range []string{"jury", "press"} {
 		for range historyPersonCount / 2 {
@@ -218,7 +219,11 @@ func (h *operatorHistory) recordEntry(parents []changelog.Stamp, directives []di
 	chain, carried := directory.Log.Highest(), directiveSet{}
 	for _, parent := range parents {
 		maps.Copy(carried, h.carried[parent.ID])
+		if former, next := h.published[parent.ID], directory.State().Catalog.Published(); former != nil && !next.IsSame(former) && !next.Supersedes(former) {
+			h.t.Fatalf("a member that has the catalog of entry %v refuses that of entry %v", parent.Position, chain.Head().Position)
+		}
 	}
+	h.published[chain.Head().ID] = directory.State().Catalog.Published()
 	epochMarker, rangeMarker := directory.GetEpochMarker(chain), directory.GetRangeMarker(directory.State())
 	h.t.Cleanup(func() { epochMarker.Claim(); rangeMarker.Claim() })
 	known := maps.Clone(carried)

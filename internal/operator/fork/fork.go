@@ -8,6 +8,7 @@ package fork
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"pollen/internal/operator/roster"
@@ -36,7 +37,7 @@ func Replay(transaction *state.Transaction, authority *identity.Authority, branc
 	r.replayPacks()
 	r.replayEmbargoes()
 	r.replayTakedowns()
-	err := errors.Join(r.replayRollout(authority), r.replaySettings())
+	err := errors.Join(r.replayUnlistedMembers(), r.replayRollout(authority), r.replaySettings())
 	return r.notes, err
 }
 
@@ -46,7 +47,7 @@ func DescribeOrphan(winner *state.State, orphan *catalog.Catalog) state.Fork {
 	lost := &state.State{Catalog: orphan, Exclusions: map[state.ExclusionKey]state.Exclusion{}}
 	for name, members := range orphan.Groups {
 		for _, member := range winner.Catalog.Groups[name] {
-			if key := (state.ExclusionKey{Set: name, Member: member}); orphan.HasMember(member) && !members.Contains(member) && !orphan.IsRevoked(member) {
+			if key := (state.ExclusionKey{Set: name, Member: member}); (orphan.HasMember(member) || orphan.UnlistedCount > 0) && !members.Contains(member) && !orphan.IsRevoked(member) {
 				lost.Exclusions[key] = state.Exclusion{Key: key}
 			}
 		}
@@ -72,6 +73,34 @@ func (r *replay) hasLostChanged(key string) bool {
 // hasOnlyLostChanged is hasLostChanged for a value that the winner has left as both knew it.
 func (r *replay) hasOnlyLostChanged(key string) bool {
 	return r.hasLostChanged(key) && !r.IsMissedByLost(r.transaction.Base.Revisions[key])
+}
+
+// replayUnlistedMembers allows for the members that an orphan only counts. A member that has seen that count accepts no lower one,
+// so revoked numbers that were never issued make up the difference.
+func (r *replay) replayUnlistedMembers() error {
+	orphan := r.Lost.Catalog
+	for _, name := range slices.Sorted(maps.Keys(orphan.Groups)) {
+		removed := slices.DeleteFunc(slices.Clone(catalog.SubtractMembers(r.transaction.Base.Catalog.Groups[name], r.next.Groups[name])), orphan.HasMember)
+		if orphan.UnlistedCount > 0 && len(removed) > 0 {
+			r.addNote(`group %q has lost %d members that the other branch may have removed, such as #%d; "pollen group" adds them`, name, len(removed), removed[0])
+		}
+	}
+	missingCount := orphan.MemberCount - r.next.MemberCount
+	if missingCount <= 0 {
+		return nil
+	}
+	first, err := roster.StartRange(r.next, false)
+	if err != nil {
+		return err
+	}
+	r.next.GrowRange(first, missingCount)
+	placeholders := make([]identity.MemberID, missingCount)
+	for index := range placeholders {
+		placeholders[index] = first + identity.MemberID(index)
+	}
+	r.next.Revoked = catalog.UniteMembers(r.next.Revoked, placeholders)
+	r.addNote(`the other branch has %d more invitations, whose numbers its catalog omits; they stay valid, and "pollen invite" with the mailed list records them`, missingCount)
+	return nil
 }
 
 // replayShopKey keeps every revocation. Of two keys that are in force, it revokes that of the lost branch.

@@ -9,7 +9,7 @@ import (
 	"pollen/internal/protocol/release"
 )
 
-// replayRollout keeps the winner's builds, with the smaller share. It signs them with a later time than either branch
+// replayRollout keeps the winner's builds, with the smaller share of one version, or else none. It signs them with a later time than either branch
 // has, because a member keeps the latest rollout that it has seen.
 func (r *replay) replayRollout(authority *identity.Authority) error {
 	own, lost := r.next.GetRollout(), r.Lost.Catalog.GetRollout()
@@ -18,6 +18,9 @@ func (r *replay) replayRollout(authority *identity.Authority) error {
 	}
 	merged := *cmp.Or(own, &release.Rollout{Offers: lost.Offers})
 	merged.Time, merged.Percent = max(own.GetTime(), lost.Time)+1, min(merged.Percent, lost.Percent)
+	if merged.Version() != lost.Version() { // The other branch may have stopped this version before it offered its own.
+		merged.Percent = 0
+	}
 	signed, err := release.SignRollout(authority, merged)
 	if err != nil {
 		return err

@@ -80,7 +80,7 @@ func (r *replay) replaySettings() error {
 	if err != nil {
 		return err
 	}
-	text, isAdopted := own.text, lost.text != nil && r.hasOnlyLostChanged(revision)
+	text, isAdopted := own.text, lost.text != nil && r.hasOnlyLostChanged(revision) && r.areOrdersValid(own.config, lost.config)
 	if isAdopted {
 		text = lost.text
 	} else if r.hasLostChanged(revision) {
@@ -110,6 +110,21 @@ func (r *replay) replaySettings() error {
 		r.next.CopyEgressAccount(r.Lost.Catalog)
 	}
 	return nil
+}
+
+// areOrdersValid reports whether each order of lost that differs from that of own was checked against the joined pack's audience and files.
+func (r *replay) areOrdersValid(own, lost config.Config) bool {
+	kept, adopted := own.ApplyTo(*r.next), lost.ApplyTo(*r.next)
+	return !slices.ContainsFunc(adopted.ListPacks(), func(pack catalog.Pack) bool {
+		keptPack, _ := kept.FindPack(pack.Name)
+		checked, _ := r.Lost.Catalog.FindPack(pack.Name)
+		isChecked := checked.Group == pack.Group && checked.Manifest.ContentID() == pack.Manifest.ContentID()
+		return len(pack.Order) > 0 && !slices.Equal(pack.Order, keptPack.Order) && !isChecked && (pack.Group != "" || r.hasEmbargo(pack))
+	})
+}
+
+func (r *replay) hasEmbargo(pack catalog.Pack) bool {
+	return slices.ContainsFunc(r.next.Embargoes, func(entry catalog.Embargo) bool { return !entry.IsRetired && entry.Pack == pack.Name })
 }
 
 // noteDroppedSettings lists the settings besides the limits in which the lost branch differs from own.

@@ -111,3 +111,15 @@ func TestStopOnALostBranchHolds(t *testing.T) {
 		t.Errorf("%d%% at %d with the notes %q, expected 0%% after %d and a note", actual.Percent, actual.Time, notes, lastTime)
 	}
 }
+
+func TestRecoveryDoesNotOfferAReplacedBuildAgain(t *testing.T) {
+	t.Parallel()
+	s, original := newSigner(t), operatortest.InitDirectory(t)
+	operatortest.RequireNoError(t, s.publishRelease(original, s.signRelease("1.1.0", "faulty"), 100))
+	backup := operatortest.CopyDirectory(t, original)
+	operatortest.RequireNoError(t, s.publishRelease(original, s.signRelease("1.2.0", "corrected"), 100))
+	operatortest.RecoverFrom(t, backup, original)
+	if actual := backup.Catalog().GetRollout(); actual.Percent != 0 {
+		t.Errorf("version %s is offered to %d%%, expected 0%%", actual.Version(), actual.Percent)
+	}
+}

@@ -195,7 +195,10 @@ func (e *Editor) RegisterLabels(labels []string) (members []identity.MemberID, e
 	members = make([]identity.MemberID, len(labels))
 	for index, label := range labels {
 		if matches := e.findByLabel(label); len(matches) > 0 {
-			members[index] = cmp.Or(e.findUnrevoked(matches), matches[0])
+			members[index] = e.findUnrevoked(matches)
+			if members[index] == 0 { // Another device of the address may be valid.
+				members[index] = cmp.Or(e.findUnrevoked(e.listAddressMembers(label)), matches[0])
+			}
 			continue
 		}
 		if members[index], err = e.addMember(); err != nil {

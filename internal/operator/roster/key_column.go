@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"pollen/internal/operator/state"
 	"pollen/internal/protocol/identity"
 )
 
@@ -72,12 +73,21 @@ func (e *Editor) checkUnmatchedRefunds(list *MemberList, isListed map[string]boo
 		}
 		return e.findUnrevoked(e.listAddressMembers(key))
 	}
+	hashAddress, hasAbsentMember := e.newAddressHasher(), sync.OnceValue(func() bool {
+		return slices.ContainsFunc(e.transaction.ListLabels(), func(label state.Label) bool {
+			return !e.catalog.IsRevoked(label.Member) && !isListed[NormalizeAddress(label.Text)]
+		})
+	})
 	indexKeys := sync.OnceValue(func() *keyIndex {
 		return newKeyIndex(maps.Keys(known), func(key string) bool { return findAbsentMember(key) == 0 })
 	})
 	for index, label := range refunds.Labels() {
 		if len(known) == 0 || e.listAddressMembers(label) != nil {
 			continue
+		}
+		// Releases before 0.5.0 did not record whose address they changed.
+		if former, isFormer := e.transaction.Base.FormerAddresses[hashAddress(label)]; isFormer && former.Member == 0 && hasAbsentMember() {
+			return fmt.Errorf(`nothing was changed, because the refunded %s was changed or erased; update the row, or add --new-people if that member is revoked`, refunds.describeKey(index))
 		}
 		for column, cell := range refunds.rows[index] {
 			if member := findAbsentMember(cell); member != 0 {

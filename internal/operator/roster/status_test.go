@@ -34,3 +34,27 @@ func TestUnmatchedRefundIsRefusedOnlyIfItMayMeanAValidMember(t *testing.T) {
 		t.Errorf("actual revoked members %v, expected 1", actual)
 	}
 }
+
+func TestRefundOfAFormerKeyWithoutAKnownOwnerIsRefused(t *testing.T) {
+	directory := operatortest.InitDirectory(t)
+	operatortest.RequireNoError(t, registerExport(directory, "1417,9001,paid\n1418,9002,paid\n", "Ticket"))
+	_, err := operatortest.ChangeAddress(directory, "1417", "2417")
+	operatortest.RequireNoError(t, err)
+	operatortest.RequireNoError(t, directory.Update(func(next *operator.Transaction) error { // as the migration of 0.4.0 records it
+		for hash := range next.Base.FormerAddresses {
+			next.AddFormerAddress(hash, 0)
+		}
+		return nil
+	}))
+	operatortest.AssertErrorContains(t, registerExport(directory, "1417,9001,refunded\n1418,9002,paid\n", "Ticket"), "was changed or erased")
+	operatortest.RequireNoError(t, registerExport(directory, "1417,9001,refunded\n2417,9003,paid\n1418,9002,paid\n", "Ticket"))
+}
+
+func TestListedBuyerWhoseFirstDeviceIsRevokedGetsTheValidOne(t *testing.T) {
+	directory := operatortest.InitWithTwoMembers(t)
+	operatortest.ExpectMembers(t, 3)(operatortest.AddDevices(directory, roster.Reference("a@example.org")))
+	operatortest.ExpectMembers(t, 1)(roster.Revoke(directory, "#1"))
+	if rows := operatortest.InviteText(t, directory, operatortest.ValidList, roster.InviteResult{ExistingCount: 2}); len(rows) != 2 || !slices.Contains(rows[0], "3") {
+		t.Errorf("actual rows %q, expected member 3 in the first of two", rows)
+	}
+}

@@ -171,3 +171,10 @@ func TestSparedFileStaysListedAfterItsCopyIsWithdrawn(t *testing.T) {
 		t.Errorf("actual spared paths %q, %v, expected the film", actual, err)
 	}
 }
+
+func TestRenamedFilmStaysInItsTakedownAfterAMistakenWithdrawal(t *testing.T) {
+	t.Parallel()
+	directory := operatortest.InitDirectory(t)
+	runTakedownSteps(t, directory, "publish one film=A x=B", "later one/film", "publish one renamed=A x=B", "publish one x=B", "publish one renamed=A x=B")
+	expectDeleted(t, directory, 4, "renamed")
+}

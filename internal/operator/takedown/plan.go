@@ -48,7 +48,8 @@ func (t takedownTarget) listCoveredVersions(versions []*packhistory.Version) []*
 // selectFiles says of each file of the covered versions whether it is at t's paths, or has been moved from there since the operator named them.
 func (t takedownTarget) selectFiles(versions []*packhistory.Version) map[*packhistory.File]bool {
 	named, isSelected := pathset.New(t.paths), map[*packhistory.File]bool{}
-	isNamed := map[string]bool{} // Most paths are in every version.
+	isNamed := map[string]bool{}     // Most paths are in every version.
+	isWithdrawn := map[string]bool{} // A selected file has left that path for no other, so its return undoes a mistake.
 	for _, version := range t.listCoveredVersions(versions) {
 		hasOtherOrigin := map[manifest.Digest]bool{} // A moved file may be a copy that was always outside the paths.
 		for _, former := range version.Departed {
@@ -58,12 +59,13 @@ func (t takedownTarget) selectFiles(versions []*packhistory.Version) map[*packhi
 			if _, isKnown := isNamed[file.Path]; !isKnown {
 				isNamed[file.Path] = named.Covers(file.Path)
 			}
-			isSelected[file] = isNamed[file.Path]
+			isSelected[file] = isNamed[file.Path] || isWithdrawn[file.Path] && file.Predecessor == nil
 			if version.Header.Version > t.version && isSelected[file.Predecessor] && !isSelected[file] {
 				// A lost version may have moved it before the operator named the paths. Its digest is then not signed.
 				isMoveKnown := !t.signed.MayLackFiles || slices.Contains(t.signed.Digests, file.PublicDigest)
 				isSelected[file] = file.Path == file.Predecessor.Path || isMoveKnown && !hasOtherOrigin[file.Digest]
 			}
+			isWithdrawn[file.Path] = isSelected[file] && file.SuccessorVersion == 0
 		}
 	}
 	return isSelected
