@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/live/broadcast"
 	"pollen/internal/live/hls"
 	"pollen/internal/platform/disk"
@@ -24,6 +25,9 @@ import (
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/trace"
 )
+
+// broadcastCatchUpTimeout is the most that a silent server delays a broadcaster, which may be restarting in mid-stream.
+const broadcastCatchUpTimeout = time.Second
 
 type broadcastOptions struct {
 	bitrates                  []string
@@ -96,6 +100,10 @@ func runBroadcast(command *cobra.Command, arguments []string, options broadcastO
 		newLogger(command).Warn("using the catalog that this directory has saved", "error", bucketErr)
 	}
 	feed, err := directory.LoadIdentity(identity.RoleFeed)
+	if err == nil { // The catalog beside the keys has the budget and the origins of the day on which they were issued.
+		replica := &catalogsync.Replica{Catalogs: directory.Catalogs, CatchUpTimeout: broadcastCatchUpTimeout, Logger: newLogger(command)}
+		err = replica.CatchUp(command.Context(), feed, nil)
+	}
 	if err == nil {
 		err = directory.CheckKey(feed)
 	}

@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -80,22 +81,27 @@ const (
 	resultFailed  // It must have changed nothing.
 )
 
-// rosterModel is the sequential specification. Its state has the address of each member number, after a "-" if that is revoked.
+// rosterState has the number of each address, or resultRevoked. It has resultUnknown until a result shows the number.
+type rosterState map[string]rosterResult
+
+// rosterModel is the sequential specification. Each machine has its own range, so a new number is any that no address has had.
 var rosterModel = porcupine.Model{
-	Equal: func(left, right any) bool { return slices.Equal(left.([]string), right.([]string)) },
+	Equal: func(left, right any) bool { return maps.Equal(left.(rosterState), right.(rosterState)) },
 	Step: func(state, input, output any) (bool, any) {
-		members, call := slices.Clone(state.([]string)), input.(rosterCall)
-		expected := rosterResult(slices.Index(members, call.address) + 1)
-		switch {
-		case slices.Contains(members, "-"+call.address):
-			expected = resultRevoked
+		members, call, result := maps.Clone(state.(rosterState)), input.(rosterCall), output.(rosterResult)
+		expected := members[call.address]
+		switch isUnnumbered := expected == resultUnknown || call.command == "invite" && expected == resultAbsent; {
 		case call.command == "revoke" && expected != resultAbsent:
-			members[expected-1], expected = "-"+call.address, resultRevoked
-		case call.command == "invite" && expected == resultAbsent:
-			members = append(members, call.address)
-			expected = rosterResult(len(members))
+			if expected > 0 {
+				members["-"+call.address] = expected
+			}
+			members[call.address], expected = resultRevoked, resultRevoked
+		case isUnnumbered:
+			isNew := result > 0 && !slices.Contains(slices.Collect(maps.Values(members)), result)
+			members[call.address] = result
+			return isNew || result == resultUnknown, members
 		}
-		return output == expected || output == resultUnknown, members
+		return result == expected || result == resultUnknown, members
 	},
 }
 
@@ -235,12 +241,19 @@ func TestCommandsAreLinearizableWhileTheBucketFails(t *testing.T) {
 	}
 	server.waitForLog(s.Operator.Path)
 	model := rosterModel
-	model.Init = func() any { return make([]string, len(s.Members)) }
+	model.Init = func() any {
+		return rosterState{"first": rosterResult(s.Members[0].ID), "second": rosterResult(s.Members[1].ID)}
+	}
 	t.Logf("%d operations, by result: %v", len(history.operations), history.counts)
 	if result := porcupine.CheckOperationsTimeout(model, history.operations, time.Minute); result != porcupine.Ok {
 		t.Errorf("the check's result is %s for the history %v", result, history.operations)
 	}
-	changed := &history.operations[slices.IndexFunc(history.operations, func(operation porcupine.Operation) bool { return operation.Output.(rosterResult) > 0 })]
+	resultCounts := map[rosterResult]int{}
+	changed := &history.operations[slices.IndexFunc(history.operations, func(operation porcupine.Operation) bool {
+		result := operation.Output.(rosterResult)
+		resultCounts[result]++
+		return result > 0 && resultCounts[result] == 2
+	})]
 	if changed.Output = changed.Output.(rosterResult) + 1000; porcupine.CheckOperationsTimeout(model, history.operations, time.Minute) != porcupine.Illegal {
 		t.Error("the check accepts a history with a wrong member number")
 	}

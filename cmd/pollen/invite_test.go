@@ -107,7 +107,7 @@ func TestSearchFindsMembersByAnyColumnUntilTheirErasure(t *testing.T) {
 	runCommand(t, exitSuccess, "replace", path, "b@example.org")
 	const header, zoe = "pollen_member,pollen_status,pollen_address,name,First name,Surname,Order,Town,Seat\n", "1,valid,z@example.org,Zoë Lee,Zoë,Lee,A-17,'=Porthaven,4[2J\n"
 	for _, arguments := range [][]string{{"a-17"}, {"PORTHAVEN zoe"}, {"z@example"}, {"lee", "--column", "surname"}} {
-		if actual := runCommand(t, exitSuccess, append([]string{"search", path}, arguments...)...); actual != header+zoe {
+		if actual, _ := runWithInput(t, exitSuccess, "", append([]string{"search", path}, arguments...)...); actual != header+zoe {
 			t.Errorf("search %q: actual %q, expected %q", arguments, actual, header+zoe)
 		}
 	}

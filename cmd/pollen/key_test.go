@@ -179,6 +179,6 @@ func TestLowerTotalReachesAServerWithoutTheFirstOrigin(t *testing.T) {
 	configPath := filepath.Join(s.Operator.Path, operator.ConfigFileName)
 	text, err := os.ReadFile(configPath)
 	requireNoError(t, errors.Join(err, os.WriteFile(configPath, append([]byte("egress_limit = '1MB'\n"), text...), 0o644)))
-	assertContains(t, runCommand(t, exitSuccess, "apply", s.Operator.Path), "Not every server has confirmed")
+	assertContains(t, runCommand(t, exitSuccess, "apply", s.Operator.Path), "origin "+s.Operator.Catalog().Origins[0].Address+" (no answer)")
 	s.waitForLog(server, "has stopped sending")
 }

@@ -49,7 +49,7 @@ func executeCommand(ctx context.Context, root *cobra.Command) int {
 		return err
 	}
 	command, err := root.ExecuteContextC(ctx)
-	switch {
+	switch err = finishSession(command, err); {
 	case err == nil:
 		return exitSuccess
 	case ctx.Err() != nil && errors.Is(err, context.Canceled):

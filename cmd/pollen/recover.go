@@ -13,7 +13,6 @@ import (
 	"pollen/internal/operator/recovery"
 	"pollen/internal/operator/roster"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/wire"
 )
 
 func newRecoverCommand() *cobra.Command {
@@ -26,7 +25,10 @@ forked, and skips the numbers that a lost entry may have used.
 Start the servers first, so that members can tell them what the backup lacks.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			directory, err := openForSigning(command, arguments[0])
+			directory, err := operator.OpenForRecovery(arguments[0])
+			if err == nil {
+				err = beginSession(command, directory)
+			}
 			if err != nil {
 				return err
 			}
@@ -47,6 +49,7 @@ Start the servers first, so that members can tell them what the backup lacks.`,
 }
 
 func recoverDirectory(command *cobra.Command, directory *operator.Directory) error {
+	formerKey := directory.ServerKey().DeviceKey()
 	silent, err := askEveryServer(command, directory)
 	if err != nil {
 		return err
@@ -55,8 +58,11 @@ func recoverDirectory(command *cobra.Command, directory *operator.Directory) err
 	if err != nil {
 		return err
 	}
-	if err := replaceRevokedKeys(command, directory); err != nil { // The losing branch of a fork may have revoked them.
+	if _, err := directory.ReplaceRevokedKeys(); err != nil { // The losing branch of a fork may have revoked them.
 		return err
+	}
+	if directory.ServerKey().DeviceKey() != formerKey {
+		fmt.Fprintf(command.OutOrStdout(), "Replaced the keys in %s, which were revoked after this copy was made. Restart its servers.\n", directory.Path)
 	}
 	printList(command, `Servers that do not answer; run "pollen recover" again if one returns and is outdated`, silent, catalogsync.Server.String)
 	exposedPaths := publish.ListExposedFiles(directory)
@@ -73,26 +79,15 @@ func recoverDirectory(command *cobra.Command, directory *operator.Directory) err
 }
 
 // askEveryServer repeats the exchange while an answer adds a catalog, which may list other servers or
-// revoke the directory's keys. It returns the servers that did not answer the last one.
+// revoke a server's key. It returns the servers that did not answer the last one.
 func askEveryServer(command *cobra.Command, directory *operator.Directory) (silent []catalogsync.Server, err error) {
 	for asked := (*catalog.Catalog)(nil); asked != directory.Catalog(); {
 		asked = directory.Catalog()
-		if err := replaceRevokedKeys(command, directory); err != nil {
-			return nil, err
-		}
-		if silent, _, err = deliverToServers(command, directory, &wire.Document{Kind: wire.CatalogDocument}); err != nil {
+		if err := getSession(command).Reconcile(command.Context(), 0); err != nil {
 			return nil, err
 		}
 	}
-	return silent, nil
-}
-
-func replaceRevokedKeys(command *cobra.Command, directory *operator.Directory) error {
-	isReplaced, err := directory.ReplaceRevokedKeys()
-	if isReplaced && err == nil {
-		fmt.Fprintf(command.OutOrStdout(), "Replaced the keys in %s, which were revoked after this copy was made. Restart its servers.\n", directory.Path)
-	}
-	return err
+	return getSession(command).ListSilentServers(), nil
 }
 
 func printRecovery(output io.Writer, directory *operator.Directory) {

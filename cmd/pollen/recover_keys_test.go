@@ -25,6 +25,7 @@ func TestRecoverReplacesKeysThatTheLosingBranchRevoked(t *testing.T) {
 	command.SetContext(t.Context())
 	command.SetOut(&output)
 	command.SetErr(&output)
+	requireNoError(t, beginSession(command, recovered))
 	requireNoError(t, recoverDirectory(command, recovered))
 
 	reopened, err := operator.Open(recovered.Path)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,7 +19,6 @@ import (
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/manifest"
-	"pollen/internal/protocol/wire"
 )
 
 func newReleaseCommand() *cobra.Command {
@@ -70,7 +70,7 @@ func openForRelease(command *cobra.Command, path string, isScheduling bool) (dir
 		return directory, nil, err
 	}
 	if directory, bucketErr, err = openDespiteBucket(path); err == nil {
-		_, err = catchUp(command, directory, 0)
+		err = beginSession(command, directory)
 	}
 	if bucketErr != nil && directory.CheckCaughtUp() != nil {
 		err = fmt.Errorf("no server has given its copy of the change log: %w", bucketErr)
@@ -90,17 +90,18 @@ func releaseEmbargo(command *cobra.Command, directory *operator.Directory, numbe
 	if !isConfirmed {
 		return errors.New("nothing was released; check the list, and repeat the command with --yes")
 	}
-	silent, serverCount, err := deliverToServers(command, directory, catalogsync.NewKeysDocument(directory.Catalogs))
+	session := getSession(command)
+	err = session.Deliver(command.Context(), catalogsync.NewKeysDocument(directory.Catalogs))
+	silent := session.ListSilentServers()
 	if recordErr == nil {
 		recordErr = keyrelease.RecordReleases(directory)
 	}
 	if recordErr != nil { // The key is out, whatever the log's storage does.
 		fmt.Fprintf(command.ErrOrStderr(), "Warning: the change log lacks this release until the next command that signs: %v\n", recordErr)
 	}
-	if err == nil && len(silent) == serverCount {
+	if err == nil && len(silent) == len(session.Replica.ListResults()) {
 		return errors.New("no server answers; one that runs from this directory sends the key when it starts, and for any other repeat the command")
 	}
-	printList(command, "Servers that do not answer, and get the key from the others", silent, catalogsync.Server.String)
 	return err
 }
 
@@ -113,28 +114,14 @@ func scheduleRelease(command *cobra.Command, directory *operator.Directory, numb
 	if number <= len(formerEmbargoes) {
 		formerTime = formerEmbargoes[number-1].Time
 	}
-	silent, _, err := deliverToServers(command, directory, catalogsync.NewDocument(directory.Catalog()))
+	err := getSession(command).Deliver(context.WithoutCancel(command.Context()), catalogsync.NewDocument(directory.Catalog()))
 	// A near time can pass while the command runs. The release is then the requested one, unless an earlier time preceded it.
 	isAsRequested := !at.IsZero() && at.Unix() <= time.Now().Unix() && (formerTime == 0 || at.Unix() <= formerTime)
 	if directory.Catalogs.ReleasedKeys().Contains(id) && !isAsRequested {
 		return fmt.Errorf(`embargo %d ended while this command ran, and a key cannot be recalled; "pollen takedown" deletes the files`, number)
 	}
 	printEmbargo(command, directory, id)
-	printList(command, "Warning: servers that have not confirmed it, and keep any former time until they get this catalog", silent, catalogsync.Server.String)
 	return err
-}
-
-// deliverToServers offers document to every server, and returns those that have not confirmed it.
-func deliverToServers(command *cobra.Command, directory *operator.Directory, document *wire.Document) (silent []catalogsync.Server, serverCount int, err error) {
-	replica := newReplica(command, directory)
-	err = replica.AskServersOnce(command.Context(), directory.ServerKey(), document)
-	results := replica.ListResults()
-	for _, result := range results {
-		if result.Status == nil {
-			silent = append(silent, result.Server)
-		}
-	}
-	return silent, len(results), err
 }
 
 func printAllEmbargoes(command *cobra.Command, directory *operator.Directory) error {

@@ -96,6 +96,7 @@ func TestReleaseSucceedsIfItsTimePassesWhileItRuns(t *testing.T) {
 			return nil
 		})
 	})()
+	requireNoError(t, beginSession(command, directory))
 	requireNoError(t, scheduleRelease(command, directory, 1, time.Now().Add(-2*time.Second)))
 	swarm.waitUntil("the member is complete", func() bool { return member.ReadStatus().IsComplete() })
 }

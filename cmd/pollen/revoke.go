@@ -19,7 +19,6 @@ func newRevokeCommand() *cobra.Command {
 			return err
 		}
 		printMembers(command.OutOrStdout(), "Revoked", directory, members)
-		fmt.Fprintln(command.OutOrStdout(), "The servers pass this on to the swarm.")
 		warnOfUnlabelledMembers(command, directory)
 		return nil
 	})

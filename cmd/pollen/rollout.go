@@ -12,8 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/exchange/catalogsync"
-	"pollen/internal/operator"
 	"pollen/internal/operator/builds"
 	"pollen/internal/operator/rollout"
 	"pollen/internal/platform/buildversion"
@@ -95,7 +93,8 @@ func newUpdatePublishCommand() *cobra.Command {
 				fmt.Fprintf(command.ErrOrStderr(), "Warning: this precedes version %s, and no member goes back; only those with a still older one get it.\n", former.Version())
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Copy %s to each origin that runs from another directory.\n", filepath.Join(directory.Path, builds.DirectoryName))
-			return announceRollout(command, directory)
+			printRollout(command.OutOrStdout(), directory.Catalog().GetRollout())
+			return nil
 		},
 	}
 	command.Flags().StringVar(&share, "share", "", "the percentage of the members that get it, from 0 to 100")
@@ -138,7 +137,8 @@ func newUpdateShareCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return announceRollout(command, directory)
+			printRollout(command.OutOrStdout(), directory.Catalog().GetRollout())
+			return nil
 		},
 	}
 	command.Flags().Uint32Var(&ignoredCount, "ignore-failures", 0, "how many failed first starts of each platform do not halt the rollout")
@@ -164,13 +164,6 @@ func parseShare(text string) (uint8, error) {
 		return 0, fmt.Errorf("the share is %.20q, expected a whole percentage from 0 to 100", text)
 	}
 	return uint8(percent), nil
-}
-
-func announceRollout(command *cobra.Command, directory *operator.Directory) error {
-	printRollout(command.OutOrStdout(), directory.Catalog().GetRollout())
-	silent, _, err := deliverToServers(command, directory, catalogsync.NewDocument(directory.Catalog()))
-	printList(command, "Warning: servers that have not confirmed it, and keep any former share until they get this catalog", silent, catalogsync.Server.String)
-	return err
 }
 
 func printRollout(output io.Writer, current *release.Rollout) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 
@@ -113,6 +114,9 @@ func serveShop(command *cobra.Command, path, address string, certificate *shop.C
 		return err
 	}
 	replica, err := catchUp(command, directory, 0)
+	if err == nil {
+		err = directory.CheckKey(directory.SelectClientKey())
+	}
 	if err != nil {
 		return err
 	}
@@ -120,19 +124,22 @@ func serveShop(command *cobra.Command, path, address string, certificate *shop.C
 	if err != nil {
 		return fmt.Errorf("start the shop's API: %w", err)
 	}
-	pusher := &catalogsync.Pusher{Replica: replica}
-	service := shop.New(shop.Config{Directory: directory, WaitForCopies: pusher.WaitForCopies, Logger: replica.Logger})
+	pusher := &catalogsync.Pusher{Replica: replica, Identity: directory.SelectClientKey()}
+	service := shop.New(shop.Config{Directory: directory, Servers: pusher, Logger: replica.Logger})
 	ctx, cancel := context.WithCancel(command.Context())
 	defer cancel()
 	// Both outlast the last request.
+	var pushErr error
 	stopPusher := wait.StartTask(context.WithoutCancel(ctx), func(ctx context.Context) {
-		if pushErr := pusher.Run(ctx, directory.ServerKey()); ctx.Err() == nil {
-			replica.Logger.Error("cannot reach the servers", "error", pushErr)
+		if err := pusher.Run(ctx); ctx.Err() == nil {
+			pushErr = fmt.Errorf("give the servers the shop's changes: %w", err)
 			cancel()
 		}
 	})
-	defer stopPusher()
-	defer wait.StartTask(context.WithoutCancel(ctx), service.Run)()
+	stopService := wait.StartTask(context.WithoutCancel(ctx), service.Run)
 	replica.Logger.Info("shop listening", "address", listener.Addr().String(), "tls", certificate != nil)
-	return service.Serve(ctx, listener, certificate)
+	err = service.Serve(ctx, listener, certificate)
+	stopService()
+	stopPusher()
+	return errors.Join(pushErr, err)
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -34,8 +33,8 @@ func newStatusCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			readStatus := readMemberStatus
-			if _, err := os.Stat(filepath.Join(arguments[0], operator.ConfigFileName)); err == nil {
-				readStatus = readOperatorStatus
+			if operator.IsDirectory(arguments[0]) {
+				readStatus = func(path string) (any, string, error) { return readOperatorStatus(command, path) }
 			}
 			status, text, err := readStatus(arguments[0])
 			if err != nil {
@@ -182,8 +181,8 @@ type operatorPackStatus struct {
 	Deadline   time.Time `json:"deadline"`
 }
 
-func readOperatorStatus(path string) (value any, text string, err error) {
-	directory, err := operator.Open(path)
+func readOperatorStatus(command *cobra.Command, path string) (value any, text string, err error) {
+	directory, err := openForReading(command, path)
 	if err != nil {
 		return nil, "", err
 	}

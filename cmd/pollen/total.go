@@ -5,7 +5,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
 	"pollen/internal/platform/units"
 	"pollen/internal/protocol/catalog"
@@ -42,18 +41,4 @@ func (o *totalOptions) applySettings(command *cobra.Command, directory *operator
 	default:
 		return directory.Apply()
 	}
-}
-
-// listEgressCounts returns the highest count that the servers have reported for each account.
-func listEgressCounts(replica *catalogsync.Replica) map[string]int64 {
-	counts := map[string]int64{}
-	for _, result := range replica.ListResults() {
-		if status := result.Status; status != nil {
-			counts[status.Account] = max(counts[status.Account], status.SentBytes)
-			for account, sentBytes := range status.OtherSentBytes {
-				counts[account] = max(counts[account], sentBytes)
-			}
-		}
-	}
-	return counts
 }

@@ -28,7 +28,6 @@ func (d *Directory) MoveLogToBucket(ctx context.Context, location bucket.Config)
 	if err != nil {
 		return err
 	}
-	localPath := d.getPath(logDirectoryName)
 	if !d.isLogLocal() {
 		if fmt.Sprint(d.storage) != target.String() {
 			return fmt.Errorf("the change log is already in %v; to use another bucket, copy its objects there and edit %s", d.storage, d.getPath(BucketFileName))
@@ -36,29 +35,60 @@ func (d *Directory) MoveLogToBucket(ctx context.Context, location bucket.Config)
 		return d.removeLocalLog(ctx, target)
 	}
 	return d.runWriter(func(authority *identity.Authority) error {
-		if _, err := d.begin(authority); err != nil { // It refuses a directory that may lack entries.
-			return err
+		t, err := d.begin(authority) // It refuses a directory that may lack entries.
+		if err == nil {
+			err = d.transferLog(ctx, target) // It shows that the bucket is usable, before anything else changes.
 		}
-		if err := changelog.Transfer(ctx, d.storage, target, authority.PublicKey()); err != nil {
-			return fmt.Errorf("the change log stays in %s: %w", localPath, err)
+		if err == nil {
+			err = d.startEpochUnlessNewest(t)
 		}
-		if err := writeBucketFile(d.Path, location); err != nil {
-			return err
+		if err == nil {
+			err = d.switchStorage(ctx, target, location)
+		}
+		if err != nil {
+			return fmt.Errorf("the change log stays in %v: %w", d.storage, err)
 		}
 		return d.removeLocalLog(ctx, target)
 	})
 }
 
+func (d *Directory) transferLog(ctx context.Context, target changelog.Storage) error {
+	return changelog.Transfer(ctx, newLocalStorage(d.Path), target, d.Catalogs.OperatorKey())
+}
+
+// startEpochUnlessNewest commits t in a new epoch, unless the marker shows that the local log has lost no entry. A bucket's writers start none.
+func (d *Directory) startEpochUnlessNewest(t *Transaction) error {
+	if marker := d.getEpochMarker(d.own.Load().Chain); marker.claim() {
+		marker.create()
+		return nil
+	}
+	t.draft.IsSnapshot = true // A snapshot has a catalog.
+	return d.commit(t)
+}
+
+// switchStorage transfers the last entries and names the bucket. It holds the local log's lock, so the shop appends nothing in between.
+func (d *Directory) switchStorage(ctx context.Context, target changelog.Storage, location bucket.Config) error {
+	lock, err := newLocalStorage(d.Path).Lock(ctx)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := d.transferLog(ctx, target); err != nil {
+		return err
+	}
+	return writeBucketFile(d.Path, location)
+}
+
 // removeLocalLog deletes a log of which target has every entry. Its snapshot would outlive a later erasure.
 func (d *Directory) removeLocalLog(ctx context.Context, target changelog.Storage) error {
 	path := d.getPath(logDirectoryName)
-	local, err := changelog.Load(ctx, changelog.Directory{FS: disk.OS{}, Path: path}, d.Catalogs.OperatorKey(), nil)
+	local, err := changelog.Load(ctx, newLocalStorage(d.Path), d.Catalogs.OperatorKey(), nil)
 	if err != nil {
 		return err
 	}
 	stored, err := changelog.Load(ctx, target, d.Catalogs.OperatorKey(), nil)
 	if err == nil && !stored.Includes(local) {
-		err = fmt.Errorf("%v lacks entry %v of %s", target, local.Head().Position, path)
+		err = fmt.Errorf(`%v lacks entry %v of %s; run "pollen recover", which joins both, and repeat this command`, target, local.Head().Position, path)
 	}
 	if err != nil {
 		return err

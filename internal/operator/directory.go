@@ -66,6 +66,12 @@ type Directory struct {
 	// AreServersSilent means that no server has answered the command, so Catalogs may lack released keys.
 	AreServersSilent bool
 	ClockOffsets     ClockOffsets
+	// UncopiedHeads are entries that servers have stated to the command, but have failed to send.
+	UncopiedHeads []changelog.Stamp
+	// FormerServers names each server that has answered the command with the wire version of a release without a change log.
+	FormerServers []string
+	// Interrupted, which may be nil, ends the wait for another command once it is closed.
+	Interrupted <-chan struct{}
 	// MirrorParent, unless it is empty, replaces the subdirectory for state as the parent of the copies of buckets.
 	MirrorParent string
 
@@ -89,13 +95,22 @@ func newDirectory(path string, storage changelog.Storage, operatorKey ed25519.Pu
 	return directory
 }
 
+// IsDirectory reports whether path has pollen.toml, or the keys that were issued for a server.
+func IsDirectory(path string) bool {
+	_, configErr := os.Stat(filepath.Join(path, ConfigFileName))
+	_, keysErr := os.Stat(filepath.Join(path, keyDirectoryName, catalogFileName))
+	return configErr == nil || keysErr == nil
+}
+
 // Open reads the configuration and the change log. It needs a server's key or the operator's.
-func Open(path string) (*Directory, error) {
+func Open(path string) (*Directory, error) { return openOwnStorage(path, (*Directory).readLog) }
+
+func openOwnStorage(path string, readLog func(*Directory) error) (*Directory, error) {
 	storage, err := OpenStorage(path)
 	if err != nil {
 		return nil, err
 	}
-	directory, err := openWithStorage(path, storage)
+	directory, err := openWithReader(path, storage, readLog)
 	if err == nil && directory.Catalog() == nil {
 		return nil, fmt.Errorf("%v: %w", storage, errNoLog)
 	}
@@ -105,10 +120,14 @@ func Open(path string) (*Directory, error) {
 // OpenWithoutBucket is Open for a server, which must not wait for a bucket. It reads only a log inside the
 // directory. Without one, Catalog may be nil until ApplyLog has found an entry.
 func OpenWithoutBucket(path string) (*Directory, error) {
-	return openWithStorage(path, changelog.Directory{FS: disk.OS{}, Path: filepath.Join(path, logDirectoryName)})
+	return openWithStorage(path, newLocalStorage(path))
 }
 
 func openWithStorage(path string, storage changelog.Storage) (*Directory, error) {
+	return openWithReader(path, storage, (*Directory).readLog)
+}
+
+func openWithReader(path string, storage changelog.Storage, readLog func(*Directory) error) (*Directory, error) {
 	files := &Directory{Path: path}
 	text, err := files.readConfigText()
 	if err == nil && text != nil {
@@ -137,11 +156,11 @@ func openWithStorage(path string, storage changelog.Storage) (*Directory, error)
 	} else if key, err := LoadShopKey(path); err == nil {
 		directory.keys = changelog.NewReaderKeys(key.personal)
 	}
-	if err := directory.readLog(); err != nil {
+	if err := readLog(directory); err != nil {
 		return nil, err
 	}
-	if directory.Catalog() == nil {
-		if err := directory.loadIssuedCatalog(); err != nil {
+	if directory.own.Load().Chain == nil { // The catalog file may be older, as on a machine that once needed a copy of the directory.
+		if err := directory.loadIssuedCatalog(); err != nil && directory.Catalog() == nil {
 			return nil, err
 		}
 	}
@@ -187,6 +206,20 @@ func (d *Directory) readAuthority() (*identity.Authority, error) {
 
 // ServerKey returns a key of any server role, for a directory from Open.
 func (d *Directory) ServerKey() *identity.Identity { return d.serverKey }
+
+// SelectClientKey returns the key with which a command dials the servers. That is ServerKey, unless
+// they would give it no log and the directory has the operator's key, from which a valid one is derived.
+func (d *Directory) SelectClientKey() *identity.Identity {
+	if d.serverKey != nil && d.serverKey.Role() != identity.RoleFeed && d.CheckKey(d.serverKey) == nil {
+		return d.serverKey
+	}
+	if authority, err := d.LoadAuthority(); err == nil {
+		if key, err := deriveServerKey(authority, d.Catalog(), "", identity.RoleOrigin); err == nil {
+			return key
+		}
+	}
+	return d.serverKey
+}
 
 // LoadIdentity returns the key of the origins, the coordinators or the feed.
 func (d *Directory) LoadIdentity(role identity.Role) (*identity.Identity, error) {

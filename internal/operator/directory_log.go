@@ -2,7 +2,9 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -27,9 +29,12 @@ func (d *Directory) State() *state.State { return &d.highest.Load().State }
 // WatchCatalog reads the log and the released keys every watchInterval until ctx is cancelled,
 // and logs when it becomes unreadable or outdated. Catalogs stays in force.
 func (d *Directory) WatchCatalog(ctx context.Context, logger *slog.Logger) {
-	var previousErr error
-	for wait.Sleep(ctx, watchInterval) {
-		err := errors.Join(d.readLog(), d.loadReleasedKeys(), d.checkUnforked())
+	var previousErr, reloadErr error
+	for pollCount := 1; wait.Sleep(ctx, watchInterval); pollCount++ {
+		if pollCount%changelog.PollsPerReload == 0 {
+			reloadErr = d.reloadLog()
+		}
+		err := errors.Join(cmp.Or(d.readLog(), reloadErr), d.loadReleasedKeys(), d.checkUnforked())
 		if err != nil && previousErr == nil {
 			logger.Error("keeping the newest known catalog", "error", err)
 		}
@@ -73,6 +78,9 @@ func (d *Directory) checkIncluded(own *state.View) error {
 	if branches := d.listMissingBranches(own); len(branches) > 0 {
 		return fmt.Errorf("%w: its change log ends with entry %v, but a server has entry %v; %s", ErrOutdated, own.Chain.Head().Position, branches[0].Head().Position, remedy)
 	}
+	if index := slices.IndexFunc(d.UncopiedHeads, func(head changelog.Stamp) bool { return !own.Chain.IncludesEntry(head) }); index >= 0 {
+		return fmt.Errorf("%w: a server has entry %v, and has failed to send it; repeat the command", ErrOutdated, d.UncopiedHeads[index].Position)
+	}
 	if orphans := d.listOrphans(own); len(orphans) > 0 {
 		return fmt.Errorf("%w: it has %s, but the swarm has %s; %s", ErrOutdated, own.Catalog.Describe(), orphans[0].Describe(), remedy)
 	}
@@ -95,21 +103,32 @@ func (d *Directory) listOrphans(views ...*state.View) []*catalog.Catalog {
 	})
 }
 
-// readLog reads what is new in the directory's storage. Until that has an entry, it uses readFilesWithoutLog.
-func (d *Directory) readLog() error {
+// readLog reads what is new in the directory's storage.
+func (d *Directory) readLog() error { return d.loadOwnView(changelog.Load) }
+
+// reloadLog is readLog that also notices lost and replaced entries. It precedes every write.
+func (d *Directory) reloadLog() error { return d.loadOwnView(changelog.Reload) }
+
+type chainLoader func(ctx context.Context, storage changelog.Storage, operatorKey ed25519.PublicKey, known *changelog.Chain) (*changelog.Chain, error)
+
+// loadOwnView takes the chain that load finds in the storage. Without one, it uses readFilesWithoutLog.
+func (d *Directory) loadOwnView(load chainLoader) error {
 	d.logMutex.Lock()
 	defer d.logMutex.Unlock()
 	own, operatorKey := d.own.Load(), d.Catalogs.OperatorKey()
-	chain, err := changelog.Load(context.Background(), d.storage, operatorKey, own.Chain)
+	chain, err := load(context.Background(), d.storage, operatorKey, own.Chain)
 	if errors.Is(err, changelog.ErrInvalid) && own.Chain != nil { // Another branch may have been copied over the directory.
-		chain, err = changelog.Load(context.Background(), d.storage, operatorKey, nil)
+		chain, err = load(context.Background(), d.storage, operatorKey, nil)
 	}
 	switch {
+	case errors.Is(err, changelog.ErrInvalid):
+		err = fmt.Errorf(`%w; if a server has a copy, "pollen recover" writes it back`, err)
 	case err != nil:
 	case chain != nil:
 		own, err = own.Advance(operatorKey, d.keys, chain)
 	default:
-		if file, _ := disk.ReadFile(disk.OS{}, d.getPath(catalogFileName), catalog.MaxSize); own.Catalog == nil || file != nil && !bytes.Equal(file, d.catalogFile) {
+		file, _ := disk.ReadFile(disk.OS{}, d.getPath(catalogFileName), catalog.MaxSize)
+		if own.Catalog == nil || own.Chain != nil || file != nil && !bytes.Equal(file, d.catalogFile) {
 			if own, err = d.readFilesWithoutLog(0); err == nil {
 				d.catalogFile = file
 			}

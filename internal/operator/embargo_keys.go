@@ -69,7 +69,7 @@ func (d *Directory) lockReleasedKeys() (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return disk.OS{}.LockFile(path, true)
+	return d.waitForLock(path)
 }
 
 // ReleaseKeys adds the keys of entries to Catalogs, in memory and all at once. It passes schedule to catalog.Holder.ReleaseKeys.

@@ -55,3 +55,7 @@ func (d *Directory) RemoveLocalLog(ctx context.Context, target changelog.Storage
 
 func (m marker) Claim() bool { return m.claim() }
 func (m marker) Create()     { m.create() }
+
+func OpenWithStorageForRecovery(path string, storage changelog.Storage) (*Directory, error) {
+	return openWithReader(path, storage, (*Directory).readLogUnlessDamaged)
+}

@@ -124,7 +124,7 @@ func Init(path string, options InitOptions) (_ *Directory, err error) {
 	if err != nil {
 		return nil, err
 	}
-	directory := newDirectory(path, changelog.Directory{FS: disk.OS{}, Path: filepath.Join(path, logDirectoryName)}, authority.PublicKey())
+	directory := newDirectory(path, newLocalStorage(path), authority.PublicKey())
 	directory.Config, directory.configText, directory.keys = configuration, text, changelog.NewOperatorKeys(authority)
 	directory.machine.VolatileFileSystem, directory.entryIDs = options.VolatileFileSystem, options.EntryIDs
 	if err := errors.Join(os.RemoveAll(directory.getPath(logDirectoryName)), directory.writeKeys(authority), directory.saveNamesKey()); err != nil {

@@ -21,7 +21,7 @@ const (
 )
 
 // marker is a file outside the operator directory. It exists only while the entry that it names is the newest.
-// A disk image can roll a local log back without a trace on that disk. So a command continues the log's epoch, or its
+// A disk image or a bucket's failover can roll a log back without a trace. So a command continues a local log's epoch, or any log's
 // range of member numbers, only if it can delete the marker, and otherwise starts a new one.
 //
 // An image of the whole machine may have the markers too. So a marker has the wall clock minus the time since boot. A reboot
@@ -73,10 +73,10 @@ func (m marker) create() {
 	}
 }
 
-// markNewest records that no copy of the directory's log has more entries. A bucket needs no marker.
+// markNewest records that no copy of the directory's log has more entries.
 func (d *Directory) markNewest() {
-	if own := d.own.Load(); d.isLogLocal() {
+	own := d.own.Load()
+	if d.getRangeMarker(&own.State).create(); d.isLogLocal() {
 		d.getEpochMarker(own.Chain).create()
-		d.getRangeMarker(&own.State).create()
 	}
 }

@@ -2,11 +2,16 @@ package operator
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
+	"slices"
+	"strings"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/migrations/operatorfiles"
 	"pollen/internal/operator/state"
+	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/changelog"
 )
 
@@ -27,11 +32,45 @@ func (d *Directory) readFilesWithoutLog(id changelog.ID) (*state.View, error) {
 	return &state.View{State: *converted}, nil
 }
 
+// hasFormerFiles reports whether the directory is one of version 0.4.0 or earlier, or a copy of one, without a log of its own.
+func (d *Directory) hasFormerFiles() bool {
+	own := d.own.Load()
+	return own.Chain == nil && own.Catalog != nil && own.Catalog.Entry == changelog.Stamp{}
+}
+
+// checkNoFormerServer refuses to migrate while a server of such a version runs, which would follow no later change.
+func (d *Directory) checkNoFormerServer() error {
+	const remedy = "and would ignore every change; restart it with this version, and repeat the command"
+	if len(d.FormerServers) > 0 {
+		return fmt.Errorf("a server still runs an earlier version (%s), %s", strings.Join(d.FormerServers, ", "), remedy)
+	}
+	lockedPaths := slices.DeleteFunc(d.ListStateDirectories(), func(path string) bool { return !disk.IsDirectoryLocked(disk.OS{}, path) })
+	if len(lockedPaths) > 0 && !slices.ContainsFunc(lockedPaths, func(path string) bool { return catalogsync.HasSavedLog(disk.OS{}, path) }) {
+		return fmt.Errorf("the server that uses %s still runs an earlier version, %s", lockedPaths[0], remedy)
+	}
+	return nil
+}
+
+// adoptMigratedLog prepares a backup from before the migration for the servers' log. Its pollen.toml counts as edited only if it differs from its catalog.
+func (d *Directory) adoptMigratedLog() error {
+	if d.CheckApplied() != nil {
+		return d.writeBaseSettings(nil)
+	}
+	return d.writeBaseSettings(d.configText)
+}
+
 // migrateToLog writes a directory of version 0.4.0 or earlier as entry 0. It keeps the signed catalog, so members
-// notice nothing. It does nothing in any other directory.
+// notice nothing. It does nothing in any other directory, or if a server's log already continues that catalog.
 func (d *Directory) migrateToLog() error {
-	if own := d.own.Load(); own.Chain != nil || own.Catalog == nil || own.Catalog.Entry != (changelog.Stamp{}) {
+	if !d.hasFormerFiles() {
 		return nil
+	}
+	if err := d.checkNoFormerServer(); err != nil {
+		return err
+	}
+	former, highest := d.own.Load().Catalog, d.highest.Load()
+	if highest.Chain != nil && (highest.Catalog.IsSame(former) || highest.Catalog.Supersedes(former)) {
+		return d.adoptMigratedLog()
 	}
 	draft := (*changelog.Chain)(nil).NewDraft()
 	converted, err := d.readFilesWithoutLog(draft.ID)

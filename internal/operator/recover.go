@@ -20,7 +20,7 @@ import (
 // the newest. It fails if Log or Catalogs holds something that the copy lacks.
 func (d *Directory) ConfirmMove() error {
 	return d.runWriter(func(*identity.Authority) error {
-		err := d.readLog()
+		err := d.reloadLog()
 		if err == nil {
 			err = d.checkIncluded(d.own.Load())
 		}
@@ -43,7 +43,7 @@ func (d *Directory) ConfirmMove() error {
 // have used. edit changes the joined catalog before it is signed. Both return sentences for the operator.
 func (d *Directory) JoinBranches(now time.Time, edit func(next *catalog.Catalog) (notes []string)) (notes []string, err error) {
 	err = d.runWriter(func(authority *identity.Authority) error {
-		if err := d.readLog(); err != nil {
+		if err := d.repairStorage(); err != nil {
 			return err
 		}
 		own, err := d.catchUpStorage()

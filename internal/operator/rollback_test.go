@@ -49,9 +49,12 @@ func TestRolledBackBucketRefusesToSign(t *testing.T) {
 	}
 }
 
-func TestLimitRolledBackBucketWithoutAWitnessReusesAMemberNumber(t *testing.T) {
+func TestRolledBackBucketWithoutAWitnessReusesNoMemberNumber(t *testing.T) {
 	_, otherPath, storagePath := rollBackBucket(t)
-	operatortest.ExpectMembers(t, 1)(roster.AddMembers(openWithRemoteStorage(t, otherPath, storagePath), 1))
+	members, err := roster.AddMembers(openWithRemoteStorage(t, otherPath, storagePath), 1)
+	if operatortest.RequireNoError(t, err); members[0] == 1 {
+		t.Error("actual member 1, which the lost entry has issued")
+	}
 }
 
 func TestInvitationsAfterRebootsNeverRunOutOfNumbers(t *testing.T) {

@@ -99,9 +99,9 @@ func (d *Directory) RevokeServerKeys(name string) error {
 	return d.runWriter(d.replaceOwnKeysLocked)
 }
 
-// restoreOwnKeys writes the server keys of a directory that has only the operator's.
+// restoreOwnKeys writes the server keys of a directory that has none, or revoked ones.
 func (d *Directory) restoreOwnKeys() error {
-	if _, err := d.findServerKey(); !errors.Is(err, errNoServerKey) {
+	if _, err := d.findServerKey(); !errors.Is(err, errNoServerKey) && !d.hasRevokedKey() {
 		return nil
 	}
 	authority, err := d.LoadAuthority()
@@ -114,14 +114,17 @@ func (d *Directory) restoreOwnKeys() error {
 // ReplaceRevokedKeys replaces the keys in the directory, and reports true, if the catalog revokes any of them.
 // A restored backup has such keys, and no server would answer it.
 func (d *Directory) ReplaceRevokedKeys() (bool, error) {
-	isRevoked := func(role identity.Role) bool {
-		key, err := d.LoadIdentity(role)
-		return err == nil && d.CheckKey(key) != nil
-	}
-	if !slices.ContainsFunc(listServerRoles(), isRevoked) {
+	if !d.hasRevokedKey() {
 		return false, nil
 	}
 	return true, d.runWriter(d.replaceOwnKeysLocked)
+}
+
+func (d *Directory) hasRevokedKey() bool {
+	return slices.ContainsFunc(listServerRoles(), func(role identity.Role) bool {
+		key, err := d.LoadIdentity(role)
+		return err == nil && d.CheckKey(key) != nil
+	})
 }
 
 func (d *Directory) replaceOwnKeysLocked(authority *identity.Authority) (err error) {

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,11 +13,8 @@ import (
 	"pollen/internal/operator/state"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/textfile"
+	"pollen/internal/protocol/changelog/bucket"
 )
-
-// baseSettingsFileName, in the private subdirectory, has the text that pollen.toml had when it last equalled the log's.
-// It tells an edit of the file from a change that another writer has signed.
-const baseSettingsFileName = "settings.base"
 
 // settingsFile is the pollen.toml of a transaction.
 type settingsFile struct {
@@ -29,7 +27,7 @@ type settingsFile struct {
 // silently ignored.
 func (d *Directory) CheckApplied() error {
 	signed := d.own.Load().Catalog
-	base, _ := os.ReadFile(d.getPath(PrivateDirectoryName, baseSettingsFileName)) // A server's copy has none.
+	base, _ := d.readBaseSettings() // A server's copy has none.
 	isUnedited := base != nil && bytes.Equal(base, d.configText)
 	if signed != nil && !isUnedited && !reflect.DeepEqual(d.Config.ApplyTo(*signed), *signed) {
 		return fmt.Errorf("%s differs from the signed catalog; run \"pollen apply\" on the machine that has the operator key", d.getPath(ConfigFileName))
@@ -38,15 +36,39 @@ func (d *Directory) CheckApplied() error {
 }
 
 // LoadConfig reads pollen.toml again or, on a machine without one, the text that was last signed.
+// A copy that a release without a log has left never overrides that text.
 func (d *Directory) LoadConfig() (config.Config, error) {
 	text, err := d.readConfigText()
 	if err != nil {
 		return config.Config{}, err
 	}
-	if text == nil {
-		text = d.State().Records[state.SettingsRecord]
+	path, signedText := d.getPath(ConfigFileName), d.State().Records[state.SettingsRecord]
+	if text != nil && (signedText == nil || !d.hasFormerFiles()) {
+		return config.Parse(path, text)
 	}
-	return config.Parse(d.getPath(ConfigFileName), text)
+	signed, err := config.Parse(path, signedText)
+	if former, formerErr := config.Parse(path, text); err == nil && formerErr == nil {
+		d.keepLocalSources(&signed, former)
+	}
+	return signed, err
+}
+
+// keepLocalSources gives signed each source_directory of former for which it names none that this machine has.
+func (d *Directory) keepLocalSources(signed *config.Config, former config.Config) {
+	selectSource := func(name string) string {
+		location := signed.FindPack(name).SourceDirectory
+		if _, err := os.Stat(d.resolveSource(location)); location != "" && err == nil || bucket.IsURL(location) {
+			return location
+		}
+		return cmp.Or(former.FindPack(name).SourceDirectory, location)
+	}
+	packs := map[string]config.Pack{}
+	for _, named := range []map[string]config.Pack{former.Packs, signed.Packs} {
+		for name := range named {
+			packs[name] = config.Pack{SourceDirectory: selectSource(name), Order: signed.FindPack(name).Order}
+		}
+	}
+	signed.SourceDirectory, signed.Packs = selectSource(""), packs
 }
 
 // readConfigText returns nil if pollen.toml is absent.
@@ -76,7 +98,7 @@ func (d *Directory) readSettings(current *state.State) (settingsFile, error) {
 	if err != nil {
 		return settingsFile{}, err
 	}
-	base, err := os.ReadFile(d.getPath(PrivateDirectoryName, baseSettingsFileName))
+	base, err := d.readBaseSettings()
 	if errors.Is(err, fs.ErrNotExist) {
 		base, err = d.own.Load().Records[state.SettingsRecord], nil
 	}
@@ -103,9 +125,5 @@ func (d *Directory) writeSettings(settings settingsFile) error {
 			return err
 		}
 	}
-	path := d.getPath(PrivateDirectoryName, baseSettingsFileName)
-	if base, _ := os.ReadFile(path); bytes.Equal(base, settings.text) {
-		return nil
-	}
-	return disk.WriteFile(path, settings.text, 0o600)
+	return d.writeBaseSettings(settings.text)
 }

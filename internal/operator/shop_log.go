@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"pollen/internal/operator/roster"
 	"pollen/internal/operator/state"
@@ -72,7 +69,7 @@ func OpenForShop(path string) (*Directory, error) {
 	if directory.isLogLocal() && directory.own.Load().Chain == nil {
 		return nil, fmt.Errorf("%s has neither the change log nor %s, so the shop cannot write there", path, BucketFileName)
 	}
-	if directory.ServerKey().Role() == identity.RoleFeed {
+	if directory.SelectClientKey().Role() == identity.RoleFeed {
 		return nil, fmt.Errorf("%s has only a feed's key; the shop needs an origin's or a coordinator's to give the servers its entries", path)
 	}
 	return directory, nil
@@ -170,20 +167,14 @@ func (s *ShopLog) runTurn(ctx context.Context, mayWrite bool, write func(own *st
 
 func (s *ShopLog) tryTurn(ctx context.Context, mayWrite bool, write func(own *state.View) error) error {
 	d, known := s.directory, s.directory.own.Load().Chain
-	hasQueue, hasHead := time.Now().Before(s.contentionEnd), false
-	var reads errgroup.Group
-	if mayWrite && !hasQueue {
-		reads.Go(func() (err error) { hasQueue, err = changelog.HasQueue(ctx, d.storage); return err })
+	hasQueue, err := time.Now().Before(s.contentionEnd), d.checkNotMoved()
+	if err == nil && mayWrite && !hasQueue {
+		hasQueue, err = changelog.HasQueue(ctx, d.storage)
 	}
-	if known != nil {
-		reads.Go(func() (err error) { hasHead, err = changelog.HasHead(ctx, d.storage, known); return err })
-	}
-	if err := reads.Wait(); err != nil {
+	if err != nil {
 		return err
 	}
-	if !hasHead { // Log keeps what the storage has lost.
-		d.own.Store(&state.View{})
-	} else if mayWrite && hasQueue {
+	if mayWrite && hasQueue {
 		endTurn, err := changelog.WaitForTurn(ctx, d.storage)
 		if err != nil {
 			return err
@@ -204,7 +195,8 @@ func (s *ShopLog) tryTurn(ctx context.Context, mayWrite bool, write func(own *st
 func (s *ShopLog) readCurrentView() (own *state.View, err error) {
 	d := s.directory
 	for range maxCheckCount {
-		if err := errors.Join(s.checkNotMoved(), d.readLog()); err != nil {
+		// After the read, so that a lookup never rests on a log that has moved. Log keeps what the storage has lost.
+		if err := errors.Join(d.reloadLog(), d.checkNotMoved()); err != nil {
 			return nil, err
 		}
 		if err = d.checkOriginal(); err != nil {
@@ -223,13 +215,6 @@ func (s *ShopLog) readCurrentView() (own *state.View, err error) {
 	return nil, err
 }
 
-func (s *ShopLog) checkNotMoved() error {
-	if _, err := os.Stat(s.directory.getPath(BucketFileName)); err == nil && s.directory.isLogLocal() {
-		return fmt.Errorf("%w: the change log has moved to a bucket; restart this server", ErrOutdated)
-	}
-	return nil
-}
-
 // appendEntry passes the epoch's marker on, so that the next command need not start one.
 func (s *ShopLog) appendEntry(ctx context.Context, own *state.View, draft *changelog.Draft, key *ShopKey) error {
 	d, operatorKey := s.directory, s.directory.Catalogs.OperatorKey()
@@ -244,7 +229,7 @@ func (s *ShopLog) appendEntry(ctx context.Context, own *state.View, draft *chang
 	d.logMutex.Lock()
 	defer d.logMutex.Unlock()
 	if own, err = own.Advance(operatorKey, d.keys, chain); err == nil {
-		err = errors.Join(d.setOwnViewLocked(own), s.checkNotMoved())
+		err = d.setOwnViewLocked(own)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", changelog.ErrUnknownOutcome, err)

@@ -28,13 +28,26 @@ func OpenStorage(path string) (changelog.Storage, error) {
 		return nil, err
 	}
 	if location == nil {
-		return changelog.Directory{FS: disk.OS{}, Path: filepath.Join(path, logDirectoryName)}, nil
+		return newLocalStorage(path), nil
 	}
 	storage, err := bucket.New(*location)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", filepath.Join(path, BucketFileName), err)
 	}
 	return storage, nil
+}
+
+// newLocalStorage returns the storage inside the operator directory at path.
+func newLocalStorage(path string) changelog.Directory {
+	return changelog.Directory{FS: disk.OS{}, Path: filepath.Join(path, logDirectoryName), SuccessorPath: filepath.Join(path, BucketFileName)}
+}
+
+// checkNotMoved returns an error if another process has moved the log to a bucket since d was opened.
+func (d *Directory) checkNotMoved() error {
+	if local, isLocal := d.storage.(changelog.Directory); isLocal && local.CheckNotMoved() != nil {
+		return fmt.Errorf("%w while this process ran; start it again", changelog.ErrMoved)
+	}
+	return nil
 }
 
 // readBucketFile returns nil if the operator directory at path has no BucketFileName.

@@ -107,7 +107,7 @@ func (d *Directory) runWriter(write func(*identity.Authority) error) error {
 	}
 	var lock io.Closer
 	if err == nil {
-		lock, err = disk.OS{}.LockFile(d.getPath(PrivateDirectoryName, "lock"), true)
+		lock, err = d.waitForLock(d.getPath(PrivateDirectoryName, "lock"))
 	}
 	if err != nil {
 		return err
@@ -123,6 +123,9 @@ func (d *Directory) runWriter(write func(*identity.Authority) error) error {
 
 // writeInTurn calls write while the shop, which would otherwise win every race, waits.
 func (d *Directory) writeInTurn(authority *identity.Authority, write func(*identity.Authority) error) error {
+	if err := d.checkNotMoved(); err != nil {
+		return err
+	}
 	if len(d.own.Load().Chain.Head().Delegates) > 0 {
 		endTurn, err := changelog.WaitForTurn(context.Background(), d.storage)
 		if err != nil {
@@ -135,7 +138,7 @@ func (d *Directory) writeInTurn(authority *identity.Authority, write func(*ident
 
 // begin starts a transaction after the newest entry that the storage or Log has.
 func (d *Directory) begin(authority *identity.Authority) (*Transaction, error) {
-	if err := d.readLog(); err != nil {
+	if err := d.reloadLog(); err != nil {
 		return nil, err
 	}
 	if err := d.checkOriginal(); err != nil {
@@ -145,11 +148,11 @@ func (d *Directory) begin(authority *identity.Authority) (*Transaction, error) {
 		return nil, err
 	}
 	own, err := d.catchUpStorage()
-	if err == nil && own.Chain == nil {
-		err = errNoLog
-	}
 	if err == nil {
 		err = d.checkIncluded(own)
+	}
+	if err == nil && own.Chain == nil {
+		err = errNoLog
 	}
 	if err != nil {
 		return nil, err
@@ -170,7 +173,8 @@ func (d *Directory) beginAfter(authority *identity.Authority, base *state.State,
 	return t, nil
 }
 
-// catchUpStorage migrates the directory, stores each entry by which a branch of Log continues the storage, and restores missing keys.
+// catchUpStorage migrates the directory, and stores each entry by which a branch of Log continues the storage. It then completes
+// each step that follows an entry, in case an earlier command was interrupted before it.
 func (d *Directory) catchUpStorage() (*state.View, error) {
 	if err := d.migrateToLog(); err != nil {
 		return nil, err
@@ -178,8 +182,14 @@ func (d *Directory) catchUpStorage() (*state.View, error) {
 	if err := d.fastForwardStorage(); err != nil {
 		return nil, err
 	}
+	own := d.own.Load()
 	_ = os.Remove(d.getPath(incompleteFileName)) // Only an Init that was killed at its last step leaves it.
-	return d.own.Load(), errors.Join(d.saveNamesKey(), operatorfiles.Remove(d.Path), d.restoreOwnKeys())
+	err := errors.Join(d.saveNamesKey(), d.restoreOwnKeys())
+	if own.Chain == nil {
+		return own, err
+	}
+	_ = changelog.DeleteOldSnapshots(context.Background(), d.storage, own.Chain) // An erasure repeats it, and reports a failure.
+	return own, errors.Join(err, operatorfiles.Remove(d.Path))
 }
 
 func (d *Directory) fastForwardStorage() error {
@@ -237,7 +247,7 @@ func (d *Directory) signEntry(t *Transaction, unsigned *catalog.Catalog) (err er
 	}
 	d.putReleaseRecords(t)
 	if signed == nil && t.IsEmpty() {
-		return errors.Join(d.writeCatalogFile(), d.writeSettings(t.settings))
+		return errors.Join(d.writeCatalogFile(), d.writeSettings(t.settings), d.completeErasure(t))
 	}
 	operatorKey, draft := t.Authority.PublicKey(), t.draft
 	change := t.BuildChange(d.ClockOffsets.readLaterTime().Unix(), signed)
@@ -249,6 +259,9 @@ func (d *Directory) signEntry(t *Transaction, unsigned *catalog.Catalog) (err er
 		draft.Payload, err = next.EncodeSnapshot(operatorKey)
 	}
 	if err == nil {
+		err = d.writePendingSettings(t.settings, draft.Stamp())
+	}
+	if err == nil {
 		err = d.appendEntry(draft, next)
 	}
 	if err != nil {
@@ -256,10 +269,18 @@ func (d *Directory) signEntry(t *Transaction, unsigned *catalog.Catalog) (err er
 	}
 	// The entry is in force. An older checkpoint or base text stays valid, and the next command writes the catalog file.
 	_ = errors.Join(d.writeCheckpoint(draft.Stamp()), d.writeCatalogFile(), d.writeSettings(t.settings))
+	return d.completeErasure(t)
+}
+
+// completeErasure deletes the snapshots that decrypt what t has erased, if anything.
+func (d *Directory) completeErasure(t *Transaction) error {
 	if !t.ErasesPersonalData {
 		return nil
 	}
-	return changelog.DeleteOldSnapshots(context.Background(), d.storage, d.own.Load().Chain)
+	if err := changelog.DeleteOldSnapshots(context.Background(), d.storage, d.own.Load().Chain); err != nil {
+		return fmt.Errorf("the change is signed, but erased addresses stay readable until the next command that signs: %w", err)
+	}
+	return nil
 }
 
 func (d *Directory) writeCatalogFile() error {
@@ -274,7 +295,7 @@ func (d *Directory) writeCatalogFile() error {
 func (d *Directory) appendEntry(draft *changelog.Draft, next *state.State) error {
 	chain, err := changelog.Append(context.Background(), d.storage, d.keys, draft)
 	if errors.Is(err, changelog.ErrUnknownOutcome) {
-		return fmt.Errorf("%w; the change may be in force, so check before you repeat the command", err)
+		return fmt.Errorf("%w; the change may be in force, so look it up before you repeat the command; the servers get it with that lookup", err)
 	}
 	if err != nil {
 		return err

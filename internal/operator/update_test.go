@@ -21,12 +21,13 @@ import (
 	"pollen/internal/operator/state"
 	"pollen/internal/operator/takedown"
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 )
 
-// sharedStorage stands for a bucket: its writers share no lock, checkpoint or marker.
+// sharedStorage stands for a bucket: its writers share no lock or checkpoint.
 type sharedStorage struct{ changelog.Directory }
 
 // openWriter returns a directory that has only the operator key of original, and shares its log.
@@ -65,8 +66,9 @@ func TestConcurrentCommandsAllSucceed(t *testing.T) {
 		for index, member := range members {
 			operatortest.ExpectMembers(t, member)(roster.FindMembers(original, roster.Reference(fmt.Sprintf("m%d@example.org", index))))
 		}
-		if slices.Sort(members); len(slices.Compact(members)) != commandCount || slices.Max(members) != commandCount {
-			t.Errorf("sharesLock %t: actual members %v, expected 1 to %d", sharesLock, members, commandCount)
+		issued := catalog.UniteMembers(slices.Collect(original.Catalog().Members()), nil)
+		if slices.Sort(members); len(issued) != commandCount || !slices.Equal(members, issued) || sharesLock && slices.Max(members) != commandCount {
+			t.Errorf("sharesLock %t: actual members %v, expected the %d of the catalog, %v, and with one lock no gap", sharesLock, members, commandCount, issued)
 		}
 	}
 }

@@ -19,8 +19,8 @@ const (
 	// bucketStartTimeout is the most that a silent bucket delays the start of a server that has a copy of the log.
 	bucketStartTimeout = 2 * time.Second
 	minPollInterval    = time.Second
-	// pollBytes is about what a request sends, with its packets' headers.
-	pollBytes = 1000
+	// pollBytes is about what a poll sends on average, with its packets' headers. A request takes 1000 bytes, and changelog.Reload makes three.
+	pollBytes = 1200
 	// Before the limiter runs, each written byte is charged twice, and each read one with 1/acknowledgementDivisor.
 	acknowledgementDivisor = 16
 )
@@ -46,9 +46,12 @@ func setDialer(storage *bucket.Storage, wrapConn func(*net.TCPConn) net.Conn) {
 	})
 }
 
-// readBucket adds what storage has after p.bucketChain to the process's copy.
-func (p *Process) readBucket(ctx context.Context, storage *bucket.Storage) error {
-	directory := p.config.Directory
+// readBucket adds what storage has after p.bucketChain to the process's copy. With shouldReload it also notices that storage has lost or replaced entries.
+func (p *Process) readBucket(ctx context.Context, storage *bucket.Storage, shouldReload bool) error {
+	directory, load := p.config.Directory, changelog.Load
+	if shouldReload {
+		load = changelog.Reload
+	}
 	if own := directory.Log.Highest(); own != nil && own != p.bucketChain { // What a copy or a command has brought need not be read again.
 		if isStored, err := changelog.HasHead(ctx, storage, own); err != nil {
 			return err
@@ -56,7 +59,7 @@ func (p *Process) readBucket(ctx context.Context, storage *bucket.Storage) error
 			p.bucketChain = own
 		}
 	}
-	chain, err := changelog.Load(ctx, storage, directory.Catalogs.OperatorKey(), p.bucketChain)
+	chain, err := load(ctx, storage, directory.Catalogs.OperatorKey(), p.bucketChain)
 	if errors.Is(err, changelog.ErrInvalid) {
 		p.bucketChain = nil // The bucket may have been replaced.
 	}
@@ -105,7 +108,7 @@ func (p *Process) catchUp(ctx context.Context, stateDirectories []string) (sentB
 		}
 		defer cancel()
 		former := directory.Catalog()
-		if cause = p.readBucket(readContext, storage); cause != nil {
+		if cause = p.readBucket(readContext, storage, true); cause != nil {
 			p.config.Logger.Warn("starting without the bucket", "error", cause)
 		} else if cause = fmt.Errorf("%v is empty", storage); directory.Catalog() != former {
 			err = p.replica.CatchUp(ctx, directory.ServerKey(), nil) // The bucket may list other servers.
@@ -123,13 +126,13 @@ func (p *Process) catchUp(ctx context.Context, stateDirectories []string) (sentB
 func (p *Process) pollBucket(ctx context.Context) {
 	var storage *bucket.Storage
 	var err error
-	for wait.Sleep(ctx, max(minPollInterval, catalogsync.ComputePause(p.config.Directory.Catalog(), pollBytes, catalogsync.BudgetShare))) {
+	for pollCount := 1; wait.Sleep(ctx, max(minPollInterval, catalogsync.ComputePause(p.config.Directory.Catalog(), pollBytes, catalogsync.BudgetShare))); pollCount++ {
 		wasFailing := err != nil
 		if storage == nil {
 			storage, err = p.openBucket(func(conn *net.TCPConn) net.Conn { return p.limiter.WrapTCP(conn) })
 		}
 		if storage != nil && p.findStopCause() == nil {
-			err = p.readBucket(ctx, storage)
+			err = p.readBucket(ctx, storage, wasFailing || pollCount%changelog.PollsPerReload == 0)
 		}
 		if err != nil && !wasFailing && ctx.Err() == nil {
 			p.config.Logger.Warn("cannot read the bucket, so changes arrive only from commands and other servers", "error", err)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )
@@ -43,10 +44,11 @@ func (r *Replica) pullNewBranches(ctx context.Context, endpoint *transport.Endpo
 }
 
 func (r *Replica) lacksBranch(result Result) bool {
-	if r.Log == nil || result.Status == nil {
-		return false
-	}
-	return len(slices.DeleteFunc(decodeStamps(result.Status.LogHeads), r.Log.IncludesEntry)) > 0
+	return r.Log != nil && result.Status != nil && r.lacksHead(decodeStamps(result.Status.LogHeads))
+}
+
+func (r *Replica) lacksHead(heads []changelog.Stamp) bool {
+	return slices.ContainsFunc(heads, func(head changelog.Stamp) bool { return !r.Log.IncludesEntry(head) })
 }
 
 // pushLog returns nil once server has saved every branch of Log.
@@ -54,7 +56,10 @@ func (r *Replica) pushLog(ctx context.Context, endpoint *transport.Endpoint, ser
 	if r.Log == nil || r.Log.Highest() == nil {
 		return nil
 	}
-	return runTransfer(ctx, endpoint, server, timeout, func(conn *transport.Conn) error { return r.sendLog(conn, timeout) })
+	return runTransfer(ctx, endpoint, server, timeout, func(conn *transport.Conn) error {
+		_, err := r.sendLog(conn, timeout)
+		return err
+	})
 }
 
 // forwardLog offers each change of Log to the other servers, which would otherwise pull it after their next poll.

@@ -2,7 +2,6 @@ package catalogsync
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -16,11 +15,6 @@ import (
 // A transfer of the change log goes one way. The sender states its heads in a wire.LogOffer; the receiver
 // answers with a wire.LogRequest; the sender sends the delta of each requested branch in wire.LogPart
 // messages; and the receiver ends with a wire.LogReceipt. A receiver that dials opens with a wire.LogPull.
-
-// errUnsaved reports a server that follows a change, but could not store it.
-var errUnsaved = errors.New("the server cannot save the change log, and forgets the change if it restarts")
-
-var errOwnKeyRevoked = errors.New("the server refuses this machine's key, which the operator has revoked")
 
 func encodeStamps(stamps []changelog.Stamp) (encoded []wire.LogStamp) {
 	for _, stamp := range stamps {
@@ -42,7 +36,7 @@ func receiveMessage[M wire.Message](conn *transport.Conn, timeout time.Duration)
 	defer timer.Stop()
 	message, err := conn.Receive()
 	if _, isRevocationNotice := message.(*wire.Document); isRevocationNotice { // The next exchange of catalogs accepts it.
-		return expected, errOwnKeyRevoked
+		return expected, errKeyRefused
 	}
 	expected, isExpected := message.(M)
 	if err == nil && !isExpected {
@@ -75,7 +69,8 @@ func (r *Replica) ServeLog(conn *transport.Conn, first wire.Message) error {
 	}
 	offer, isOffer := first.(*wire.LogOffer)
 	if !isOffer {
-		return r.sendLog(conn, pollTimeout)
+		_, err := r.sendLog(conn, pollTimeout)
+		return err
 	}
 	for offer != nil {
 		if err := r.receiveLog(conn, offer); err != nil {
@@ -117,37 +112,39 @@ func (r *Replica) pullLog(ctx context.Context, endpoint *transport.Endpoint, ser
 }
 
 // sendLog returns nil once the receiver has saved what it requested. timeout limits the wait for the request.
-func (r *Replica) sendLog(conn *transport.Conn, timeout time.Duration) error {
+// heads are those that the receiver had before the transfer, if it has stated them.
+func (r *Replica) sendLog(conn *transport.Conn, timeout time.Duration) (heads []changelog.Stamp, err error) {
 	branches, offer := r.Log.ListBranches(), &wire.LogOffer{IsMetered: len(r.LocalServers) > 0}
 	for _, branch := range branches {
 		offer.Heads = append(offer.Heads, encodeStamps([]changelog.Stamp{branch.Head().Stamp()})...)
 	}
 	if err := sendMessage(conn, offer); err != nil {
-		return err
+		return nil, err
 	}
 	request, err := receiveMessage[*wire.LogRequest](conn, timeout)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	heads = decodeStamps(request.Heads)
 	for index, branch := range branches {
 		if !slices.Contains(request.Missing, offer.Heads[index]) {
 			continue
 		}
-		delta, err := branch.EncodeDelta(decodeStamps(request.Heads))
+		delta, err := branch.EncodeDelta(heads)
 		for err == nil && len(delta) > 0 {
 			size := min(len(delta), wire.MaxLogPartSize)
 			err = sendMessage(conn, &wire.LogPart{Data: delta[:size], IsLast: size == len(delta)})
 			delta = delta[size:]
 		}
 		if err != nil {
-			return err
+			return heads, err
 		}
 	}
 	receipt, err := receiveMessage[*wire.LogReceipt](conn, pollTimeout)
 	if err == nil && receipt.IsUnsaved {
-		return errUnsaved
+		err = errUnsaved
 	}
-	return err
+	return heads, err
 }
 
 func (r *Replica) receiveLog(conn *transport.Conn, offer *wire.LogOffer) error {

@@ -2,6 +2,8 @@ package catalogsync
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -9,11 +11,12 @@ import (
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )
 
 const (
-	// copyTimeout is the most that a server delays WaitForCopies. It then delays no other call until it has caught up.
+	// copyTimeout is the most that a server delays CatchUp or WaitForCopies. It then delays no other call until it has caught up.
 	copyTimeout       = 2 * time.Second
 	pushRetryInterval = time.Second
 	// pushBytes is about what a server sends for one transfer. Pauses of up to maxPushPause keep that within forwardShare of the budget.
@@ -23,24 +26,35 @@ const (
 	pushIdleTimeout = pollTimeout / 2
 )
 
-// Pusher gives every server each change of a writer that runs for long. It keeps one connection to each. It is safe for concurrent use.
+// ErrKeyRevoked reports a Pusher from which no server that has the newest catalog takes an entry.
+var ErrKeyRevoked = errors.New(`this machine's server key is revoked; start the process again with a new one from "pollen key"`)
+
+// Pusher reconciles the log of a writer that runs for long with that of every server. It keeps one connection to each. It is safe for concurrent use.
 type Pusher struct {
 	Replica *Replica
+	// Identity authenticates the connections.
+	Identity *identity.Identity
 
-	mutex   sync.Mutex
-	copies  map[Server]serverCopy
-	changed wait.Broadcast
+	mutex  sync.Mutex
+	copies map[Server]serverCopy
+	// roundCount counts the calls of CatchUp.
+	roundCount uint64
+	changed    wait.Broadcast
 }
 
 // serverCopy is what a Pusher knows about one server.
 type serverCopy struct {
-	saved    *changelog.Chain
+	// saved is the highest branch, and roundCount that of the Pusher, at the start of the last transfer that has succeeded.
+	saved      *changelog.Chain
+	roundCount uint64
+	// heads are those that the server has stated in the last transfer. They are nil once it cannot be reached.
+	heads    []changelog.Stamp
 	isSilent bool
 }
 
-// Run pushes, authenticated as self, until ctx is done.
-func (p *Pusher) Run(ctx context.Context, self *identity.Identity) error {
-	return p.Replica.runWithEndpoint(ctx, self, func(endpoint *transport.Endpoint) {
+// Run pushes until ctx is done, or returns ErrKeyRevoked once a catalog revokes Identity.
+func (p *Pusher) Run(ctx context.Context) error {
+	return errors.Join(p.Replica.runWithEndpoint(ctx, p.Identity, func(endpoint *transport.Endpoint) {
 		stops := map[Server]func(){}
 		for isRunning := true; isRunning; {
 			changed, servers := p.Replica.Catalogs.Changed(), p.Replica.listRemoteServers()
@@ -50,11 +64,14 @@ func (p *Pusher) Run(ctx context.Context, self *identity.Identity) error {
 					stops[server] = wait.StartTask(ctx, func(ctx context.Context) { p.followServer(ctx, endpoint, server) })
 				}
 			}
-			select {
-			case <-ctx.Done():
-				servers, isRunning = nil, false
-			case <-changed:
-				servers = p.Replica.listRemoteServers()
+			if p.checkKey() == nil {
+				select {
+				case <-ctx.Done():
+				case <-changed:
+				}
+			}
+			if servers, isRunning = p.Replica.listRemoteServers(), ctx.Err() == nil && p.checkKey() == nil; !isRunning {
+				servers = nil
 			}
 			for server, stop := range stops {
 				if !slices.Contains(servers, server) {
@@ -63,64 +80,85 @@ func (p *Pusher) Run(ctx context.Context, self *identity.Identity) error {
 				}
 			}
 		}
-	})
+	}), p.checkKey())
 }
 
-// followServer connects whenever server lacks an entry. One failure does not make it silent: a restart ends the connection too.
+func (p *Pusher) checkKey() error {
+	if p.Replica.isKeyRevoked(p.Identity) {
+		return ErrKeyRevoked
+	}
+	return nil
+}
+
+// followServer connects whenever a transfer to server is due. One failure does not make it silent: a restart ends the connection too.
 func (p *Pusher) followServer(ctx context.Context, endpoint *transport.Endpoint, server Server) {
-	for failureCount, mayHaveOtherBranch := 0, true; p.waitForMissingEntry(ctx, server); {
-		var err error
-		if mayHaveOtherBranch { // The writer may run from a restored disk, which only this server shows.
-			err = p.Replica.pullLog(ctx, endpoint, server, copyTimeout)
-		}
-		if err == nil {
-			err = runTransfer(ctx, endpoint, server, copyTimeout, func(conn *transport.Conn) error {
-				return p.pushUntilIdle(ctx, conn, server, func() { failureCount = 0 })
-			})
-		}
-		if mayHaveOtherBranch = err != nil; err == nil || ctx.Err() != nil {
+	for failureCount := 0; p.waitUntilDue(ctx, server); {
+		var heads []changelog.Stamp
+		err := runTransfer(ctx, endpoint, server, copyTimeout, func(conn *transport.Conn) (err error) {
+			heads, err = p.pushUntilIdle(ctx, conn, server, func() { failureCount = 0 })
+			return err
+		})
+		if err == nil || ctx.Err() != nil {
 			continue
+		}
+		if errors.Is(err, errKeyRefused) { // The exchange takes the catalog that proves it.
+			p.Replica.askServer(ctx, endpoint, server, &wire.Document{}, copyTimeout)
 		}
 		if failureCount++; failureCount == 2 {
 			p.Replica.Logger.Warn("a server gets no changes, so they are confirmed without it", "error", err)
 		}
 		if failureCount >= 2 {
-			p.updateCopy(server, func(known *serverCopy) { known.isSilent = true })
+			p.updateCopy(server, func(known *serverCopy) { known.isSilent, known.heads = true, heads })
 			wait.Sleep(ctx, pushRetryInterval)
 		}
 	}
 }
 
-// pushUntilIdle calls onSaved after each transfer.
-func (p *Pusher) pushUntilIdle(ctx context.Context, conn *transport.Conn, server Server, onSaved func()) error {
-	for isNeeded := true; isNeeded; {
-		chain := p.Replica.Log.Highest()
-		if err := p.Replica.sendLog(conn, pollTimeout); err != nil {
-			return err
+// pushUntilIdle calls onSaved after each transfer. It returns the results of the last one.
+func (p *Pusher) pushUntilIdle(ctx context.Context, conn *transport.Conn, server Server, onSaved func()) (heads []changelog.Stamp, err error) {
+	for isDue := true; isDue; {
+		chain, roundCount := p.Replica.Log.Highest(), p.getRoundCount()
+		if heads, err = p.Replica.sendLog(conn, pollTimeout); err != nil {
+			return heads, err
 		}
-		p.updateCopy(server, func(known *serverCopy) { *known = serverCopy{saved: chain} })
+		p.updateCopy(server, func(known *serverCopy) { *known = serverCopy{saved: chain, roundCount: roundCount, heads: heads} })
 		onSaved()
 		wait.Sleep(ctx, min(ComputePause(p.Replica.Catalogs.Current(), pushBytes*len(p.Replica.listRemoteServers()), forwardShare), maxPushPause))
 		idleContext, cancel := context.WithTimeout(ctx, pushIdleTimeout)
-		isNeeded = p.waitForMissingEntry(idleContext, server)
+		isDue = p.waitUntilDue(idleContext, server)
 		cancel()
 	}
-	return nil
+	return heads, nil
 }
 
-// waitForMissingEntry reports false once ctx is done.
-func (p *Pusher) waitForMissingEntry(ctx context.Context, server Server) bool {
+// waitUntilDue reports true once server lacks an entry, or CatchUp has been called since its last transfer. It reports false once ctx is done.
+func (p *Pusher) waitUntilDue(ctx context.Context, server Server) bool {
 	for ctx.Err() == nil {
-		changed := p.Replica.Log.Changed()
-		if p.getCopy(server).saved != p.Replica.Log.Highest() {
+		logChanged, changed := p.Replica.Log.Changed(), p.changed.Changed()
+		if known := p.getCopy(server); known.saved != p.Replica.Log.Highest() || known.roundCount != p.getRoundCount() {
 			return true
 		}
 		select {
 		case <-ctx.Done():
+		case <-logChanged:
 		case <-changed:
 		}
 	}
 	return false
+}
+
+func (p *Pusher) getRoundCount() uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.roundCount
+}
+
+func (p *Pusher) startRound() (roundCount uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.roundCount++
+	p.changed.Notify()
+	return p.roundCount
 }
 
 func (p *Pusher) getCopy(server Server) serverCopy {
@@ -141,18 +179,52 @@ func (p *Pusher) updateCopy(server Server, update func(*serverCopy)) {
 	p.changed.Notify()
 }
 
-// WaitForCopies returns once every server that answers has saved chain, which the Replica's log must include.
-func (p *Pusher) WaitForCopies(ctx context.Context, chain *changelog.Chain) {
+// CatchUp returns nil once the Replica's log has every entry that a server which answers had before the call.
+// It calls readStorage before it takes any from a server, which would pay for them.
+func (p *Pusher) CatchUp(ctx context.Context, readStorage func()) error {
+	roundCount := p.startRound()
+	if err := p.waitForServers(ctx, func(known serverCopy) bool { return known.roundCount >= roundCount }); err != nil {
+		return err
+	}
+	for _, server := range p.Replica.listRemoteServers() {
+		heads := p.getCopy(server).heads
+		if p.Replica.lacksHead(heads) {
+			readStorage()
+		}
+		if !p.Replica.lacksHead(heads) {
+			continue
+		}
+		var pullErr error
+		err := p.Replica.runWithEndpoint(ctx, p.Identity, func(endpoint *transport.Endpoint) { pullErr = p.Replica.pullLog(ctx, endpoint, server, copyTimeout) })
+		if err := errors.Join(err, pullErr); err != nil {
+			return fmt.Errorf("a server has entries that the storage lacks: %w", err)
+		}
+	}
+	return nil
+}
+
+// WaitForCopies returns nil once every server that answers has saved chain, which the Replica's log must include.
+func (p *Pusher) WaitForCopies(ctx context.Context, chain *changelog.Chain) error {
+	return p.waitForServers(ctx, func(known serverCopy) bool { return known.saved.Includes(chain) })
+}
+
+// ComputeIdleInterval returns the time between the calls of CatchUp by a writer that has nothing to write.
+func (p *Pusher) ComputeIdleInterval() time.Duration {
+	return ComputeInterval(p.Replica.Catalogs.Current(), len(p.Replica.listRemoteServers()))
+}
+
+// waitForServers returns once each server is silent or isDone. It returns ErrKeyRevoked if silence may be a refusal.
+func (p *Pusher) waitForServers(ctx context.Context, isDone func(serverCopy) bool) error {
 	timer := time.NewTimer(copyTimeout)
 	defer timer.Stop()
-	for ctx.Err() == nil {
+	for ctx.Err() == nil && p.checkKey() == nil {
 		changed := p.changed.Changed()
 		awaited := slices.DeleteFunc(p.Replica.listRemoteServers(), func(server Server) bool {
 			known := p.getCopy(server)
-			return known.isSilent || known.saved.Includes(chain)
+			return known.isSilent || isDone(known)
 		})
 		if len(awaited) == 0 {
-			return
+			break
 		}
 		select {
 		case <-ctx.Done():
@@ -161,7 +233,8 @@ func (p *Pusher) WaitForCopies(ctx context.Context, chain *changelog.Chain) {
 			for _, server := range awaited {
 				p.updateCopy(server, func(known *serverCopy) { known.isSilent = true })
 			}
-			return
+			return p.checkKey()
 		}
 	}
+	return errors.Join(ctx.Err(), p.checkKey())
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/changelog"
 )
@@ -18,6 +19,8 @@ const (
 
 // savedState identifies what a Replica had when it was last saved.
 type savedState struct {
+	// hasLog is false before the first save, which writes even an empty log.
+	hasLog   bool
 	branches []*changelog.Chain
 	catalogs []*catalog.Catalog
 	keyCount int
@@ -29,6 +32,12 @@ func (r *Replica) loadState(stateDirectory string) (err error) {
 		err = errors.Join(r.Log.LoadBranches(r.Host.FS(), filepath.Join(stateDirectory, logDirectoryName)), r.applyLog())
 	}
 	return errors.Join(err, r.Catalogs.LoadRecord(r.Host.FS(), stateDirectory))
+}
+
+// HasSavedLog reports whether a Replica has saved its log, even an empty one, in stateDirectory. Servers of releases without a log have not.
+func HasSavedLog(fileSystem disk.FS, stateDirectory string) bool {
+	_, err := fileSystem.Lstat(filepath.Join(stateDirectory, logDirectoryName))
+	return err == nil
 }
 
 // KeepSaved calls SaveState after each change, until ctx is done.
@@ -58,9 +67,9 @@ func (r *Replica) SaveState() error {
 	r.saveMutex.Lock()
 	defer r.saveMutex.Unlock()
 	var logErr, catalogsErr error
-	if branches := r.Log.ListBranches(); !slices.Equal(branches, r.saved.branches) {
+	if branches := r.Log.ListBranches(); !r.saved.hasLog || !slices.Equal(branches, r.saved.branches) {
 		if logErr = changelog.SaveBranches(r.Host.FS(), filepath.Join(r.StateDirectory, logDirectoryName), branches, r.saved.branches); logErr == nil {
-			r.saved.branches = branches
+			r.saved.hasLog, r.saved.branches = true, branches
 		}
 	}
 	if catalogs, keyCount := r.Catalogs.List(), r.Catalogs.ReleasedKeys().Len(); !slices.EqualFunc(catalogs, r.saved.catalogs, (*catalog.Catalog).IsSame) || keyCount != r.saved.keyCount {

@@ -63,6 +63,8 @@ type Result struct {
 	IsAsked bool
 	// Status is nil unless the server has answered.
 	Status *wire.ServerStatus
+	// Err is why the server has not answered, or has not confirmed what it was given.
+	Err error
 	// SentBytes is that of the last answer.
 	SentBytes int64
 	// Clock is the zero value unless Status states a time.
@@ -105,26 +107,6 @@ func (r *Replica) CatchUp(ctx context.Context, self *identity.Identity, stateDir
 				}
 			}
 		}
-	})
-}
-
-// AskServersOnce gives every server Log and then offer, from an endpoint of its own. A server that
-// cannot save an offered catalog or the log counts as not answering.
-func (r *Replica) AskServersOnce(ctx context.Context, self *identity.Identity, offer *wire.Document) error {
-	return r.runWithEndpoint(ctx, self, func(endpoint *transport.Endpoint) {
-		runInParallel(r.listRemoteServers(), func(server Server) {
-			err := r.pushLog(ctx, endpoint, server, catchUpTimeout)
-			if err == nil || errors.Is(err, errUnsaved) {
-				status := r.askServer(ctx, endpoint, server, offer, catchUpTimeout)
-				if offer.Kind != wire.CatalogDocument || len(offer.Data) == 0 || status == nil || err == nil && !status.IsCatalogUnsaved {
-					return
-				}
-				r.Logger.Warn("a server cannot save the catalog, and forgets it if it restarts", "server", server.String())
-			} else {
-				r.Logger.Debug("no transfer of the change log", "error", err)
-			}
-			r.recordResult(server, nil, 0)
-		})
 	})
 }
 
@@ -185,10 +167,10 @@ func (r *Replica) ListResults() (results []Result) {
 	return results
 }
 
-func (r *Replica) recordResult(server Server, status *wire.ServerStatus, roundTrip time.Duration) {
+func (r *Replica) recordResult(server Server, status *wire.ServerStatus, roundTrip time.Duration, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	result := Result{server, true, status, r.results[server].SentBytes, r.compareClock(status, roundTrip)}
+	result := Result{server, true, status, err, r.results[server].SentBytes, r.compareClock(status, roundTrip)}
 	if status != nil {
 		result.SentBytes = status.SentBytes
 	}
@@ -280,15 +262,25 @@ func (r *Replica) askServer(ctx context.Context, endpoint *transport.Endpoint, s
 		held = append(held, known.Signed())
 	}
 	askTime := r.Host.LocalTime()
+	hasDocument := false
 	status, err := Exchange(ctx, endpoint, server, offer, func(document *wire.Document) error {
+		hasDocument = true
 		return AcceptDocument(r.Catalogs, document)
 	}, append(held, r.Catalogs.ReleasedKeys().Signed())...)
 	if err != nil {
 		r.Logger.Debug("no catalog exchange", "error", err)
+		if hasDocument && r.isKeyRevoked(endpoint.Identity()) {
+			err = errKeyRefused
+		}
 	} else {
 		answer = cmp.Or(status.Server, &wire.ServerStatus{})
 		r.recordAnswer(server, askTime)
 	}
-	r.recordResult(server, answer, r.Host.LocalTime()-askTime)
+	r.recordResult(server, answer, r.Host.LocalTime()-askTime, err)
 	return answer
+}
+
+// isKeyRevoked reports whether any of Catalogs revokes key, as each server that holds them then does.
+func (r *Replica) isKeyRevoked(key *identity.Identity) bool {
+	return slices.ContainsFunc(r.Catalogs.List(), func(held *catalog.Catalog) bool { return held.IsKeyRevoked(key.DeviceKey()) })
 }

@@ -48,7 +48,7 @@ func newLogError(err error) *apiError {
 		return &apiError{http.StatusServiceUnavailable, "outcome_unknown", "", fmt.Sprintf("%v; %s", err, retryAdvice)}
 	case isLimit(err):
 		return &apiError{http.StatusConflict, "limit_reached", "", fmt.Sprintf(`%v; "pollen apply", or else smaller groups, may make room`, err)}
-	case errors.Is(err, operator.ErrOutdated), errors.Is(err, operator.ErrCopied):
+	case errors.Is(err, operator.ErrOutdated), errors.Is(err, operator.ErrCopied), errors.Is(err, changelog.ErrMoved):
 		return &apiError{http.StatusServiceUnavailable, "log_outdated", "", err.Error()}
 	default:
 		return &apiError{http.StatusServiceUnavailable, "storage_unavailable", "", fmt.Sprintf("%v; %s", err, retryAdvice)}

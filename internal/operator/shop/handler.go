@@ -6,6 +6,7 @@ import (
 	_ "embed"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"pollen/internal/operator"
+	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
 )
 
@@ -116,7 +118,9 @@ func (s *Service) answerRequest(served *operation, key *operator.ShopKey, receiv
 		if result.err != nil {
 			return nil, result.err
 		}
-		s.config.WaitForCopies(context.WithoutCancel(ctx), result.view.Chain)
+		if err := s.config.Servers.WaitForCopies(context.WithoutCancel(ctx), result.view.Chain); err != nil {
+			return nil, newLogError(fmt.Errorf("%w: %w", changelog.ErrUnknownOutcome, err))
+		}
 		return served.formatBody(result, func(member identity.MemberID) string {
 			return result.view.Catalog.Notice.FormatInvitation(key.Invite(member, result.view.Catalog.Coordinators).Encode())
 		}), nil

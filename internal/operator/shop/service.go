@@ -1,7 +1,8 @@
 // Package shop serves the HTTP API of openapi.yaml to a ticket shop.
 //
 // One goroutine applies the waiting requests, in order, to the newest state of the change log's storage, and appends them as one
-// entry. A request is answered once the storage, and every server that answers, has the entry on which its result rests. So
+// entry. It first takes what the servers have, in case the storage has lost it. A request is answered once the storage, and every
+// server that answers, has the entry on which its result rests. So
 // any number of Services and commands are linearizable together. A Service stores nothing else, and may be killed at any time.
 package shop
 
@@ -29,9 +30,15 @@ const (
 type Config struct {
 	// Directory must have a shop key. No other goroutine may write through it.
 	Directory *operator.Directory
-	// WaitForCopies returns once the servers have saved chain.
-	WaitForCopies func(ctx context.Context, chain *changelog.Chain)
-	Logger        *slog.Logger
+	Servers   Servers
+	Logger    *slog.Logger
+}
+
+// Servers has the methods of catalogsync.Pusher that reconcile the log of Config.Directory with the servers' copies.
+type Servers interface {
+	CatchUp(ctx context.Context, readStorage func()) error
+	WaitForCopies(ctx context.Context, chain *changelog.Chain) error
+	ComputeIdleInterval() time.Duration
 }
 
 // Service answers the requests of its Handler while Run runs.
@@ -75,6 +82,8 @@ func (s *Service) Run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
+		case <-time.After(s.config.Servers.ComputeIdleInterval()): // It refills a restored server, or a storage that has lost entries.
+			s.runBatch(ctx, nil)
 		case first := <-s.calls:
 			batch, start := []*call{first}, time.Now()
 			for len(batch) < maxBatchCount && len(s.calls) > 0 {
@@ -101,12 +110,16 @@ func (c *call) isAbandoned() bool {
 func (s *Service) runBatch(ctx context.Context, batch []*call) (key *operator.ShopKey) {
 	outcomes := make([]outcome, len(batch))
 	mayWrite := slices.ContainsFunc(batch, func(c *call) bool { return c.operation.isWrite() })
-	view, err := s.log.Update(ctx, mayWrite, func(t *operator.ShopTransaction) {
-		for index, c := range batch {
-			outcomes[index] = c.applyTo(t)
-		}
-		key = t.Key
-	})
+	var view *state.View
+	err := s.config.Servers.CatchUp(ctx, s.config.Directory.RefreshCatalog)
+	if err == nil {
+		view, err = s.log.Update(ctx, mayWrite, func(t *operator.ShopTransaction) {
+			for index, c := range batch {
+				outcomes[index] = c.applyTo(t)
+			}
+			key = t.Key
+		})
+	}
 	if isLimit(err) && len(batch) > 1 { // Only some of them need room.
 		for _, c := range batch {
 			s.runBatch(ctx, []*call{c})
@@ -138,6 +151,9 @@ func (s *Service) logFailure(err error) {
 
 // applyTo changes t only if it succeeds.
 func (c *call) applyTo(t *operator.ShopTransaction) outcome {
+	if c.isAbandoned() { // It may have been given up since its batch began, and another server may have refused its repetition.
+		return outcome{err: errTimeout}
+	}
 	if !c.key.IsActive(t.Catalog) {
 		return outcome{err: errRevokedKey}
 	}

@@ -17,6 +17,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/getkin/kin-openapi/openapi3filter"
@@ -67,7 +68,7 @@ func newFixture(t testing.TB) fixture {
 func (f fixture) startServer() fixture {
 	opened, err := operator.OpenForShop(f.directory.Path)
 	requireNoError(f.t, err)
-	service := New(Config{Directory: opened, WaitForCopies: func(context.Context, *changelog.Chain) {}, Logger: slog.New(slog.DiscardHandler)})
+	service := New(Config{Directory: opened, Servers: noServers{}, Logger: slog.New(slog.DiscardHandler)})
 	f.t.Cleanup(wait.StartTask(f.t.Context(), service.Run))
 	f.handler = service.Handler()
 	return f
@@ -340,3 +341,10 @@ func FuzzRequest(f *testing.F) {
 		}
 	})
 }
+
+// noServers is the Servers of a shop before any server runs.
+type noServers struct{}
+
+func (noServers) CatchUp(context.Context, func()) error                 { return nil }
+func (noServers) WaitForCopies(context.Context, *changelog.Chain) error { return nil }
+func (noServers) ComputeIdleInterval() time.Duration                    { return time.Hour }

@@ -49,7 +49,7 @@ func FastForward(ctx context.Context, storage Storage, stored, longer *Chain) (b
 	}
 	missing := longer.entries[sharedCount:]
 	for offset, added := range missing { // In a gap, another writer could create an entry.
-		if added.Header.Position.Index != stored.NewDraft().Position.Index+uint32(offset) {
+		if added.Header.Position.Index != stored.getNextIndex()+uint32(offset) {
 			return false, nil
 		}
 	}
@@ -61,7 +61,7 @@ func FastForward(ctx context.Context, storage Storage, stored, longer *Chain) (b
 	return true, nil
 }
 
-// Transfer stores the log of source in target, which must be empty or hold an interrupted Transfer. No other writer may use either.
+// Transfer stores the log of source in target, which must be empty or hold an earlier Transfer. No other writer may use target.
 func Transfer(ctx context.Context, source, target Storage, operatorKey ed25519.PublicKey) error {
 	chain, err := Load(ctx, source, operatorKey, nil)
 	if err != nil || chain == nil {
@@ -72,7 +72,7 @@ func Transfer(ctx context.Context, source, target Storage, operatorKey ed25519.P
 		return err
 	}
 	sharedCount := chain.countSharedEntries(stored)
-	if stored != nil && sharedCount == 0 {
+	if !chain.Includes(stored) {
 		return fmt.Errorf("%v already has another change log, which ends with entry %v", target, stored.Head().Position)
 	}
 	for _, added := range chain.entries[sharedCount:] {
@@ -82,7 +82,9 @@ func Transfer(ctx context.Context, source, target Storage, operatorKey ed25519.P
 	}
 	// Entry 0 tells a log that has lost its snapshot from an empty one.
 	first, err := source.Read(ctx, formatEntryName(0), MaxEntrySize)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) { // An earlier Repair had no copy of it.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	return createObject(ctx, target, formatEntryName(0), first)

@@ -62,7 +62,7 @@ func TestLostAnswerIsResolvedByReading(t *testing.T) {
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				storage, keys, attempt := Directory{disktest.New(), "/log"}, newKeys(t), 0
+				storage, keys, attempt := Directory{FS: disktest.New(), Path: "/log"}, newKeys(t), 0
 				first := appendText(t, storage, keys, nil, "0")
 				draft := first.NewDraft()
 				draft.Payload = newPayload("own")
@@ -85,7 +85,7 @@ func TestAppendSurvivesPowerLossAtEveryWrite(t *testing.T) {
 		for writeNumber, isComplete := 1, false; !isComplete; writeNumber++ {
 			for seed := range uint64(8) {
 				fileSystem := disktest.New()
-				storage := Directory{fileSystem, "/log"}
+				storage := Directory{FS: fileSystem, Path: "/log"}
 				fileSystem.CrashAt(writeNumber)
 				var confirmed *Chain
 				var err error

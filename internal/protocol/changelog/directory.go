@@ -1,12 +1,16 @@
 package changelog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
+	"slices"
 
 	"pollen/internal/platform/disk"
 )
@@ -22,6 +26,27 @@ const (
 type Directory struct {
 	FS   disk.FS
 	Path string
+	// SuccessorPath, unless it is empty, is a file that names another storage for the log. Create returns ErrMoved once it exists.
+	SuccessorPath string
+}
+
+// ErrMoved reports a Directory whose log is now in another storage.
+var ErrMoved = errors.New("the change log has moved to a bucket")
+
+// CheckNotMoved returns ErrMoved if SuccessorPath exists.
+func (d Directory) CheckNotMoved() error {
+	if d.SuccessorPath == "" {
+		return nil
+	}
+	if _, err := d.FS.Lstat(d.SuccessorPath); err == nil {
+		return ErrMoved
+	}
+	return nil
+}
+
+// Lock keeps every Create waiting until the result is closed.
+func (d Directory) Lock(ctx context.Context) (io.Closer, error) {
+	return disk.WaitForLock(ctx, d.FS, d.getPath(lockFileName))
 }
 
 func (d Directory) String() string { return d.Path }
@@ -32,18 +57,21 @@ func (d Directory) getPath(name string) string {
 
 // Create implements Storage.
 func (d Directory) Create(ctx context.Context, name string, data []byte) error {
-	if err := ctx.Err(); err != nil {
+	if err := cmp.Or(ctx.Err(), d.CheckNotMoved()); err != nil {
 		return err
 	}
 	path, temporaryPath := d.getPath(name), d.getPath(temporaryFileName)
 	if err := disk.MakeDirectories(d.FS, filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	lock, err := d.FS.LockFile(d.getPath(lockFileName), true)
+	lock, err := d.Lock(ctx)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
+	if err := d.CheckNotMoved(); err != nil { // A move creates SuccessorPath while it holds the lock.
+		return err
+	}
 	_, err = d.FS.Lstat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = d.writeFile(temporaryPath, data); err == nil {
@@ -84,6 +112,22 @@ func (d Directory) List(_ context.Context, directory string) ([]string, error) {
 	}
 	for index, name := range names {
 		names[index] = directory + "/" + name
+	}
+	return names, err
+}
+
+// ListAfter implements Storage.
+func (d Directory) ListAfter(ctx context.Context, directory, previousName string) (names []string, err error) {
+	subdirectories, err := d.List(ctx, directory)
+	for _, subdirectory := range subdirectories {
+		if subdirectory < path.Dir(previousName) {
+			continue
+		}
+		if info, err := d.FS.Lstat(d.getPath(subdirectory)); err == nil && info.Type.IsRegular() { // File managers leave files such as desktop.ini.
+			continue
+		}
+		listed, listErr := d.List(ctx, subdirectory)
+		names, err = append(names, slices.DeleteFunc(listed, func(name string) bool { return name <= previousName })...), errors.Join(err, listErr)
 	}
 	return names, err
 }

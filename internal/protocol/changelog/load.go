@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -8,26 +9,113 @@ import (
 	"io/fs"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"pollen/internal/platform/parallel"
 )
 
-// maxReadCount limits the entries that are read at once.
-const maxReadCount = 16
+const (
+	// maxReadCount limits the entries that are read at once.
+	maxReadCount = 16
+	// PollsPerReload is how many polls with Load a reader makes for each Reload.
+	PollsPerReload = 10
+)
 
 // Load returns the chain in storage, or nil if it has none. The result has every entry whose Append returned
-// before the call. known, which may be nil, is an earlier result for storage, and is not read again.
+// before the call, and a missing entry before the last one is an error.
+//
+// With known, an earlier result for storage, it is a poll of one read, which takes no notice of lost entries. A writer must use Reload.
 func Load(ctx context.Context, storage Storage, operatorKey ed25519.PublicKey, known *Chain) (*Chain, error) {
 	reader := storageReader{storage, operatorKey}
+	chain, err := reader.readChain(ctx, known)
+	if err != nil || known != nil {
+		return chain, err
+	}
+	requiredCount, err := reader.countEntries(ctx, chain)
+	if err != nil {
+		return nil, err
+	}
+	return reader.requireEntries(ctx, chain, requiredCount)
+}
+
+// Reload has the result of Load without known, but reads only the last entry of known again unless storage has lost that.
+func Reload(ctx context.Context, storage Storage, operatorKey ed25519.PublicKey, known *Chain) (chain *Chain, err error) {
+	if known == nil {
+		return Load(ctx, storage, operatorKey, nil)
+	}
+	var reads errgroup.Group
+	var hasHead bool
+	var requiredCount uint32
+	reader := storageReader{storage, operatorKey}
+	reads.Go(func() (err error) { hasHead, err = HasHead(ctx, storage, known); return err })
+	reads.Go(func() (err error) { requiredCount, err = reader.countEntries(ctx, known); return err })
+	reads.Go(func() (err error) { chain, err = reader.readChain(ctx, known); return err })
+	if err = reads.Wait(); err == nil && hasHead {
+		chain, err = reader.requireEntries(ctx, chain, requiredCount)
+	}
+	if errors.Is(err, ErrInvalid) || err == nil && !hasHead { // The storage may have another branch, or a summary of the entries that it lacks.
+		return Load(ctx, storage, operatorKey, nil)
+	}
+	return chain, err
+}
+
+// HasHead reports whether storage has the last entry of chain. If not, it has lost entries or holds another branch, and nothing may be appended to chain there.
+func HasHead(ctx context.Context, storage Storage, chain *Chain) (bool, error) {
+	head := chain.getHeadEntry()
+	stored, err := storage.Read(ctx, formatEntryName(head.Header.Position.Index), MaxEntrySize)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return bytes.Equal(stored, head.encoded), err
+}
+
+type storageReader struct {
+	storage     Storage
+	operatorKey ed25519.PublicKey
+}
+
+// getNextIndex returns the index of the entry that is to follow c, which may be nil.
+func (c *Chain) getNextIndex() uint32 {
+	if c == nil {
+		return 0
+	}
+	return c.Head().Position.Index + 1
+}
+
+// countEntries returns the index after the last entry in the storage, or 0 if no entry follows known.
+func (r storageReader) countEntries(ctx context.Context, known *Chain) (uint32, error) {
+	names, err := r.storage.ListAfter(ctx, entryDirectory, formatEntryName(known.Head().Position.Index))
+	for _, name := range slices.Backward(names) {
+		if index, isEntry := parseEntryName(name); isEntry {
+			return index + 1, err
+		}
+	}
+	return 0, err
+}
+
+// requireEntries returns chain, extended to the requiredCount entries that countEntries has found. Those may have been created since chain was read.
+func (r storageReader) requireEntries(ctx context.Context, chain *Chain, requiredCount uint32) (_ *Chain, err error) {
+	if chain.getNextIndex() < requiredCount {
+		chain, err = r.readChain(ctx, chain)
+	}
+	if err == nil && chain.getNextIndex() < requiredCount {
+		return nil, fmt.Errorf("%w: %s is missing from %v, which has %s", ErrInvalid, formatEntryName(chain.getNextIndex()), r.storage, formatEntryName(requiredCount-1))
+	}
+	return chain, err
+}
+
+// readChain reads from known, or from the newest snapshot if that is nil, up to the first absent entry.
+func (r storageReader) readChain(ctx context.Context, known *Chain) (*Chain, error) {
 	// A poll of known takes one read. After a snapshot, more at once also show a gap.
 	for chain, readCount := known, 1; ; readCount = maxReadCount {
 		var err error
 		if chain != nil {
 			var isComplete bool
-			if chain, isComplete, err = reader.readChanges(ctx, chain, readCount); err != nil || isComplete {
+			if chain, isComplete, err = r.readChanges(ctx, chain, readCount); err != nil || isComplete {
 				return chain, err
 			}
 		}
-		newer, err := reader.readNewestSnapshot(ctx)
+		newer, err := r.readNewestSnapshot(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -35,17 +123,12 @@ func Load(ctx context.Context, storage Storage, operatorKey ed25519.PublicKey, k
 			return newer, nil
 		}
 		if chain != nil && newer.Head().Position.Index <= chain.Head().Position.Index {
-			return nil, fmt.Errorf("%w: the snapshot of entry %d is missing from %v", ErrInvalid, chain.Head().Position.Index+1, storage)
+			return nil, fmt.Errorf("%w: the snapshot of entry %d is missing from %v", ErrInvalid, chain.Head().Position.Index+1, r.storage)
 		}
-		if chain, err = reader.skipToSummary(ctx, newer); err != nil {
+		if chain, err = r.skipToSummary(ctx, newer); err != nil {
 			return nil, err
 		}
 	}
-}
-
-type storageReader struct {
-	storage     Storage
-	operatorKey ed25519.PublicKey
 }
 
 // readEntry returns fs.ErrNotExist for an absent entry.

@@ -21,18 +21,27 @@ type Storage interface {
 	Read(ctx context.Context, name string, sizeLimit int64) ([]byte, error)
 	// List returns the sorted names, with their directory, of the objects directly in directory.
 	List(ctx context.Context, directory string) ([]string, error)
-	// Delete durably removes name, if it exists. No entry is deleted.
+	// ListAfter returns the sorted names that follow previousName, of the objects in the subdirectories of directory.
+	ListAfter(ctx context.Context, directory, previousName string) ([]string, error)
+	// Delete durably removes name, if it exists. No valid entry is deleted.
 	Delete(ctx context.Context, name string) error
 }
 
 const (
+	entryDirectory    = "entries"
 	snapshotDirectory = "snapshots"
 	// entriesPerDirectory stays below FAT's limit of names in a directory.
 	entriesPerDirectory = 10_000
 )
 
 func formatEntryName(index uint32) string {
-	return fmt.Sprintf("entries/%06d/%04d", index/entriesPerDirectory, index%entriesPerDirectory)
+	return fmt.Sprintf("%s/%06d/%04d", entryDirectory, index/entriesPerDirectory, index%entriesPerDirectory)
+}
+
+// parseEntryName reverses formatEntryName.
+func parseEntryName(name string) (index uint32, isEntry bool) {
+	parsed, err := strconv.ParseUint(strings.ReplaceAll(strings.TrimPrefix(name, entryDirectory), "/", ""), 10, 32)
+	return uint32(parsed), err == nil && formatEntryName(uint32(parsed)) == name
 }
 
 // formatSnapshotName includes the hash, because competing writers each store a snapshot before one of them creates the entry.

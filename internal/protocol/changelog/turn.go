@@ -1,13 +1,10 @@
 package changelog
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
-	"io/fs"
 	"time"
 
 	"pollen/internal/platform/wait"
@@ -97,14 +94,4 @@ func keepInQueue(ctx context.Context, storage Storage, firstName string) (leave 
 		}
 		_ = storage.Delete(ctx, name)
 	})
-}
-
-// HasHead reports whether storage has the last entry of chain. If not, it has lost entries or holds another branch, and nothing may be appended to chain there.
-func HasHead(ctx context.Context, storage Storage, chain *Chain) (bool, error) {
-	head := chain.getHeadEntry()
-	stored, err := storage.Read(ctx, formatEntryName(head.Header.Position.Index), MaxEntrySize)
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	return bytes.Equal(stored, head.encoded), err
 }

@@ -21,6 +21,7 @@ const writerCount = 8
 func RunContract(t *testing.T, newLocation func(testing.TB) func() changelog.Storage) {
 	t.Helper()
 	t.Run("Objects", func(t *testing.T) { testObjects(t, newLocation(t)()) })
+	t.Run("ListAfter", func(t *testing.T) { testListAfter(t, newLocation(t)()) })
 	t.Run("OneCreatorWins", func(t *testing.T) { testOneCreatorWins(t, newLocation(t)) })
 	t.Run("ConcurrentAppends", func(t *testing.T) { testConcurrentAppends(t, newLocation(t)) })
 }
@@ -62,6 +63,18 @@ func testObjects(t *testing.T, storage changelog.Storage) {
 	checkNames(t, storage, "a/1")
 	_, err = storage.Read(ctx, "a/2", 1)
 	checkError(t, "read a deleted object", err, fs.ErrNotExist)
+}
+
+func testListAfter(t *testing.T, storage changelog.Storage) {
+	names := []string{"a/00/01", "a/00/03", "a/01/00", "a/03/02"}
+	for _, name := range append([]string{"ab/00/00", "b/00/00"}, names...) {
+		checkError(t, "create", storage.Create(t.Context(), name, []byte(name)), nil)
+	}
+	for previousName, skippedCount := range map[string]int{"a/00/00": 0, "a/00/01": 1, "a/00/02": 1, "a/00/03": 2, "a/02/05": 3, "a/03/02": 4} {
+		if actual, err := storage.ListAfter(t.Context(), "a", previousName); err != nil || !slices.Equal(actual, names[skippedCount:]) {
+			t.Errorf("ListAfter %s returned %q, %v, expected %q", previousName, actual, err, names[skippedCount:])
+		}
+	}
 }
 
 func testOneCreatorWins(t *testing.T, open func() changelog.Storage) {

@@ -5,6 +5,7 @@ import (
 	"crypto/md5"
 	"fmt"
 	"html"
+	"io"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -15,7 +16,7 @@ import (
 	"time"
 )
 
-// Mock is a read-only bucket in memory, whose answers a test can change. It is safe for concurrent use.
+// Mock is a bucket in memory, whose answers a test can change. It is safe for concurrent use.
 type Mock struct {
 	// URL is that of the bucket.
 	URL string
@@ -79,6 +80,10 @@ func (m *Mock) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		switch contents, exists := objects[key]; {
 		case key == "":
 			writeListing(writer, objects, request.URL.Query().Get("prefix"))
+		case request.Method == http.MethodPut:
+			m.createObject(writer, request, key)
+		case request.Method == http.MethodDelete:
+			m.PutObject(key, "")
 		case !exists:
 			http.Error(writer, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
 		default:
@@ -91,6 +96,18 @@ func (m *Mock) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	} else {
 		intercept(writer, request, key, serve)
 	}
+}
+
+// createObject answers a PUT with If-None-Match.
+func (m *Mock) createObject(writer http.ResponseWriter, request *http.Request, key string) {
+	contents, err := io.ReadAll(request.Body)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if _, exists := m.objects[key]; exists || err != nil {
+		http.Error(writer, "<Error><Code>PreconditionFailed</Code></Error>", http.StatusPreconditionFailed)
+		return
+	}
+	m.objects[key] = string(contents)
 }
 
 func writeListing(writer http.ResponseWriter, objects map[string]string, prefix string) {

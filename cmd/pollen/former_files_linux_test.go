@@ -1,0 +1,96 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pollen/internal/exchange/catalogsync"
+	"pollen/internal/operator"
+	"pollen/internal/operator/keyrelease"
+	"pollen/internal/operator/operatortest"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/transport/transporttest"
+)
+
+// copyFormerDirectory copies the directory of extractOperatorDirectory, and leaves out omittedNames.
+func copyFormerDirectory(t *testing.T, omittedNames ...string) (path string) {
+	path = t.TempDir()
+	requireNoError(t, os.CopyFS(path, os.DirFS("operator")))
+	for _, name := range omittedNames {
+		requireNoError(t, os.RemoveAll(filepath.Join(path, name)))
+	}
+	return path
+}
+
+// migrateAndEdit migrates the directory of extractOperatorDirectory, and signs its pollen.toml between prefix and suffix.
+func migrateAndEdit(t *testing.T, prefix, suffix string) *operator.Directory {
+	path := filepath.Join("operator", operator.ConfigFileName)
+	requireNoError(t, os.WriteFile(path, []byte(prefix+"\n"+readText(t, path)+"\n"+suffix), 0o644))
+	directory, err := operator.Open("operator")
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(directory.ConfirmMove(), directory.Apply()))
+	return directory
+}
+
+func TestNoCommandMigratesUnderAFormerServer(t *testing.T) {
+	if !enterNamespace(t) { // The stored catalog has fixed ports.
+		return
+	}
+	extractOperatorDirectory(t, "0.4.0")
+	directory, err := operator.Open("operator")
+	requireNoError(t, err)
+	authority, err := directory.LoadAuthority()
+	requireNoError(t, err)
+	expectRefusal := func(t *testing.T) {
+		assertContains(t, runCommand(t, exitFailure, "recover", "operator", "--moved"), "still runs an earlier version")
+		_, err := os.Stat(filepath.Join("operator", "packs", "embargo.keys"))
+		requireNoError(t, err)
+	}
+	t.Run("answering", func(t *testing.T) {
+		transporttest.ServeVersion(t, directory.Catalog().Coordinators[0], identitytest.NewServer(t, authority, identity.RoleCoordinator), wire.Version-1)
+		expectRefusal(t)
+	})
+	stateDirectory := directory.IndexedStateDirectory(identity.RoleOrigin, 0)
+	lock, err := disk.LockDirectory(disk.OS{}, stateDirectory)
+	requireNoError(t, err)
+	defer lock.Close()
+	t.Run("unreachable", expectRefusal)
+	current := catalogsync.Replica{Catalogs: directory.Catalogs, Log: directory.Log, StateDirectory: stateDirectory}
+	requireNoError(t, current.SaveState())
+	runCommand(t, exitSuccess, "recover", "operator", "--moved")
+}
+
+func TestBackupFromBeforeTheMigrationTakesTheServersLog(t *testing.T) {
+	extractOperatorDirectory(t, "0.4.0")
+	backup, err := operator.Open(copyFormerDirectory(t))
+	requireNoError(t, err)
+	migrated := migrateAndEdit(t, `message = "Welcome"`, "")
+	requireNoError(t, keyrelease.ScheduleRelease(migrated, 1, operatortest.DistantTime))
+	notes := operatortest.RecoverWithLog(t, backup, migrated)
+	if current := backup.Catalog(); len(notes) > 0 || current.Embargoes[0].Time != operatortest.DistantTime.Unix() || current.Notice.Message != "Welcome" {
+		t.Errorf("actual embargo %+v, message %q and notes %q, expected those of the log and no note", current.Embargoes[0], current.Notice.Message, notes)
+	}
+}
+
+func TestFormerCopyOnAnotherMachineNeverOverridesTheLog(t *testing.T) {
+	extractOperatorDirectory(t, "0.4.0")
+	path := copyFormerDirectory(t, operator.PrivateDirectoryName)
+	configPath := filepath.Join(path, operator.ConfigFileName)
+	requireNoError(t, os.WriteFile(configPath, []byte("source_directory = '.'\n"+readText(t, configPath)), 0o644))
+	migrated := migrateAndEdit(t, "message = 'Welcome'\ncurrency = 'EUR'\nsource_directory = 'absent'", "[packs.Day]\nsource_directory = '../day'\n")
+	requireNoError(t, migrated.IssueServerKeys("b", []identity.Role{identity.RoleOrigin}, filepath.Join(path, "keys")))
+	server, err := openForServing(path)
+	if requireNoError(t, err); server.Catalog().Notice.Message != "Welcome" {
+		t.Errorf("actual %s, expected the catalog beside the keys", server.Catalog().Describe())
+	}
+	operatortest.AddServerCopy(t, server, migrated)
+	config, err := server.LoadConfig()
+	if requireNoError(t, err); config.Currency != "EUR" || config.FindPack("Day").SourceDirectory != "../day" || config.SourceDirectory != "." {
+		t.Errorf("actual settings %+v, expected those of the log, and the local source_directory in place of an absent one", config)
+	}
+}
