@@ -1,12 +1,15 @@
 package peer
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
 
 	"pollen/internal/coordinator/coordinatortest"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -39,6 +42,34 @@ func TestInvitationThatIsIssuedAgainAddsItsAddresses(t *testing.T) {
 		}
 		if actual := p.identity.Coordinators(); addresses == nil && !slices.Equal(actual, expected) {
 			t.Errorf("actual coordinators %v, expected %v", actual, expected)
+		}
+		if err := p.closeResources(); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestValidInvitationReplacesOneOfARevokedShopKey(t *testing.T) {
+	t.Parallel()
+	cluster, stateDirectory := coordinatortest.StartCluster(t, 1), t.TempDir()
+	leaked, current := cluster.Authority.NewIssuer(1), cluster.Authority.NewIssuer(2)
+	startPeer := func(issuer *identity.Issuer) *Peer {
+		p, err := New(Config{Invitation: issuer.Invite(1, cluster.Addresses), OutputDirectory: stateDirectory, ListenAddress: "127.0.0.1:0"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return p
+	}
+	cluster.PublishCatalog(0, catalog.Catalog{Sequence: 2, MemberCount: 100, Budget: 1e6, RevokedKeys: []identity.DeviceKey{leaked.PublicKey()}})
+	p := startPeer(current)
+	stop := wait.StartTask(t.Context(), func(ctx context.Context) { _ = p.Run(ctx) })
+	coordinatortest.WaitUntil(t, "the member has the revocation", func() bool { return p.Catalog().IsKeyRevoked(leaked.PublicKey()) })
+	stop()
+	later := cluster.Authority.NewIssuer(3)
+	for _, test := range []struct{ entered, expected *identity.Issuer }{{leaked, current}, {later, later}} {
+		p := startPeer(test.entered)
+		if actual := p.identity.Issuer(); actual != test.expected.PublicKey() {
+			t.Errorf("after an invitation of %x: actual issuer %x, expected %x", test.entered.PublicKey(), actual, test.expected.PublicKey())
 		}
 		if err := p.closeResources(); err != nil {
 			t.Fatal(err)

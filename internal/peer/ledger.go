@@ -41,10 +41,8 @@ func (p *Peer) openMembership() (err error) {
 	if p.identity, err = loadIdentity(config.Host.FS(), config.StateDirectory, config.Invitation); err != nil {
 		return err
 	}
-	if config.Invitation != nil && p.identity.AddCoordinators(config.Invitation.Coordinators) { // It was issued again.
-		if err := p.identity.Save(config.Host.FS(), filepath.Join(config.StateDirectory, identityFileName)); err != nil {
-			config.Logger.Warn("the invitation's new addresses are known only until the next start", "error", err)
-		}
+	if err := p.renewIdentity(); err != nil {
+		return err
 	}
 	if p.trace, err = trace.Open(config.TraceDirectory); err != nil {
 		return err

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"pollen/internal/migrations/ledgerfile"
+	"pollen/internal/peer/discovery"
 	"pollen/internal/peer/store/ownership"
 	"pollen/internal/peer/swap"
 	"pollen/internal/platform/disk"
@@ -98,6 +100,28 @@ func applyRenames(fileSystem disk.FS, renames ...rename) error {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("change the invitation: %w", err)
 		}
+	}
+	return nil
+}
+
+// renewIdentity adopts an invitation that was issued again for the same member, with other addresses or by
+// another key. It ignores one whose key the saved catalog revokes, such as the former text in a command line.
+func (p *Peer) renewIdentity() error {
+	fileSystem, stateDirectory := p.config.Host.FS(), p.config.StateDirectory
+	if p.config.Invitation == nil {
+		return nil
+	}
+	renewed, err := p.identity.Renew(p.config.Invitation)
+	if err != nil {
+		return fmt.Errorf("use the invitation: %w", err)
+	}
+	isSame := renewed.Issuer() == p.identity.Issuer() && slices.Equal(renewed.Coordinators(), p.identity.Coordinators())
+	if isSame || discovery.ReadCatalog(fileSystem, stateDirectory, renewed.OperatorKey()).IsKeyRevoked(renewed.Issuer()) {
+		return nil
+	}
+	p.identity = renewed
+	if err := renewed.Save(fileSystem, filepath.Join(stateDirectory, identityFileName)); err != nil { // A full disk must not delay a takedown.
+		p.config.Logger.Warn("the new invitation applies only until the next start", "error", err)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package discovery
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,8 +10,10 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"pollen/internal/exchange/metadata"
 	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/wire"
 )
 
@@ -82,12 +85,25 @@ func (s *Service) writeState(data []byte, versions wire.Versions) (err error) {
 
 // ReadListeningPort returns the port of the last process that used stateDirectory, or 0 if that is unknown.
 func ReadListeningPort(fileSystem disk.FS, stateDirectory string) uint16 {
-	var state savedState
-	data, err := disk.ReadFile(fileSystem, filepath.Join(stateDirectory, stateFileName), maxStateFileSize)
-	if err != nil || cbor.Unmarshal(data, &state) != nil { // New logs the cause.
-		return 0
+	return peekState(fileSystem, stateDirectory).ListeningPort
+}
+
+// ReadCatalog returns the catalog that the last process in stateDirectory has saved, or nil.
+func ReadCatalog(fileSystem disk.FS, stateDirectory string, operatorKey ed25519.PublicKey) *catalog.Catalog {
+	documents := metadata.NewCache(operatorKey)
+	for _, document := range peekState(fileSystem, stateDirectory).Documents {
+		_ = documents.Accept(&document) // New logs the cause.
 	}
-	return state.ListeningPort
+	return documents.Snapshot().Catalog
+}
+
+// peekState returns the zero value after an error, which New logs.
+func peekState(fileSystem disk.FS, stateDirectory string) (state savedState) {
+	data, err := disk.ReadFile(fileSystem, filepath.Join(stateDirectory, stateFileName), maxStateFileSize)
+	if err != nil || cbor.Unmarshal(data, &state) != nil {
+		return savedState{}
+	}
+	return state
 }
 
 func (s *Service) loadState() error {

@@ -58,9 +58,6 @@ func (a *api) previewInvitation(ctx context.Context, text string) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if current.IsRevoked(invitation.Member) {
-		return nil, peer.ErrRevoked
-	}
 	pack := peer.PreviewStatus(current, invitation.Member, time.Now())
 	stateDirectory := a.findStateDirectoryFor(invitation)
 	outputDirectory := a.suggestOutputFor(stateDirectory)
@@ -120,6 +117,9 @@ func (a *api) fetchCatalog(ctx context.Context, invitation *identity.Invitation)
 			return nil, errors.Join(err, timeoutErr, endpoint.ProxyFailure())
 		}
 		return nil, errors.Join(err, context.Cause(ctx))
+	}
+	if fetched.IsRevoked(invitation.Member) || fetched.IsKeyRevoked(device.Issuer()) {
+		return nil, peer.ErrRevoked
 	}
 	return fetched, nil
 }

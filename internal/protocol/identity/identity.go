@@ -135,12 +135,11 @@ func (i *Identity) OperatorKey() ed25519.PublicKey { return i.operatorKey }
 // Coordinators returns the addresses from a member's invitation.
 func (i *Identity) Coordinators() []string { return i.coordinators }
 
-// AddCoordinators puts the addresses that Coordinators lacks before the others, and reports whether there were any.
-// It must precede any concurrent use of the identity.
-func (i *Identity) AddCoordinators(addresses []string) (hasChanged bool) {
-	added := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return slices.Contains(i.coordinators, address) })
-	i.coordinators = append(added, i.coordinators...)
-	return len(added) > 0
+// Renew returns an identity with the same device key that invitation certifies, for which MatchesInvitation must hold.
+// The addresses that only invitation has precede the others.
+func (i *Identity) Renew(invitation *Invitation) (*Identity, error) {
+	added := slices.DeleteFunc(slices.Clone(invitation.Coordinators), func(address string) bool { return slices.Contains(i.coordinators, address) })
+	return certifyDevice(i.operatorKey, invitation.credential, invitation.memberKey, i.deviceKey, append(added, i.coordinators...))
 }
 
 // MatchesInvitation reports whether invitation names the same operator and member.
