@@ -128,7 +128,7 @@ func New(config Config) (*Origin, error) {
 	if err := config.checkRate(current); err != nil && !config.IsResumed && !config.isAwaitingPack(current) {
 		return nil, err
 	}
-	o.patches = &PatchServer{Directory: config.Directory, BuildPatch: config.Directory.BuildPatch, Logger: config.Logger}
+	o.patches = &PatchServer{Directory: config.Directory, BuildPatch: config.Directory.BuildPatch, ComputeRate: o.computeRate, Logger: config.Logger}
 	o.standIn = rendezvous.NewServer(maxStandInClientCount, config.Directory.Catalog, config.Host.NewRandom())
 	o.limiter = cmp.Or(config.Limiter, budget.NewLimiter(0, nil))
 	self, err := config.Directory.LoadIdentity(identity.RoleOrigin)

@@ -3,6 +3,7 @@ package origin
 import (
 	"log/slog"
 	"sync"
+	"time"
 
 	"pollen/internal/origin/budget"
 	"pollen/internal/protocol/catalog"
@@ -11,15 +12,24 @@ import (
 	"pollen/internal/transport"
 )
 
-// maxPatchCount is how often one process sends a member a patch for one version.
-const maxPatchCount = 3
+const (
+	// maxPatchCount is how often one process sends a member a patch for one version.
+	maxPatchCount = 3
+	// A member whose patch would wait for over maxPatchQueueTime is told when to return, so that it holds no connection meanwhile.
+	maxPatchQueueTime = 4 * time.Second
+	// That schedule gives each patch its size, patchConnectionBytes for two handshakes, and payloadShare of the rate.
+	patchConnectionBytes = 4 << 10
+	payloadShare         = 0.9
+)
 
 // PatchServer answers members' requests for patches, and holds those to the current version of each pack.
 type PatchServer struct {
 	Directory PackRecords
 	// BuildPatch is Directory.BuildPatch, or Directory.BuildTablePatch on a coordinator.
 	BuildPatch func(pack catalog.Pack, baseVersion uint64) ([]byte, error)
-	Logger     *slog.Logger
+	// ComputeRate returns the server's part of a catalog's budget, in bytes per second.
+	ComputeRate func(*catalog.Catalog) int64
+	Logger      *slog.Logger
 
 	mutex    sync.Mutex
 	versions map[wire.ContentID]*versionPatches
@@ -28,6 +38,10 @@ type PatchServer struct {
 type versionPatches struct {
 	byBaseVersion map[uint64]func() []byte
 	sentCounts    map[identity.MemberID]int
+	isScheduled   map[identity.MemberID]bool
+	// scheduleEnd is when all scheduled patches will have been sent at scheduleRate, in bytes per second.
+	scheduleEnd  time.Time
+	scheduleRate float64
 }
 
 // ServeRequest sends the answer to request. It is safe for concurrent use.
@@ -37,20 +51,43 @@ func (c *PatchServer) ServeRequest(conn *transport.Conn, request *wire.PatchRequ
 	exists = exists && c.Directory.HasPackRecord(pack.Manifest.Version)
 	answer := &wire.Patch{LacksContent: !exists}
 	if exists && remote.Role == identity.RoleMember && current.IsInAudience(pack, remote.Member) && request.BaseVersion < pack.Manifest.Version {
-		answer.Data = c.findBuilder(pack, remote.Member, request)()
+		if patches, build := c.findBuilder(pack, remote.Member, request); build != nil {
+			answer = c.schedulePatch(patches, remote.Member, request, build(), c.ComputeRate(current))
+		}
 	}
-	if len(answer.Data) > 0 {
-		budget.SetPriority(conn.NetConn(), budget.Pack)
+	if len(answer.Data) >= transport.MinLargeWriteBytes { // A smaller one costs about as much as its handshake, and must not wait for those of all members.
+		budget.SetPriority(conn.NetConn(), budget.Patch)
 	}
 	return conn.Send(answer)
 }
 
-// findBuilder counts the request. Its result builds each patch once, and returns nil beyond maxPatchCount.
-func (c *PatchServer) findBuilder(pack catalog.Pack, member identity.MemberID, request *wire.PatchRequest) func() []byte {
+// schedulePatch returns the answer with data, or with the time at which to ask again.
+// It delays a member at most once for each version.
+func (c *PatchServer) schedulePatch(patches *versionPatches, member identity.MemberID, request *wire.PatchRequest, data []byte, bytesPerSecond int64) *wire.Patch {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(data) >= transport.MinLargeWriteBytes && !patches.isScheduled[member] {
+		now, rate := time.Now(), payloadShare*float64(max(bytesPerSecond, 1))
+		queuedBytes := max(patches.scheduleEnd.Sub(now), 0).Seconds() * patches.scheduleRate
+		computeDuration := func(byteCount float64) time.Duration { return time.Duration(byteCount / rate * float64(time.Second)) }
+		patches.isScheduled[member] = true
+		patches.scheduleEnd, patches.scheduleRate = now.Add(computeDuration(queuedBytes+float64(len(data)+patchConnectionBytes))), rate
+		if delay := computeDuration(queuedBytes); request.AcceptsDelay && delay > maxPatchQueueTime {
+			patches.sentCounts[member]--
+			return &wire.Patch{RetryAfter: delay}
+		}
+	}
+	return &wire.Patch{Data: data}
+}
+
+// findBuilder returns the state of the requested version, and a function that builds the requested patch once. That is nil beyond maxPatchCount.
+func (c *PatchServer) findBuilder(pack catalog.Pack, member identity.MemberID, request *wire.PatchRequest) (_ *versionPatches, build func() []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.versions[request.Content] == nil {
-		versions := map[wire.ContentID]*versionPatches{request.Content: {map[uint64]func() []byte{}, map[identity.MemberID]int{}}}
+		versions := map[wire.ContentID]*versionPatches{request.Content: {
+			byBaseVersion: map[uint64]func() []byte{}, sentCounts: map[identity.MemberID]int{}, isScheduled: map[identity.MemberID]bool{},
+		}}
 		for content, patches := range c.versions {
 			if _, isCurrent := c.Directory.Catalog().FindContent(uint64(content)); isCurrent {
 				versions[content] = patches
@@ -60,7 +97,7 @@ func (c *PatchServer) findBuilder(pack catalog.Pack, member identity.MemberID, r
 	}
 	patches := c.versions[request.Content]
 	if patches.sentCounts[member]++; patches.sentCounts[member] > maxPatchCount {
-		return func() []byte { return nil }
+		return patches, nil
 	}
 	if patches.byBaseVersion[request.BaseVersion] == nil {
 		patches.byBaseVersion[request.BaseVersion] = sync.OnceValue(func() []byte {
@@ -69,5 +106,5 @@ func (c *PatchServer) findBuilder(pack catalog.Pack, member identity.MemberID, r
 			return patch
 		})
 	}
-	return patches.byBaseVersion[request.BaseVersion]
+	return patches, patches.byBaseVersion[request.BaseVersion]
 }

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,8 @@ const (
 	// A member waits for a patch for minPatchTimeout, and the time that the budget needs to send
 	// every member the largest one.
 	minPatchTimeout = 5 * time.Second
+	// A server may name a time up to maxPatchDelayFactor times that far ahead, which covers an outage of one of two origins.
+	maxPatchDelayFactor = 3
 	// patchRoundCount bounds its requests to each origin, which may get the catalog after it.
 	patchRoundCount = 5
 	// The range of the pause between two rounds grows by patchPauseFactor, up to their share of the timeout.
@@ -63,8 +66,30 @@ func (m *memberPack) applyPatch(ctx context.Context, header *manifest.Header, ta
 }
 
 func (p *Peer) fetchPatch(ctx context.Context, request *wire.PatchRequest) []byte {
+	patch, _ := p.fetchWithDelay(ctx, *request, manifest.MaxPatchSize, p.askOrigins)
+	return patch
+}
+
+// fetchWithDelay calls ask with the timeout for a patch of patchSize bytes, and again after the delay that its answer states. ask returns nil without an answer.
+func (p *Peer) fetchWithDelay(ctx context.Context, request wire.PatchRequest, patchSize int, ask func(context.Context, *wire.PatchRequest, time.Duration) *wire.Patch) (patch []byte, hasAnswer bool) {
+	current, first := p.getCatalog(), request
+	first.AcceptsDelay = true
+	answer := ask(ctx, &first, computePatchTimeout(current, patchSize))
+	if answer != nil && answer.RetryAfter > 0 && answer.RetryAfter <= maxPatchDelayFactor*computePatchTimeout(current, patchSize) {
+		// The delay passes faster while the budget is higher than it was.
+		for remaining := answer.RetryAfter; remaining > 0 && wait.Sleep(ctx, min(remaining, time.Second)); {
+			remaining -= time.Duration(float64(time.Second) * max(float64(p.getCatalog().Budget)/float64(max(current.Budget, 1)), 1))
+		}
+		answer = ask(ctx, &request, computePatchTimeout(p.getCatalog(), patchSize))
+	}
+	if answer == nil {
+		return nil, false
+	}
+	return answer.Data, true
+}
+
+func (p *Peer) askOrigins(ctx context.Context, request *wire.PatchRequest, timeout time.Duration) *wire.Patch {
 	current := p.getCatalog()
-	timeout := computePatchTimeout(current, manifest.MaxPatchSize)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for round, pause := 0, firstPatchPause; ; round, pause = round+1, pause*patchPauseFactor {
@@ -107,7 +132,8 @@ func (m *memberPack) startOutagePatch(ctx context.Context, request *wire.PatchRe
 			if !active.Status().IsOriginLost {
 				continue
 			}
-			if patch, hasAnswer := m.peer.askCoordinators(ctx, header, request); hasAnswer {
+			patchSize := header.ComputeTablePatchLimit(m.peer.getCatalog().MemberCount)
+			if patch, hasAnswer := m.peer.fetchWithDelay(ctx, *request, patchSize, m.peer.askCoordinators); hasAnswer {
 				if patch != nil {
 					m.outagePatch = fetchedPatch{*request, patch}
 					reopen()
@@ -118,22 +144,22 @@ func (m *memberPack) startOutagePatch(ctx context.Context, request *wire.PatchRe
 	})
 }
 
-func (p *Peer) askCoordinators(ctx context.Context, header *manifest.Header, request *wire.PatchRequest) (patch []byte, hasAnswer bool) {
-	current := p.getCatalog()
-	for _, address := range catalog.RankCoordinators(p.identity.Member(), current.Coordinators) {
-		ctx, cancel := context.WithTimeout(ctx, computePatchTimeout(current, header.ComputeTablePatchLimit(current.MemberCount)))
+func (p *Peer) askCoordinators(ctx context.Context, request *wire.PatchRequest, timeout time.Duration) *wire.Patch {
+	for _, address := range catalog.RankCoordinators(p.identity.Member(), p.getCatalog().Coordinators) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		patch, err := p.requestPatch(ctx, identity.RoleCoordinator, address, request)
 		cancel()
 		if err == nil {
-			return patch, true
+			return patch
 		}
 	}
-	return nil, false
+	return nil
 }
 
-func (p *Peer) requestPatch(ctx context.Context, role identity.Role, address string, request *wire.PatchRequest) (patch []byte, err error) {
+func (p *Peer) requestPatch(ctx context.Context, role identity.Role, address string, request *wire.PatchRequest) (patch *wire.Patch, err error) {
 	defer func() {
-		p.config.Logger.Debug("asked a server for a patch", "address", address, "bytes", len(patch), "error", err)
+		answer := cmp.Or(patch, &wire.Patch{})
+		p.config.Logger.Debug("asked a server for a patch", "address", address, "bytes", len(answer.Data), "retry_after", answer.RetryAfter, "error", err)
 	}()
 	conn, err := p.endpoint.DialServer(ctx, address, role)
 	if err != nil {
@@ -155,6 +181,6 @@ func (p *Peer) requestPatch(ctx context.Context, role identity.Role, address str
 	case answer.LacksContent:
 		return nil, errServerLacksContent
 	default:
-		return answer.Data, nil
+		return answer, nil
 	}
 }

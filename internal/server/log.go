@@ -10,6 +10,7 @@ import (
 
 	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
+	"pollen/internal/origin/budget"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/changelog/bucket"
@@ -129,7 +130,7 @@ func (p *Process) pollBucket(ctx context.Context) {
 	for pollCount := 1; wait.Sleep(ctx, max(minPollInterval, catalogsync.ComputePause(p.config.Directory.Catalog(), pollBytes, catalogsync.BudgetShare))); pollCount++ {
 		wasFailing := err != nil
 		if storage == nil {
-			storage, err = p.openBucket(func(conn *net.TCPConn) net.Conn { return p.limiter.WrapTCP(conn) })
+			storage, err = p.openBucket(func(conn *net.TCPConn) net.Conn { return p.wrapDownload(conn, budget.Control) })
 		}
 		if storage != nil && p.findStopCause() == nil {
 			err = p.readBucket(ctx, storage, wasFailing || pollCount%changelog.PollsPerReload == 0)

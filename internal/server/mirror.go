@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"pollen/internal/origin"
+	"pollen/internal/origin/budget"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
@@ -64,7 +66,7 @@ func (p *Process) maintainMirrors(ctx context.Context) {
 			continue
 		}
 		isIndexSuspect := previous == nil && schedule.rehashDelay > 0 && time.Now().After(schedule.rehashTime)
-		err := p.copySources(ctx, current, isIndexSuspect)
+		err := p.copyUntilStopped(ctx, current, isIndexSuspect)
 		if err != nil && previous == nil && ctx.Err() == nil {
 			p.config.Logger.Error("could not copy a pack's files from its bucket", "error", err)
 		}
@@ -79,6 +81,25 @@ func (p *Process) getMirrorError() error {
 		return *stored
 	}
 	return nil
+}
+
+// copyUntilStopped is copySources that ends, with the cause, once the process may not send.
+func (p *Process) copyUntilStopped(ctx context.Context, current *catalog.Catalog, isIndexSuspect bool) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer wait.StartTask(ctx, func(ctx context.Context) { cancel(p.waitForStopCause(ctx, p.findStopCause, nil)) })()
+	if err := p.copySources(ctx, current, isIndexSuspect); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
+}
+
+// wrapDownload meters a connection to a bucket, whose acknowledgements wait for the budget at priority.
+func (p *Process) wrapDownload(socket *net.TCPConn, priority budget.Priority) net.Conn {
+	conn := p.limiter.WrapTCP(socket)
+	budget.SetPriority(conn, priority)
+	budget.PaceReads(conn)
+	return conn
 }
 
 func (p *Process) copySources(ctx context.Context, current *catalog.Catalog, isIndexSuspect bool) (err error) {
@@ -110,7 +131,7 @@ func (p *Process) copySource(ctx context.Context, current *catalog.Catalog, url 
 		return fmt.Errorf("the pack's source: %w", err)
 	}
 	defer storage.CloseIdleConnections()
-	setDialer(storage, func(conn *net.TCPConn) net.Conn { return p.limiter.WrapTCP(conn) })
+	setDialer(storage, func(conn *net.TCPConn) net.Conn { return p.wrapDownload(conn, budget.Patch) })
 	copied, err := p.config.Directory.OpenMirror(ctx, storage)
 	if err != nil {
 		return err

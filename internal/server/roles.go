@@ -50,7 +50,9 @@ func (p *Process) runRoles(ctx context.Context, observer coordinator.Observer) e
 			group.Go(func() error { return p.runCoordinator(ctx, served, observer) })
 		}
 	}
-	_ = p.waitForStopCause(ctx, p.findStopCause, nil) // Run logs it.
+	if p.waitForStopCause(ctx, p.findStopCause, nil) != nil { // waitUntilAllowed logs it.
+		p.openDiscardingListeners()
+	}
 	cancel()
 	return group.Wait()
 }
@@ -95,7 +97,7 @@ func (p *Process) openOrigin(served *role) (running *origin.Origin, err error) {
 	}
 	running, err = origin.New(origin.Config{
 		Directory: p.config.Directory, Catalogs: p.config.Directory.Catalogs, Address: address, ListenAddress: served.getListenAddress(), StateDirectory: served.stateDirectory,
-		Budget: p.config.Origin.Budget, Limiter: p.limiter, Loans: p.loans, Account: p.account, DescribeServer: p.describeServer, ServeLog: p.replica.ServeLog,
+		Budget: p.config.Origin.Budget, Limiter: p.limiter, Loans: p.loans, Account: p.account, DescribeServer: p.describeServer, ServeLog: p.serveLog,
 		FindUsableShare:     func(current *catalog.Catalog) float64 { share, _ := p.findUsableShare(current); return share },
 		ComputeAssistExcess: p.computeAssistExcess,
 		IsResumed:           p.isResumed, Host: p.config.Host, Logger: p.config.Logger,
@@ -140,17 +142,27 @@ func (p *Process) runCoordinator(ctx context.Context, served *role, observer coo
 	defer p.startPolling(ctx, endpoint)()
 	defer wait.StartTask(ctx, func(ctx context.Context) { p.loans.MaintainLinks(ctx, endpoint) })()
 	config.Logger.Info("coordinator listening", "address", endpoint.Address())
+	patches := &origin.PatchServer{
+		Directory: config.Directory, BuildPatch: config.Directory.BuildTablePatch, Logger: config.Logger,
+		ComputeRate: func(current *catalog.Catalog) int64 { return current.Budget / int64(max(len(current.Coordinators), 1)) },
+	}
 	return coordinator.New(coordinator.Config{
 		Endpoint: endpoint, Address: served.getAddress(), OperatorKey: served.identity.OperatorKey(), Catalogs: config.Directory.Catalogs,
-		RefreshCatalog: config.Directory.RefreshCatalog, CheckCaughtUp: config.Directory.CheckCaughtUp, DescribeServer: p.describeServer, ServeLog: p.replica.ServeLog, StateDirectory: served.stateDirectory,
+		RefreshCatalog: config.Directory.RefreshCatalog, CheckCaughtUp: config.Directory.CheckCaughtUp, DescribeServer: p.describeServer, ServeLog: p.serveLog, StateDirectory: served.stateDirectory,
 		ListPredecessors: func(member identity.MemberID) []identity.MemberID {
 			return config.Directory.State().ListPredecessors(member, wire.MaxPredecessorCount)
 		},
 		OriginRestarts: p.originRestarted,
 		ServeLoans:     p.loans.AcceptOffer,
-		ServePatch:     (&origin.PatchServer{Directory: config.Directory, BuildPatch: config.Directory.BuildTablePatch, Logger: config.Logger}).ServeRequest,
+		ServePatch:     patches.ServeRequest,
 		IsCutOff:       p.replica.IsCutOff, Match: config.Coordinator.Match, Observer: observer, Host: config.Host, Logger: config.Logger,
 	}).Run(ctx)
+}
+
+// serveLog paces the reads, because an operator's command sends its log without a budget.
+func (p *Process) serveLog(conn *transport.Conn, first wire.Message) error {
+	budget.PaceReads(conn.NetConn())
+	return p.replica.ServeLog(conn, first)
 }
 
 func (p *Process) findOriginEndpoint() *transport.Endpoint {

@@ -118,6 +118,8 @@ type Process struct {
 	moved         wait.Signal // A role has a new address.
 	// isResumed is set once the process has been stopped. Run and superviseOrigin use it in turn.
 	isResumed bool
+	// discardingListeners is owned by Run.
+	discardingListeners []net.Listener
 	// lastEntryCheck is owned by checkOwnEntry.
 	lastEntryCheck time.Time
 	// bucketChain is the chain that was last read from the bucket. Open and then pollBucket own it.
@@ -272,6 +274,7 @@ func (p *Process) Run(ctx context.Context, observer coordinator.Observer) (err e
 	for ; err == nil && ctx.Err() == nil; p.isResumed = true {
 		err = p.runUntilMoved(ctx, observer)
 	}
+	p.closeDiscardingListeners()
 	stopShare()
 	stopMirrors()
 	stopCounts()

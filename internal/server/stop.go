@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"runtime"
 	"slices"
 
 	"pollen/internal/exchange/catalogsync"
@@ -30,17 +31,40 @@ func (p *Process) findOriginStopCause() error {
 func (p *Process) waitUntilAllowed(ctx context.Context) bool {
 	cause := p.findStopCause()
 	if cause == nil || ctx.Err() != nil {
+		p.closeDiscardingListeners()
 		return ctx.Err() == nil
 	}
 	p.isResumed = true
 	for _, stopped := range p.roles {
 		defer p.holdPorts(ctx, stopped)()
 	}
+	p.closeDiscardingListeners()
 	for cause != nil {
 		p.config.Logger.Error("this server has stopped sending", "cause", cause)
 		cause = p.waitForStopCause(ctx, p.findStopCause, cause)
 	}
 	return ctx.Err() == nil
+}
+
+// openDiscardingListeners adds, on Linux, a listener that answers nothing to each role's TCP port. Every member redials
+// when its connection closes, and the kernel would send each a reset until the roles have ended and holdPorts runs.
+func (p *Process) openDiscardingListeners() {
+	if p.config.Host.Network != nil || runtime.GOOS != "linux" {
+		return
+	}
+	for _, stopping := range p.roles {
+		if listener, err := transport.ListenSharedTCP(stopping.getListenAddress()); err == nil {
+			_ = discardPackets(listener) // holdPorts reports the same failures.
+			p.discardingListeners = append(p.discardingListeners, listener)
+		}
+	}
+}
+
+func (p *Process) closeDiscardingListeners() {
+	for _, listener := range p.discardingListeners {
+		_ = listener.Close() // Nothing was written.
+	}
+	p.discardingListeners = nil
 }
 
 // holdPorts keeps the TCP and UDP port of stopped, and answers nothing there, until release is called.

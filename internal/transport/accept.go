@@ -66,6 +66,9 @@ func (e *Endpoint) acceptTCP(listener net.Listener) {
 	accepts := rate.NewLimiter(acceptsPerSecond, e.config.Limits.PendingSockets)
 	waiting := newBacklog(listener, e.config.Meter)
 	defer waiting.dropAll()
+	if waiting.meter != nil {
+		defer wait.StartTask(e.ctx, func(ctx context.Context) { chargeHalfOpenRequests(ctx, waiting.listener, waiting.meter) })()
+	}
 	for accepts.Wait(e.ctx) == nil && waiting.acquireSlot(e.ctx, e.inbound.replySlots) == nil {
 		e.inbound.replySlots.release()
 		runtime.Gosched() // Established sessions run before the next handshake starts.

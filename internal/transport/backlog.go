@@ -26,6 +26,8 @@ type BacklogMeter interface {
 	AddBacklog(count int)
 	// DropBacklog charges the reset of count of them, which will never be accepted.
 	DropBacklog(count int)
+	// ChargeBytes pays for bytes that the kernel has sent.
+	ChargeBytes(byteCount int)
 	// IsOverdrawn reports that the charges have exceeded the budget by so much that no connection may be accepted.
 	IsOverdrawn() bool
 }

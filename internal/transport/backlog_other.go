@@ -2,7 +2,10 @@
 
 package transport
 
-import "net"
+import (
+	"context"
+	"net"
+)
 
 // readBacklogLength returns 0, because these systems do not report it. A connection is then charged when it is accepted.
 func readBacklogLength(*net.TCPListener) int { return 0 }
@@ -12,3 +15,6 @@ func setBacklogLength(*net.TCPListener, int) {}
 
 // isClosedByRemote returns false, so every accepted connection gets a handshake.
 func isClosedByRemote(net.Conn) bool { return false }
+
+// chargeHalfOpenRequests does nothing, because these systems do not list a listener's requests.
+func chargeHalfOpenRequests(context.Context, *net.TCPListener, BacklogMeter) {}

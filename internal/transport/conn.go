@@ -191,6 +191,9 @@ func (c *Conn) abortWithCause(cause error) {
 // socket with unread input, or a QUIC connection, discards unsent output.
 func (c *Conn) drainAndRelease() {
 	defer c.endpoint.removeConn(c)
+	if paced, isPaced := c.NetConn().(PacedConn); isPaced {
+		paced.WaitToClose()
+	}
 	c.receiveMutex.Lock() // An interrupted Receive must return before drain moves the deadline.
 	deadline := time.Now().Add(lingerTimeout)
 	c.receiveMutex.Unlock()

@@ -84,6 +84,11 @@ func (c *Conn) sendBatch(messages []wire.Message) (err error) {
 	if !c.waitForDocumentCopies(messages) {
 		return c.closeCause
 	}
+	finish, isStarted := c.startLargeWrite(messages)
+	if !isStarted {
+		return c.closeCause
+	}
+	defer finish()
 	byteCount := measureFrames(messages)
 	record, ok := c.waitForUplink(messages, byteCount)
 	if !ok {

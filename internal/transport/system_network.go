@@ -29,7 +29,7 @@ func (SystemNetwork) Listen(address string) (net.Listener, net.PacketConn, error
 		if err != nil {
 			return nil, nil, err
 		}
-		listener, err := listenSharedTCP(udp.LocalAddr().String())
+		listener, err := ListenSharedTCP(udp.LocalAddr().String())
 		if err == nil {
 			return listener, udp, nil
 		}
@@ -40,7 +40,8 @@ func (SystemNetwork) Listen(address string) (net.Listener, net.PacketConn, error
 	}
 }
 
-func listenSharedTCP(address string) (net.Listener, error) {
+// ListenSharedTCP opens a TCP port that, on Unix, further listeners and dials of the same user can share.
+func ListenSharedTCP(address string) (net.Listener, error) {
 	if err := checkPortIsFree(address); err != nil {
 		return nil, err
 	}

@@ -52,6 +52,7 @@ type socketAccount struct {
 	lastProgress     time.Time
 	isDraining       bool // closed by its user, with unacknowledged data
 	isClosed         bool
+	isClosePaid      bool
 }
 
 // applyCounters charges what the kernel sent beyond what conn paid in advance.
@@ -146,10 +147,7 @@ func (l *Limiter) takeBacklog(count int) int {
 func (l *Limiter) closeAccount(conn *meteredConn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !conn.account.isClosed {
-		l.closingBytes -= int64(closeSegmentCount * conn.headerBytes)
-		l.chargeSentBytesLocked(time.Now(), conn, closeSegmentCount*conn.headerBytes)
-	}
+	l.chargeCloseLocked(time.Now(), conn)
 	conn.account.isClosed = true
 	l.updateQueuedLocked(time.Now(), conn)
 	delete(l.active, conn)

@@ -56,8 +56,10 @@ type meteredConn struct {
 	priority                      atomic.Uint32
 	segmentSize, congestionWindow atomic.Int64 // from the latest SocketCounters
 	writtenBytes                  atomic.Int64
-	hasRead                       atomic.Bool
-	isPartial                     bool // SocketCounters.IsPartial
+	readBytes                     atomic.Int64
+	pacesReads                    atomic.Bool
+	largeWrite                    atomic.Pointer[largeWrite] // nil unless one has started
+	isPartial                     bool                       // SocketCounters.IsPartial
 	account                       socketAccount
 
 	writeDeadline   atomic.Pointer[time.Time]
@@ -148,10 +150,13 @@ func (c *meteredConn) writePart(data []byte) (int, error) {
 // waitForTokens blocks until up to byteCount bytes are paid for, and returns how many.
 func (c *meteredConn) waitForTokens(byteCount int) (int, error) {
 	priority := Priority(c.priority.Load())
-	if priority == Control && c.hasRead.Load() && c.writtenBytes.Load() == 0 { // A client writes first.
+	if priority == Control && c.readBytes.Load() > 0 && c.writtenBytes.Load() == 0 { // A client writes first.
 		priority = Handshake
 	}
 	pending := c.limiter.requestTokens(c, priority, byteCount)
+	if started := c.largeWrite.Load(); started != nil {
+		started.releaseSlot()
+	}
 	if pending == nil {
 		return byteCount, nil
 	}
@@ -176,8 +181,13 @@ func (c *meteredConn) waitForTokens(byteCount int) (int, error) {
 
 // Read also accounts for the acknowledgements that the kernel sends.
 func (c *meteredConn) Read(buffer []byte) (int, error) {
+	if c.pacesReads.Load() {
+		if err := c.waitToRead(); err != nil {
+			return 0, err
+		}
+	}
 	readBytes, err := c.Conn.Read(buffer)
-	c.hasRead.Store(true)
+	c.readBytes.Add(int64(readBytes))
 	if c.isPartial {
 		c.limiter.chargeSegments(c, divideRoundingUp(readBytes, assumedSegmentSize))
 	} else {

@@ -23,7 +23,10 @@ const (
 	// answers within the members' timeouts. The newest handshake goes first, because the clients of the
 	// oldest have given up (journal/viewer-admission.md).
 	Handshake
-	Pack // pieces and patches of all packs; each pack's superseed.Seeder orders its own grants
+	Pack // pieces of all packs; each pack's superseed.Seeder orders its own grants
+	// Patch is for large patches, and for the acknowledgements of a pack's download. Pieces depend on both, so
+	// while Pack and Patch both wait, Patch gets patchWeight bytes for each of Pack.
+	Patch
 
 	priorityCount
 	// LoanExchange does not wait for tokens, because it obtains them. Beyond the allowance it waits like Control.
@@ -32,6 +35,8 @@ const (
 
 // maxBytesBetweenHandshakes leaves handshakes a twentieth of an overloaded budget, so that a feed or another server can still connect.
 const maxBytesBetweenHandshakes = 32 << 10
+
+const patchWeight = 3
 
 // Unlimited is the allowance of a Limiter that only its rate limits.
 const Unlimited = math.MaxInt64
@@ -61,6 +66,9 @@ type Limiter struct {
 	history          history
 	// lastHandshakeBytes is spentBytes as of the last handshake that had waited.
 	lastHandshakeBytes int64
+	// patchCredit is positive while Patch has had less than its share beside Pack.
+	patchCredit int
+	largeWrites [priorityCount]largeWrites
 	// reservedBytes is the wire size of all written data that is not acknowledged.
 	reservedBytes int64
 	// ceiling is the value of spentBytes that no retransmission may pass.
@@ -81,11 +89,13 @@ type waiter struct {
 	byteCount int
 	priority  Priority
 	admitted  chan struct{}
+	// largeWrite is nil unless the write is part of one.
+	largeWrite *largeWrite
 }
 
 // NewLimiter returns a Limiter for a budget in bytes per second. recorder may be nil.
 func NewLimiter(bytesPerSecond int64, recorder *trace.Recorder) *Limiter {
-	return &Limiter{
+	l := &Limiter{
 		recorder:   recorder,
 		wake:       wait.NewSignal(),
 		renewalDue: wait.NewSignal(),
@@ -96,6 +106,10 @@ func NewLimiter(bytesPerSecond int64, recorder *trace.Recorder) *Limiter {
 		bucket:     NewBucket(bytesPerSecond, time.Now()),
 		active:     make(map[*meteredConn]struct{}),
 	}
+	for index := range l.largeWrites {
+		l.largeWrites[index].startSlot = make(chan struct{}, 1)
+	}
+	return l
 }
 
 // Run admits waiting writes and reconciles sockets until ctx is done.
@@ -257,10 +271,11 @@ func (l *Limiter) requestTokens(conn *meteredConn, priority Priority, byteCount 
 		}
 		priority = Control
 	}
-	if l.countWaitersLocked(priority) == 0 && l.takeTokensLocked(time.Now(), conn, priority, byteCount) {
+	if isNext := l.countWaitersLocked(priority) == 0 && (priority != Pack || !l.isPatchDueLocked()); isNext && l.takeTokensLocked(time.Now(), conn, priority, byteCount) {
 		return nil
 	}
-	pending := &waiter{conn, byteCount, priority, make(chan struct{})}
+	pending := &waiter{conn, byteCount, priority, make(chan struct{}), conn.largeWrite.Load()}
+	pending.largeWrite.addWaitersLocked(1)
 	l.waiters[priority] = append(l.waiters[priority], pending)
 	l.wake.Notify()
 	return pending
@@ -270,7 +285,10 @@ func (l *Limiter) cancelWaiter(pending *waiter) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	queue := &l.waiters[pending.priority]
-	*queue = slices.DeleteFunc(*queue, func(other *waiter) bool { return other == pending })
+	if index := slices.Index(*queue, pending); index >= 0 {
+		*queue = slices.Delete(*queue, index, index+1)
+		pending.largeWrite.addWaitersLocked(-1)
+	}
 }
 
 // admitWaiters admits writes in priority order, and returns when Run has
@@ -291,6 +309,7 @@ func (l *Limiter) admitWaiters() (delay time.Duration, isBusy bool) {
 			return min(max(l.bucket.ComputeDelay(now, next.byteCount), time.Millisecond), pollInterval), true
 		}
 		close(next.admitted)
+		next.largeWrite.addWaitersLocked(-1)
 		if *queue = rest; next.priority == Handshake {
 			l.lastHandshakeBytes = l.spentBytes
 		}
@@ -304,19 +323,30 @@ func (l *Limiter) selectQueueLocked() *[]*waiter {
 		if priority == Control && len(l.waiters[Handshake]) > 0 && l.spentBytes-l.lastHandshakeBytes > maxBytesBetweenHandshakes {
 			return &l.waiters[Handshake]
 		}
-		if len(l.waiters[priority]) > 0 {
+		if len(l.waiters[priority]) > 0 && (priority != Pack || !l.isPatchDueLocked()) {
 			return &l.waiters[priority]
 		}
 	}
 	return nil
 }
 
+func (l *Limiter) isPatchDueLocked() bool { return l.patchCredit > 0 && len(l.waiters[Patch]) > 0 }
+
 func (l *Limiter) takeTokensLocked(now time.Time, conn *meteredConn, priority Priority, byteCount int) bool {
-	if isPaid := priority == LoanExchange && l.chargeAheadLocked(now, byteCount); !isPaid && !l.admitBytesLocked(now, byteCount, byteCount) {
+	reservedBytes := byteCount
+	if priority == Pack || priority == Patch {
+		reservedBytes += l.computeConnectionReserveLocked()
+	}
+	if isPaid := priority == LoanExchange && l.chargeAheadLocked(now, byteCount); !isPaid && !l.admitBytesLocked(now, byteCount, reservedBytes) {
 		return false
 	}
-	if priority == LiveSeeding {
+	switch priority {
+	case LiveSeeding:
 		l.liveSeedingBytes += int64(byteCount)
+	case Pack: // Neither saves credit for more than one write while the other sends alone.
+		l.patchCredit = min(l.patchCredit+patchWeight*byteCount, patchWeight*computeWriteSize(l.bucket.limits))
+	case Patch:
+		l.patchCredit = max(l.patchCredit-byteCount, -computeWriteSize(l.bucket.limits))
 	}
 	conn.account.chargedBytes += int64(byteCount)
 	conn.account.writingBytes = byteCount

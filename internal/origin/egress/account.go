@@ -17,6 +17,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -176,6 +177,16 @@ func getTotalID(current *catalog.Catalog) string {
 }
 
 func (a *Account) getAddress() string { return *a.address.Load() }
+
+func computeChecksum(address string) uint32 { return crc32.ChecksumIEEE([]byte(address)) }
+
+// listAddressChecksums returns wire.LeaseRequest.AddressChecksums.
+func (a *Account) listAddressChecksums() []uint32 {
+	if a.config.GetCoordinatorAddress == nil {
+		return []uint32{computeChecksum(a.getAddress())}
+	}
+	return []uint32{computeChecksum(a.getAddress()), computeChecksum(a.config.GetCoordinatorAddress())}
+}
 
 // SetAddress replaces Config.Address after the server's entry has changed. It is empty for one that is not listed.
 func (a *Account) SetAddress(address string) {

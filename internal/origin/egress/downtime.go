@@ -97,7 +97,32 @@ func (a *Account) chargeMissedRaiseLocked(current *catalog.Catalog) {
 func (a *Account) chargeUnknownBytesLocked(current *catalog.Catalog, bytesPerSecond int64, period time.Duration, example string) {
 	if unknownBytes := float64(bytesPerSecond) * period.Seconds(); unknownBytes <= float64(current.EgressLimit/maxUnknownDivisor) {
 		a.countOffset += int64(unknownBytes)
+		a.addUnknownLeasesLocked(current)
 	} else {
 		a.resetLocked(newState(fmt.Errorf("the count of %d bytes may lack %v of sending, as in a %s", a.state.Count, period.Round(time.Second), example)))
+	}
+}
+
+// addUnknownLeasesLocked counts the largest lease that the first origin may have granted each listed server in a lost period.
+func (a *Account) addUnknownLeasesLocked(current *catalog.Catalog) {
+	if a.state.ID != getTotalID(current) {
+		return
+	}
+	if a.state.UnknownLeases == nil {
+		a.state.UnknownLeases = map[uint32]int64{}
+	}
+	sentBytes, leasedBytes := a.sumGrantedLocked()
+	unleasedBytes := max(computeUsableBytes(current.EgressLimit)-current.EgressStart.ComputeOffset()-sentBytes-leasedBytes-a.countSentLocked(), 0)
+	addLease := func(address string, fraction float64) {
+		if checksum := computeChecksum(address); !slices.Contains(a.listAddressChecksums(), checksum) && a.state.UnknownLeases[checksum] == 0 {
+			a.state.UnknownLeases[checksum] = computeLeaseSize(fraction, unleasedBytes)
+			unleasedBytes -= a.state.UnknownLeases[checksum]
+		}
+	}
+	for _, listed := range current.Origins {
+		addLease(listed.Address, originFraction*catalog.FindShare(current.Origins, listed.Address))
+	}
+	for _, address := range current.Coordinators {
+		addLease(address, coordinatorFraction)
 	}
 }

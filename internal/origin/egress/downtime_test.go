@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -78,6 +79,35 @@ func TestDowntimeCountsUnderATotalThatWasSignedDuringIt(t *testing.T) {
 			f.signTotal(testLimit, first.Status().Account)
 			if f.sendDatagrams(first, 0); first.Status().SentBytes != expected {
 				t.Errorf("signed %v after the start: actual %+v, expected %d bytes", offset, first.Status(), expected)
+			}
+		})
+	}
+}
+
+func TestRestoredFirstOriginCountsTheLeasesThatItMayHaveForgotten(t *testing.T) {
+	for _, isReachable := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			servers := f.startServers()
+			servers[0].reserveLocked()
+			image := readImage(f, servers[0])
+			for count := 0; count < rampRequestCount && !isReachable; count++ {
+				f.checkError(errors.Join(f.exchangeLease(servers[0], servers[1]), f.exchangeLease(servers[0], servers[2])))
+			}
+			time.Sleep(time.Second)
+			f.checkError(disk.ReplaceFile(servers[0].fileSystem, "/state/egress", image, 0o600))
+			servers[0].volatileFileSystem = disktest.New()
+			f.startProcess(servers[0])
+			for range 200 {
+				for _, server := range servers {
+					if isReachable && server != servers[0] {
+						_ = f.exchangeLease(servers[0], server) // It fails at the total.
+					}
+					f.sendDatagrams(server, 30)
+				}
+			}
+			if f.sentBytes > testLimit || f.sentBytes < 0.95*testLimit {
+				t.Errorf("isReachable %v: actual %d bytes, expected 95%% to 100%% of %d", isReachable, f.sentBytes, testLimit)
 			}
 		})
 	}

@@ -59,7 +59,7 @@ func (a *Account) grantLease(request *wire.LeaseRequest) (*wire.LeaseResponse, e
 	case request.Sequence <= previous.Sequence:
 		return &wire.LeaseResponse{IsRepeated: true}, nil
 	}
-	delete(a.state.Granted, request.ConvertedAddress)
+	a.dropAssumedLeasesLocked(request)
 	for id, sentBytes := range request.OtherSentBytes {
 		a.raiseOtherCountLocked(id, sentBytes)
 	}
@@ -69,8 +69,7 @@ func (a *Account) grantLease(request *wire.LeaseRequest) (*wire.LeaseResponse, e
 	availableBytes := max(computeUsableBytes(limit)-current.EgressStart.ComputeOffset()-ownBytes-sentBytes-leasedBytes+previous.Ceiling-request.SentBytes, 0)
 	var size int64
 	if request.Fraction > 0 {
-		fraction := request.Fraction * min(float64(request.Sequence)/rampRequestCount, 1)
-		size = min(max(int64(fraction*float64(availableBytes)), minLeaseBytes), availableBytes)
+		size = computeLeaseSize(request.Fraction*min(float64(request.Sequence)/rampRequestCount, 1), availableBytes)
 	}
 	// The server may reach request.Ceiling before the response arrives.
 	ceiling := request.SentBytes + size
@@ -79,6 +78,18 @@ func (a *Account) grantLease(request *wire.LeaseRequest) (*wire.LeaseResponse, e
 		return nil, err
 	}
 	return &wire.LeaseResponse{Ceiling: ceiling, Limit: limit, UnleasedBytes: availableBytes - size}, nil
+}
+
+func computeLeaseSize(fraction float64, availableBytes int64) int64 {
+	return min(max(int64(fraction*float64(availableBytes)), minLeaseBytes), availableBytes)
+}
+
+// dropAssumedLeasesLocked ends the leases that were counted for the sender of request until it states its own.
+func (a *Account) dropAssumedLeasesLocked(request *wire.LeaseRequest) {
+	delete(a.state.Granted, request.ConvertedAddress)
+	for _, checksum := range request.AddressChecksums {
+		delete(a.state.UnknownLeases, checksum)
+	}
 }
 
 // RecordOtherCount takes the count that the server with the account id has reported. While no total is signed,
@@ -131,6 +142,9 @@ func (a *Account) sumGrantedLocked() (sentBytes, leasedBytes int64) {
 	for _, granted := range a.state.Granted {
 		sentBytes += granted.SentBytes
 		leasedBytes += granted.Ceiling - granted.SentBytes
+	}
+	for _, byteCount := range a.state.UnknownLeases {
+		leasedBytes += byteCount
 	}
 	return sentBytes, leasedBytes
 }

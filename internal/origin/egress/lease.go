@@ -184,6 +184,7 @@ func (a *Account) describeLeaseLocked(current *catalog.Catalog, fraction float64
 		Total: getTotalID(current), Limit: current.EgressLimit, Offset: current.EgressStart.ComputeOffset(), Account: a.state.ID, ConvertedAddress: a.state.ConvertedAddress,
 		Sequence: a.state.RequestSequence, GrantedSequence: held.Sequence,
 		SentBytes: a.countSentLocked() + a.computeClosingBytes(current, a.config.Limiter.CountUnacknowledgedBytes()), Ceiling: held.Ceiling, Fraction: fraction,
+		AddressChecksums: a.listAddressChecksums(),
 	}
 }
 

@@ -203,7 +203,7 @@ func (a *Account) applyRelease(stated *release) bool {
 	}
 	released := lease{Sequence: stated.Sequence, SentBytes: max(stated.SentBytes, previous.SentBytes)}
 	released.Ceiling = max(released.SentBytes, min(stated.Ceiling, previous.Ceiling))
-	delete(a.state.Granted, stated.ConvertedAddress)
+	a.dropAssumedLeasesLocked(&stated.LeaseRequest)
 	a.setGrantedLocked(stated.Account, released)
 	a.reserveLocked()
 	return errors.Is(a.Status().StopCause, ErrSpent) && released.Ceiling-released.SentBytes >= 2*minLeaseBytes && a.releaseCredit.Allow()

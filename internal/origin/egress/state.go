@@ -71,6 +71,8 @@ type state struct {
 	MergedID string `cbor:"14,keyasint,omitempty"`
 	// ChargedPeriods has the latest periods that Count includes at the budget, oldest first.
 	ChargedPeriods []chargedPeriod `cbor:"15,keyasint,omitempty"`
+	// UnknownLeases has, by the checksum of its address, the bytes that a server may have leased in those periods, until it has stated its lease.
+	UnknownLeases map[uint32]int64 `cbor:"16,keyasint,omitempty"`
 }
 
 // lease lets a server send until its count reaches Ceiling.

@@ -1,5 +1,7 @@
 package wire
 
+import "time"
+
 const (
 	typePatchRequest = firstOriginType + 16 + iota
 	typePatch
@@ -14,6 +16,8 @@ func init() {
 type PatchRequest struct {
 	Content     ContentID `cbor:"1,keyasint"`
 	BaseVersion uint64    `cbor:"2,keyasint"`
+	// AcceptsDelay allows Patch.RetryAfter.
+	AcceptsDelay bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Patch answers a PatchRequest, and ends the connection.
@@ -22,6 +26,8 @@ type Patch struct {
 	Data []byte `cbor:"1,keyasint,omitempty"`
 	// LacksContent means that the server's catalog or change log does not have Content.
 	LacksContent bool `cbor:"2,keyasint,omitempty"`
+	// RetryAfter, if positive, is how long the patches of earlier requests take at the catalog's budget. The member then asks again.
+	RetryAfter time.Duration `cbor:"3,keyasint,omitempty"`
 }
 
 // Type implements Message.

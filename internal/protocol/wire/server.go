@@ -80,6 +80,8 @@ type LeaseRequest struct {
 	ConvertedAddress string `cbor:"9,keyasint,omitempty"`
 	// OtherSentBytes is that of ServerStatus.
 	OtherSentBytes map[string]int64 `cbor:"10,keyasint,omitempty"`
+	// AddressChecksums has the CRC-32 of the catalog's addresses of the sender's origin and coordinator.
+	AddressChecksums []uint32 `cbor:"11,keyasint,omitempty"`
 }
 
 // Type implements Message.

@@ -1,0 +1,87 @@
+package budget
+
+import (
+	"net"
+	"time"
+)
+
+// This file paces the actions other than writes that make the kernel send.
+
+const (
+	// No close waits while closing every connection takes at most unpacedClosingShare of a window, which the headroom covers, or minPacedClosingBytes.
+	unpacedClosingShare  = 0.004
+	minPacedClosingBytes = 2 << 10
+	// maxCloseDelay bounds how long a close delays the stop of a process.
+	maxCloseDelay = 20 * time.Second
+	// redialSegmentCount is the number of resets with which the kernel answers a member's redials while the process stops.
+	redialSegmentCount = 2
+	// Packs and patches leave room in each window for one segment on every connection, up to maxConnectionReserveShare of the
+	// window. That is what a SIGKILL sends, or a message from all members at one instant.
+	maxConnectionReserveShare = 0.05
+	// The first unpacedReadBytes of a download need no tokens, so that a poll never waits.
+	unpacedReadBytes = 64 << 10
+)
+
+// WaitToClose implements transport.PacedConn. It takes the tokens at once, so that closes are sent in order, and before any write.
+func (c *meteredConn) WaitToClose() { time.Sleep(c.limiter.chargeClose(c)) }
+
+// chargeClose pays for the close of conn, and returns the time after which its segments fit the budget.
+func (l *Limiter) chargeClose(conn *meteredConn) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now, unpacedBytes := time.Now(), max(l.computeWindowPartLocked(unpacedClosingShare), minPacedClosingBytes)
+	if !l.chargeCloseLocked(now, conn) || l.closingBytes <= unpacedBytes || l.bucket.ComputeDelay(now, 0) == 0 {
+		return 0
+	}
+	l.bucket.Charge(now, redialSegmentCount*conn.headerBytes)
+	return min(l.bucket.ComputeDelay(now, 0), maxCloseDelay)
+}
+
+// chargeCloseLocked reports whether the close of conn was still unpaid.
+func (l *Limiter) chargeCloseLocked(now time.Time, conn *meteredConn) bool {
+	if conn.account.isClosePaid {
+		return false
+	}
+	conn.account.isClosePaid = true
+	l.closingBytes -= int64(closeSegmentCount * conn.headerBytes)
+	l.chargeSentBytesLocked(now, conn, closeSegmentCount*conn.headerBytes)
+	return true
+}
+
+func (l *Limiter) computeConnectionReserveLocked() int {
+	return int(min(l.closingBytes/closeSegmentCount, l.computeWindowPartLocked(maxConnectionReserveShare)))
+}
+
+// computeWindowPartLocked returns share of the bytes that one window allows.
+func (l *Limiter) computeWindowPartLocked(share float64) int64 {
+	return int64(share * float64(l.portion.Rate) * l.history.window.Seconds())
+}
+
+// PaceReads makes later reads on a connection that WrapTCP returned pay in advance for their acknowledgements, at the
+// priority of its writes. It is for a download whose sender has no budget. It does nothing to any other connection.
+func PaceReads(conn net.Conn) {
+	if metered, ok := conn.(*meteredConn); ok {
+		metered.pacesReads.Store(true)
+		// The kernel acknowledges whatever fits the buffer, also while reads wait. A failure means that the socket is reset.
+		if socket, hasBuffer := metered.socket.(interface{ SetReadBuffer(int) error }); hasBuffer {
+			_ = socket.SetReadBuffer(max(metered.limiter.Limits().Slack, unpacedReadBytes))
+		}
+	}
+}
+
+// waitToRead blocks until the connection has paid for more than the kernel has sent. Each payment is at most what was spent so far, which bounds the unused rest.
+func (c *meteredConn) waitToRead() error {
+	if c.readBytes.Load() < unpacedReadBytes {
+		return nil
+	}
+	counters := c.reconcileCounters(false)
+	c.limiter.mutex.Lock()
+	isPaid := !counters.IsPartial && c.account.chargedBytes > counters.WireBytes
+	c.limiter.mutex.Unlock()
+	if isPaid {
+		return nil
+	}
+	defer c.reconcileCounters(true)
+	_, err := c.waitForTokens(max(min(int(min(counters.WireBytes, maxWriteBytes)), computeWriteSize(c.limiter.Limits())), minWriteCost))
+	return err
+}

@@ -1,0 +1,46 @@
+package systemsim
+
+import (
+	"maps"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pollen/internal/protocol/trace"
+)
+
+// The patches take longer than a member waits on one connection, because of their headers and handshakes.
+func TestEveryMemberGetsTheLargestPatchWithoutTrading(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow under the race detector")
+	}
+	t.Parallel()
+	directory, plan := t.TempDir(), buildOutagePlan(16)
+	plan.PackSize, plan.Budget = 128<<10, 10e3
+	synctest.Test(t, func(t *testing.T) {
+		s, err := newSwarm(plan, directory, newLogger(t))
+		if err != nil {
+			t.Fatal(err)
+		}
+		correctionTime := time.Now().Add(3 * time.Minute)
+		s.plan.Faults = []Fault{{Kind: Restart, Machine: formatName(coordinatorRole, 0), Start: 4 * time.Minute, Duration: time.Second}}
+		time.AfterFunc(time.Until(correctionTime), func() {
+			files := maps.Clone(s.versions[0])
+			files["poster.jpg"] = drawBytes(rand.New(rand.NewPCG(1, 1)), 88_000)
+			s.publishVersion("", files)
+		})
+		s.runHistory()
+		for index, m := range s.members {
+			var sentCount int
+			m.visitEvents(func(event trace.Event) {
+				if event.Time > correctionTime.UnixNano() && event.Kind == trace.BlockSent {
+					sentCount++
+				}
+			})
+			if size := len(m.readFinishedFiles()["poster.jpg"]); size == 0 || sentCount > 0 {
+				t.Errorf("member %d has %d bytes of the poster and has sent %d blocks since the correction, expected all and none", index+1, size, sentCount)
+			}
+		}
+	})
+}

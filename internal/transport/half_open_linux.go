@@ -1,0 +1,125 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"pollen/internal/platform/host"
+	"pollen/internal/platform/wait"
+)
+
+const (
+	// halfOpenInterval is under the second after which the kernel first repeats a SYN-ACK.
+	halfOpenInterval = 500 * time.Millisecond
+	// synAckBytes has the Ethernet, IPv6 and TCP headers, with the options of a SYN-ACK.
+	synAckBytes = 14 + 40 + 40
+)
+
+// diagSocketID, diagRequest and diagMessage are inet_diag_sockid, inet_diag_req_v2 and the start of inet_diag_msg in sock_diag(7).
+type (
+	diagSocketID struct {
+		SourcePort, DestinationPort [2]byte
+		Source, Destination         [16]byte
+		Interface                   uint32
+		Cookie                      [2]uint32
+	}
+	diagRequest struct {
+		Header                          unix.NlMsghdr
+		Family, Protocol, Extensions, _ uint8
+		States                          uint32
+		ID                              diagSocketID
+	}
+	diagMessage struct {
+		Family, State, Timer, RetransmissionCount uint8
+		ID                                        diagSocketID
+	}
+)
+
+// chargeHalfOpenRequests charges, until ctx is done, the SYN-ACKs of listener that no connection pays for: those that the
+// kernel repeats for lack of an answer, and the SYN cookies that it sends once its queue of requests is full.
+func chargeHalfOpenRequests(ctx context.Context, listener *net.TCPListener, meter BacklogMeter) {
+	var chargedCounts map[diagSocketID]int
+	address, cookieCount, wasFull := host.ConvertAddress(listener.Addr()), readSynCookieCount(), false
+	for wait.Sleep(ctx, halfOpenInterval) {
+		requests, counts, segmentCount := listHalfOpenRequests(address), map[diagSocketID]int{}, 0
+		for _, request := range requests {
+			if request.RetransmissionCount > 0 { // Otherwise it is likely to become a connection.
+				counts[request.ID] = 1 + int(request.RetransmissionCount)
+				segmentCount += max(counts[request.ID]-chargedCounts[request.ID], 0)
+			}
+		}
+		// The count of cookies is that of the network namespace. For a listener, tcpi_sacked is the length of its queues.
+		previousCount, isFull := cookieCount, len(requests) > 0 && 2*len(requests) >= int(readTCPInfo(listener).Sacked)
+		if cookieCount = readSynCookieCount(); isFull || wasFull {
+			segmentCount += int(max(cookieCount-previousCount, 0))
+		}
+		if chargedCounts, wasFull = counts, isFull; segmentCount > 0 {
+			meter.ChargeBytes(segmentCount * synAckBytes)
+		}
+	}
+}
+
+// listHalfOpenRequests returns the requests at address that are in SYN_RECV. It returns none where the process may not use sock_diag.
+func listHalfOpenRequests(address netip.AddrPort) (requests []diagMessage) {
+	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
+	if err != nil {
+		return nil
+	}
+	defer unix.Close(descriptor)
+	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} { // An IPv6 listener has requests of both.
+		query := diagRequest{Family: family, Protocol: unix.IPPROTO_TCP, States: 1 << unix.BPF_TCP_SYN_RECV}
+		query.Header = unix.NlMsghdr{Len: uint32(binary.Size(query)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP}
+		binary.BigEndian.PutUint16(query.ID.SourcePort[:], address.Port())
+		encoded, _ := binary.Append(nil, binary.NativeEndian, query) // Its size is fixed.
+		if _, err := unix.Write(descriptor, encoded); err == nil {
+			requests = append(requests, receiveDiagMessages(descriptor)...)
+		}
+	}
+	return slices.DeleteFunc(requests, func(request diagMessage) bool {
+		source := netip.AddrFrom16(request.ID.Source).Unmap()
+		if request.Family == unix.AF_INET {
+			source = netip.AddrFrom4([4]byte(request.ID.Source[:]))
+		}
+		return request.ID.SourcePort != [2]byte(binary.BigEndian.AppendUint16(nil, address.Port())) || !address.Addr().IsUnspecified() && source != address.Addr().WithZone("")
+	})
+}
+
+// receiveDiagMessages reads one dump, up to its end or an error.
+func receiveDiagMessages(descriptor int) (messages []diagMessage) {
+	for buffer := make([]byte, 32<<10); ; { // netlink(7) recommends this size.
+		size, err := unix.Read(descriptor, buffer)
+		if err != nil {
+			return messages
+		}
+		parts, _ := syscall.ParseNetlinkMessage(buffer[:size]) // The kernel wrote them.
+		for _, part := range parts {
+			var message diagMessage
+			if _, err := binary.Decode(part.Data, binary.NativeEndian, &message); err != nil || part.Header.Type != unix.SOCK_DIAG_BY_FAMILY {
+				return messages
+			}
+			messages = append(messages, message)
+		}
+	}
+}
+
+// readSynCookieCount returns 0 if the count is unreadable. The file has pairs of lines, with names and with values.
+func readSynCookieCount() int64 {
+	text, _ := os.ReadFile("/proc/self/net/netstat")
+	names, values, _ := strings.Cut(string(text), "\n")
+	index, fields := slices.Index(strings.Fields(names), "SyncookiesSent"), strings.Fields(values)
+	if index < 0 || index >= len(fields) {
+		return 0
+	}
+	count, _ := strconv.ParseInt(fields[index], 10, 64)
+	return count
+}
