@@ -84,12 +84,9 @@ func (o *forecastOptions) printForecasts(command *cobra.Command, directory *oper
 	if err != nil {
 		return err
 	}
-	sentBytes := countSentEgress(command, directory, answers, packs)
+	deductSpentBytes(command, directory, answers, packs)
 	for _, key := range audience.ListEmulationKeys() {
 		fmt.Fprintf(command.ErrOrStderr(), "warning: the forecast does not model %s\n", key)
-	}
-	for index := range packs {
-		packs[index].release.SpentEgress += sentBytes
 	}
 	results, err := o.computeForecasts(directory, packs, func(*plannedPack) statistics.Figure { return 1 })
 	for index, result := range results {
@@ -121,13 +118,40 @@ func (o *forecastOptions) computeForecasts(directory *operator.Directory, packs 
 	return results, nil
 }
 
-// countSentEgress returns what the servers have sent of the total in pollen.toml, less what they have sent of the
+// deductSpentBytes adds what is spent of the total and of the assist limit to each of packs.
+func deductSpentBytes(command *cobra.Command, directory *operator.Directory, answers []catalogsync.Result, packs []plannedPack) {
+	sentBytes, assistBytes := countSentEgress(command, directory, answers, packs), sumAssistBytes(directory.Catalog().EgressStart, answers)
+	for index := range packs {
+		packs[index].release.SpentEgress, packs[index].release.SpentAssist = sentBytes, assistBytes
+	}
+}
+
+// sumAssistBytes returns what counts against the assist limit, by start and by the highest count of each origin in answers.
+func sumAssistBytes(start catalog.EgressStart, answers []catalogsync.Result) (byteCount int64) {
+	originBytes := map[string]int64{start.AssistOrigin: start.AssistBytes}
+	for _, answer := range answers {
+		if status := answer.Status; status != nil {
+			originBytes[status.OriginName] = max(originBytes[status.OriginName], status.AssistBytes)
+			for name, assistBytes := range status.OtherAssistBytes {
+				originBytes[name] = max(originBytes[name], assistBytes)
+			}
+		}
+	}
+	for _, assistBytes := range originBytes {
+		byteCount += assistBytes
+	}
+	return byteCount
+}
+
+// countSentEgress returns what is stated or reported as spent of the total in pollen.toml, less what they have sent of the
 // first copies of packs, which their forecasts include. It warns of each server that does not answer.
 func countSentEgress(command *cobra.Command, directory *operator.Directory, answers []catalogsync.Result, packs []plannedPack) int64 {
 	if directory.Config.ComputeEgressLimit() == 0 {
 		return 0
 	}
-	byteCount := sumSentBytes(answers)
+	start := directory.Catalog().EgressStart
+	counted := slices.Concat(answers, []catalogsync.Result{{Status: &wire.ServerStatus{OtherSentBytes: start.Counts}}}) // A silent server has sent at least that.
+	byteCount := sumSentBytes(counted) + start.ComputeOffset()
 	for _, result := range answers {
 		if result.Status == nil {
 			fmt.Fprintf(command.ErrOrStderr(), "warning: %v does not answer, so the forecast leaves out what it has sent of the total\n", result.Server)
@@ -241,6 +265,15 @@ func printPublishedForecast(command *cobra.Command, directory *operator.Director
 		return err
 	}
 	packs = packs[:1+slices.IndexFunc(packs, func(pack plannedPack) bool { return pack.Name == published.Name })]
+	var answers []catalogsync.Result
+	if !directory.AreServersSilent {
+		replica, err := catchUp(command, directory, 0)
+		if err != nil {
+			return err
+		}
+		answers = replica.ListResults()
+	}
+	deductSpentBytes(command, directory, answers, packs)
 	results, err := options.computeForecasts(directory, packs, func(pack *plannedPack) statistics.Figure {
 		if pack.Name != published.Name {
 			return 0

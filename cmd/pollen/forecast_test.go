@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
 	"pollen/internal/operator/forecast"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/demo"
 )
@@ -38,7 +40,10 @@ func TestForecastCommand(t *testing.T) {
 	requireNoError(t, os.WriteFile(audiencePath, []byte("\r\n"), 0o600))
 	assertContains(t, runCommand(t, exitFailure, "forecast", directory, "--audience", audiencePath), "is empty")
 	requireNoError(t, os.WriteFile(audiencePath, []byte("# links = []"), 0o600))
-	assertContains(t, runCommand(t, exitSuccess, "forecast", directory, "--audience", audiencePath), "Assuming uplinks of 5 to 200 Mbit/s")
+	described := runCommand(t, exitSuccess, "forecast", directory, "--audience", audiencePath)
+	if assertContains(t, described, "Assuming uplinks of 5 to 200 Mbit/s"); strings.Contains(described, "Describe your own members") {
+		t.Errorf("actual %q, expected no advice to write the file that was read", described)
+	}
 	assertContains(t, runCommand(t, exitSuccess, "forecast", directory, "--deadline", "1m", "--json"), `"completion_seconds_p50":null`)
 	assertContains(t, runCommand(t, exitFailure, "forecast", directory, "--deadline", "1001h"), "at most 1000")
 }
@@ -103,4 +108,32 @@ func TestPublishShowsTheForecastOfANewRelease(t *testing.T) {
 	assertContains(t, output, "extend the deadline to")
 	requireNoError(t, os.WriteFile(audiencePath, []byte("arivals = 1"), 0o600))
 	assertContains(t, runCommand(t, exitSuccess, "publish", directory, source, "--pack", "third"), "there is no forecast")
+}
+
+func TestForecastDeductsWhatIsStatedAsSpent(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "operator")
+	runCommand(t, exitSuccess, "init", path, "--address", findServerAddresses(t)[0], "--budget", "72GB/h")
+	configPath := filepath.Join(path, operator.ConfigFileName)
+	text, err := os.ReadFile(configPath)
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(configPath, append([]byte("egress_limit = '5TB'\nassist_limit = '1TB'\n"), regexp.MustCompile(`(?m)^assist_limit.*`).ReplaceAll(text, nil)...), 0o600))
+	for _, step := range []struct {
+		spent, assistSpent      string
+		exceedsTotal, hasAssist bool
+	}{{"0B", "0B", false, true}, {"1TB", "1TB", false, false}, {"4.94TB", "0B", true, false}} {
+		runCommand(t, exitSuccess, "apply", path, "--spent", step.spent, "--assist-spent", step.assistSpent)
+		output := runCommand(t, exitSuccess, "forecast", path, "--json", "--size", "48GB", "--members", "120000")
+		if strings.Contains(output, `"exceeds_total":true`) != step.exceedsTotal || strings.Contains(output, `"assist_copies":0,`) == step.hasAssist {
+			t.Errorf("step %+v: actual %.600s", step, output)
+		}
+	}
+}
+
+func TestForecastCountsEachOriginsAssistOnce(t *testing.T) {
+	first := &wire.ServerStatus{OriginName: "a", AssistBytes: 30, OtherAssistBytes: map[string]int64{"a": 29, "b": 4, "removed": 100}}
+	answers := []catalogsync.Result{{Status: first}, {Status: first}, {Status: &wire.ServerStatus{OriginName: "b", AssistBytes: 5}}, {}}
+	if actual := sumAssistBytes(catalog.EgressStart{AssistOrigin: "a", AssistBytes: 20}, answers); actual != 135 {
+		t.Errorf("actual %d bytes, expected 135", actual)
+	}
 }

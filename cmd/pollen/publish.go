@@ -37,6 +37,7 @@ func newPublishCommand() *cobra.Command {
 	var pieceSize units.Size
 	var target publish.PackOptions
 	var isConfirmed, isDryRun bool
+	var joinedTakedowns []int
 	command := &cobra.Command{
 		Use:   "publish DIR SOURCE",
 		Short: "Check, hash and sign a directory as a pack, or as its next version",
@@ -56,6 +57,7 @@ and contents only at "pollen release" or at --release-at. Corrections keep an em
 
 While an embargo is unreleased, and after a recovery, all contents and added names that are
 new to the pack need --outside-embargo, --into-embargo or a new --embargo.
+New contents at the paths of a scheduled takedown need --into-takedown.
 
 With --edition, SOURCE has the pack's films at a lower bitrate, for members who cannot
 finish the pack in time. Each file has the path of its original, for video and audio with
@@ -90,6 +92,9 @@ any extension, and gets its embargo and takedowns.`,
 			options := manifest.BuildOptions{PieceSize: int(pieceSize), Published: now, Deadline: cmp.Or(deadline.Time, releaseTime.Time, now.Add(defaultDeadline))}
 			target.KeepsDeadline, options.SettleTime = deadline.IsZero(), settleTime
 			options.Now = func() time.Time { return time.Now().Add(clockOffset) }
+			target.ReviewTakedownAddition = func(addition publish.TakedownAddition) error {
+				return checkTakedownDeclared(addition, joinedTakedowns, options.Now())
+			}
 			options.Review = func(report *manifest.Report) error {
 				err := reviewPublication(command, report, isConfirmed)
 				previous, _ := publish.SelectPack(directory.Catalog(), target) // Pack has accepted target.
@@ -112,6 +117,7 @@ any extension, and gets its embargo and takedowns.`,
 	command.Flags().Var(&releaseTime, "release-at", `when the servers end each new --embargo (default: at "pollen release")`)
 	command.Flags().Var((*embargoPaths)(&target.JoinedPaths), "into-embargo", "add the new contents, or those at PATH in SOURCE, to this pack's embargo `NUMBER[:PATH]`")
 	command.Flags().StringArrayVar(&target.OutsidePaths, "outside-embargo", nil, "declare the new contents at `PATH` in SOURCE public, unless an embargo has them or their path; \"*\" is all of them")
+	command.Flags().IntSliceVar(&joinedTakedowns, "into-takedown", nil, "let the scheduled takedown with this `NUMBER` delete the new contents at its paths too")
 	command.Flags().Var(&pieceSize, "piece-size", "a power of two from 1KiB to 1MiB; 0 derives it from pack size and member count")
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "confirm a large withdrawal or replacement, or a file that looks unfinished")
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "list the changes and what they cost, and publish nothing")
@@ -134,6 +140,16 @@ func (p *embargoPaths) Set(text string) error {
 
 func (*embargoPaths) String() string { return "" }
 func (*embargoPaths) Type() string   { return "embargo" }
+
+// checkTakedownDeclared refuses addition unless declaredNumbers has its takedown. now is the time by the servers' clocks.
+func checkTakedownDeclared(addition publish.TakedownAddition, declaredNumbers []int, now time.Time) error {
+	if slices.Contains(declaredNumbers, addition.Number) {
+		return nil
+	}
+	return fmt.Errorf("nothing was published; %d new file(s), such as %q, would join takedown %d, and members would delete them at %s. "+
+		"The clock shows %s; if that is right, add --into-takedown %[3]d, and otherwise set the clocks",
+		len(addition.Paths), addition.Paths[0], addition.Number, addition.Time.Format(deadlineLayout), now.Local().Format(deadlineLayout))
+}
 
 // checkNewTimes refuses a deadline or a releaseTime that has passed by now, unless previous already has it. releaseTime may be zero.
 func checkNewTimes(current *catalog.Catalog, previous catalog.Pack, deadline, releaseTime, now time.Time) error {

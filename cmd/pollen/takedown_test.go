@@ -41,7 +41,7 @@ func TestMembersDeleteWhatIsTakenDown(t *testing.T) {
 	}
 
 	requireNoError(t, os.WriteFile(filepath.Join(swarm.sourceDirectory, "Night Ferry", "en.srt"), []byte("corrected"), 0o644))
-	swarm.publishSource()
+	runCommand(t, exitSuccess, "publish", path, swarm.sourceDirectory, "--into-takedown", "3")
 	runCommand(t, exitSuccess, "takedown", path, "--cancel", "1")
 	assertContains(t, runCommand(t, exitSuccess, "takedown", path, "--cancel", "2"), "Takedown 3: 2 files")
 	swarm.waitForVersion(2)
@@ -86,4 +86,38 @@ func TestCommandsNameTheFilesThatACopyRemovesFromATakedown(t *testing.T) {
 	list := runCommand(t, exitSuccess, "takedown", path)
 	assertContains(t, list, "Takedown 1: 0 files")
 	assertContains(t, list, spared)
+}
+
+func TestNewContentsJoinAScheduledTakedownOnlyByADeclaration(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "operator")
+	runCommand(t, exitSuccess, "init", path, "--address", findServerAddresses(t)[0])
+	runCommand(t, exitSuccess, "publish", path, writeSource(t, map[string]string{"film": "expiring", "notes": "text"}))
+	runCommand(t, exitSuccess, "takedown", path, "film", "--at", "1h", "--yes")
+	runCommand(t, exitSuccess, "publish", path, writeSource(t, map[string]string{"renamed": "expiring", "notes": "corrected text"}), "--yes")
+	replacement := writeSource(t, map[string]string{"film": "next film", "renamed": "expiring", "notes": "corrected text"})
+	assertContains(t, runCommand(t, exitFailure, "publish", path, replacement, "--yes"), `such as "film", would join takedown 1`)
+	runCommand(t, exitFailure, "publish", path, replacement, "--yes", "--into-takedown", "2")
+	assertContains(t, runCommand(t, exitSuccess, "takedown", path), "Takedown 1: 1 files")
+	assertContains(t, runCommand(t, exitSuccess, "publish", path, replacement, "--into-takedown", "1"), "Takedown 1 deletes 1 more files")
+}
+
+func TestWhollyTakenDownPackCanBePublishedEmpty(t *testing.T) {
+	t.Parallel()
+	swarm, source := startTestSwarm(t, 1e6, 2), writeSource(t, map[string]string{"film": "expiring"})
+	publishDay := []string{"publish", swarm.Operator.Path, source, "--pack", "Day 1", "--yes"}
+	runCommand(t, exitSuccess, publishDay...)
+	early := swarm.Members[0]
+	early.RemovesFiles = true
+	swarm.startMembers(swarm.Members[:1])
+	swarm.waitUntil("the member has the film", func() bool { return !isAbsent(early.OutputDirectory, "Day 1", "film") })
+	assertContains(t, runCommand(t, exitFailure, "publish", swarm.Operator.Path, writeSource(t, nil), "--pack", "Day 1", "--yes"), "has no files")
+	runCommand(t, exitSuccess, "takedown", swarm.Operator.Path, "Day 1", "--yes")
+	publishDay[2] = writeSource(t, nil)
+	runCommand(t, exitSuccess, publishDay...)
+	swarm.waitUntil("the member is complete without the film", func() bool {
+		return isAbsent(early.OutputDirectory, "Day 1", "film") && early.ReadStatus().IsComplete()
+	})
+	swarm.completeMembers(swarm.Members[1:])
+	runCommand(t, exitSuccess, "verify", swarm.Members[1].OutputDirectory)
 }

@@ -53,12 +53,12 @@ type Release struct {
 	UnevenSwapsPercent int
 	// EgressLimit is zero for no limit.
 	EgressLimit int64
-	// SpentEgress is what the servers have sent, or will for earlier packs.
-	SpentEgress int64
-	CostPerGB   float64
+	// SpentEgress and SpentAssist are what the servers have sent of EgressLimit and AssistLimit, or will for earlier packs.
+	SpentEgress, SpentAssist int64
+	CostPerGB                float64
 
-	earlierPacks              []EarlierPack
-	spentAssist, spentMatched int64
+	earlierPacks []EarlierPack
+	spentMatched int64
 	// earlierEgress is what earlierPacks use of the budget.
 	earlierEgress int64
 }
@@ -276,7 +276,7 @@ func (m *model) estimateCompletions() {
 func (m *model) assistNarrowMisses(spareBytes float64) (byteCount float64) {
 	pieceCount := manifest.Header{TotalSize: m.PackSize, PieceSize: m.PieceSize}.PieceCount()
 	maxShortfall := float64(grants.ComputeMaxAssist(pieceCount, false)) * float64(m.PieceSize)
-	limit := min(float64(m.AssistLimit-m.spentAssist), spareBytes, m.BudgetRate*originEfficiency*(m.Deadline-m.firstCopyEnd).Seconds())
+	limit := min(float64(m.AssistLimit-m.SpentAssist), spareBytes, m.BudgetRate*originEfficiency*(m.Deadline-m.firstCopyEnd).Seconds())
 	if m.EgressLimit > 0 {
 		limit = min(limit, float64(m.computeSpareTotal()))
 	}

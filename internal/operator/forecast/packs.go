@@ -57,7 +57,7 @@ func (r *Release) sumAllEarlierBytes() (byteCount float64) {
 func (r *Release) AddEarlierPack(earlier EarlierPack, result *Forecast) {
 	earlier.firstCopyEnd = result.firstCopyEnd
 	r.earlierPacks = append(r.earlierPacks, earlier)
-	r.spentAssist += int64(float64(result.AssistCopies) * originEfficiency * float64(earlier.Size))
+	r.SpentAssist += int64(float64(result.AssistCopies) * originEfficiency * float64(earlier.Size))
 	r.spentMatched += int64(float64(result.MatchedCopies) * float64(earlier.Size))
 	r.SpentEgress += int64(result.EgressBytes)
 	r.earlierEgress += int64(result.EgressBytes)

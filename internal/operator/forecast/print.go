@@ -25,7 +25,10 @@ func (f *Forecast) Print(output io.Writer, release Release) error {
 		for _, assumption := range f.Assumptions {
 			fmt.Fprintf(table, "Assuming %s.\n", assumption)
 		}
-		fmt.Fprint(table, "Describe your own members in "+AudienceFileName+" in the operator's directory, or in a file for --audience.\n\n")
+		if f.Assumptions[0] == HouseholdsAssumption {
+			fmt.Fprint(table, "Describe your own members in "+AudienceFileName+" in the operator's directory, or in a file for --audience.\n")
+		}
+		fmt.Fprint(table, "\n")
 	}
 	fmt.Fprintf(table, "%.1f%% can finish. A member that is always online needs %v of upload.\n", 100*f.CompleteShare, f.RequiredUpload)
 	fmt.Fprintf(table, "The origin sends %.2f copies; with control traffic the egress is %v", f.OriginCopies, f.EgressBytes)

@@ -77,7 +77,7 @@ func scaleValue[T ~int64](value T, factor float64) T { return T(float64(value) *
 
 // raiseAssistLimit allows all that the budget can send.
 func raiseAssistLimit(release *Release, _ *scenario.Scenario) string {
-	release.AssistLimit = max(release.AssistLimit, int64(min(release.BudgetRate*release.Deadline.Seconds(), float64(release.PackSize)*float64(release.MemberCount), 1<<62)))
+	release.AssistLimit = max(release.AssistLimit, release.SpentAssist+int64(min(release.BudgetRate*release.Deadline.Seconds(), float64(release.PackSize)*float64(release.MemberCount), 1<<62)))
 	description := fmt.Sprint("raise assist_limit to ", units.Size(release.AssistLimit))
 	if release.EgressLimit > 0 && release.EgressLimit < release.AssistLimit {
 		release.EgressLimit = release.AssistLimit

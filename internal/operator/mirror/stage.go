@@ -32,10 +32,10 @@ type listing struct {
 
 func (m *Mirror) getStagingPath() string { return filepath.Join(m.directory, stagingDirectoryName) }
 
-// StageBucket returns a directory with the bucket's objects, for manifest.Build with excludePatterns. It downloads only
+// StageBucket returns a directory with the bucket's objects, for manifest.Build with options. It downloads only
 // those that m and an earlier call lack. published has the files of the signed versions.
-func (m *Mirror) StageBucket(ctx context.Context, excludePatterns []string, published []manifest.File) (string, error) {
-	listed, err := listBucket(ctx, m.storage, excludePatterns)
+func (m *Mirror) StageBucket(ctx context.Context, options manifest.BuildOptions, published []manifest.File) (string, error) {
+	listed, err := listBucket(ctx, m.storage, options)
 	if err == nil {
 		err = m.takeStagedFiles(published)
 	}
@@ -94,10 +94,10 @@ func collectPaths(files []manifest.File) map[string]bool {
 	return paths
 }
 
-// listBucket checks the names of the objects that a pack with excludePatterns includes.
-func listBucket(ctx context.Context, storage *bucket.Storage, excludePatterns []string) (*listing, error) {
+// listBucket checks the names of the objects that a pack with options includes.
+func listBucket(ctx context.Context, storage *bucket.Storage, options manifest.BuildOptions) (*listing, error) {
 	listed, byFoldedName := &listing{names: map[string]bool{}, omittedPaths: map[string]bool{}}, map[string]string{}
-	findOmission := manifest.NewOmissionFinder(excludePatterns)
+	findOmission := manifest.NewOmissionFinder(options.Exclude)
 	var nameErr error // It yields to the error of a change log.
 	err := storage.VisitObjects(ctx, func(object bucket.Object) error {
 		switch name, other, omittedPath := object.Name, byFoldedName[manifest.FoldPath(object.Name)], findOmission(object.Name); {
@@ -117,7 +117,7 @@ func listBucket(ctx context.Context, storage *bucket.Storage, excludePatterns []
 		}
 		return nil
 	})
-	if err = cmp.Or(err, nameErr); err == nil && len(listed.objects) == 0 {
+	if err = cmp.Or(err, nameErr); err == nil && len(listed.objects) == 0 && !options.MayBeEmpty {
 		err = fmt.Errorf("%v: it has no file; check the bucket and the prefix", storage)
 	}
 	return listed, err

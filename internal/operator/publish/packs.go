@@ -35,6 +35,9 @@ type PackOptions struct {
 	IsEdition bool
 	// KeepsDeadline means that manifest.BuildOptions.Deadline applies only if the pack is new.
 	KeepsDeadline bool
+	// ReviewTakedownAddition, unless it is nil, can refuse new contents that would join a scheduled takedown. Only the
+	// operator knows whether its time is really still ahead, because every clock may be slow.
+	ReviewTakedownAddition func(TakedownAddition) error
 
 	// findInheritedEmbargo, unless nil, returns the embargo that the file at path must have, or nil.
 	findInheritedEmbargo func(path string) *plannedEmbargo

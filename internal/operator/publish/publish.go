@@ -37,7 +37,7 @@ func Pack(ctx context.Context, directory *operator.Directory, target PackOptions
 	if err := directory.CheckKeysOutside(sourceDirectory); err != nil {
 		return nil, err
 	}
-	return publishLocation(ctx, directory, target, location{servedDirectory: sourceDirectory, prepareFiles: func() (string, error) { return sourceDirectory, nil }}, options)
+	return publishLocation(ctx, directory, target, location{servedDirectory: sourceDirectory, prepareFiles: func(manifest.BuildOptions) (string, error) { return sourceDirectory, nil }}, options)
 }
 
 // location is where the files of a publication are.
@@ -47,7 +47,7 @@ type location struct {
 	// servedDirectory is where an origin on this machine reads them once the version is signed.
 	servedDirectory string
 	// prepareFiles returns the directory to hash. It changes no file that an origin serves.
-	prepareFiles func() (string, error)
+	prepareFiles func(manifest.BuildOptions) (string, error)
 }
 
 // publishLocation reads everything that another command can change inside the transaction, which is repeated after such a change.
@@ -84,12 +84,12 @@ func addVersion(ctx context.Context, directory *operator.Directory, t *operator.
 		options.PreviousHeader, options.Earlier = &previous, openEarlierVersions(directory, pack)
 		options.Previous, _ = directory.OpenSource(&previous) // A lost record must not block a correction.
 	}
-	target.Name = pack.Name
+	target.Name, options.MayBeEmpty = pack.Name, isWhollyTakenDown(next.Takedowns, options.Previous, time.Now())
 	embargoes, err := addEmbargoes(directory, authority, next, target, options.Published)
 	if err != nil {
 		return nil, err
 	}
-	sourceDirectory, err := files.prepareFiles()
+	sourceDirectory, err := files.prepareFiles(options)
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +118,10 @@ func addVersion(ctx context.Context, directory *operator.Directory, t *operator.
 	pack.Manifest = source.Header()
 	next.SetPack(pack)
 	rebindEdition(directory, next, pack, source)
-	if err := takedown.AmendScheduled(directory, t, options.Published, record); err != nil {
+	if err = takedown.AmendScheduled(directory, t, options.Published, record); err == nil && target.ReviewTakedownAddition != nil && !pack.IsEdition() {
+		err = reviewTakedownAdditions(t.Base.Catalog.Takedowns, next.Takedowns, options.Previous, source, target.ReviewTakedownAddition)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if err := checkPackDirectories(directory, next, pack, source); err != nil {

@@ -24,8 +24,8 @@ func publishBucket(ctx context.Context, directory *operator.Directory, target Pa
 	defer copied.Close() // A lost index only costs time.
 	// Only a complete stage is discarded. That of a failed download lets a repetition resume.
 	var mustDiscardStage bool
-	stageFiles := func() (string, error) {
-		stagingDirectory, err := copied.StageBucket(ctx, directory.Config.Exclude, directory.ListMirroredFiles(storage))
+	stageFiles := func(options manifest.BuildOptions) (string, error) {
+		stagingDirectory, err := copied.StageBucket(ctx, options, directory.ListMirroredFiles(storage))
 		mustDiscardStage = err == nil || disk.IsFull(err)
 		return stagingDirectory, err
 	}

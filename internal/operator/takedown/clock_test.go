@@ -46,11 +46,3 @@ func TestCutUnderAFastClockMarksTheTakedownUntilItIsAdded(t *testing.T) {
 	expectOmitsLaterFiles(t, directory, false)
 	expectDeleted(t, directory, 3, "film")
 }
-
-func TestLimitSlowClockAddsAReplacementToAnAppliedTakedown(t *testing.T) {
-	directory, now := operatortest.InitDirectory(t), time.Now()
-	publishFilmAt(t, directory, "one", "A", now.Add(-3*time.Hour))
-	operatortest.TakeDown(t, directory, "one/film", now.Add(-time.Hour))
-	publishFilmAt(t, directory, "one", "B", now.Add(-2*time.Hour))
-	expectDeleted(t, directory, 2, "film")
-}

@@ -39,6 +39,8 @@ type BuildOptions struct {
 	BudgetRate int64
 	// Exclude lists patterns of the entries to leave out. It must pass CheckExclusions.
 	Exclude []string
+	// MayBeEmpty allows a version without files.
+	MayBeEmpty bool
 	// SelectEmbargo is nil for a pack without encrypted files.
 	SelectEmbargo EmbargoSelector
 	// ExpectsEncryption, unless nil, predicts SelectEmbargo for a file without a digest. A wrong answer only costs time.
@@ -87,6 +89,9 @@ func Build(ctx context.Context, directory string, options BuildOptions) (*Source
 	scanned, err := scanDirectory(directory, options.Exclude, func(table *Table) []PathProblem { return table.findLongPaths(options) })
 	if err != nil {
 		return nil, err
+	}
+	if len(scanned.table.Files) == 0 && !options.MayBeEmpty {
+		return nil, fmt.Errorf("source directory %s has no files", directory)
 	}
 	if err := scanned.waitUntilSettled(ctx, directory, options); err != nil {
 		return nil, err

@@ -47,9 +47,6 @@ func scanDirectory(directory string, excludePatterns []string, extraChecks ...fu
 	if err := newPathError(append(s.problems, s.table.findPathProblems()...)); err != nil {
 		return nil, err
 	}
-	if len(s.table.Files) == 0 {
-		return nil, fmt.Errorf("source directory %s has no files", directory)
-	}
 	s.recordUnusedPatterns()
 	return &s.listing, nil
 }
