@@ -35,7 +35,7 @@ func NewDirectoryWithState(current *state.State) *Directory {
 func (s *ShopLog) Directory() *Directory { return s.directory }
 
 func NewShopKey(issuer *identity.Issuer, personal embargo.Key) *ShopKey {
-	return &ShopKey{issuer, personal}
+	return &ShopKey{Issuer: issuer, personal: personal}
 }
 
 func (d *Directory) ConfigText() []byte         { return d.configText }

@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -85,5 +86,21 @@ func TestJoinDropsAnOrderThatItsAudienceRulesOut(t *testing.T) {
 	notes := operatortest.RecoverWithLog(t, recovered, original)
 	if pack, _ := recovered.Catalog().FindPack("Screeners"); pack.Group != "jury" || !strings.Contains(strings.Join(notes, "\n"), "had the order") {
 		t.Errorf("actual group %q and notes %q, expected the jury and a note about the order", pack.Group, notes)
+	}
+}
+
+func TestLateCatalogRemovesAMemberWhoWasReplacedMeanwhile(t *testing.T) {
+	original := operatortest.InitWithTwoMembers(t)
+	for _, address := range []roster.Reference{"a@example.org", "b@example.org"} {
+		_, err := roster.SetGroup(original, "jury", address, true)
+		operatortest.RequireNoError(t, err)
+	}
+	recovered := operatortest.RecoverCopy(t, original, 0)
+	operatortest.ExpectMembers(t, 1)(roster.SetGroup(original, "jury", roster.Reference("a@example.org"), false))
+	_, removedErr := operatortest.ReplaceMembers(recovered, roster.Reference("a@example.org"), false)
+	kept, err := operatortest.ReplaceMembers(recovered, roster.Reference("b@example.org"), false)
+	operatortest.RequireNoError(t, errors.Join(removedErr, err))
+	if recoverFromMember(t, recovered, original); !slices.Equal(recovered.Catalog().Groups["jury"], kept) {
+		t.Errorf("actual jury %v, expected %v", recovered.Catalog().Groups["jury"], kept)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"pollen/internal/operator/roster"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/textfile"
 	"pollen/internal/protocol/catalog"
@@ -29,12 +30,15 @@ const (
 type ShopKey struct {
 	*identity.Issuer
 	personal embargo.Key
+	// AddressKey is the result of roster.DeriveAddressKey. A file that 0.5.0 has written lacks it.
+	AddressKey []byte
 }
 
 type shopKeyFile struct {
 	Version     int    `json:"version"`
 	Issuer      []byte `json:"issuer"`
 	PersonalKey []byte `json:"personal_key"`
+	AddressKey  []byte `json:"address_key,omitempty"`
 }
 
 // Token returns the secret with which the ticket shop authenticates. It does not reveal k.
@@ -69,7 +73,7 @@ func LoadShopKey(path string) (*ShopKey, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load %s: %w", GetShopKeyPath(path), err)
 	}
-	return &ShopKey{issuer, embargo.Key(file.PersonalKey)}, nil
+	return &ShopKey{issuer, embargo.Key(file.PersonalKey), file.AddressKey}, nil
 }
 
 // IssueShopKey writes the shop key to the directory, and first creates one if none is in force.
@@ -80,13 +84,13 @@ func (d *Directory) IssueShopKey() (key *ShopKey, err error) {
 			t.Catalog.ShopKey = catalog.ShopKey{PublicKey: t.Authority.NewIssuer(nonce).PublicKey(), Nonce: nonce}
 			t.draft.IsSnapshot = true // Readers look for summaries only after a snapshot with a delegate.
 		}
-		key = &ShopKey{t.Authority.NewIssuer(t.Catalog.ShopKey.Nonce), d.keys.PersonalKey()}
+		key = &ShopKey{t.Authority.NewIssuer(t.Catalog.ShopKey.Nonce), d.keys.PersonalKey(), roster.DeriveAddressKey(t.Authority)}
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	encoded, _ := json.Marshal(shopKeyFile{shopKeyFormatVersion, key.Encode(), key.personal[:]}) // The type can be encoded.
+	encoded, _ := json.Marshal(shopKeyFile{shopKeyFormatVersion, key.Encode(), key.personal[:], key.AddressKey}) // The type can be encoded.
 	return key, disk.WriteFile(GetShopKeyPath(d.Path), append(encoded, '\n'), 0o600)
 }
 

@@ -32,6 +32,7 @@ func Replay(transaction *state.Transaction, authority *identity.Authority, branc
 	r := &replay{Fork: branch, transaction: transaction, next: transaction.Catalog}
 	r.notes = roster.NewEditor(transaction, authority).ReplayFork(branch)
 	r.next.RevokedKeys = slices.Concat(r.next.RevokedKeys, slices.DeleteFunc(slices.Clone(r.Lost.Catalog.RevokedKeys), r.next.IsKeyRevoked))
+	r.noteInferredRemovals()
 	r.replayShopKey()
 	r.replayRecords()
 	r.replayPacks()
@@ -47,6 +48,7 @@ func DescribeOrphan(winner *state.State, orphan *catalog.Catalog) state.Fork {
 	lost := &state.State{Catalog: orphan, Exclusions: map[state.ExclusionKey]state.Exclusion{}}
 	for name, members := range orphan.Groups {
 		for _, member := range winner.Catalog.Groups[name] {
+			member = findKnownPredecessor(winner, orphan, member)
 			if key := (state.ExclusionKey{Set: name, Member: member}); (orphan.HasMember(member) || orphan.UnlistedCount > 0) && !members.Contains(member) && !orphan.IsRevoked(member) {
 				lost.Exclusions[key] = state.Exclusion{Key: key}
 			}
@@ -54,6 +56,19 @@ func DescribeOrphan(winner *state.State, orphan *catalog.Catalog) state.Fork {
 	}
 	isMissed := func(changelog.ID) bool { return true }
 	return state.Fork{Lost: lost, IsMissedByWinner: isMissed, IsMissedByLost: isMissed}
+}
+
+// findKnownPredecessor returns the first of member and its predecessors in winner that orphan shows, or else the last.
+func findKnownPredecessor(winner *state.State, orphan *catalog.Catalog, member identity.MemberID) identity.MemberID {
+	for range winner.Links {
+		link, isLinked := winner.FindLink(member)
+		isShown := orphan.HasMember(member) || slices.ContainsFunc(slices.Collect(maps.Values(orphan.Groups)), func(members catalog.MemberSet) bool { return members.Contains(member) })
+		if !isLinked || isShown {
+			break
+		}
+		member = link.Predecessor
+	}
+	return member
 }
 
 func (r *replay) addNote(format string, arguments ...any) {
@@ -75,16 +90,20 @@ func (r *replay) hasOnlyLostChanged(key string) bool {
 	return r.hasLostChanged(key) && !r.IsMissedByLost(r.transaction.Base.Revisions[key])
 }
 
+// noteInferredRemovals lists the members that an orphan has taken from each group. It may never have had them.
+func (r *replay) noteInferredRemovals() {
+	for _, name := range slices.Sorted(maps.Keys(r.Lost.Catalog.Groups)) {
+		removed := catalog.SubtractMembers(catalog.SubtractMembers(r.transaction.Base.Catalog.Groups[name], r.next.Groups[name]), r.next.Revoked)
+		if r.Lost.Revisions == nil && len(removed) > 0 {
+			r.addNote(`group %q has lost %d members that the other branch may have removed, such as #%d; "pollen group" adds them`, name, len(removed), removed[0])
+		}
+	}
+}
+
 // replayUnlistedMembers allows for the members that an orphan only counts. A member that has seen that count accepts no lower one,
 // so revoked numbers that were never issued make up the difference.
 func (r *replay) replayUnlistedMembers() error {
 	orphan := r.Lost.Catalog
-	for _, name := range slices.Sorted(maps.Keys(orphan.Groups)) {
-		removed := slices.DeleteFunc(slices.Clone(catalog.SubtractMembers(r.transaction.Base.Catalog.Groups[name], r.next.Groups[name])), orphan.HasMember)
-		if orphan.UnlistedCount > 0 && len(removed) > 0 {
-			r.addNote(`group %q has lost %d members that the other branch may have removed, such as #%d; "pollen group" adds them`, name, len(removed), removed[0])
-		}
-	}
 	missingCount := orphan.MemberCount - r.next.MemberCount
 	if missingCount <= 0 {
 		return nil

@@ -8,12 +8,20 @@ import (
 	"slices"
 
 	"pollen/internal/operator/state"
+	"pollen/internal/protocol/identity"
 )
 
-// newAddressHasher returns the function that gives the keys of state.State.FormerAddresses. It is
-// keyed, so a hash reveals nothing without the operator's key.
+// DeriveAddressKey returns the key of the hashes in state.State.FormerAddresses. They reveal nothing without it.
+func DeriveAddressKey(authority *identity.Authority) []byte {
+	return authority.Sign("former-address/1", nil)
+}
+
+// newAddressHasher returns the function that gives the keys of state.State.FormerAddresses.
 func (e *Editor) newAddressHasher() func(address string) string {
-	key := e.authority.Sign("former-address/1", nil)
+	return newKeyedHasher(DeriveAddressKey(e.authority))
+}
+
+func newKeyedHasher(key []byte) func(address string) string {
 	return func(address string) string {
 		hash := hmac.New(sha256.New, key)
 		hash.Write([]byte(NormalizeLabel(address)))
@@ -43,4 +51,20 @@ func (e *Editor) checkFormerAddresses(list *MemberList) error {
 		}
 	}
 	return list.joinBadRows(badRows)
+}
+
+// CheckFormerAddress refuses an address without members that a member has had, because the request would miss that person.
+// With allowsErased it accepts one whose owner has no known address. addressKey is the result of DeriveAddressKey.
+func (e ShopEditor) CheckFormerAddress(addressKey []byte, address string, allowsErased bool) error {
+	formerAddresses := e.editor.transaction.Base.FormerAddresses
+	if len(formerAddresses) == 0 || address == "" || e.editor.listAddressMembers(address) != nil {
+		return nil
+	}
+	switch former, isFormer := formerAddresses[newKeyedHasher(addressKey)(address)]; {
+	case isFormer && e.editor.getAddress(former.Member) != "":
+		return fmt.Errorf("%w; member %d now has another one", ErrFormerAddress, former.Member)
+	case isFormer && !allowsErased:
+		return fmt.Errorf(`%w; an invitation with "readmit": true admits it anew`, ErrFormerAddress)
+	}
+	return nil
 }

@@ -15,6 +15,7 @@ var (
 	ErrUnknownMember = errors.New("no member matches")
 	ErrRevoked       = errors.New("the member is revoked")
 	ErrReplaced      = errors.New("the invitation was replaced")
+	ErrFormerAddress = errors.New("the address was changed or erased")
 	ErrLimit         = errors.New("a limit is reached")
 )
 

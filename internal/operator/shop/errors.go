@@ -71,6 +71,8 @@ func (r request) describeRefusal(err error) error {
 		refusal.Code, refusal.Message = "revoked", err.Error()+`; an invitation with "readmit": true admits its address again`
 	case errors.Is(err, roster.ErrReplaced):
 		refusal.Code = "replaced"
+	case errors.Is(err, roster.ErrFormerAddress):
+		refusal.Code = "former_address"
 	}
 	return refusal
 }

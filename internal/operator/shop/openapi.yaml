@@ -175,7 +175,7 @@ components:
                 type: string
                 description: >-
                   400 invalid_request; 401 unauthorized; 404 unknown_member; 404 and 405 unknown_operation;
-                  409 revoked, replaced, limit_reached; 413 body_too_large; 422 unknown_group, idempotency_key_reused;
+                  409 revoked, replaced, former_address, limit_reached; 413 body_too_large; 422 unknown_group, idempotency_key_reused;
                   429 too_many_requests; 503 storage_unavailable, log_outdated, outcome_unknown.
                 enum:
                   - invalid_request
@@ -184,6 +184,7 @@ components:
                   - unknown_operation
                   - revoked
                   - replaced
+                  - former_address
                   - limit_reached
                   - body_too_large
                   - unknown_group

@@ -167,6 +167,9 @@ func (c *call) applyTo(t *operator.ShopTransaction) outcome {
 		return outcome{err: errReusedKey}
 	}
 	result, err := c.identity, c.request.checkGroups(t)
+	if err == nil { // Any other operation finds no member for an erased address.
+		err = t.CheckFormerAddress(c.key.AddressKey, c.request.Email, c.request.Readmit || !slices.Contains(c.operation.fields, fieldReadmit))
+	}
 	if err == nil {
 		result.Members, result.IsNew, err = c.operation.apply(t, c.request)
 	}

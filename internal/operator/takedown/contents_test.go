@@ -178,3 +178,14 @@ func TestRenamedFilmStaysInItsTakedownAfterAMistakenWithdrawal(t *testing.T) {
 	runTakedownSteps(t, directory, "publish one film=A x=B", "later one/film", "publish one renamed=A x=B", "publish one x=B", "publish one renamed=A x=B")
 	expectDeleted(t, directory, 4, "renamed")
 }
+
+func TestSecondOfTwoSimultaneousTakedownsDeletesTheSharedFilm(t *testing.T) {
+	t.Parallel()
+	directory := operatortest.InitDirectory(t)
+	runTakedownSteps(t, directory, "publish one film=A x=B", "publish two film=A y=C")
+	plan, err := takedown.NewPlan(directory, []string{"one"})
+	operatortest.RequireNoError(t, err)
+	runTakedownSteps(t, directory, "now two")
+	operatortest.RequireNoError(t, takedown.Add(directory, plan, time.Time{}))
+	expectDeleted(t, directory, 1, "film", "x")
+}

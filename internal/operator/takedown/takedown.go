@@ -96,7 +96,7 @@ func Add(directory *operator.Directory, plan Plan, at time.Time) error {
 	return updateTakedowns(directory, func(t *operator.Transaction) error {
 		next := t.Catalog
 		targets, err := loadTakedownTargets(directory)
-		if err == nil && plan.target.version != next.NewestVersion() { // Another command has published since the plan.
+		if err == nil { // Another command may have published or taken down a copy since the plan.
 			plan, err = NewPlanAt(directory, plan.target.paths, at)
 		}
 		if err != nil {
