@@ -41,8 +41,7 @@ func (d *Directory) RestartTotal(accountID *string, stated *catalog.EgressStart)
 			next.EgressAccount, next.EgressStart = *accountID, catalog.EgressStart{}
 		}
 		if stated != nil {
-			next.EgressStart = catalog.EgressStart{Counts: d.collectEgressCounts(), SpentBytes: stated.SpentBytes, AssistBytes: stated.AssistBytes}
-			next.EgressStart.AssistOrigin = cmp.Or(d.Config.Origins[0].Name, string(d.Config.Origins[0].Address))
+			next.EgressStart = catalog.EgressStart{Counts: d.collectEgressCounts(), SpentBytes: stated.SpentBytes, AssistBytes: stated.AssistBytes, StatementTime: time.Now().UnixNano()}
 		}
 		return nil
 	})

@@ -30,19 +30,34 @@ func (f *fixture) countAssistedPieces(address string, member identity.MemberID) 
 	return assistedCount
 }
 
-func TestOnlyOneOriginAssistsAnUnnamedMember(t *testing.T) {
+func TestOnlyTheFirstOriginAssistsWhateverTheShares(t *testing.T) {
 	f := newFixture(t, smallPackSize, "100MB/s", 3)
 	_, err := roster.SetPriority(f.directory, roster.Reference("1"), true)
 	f.checkError(err)
-	for member := identity.MemberID(1); member < 20; member++ {
-		originCount, expected := 0, map[bool]int{true: 3, false: 1}[member == 1]
-		for _, listed := range f.directory.Catalog().Origins {
-			if f.countAssistedPieces(listed.Address, member) > 0 {
-				originCount++
+	for _, shares := range [][]float64{{0.8, 0.1, 0.1}, {0.1, 0.1, 0.8}} {
+		for index, share := range shares {
+			f.directory.Config.Origins[index].Share = share
+		}
+		f.checkError(f.directory.Apply())
+		for member := identity.MemberID(1); member < 20; member++ {
+			for index, listed := range f.directory.Catalog().Origins {
+				if count := f.countAssistedPieces(listed.Address, member); (count > 0) != (index == 0) {
+					t.Errorf("shares %v, member %d: actual %d pieces from origin %d, expected some only from origin 0", shares, member, count, index)
+				}
 			}
 		}
-		if originCount != expected {
-			t.Errorf("member %d: actual assist from %d origins, expected %d", member, originCount, expected)
-		}
+	}
+}
+
+func TestNamedMemberGetsItsWholeShortfallWithSeveralOrigins(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, smallPackSize, "100MB/s", 2)
+	f.directory.Config.Origins[0].Share, f.directory.Config.Origins[1].Share = 0.2, 0.8
+	f.checkError(f.directory.Apply())
+	first, _ := f.startOrigin(Config{Index: 0, Host: unsyncedHost})
+	f.startOrigin(Config{Index: 1, Host: unsyncedHost})
+	f.waitUntil("the named member is complete", f.startLateMember().isComplete)
+	if actual := first.Status().GrantedBytes[superseed.GrantAssist]; actual < smallPackSize/2 {
+		t.Errorf("assist bytes: actual %d, expected most of %d", actual, smallPackSize)
 	}
 }

@@ -146,9 +146,7 @@ func (c *Config) checkRate(current *catalog.Catalog) error {
 // computeRemainingEgress returns this origin's share of what is left of the operator's total, in bytes.
 func (o *Origin) computeRemainingEgress() int64 {
 	if o.config.Account != nil {
-		if remainingBytes := o.config.Account.Status().RemainingBytes; remainingBytes != budget.Unlimited {
-			return int64(float64(remainingBytes) * o.getShare())
-		}
+		return o.config.Account.Status().RemainingBytes
 	}
 	return budget.Unlimited
 }

@@ -22,6 +22,9 @@ const (
 
 	assistKey         uint64 = math.MaxUint64     // the value is bytes that deadline assist spent on unrecorded members
 	earlierPieceKey   uint64 = math.MaxUint64 - 1 // the value is the hash prefix of a piece of an earlier version
+	ownPieceKey       uint64 = math.MaxUint64 - 2 // the value is the hash prefix of a piece whose first copy is this origin's
+	otherPieceKey     uint64 = math.MaxUint64 - 3 // the same for another origin's
+	originCountKey    uint64 = math.MaxUint64 - 4 // the value is the number of origins among which those were divided
 	firstUnmatchedKey uint64 = 1 << 61            // plus a member; the value is bytes that it got without an upload
 	firstAssistKey    uint64 = 1 << 62            // plus a member; the value is bytes that deadline assist gave it
 	firstAbsenceKey   uint64 = 1 << 63            // plus a member; the value is an expiry in Unix seconds, or 0 after its return
@@ -35,6 +38,9 @@ type deliveries struct {
 	// earlierHashes are the delivered pieces that only earlier versions have, oldest
 	// first. Members retain them, so a version that restores them needs no first copy.
 	earlierHashes []uint64
+	// isOwnByHash has the pieces of the last version that originCount origins have divided. It is empty for a single origin.
+	isOwnByHash map[uint64]bool
+	originCount int
 	// assistedBytes has what each member got from deadline assist in any version, and under 0 what assistKey counts.
 	assistedBytes map[identity.MemberID]int64
 	// unmatchedBytes is superseed.Config.UnmatchedBytes, for all versions.
@@ -51,7 +57,7 @@ func decodeDeliveries(encoded []byte, source *manifest.Source) deliveries {
 	header := source.Header()
 	past := deliveries{
 		pieces: bitmap.New(header.PieceCount()), assistedBytes: map[identity.MemberID]int64{},
-		unmatchedBytes: map[identity.MemberID]int64{}, absenceExpiries: map[identity.MemberID]time.Time{},
+		unmatchedBytes: map[identity.MemberID]int64{}, absenceExpiries: map[identity.MemberID]time.Time{}, isOwnByHash: map[uint64]bool{},
 	}
 	if len(encoded) < deliveryHeaderSize || !bytes.HasPrefix(encoded, []byte(deliveryMagic)) {
 		return past
@@ -62,6 +68,10 @@ func decodeDeliveries(encoded []byte, source *manifest.Source) deliveries {
 		switch key, value := binary.LittleEndian.Uint64(record), binary.LittleEndian.Uint64(record[8:]); {
 		case key == earlierPieceKey, !isSameVersion && key < manifest.MaxPieceCount:
 			past.earlierHashes = append(past.earlierHashes, value)
+		case key == ownPieceKey, key == otherPieceKey:
+			past.isOwnByHash[value] = key == ownPieceKey
+		case key == originCountKey:
+			past.originCount = int(min(value, math.MaxInt32))
 		case key == assistKey, isMemberKey(key, firstAssistKey), isMemberKey(key, firstUnmatchedKey), isSameVersion:
 			past.applyRecord(key, value, source)
 		}
@@ -117,6 +127,28 @@ func (d *deliveries) restoreEarlierPieces(source *manifest.Source) {
 	d.earlierHashes = d.earlierHashes[max(len(d.earlierHashes)-maxEarlierHashes, 0):]
 }
 
+// keepOwners takes the pieces of source that the shares of originCount origins give this one. A piece keeps its former origin, which alone
+// knows whether it was delivered, unless no first copy has begun, or an origin has been removed before this one's part had ended.
+func (d *deliveries) keepOwners(source *manifest.Source, own *bitmap.Bitmap, originCount int) {
+	former, isUnfinished := d.isOwnByHash, false
+	for piece := range own.Len() {
+		isUnfinished = isUnfinished || former[getHashPrefix(source, piece)] && !d.pieces.Has(piece)
+	}
+	if d.pieces.Count() == 0 || isUnfinished && originCount < d.originCount {
+		former = nil
+	}
+	d.isOwnByHash, d.originCount = map[uint64]bool{}, originCount
+	for piece := range own.Len() {
+		hash := getHashPrefix(source, piece)
+		if isOwn, isKnown := former[hash]; isOwn {
+			own.Set(piece)
+		} else if isKnown {
+			own.Clear(piece)
+		}
+		d.isOwnByHash[hash] = d.isOwnByHash[hash] || own.Has(piece)
+	}
+}
+
 func encodeDeliveries(past deliveries, source *manifest.Source) []byte {
 	encoded := binary.LittleEndian.AppendUint64([]byte(deliveryMagic), source.Header().ContentID())
 	for member, byteCount := range past.assistedBytes {
@@ -127,6 +159,16 @@ func encodeDeliveries(past deliveries, source *manifest.Source) []byte {
 	}
 	for _, hash := range past.earlierHashes {
 		encoded = appendDeliveryRecord(encoded, earlierPieceKey, hash)
+	}
+	for hash, isOwn := range past.isOwnByHash {
+		key := otherPieceKey
+		if isOwn {
+			key = ownPieceKey
+		}
+		encoded = appendDeliveryRecord(encoded, key, hash)
+	}
+	if past.originCount > 0 {
+		encoded = appendDeliveryRecord(encoded, originCountKey, uint64(past.originCount))
 	}
 	for member, expiry := range past.absenceExpiries {
 		encoded = appendDeliveryRecord(encoded, firstAbsenceKey+uint64(member), uint64(expiry.Unix()))

@@ -14,7 +14,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"pollen/internal/origin/superseed"
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 )
@@ -65,6 +67,19 @@ func (l *deliveryLog) startVersion(source *manifest.Source) (_ deliveries, isFir
 		pieces: l.content.pieces.Clone(), assistedBytes: maps.Clone(l.content.assistedBytes),
 		unmatchedBytes: maps.Clone(l.content.unmatchedBytes), absenceExpiries: maps.Clone(l.content.absenceExpiries),
 	}, isFirst
+}
+
+// selectOwnPieces stores and returns superseed.Config.OwnPieces for the version of the last startVersion.
+func (l *deliveryLog) selectOwnPieces(policy superseed.Config) *bitmap.Bitmap {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if policy.OriginCount <= 1 && len(l.content.isOwnByHash) == 0 {
+		return nil
+	}
+	own := policy.ListShare()
+	l.content.keepOwners(l.source, own, policy.OriginCount)
+	l.reportError(l.rewriteFileLocked())
+	return own
 }
 
 func (l *deliveryLog) readContentLocked() []byte {

@@ -86,6 +86,7 @@ func startDistribution(o *Origin, current *catalog.Catalog, pack catalog.Pack, s
 		o.counters.loggedAssistBytes.Add(past.sumAssistedBytes())
 	}
 	policy.Delivered, policy.AssistedBytes, policy.StartTime = past.pieces, past.assistedBytes, time.Now()
+	policy.OwnPieces = log.selectOwnPieces(policy)
 	balance := o.getMatchedBalance(pack.Name)
 	policy.UnmatchedBytes, policy.UnspentMatchedBytes = past.unmatchedBytes, balance.unspentBytes
 	ctx, cancel := context.WithCancel(context.Background())

@@ -69,9 +69,9 @@ type Config struct {
 	// FindUsableShare, if not nil, returns how much of this origin's share in a catalog no other origin
 	// may still be using. The caller calls ReapplyCatalog when that has risen.
 	FindUsableShare func(*catalog.Catalog) float64
-	// ComputeAssistExcess, if not nil, returns the bytes that other origins have spent on assist beyond their
-	// shares in a catalog. The caller calls ReapplyCatalog when that has risen.
-	ComputeAssistExcess func(*catalog.Catalog) int64
+	// ComputeAssistOffset, if not nil, returns what must be added to Status.AssistBytes to get the bytes that count against
+	// a catalog's assist limit. The caller calls ReapplyCatalog when that has changed.
+	ComputeAssistOffset func(*catalog.Catalog) int64
 	// IsResumed means that the process has been running. New then leaves it to CheckReady to report a budget that is too low.
 	IsResumed bool
 	// MaxSessions bounds the open pack sessions; zero means superseed.DefaultMaxSessions.

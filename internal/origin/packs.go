@@ -3,13 +3,13 @@ package origin
 import (
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 
 	"pollen/internal/origin/superseed"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/films"
-	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
 
@@ -117,19 +117,19 @@ func (o *Origin) buildSeederConfig(current *catalog.Catalog, pack catalog.Pack) 
 		Seed: header.ContentID(), ShareStart: start, ShareEnd: end, IsCorrection: header.Version > 1,
 		MemberCount: current.CountAudience(pack), Rate: o.computeRate(current), PriorityMembers: current.PriorityMembers,
 		Published: header.Published, Deadline: header.Deadline, AssistLimit: assistLimit, UsesEntrySwaps: current.UsesEntrySwaps(pack),
-		MatchedShare: float64(current.GetMatchedRescuePercent()) / 100, OtherPackBytes: otherPackBytes,
-		IsFirstChoice: func(member identity.MemberID) bool {
-			return catalog.RankOrigins(member, current.Origins)[0].Address == o.config.Address
-		},
+		MatchedShare: float64(current.GetMatchedRescuePercent()) / 100, OtherPackBytes: otherPackBytes, OriginCount: len(current.Origins),
 	}
 }
 
-// computeAssistLimit returns this origin's share of the assist limit, less what others have spent beyond theirs.
+// computeAssistLimit returns the value that Status.AssistBytes may reach. Only the first origin assists, so that the limit
+// and each member's tenth have one owner whatever the shares.
 func (o *Origin) computeAssistLimit(current *catalog.Catalog) int64 {
-	start, end := o.findShare(current)
-	limit := int64(float64(current.AssistLimit) * (end - start))
-	if o.config.ComputeAssistExcess != nil {
-		limit -= o.config.ComputeAssistExcess(current)
+	limit := current.AssistLimit
+	if limit == 0 || current.Origins[0].Address != o.config.Address {
+		return 0
+	}
+	if o.config.ComputeAssistOffset != nil {
+		limit = min(limit, math.MaxInt64/2) - o.config.ComputeAssistOffset(current)
 	}
 	return max(limit, 0)
 }

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"pollen/internal/origin/superseed"
 	"pollen/internal/peer/originclient"
+	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/platform/units"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
@@ -190,4 +192,41 @@ func TestIdleMemberRepeatsItsDemandAfterANewRegistration(t *testing.T) {
 	member.demand.UploadRate, member.registrationTime = 2, time.Now()
 	unlock()
 	waitForUploadRate(2)
+}
+
+func TestPiecesKeepTheirOriginAcrossNewShares(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, smallPackSize, "100MB/s", 2)
+	first, stop := f.startOrigin(Config{Index: 0})
+	second, _ := f.startOrigin(Config{Index: 1})
+	f.deliverFirstCopy(first)
+	f.directory.Config.Origins[0].Share, f.directory.Config.Origins[1].Share = 0.9, 0.1
+	f.checkError(f.directory.Apply())
+	stop()
+	first, _ = f.startOrigin(Config{Index: 0})
+	// The first origin may lack the receipts of a member that has completed.
+	if actual, limit := first.Status().UnassignedCount, f.source.Header().PieceCount()/10; actual > limit {
+		t.Errorf("after a restart: actual %d unassigned pieces, expected at most %d", actual, limit)
+	}
+	f.writeFile("subtitle", 100)
+	f.publishPack()
+	f.waitForVersion(first)
+	f.waitForVersion(second)
+	if actual, limit := first.Status().UnassignedCount+second.Status().UnassignedCount, f.source.Header().PieceCount()/5; actual == 0 || actual > limit {
+		t.Errorf("after a correction: actual %d unassigned pieces, expected 1 to %d", actual, limit)
+	}
+}
+
+func TestUnfinishedFirstCopyTakesOverThePiecesOfARemovedOrigin(t *testing.T) {
+	f := newFixture(t, 1<<20, "1MB/s", 1)
+	log, pieceCount := newDeliveryLog(disktest.New(), "/state", slog.New(slog.DiscardHandler)), f.source.Header().PieceCount()
+	log.startVersion(f.source)
+	own := log.selectOwnPieces(superseed.Config{PieceCount: pieceCount, ShareEnd: 0.5, OriginCount: 2})
+	log.recordPiece(f.source, own.FindNext(0))
+	if actual := log.selectOwnPieces(superseed.Config{PieceCount: pieceCount, ShareEnd: 0.1, OriginCount: 2}).Count(); actual != own.Count() {
+		t.Errorf("with a lower share: actual %d pieces, expected %d", actual, own.Count())
+	}
+	if actual := log.selectOwnPieces(superseed.Config{PieceCount: pieceCount, ShareEnd: 1, OriginCount: 1}).Count(); actual != pieceCount {
+		t.Errorf("as the only origin: actual %d pieces, expected %d", actual, pieceCount)
+	}
 }

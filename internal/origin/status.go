@@ -2,6 +2,7 @@ package origin
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 
 	"pollen/internal/origin/liveseed"
@@ -34,6 +35,8 @@ type Status struct {
 	BlockedContents []wire.ContentID
 	// CopyingContents has those whose first copy waits for files from a bucket.
 	CopyingContents []wire.ContentID
+	// LargeSwarms has the packs for which superseed.Seeder.IsSwarmLarge holds.
+	LargeSwarms []wire.ContentID
 	// Live counts the viewers and the pieces of the live stream.
 	Live liveseed.Totals
 }
@@ -66,6 +69,15 @@ func (o *Origin) RaiseAssistCount(byteCount int64) {
 	}
 }
 
+// SetOtherLargeSwarms takes the Status.LargeSwarms of all other origins.
+func (o *Origin) SetOtherLargeSwarms(contents []wire.ContentID) {
+	for _, d := range o.listDistributions() {
+		d.mutex.Lock()
+		d.superSeeder.SetSwarmLargeElsewhere(slices.Contains(contents, d.content))
+		d.mutex.Unlock()
+	}
+}
+
 // Status returns a snapshot.
 func (o *Origin) Status() Status {
 	status := Status{
@@ -87,6 +99,9 @@ func (d *distribution) addStatus(status *Status) {
 	defer d.mutex.Unlock()
 	unassignedCount := d.superSeeder.UnassignedCount()
 	status.SessionCount += len(d.sessions)
+	if d.superSeeder.IsSwarmLarge() {
+		status.LargeSwarms = append(status.LargeSwarms, d.content)
+	}
 	if !d.isBuild { // A platform may have no member.
 		status.UnassignedCount += unassignedCount
 		status.UnassignedBytes[d.content] = min(int64(unassignedCount)*int64(d.header.PieceSize), d.header.TotalSize)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -24,7 +25,7 @@ const (
 )
 
 // assistCounts has the highest wire.ServerStatus.AssistBytes of each origin, by name. That of
-// this origin's name may include a predecessor's.
+// this origin's name may include a predecessor's. It also has the baseline of each statement.
 type assistCounts struct {
 	mutex      sync.Mutex
 	byteCounts map[string]int64 // replaced, never modified
@@ -55,9 +56,19 @@ func (p *Process) followOtherServers(ctx context.Context) (err error) {
 		}
 		if running := p.origin.Load(); running != nil {
 			p.recordOwnAssist(running)
+			running.SetOtherLargeSwarms(p.listOtherLargeSwarms())
 		}
 	}
 	return err
+}
+
+func (p *Process) listOtherLargeSwarms() (contents []wire.ContentID) {
+	for _, result := range p.replica.ListResults() {
+		if result.Status != nil && result.Status.ProcessID != p.id {
+			contents = append(contents, result.Status.LargeSwarms...)
+		}
+	}
+	return contents
 }
 
 // detectOriginRestarts updates processIDs, which has the last wire.ServerStatus.ProcessID of each other origin by address.
@@ -97,8 +108,15 @@ func (p *Process) recordCounts(server catalogsync.Server, status *wire.ServerSta
 	p.raiseAssistCounts(reported)
 }
 
+// recordOwnAssist also records, at the first origin, the sum of all counts when it first sees a statement of the operator.
 func (p *Process) recordOwnAssist(running *origin.Origin) {
 	p.raiseAssistCounts(map[string]int64{p.roles[0].getName(): running.Status().AssistBytes})
+	current, byteCounts := p.config.Directory.Catalog(), p.assistCounts.getByteCounts()
+	if key := current.EgressStart.FormatBaselineKey(); current.EgressStart.StatementTime != 0 && current.Origins[0].Address == p.getOriginAddress() {
+		if _, isRecorded := byteCounts[key]; !isRecorded {
+			p.raiseAssistCounts(map[string]int64{key: sumAssistCounts(byteCounts)})
+		}
+	}
 }
 
 func (p *Process) raiseAssistCounts(reported map[string]int64) {
@@ -106,9 +124,11 @@ func (p *Process) raiseAssistCounts(reported map[string]int64) {
 	counts.mutex.Lock()
 	defer counts.mutex.Unlock()
 	byteCounts, current := map[string]int64{}, p.config.Directory.Catalog()
-	for _, source := range []map[string]int64{counts.byteCounts, reported, {current.EgressStart.AssistOrigin: current.EgressStart.AssistBytes}} {
+	for _, source := range []map[string]int64{counts.byteCounts, reported, current.EgressStart.ListMinAssistCounts()} {
 		for name, byteCount := range source {
-			if entry, _ := current.FindServerEntry(identity.RoleOrigin, name); byteCount > byteCounts[entry.Name] { // The entry may have been given a name.
+			if strings.HasPrefix(name, catalog.BaselineKeyPrefix) {
+				byteCounts[name] = max(byteCounts[name], byteCount)
+			} else if entry, _ := current.FindServerEntry(identity.RoleOrigin, name); byteCount > byteCounts[entry.Name] { // The entry may have been given a name.
 				byteCounts[entry.Name] = byteCount
 			}
 		}
@@ -130,16 +150,22 @@ func (p *Process) applyAssistCounts(byteCounts map[string]int64) {
 	}
 }
 
-// computeAssistExcess returns what the other origins have spent on assist beyond their shares in current.
-func (p *Process) computeAssistExcess(current *catalog.Catalog) (excessBytes int64) {
-	var shareSum float64
-	for _, listed := range current.Origins {
-		shareSum += listed.Share
-	}
-	for name, byteCount := range p.assistCounts.getByteCounts() {
-		if entry, _ := current.FindServerEntry(identity.RoleOrigin, name); entry.Name != p.roles[0].getName() {
-			excessBytes += max(byteCount-int64(float64(current.AssistLimit)*catalog.FindShare(current.Origins, entry.Address)/shareSum), 0)
+// sumAssistCounts returns the sum of the origins' counts in byteCounts.
+func sumAssistCounts(byteCounts map[string]int64) (sum int64) {
+	for name, byteCount := range byteCounts {
+		if !strings.HasPrefix(name, catalog.BaselineKeyPrefix) {
+			sum += byteCount
 		}
 	}
-	return excessBytes
+	return sum
+}
+
+// computeAssistOffset returns what the other origins have spent on assist. The operator's statement in current replaces all that was spent before it.
+func (p *Process) computeAssistOffset(current *catalog.Catalog) int64 {
+	byteCounts := p.assistCounts.getByteCounts()
+	offset := sumAssistCounts(byteCounts) - byteCounts[p.roles[0].getName()]
+	if start := current.EgressStart; start.StatementTime != 0 {
+		offset += start.AssistBytes - byteCounts[start.FormatBaselineKey()]
+	}
+	return offset
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/platform/units"
 	"pollen/internal/platform/wait/waittest"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
@@ -53,15 +55,15 @@ func TestLeaseSurvivesARestartWhileTheFirstOriginIsOff(t *testing.T) {
 	f.checkError(second.Status().Egress.StopCause)
 }
 
-func TestAssistOfOtherOriginsBeyondTheirSharesIsKept(t *testing.T) {
+func TestAssistOfOtherOriginsIsKept(t *testing.T) {
 	f := newFixture(t, 0.25, 0.75)
 	f.directory.Config.AssistLimit = units.Volume{Bytes: 8000}
 	f.checkError(f.directory.Apply())
-	second, stop := f.startOrigin(f.directory.Path, OriginConfig{Index: 1})
-	second.recordCounts(catalogsync.Server{Role: identity.RoleOrigin, Address: f.first}, &wire.ServerStatus{AssistBytes: 7000})
+	first, stop := f.startOrigin(f.directory.Path, OriginConfig{})
+	first.recordCounts(catalogsync.Server{Role: identity.RoleOrigin, Address: f.second}, &wire.ServerStatus{AssistBytes: 7000})
 	stop()
-	second, _ = f.startOrigin(f.directory.Path, OriginConfig{Index: 1})
-	waittest.Until(t, "the origin has the rest of the limit", func() bool { return second.Status().Origin.AssistLimit == 1000 })
+	first, _ = f.startOrigin(f.directory.Path, OriginConfig{})
+	waittest.Until(t, "the origin has the rest of the limit", func() bool { return first.Status().Origin.AssistLimit == 1000 })
 }
 
 func TestFirstTotalIncludesARemovedFirstOrigin(t *testing.T) {
@@ -88,10 +90,12 @@ func TestReplacementOriginLearnsTheAssistOfTheReplacedOne(t *testing.T) {
 	f.checkError(f.directory.Apply())
 	first, _ := f.startOrigin(f.directory.Path, OriginConfig{})
 	first.recordCounts(catalogsync.Server{Role: identity.RoleOrigin, Address: f.second}, &wire.ServerStatus{AssistBytes: 5000})
-	f.applyOrigins(newOrigin(f.first, 0.25), newOrigin(buildAlias(f.second), 0.75))
+	f.applyOrigins(newOrigin(buildAlias(f.second), 0.75), newOrigin(f.first, 0.25))
 	f.waitForRate(first, testBudget/4)
-	replacement, _ := f.startOrigin(f.copyDirectory(), OriginConfig{Index: 1})
-	waittest.Until(t, "the replacement has the rest of its share of the limit", func() bool { return replacement.Status().Origin.AssistLimit == 1000 })
+	path := f.copyDirectory()
+	f.checkError(os.RemoveAll(filepath.Join(path, "state")))
+	replacement, _ := f.startOrigin(path, OriginConfig{})
+	waittest.Until(t, "the replacement has the rest of the limit", func() bool { return replacement.Status().Origin.AssistLimit == 3000 })
 }
 
 func TestReplacementUnderTheSameAddressContinuesTheAssistCount(t *testing.T) {
@@ -160,8 +164,44 @@ func TestAssistOfARenamedOriginIsKeptAndCountsOnce(t *testing.T) {
 	for index, expected := range []int64{3000, 0} {
 		process, _ := f.startOrigin(f.directory.Path, OriginConfig{Index: index})
 		f.waitForRate(process, testBudget/2)
-		if actual := process.Status().Origin; actual.AssistBytes != expected || actual.AssistLimit != 4000 {
-			t.Errorf("origin %d: actual %d of %d bytes, expected %d of 4000", index, actual.AssistBytes, actual.AssistLimit, expected)
+		if actual := process.Status().Origin; actual.AssistBytes != expected || actual.AssistLimit != int64(8000*(1-index)) {
+			t.Errorf("origin %d: actual %d of %d bytes, expected %d of %d", index, actual.AssistBytes, actual.AssistLimit, expected, 8000*(1-index))
 		}
 	}
+}
+
+func TestEachStatementStartsTheCountOfAssistAgain(t *testing.T) {
+	f := newFixture(t, 1)
+	f.directory.Config.AssistLimit = units.Volume{Bytes: 8000}
+	f.applyTotal(1e9)
+	process, stop := f.startOrigin(f.directory.Path, OriginConfig{})
+	f.waitForRate(process, testBudget)
+	waitForRemainder := func(expected int64) {
+		t.Helper()
+		waittest.Until(t, fmt.Sprintf("%d bytes of assist remain", expected), func() bool {
+			status := process.Status().Origin
+			return status.Rate > 0 && max(status.AssistLimit-status.AssistBytes, 0) == expected
+		})
+	}
+	process.origin.Load().RaiseAssistCount(500)
+	for _, stated := range []int64{1e6, 1000} {
+		f.checkError(f.directory.RestartTotal(nil, &catalog.EgressStart{SpentBytes: 1e6, AssistBytes: stated}))
+		f.waitForRate(process, testBudget)
+		waitForRemainder(max(8000-stated, 0))
+	}
+	process.origin.Load().RaiseAssistCount(2500)
+	stop()
+	process, _ = f.startOrigin(f.directory.Path, OriginConfig{})
+	waitForRemainder(5000)
+}
+
+func TestStatementOfAnEarlierReleaseStillRaisesTheCountOfAssist(t *testing.T) {
+	f := newFixture(t, 1)
+	f.applyTotal(1e9)
+	f.checkError(f.directory.UpdateCatalog(func(next *catalog.Catalog) error {
+		next.EgressStart = catalog.EgressStart{SpentBytes: 5000, AssistBytes: 5000, AssistOrigin: f.first}
+		return nil
+	}))
+	process, _ := f.startOrigin(f.directory.Path, OriginConfig{})
+	waittest.Until(t, "the origin continues the stated assist", func() bool { return process.Status().Origin.AssistBytes == 5000 })
 }

@@ -84,7 +84,7 @@ func TestServeKeepsItsStateThroughNamingAndMoves(t *testing.T) {
 	for range 2 {
 		f.waitForRate(process, testBudget)
 		f.waitForAnswers(process, 2)
-		if actual := process.Status(); actual.Egress.Account != account || actual.Origin.AssistBytes != 5000 || process.computeAssistExcess(f.directory.Catalog()) != 0 || len(actual.Others) != 0 {
+		if actual := process.Status(); actual.Egress.Account != account || actual.Origin.AssistBytes != 5000 || process.computeAssistOffset(f.directory.Catalog()) != 0 || len(actual.Others) != 0 {
 			t.Errorf("actual %+v, expected account %s, 5000 bytes of assist and no other server", actual, account)
 		}
 		stop()

@@ -41,7 +41,10 @@ func TestSoleServerWithoutItsDiskSendsNothingUntilItsAssistIsStated(t *testing.T
 	}
 	f.checkError(f.directory.RestartTotal(new(process.Status().Egress.Account), &catalog.EgressStart{SpentBytes: 4e8, AssistBytes: 5000}))
 	f.waitForRate(process, testBudget)
-	waittest.Until(t, "the origin continues the stated assist", func() bool { return process.Status().Origin.AssistBytes == 5000 })
+	waittest.Until(t, "the origin continues the stated assist", func() bool {
+		status := process.Status().Origin
+		return status.AssistLimit-status.AssistBytes == f.directory.Catalog().AssistLimit-5000
+	})
 	if actual := process.Status().Egress.RemainingBytes; actual > 5.9e8 || actual < 5.8e8 {
 		t.Errorf("actual %d remaining bytes, expected just under 5.9e8", actual)
 	}

@@ -99,7 +99,7 @@ func (p *Process) openOrigin(served *role) (running *origin.Origin, err error) {
 		Directory: p.config.Directory, Catalogs: p.config.Directory.Catalogs, Address: address, ListenAddress: served.getListenAddress(), StateDirectory: served.stateDirectory,
 		Budget: p.config.Origin.Budget, Limiter: p.limiter, Loans: p.loans, Account: p.account, DescribeServer: p.describeServer, ServeLog: p.serveLog,
 		FindUsableShare:     func(current *catalog.Catalog) float64 { share, _ := p.findUsableShare(current); return share },
-		ComputeAssistExcess: p.computeAssistExcess,
+		ComputeAssistOffset: p.computeAssistOffset,
 		IsResumed:           p.isResumed, Host: p.config.Host, Logger: p.config.Logger,
 	})
 	if err == nil {

@@ -51,7 +51,7 @@ func (p *Process) describeServer() wire.ServerStatus {
 		Account: status.Egress.Account, SentBytes: status.Egress.SentBytes, SessionCount: status.Origin.SessionCount, LiveAlert: status.Origin.Live.Alert,
 		AssistBytes: status.Origin.AssistBytes, Time: p.config.Host.WallTime().Unix(), ProcessID: p.id, UnassignedBytes: status.Origin.UnassignedBytes,
 		OtherAssistBytes: p.assistCounts.getByteCounts(), OtherSentBytes: status.Egress.RecordedCounts, OriginName: status.OriginName,
-		GrantedSentBytes: status.Egress.OthersSentBytes, LogHeads: p.replica.ListLogHeads(),
+		LargeSwarms: status.Origin.LargeSwarms, GrantedSentBytes: status.Egress.OthersSentBytes, LogHeads: p.replica.ListLogHeads(),
 	}
 	// The caller takes the answer as confirmation that a restart keeps the catalog that it has offered.
 	described.IsCatalogUnsaved = p.replica.SaveState() != nil && !p.config.Directory.HasStoredCatalog() // KeepSaved logs the error.

@@ -26,16 +26,20 @@ const (
 	ControlRate = 1.5
 )
 
-// ComputeSpareEgress returns the payload that assist may take from egressBytes. It leaves one copy
+// ComputeSpareEgress returns the payload that assist may take from egressBytes of all origins. It leaves one copy
 // for rescue, the first pieces of unseenCount members, and everybody's control traffic for remainingTime.
 func (c *Config) ComputeSpareEgress(egressBytes int64, unseenCount int, remainingTime time.Duration) int64 {
 	pieceCount := c.PieceCount + unseenCount
 	if c.UsesEntrySwaps { // JoinBytes covers a seed, because few of so many members send a probe.
 		pieceCount = c.PieceCount
 	}
-	pieceBytes := c.computeShare() * float64(pieceCount) * float64(c.PieceSize)
+	pieceBytes := float64(pieceCount) * float64(c.PieceSize)
 	controlBytes := float64(unseenCount)*JoinBytes + float64(c.MemberCount)*ControlRate*remainingTime.Seconds()
 	return int64(max((float64(egressBytes)-controlBytes)*assistPayloadShare-pieceBytes, 0))
+}
+
+func (s *Seeder) computeSpareEgress(now time.Time) int64 {
+	return s.config.ComputeSpareEgress(s.assist.remainingEgress, max(s.config.MemberCount-len(s.recipients), 0), s.config.Deadline.Sub(now))
 }
 
 // assistAccount tracks deadline assist in pieces. A member's whole shortfall is
@@ -46,7 +50,7 @@ type assistAccount struct {
 	committedCount int
 	// unconfirmedCount is the part of both that is for claims without a ticket.
 	unconfirmedCount int
-	// remainingEgress is what the operator's total leaves this origin, in bytes on the wire.
+	// remainingEgress is what the operator's total leaves, in bytes on the wire.
 	remainingEgress int64
 	otherBytes      int64 // see SetOtherAssist
 }
@@ -71,7 +75,7 @@ func (a *assistAccount) chargeGrant(r *recipient) {
 	r.demand.Shortfall--
 }
 
-// SetRemainingEgress states how many more bytes this origin may send in total.
+// SetRemainingEgress states how many more bytes all origins may send in total.
 func (s *Seeder) SetRemainingEgress(byteCount int64) { s.assist.remainingEgress = byteCount }
 
 // SetOtherAssist states how much of Config.AssistLimit other Seeders have spent.
@@ -88,11 +92,7 @@ func (s *Seeder) isConfirmed(r *recipient) bool {
 }
 
 func (s *Seeder) isWithinAssistLimit(r *recipient) bool {
-	shortfall := r.demand.Shortfall
-	if shortfall <= 0 || shortfall > grants.ComputeMaxAssist(s.config.PieceCount, s.hasPriority(r))-r.assistedCount {
-		return false
-	}
-	return s.config.IsFirstChoice == nil || s.hasPriority(r) || s.config.IsFirstChoice(r.member)
+	return r.demand.Shortfall > 0 && r.demand.Shortfall <= grants.ComputeMaxAssist(s.config.PieceCount, s.hasPriority(r))-r.assistedCount
 }
 
 // computeAssistOrder puts members with priority first. Within either class those with a commitment
@@ -162,8 +162,7 @@ func (s *Seeder) dequeueUnaffordable(now time.Time) {
 func (s *Seeder) planAssist(now time.Time) (affordableCount, dueCount int) {
 	config, spentCount := &s.config, s.assist.spentCount
 	remainingTime, pieceSize := config.Deadline.Sub(now), int64(config.PieceSize)
-	spareBytes := config.ComputeSpareEgress(s.assist.remainingEgress, max(config.MemberCount-len(s.recipients), 0), remainingTime)
-	unspentCount := int(min((config.AssistLimit-s.assist.otherBytes)/pieceSize-int64(spentCount), spareBytes/pieceSize))
+	unspentCount := int(min((config.AssistLimit-s.assist.otherBytes)/pieceSize-int64(spentCount), s.computeSpareEgress(now)/pieceSize))
 	budgetCount := s.countPiecesIn(remainingTime)
 	affordableCount = min(unspentCount, budgetCount)
 

@@ -96,15 +96,15 @@ func (s *Seeder) canAffordRescue(r *recipient) bool {
 }
 
 // countUnmatchedRoom returns how many more pieces of rescue r gets without an upload. Each origin has
-// its share of that. In a small swarm the first copy alone gives each member more than a fifth. Just after
+// an equal part of that, which no change of the shares renews. In a small swarm the first copy alone gives each member more than a fifth. Just after
 // a restart, a swarm only looks small.
 func (s *Seeder) countUnmatchedRoom(r *recipient) int {
 	if s.hasPriority(r) { // The operator vouches for it.
 		return s.config.PieceCount
 	}
-	limit := int(s.config.computeShare() * float64(s.config.PieceCount) / unmatchedDivisor)
+	limit := s.config.PieceCount / unmatchedDivisor / max(s.config.OriginCount, 1)
 	room := max(limit, 1) - r.unmatchedCount
-	if s.countActive() <= smallSwarmSize && (s.isReconnectPeriodOver(s.matched.earnedUntil) || s.config.MemberCount <= smallSwarmSize) {
+	if s.countActive() <= smallSwarmSize && !s.isSwarmLargeElsewhere && (s.isReconnectPeriodOver(s.matched.earnedUntil) || s.config.MemberCount <= smallSwarmSize) {
 		room = max(room, s.countRescueShareRoom(r))
 	}
 	return max(room, 0)
@@ -159,8 +159,7 @@ func (s *Seeder) isMatchedOpen(now time.Time) bool {
 	if config.MatchedShare == 0 || !now.Before(config.Deadline) {
 		return false
 	}
-	spareBytes := float64(config.ComputeSpareEgress(s.assist.remainingEgress, max(config.MemberCount-len(s.recipients), 0), config.Deadline.Sub(now)))
-	spareBytes -= config.computeShare() * float64(config.OtherPackBytes)
+	spareBytes := config.computeShare() * float64(s.computeSpareEgress(now)-config.OtherPackBytes)
 	spentBytes := s.matched.spentBytes + s.matched.otherBytes
 	return spentBytes < config.MatchedShare*(spentBytes+spareBytes)
 }

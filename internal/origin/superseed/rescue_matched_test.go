@@ -54,11 +54,11 @@ func TestMatchedRescueTakesItsShareOfTheBudgetUntilTheDeadline(t *testing.T) {
 
 func TestMemberThatUploadsNothingGetsATenthFromRescue(t *testing.T) {
 	for _, share := range []float64{1, 0.5} {
-		f := newSeederFixture(enableMatched, func(config *Config) { config.ShareEnd = share })
+		f := newSeederFixture(enableMatched, func(config *Config) { config.ShareEnd, config.OriginCount = min(share+0.4, 1), int(1/share) })
 		f.addMembers(smallSwarmSize+1, Demand{})
 		f.runMatched(matchedDuration/2, listEqualDemands(2, Demand{IsStarved: true, Lag: 100, DeadlineLag: 100}), 1)
 		if actual, expected := f.held[1].Count(), int(share*fixturePieceCount/10); actual != expected || !f.held[2].IsFull() {
-			t.Errorf("origin with share %v: the free rider has %d pieces and the other %d, expected %d and all", share, actual, f.held[2].Count(), expected)
+			t.Errorf("origin with %v of the tenth: the free rider has %d pieces and the other %d, expected %d and all", share, actual, f.held[2].Count(), expected)
 		}
 	}
 }
@@ -183,5 +183,15 @@ func TestPacksShareTheLimitOfMatchedRescue(t *testing.T) {
 	f.SetOtherMatched(5 * f.config.Rate)
 	if grants, _ := f.runMatched(10*time.Second, listEqualDemands(10, Demand{Lag: 20}), 0); len(grants) > 0 {
 		t.Errorf("actual %d grants, expected none while another pack has used the limit", len(grants))
+	}
+}
+
+func TestOnlyMemberOfAnOriginIsNotALoneMemberOfALargeSwarm(t *testing.T) {
+	f := newSeederFixture(enableMatched)
+	f.SetSwarmLargeElsewhere(true)
+	f.addMembers(1, Demand{})
+	f.runMatched(matchedDuration/2, listEqualDemands(1, Demand{IsStarved: true}), 1)
+	if actual, expected := f.held[1].Count(), fixturePieceCount/10; actual != expected {
+		t.Errorf("actual %d pieces without an upload, expected %d", actual, expected)
 	}
 }

@@ -17,7 +17,8 @@ const unreadableRetryInterval = 5 * time.Second
 // seedQueue is the swarm-wide permutation of the pieces and what has been assigned of it.
 type seedQueue struct {
 	permutation []int32 // file table first
-	share       []int32 // this origin's part of permutation, in the order of assignment
+	// share is this origin's part of permutation, in the order of assignment. listedShare is that by Config.ShareStart and Config.ShareEnd.
+	share, listedShare []int32
 	// seedingIndex is at or before the first unassigned piece of share.
 	seedingIndex int
 	// cycleIndex walks permutation repeatedly, for bootstrap pieces after initial seeding.
@@ -52,20 +53,16 @@ func newSeedQueue(config Config) *seedQueue {
 	pieceCount := config.PieceCount
 	q := &seedQueue{
 		permutation: buildPermutation(config),
-		unassigned:  bitmap.New(pieceCount), omitted: bitmap.New(pieceCount), suspended: bitmap.New(pieceCount),
+		omitted:     bitmap.New(pieceCount), suspended: bitmap.New(pieceCount),
 		withdrawn: bitmap.New(pieceCount), lastAssignments: make([]pieceAssignment, pieceCount),
 	}
-	start, end := 0, pieceCount
-	if config.ShareEnd > 0 {
-		start = int(math.Round(config.ShareStart * float64(pieceCount)))
-		end = int(math.Round(config.ShareEnd * float64(pieceCount)))
+	start, end := config.findShareRange()
+	q.listedShare, q.cycleIndex = sortByRank(q.permutation[start:end], config.PieceRanks), start
+	share := q.listedShare
+	if config.OwnPieces != nil {
+		share = sortByRank(slices.DeleteFunc(slices.Clone(q.permutation), func(piece int32) bool { return !config.OwnPieces.Has(int(piece)) }), config.PieceRanks)
 	}
-	q.share, q.cycleIndex = q.permutation[start:end], start
-	if ranks := config.PieceRanks; ranks != nil {
-		// Members can finish a file only once all of it has been assigned.
-		q.share = slices.SortedFunc(slices.Values(q.share), func(a, b int32) int { return cmp.Or(cmp.Compare(ranks[a], ranks[b]), cmp.Compare(a, b)) })
-	}
-	q.restartSeeding()
+	q.restartSeeding(share)
 	if config.Delivered != nil {
 		for piece := range config.Delivered.All() {
 			q.skipPiece(piece)
@@ -74,7 +71,34 @@ func newSeedQueue(config Config) *seedQueue {
 	return q
 }
 
-func (q *seedQueue) restartSeeding() {
+// findShareRange returns the indexes in the permutation that ShareStart and ShareEnd select.
+func (c *Config) findShareRange() (start, end int) {
+	if c.ShareEnd <= 0 {
+		return 0, c.PieceCount
+	}
+	return int(math.Round(c.ShareStart * float64(c.PieceCount))), int(math.Round(c.ShareEnd * float64(c.PieceCount)))
+}
+
+// ListShare returns the pieces that ShareStart and ShareEnd select.
+func (c *Config) ListShare() *bitmap.Bitmap {
+	pieces := bitmap.New(c.PieceCount)
+	start, end := c.findShareRange()
+	for _, piece := range buildPermutation(*c)[start:end] {
+		pieces.Set(int(piece))
+	}
+	return pieces
+}
+
+// sortByRank returns pieces itself if ranks is nil. Members can finish a file only once all of it has been assigned.
+func sortByRank(pieces []int32, ranks []uint8) []int32 {
+	if ranks == nil {
+		return pieces
+	}
+	return slices.SortedFunc(slices.Values(pieces), func(a, b int32) int { return cmp.Or(cmp.Compare(ranks[a], ranks[b]), cmp.Compare(a, b)) })
+}
+
+func (q *seedQueue) restartSeeding(share []int32) {
+	q.share, q.unassigned = share, bitmap.New(len(q.permutation))
 	q.seedingIndex, q.lost, q.delivered = 0, bitmap.New(len(q.permutation)), bitmap.New(len(q.permutation))
 	for _, piece := range q.share {
 		if q.isAssignable(int(piece)) {

@@ -43,6 +43,10 @@ type Config struct {
 	// This origin assigns the part [ShareStart, ShareEnd) of the permutation.
 	// Both zero means all of it.
 	ShareStart, ShareEnd float64
+	// OwnPieces, unless nil, replaces that part until a new cohort arrives.
+	OwnPieces *bitmap.Bitmap
+	// OriginCount is the number of origins. Zero means one.
+	OriginCount int
 	// Delivered holds the pieces that the swarm already has. It may be nil.
 	Delivered *bitmap.Bitmap
 	// IsCorrection is set if members may hold an earlier version.
@@ -67,8 +71,6 @@ type Config struct {
 	PieceRanks []uint8
 	// Published is the start of the time over which assist is planned.
 	Published time.Time
-	// IsFirstChoice reports whether a member ranks this origin first. No other assists it without priority, so that its limit holds for all together. Nil means always.
-	IsFirstChoice func(identity.MemberID) bool
 	// PriorityMembers, in ascending order, get assist first.
 	PriorityMembers []identity.MemberID
 }
@@ -84,13 +86,14 @@ type Seeder struct {
 	random    *rand.Rand
 	seedQueue *seedQueue
 
-	recipients     map[identity.MemberID]*recipient // kept after Remove, so reconnecting resets no count
-	seedCounts     map[identity.MemberID]uint8
-	present        []*recipient
-	preferring     []*recipient // those whose preferred range may have unassigned pieces, oldest first
-	absentCount    int
-	mayBeNewCohort bool
-	queues         [GrantReasonCount]*indexheap.Heap[*recipient]
+	recipients            map[identity.MemberID]*recipient // kept after Remove, so reconnecting resets no count
+	seedCounts            map[identity.MemberID]uint8
+	present               []*recipient
+	preferring            []*recipient // those whose preferred range may have unassigned pieces, oldest first
+	absentCount           int
+	mayBeNewCohort        bool
+	isSwarmLargeElsewhere bool
+	queues                [GrantReasonCount]*indexheap.Heap[*recipient]
 
 	fairQueue fairQueue
 	handover  handover
@@ -160,13 +163,15 @@ func NewSeeder(config Config, random *rand.Rand) *Seeder {
 	return s
 }
 
-// SetLimits adopts the Rate, MemberCount, UsesEntrySwaps, Published, Deadline, AssistLimit, MatchedShare, OtherPackBytes, IsFirstChoice and PriorityMembers of config.
+// SetLimits adopts the Rate, MemberCount, UsesEntrySwaps, Published, Deadline, AssistLimit, MatchedShare, OtherPackBytes, OriginCount and PriorityMembers of config.
+// Its ShareStart and ShareEnd do not change the pieces of the first copy.
 func (s *Seeder) SetLimits(now time.Time, config Config) {
 	s.earnMatchedEgress(now)
 	s.config.Rate, s.config.MemberCount, s.config.Published = config.Rate, config.MemberCount, config.Published
 	s.config.UsesEntrySwaps = config.UsesEntrySwaps
 	s.config.Deadline, s.config.AssistLimit, s.config.PriorityMembers = config.Deadline, config.AssistLimit, config.PriorityMembers
-	s.config.IsFirstChoice, s.config.MatchedShare, s.config.OtherPackBytes = config.IsFirstChoice, config.MatchedShare, config.OtherPackBytes
+	s.config.ShareStart, s.config.ShareEnd = config.ShareStart, config.ShareEnd
+	s.config.OriginCount, s.config.MatchedShare, s.config.OtherPackBytes = config.OriginCount, config.MatchedShare, config.OtherPackBytes
 	s.fairQueue.setBudget(int64(float64(config.Rate) / s.config.computeShare())) // Members pass on the pieces of all origins.
 }
 
@@ -186,6 +191,9 @@ func (s *Seeder) SetWithdrawn(pieces *bitmap.Bitmap) {
 
 // SetAbsentCount states how many removed members are probably still trading.
 func (s *Seeder) SetAbsentCount(memberCount int) { s.absentCount = memberCount }
+
+// SetSwarmLargeElsewhere states whether IsSwarmLarge holds at another origin, whose members then do not connect to this one.
+func (s *Seeder) SetSwarmLargeElsewhere(isLarge bool) { s.isSwarmLargeElsewhere = isLarge }
 
 // IsSeeding reports whether part of this origin's share of the pack has never been assigned.
 func (s *Seeder) IsSeeding() bool { return s.seedQueue.unassigned.Count() > 0 }
@@ -247,7 +255,7 @@ func (s *Seeder) detectNewCohort(now time.Time, isArrivalEmpty bool) {
 	startsCohort := isAlone && !s.config.IsCorrection || !isAlone && s.mayBeNewCohort
 	s.mayBeNewCohort = isArrivalEmpty && isAlone && s.config.IsCorrection
 	if isArrivalEmpty && startsCohort {
-		s.seedQueue.restartSeeding()
+		s.seedQueue.restartSeeding(s.seedQueue.listedShare)
 	}
 	if isArrivalEmpty && (startsCohort || isAlone) {
 		s.sample = availabilitySample{}

@@ -70,6 +70,7 @@ type client struct {
 	Config
 	header      manifest.Header
 	links       []*link // most preferred first
+	assistLink  *link   // to the catalog's first origin
 	memberCount int     // of the pack's audience
 	// storedCount is the number of granted pieces passed to the Consumer.
 	storedCount atomic.Int64
@@ -117,6 +118,9 @@ func Run(ctx context.Context, config Config) {
 	for _, origin := range catalog.RankOrigins(config.Member, config.Catalog.Origins) {
 		budgetRate := max(float64(config.Catalog.Budget)*origin.Share, 1)
 		c.links = append(c.links, &link{client: c, origin: origin, budgetRate: budgetRate, wake: wait.NewSignal()})
+		if origin.Address == config.Catalog.Origins[0].Address {
+			c.assistLink = c.links[len(c.links)-1]
+		}
 	}
 	defer config.Consumer.SetOriginLost(false) // Nothing is known without a client.
 	var goroutines sync.WaitGroup

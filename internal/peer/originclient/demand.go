@@ -18,9 +18,17 @@ func (l *link) buildDemand(state Demand) *wire.PackDemand {
 	state.MayUploadFaster = !l.hasMeasuredUpload.Load()
 	state.Lag = l.lagMeter.MeasureLag(time.Now(), l.GetHeader(), state, l.budgetRate/l.origin.Share)
 	l.observeProgress(state)
-	next := demand.Build(time.Now(), l.GetHeader(), state, l.isStalled.Load(), l.isPrimary())
-	if l != l.links[0] && !state.HasPriority { // Only the first choice assists such a member.
+	// Only the catalog's first origin assists. A named member asks it for everything, so that it is not asked for uploads elsewhere.
+	isAssisting, isPrimary := l == l.assistLink, l.isPrimary()
+	if state.HasPriority && !l.assistLink.isFailing.Load() {
+		isPrimary = isAssisting
+	}
+	next := demand.Build(time.Now(), l.GetHeader(), state, l.isStalled.Load(), isPrimary)
+	if !isAssisting {
 		next.Shortfall, next.Ticket = 0, wire.ShortfallTicket{}
+	} else if !isPrimary {
+		whole := demand.Build(time.Now(), l.GetHeader(), state, l.isStalled.Load(), true)
+		next.Shortfall, next.Ticket = whole.Shortfall, whole.Ticket
 	}
 	next.Content, next.IsDelta = wire.ContentID(l.header.ContentID()), state.HasDeltaBase
 	return &next

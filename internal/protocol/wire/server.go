@@ -37,6 +37,7 @@ type ServerStatus struct {
 	// AssistBytes is what the process's origin has spent of the assist limit, across restarts.
 	AssistBytes int64 `cbor:"11,keyasint,omitempty"`
 	// OtherAssistBytes has, by name, the AssistBytes that the process has recorded of each origin, also of removed ones.
+	// Under catalog.EgressStart.FormatBaselineKey it has their sum as of that statement.
 	OtherAssistBytes map[string]int64 `cbor:"13,keyasint,omitempty"`
 	// OtherSentBytes has, by account, the SentBytes that the process has recorded of other servers before a total, also of removed ones.
 	OtherSentBytes map[string]int64 `cbor:"19,keyasint,omitempty"`
@@ -48,6 +49,8 @@ type ServerStatus struct {
 	ProcessID uint64 `cbor:"12,keyasint,omitempty"`
 	// UnassignedBytes is the part of each pack's first copy that the process's origin has yet to send.
 	UnassignedBytes map[ContentID]int64 `cbor:"17,keyasint,omitempty"`
+	// LargeSwarms has the packs for which the process's origin states PackStatus.IsSwarmLarge.
+	LargeSwarms []ContentID `cbor:"25,keyasint,omitempty"`
 	// LogHeads has the last entry of each branch in the process's copy of the change log.
 	LogHeads []LogStamp `cbor:"70,keyasint,omitempty"`
 	// Time is the process's clock, in Unix seconds. Zero means unknown.
