@@ -97,10 +97,11 @@ func (p *Peer) findTurnLocked(predicate func(*memberPack) bool) int {
 // planEditions decides which of packs, the result of readProgress, follow their edition. Its calls must not overlap.
 func (p *Peer) planEditions(current *catalog.Catalog, packs []packProgress) {
 	var earlierBytes int64
-	for _, pack := range packs {
+	for index, pack := range packs {
 		var plan editionPlan
 		if published, exists := current.FindEdition(pack.Name); exists {
-			plan = p.planEdition(pack, published, current.IsSuspended(published), earlierBytes)
+			getAllowance := func() (int64, error) { return p.measureEditionAllowance(packs, index, published.Manifest.TotalSize) }
+			plan = p.planEdition(pack, published, current.IsSuspended(published), earlierBytes, getAllowance)
 		}
 		if plan != pack.editionPlan {
 			p.setEditionPlan(pack.Name, plan)
@@ -113,8 +114,9 @@ func (p *Peer) planEditions(current *catalog.Catalog, packs []packProgress) {
 	}
 }
 
-// planEdition returns the next plan of full, and opens published, its edition, when that is first preferred.
-func (p *Peer) planEdition(full packProgress, published catalog.Pack, isSuspended bool, earlierBytes int64) editionPlan {
+// planEdition returns the next plan of full, and opens published, its edition, when that is first preferred. getAllowance
+// returns the result of measureEditionAllowance.
+func (p *Peer) planEdition(full packProgress, published catalog.Pack, isSuspended bool, earlierBytes int64, getAllowance func() (int64, error)) editionPlan {
 	plan := full.editionPlan
 	if choice, err := selection.ReadEditionChoice(p.config.Host.FS(), p.config.StateDirectory); err == nil {
 		plan.choice = choice
@@ -123,16 +125,27 @@ func (p *Peer) planEdition(full packProgress, published catalog.Pack, isSuspende
 	case isSuspended || plan.choice == edition.ChoiceNever || full.hasSelectedFiles():
 		plan.isPreferred = false
 	case full.lacksPieces():
-		plan.isPreferred = plan.choice == edition.ChoiceAlways || p.needsEdition(full, published, earlierBytes)
+		isAdmitted := func() bool {
+			allowedBytes, err := getAllowance()
+			return err == nil && allowedBytes >= published.Manifest.TotalSize
+		}
+		plan.isPreferred = plan.choice == edition.ChoiceAlways || p.needsEdition(full, published, earlierBytes) && (full.edition != nil || isAdmitted())
 	}
 	if full.edition != nil {
-		p.compareEdition(full, &plan)
+		var limit editionLimit
+		if plan.choice != edition.ChoiceAlways {
+			// If the packs do not fit even without the edition, the member keeps it until it has chosen what to skip.
+			if allowedBytes, err := getAllowance(); err == nil && allowedBytes >= 0 && allowedBytes < published.Manifest.TotalSize {
+				limit = editionLimit{true, allowedBytes, p.lacksSpace()}
+			}
+		}
+		p.compareEdition(full, &plan, limit)
 		return plan
 	}
 	return editionPlan{choice: plan.choice, isPreferred: plan.isPreferred && p.openEdition(published)} // The rest describes an open edition.
 }
 
-// needsEdition begins no edition until the member has traded full for long enough to know its uplink, and none that would leave full without space.
+// needsEdition begins no edition until the member has traded full for long enough to know its uplink.
 func (p *Peer) needsEdition(full packProgress, published catalog.Pack, earlierBytes int64) bool {
 	hours := p.describeHours()
 	prospect := edition.Prospect{
@@ -147,14 +160,7 @@ func (p *Peer) needsEdition(full packProgress, published catalog.Pack, earlierBy
 	if capacity := p.endpoint.Uplink().Rate(); capacity > 0 && hasTraded {
 		prospect.Rate = max(capacity, full.SwapRate)
 	}
-	if !prospect.NeedsEdition() {
-		return false
-	}
-	if prospect.HasBegun {
-		return true
-	}
-	freeBytes, err := p.config.Host.FS().FreeSpace(p.config.OutputDirectory)
-	return err == nil && freeBytes >= earlierBytes+prospect.FullBytes+published.Manifest.TotalSize
+	return prospect.NeedsEdition()
 }
 
 // openEdition reports whether published is now one of the member's packs.

@@ -27,6 +27,7 @@ import (
 	"pollen/internal/peer/install"
 	"pollen/internal/peer/playback"
 	"pollen/internal/peer/store/copies"
+	"pollen/internal/peer/store/fileio"
 	"pollen/internal/peer/store/layout"
 	"pollen/internal/peer/store/output"
 	"pollen/internal/peer/store/space"
@@ -141,6 +142,7 @@ type Peer struct {
 	history          atomic.Pointer[presence.History] // nil before Run
 	declinesDonation atomic.Bool
 	takedowns        atomic.Pointer[takedownState] // nil before the first catalog
+	handlePool       fileio.HandlePool             // of the packs' stores
 	copyFinder       copies.Finder                 // guarded by moveMutex
 	movedShare       atomic.Pointer[float64]       // nil unless moveOutput is moving files
 	moveMutex        sync.Mutex                    // keeps takedowns from running during a move

@@ -9,6 +9,7 @@ import (
 
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store/copies"
+	"pollen/internal/peer/store/layout"
 	"pollen/internal/peer/store/output"
 	"pollen/internal/peer/store/purge"
 	"pollen/internal/peer/store/takedown"
@@ -137,11 +138,11 @@ func (p *Peer) saveTakedowns(current *catalog.Catalog, timer *time.Timer) {
 }
 
 func (p *Peer) storeTakedowns(current *catalog.Catalog, released embargo.KeySet, state *takedownState) error {
-	fileSystem, versions := p.config.Host.FS(), map[string]uint64{}
-	for _, pack := range current.ListPacks() {
-		versions[pack.Name] = pack.Manifest.Version
+	fileSystem, now := p.config.Host.FS(), p.config.Host.WallTime()
+	versions, err := p.listFirstKeptVersions(current, now)
+	if err != nil {
+		return err
 	}
-	now := p.config.Host.WallTime()
 	_, digests := catalog.FindDueTakedowns(current.Takedowns, now)
 	if len(state.saved) > 0 {
 		if err := takedown.Repair(fileSystem, p.config.StateDirectory, state.saved[len(state.saved)-1]); err != nil {
@@ -161,6 +162,29 @@ func (p *Peer) storeTakedowns(current *catalog.Catalog, released embargo.KeySet,
 	state.saved = appendTakedowns(state.saved, takedowns)
 	err = output.AddLostPacks(fileSystem, p.config.StateDirectory, p.config.OutputDirectory, state.packNames)
 	return errors.Join(err, purge.SetTakedowns(fileSystem, p.config.StateDirectory, takedowns, p.trace), p.purgeClosedEditions(state))
+}
+
+// listFirstKeptVersions returns takedown.Set.Versions for the takedowns of current that are due at now.
+func (p *Peer) listFirstKeptVersions(current *catalog.Catalog, now time.Time) (map[string]uint64, error) {
+	versions := map[string]uint64{}
+	due := slices.DeleteFunc(slices.Clone(current.Takedowns), func(entry catalog.Takedown) bool { return !entry.IsDue(now) })
+	if len(due) == 0 {
+		return versions, nil
+	}
+	for _, pack := range current.ListPacks() {
+		stored, err := layout.Location{FS: p.config.Host.FS(), StateDirectory: p.config.StateDirectory, PackName: pack.Name}.ListVersions()
+		if err != nil {
+			return nil, err
+		}
+		var numbers []uint64
+		for _, version := range stored {
+			numbers = append(numbers, version.Header.Version)
+		}
+		for _, entry := range due {
+			versions[pack.Name] = max(versions[pack.Name], entry.FindFirstKeptVersion(numbers, pack.Manifest.Version))
+		}
+	}
+	return versions, nil
 }
 
 // purgeClosedEditions keeps the owed pieces for purge.SettlementTimeout, like an open store.

@@ -52,7 +52,7 @@ func AmendScheduled(directory *operator.Directory, t *operator.Transaction, now 
 			return fmt.Errorf("this directory has lost the paths of the scheduled takedown %d, which therefore would not cover this version; %s",
 				index+1, describeRepetition(index+1, takedown))
 		default:
-			takedown.OmitsLaterFiles = takedown.OmitsLaterFiles && target.paths == nil
+			takedown.OmitsLaterFiles, takedown.PackVersions = takedown.OmitsLaterFiles && target.paths == nil, next.ListPackVersions()
 			takedown = amendDigests(takedown, plan.sizes, func(digest manifest.Digest) bool {
 				hasOriginal, isShared := plan.isShared[digest]
 				return hasOriginal || isShared && !takedown.MayLackFiles // Across a lost version, a copy and a renamed file look the same.

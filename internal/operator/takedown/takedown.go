@@ -102,7 +102,7 @@ func Add(directory *operator.Directory, plan Plan, at time.Time) error {
 		if err != nil {
 			return err
 		}
-		takedown := plan.addDigests(catalog.Takedown{ID: rand.Uint32(), Time: max(at.Unix(), 0)})
+		takedown := plan.addDigests(catalog.Takedown{ID: rand.Uint32(), Time: max(at.Unix(), 0), PackVersions: next.ListPackVersions()})
 		isRepeated := func(other catalog.Takedown) bool {
 			isSame := slices.Equal(takedown.Digests, other.Digests) && takedown.Time == other.Time
 			return isSame && !other.MayLackFiles && slices.Equal(targets[other.ID].paths, plan.target.paths)

@@ -126,8 +126,7 @@ func FuzzHistoryWithLockedFiles(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) { runHistory(t, seed, true) })
 }
 
-func runHistory(t *testing.T, seed uint64, hasLocks bool) {
-	t.Parallel()
+func newHistoryTest(t *testing.T, seed uint64) *historyTest {
 	h := &historyTest{fileSystem: disktest.New(), random: rand.New(rand.NewPCG(seed, 0))}
 	files := map[string][]byte{"fixed": h.generateContents()}
 	for range 6 {
@@ -135,6 +134,12 @@ func runHistory(t *testing.T, seed uint64, hasLocks bool) {
 	}
 	h.published = []*testPack{publishPack(t, files, manifest.BuildOptions{PieceSize: testPieceSize})}
 	h.member = newMember(t, h.fileSystem, h.published[0])
+	return h
+}
+
+func runHistory(t *testing.T, seed uint64, hasLocks bool) {
+	t.Parallel()
+	h := newHistoryTest(t, seed)
 	for range 8 {
 		if hasLocks && h.random.IntN(2) == 0 {
 			h.lockedPath = h.getPath(h.choosePath())

@@ -126,7 +126,7 @@ func (s *Store) loadStorage() (pieceStorage, *bitmap.Bitmap, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	pack, err := openPack(packLayout, &s.ioMutex, s.config.WorkerCount, s.config.GrowthTimeout)
+	pack, err := openPack(packLayout, &s.ioMutex, s.config.WorkerCount, &s.config)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -226,7 +226,7 @@ func (s *Store) setStorage(storage pieceStorage) {
 
 // recoverVersion completes what a crash interrupted in a superseded version that is not retired.
 func (s *Store) recoverVersion(older *layout.Layout) error {
-	opened, err := openPack(older, new(sync.Mutex), 1, s.config.GrowthTimeout)
+	opened, err := openPack(older, new(sync.Mutex), 1, &s.config)
 	if err != nil {
 		return err
 	}

@@ -37,7 +37,7 @@ type pack struct {
 	renameLock    sync.Locker
 	workerCount   int
 	growthTimeout time.Duration // see Config
-	handles       fileio.HandleCache
+	handles       *fileio.HandleCache
 	tags          *blocktag.Cache
 	spool         *pieces.Spool
 	spooled       extentSet
@@ -84,7 +84,7 @@ type pack struct {
 }
 
 // openPack locates the files and moves the pieces of the spool into them.
-func openPack(packLayout *layout.Layout, renameLock sync.Locker, workerCount int, growthTimeout time.Duration) (*pack, error) {
+func openPack(packLayout *layout.Layout, renameLock sync.Locker, workerCount int, config *Config) (*pack, error) {
 	record, err := pieces.LoadRecord(packLayout.Version)
 	if err != nil {
 		return nil, err
@@ -93,7 +93,8 @@ func openPack(packLayout *layout.Layout, renameLock sync.Locker, workerCount int
 		Layout:         packLayout,
 		renameLock:     new(sync.Mutex), // no piece I/O can reach the pack yet
 		workerCount:    workerCount,
-		growthTimeout:  growthTimeout,
+		growthTimeout:  config.GrowthTimeout,
+		handles:        fileio.NewHandleCache(config.Cache.Handles),
 		spooled:        extentSet{byFile: map[int][]manifest.Extent{}},
 		tags:           blocktag.NewCache(packLayout.FS, packLayout.GetStatePath(tagsFileName), packLayout.Header.PieceSize),
 		record:         record,

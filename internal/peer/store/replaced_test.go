@@ -109,3 +109,16 @@ func TestTakedownReachesAReplacedFile(t *testing.T) {
 		}
 	}
 }
+
+func TestReplacedFileKeepsItsPathBesideRetainedPiecesOfItsSuccessor(t *testing.T) {
+	m, _, former := startReplacement(t)
+	correction := m.source
+	requireSuccess(t, m.deliverPieces(5, 6, 7))
+	m.completeVersion(former.republish(3))
+	m.switchVersion(correction.republish(4))
+	m.deliverTable()
+	if m.expectFormerFilm(former, true); !m.Held().Has(6) {
+		t.Error("the retained piece 6 is not held")
+	}
+	m.completeDownload()
+}

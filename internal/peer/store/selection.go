@@ -21,8 +21,8 @@ const (
 
 // selectionInputs identifies what a Selection was built from.
 type selectionInputs struct {
-	rulesInfo, takedownsInfo disk.Info // zero without a file
-	order                    *[]string
+	rulesInfo, derivedInfo, takedownsInfo disk.Info // zero without a file
+	order                                 *[]string
 	// reloadCount covers two changes that the file's timestamps are too coarse to tell apart.
 	reloadCount int64
 }
@@ -47,7 +47,8 @@ func (s *Store) ReloadPreferences() {
 func (s *Store) readSelectionInputs() selectionInputs {
 	info, _ := s.version.Lstat(s.version.GetRulesPath()) // selection.readRules reports an error
 	takedownsInfo, _ := s.version.Lstat(takedown.GetPath(s.version.Location))
-	return selectionInputs{info, takedownsInfo, s.order.Load(), s.reloadCount.Load()}
+	derivedInfo, _ := s.version.Lstat(selection.GetDerivedPath(s.version.Location))
+	return selectionInputs{info, derivedInfo, takedownsInfo, s.order.Load(), s.reloadCount.Load()}
 }
 
 func (s *Store) isSelectionStale() bool { return s.readSelectionInputs() != s.selectionInputs }

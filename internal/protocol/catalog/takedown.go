@@ -34,6 +34,9 @@ type Takedown struct {
 	// Sizes has the size in bytes of each of Digests, so that a member finds copies without a file table.
 	// With another length than Digests the sizes are unknown, and a member hashes files of every size.
 	Sizes []int64 `cbor:"80,keyasint,omitempty"`
+	// PackVersions has the ascending versions of all packs when the takedown became due, or their present ones before
+	// that. Files of earlier versions lose their retention. It is empty if an earlier release has signed the takedown.
+	PackVersions []uint64 `cbor:"81,keyasint,omitempty"`
 }
 
 // CountFiles omits the digest 0, which keeps a takedown without files from being a cancelled one.
@@ -57,6 +60,27 @@ func (t Takedown) ComputeDigestChecksum() uint64 {
 // IsDue reports whether t applies at now.
 func (t Takedown) IsDue(now time.Time) bool {
 	return len(t.Digests) > 0 && (t.Time == 0 || now.Unix() >= t.Time)
+}
+
+// ListPackVersions returns the value of Takedown.PackVersions for a takedown that is not yet due.
+func (c *Catalog) ListPackVersions() (versions []uint64) {
+	for _, pack := range c.ListPacks() {
+		versions = append(versions, pack.Manifest.Version)
+	}
+	slices.Sort(versions)
+	return versions
+}
+
+// FindFirstKeptVersion returns the version of a pack below which t ends the retention of files. storedVersions are
+// those of the pack that a member has, and publishedVersion is its present one.
+func (t Takedown) FindFirstKeptVersion(storedVersions []uint64, publishedVersion uint64) uint64 {
+	if len(t.PackVersions) == 0 || t.MayLackFiles { // The signer may not have known every earlier version.
+		return publishedVersion
+	}
+	if index := slices.IndexFunc(storedVersions, func(version uint64) bool { return slices.Contains(t.PackVersions, version) }); index >= 0 {
+		return storedVersions[index]
+	}
+	return min(slices.Max(t.PackVersions)+1, publishedVersion) // Version numbers are common to all packs.
 }
 
 // FindDueTakedowns returns a bit for the index of each takedown that is due, and their ascending digests.

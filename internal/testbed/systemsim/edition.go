@@ -241,8 +241,8 @@ func (m *member) hasOpened(published publication) (isOpened bool) {
 // Those that it stands for in version may have had any name.
 func (m *member) mayRemoveEditionFile(editionPath string, version fileSet, instant time.Time) bool {
 	originalPath, isInEdition := findOriginalPath(editionPath)
-	if !isInEdition {
-		return false
+	if !isInEdition || m.needsSpaceOfEdition(instant) {
+		return isInEdition
 	}
 	for index, published := range m.swarm.publications {
 		for _, file := range published.Table().Files {
@@ -255,6 +255,18 @@ func (m *member) mayRemoveEditionFile(editionPath string, version fileSet, insta
 		}
 	}
 	return false
+}
+
+// needsSpaceOfEdition reports whether m has not chosen the edition, and its disk cannot hold that beside the packs published by instant.
+func (m *member) needsSpaceOfEdition(instant time.Time) bool {
+	const stateSize = 512 << 10 // an upper bound, for the state directory in the output
+	requiredBytes := int64(stateSize)
+	for _, published := range m.swarm.publications {
+		if !published.Header().Published.After(instant) {
+			requiredBytes += published.Header().TotalSize
+		}
+	}
+	return m.plan.EditionChoice != edition.ChoiceAlways && m.plan.Capacity > 0 && m.plan.Capacity < requiredBytes
 }
 
 func (m *member) hasHeldFile(published publication, file manifest.File, instant time.Time) bool {

@@ -75,9 +75,11 @@ func (m *member) unplugDrive(random *rand.Rand, duration time.Duration) {
 	}
 	m.startProcess()
 	time.Sleep(drawLogUniform(random, time.Millisecond, 3*time.Second))
-	m.isUnplugged.Store(true)
+	m.drive.isFailing.Store(true)
+	time.Sleep(drawInstant(random, maxUnmountDelay))
+	m.drive.unmount()
 	m.swarm.sleepThroughOutage(m.machine, duration)
-	m.isUnplugged.Store(false)
+	m.drive.isUnplugged.Store(false)
 }
 
 // copyOutput gives m a copy of its output directory with new timestamps. Either the original is

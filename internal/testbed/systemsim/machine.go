@@ -58,7 +58,7 @@ type machine struct {
 	fullDiskPeriods  []audit.Period
 	diskFaults       []audit.DiskFault
 	extraSyncLatency atomic.Int64 // a time.Duration that is added to plan.SyncLatency
-	isUnplugged      atomic.Bool  // of externalVolume
+	drive            driveState   // of externalVolume
 	process          *process
 
 	forwardStepSum time.Duration             // of the wall clock
@@ -121,7 +121,7 @@ func yieldFor(duration time.Duration) {
 }
 
 func (m *machine) getFileSystem() volumeFS {
-	return volumeFS{mountFS{m.disk, &m.isUnplugged}, m.plan.HasSparseFiles, m.plan.Capacity}
+	return volumeFS{newMountFS(m.disk, &m.drive), m.plan.HasSparseFiles, m.plan.Capacity}
 }
 
 // replaceDisk dates the fault after every event of the process that has just ended.

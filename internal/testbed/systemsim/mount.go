@@ -4,28 +4,65 @@ import (
 	"io/fs"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/disk/disktest"
 )
 
 // mountPoint is the writable directory that externalVolume hides while the drive is connected.
 const mountPoint = "/mount-point/"
 
-// mountFS shows mountPoint at externalVolume while isUnplugged is set. Open files stay usable.
+// maxUnmountDelay is the longest time for which an unplugged drive stays mounted.
+const maxUnmountDelay = 3 * time.Second
+
+// driveState is that of the drive at externalVolume.
+type driveState struct {
+	// isFailing is set from the drive's removal until its unmount. Only the calls that a kernel answers from its cache succeed.
+	isFailing, isUnplugged atomic.Bool
+	unmountCount           atomic.Int64
+}
+
+func (d *driveState) unmount() {
+	d.isUnplugged.Store(true)
+	d.unmountCount.Add(1)
+	d.isFailing.Store(false)
+}
+
+// mountFS shows mountPoint at externalVolume while the drive is unplugged. Files that were open on it then fail for good.
 type mountFS struct {
 	disk.FS
-	isUnplugged *atomic.Bool
+	drive *driveState
+}
+
+// newMountFS also makes the calls on the drive fail while driveState.isFailing is set.
+func newMountFS(fileSystem disk.FS, drive *driveState) mountFS {
+	return mountFS{disktest.Intercept(fileSystem, func(call disktest.Call) error {
+		if call.Operation != disktest.OperationStat && drive.isFailing.Load() && strings.HasPrefix(call.Path, externalVolume) {
+			return disk.ErrMedium
+		}
+		return nil
+	}), drive}
 }
 
 func (f mountFS) resolvePath(path string) string {
-	if relativePath, isOnDrive := strings.CutPrefix(path+"/", externalVolume); isOnDrive && f.isUnplugged.Load() {
+	if relativePath, isOnDrive := strings.CutPrefix(path+"/", externalVolume); isOnDrive && f.drive.isUnplugged.Load() {
 		return strings.TrimSuffix(mountPoint+relativePath, "/")
 	}
 	return path
 }
 
 func (f mountFS) OpenFile(path string, flag int, permissions fs.FileMode) (disk.File, error) {
-	return f.FS.OpenFile(f.resolvePath(path), flag, permissions)
+	path, unmountCount := f.resolvePath(path), f.drive.unmountCount.Load()
+	if !strings.HasPrefix(path, externalVolume) {
+		return f.FS.OpenFile(path, flag, permissions)
+	}
+	return disktest.Intercept(f.FS, func(disktest.Call) error {
+		if f.drive.unmountCount.Load() != unmountCount {
+			return disk.ErrMedium
+		}
+		return nil
+	}).OpenFile(path, flag, permissions)
 }
 
 func (f mountFS) Lstat(path string) (disk.Info, error) { return f.FS.Lstat(f.resolvePath(path)) }

@@ -58,7 +58,7 @@ type MachinePlan struct {
 	// SyncLatency is the longest time that a sync takes, if isRuntimeSeeded.
 	SyncLatency    time.Duration
 	HasSparseFiles bool
-	// Capacity, unless zero, limits the free space that the disk reports, but no write.
+	// Capacity, unless zero, is the space of a member's first output directory. A write fails once that is used up.
 	Capacity int64
 	// These apply to members. HasSeparateState puts the state directory outside the output, and
 	// IsAlwaysOn states the online hours.

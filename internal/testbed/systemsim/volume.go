@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"io/fs"
 	"math"
 	"path"
 	"slices"
@@ -31,9 +32,38 @@ type volumeFS struct {
 func (f volumeFS) FreeSpace(directory string) (int64, error) {
 	byteCount, err := f.FS.FreeSpace(directory)
 	if f.capacity > 0 {
-		byteCount = min(byteCount, max(f.capacity-f.measureUsage(directory), 0))
+		byteCount = min(byteCount, max(f.capacity-f.measureUsage(listOutputDirectories()[0]), 0))
 	}
 	return byteCount, err
+}
+
+// OpenFile applies capacity to the writes of the file.
+func (f volumeFS) OpenFile(path string, flag int, permissions fs.FileMode) (disk.File, error) {
+	file, err := f.FS.OpenFile(path, flag, permissions)
+	if err != nil || f.capacity == 0 || !strings.HasPrefix(path, listOutputDirectories()[0]) {
+		return file, err
+	}
+	return limitedFile{file, f}, nil
+}
+
+// limitedFile is a file on a volume with a capacity.
+type limitedFile struct {
+	disk.File
+	volume volumeFS
+}
+
+// WriteAt needs space only for the blocks that it finds empty.
+func (f limitedFile) WriteAt(data []byte, offset int64) (int, error) {
+	stored := make([]byte, len(data))
+	length, _ := f.ReadAt(stored, offset)
+	requiredBytes := int64(len(data) - length)
+	if f.volume.hasSparseFiles {
+		requiredBytes = max(measureAllocatedBytes(data)-measureAllocatedBytes(stored), 0)
+	}
+	if requiredBytes > 0 && f.volume.measureUsage(listOutputDirectories()[0])+requiredBytes > f.volume.capacity {
+		return 0, disk.ErrFull
+	}
+	return f.File.WriteAt(data, offset)
 }
 
 // measureUsage ignores errors, because a file may be renamed meanwhile.
@@ -79,11 +109,14 @@ func (f volumeFS) AllocatedSize(path string) (int64, error) {
 		return size, err
 	}
 	data, err := disk.ReadFile(f.FS, path, math.MaxInt32)
-	size = 0
+	return measureAllocatedBytes(data), err
+}
+
+func measureAllocatedBytes(data []byte) (size int64) {
 	for block := range slices.Chunk(data, allocationBlockSize) {
 		if bytes.Count(block, []byte{0}) < len(block) {
 			size += int64(len(block))
 		}
 	}
-	return size, err
+	return size
 }

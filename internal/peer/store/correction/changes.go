@@ -54,10 +54,16 @@ func (s *source) findDeliveredFiles(occupants ownership.OccupantList) *bitmap.Bi
 	return delivered
 }
 
+// isWhole reports whether a file of the new version is handed over with all of its pieces.
+func (h *handover) isWhole(fileIndex int) bool {
+	first, end := h.Header.PieceRange(h.Table.Files[fileIndex])
+	return h.sourceVersions[fileIndex] != nil && h.record.Held.CountRange(first, end) == end-first
+}
+
 // maxReplacedCount limits them to the largest files of a correction, since each leaves its path with several syncs.
 const maxReplacedCount = 256
 
-// keepReplacedFiles makes occupants of the files whose successors have their paths and start empty.
+// keepReplacedFiles makes occupants of the files whose successors have their paths and lack pieces.
 func (h *handover) keepReplacedFiles() error {
 	type candidate struct {
 		layout.TableFile
@@ -67,8 +73,8 @@ func (h *handover) keepReplacedFiles() error {
 	for _, from := range h.sources {
 		for oldIndex, file := range from.Table.Files {
 			index, exists := h.FindFile(file.Path)
-			hasEmptySuccessor, hasKnownContents := exists && h.sourceVersions[index] == nil, file.Digest != 0 && file.Size > 0
-			if hasEmptySuccessor && hasKnownContents && from.states[oldIndex].IsFinalized() {
+			hasKnownContents := file.Digest != 0 && file.Size > 0
+			if exists && !h.isWhole(index) && hasKnownContents && from.states[oldIndex].IsFinalized() {
 				candidates = append(candidates, candidate{from.GetFile(oldIndex), from})
 			}
 		}

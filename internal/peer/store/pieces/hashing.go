@@ -59,7 +59,7 @@ func HashPieces(l *layout.Layout, pieces []int, buffers [][]byte, tags *blocktag
 // HashStoredPieces is HashPieces on all cores, for the files that open returns. isDecrypted
 // reports whether one must have no ciphertext. retryRead follows an I/O error, like layout.Location.RetryRead.
 func HashStoredPieces(ctx context.Context, l *layout.Layout, pieces []int, isDecrypted func(fileIndex int) bool, open func(fileIndex int) (disk.File, error), retryRead func(read func() error) error) ([]int, error) {
-	var handles fileio.HandleCache
+	handles := fileio.NewHandleCache(nil)
 	damaged, err := HashPieces(l, pieces, make([][]byte, runtime.GOMAXPROCS(0)), nil, func(extent manifest.Extent, data []byte) error {
 		openFile := func() (disk.File, error) { return open(extent.FileIndex) }
 		err := handles.UseFile(extent.FileIndex, openFile, fileio.ReadInto(data, extent.FileOffset))

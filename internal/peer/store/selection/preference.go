@@ -50,15 +50,6 @@ func (p Preference) validate() error {
 // inventory.ListFiles; "." is all of them. It can run beside a peer, which applies the change within
 // seconds. A stopped peer applies it when it starts.
 func SetPreference(fileSystem disk.FS, stateDirectory string, preference Preference, paths ...string) error {
-	return setPreference(fileSystem, stateDirectory, preference, paths, applyRules)
-}
-
-// SetDerivedPreference is SetPreference for files that the member has not named, so PreferRemove deletes only what Pollen has written.
-func SetDerivedPreference(fileSystem disk.FS, stateDirectory string, preference Preference, paths ...string) error {
-	return setPreference(fileSystem, stateDirectory, preference, paths, AddRules)
-}
-
-func setPreference(fileSystem disk.FS, stateDirectory string, preference Preference, paths []string, addRules func(*layout.Layout, []Rule) error) error {
 	if err := preference.validate(); err != nil {
 		return err
 	}
@@ -83,7 +74,7 @@ func setPreference(fileSystem disk.FS, stateDirectory string, preference Prefere
 	}
 	for index, packLayout := range layouts {
 		if len(added[index]) > 0 {
-			err = errors.Join(err, addRules(packLayout, added[index]))
+			err = errors.Join(err, applyRules(packLayout, added[index]))
 		}
 	}
 	return space.ExplainNoSpace(err)

@@ -216,14 +216,15 @@ func ReadRulesFile(l layout.Location) (file rulesFile, err error) {
 }
 
 // readRules is readStoredRules, with an exception from PreferSkip for each file that is on its way
-// back to a final path, and with the takedowns.
+// back to a final path, and with the derived preferences and the takedowns.
 func readRules(l *layout.Layout) ([]Rule, error) {
 	rules, err := readStoredRules(l)
 	if slices.ContainsFunc(rules, func(entry Rule) bool { return entry.Preference == PreferSkip }) {
 		rules = append(rules, newRuleSet(rules).markDeliveredFiles(l.Table.Files, lineage.FindReturningFiles(l).All())...)
 	}
+	rules, derivedErr := appendDerivedRules(l, rules)
 	takedowns, takedownsErr := takedown.Load(l.Location)
-	return appendTakedownRules(l, rules, takedowns), cmp.Or(err, takedownsErr)
+	return appendTakedownRules(l, rules, takedowns), cmp.Or(err, derivedErr, takedownsErr)
 }
 
 // ReadPreferences returns the preference of each file. It ignores unreadable rules, which a load reports.
@@ -306,10 +307,12 @@ func addRulesWithConsent(l *layout.Layout, added []Rule, consentPaths []string) 
 	})
 }
 
-// HasRemoveRule reports whether any stored rule has PreferRemove. It is false for unreadable rules, which a load reports.
+// HasRemoveRule reports whether any stored rule or derived preference is PreferRemove. It is false for unreadable rules, which a load reports.
 func HasRemoveRule(l layout.Location) bool {
 	stored, _ := ReadRulesFile(l)
-	return slices.ContainsFunc(stored.Rules, func(entry Rule) bool { return entry.Preference == PreferRemove })
+	derived, _ := readDerivedFile(l)
+	return slices.ContainsFunc(stored.Rules, func(entry Rule) bool { return entry.Preference == PreferRemove }) ||
+		slices.ContainsFunc(derived, func(entry derivedPreference) bool { return entry.Preference == PreferRemove })
 }
 
 // FileChoice is the result of the rules for one file.

@@ -46,6 +46,9 @@ func Load(l *layout.Layout, order []string) (*Selection, error) {
 	selection.Takedowns, selection.OwnPreferences = takedowns, selection.Preferences
 	if len(takedowns.Digests) > 0 {
 		ownRules, err := readStoredRules(l)
+		if err == nil {
+			ownRules, err = appendDerivedRules(l, ownRules)
+		}
 		if err != nil {
 			return nil, err
 		}

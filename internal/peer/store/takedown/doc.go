@@ -3,5 +3,5 @@
 // copies.
 //
 // The stored Set is replaced atomically, and its ID changes whenever its entries do. The pack versions that
-// were current when a takedown arrived are durable before the takedown is.
+// were current when a takedown became due are durable before the takedown is.
 package takedown

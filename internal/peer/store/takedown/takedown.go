@@ -32,7 +32,7 @@ type Set struct {
 	Keys []embargo.Key `json:"keys,omitempty"`
 	// CatalogIDs has the catalog.Takedown.ID of each takedown. Earlier releases stored none.
 	CatalogIDs []uint32 `json:"catalog_ids,omitempty"`
-	// Versions has, by pack name, the version that was published when a takedown last became due. It is stored in a file of its own.
+	// Versions has, by pack name, the first version that no takedown outdates. It is stored in a file of its own.
 	Versions map[string]uint64 `json:"-"`
 }
 
@@ -148,7 +148,7 @@ func Prepare(fileSystem disk.FS, stateDirectory string, digests []manifest.Diges
 	return next, nil
 }
 
-// IsOutdated reports whether the version was already replaced when a takedown arrived. It may
+// IsOutdated reports whether the version was already replaced when a takedown became due. It may
 // then retain contents that the operator cannot name: of a table without digests, or of a lost version.
 func (t Set) IsOutdated(v *layout.Version) bool {
 	return v.IsRetired() && v.Header.Version < t.Versions[v.PackName]
