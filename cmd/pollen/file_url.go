@@ -31,7 +31,7 @@ file. Standard error says whether the film will play without interruption.`,
 			if err != nil {
 				return err
 			}
-			filePath := path.Clean("/" + strings.ReplaceAll(arguments[1], `\`, "/"))[1:]
+			filePath := path.Clean("/" + strings.ReplaceAll(unescapePaths(arguments[1])[0], `\`, "/"))[1:]
 			if !shouldWait {
 				fileURL, readiness, err := ui.RequestReadiness(command.Context(), playerURL, filePath, false)
 				if err == nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/migrations"
+	"pollen/internal/peer"
 	"pollen/internal/peer/store/copies"
 	"pollen/internal/peer/store/inventory"
 	"pollen/internal/peer/store/output"
@@ -46,7 +47,14 @@ func newListFilesCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			files, err := readMemberPacks(arguments[0], func(stateDirectory string) ([]inventory.FileProgress, error) {
-				return inventory.ListFiles(disk.OS{}, stateDirectory)
+				unlistedNames, _ := inventory.ListUnlistedPacks(disk.OS{}, stateDirectory) // ListFiles reports the error.
+				files, err := inventory.ListFiles(disk.OS{}, stateDirectory)
+				for _, name := range unlistedNames {
+					if err == nil {
+						fmt.Fprintln(command.ErrOrStderr(), describeUnlistedPack(name, peer.RequestFileTablesOf(stateDirectory)))
+					}
+				}
+				return files, err
 			})
 			if err != nil {
 				return err
@@ -71,12 +79,12 @@ DIR is the member's output or state directory. Each PATH is a file or
 directory as "pollen files list" shows it, or "." for the whole pack. A running
 member applies the change within seconds, and a stopped one when it starts.`,
 		Args: cobra.MinimumNArgs(2),
-		RunE: func(_ *cobra.Command, arguments []string) error {
+		RunE: func(command *cobra.Command, arguments []string) error {
 			_, err := readMemberPacks(arguments[0], func(stateDirectory string) (any, error) {
 				if err := disk.CheckOwner(stateDirectory); err != nil {
 					return nil, err
 				}
-				return nil, selection.SetPreference(disk.OS{}, stateDirectory, preference, arguments[1:]...)
+				return nil, setPreference(command.Context(), stateDirectory, preference, unescapePaths(arguments[1:]...))
 			})
 			return err
 		},
@@ -95,7 +103,7 @@ file as the status names it. Without PATH, every such copy is deleted.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			deleted, err := readMemberPacks(arguments[0], func(stateDirectory string) ([]string, error) {
-				return copies.Delete(disk.OS{}, stateDirectory, arguments[1:]...)
+				return copies.Delete(disk.OS{}, stateDirectory, unescapePaths(arguments[1:]...)...)
 			})
 			for _, path := range deleted {
 				fmt.Fprintf(command.OutOrStdout(), "Deleted %q\n", path)
@@ -123,7 +131,7 @@ or state directory. Each FORMER is a directory as "pollen status" names it.`,
 				if err := disk.CheckOwner(stateDirectory); err != nil {
 					return nil, err
 				}
-				return nil, output.ForgetDirectories(disk.OS{}, stateDirectory, arguments[1:]...)
+				return nil, output.ForgetDirectories(disk.OS{}, stateDirectory, unescapePaths(arguments[1:]...)...)
 			})
 			return err
 		},

@@ -94,6 +94,7 @@ func (p *Peer) setCatalogLocked(next *catalog.Catalog, storedEditions map[string
 		pack := p.findPackLocked(published.Name)
 		if pack == nil {
 			pack = &memberPack{peer: p, name: published.Name, isEdition: published.IsEdition(), changed: wait.NewSignal()}
+			pack.cache.Handles = &p.handlePool
 		}
 		pack.audience.Store(new(func(member identity.MemberID) bool { return next.IsInAudience(published, member) }))
 		pack.setPublishedLocked(published)

@@ -54,6 +54,7 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 		}
 		current, packs := p.observePacks()
 		p.planEditions(current, packs)
+		p.pollTableRequest(packs)
 		p.hurryOrderedFiles()
 		status := p.buildStatus(current, packs)
 		p.endpoint.Uplink().SetRequiredRate(computeUrgentRate(status))

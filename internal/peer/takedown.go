@@ -13,6 +13,7 @@ import (
 	"pollen/internal/peer/store/output"
 	"pollen/internal/peer/store/purge"
 	"pollen/internal/peer/store/takedown"
+	"pollen/internal/platform/sorted"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/embargo"
@@ -58,8 +59,7 @@ func (p *Peer) checkTakedowns(current *catalog.Catalog, timer *time.Timer) {
 	timer.Reset(takedownInterval)
 	p.purgeFragments(current)
 	released := p.getReleasedKeys()
-	hasExpiredPieces := state.keepsOwedPieces && time.Since(state.purgeStart) >= purge.SettlementTimeout
-	if !state.isApplied || hasExpiredPieces || state.keyCount != released.Len() || !isSameDueSet(state.saved[len(state.saved)-1], current.Takedowns, p.config.Host.WallTime()) {
+	if !state.isApplied || state.keepsOwedPieces || state.keyCount != released.Len() || !isSameDueSet(state.saved[len(state.saved)-1], current.Takedowns, p.config.Host.WallTime()) {
 		p.saveTakedowns(current, timer)
 		return
 	}
@@ -190,9 +190,6 @@ func (p *Peer) listFirstKeptVersions(current *catalog.Catalog, now time.Time) (m
 // purgeClosedEditions keeps the owed pieces for purge.SettlementTimeout, like an open store.
 func (p *Peer) purgeClosedEditions(state *takedownState) error {
 	findOwed := func(header manifest.Header) (*bitmap.Bitmap, bool) {
-		if time.Since(state.purgeStart) >= purge.SettlementTimeout {
-			return purge.FindNoOwedPieces(header)
-		}
 		owed, awaitsAnswer := p.findOwedPieces(header)
 		state.keepsOwedPieces = state.keepsOwedPieces || owed.Count() > 0
 		return owed, awaitsAnswer
@@ -252,8 +249,34 @@ func appendTakedowns(saved []takedown.Set, added takedown.Set) (next []takedown.
 	return append(next, added)
 }
 
-// findAppliedTakedowns returns a bit for each due takedown of current, which may be nil, that no pack has a file of.
+// findAppliedTakedowns is findDeletedTakedowns without those of which a pack must keep a part of a large file.
 func (p *Peer) findAppliedTakedowns(current *catalog.Catalog) bitmap.Mask {
+	deleted := p.findDeletedTakedowns(current)
+	if deleted.IsZero() {
+		return deleted
+	}
+	var keptFiles []manifest.File
+	_, states := p.getPackStates()
+	for _, state := range states {
+		if state.download != nil {
+			keptFiles = append(keptFiles, state.download.Store().Status().PartlyKeptFiles...)
+		}
+	}
+	if len(keptFiles) == 0 {
+		return deleted
+	}
+	var indexes []int
+	for index, entry := range current.Takedowns {
+		digests := sorted.Unique(slices.Clone(entry.Digests))
+		if deleted.Has(index) && !slices.ContainsFunc(keptFiles, func(file manifest.File) bool { return file.IsListedIn(digests) }) {
+			indexes = append(indexes, index)
+		}
+	}
+	return bitmap.NewMask(indexes...)
+}
+
+// findDeletedTakedowns returns a bit for each due takedown of current, which may be nil, that no pack has a file of.
+func (p *Peer) findDeletedTakedowns(current *catalog.Catalog) bitmap.Mask {
 	state := p.takedowns.Load()
 	if current == nil || state == nil || len(current.Takedowns) == 0 {
 		return bitmap.Mask{}
@@ -266,7 +289,7 @@ func (s *takedownState) findApplied(takedowns []catalog.Takedown, packs []packPr
 	hasLeft := func(name string) bool {
 		return !slices.ContainsFunc(packs, func(pack packProgress) bool { return pack.Name == name })
 	}
-	if !s.isApplied || slices.ContainsFunc(s.packNames, hasLeft) {
+	if !s.isApplied || s.keepsOwedPieces || slices.ContainsFunc(s.packNames, hasLeft) {
 		return bitmap.Mask{}
 	}
 	applied := []takedown.Set{s.saved[len(s.saved)-1]}
@@ -292,7 +315,7 @@ func (s *takedownState) findApplied(takedowns []catalog.Takedown, packs []packPr
 
 func (p *Peer) hasAppliedDueTakedowns(current *catalog.Catalog) bool {
 	dueMask, _ := catalog.FindDueTakedowns(current.Takedowns, p.config.Host.WallTime())
-	return p.findAppliedTakedowns(current).Includes(dueMask)
+	return p.findDeletedTakedowns(current).Includes(dueMask)
 }
 
 // describeTakedowns sets the fields of status that follow from its AppliedTakedowns, which the reports also have.
@@ -310,6 +333,8 @@ func (p *Peer) describeTakedowns(current *catalog.Catalog, status *Status) {
 		status.Cause = fmt.Sprintf("the directory %q cannot be searched for taken-down files; make it readable, or move it elsewhere", status.UnsearchedDirectories[0])
 	case len(status.AbsentDirectories) > 0:
 		status.Cause = fmt.Sprintf(`the former output directory %q had a taken-down file, and is absent; connect its drive, or run "pollen files forget" if you have deleted it`, status.AbsentDirectories[0])
+	case status.IsTakedownPending && status.IsPartial() && p.findDeletedTakedowns(current) != p.findAppliedTakedowns(current):
+		status.Cause = "a part of a taken-down file shares a piece with other files, and stays until the organizer publishes the pack without it"
 	case status.IsTakedownPending && (status.IsComplete() || status.IsPartial()):
 		status.Cause = "taken-down files may still be on this computer, and are being deleted"
 	}

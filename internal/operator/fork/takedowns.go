@@ -94,6 +94,9 @@ func hasMissedVersion(branch, other *state.State) bool {
 func uniteTakedowns(takedown, other catalog.Takedown) catalog.Takedown {
 	hasSizes := len(takedown.Sizes) == len(takedown.Digests) && len(other.Sizes) == len(other.Digests)
 	takedown.Time, takedown.MayLackFiles = min(takedown.Time, other.Time), takedown.MayLackFiles || other.MayLackFiles
+	if !slices.Equal(takedown.PackVersions, other.PackVersions) { // Neither branch has the versions of both.
+		takedown.PackVersions = nil
+	}
 	for otherIndex, digest := range other.Digests {
 		if slices.Contains(takedown.Digests, digest) {
 			continue

@@ -226,15 +226,15 @@ func (p *pack) hasCurrentContents(tablePath string) (bool, error) {
 }
 
 func (p *pack) vacateFinalPath(fileIndex int, outdated *edits.DeliveredFile) error {
-	return p.finishVacating(fileIndex, p.moveDisplacedFile(p.Table.Files[fileIndex].Path, outdated))
+	written, err := ownership.ReadWrittenList(p.Location)
+	if err == nil {
+		err = p.moveDisplacedFile(p.Table.Files[fileIndex].Path, outdated, written)
+	}
+	return p.finishVacating(fileIndex, err)
 }
 
 // moveDisplacedFile retains the file at tablePath as outdated or, if that is nil or the member's own, keeps it as an edit.
-func (p *pack) moveDisplacedFile(tablePath string, outdated *edits.DeliveredFile) error {
-	written, err := ownership.ReadWrittenList(p.Location)
-	if err != nil {
-		return err
-	}
+func (p *pack) moveDisplacedFile(tablePath string, outdated *edits.DeliveredFile, written ownership.WrittenList) error {
 	if outdated != nil && written.HasFile(outdated.TableFile) {
 		return errors.Join(outdated.Layout.PreparePartialDirectory(), correction.RetainFile(*outdated))
 	}

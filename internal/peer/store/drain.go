@@ -241,6 +241,14 @@ func (p *pack) compactSpool() error {
 	if !p.spool.HasFreeSlot() || len(p.listDrainableExtents()) > 0 {
 		return nil
 	}
+	return p.eraseFreeSlots()
+}
+
+// eraseFreeSlots deletes the bytes of the released slots, which may be those of a removed file.
+func (p *pack) eraseFreeSlots() error {
+	if !p.spool.HasFreeSlot() {
+		return nil
+	}
 	p.renameLock.Lock()
 	defer p.renameLock.Unlock()
 	return p.spool.CompactSlots()

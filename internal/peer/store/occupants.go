@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"sync"
 	"time"
 
 	"pollen/internal/peer/store/correction"
@@ -64,10 +65,11 @@ func (s *Store) releaseOccupants() (isChanged bool, err error) {
 	if p == nil {
 		return false, nil
 	}
+	release := occupantRelease{p, sync.OnceValues(func() (ownership.WrittenList, error) { return ownership.ReadWrittenList(p.Location) }), sync.OnceValue(p.ListDirectories)}
 	for _, tablePath := range slices.Backward(slices.Sorted(maps.Keys(p.occupants))) { // children first
 		if p.isSkippedEdit(tablePath) || p.isReplaced(tablePath) {
 			remaining[tablePath] = p.occupants[tablePath]
-		} else if err := p.addOccupantAfter(p.vacateOccupiedPath(tablePath), tablePath, remaining); err != nil {
+		} else if err := p.addOccupantAfter(release.vacateOccupiedPath(tablePath), tablePath, remaining); err != nil {
 			return false, err
 		}
 	}
@@ -95,7 +97,14 @@ func (p *pack) addOccupantAfter(err error, tablePath string, occupants ownership
 	return occupants.AddIfLocked(tablePath, err)
 }
 
-func (p *pack) vacateOccupiedPath(tablePath string) error {
+// occupantRelease is one pass over the occupants. It computes at most once what takes time in proportion to the pack's files.
+type occupantRelease struct {
+	*pack
+	readWrittenList func() (ownership.WrittenList, error)
+	listDirectories func() []string
+}
+
+func (p occupantRelease) vacateOccupiedPath(tablePath string) error {
 	isFile, err := p.IsFileAt(tablePath)
 	if isFile {
 		err = p.moveOccupant(tablePath)
@@ -104,7 +113,7 @@ func (p *pack) vacateOccupiedPath(tablePath string) error {
 		return err
 	}
 	for _, directory := range slices.Backward(layout.AddAncestors([]string{tablePath})) {
-		if err := correction.ReleaseDirectory(p.Layout, directory, p.ListDirectories(), p.occupants); err != nil {
+		if err := correction.ReleaseDirectory(p.Layout, directory, p.listDirectories(), p.occupants); err != nil {
 			return err
 		}
 	}
@@ -112,7 +121,7 @@ func (p *pack) vacateOccupiedPath(tablePath string) error {
 }
 
 // moveOccupant retains a file, or keeps it as an edit. It reads the file only if that can succeed.
-func (p *pack) moveOccupant(tablePath string) error {
+func (p occupantRelease) moveOccupant(tablePath string) error {
 	outputPath := p.GetOutputPath(tablePath)
 	if info, _ := p.Lstat(outputPath); info == p.occupants[tablePath] && !edits.HasFreeEditedName(p.Layout, tablePath, info.Size) {
 		return edits.ErrNoEditedName
@@ -138,12 +147,16 @@ func (p *pack) moveOccupant(tablePath string) error {
 			return err
 		}
 	}
-	return p.moveDisplacedFile(tablePath, outdated)
+	written, err := p.readWrittenList()
+	if err != nil {
+		return err
+	}
+	return p.moveDisplacedFile(tablePath, outdated, written)
 }
 
 // deleteIfWritten deletes an unedited written file, since no stored version can retain it.
-func (p *pack) deleteIfWritten(tablePath string) (isDeleted bool, err error) {
-	written, err := ownership.ReadWrittenList(p.Location)
+func (p occupantRelease) deleteIfWritten(tablePath string) (isDeleted bool, err error) {
+	written, err := p.readWrittenList()
 	entry, exists := written.FindEntry(tablePath)
 	if !exists {
 		return false, err

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -19,7 +18,7 @@ import (
 // A purge applies the takedowns to a pack that is not loaded: it is paused or inactive, or lacks its
 // file table. It finds finished files in the written list, and keeps only shared and owed pieces.
 
-// purgeRetryInterval separates the attempts of a Store to delete a file that is locked.
+// purgeRetryInterval separates the attempts of a Store to delete a file that is locked, or a piece that is owed.
 const purgeRetryInterval = 10 * time.Second
 
 // purgeInputs identifies a purge that need not be repeated.
@@ -64,7 +63,9 @@ func (s *Store) runPurge(takedowns takedown.Set, inputs purgeInputs) (isFinished
 	if inputs.hasTable {
 		versions = append(versions, s.version)
 	}
-	s.purgeStart = cmp.Or(s.purgeStart, time.Now())
+	if s.purgeStart.IsZero() || s.purgeStartID != takedowns.ID {
+		s.purgeStart, s.purgeStartID = time.Now(), takedowns.ID
+	}
 	planned := purge.NewPlan(s.version.Location, takedowns, versions, purge.LimitAnswerWait(s.config.FindOwedPieces, s.config.HasUnansweredRequest, s.purgeStart), s.traceRemoval)
 	if planned.AwaitsAnswer {
 		return false
@@ -72,7 +73,7 @@ func (s *Store) runPurge(takedowns takedown.Set, inputs purgeInputs) (isFinished
 	s.ioMutex.Lock() // keeps the archive from opening a spool
 	err := errors.Join(s.archive.Unload(), planned.DeleteFiles())
 	s.ioMutex.Unlock()
-	if err != nil {
+	if err != nil || planned.KeepsTakenDownPiece() {
 		s.lastFailedPurge = time.Now()
 		return false
 	}

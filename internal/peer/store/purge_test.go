@@ -218,8 +218,12 @@ func TestTakedownNeedsNoFileTableOfACorrectionAndKeepsSharedAndOwedPieces(t *tes
 		fileSystem.LosePower(rand.New(rand.NewPCG(uint64(writeNumber), 0)))
 		m.reopenStore()
 		requireSuccess(t, m.Flush())
-		m.expectTakedown(true, true)
+		m.expectTakedown(true, false) // The owed piece remains.
 		requireSuccess(t, m.checkSupersededPieces(original, []int{first, first + 1, last}))
+		m.settings.FindOwedPieces = nil
+		m.reopenStore()
+		requireSuccess(t, m.Flush())
+		m.expectTakedown(true, true)
 		m.fetchSelection()
 		m.expectTakedown(true, true)
 		m.expectAllFilesExcept(filmPath)

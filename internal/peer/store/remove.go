@@ -89,7 +89,7 @@ func (s *Store) deletePieces(pieceIndexes, files, unwritable []int) error {
 			return err
 		}
 	}
-	if err := errors.Join(s.pack.commitRemoval(unwritable), s.pack.compactSpool()); err != nil {
+	if err := errors.Join(s.pack.commitRemoval(unwritable), s.pack.eraseFreeSlots()); err != nil {
 		return err
 	}
 	return fileio.RemoveFile(s.version.FS, s.version.GetStatePath(layout.TrimmingMarkerName))

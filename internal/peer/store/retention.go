@@ -86,7 +86,7 @@ func (s *Store) trimRetainedFiles(selected *selection.Selection) error {
 	if s.trimmedSelection == selected && (s.trimmedOwedCount == 0 || s.trimmedOwedCount == s.countRetainedOwedPieces()) {
 		return nil
 	}
-	s.trimmedOwedCount = s.countRetainedOwedPieces()
+	s.trimmedOwedCount, s.retainsOwedTakenDownPiece = s.countRetainedOwedPieces(), false
 	needsImport := settled != nil && s.needsSkippedImport(selected)
 	if needsImport {
 		settled = nil
@@ -102,10 +102,12 @@ func (s *Store) trimRetainedFiles(selected *selection.Selection) error {
 		}
 		older, err := version.ReadLayout()
 		if errors.Is(err, layout.ErrNoTable) {
+			s.retainsOwedTakenDownPiece = s.retainsOwedTakenDownPiece || hasDataPiece(version, owed)
 			continue
 		} else if err != nil {
 			return err
 		}
+		s.retainsOwedTakenDownPiece = s.retainsOwedTakenDownPiece || selected.Takedowns.OverlapsPieces(older, slices.Collect(owed.All()))
 		// The current version's preferences override those of newer, since it may have restored a file that newer withdrew.
 		olderPreferences := make([]selection.Preference, len(older.Table.Files))
 		copyPreferences(older, olderPreferences, newer, preferences)

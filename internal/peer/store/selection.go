@@ -70,6 +70,9 @@ func (s *Store) loadSelection() error {
 	for _, piece := range selected.ConfirmingPieces {
 		selected.Skipped.Clear(piece)
 	}
+	if previous := s.Selection(); previous != nil && previous.Takedowns.ID == selected.Takedowns.ID && previous.OverlapsRemoved.Equal(selected.OverlapsRemoved) && previous.Removed.Equal(selected.Removed) {
+		selected.Created = previous.Created // A reload that removes nothing more must not postpone the timeouts of the removal.
+	}
 	s.selection.Store(selected)
 	s.isRemovalDue, s.unskippedPieces = true, nil
 	return nil

@@ -70,7 +70,10 @@ type Status struct {
 	TakedownsAwaitTable bool
 	// TakenDownFiles are those of TakenDownCount. The caller must not modify them.
 	TakenDownFiles []manifest.File
-	FileIndexes    FileIndexes
+	// PartlyKeptFiles are those of TakenDownFiles that share a held piece with another file, although they exceed
+	// manifest.MaxSharedSize. Only earlier releases have laid out such packs.
+	PartlyKeptFiles []manifest.File
+	FileIndexes     FileIndexes
 	// HasOrderedFiles means that the operator's order selects files, and that each is whole or taken down.
 	HasOrderedFiles bool
 	// LastReceipt is when a piece from the network was last committed, and ReceiptInterval the time before that.
@@ -120,7 +123,7 @@ func (s *Store) computeStatus(cause error) Status {
 		status.LockedFiles, status.EditedFiles = s.pack.listBlockingFiles(s.leftoverPaths)
 		status.RefusedFiles = slices.DeleteFunc(slices.Clone(status.LockedFiles), func(tablePath string) bool { return !s.pack.refusedPaths[tablePath] })
 		status.UnreadablePieces = s.pack.getUnreadablePieces()
-		status.TakenDownFiles = s.Selection().TakenDownFiles
+		status.TakenDownFiles, status.PartlyKeptFiles = s.Selection().TakenDownFiles, s.pack.listPartlyKeptFiles(s.Selection())
 		status.TakenDownCount = len(status.TakenDownFiles)
 		status.EmbargoedFileCount, status.UnlockingFileCount = s.pack.countEncryptedFiles()
 		status.AwaitsLeftover = s.awaitsLeftover

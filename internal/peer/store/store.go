@@ -135,34 +135,36 @@ type Store struct {
 	status           Status
 
 	// Owned by Run.
-	removalInputs          selectionInputs // of the last removeFilesWithoutPack
-	selectionInputs        selectionInputs
-	appliedKeys            *[]embargo.Key
-	inherited              inventory.Progress   // of the previous version
-	patchContents          map[int][]byte       // during ApplyPatch
-	takedownsID            uint64               // Status.TakedownsID
-	takedownsAwaitTable    bool                 // Status.TakedownsAwaitTable
-	deletedSelection       *selection.Selection // see deleteUnownedFiles
-	purgedInputs           purgeInputs          // of the last runPurge that succeeded
-	tracedRemovals         map[int]bool         // the pieces of traceRemoval since the last load
-	lastFailedPurge        time.Time
-	isRemovalDue           bool              // after a scan or a change of the selection
-	superseded             []*layout.Version // oldest first
-	lastCommit             time.Time
-	requiredSpace          int64 // bytes, as of the last checkRequiredSpace
-	nextQuotaProbe         time.Time
-	shortage               error                // set while requiredSpace is not available
-	removedSelection       *selection.Selection // the last one whose removed files were all trimmed
-	trimmedOwedCount       int                  // pieces of retained files that were owed at trimmedSelection
-	trimmedSelection       *selection.Selection // the last one that was applied to retained files
-	skippedImportSelection *selection.Selection // the last one whose skipped files were imported
-	isTrimDeferred         bool                 // trimmedSelection was applied without findSettledLayout
-	leftoverPaths          []string             // of the last output.RemoveLeftovers
-	awaitsLeftover         bool                 // the delaysExit of that call
-	suspendedCount         int                  // pieces, after the last updateSuspendedPieces
-	unskippedPieces        []int                // that the selection would skip if they were not suspended
-	purgeStart             time.Time            // of the wait for answers, or zero
-	scrubIndex             int                  // of the next piece
+	removalInputs             selectionInputs // of the last removeFilesWithoutPack
+	selectionInputs           selectionInputs
+	appliedKeys               *[]embargo.Key
+	inherited                 inventory.Progress   // of the previous version
+	patchContents             map[int][]byte       // during ApplyPatch
+	takedownsID               uint64               // Status.TakedownsID
+	takedownsAwaitTable       bool                 // Status.TakedownsAwaitTable
+	deletedSelection          *selection.Selection // see deleteUnownedFiles
+	purgedInputs              purgeInputs          // of the last runPurge that succeeded
+	tracedRemovals            map[int]bool         // the pieces of traceRemoval since the last load
+	lastFailedPurge           time.Time
+	isRemovalDue              bool              // after a scan or a change of the selection
+	superseded                []*layout.Version // oldest first
+	lastCommit                time.Time
+	requiredSpace             int64 // bytes, as of the last checkRequiredSpace
+	nextQuotaProbe            time.Time
+	shortage                  error                // set while requiredSpace is not available
+	removedSelection          *selection.Selection // the last one whose removed files were all trimmed
+	trimmedOwedCount          int                  // pieces of retained files that were owed at trimmedSelection
+	retainsOwedTakenDownPiece bool                 // One of those may have taken-down bytes.
+	trimmedSelection          *selection.Selection // the last one that was applied to retained files
+	skippedImportSelection    *selection.Selection // the last one whose skipped files were imported
+	isTrimDeferred            bool                 // trimmedSelection was applied without findSettledLayout
+	leftoverPaths             []string             // of the last output.RemoveLeftovers
+	awaitsLeftover            bool                 // the delaysExit of that call
+	suspendedCount            int                  // pieces, after the last updateSuspendedPieces
+	unskippedPieces           []int                // that the selection would skip if they were not suspended
+	purgeStart                time.Time            // of the wait for answers and owed pieces, or zero
+	purgeStartID uint64 // of the takedowns at purgeStart
+	scrubIndex                int                  // of the next piece
 }
 
 // Open loads the store, reading no piece that was committed to a pack file.

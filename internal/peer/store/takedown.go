@@ -10,6 +10,7 @@ import (
 	"pollen/internal/peer/store/selection"
 	"pollen/internal/peer/store/takedown"
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/manifest"
 )
 
 // findSettledLayout returns the current layout if it is no older than the takedowns and has imported
@@ -39,10 +40,31 @@ func (p *pack) hasPendingTakedown(takedowns takedown.Set) bool {
 	return len(p.listLockedOccupants()) > 0
 }
 
+// holdsTakenDownPiece reports whether a hidden file still has a piece that only removed files cover, and a taken-down
+// one among them. After the removal such a piece is owed.
+func (p *pack) holdsTakenDownPiece(selected *selection.Selection) bool {
+	hidden := slices.DeleteFunc(slices.Collect(selected.Removed.All()), func(piece int) bool {
+		return !p.record.Held.Has(piece) || slices.ContainsFunc(p.ListFiles([]int{piece}), p.finalized.Has)
+	})
+	return selected.Takedowns.OverlapsPieces(p.Layout, hidden)
+}
+
+// listPartlyKeptFiles returns Status.PartlyKeptFiles.
+func (p *pack) listPartlyKeptFiles(selected *selection.Selection) (files []manifest.File) {
+	for _, file := range selected.TakenDownFiles {
+		first, end := p.Header.PieceRange(file)
+		isKept := func(piece int) bool { return p.record.Held.Has(piece) && !selected.Removed.Has(piece) }
+		if file.Size > manifest.MaxSharedSize && (isKept(first) || isKept(end-1)) {
+			files = append(files, file)
+		}
+	}
+	return files
+}
+
 // confirmTakedowns sets takedownsID once the pack has no written or hidden file of selection's takedowns. It must follow their removal.
 func (s *Store) confirmTakedowns(selected *selection.Selection) error {
 	isDeleted := s.trimmedSelection == selected && s.deletedSelection == selected && !s.pack.hasPendingTakedown(selected.Takedowns)
-	if len(selected.Takedowns.Digests) == 0 || !isDeleted {
+	if len(selected.Takedowns.Digests) == 0 || !isDeleted || s.retainsOwedTakenDownPiece || s.pack.holdsTakenDownPiece(selected) {
 		return nil
 	}
 	if reclaim.RemoveOrphanedFiles(s.version.Location) != nil || s.isTrimDeferred && s.hasOutdatedFiles() {

@@ -25,6 +25,8 @@ func getChangeTime(info fs.FileInfo) int64 {
 // getBlockUnit returns the bytes in each of volume's counted blocks.
 func getBlockUnit(volume *unix.Statfs_t) int64 { return int64(volume.Bsize) }
 
+func getMaxAllocationUnit(volume *unix.Statfs_t) int64 { return getBlockUnit(volume) }
+
 func isFAT(directory string) bool {
 	var volume unix.Statfs_t
 	return statVolume(directory, &volume) == nil && unix.ByteSliceToString(volume.Fstypename[:]) == "msdos"

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"math"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -37,6 +38,14 @@ func getChangeTime(info fs.FileInfo) int64 {
 // getBlockUnit returns the bytes in each of volume's counted blocks. Bsize is only the preferred size of a transfer.
 func getBlockUnit(volume *unix.Statfs_t) int64 {
 	return int64(cmp.Or(volume.Frsize, volume.Bsize)) //nolint:unconvert // The fields have 32 bits on some architectures.
+}
+
+// getMaxAllocationUnit has no bound for ext4, which with bigalloc allocates clusters of many counted blocks.
+func getMaxAllocationUnit(volume *unix.Statfs_t) int64 {
+	if volume.Type == unix.EXT4_SUPER_MAGIC {
+		return math.MaxInt64
+	}
+	return getBlockUnit(volume)
 }
 
 func isFAT(directory string) bool {

@@ -78,7 +78,7 @@ func getAllocationUnit(smallFilePath string) int64 {
 	var volume unix.Statfs_t
 	allocatedBytes, _ := OS{}.AllocatedSize(smallFilePath) // Both are zero after an error.
 	_ = statVolume(smallFilePath, &volume)
-	return min(allocatedBytes, getBlockUnit(&volume))
+	return min(allocatedBytes, getMaxAllocationUnit(&volume))
 }
 
 // ErrFull is the error of a write to a full volume.

@@ -147,7 +147,7 @@ func isReserved(member identity.MemberID) bool {
 
 // syncExistingFile covers a batch that a killed process wrote and did not sync.
 func (l *Ledger) syncExistingFile() error {
-	file, err := l.fileSystem.OpenFile(l.path, os.O_WRONLY, 0)
+	file, err := disk.OpenStateFile(l.fileSystem, l.path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
@@ -307,7 +307,7 @@ func (l *Ledger) writeSnapshot() (err error) {
 	}
 	l.end, l.copySize, l.syncedChangeCount = len(snapshot), computeCopySize(len(snapshot)), changeCount
 	l.commitHeader(staged)
-	l.file, err = l.fileSystem.OpenFile(l.path, os.O_WRONLY, 0)
+	l.file, err = disk.OpenStateFile(l.fileSystem, l.path, os.O_WRONLY, 0)
 	return err
 }
 

@@ -101,12 +101,13 @@ func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
 	}
 	pollContext, stopPolling := context.WithCancel(ctx)
 	var poller sync.WaitGroup
+	inspectedFS := mountFS{m.sharedDisk.Load(), &m.drive} // The checks read what a failing drive stores.
 	if m.swarm.plan.OpensLibrary {
 		poller.Go(func() { m.browseLibrary(pollContext, node) })
 	}
 	poller.Go(func() {
 		for revocations := (&revocationCheck{}); wait.Sleep(pollContext, pollInterval); {
-			m.checkStatus(node, nodeHost.FS(), startVersion)
+			m.checkStatus(node, inspectedFS, startVersion)
 			m.checkRevocations(node, revocations)
 			m.followAdvice(node, m.status.Load())
 		}
@@ -122,7 +123,7 @@ func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
 	m.node.Store(nil)
 	stopPolling()
 	poller.Wait()
-	m.checkStatus(node, nodeHost.FS(), startVersion)
+	m.checkStatus(node, inspectedFS, startVersion)
 	if m.isExpectedReplacement(err) {
 		return nil
 	}

@@ -56,6 +56,18 @@ func ListFiles(fileSystem disk.FS, stateDirectory string) (all []FileProgress, e
 	return all, err
 }
 
+// ListUnlistedPacks returns the names of the packs of which ListFiles has no file, because their file table has not arrived.
+func ListUnlistedPacks(fileSystem disk.FS, stateDirectory string) (names []string, err error) {
+	versions, err := listFullVersions(fileSystem, stateDirectory, "")
+	for _, version := range versions {
+		stored, listErr := version.ListVersions()
+		if err = errors.Join(err, listErr); !slices.ContainsFunc(stored, func(other *layout.Version) bool { return other.HasMarker(layout.RecordFileName) }) {
+			names = append(names, version.PackName)
+		}
+	}
+	return names, err
+}
+
 // ReadFileProgress is ListFiles for one version.
 func ReadFileProgress(l *layout.Layout) ([]FileProgress, error) {
 	choices, err := selection.ReadChoices(l)

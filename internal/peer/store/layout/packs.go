@@ -116,6 +116,9 @@ func ReadActiveLayouts(fileSystem disk.FS, stateDirectory string) (layouts []*La
 	return layouts, err
 }
 
+// IsUnlisted reports whether l is the empty layout that ReadActiveLayouts returns for a pack without a file table.
+func (l *Layout) IsUnlisted() bool { return l.Tree == nil }
+
 // SetActivePacks marks every named pack in stateDirectory that is not in names as one that the
 // member no longer gets. Its files stay and are moved with the others, but are neither listed
 // nor verified. Open undoes that. It returns the stored versions of those packs.

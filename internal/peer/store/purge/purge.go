@@ -54,9 +54,13 @@ func FindNoOwedPieces(header manifest.Header) (*bitmap.Bitmap, bool) {
 }
 
 // LimitAnswerWait returns the OwedPieceFinder of a purge that was first attempted at start. A pack that is not loaded
-// answers no request, so it awaits only the answers to its own, for at most AnswerTimeout. hasUnansweredRequest may be nil.
+// answers no request, so it awaits only the answers to its own, for at most AnswerTimeout. After SettlementTimeout it
+// owes nothing. hasUnansweredRequest may be nil.
 func LimitAnswerWait(findOwed OwedPieceFinder, hasUnansweredRequest func(manifest.Header) bool, start time.Time) OwedPieceFinder {
 	return func(header manifest.Header) (*bitmap.Bitmap, bool) {
+		if time.Since(start) >= SettlementTimeout {
+			return FindNoOwedPieces(header)
+		}
 		awaitsAnswer := hasUnansweredRequest != nil && time.Since(start) < AnswerTimeout && hasUnansweredRequest(header)
 		owed, _ := findOwed(header) // second, since an answer turns a request into an owed piece
 		return owed, awaitsAnswer
@@ -99,6 +103,18 @@ func NewPlan(l layout.Location, takedowns takedown.Set, versions []*layout.Versi
 		p.owed[stored], p.AwaitsAnswer = owed, p.AwaitsAnswer || awaitsAnswer
 	}
 	return p
+}
+
+// KeepsTakenDownPiece reports whether an owed piece, which DeleteFiles keeps, may have taken-down bytes.
+func (p Plan) KeepsTakenDownPiece() bool {
+	return slices.ContainsFunc(p.versions, func(stored *layout.Version) bool {
+		owed := slices.DeleteFunc(slices.Collect(p.owed[stored].All()), func(piece int) bool { return piece < stored.Header.TablePieceCount() })
+		if len(owed) == 0 {
+			return false
+		}
+		packLayout, err := stored.ReadLayout()
+		return err != nil || p.takedowns.OverlapsPieces(packLayout, owed)
+	})
 }
 
 // DeleteFiles carries out the plan durably. It deletes nothing and fails if AwaitsAnswer is set.

@@ -70,7 +70,7 @@ func SetPreference(fileSystem disk.FS, stateDirectory string, preference Prefere
 		}
 	}
 	if index := slices.Index(isKnown, false); index >= 0 {
-		return fmt.Errorf("the pack has no file at or below %q", paths[index])
+		return explainUnknownPath(layouts, paths[index])
 	}
 	for index, packLayout := range layouts {
 		if len(added[index]) > 0 {
@@ -78,6 +78,31 @@ func SetPreference(fileSystem disk.FS, stateDirectory string, preference Prefere
 		}
 	}
 	return space.ExplainNoSpace(err)
+}
+
+// UnlistedPackError reports a path that may be in a pack whose file table has not arrived.
+type UnlistedPackError struct{ Path, PackName string }
+
+func (e *UnlistedPackError) Error() string {
+	return fmt.Sprintf("%q is not known yet, because the list of files of %s has not arrived; let Pollen run, and repeat this command", e.Path, DescribePack(e.PackName))
+}
+
+// DescribePack returns the phrase by which a message names the pack called name.
+func DescribePack(name string) string {
+	if name == "" {
+		return "the default pack"
+	}
+	return fmt.Sprintf("the pack %q", name)
+}
+
+func explainUnknownPath(layouts []*layout.Layout, text string) error {
+	names := strings.Split(manifest.FoldPath(strings.ReplaceAll(text, `\`, "/")), "/")
+	for _, packLayout := range layouts {
+		if packLayout.IsUnlisted() && (packLayout.PackName == "" || slices.Contains(names, manifest.FoldPath(packLayout.PackName))) {
+			return &UnlistedPackError{text, packLayout.PackName}
+		}
+	}
+	return fmt.Errorf("the pack has no file at or below %q", text)
 }
 
 // applyRules is AddRules. A removal first adds the imported files that it covers to the written list, because the member

@@ -1,6 +1,7 @@
 package space
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 
@@ -37,7 +38,9 @@ func CreateReserveFile(fileSystem disk.FS, stateDirectory string, header manifes
 	if freeBytes, _ := fileSystem.FreeSpace(stateDirectory); freeBytes < MinFreeBytes+size {
 		return
 	}
-	_ = fileio.UseFile(fileSystem, path, os.O_WRONLY|os.O_CREATE, 0o600, func(file disk.File) error { return fileio.WriteIncompressible(file, size) })
+	_ = fileio.UseFile(fileSystem, path, os.O_WRONLY|os.O_CREATE, 0o600, func(file disk.File) error {
+		return errors.Join(fileio.WriteIncompressible(file, size), file.Sync(), fileSystem.SyncDirectory(stateDirectory))
+	})
 }
 
 // WriteWithReserve calls write. While the disk is full, it frees half of the space that a store

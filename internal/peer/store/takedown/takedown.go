@@ -77,6 +77,11 @@ func (t Set) Contains(file manifest.File) bool {
 	return file.IsListedIn(t.Digests)
 }
 
+// OverlapsPieces reports whether any of pieces has bytes of a file of l that is taken down.
+func (t Set) OverlapsPieces(l *layout.Layout, pieces []int) bool {
+	return slices.ContainsFunc(l.ListFiles(pieces), func(index int) bool { return t.Contains(l.Table.Files[index]) })
+}
+
 // GetPath returns the path of the stored Set, whose metadata changes with it.
 func GetPath(l layout.Location) string {
 	return filepath.Join(l.StateDirectory, takedownsFileName)

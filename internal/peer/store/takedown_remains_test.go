@@ -1,0 +1,69 @@
+package store
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pollen/internal/peer/store/purge"
+	"pollen/internal/peer/store/selection"
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/manifest"
+)
+
+func TestOwedPieceOfTheFilmWithholdsTheConfirmationUntilItIsDeleted(t *testing.T) {
+	t.Parallel()
+	original := publishDefaultPack(t)
+	withdrawal := original.publishChange(t, filmPath, nil)
+	for name, change := range map[string]func(*member){
+		"current version":    func(*member) {},
+		"superseded version": func(m *member) { m.completeVersion(withdrawal) },
+		"no file table":      func(m *member) { m.switchVersion(withdrawal) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				m := newCompleteMember(t, disktest.New(), original)
+				first, _ := m.getFilmPieces()
+				m.settings.FindOwedPieces = func(header manifest.Header) (*bitmap.Bitmap, bool) {
+					owed := bitmap.New(header.PieceCount())
+					if header.Root == original.header.Root {
+						owed.Set(first + 2)
+					}
+					return owed, false
+				}
+				m.reopenStore()
+				change(m)
+				m.takeDown(original.getDigest(filmPath))
+				for _, delay := range []time.Duration{0, purge.SettlementTimeout / 2, purge.SettlementTimeout / 2} {
+					time.Sleep(delay)
+					if m.isConfirmed() {
+						t.Fatal("the takedown is confirmed beside the owed piece")
+					}
+					m.ReloadPreferences() // as when another pack gets its turn
+					requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
+				}
+				if found := findBytes(m.settings.FS(), "/", original.pieces[first+2]); found != "" || !m.isConfirmed() {
+					t.Errorf("the owed piece is in %q, and confirmed is %v; expected nowhere and true", found, m.isConfirmed())
+				}
+			})
+		})
+	}
+}
+
+func TestStatusNamesALargeTakenDownFileThatSharesAPiece(t *testing.T) {
+	t.Parallel()
+	files := map[string][]byte{"a.srt": []byte("text"), "film": generateBytes("film", manifest.MaxSharedSize+1)}
+	for layout, expectedCount := range map[manifest.Layout]int{manifest.Packed: 1, manifest.Isolated: 0} {
+		m := newCompleteMember(t, disktest.New(), publishPack(t, files, manifest.BuildOptions{PieceSize: 256 << 10, Layout: layout}))
+		m.takeDown(m.source.getDigest("film"))
+		requireSuccess(t, m.Flush())
+		if actual := m.Status().PartlyKeptFiles; len(actual) != expectedCount {
+			t.Errorf("layout %d: actual %v, expected %d files", layout, actual, expectedCount)
+		}
+		if m.applyPreference(selection.PreferRemove, "a.srt"); len(m.Status().PartlyKeptFiles) > 0 {
+			t.Errorf("layout %d: the film is partly kept without its neighbour", layout)
+		}
+	}
+}
