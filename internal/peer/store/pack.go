@@ -26,10 +26,6 @@ import (
 	"pollen/internal/protocol/manifest"
 )
 
-// minVolumeSyncFileCount is the size of a commit from which one sync of the whole volume replaces one for each
-// file. That also waits for other programs' writes, so it is kept for what would take longer (journal/many-files.md).
-const minVolumeSyncFileCount = 256
-
 // pack stores pieces in the files of a layout. WritePiece and ReadPiece are safe
 // for concurrent use while renameLock is held shared; all else belongs to Run.
 type pack struct {
@@ -46,6 +42,7 @@ type pack struct {
 
 	record        pieces.Record
 	volume        disk.File // see minVolumeSyncFileCount; nil unless a download can use it
+	syncCost      syncCost
 	recordFile    disk.File
 	encodedRecord []byte // as it is durable, or nil
 
@@ -368,12 +365,16 @@ func (p *pack) CommitPieces(pieceIndexes []int) error {
 // sync, the calls are concurrent, so that the kernel merges their flushes of the drive.
 func (p *pack) syncFiles(files []int) error {
 	files = slices.DeleteFunc(files, func(index int) bool { return p.files[index].isFinalized() })
-	if p.volume != nil && len(files) >= minVolumeSyncFileCount {
+	start := time.Now()
+	if p.volume != nil && p.syncCost.prefersVolume(len(files)) {
 		for _, index := range files {
 			p.syncedNames.Set(index)
 		}
-		return p.volume.Sync()
+		err := p.volume.Sync()
+		p.syncCost.volume = time.Since(start)
+		return err
 	}
+	defer func() { p.syncCost.recordFileSyncs(len(files), time.Since(start)) }()
 	unsynced, err := p.writeBackFiles(files)
 	if err != nil {
 		return err
