@@ -163,7 +163,7 @@ type Store struct {
 	suspendedCount            int                  // pieces, after the last updateSuspendedPieces
 	unskippedPieces           []int                // that the selection would skip if they were not suspended
 	purgeStart                time.Time            // of the wait for answers and owed pieces, or zero
-	purgeStartID uint64 // of the takedowns at purgeStart
+	purgeStartID              uint64               // of the takedowns at purgeStart
 	scrubIndex                int                  // of the next piece
 }
 
