@@ -17,6 +17,8 @@ contract that changed on purpose.
 Outside that run, `viewer_sleep` fails for the last row's reason, and the control of `first_total_forgets_count` fails because a
 total counts from its signing (`TestTotalCountsFromItsSigningPlusWhatIsStated`).
 
+After 0.5.0, `scheduled_takedown_lost_by_recovery` needs `--into-takedown 1` for its correction, and passes with it. `TestNewContentsJoinAScheduledTakedownOnlyByADeclaration` has the new contract.
+
 ## Replaced Go tests
 
 A second reader compared the deleted tests of bf0ac614 with their replacements, scenario by scenario. Each scenario that was left without a test passed once it was written again.

@@ -48,6 +48,9 @@ func (p *Process) releaseKeys(ctx context.Context) {
 		if schedule == nil || max(time.Since(lastCheck), wallTime.Sub(lastWallTime)) > suspensionThreshold {
 			schedule = keyrelease.NewSchedule(p.config.Directory)
 			schedule.Witnesses = witnesses
+			for _, result := range p.replica.ListResults() { // The age of these answers is unknown.
+				seenAnswers[result.Server] = result.Status
+			}
 		}
 		lastCheck, lastWallTime = time.Now(), wallTime
 		p.recordPolledClocks(witnesses, seenAnswers)

@@ -17,6 +17,7 @@ import (
 	"path"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sync/errgroup"
@@ -30,9 +31,10 @@ const (
 	filesDirectoryName     = "files"
 	temporaryDirectoryName = "temporary"
 	// The suffix of indexFileName is the format version.
-	indexFileName    = "index-1"
-	maxIndexSize     = 1 << 30
-	maxDownloadCount = 8
+	indexFileName     = "index-1"
+	maxIndexSize      = 1 << 30
+	maxDownloadCount  = 8
+	rejectionLifetime = time.Hour
 )
 
 // entry describes a local file for as long as that has Size and Modified.
@@ -49,12 +51,20 @@ func (e entry) matches(file manifest.File) bool {
 }
 
 // rejection is an object that had Actual instead of Expected. One answer may have been damaged in transit, so only
-// a second one with the same Actual confirms it. The object is then not fetched again.
+// a second one with the same Actual confirms it. The object is then not fetched again for rejectionLifetime, or until the next process.
 type rejection struct {
 	_                struct{} `cbor:",toarray"`
 	ETag             string
 	Expected, Actual manifest.Digest
-	IsConfirmed      bool
+	// ConfirmedTime is in Unix nanoseconds, or zero.
+	ConfirmedTime int64
+}
+
+var processStartTime = time.Now()
+
+func (r rejection) isInForce() bool {
+	confirmed := time.Unix(0, r.ConfirmedTime)
+	return confirmed.After(processStartTime) && time.Since(confirmed).Abs() < rejectionLifetime
 }
 
 // index is by path. It only saves work, so a damaged one counts as empty.
@@ -149,7 +159,7 @@ func (m *Mirror) copyFile(ctx context.Context, file manifest.File, isIndexSuspec
 	}
 	var rejected rejection
 	var rejectedETag string
-	if m.updateIndex(func() { rejected = m.index.Rejections[file.Path] }); rejected.IsConfirmed && rejected.Expected == file.Digest {
+	if m.updateIndex(func() { rejected = m.index.Rejections[file.Path] }); rejected.isInForce() && rejected.Expected == file.Digest {
 		rejectedETag = rejected.ETag
 	}
 	errDifferent := fmt.Errorf("%v/%s differs from the published file; upload that, or publish again", m.storage, file.Path)
@@ -158,7 +168,9 @@ func (m *Mirror) copyFile(ctx context.Context, file manifest.File, isIndexSuspec
 			return nil
 		}
 		found := rejection{ETag: fetched.ETag, Expected: file.Digest, Actual: fetched.Digest}
-		found.IsConfirmed = found == rejected
+		if rejected.ConfirmedTime = 0; found == rejected {
+			found.ConfirmedTime = time.Now().UnixNano()
+		}
 		m.updateIndex(func() { m.index.Rejections[file.Path] = found })
 		return errDifferent
 	})

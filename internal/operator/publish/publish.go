@@ -107,7 +107,7 @@ func addVersion(ctx context.Context, directory *operator.Directory, t *operator.
 			return nil, err
 		}
 	}
-	if err := checkNotEditionSource(directory, pack, files.servedDirectory); err != nil {
+	if err := cmp.Or(checkNotEditionSource(directory, pack, files.servedDirectory), checkOtherCopiesKept(directory, options.Previous, source, files)); err != nil {
 		return nil, err
 	}
 	record := buildPackRecord(directory, pack, source, files.url)

@@ -3,8 +3,10 @@ package publish
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/packhistory"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/manifest"
@@ -39,4 +41,24 @@ func publishBucket(ctx context.Context, directory *operator.Directory, target Pa
 		_ = copied.DiscardStage() // A leftover only costs space.
 	}
 	return nil, err
+}
+
+// checkOtherCopiesKept refuses source if its pack is new to the bucket of files, and would replace another pack's file in their
+// common copy, as after a mistyped pack name. previous is the version that source corrects, or nil.
+func checkOtherCopiesKept(directory *operator.Directory, previous, source *manifest.Source, files location) error {
+	if files.url == "" || previous != nil && isSameDirectory(previous.Directory(), files.servedDirectory) {
+		return nil
+	}
+	for _, pack := range directory.Catalog().ListPacks() {
+		other, err := directory.OpenSource(&pack.Manifest)
+		if err != nil || !isSameDirectory(other.Directory(), files.servedDirectory) {
+			continue
+		}
+		for _, file := range source.Table().Files {
+			if served := packhistory.FindFileAt(other.Table(), file.Path); served.Path != "" && served.Differs(file) {
+				return fmt.Errorf("this is the source of %s, whose %q it would replace on the origins; correct --pack, or give each pack a prefix of its own", describePack(pack.Name), file.Path)
+			}
+		}
+	}
+	return nil
 }

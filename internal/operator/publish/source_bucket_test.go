@@ -202,3 +202,12 @@ func TestDamagedDownloadIsNeitherPublishedNorFinal(t *testing.T) {
 	operatortest.RequireNoError(t, copyAsOrigin(t, directory))
 	expectServedFiles(t, directory, operatortest.SourceFiles{"Tide": "film"})
 }
+
+func TestMistypedPackNameReplacesNoServedFile(t *testing.T) {
+	mock, directory := buckettest.StartMock(t, map[string]string{"Tide": "first cut"}), operatortest.InitDirectory(t)
+	publishURL(t, directory, mock.URL)
+	mock.PutObject("Tide", "final cut")
+	_, err := publish.Pack(t.Context(), directory, publish.PackOptions{Name: "Day 1"}, mock.URL, manifest.BuildOptions{})
+	operatortest.AssertErrorContains(t, err, "the source of the default pack")
+	expectServedFiles(t, directory, operatortest.SourceFiles{"Tide": "first cut"})
+}
