@@ -27,7 +27,7 @@ func TestEveryCommandDeliversTheLogAndNamesTheOtherServers(t *testing.T) {
 	first := s.newRemoteServer("a", "serve", "--dashboard", "off")
 	assertContains(t, runCommand(t, exitSuccess, "revoke", path, "#1"), "No server has confirmed")
 	first.startWithLog()
-	for _, arguments := range [][]string{{"release", path}, {"takedown", path}, {"lookup", path, "#2"}} {
+	for _, arguments := range [][]string{{"release", path}, {"status", path}, {"takedown", path}, {"lookup", path, "#2"}} {
 		_, err := roster.AddMembers(s.Operator, 1) // So does a command that is killed after its entry.
 		requireNoError(t, err)
 		var output string
@@ -88,4 +88,13 @@ func TestBroadcasterTakesTheBudgetFromTheServers(t *testing.T) {
 		})
 		return !broadcaster.HasExited()
 	})
+}
+
+func TestReleaseThatReachesNoServerChangesNothing(t *testing.T) {
+	t.Parallel()
+	path, source := initUnservedDirectory(t), t.TempDir()
+	requireNoError(t, os.WriteFile(filepath.Join(source, "film"), []byte("contents"), 0o644))
+	runCommand(t, exitSuccess, "publish", path, source, "--embargo", "film")
+	assertContains(t, runCommand(t, exitFailure, "release", path, "1", "--yes"), "nothing was released")
+	assertContains(t, runCommand(t, exitSuccess, "release", path, "1", "--hold"), "Embargo 1: held")
 }

@@ -4,16 +4,22 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"testing"
+	"time"
 
 	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
 	"pollen/internal/operator/keyrelease"
 	"pollen/internal/operator/operatortest"
+	"pollen/internal/operator/roster"
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/testbed/audit"
 	"pollen/internal/transport/transporttest"
 )
 
@@ -92,5 +98,59 @@ func TestFormerCopyOnAnotherMachineNeverOverridesTheLog(t *testing.T) {
 	config, err := server.LoadConfig()
 	if requireNoError(t, err); config.Currency != "EUR" || config.FindPack("Day").SourceDirectory != "../day" || config.SourceDirectory != "." {
 		t.Errorf("actual settings %+v, expected those of the log, and the local source_directory in place of an absent one", config)
+	}
+}
+
+func TestRefusalAndDryRunMigrateNothing(t *testing.T) {
+	extractOperatorDirectory(t, "0.1.0") // That release cannot tell an extracted copy from its original.
+	readFiles := func() []audit.File {
+		files, err := audit.HashDirectory("operator")
+		requireNoError(t, err)
+		return slices.DeleteFunc(files, func(file audit.File) bool { return filepath.Base(file.Path) == "lock" })
+	}
+	directory, err := operator.Open("operator")
+	requireNoError(t, err)
+	before, errDryRun, actionCount := readFiles(), errors.New("dry run"), 0
+	if _, err := roster.Revoke(directory, "nobody@example.org"); err == nil || !errors.Is(directory.UpdateSlowly(func(*operator.Transaction) error { return errDryRun }), errDryRun) {
+		t.Fatal("a refused command has succeeded")
+	}
+	if actual := readFiles(); !reflect.DeepEqual(actual, before) {
+		t.Errorf("actual files %v, expected %v", actual, before)
+	}
+	requireNoError(t, directory.UpdateSlowly(func(*operator.Transaction) error { actionCount++; return nil }))
+	if _, err := os.Stat(filepath.Join("operator", "packs")); err == nil || actionCount != 1 || directory.Log.Highest() == nil {
+		t.Errorf("after %d calls of the action, packs has the error %v; expected one call and a migration", actionCount, err)
+	}
+}
+
+// The lost catalogs follow the backup's. One has a later release time, which Supersedes cannot see. The other has cancelled a takedown.
+func TestLaterCatalogFromBeforeTheLogIsJoinedOnce(t *testing.T) {
+	extractOperatorDirectory(t, "0.4.0")
+	directory, err := operator.Open("operator")
+	requireNoError(t, err)
+	authority, err := directory.LoadAuthority()
+	requireNoError(t, err)
+	migrated := directory.Catalog()
+	requireNoError(t, errors.Join(operatortest.RecoverAt(directory, time.Now()), keyrelease.ScheduleRelease(directory, 1, operatortest.DistantTime)))
+	directory.Catalogs.Add(migrated)
+	requireNoError(t, directory.CheckCurrent())
+	for index, change := range []func(*catalog.Catalog){
+		func(lost *catalog.Catalog) { keyrelease.SetTime(lost, 0, time.Time{}) },
+		func(lost *catalog.Catalog) { lost.Takedowns = []catalog.Takedown{{ID: lost.Takedowns[0].ID}} },
+	} {
+		unsigned := *migrated
+		unsigned.Sequence += uint64(index + 1)
+		change(&unsigned)
+		lost, err := catalog.Sign(authority, unsigned)
+		requireNoError(t, err)
+		if directory.Catalogs.Add(lost); !errors.Is(directory.CheckCurrent(), operator.ErrOutdated) {
+			t.Errorf("catalog %d counts as covered before its join", index)
+		}
+		requireNoError(t, operatortest.RecoverAt(directory, time.Now()))
+		directory.Catalogs.Add(lost)
+		requireNoError(t, directory.Apply())
+	}
+	if actual := directory.Catalog().Embargoes[0].Time; actual != 0 {
+		t.Errorf("actual release time %d, expected the hold", actual)
 	}
 }

@@ -49,6 +49,7 @@ func newCommandTemplate(t *testing.T) commandTemplate {
 	}
 	_, err := operator.Init(template.path, operator.InitOptions{Budget: "20MB/s", Coordinators: []string{startClosingServer(t)}, Origins: []string{startClosingServer(t)}})
 	requireNoError(t, err)
+	requireNoError(t, os.MkdirAll(filepath.Join(template.path, "state", "origin", "0", "log"), 0o700)) // A server has run here, so a release needs no answer.
 	for _, line := range []string{
 		"invite DIR @members.csv", "add-device DIR b@example.org", "group DIR a@example.org --name jury", "key issue DIR second DIR/second",
 		"publish DIR @first --embargo Moth --release-at 2099-01-01T12:00Z", "takedown DIR trailer --at 2099-01-01T12:00Z --yes",

@@ -80,6 +80,9 @@ func openForRelease(command *cobra.Command, path string, isScheduling bool) (dir
 
 func releaseEmbargo(command *cobra.Command, directory *operator.Directory, number int, isConfirmed bool, recordErr error) error {
 	entry, err := keyrelease.FindEmbargo(directory.Catalog(), number)
+	if err == nil && isConfirmed && directory.AreServersSilent && !directory.HasRunServer() && !directory.Catalogs.ReleasedKeys().Contains(entry.ID) {
+		err = errors.New("no server answers, and none runs from this directory, so nothing was released; repeat the command once one does, or sign a time with --at")
+	}
 	if err == nil && isConfirmed {
 		err = keyrelease.EndEmbargo(directory, number)
 	}
@@ -100,7 +103,7 @@ func releaseEmbargo(command *cobra.Command, directory *operator.Directory, numbe
 		fmt.Fprintf(command.ErrOrStderr(), "Warning: the change log lacks this release until the next command that signs: %v\n", recordErr)
 	}
 	if err == nil && len(silent) == len(session.Replica.ListResults()) {
-		return errors.New("no server answers; one that runs from this directory sends the key when it starts, and for any other repeat the command")
+		return errors.New("no server answers, but the release stands: one that runs from this directory sends the key when it starts, and any other gets it from the next command")
 	}
 	return err
 }

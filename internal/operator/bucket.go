@@ -37,6 +37,9 @@ func (d *Directory) MoveLogToBucket(ctx context.Context, location bucket.Config)
 	return d.runWriter(func(authority *identity.Authority) error {
 		t, err := d.begin(authority) // It refuses a directory that may lack entries.
 		if err == nil {
+			err, t.migration = d.storeMigration(t.migration), nil
+		}
+		if err == nil {
 			err = d.transferLog(ctx, target) // It shows that the bucket is usable, before anything else changes.
 		}
 		if err == nil {

@@ -17,10 +17,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator/config"
 	"pollen/internal/operator/state"
 	"pollen/internal/platform/disk"
@@ -81,6 +83,8 @@ type Directory struct {
 	configText []byte          // that of Config
 	machine    host.Host       // that keeps the markers
 	entryIDs   func() uint64   // see InitOptions
+	// migrationID is that of each planned entry 0, so that UpdateSlowly finds the same revisions twice.
+	migrationID changelog.ID
 
 	logMutex    sync.Mutex                 // orders the writes of own and highest
 	catalogFile []byte                     // as last read while there was no log
@@ -249,6 +253,11 @@ func (d *Directory) ListStateDirectories() []string {
 		}
 	}
 	return paths
+}
+
+// HasRunServer reports whether a server has saved its state in the directory. Such a server reads the directory at its start.
+func (d *Directory) HasRunServer() bool {
+	return slices.ContainsFunc(d.ListStateDirectories(), func(path string) bool { return catalogsync.HasSavedLog(disk.OS{}, path) })
 }
 
 // findServerKey tries every role, because a machine may have been given only the

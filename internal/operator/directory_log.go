@@ -96,7 +96,7 @@ func (d *Directory) listOrphans(views ...*state.View) []*catalog.Catalog {
 	return slices.DeleteFunc(slices.Clone(d.Catalogs.List()), func(held *catalog.Catalog) bool {
 		return slices.ContainsFunc(views, func(view *state.View) bool {
 			if held.Entry == (changelog.Stamp{}) {
-				return view.Catalog != nil && (view.Catalog.IsSame(held) || view.Catalog.Supersedes(held))
+				return view.Catalog != nil && view.Catalog.CoversFormerCatalog(view.Chain, held)
 			}
 			return view.Chain.CoversDocument(held.Entry) || view.Chain == nil && view.Catalog != nil && view.Catalog.IsSame(held)
 		})

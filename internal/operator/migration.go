@@ -1,6 +1,8 @@
 package operator
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -51,40 +53,71 @@ func (d *Directory) checkNoFormerServer() error {
 	return nil
 }
 
-// adoptMigratedLog prepares a backup from before the migration for the servers' log. Its pollen.toml counts as edited only if it differs from its catalog.
+// isMigratedElsewhere reports whether the directory is a backup from before its migration, and a server's log continues its catalog.
+func (d *Directory) isMigratedElsewhere() bool {
+	highest := d.highest.Load()
+	return d.hasFormerFiles() && highest.Chain != nil && highest.Catalog.CoversFormerCatalog(highest.Chain, d.own.Load().Catalog)
+}
+
+// adoptMigratedLog prepares such a backup for the servers' log. Its pollen.toml counts as edited only if it differs from its catalog.
 func (d *Directory) adoptMigratedLog() error {
+	if err := d.checkNoFormerServer(); err != nil {
+		return err
+	}
 	if d.CheckApplied() != nil {
 		return d.writeBaseSettings(nil)
 	}
 	return d.writeBaseSettings(d.configText)
 }
 
-// migrateToLog writes a directory of version 0.4.0 or earlier as entry 0. It keeps the signed catalog, so members
-// notice nothing. It does nothing in any other directory, or if a server's log already continues that catalog.
-func (d *Directory) migrateToLog() error {
-	if !d.hasFormerFiles() {
-		return nil
-	}
-	if err := d.checkNoFormerServer(); err != nil {
-		return err
-	}
-	former, highest := d.own.Load().Catalog, d.highest.Load()
-	if highest.Chain != nil && (highest.Catalog.IsSame(former) || highest.Catalog.Supersedes(former)) {
-		return d.adoptMigratedLog()
+// planMigration returns a directory of version 0.4.0 or earlier as entry 0, and stores nothing. That entry keeps the
+// signed catalog, so members notice nothing. It returns nil for any other directory, or if isMigratedElsewhere.
+func (d *Directory) planMigration() (migration *state.View, err error) {
+	if !d.hasFormerFiles() || d.isMigratedElsewhere() {
+		return migration, nil
 	}
 	draft := (*changelog.Chain)(nil).NewDraft()
-	converted, err := d.readFilesWithoutLog(draft.ID)
-	if err != nil {
-		return err
+	d.migrationID = cmp.Or(d.migrationID, draft.ID)
+	draft.ID = d.migrationID
+	if migration, err = d.readFilesWithoutLog(draft.ID); err == nil && migration.Catalog == nil {
+		err = errNoLog
 	}
-	if _, statErr := os.Stat(d.getPath(PrivateDirectoryName, checkpointFileName)); statErr != nil && d.checkOriginal() == nil {
+	if err != nil {
+		return nil, err
+	}
+	draft.Former.MigratedSequence = migration.Catalog.Sequence
+	if draft.Payload, err = migration.EncodeSnapshot(d.Catalogs.OperatorKey()); err == nil {
+		migration.Chain, err = draft.Sign(d.keys)
+	}
+	return migration, err
+}
+
+// storeMigration stores a result of planMigration, which may be nil.
+func (d *Directory) storeMigration(migration *state.View) error {
+	if migration == nil {
+		return nil
+	}
+	err := d.checkNoFormerServer()
+	if _, statErr := os.Stat(d.getPath(PrivateDirectoryName, checkpointFileName)); err == nil && statErr != nil && d.checkOriginal() == nil {
 		err = d.writeCheckpoint(changelog.Stamp{})
 	}
 	if err == nil {
-		draft.Payload, err = converted.EncodeSnapshot(d.Catalogs.OperatorKey())
+		_, err = changelog.FastForward(context.Background(), d.storage, nil, migration.Chain)
+	}
+	if err == nil {
+		err = d.setStoredView(migration)
 	}
 	if err != nil {
 		return err
 	}
-	return d.appendEntry(draft, &converted.State)
+	return d.completeEarlierCommands()
+}
+
+// migrateToLog is planMigration and storeMigration, for a command that needs a stored log before it begins its transaction.
+func (d *Directory) migrateToLog() error {
+	migration, err := d.planMigration()
+	if err != nil {
+		return err
+	}
+	return d.storeMigration(migration)
 }

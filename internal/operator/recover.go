@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"pollen/internal/migrations/operatorfiles"
 	"pollen/internal/operator/fork"
 	"pollen/internal/operator/roster"
 	"pollen/internal/operator/state"
@@ -23,6 +24,9 @@ func (d *Directory) ConfirmMove() error {
 		err := d.reloadLog()
 		if err == nil {
 			err = d.checkIncluded(d.own.Load())
+		}
+		if err == nil {
+			err = d.migrateToLog()
 		}
 		if err == nil {
 			_, err = d.catchUpStorage()
@@ -44,6 +48,9 @@ func (d *Directory) ConfirmMove() error {
 func (d *Directory) JoinBranches(now time.Time, edit func(next *catalog.Catalog) (notes []string)) (notes []string, err error) {
 	err = d.runWriter(func(authority *identity.Authority) error {
 		if err := d.repairStorage(); err != nil {
+			return err
+		}
+		if err := d.migrateToLog(); err != nil {
 			return err
 		}
 		own, err := d.catchUpStorage()
@@ -75,7 +82,7 @@ func (d *Directory) JoinBranches(now time.Time, edit func(next *catalog.Catalog)
 			return err
 		}
 		d.markNewest()
-		return d.writeCheckpoint(draft.Stamp())
+		return errors.Join(d.writeCheckpoint(draft.Stamp()), operatorfiles.Remove(d.Path)) // Those of a backup that has taken the servers' log.
 	})
 	return notes, err
 }
@@ -112,7 +119,9 @@ func (d *Directory) beginJoin(authority *identity.Authority, own *state.View, dr
 		err = errors.Join(err, replay(state.Fork{Lost: &lost.State, IsMissedByWinner: isMissedByWinner, IsMissedByLost: isMissedByLost}))
 	}
 	for _, orphan := range d.listOrphans(views...) {
-		draft.Include(orphan.Entry)
+		if draft.Include(orphan.Entry); orphan.Entry == (changelog.Stamp{}) {
+			draft.Former.Join(orphan.Sequence)
+		}
 		err = errors.Join(err, d.checkServersKept(views[0].Catalog, orphan), replay(fork.DescribeOrphan(joined, orphan)))
 	}
 	t.Transaction, t.settings.text = joined.Begin(), joined.Records[state.SettingsRecord]

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,8 @@ type Transaction struct {
 	Authority *identity.Authority
 	draft     *changelog.Draft
 	settings  settingsFile
+	// migration is nil, or the parent of draft, which commit stores first. So a dry run or a refusal migrates nothing.
+	migration *state.View
 	// unstored is nil, or the version that the entry adds.
 	unstored *manifest.Source
 	// publishesMembers means that members get a new catalog even if the operator's last one lacks only invitations or an amendment.
@@ -87,7 +90,7 @@ func (d *Directory) UpdateSlowly(action func(*Transaction) error) error {
 				started = t
 				return err
 			}
-			finished.draft = t.draft
+			finished.draft, finished.migration = t.draft, t.migration
 			return d.commit(finished)
 		})
 		if err != nil || started == nil {
@@ -151,7 +154,11 @@ func (d *Directory) begin(authority *identity.Authority) (*Transaction, error) {
 	if err == nil {
 		err = d.checkIncluded(own)
 	}
-	if err == nil && own.Chain == nil {
+	var migration *state.View
+	if err == nil {
+		migration, err = d.planMigration()
+	}
+	if own = cmp.Or(migration, own); err == nil && own.Chain == nil {
 		err = errNoLog
 	}
 	if err != nil {
@@ -159,6 +166,7 @@ func (d *Directory) begin(authority *identity.Authority) (*Transaction, error) {
 	}
 	t, err := d.beginAfter(authority, &own.State, own.Chain.NewDraft())
 	if err == nil {
+		t.migration = migration
 		d.resolveDisputedReleases(t.Catalog, time.Now())
 	}
 	return t, err
@@ -173,23 +181,32 @@ func (d *Directory) beginAfter(authority *identity.Authority, base *state.State,
 	return t, nil
 }
 
-// catchUpStorage migrates the directory, and stores each entry by which a branch of Log continues the storage. It then completes
-// each step that follows an entry, in case an earlier command was interrupted before it.
-func (d *Directory) catchUpStorage() (*state.View, error) {
-	if err := d.migrateToLog(); err != nil {
-		return nil, err
+// catchUpStorage stores each entry by which a branch of Log continues the storage, and calls completeEarlierCommands.
+func (d *Directory) catchUpStorage() (_ *state.View, err error) {
+	switch {
+	case d.isMigratedElsewhere():
+		err = d.adoptMigratedLog()
+	case d.hasFormerFiles(): // Any log of the servers is another branch.
+		return d.own.Load(), nil
 	}
-	if err := d.fastForwardStorage(); err != nil {
-		return nil, err
+	if err == nil {
+		err = d.fastForwardStorage()
 	}
-	own := d.own.Load()
+	if err == nil {
+		err = d.completeEarlierCommands()
+	}
+	return d.own.Load(), err
+}
+
+// completeEarlierCommands runs each step that follows an entry, in case its command was interrupted before it.
+func (d *Directory) completeEarlierCommands() error {
 	_ = os.Remove(d.getPath(incompleteFileName)) // Only an Init that was killed at its last step leaves it.
-	err := errors.Join(d.saveNamesKey(), d.restoreOwnKeys())
-	if own.Chain == nil {
-		return own, err
+	err, chain := errors.Join(d.saveNamesKey(), d.restoreOwnKeys()), d.own.Load().Chain
+	if chain == nil {
+		return err
 	}
-	_ = changelog.DeleteOldSnapshots(context.Background(), d.storage, own.Chain) // An erasure repeats it, and reports a failure.
-	return own, errors.Join(err, operatorfiles.Remove(d.Path))
+	_ = changelog.DeleteOldSnapshots(context.Background(), d.storage, chain) // An erasure repeats it, and reports a failure.
+	return errors.Join(err, operatorfiles.Remove(d.Path))
 }
 
 func (d *Directory) fastForwardStorage() error {
@@ -209,6 +226,9 @@ func (d *Directory) fastForwardStorage() error {
 // epoch, which members prefer to the catalog of any lost entry.
 func (d *Directory) commit(t *Transaction) error {
 	next, err := d.prepareCatalog(t)
+	if err == nil {
+		err = d.storeMigration(t.migration)
+	}
 	if err != nil {
 		return err
 	}
@@ -300,12 +320,17 @@ func (d *Directory) appendEntry(draft *changelog.Draft, next *state.State) error
 	if err != nil {
 		return err
 	}
+	return d.setStoredView(&state.View{Chain: chain, State: *next})
+}
+
+// setStoredView takes view, whose last entry this process has just stored.
+func (d *Directory) setStoredView(view *state.View) error {
 	d.logMutex.Lock()
 	defer d.logMutex.Unlock()
-	if d.own.Load().Chain.Includes(chain) { // WatchCatalog has already read the entry.
+	if d.own.Load().Chain.Includes(view.Chain) { // WatchCatalog has already read the entry.
 		return nil
 	}
-	return d.setOwnViewLocked(&state.View{Chain: chain, State: *next})
+	return d.setOwnViewLocked(view)
 }
 
 // prepareCatalog returns the catalog of t for signing, or nil if members need no new one. Every member would

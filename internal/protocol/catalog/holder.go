@@ -125,8 +125,8 @@ func (h *Holder) selectCatalogsLocked(candidates []*Catalog) bool {
 		}
 		epoch := candidate.Entry.Position.Epoch
 		isOrphan := h.log != nil && !h.log.CoversDocument(candidate.Entry)
-		if epoch == 0 { // No log names a catalog from before the log.
-			isOrphan = len(kept) > 0 && !kept[0].Supersedes(candidate)
+		if epoch == 0 {
+			isOrphan = len(kept) > 0 && !kept[0].CoversFormerCatalog(h.log, candidate)
 		}
 		if len(kept) == 0 || isOrphan && !hasOrphan[epoch] && len(kept) <= maxOrphanCount {
 			kept, hasOrphan[epoch] = append(kept, candidate), isOrphan
@@ -139,6 +139,14 @@ func (h *Holder) selectCatalogsLocked(candidates []*Catalog) bool {
 	h.history.Add(revision.ComputeDigest(h.current.signed), h.current.signed)
 	h.changed.Notify()
 	return true
+}
+
+// CoversFormerCatalog reports whether c, whose log may be nil, has taken in former, a catalog from before the log. Supersedes
+// alone cannot tell: it sees no hold in one that was signed after the migrated catalog, and a join may drop what it requires.
+func (c *Catalog) CoversFormerCatalog(log *changelog.Chain, former *Catalog) bool {
+	known := log.GetFormerDocuments()
+	isLater := known.MigratedSequence != 0 && former.Sequence > slices.Max(append([]uint64{known.MigratedSequence}, known.JoinedSequences...))
+	return c.IsSame(former) || slices.Contains(known.JoinedSequences, former.Sequence) || !isLater && c.Supersedes(former)
 }
 
 // IsHeld reports whether a catalog in List has the embargo with id, and does not release it at now.

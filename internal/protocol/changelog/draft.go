@@ -20,6 +20,8 @@ type Draft struct {
 	Payload  Payload
 	// IsSnapshot means that Payload is the whole state after this entry. Only the operator may set it.
 	IsSnapshot bool
+	// Former starts as that of the parent. Only a snapshot stores a change of it.
+	Former FormerDocuments
 
 	parent    *Chain
 	mergedIDs []ID
@@ -32,7 +34,7 @@ type Draft struct {
 func (c *Chain) NewDraft() *Draft {
 	var id [idSize]byte
 	_, _ = rand.Read(id[:]) // It never fails.
-	draft := &Draft{Position: Position{Epoch: 1}, ID: ID(binary.BigEndian.Uint64(id[:])), IsSnapshot: c == nil, parent: c}
+	draft := &Draft{Position: Position{Epoch: 1}, ID: ID(binary.BigEndian.Uint64(id[:])), IsSnapshot: c == nil, Former: c.GetFormerDocuments(), parent: c}
 	if head := c.Head(); c != nil {
 		draft.Position, draft.delegates = Position{head.Position.Epoch, head.Position.Index + 1}, head.Delegates
 	}
@@ -54,6 +56,13 @@ func (d *Draft) Merge(branch *Chain) {
 		d.delegates = delegates
 	} else {
 		d.delegates = slices.DeleteFunc(slices.Clone(d.delegates), func(key ed25519.PublicKey) bool { return !containsKey(delegates, key) })
+	}
+	if other := branch.GetFormerDocuments(); d.parent == nil && len(d.mergedIDs) == 0 {
+		d.Former = other
+	} else if d.Former.Join(other.JoinedSequences...); min(d.Former.MigratedSequence, other.MigratedSequence) == 0 {
+		d.Former.MigratedSequence = 0
+	} else {
+		d.Former.MigratedSequence = max(d.Former.MigratedSequence, other.MigratedSequence)
 	}
 	d.mergedIDs = branch.appendIDs(d.mergedIDs)
 	d.IsSnapshot, d.covered = true, append(d.covered, branch.snapshot.Covered...)
@@ -119,7 +128,7 @@ func (d *Draft) Sign(keys *Keys) (*Chain, error) {
 }
 
 func (d *Draft) encodeSnapshot(keys *Keys) (encoded []byte, err error) {
-	body := snapshotBody{Salt: make([]byte, saltSize)}
+	body := snapshotBody{Salt: make([]byte, saltSize), Former: d.Former}
 	_, _ = rand.Read(body.Salt) // It never fails.
 	if body.Sealed, err = keys.sealPayload(d.Payload, body.Salt, d.ID); err != nil {
 		return nil, err

@@ -23,7 +23,29 @@ type snapshotBody struct {
 	Ancestors idList  `cbor:"2,keyasint,omitempty"`
 	Sealed    Payload `cbor:"3,keyasint"`
 	// Covered has the highest argument of Draft.Include in each epoch.
-	Covered []Position `cbor:"4,keyasint,omitempty"`
+	Covered []Position      `cbor:"4,keyasint,omitempty"`
+	Former  FormerDocuments `cbor:"5,keyasint,omitzero"`
+}
+
+// FormerDocuments names, by their sequence numbers, the documents from before the log that a chain has taken in.
+type FormerDocuments struct {
+	// MigratedSequence is that of the document in entry 0. It is 0 if the writer of that entry did not record it.
+	MigratedSequence uint64 `cbor:"1,keyasint,omitempty"`
+	// JoinedSequences has each one that a later entry has joined, in ascending order.
+	JoinedSequences []uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// GetFormerDocuments returns the zero value for the empty log.
+func (c *Chain) GetFormerDocuments() FormerDocuments {
+	if c == nil {
+		return FormerDocuments{}
+	}
+	return c.snapshot.Former
+}
+
+// Join adds sequences. It does not modify a slice that f shares.
+func (f *FormerDocuments) Join(sequences ...uint64) {
+	f.JoinedSequences = slices.Compact(slices.Sorted(slices.Values(slices.Concat(f.JoinedSequences, sequences))))
 }
 
 type snapshot struct {
