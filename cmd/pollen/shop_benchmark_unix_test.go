@@ -161,9 +161,9 @@ func appendSingleSales(b *testing.B, directory *operator.Directory, entryCount i
 			chain, keyErr = changelog.Append(b.Context(), storage, keys, draft)
 		}
 		requireNoError(b, errors.Join(err, keyErr))
-		summary, replaced, err := chain.NewSummary(keys)
+		summary, replaced, err := chain.NewSummary(keys, 0)
 		if requireNoError(b, err); summary != nil {
-			summary.Payload, keyErr = state.Summarize(replaced)
+			summary.Payload, keyErr = state.Summarize(replaced, nil)
 			chain, err = changelog.Append(b.Context(), storage, keys, summary)
 			requireNoError(b, errors.Join(err, keyErr))
 		}

@@ -93,9 +93,11 @@ func (s *ShopLog) Update(ctx context.Context, mayWrite bool, edit func(*ShopTran
 			return err
 		}
 		draft, change := own.Chain.NewDraft(), t.BuildChange(time.Now().Unix(), nil)
-		if change.Public.Amendment, err = signAmendment(t, change.Public.Membership, draft.Stamp()); err != nil {
+		amendment, err := signAmendment(t, change.Public.Membership, draft.Stamp())
+		if err != nil {
 			return err
 		}
+		change.Public.SetAmendment(own.Catalog, amendment)
 		if draft.Payload, err = change.Encode(); err != nil {
 			return err
 		}
@@ -125,11 +127,12 @@ func (s *ShopLog) AppendSummary(ctx context.Context, key *ShopKey) error {
 		return nil
 	}
 	_, err := s.runTurn(ctx, true, func(own *state.View) error {
-		draft, replaced, err := own.Chain.NewSummary(s.directory.keys)
+		amendment := own.Catalog.GetAmendment()
+		draft, replaced, err := own.Chain.NewSummary(s.directory.keys, len(amendment))
 		if draft == nil {
 			return err
 		}
-		if draft.Payload, err = state.Summarize(replaced); err != nil {
+		if draft.Payload, err = state.Summarize(replaced, amendment); err != nil {
 			return err
 		}
 		return s.appendEntry(ctx, own, draft, key)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 
 	"pollen/internal/operator/state"
@@ -37,6 +38,9 @@ func (e *Editor) checkKeyColumn(list *MemberList) error {
 			return fmt.Errorf("nobody was invited, because %s seems to be a total or a footer; delete the row, or add --new-people if it is a member", list.describeKey(index))
 		}
 	}
+	if err := list.checkNewAddresses(newRows); err != nil {
+		return err
+	}
 	if err := e.checkUnmatchedRefunds(list, isListed); err != nil || len(newRows) == 0 || len(known) == 0 {
 		return err
 	}
@@ -58,6 +62,27 @@ func (e *Editor) checkKeyColumn(list *MemberList) error {
 		}
 	}
 	return nil
+}
+
+// checkNewAddresses refuses each of the rows at newRows whose key is no email address, if most keys of l are, whatever their column's title.
+func (l *MemberList) checkNewAddresses(newRows []int) error {
+	addressCount := 0
+	for _, row := range l.rows {
+		if strings.IndexByte(row[l.keyColumn], '@') > 0 {
+			addressCount++
+		}
+	}
+	if 2*addressCount <= len(l.rows) || isEmailColumn(l.header[l.keyColumn]) { // Reading has checked such a column.
+		return nil
+	}
+	var badRows []badRow
+	for _, index := range newRows {
+		if label := l.rows[index][l.keyColumn]; !isEmailAddress(ExtractLabelAddress(label)) {
+			badRows = append(badRows, badRow{l.lines[index], l.rows[index],
+				fmt.Errorf("%q is not an email address, unlike most keys; correct it, delete the row, or add --new-people if it is a member's key", label)})
+		}
+	}
+	return l.joinBadRows(badRows)
 }
 
 // checkUnmatchedRefunds returns an error if a refunded row that matches nobody may mean a valid member without a row of

@@ -28,7 +28,7 @@ paths:
               properties:
                 email: {$ref: "#/components/schemas/Email"}
                 name: {type: string, maxLength: 256}
-                columns: {$ref: "#/components/schemas/Columns"}
+                columns: {$ref: "#/components/schemas/RequestColumns"}
                 groups: {$ref: "#/components/schemas/Groups"}
                 readmit:
                   type: boolean
@@ -209,6 +209,11 @@ components:
       type: object
       description: Further facts about the buyer, such as the order's number. A request has up to 16, with titles of up to 64 bytes and values of up to 256.
       additionalProperties: {type: string}
+    RequestColumns:
+      description: Columns, in which a number or a Boolean counts as its text. Tabs and line breaks, also in a name, become spaces. An empty array counts as an empty object.
+      anyOf:
+        - {type: object, additionalProperties: {anyOf: [{type: string}, {type: number}, {type: boolean}]}}
+        - {type: array, maxItems: 0, items: {}}
     Invitation:
       type: object
       additionalProperties: false

@@ -5,12 +5,12 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -45,11 +45,47 @@ type request struct {
 	Email   string            `json:"email,omitempty"`
 	Member  identity.MemberID `json:"member,omitempty"`
 	Name    string            `json:"name,omitempty"`
-	Columns map[string]string `json:"columns,omitempty"`
+	Columns cellsByTitle      `json:"columns,omitempty"`
 	Groups  []string          `json:"groups,omitempty"`
 	Readmit bool              `json:"readmit,omitempty"`
 	Add     []string          `json:"add,omitempty"`
 	Remove  []string          `json:"remove,omitempty"`
+}
+
+// cellsByTitle also takes what shops' JSON encoders write: a number or a Boolean as a cell, and PHP's [] for an empty object.
+type cellsByTitle map[string]string
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (c *cellsByTitle) UnmarshalJSON(data []byte) error {
+	if list := []any(nil); json.Unmarshal(data, &list) == nil && len(list) == 0 {
+		return nil
+	}
+	var values map[string]any
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.UseNumber() // It keeps every digit of an order's number.
+	if err := decoder.Decode(&values); err != nil {
+		return err
+	}
+	*c = cellsByTitle{}
+	for title, value := range values {
+		switch value.(type) {
+		case nil:
+			(*c)[title] = ""
+		case string, json.Number, bool:
+			(*c)[title] = joinLines(fmt.Sprint(value))
+		default:
+			return errors.ErrUnsupported
+		}
+	}
+	return nil
+}
+
+// joinLines replaces each run of white space by one space, if text has a tab or a line break. Other text stays, so that its request keeps its hash.
+func joinLines(text string) string {
+	if !strings.ContainsAny(text, "\t\r\n") {
+		return text
+	}
+	return strings.Join(strings.Fields(text), " ")
 }
 
 func (r request) getPerson() roster.Person { return roster.Person{Address: r.Email, Member: r.Member} }
@@ -92,9 +128,6 @@ func parseQuery(query string) (map[string]json.RawMessage, error) {
 			return nil, newFieldError(name, "%.80s is repeated", name)
 		}
 		values[name], _ = json.Marshal(texts[0]) // A string can be encoded.
-		if _, err := strconv.ParseUint(texts[0], 10, 64); err == nil && name == fieldMember {
-			values[name] = []byte(texts[0])
-		}
 	}
 	return values, nil
 }
@@ -107,8 +140,11 @@ func (o *operation) parseRequest(values map[string]json.RawMessage) (r request, 
 		expected string
 	}{
 		fieldEmail: {&r.Email, "a string"}, fieldMember: {&r.Member, "a member number"}, fieldName: {&r.Name, "a string"},
-		fieldColumns: {&r.Columns, "an object of strings"}, fieldReadmit: {&r.Readmit, "true or false"},
+		fieldColumns: {&r.Columns, "an object of strings or numbers"}, fieldReadmit: {&r.Readmit, "true or false"},
 		fieldGroups: {&r.Groups, groupList}, fieldAdd: {&r.Add, groupList}, fieldRemove: {&r.Remove, groupList},
+	}
+	if number := json.Number(""); json.Unmarshal(values[fieldMember], &number) == nil && number != "" { // A query, and many a shop, has it as a string.
+		values[fieldMember] = []byte(number)
 	}
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		if !slices.Contains(o.fields, name) {
@@ -129,7 +165,7 @@ func (o *operation) parseRequest(values map[string]json.RawMessage) (r request, 
 	case slices.Contains(o.fields, fieldAdd) && len(r.Add)+len(r.Remove) == 0:
 		return r, newFieldError(fieldAdd, "expected a group in add or in remove")
 	}
-	r.Email = address
+	r.Email, r.Name = address, joinLines(r.Name)
 	if err := r.checkGroupLists(); err != nil {
 		return r, err
 	}

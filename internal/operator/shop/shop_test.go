@@ -231,7 +231,7 @@ func TestBadRequestNamesItsFieldAndChangesNothing(t *testing.T) {
 		{"invitations", `{"Email": "a@example.org"}`, 400, "invalid_request", "Email"},
 		{"invitations", `{"member": 1}`, 400, "invalid_request", "member"},
 		{"invitations", `{"email": "a@example.org", "name": "a\u001b[2J"}`, 400, "invalid_request", "name"},
-		{"invitations", `{"email": "a@example.org", "columns": {"seat": 4}}`, 400, "invalid_request", "columns"},
+		{"invitations", `{"email": "a@example.org", "columns": {"seat": [4]}}`, 400, "invalid_request", "columns"},
 		{"invitations", `{"email": "a@example.org", "columns": {"seat": "` + long + `"}}`, 400, "invalid_request", "columns"},
 		{"invitations", `{"email": "a@example.org", "groups": ["jury", "jurry"]}`, 422, "unknown_group", "groups"},
 		{"invitations", `{"email": "a@example.org", "groups": [" priority"]}`, 422, "unknown_group", "groups"},
@@ -348,3 +348,16 @@ type noServers struct{}
 func (noServers) CatchUp(context.Context, func()) error                 { return nil }
 func (noServers) WaitForCopies(context.Context, *changelog.Chain) error { return nil }
 func (noServers) ComputeIdleInterval() time.Duration                    { return time.Hour }
+
+func TestOrdinaryJSONOfAShopIsAccepted(t *testing.T) {
+	f := newFixture(t)
+	for index, test := range []struct{ fields, expected string }{
+		{`"columns": {"order": 12345678901234567890, "paid": true}`, `{"order":"12345678901234567890","paid":"true"}`},
+		{`"columns": []`, `{}`},
+		{`"name": "Ann Lee\t", "columns": {"street": "1 Quay Road\r\nPorthaven"}`, `{"name":"Ann Lee","street":"1 Quay Road Porthaven"}`},
+	} {
+		member := f.send("invitations", fmt.Sprintf(`{"email": "m%d@example.org", %s}`, index, test.fields)).Member
+		f.expectAnswer(f.send(fmt.Sprint("members?member=", member), ""),
+			`{"members":[{"member":%d,"email":"m%d@example.org","is_revoked":false,"invitation":"I","groups":[],"columns":%s}]}`, member, index, test.expected)
+	}
+}

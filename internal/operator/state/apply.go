@@ -11,6 +11,7 @@ import (
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/revision"
 )
 
 // MaxMemberCount limits the members of one log.
@@ -79,6 +80,9 @@ func (s *State) applyPublic(operatorKey ed25519.PublicKey, entry Entry) (err err
 		return errors.New("the first entry has no catalog")
 	}
 	s.Catalog = applyMembership(s.Catalog, change.Membership, entry.Stamp)
+	if change.AmendmentDelta != nil {
+		change.Amendment, _ = revision.ApplyDelta(s.Catalog.GetAmendment(), change.AmendmentDelta, catalog.MaxSize) // Amend refuses a wrong result.
+	}
 	if change.Amendment != nil {
 		// Members would refuse an invalid one too.
 		if amended, err := s.Catalog.Amend(change.Amendment); err == nil && amended.Sequence > s.Catalog.Published().Sequence {

@@ -3,6 +3,7 @@ package state
 import (
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/changelog"
+	"pollen/internal/protocol/revision"
 )
 
 // formatVersion is that of a Change.
@@ -18,7 +19,7 @@ type Change struct {
 	catalog *catalog.Catalog
 }
 
-// PublicChange is the part of a Change that servers read. A delegated key may set only the fields up to Amendment.
+// PublicChange is the part of a Change that servers read. A delegated key may set only the fields up to AmendmentDelta.
 type PublicChange struct {
 	FormatVersion int `cbor:"1,keyasint"`
 	// Time is the writer's, in Unix seconds.
@@ -30,6 +31,8 @@ type PublicChange struct {
 	EndedExclusions []ExclusionKey `cbor:"31,keyasint,omitempty"`
 	// Amendment is the argument of catalog.Catalog.Amend, or nil if members need no new catalog.
 	Amendment []byte `cbor:"7,keyasint,omitempty"`
+	// AmendmentDelta stands for Amendment, as its revision.EncodeDelta from the amendment before this entry.
+	AmendmentDelta []byte `cbor:"32,keyasint,omitempty"`
 
 	// Catalog is a signed catalog, or nil if members need no new one. Membership applies after it.
 	Catalog          []byte            `cbor:"10,keyasint,omitempty"`
@@ -40,6 +43,18 @@ type PublicChange struct {
 	Revisions map[string]changelog.ID `cbor:"20,keyasint,omitempty"`
 	// MembershipEntry is the last entry that has changed the catalog or its members. Only a snapshot has it.
 	MembershipEntry changelog.Stamp `cbor:"21,keyasint,omitzero"`
+}
+
+// maxWholeAmendmentSize is the size in bytes above which an entry has a delta. Each amendment repeats all since the operator's catalog.
+const maxWholeAmendmentSize = 1 << 10
+
+// SetAmendment sets Amendment or AmendmentDelta to envelope, which may be nil, for an entry that follows the state with current.
+func (c *PublicChange) SetAmendment(current *catalog.Catalog, envelope []byte) {
+	if len(envelope) > maxWholeAmendmentSize {
+		c.AmendmentDelta = revision.EncodeDelta(current.GetAmendment(), envelope)
+	} else {
+		c.Amendment = envelope
+	}
 }
 
 // PrivateChange is the part of a Change that only the operator reads.

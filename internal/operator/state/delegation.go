@@ -31,7 +31,7 @@ func restrictToDelegate(current *catalog.Catalog, change Change) Change {
 	return Change{
 		Public: PublicChange{
 			Time: public.Time, Membership: membership, Exclusions: public.Exclusions, EndedExclusions: public.EndedExclusions, Amendment: public.Amendment,
-			Links: removeRows(public.Links, isOld),
+			AmendmentDelta: public.AmendmentDelta, Links: removeRows(public.Links, isOld),
 		},
 		Personal: PersonalChange{Labels: removeRows(change.Personal.Labels, isOld), Requests: change.Personal.Requests, RequestOffset: change.Personal.RequestOffset},
 	}
@@ -108,7 +108,8 @@ func restrictPriority(current *catalog.Catalog, change PublicChange, priority ca
 }
 
 // Summarize returns the payload of a summary of records, which are consecutive changes of delegates. Each value keeps its revision.
-func Summarize(records []changelog.Record) (changelog.Payload, error) {
+// amendment is the one in force after them. A reader may have applied any part of records, so the summary has it whole.
+func Summarize(records []changelog.Record, amendment []byte) (changelog.Payload, error) {
 	var summary Change
 	var links rowChanges[Link]
 	var labels rowChanges[Label]
@@ -120,8 +121,8 @@ func Summarize(records []changelog.Record) (changelog.Payload, error) {
 			continue // It has had no effect.
 		}
 		public := change.Public
-		if summary.Public.Time = public.Time; public.Amendment != nil {
-			summary.Public.Amendment = public.Amendment
+		if summary.Public.Time = public.Time; public.Amendment != nil || public.AmendmentDelta != nil {
+			summary.Public.Amendment = amendment
 		}
 		membership.GrownRanges = catalog.GrowRanges(membership.GrownRanges, public.Membership.GrownRanges)
 		membership.Revoked = append(membership.Revoked, public.Membership.Revoked...)

@@ -95,6 +95,12 @@ func (c *Catalog) Amend(envelope []byte) (*Catalog, error) {
 	return &next, nil
 }
 
+// GetAmendment returns the envelope of Published, or nil if that has no amendment.
+func (c *Catalog) GetAmendment() []byte {
+	_, envelope := splitAmended(c.Published().signed)
+	return envelope
+}
+
 func joinAmended(base, envelope []byte) []byte {
 	if len(base) > math.MaxUint16 {
 		return slices.Concat(binary.BigEndian.AppendUint32([]byte(largeAmendedPrefix), uint32(len(base))), base, envelope)

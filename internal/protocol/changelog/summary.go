@@ -32,15 +32,20 @@ type summary struct {
 
 // findSummaryStart returns the index in c.entries from which a summary is due, or 0. Like a binary
 // counter, it includes an earlier summary only if that is not much larger, so each change is rewritten a few times.
-func (c *Chain) findSummaryStart() int {
+// It leaves overheadSize bytes of each summary out of that comparison.
+func (c *Chain) findSummaryStart(overheadSize int) int {
 	start, size := len(c.entries), 0
 	for ; c.entries[start-1].Header.Delegate != nil; start-- {
 		previous := c.entries[start-1]
 		isDue := len(c.entries)-start >= summaryChangeCount || size >= summaryChangesSize
-		if size+len(previous.encoded) > maxSummarizedSize || previous.Summary != nil && (!isDue || len(previous.encoded) > 2*size) {
+		previousSize := len(previous.encoded)
+		if previous.Summary != nil {
+			previousSize = max(previousSize-overheadSize, len(previous.Summary.ReplacedIDs)+len(previous.Sealed.Personal))
+		}
+		if size+previousSize > maxSummarizedSize || previous.Summary != nil && (!isDue || previousSize > 2*size) {
 			break
 		}
-		size += len(previous.encoded)
+		size += previousSize
 	}
 	if count := len(c.entries) - start; count < summaryChangeCount && (size < summaryChangesSize || count < 2) {
 		return 0
@@ -49,11 +54,12 @@ func (c *Chain) findSummaryStart() int {
 }
 
 // NeedsSummary reports whether a delegate should append a summary.
-func (c *Chain) NeedsSummary() bool { return c != nil && c.findSummaryStart() > 0 }
+func (c *Chain) NeedsSummary() bool { return c != nil && c.findSummaryStart(0) > 0 }
 
 // NewSummary returns nil unless a summary is due. The caller sets the draft's Payload to the effect of replaced.
-func (c *Chain) NewSummary(keys *Keys) (draft *Draft, replaced []Record, err error) {
-	start := c.findSummaryStart()
+// overheadSize is how many bytes of the public part each summary repeats, however little it replaces.
+func (c *Chain) NewSummary(keys *Keys, overheadSize int) (draft *Draft, replaced []Record, err error) {
+	start := c.findSummaryStart(overheadSize)
 	if start == 0 {
 		return draft, replaced, nil
 	}
