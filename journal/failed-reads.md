@@ -12,6 +12,8 @@
 
 A state file in JSON gets no such verdict. If it is unreadable the store pauses and names it, as for a header or a table.
 
+Adding corrections and moves to that test, and the state directory's calls, found three more: a failed `statfs` counted as a lack of space and hid the former film, one failed `lstat` gave an own file an edited name, and another made a retired version active again.
+
 ## The lock
 
 A lock belongs to a mount, so it ends with the drive.

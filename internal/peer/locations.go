@@ -4,7 +4,9 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -37,6 +39,11 @@ func (p *Peer) checkLocationIsNew() error {
 		return !hasMarker && (name == layout.DefaultStateName || manifest.IsSystemPath(name))
 	})
 	_, err := fileSystem.Lstat(p.getLocationPath(config.Invitation.OperatorKey))
+	_, parentErr := fileSystem.Lstat(filepath.Dir(filepath.Clean(config.StateDirectory)))
+	if err == nil && len(names) > 0 && errors.Is(parentErr, fs.ErrNotExist) { // A deleted state directory leaves its parent.
+		return fmt.Errorf("the state of the earlier download in %s is unavailable; connect its drive, give its new location as --state, "+
+			"or add --download-again if it is lost", config.StateDirectory)
+	}
 	if err == nil && len(names) == 0 {
 		return fmt.Errorf("the earlier download in %s is unavailable; connect its drive, give its new location as --output, "+
 			"or add --download-again if the files are lost", config.OutputDirectory)

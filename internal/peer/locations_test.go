@@ -66,3 +66,21 @@ func TestInvitationDoesNotRestartADownloadThatHasDisappeared(t *testing.T) {
 		}
 	}
 }
+
+func TestInvitationDoesNotCreateAStateWhoseDriveIsAbsent(t *testing.T) {
+	drive := filepath.Join(t.TempDir(), "drive")
+	config := Config{
+		Invitation: identitytest.NewAuthority(t).Invite(1, []string{"127.0.0.1:1"}), OutputDirectory: t.TempDir(), StateDirectory: filepath.Join(drive, "state"),
+		ProfileDirectory: t.TempDir(), ListenAddress: "127.0.0.1:0",
+	}
+	p, err := New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(p.closeResources(), os.RemoveAll(drive), os.WriteFile(filepath.Join(config.OutputDirectory, "film"), nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := New(config); err == nil || !strings.Contains(err.Error(), "connect its drive") {
+		t.Errorf("actual error %v, expected a refusal", err)
+	}
+}

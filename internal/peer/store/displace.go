@@ -13,6 +13,7 @@ import (
 	"pollen/internal/peer/store/layout"
 	"pollen/internal/peer/store/ownership"
 	"pollen/internal/peer/store/pieces"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -142,7 +143,7 @@ func (p *pack) prepareDisplacement(fileIndex int, readErr error) (moveFunc, erro
 		return nil, err
 	}
 	hasNoEdit := isOnlyUnreadable && written.HasFile(p.GetFile(fileIndex))
-	cannotBeRetained := outdated != nil && written.HasFile(outdated.TableFile) && p.CheckFreeSpace(info.Size) != nil
+	cannotBeRetained := outdated != nil && written.HasFile(outdated.TableFile) && errors.Is(p.CheckFreeSpace(info.Size), space.ErrNoSpace)
 	if hasNoEdit || cannotBeRetained {
 		return func(_, finalPath string) error {
 			return errors.Join(pieces.MoveToPartial(p.Layout, fileio.CheckedFile{Path: finalPath, Info: info}, fileIndex), p.SyncDirectory(p.PartialDirectory))

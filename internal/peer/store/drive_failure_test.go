@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -70,6 +72,24 @@ func listDriveScenarios(source *testPack) map[string]driveScenario {
 			renamed := publishPack(t, renameFiles(source.files, filmPath, "renamed.mp4"), manifest.BuildOptions{Previous: source.Source})
 			return newCompleteMember(t, volume, source), func(m *member) { m.source, m.settings.FileSystem = renamed, linkedFS{m.settings.FileSystem, 2} }
 		},
+		"withdrawal of an own file": func(t *testing.T, volume disk.FS) (*member, func(*member)) {
+			withdrawn := source.publishChange(t, filmPath, nil)
+			return newImportingMember(t, volume, source), func(m *member) { m.source = withdrawn }
+		},
+		"undone withdrawal": func(t *testing.T, volume disk.FS) (*member, func(*member)) {
+			m := newCompleteMember(t, volume, source)
+			m.completeVersion(source.publishChange(t, filmPath, nil))
+			return m, func(m *member) { m.source = source.republish(3) }
+		},
+		"replacement": func(t *testing.T, volume disk.FS) (*member, func(*member)) {
+			replaced := source.publishChange(t, filmPath, generateBytes("new cut", 5*testPieceSize))
+			return newCompleteMember(t, volume, source), func(m *member) { m.source = replaced }
+		},
+		"move": func(t *testing.T, volume disk.FS) (*member, func(*member)) {
+			return newCompleteMember(t, volume, source), func(m *member) {
+				m.settings.OutputDirectory, m.settings.FileSystem = m.settings.OutputDirectory+otherVolumeSuffix, twoVolumeDisk{m.settings.FileSystem}
+			}
+		},
 		"removal": func(t *testing.T, volume disk.FS) (*member, func(*member)) {
 			m := newCompleteMember(t, volume, source)
 			m.setPreference(selection.PreferRemove, filmPath)
@@ -83,10 +103,13 @@ func listDriveScenarios(source *testPack) map[string]driveScenario {
 	}
 }
 
-// runWithoutData opens the store, supplies only its file table, and scans twice.
+// runWithoutData moves the files and opens the store, supplies only its file table, and scans twice.
 func (m *member) runWithoutData() (err error) {
 	m.closeStore()
-	m.settings.Header = m.source.Header()
+	m.settings.Header, m.Store = m.source.Header(), nil
+	if err := m.moveOutput(m.settings.OutputDirectory); err != nil {
+		return err
+	}
 	if m.Store, err = Open(m.settings); err != nil {
 		return err
 	}
@@ -101,7 +124,10 @@ func (m *member) runWithoutData() (err error) {
 
 func TestDriveThatFailsAtAnyCallLosesNoPiece(t *testing.T) {
 	t.Parallel()
-	source := publishFilmAndNotes(t)
+	source, stride := publishFilmAndNotes(t), 1
+	if testing.Short() {
+		stride = 23
+	}
 	for scenarioName, prepare := range listDriveScenarios(source) {
 		for faultName, fault := range listDriveFaults() {
 			t.Run(scenarioName+"/"+faultName, func(t *testing.T) {
@@ -112,8 +138,12 @@ func TestDriveThatFailsAtAnyCallLosesNoPiece(t *testing.T) {
 				control := original.cloneMember(initial.Clone())
 				start(control)
 				requireSuccess(t, control.runWithoutData())
-				for callNumber := 1; checkDriveFault(original, initial.Clone(), start, fault, callNumber, control); {
-					callNumber++
+				mountPoint := original.settings.OutputDirectory
+				if faultName != "empty mount point" { // The others also hit the state directory.
+					mountPoint = filepath.Dir(mountPoint)
+				}
+				for callNumber := 1; checkDriveFault(original, initial.Clone(), mountPoint, start, fault, callNumber, control); {
+					callNumber += stride
 				}
 			})
 		}
@@ -121,14 +151,14 @@ func TestDriveThatFailsAtAnyCallLosesNoPiece(t *testing.T) {
 }
 
 // checkDriveFault starts fault at callNumber, and compares the member after its end with control. It reports whether there was such a call.
-func checkDriveFault(original *member, volume disk.FS, start func(*member), fault driveFault, callNumber int, control *member) bool {
-	t, mountPoint, callCount := original.t, original.settings.OutputDirectory, -callNumber
+func checkDriveFault(original *member, volume disk.FS, mountPoint string, start func(*member), fault driveFault, callNumber int, control *member) bool {
+	t, callCount := original.t, -callNumber
 	var mutex sync.Mutex
 	var firstCall disktest.Call
 	m := original.cloneMember(disktest.Intercept(volume, func(call disktest.Call) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if !strings.HasPrefix(call.Path, mountPoint) {
+		if !strings.HasPrefix(call.Path+string(filepath.Separator), mountPoint+string(filepath.Separator)) {
 			return nil
 		}
 		if callCount++; callCount < 0 {
@@ -152,11 +182,16 @@ func checkDriveFault(original *member, volume disk.FS, start func(*member), faul
 	m.closeStore()
 	m = original.cloneMember(volume)
 	start(m)
-	requireSuccess(t, m.runWithoutData())
-	if lost := control.Held().Difference(m.Held()); lost.Count() > 0 || m.Status().State != control.Status().State {
-		t.Fatalf("fault at call %d, %v: lost %d pieces in state %s, expected none and %s", callNumber, firstCall, lost.Count(), m.Status().State, control.Status().State)
+	if err := m.runWithoutData(); err != nil {
+		t.Errorf("fault at call %d, %v: %v", callNumber, firstCall, err)
+		return callCount >= 0
 	}
-	m.expectOutput(control.readVisibleFiles())
+	if lost := control.Held().Difference(m.Held()); lost.Count() > 0 || m.Status().State != control.Status().State {
+		t.Errorf("fault at call %d, %v: lost %d pieces in state %s, expected none and %s", callNumber, firstCall, lost.Count(), m.Status().State, control.Status().State)
+	}
+	if actual, expected := m.readVisibleFiles(), control.readVisibleFiles(); !maps.EqualFunc(actual, expected, bytes.Equal) {
+		t.Errorf("fault at call %d, %v: the output has %q, expected %q", callNumber, firstCall, m.listOutput("."), control.listOutput("."))
+	}
 	return callCount >= 0
 }
 

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
 	"pollen/internal/peer/store/ownership"
+	"pollen/internal/peer/store/space"
 )
 
 // listLockedOccupants returns the paths of the occupants that wait for a lock to end.
@@ -41,7 +43,14 @@ func (s *Store) reviewReplacedFiles() error {
 	}
 	selection := s.Selection()
 	missingCount := s.held.Len() - s.Held().Union(selection.Skipped).Count()
-	lacksSpace := s.checkSpace(s.config.Header.PieceOffset(missingCount)+s.version.GetSpaceReserve()) != nil || s.config.LacksSpace != nil && s.config.LacksSpace()
+	err := s.checkSpace(s.config.Header.PieceOffset(missingCount) + s.version.GetSpaceReserve())
+	if err != nil && !errors.Is(err, space.ErrNoSpace) {
+		return err
+	}
+	if err := s.version.FindOutput(); err != nil { // An empty mount point has the free space of another volume.
+		return err
+	}
+	lacksSpace := err != nil || s.config.LacksSpace != nil && s.config.LacksSpace()
 	outdatedVersion := selection.Takedowns.Versions[s.version.PackName]
 	return s.releaseReplacedFiles(func(fileIndex int, file ownership.ReplacedFile) bool {
 		isTakenDown := selection.Takedowns.HasDigest(file.Digest) || selection.Takedowns.HasDigest(file.PublicDigest) || file.Version < outdatedVersion

@@ -3,6 +3,7 @@ package correction
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"slices"
 
 	"pollen/internal/peer/store/edits"
@@ -10,6 +11,7 @@ import (
 	"pollen/internal/peer/store/layout"
 	"pollen/internal/peer/store/lineage"
 	"pollen/internal/peer/store/ownership"
+	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/sorted"
 	"pollen/internal/protocol/bitmap"
@@ -79,8 +81,13 @@ func (h *handover) keepReplacedFiles() error {
 			}
 		}
 	}
-	if len(candidates) == 0 || h.CheckFreeSpace(h.GetSpaceReserve()) != nil {
+	if len(candidates) == 0 {
 		return nil
+	}
+	if err := h.CheckFreeSpace(h.GetSpaceReserve()); errors.Is(err, space.ErrNoSpace) {
+		return nil
+	} else if err != nil {
+		return err
 	}
 	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(right.Size, left.Size) })
 	replaced, err := ownership.ReadReplacedFiles(h.Location, h.occupants)

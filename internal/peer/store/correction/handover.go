@@ -137,12 +137,14 @@ func handOverFiles(older []*layout.Layout, target *layout.Layout, recoverVersion
 		}
 		h.sources = append(h.sources, source)
 	}
-	if err := h.keepEdits(edits.NewDetector(older, target)); err != nil {
+	written, err := ownership.ReadWrittenList(h.Location)
+	if err != nil {
 		return err
 	}
-	if err := h.releaseOwnFiles(); err != nil {
+	if err := h.keepEdits(edits.NewDetector(older, target), written); err != nil {
 		return err
 	}
+	h.releaseOwnFiles(written)
 	if err := cmp.Or(h.chooseSourceVersions(), h.FindOutput()); err != nil { // No plan must omit the files of an unplugged drive.
 		return err
 	}
@@ -197,7 +199,7 @@ func (h *handover) findStayingFiles(from *source) map[int]bool {
 }
 
 // keepEdits renames the edited files among those that lose their final paths.
-func (h *handover) keepEdits(detector *edits.Detector) error {
+func (h *handover) keepEdits(detector *edits.Detector, written ownership.WrittenList) error {
 	for _, from := range h.sources {
 		staying := h.findStayingFiles(from)
 		// All are checked first, because the check of one file can read its neighbours.
@@ -207,7 +209,11 @@ func (h *handover) keepEdits(detector *edits.Detector) error {
 			if !state.IsFinalized() || staying[index] {
 				continue
 			}
-			if delivered, err := detector.FindDeliveredFile(from.Table.Files[index].Path); delivered == nil {
+			delivered, err := detector.FindDeliveredFile(from.Table.Files[index].Path)
+			if err != nil { // After one I/O error the file can still be handed over.
+				delivered, err = detector.FindDeliveredFile(from.Table.Files[index].Path)
+			}
+			if delivered == nil {
 				edited, readErrors[index] = append(edited, index), err
 			} else {
 				from.unedited[index] = delivered.Checked.Info
@@ -218,8 +224,11 @@ func (h *handover) keepEdits(detector *edits.Detector) error {
 			if err == nil {
 				err = edits.KeepEdit(h.Layout, tablePath, math.MaxInt)
 			}
-			if err := h.occupants.AddIfLocked(tablePath, err); err != nil {
-				return err
+			isOwnAndUnreadable := readErrors[index] != nil && !written.HasFile(from.GetFile(index)) // It may be unedited, and then keeps its path.
+			if !isOwnAndUnreadable {
+				if err := h.occupants.AddIfLocked(tablePath, err); err != nil {
+					return err
+				}
 			}
 			from.applyEvent(index, filestate.EventKeptAsEdit)
 		}
@@ -228,8 +237,7 @@ func (h *handover) keepEdits(detector *edits.Detector) error {
 }
 
 // releaseOwnFiles leaves in place the member's own files among those that lose their final paths. They still supply pieces.
-func (h *handover) releaseOwnFiles() error {
-	written, err := ownership.ReadWrittenList(h.Location)
+func (h *handover) releaseOwnFiles(written ownership.WrittenList) {
 	for _, from := range h.sources {
 		staying := h.findStayingFiles(from)
 		for index, state := range from.states {
@@ -238,7 +246,6 @@ func (h *handover) releaseOwnFiles() error {
 			}
 		}
 	}
-	return err
 }
 
 // chooseSourceVersions selects, for each file, the newest version that can hand it over. A

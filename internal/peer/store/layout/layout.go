@@ -116,7 +116,7 @@ func (l *Layout) FindExclusivePieces(isIncluded func(fileIndex int) bool) *bitma
 // Relocate returns the layout of the same version in the output directory of other.
 func (l *Layout) Relocate(other Location) *Layout {
 	moved := other.SelectPack(l.PackName).NewVersion(l.Generation)
-	moved.Header, moved.Directory = l.Header, l.Directory
+	moved.Header, moved.Directory, moved.wasRetired = l.Header, l.Directory, l.wasRetired
 	return &Layout{moved, l.Table, l.Tree}
 }
 

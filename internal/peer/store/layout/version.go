@@ -52,6 +52,8 @@ type Version struct {
 	Generation       uint64
 	Directory        string // in the state directory
 	PartialDirectory string // in the output directory, so that renames stay on one volume
+
+	wasRetired bool // when it was listed, so that no later I/O error makes it active again
 }
 
 // NewVersion returns the paths of the version with generation, and a zero Header. It does no I/O.
@@ -91,6 +93,9 @@ func (l Location) ReadVersions() (versions []*Version, isNewestDamaged bool, err
 		stored := l.NewVersion(generation)
 		newestGeneration = max(newestGeneration, generation)
 		stored.Header, err = readHeader(l, stored.Directory)
+		if err == nil {
+			stored.wasRetired, err = fileio.IsRegularFile(l.FS, stored.GetStatePath(RetiredFileName))
+		}
 		if err == nil {
 			versions = append(versions, stored)
 		} else if !errors.Is(err, errNoHeader) {
@@ -242,7 +247,7 @@ func (v *Version) CreateMarker(name string) error {
 }
 
 // IsRetired reports whether the handover to a later version is complete. The version then owns no final path.
-func (v *Version) IsRetired() bool { return v.HasMarker(RetiredFileName) }
+func (v *Version) IsRetired() bool { return v.wasRetired || v.HasMarker(RetiredFileName) }
 
 // ListSuperseded returns the other stored versions, oldest first.
 func (v *Version) ListSuperseded() ([]*Version, error) {
