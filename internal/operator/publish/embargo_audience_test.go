@@ -1,11 +1,14 @@
 package publish_test
 
 import (
+	"slices"
 	"testing"
 
 	"pollen/internal/operator/operatortest"
 	"pollen/internal/operator/publish"
 	"pollen/internal/operator/roster"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/embargo"
 )
 
 func TestCopyDoesNotOpenWithAnotherPacksEmbargoUndeclared(t *testing.T) {
@@ -39,4 +42,20 @@ func TestMovedFileDoesNotRevealTheDirectoryOfAHiddenOne(t *testing.T) {
 		_, _, err := operatortest.PublishDeclared(t, directory, target, operatortest.SourceFiles{"Premiere": generateFilm(1), "Surprise/Ident": "ident", "Surprise/Film": generateFilm(2)})
 		operatortest.AssertErrorContains(t, err, `"Surprise/Ident" has a new name`)
 	}
+}
+
+func TestEmbargosKeyDoesNotOpenItsPattern(t *testing.T) {
+	directory, files := operatortest.InitDirectory(t), operatortest.SourceFiles{"Winner": generateFilm(1)}
+	operatortest.PublishFiles(t, directory, publish.PackOptions{Embargoes: []string{"Winner*"}}, files)
+	key := directory.LoadEmbargoKeys().Keys()[0]
+	if pattern, err := key.Open(directory.Catalog().Embargoes[0].SealedPattern); err == nil {
+		t.Errorf("the key opens the pattern %q", pattern)
+	}
+	operatortest.RequireNoError(t, directory.UpdateCatalog(func(next *catalog.Catalog) error { // as 0.5.0 sealed it
+		next.Embargoes = slices.Clone(next.Embargoes)
+		next.Embargoes[0].SealedPattern = key.Seal(embargo.PadText("Winner*"))
+		return nil
+	}))
+	files["Winner.srt"] = "text"
+	operatortest.ExpectEmbargoes(t, directory, publish.PackOptions{}, files, "Winner Winner.srt")
 }

@@ -46,12 +46,13 @@ func ListExposedFiles(directory *operator.Directory) map[embargo.ID][]string {
 	return paths
 }
 
-// listUnreleasedEmbargoes returns those that keys has, each with its pattern.
+// listUnreleasedEmbargoes returns those that keys has. Their patterns are empty without the operator key.
 func listUnreleasedEmbargoes(directory *operator.Directory, keys embargo.KeySet) (list embargoList) {
+	authority, _ := directory.LoadAuthority()
 	for _, entry := range directory.Catalog().Embargoes {
 		for _, key := range keys.Select(entry.ID).Keys() {
-			if padded, err := key.Open(entry.SealedPattern); err == nil && !directory.Catalogs.ReleasedKeys().Contains(entry.ID) {
-				list = append(list, &plannedEmbargo{Embargo: entry, key: key, pattern: embargo.UnpadText(padded)})
+			if pattern, _ := openPattern(authority, entry, key); !directory.Catalogs.ReleasedKeys().Contains(entry.ID) {
+				list = append(list, &plannedEmbargo{Embargo: entry, key: key, pattern: pattern})
 			}
 		}
 	}

@@ -66,6 +66,15 @@ func (l embargoList) listKeys() (keys []embargo.Key) {
 	return keys
 }
 
+// openPattern returns the pattern of entry, whose key is embargoKey. Releases up to 0.5.0 sealed it with that. authority may be nil.
+func openPattern(authority *identity.Authority, entry catalog.Embargo, embargoKey embargo.Key) (string, error) {
+	padded, err := embargoKey.Open(entry.SealedPattern)
+	if err != nil && authority != nil {
+		padded, err = embargo.Key(authority.DerivePatternKey(entry.Salt)).Open(entry.SealedPattern)
+	}
+	return embargo.UnpadText(padded), err
+}
+
 // listEmbargoes returns those of current, in its order.
 func listEmbargoes(directory *operator.Directory, authority *identity.Authority, current *catalog.Catalog, packName string) (list embargoList, err error) {
 	for index, entry := range current.Embargoes {
@@ -74,12 +83,12 @@ func listEmbargoes(directory *operator.Directory, authority *identity.Authority,
 		}
 		planned := &plannedEmbargo{Embargo: entry, number: index + 1, key: authority.DeriveEmbargoKey(entry.Salt)}
 		planned.hasEnded, planned.isReleased = directory.HasEmbargoEnded(entry, time.Now()), directory.Catalogs.ReleasedKeys().Contains(entry.ID)
-		padded, err := planned.key.Open(entry.SealedPattern)
+		pattern, err := openPattern(authority, entry, planned.key)
 		if err != nil {
 			return nil, fmt.Errorf("decrypt the pattern of an embargo: %w", err)
 		}
 		if entry.Pack == packName {
-			planned.pattern = embargo.UnpadText(padded)
+			planned.pattern = pattern
 		}
 		list = append(list, planned)
 	}
@@ -108,7 +117,7 @@ func addEmbargoes(directory *operator.Directory, authority *identity.Authority, 
 			}
 			salt := chooseSalt(next.Embargoes, published)
 			key := embargo.Key(authority.DeriveEmbargoKey(salt))
-			entry := catalog.Embargo{ID: key.ID(), Salt: salt, Pack: target.Name, SealedPattern: key.Seal(embargo.PadText(pattern))}
+			entry := catalog.Embargo{ID: key.ID(), Salt: salt, Pack: target.Name, SealedPattern: embargo.Key(authority.DerivePatternKey(salt)).Seal(embargo.PadText(pattern))}
 			next.Embargoes = append(slices.Clone(next.Embargoes), entry)
 			planned = &plannedEmbargo{Embargo: entry, number: len(next.Embargoes), key: key, pattern: pattern, isNew: true}
 			list = append(list, planned)

@@ -14,7 +14,7 @@ type Embargo struct {
 	// Salt derives the key from the operator's.
 	Salt uint64 `cbor:"2,keyasint"`
 	Pack string `cbor:"3,keyasint,omitempty"`
-	// SealedPattern names the files, encrypted with the key. It is here so that an operator
+	// SealedPattern names the files, encrypted with a key that only the operator has. It is here so that an operator
 	// directory that was restored from a backup cannot publish them in the clear.
 	SealedPattern []byte `cbor:"4,keyasint"`
 	// Time is when the servers release the key, in Unix seconds, or zero if only a command does.

@@ -11,6 +11,11 @@ func (a *Authority) DeriveEmbargoKey(salt uint64) [sha256.Size]byte {
 	return a.deriveKey(fmt.Sprintf("pollen/embargo-key/1/%d", salt))
 }
 
+// DerivePatternKey returns the key of the pattern of the embargo with salt. It is never released.
+func (a *Authority) DerivePatternKey(salt uint64) [sha256.Size]byte {
+	return a.deriveKey(fmt.Sprintf("pollen/pattern-key/1/%d", salt))
+}
+
 // DeriveTakedownKey returns the key of the takedowns' paths in the catalog of an earlier release. It is never released.
 func (a *Authority) DeriveTakedownKey() [sha256.Size]byte {
 	return a.deriveKey("pollen/takedown-key/1")
