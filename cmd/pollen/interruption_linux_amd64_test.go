@@ -72,7 +72,7 @@ func TestEveryCommandCanBeKilledAtAnyWriteAndRepeated(t *testing.T) {
 	template := newCommandTemplate(t)
 	for _, line := range []string{
 		"apply DIR", "recover DIR", "recover DIR --moved",
-		"publish DIR @correction --into-embargo 1:Moth --outside-embargo trailer --yes", "publish DIR @other --pack Day --group jury --embargo * --release-at 2099-01-01T12:00Z",
+		"publish DIR @correction --into-embargo 1:Moth --outside-embargo trailer --into-takedown 1 --yes", "publish DIR @other --pack Day --group jury --embargo * --release-at 2099-01-01T12:00Z",
 		"release DIR 1 --yes", "release DIR 1 --hold", "release DIR 1 --at 2098-01-01T12:00Z",
 		"takedown DIR Moth --yes", "takedown DIR programme --at 2099-01-01T12:00Z --yes", "takedown DIR --cancel 1",
 		"invite DIR --count 2", "invite DIR @longer.csv", "add-device DIR a@example.org", "replace DIR a@example.org", "replace DIR #1",
