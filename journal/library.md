@@ -24,6 +24,8 @@ Most words of three letters are the code of some language ("web", "sdh"), so onl
 so those lines are removed first. Legacy encodings need no detector, because the name declares the language, and `htmlindex.LanguageDefault` maps it to a code page.
 `charset.DetermineEncoding` was not used: it examines only 1,024 bytes, and takes UTF-8 with an ASCII beginning for Windows-1252.
 
+Testers later showed that the library loses words in six more ways, so [a converter of lines replaced it](bugs/subtitle-conversion-changes-words.md). That map is [wrong for seven languages](bugs/subtitles-in-the-wrong-code-page.md) too.
+
 ## Artwork first
 
 Twelve real members at 20 Mbit/s, an origin at 3 MB/s, 30 films of 117 MB in all with posters of 20 kB, on two cores. Three alternating runs each.

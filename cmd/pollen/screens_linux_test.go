@@ -275,6 +275,14 @@ func TestTelevisionGetsOnlyPublicFilms(t *testing.T) {
 		assertContains(t, output, "Received first picture")
 	}
 	assertContains(t, readBody(t, expectStatus(t, http.StatusOK, "GET", film.URLs[2], nil)), "Marée basse")
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodHead, film.URLs[0], nil)
+	requireNoError(t, err)
+	request.Close, request.Header["getCaptionInfo.sec"] = true, []string{"1"}
+	head, err := http.DefaultClient.Do(request)
+	requireNoError(t, err)
+	if head.Body.Close(); !slices.Contains(film.URLs[1:], head.Header.Get("CaptionInfo.sec")) {
+		t.Errorf("actual headers %v, expected a CaptionInfo.sec among %v", head.Header, film.URLs[1:])
+	}
 	if _, _, _, _, err := television.BrowseCtx(t.Context(), "absent", "BrowseMetadata", "*", 0, 0, ""); err == nil || !strings.Contains(err.Error(), "No such object") {
 		t.Errorf("an unknown object: actual %v, expected error 701", err)
 	}

@@ -138,7 +138,7 @@ func (s *server) browseObjects(inputs map[string]string) ([]string, error) {
 	for _, entry := range matches[min(start, total):min(start+min(cmp.Or(count, total), maxBrowseCount), total)] {
 		document.Objects = append(document.Objects, s.describeObject(entry))
 	}
-	result, err := xml.Marshal(document)
+	result, err := marshalXML(document)
 	return []string{string(result), strconv.Itoa(len(document.Objects)), strconv.Itoa(len(matches)), computeUpdateID(objects)}, err
 }
 
@@ -148,7 +148,7 @@ func (s *server) describeObject(entry *object) didlObject {
 		described.XMLName.Local, described.Class, described.ChildCount = "container", "object.container", &entry.childCount
 		return described
 	}
-	film, links, baseURL := entry.film, s.Library.BuildLinks(entry.film, ".srt"), "http://"+s.host+libraryPrefix+"/"
+	film, links, baseURL := entry.film, s.Library.BuildLinks(entry.film, ".srt"), s.getBaseURL()
 	described.Description, described.Genre = film.Synopsis, film.Genres
 	if links.PosterURL != "" {
 		described.PosterURL = baseURL + links.PosterURL

@@ -10,7 +10,10 @@ import (
 	"encoding/xml"
 	"errors"
 	"net/http"
+	"path"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/anacrolix/dms/dlna"
 	"github.com/anacrolix/dms/upnp"
@@ -90,10 +93,31 @@ func (s *server) addMediaHeaders(next http.Handler) http.HandlerFunc {
 		if films.GetVideoType(request.URL.Path) != "" {
 			response.Header()[dlna.ContentFeaturesDomain] = []string{videoFeatures}
 			response.Header()[dlna.TransferModeDomain] = []string{"Streaming"}
+			if captionURL := s.findCaptionURL(request); captionURL != "" {
+				response.Header()["CaptionInfo.sec"] = []string{captionURL}
+			}
 		}
 		next.ServeHTTP(response, request)
 	}
 }
+
+// findCaptionURL returns the address of a film's default subtitles, or of its first, if request asks for it as older Samsung televisions do.
+func (s *server) findCaptionURL(request *http.Request) string {
+	if request.Header.Get("getCaptionInfo.sec") == "" {
+		return ""
+	}
+	for _, entry := range s.listObjects() {
+		if entry.film == nil || entry.id != path.Base(path.Dir(request.URL.Path)) {
+			continue
+		}
+		if tracks := s.Library.BuildLinks(entry.film, ".srt").Subtitles; len(tracks) > 0 {
+			return s.getBaseURL() + tracks[max(0, slices.IndexFunc(tracks, func(track library.SubtitleLink) bool { return track.IsDefault }))].URL
+		}
+	}
+	return ""
+}
+
+func (s *server) getBaseURL() string { return "http://" + s.host + libraryPrefix + "/" }
 
 func (s *server) serveDescription(response http.ResponseWriter, _ *http.Request) {
 	device := upnp.Device{
@@ -108,8 +132,14 @@ func (s *server) serveDescription(response http.ResponseWriter, _ *http.Request)
 	})
 }
 
-func writeXML(response http.ResponseWriter, statusCode int, document any) {
+// marshalXML names the entities of quotation marks. Samsung's televisions are reported to list nothing after numeric ones.
+func marshalXML(document any) ([]byte, error) {
 	encoded, err := xml.Marshal(document)
+	return []byte(strings.NewReplacer("&#34;", "&quot;", "&#39;", "&apos;").Replace(string(encoded))), err
+}
+
+func writeXML(response http.ResponseWriter, statusCode int, document any) {
+	encoded, err := marshalXML(document)
 	if err != nil {
 		http.Error(response, err.Error(), http.StatusInternalServerError)
 		return

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -19,6 +21,8 @@ const (
 	// The page and televisions get at most these numbers of characters.
 	maxLineLength, maxSynopsisLength = 200, 4000
 )
+
+var yearPattern = regexp.MustCompile(`\b[12]\d{3}\b`)
 
 // Description is what an .nfo file says about a film. Every field may be empty.
 type Description struct {
@@ -36,18 +40,44 @@ type Description struct {
 
 // nfoDocument has the elements that Kodi documents for a film, an episode and a music video.
 type nfoDocument struct {
-	Title     string   `xml:"title"`
-	SortTitle string   `xml:"sorttitle"`
-	Year      string   `xml:"year"`
-	Premiered string   `xml:"premiered"`
-	Tagline   string   `xml:"tagline"`
-	Plot      string   `xml:"plot"`
-	Outline   string   `xml:"outline"`
-	Directors []string `xml:"director"`
-	Genres    []string `xml:"genre"`
-	Countries []string `xml:"country"`
-	AgeRating string   `xml:"mpaa"`
-	Runtime   string   `xml:"runtime"`
+	Title     nfoText   `xml:"title"`
+	SortTitle nfoText   `xml:"sorttitle"`
+	Year      nfoText   `xml:"year"`
+	Premiered nfoText   `xml:"premiered"`
+	Tagline   nfoText   `xml:"tagline"`
+	Plot      nfoText   `xml:"plot"`
+	Outline   nfoText   `xml:"outline"`
+	Directors []nfoText `xml:"director"`
+	Genres    []nfoText `xml:"genre"`
+	Countries []nfoText `xml:"country"`
+	AgeRating nfoText   `xml:"mpaa"`
+	Runtime   nfoText   `xml:"runtime"`
+}
+
+// nfoText is all the text of an element, including that of the HTML which some programs leave in it.
+type nfoText string
+
+// UnmarshalXML implements xml.Unmarshaler.
+func (t *nfoText) UnmarshalXML(decoder *xml.Decoder, _ xml.StartElement) error {
+	var text strings.Builder
+	for depth := 1; depth > 0; {
+		token, err := decoder.Token()
+		switch token := token.(type) {
+		case xml.CharData:
+			text.Write(token)
+		case xml.StartElement:
+			if depth++; slices.Contains([]string{"p", "br", "div", "li"}, strings.ToLower(token.Name.Local)) {
+				text.WriteString("\n")
+			}
+		case xml.EndElement:
+			depth--
+		}
+		if err != nil {
+			return err
+		}
+	}
+	*t = nfoText(strings.TrimSpace(text.String()))
+	return nil
 }
 
 // parseNFO reads the first XML element of data. Kodi allows a URL after it. A bare "&" and HTML's entities are accepted.
@@ -65,15 +95,19 @@ func parseNFO(data []byte) (Description, error) {
 	} else if err != nil {
 		return Description{}, fmt.Errorf("it is not valid XML: %.200s", err.Error())
 	}
-	formatLine := func(values ...string) string {
-		return truncateText(strings.Join(strings.Fields(strings.Join(values, ", ")), " "), maxLineLength)
+	formatLine := func(values ...nfoText) string {
+		var lines []string
+		for _, value := range values {
+			lines = append(lines, strings.Join(strings.Fields(string(value)), " "))
+		}
+		return truncateText(strings.Join(lines, ", "), maxLineLength)
 	}
 	return Description{
 		Title: formatLine(document.Title), SortTitle: formatLine(document.SortTitle), Tagline: formatLine(document.Tagline),
-		Year:      cmp.Or(parseLeadingNumber(document.Premiered, "-"), parseLeadingNumber(document.Year, "-")),
-		Synopsis:  truncateText(cmp.Or(strings.TrimSpace(document.Plot), strings.TrimSpace(document.Outline)), maxSynopsisLength),
+		Year:      parseLeadingNumber(yearPattern.FindString(string(document.Premiered+" "+document.Year)), " "),
+		Synopsis:  truncateText(string(cmp.Or(document.Plot, document.Outline)), maxSynopsisLength),
 		Directors: formatLine(document.Directors...), Genres: formatLine(document.Genres...), Countries: formatLine(document.Countries...),
-		AgeRating: formatLine(document.AgeRating), RuntimeMinutes: parseLeadingNumber(document.Runtime, " min"),
+		AgeRating: formatLine(document.AgeRating), RuntimeMinutes: parseLeadingNumber(string(document.Runtime), " min"),
 	}, nil
 }
 

@@ -115,7 +115,7 @@ func isDamage(filePath string, err error) bool {
 	if errors.Is(err, filmindex.ErrUnknownFormat) {
 		return slices.Contains(indexedExtensions, strings.ToLower(path.Ext(filePath)))
 	}
-	return err != nil && !errors.Is(err, errIndexMissing) && !errors.Is(err, filmindex.ErrNoDuration)
+	return err != nil && !errors.Is(err, errIndexMissing) && !errors.Is(err, filmindex.ErrNoDuration) && !errors.Is(err, filmindex.ErrUnsupported)
 }
 
 // computeWaitSeconds returns the least delay with which every missing piece from first on, fetched in order, arrives

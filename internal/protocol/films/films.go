@@ -1,15 +1,20 @@
 // Package films finds the films of a pack, and the files that belong to each, by the names
-// that Kodi and Jellyfin document. It reads no file. Names match in any letter case.
+// that Kodi and Jellyfin document. It reads no file. Names match in any letter case and Unicode form.
 package films
 
 import (
 	"path"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // NoFile is the index of a file that the pack lacks.
 const NoFile = -1
+
+// maxVersionCount keeps the number of tracks linear in that of the files.
+const maxVersionCount = 16
 
 // Film is one video and its sidecar files. Each index refers to the paths given to FindFilms.
 type Film struct {
@@ -38,6 +43,10 @@ type directory struct {
 
 // FindFilms returns the films among paths, which are relative to the root of one pack. It takes linear time.
 func FindFilms(paths []string) (all []Film) {
+	paths = slices.Clone(paths)
+	for index, filePath := range paths {
+		paths[index] = norm.NFC.String(filePath)
+	}
 	directories, byPath := indexDirectories(paths)
 	for _, current := range directories {
 		current.findFilms(paths)
@@ -54,9 +63,7 @@ func FindFilms(paths []string) (all []Film) {
 			}
 			current.films, current.isFilmDirectory = nil, false
 		case slices.Contains(subtitleDirectoryNames, name) && len(current.films) == 0:
-			for _, index := range current.subtitles {
-				parent.films[0].Subtitles = append(parent.films[0].Subtitles, newSubtitle(index, getStem(paths[index]), getStem(paths[parent.films[0].Video])))
-			}
+			parent.addSubtitles(paths, current.subtitles)
 		}
 	}
 	for _, current := range directories {
@@ -90,35 +97,65 @@ func indexDirectories(paths []string) (directories []*directory, byPath map[stri
 }
 
 func (d *directory) findFilms(paths []string) {
-	videos, byStem := make([]Film, len(d.videos)), map[string]*Film{}
-	for position, index := range d.videos {
-		stem := getStem(paths[index])
-		videos[position] = d.newFilm(index, stem)
-		byStem[strings.ToLower(stem)] = &videos[position]
+	var videos, extras []Film
+	for _, index := range d.videos {
+		videos = append(videos, d.newFilm(index, getStem(paths[index])))
 	}
-	unclaimed := slices.DeleteFunc(slices.Clone(d.subtitles), func(index int) bool {
-		stem := getStem(paths[index])
-		film := findByPrefix(byStem, strings.ToLower(stem))
-		if film != nil {
-			film.Subtitles = append(film.Subtitles, newSubtitle(index, stem, getStem(paths[film.Video])))
-		}
-		return film != nil
+	byStem := indexByStem(paths, videos)
+	unclaimed := claimSubtitles(paths, byStem, d.subtitles)
+	isNamedAfterFilm := slices.ContainsFunc(videos, func(video Film) bool {
+		stem := getStem(paths[video.Video])
+		_, isVersion := cutVersion(stem, path.Base(d.path))
+		return isVersion || slices.Contains(genericStems, strings.ToLower(stem))
 	})
-	var extras []Film
 	for _, video := range videos {
-		if _, isExtra := cutExtraSuffix(getStem(paths[video.Video])); isExtra {
+		stem := getStem(paths[video.Video])
+		filmStem, hasSuffix := cutExtraSuffix(stem)
+		label, isVersion := cutVersion(stem, path.Base(d.path))
+		// "The Last Sample" is a title, unless the other names say that it belongs to a film.
+		isDeclared := hasSuffix && (filmStem == "" || strings.ToLower(stem)[len(filmStem)] == '-' || byStem[filmStem] != nil || isNamedAfterFilm)
+		if isDeclared && (!isVersion || label != "") {
 			extras = append(extras, video)
 		} else {
 			d.films = append(d.films, video)
 		}
 	}
-	d.applyDirectoryNames(paths)
-	if len(d.films) == 1 {
-		for _, index := range unclaimed {
-			d.films[0].Subtitles = append(d.films[0].Subtitles, newSubtitle(index, getStem(paths[index]), ""))
-		}
+	if d.applyDirectoryNames(paths); len(d.films) == 1 || d.isFilmDirectory {
+		d.addSubtitles(paths, unclaimed)
 	}
 	d.addExtras(paths, extras)
+}
+
+// indexByStem returns the videos by the lower-case stems of their names. One film can be in several containers.
+func indexByStem(paths []string, videos []Film) map[string][]*Film {
+	byStem := map[string][]*Film{}
+	for position := range videos {
+		stem := strings.ToLower(getStem(paths[videos[position].Video]))
+		byStem[stem] = append(byStem[stem], &videos[position])
+	}
+	return byStem
+}
+
+// claimSubtitles gives each of subtitles to the videos that it is named after, and returns the others.
+func claimSubtitles(paths []string, byStem map[string][]*Film, subtitles []int) (unclaimed []int) {
+	return slices.DeleteFunc(slices.Clone(subtitles), func(index int) bool {
+		stem := getStem(paths[index])
+		named := findByPrefix(byStem, strings.ToLower(stem))
+		for _, film := range named {
+			film.Subtitles = append(film.Subtitles, newSubtitle(index, stem, getStem(paths[film.Video])))
+		}
+		return named != nil
+	})
+}
+
+// addSubtitles gives subtitles to the directory's film. One that is named after no version belongs to the first maxVersionCount.
+func (d *directory) addSubtitles(paths []string, subtitles []int) {
+	for _, index := range claimSubtitles(paths, indexByStem(paths, d.films), subtitles) {
+		for position := range min(len(d.films), maxVersionCount) {
+			film := &d.films[position]
+			film.Subtitles = append(film.Subtitles, newSubtitle(index, getStem(paths[index]), path.Base(d.path)+"."))
+		}
+	}
 }
 
 func (d *directory) newFilm(index int, stem string) Film {
@@ -193,11 +230,11 @@ func (d *directory) findImage(stems ...string) int {
 	return NoFile
 }
 
-// findByPrefix returns the film whose stem is the longest prefix of stem that ends at a full stop, or nil.
-func findByPrefix(byStem map[string]*Film, stem string) *Film {
+// findByPrefix returns the videos whose stem is the longest prefix of stem that ends at a full stop, or nil.
+func findByPrefix(byStem map[string][]*Film, stem string) []*Film {
 	for end := len(stem); end > 0; end = strings.LastIndex(stem[:end], ".") {
-		if film := byStem[stem[:end]]; film != nil {
-			return film
+		if named := byStem[stem[:end]]; named != nil {
+			return named
 		}
 	}
 	return nil

@@ -39,6 +39,12 @@ func TestFindFilms(t *testing.T) {
 		{"sequel", "A/A.mp4;A/A Returns.mp4", "A|0|;A Returns|0|"},
 		{"extras", "A/A.mp4;A/trailer.mp4;A/Interviews/Director.mp4;B-trailer.mp4;B.mp4;C-short.mp4", "B|0| +B-trailer;C-short|0|;A|0| +trailer +Director"},
 		{"provider", "1917 (2019) [imdbid-tt1].mp4;(2020).mp4", "1917|2019|;(2020)|2020|"},
+		{"Unicode forms", "E\u0301te\u0301.mp4;Été.nfo;Été.fr.srt;B.mp4", "Été|0| Été.nfo [fr];B|0|"},
+		{"two containers", "A.mkv;A.mp4;A.en.srt", "A|0| [en];A|0| [en]"},
+		{"tracks of versions", "A/A - HD.mp4;A/A - SD.mp4;A/A.en.srt;A/A - SD.de.srt;A/Subs/French.srt", "A|0|HD [en] [fr];A|0|SD [de] [en] [fr]"},
+		{"title like an extra", "The Trailer (2020)/The Trailer.mp4;The Trailer (2020)/poster.jpg", "The Trailer|2020| The Trailer (2020)/poster.jpg"},
+		{"title like an extra beside a film", "Jury (2027)/Salt.mp4;Jury (2027)/The Last Sample.mp4", "Salt|0|;The Last Sample|0|"},
+		{"extra after a space", "A/A.mp4;A/Official Trailer.mp4;B sample.mp4;B.mp4", "B|0| +B sample;A|0| +Official Trailer"},
 		{"resource fork", "._A.mp4;A.MP4", "A|0|"},
 	} {
 		paths := strings.Split(test.paths, ";")

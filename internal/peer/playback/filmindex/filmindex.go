@@ -23,10 +23,12 @@ const (
 // pointInterval is the least time between two points of an Index.
 const pointInterval = time.Second
 
-// Errors of Parse. Any other means that the file is damaged or exceeds a limit, or is one of the reader.
+// Errors of Parse. Any other means that the file is damaged, or is one of the reader.
 var (
 	ErrUnknownFormat = errors.New("it is neither MP4 nor Matroska")
 	ErrNoDuration    = errors.New("it does not state its duration")
+	// ErrUnsupported means that the file may be valid, but exceeds a limit of this package or has an element that it does not know.
+	ErrUnsupported = errors.New("its index cannot be used")
 )
 
 // Index maps the offsets of a film to times.

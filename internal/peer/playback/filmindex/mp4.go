@@ -49,7 +49,7 @@ func readMovieBox(file *io.SectionReader) (*bytes.Reader, error) {
 		case box.Type != mp4.BoxTypeMoov():
 			offset += int64(box.Size)
 		case box.Size > MaxIndexSize:
-			return nil, fmt.Errorf("its MP4 index has %d bytes, more than the limit of %d", box.Size, MaxIndexSize)
+			return nil, fmt.Errorf("%w: it has %d bytes, more than the limit of %d", ErrUnsupported, box.Size, MaxIndexSize)
 		default:
 			data := make([]byte, box.Size)
 			_, err := file.ReadAt(data, offset)
