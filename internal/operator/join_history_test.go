@@ -83,7 +83,9 @@ func (h *joinHistory) startBranches() (branches []*operator.Directory) {
 	original := operatortest.InitDirectory(h.t)
 	_, err := original.IssueShopKey()
 	operatortest.RequireNoError(h.t, err)
-	h.recordEntry(original, newRosterModel())
+	model := newRosterModel()
+	model.groups[catalog.PrioritySet] = memberSet{}
+	h.recordEntry(original, model)
 	for _, kind := range []int{0, 0, 1, 1} {
 		h.runCommand(original, kind)
 	}
@@ -129,7 +131,8 @@ func (h *joinHistory) checkNotes(notes string, winner, lost, joined *rosterModel
 		}
 		_, isShared := winner.members[member]
 		for name := range lost.groups {
-			if !isShared && joined.isValid(member) && lost.groups[name][member] && !joined.groups[name][member] && !strings.Contains(notes, strconv.Quote(name)) {
+			isNoted := strings.Contains(notes, strconv.Quote(name)) || name == catalog.PrioritySet && strings.Contains(notes, "had priority")
+			if !isShared && joined.isValid(member) && lost.groups[name][member] && !joined.groups[name][member] && !isNoted {
 				h.t.Fatalf("no note mentions that group %q lacks member %d", name, member)
 			}
 		}
@@ -154,7 +157,7 @@ func (h *joinHistory) recordEntry(directory *operator.Directory, expected *roste
 	}
 	requireMembers("valid members", slices.Collect(actual.Catalog.Members()), expected.listValid(func(identity.MemberID) bool { return true }))
 	for name := range expected.groups {
-		requireMembers(name, actual.Catalog.Groups[name], expected.listGroup(name))
+		requireMembers(name, actual.Catalog.ListSets()[name], expected.listGroup(name))
 	}
 	for member, issued := range expected.members {
 		if label, _ := actual.FindLabel(member); roster.NormalizeAddress(label.Text) != expected.addresses[issued.person].text {
@@ -174,7 +177,7 @@ func (h *joinHistory) runCommand(directory *operator.Directory, kind int) {
 	}
 	model.known[command.index] = true
 	address, valid := model.addresses[command.person].text, model.listValidOfPerson(command.person)
-	group, newAddress := []string{"jury", "jury", "press"}[h.random.IntN(3)], fmt.Sprintf("a%d@example.org", command.index)
+	group, newAddress := []string{"jury", "jury", "press", catalog.PrioritySet}[h.random.IntN(4)], fmt.Sprintf("a%d@example.org", command.index)
 	h.t.Logf("command %d of kind %d for %q, members %v, group %s", command.index, kind, address, valid, group)
 	var added []identity.MemberID
 	var err error
@@ -184,7 +187,7 @@ func (h *joinHistory) runCommand(directory *operator.Directory, kind int) {
 		model.addresses[command.person] = modelAddress{newAddress, command.index}
 	case kind == 1 || kind == 2 || kind == 3 && model.groups[group] != nil:
 		command.group = group
-		_, err = roster.SetGroup(directory, group, roster.Reference(address), kind != 3)
+		err = h.setGroup(directory, group, address, kind != 3, len(valid) > 0 && model.groups[group] != nil && h.random.IntN(2) == 0)
 		model.setGroup(command, kind != 3)
 	case kind == 4:
 		h.refund(directory, address, h.random.IntN(refundWayCount))
@@ -192,6 +195,13 @@ func (h *joinHistory) runCommand(directory *operator.Directory, kind int) {
 	case kind == 5:
 		_, err = operatortest.ChangeAddress(directory, roster.Reference(address), newAddress)
 		model.addresses[command.person] = modelAddress{newAddress, command.index}
+	case len(valid) == 0 && h.random.IntN(2) == 0:
+		err = h.runShopRequest(directory, func(t *operator.ShopTransaction) error {
+			member, _, err := t.Invite(address, nil, true)
+			added = []identity.MemberID{member}
+			return err
+		})
+		model.replacements[command] = true
 	case kind == 6 || len(valid) == 0:
 		added, err = operatortest.ReplaceMembers(directory, roster.Reference(address), true)
 		model.replacements[command] = true
@@ -225,17 +235,37 @@ func (h *joinHistory) refund(directory *operator.Directory, address string, way 
 			_, _, err = roster.RegisterList(directory, list, false)
 		}
 	default:
-		err = h.refundThroughShop(directory, address, directory.State().Catalog.ShopKey)
+		err = h.runShopRequest(directory, func(t *operator.ShopTransaction) error {
+			_, err := t.Revoke(roster.Person{Address: address})
+			return err
+		})
 	}
 	operatortest.RequireNoError(h.t, err)
 }
 
-func (h *joinHistory) refundThroughShop(directory *operator.Directory, address string, active catalog.ShopKey) (refusal error) {
+func (h *joinHistory) setGroup(directory *operator.Directory, name, address string, isIncluded, usesShop bool) (err error) {
+	switch {
+	case name == catalog.PrioritySet:
+		_, err = roster.SetPriority(directory, roster.Reference(address), isIncluded)
+	case usesShop:
+		changed := map[bool][]string{isIncluded: {name}}
+		err = h.runShopRequest(directory, func(t *operator.ShopTransaction) error {
+			_, err := t.ChangeGroups(roster.Person{Address: address}, changed[true], changed[false])
+			return err
+		})
+	default:
+		_, err = roster.SetGroup(directory, name, roster.Reference(address), isIncluded)
+	}
+	return err
+}
+
+// runShopRequest appends apply as a new process of the shop.
+func (h *joinHistory) runShopRequest(directory *operator.Directory, apply func(*operator.ShopTransaction) error) (refusal error) {
 	authority, err := directory.LoadAuthority()
 	operatortest.RequireNoError(h.t, err)
 	_, err = directory.NewShopLog().Update(h.t.Context(), true, func(t *operator.ShopTransaction) {
-		_, refusal = t.Revoke(roster.Person{Address: address})
-		t.Key = operator.NewShopKey(authority.NewIssuer(active.Nonce), directory.LogKeys().PersonalKey())
+		refusal = apply(t)
+		t.Key = operator.NewShopKey(authority.NewIssuer(t.Catalog.ShopKey.Nonce), directory.LogKeys().PersonalKey())
 		t.AddRequest(state.Request{Key: newRequestKey(fmt.Sprint(h.commandCount))})
 	})
 	return cmp.Or(err, refusal)
