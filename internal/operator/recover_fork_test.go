@@ -2,6 +2,7 @@ package operator_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"pollen/internal/operator/roster"
 	"pollen/internal/operator/takedown"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
 )
 
 // decodeAsMember returns the catalog that members have from directory.
@@ -102,5 +104,22 @@ func TestLateCatalogRemovesAMemberWhoWasReplacedMeanwhile(t *testing.T) {
 	operatortest.RequireNoError(t, errors.Join(removedErr, err))
 	if recoverFromMember(t, recovered, original); !slices.Equal(recovered.Catalog().Groups["jury"], kept) {
 		t.Errorf("actual jury %v, expected %v", recovered.Catalog().Groups["jury"], kept)
+	}
+}
+
+func TestShorterCopyOfABranchDoesNotHideItsLaterChanges(t *testing.T) {
+	original, source := operatortest.InitDirectory(t), operatortest.WriteSourceFiles(t, operatortest.SourceFiles{"film": "A"})
+	recovered := operatortest.RecoverCopy(t, original, 0)
+	message := "# message"
+	for _, hourCount := range []time.Duration{2, 50} {
+		deadline, next := operatortest.DistantTime.Add(hourCount*time.Hour), fmt.Sprintf("message = '%d' # message", hourCount)
+		original, message = applyEdit(t, original, message, next), next
+		_, err := publish.DefaultPack(t.Context(), original, source, manifest.BuildOptions{Published: time.Now(), Deadline: deadline})
+		operatortest.RequireNoError(t, err)
+		notes := operatortest.RecoverWithLog(t, recovered, original)
+		if actual := recovered.Catalog().Manifest.Deadline; !actual.Equal(deadline) || len(notes) > 0 {
+			t.Errorf("actual deadline %v and notes %q, expected %v and none", actual, notes, deadline)
+		}
+		expectSameConfigFile(t, recovered, original)
 	}
 }

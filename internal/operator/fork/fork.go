@@ -39,6 +39,7 @@ func Replay(transaction *state.Transaction, authority *identity.Authority, branc
 	r.replayEmbargoes()
 	r.replayTakedowns()
 	err := errors.Join(r.replayUnlistedMembers(), r.replayRollout(authority), r.replaySettings())
+	transaction.KeepAdoptedRevisions(branch)
 	return r.notes, err
 }
 

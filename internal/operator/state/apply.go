@@ -109,6 +109,7 @@ func (s *State) applyPublic(operatorKey ed25519.PublicKey, entry Entry) (err err
 	for _, key := range change.RenewedRevisions {
 		s.Revisions[key] = entry.ID
 	}
+	maps.Copy(s.Revisions, change.Revisions)
 	return nil
 }
 

@@ -39,7 +39,7 @@ type PublicChange struct {
 	Records          map[string][]byte `cbor:"11,keyasint,omitempty"`
 	RenewedRevisions []string          `cbor:"12,keyasint,omitempty"`
 
-	// Revisions is set only in a snapshot.
+	// Revisions is stored only in a snapshot. In the preview of a join it has those that values keep from their branch.
 	Revisions map[string]changelog.ID `cbor:"20,keyasint,omitempty"`
 	// MembershipEntry is the last entry that has changed the catalog or its members. Only a snapshot has it.
 	MembershipEntry changelog.Stamp `cbor:"21,keyasint,omitzero"`

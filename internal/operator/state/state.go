@@ -5,8 +5,8 @@
 // FormerAddresses, Requests and PrivateRecords.
 //
 // Each value that an entry can replace has a revision: the ID of the entry that last set it. The package fork
-// uses revisions to find what one branch of the log has changed without the other's knowledge. A label, a former
-// address and an exclusion keep the revision of their command in a summary and in a join.
+// uses revisions to find what one branch of the log has changed without the other's knowledge. A value keeps the
+// revision of its command in a summary, and in a join that takes it unchanged.
 package state
 
 import (
