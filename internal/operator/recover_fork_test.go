@@ -111,8 +111,8 @@ func TestShorterCopyOfABranchDoesNotHideItsLaterChanges(t *testing.T) {
 	original, source := operatortest.InitDirectory(t), operatortest.WriteSourceFiles(t, operatortest.SourceFiles{"film": "A"})
 	recovered := operatortest.RecoverCopy(t, original, 0)
 	message := "# message"
-	for _, hourCount := range []time.Duration{2, 50} {
-		deadline, next := operatortest.DistantTime.Add(hourCount*time.Hour), fmt.Sprintf("message = '%d' # message", hourCount)
+	for _, hourCount := range []int{2, 50} {
+		deadline, next := operatortest.DistantTime.Add(time.Duration(hourCount)*time.Hour), fmt.Sprintf("message = '%d' # message", hourCount)
 		original, message = applyEdit(t, original, message, next), next
 		_, err := publish.DefaultPack(t.Context(), original, source, manifest.BuildOptions{Published: time.Now(), Deadline: deadline})
 		operatortest.RequireNoError(t, err)
