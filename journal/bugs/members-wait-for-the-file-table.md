@@ -10,8 +10,10 @@
   the table swapped useless pieces with each other, and so were not starved.
 - **Fix.** That, and a member that needs the table counts as starved after a stall timeout without a swap for it. Such grants take at most an eighth of what is left of the first copy.
 - **Rejected.** `NeedsOnlyTable`, which the library uses, runs at 1/32 of the budget and only while nobody takes the first copy.
-- **Test.** `TestMembersThatStartWithFilesGetTheTableDuringTheFirstCopy`. It first allowed every member 10 s, and failed 4 of 109 runs, in which one member took 10.5 to 10.8 s.
-  The other eleven never took over 8.5 s. Why that one needs 2 s more was not traced. The last member now has half of the first copy, 15.7 s, which is looser; the symptom and the first attempt both exceed the limits.
+- **A second cause, found through a loosened test.** The test allows every member 10 s. It failed 4 of 109 runs, with one member at 10.5 to 10.8 s, and its limit was then raised for the last member, untraced.
+  The trace shows that this member was starved in time, and then waited for up to two turns of 2.4 s in the seeding queue, behind members that had the table. A member that is starved for the table now goes first there,
+  and the limit is 10 s for all again. Simulated: 2 of 120 runs failed before and 0 of 130 after; the longest wait fell from 10.8 to 7.6 s.
+- **Test.** `TestMembersThatStartWithFilesGetTheTableDuringTheFirstCopy`
 
 ## A patch request that the origin has lost
 

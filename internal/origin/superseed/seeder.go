@@ -427,7 +427,11 @@ func (s *Seeder) computeBootstrapOrder(r *recipient) float64 {
 func (s *Seeder) updateQueues(r *recipient) {
 	isOpen := r.presentIndex >= 0 && len(r.outstanding) < r.window
 	s.updateQueue(GrantBootstrap, r, isOpen && r.demand.IsEmpty && !r.hasBootstrapPiece, s.computeBootstrapOrder(r))
-	s.updateQueue(GrantSeeding, r, isOpen && !r.demand.NeedsOnlyTable, s.fairQueue.computeVirtualFinish(r, s.config.PieceSize))
+	seedingOrder := s.fairQueue.computeVirtualFinish(r, s.config.PieceSize)
+	if _, needsTable := s.findTablePiece(r); needsTable { // Until then its swaps are of no use, and its turn can be far off.
+		seedingOrder = 0
+	}
+	s.updateQueue(GrantSeeding, r, isOpen && !r.demand.NeedsOnlyTable, seedingOrder)
 	s.updateQueue(GrantRescue, r, isOpen && s.needsRescue(r) && s.canAffordRescue(r), float64(r.rescuedCount))
 	s.updateQueue(GrantAssist, r, isOpen && r.credit > 0 && s.isWithinAssistLimit(r), s.computeAssistOrder(r))
 	s.updateQueue(GrantMatched, r, s.isMatchedQueued(r), s.computeMatchedOrder(r))

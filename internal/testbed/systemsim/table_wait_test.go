@@ -35,7 +35,6 @@ func TestMembersThatStartWithFilesGetTheTableDuringTheFirstCopy(t *testing.T) {
 			}
 		}
 		t.Logf("the members finished after %v", s.runHistory())
-		var waits []time.Duration
 		for _, m := range s.members {
 			var tableTime time.Time
 			m.visitEvents(func(event trace.Event) {
@@ -43,12 +42,9 @@ func TestMembersThatStartWithFilesGetTheTableDuringTheFirstCopy(t *testing.T) {
 					tableTime = cmp.Or(tableTime, time.Unix(0, event.Time))
 				}
 			})
-			waits = append(waits, tableTime.Sub(s.start))
-		}
-		slices.Sort(waits)
-		halfCopyTime := time.Duration(float64(plan.PackSize) / float64(plan.Budget) / 2 * float64(time.Second))
-		if waits[0] < 0 || waits[memberCount-2] > maxWait || waits[memberCount-1] > halfCopyTime {
-			t.Errorf("the members had the file table after %v, expected at most %v, and %v for the last", waits, maxWait, halfCopyTime)
+			if actual := tableTime.Sub(s.start); actual < 0 || actual > maxWait {
+				t.Errorf("%s had the file table after %v, expected at most %v", m.name, actual, maxWait)
+			}
 		}
 	})
 }
