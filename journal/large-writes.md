@@ -22,4 +22,4 @@ a newcomer would wait for all of them. They get three bytes for each byte of a p
 
 ## Result
 
-Real processes: the reproductions with 300 members and 80 kB, and with 200 members and 89 kB, pass. Simulated, a waiting write takes under 20 kB of heap with 50 and with 200 members, the members' side included.
+Real processes: the reproductions with 300 members and 80 kB, and with 200 members and 89 kB, pass. Simulated, the heap grows by under 2 MB plus 10 kB for each of 50 and of 200 members, against 307 kB for each before, the members' side included.

@@ -35,7 +35,7 @@ type Status struct {
 	BlockedContents []wire.ContentID
 	// CopyingContents has those whose first copy waits for files from a bucket.
 	CopyingContents []wire.ContentID
-	// LargeSwarms has the packs for which superseed.Seeder.IsSwarmLarge holds.
+	// LargeSwarms has the packs for which superseed.Seeder.HasLargeSwarm holds.
 	LargeSwarms []wire.ContentID
 	// Live counts the viewers and the pieces of the live stream.
 	Live liveseed.Totals
@@ -99,7 +99,7 @@ func (d *distribution) addStatus(status *Status) {
 	defer d.mutex.Unlock()
 	unassignedCount := d.superSeeder.UnassignedCount()
 	status.SessionCount += len(d.sessions)
-	if d.superSeeder.IsSwarmLarge() {
+	if d.superSeeder.HasLargeSwarm() {
 		status.LargeSwarms = append(status.LargeSwarms, d.content)
 	}
 	if !d.isBuild { // A platform may have no member.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"pollen/internal/peer/download"
@@ -93,17 +94,23 @@ func (p *Peer) askOrigins(ctx context.Context, request *wire.PatchRequest, timeo
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for round, pause := 0, firstPatchPause; ; round, pause = round+1, pause*patchPauseFactor {
-		isOutage := true
+		isOutage, hasTimedOut := true, false
 		for _, origin := range catalog.RankOrigins(p.identity.Member(), current.Origins) {
 			patch, err := p.requestPatch(ctx, identity.RoleOrigin, origin.Address, request)
 			if err == nil {
 				return patch
 			}
 			isOutage = isOutage && errors.Is(err, errServerUnreachable)
+			hasTimedOut = hasTimedOut || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)
+		}
+		// Where all members' handshakes take long, a timeout is more likely an overload than an outage.
+		delayRange := min(pause, timeout/patchRoundCount)
+		if spread := current.ComputeRetrySpread(); hasTimedOut && spread > minPatchTimeout {
+			isOutage, delayRange = false, spread
 		}
 		_, isCurrent := p.getCatalog().FindContent(uint64(request.Content))
 		isLast := !isCurrent || isOutage && round > 0 || round == patchRoundCount-1
-		if isLast || !wait.Sleep(ctx, p.config.Host.RandomDuration(min(pause, timeout/patchRoundCount))) {
+		if isLast || !wait.Sleep(ctx, p.config.Host.RandomDuration(delayRange)) {
 			return nil
 		}
 	}

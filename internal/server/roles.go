@@ -137,6 +137,8 @@ func (p *Process) runCoordinator(ctx context.Context, served *role, observer coo
 		return fmt.Errorf("start the coordinator: %w", err)
 	}
 	defer endpoint.Close()
+	p.coordinatorEndpoint.Store(endpoint)
+	defer p.coordinatorEndpoint.Store(nil)
 	p.storeName(served)
 	defer p.startRefusingKeys(ctx, endpoint)()
 	defer p.startPolling(ctx, endpoint)()

@@ -104,18 +104,19 @@ func (r *role) getListenAddress() string {
 
 // Process is one server. Its methods are safe for concurrent use.
 type Process struct {
-	config        Config
-	id            uint64
-	roles         []*role // the origin first
-	limiter       *budget.Limiter
-	loans         *loan.Divider // sets the rate of limiter
-	account       *egress.Account
-	replica       *catalogsync.Replica
-	origin        atomic.Pointer[origin.Origin] // nil unless it listens
-	confirmations confirmations
-	assistCounts  assistCounts
-	entryChanged  wait.Signal // for maintainShare
-	moved         wait.Signal // A role has a new address.
+	config              Config
+	id                  uint64
+	roles               []*role // the origin first
+	limiter             *budget.Limiter
+	loans               *loan.Divider // sets the rate of limiter
+	account             *egress.Account
+	replica             *catalogsync.Replica
+	origin              atomic.Pointer[origin.Origin]      // nil unless it listens
+	coordinatorEndpoint atomic.Pointer[transport.Endpoint] // the same
+	confirmations       confirmations
+	assistCounts        assistCounts
+	entryChanged        wait.Signal // for maintainShare
+	moved               wait.Signal // A role has a new address.
 	// isResumed is set once the process has been stopped. Run and superviseOrigin use it in turn.
 	isResumed bool
 	// discardingListeners is owned by Run.
@@ -167,7 +168,7 @@ func Open(ctx context.Context, config Config) (*Process, error) {
 		accountConfig.Budget = config.Origin.Budget
 	}
 	p.loans = loan.NewDivider(loan.Config{
-		Catalogs: directory.Catalogs, Limiter: p.limiter, HasCoordinator: config.Coordinator != nil,
+		Catalogs: directory.Catalogs, Limiter: p.limiter, Host: config.Host, HasCoordinator: config.Coordinator != nil,
 		GetOriginAddress: p.getOriginAddress, GetCoordinatorAddress: p.getCoordinatorAddress,
 		ComputeBudget: func(current *catalog.Catalog) int64 {
 			return cmp.Or(int64(accountConfig.Budget.Rate(current.TotalPackSize())), current.Budget)
@@ -254,6 +255,7 @@ func (p *Process) Run(ctx context.Context, observer coordinator.Observer) (err e
 	defer wait.StartTask(context.WithoutCancel(ctx), p.loans.Run)()
 	defer wait.StartTask(ctx, p.replica.KeepSaved)()
 	defer wait.StartTask(ctx, p.releaseKeys)()
+	defer wait.StartTask(ctx, p.logRefusals)()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer p.startFollowing(ctx, func(current *catalog.Catalog) {

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"pollen/internal/exchange/catalogsync"
@@ -109,7 +108,7 @@ func (p *Process) maintainShare(ctx context.Context) {
 }
 
 // requestConfirmations offers the catalog to each awaited origin.
-// An origin without any share takes one to be off that refuses the connection: see announceShare.
+// An origin without any share takes one to be off that refuses the connection: see announceShare. A stopped server keeps its ports.
 func (p *Process) requestConfirmations(ctx context.Context, timeout time.Duration) {
 	offered := p.config.Directory.Catalog()
 	share, awaited := p.findUsableShare(offered)
@@ -121,7 +120,7 @@ func (p *Process) requestConfirmations(ctx context.Context, timeout time.Duratio
 		exchanges.Go(func() {
 			if catalog.FindShare(offered.Origins, address) == 0 {
 				p.confirmRemoval(ctx, address, offered)
-			} else if _, err := p.offerCatalog(ctx, timeout, address, offered); err == nil || share == 0 && isRefused(err) {
+			} else if _, err := p.offerCatalog(ctx, timeout, address, offered); err == nil || share == 0 && transport.IsRefused(err) {
 				p.recordConfirmation(address, offered.Sequence)
 			} else {
 				p.config.Logger.Debug("no confirmation of a lower share", "error", err)
@@ -135,7 +134,7 @@ func (p *Process) requestConfirmations(ctx context.Context, timeout time.Duratio
 func (p *Process) confirmRemoval(ctx context.Context, address string, offered *catalog.Catalog) {
 	status, err := p.offerCatalog(ctx, shortConfirmationTimeout, address, offered)
 	// A process that learns of the change from this offer applies it only afterwards.
-	if !isRefused(err) && !errors.Is(err, context.DeadlineExceeded) && wait.Sleep(ctx, minConfirmationDelay) {
+	if !transport.IsRefused(err) && !errors.Is(err, context.DeadlineExceeded) && wait.Sleep(ctx, minConfirmationDelay) {
 		status, _ = p.offerCatalog(ctx, shortConfirmationTimeout, address, offered)
 	}
 	if status != nil && status.ProcessID != p.id && status.OriginName == p.roles[0].getName() {
@@ -184,9 +183,6 @@ func (p *Process) announceShare(ctx context.Context, current *catalog.Catalog) {
 	}
 	exchanges.Wait()
 }
-
-// isRefused reports whether err shows that no process has the port. A stopped server keeps its ports.
-func isRefused(err error) bool { return errors.Is(err, syscall.ECONNREFUSED) }
 
 // openDialEndpoint returns an endpoint for one connection to another origin, and charges its dial.
 func (p *Process) openDialEndpoint() (*transport.Endpoint, error) {

@@ -2,11 +2,13 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"errors"
 
 	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/origin"
 	"pollen/internal/origin/egress"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/wire"
 )
 
@@ -32,7 +34,7 @@ func (p *Process) Status() Status {
 		entry := p.roles[0].entry.Load()
 		status.OriginName, status.OriginAddress = entry.Name, cmp.Or(entry.Address, entry.Name)
 	}
-	status.Problem = cmp.Or(status.Egress.StopCause, p.config.Directory.CheckCaughtUp(), p.checkShare(), p.config.Directory.CheckCurrent(), p.getMirrorError())
+	status.Problem = cmp.Or(status.Egress.StopCause, p.config.Directory.CheckCaughtUp(), p.checkShare(), p.config.Directory.CheckCurrent(), p.getMirrorError(), p.checkCapacity())
 	if running := p.origin.Load(); running != nil {
 		status.Origin, status.Problem = running.Status(), cmp.Or(status.Problem, running.CheckReady())
 		if err := p.getMirrorError(); err != nil && !errors.Is(err, origin.ErrCopyingSource) {
@@ -40,6 +42,21 @@ func (p *Process) Status() Status {
 		}
 	}
 	return status
+}
+
+func (p *Process) checkCapacity() error {
+	return cmp.Or(p.coordinatorEndpoint.Load().CheckCapacity(), p.findOriginEndpoint().CheckCapacity())
+}
+
+// logRefusals logs each period in which checkCapacity fails, until ctx is done.
+func (p *Process) logRefusals(ctx context.Context) {
+	for wasFull := false; wait.Sleep(ctx, countInterval); {
+		err := p.checkCapacity()
+		if err != nil && !wasFull {
+			p.config.Logger.Error("this server is full", "error", err)
+		}
+		wasFull = err != nil
+	}
 }
 
 // CheckReady returns Status.Problem.

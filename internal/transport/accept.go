@@ -92,6 +92,7 @@ func (e *Endpoint) startHandshake(socket net.Conn, waiting *backlog) bool {
 	}
 	if countLowerDescriptors(socket) >= e.inbound.firstReservedDescriptor {
 		stream.release()
+		_ = e.recordRefusal() // CheckCapacity returns it.
 		return false
 	}
 	ctx, cancel := context.WithTimeout(e.ctx, handshakeTimeout)

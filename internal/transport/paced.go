@@ -8,12 +8,21 @@ import (
 // MinLargeWriteBytes is the size of documents or a patch from which a server queues their write before it encodes them.
 const MinLargeWriteBytes = 4 << 10
 
-// PacedConn is a result of Meter.WrapTCP that also schedules large writes and the close.
+// PacedConn is a result of Meter.WrapTCP that also schedules large writes, links and the close.
 type PacedConn interface {
 	// StartLargeWrite blocks until a write of byteCount bytes may take its buffers, or until cancel is closed. finish ends a started one.
 	StartLargeWrite(byteCount int, cancel <-chan struct{}) (finish func(), isStarted bool)
 	// WaitToClose blocks until the segments that end the connection fit the budget.
 	WaitToClose()
+	// MarkServerLink keeps later writes from waiting behind those to all members.
+	MarkServerLink()
+}
+
+// markServerLink does nothing on a member's or an unmetered stream.
+func (s *tcpStream) markServerLink() {
+	if paced, isPaced := s.batcher.Conn.(PacedConn); isPaced {
+		paced.MarkServerLink()
+	}
 }
 
 // startLargeWrite delays a server's messages to a member if they have large documents or a large patch. All members

@@ -67,7 +67,7 @@ func (e *Endpoint) dialUntilPunched(ctx context.Context, purpose entries.Purpose
 		if existing != nil && !isBeingDelivered {
 			return nil, ErrAlreadyConnected
 		}
-		if !isPortConflict(err) && !isRefused(err) {
+		if !isPortConflict(err) && !IsRefused(err) && !isHostUnreachable(err) {
 			return nil, fmt.Errorf("punch towards %s: %w", address, err)
 		}
 		if !wait.Sleep(ctx, e.config.Host.RandomDuration(2*punchRedialInterval)) {

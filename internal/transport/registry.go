@@ -106,8 +106,12 @@ func (e *Endpoint) insertConn(conn *Conn) (displaced *Conn, err error) {
 	if e.ctx.Err() != nil {
 		return nil, net.ErrClosed
 	}
-	if len(e.conns) >= e.config.Limits.Connections {
-		return nil, fmt.Errorf("%w of %d", ErrConnectionLimit, e.config.Limits.Connections)
+	limit := e.config.Limits.Connections
+	if !e.isMember() && conn.remote.Role != identity.RoleMember {
+		limit += maxServerConnections
+	}
+	if len(e.conns) >= limit {
+		return nil, e.recordRefusal()
 	}
 	e.conns[conn] = struct{}{}
 	e.tasks.Add(1)

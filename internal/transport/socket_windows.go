@@ -44,10 +44,13 @@ func isSharingRefused(err error) bool {
 	return ok && call.Syscall == "bind" && errors.Is(call, windows.WSAEACCES)
 }
 
-// isRefused reports whether a reset or an ICMP error has answered the SYN of a dial. A simulated network returns ECONNREFUSED.
-func isRefused(err error) bool {
-	return errors.Is(err, windows.WSAECONNREFUSED) || errors.Is(err, windows.WSAEHOSTUNREACH) || errors.Is(err, syscall.ECONNREFUSED)
+// IsRefused reports whether a dial failed because no process has the port. Only a simulated network returns ECONNREFUSED.
+func IsRefused(err error) bool {
+	return errors.Is(err, windows.WSAECONNREFUSED) || errors.Is(err, syscall.ECONNREFUSED)
 }
+
+// isHostUnreachable reports whether an ICMP error has answered the SYN of a dial.
+func isHostUnreachable(err error) bool { return errors.Is(err, windows.WSAEHOSTUNREACH) }
 
 // isPortConflict reports whether a dial failed because another connection, which may be in
 // TIME_WAIT, has the same source and destination. A simulated network returns EADDRNOTAVAIL.

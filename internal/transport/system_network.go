@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"syscall"
@@ -11,8 +12,13 @@ import (
 	"pollen/internal/platform/host"
 )
 
-// bindAttemptCount bounds the search for a port that is free for both TCP and UDP.
-const bindAttemptCount = 64
+const (
+	// bindAttemptCount bounds the search for a port that is free for both TCP and UDP. The system chooses the first systemPortCount,
+	// and the others are random in the dynamic range: Windows assigns ports in sequence, and excludes blocks of hundreds for one protocol.
+	bindAttemptCount = 64
+	systemPortCount  = 4
+	firstDynamicPort = 49152
+)
 
 // SystemNetwork is the operating system's host.Network.
 type SystemNetwork struct{ *net.Resolver }
@@ -24,16 +30,25 @@ func (SystemNetwork) Listen(address string) (net.Listener, net.PacketConn, error
 	if err != nil {
 		return nil, nil, err
 	}
-	for attempt := 1; ; attempt++ {
-		udp, err := listenUDP(requested)
-		if err != nil {
+	return listenOnOnePort(*requested, listenUDP, ListenSharedTCP)
+}
+
+// listenOnOnePort searches for a port if requested has none.
+func listenOnOnePort(requested net.UDPAddr, openUDP func(*net.UDPAddr) (*net.UDPConn, error), openTCP func(string) (net.Listener, error)) (net.Listener, net.PacketConn, error) {
+	for attempt, candidate := 1, requested; ; attempt++ {
+		if attempt > systemPortCount {
+			candidate.Port = firstDynamicPort + rand.IntN(1<<16-firstDynamicPort)
+		}
+		udp, err := openUDP(&candidate)
+		if err == nil {
+			var listener net.Listener
+			if listener, err = openTCP(udp.LocalAddr().String()); err == nil {
+				return listener, udp, nil
+			}
+			err = errors.Join(err, udp.Close())
+		} else if attempt <= systemPortCount {
 			return nil, nil, err
 		}
-		listener, err := ListenSharedTCP(udp.LocalAddr().String())
-		if err == nil {
-			return listener, udp, nil
-		}
-		err = errors.Join(err, udp.Close())
 		if requested.Port != 0 || attempt == bindAttemptCount {
 			return nil, nil, err
 		}

@@ -87,6 +87,7 @@ func (e *Endpoint) dialHost(ctx context.Context, isRegistration bool, addresses 
 		if err != nil {
 			return err
 		}
+		stream.markServerLink() // A server dials only servers.
 		if prepare, ok := ctx.Value(socketHookKey{}).(func(net.Conn)); ok {
 			prepare(stream.batcher.Conn)
 		}
@@ -193,6 +194,8 @@ func (e *Endpoint) authenticateTCP(ctx context.Context, stream *tcpStream, hands
 		setRetransmissionLimit(stream.socket, partnerTimeout)
 	} else if err == nil && e.isMember() {
 		setRetransmissionLimit(stream.socket, serverRetransmissionLimit)
+	} else if err == nil && (conn.remote.Role == identity.RoleOrigin || conn.remote.Role == identity.RoleCoordinator) {
+		stream.markServerLink()
 	}
 	return conn, err
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"pollen/internal/exchange/metadata"
@@ -65,7 +64,7 @@ func (f *feed) observeOrigins(ctx context.Context, refusals chan<- string) (obse
 			wait.Retry(ctx, wait.Backoff{Initial: redialDelay, Maximum: redialDelay}.DrawDelay, func(int) wait.Outcome {
 				err := f.connectToOrigin(ctx, address, func(conn *transport.Conn) error { return f.probeOrigin(ctx, conn, address, results) })
 				f.config.Logger.Debug("cannot observe an origin", "origin", address, "cause", err)
-				if refusals != nil && errors.Is(err, syscall.ECONNREFUSED) {
+				if refusals != nil && transport.IsRefused(err) {
 					select {
 					case refusals <- address:
 					case <-ctx.Done():

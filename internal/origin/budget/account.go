@@ -20,6 +20,12 @@ const (
 	// An overdraft ends at 1/overdraftHysteresis of the debt that starts it. Each time that the
 	// backlog fills, the kernel has answered attempts that no longer fit, which cannot be charged.
 	overdraftHysteresis = 8
+	// No connection is accepted while the debt and the pending handshakes take the budget over maxHandshakeDelay, and exceed minPendingBytes.
+	// A connection counts as handshakeBytes until it writes, for at most helloTimeout.
+	maxHandshakeDelay = time.Second
+	minPendingBytes   = 8 << 10
+	handshakeBytes    = 1500
+	helloTimeout      = 100 * time.Millisecond
 )
 
 // SocketCounters is the kernel's view of one TCP connection.
@@ -107,6 +113,7 @@ func (l *Limiter) openAccount(conn *meteredConn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.closingBytes += int64(closeSegmentCount * conn.headerBytes)
+	l.newConns[conn] = time.Now()
 }
 
 // AddBacklog implements transport.BacklogMeter.
@@ -132,7 +139,18 @@ func (l *Limiter) IsOverdrawn() bool {
 		maxDebtBytes /= overdraftHysteresis
 	}
 	l.isOverdrawn = l.bucket.ComputeDelay(time.Now(), -maxDebtBytes) > 0
-	return l.isOverdrawn
+	return l.isOverdrawn || l.hasTooManyHandshakesLocked()
+}
+
+// hasTooManyHandshakesLocked keeps a small budget from being spent on the attempts of clients that give up before their turn.
+func (l *Limiter) hasTooManyHandshakesLocked() bool {
+	now, maxBytes := time.Now(), max(int(float64(l.portion.Budget)*maxHandshakeDelay.Seconds()), minPendingBytes)
+	pendingBytes := (len(l.newConns) + len(l.waiters[Handshake])) * handshakeBytes
+	if l.bucket.ComputeDelay(now, pendingBytes-maxBytes) == 0 {
+		return false
+	}
+	maps.DeleteFunc(l.newConns, func(_ *meteredConn, opened time.Time) bool { return now.Sub(opened) > helloTimeout })
+	return true
 }
 
 // takeBacklog uses up to count advance payments, and returns how many.
@@ -149,6 +167,7 @@ func (l *Limiter) closeAccount(conn *meteredConn) {
 	defer l.mutex.Unlock()
 	l.chargeCloseLocked(time.Now(), conn)
 	conn.account.isClosed = true
+	delete(l.newConns, conn)
 	l.updateQueuedLocked(time.Now(), conn)
 	delete(l.active, conn)
 }

@@ -104,6 +104,11 @@ func SetPriority(conn net.Conn, priority Priority) {
 	}
 }
 
+// MarkServerLink implements transport.PacedConn.
+func (c *meteredConn) MarkServerLink() {
+	c.priority.CompareAndSwap(uint32(Control), uint32(ServerLink))
+}
+
 // computeWriteSize returns the most bytes that one admission covers. It is a
 // small part of the slack, so that one stalled socket cannot block the others.
 func computeWriteSize(limits Limits) int {

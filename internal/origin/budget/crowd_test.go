@@ -24,6 +24,7 @@ import (
 // crowd is a metered server on a simulated network, with one connection from each of its members.
 type crowd struct {
 	*testing.T
+	authority                *identity.Authority
 	limiter                  *budget.Limiter
 	serverHost, memberHost   *simnet.Host
 	serverProcess            *simnet.Process
@@ -42,7 +43,7 @@ func (c *crowd) checkError(err error) {
 func connectCrowd(t *testing.T, memberCount int, bytesPerSecond int64) *crowd {
 	network, authority := simnet.New(1), identitytest.NewAuthority(t)
 	t.Cleanup(network.Close)
-	c := &crowd{T: t, limiter: budget.NewLimiter(1e9, nil), serverHost: network.AddHost(simnet.HostConfig{})}
+	c := &crowd{T: t, authority: authority, limiter: budget.NewLimiter(1e9, nil), serverHost: network.AddHost(simnet.HostConfig{})}
 	c.memberHost, c.serverProcess = network.AddHost(simnet.HostConfig{Link: simnet.Link{Delay: time.Millisecond}}), c.serverHost.NewProcess()
 	t.Cleanup(wait.StartTask(context.WithoutCancel(t.Context()), c.limiter.Run))
 	listen := func(config transport.Config) *transport.Endpoint {
@@ -123,7 +124,7 @@ func readHeapBytes() int64 {
 }
 
 func TestWaitingPatchesAndDocumentsHoldNoBufferAndLeaveInTurn(t *testing.T) {
-	const maxBytesPerMember = 20_000
+	const maxStartedBytes, maxBytesPerMember = 2_000_000, 10_000 // A few writes have started, whatever the number of members.
 	data := make([]byte, 80_000)
 	for priority, message := range map[budget.Priority]wire.Message{budget.Patch: &wire.Patch{Data: data}, budget.Control: &wire.Document{Data: data}} {
 		for _, memberCount := range []int{50, 200} {
@@ -132,7 +133,7 @@ func TestWaitingPatchesAndDocumentsHoldNoBufferAndLeaveInTurn(t *testing.T) {
 				formerBytes := readHeapBytes()
 				waitForAll := c.sendToAll(message, priority)
 				time.Sleep(200 * time.Millisecond)
-				if actual := (readHeapBytes() - formerBytes) / int64(memberCount); actual > maxBytesPerMember {
+				if actual := (readHeapBytes() - formerBytes - maxStartedBytes) / int64(memberCount); actual > maxBytesPerMember {
 					t.Errorf("%T for %d members: actual %d bytes of heap for each, expected at most %d", message, memberCount, actual, maxBytesPerMember)
 				}
 				durations, copyTime := waitForAll(), time.Duration(memberCount*len(data))*time.Microsecond
@@ -227,6 +228,35 @@ func TestAcknowledgementsOfADownloadStayWithinTheBudget(t *testing.T) {
 		})
 		if _, _ = conn.Close(), bucket.Close(); share > 1 || share < 0.5 {
 			t.Errorf("the fullest window has %.3f of the budget, expected 0.5 to 1", share)
+		}
+	})
+}
+
+func TestLinksBetweenServersAndAnswersToMembersShareTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := connectCrowd(t, 200, 1e9)
+		other, err := transport.Listen(transport.Config{Identity: identitytest.NewServer(t, c.authority, identity.RoleCoordinator), Host: host.Host{Network: c.memberHost.NewProcess()}})
+		c.checkError(err)
+		defer other.Close()
+		dialed, err := other.Dial(t.Context(), netip.AddrPortFrom(c.serverHost.Address(), 7401).String())
+		c.checkError(err)
+		link, err := c.server.Accept(t.Context())
+		c.checkError(err)
+		c.limiter.SetRate(20e3)
+		waitForAll := c.sendToAll(&wire.Document{Data: make([]byte, 2000)}, budget.Control) // That takes 22 s.
+		time.Sleep(time.Second)
+		start := time.Now()
+		c.checkError(link.Send(&wire.ShardUpdate{}))
+		if _, err = dialed.Receive(); err != nil || time.Since(start) > time.Second {
+			t.Errorf("the heartbeat took %v of simulated time and has the error %v, expected at most 1s and none", time.Since(start), err)
+		}
+		go func() {
+			for link.Send(&wire.Document{Data: make([]byte, 2000)}) == nil {
+				_, _ = dialed.Receive() // Send fails too.
+			}
+		}()
+		if last := slices.Max(waitForAll()); last > 50*time.Second {
+			t.Errorf("beside a saturated link, the last member waited %v of simulated time, expected at most 50s", last)
 		}
 	})
 }

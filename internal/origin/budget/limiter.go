@@ -17,6 +17,7 @@ type Priority uint32
 // The priorities, highest first.
 const (
 	LiveSeeding Priority = iota
+	ServerLink           // messages to another server; see fairPair
 	Control              // coordinator messages; the default
 	LiveGrant
 	// Handshake is the priority of the first write on an accepted connection. Under overload, the sessions that exist then get their
@@ -24,19 +25,16 @@ const (
 	// oldest have given up (journal/viewer-admission.md).
 	Handshake
 	Pack // pieces of all packs; each pack's superseed.Seeder orders its own grants
-	// Patch is for large patches, and for the acknowledgements of a pack's download. Pieces depend on both, so
-	// while Pack and Patch both wait, Patch gets patchWeight bytes for each of Pack.
+	// Patch is for large patches, and for the acknowledgements of a pack's download; see fairPair.
 	Patch
 
 	priorityCount
-	// LoanExchange does not wait for tokens, because it obtains them. Beyond the allowance it waits like Control.
+	// LoanExchange does not wait for tokens, because it obtains them. Beyond the allowance it waits like ServerLink.
 	LoanExchange
 )
 
 // maxBytesBetweenHandshakes leaves handshakes a twentieth of an overloaded budget, so that a feed or another server can still connect.
 const maxBytesBetweenHandshakes = 32 << 10
-
-const patchWeight = 3
 
 // Unlimited is the allowance of a Limiter that only its rate limits.
 const Unlimited = math.MaxInt64
@@ -66,9 +64,8 @@ type Limiter struct {
 	history          history
 	// lastHandshakeBytes is spentBytes as of the last handshake that had waited.
 	lastHandshakeBytes int64
-	// patchCredit is positive while Patch has had less than its share beside Pack.
-	patchCredit int
-	largeWrites [priorityCount]largeWrites
+	fairPairs          [2]fairPair
+	largeWrites        [priorityCount]largeWrites
 	// reservedBytes is the wire size of all written data that is not acknowledged.
 	reservedBytes int64
 	// ceiling is the value of spentBytes that no retransmission may pass.
@@ -77,7 +74,9 @@ type Limiter struct {
 	closingBytes int64
 	// backlogCount is the number of connections that AddBacklog has charged and WrapTCP has not seen.
 	backlogCount int
-	isOverdrawn  bool // the last result of IsOverdrawn
+	// newConns has the connections that may be about to ask for the tokens of their handshake, with the times of their opening.
+	newConns    map[*meteredConn]time.Time
+	isOverdrawn bool // the last result of IsOverdrawn
 	// allowance is the value of spentBytes up to which writes are admitted.
 	allowance, renewalThreshold int64
 	isStopped                   bool // Run has ended
@@ -97,6 +96,7 @@ type waiter struct {
 func NewLimiter(bytesPerSecond int64, recorder *trace.Recorder) *Limiter {
 	l := &Limiter{
 		recorder:   recorder,
+		fairPairs:  newFairPairs(),
 		wake:       wait.NewSignal(),
 		renewalDue: wait.NewSignal(),
 		allowance:  Unlimited,
@@ -104,6 +104,7 @@ func NewLimiter(bytesPerSecond int64, recorder *trace.Recorder) *Limiter {
 		history:    newHistory(NewPortion(bytesPerSecond), time.Now(), 0, 0),
 		portion:    NewPortion(bytesPerSecond),
 		bucket:     NewBucket(bytesPerSecond, time.Now()),
+		newConns:   make(map[*meteredConn]time.Time),
 		active:     make(map[*meteredConn]struct{}),
 	}
 	for index := range l.largeWrites {
@@ -265,13 +266,14 @@ func (l *Limiter) chargeAheadLocked(now time.Time, byteCount int) bool {
 func (l *Limiter) requestTokens(conn *meteredConn, priority Priority, byteCount int) *waiter {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	delete(l.newConns, conn)
 	if priority == LoanExchange {
 		if l.takeTokensLocked(time.Now(), conn, priority, byteCount) {
 			return nil
 		}
-		priority = Control
+		priority = ServerLink
 	}
-	if isNext := l.countWaitersLocked(priority) == 0 && (priority != Pack || !l.isPatchDueLocked()); isNext && l.takeTokensLocked(time.Now(), conn, priority, byteCount) {
+	if isNext := l.countWaitersLocked(priority) == 0 && !l.yieldsLocked(priority); isNext && l.takeTokensLocked(time.Now(), conn, priority, byteCount) {
 		return nil
 	}
 	pending := &waiter{conn, byteCount, priority, make(chan struct{}), conn.largeWrite.Load()}
@@ -323,14 +325,12 @@ func (l *Limiter) selectQueueLocked() *[]*waiter {
 		if priority == Control && len(l.waiters[Handshake]) > 0 && l.spentBytes-l.lastHandshakeBytes > maxBytesBetweenHandshakes {
 			return &l.waiters[Handshake]
 		}
-		if len(l.waiters[priority]) > 0 && (priority != Pack || !l.isPatchDueLocked()) {
+		if len(l.waiters[priority]) > 0 && !l.yieldsLocked(priority) {
 			return &l.waiters[priority]
 		}
 	}
 	return nil
 }
-
-func (l *Limiter) isPatchDueLocked() bool { return l.patchCredit > 0 && len(l.waiters[Patch]) > 0 }
 
 func (l *Limiter) takeTokensLocked(now time.Time, conn *meteredConn, priority Priority, byteCount int) bool {
 	reservedBytes := byteCount
@@ -340,14 +340,10 @@ func (l *Limiter) takeTokensLocked(now time.Time, conn *meteredConn, priority Pr
 	if isPaid := priority == LoanExchange && l.chargeAheadLocked(now, byteCount); !isPaid && !l.admitBytesLocked(now, byteCount, reservedBytes) {
 		return false
 	}
-	switch priority {
-	case LiveSeeding:
+	if priority == LiveSeeding {
 		l.liveSeedingBytes += int64(byteCount)
-	case Pack: // Neither saves credit for more than one write while the other sends alone.
-		l.patchCredit = min(l.patchCredit+patchWeight*byteCount, patchWeight*computeWriteSize(l.bucket.limits))
-	case Patch:
-		l.patchCredit = max(l.patchCredit-byteCount, -computeWriteSize(l.bucket.limits))
 	}
+	l.chargePairLocked(priority, byteCount)
 	conn.account.chargedBytes += int64(byteCount)
 	conn.account.writingBytes = byteCount
 	l.updateQueuedLocked(now, conn)

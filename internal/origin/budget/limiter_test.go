@@ -176,3 +176,23 @@ func TestAcknowledgementsAreCharged(t *testing.T) {
 		t.Errorf("spent bytes after receiving 8 MiB: actual %d, expected over %d", spent, fixedCost)
 	}
 }
+
+func TestSmallBudgetAcceptsOnlyTheHandshakesThatItCanAnswerSoon(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bytesPerSecond = 6800
+		limiter, acceptedCount := startLimiter(t, bytesPerSecond), 0
+		for ; !limiter.IsOverdrawn() && acceptedCount < 1000; acceptedCount++ {
+			conn := &meteredConn{headerBytes: ipv4HeaderBytes, account: socketAccount{isClosed: true}}
+			if limiter.openAccount(conn); acceptedCount%2 == 0 { // The others send no ClientHello.
+				limiter.requestTokens(conn, Handshake, handshakeBytes)
+			}
+		}
+		if acceptedCount == 0 || acceptedCount*handshakeBytes > 2*bytesPerSecond {
+			t.Errorf("actual %d connections, expected as many as the budget answers in up to 2s", acceptedCount)
+		}
+		time.Sleep(2 * time.Second)
+		if limiter.IsOverdrawn() {
+			t.Error("no connection is accepted after the handshakes have been answered")
+		}
+	})
+}

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"pollen/internal/origin/budget"
+	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 )
@@ -34,6 +35,7 @@ type Config struct {
 	HasCoordinator bool
 	// GetOriginAddress and GetCoordinatorAddress return the entries of the process, or "".
 	GetOriginAddress, GetCoordinatorAddress func() string
+	Host                                    host.Host
 }
 
 // Divider sets the portion of one process, which has an origin, a coordinator or both.
@@ -55,6 +57,7 @@ type Divider struct {
 	coordinators map[string]*remoteCoordinator
 	origins      map[string]*remoteOrigin
 	live         demandMeter
+	suspends     suspendDetector
 }
 
 // NewDivider sets the first portion. The caller must call Run, and ApplyCatalog for each new catalog.
@@ -122,10 +125,13 @@ func (d *Divider) computeShareRangeLocked(coordinatorAddress string) shareRange 
 	return computeShareRange(len(d.catalog.Coordinators), slices.Contains(d.catalog.Coordinators, coordinatorAddress))
 }
 
-// applyPortionLocked returns the time at which the portion next changes by itself, or zero.
+// applyPortionLocked returns the time at which the portion may next change by itself, or zero.
 // A coordinator lends only its rate and keeps the burst of its base share, so that a lone registration does not wait for a loan.
 func (d *Divider) applyPortionLocked() (nextExpiry time.Time) {
 	now, portion := time.Now(), budget.NewPortion(d.originRate)
+	if d.endInterruptedLoansLocked(now) {
+		nextExpiry = now.Add(suspendCheckInterval)
+	}
 	addTerm := func(current term, base share, signedRate int64) {
 		used := current.getShare(now, base)
 		portion.Rate += used.applyTo(signedRate)

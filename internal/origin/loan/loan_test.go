@@ -51,11 +51,19 @@ type server struct {
 	demand        atomic.Int64 // bytes per second
 	limiter       *budget.Limiter
 	refusesLinks  atomic.Bool
-	stop          func()
+	// wallLead and localLead are how far those clocks are ahead of the monotonic one, in nanoseconds.
+	wallLead, localLead atomic.Int64
+	stop                func()
 }
 
 func (s *server) getAddress() string {
 	return netip.AddrPortFrom(s.machine.Address(), serverPort).String()
+}
+
+func (s *server) WallTime() time.Time { return time.Now().Add(time.Duration(s.wallLead.Load())) }
+
+func (s *server) LocalTime() time.Duration {
+	return time.Duration(time.Now().UnixNano() + s.localLead.Load())
 }
 
 func newFixture(t *testing.T, originCount, coordinatorCount int, delay time.Duration) *fixture {
@@ -113,7 +121,7 @@ func (s *server) start() {
 		return func() string { return map[identity.Role]string{s.role: s.getAddress()}[role] }
 	}
 	divider := loan.NewDivider(loan.Config{
-		Catalogs: s.catalogs, Limiter: limiter, ComputeBudget: func(current *catalog.Catalog) int64 { return current.Budget },
+		Catalogs: s.catalogs, Limiter: limiter, Host: host.Host{Clock: s}, ComputeBudget: func(current *catalog.Catalog) int64 { return current.Budget },
 		HasCoordinator: s.role == identity.RoleCoordinator, GetOriginAddress: getAddressIf(identity.RoleOrigin), GetCoordinatorAddress: getAddressIf(identity.RoleCoordinator),
 	})
 	endpoint, err := transport.Listen(transport.Config{
@@ -329,5 +337,29 @@ func TestSumStaysWithinTheBudgetThroughFaults(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestResumedBorrowerReturnsToItsBaseShare(t *testing.T) {
+	t.Parallel()
+	for name, suspend := range map[string]func(*server){
+		"suspend":                func(s *server) { s.localLead.Add(int64(7 * time.Second)) },
+		"paused virtual machine": func(s *server) { s.wallLead.Add(int64(7 * time.Second)) },
+	} {
+		for demand, baseFraction := range map[int64]float64{saturating: loan.BaseFraction, 0: 1 - loan.BaseFraction} {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t, 1, 1, 10*time.Millisecond)
+				f.setCoordinatorDemand(demand)
+				f.advanceTime(2 * loan.Duration)
+				borrower, baseRate := map[int64]*server{saturating: f.coordinators[0], 0: f.origins[0]}[demand], int64(baseFraction*testBudget*1.001)
+				formerRate := borrower.limiter.Portion().Rate
+				borrower.machine.SetOffline(true)
+				suspend(borrower)
+				f.advanceTime(sampleInterval)
+				if actual := borrower.limiter.Portion().Rate; actual > baseRate || formerRate <= baseRate {
+					t.Errorf("%s of the %v: actual %d and then %d bytes per second, expected over and then at most %d", name, borrower.role, formerRate, actual, baseRate)
+				}
+			})
+		}
 	}
 }

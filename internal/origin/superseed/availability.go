@@ -132,7 +132,7 @@ func (s *Seeder) isSampleDue(now time.Time) bool {
 	if s.IsSeeding() {
 		return s.sample.suspectsLostState || s.isSeedingAboutToEnd()
 	}
-	canConclude := len(s.present) > conclusiveHolderCount || s.absentCount == 0 && s.isReconnectPeriodOver(now)
+	canConclude := len(s.present) > conclusiveHolderCount || s.countActive() == len(s.present) && s.isReconnectPeriodOver(now)
 	needsSpreadTime := !s.canCompareShares() && s.countActive() > smallSwarmSize && now.Sub(s.seedQueue.lastSeedingTime) < interval
 	return (!s.sample.isCurrent || s.isHandoverCheckDue(now)) && canConclude && !s.seedQueue.hasPending() && !needsSpreadTime
 }

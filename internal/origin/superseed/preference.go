@@ -25,7 +25,7 @@ func (s *Seeder) RecordSkip(member identity.MemberID, firstPiece, pieceCount int
 	commonSkippedRange := r.skipped
 	for _, other := range s.present {
 		commonSkippedRange = pieceRange{max(commonSkippedRange.first, other.skipped.first), min(commonSkippedRange.end, other.skipped.end)}
-		if commonSkippedRange.first >= commonSkippedRange.end || s.absentCount > 0 {
+		if commonSkippedRange.first >= commonSkippedRange.end || s.countActive() > len(s.present) {
 			return
 		}
 	}

@@ -72,7 +72,13 @@ func (s *Seeder) replaceDemand(r *recipient, demand Demand) {
 	r.demand = demand
 }
 
-func (s *Seeder) countActive() int { return len(s.present) + s.absentCount }
+// countActive includes the members of a large swarm that another origin serves.
+func (s *Seeder) countActive() int {
+	if s.isSwarmLargeElsewhere && !s.HasLargeSwarm() {
+		return samplePoolSize + 1
+	}
+	return len(s.present) + s.absentCount
+}
 
 // isWithinRescueShare bounds what false claims of starvation can cost: all active
 // members share one copy. The last member, or a lone one, gets all of it.

@@ -104,7 +104,7 @@ func (s *Seeder) countUnmatchedRoom(r *recipient) int {
 	}
 	limit := s.config.PieceCount / unmatchedDivisor / max(s.config.OriginCount, 1)
 	room := max(limit, 1) - r.unmatchedCount
-	if s.countActive() <= smallSwarmSize && !s.isSwarmLargeElsewhere && (s.isReconnectPeriodOver(s.matched.earnedUntil) || s.config.MemberCount <= smallSwarmSize) {
+	if s.countActive() <= smallSwarmSize && (s.isReconnectPeriodOver(s.matched.earnedUntil) || s.config.MemberCount <= smallSwarmSize) {
 		room = max(room, s.countRescueShareRoom(r))
 	}
 	return max(room, 0)

@@ -194,4 +194,7 @@ func TestOnlyMemberOfAnOriginIsNotALoneMemberOfALargeSwarm(t *testing.T) {
 	if actual, expected := f.held[1].Count(), fixturePieceCount/10; actual != expected {
 		t.Errorf("actual %d pieces without an upload, expected %d", actual, expected)
 	}
+	if asked := f.StartSample(f.config.Deadline); len(asked) > 0 || f.HasLargeSwarm() {
+		t.Errorf("the origin samples %v and reports a large swarm: %v, expected neither", asked, f.HasLargeSwarm())
+	}
 }

@@ -192,7 +192,7 @@ func (s *Seeder) SetWithdrawn(pieces *bitmap.Bitmap) {
 // SetAbsentCount states how many removed members are probably still trading.
 func (s *Seeder) SetAbsentCount(memberCount int) { s.absentCount = memberCount }
 
-// SetSwarmLargeElsewhere states whether IsSwarmLarge holds at another origin, whose members then do not connect to this one.
+// SetSwarmLargeElsewhere states whether HasLargeSwarm holds at another origin, whose members then do not connect to this one.
 func (s *Seeder) SetSwarmLargeElsewhere(isLarge bool) { s.isSwarmLargeElsewhere = isLarge }
 
 // IsSeeding reports whether part of this origin's share of the pack has never been assigned.
@@ -204,6 +204,9 @@ func (s *Seeder) UnassignedCount() int { return s.seedQueue.unassigned.Count() }
 // IsSwarmLarge reports whether an origin can seed and take availability samples
 // with only the members that prefer it. In a smaller swarm it needs all of them.
 func (s *Seeder) IsSwarmLarge() bool { return s.countActive() > samplePoolSize }
+
+// HasLargeSwarm is IsSwarmLarge by this origin's members alone.
+func (s *Seeder) HasLargeSwarm() bool { return len(s.present)+s.absentCount > samplePoolSize }
 
 // ComputeQueueTime returns how long the budget takes to give one piece to every
 // member that is empty or starved.

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// The delay before a reconnect doubles between these limits.
+	// The delay before a reconnect doubles between these limits, or up to catalog.Catalog.ComputeRetrySpread.
 	minRedialDelay = 100 * time.Millisecond
 	maxRedialDelay = 5 * time.Second
 	// stableSessionTime is how long a session must last to reset the delay.
@@ -164,7 +164,7 @@ func (l *link) setFailing(isFailing bool) {
 }
 
 func (l *link) maintainConnection(ctx context.Context) {
-	backoff := wait.Backoff{Initial: minRedialDelay, Maximum: maxRedialDelay, Jitter: 0.5, Entropy: l.Host}
+	backoff := wait.Backoff{Initial: minRedialDelay, Maximum: max(maxRedialDelay, l.Catalog.ComputeRetrySpread()), Jitter: 0.5, Entropy: l.Host}
 	wait.Retry(ctx, backoff.DrawDelay, func(int) wait.Outcome { return l.runSessions(ctx) })
 }
 

@@ -49,7 +49,7 @@ type ServerStatus struct {
 	ProcessID uint64 `cbor:"12,keyasint,omitempty"`
 	// UnassignedBytes is the part of each pack's first copy that the process's origin has yet to send.
 	UnassignedBytes map[ContentID]int64 `cbor:"17,keyasint,omitempty"`
-	// LargeSwarms has the packs for which the process's origin states PackStatus.IsSwarmLarge.
+	// LargeSwarms has the packs of which the process's origin alone has so many members that each connects to only one origin.
 	LargeSwarms []ContentID `cbor:"25,keyasint,omitempty"`
 	// LogHeads has the last entry of each branch in the process's copy of the change log.
 	LogHeads []LogStamp `cbor:"70,keyasint,omitempty"`
