@@ -77,8 +77,8 @@ func (p *Peer) fetchWithDelay(ctx context.Context, request wire.PatchRequest, pa
 	first.AcceptsDelay = true
 	answer := ask(ctx, &first, computePatchTimeout(current, patchSize))
 	if answer != nil && answer.RetryAfter > 0 && answer.RetryAfter <= maxPatchDelayFactor*computePatchTimeout(current, patchSize) {
-		// The delay passes faster while the budget is higher than it was.
-		for remaining := answer.RetryAfter; remaining > 0 && wait.Sleep(ctx, min(remaining, time.Second)); {
+		// The delay passes faster while the budget is higher than it was, and ends with the next correction.
+		for remaining := answer.RetryAfter; remaining > 0 && p.isCurrentContent(request.Content) && wait.Sleep(ctx, min(remaining, time.Second)); {
 			remaining -= time.Duration(float64(time.Second) * max(float64(p.getCatalog().Budget)/float64(max(current.Budget, 1)), 1))
 		}
 		answer = ask(ctx, &request, computePatchTimeout(p.getCatalog(), patchSize))
@@ -108,12 +108,16 @@ func (p *Peer) askOrigins(ctx context.Context, request *wire.PatchRequest, timeo
 		if spread := current.ComputeRetrySpread(); hasTimedOut && spread > minPatchTimeout {
 			isOutage, delayRange = false, spread
 		}
-		_, isCurrent := p.getCatalog().FindContent(uint64(request.Content))
-		isLast := !isCurrent || isOutage && round > 0 || round == patchRoundCount-1
+		isLast := !p.isCurrentContent(request.Content) || isOutage && round > 0 || round == patchRoundCount-1
 		if isLast || !wait.Sleep(ctx, p.config.Host.RandomDuration(delayRange)) {
 			return nil
 		}
 	}
+}
+
+func (p *Peer) isCurrentContent(content wire.ContentID) bool {
+	_, isCurrent := p.getCatalog().FindContent(uint64(content))
+	return isCurrent
 }
 
 func computePatchTimeout(current *catalog.Catalog, patchSize int) time.Duration {

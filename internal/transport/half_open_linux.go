@@ -19,8 +19,11 @@ import (
 )
 
 const (
-	// halfOpenInterval is under the second after which the kernel first repeats a SYN-ACK.
-	halfOpenInterval = 500 * time.Millisecond
+	// halfOpenInterval is under the second after which the kernel first repeats a SYN-ACK. A dump visits every socket of
+	// the machine, so the interval grows, up to maxHalfOpenInterval, until dumps take 1/dumpTimeDivisor of the time.
+	halfOpenInterval    = 500 * time.Millisecond
+	maxHalfOpenInterval = time.Second
+	dumpTimeDivisor     = 20
 	// synAckBytes has the Ethernet, IPv6 and TCP headers, with the options of a SYN-ACK.
 	synAckBytes = 14 + 40 + 40
 )
@@ -50,8 +53,10 @@ type (
 func chargeHalfOpenRequests(ctx context.Context, listener *net.TCPListener, meter BacklogMeter) {
 	var chargedCounts map[diagSocketID]int
 	address, cookieCount, wasFull := host.ConvertAddress(listener.Addr()), readSynCookieCount(), false
-	for wait.Sleep(ctx, halfOpenInterval) {
+	for interval := halfOpenInterval; wait.Sleep(ctx, interval); {
+		start := time.Now()
 		requests, counts, segmentCount := listHalfOpenRequests(address), map[diagSocketID]int{}, 0
+		interval = min(max(dumpTimeDivisor*time.Since(start), halfOpenInterval), maxHalfOpenInterval)
 		for _, request := range requests {
 			if request.RetransmissionCount > 0 { // Otherwise it is likely to become a connection.
 				counts[request.ID] = 1 + int(request.RetransmissionCount)

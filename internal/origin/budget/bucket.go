@@ -73,6 +73,8 @@ type Bucket struct {
 	updated     time.Time
 	// discardedBytes is the sum of the tokens that found no room.
 	discardedBytes float64
+	// refilledBytes is the sum of all tokens that were ever added.
+	refilledBytes float64
 }
 
 // NewBucket returns an empty Bucket.
@@ -123,6 +125,7 @@ func (b *Bucket) ComputeDelay(now time.Time, byteCount int) time.Duration {
 func (b *Bucket) refillTokens(now time.Time) {
 	if elapsed := now.Sub(b.updated); elapsed > 0 {
 		b.tokens += elapsed.Seconds() * b.limits.RefillRate
+		b.refilledBytes += elapsed.Seconds() * b.limits.RefillRate
 		b.updated = now
 	}
 	if capacity := float64(min(b.limits.Burst, max(b.limits.Slack-b.queuedBytes, 0))); b.tokens > capacity {

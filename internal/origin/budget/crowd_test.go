@@ -260,3 +260,16 @@ func TestLinksBetweenServersAndAnswersToMembersShareTheBudget(t *testing.T) {
 		}
 	})
 }
+
+func TestWaitingClosesFollowARaisedRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := connectCrowd(t, 100, 1e6)
+		c.limiter.SetPortion(budget.Portion{Budget: 1e6, Rate: 1e3, BurstRate: 1e3})
+		time.AfterFunc(5*time.Second, func() { c.limiter.SetRate(1e6) })
+		start := time.Now()
+		c.checkError(c.server.Close())
+		if actual := time.Since(start); actual < 5*time.Second || actual > 10*time.Second {
+			t.Errorf("the stop took %v of simulated time, expected 5s to 10s", actual)
+		}
+	})
+}

@@ -13,6 +13,8 @@ const (
 	minPacedClosingBytes = 2 << 10
 	// maxCloseDelay bounds how long a close delays the stop of a process.
 	maxCloseDelay = 20 * time.Second
+	// rateCheckInterval is how soon a waiting close notices a higher rate, as at the end of a loan.
+	rateCheckInterval = time.Second
 	// redialSegmentCount is the number of resets with which the kernel answers a member's redials while the process stops.
 	redialSegmentCount = 2
 	// Packs and patches leave room in each window for one segment on every connection, up to maxConnectionReserveShare of the
@@ -23,10 +25,23 @@ const (
 )
 
 // WaitToClose implements transport.PacedConn. It takes the tokens at once, so that closes are sent in order, and before any write.
-func (c *meteredConn) WaitToClose() { time.Sleep(c.limiter.chargeClose(c)) }
+func (c *meteredConn) WaitToClose() {
+	refilledBytes, deadline := c.limiter.chargeClose(c), time.Now().Add(maxCloseDelay)
+	for delay := c.limiter.computeRefillDelay(refilledBytes); delay > 0 && time.Now().Before(deadline); delay = c.limiter.computeRefillDelay(refilledBytes) {
+		time.Sleep(min(delay, rateCheckInterval))
+	}
+}
 
-// chargeClose pays for the close of conn, and returns the time after which its segments fit the budget.
-func (l *Limiter) chargeClose(conn *meteredConn) time.Duration {
+// computeRefillDelay returns the time until Bucket.refilledBytes reaches refilledBytes at the current rate.
+func (l *Limiter) computeRefillDelay(refilledBytes float64) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.bucket.refillTokens(time.Now())
+	return time.Duration(max(refilledBytes-l.bucket.refilledBytes, 0) / l.bucket.limits.RefillRate * float64(time.Second))
+}
+
+// chargeClose pays for the close of conn, and returns the value of Bucket.refilledBytes from which its segments fit the budget.
+func (l *Limiter) chargeClose(conn *meteredConn) (refilledBytes float64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now, unpacedBytes := time.Now(), max(l.computeWindowPartLocked(unpacedClosingShare), minPacedClosingBytes)
@@ -34,7 +49,7 @@ func (l *Limiter) chargeClose(conn *meteredConn) time.Duration {
 		return 0
 	}
 	l.bucket.Charge(now, redialSegmentCount*conn.headerBytes)
-	return min(l.bucket.ComputeDelay(now, 0), maxCloseDelay)
+	return l.bucket.refilledBytes - l.bucket.tokens
 }
 
 // chargeCloseLocked reports whether the close of conn was still unpaid.

@@ -69,9 +69,10 @@ type Config struct {
 type client struct {
 	Config
 	header      manifest.Header
-	links       []*link // most preferred first
-	assistLink  *link   // to the catalog's first origin
-	memberCount int     // of the pack's audience
+	links       []*link     // most preferred first
+	assistLink  *link       // to the catalog's first origin, which alone assists
+	memberCount int         // of the pack's audience
+	hasPriority atomic.Bool // of the last Demand
 	// storedCount is the number of granted pieces passed to the Consumer.
 	storedCount atomic.Int64
 	// hasMeasuredUpload is set once an upload to an origin has shown what the uplink carries.
@@ -150,8 +151,12 @@ func (c *client) wakeLinks() {
 	}
 }
 
-// isPrimary reports whether every more preferred origin is failing.
+// isPrimary reports whether every more preferred origin is failing. A named member prefers
+// the one that assists it, because another would ask it for uploads, which delay its pieces.
 func (l *link) isPrimary() bool {
+	if l.hasPriority.Load() && !l.assistLink.isFailing.Load() {
+		return l == l.assistLink
+	}
 	preferred := l.links[:slices.Index(l.links, l)]
 	return !slices.ContainsFunc(preferred, func(other *link) bool { return !other.isFailing.Load() })
 }

@@ -18,13 +18,10 @@ func (l *link) buildDemand(state Demand) *wire.PackDemand {
 	state.MayUploadFaster = !l.hasMeasuredUpload.Load()
 	state.Lag = l.lagMeter.MeasureLag(time.Now(), l.GetHeader(), state, l.budgetRate/l.origin.Share)
 	l.observeProgress(state)
-	// Only the catalog's first origin assists. A named member asks it for everything, so that it is not asked for uploads elsewhere.
-	isAssisting, isPrimary := l == l.assistLink, l.isPrimary()
-	if state.HasPriority && !l.assistLink.isFailing.Load() {
-		isPrimary = isAssisting
-	}
+	l.hasPriority.Store(state.HasPriority)
+	isPrimary := l.isPrimary()
 	next := demand.Build(time.Now(), l.GetHeader(), state, l.isStalled.Load(), isPrimary)
-	if !isAssisting {
+	if l != l.assistLink {
 		next.Shortfall, next.Ticket = 0, wire.ShortfallTicket{}
 	} else if !isPrimary {
 		whole := demand.Build(time.Now(), l.GetHeader(), state, l.isStalled.Load(), true)

@@ -25,7 +25,7 @@ func (c *client) serveSeedRequests(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case request := <-c.SeedRequests:
-			primary := c.links[max(slices.IndexFunc(c.links, func(l *link) bool { return !l.isFailing.Load() }), 0)]
+			primary := c.links[max(slices.IndexFunc(c.links, func(l *link) bool { return l.isPrimary() && !l.isFailing.Load() }), 0)]
 			seed, err := primary.fetchSeed(ctx, request.Piece)
 			c.Logger.Debug("asked an origin for a seed", "piece", request.Piece, "bytes", len(seed.Data), "error", errors.Join(err, request.Finish(&seed)))
 		}
