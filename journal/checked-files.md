@@ -6,7 +6,7 @@
 |---|---|
 | Move each file right after its hash | Leaves the time of that hash, which is minutes for a film, and the check of a file can read its neighbours |
 | Compare the metadata just before acting | Chosen. `fileio.CheckedFile` holds the metadata from before the hash, and its methods are the only way to act |
-| Also compare after a rename, and undo it | Chosen. It closes the window of one system call for corrections, removals and takedowns of an open pack |
+| Also compare after a rename, and undo it | Chosen. It closes the window of one system call for corrections, removals and takedowns of an open pack. If the undoing changes the time again, the volume sets it at each rename, and the file leaves |
 | Rename to a hidden name before each deletion | Rejected: a crash then leaves a hidden file that is either an edit or taken down, and needs its own recovery. The window before an unlink stays one system call |
 | Wait while a lease shows a writer | Rejected: only Linux has it, and a player that opens a film for writing would block its takedown |
 

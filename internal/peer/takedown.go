@@ -262,11 +262,16 @@ func (p *Peer) findAppliedTakedowns(current *catalog.Catalog) bitmap.Mask {
 			keptFiles = append(keptFiles, state.download.Store().Status().PartlyKeptFiles...)
 		}
 	}
+	return omitTakedownsOf(keptFiles, deleted, current.Takedowns)
+}
+
+// omitTakedownsOf returns deleted, a mask of takedowns, without those that list one of keptFiles.
+func omitTakedownsOf(keptFiles []manifest.File, deleted bitmap.Mask, takedowns []catalog.Takedown) bitmap.Mask {
 	if len(keptFiles) == 0 {
 		return deleted
 	}
 	var indexes []int
-	for index, entry := range current.Takedowns {
+	for index, entry := range takedowns {
 		digests := sorted.Unique(slices.Clone(entry.Digests))
 		if deleted.Has(index) && !slices.ContainsFunc(keptFiles, func(file manifest.File) bool { return file.IsListedIn(digests) }) {
 			indexes = append(indexes, index)

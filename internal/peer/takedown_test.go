@@ -127,3 +127,10 @@ func TestRepeatedSearchCausesAReportOnlyIfItFindsAChange(t *testing.T) {
 	expectSearch(os.WriteFile(copyPath, []byte("film"), 0o600), bitmap.NewMask(1), 1)
 	expectSearch(os.Remove(copyPath), bitmap.NewMask(0, 1), 1)
 }
+
+func TestPartlyKeptFileWithholdsOnlyItsOwnTakedown(t *testing.T) {
+	takedowns := []catalog.Takedown{{Digests: []manifest.Digest{7, 3}}, {Digests: []manifest.Digest{5}}, {Digests: []manifest.Digest{9}}}
+	if actual, expected := omitTakedownsOf([]manifest.File{{Digest: 3, Size: 1}}, bitmap.NewMask(0, 1), takedowns), bitmap.NewMask(1); actual != expected {
+		t.Errorf("actual %v, expected %v", actual, expected)
+	}
+}

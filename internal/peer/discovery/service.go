@@ -113,6 +113,8 @@ type Service struct {
 	cutOffChanged wait.Signal
 	listeningPort uint16        // set by Run
 	savedVersions wire.Versions // of the state file; owned by deliverDocuments
+	// unsavedTime is when the save of a new catalog first failed, or zero. deliverDocuments owns it.
+	unsavedTime time.Time
 
 	mutex       sync.Mutex
 	self        wire.Contact
@@ -257,7 +259,7 @@ func (s *Service) deliverDocuments(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-changed:
-		case <-time.After(min(max(2*time.Since(s.started), firstSaveDelay), maximumSaveInterval)):
+		case <-time.After(s.computeSaveDelay()):
 		}
 	}
 }

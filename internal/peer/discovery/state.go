@@ -23,6 +23,8 @@ const (
 	maxStateFileSize    = 64 << 20
 	firstSaveDelay      = 3 * time.Second
 	maximumSaveInterval = 5 * time.Minute
+	// A failed save of a new catalog is repeated after 1/saveRetryDivisor of the time since the first failure, and at least minSaveRetryDelay.
+	minSaveRetryDelay, saveRetryDivisor = time.Second, 4
 )
 
 // savedState lets a restarted member trade before, or without, reaching a coordinator.
@@ -78,9 +80,19 @@ func (s *Service) writeState(data []byte, versions wire.Versions) (err error) {
 		return write()
 	}
 	if err = space.WriteWithReserve(fileSystem, directory, write); err == nil {
-		s.savedVersions = versions
+		s.savedVersions, s.unsavedTime = versions, time.Time{}
+	} else if s.unsavedTime.IsZero() {
+		s.unsavedTime = time.Now()
 	}
 	return err
+}
+
+// computeSaveDelay returns the time until the next call of saveState, unless a document arrives.
+func (s *Service) computeSaveDelay() time.Duration {
+	if !s.unsavedTime.IsZero() {
+		return min(max(time.Since(s.unsavedTime)/saveRetryDivisor, minSaveRetryDelay), maximumSaveInterval)
+	}
+	return min(max(2*time.Since(s.started), firstSaveDelay), maximumSaveInterval)
 }
 
 // ReadListeningPort returns the port of the last process that used stateDirectory, or 0 if that is unknown.

@@ -7,7 +7,6 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -421,7 +420,7 @@ type flakyDisk struct {
 func (d *flakyDisk) OpenFile(path string, flag int, permissions os.FileMode) (disk.File, error) {
 	if path == d.path {
 		d.path = ""
-		return nil, syscall.EIO
+		return nil, disk.ErrMedium
 	}
 	return d.FS.OpenFile(path, flag, permissions)
 }

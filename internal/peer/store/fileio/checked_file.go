@@ -65,13 +65,18 @@ func (f CheckedFile) RenameTo(fileSystem disk.FS, hiddenPath string) error {
 	if err := fileSystem.Rename(f.Path, hiddenPath); err != nil {
 		return err
 	}
-	if _, err := f.followRename(fileSystem, hiddenPath); errors.Is(err, ErrChanged) {
-		if undoErr := fileSystem.RenameExclusive(hiddenPath, f.Path); undoErr != nil {
-			return undoErr
-		}
-		return err
+	hidden, err := f.followRename(fileSystem, hiddenPath)
+	if !errors.Is(err, ErrChanged) {
+		return nil // The rename has succeeded, even if its result could not be examined.
 	}
-	return nil // The rename has succeeded, even if its result could not be examined.
+	if undoErr := fileSystem.RenameExclusive(hiddenPath, f.Path); undoErr != nil {
+		return undoErr
+	}
+	restored, undoErr := hidden.followRename(fileSystem, f.Path)
+	if isSetByRename := errors.Is(undoErr, ErrChanged) && restored.Info.Size == f.Info.Size; isSetByRename {
+		return fileSystem.Rename(f.Path, hiddenPath) // On such a volume, as of object storage, the file could otherwise never leave.
+	}
+	return err
 }
 
 // MoveTo is RenameTo, but copies the file like RenameOrCopy if hiddenPath is on another drive of a pool.
