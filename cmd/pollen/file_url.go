@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"net/url"
 	"path"
 	"strings"
 	"time"
@@ -40,7 +39,7 @@ file. Standard error says whether the film will play without interruption.`,
 				}
 				return err
 			}
-			return printURLWhenReady(command, playerURL, filePath)
+			return printURLWhenReady(command, arguments[0], playerURL, filePath)
 		},
 	}
 	command.Flags().BoolVar(&shouldWait, "wait", false, "fetch the file first, and print the address once it will play without interruption")
@@ -48,10 +47,13 @@ file. Standard error says whether the film will play without interruption.`,
 }
 
 // printURLWhenReady waits through corrections, moves and restarts of the member.
-func printURLWhenReady(command *cobra.Command, playerURL, filePath string) error {
+func printURLWhenReady(command *cobra.Command, directory, playerURL, filePath string) error {
 	for lastText := ""; command.Context().Err() == nil; wait.Sleep(command.Context(), time.Second) {
 		fileURL, readiness, err := ui.RequestReadiness(command.Context(), playerURL, filePath, true)
-		if errors.Is(err, playback.ErrUnavailable) || errors.As(err, new(*url.Error)) {
+		if errors.Is(err, playback.ErrUnavailable) || errors.Is(err, ui.ErrNoAnswer) {
+			if currentURL, err := findPlayer(directory); err == nil { // A member whose port was taken has another.
+				playerURL = currentURL
+			}
 			readiness.Text = "Waiting for the member to start, or to open its files"
 		} else if err != nil {
 			return err

@@ -79,7 +79,10 @@ corrections, unless --exit-on-complete is set.`,
 					return peer.TryStart(command.Context(), options, func(member *peer.Peer) error { describeMember(member.Status()); return nil })
 				})
 			}
-			return restartIfUpdated(command.Context(), installer, joinSwarm(command.Context(), options, installer, command.ErrOrStderr()))
+			player := new(ui.Player)
+			err = joinSwarm(command.Context(), options, installer, player, command.ErrOrStderr())
+			player.Stop()
+			return restartIfUpdated(command.Context(), installer, err)
 		},
 	}
 	flags := command.Flags()
@@ -125,7 +128,7 @@ func clearOneTimeOptions(options *peer.Config) {
 	options.Invitation, options.EditionChoice, options.DownloadAgain, options.IsResumed = nil, nil, false, true
 }
 
-func joinSwarm(ctx context.Context, options peer.Config, installer *install.Installer, output io.Writer) error {
+func joinSwarm(ctx context.Context, options peer.Config, installer *install.Installer, player *ui.Player, output io.Writer) error {
 	member, err := peer.NewWithRetry(ctx, options)
 	if err != nil && options.IsResumed && ctx.Err() != nil && !options.ExitOnComplete {
 		return nil // The member has stopped the wait.
@@ -133,15 +136,17 @@ func joinSwarm(ctx context.Context, options peer.Config, installer *install.Inst
 		return err
 	}
 	clearOneTimeOptions(&options)
-	stopPlayer := ui.ServePlayer(member, options.Logger)
+	player.Attach(member, options.Logger)
 	stopTuning := wait.StartTask(ctx, member.TuneRuntime)
 	stopProgress := wait.StartTask(ctx, func(ctx context.Context) { showProgress(ctx, member, output) })
 	err = installer.Supervise(ctx, member.HasAudience, member.Run)
-	stopPlayer()
 	stopTuning()
 	stopProgress()
+	if errors.Is(err, peer.ErrStateLost) {
+		player.Stop()
+	}
 	if errors.Is(err, install.ErrResume) || errors.Is(err, peer.ErrStateLost) {
-		return joinSwarm(ctx, options, installer, output)
+		return joinSwarm(ctx, options, installer, player, output)
 	}
 	if err != nil {
 		return err
@@ -159,7 +164,7 @@ func joinSwarm(ctx context.Context, options peer.Config, installer *install.Inst
 	case ctx.Err() != nil:
 		return fmt.Errorf("stopped before the pack was complete: %w", ctx.Err())
 	default: // A correction arrived while the complete peer was exiting.
-		return joinSwarm(ctx, options, installer, output)
+		return joinSwarm(ctx, options, installer, player, output)
 	}
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -80,8 +81,7 @@ func newSwitchCommand(name, action, summary string) *cobra.Command {
 
 // changeIfStopped keeps a former link from working at the next start of a member that is not running.
 func changeIfStopped(directory string, request ui.ScreensRequest) (isStopped bool, err error) {
-	change := map[string]func(stateDirectory, name string) error{ui.ActionTurnOff: screens.TurnOffStopped, ui.ActionRevoke: screens.RevokeStopped}[request.Action]
-	if change == nil {
+	if request.Action != ui.ActionTurnOff && request.Action != ui.ActionRevoke {
 		return false, nil
 	}
 	return readMemberState(directory, func(stateDirectory string) (bool, error) {
@@ -89,10 +89,13 @@ func changeIfStopped(directory string, request ui.ScreensRequest) (isStopped boo
 		if err != nil || status.State != peer.StateStopped {
 			return false, err
 		}
-		if err := disk.CheckOwner(stateDirectory); err != nil {
-			return true, err
+		if err = disk.CheckOwner(stateDirectory); err == nil {
+			err = ui.ChangeStoppedScreens(stateDirectory, request)
 		}
-		return true, change(stateDirectory, request.Switch)
+		if errors.Is(err, disk.ErrLocked) {
+			err = errors.New("nothing was changed, because the member is suspended, starting or restarting; resume or end it, and repeat this command")
+		}
+		return true, err
 	})
 }
 

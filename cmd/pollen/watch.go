@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/pkg/browser"
@@ -16,11 +14,6 @@ import (
 	"pollen/internal/live/hls"
 	"pollen/internal/peer"
 	"pollen/internal/peer/ui"
-)
-
-const (
-	reservationTimeout = 30 * time.Second
-	maxCauseSize       = 4 << 10
 )
 
 func newWatchCommand() *cobra.Command {
@@ -63,18 +56,8 @@ Without DIR it uses the member that joined through the page of "pollen".`,
 }
 
 func setReservation(command *cobra.Command, playerURL string, isReserved bool) error {
-	request, err := http.NewRequestWithContext(command.Context(), http.MethodPost, fmt.Sprint(playerURL, hls.ReservationName, "?reserved=", isReserved), nil)
-	if err != nil {
+	if err := ui.CallPlayer(command.Context(), playerURL, http.MethodPost, fmt.Sprint(hls.ReservationName, "?reserved=", isReserved), nil); err != nil {
 		return err
-	}
-	response, err := (&http.Client{Timeout: reservationTimeout}).Do(request)
-	if err != nil {
-		return fmt.Errorf("the member does not answer: %w", errors.Unwrap(err)) // The outer error has the player's token.
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		cause, _ := io.ReadAll(io.LimitReader(response.Body, maxCauseSize)) // A part of it is enough.
-		return errors.New(strings.TrimSpace(string(cause)))
 	}
 	message := "The reservation is cancelled."
 	if isReserved {

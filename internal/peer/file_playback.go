@@ -31,7 +31,7 @@ func (m playbackMember) ListPacks() (packs []playback.Pack, isKnown bool) {
 		}
 	}
 	for _, state := range states {
-		pack := playback.Pack{Header: state.published.Manifest, Rate: rate, IsPaused: m.isPausedByMember.Load()}
+		pack := playback.Pack{Header: state.published.Manifest, Rate: rate, IsPaused: m.isPausedByMember.Load(), IsRestricted: state.published.Group != ""}
 		if state.download != nil {
 			pack.Store = state.download.Store()
 		}

@@ -21,6 +21,8 @@ const (
 	stagedFileName        = "staged.exe" // Windows needs the extension.
 	// sideBySidePrefix and a version name a directory with an accepted build, under the program's own file name.
 	sideBySidePrefix = "accepted-"
+	// runningProgramLink starts the running build on Linux, whatever has happened to its file.
+	runningProgramLink = "/proc/self/exe"
 )
 
 func getUpdateDirectory(programPath string) string {

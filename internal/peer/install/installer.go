@@ -64,6 +64,7 @@ type machine struct {
 	queryVersion        func(ctx context.Context, path string) (buildversion.Version, error)
 	runTrial            func(ctx context.Context, path string, expected buildversion.Version) error
 	checkOwner          func(directory string) error
+	checkProgram        func(path string) error
 	pollInterval        time.Duration
 }
 
@@ -92,13 +93,33 @@ func Open(config Config) (*Installer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("find the running program: %w", err)
 	}
-	return newInstaller(config, machine{
+	return newInstaller(config, newMachine(executable, findTrustedOwners(executable))), nil
+}
+
+// newMachine runs no file but the running one unless owners admits it.
+func newMachine(executable string, owners trustedOwners) machine {
+	checkProgram := func(path string) error {
+		if path == runningProgramLink {
+			return nil
+		}
+		return owners.checkProgram(findProgramPath(path)) // Whoever may write a side-by-side build may also replace the program.
+	}
+	return machine{
 		fileSystem: programFileSystem{}, programPath: findProgramPath(executable), runningPath: getRunningPath(executable),
-		locksRunningProgram: runtime.GOOS == "windows", queryVersion: queryVersion, checkOwner: checkOwner,
+		locksRunningProgram: runtime.GOOS == "windows", checkOwner: checkOwner, checkProgram: checkProgram,
+		queryVersion: func(ctx context.Context, path string) (buildversion.Version, error) {
+			if err := checkProgram(path); err != nil {
+				return "", err
+			}
+			return queryVersion(ctx, path)
+		},
 		runTrial: func(ctx context.Context, path string, expected buildversion.Version) error {
+			if err := checkProgram(path); err != nil {
+				return err
+			}
 			return runTrial(ctx, path, os.Args[1:], expected, trialTimeout)
 		},
-	}), nil
+	}
 }
 
 func newInstaller(config Config, machine machine) *Installer {

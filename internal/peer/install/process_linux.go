@@ -7,7 +7,7 @@ import (
 )
 
 // getRunningPath returns a path that starts the running build even after its file is replaced.
-func getRunningPath(string) string { return "/proc/self/exe" }
+func getRunningPath(string) string { return runningProgramLink }
 
 // runBoundProcess runs a command that ends with this process, even if it hangs before it reads its input.
 func runBoundProcess(command *exec.Cmd, _ bool) error {

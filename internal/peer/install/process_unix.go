@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"strconv"
 	"syscall"
 
 	"pollen/internal/protocol/release"
@@ -26,4 +27,15 @@ func checkOwner(directory string) error {
 		return fmt.Errorf("%s is not a directory of user %d: %w", directory, os.Geteuid(), fs.ErrPermission)
 	}
 	return err
+}
+
+func listOwnAndSystemUsers() []string { return []string{strconv.Itoa(os.Geteuid()), "0"} }
+
+// readOwner does not follow a symbolic link.
+func readOwner(path string) (string, error) {
+	info, err := os.Lstat(path)
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprint(info.Sys().(*syscall.Stat_t).Uid), nil
 }

@@ -130,3 +130,23 @@ func getRunningPath(executable string) string { return executable }
 
 // checkOwner accepts every directory, because it inherits the access list of the program's.
 func checkOwner(string) error { return nil }
+
+// listOwnAndSystemUsers includes the owner of a volume without owners, SYSTEM, Administrators and TrustedInstaller.
+func listOwnAndSystemUsers() []string {
+	users := []string{"", "S-1-1-0", "S-1-5-18", "S-1-5-32-544", "S-1-5-80-956008885-3418522649-1831038044-1853292631-2271478464"}
+	if user, err := windows.GetCurrentProcessToken().GetTokenUser(); err == nil {
+		users = append(users, user.User.Sid.String())
+	}
+	return users
+}
+
+// readOwner returns "" for an existing path whose owner the system does not tell.
+func readOwner(path string) (string, error) {
+	if descriptor, err := windows.GetNamedSecurityInfo(path, windows.SE_FILE_OBJECT, windows.OWNER_SECURITY_INFORMATION); err == nil && descriptor != nil {
+		if owner, _, err := descriptor.Owner(); err == nil && owner != nil {
+			return owner.String(), nil
+		}
+	}
+	_, err := os.Lstat(path)
+	return "", err
+}

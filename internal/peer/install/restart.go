@@ -13,7 +13,7 @@ import (
 // Restart continues as the accepted build, with the same arguments and additional variables. It returns only after a failure.
 func (i *Installer) Restart(environment ...string) error {
 	accepted := i.getState().accepted
-	err := executeProgram(accepted.path, slices.Concat(os.Environ(), environment, []string{startVariable + "=" + startRestart}), i.config.Program)
+	err := i.executeProgram(accepted.path, slices.Concat(os.Environ(), environment, []string{startVariable + "=" + startRestart}))
 	return fmt.Errorf("restart as version %s from %s: %w", accepted.version, accepted.path, err)
 }
 
@@ -25,12 +25,22 @@ func (i *Installer) StartUpdatedCopy(ctx context.Context) error {
 		return nil
 	}
 	newest := program{path: string(recorded)}
-	newest.version, _ = i.queryVersion(ctx, newest.path) // The member may have deleted it.
+	if i.checkProgram(newest.path) != nil { // The member may have deleted it, and another user may have taken its path.
+		return nil
+	}
+	newest.version, _ = i.queryVersion(ctx, newest.path) // After an error it is not newer than any.
 	if i.locksRunningProgram {
 		newest = findSideBySideBuild(i.fileSystem, newest.path, newest)
 	}
 	if !i.config.Program.Version.IsOlderThan(newest.version) {
 		return nil
 	}
-	return fmt.Errorf("start the newer program %s: %w", newest.path, executeProgram(newest.path, os.Environ(), i.config.Program))
+	return fmt.Errorf("start the newer program %s: %w", newest.path, i.executeProgram(newest.path, os.Environ()))
+}
+
+func (i *Installer) executeProgram(path string, environment []string) error {
+	if err := i.checkProgram(path); err != nil {
+		return err
+	}
+	return executeProgram(path, environment, i.config.Program)
 }

@@ -94,7 +94,7 @@ func (l *Library) NewHandler(scope Scope) http.Handler {
 
 type fileHandler func(response http.ResponseWriter, request *http.Request, film *Film, file playback.File)
 
-// resolveFile finds the file that a URL of buildURL names, and ends the response when its pack leaves the scope.
+// resolveFile finds the file that a URL of buildURL names. Package playback checks the scope of the pack from which it reads.
 func (h *handler) resolveFile(serve fileHandler) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
 		version, _, _ := strings.Cut(request.PathValue("name"), ".")
@@ -107,22 +107,19 @@ func (h *handler) resolveFile(serve fileHandler) http.HandlerFunc {
 			writeError(response, err)
 			return
 		}
-		serve(fileWriter{response, h, film.Pack, films.GetVideoType(request.URL.Path) != ""}, request, film, file)
+		file.IsPublicOnly = h.scope == PublicPacks
+		serve(fileWriter{response, h, films.GetVideoType(request.URL.Path) != ""}, request, film, file)
 	}
 }
 
-// fileWriter checks the scope before each write, and records the time of one for a video.
+// fileWriter records the time of each write of a video.
 type fileWriter struct {
 	http.ResponseWriter
 	handler *handler
-	pack    string
 	isVideo bool
 }
 
 func (w fileWriter) Write(data []byte) (int, error) {
-	if !w.handler.listVisiblePacks(w.handler.scope)[w.pack] {
-		return 0, errNotListed
-	}
 	if w.isVideo {
 		w.handler.member.Playback().RecordPlayback()
 	}

@@ -82,6 +82,7 @@ func (l *Library) ServeFile(response http.ResponseWriter, request *http.Request,
 		http.Error(response, "files are read-only; expected GET or HEAD", http.StatusMethodNotAllowed)
 		return
 	}
+	defer page.KeepConnection(request)()
 	l.responseCount.Add(1)
 	defer l.responseCount.Add(-1)
 	reader, err := l.Open(request.Context(), file)

@@ -76,5 +76,5 @@ func (i *fileIndex) newLocation(pack Pack, fileIndex int, exists bool) location 
 		return location{}
 	}
 	entry := i.selection.Files[fileIndex]
-	return location{File{entry.Path, i.versions[fileIndex], entry.Size}, pack, i.selection, fileIndex}
+	return location{File{Path: entry.Path, Version: i.versions[fileIndex], Size: entry.Size}, pack, i.selection, fileIndex}
 }

@@ -59,6 +59,8 @@ type Pack struct {
 	Rate float64
 	// IsPaused means that the member has paused the download.
 	IsPaused bool
+	// IsRestricted means that the pack is for a group.
+	IsRestricted bool
 }
 
 // File identifies the contents of a file.
@@ -67,6 +69,8 @@ type File struct {
 	Path    string `json:"path"`
 	Version string `json:"version"`
 	Size    int64  `json:"bytes"`
+	// IsPublicOnly hides the packs with IsRestricted, at every read. A result keeps the value of the request.
+	IsPublicOnly bool `json:"-"`
 }
 
 // Library gives access to the files of whichever peer is attached. The zero value has none.
@@ -128,6 +132,9 @@ func (l *Library) locateFile(file File) (found location, err error) {
 	packs, isKnown := member.ListPacks()
 	hasPath := false
 	for _, pack := range packs {
+		if pack.IsRestricted && file.IsPublicOnly {
+			continue
+		}
 		index := l.indexFiles(pack, packs)
 		if index == nil {
 			isKnown = false
@@ -146,6 +153,7 @@ func (l *Library) locateFile(file File) (found location, err error) {
 	case found.selection != nil && (member.IsTakenDown(found.getEntry()) || found.selection.IsTakenDown(found.index)):
 		return location{}, ErrTakenDown
 	case found.selection != nil:
+		found.IsPublicOnly = file.IsPublicOnly
 		return found, nil
 	case hasPath:
 		return found, ErrReplaced

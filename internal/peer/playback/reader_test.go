@@ -194,3 +194,22 @@ func TestReaderCountIsLimited(t *testing.T) {
 		t.Errorf("actual %v, expected %v", err, ErrTooManyReaders)
 	}
 }
+
+func TestPublicReaderEndsWhenItsPackIsRestricted(t *testing.T) {
+	f := newFixture(t)
+	f.publishFiles(map[string][]byte{"film.mp4": drawBytes(1, 4*testPieceSize)})
+	f.deliverAll()
+	reader, err := f.Open(t.Context(), File{Path: "film.mp4", IsPublicOnly: true})
+	f.requireSuccess(err)
+	defer reader.Close()
+	_, err = reader.Read(make([]byte, 1))
+	f.requireSuccess(err)
+	f.updateState(func() { f.pack.IsRestricted = true })
+	if count, err := reader.Read(make([]byte, 1)); count > 0 || err == nil {
+		t.Errorf("Read: actual %d bytes and error %v, expected only an error", count, err)
+	}
+	if _, err := f.Open(t.Context(), reader.File()); !errors.Is(err, ErrNotFound) {
+		t.Errorf("Open: actual %v, expected %v", err, ErrNotFound)
+	}
+	f.openReader("film.mp4")
+}

@@ -29,8 +29,8 @@ import (
 
 // Limits of logins: for each address, and for all together, since a device can take many addresses.
 const (
-	clientLoginBurst    = 5
-	clientLoginInterval = 12 // seconds
+	clientLoginBurst    = 5  // in any clientLoginInterval
+	clientLoginInterval = 60 // seconds
 	totalLoginBurst     = 20
 	totalLoginInterval  = 3 // seconds
 
@@ -51,7 +51,7 @@ type Gate struct {
 	profileDirectory string
 	hostName         string
 	secret           string
-	clientLogins     *keyedlimit.Limiter[netip.Addr]
+	clientLogins     *keyedlimit.Limiter[loginSlot]
 	totalLogins      *rate.Limiter
 }
 
@@ -59,7 +59,7 @@ type Gate struct {
 func NewGate(profileDirectory, hostName string) *Gate {
 	return &Gate{
 		profileDirectory: profileDirectory, hostName: hostName, secret: rand.Text(),
-		clientLogins: keyedlimit.New[netip.Addr](1.0/clientLoginInterval, clientLoginBurst),
+		clientLogins: keyedlimit.New[loginSlot](1.0/clientLoginInterval, 1),
 		totalLogins:  rate.NewLimiter(1.0/totalLoginInterval, totalLoginBurst),
 	}
 }
@@ -108,11 +108,26 @@ func (g *Gate) deriveTokens(hash []byte) Tokens {
 	return Tokens{digest[:sha256.Size], digest[sha256.Size:]}
 }
 
+// loginSlot admits one login in clientLoginInterval. One bucket of clientLoginBurst tokens would admit almost twice as many in the first.
+type loginSlot struct {
+	client netip.Addr
+	index  int
+}
+
+func (g *Gate) takeLoginSlot(client netip.Addr) bool {
+	for index := range clientLoginBurst {
+		if g.clientLogins.AllowEvent(loginSlot{client, index}) {
+			return true
+		}
+	}
+	return false
+}
+
 // ServeLogin takes the password as a JSON string, and answers with Tokens.API as one.
 func (g *Gate) ServeLogin(response http.ResponseWriter, request *http.Request) {
-	if !g.clientLogins.AllowEvent(getClientAddress(request)) || !g.totalLogins.Allow() {
+	if !g.takeLoginSlot(getClientAddress(request)) || !g.totalLogins.Allow() {
 		response.Header().Set("Retry-After", fmt.Sprint(clientLoginInterval))
-		http.Error(response, fmt.Sprintf("too many attempts; wait %d seconds", clientLoginInterval), http.StatusTooManyRequests)
+		http.Error(response, fmt.Sprintf("too many attempts; wait up to %d seconds", clientLoginInterval), http.StatusTooManyRequests)
 		return
 	}
 	var password string

@@ -84,7 +84,11 @@ func TestLoginsAreLimitedForEachAddressAndInAll(t *testing.T) {
 		if actual, expected := countChecked(func(index int) string { return fmt.Sprint("10.0.1.", index) }), totalLoginBurst-clientLoginBurst; actual != expected {
 			t.Errorf("other addresses: actual %d attempts, expected %d", actual, expected)
 		}
-		time.Sleep((clientLoginInterval + 1) * time.Second)
+		time.Sleep(time.Minute - time.Second)
+		if actual := countChecked(func(int) string { return "10.0.0.1" }); actual != 0 {
+			t.Errorf("one address: actual %d more attempts within the minute, expected none", actual)
+		}
+		time.Sleep(2 * time.Second)
 		if actual := sendLogin(gate, "10.0.0.1", "nas", "", testPassword).Code; actual != http.StatusOK {
 			t.Errorf("after the interval: actual status %d, expected 200", actual)
 		}

@@ -29,6 +29,9 @@ type api struct {
 	isQuitting atomic.Bool
 	// offeredText is the last link that no page has shown yet.
 	offeredText atomic.Pointer[string]
+	// pagePlayerToken replaces the player's token in the requests of the local page. It ends with the process, because
+	// a page that was left open sends it to any program that takes the port.
+	pagePlayerToken string
 }
 
 type statusResponse struct {
@@ -39,6 +42,8 @@ type statusResponse struct {
 	Outlook      outlook     `json:"outlook"`
 	Proxy        proxyForm   `json:"proxy"`
 	IsRemote     bool        `json:"remote"`
+	// PlayerPath is where the page itself requests the library.
+	PlayerPath string `json:"player_path"`
 }
 
 func (a *api) getStatus(ctx context.Context, _ struct{}) (any, error) {
@@ -54,9 +59,10 @@ func (a *api) getStatus(ctx context.Context, _ struct{}) (any, error) {
 	if remotePath != "" && status.Live.PlayerURL != "" {
 		status.Live.PlayerURL = remotePath
 	}
+	playerPath := cmp.Or(remotePath, "/"+a.pagePlayerToken+"/")
 	form := describeProxy(current.Proxy)
 	current.Proxy = ""
-	return statusResponse{current, status, status.IsLate(), status.RequiredRate(), buildOutlook(status, current.preferences, failure), form, remotePath != ""}, nil
+	return statusResponse{current, status, status.IsLate(), status.RequiredRate(), buildOutlook(status, current.preferences, failure), form, remotePath != "", playerPath}, nil
 }
 
 // setPreferences changes only the fields that change has.

@@ -33,7 +33,7 @@ func (a *api) addFilmMethods(methods *http.ServeMux) {
 // getScreenService returns that of the running peer.
 func (a *api) getScreenService() (*screenService, error) {
 	_, member, _ := a.member.getState()
-	if service := a.member.screens.Load(); service != nil && service.member == member {
+	if service := a.member.player.service.Load(); service != nil && service.member.Load() == member {
 		return service, nil
 	}
 	return nil, errNotRunning
@@ -72,5 +72,5 @@ func (a *api) setFilmPreference(_ context.Context, request filmPreferenceRequest
 		return nil, err
 	}
 	defer service.library.Refresh()
-	return nil, service.member.SetPreference(request.Preference, paths...)
+	return nil, service.member.Load().SetPreference(request.Preference, paths...)
 }

@@ -2,6 +2,7 @@ package ui
 
 import (
 	"context"
+	"crypto/rand"
 	"embed"
 	"encoding/json"
 	"net/http"
@@ -43,15 +44,24 @@ func (a *api) newMethods() *http.ServeMux {
 // newHandler serves the static files, which hold no data, the API and the player.
 func newHandler(a *api, token string) http.Handler {
 	methods := a.newMethods()
-	launches := &launcher{baseURL: "http://" + a.member.host + pageLaunchPrefix, targetURL: "/#" + token}
+	launches := &launcher{baseURL: "http://" + a.member.player.host + pageLaunchPrefix, targetURL: "/#" + token}
 	methods.HandleFunc("/api/"+launchMethod, launches.serveNewURL)
 
 	routes := page.NewRoutes(assets, "index.html")
 	routes.HandleFunc("GET "+pageLaunchPrefix, launches.redeemCode)
 	routes.HandleFunc("GET "+tokenProofPath, serveTokenProof(token))
+	routes.HandleFunc("GET "+challengeProofPath, func(response http.ResponseWriter, request *http.Request) {
+		serveChallengeProofs(response, request, append(a.member.player.listTokens(), token)...)
+	})
 	routes.Handle("POST /api/", requireToken(token, methods))
-	routes.HandleFunc("GET /", a.member.servePlayer)
-	routes.HandleFunc("POST /", a.member.servePlayer)
+	a.pagePlayerToken = rand.Text()
+	servePlayer := func(response http.ResponseWriter, request *http.Request) {
+		if !a.member.player.serveViewingRoutes(response, request, a.pagePlayerToken) {
+			a.member.servePlayer(response, request)
+		}
+	}
+	routes.HandleFunc("GET /", servePlayer)
+	routes.HandleFunc("POST /", servePlayer)
 	return page.Guard{}.Protect(routes)
 }
 

@@ -1,16 +1,12 @@
 package ui
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"net/http"
 	"net/url"
-	"path"
 	"path/filepath"
 	"time"
 
@@ -41,10 +37,11 @@ func lockProfile(ctx context.Context, config Config) (lock io.Closer, runningURL
 		}
 		if running := readPageURL(config.ProfileDirectory); running != nil {
 			var state desktopResponse
-			code := callRunningProcess(ctx, running, "desktop", nil, &state)
-			if code == http.StatusNotFound || state.Version.IsOlderThan(config.Desktop.Version) {
-				callRunningProcess(ctx, running, "quit", nil, new(any))
-			} else if code == http.StatusOK {
+			switch err := (memberClient{baseURL: running}).callMethod(ctx, "desktop", nil, &state); {
+			case errors.Is(err, errUnproven), state.Version.IsOlderThan(config.Desktop.Version):
+				// An older build has no proof. If another program has the port, the token is that of a process that has ended.
+				_ = memberClient{baseURL: running, skipsProof: true}.callMethod(ctx, "quit", nil, nil) // The next turn shows the result.
+			case err == nil:
 				return nil, running.String(), nil
 			}
 		}
@@ -79,27 +76,4 @@ func readPageURL(profileDirectory string) *url.URL {
 		return nil
 	}
 	return parsed
-}
-
-// callRunningProcess calls a method of the page's or the player's API. The status code is zero without a valid response.
-func callRunningProcess(ctx context.Context, pageURL *url.URL, method string, input, output any) (statusCode int) {
-	body, err := json.Marshal(input)
-	if err != nil {
-		return 0
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+pageURL.Host+path.Join("/", pageURL.Path, "api", method), bytes.NewReader(body))
-	if err != nil {
-		return 0
-	}
-	request.Close = true
-	request.Header.Set("Authorization", "Bearer "+pageURL.Fragment)
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return 0
-	}
-	defer response.Body.Close()
-	if response.StatusCode == http.StatusOK && json.NewDecoder(io.LimitReader(response.Body, maxRequestSize)).Decode(output) != nil {
-		return 0
-	}
-	return response.StatusCode
 }

@@ -1,6 +1,8 @@
 package ui
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -35,6 +37,17 @@ func startBuild(t *testing.T, profile string, version buildversion.Version) (url
 	}()
 	t.Cleanup(func() { <-done })
 	return <-urls, done
+}
+
+// callRunningProcess returns the status of a call without the proof, or zero without an answer.
+func callRunningProcess(ctx context.Context, pageURL *url.URL, method string, input, output any) (statusCode int) {
+	err := memberClient{baseURL: pageURL, skipsProof: true}.callMethod(ctx, method, input, output)
+	if refusal, isRefusal := errors.AsType[*refusalError](err); isRefusal {
+		return refusal.statusCode
+	} else if err != nil {
+		return 0
+	}
+	return http.StatusOK
 }
 
 func checkRunningVersion(t *testing.T, profile string, expected buildversion.Version) {

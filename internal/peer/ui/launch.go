@@ -16,11 +16,10 @@ import (
 
 const (
 	// launchCodeLifetime allows for a browser's first start, and for a prompt to choose one.
-	launchCodeLifetime   = 10 * time.Minute
-	launchRequestTimeout = 10 * time.Second
-	launchMethod         = "launch-url"
-	pageLaunchPrefix     = "/launch/"
-	playerLaunchPrefix   = "/launch-player/"
+	launchCodeLifetime = 10 * time.Minute
+	launchMethod       = "launch-url"
+	pageLaunchPrefix   = "/launch/"
+	playerLaunchPrefix = "/launch-player/"
 )
 
 // launcher issues single-use URLs that redirect to a URL with a token. A browser is started
@@ -61,11 +60,9 @@ func RequestLaunchURL(ctx context.Context, targetURL string) string {
 	if runtime.GOOS == "windows" {
 		return targetURL
 	}
-	ctx, cancel := context.WithTimeout(ctx, launchRequestTimeout)
-	defer cancel()
 	var launchURL string
 	if parsed, err := url.Parse(targetURL); err == nil {
-		callRunningProcess(ctx, parsed, launchMethod, nil, &launchURL)
+		_ = memberClient{baseURL: parsed}.callMethod(ctx, launchMethod, nil, &launchURL) // launchURL is then empty.
 	}
 	return cmp.Or(launchURL, targetURL)
 }

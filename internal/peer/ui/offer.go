@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"path/filepath"
 
 	"pollen/internal/platform/buildversion"
@@ -58,8 +57,9 @@ func OfferLink(ctx context.Context, profileDirectory string, version buildversio
 	for {
 		if running := readPageURL(profileDirectory); running != nil {
 			var state desktopResponse
-			isCurrent := callRunningProcess(ctx, running, "desktop", nil, &state) == http.StatusOK && !state.Version.IsOlderThan(version)
-			if isCurrent && callRunningProcess(ctx, running, offerMethod, link, new(any)) == http.StatusOK {
+			client := memberClient{baseURL: running}
+			isCurrent := client.callMethod(ctx, "desktop", nil, &state) == nil && !state.Version.IsOlderThan(version)
+			if isCurrent && client.callMethod(ctx, offerMethod, link, nil) == nil {
 				return running.String(), nil
 			}
 		}

@@ -2,11 +2,11 @@ package ui
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/netip"
-	"strings"
 
 	"pollen/internal/peer/remote"
 	"pollen/internal/platform/page"
@@ -74,10 +74,11 @@ func newRemoteHandler(a *api, gate *remote.Gate) http.Handler {
 	})
 	servePlayer := func(response http.ResponseWriter, request *http.Request) {
 		tokens, areValid := gate.ReadTokens()
-		token, _, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
-		if service := a.member.screens.Load(); service != nil && areValid && page.MatchesSecret(token, tokens.Player) {
-			http.StripPrefix("/"+token, service.newViewingRoutes()).ServeHTTP(response, request)
-		} else {
+		isCurrent := func() bool {
+			current, areValid := gate.ReadTokens()
+			return areValid && current == tokens
+		}
+		if !areValid || !a.member.player.serveViewingRoutes(sessionWriter{response, isCurrent}, request, tokens.Player) {
 			http.NotFound(response, request)
 		}
 	}
@@ -89,3 +90,19 @@ func newRemoteHandler(a *api, gate *remote.Gate) http.Handler {
 func refuseRemoteRequest(response http.ResponseWriter, _ *http.Request) {
 	http.Error(response, "This works only on the computer that runs Pollen.", http.StatusForbidden)
 }
+
+// sessionWriter ends a response that is under way once isCurrent returns false.
+type sessionWriter struct {
+	http.ResponseWriter
+	isCurrent func() bool
+}
+
+func (w sessionWriter) Write(data []byte) (int, error) {
+	if !w.isCurrent() {
+		return 0, errors.New("the password has changed")
+	}
+	return w.ResponseWriter.Write(data)
+}
+
+// Unwrap is for http.ResponseController.
+func (w sessionWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -5,17 +5,21 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"pollen/internal/peer"
 	"pollen/internal/peer/dlna"
 	"pollen/internal/peer/library"
+	"pollen/internal/peer/playback"
 	"pollen/internal/peer/screens"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/page"
@@ -27,6 +31,7 @@ const (
 	LibraryPath          = "library/"
 	screensMethod        = "screens"
 	controlTokenFileName = "screens.token"
+	screensLockName      = "screens.lock"
 )
 
 // controlTokenPattern matches the results of rand.Text.
@@ -64,16 +69,25 @@ type SwitchStatus struct {
 	Problem    string `json:"problem,omitempty"`
 }
 
-// screenService is the library of one peer, and the switches that share it with other devices.
+// screenService is the library of the latest peer of one state directory, and the switches that share it with other devices.
 type screenService struct {
-	member      *peer.Peer
+	member      atomic.Pointer[peer.Peer]
 	library     *library.Library
 	libraryPage http.Handler // for paths that begin with "/" and LibraryPath
 	switches    map[string]*screens.Switch
+	// lock is that of screensLockName, from before the switches have read their files until they have stopped.
+	lock io.Closer
+
+	// Set by mountPlayer.
+	playerURL     *url.URL
+	playerHandler http.HandlerFunc
+	controlToken  string
 }
 
 func newScreenService(member *peer.Peer) *screenService {
-	s := &screenService{member: member, library: library.New(member), switches: map[string]*screens.Switch{}}
+	s := &screenService{switches: map[string]*screens.Switch{}}
+	s.member.Store(member)
+	s.library = library.New(s)
 	routes := page.NewRoutes(assets, "screen.html")
 	routes.HandleFunc("GET /status", s.serveStatus)
 	films := s.library.NewHandler(library.AllPacks)
@@ -86,9 +100,32 @@ func newScreenService(member *peer.Peer) *screenService {
 	return s
 }
 
-// start resumes the switches that are on. stop closes every socket that they have opened.
+// ListPacks implements library.Member.
+func (s *screenService) ListPacks() []peer.PackListing { return s.member.Load().ListPacks() }
+
+// RequestFileTables implements library.Member.
+func (s *screenService) RequestFileTables() { s.member.Load().RequestFileTables() }
+
+// Playback implements library.Member.
+func (s *screenService) Playback() *playback.Library { return s.member.Load().Playback() }
+
+func (s *screenService) isUsableFor(member *peer.Peer) bool {
+	return s.member.Load().StateDirectory() == member.StateDirectory() && !disk.IsLockLost(s.lock)
+}
+
+func (s *screenService) setMember(member *peer.Peer) {
+	member.SetPlayerURL(s.playerURL.String())
+	s.member.Store(member)
+}
+
+func (s *screenService) serveLivePlayer(response http.ResponseWriter, request *http.Request) {
+	s.member.Load().Player().ServeHTTP(response, request)
+}
+
+// start resumes the switches that are on. stop closes every socket that they have opened, and lock.
 func (s *screenService) start() (stop func()) {
 	return wait.StartTask(context.Background(), func(ctx context.Context) {
+		defer s.lock.Close()
 		var running sync.WaitGroup
 		for _, current := range s.switches {
 			running.Go(func() { current.Run(ctx) })
@@ -99,7 +136,7 @@ func (s *screenService) start() (stop func()) {
 
 // serveStatus tells the library's page of a broadcast. Unlike the player's status, it does not start trading the stream.
 func (s *screenService) serveStatus(response http.ResponseWriter, _ *http.Request) {
-	status := s.member.CachedStatus()
+	status := s.member.Load().CachedStatus()
 	page.WriteJSON(response, map[string]any{"name": status.Name, "on_air": status.Live.IsOnAir, "live_message": status.Live.Message, "ceremony": status.Live.Ceremony})
 }
 
@@ -109,8 +146,8 @@ func (s *screenService) newViewingRoutes() http.Handler {
 	routes := http.NewServeMux()
 	routes.Handle("GET /"+LibraryPath, s.libraryPage)
 	routes.Handle("POST /"+LibraryPath, s.libraryPage)
-	routes.Handle("GET /", s.member.Player())
-	routes.Handle("POST /skipped", s.member.Player())
+	routes.HandleFunc("GET /", s.serveLivePlayer)
+	routes.HandleFunc("POST /skipped", s.serveLivePlayer)
 	routes.HandleFunc("POST /", refuseRemoteRequest)
 	return routes
 }
@@ -133,18 +170,20 @@ func (s *screenService) serveTelevisions(ctx context.Context, endpoint screens.E
 }
 
 func (s *screenService) getServerName() string {
-	return cmp.Or(s.member.CachedStatus().Name, "Films") + " (Pollen)"
+	return cmp.Or(s.member.Load().CachedStatus().Name, "Films") + " (Pollen)"
 }
 
 // newSwitchHandler serves "pollen screens". The player's token does not suffice, because it is pasted into other programs.
 func (s *screenService) newSwitchHandler(logger *slog.Logger) http.Handler {
-	token, err := readControlToken(s.member.StateDirectory())
+	stateDirectory := s.member.Load().StateDirectory()
+	token, err := readControlToken(stateDirectory)
 	if err != nil {
 		token = rand.Text()
-		if err := os.WriteFile(filepath.Join(s.member.StateDirectory(), controlTokenFileName), []byte(token), 0o600); err != nil {
+		if err := os.WriteFile(filepath.Join(stateDirectory, controlTokenFileName), []byte(token), 0o600); err != nil {
 			logger.Warn(`"pollen screens" will not work until the next start`, "error", err)
 		}
 	}
+	s.controlToken = token
 	return page.Guard{}.Protect(requireToken(token, adaptMethod(s.changeSwitch)))
 }
 
@@ -194,9 +233,31 @@ func (s *screenService) describeSwitch(name string) SwitchStatus {
 
 // RequestScreens sends request to the member that runs in stateDirectory, with playerURL.
 func RequestScreens(ctx context.Context, stateDirectory, playerURL string, request ScreensRequest) (status ScreensStatus, err error) {
-	token, err := readControlToken(stateDirectory)
+	baseURL, err := url.Parse(playerURL)
 	if err == nil {
-		err = requestJSON(ctx, http.MethodPost, playerURL+"api/"+screensMethod, token, request, &status)
+		baseURL.Fragment, err = readControlToken(stateDirectory)
+	}
+	if err == nil {
+		err = memberClient{baseURL: baseURL}.callMethod(ctx, screensMethod, request, &status)
 	}
 	return status, err
+}
+
+// ChangeStoppedScreens applies ActionTurnOff or ActionRevoke to the files in stateDirectory. It fails with
+// disk.ErrLocked while a process, even a suspended one, has read those files and would not read them again.
+func ChangeStoppedScreens(stateDirectory string, request ScreensRequest) error {
+	stateLock, err := disk.LockExistingDirectory(disk.OS{}, stateDirectory)
+	if err != nil {
+		return err
+	}
+	defer stateLock.Close()
+	if lock, err := (disk.OS{}).LockFile(filepath.Join(stateDirectory, screensLockName), false); err == nil {
+		defer lock.Close()
+	} else if !disk.IsFull(err) { // No process has locked a file that does not exist.
+		return err
+	}
+	if request.Action == ActionRevoke {
+		return screens.RevokeStopped(stateDirectory, request.Switch)
+	}
+	return screens.TurnOffStopped(stateDirectory, request.Switch)
 }

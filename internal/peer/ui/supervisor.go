@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"pollen/internal/peer"
@@ -21,10 +20,9 @@ const restartInterval = 3 * time.Second
 
 // supervisor keeps one peer running with the current settings.
 type supervisor struct {
-	config  Config
-	host    string                           // of the HTTP server, or empty if it could not start
-	player  atomic.Pointer[http.HandlerFunc] // of the latest peer
-	screens atomic.Pointer[screenService]    // likewise
+	config Config
+	// player has the host of the page's HTTP server, or none if that could not start.
+	player Player
 	// playback is shared by the peers, so that a film plays on when one is replaced.
 	playback playback.Library
 
@@ -48,12 +46,17 @@ func newSupervisor(config Config) (*supervisor, error) {
 // supervisePeer restarts the peer after each failure, because the user can remove most
 // causes, such as a disk that is too full. It returns nil or install.ErrRestart.
 func (s *supervisor) supervisePeer(ctx context.Context) error {
-	for ctx.Err() == nil {
+	defer s.player.Stop()
+	for formerInvitation := (*identity.Invitation)(nil); ctx.Err() == nil; {
 		peerContext, restart := context.WithCancel(ctx)
 		s.mutex.Lock()
 		s.restart = restart
 		current, invitation := s.settings, s.invitation
 		s.mutex.Unlock()
+		if invitation != formerInvitation { // The next peer may be another member's.
+			s.player.Stop()
+			formerInvitation = invitation
+		}
 
 		var retry <-chan time.Time
 		if current.StateName != "" {
@@ -65,7 +68,9 @@ func (s *supervisor) supervisePeer(ctx context.Context) error {
 				restart()
 				continue
 			}
-			s.setPeer(nil, err)
+			if s.setPeer(nil, err); err != nil {
+				s.player.Stop()
+			}
 			if !isFinalFailure(err) {
 				retry = time.After(restartInterval)
 			}
@@ -99,12 +104,8 @@ func (s *supervisor) runPeer(ctx context.Context, current settings, invitation *
 	if err != nil {
 		return err
 	}
-	if s.host != "" {
-		service := newScreenService(member)
-		player := mountPlayer(service, s.host, config.Logger)
-		defer service.start()()
-		s.screens.Store(service)
-		s.player.Store(&player)
+	if s.player.host != "" {
+		s.player.Attach(member, config.Logger)
 	}
 	s.setPeer(member, nil)
 	defer wait.StartTask(ctx, member.TuneRuntime)()
@@ -131,9 +132,12 @@ func (s *supervisor) sumSentBytes(member *peer.Peer, sentBytes int64) int64 {
 	return s.formerSentBytes + s.sentBytes
 }
 
+// servePlayer does not answer 404 for a member that is starting, because players take that for a withdrawn film.
 func (s *supervisor) servePlayer(response http.ResponseWriter, request *http.Request) {
-	if player := s.player.Load(); player != nil {
-		player.ServeHTTP(response, request)
+	if service := s.player.service.Load(); service != nil {
+		service.playerHandler(response, request)
+	} else if current, _, _ := s.getState(); current.StateName != "" {
+		http.Error(response, playback.ErrUnavailable.Error(), http.StatusServiceUnavailable)
 	} else {
 		http.NotFound(response, request)
 	}

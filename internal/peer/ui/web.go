@@ -102,7 +102,7 @@ func servePage(a *api) (stop func(), err error) {
 	}
 	url := fmt.Sprintf("http://%s/#%s", listener.Addr(), token)
 	stopRecording := recordPageURL(a.config, url)
-	a.member.host = listener.Addr().String()
+	a.member.player.host = listener.Addr().String()
 	stopServer := startServer(listener, newHandler(a, token), a.config.Logger)
 	a.config.OnReady(url)
 	return func() { stopRecording(); stopServer() }, nil

@@ -37,3 +37,22 @@ func TestSilentSocketsAreEvictedAndBlockNoRequest(t *testing.T) {
 	}
 	response.Body.Close()
 }
+
+func TestSilentSocketsEvictNoKeptResponse(t *testing.T) {
+	limit := newConnectionLimit()
+	playing, _ := net.Pipe()
+	limit.updateOrder(playing, http.StateActive)
+	release := KeepConnection(new(http.Request).WithContext(limit.deriveContext(t.Context(), playing)))
+	connectSilently := func() (evicted net.Conn) {
+		silent, _ := net.Pipe()
+		return limit.updateOrder(silent, http.StateNew)
+	}
+	for index := range 2 * maxConnectionCount {
+		if connectSilently() == playing {
+			t.Fatalf("socket %d has evicted the kept connection", index)
+		}
+	}
+	if release(); connectSilently() != playing {
+		t.Error("the oldest connection stays after its release")
+	}
+}

@@ -49,7 +49,8 @@ func WriteJSON(response http.ResponseWriter, value any) {
 // the listener and every connection.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	server := &http.Server{Handler: handler, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, MaxHeaderBytes: maxHeaderBytes}
-	server.ConnState = newConnectionLimit().recordState
+	limit := newConnectionLimit()
+	server.ConnState, server.ConnContext = limit.recordState, limit.deriveContext
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)

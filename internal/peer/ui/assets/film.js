@@ -50,7 +50,7 @@ const mustWait = (readiness) => readiness?.state === "waiting" || Boolean(readin
 
 const joinFacts = (...facts) => facts.filter(Boolean).join(" · ");
 
-// createFilmDialog takes controls only on the member's own page: setPreference(id, preference) and openFile(path).
+// createFilmDialog takes controls only on the member's own page: getLastingURL(), setPreference(id, preference) and openFile(path).
 export function createFilmDialog({ getBaseURL, controls, onChange }) {
   appendMarkup(document.querySelector("main"), markup);
   const dialog = getElement("film");
@@ -81,8 +81,9 @@ export function createFilmDialog({ getBaseURL, controls, onChange }) {
       getElement("film-extras").dataset.ids = extras.map(({ id }) => id).join();
       getElement("film-extras").replaceChildren(...extras.map(({ id, title }) => createElement("button", { value: id, textContent: title })));
     }
-    if (getElement("film-address").value !== getBaseURL() + film.video_url) getElement("film-address").value = getBaseURL() + film.video_url;
-    getElement("film-playlist").href = getBaseURL() + film.playlist_url;
+    const lastingURL = controls?.getLastingURL() ?? getBaseURL();
+    if (getElement("film-address").value !== lastingURL + film.video_url) getElement("film-address").value = lastingURL + film.video_url;
+    getElement("film-playlist").href = lastingURL + film.playlist_url;
     player.listSubtitles(film, getBaseURL());
   }
 

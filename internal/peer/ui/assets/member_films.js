@@ -8,7 +8,9 @@ const refreshMilliseconds = 2000;
 // That many IDs fit in one request.
 const batchSize = 5000;
 
+// The page makes its own requests below libraryURL, whose token ends with the program. That of playerURL lasts, for other players.
 let playerURL = "";
+let libraryURL = "";
 let choices = [];
 let availableBytes = null;
 // The size of the download for which the chooser was last considered.
@@ -60,8 +62,8 @@ async function offerChoice({ missing_bytes, film_count }) {
 }
 
 const films = mountFilms({
-  getBaseURL: () => playerURL && `${playerURL}library/`,
-  controls: { setPreference: (id, preference) => setPreference([id], preference), openFile: (path) => callMethod("open", { path }) },
+  getBaseURL: () => libraryURL,
+  controls: { getLastingURL: () => `${playerURL}library/`, setPreference: (id, preference) => setPreference([id], preference), openFile: (path) => callMethod("open", { path }) },
   onListing: offerChoice,
 });
 getElement("films-header").append(getElement("fit-open"));
@@ -100,10 +102,10 @@ async function refreshSwitches() {
 const refreshAll = () => Promise.all([films.refresh(), refreshSwitches()]);
 
 // setPlayerURL takes the player's address from the status. An open film keeps the last one while the peer restarts.
-export function setPlayerURL(url) {
+export function setPlayerURL(url, pagePath) {
   const sameOriginURL = url ? location.origin + new URL(url, location.href).pathname : playerURL;
   if (sameOriginURL === playerURL) return;
-  playerURL = sameOriginURL;
+  [playerURL, libraryURL] = [sameOriginURL, `${location.origin}${pagePath}library/`];
   refreshAll();
 }
 
