@@ -54,8 +54,8 @@ func TestSeparateCoordinatorCountsAsTheFirstServer(t *testing.T) {
 	requireNoError(t, err)
 	s.Server = coordinator
 	s.waitUntil("the coordinator listens", func() bool { return strings.Contains(coordinator.ReadLog(), "coordinator listening") })
-	if coordinator.Stop(); s.Operator.ClaimFirstServe() {
-		t.Error("ClaimFirstServe is true, although members may have joined")
+	if coordinator.Stop(); s.Operator.ClaimFirstStart(s.Operator.Catalog().Coordinators[0]) {
+		t.Error("ClaimFirstStart is true, although members may have joined")
 	}
 }
 

@@ -49,11 +49,8 @@ func addRoleFlags(command *cobra.Command, name *string, index *int, listenAddres
 func (o *standaloneOptions) runProcess(ctx context.Context, process *server.Process) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		if o.config.Coordinator != nil {
-			if o.dashboard.address != "off" || o.dashboard.webhookURL != "" {
-				return o.dashboard.runWithDashboard(ctx, o.config, process)
-			}
-			o.config.Directory.ClaimFirstServe() // Members can now join, and a later dashboard will lack their reports.
+		if o.config.Coordinator != nil && (o.dashboard.address != "off" || o.dashboard.webhookURL != "") {
+			return o.dashboard.runWithDashboard(ctx, o.config, process)
 		}
 		return process.Run(ctx, nil)
 	})

@@ -67,6 +67,10 @@ type Config struct {
 	OriginRestarts <-chan struct{}
 	// StateDirectory exists and belongs to this coordinator alone; "" keeps nothing.
 	StateDirectory string
+	// Registrations may be nil.
+	Registrations *RegistrationLog
+	// RecordCurrent, if not nil, receives each wire.Document.StorageSequence of a command, with the Host.LocalTime of its arrival.
+	RecordCurrent func(checkTime time.Duration, sequence uint64)
 	// Match is the matching policy for packs.
 	Match match.Config
 	// Observer, if not nil, receives the member reports of every coordinator.
@@ -85,6 +89,7 @@ type Coordinator struct {
 	unevenSwaps *unevenSwaps
 	devices     *deviceTable
 	updates     updateTable
+	uptime      uptime
 	// memberMessages outlives the sessions, so that registering again gains a member nothing.
 	memberMessages *keyedlimit.Limiter[identity.MemberID]
 	tasks          sync.WaitGroup
@@ -116,6 +121,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 		c.persistDevices(ctx)
 	}
 	c.tasks.Go(func() { c.followCatalog(ctx) })
+	c.tasks.Go(func() { c.uptime.followClock(ctx, c.config.Host) })
 	c.tasks.Go(func() { c.broadcastDocuments(ctx) })
 	c.tasks.Go(func() { c.introduceDonors(ctx) })
 	c.tasks.Go(func() { c.broadcastOriginRestarts(ctx) })
@@ -179,6 +185,9 @@ func (c *Coordinator) serveInbound(ctx context.Context, conn *transport.Conn) er
 // answerDocument accepts one document from a server and confirms it.
 func (c *Coordinator) answerDocument(conn *transport.Conn, document *wire.Document) error {
 	if document.Kind != wire.StreamDocument {
+		if document.StorageSequence != 0 && conn.Remote().Role != identity.RoleFeed && c.config.RecordCurrent != nil {
+			c.config.RecordCurrent(c.config.Host.LocalTime(), document.StorageSequence)
+		}
 		return catalogsync.Answer(conn, c.config.Catalogs, document, c.config.DescribeServer)
 	}
 	if len(document.Data) > 0 { // An empty one only asks for the version.

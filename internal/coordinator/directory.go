@@ -72,9 +72,7 @@ func (d *directory) publishSessionLocked(session *session, isNew bool) {
 		d.swarms.removeListing(session.member)
 		delete(d.listedLocally, session.member)
 	}
-	row := wire.StatusRow{Member: session.member, Online: true, Reachability: session.route.Reachability, Report: session.report}
-	row.Report.Generation, row.Report.HasExited = session.generation, false
-	d.statusTable.putRow(row, session.reportTime, isNew)
+	d.statusTable.putRow(session.buildStatusRow(), session.reportTime, isNew)
 }
 
 func (d *directory) removeSession(session *session, hasExited bool) {

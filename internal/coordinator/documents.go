@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/exchange/metadata"
@@ -174,11 +175,16 @@ func (c *Coordinator) listRevocation(versions wire.Versions, maxBytes int) []wir
 	return messages
 }
 
-// removeIfRevoked leaves a large update to the member's next registration.
+// removeIfRevoked leaves a large update to the member's next registration. A member that gets its revocation may still send its last report.
 func (c *Coordinator) removeIfRevoked(session *session) {
 	if c.config.Catalogs.IsRevoked(session.member) {
-		session.outbox.Enqueue(c.listRevocation(session.getDocuments().versions, wire.MaxPushBytes)...)
+		revocation := c.listRevocation(session.getDocuments().versions, wire.MaxPushBytes)
+		session.outbox.Enqueue(revocation...)
 		c.directory.removeSession(session, false)
-		session.outbox.CloseWhenSent()
+		if len(revocation) == 0 {
+			session.outbox.CloseWhenSent()
+		} else {
+			time.AfterFunc(lastReportTimeout, session.outbox.CloseWhenSent)
+		}
 	}
 }

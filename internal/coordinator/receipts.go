@@ -11,13 +11,12 @@ import (
 // clockRefreshInterval keeps the drift of a member's uptime against this clock far below a second.
 const clockRefreshInterval = 15 * time.Minute
 
-// acceptReport makes report the session's, with a receipt for each period, and sends the new receipts. A revoked member gets none.
+// acceptReport makes report the session's, with a receipt for each period, and sends the new receipts. A revoked member gets no signed one.
 func (c *Coordinator) acceptReport(ctx context.Context, session *session, report wire.Report) error {
-	if c.config.Catalogs.IsRevoked(session.member) {
-		session.report, session.reportTime = report, time.Now()
-		return nil
+	isRevoked := c.config.Catalogs.IsRevoked(session.member)
+	if !isRevoked {
+		c.updates.recordReport(c.config.Catalogs.Current(), session.member, &report)
 	}
-	c.updates.recordReport(c.config.Catalogs.Current(), session.member, &report)
 	answer := &wire.Receipts{ByPeriod: map[uint32]wire.Receipt{}}
 	for index := range report.Periods {
 		period := &report.Periods[index]
@@ -29,6 +28,9 @@ func (c *Coordinator) acceptReport(ctx context.Context, session *session, report
 			period.Receipt = session.report.Periods[known].Receipt // The report has crossed the answer to the previous one.
 			continue
 		}
+		if isRevoked && period.Content != 0 {
+			continue
+		}
 		if err := c.memberMessages.WaitForTokens(ctx, session.member, 1); err != nil {
 			return err
 		}
@@ -36,7 +38,7 @@ func (c *Coordinator) acceptReport(ctx context.Context, session *session, report
 		answer.ByPeriod[period.ID] = period.Receipt
 	}
 	session.report, session.reportTime = report, time.Now()
-	if len(answer.ByPeriod) > 0 || time.Since(session.clockTime) > clockRefreshInterval {
+	if !isRevoked && (len(answer.ByPeriod) > 0 || time.Since(session.clockTime) > clockRefreshInterval) {
 		answer.TimeMilli, session.clockTime = c.config.Host.WallTime().UnixMilli(), time.Now()
 		session.outbox.Enqueue(answer)
 	}

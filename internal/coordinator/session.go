@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -29,7 +30,12 @@ const (
 	idleMemberTimeout = 10 * time.Minute
 	// replacedSessionTimeout is the time in which a replaced session may learn why it ends.
 	replacedSessionTimeout = 2 * time.Second
+	// lastReportTimeout is the time in which a revoked member may stop, and say so.
+	lastReportTimeout = 3 * time.Second
 )
+
+// errRevocationSent ends the registration of a revoked member, which then stops.
+var errRevocationSent = errors.New("the member is revoked")
 
 // session is the connection of one member.
 type session struct {
@@ -54,6 +60,8 @@ type session struct {
 	hasRoute bool
 	position wire.LedgerReport
 	probe    *probe
+	// hasAnnouncedExit is set once any report has had HasExited.
+	hasAnnouncedExit bool
 	// reportTime is when report was read, and clockTime when the last wire.Receipts was sent.
 	reportTime, clockTime time.Time
 	// hoursTime is when the last wire.SwarmHours was sent.
@@ -72,6 +80,18 @@ type session struct {
 
 func (s *session) getContact() wire.Contact {
 	return wire.Contact{Member: s.member, UploadRate: s.report.UploadRate, Route: s.route}
+}
+
+func (s *session) buildStatusRow() wire.StatusRow {
+	row := wire.StatusRow{Member: s.member, Online: true, Reachability: s.route.Reachability, Report: s.report}
+	row.Report.Generation, row.Report.HasExited = s.generation, false
+	return row
+}
+
+// hasExited reports whether the member's process has ended, given the cause that has ended its session. A reset
+// is no evidence, since a router can send one. A revoked member closes the session only to stop.
+func (s *session) hasExited(cause error) bool {
+	return s.hasAnnouncedExit || errors.Is(cause, io.EOF) && (!s.position.KeepsRunning || s.catalogs.IsRevoked(s.member))
 }
 
 // mayTrade is false for a pack whose audience lacks the member.
@@ -95,7 +115,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) {
 	session.outbox, session.stopClosing = outbox.New(conn, memberOutboxCapacity, conn.Send), context.AfterFunc(ctx, func() { conn.Close() })
 	c.devices.pinRecord(session.member)
 	if err := c.registerSession(ctx, session); err != nil {
-		c.releaseSession(session, false, err)
+		c.releaseSession(session, errors.Is(err, errRevocationSent), err)
 		return
 	}
 	c.startReceiving(ctx, session)
@@ -104,14 +124,16 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) {
 // releaseSession ends a session at any stage.
 func (c *Coordinator) releaseSession(session *session, hasExited bool, cause error) {
 	c.unevenSwaps.removeSession(session)
-	c.directory.removeSession(session, hasExited)
+	if c.directory.removeSession(session, hasExited); hasExited && c.config.Catalogs.IsRevoked(session.member) {
+		c.directory.recordExit(session)
+	}
 	session.outbox.Close()
 	c.devices.unpinRecord(session.member)
 	session.stopClosing()
 	c.logProtocolError(session.conn, cause)
 }
 
-// registerSession returns io.EOF once it has sent a refusal.
+// registerSession returns io.EOF or errRevocationSent once it has sent a refusal.
 func (c *Coordinator) registerSession(ctx context.Context, session *session) error {
 	conn := session.conn
 	if c.refreshCatalog(); c.config.CheckCaughtUp != nil {
@@ -132,6 +154,9 @@ func (c *Coordinator) registerSession(ctx context.Context, session *session) err
 	if err := c.waitForRegistration(ctx, conn); err != nil {
 		return err
 	}
+	if register.Report.IsPreview {
+		return cmp.Or(conn.Send(c.listRevocation(register.Versions, metadata.AnySize)...), io.EOF) // It has any catalog, not only a revoking one.
+	}
 	var generation uint64
 	var device wire.DeviceRecord
 	check := &session.ledgerCheck
@@ -147,6 +172,7 @@ func (c *Coordinator) registerSession(ctx context.Context, session *session) err
 	}
 	session.started, session.generation, session.initialDevice = time.Now(), generation, device
 	session.documents.versions = register.Versions
+	c.config.Registrations.addRegistration(session.member, generation)
 	if err := c.acceptReport(ctx, session, register.Report); err != nil {
 		return err
 	}
@@ -159,7 +185,7 @@ func (c *Coordinator) registerSession(ctx context.Context, session *session) err
 	// The snapshot is taken after addSession, so that broadcastDocuments covers any later one.
 	snapshot := c.documents.Snapshot()
 	if c.config.Catalogs.IsRevoked(session.member) {
-		return cmp.Or(conn.Send(c.listRevocation(register.Versions, metadata.AnySize)...), io.EOF)
+		return cmp.Or(conn.Send(c.listRevocation(register.Versions, metadata.AnySize)...), errRevocationSent)
 	}
 	registration := &wire.RegisterResponse{Versions: snapshot.Versions, ObservedAddress: conn.RemoteAddress()}
 	registration.Generation, registration.Device, registration.PositionInterval = generation, device, ComputePositionInterval(snapshot.Catalog)
@@ -205,7 +231,7 @@ func (c *Coordinator) startReceiving(ctx context.Context, session *session) {
 			return
 		}
 		c.recordSessionEnd(session, err)
-		c.releaseSession(session, isClosedByMember(err) && !session.position.KeepsRunning, err)
+		c.releaseSession(session, session.hasExited(err), err)
 	})
 }
 
@@ -222,10 +248,21 @@ func (c *Coordinator) admitMemberMessage(ctx context.Context, session *session, 
 }
 
 func (c *Coordinator) handleMemberMessage(ctx context.Context, session *session, message wire.Message) error {
+	switch message.(type) {
+	case *wire.Report, *wire.LedgerReport:
+	default:
+		if c.config.Catalogs.IsRevoked(session.member) { // The session stays open only for its last report.
+			return nil
+		}
+	}
 	switch message := message.(type) {
 	case *wire.Report:
 		if err := message.Validate(); err != nil {
 			return err
+		}
+		session.hasAnnouncedExit = session.hasAnnouncedExit || message.HasExited
+		if message.Sequence < session.report.Sequence { // Another goroutine of the member has sent a newer one first.
+			return nil
 		}
 		if err := c.acceptReport(ctx, session, *message); err != nil {
 			return err

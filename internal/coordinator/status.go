@@ -70,6 +70,17 @@ func (c *statusTable) markOffline(member identity.MemberID, hasExited bool) {
 	c.putRow(entry.row, entry.reportTime, false)
 }
 
+// recordExit stores the last report of a session that was removed before it ended, unless its member has registered again.
+func (d *directory) recordExit(session *session) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if known, exists := d.statusTable.rows[session.member]; exists && d.sessions[session.member] == nil && known.row.Report.Generation == session.generation {
+		row := session.buildStatusRow()
+		row.Online, row.Report.HasExited = false, true
+		d.statusTable.putRow(row, session.reportTime, false)
+	}
+}
+
 // takeStatusRows returns the rows that changed after revision, and advances it.
 func (d *directory) takeStatusRows(revision *uint64) []wire.StatusRow {
 	d.mutex.Lock()
@@ -85,6 +96,22 @@ func (d *directory) takeStatusRows(revision *uint64) []wire.StatusRow {
 	return rows
 }
 
+// listLostRegistrations returns pages with those of generations that have no row.
+func (d *directory) listLostRegistrations(generations map[identity.MemberID]uint64) (pages []*wire.StatusBatch) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for member, generation := range generations {
+		if entry, exists := d.statusTable.rows[member]; exists && entry.row.Report.Generation >= generation {
+			continue
+		}
+		if len(pages) == 0 || len(pages[len(pages)-1].Registered) == wire.MaxDevicePageSize {
+			pages = append(pages, &wire.StatusBatch{Registered: map[identity.MemberID]uint64{}})
+		}
+		pages[len(pages)-1].Registered[member] = generation
+	}
+	return pages
+}
+
 // streamStatuses calls deliver with the changed rows every statusInterval, and once more when ctx is cancelled. With no
 // changes it delivers one empty page. It also names the members that have a device record. Those are kept on
 // disk and replicated, so they cover a member whose reports a coordinator lost in a restart before it could pass them on.
@@ -92,8 +119,11 @@ func (c *Coordinator) streamStatuses(ctx context.Context, deliver func(*wire.Sta
 	var revision, updateRevision uint64
 	joinedCount := 0
 	for isFirst, isLast := true, false; ; isLast = !wait.Sleep(ctx, statusInterval) {
-		now := c.config.Host.WallTime().Unix()
+		now, runningSeconds := c.config.Host.WallTime().Unix(), int64(c.uptime.readDuration(c.config.Host).Seconds())
 		var pages []*wire.StatusBatch
+		if isFirst {
+			pages = c.directory.listLostRegistrations(c.config.Registrations.copyGenerations())
+		}
 		for rows := range slices.Chunk(c.directory.takeStatusRows(&revision), wire.MaxStatusBatchSize) {
 			pages = append(pages, &wire.StatusBatch{Rows: rows})
 		}
@@ -107,7 +137,10 @@ func (c *Coordinator) streamStatuses(ctx context.Context, deliver func(*wire.Sta
 			pages = append(pages, &wire.StatusBatch{})
 		}
 		for index, page := range pages {
-			page.Time, page.IsFirst, page.IsPartial = now, isFirst, index < len(pages)-1
+			page.Time, page.RunningSeconds, page.IsFirst, page.IsPartial = now, runningSeconds, isFirst, index < len(pages)-1
+			if isFirst {
+				page.Record = c.config.Registrations.describeOrigin()
+			}
 			if err := deliver(page); err != nil {
 				return err
 			}

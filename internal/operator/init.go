@@ -136,7 +136,7 @@ func Init(path string, options InitOptions) (_ *Directory, err error) {
 		return nil, err
 	}
 	directory.markNewest()
-	if err := directory.markUnserved(); err != nil {
+	if err := directory.markOriginal(); err != nil {
 		return nil, err
 	}
 	if err := disk.WriteFile(directory.getPath(ConfigFileName), text, 0o644); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"pollen/internal/operator/state"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
 )
@@ -94,5 +95,8 @@ func (t *Transaction) AddPackVersion(record PackRecord, source *manifest.Source)
 		return fmt.Errorf("encode pack record: %w", err)
 	}
 	t.PutPackRecord(record.Header.Version, encoded)
+	if _, exists := t.Base.Catalog.FindPack(record.PackName); !exists {
+		t.PutRecord(state.FormatCreationRecord(record.PackName), []byte{})
+	}
 	return nil
 }

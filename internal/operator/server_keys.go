@@ -43,6 +43,11 @@ func (d *Directory) IssueServerKeys(name string, roles []identity.Role, outputDi
 	if err := saveServerKeys(authority, d.Catalog(), name, roles, outputDirectory); err != nil {
 		return err
 	}
+	if slices.Contains(roles, identity.RoleCoordinator) {
+		if err := d.issueStartedNames(outputDirectory); err != nil {
+			return err
+		}
+	}
 	return disk.WriteFile(filepath.Join(outputDirectory, catalogFileName), d.Catalog().Signed(), 0o644)
 }
 

@@ -43,6 +43,9 @@ type packProgress struct {
 	// edition is nil unless the pack has a smaller edition that is open.
 	edition     *packProgress
 	editionPlan editionPlan
+	// mayHaveUnknownFiles and takedownSequence are set by inspectPacks.
+	mayHaveUnknownFiles bool
+	takedownSequence    uint64
 }
 
 func (p packProgress) countMissingBytes() int64 {

@@ -47,11 +47,16 @@ func (h *packHistory) classifyProgress(pack packProgress, takedowns []catalog.Ta
 	if h.Content != content && files.WerePendingRemoved { // The store marks a removed file like one whose takedown was cancelled.
 		return period, false
 	}
-	if pack.getReportedStall().IsStorageFault() {
+	if stall := pack.getReportedStall(); stall.IsStorageFault() {
+		// Without space or a free path a member can neither decrypt nor fetch a removed file again, but it loses nothing.
+		last, isHarmless := h.getLastPeriod(), stall == wire.StallDiskFull || stall == wire.StallNameConflict
+		if isHarmless && last.Content == content && (pack.countMissingBytes() == 0 || h.isRefetching(pack)) {
+			period.Content, period.TakedownIDs = content, last.TakedownIDs
+		}
 		return period, true
 	}
-	if last := h.getLastPeriod(); !pack.lacksPieces() && !pack.hasSelectedFiles() {
-		isCorrected, isStillLacking := h.Content != 0 && h.Content != content, h.isObserved && last.Content == 0
+	if last := h.getLastPeriod(); !pack.hasSelectedFiles() && (!pack.lacksPieces() || pack.IsImporting || pack.mayHaveUnknownFiles) {
+		isCorrected, isStillLacking := h.Content != 0 && h.Content != content, h.isObserved && last.Content == 0 && !pack.IsImporting
 		return period, isCorrected || isStillLacking
 	}
 	if h.Content != content {
@@ -62,6 +67,9 @@ func (h *packHistory) classifyProgress(pack packProgress, takedowns []catalog.Ta
 	isSkipped := func(index int) bool { return isMissing(index) && !containsIndex(files.TakenDown, index) }
 	if slices.ContainsFunc(files.Omitted, isSkipped) || !pack.hasSelectedFiles() && !h.isRefetching(pack) {
 		h.RemovedIndexes = slices.DeleteFunc(h.RemovedIndexes, files.Pending.Has) // They are now part of an ordinary download.
+		if pack.hasFileTable() {
+			period.CheckedSequence = pack.takedownSequence
+		}
 		return period, true
 	}
 	var takenDownFiles []manifest.File
@@ -121,11 +129,13 @@ func (h *packHistory) extendPeriods(observed wire.Period, serverTime, deadline i
 	if serverTime != 0 {
 		periods[len(periods)-1].LastTime = serverTime
 	}
+	periods[len(periods)-1].CheckedSequence = max(periods[len(periods)-1].CheckedSequence, observed.CheckedSequence)
 	h.Periods, h.isObserved = periods, true
 }
 
 // isSameRecord ignores LastTime, whose loss in a crash only makes a period look shorter.
 func (h packHistory) isSameRecord(other packHistory) bool {
-	return h.getLastPeriod().ID == other.getLastPeriod().ID && h.Content == other.Content &&
+	last, otherLast := h.getLastPeriod(), other.getLastPeriod()
+	return last.ID == otherLast.ID && last.CheckedSequence == otherLast.CheckedSequence && h.Content == other.Content &&
 		slices.Equal(h.RemovedIndexes, other.RemovedIndexes) && slices.Equal(h.TakenDownIndexes, other.TakenDownIndexes)
 }

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -9,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/operator/packhistory"
+	"pollen/internal/operator/state"
 	"pollen/internal/peer/download"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/platform/host"
@@ -50,6 +53,8 @@ type verdictModel struct {
 	// coordinator signs the receipts, and hasSession is set while the member is connected to it.
 	coordinator *identity.Identity
 	hasSession  bool
+	// serverStart is zero while the server is down.
+	serverStart time.Time
 	lastRow     wire.StatusRow
 	// appliedIndexes has the files that were taken down when the member was last up.
 	appliedIndexes []int
@@ -77,10 +82,17 @@ func newVerdictModel(t *testing.T, clockOffset time.Duration, deadlineStep int) 
 			header := m.pack.Manifest
 			return dashboard.Job{
 				Content: wire.ContentID(header.ContentID()), Version: 1, PackBytes: header.TotalSize,
-				Published: header.Published, Deadline: header.Deadline, Catalog: m.signed,
+				Published: header.Published, Deadline: header.Deadline, Catalog: m.signed, Log: &state.State{Catalog: m.signed}, HasOtherOrigin: true,
 			}
 		},
 		FindFirstPublished: func(job *dashboard.Job) time.Time { return job.Published },
+		FindSequenceBound:  func(time.Duration) (uint64, bool) { return m.signed.Sequence, true },
+		FindRequirement: func(_ uint64, takenDown []manifest.Digest) (*packhistory.Requirement, error) {
+			header := m.pack.Manifest
+			return &packhistory.Requirement{
+				Bytes: header.TotalSize - int64(len(slices.Compact(takenDown))), HasTakedown: len(takenDown) > 0, PackBytes: map[uint64]int64{header.ContentID(): header.TotalSize},
+			}, nil
+		},
 		ListPacksWithFiles: func([]manifest.Digest) []string { return nil },
 	})
 	return m
@@ -197,11 +209,18 @@ func (m *verdictModel) applyCatalog() download.Status {
 // exchangeReport lets the processes that are up observe the state.
 func (m *verdictModel) exchangeReport() {
 	page, log := wire.StatusBatch{Time: m.now.Unix()}, m.peer.receipts
+	if m.isServerUp { // The coordinator has run since its last start, and every start but the first follows a loss of its record.
+		page.IsFirst, m.serverStart = m.serverStart.IsZero(), cmp.Or(m.serverStart, m.now)
+		page.RunningSeconds = int64(m.now.Sub(m.serverStart).Seconds())
+		page.Record = wire.RecordOrigin{ID: uint64(m.serverStart.Unix()), StartTime: m.serverStart.Unix(), IsFirstStart: len(m.history) == 0}
+	} else {
+		m.serverStart = time.Time{}
+	}
 	if m.isMemberUp {
 		if m.isServerUp {
 			log.acceptReceipts(&wire.Receipts{TimeMilli: m.now.UnixMilli()})
 		}
-		packs := []packProgress{{Pack: m.pack, Status: m.applyCatalog(), isCurrent: true}}
+		packs := []packProgress{{Pack: m.pack, Status: m.applyCatalog(), isCurrent: true, takedownSequence: m.signed.Sequence}}
 		log.recordPacks(m.signed, packs, log.readServerTime())
 		if report, _ := m.peer.buildProgressReport(m.signed, packs); m.isServerUp {
 			m.issueReceipts(&report)

@@ -49,7 +49,7 @@ func setDialer(storage *bucket.Storage, wrapConn func(*net.TCPConn) net.Conn) {
 
 // readBucket adds what storage has after p.bucketChain to the process's copy. With shouldReload it also notices that storage has lost or replaced entries.
 func (p *Process) readBucket(ctx context.Context, storage *bucket.Storage, shouldReload bool) error {
-	directory, load := p.config.Directory, changelog.Load
+	directory, load, checkTime := p.config.Directory, changelog.Load, p.config.Host.LocalTime()
 	if shouldReload {
 		load = changelog.Reload
 	}
@@ -69,7 +69,10 @@ func (p *Process) readBucket(ctx context.Context, storage *bucket.Storage, shoul
 	}
 	p.bucketChain = chain
 	directory.Log.Add(chain)
-	return directory.ApplyLog()
+	if err = directory.ApplyLog(); err == nil && chain != nil {
+		p.replica.RecordCurrent(checkTime, 0)
+	}
+	return err
 }
 
 // countingConn adds an upper bound on what it has sent to sentBytes.

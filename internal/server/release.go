@@ -2,17 +2,12 @@ package server
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"net"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
 	"pollen/internal/exchange/catalogsync"
-	"pollen/internal/operator"
 	"pollen/internal/operator/keyrelease"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/wire"
@@ -31,8 +26,8 @@ func (p *Process) releaseKeys(ctx context.Context) {
 	witnesses := keyrelease.NewWitnesses(getHostName(address), host.LocalTime)
 	witnesses.AskServers = func() bool { return p.askWitnesses(ctx, witnesses) }
 	witnesses.IsCurrentSince = func(localTime time.Duration) bool {
-		_, isKnown := p.replica.FindSequenceBound(localTime)
-		return isKnown || p.readOriginalLog()
+		_, isKnown := p.FindSequenceBound(localTime)
+		return isKnown
 	}
 	var schedule *keyrelease.Schedule
 	var lastCheck, lastWallTime time.Time
@@ -59,14 +54,6 @@ func (p *Process) releaseKeys(ctx context.Context) {
 			p.config.Logger.Warn("this server has not released an embargo that is due", "error", err)
 		}
 	}
-}
-
-// readOriginalLog reports whether the process has just read the local log to which commands write.
-func (p *Process) readOriginalLog() bool {
-	directory := p.config.Directory
-	_, absence := os.Stat(filepath.Join(directory.Path, operator.BucketFileName))
-	isCopy, err := directory.IsCopy()
-	return errors.Is(absence, fs.ErrNotExist) && err == nil && !isCopy && directory.CheckCurrent() == nil && directory.HasStoredCatalog()
 }
 
 func getHostName(address string) string {

@@ -155,6 +155,8 @@ func (p *Process) runCoordinator(ctx context.Context, served *role, observer coo
 			return config.Directory.State().ListPredecessors(member, wire.MaxPredecessorCount)
 		},
 		OriginRestarts: p.originRestarted,
+		Registrations:  p.registrations,
+		RecordCurrent:  p.replica.RecordCurrent,
 		ServeLoans:     p.loans.AcceptOffer,
 		ServePatch:     patches.ServeRequest,
 		IsCutOff:       p.replica.IsCutOff, Match: config.Coordinator.Match, Observer: observer, Host: config.Host, Logger: config.Logger,

@@ -129,6 +129,8 @@ type Process struct {
 	mirrorError atomic.Pointer[error]
 	// originRestarted is for coordinator.Config.OriginRestarts.
 	originRestarted wait.Signal
+	// registrations is nil without a coordinator.
+	registrations *coordinator.RegistrationLog
 }
 
 // Open locks the state directories and brings the catalog up to date. The caller must
@@ -156,6 +158,7 @@ func Open(ctx context.Context, config Config) (*Process, error) {
 	if err != nil {
 		return nil, errors.Join(err, p.unlockDirectories())
 	}
+	p.openRegistrations()
 	first := p.roles[0]
 	p.replica.StateDirectory = first.stateDirectory
 	p.limiter.ChargeBytes(sentBytes)
@@ -284,6 +287,7 @@ func (p *Process) Run(ctx context.Context, observer coordinator.Observer) (err e
 	if cause := context.Cause(ctx); errors.Is(cause, operator.ErrKeyRevoked) || errors.Is(cause, errEntryInUse) {
 		err = errors.Join(err, cause)
 	}
+	p.closeRegistrations()
 	stopAccount()
 	stopLimiter()
 	if err := p.account.Close(); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pollen/internal/platform/wait"
@@ -22,18 +23,28 @@ type confirmation struct {
 // currency records when a Replica had evidence that it lacked no catalog. The zero value has none.
 type currency struct {
 	mutex sync.Mutex
-	// confirmations has the latest one of each sequence, in ascending order.
+	// confirmations is in the order of arrival. Of consecutive ones with one sequence it has the latest.
 	confirmations []confirmation
 	// answerTimes has, for each server, the Host.LocalTime at which the last exchange that it answered began.
 	answerTimes map[Server]time.Duration
-	// pollTime is the Host.LocalTime at which waitForPoll last returned.
-	pollTime      time.Duration
-	pollRequested wait.Broadcast
+	// pollTime is the Host.LocalTime at which waitForPoll last returned, and pollInterval is its argument.
+	pollTime, pollInterval time.Duration
+	pollRequested          wait.Broadcast
+	mayHaveLostCatalog     atomic.Bool
 }
 
-// RecordCurrent states that Catalogs now has every catalog that the log's storage had at the Host.LocalTime checkTime.
-// The caller has read that storage itself, or has the head of a writer that has just read it.
-func (r *Replica) RecordCurrent(checkTime time.Duration) {
+// RecordCurrent states that the log's storage had no catalog above sequence at the Host.LocalTime checkTime.
+// The caller has read that storage itself, or has heard from a command that has just read it.
+func (r *Replica) RecordCurrent(checkTime time.Duration, sequence uint64) {
+	r.currency.mayHaveLostCatalog.Store(false)
+	r.addConfirmation(checkTime, sequence)
+}
+
+// RecordPossibleLoss states that the server may have started from an old disk. If it is the only one, it is not current until RecordCurrent.
+func (r *Replica) RecordPossibleLoss() { r.currency.mayHaveLostCatalog.Store(true) }
+
+// addConfirmation raises sequence to that of Catalogs.
+func (r *Replica) addConfirmation(checkTime time.Duration, sequence uint64) {
 	c := &r.currency
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -41,11 +52,12 @@ func (r *Replica) RecordCurrent(checkTime time.Duration) {
 	if current == nil {
 		return
 	}
-	if last := len(c.confirmations) - 1; last >= 0 && c.confirmations[last].sequence == current.Sequence {
+	sequence = max(sequence, current.Sequence)
+	if last := len(c.confirmations) - 1; last >= 0 && c.confirmations[last].sequence == sequence {
 		c.confirmations[last].localTime = max(c.confirmations[last].localTime, checkTime)
 		return
 	}
-	c.confirmations = append(c.confirmations[max(len(c.confirmations)+1-maxConfirmationCount, 0):], confirmation{checkTime, current.Sequence})
+	c.confirmations = append(c.confirmations[max(len(c.confirmations)+1-maxConfirmationCount, 0):], confirmation{checkTime, sequence})
 }
 
 // recordAnswer notes that server has sent its catalogs in an exchange that began at the Host.LocalTime askTime.
@@ -59,18 +71,30 @@ func (r *Replica) recordAnswer(server Server, askTime time.Duration) {
 	r.confirmByAnswers()
 }
 
-// confirmByAnswers calls RecordCurrent with the time since which every other server has answered. Without another server that is now.
+// recordRefusal is recordAnswer for a server whose port is closed. That counts only if the previous poll had an answer or such a
+// refusal too, so that the server has stopped without a newer catalog while this one could reach it.
+func (r *Replica) recordRefusal(server Server, askTime time.Duration) {
+	r.currency.mutex.Lock()
+	answerTime, hasAnswered := r.currency.answerTimes[server]
+	isUnbroken := hasAnswered && askTime-answerTime <= r.currency.pollInterval+minInterval
+	r.currency.mutex.Unlock()
+	if isUnbroken {
+		r.recordAnswer(server, askTime)
+	}
+}
+
+// confirmByAnswers adds a confirmation for the time since which every other server has answered. Without another server that is now.
 func (r *Replica) confirmByAnswers() {
 	checkTime, servers := r.Host.LocalTime(), r.listRemoteServers()
 	r.currency.mutex.Lock()
-	hasAllAnswers := true
+	hasAllAnswers := len(servers) > 0 || !r.currency.mayHaveLostCatalog.Load()
 	for _, server := range servers {
 		askTime, hasAnswered := r.currency.answerTimes[server]
 		checkTime, hasAllAnswers = min(checkTime, askTime), hasAllAnswers && hasAnswered
 	}
 	r.currency.mutex.Unlock()
 	if hasAllAnswers {
-		r.RecordCurrent(checkTime)
+		r.addConfirmation(checkTime, 0)
 	}
 }
 
@@ -99,7 +123,7 @@ func (r *Replica) waitForPoll(ctx context.Context, interval time.Duration) bool 
 	}
 	r.currency.mutex.Lock()
 	defer r.currency.mutex.Unlock()
-	r.currency.pollTime = r.Host.LocalTime()
+	r.currency.pollTime, r.currency.pollInterval = r.Host.LocalTime(), interval
 	return ctx.Err() == nil
 }
 

@@ -131,7 +131,7 @@ func AcceptDocument(catalogs *catalog.Holder, document *wire.Document) error {
 func Exchange(
 	ctx context.Context, endpoint *transport.Endpoint, server Server, offer *wire.Document, accept func(*wire.Document) error, held ...[]byte,
 ) (*wire.CatalogStatus, error) {
-	first := &wire.Document{Kind: offer.Kind, Data: offer.Data}
+	first := &wire.Document{Kind: offer.Kind, Data: offer.Data, StorageSequence: offer.StorageSequence}
 	if offer.Kind == wire.CatalogDocument && len(offer.Data) > 0 {
 		first.Data, first.IsOffered, held = nil, true, slices.Concat([][]byte{offer.Data}, held)
 	}

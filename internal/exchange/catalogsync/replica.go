@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"pollen/internal/platform/host"
@@ -39,6 +40,8 @@ type Replica struct {
 	// LocalServers run in this process. They share Catalogs, so they are not asked. During
 	// a call only RenameLocalServer may change it.
 	LocalServers []Server
+	// HasReadStorage is set in a command whose Catalogs has the newest entry of the log's storage. It then tells the servers that.
+	HasReadStorage bool
 	// CatchUpTimeout, unless it is zero, replaces the default wait of CatchUp for a silent server.
 	CatchUpTimeout time.Duration
 	Host           host.Host
@@ -261,6 +264,9 @@ func (r *Replica) askServer(ctx context.Context, endpoint *transport.Endpoint, s
 	for _, known := range r.Catalogs.List() {
 		held = append(held, known.Signed())
 	}
+	if r.HasReadStorage {
+		offer = &wire.Document{Kind: offer.Kind, Data: offer.Data, StorageSequence: r.Catalogs.Current().Sequence}
+	}
 	askTime := r.Host.LocalTime()
 	hasDocument := false
 	status, err := Exchange(ctx, endpoint, server, offer, func(document *wire.Document) error {
@@ -271,6 +277,8 @@ func (r *Replica) askServer(ctx context.Context, endpoint *transport.Endpoint, s
 		r.Logger.Debug("no catalog exchange", "error", err)
 		if hasDocument && r.isKeyRevoked(endpoint.Identity()) {
 			err = errKeyRefused
+		} else if errors.Is(err, syscall.ECONNREFUSED) {
+			r.recordRefusal(server, askTime)
 		}
 	} else {
 		answer = cmp.Or(status.Server, &wire.ServerStatus{})

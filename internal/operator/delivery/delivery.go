@@ -57,6 +57,8 @@ func Begin(ctx context.Context, directory *operator.Directory, config Config) (*
 	if directory.SelectClientKey().Role() != identity.RoleFeed { // No server copies the log with a feed.
 		s.Replica.Log, s.Replica.ApplyLog = directory.Log, directory.ApplyLog
 	}
+	isCopy, err := directory.IsCopy()
+	s.Replica.HasReadStorage = err == nil && !isCopy && directory.Log.Highest() != nil
 	return s, s.Reconcile(ctx, config.Timeout)
 }
 
@@ -73,6 +75,7 @@ func (s *Session) Reconcile(ctx context.Context, timeout time.Duration) (err err
 	s.initialCatalog, s.offeredChain, s.askTime = directory.Catalog(), directory.Log.Highest(), time.Now()
 	directory.FirstOriginAccount, directory.ReportedEgressCounts = replica.FindFirstOriginAccount(), listEgressCounts(replica)
 	directory.UncopiedHeads, directory.AreServersSilent, directory.ClockOffsets, directory.FormerServers = replica.ListUncopiedHeads(), true, nil, nil
+	s.recordStartedCoordinators()
 	for _, result := range replica.ListResults() {
 		directory.AreServersSilent = directory.AreServersSilent && result.Status == nil
 		if result.Status != nil && result.Status.Time != 0 {
@@ -106,7 +109,16 @@ func (s *Session) HasChange() bool { return s.directory.Log.Highest() != s.offer
 func (s *Session) Deliver(ctx context.Context, offer *wire.Document) error {
 	err := s.Replica.AskServersOnce(ctx, s.directory.SelectClientKey(), offer)
 	s.offeredChain, s.askTime = s.directory.Log.Highest(), time.Now()
+	s.recordStartedCoordinators()
 	return err
+}
+
+func (s *Session) recordStartedCoordinators() {
+	for _, result := range s.Replica.ListResults() {
+		if result.Server.Role == identity.RoleCoordinator && result.Status != nil {
+			s.directory.RecordStartedCoordinator(result.Server.Address)
+		}
+	}
 }
 
 // Finish delivers what the command has signed. Every command that signs applies pollen.toml, so any may have changed the limits.

@@ -11,11 +11,7 @@ import (
 // ascending digests. It returns nil if a version has no readable record, so that any pack may have one.
 func ListPacksWithFiles(directory *operator.Directory, digests []manifest.Digest) (names []string) {
 	for version := range directory.Catalog().NewestVersion() {
-		record, err := directory.ReadPackRecord(version + 1)
-		if err != nil {
-			return nil
-		}
-		table, err := manifest.DecodeTable(record.Header, record.Table)
+		record, table, err := readTable(directory, version+1)
 		if err != nil {
 			return nil
 		}

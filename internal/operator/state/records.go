@@ -19,6 +19,9 @@ const (
 // ServerRecordPrefix and a server's name name an empty private record, once keys have been issued for that server.
 const ServerRecordPrefix = "server/"
 
+// FormatCreationRecord returns the name of an empty public record, whose revision is the entry that created the pack called packName.
+func FormatCreationRecord(packName string) string { return "created/" + packName }
+
 // FormatTakedownRecord returns the name of the private record with the TakedownTarget of the takedown with id.
 func FormatTakedownRecord(id uint32) string { return fmt.Sprint("takedown/", id) }
 

@@ -81,6 +81,8 @@ type Service struct {
 	endLifetime context.CancelFunc
 	// reportChanged wakes the goroutine that reports to the coordinator.
 	reportChanged wait.Signal
+	// reportPermit is held from the call of Config.Report until its result has a Sequence.
+	reportPermit chan struct{}
 	// signals holds the members to dial or punch towards; overflow is dropped.
 	signals       chan receivedSignal
 	gossipLimiter *rate.Limiter
@@ -144,6 +146,7 @@ func New(config Config) *Service {
 		started:         time.Now(),
 		device:          newDeviceState(),
 		reportChanged:   wait.NewSignal(),
+		reportPermit:    make(chan struct{}, 1),
 		cutOffChanged:   wait.NewSignal(),
 		partnerIsAhead:  wait.NewSignal(),
 		sentinelChanged: wait.NewSignal(),
@@ -219,8 +222,10 @@ func (s *Service) updateSources(change func()) {
 }
 
 // describeSelf returns the member's report and contact. The probed or saved rate
-// stands in until the member has measured its own.
+// stands in until the member has measured its own. A report with a higher Sequence has a later state.
 func (s *Service) describeSelf() (wire.Report, wire.Contact) {
+	s.reportPermit <- struct{}{}
+	defer func() { <-s.reportPermit }()
 	report := s.config.Report()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

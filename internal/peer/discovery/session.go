@@ -3,6 +3,7 @@ package discovery
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -229,6 +230,7 @@ func (s *Service) sendReports(ctx context.Context, session *session, minInterval
 		}
 	}
 	report, _ := s.describeSelf()
+	report.HasExited = errors.Is(context.Cause(ctx), context.Canceled) || s.lifetime.Err() != nil
 	_ = session.conn.Send(s.appendPosition(&report)...) // The session ends either way.
 }
 

@@ -101,7 +101,7 @@ func (a *api) fetchCatalog(ctx context.Context, invitation *identity.Invitation)
 	err = discovery.New(discovery.Config{
 		Endpoint:  endpoint,
 		Identity:  device,
-		Report:    func() wire.Report { return wire.Report{State: wire.StateStarting} },
+		Report:    func() wire.Report { return wire.Report{State: wire.StateStarting, IsPreview: true} },
 		OnCatalog: func(received *catalog.Catalog) { fetched = received; cancel() },
 		OnUnreachable: func() {
 			if err := endpoint.CheckServerVersions(); err != nil {

@@ -31,6 +31,8 @@ func (c *Catalog) Supersedes(other *Catalog) bool {
 
 // compareHighestFirst is a total order, so that all servers follow the same one of two branches that are equally long.
 // The operator's catalog decides first, so that no amendment of an earlier one can undo a hold.
+// Of one signed catalog, the form that the log has completed with the unlisted members comes first.
 func compareHighestFirst(left, right *Catalog) int {
-	return cmp.Or(cmp.Compare(right.Base().Sequence, left.Base().Sequence), cmp.Compare(right.Sequence, left.Sequence), bytes.Compare(right.signed, left.signed))
+	return cmp.Or(cmp.Compare(right.Base().Sequence, left.Base().Sequence), cmp.Compare(right.Sequence, left.Sequence),
+		bytes.Compare(right.signed, left.signed), cmp.Compare(left.UnlistedCount, right.UnlistedCount))
 }

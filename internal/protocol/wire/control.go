@@ -239,6 +239,23 @@ type StatusBatch struct {
 	Joined []identity.MemberID `cbor:"226,keyasint,omitempty"`
 	// Updates has up to MaxStatusBatchSize rows, in a batch without Rows.
 	Updates []UpdateRow `cbor:"260,keyasint,omitempty"`
+	// Record is set if IsFirst is, and the sender keeps its registrations on disk.
+	Record RecordOrigin `cbor:"43,keyasint,omitzero"`
+	// Registered has the generations of up to MaxDevicePageSize members that have registered with the sender, and whose
+	// reports a restart has taken from it. Such batches are the first of a link, and have no Rows.
+	Registered map[identity.MemberID]uint64 `cbor:"44,keyasint,omitempty"`
+	// RunningSeconds is how long the sender had accepted members without an interruption at Time.
+	RunningSeconds int64 `cbor:"45,keyasint,omitempty"`
+}
+
+// RecordOrigin states since when a coordinator has a record of every member that has registered with it.
+type RecordOrigin struct {
+	// ID is random and not zero. It changes whenever a registration may have been lost.
+	ID uint64 `cbor:"1,keyasint,omitempty"`
+	// StartTime is when ID was drawn, in Unix seconds.
+	StartTime int64 `cbor:"2,keyasint,omitempty"`
+	// IsFirstStart means that the coordinator had never run before StartTime.
+	IsFirstStart bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Type implements Message.

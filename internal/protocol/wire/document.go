@@ -30,7 +30,7 @@ const (
 )
 
 func init() {
-	register[Document](32 + 9*MaxDigestCount + MaxDocumentBytes)
+	register[Document](48 + 9*MaxDigestCount + MaxDocumentBytes)
 	register[DocumentUpdate](64 + 2*MaxDocumentBytes)
 	register[DocumentVersions](64)
 	register[DocumentOffer](64 + MaxSourceCount*maxContactBytes)
@@ -47,6 +47,8 @@ type Document struct {
 	IsOffered bool              `cbor:"233,keyasint,omitempty"`
 	// IsSentinel is that of RegisterResponse, in the answer to a request for keys.
 	IsSentinel bool `cbor:"234,keyasint,omitempty"`
+	// StorageSequence is set by a command that has just read the change log's storage, to the sequence of its catalog.
+	StorageSequence uint64 `cbor:"235,keyasint,omitempty"`
 }
 
 // DocumentRequest answers a Document that IsOffered.

@@ -19,7 +19,7 @@ const (
 	maxReportPeriodCount = MaxPeriodCount * (1 + maxOtherPackCount)
 	maxReceiptProofBytes = 200
 	maxReceiptBytes      = 32 + maxReceiptProofBytes
-	maxPeriodBytes       = 64 + maxReceiptBytes
+	maxPeriodBytes       = 80 + maxReceiptBytes
 	receiptDomain        = "receipt/1"
 )
 
@@ -45,6 +45,9 @@ type Period struct {
 	LastTime int64 `cbor:"7,keyasint,omitempty"`
 	// CatalogSequence is that of the member's catalog when it first observed the period.
 	CatalogSequence uint64 `cbor:"8,keyasint,omitempty"`
+	// CheckedSequence is set only without Content. It is the Base().Sequence of the member's last catalog under which it had the file table,
+	// had imported its existing files and applied each takedown that is due by the deadline, and still lacked a file.
+	CheckedSequence uint64 `cbor:"9,keyasint,omitempty"`
 }
 
 // Receipt states when a coordinator first read a Period.

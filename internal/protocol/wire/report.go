@@ -128,8 +128,10 @@ type Report struct {
 	LocationID uint64 `cbor:"34,keyasint,omitempty"`
 	// Periods has the last periods of each pack. Those of one pack are consecutive and in order.
 	Periods []Period `cbor:"40,keyasint,omitempty"`
-	// HasExited is set by a coordinator in a StatusRow if the member's process has closed the session, which had not timed out.
+	// HasExited is set by a member in the last report of its process, and by a coordinator in a StatusRow if that process has ended.
 	HasExited bool `cbor:"41,keyasint,omitempty"`
+	// IsPreview is set by a process that only fetches the catalog. A coordinator keeps no session and no record of it.
+	IsPreview bool `cbor:"42,keyasint,omitempty"`
 	// IsStreamInterrupted reports that the stream watched last had a gap which MissedChunkCount omits.
 	IsStreamInterrupted bool `cbor:"90,keyasint,omitempty"`
 	// Obstacle explains StallNoPartners and StallStarved.

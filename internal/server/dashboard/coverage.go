@@ -2,24 +2,15 @@ package dashboard
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"pollen/internal/protocol/wire"
 )
 
-const (
-	// minClockStep exceeds the error of two readings of the clock.
-	minClockStep = 2 * time.Second
-	// maxSourceSilence, in seconds, is the longest time between two pages of a coordinator that runs.
-	maxSourceSilence = 10
-	// maxClockDifference is the number of seconds within which the clocks of two servers agree.
-	maxClockDifference = 10
-	maxRangeCount      = 32
-)
+// maxRestartSeconds is the longest time without any running coordinator that is no outage.
+const maxRestartSeconds = 10
 
 // timeRange is in Unix seconds, and includes both ends.
 type timeRange struct {
@@ -29,106 +20,147 @@ type timeRange struct {
 
 type timeRanges []timeRange
 
+func (r timeRange) overlaps(start, end int64) bool { return r.Start <= end && r.End >= start }
+
 func (r timeRanges) overlaps(start, end int64) bool {
-	return slices.ContainsFunc(r, func(other timeRange) bool { return other.Start <= end && other.End >= start })
+	return slices.ContainsFunc(r, func(other timeRange) bool { return other.overlaps(start, end) })
 }
 
-// addRange merges the new range with the last if they overlap. Beyond maxRangeCount it merges the oldest two.
+// addRange unites the new range with those that it overlaps. It adds no other time, and leaves the memory of r unchanged.
 func (r *timeRanges) addRange(start, end int64) {
-	unite := func(index int) {
-		left, right := (*r)[index], (*r)[index+1]
-		*r = slices.Replace(*r, index, index+2, timeRange{Start: min(left.Start, right.Start), End: max(left.End, right.End)})
+	added := timeRange{Start: min(start, end), End: max(start, end)}
+	var kept timeRanges
+	for _, other := range *r {
+		if other.overlaps(added.Start, added.End) {
+			added.Start, added.End = min(added.Start, other.Start), max(added.End, other.End)
+		} else {
+			kept = append(kept, other)
+		}
 	}
-	*r = append(*r, timeRange{Start: min(start, end), End: max(start, end)})
-	if last := len(*r) - 1; last > 0 && (*r)[last-1:last].overlaps(min(start, end), max(start, end)) {
-		unite(last - 1)
-	} else if len(*r) > maxRangeCount {
-		unite(0)
-	}
-}
-
-// clockReading is the zero value before the first reading.
-type clockReading struct {
-	_ struct{} `cbor:",toarray"`
-	// Milli is in Unix milliseconds. Uptime is comparable between two readings with the same BootID.
-	Milli  int64
-	Uptime time.Duration
-	BootID string
-}
-
-// findStep returns the times that the clock may have skipped or repeated since previous.
-// After a reboot only a step backwards shows, since any other looks like an outage.
-func (c clockReading) findStep(previous clockReading) (start, end int64, hasStepped bool) {
-	stepMilli := min(c.Milli-previous.Milli, 0)
-	if c.BootID != "" && c.BootID == previous.BootID {
-		stepMilli = c.Milli - previous.Milli - (c.Uptime - previous.Uptime).Milliseconds()
-	}
-	start, end = previous.Milli+min(stepMilli, 0), c.Milli-min(stepMilli, 0)
-	return start / 1000, end / 1000, max(stepMilli, -stepMilli) >= minClockStep.Milliseconds()
+	*r = append(kept, added)
 }
 
 // sourceRecord describes the pages of one coordinator. Times are Unix seconds.
 type sourceRecord struct {
-	// Time is by the coordinator's clock. The dashboard has every receipt that it issued before then, except during a gap.
+	// Time is by the coordinator's clock. The dashboard knows every member that registered there before then, except during a gap.
 	Time int64 `cbor:"1,keyasint"`
 	// AgreementTime is when its clock last agreed with this server's.
 	AgreementTime int64 `cbor:"2,keyasint,omitempty"`
-	// arrivalTime and lag describe the last page of this process, and hasWrongClock the last steady lag.
-	arrivalTime, lag int64
-	hasWrongClock    bool
+	// RecordID is the last wire.RecordOrigin.ID.
+	RecordID uint64 `cbor:"3,keyasint,omitempty"`
+	// IsUnheard is set from when the catalog lists the coordinator until its first page.
+	IsUnheard bool `cbor:"4,keyasint,omitempty"`
+	// RemovalTime is when the catalog ceased to list it, or 0.
+	RemovalTime int64 `cbor:"5,keyasint,omitempty"`
+
+	// running is, by this server's clock, from its start until its last page to this process.
+	running timeRange
 }
 
-// coverage records when the dashboard may have missed a report, because a coordinator was down or not linked to it.
+// coverage records when a member may have finished without the dashboard's knowledge. A restart or a lost link is no such time, because
+// the coordinator then names each member whose reports are lost. Times are Unix seconds.
 type coverage struct {
+	// Gaps has the times of which a coordinator has lost its record, so that any member may have had a receipt.
 	Gaps    timeRanges              `cbor:"1,keyasint,omitempty"`
 	Sources map[string]sourceRecord `cbor:"2,keyasint"`
+	// Outages has the times in which no coordinator is known to have run. One ran at RunningTime.
+	Outages     timeRanges `cbor:"3,keyasint,omitempty"`
+	RunningTime int64      `cbor:"4,keyasint,omitempty"`
+	// Isolations has the times in which this server reached no other server and no member, and no other coordinator is known to have run.
+	Isolations timeRanges `cbor:"6,keyasint,omitempty"`
+	// FirstReceiptTime is the earliest time of a signed receipt, or 0.
+	FirstReceiptTime int64 `cbor:"5,keyasint,omitempty"`
+
+	// contactTime is when this process last had evidence that its network works.
+	contactTime int64
 }
 
-// recordPage returns a range if the coordinator's clock differs from this server's, which reads now.
-func (c *coverage) recordPage(address string, page *wire.StatusBatch, now int64) (start, end int64, hasWrongClock bool) {
+// recordPage takes a page that has arrived at now. isLocal says that its coordinator is in this process.
+func (c *coverage) recordPage(address string, isLocal bool, page *wire.StatusBatch, now int64) {
 	source, isKnown := c.Sources[address]
-	if isKnown && (page.IsFirst || page.Time > source.Time+maxSourceSilence) {
-		c.Gaps.addRange(source.Time, page.Time)
+	if !isKnown {
+		source.IsUnheard, source.RemovalTime = true, now
+	}
+	if record := page.Record; page.IsFirst {
+		for formerAddress, former := range c.Sources {
+			if formerAddress != address && record.ID != 0 && former.RecordID == record.ID { // The coordinator has a new address.
+				source.RecordID = record.ID
+				delete(c.Sources, formerAddress)
+			}
+		}
+		if isWhole := record.ID != 0 && record.ID == source.RecordID || record.IsFirstStart && source.IsUnheard; !isWhole {
+			end := page.Time
+			if record.StartTime > source.Time { // Otherwise its clock was wrong then.
+				end = min(end, record.StartTime)
+			}
+			c.Gaps.addRange(source.Time, end)
+		}
+		source.RecordID, source.IsUnheard, c.RunningTime = record.ID, false, cmp.Or(c.RunningTime, record.StartTime)
 	}
 	if !page.IsPartial {
 		source.Time = page.Time
 	}
-	// Pages that have waited in a queue arrive together, each with less lag.
-	lag := now - page.Time
-	if isSteady := now > source.arrivalTime && max(lag-source.lag, source.lag-lag) <= 1; max(lag, -lag) <= maxClockDifference {
-		source.AgreementTime, source.hasWrongClock = now, false
-	} else if isSteady {
-		source.hasWrongClock, hasWrongClock = true, true
-	}
-	source.arrivalTime, source.lag = now, lag
+	source.running = timeRange{Start: now - page.RunningSeconds, End: now}
 	c.Sources[address] = source
-	return min(cmp.Or(source.AgreementTime, now), page.Time), max(now, page.Time), hasWrongClock
+	end := min(page.Time, now) // The page may have waited in a queue.
+	start := end - page.RunningSeconds
+	c.Outages = append(slices.Clip(c.Outages), timeRange{Start: min(cmp.Or(c.RunningTime, start), now), End: start}).removeRunningTime(start, end)
+	c.RunningTime = max(min(c.RunningTime, now), end)
+	if !isLocal {
+		c.Isolations = c.Isolations.removeRunningTime(start, end)
+	}
+	if !isLocal || slices.ContainsFunc(page.Rows, func(row wire.StatusRow) bool { return row.Online }) {
+		c.contactTime = now
+	}
 }
 
-// removeUnlistedSources ends the gap of each coordinator that the catalog no longer lists.
-func (c *coverage) removeUnlistedSources(addresses []string, now int64) {
-	for address, source := range c.Sources {
-		if !slices.Contains(addresses, address) {
-			c.Gaps.addRange(source.Time, now)
-			delete(c.Sources, address)
+// recordContact applies Job.ContactTime and Job.IsIsolated at now.
+func (c *coverage) recordContact(job *Job, now int64) {
+	if c.contactTime = min(max(cmp.Or(c.contactTime, now), job.ContactTime), now); job.IsIsolated && now-c.contactTime > maxRestartSeconds {
+		c.Isolations.addRange(c.contactTime, now)
+	}
+}
+
+// hasHeardAny reports whether any coordinator has ever sent a page.
+func (c *coverage) hasHeardAny() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(c.Sources)), func(source sourceRecord) bool { return !source.IsUnheard })
+}
+
+// removeRunningTime returns those of r that are still outages, given that a coordinator ran from start to end.
+func (r timeRanges) removeRunningTime(start, end int64) (outages timeRanges) {
+	for _, outage := range r {
+		if outage.End <= end+maxRestartSeconds {
+			outage.End = min(outage.End, start)
+		}
+		if outage.End-outage.Start > maxRestartSeconds {
+			outages = append(outages, outage)
 		}
 	}
+	return outages
 }
 
-// listGaps adds to Gaps the time since the last page of each of the coordinators at addresses.
-func (c *coverage) listGaps(addresses []string) timeRanges {
-	gaps := slices.Clone(c.Gaps)
+// followCoordinators takes the addresses that the catalog lists at now. One that is new was not listed before listingTime.
+func (c *coverage) followCoordinators(addresses []string, listingTime, now int64) {
 	for _, address := range addresses {
-		gaps = append(gaps, timeRange{Start: c.Sources[address].Time, End: math.MaxInt64})
+		if _, isKnown := c.Sources[address]; !isKnown {
+			c.Sources[address] = sourceRecord{Time: listingTime, IsUnheard: true}
+		}
+	}
+	for address, source := range c.Sources {
+		if source.RemovalTime = cmp.Or(source.RemovalTime, now); slices.Contains(addresses, address) {
+			source.RemovalTime = 0
+		}
+		c.Sources[address] = source
+	}
+}
+
+// listGaps adds to Gaps the time in which each coordinator has been listed since its last page.
+func (c *coverage) listGaps() timeRanges {
+	gaps := slices.Clone(c.Gaps)
+	for _, source := range c.Sources {
+		if end := cmp.Or(source.RemovalTime, math.MaxInt64); source.Time < end {
+			gaps = append(gaps, timeRange{Start: source.Time, End: end})
+		}
 	}
 	return gaps
-}
-
-func (c *coverage) addClockWarnings(job *Job) {
-	for _, address := range slices.Sorted(maps.Keys(c.Sources)) {
-		if c.Sources[address].hasWrongClock {
-			job.addWarning(fmt.Sprintf("the clock of coordinator %s differs from this server's by more than %d s; "+
-				"set both before the deadline, or its verdict is undetermined", address, maxClockDifference))
-		}
-	}
 }

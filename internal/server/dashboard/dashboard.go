@@ -22,6 +22,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"pollen/internal/operator/packhistory"
+	"pollen/internal/operator/state"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
@@ -34,7 +36,7 @@ import (
 const (
 	sampleInterval = 2 * time.Second
 	// readingInterval separates two readings of the catalog, which fix the terms of a deadline.
-	readingInterval = maxReadingInterval / 4
+	readingInterval = 250 * time.Millisecond
 	// saveIntervalPerMember spaces the saves of a large swarm: 30 s at 120,000 members.
 	saveIntervalPerMember = 250 * time.Microsecond
 	// egressCurveCapacity is the length at which every other point is dropped.
@@ -45,8 +47,10 @@ const (
 type Config struct {
 	// StatePath is the file that keeps the reports across restarts. FormerStatePath is read if it is absent.
 	StatePath, FormerStatePath string
-	// MayHaveServed means that members may have joined before, so that an absent file is a lost one.
-	MayHaveServed bool
+	// FindSequenceBound is server.Process.FindSequenceBound.
+	FindSequenceBound func(localTime time.Duration) (sequence uint64, isKnown bool)
+	// FindRequirement is packhistory.FindRequirement.
+	FindRequirement func(version uint64, takenDown []manifest.Digest) (*packhistory.Requirement, error)
 	// OperatorKey verifies the receipts.
 	OperatorKey ed25519.PublicKey
 	// LoadReplacements returns the replacement of each replaced member. It may be nil.
@@ -84,8 +88,10 @@ type Dashboard struct {
 	// catalog is the last that this process has applied, and takedownPacks caches ListPacksWithFiles for its versions, by the takedown's ID.
 	catalog       *catalog.Catalog
 	takedownPacks map[uint32][]string
-	// isFirstReading is set until a dashboard that no other has preceded has read the catalog.
-	isFirstReading bool
+	// log is the last Job.Log that this process has applied.
+	log *state.State
+	// requirements caches Config.FindRequirement for the terms of passed deadlines.
+	requirements map[*deadlineTerms]*packhistory.Requirement
 }
 
 // New returns a Dashboard with the state that an earlier process saved, if any.
@@ -95,15 +101,9 @@ func New(config Config) *Dashboard {
 		d.config.LoadAudience = func(*Job) []scenario.Member { return nil }
 	}
 	d.takedownPacks, d.day = map[uint32][]string{}, presence.Day(config.Host.DayLength())
-	now := config.Host.WallTime().Unix()
-	switch err := d.loadState(); {
-	case errors.Is(err, fs.ErrNotExist) && !config.MayHaveServed:
-		d.isFirstReading, d.state.FirstStartTime = true, now
-	case err != nil:
-		d.state.Coverage.Gaps.addRange(0, now)
-		if !errors.Is(err, fs.ErrNotExist) {
-			config.Logger.Error("the dashboard starts without the earlier reports", "error", err)
-		}
+	d.requirements = map[*deadlineTerms]*packhistory.Requirement{}
+	if err := d.loadState(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		config.Logger.Error("the dashboard starts without the earlier reports", "error", err)
 	}
 	return d
 }
@@ -114,9 +114,10 @@ func (d *Dashboard) Run(ctx context.Context) {
 	errorLog := rate.Sometimes{Interval: time.Minute}
 	restrictionLog := rate.Sometimes{Interval: time.Minute}
 	defer wait.StartTask(ctx, func(ctx context.Context) {
-		for wait.Sleep(ctx, readingInterval) {
+		for delay := readingInterval; wait.Sleep(ctx, delay); {
 			d.mutex.Lock()
 			d.followCatalogLocked()
+			delay = d.computeReadingDelayLocked()
 			d.mutex.Unlock()
 		}
 	})()
@@ -149,7 +150,7 @@ func (d *Dashboard) getJob(packName *string) Job {
 		job = d.config.GetJob(packName)
 	}
 	d.state.OtherEgress.completeJob(&job)
-	d.state.Coverage.addClockWarnings(&job)
+	job.addClockWarnings()
 	job.addTakedownWarnings(d.config.Host.WallTime())
 	if release := d.state.Releases[job.Pack.Name]; job.Version > 0 {
 		published := job.Published.Unix()

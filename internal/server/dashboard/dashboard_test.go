@@ -15,9 +15,12 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"pollen/internal/operator/packhistory"
 	"pollen/internal/operator/roster"
+	"pollen/internal/operator/state"
 	"pollen/internal/platform/host"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/manifest"
@@ -37,10 +40,21 @@ type fixture struct {
 	job Job
 	now time.Time
 	// The uptime is the time since bootTime, so an assignment to now is no step of the clock.
-	bootTime      time.Time
-	bootID        string
-	mayHaveServed bool
-	replacements  map[identity.MemberID]identity.MemberID
+	bootTime time.Time
+	bootID   string
+	// isCutOff withholds the evidence that the catalog is current.
+	isCutOff bool
+	// record is that of both coordinators, and isLinked has those that have sent this Dashboard a page.
+	record   wire.RecordOrigin
+	isLinked map[string]bool
+	// generations has the members that have registered, whose reports a new link does not repeat.
+	generations map[identity.MemberID]uint64
+	// revisions and exclusions are those of the change log.
+	revisions  map[string]changelog.ID
+	exclusions map[state.ExclusionKey]state.Exclusion
+	// requirement, unless it is nil, is the result of Config.FindRequirement.
+	requirement  *packhistory.Requirement
+	replacements map[identity.MemberID]identity.MemberID
 	// packsWithFiles is the result of Config.ListPacksWithFiles.
 	packsWithFiles []string
 	// coordinator signs the receipts of periods, which has those of each member's disk.
@@ -63,7 +77,8 @@ func newFixture(t testing.TB, memberCount int) *fixture {
 		BudgetRate: 20e6, OwnBudgetRate: 20e6, EgressLimit: 2.5e12, PricePerGB: 0.08, Currency: "EUR",
 		Servers: []ServerSummary{{"origin", "one.example:7401", ServerReady, 0, 0}, {"coordinator", firstSource, ServerReady, 0, 0}, {"coordinator", secondSource, ServerReady, 0, 0}},
 	}}
-	f.audience = loadHouseholds()
+	f.audience, f.job.HasOtherOrigin = loadHouseholds(), true
+	f.record, f.generations = wire.RecordOrigin{ID: 1, StartTime: published.Unix(), IsFirstStart: true}, map[identity.MemberID]uint64{}
 	f.coordinator = identitytest.NewServer(t, identitytest.NewAuthority(t), identity.RoleCoordinator)
 	f.openDashboard(t, filepath.Join(t.TempDir(), "dashboard"))
 	return f
@@ -71,14 +86,18 @@ func newFixture(t testing.TB, memberCount int) *fixture {
 
 func (f *fixture) openDashboard(t testing.TB, statePath string) {
 	t.Helper()
+	f.isLinked = map[string]bool{}
 	f.Dashboard = New(Config{
-		StatePath:          statePath,
-		GetJob:             f.selectJob,
-		AdoptEgressCount:   func(byteCount int64) { f.job.EgressBytes = byteCount },
-		LoadPeople:         func() (People, error) { return NewPeople(f.roster, f.names), nil },
-		LoadAudience:       func(*Job) []scenario.Member { return f.audience },
-		Host:               host.Host{Clock: f, BootID: f.bootID},
-		MayHaveServed:      f.mayHaveServed,
+		StatePath:         statePath,
+		GetJob:            f.selectJob,
+		AdoptEgressCount:  func(byteCount int64) { f.job.EgressBytes = byteCount },
+		LoadPeople:        func() (People, error) { return NewPeople(f.roster, f.names), nil },
+		LoadAudience:      func(*Job) []scenario.Member { return f.audience },
+		Host:              host.Host{Clock: f, BootID: f.bootID},
+		FindSequenceBound: func(time.Duration) (uint64, bool) { return f.job.Catalog.Sequence, !f.isCutOff },
+		FindRequirement: func(uint64, []manifest.Digest) (*packhistory.Requirement, error) {
+			return stdcmp.Or(f.requirement, &packhistory.Requirement{Bytes: f.job.PackBytes}), nil
+		},
 		OperatorKey:        f.coordinator.OperatorKey(),
 		LoadReplacements:   func() (map[identity.MemberID]identity.MemberID, error) { return f.replacements, nil },
 		ListPacksWithFiles: func([]manifest.Digest) []string { return f.packsWithFiles },
@@ -92,6 +111,11 @@ func (f *fixture) LocalTime() time.Duration { return f.now.Sub(f.bootTime) }
 
 func (f *fixture) selectJob(packName *string) Job {
 	job := f.job
+	if job.Log == nil {
+		logged := *job.Catalog
+		logged.SetPack(catalog.Pack{Name: job.Pack.Name, Group: job.Pack.Group, Manifest: manifest.Header{Version: job.Version}})
+		job.Log = &state.State{Catalog: &logged, Revisions: f.revisions, Exclusions: f.exclusions}
+	}
 	for _, pack := range job.Packs {
 		if packName != nil && pack.Name == *packName {
 			job.Pack, job.Content = pack, pack.Content
@@ -114,6 +138,15 @@ func (f *fixture) applyReport(source string, member identity.MemberID, online bo
 }
 
 func (f *fixture) applyRows(source string, rows ...wire.StatusRow) {
+	if record := f.record; !f.isLinked[source] {
+		record.ID, f.isLinked[source] = 2*record.ID+uint64(countIf(source == secondSource)), true
+		f.ApplyPage(source, &wire.StatusBatch{Time: f.now.Unix(), IsFirst: true, IsPartial: true, Record: record, Registered: f.generations})
+	}
+	for _, row := range rows {
+		if row.Report.Generation != 0 {
+			f.generations[row.Member] = row.Report.Generation
+		}
+	}
 	f.ApplyPage(source, &wire.StatusBatch{Rows: rows, Time: f.now.Unix()})
 }
 

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -10,8 +11,8 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
-// maxReadingInterval is the longest time between two readings of the catalog during which the dashboard counts as running.
-const maxReadingInterval = time.Second
+// maxReadingDelay is how late the reading of the catalog that is due at a deadline may be, and still show what was in force.
+const maxReadingDelay = 50 * time.Millisecond
 
 // deadlineTerms is what one catalog requires of a pack at its deadline. It is not modified.
 type deadlineTerms struct {
@@ -24,10 +25,12 @@ type deadlineTerms struct {
 	Audience catalog.MemberSet `cbor:"5,keyasint"`
 	// Takedowns has the digests of each takedown that is due, and none for a cancelled one, by ID.
 	Takedowns map[uint32][]manifest.Digest `cbor:"6,keyasint,omitempty"`
+	// TakedownSequence is the Base().Sequence of the first catalog that was seen with Takedowns.
+	TakedownSequence uint64 `cbor:"7,keyasint,omitempty"`
 }
 
-// describeTerms is the only link from a catalog to the verdict.
-func describeTerms(job *Job) *deadlineTerms {
+// describeTerms is the only link from a catalog to the verdict. previous may be nil.
+func describeTerms(job *Job, previous *deadlineTerms) *deadlineTerms {
 	terms := &deadlineTerms{
 		Sequence: job.Catalog.Sequence, Deadline: job.Deadline.Unix(), Version: job.Version, Content: job.Content,
 		Audience: slices.DeleteFunc(job.listInvited(), job.Catalog.IsRevoked), Takedowns: map[uint32][]manifest.Digest{},
@@ -37,15 +40,24 @@ func describeTerms(job *Job) *deadlineTerms {
 			terms.Takedowns[takedown.ID] = takedown.Digests
 		}
 	}
+	terms.TakedownSequence = job.Catalog.Base().Sequence
+	if previous != nil && previous.TakedownSequence != 0 && terms.hasSameTakedowns(previous) {
+		terms.TakedownSequence = previous.TakedownSequence
+	}
 	return terms
 }
 
-// deadlineRecord fixes the terms of one pack's deadline by this server's clock alone. The terms in force were Before, After,
-// or those of a catalog between them. They are the same unless the catalog changed while the server was down across the deadline.
+func (t *deadlineTerms) hasSameTakedowns(other *deadlineTerms) bool {
+	return maps.EqualFunc(t.Takedowns, other.Takedowns, slices.Equal)
+}
+
+// deadlineRecord fixes the terms of one pack's deadline, which are those of the newest catalog that any server had then. They were Before, After,
+// or those of a catalog between them. The two are the same unless the catalog changed while this server was down or cut off across the deadline.
 type deadlineRecord struct {
 	// Deadline is in Unix seconds.
 	Deadline int64 `cbor:"1,keyasint"`
-	// Before is the last that was seen before Deadline, or nil. After is the first that was seen from then on, and nil until then.
+	// Before is the last that was seen before Deadline, or nil. After is nil until there is evidence
+	// that no server had a newer catalog at Deadline.
 	Before *deadlineTerms `cbor:"2,keyasint,omitempty"`
 	After  *deadlineTerms `cbor:"3,keyasint,omitempty"`
 	// VersionTime is a Unix time at which the version of Before did not exist yet, or 0.
@@ -54,13 +66,18 @@ type deadlineRecord struct {
 	WitnessedSequence uint64 `cbor:"5,keyasint,omitempty"`
 	// UncertainTimes has the times that a server's clock has skipped or repeated, or on which two clocks have disagreed.
 	UncertainTimes timeRanges `cbor:"6,keyasint,omitempty"`
+	// IsConfirmed is false if 0.5.0 or an earlier release has set After. Its verdict then stays as that release has judged it.
+	IsConfirmed bool `cbor:"7,keyasint,omitempty"`
+	// HasOtherOrigin is Job.HasOtherOrigin of any time from the publication until After was set.
+	HasOtherOrigin bool `cbor:"8,keyasint,omitempty"`
 
 	// latest is that of the current catalog.
 	latest *deadlineTerms
 }
 
 // followClock applies r.latest, which was read at the Unix millisecond now. The previous reading was at previous, which is 0 if there was none.
-func (r *deadlineRecord) followClock(previous, now int64) {
+// findBound returns the highest sequence that any server can have had at the deadline.
+func (r *deadlineRecord) followClock(previous, now int64, findBound func() (sequence uint64, isKnown bool)) {
 	deadlineMilli := r.latest.Deadline * 1000
 	if r.Deadline != r.latest.Deadline {
 		if r.Before = r.getLastTerms(); previous >= deadlineMilli {
@@ -68,15 +85,21 @@ func (r *deadlineRecord) followClock(previous, now int64) {
 		}
 		r.Deadline, r.After, r.WitnessedSequence = r.latest.Deadline, nil, 0
 	}
-	switch {
-	case now < deadlineMilli:
+	isDue := now >= deadlineMilli
+	if !isDue || previous < deadlineMilli && now-deadlineMilli <= maxReadingDelay.Milliseconds() {
 		if r.Before == nil || r.Before.Content != r.latest.Content {
 			r.VersionTime, r.UncertainTimes = min(previous, now)/1000, nil
 		}
 		r.Before, r.After, r.WitnessedSequence = r.latest, nil, 0
-	case r.After == nil && r.Before != nil && now-previous <= maxReadingInterval.Milliseconds():
-		r.After = r.Before
-	case r.After == nil || r.After.Sequence < r.WitnessedSequence:
+	}
+	if isDue && r.After == nil {
+		if bound, isKnown := findBound(); isKnown && r.Before != nil && bound <= r.Before.Sequence {
+			r.After, r.IsConfirmed = r.Before, true
+		} else if isKnown && bound <= r.latest.Sequence {
+			r.After, r.IsConfirmed = r.latest, true
+		}
+	}
+	if r.After != nil && r.After.Sequence < r.WitnessedSequence {
 		r.After = r.latest
 	}
 	if r.After != nil && r.WitnessedSequence != 0 && r.After.Sequence == r.WitnessedSequence {
@@ -93,35 +116,7 @@ func (r *deadlineRecord) getLastTerms() *deadlineTerms {
 
 // isKnown is false if it is unknown when the deadline was, or how early a catalog may have been in force then.
 func (r *deadlineRecord) isKnown() bool {
-	return r.Before != nil && r.After.Sequence >= r.WitnessedSequence && !r.UncertainTimes.overlaps(r.Deadline, r.Deadline)
-}
-
-// judgePeriod returns the outcome if the deadline fell in held. knownDigests has the digests of takedowns that have since been cancelled.
-func (r *deadlineRecord) judgePeriod(held wire.Period, knownDigests map[uint32][]manifest.Digest) Outcome {
-	isFixed := r.Before.Content == r.After.Content
-	mayBeInForce := held.Content == r.Before.Content || held.Content == r.After.Content || held.Version > r.Before.Version
-	switch {
-	case held.Content == 0 || !mayBeInForce:
-		return OutcomeLate
-	case !isFixed || held.Content != r.After.Content:
-		return OutcomeUnknown
-	}
-	outcome := OutcomeOnTime
-	for _, id := range held.TakedownIDs {
-		switch {
-		case len(r.Before.Takedowns[id]) > 0 && len(r.After.Takedowns[id]) > 0:
-		case !maps.EqualFunc(r.Before.Takedowns, r.After.Takedowns, slices.Equal):
-			outcome = OutcomeUnknown
-		default:
-			isAllDown, mayBeAnyDown := findCover(knownDigests[id], slices.Concat(slices.Collect(maps.Values(r.After.Takedowns))...))
-			if !mayBeAnyDown {
-				return OutcomeLate
-			} else if !isAllDown { // The member may have omitted only some of them.
-				outcome = OutcomeUnknown
-			}
-		}
-	}
-	return outcome
+	return r.Before != nil && r.After != nil && r.After.Sequence >= r.WitnessedSequence && !r.UncertainTimes.overlaps(r.Deadline, r.Deadline)
 }
 
 // findCover compares the digests of a cancelled takedown, which are nil if unknown, with those that are due.
@@ -145,23 +140,40 @@ func (r *deadlineRecord) isCausedLater(previous, next wire.Period) bool {
 func (d *Dashboard) followCatalogLocked() Job {
 	job, previous := d.config.GetJob(nil), d.state.Clock
 	d.state.Clock = clockReading{Uptime: d.config.Host.LocalTime(), Milli: d.config.Host.WallTime().UnixMilli(), BootID: d.bootID}
+	if d.catalog != job.Catalog || d.log != job.Log {
+		d.state.Takedowns.recordAudiences(job.Catalog, job.Log)
+		d.log = job.Log
+	}
 	if d.catalog != job.Catalog {
 		d.applyCatalogLocked(job)
 	}
-	start, end, hasStepped := d.state.Clock.findStep(previous)
+	clock, uncertainTimes := d.state.Clock, d.state.Coverage.compareClocks(job.CoordinatorClocks)
+	if start, end, hasStepped := clock.findStep(previous); hasStepped {
+		uncertainTimes.addRange(start, end)
+	}
+	d.state.Coverage.recordContact(&job, clock.Milli/1000)
 	for _, record := range d.state.Deadlines {
-		if record.latest != nil {
-			record.followClock(previous.Milli, d.state.Clock.Milli)
+		if record.HasOtherOrigin = record.HasOtherOrigin || record.After == nil && job.HasOtherOrigin; record.latest != nil {
+			record.followClock(previous.Milli, clock.Milli, func() (uint64, bool) {
+				return d.config.FindSequenceBound(clock.Uptime - time.Duration(clock.Milli-record.Deadline*1000)*time.Millisecond)
+			})
 		}
-		if hasStepped {
-			record.UncertainTimes.addRange(start, end)
-		}
-		if d.isFirstReading { // No member can have had any catalog.
-			record.Before = record.latest
+		for _, uncertain := range uncertainTimes {
+			record.UncertainTimes.addRange(uncertain.Start, uncertain.End)
 		}
 	}
-	d.isFirstReading = false
 	return job
+}
+
+// computeReadingDelayLocked returns the time until the next reading of the catalog, so that one is at each deadline.
+func (d *Dashboard) computeReadingDelayLocked() time.Duration {
+	delay, now := readingInterval, d.config.Host.WallTime()
+	for _, record := range d.state.Deadlines {
+		if record.Deadline*1000 > d.state.Clock.Milli {
+			delay = min(delay, time.Unix(record.Deadline, 0).Sub(now))
+		}
+	}
+	return delay
 }
 
 // listJobs returns a job for each published pack, and possibly next twice.
@@ -174,16 +186,17 @@ func (d *Dashboard) listJobs(next Job) []Job {
 }
 
 func (d *Dashboard) applyCatalogLocked(next Job) {
-	jobs := d.listJobs(next)
-	for _, job := range jobs {
-		if d.state.Deadlines[job.Pack.Key] == nil {
-			d.state.Deadlines[job.Pack.Key] = &deadlineRecord{}
+	listingTime := int64(0) // A coordinator that is new in this catalog has served nobody before a deadline with earlier terms.
+	for _, job := range d.listJobs(next) {
+		record := cmp.Or(d.state.Deadlines[job.Pack.Key], &deadlineRecord{})
+		record.latest, d.state.Deadlines[job.Pack.Key] = describeTerms(&job, cmp.Or(record.latest, record.getLastTerms())), record
+		if record.After != nil && record.After.Sequence < next.Catalog.Sequence {
+			listingTime = max(listingTime, record.Deadline+1)
 		}
-		d.state.Deadlines[job.Pack.Key].latest = describeTerms(&job)
 	}
 	now := time.UnixMilli(d.state.Clock.Milli)
-	d.state.Coverage.removeUnlistedSources(next.Catalog.Coordinators, now.Unix())
-	d.state.Takedowns.recordCatalog(next.Catalog, jobs, d.catalog == nil && !d.isFirstReading, now)
+	d.state.Coverage.followCoordinators(next.Catalog.Coordinators, listingTime, now.Unix())
+	d.state.Takedowns.recordTakedowns(next.Catalog, now)
 	hasNewVersion := d.catalog.NewestVersion() != next.Catalog.NewestVersion()
 	maps.DeleteFunc(d.takedownPacks, func(_ uint32, names []string) bool { return hasNewVersion || names == nil })
 	d.catalog = next.Catalog

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/exchange/catalogsync"
+	"pollen/internal/operator/state"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
@@ -49,6 +51,19 @@ type Job struct {
 	PricePerGB float64         `json:"price_per_gb"`
 	Currency   string          `json:"currency"`
 	Servers    []ServerSummary `json:"servers"`
+
+	// Log is the state of the change log, which may be older or newer than Catalog. It is never nil.
+	Log *state.State `json:"-"`
+	// CoordinatorClocks has the last comparison with each coordinator of another process that answers, by its address.
+	CoordinatorClocks map[string]catalogsync.ClockCheck `json:"-"`
+	// HasOtherOrigin is set if the catalog lists an origin that is not in this process.
+	HasOtherOrigin bool `json:"-"`
+	// OwnAddress is that of this process's coordinator.
+	OwnAddress string `json:"-"`
+	// ContactTime is the Unix time of the last answer or refusal of another server, or 0. IsIsolated is set
+	// if there are other servers, and the last exchange with each has ended without either.
+	ContactTime int64 `json:"-"`
+	IsIsolated  bool  `json:"-"`
 
 	// Problem is why this server is not ready, or nil.
 	Problem error `json:"-"`

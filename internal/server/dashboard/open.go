@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"syscall"
 	"time"
 
 	"pollen/internal/exchange/catalogsync"
@@ -32,15 +34,23 @@ const stateFileName = "dashboard"
 func Open(directory *operator.Directory, process *server.Process, machine host.Host, logger *slog.Logger) *Dashboard {
 	prices := &priceCache{directory: directory, config: directory.Config}
 	return New(Config{
-		MayHaveServed:      !directory.ClaimFirstServe(),
+		FindSequenceBound: process.FindSequenceBound,
+		FindRequirement: func(version uint64, takenDown []manifest.Digest) (*packhistory.Requirement, error) {
+			return packhistory.FindRequirement(directory, version, takenDown)
+		},
 		OperatorKey:        directory.Catalogs.OperatorKey(),
 		ListPacksWithFiles: func(digests []manifest.Digest) []string { return packhistory.ListPacksWithFiles(directory, digests) },
 		StatePath:          filepath.Join(process.CoordinatorStateDirectory(), stateFileName),
 		FormerStatePath:    filepath.Join(directory.StateDirectory(identity.RoleCoordinator), stateFileName),
-		GetJob:             func(packName *string) Job { return describeJob(directory, prices, process.Status(), packName) },
-		AdoptEgressCount:   process.AdoptEgressCount,
-		LoadPeople:         (&peopleCache{directory: directory}).loadPeople,
-		LoadAudience:       (&audienceCache{directory: directory, logger: logger}).loadMembers,
+		GetJob: func(packName *string) Job {
+			status := process.Status()
+			job := describeJob(directory, prices, status, packName)
+			job.addContacts(status, machine.WallTime().Unix())
+			return job
+		},
+		AdoptEgressCount: process.AdoptEgressCount,
+		LoadPeople:       (&peopleCache{directory: directory}).loadPeople,
+		LoadAudience:     (&audienceCache{directory: directory, logger: logger}).loadMembers,
 		LoadReplacements: func() (map[identity.MemberID]identity.MemberID, error) {
 			return directory.State().ListReplacements(), nil
 		},
@@ -53,7 +63,7 @@ func Open(directory *operator.Directory, process *server.Process, machine host.H
 func describeJob(directory *operator.Directory, prices *priceCache, status server.Status, packName *string) Job {
 	current := directory.Catalog()
 	job := Job{
-		Name: current.Name, Catalog: current, BudgetRate: current.Budget, EgressLimit: current.EgressLimit, LeasedBytes: status.Egress.LeasedBytes,
+		Name: current.Name, Catalog: current, Log: directory.State(), BudgetRate: current.Budget, EgressLimit: current.EgressLimit, LeasedBytes: status.Egress.LeasedBytes,
 		Problem: status.Problem, HasUnevenSwaps: current.DonorPercent > 0,
 	}
 	job.PricePerGB, job.Currency = prices.loadPrice(current)
@@ -123,6 +133,21 @@ func choosePack(packs []catalog.Pack, name *string) int {
 		return index
 	}
 	return sort.Search(len(packs)-1, func(index int) bool { return time.Now().Before(packs[index].Manifest.Deadline) })
+}
+
+// addContacts sets the fields that the verdict needs of the other servers. now is a Unix time.
+func (j *Job) addContacts(status server.Status, now int64) {
+	j.OwnAddress, j.IsIsolated, j.CoordinatorClocks = status.CoordinatorAddress, len(status.Others) > 0, map[string]catalogsync.ClockCheck{}
+	for _, other := range status.Others {
+		if other.Server.Role == identity.RoleOrigin {
+			j.HasOtherOrigin = true
+		} else if other.Clock.Time != 0 {
+			j.CoordinatorClocks[other.Server.Address] = other.Clock
+		}
+		isRefused := errors.Is(other.Err, syscall.ECONNREFUSED)
+		j.ContactTime = max(j.ContactTime, other.Clock.Time, now*int64(countIf(isRefused)))
+		j.IsIsolated = j.IsIsolated && other.IsAsked && other.Status == nil && !isRefused
+	}
 }
 
 // addServers sets Servers, EgressBytes and Warnings.

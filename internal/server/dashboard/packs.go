@@ -68,7 +68,7 @@ func (r *memberRecord) mergePack(next wire.PackReport, stall wire.StallCause, is
 	isChecking := next.State == wire.StateVerifying && next.Content == previous.Content && next.Progress >= previous.Progress
 	switch {
 	case stall.IsStorageFault():
-		next.WasComplete = false
+		next.WasComplete = next.WasComplete && last.Content == next.Content
 	case isFinished(next) || !isFinished(previous) || hasEnded:
 	case next.State == wire.StateStarting:
 		return previous

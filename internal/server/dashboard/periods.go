@@ -58,6 +58,7 @@ func (l periodList) mergePeriods(reported []wire.Period, limit int64) periodList
 			last--
 		}
 		l[last].LastTime, l[last].IsContinued = max(l[last].LastTime, period.LastTime), l[last].IsContinued || index < len(reported)-1
+		l[last].CheckedSequence = max(l[last].CheckedSequence, period.CheckedSequence)
 		// A period began before its successors, whichever clocks have dated them, and also within one second.
 		limit = min(limit, period.Receipt.Time, l[first].Receipt.Time)
 		l[first].Receipt.Time = limit
@@ -104,7 +105,7 @@ func (l periodList) trimPeriods(deadline int64) periodList {
 }
 
 // mergeReportLocked keeps the periods of any report of member, also of an old one, and takes them out of report. newestTime is
-// the Unix time of the member's newest report, which is this one if isNewest. It ignores the periods of a pack with an invalid receipt.
+// the Unix time of the member's newest report, which is this one if isNewest. It ignores the periods of a pack with an invalid or missing receipt.
 func (d *Dashboard) mergeReportLocked(member identity.MemberID, record *memberRecord, report *wire.Report, isNewest bool, newestTime int64) {
 	reportedByPack := map[uint32][]wire.Period{}
 	for _, period := range report.Periods {
@@ -115,6 +116,7 @@ func (d *Dashboard) mergeReportLocked(member identity.MemberID, record *memberRe
 		isInvalid := func(period wire.Period) bool { return !d.acceptReceiptLocked(member, periods, period) }
 		// The catalog of a pack may follow its first receipts.
 		if deadline == nil && len(record.Periods) > catalog.MaxPackCount || slices.ContainsFunc(reported, isInvalid) {
+			report.HasExited = false // The kept periods may not be the last.
 			continue
 		}
 		if isNewest || len(periods) == 0 {
@@ -143,9 +145,6 @@ func (d *Dashboard) acceptReceiptLocked(member identity.MemberID, known periodLi
 			record.WitnessedSequence = max(record.WitnessedSequence, period.Receipt.CatalogSequence)
 		}
 	}
-	if period.Receipt.Time < d.state.FirstStartTime { // Another server has had members.
-		d.state.Coverage.Gaps.addRange(0, d.state.FirstStartTime)
-		d.state.FirstStartTime = 0
-	}
+	d.state.Coverage.FirstReceiptTime = min(cmp.Or(d.state.Coverage.FirstReceiptTime, period.Receipt.Time), period.Receipt.Time)
 	return true
 }

@@ -30,7 +30,7 @@ const (
 // stateDecoder checks lengths against the data before it allocates.
 var stateDecoder, _ = cbor.DecOptions{MaxMapPairs: math.MaxInt32}.DecMode()
 
-// savedState is all that outlasts a restart. Any earlier copy of it is safe to restore, since the time after it becomes a gap.
+// savedState is all that outlasts a restart. Any earlier copy of it is safe to restore, since the coordinators then name the members that it lacks.
 type savedState struct {
 	FormatVersion int                                 `cbor:"1,keyasint"`
 	Members       map[identity.MemberID]*memberRecord `cbor:"30,keyasint"`
@@ -45,7 +45,7 @@ type savedState struct {
 	Coverage  coverage                   `cbor:"32,keyasint"`
 	Takedowns takedownRecords            `cbor:"33,keyasint"`
 	Clock     clockReading               `cbor:"34,keyasint"`
-	// FirstStartTime, in Unix seconds, is the start of a dashboard that no other seems to have preceded, or 0.
+	// FirstStartTime, in Unix seconds, is the earliest wire.RecordOrigin.StartTime, or 0 if a coordinator is known to have run before that.
 	FirstStartTime int64 `cbor:"35,keyasint,omitempty"`
 }
 
@@ -53,7 +53,8 @@ func newSavedState() savedState {
 	return savedState{
 		FormatVersion: stateFormatVersion, Members: map[identity.MemberID]*memberRecord{}, Releases: map[string]timeRange{},
 		Successors: map[identity.MemberID]identity.MemberID{}, Deadlines: map[uint32]*deadlineRecord{}, Coverage: coverage{Sources: map[string]sourceRecord{}},
-		Takedowns: takedownRecords{Digests: map[uint32][]manifest.Digest{}, IsIncomplete: map[uint32]bool{}, Audiences: map[string]catalog.MemberSet{}},
+		Takedowns: takedownRecords{Digests: map[uint32][]manifest.Digest{}, IsIncomplete: map[uint32]bool{}, Audiences: map[string]catalog.MemberSet{},
+			Revisions: map[string]audienceRevisions{}},
 	}
 }
 
@@ -166,7 +167,7 @@ func (s *savedState) checkRecords() error {
 	}
 	takedowns := s.Takedowns
 	for _, isNil := range []bool{s.Members == nil, s.Releases == nil, s.Successors == nil, s.Deadlines == nil, s.Coverage.Sources == nil,
-		takedowns.Digests == nil, takedowns.IsIncomplete == nil, takedowns.Audiences == nil} {
+		takedowns.Digests == nil, takedowns.IsIncomplete == nil, takedowns.Audiences == nil, takedowns.Revisions == nil} {
 		if isNil {
 			return errors.New("a table is null")
 		}

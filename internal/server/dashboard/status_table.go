@@ -29,6 +29,10 @@ type memberRecord struct {
 	Absence timeRange `cbor:"7,keyasint,omitzero"`
 	// Hours reaches up to LastSeen.
 	Hours presence.History `cbor:"242,keyasint,omitzero"`
+	// LostGeneration is that of the member's last process whose reports a coordinator has lost, which it did before LossTime.
+	// Both are zero if there is none, or if that process has reported again.
+	LostGeneration uint64 `cbor:"8,keyasint,omitempty"`
+	LossTime       int64  `cbor:"9,keyasint,omitempty"`
 
 	// queuedBytes is what the member fetches before the pack of Report; selectPack sets it.
 	queuedBytes float64
@@ -87,6 +91,9 @@ func (r *memberRecord) applyRow(source string, row wire.StatusRow, day presence.
 		r.Absence = timeRange{Start: r.LastSeen, End: seenTime}
 	}
 	r.hasLeft = !row.Online
+	if report.Generation == r.LostGeneration {
+		r.LostGeneration, r.LossTime = 0, 0
+	}
 	if !r.isOnline() || report.Content != r.Report.Content || r.Report.State != wire.StateDownloading || report.Progress < r.Report.Progress {
 		r.baselineTime, r.baselineProgress = now, report.Progress
 	}
@@ -141,11 +148,16 @@ func (d *Dashboard) replaceRecordLocked(member identity.MemberID, known *memberR
 func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.followCatalogLocked()
+	job := d.followCatalogLocked()
 	now := time.UnixMilli(d.state.Clock.Milli)
-	if start, end, hasWrongClock := d.state.Coverage.recordPage(source, page, now.Unix()); hasWrongClock {
-		for _, record := range d.state.Deadlines {
-			record.UncertainTimes.addRange(start, end)
+	if startTime := page.Record.StartTime; page.IsFirst && (startTime < d.state.FirstStartTime || !d.state.Coverage.hasHeardAny()) {
+		d.state.FirstStartTime = startTime
+	}
+	d.state.Coverage.recordPage(source, source == job.OwnAddress, page, now.Unix())
+	for member, generation := range page.Registered {
+		if known := d.records.getValue(member); known == nil || generation > max(known.Report.Generation, known.LostGeneration) {
+			record := d.replaceRecordLocked(member, known)
+			record.LostGeneration, record.LossTime = generation, page.Time-page.RunningSeconds
 		}
 	}
 	for _, row := range page.Updates {

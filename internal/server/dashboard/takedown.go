@@ -34,13 +34,18 @@ type takedownRecords struct {
 	IsIncomplete map[uint32]bool `cbor:"2,keyasint"`
 	// Audiences has everybody that a pack has been for, by its name. A pack without an entry may have been for any member.
 	Audiences map[string]catalog.MemberSet `cbor:"3,keyasint"`
-	// PackNames and Sequence describe the last catalog that was seen.
-	PackNames []string `cbor:"4,keyasint,omitempty"`
-	Sequence  uint64   `cbor:"5,keyasint,omitempty"`
+	// PackNames has every pack that was seen. Sequence, Revoked and Revisions, which is by the pack's name, describe the last catalog that Audiences covers.
+	PackNames []string                     `cbor:"4,keyasint,omitempty"`
+	Sequence  uint64                       `cbor:"5,keyasint,omitempty"`
+	Revoked   catalog.MemberSet            `cbor:"6,keyasint,omitzero"`
+	Revisions map[string]audienceRevisions `cbor:"7,keyasint,omitempty"`
+
+	// mayLackAudience is set while catalogs were skipped that the change log has yet to show.
+	mayLackAudience bool
 }
 
-// recordCatalog applies current, whose packs jobs describes. isAfterOutage means that members may have had the catalogs since the last call.
-func (r *takedownRecords) recordCatalog(current *catalog.Catalog, jobs []Job, isAfterOutage bool, now time.Time) {
+// recordTakedowns applies current to Digests and IsIncomplete.
+func (r *takedownRecords) recordTakedowns(current *catalog.Catalog, now time.Time) {
 	for _, takedown := range current.Takedowns {
 		if len(takedown.Digests) > 0 {
 			r.Digests[takedown.ID] = takedown.Digests
@@ -51,18 +56,6 @@ func (r *takedownRecords) recordCatalog(current *catalog.Catalog, jobs []Job, is
 			r.IsIncomplete[takedown.ID] = !takedown.IsDue(now)
 		}
 	}
-	hasMissedCatalog := isAfterOutage && (r.Sequence == 0 || current.Sequence > r.Sequence+1)
-	for _, job := range jobs {
-		name := job.Pack.Name
-		former, isRestricted := r.Audiences[name]
-		if !slices.Contains(r.PackNames, name) {
-			r.PackNames, isRestricted = append(r.PackNames, name), true
-		}
-		if delete(r.Audiences, name); isRestricted && job.Pack.Group != "" && !hasMissedCatalog {
-			r.Audiences[name] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(former, job.listInvited()))))
-		}
-	}
-	r.Sequence = current.Sequence
 }
 
 // mayLackFiles reports whether takedown has MayLackFiles, or omits files that were seen before its time.
@@ -104,7 +97,7 @@ func (r *memberRecord) hasConfirmedOmissions(job *Job) bool {
 
 // clone shares only what is replaced and never modified.
 func (r *takedownRecords) clone() takedownRecords {
-	return takedownRecords{Digests: maps.Clone(r.Digests), IsIncomplete: maps.Clone(r.IsIncomplete), Audiences: maps.Clone(r.Audiences)}
+	return takedownRecords{Digests: maps.Clone(r.Digests), IsIncomplete: maps.Clone(r.IsIncomplete), Audiences: maps.Clone(r.Audiences), mayLackAudience: r.mayLackAudience}
 }
 
 // listTakedownPacksLocked returns the result of Config.ListPacksWithFiles for each takedown of current.
@@ -147,7 +140,7 @@ func (r *takedownRecords) listHolderSets(current *catalog.Catalog, namesByIndex 
 }
 
 func (r *takedownRecords) buildHolderSet(current *catalog.Catalog, packNames []string, mayLackFiles bool) *holderSet {
-	holders := &holderSet{hasEverybody: len(packNames) == 0 || mayLackFiles}
+	holders := &holderSet{hasEverybody: len(packNames) == 0 || mayLackFiles || r.mayLackAudience}
 	for _, name := range packNames {
 		if pack, _ := current.FindPack(name); pack.IsEdition() {
 			name = pack.Edition.FullName

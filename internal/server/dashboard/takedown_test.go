@@ -116,7 +116,7 @@ func TestTakedownListsEverybodyIfTheAudienceMayHaveBeenWider(t *testing.T) {
 			f.setJury(1, 2)
 		},
 		"lost pack record":                     func(f *fixture) { f.packsWithFiles = nil },
-		"lost dashboard":                       func(f *fixture) { f.loseDashboard(t) },
+		"lost dashboard":                       func(f *fixture) { f.setJury(1, 2); f.loseDashboard(t) },
 		"member of the group during an outage": func(f *fixture) { f.setJury(1, 2, 3); f.setJury(1, 2); f.restartDashboard(t) },
 	} {
 		f, _ := newGroupTakedownFixture(t)

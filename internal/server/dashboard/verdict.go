@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"cmp"
+	"slices"
 
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
@@ -43,50 +44,131 @@ func mergeOutcomes(left, right Outcome) Outcome {
 	return right
 }
 
-// judge decides the outcomes of one passed deadline.
+// judge decides the outcomes of one passed deadline. A member is late only if it was seen to lack a file that the terms require,
+// or has no record where none can have been lost.
 type judge struct {
 	*deadlineRecord
-	key          uint32
-	gaps         timeRanges
+	key uint32
+	// isKnown is false if no member has a known outcome. After is then a stand-in, and the following fields are unset.
+	isKnown bool
+	// before and after are the requirements of Before and After.
+	before, after requirement
+	gaps, outages timeRanges
+	// hasUnseenTerms is set if a catalog between Before and After may have required less than either.
+	hasUnseenTerms bool
+	// knownDigests has the digests of takedowns that have since been cancelled.
 	knownDigests map[uint32][]manifest.Digest
 }
 
+// judgeHeldPeriod returns the outcome if the deadline fell in held, which has Content.
+func (j judge) judgeHeldPeriod(held wire.Period) Outcome {
+	switch {
+	case !j.before.isMetBy(held) && !j.after.isMetBy(held) && held.Version <= j.Before.Version && j.after.Bytes > 0 && j.before.Bytes > 0:
+		return OutcomeLate
+	case j.Before.Content != j.After.Content || !j.before.isMetBy(held) || !j.after.isMetBy(held):
+		return OutcomeUnknown
+	}
+	outcome := OutcomeOnTime
+	for _, id := range held.TakedownIDs {
+		switch {
+		case len(j.Before.Takedowns[id]) > 0 && len(j.After.Takedowns[id]) > 0:
+		case !j.Before.hasSameTakedowns(j.After):
+			outcome = OutcomeUnknown
+		default:
+			isAllDown, mayBeAnyDown := findCover(j.knownDigests[id], j.After.listTakenDown())
+			if !mayBeAnyDown && held.Content == j.After.Content {
+				return OutcomeLate
+			} else if !isAllDown { // The member may have omitted only some of them, or files that a correction has withdrawn.
+				outcome = OutcomeUnknown
+			}
+		}
+	}
+	return outcome
+}
+
+// judgePeriod returns the outcome if the deadline fell in period, which successors follow. record may be nil.
+func (j judge) judgePeriod(record *memberRecord, period keptPeriod, successors periodList) Outcome {
+	if period.Content != 0 {
+		if outcome := j.judgeHeldPeriod(period.Period); outcome != OutcomeLate || !j.hasUnseenTerms {
+			return outcome
+		}
+		return OutcomeUnknown
+	}
+	isLacked := func(r requirement) bool {
+		lack := period
+		for _, next := range successors { // A member that has lacked the pack ever since did not have it at the deadline.
+			if r.isLackedIn(lack.Period) || !lack.IsContinued || next.Content != 0 || next.Version > r.Version {
+				return r.isLackedIn(lack.Period)
+			}
+			lack = next
+		}
+		if r.isLackedIn(lack.Period) || record == nil {
+			return r.isLackedIn(lack.Period)
+		}
+		pack, _ := findPackReport(&record.Report, j.key)
+		return r.exceedsProgress(pack)
+	}
+	if !j.hasUnseenTerms && isLacked(j.after) && (j.Before == j.After || isLacked(j.before)) {
+		return OutcomeLate
+	}
+	return OutcomeUnknown
+}
+
 // judgeInvitation merges the outcomes of every period in which the deadline may have fallen. record is nil if the member was never seen.
-// A replaced invitation has stopped, although it may not have said so.
 func (j judge) judgeInvitation(record *memberRecord, isReplaced bool) Outcome {
 	var periods periodList
 	if record != nil {
 		periods = record.Periods.findList(j.key)
 	}
-	isStopped := record == nil || isReplaced || record.Report.HasExited
 	index := j.findLastPunctualPeriod(periods)
 	// Before its first period, the member lacked the pack unless it had periods that no report has shown.
-	period := keptPeriod{IsContinued: len(periods) > 0 && !j.gaps.overlaps(j.VersionTime, j.Deadline)}
+	period := keptPeriod{IsContinued: len(periods) > 0 && !j.gaps.overlaps(j.VersionTime, j.Deadline) && (!j.IsConfirmed || record.LossTime <= j.VersionTime)}
 	if index >= 0 {
 		period = periods[index]
 	}
-	outcome := j.judgePeriod(period.Period, j.knownDigests)
-	for _, next := range periods[index+1:] {
+	outcome := j.judgePeriod(record, period, periods[index+1:])
+	for position, next := range periods[index+1:] {
 		if period.LastTime >= j.Deadline || period.IsContinued && j.isCausedLater(period.Period, next.Period) {
 			return outcome
 		} else if !period.IsContinued {
 			return OutcomeUnknown
 		}
-		period, outcome = next, mergeOutcomes(outcome, j.judgePeriod(next.Period, j.knownDigests))
+		// A member that has every file of a correction lacks it until it has checked that, which is no loss.
+		nextOutcome := j.judgePeriod(record, next, periods[index+2+position:])
+		if isUnchecked := next.Content == 0 && nextOutcome == OutcomeUnknown; !isUnchecked || period.Content == 0 || next.Version == period.Version {
+			outcome = mergeOutcomes(outcome, nextOutcome)
+		}
+		period = next
 	}
 	// A receipt stands until a loss is reported. A member without one is late only if it would have been heard.
-	mayHaveFinished := !isStopped || j.gaps.overlaps(max(period.LastTime, j.VersionTime), j.Deadline)
-	if period.LastTime < j.Deadline && outcome == OutcomeLate && mayHaveFinished {
+	if period.LastTime < j.Deadline && outcome == OutcomeLate && j.mayHaveFinishedUnheard(record, isReplaced, max(period.LastTime, j.VersionTime)) {
 		return OutcomeUnknown
 	}
 	return outcome
 }
 
+// mayHaveFinishedUnheard reports whether the member of record, which may be nil, may have got the pack between the Unix time start and the deadline.
+func (j judge) mayHaveFinishedUnheard(record *memberRecord, isReplaced bool, start int64) bool {
+	switch {
+	case j.gaps.overlaps(start, j.Deadline):
+		return true
+	case !j.IsConfirmed:
+		return record != nil && !isReplaced && !record.Report.HasExited
+	case record == nil: // It needs an origin for its first piece.
+		return j.HasOtherOrigin && j.outages.overlaps(start, j.Deadline)
+	}
+	pack, _ := findPackReport(&record.Report, j.key)
+	isUnobserved := pack.Content != 0 && len(record.Periods.findList(j.key)) == 0
+	return isUnobserved || !record.Report.HasExited || record.LostGeneration > record.Report.Generation || j.outages.overlaps(start, j.Deadline)
+}
+
 // findLastPunctualPeriod returns the index of the last period that is known to have begun by the deadline, or -1. Receipts have
 // whole seconds, and clocks may differ slightly, so a period that a later catalog began can have one that seems punctual.
+// So can one that began when the member's own clock made it apply a later takedown.
 func (j judge) findLastPunctualPeriod(periods periodList) int {
 	index := periods.findLastBefore(j.Deadline)
-	for ; index >= 0 && periods[index].CatalogSequence > j.After.Sequence; index-- {
+	isEarly := func(id uint32) bool { _, isKnown := j.After.Takedowns[id]; return j.IsConfirmed && !isKnown }
+	for ; index >= 0 && (periods[index].CatalogSequence > j.After.Sequence || slices.ContainsFunc(periods[index].TakedownIDs, isEarly)); index-- {
 		var previous wire.Period
 		if index > 0 {
 			previous = periods[index-1].Period

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"pollen/internal/operator/packhistory"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 )
@@ -24,13 +25,22 @@ type verdictTerms struct {
 // takeJudgeLocked returns false until the deadline of job has passed. The result shares nothing that may change.
 func (d *Dashboard) takeJudgeLocked(job *Job, now int64) (_ judge, isPassed bool) {
 	record := d.state.Deadlines[job.Pack.Key]
-	if now <= job.Deadline.Unix() || record == nil || record.After == nil || record.Deadline != job.Deadline.Unix() {
+	if now <= job.Deadline.Unix() || record == nil || record.Deadline != job.Deadline.Unix() {
 		return judge{}, false
 	}
-	j := judge{new(*record), job.Pack.Key, slices.Clone(d.state.Coverage.listGaps(job.Catalog.Coordinators)), maps.Clone(d.state.Takedowns.Digests)}
-	j.UncertainTimes = slices.Clone(record.UncertainTimes)
-	if d.state.FirstStartTime > record.Deadline { // Whichever servers the members had, none has reported to a dashboard.
-		j.gaps.addRange(0, d.state.FirstStartTime)
+	j := judge{deadlineRecord: new(*record), key: job.Pack.Key, isKnown: record.isKnown()}
+	if j.After = cmp.Or(j.After, j.latest); !j.isKnown {
+		return j, true
+	}
+	covered, startTime := &d.state.Coverage, d.state.FirstStartTime
+	j.gaps, j.outages, j.knownDigests = covered.listGaps(), slices.Concat(covered.Outages, covered.Isolations), maps.Clone(d.state.Takedowns.Digests)
+	if startTime > record.Deadline || covered.FirstReceiptTime != 0 && covered.FirstReceiptTime < startTime { // An unknown server has had members.
+		j.gaps.addRange(0, startTime)
+	}
+	everyFile := &packhistory.Requirement{Bytes: job.PackBytes}
+	if j.before, j.after = (requirement{j.Before, everyFile}), (requirement{j.After, everyFile}); j.IsConfirmed {
+		j.before, j.after = d.findRequirementLocked(j.Before), d.findRequirementLocked(j.After)
+		j.hasUnseenTerms = j.After.Sequence > j.Before.Sequence+1 && (j.Before.Content != j.After.Content || !j.Before.hasSameTakedowns(j.After))
 	}
 	return j, true
 }
@@ -58,7 +68,7 @@ func newVerdictTerms(j judge, records recordTable, replacements map[identity.Mem
 	}
 	for _, member := range slices.DeleteFunc(slices.Clone(t.linked), func(member identity.MemberID) bool { return !j.After.Audience.Contains(member) }) {
 		person := findPerson(member)
-		if t.linkedOutcomes[person] = OutcomeUnknown; !j.isKnown() || !wasInAudience[person] {
+		if t.linkedOutcomes[person] = OutcomeUnknown; !j.isKnown || !wasInAudience[person] {
 			continue
 		}
 		var results []Outcome
@@ -78,12 +88,11 @@ func newVerdictTerms(j judge, records recordTable, replacements map[identity.Mem
 // judgeBlock sets the outcomes of the persons in the block at index, which has records.
 func (t *verdictTerms) judgeBlock(index blockIndex, records *[blockSize]*memberRecord, outcomes *[blockSize]Outcome) {
 	isBefore, isAfter, isLinked := convertToFlags(t.before, index), convertToFlags(t.After.Audience, index), convertToFlags(t.linked, index)
-	isKnown := t.isKnown()
 	for offset, record := range records {
 		switch {
 		case isLinked[offset]:
 			outcomes[offset] = t.linkedOutcomes[index.getFirstMember()+identity.MemberID(offset)]
-		case isBefore[offset] && isAfter[offset] && isKnown:
+		case isBefore[offset] && isAfter[offset] && t.isKnown:
 			outcomes[offset] = t.judgeInvitation(record, false)
 		case isBefore[offset] || isAfter[offset]:
 			outcomes[offset] = OutcomeUnknown

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/platform/page/pagetest"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -44,7 +45,8 @@ func (f *fixture) stepClock(step time.Duration) {
 }
 
 func (f *fixture) loseDashboard(t *testing.T) {
-	f.mayHaveServed = true
+	f.record = wire.RecordOrigin{ID: f.record.ID + 1, StartTime: f.now.Unix()}
+	clear(f.generations)
 	f.openDashboard(t, filepath.Join(t.TempDir(), "dashboard"))
 }
 
@@ -359,7 +361,8 @@ func TestOutcomeOfOneMember(t *testing.T) {
 			f.runUntil(5)
 			f.reportPack(2, true, staysOnline)
 		}},
-		"is replaced halfway": {OutcomeLate, func(_ *testing.T, f *fixture) { f.reportPack(1, false, timesOut); f.replaceMember(1) }},
+		"is replaced halfway":             {OutcomeLate, func(_ *testing.T, f *fixture) { f.replaceMember(1); f.reportPack(1, false, exits) }},
+		"is replaced while it is cut off": {OutcomeUnknown, func(_ *testing.T, f *fixture) { f.reportPack(1, false, timesOut); f.replaceMember(1) }},
 		"is replaced afterwards": {OutcomeLate, func(_ *testing.T, f *fixture) {
 			f.reportPack(1, false, exits)
 			f.runUntil(5)
@@ -395,13 +398,12 @@ func TestOutcomeOfOneMember(t *testing.T) {
 		}},
 		"finishes, and the other coordinator's clock is slow": {OutcomeUnknown, func(t *testing.T, f *fixture) {
 			f.reportPack(1, true, exits)
-			for f.runUntil(-4); f.now.Before(f.job.Deadline); f.now = f.now.Add(time.Second) {
-				f.ApplyPage(secondSource, &wire.StatusBatch{Time: f.now.Unix() - 60})
-			}
+			f.runUntil(0)
+			f.job.CoordinatorClocks = map[string]catalogsync.ClockCheck{secondSource: {Time: f.now.Unix(), MinOffset: -60}}
 			if alerts := f.Summarize().ServerAlerts; len(alerts) != 1 || !strings.Contains(alerts[0], secondSource) {
 				t.Errorf("actual alerts %q, expected one for the clock of %s", alerts, secondSource)
 			}
-			f.ApplyPage(secondSource, &wire.StatusBatch{Time: f.now.Unix() - 60})
+			f.job.CoordinatorClocks = nil
 		}},
 		"finishes, and the other coordinator's pages wait in a queue": {OutcomeOnTime, func(_ *testing.T, f *fixture) {
 			f.reportPack(1, true, exits)
@@ -640,6 +642,7 @@ func TestLimitReceiptOfALostCoordinatorBeforeTheFirstServeIsMissed(t *testing.T)
 	f.observePeriod(1, true)
 	f.issueReceipts(1)
 	f.jumpTo(-500)
+	f.record.StartTime = f.now.Unix()
 	f.openDashboard(t, filepath.Join(t.TempDir(), "dashboard"))
 	f.runUntil(5)
 	f.expectOutcomes(t, OutcomeLate)

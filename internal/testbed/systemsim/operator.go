@@ -18,6 +18,7 @@ import (
 
 // runCommand runs one command of the operator, which must succeed.
 func (s *swarm) runCommand(description string, command func() error) {
+	defer s.beginCommand()()
 	s.operatorMutex.Lock()
 	defer s.operatorMutex.Unlock()
 	s.logger.Info("operator command", "command", description)

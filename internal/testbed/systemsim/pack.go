@@ -76,6 +76,7 @@ type publication struct {
 
 // publishVersion does nothing if files equal the newest version of the pack.
 func (s *swarm) publishVersion(packName string, files fileSet) {
+	defer s.beginCommand()()
 	s.operatorMutex.Lock()
 	defer s.operatorMutex.Unlock()
 	if earlier := s.packVersions[packName]; len(earlier) > 0 && maps.EqualFunc(files, earlier[len(earlier)-1], bytes.Equal) {
@@ -120,7 +121,7 @@ func (s *swarm) publishFiles(target publish.PackOptions, files fileSet) (*manife
 	if target.Name == juryPack && !target.IsEdition { // It interrupts the other packs.
 		target.Group, lifetime = juryPack, lifetime/2
 	}
-	options := manifest.BuildOptions{PieceSize: s.plan.PieceSize, Published: time.Now(), Deadline: time.Now().Add(lifetime)}
+	options := manifest.BuildOptions{PieceSize: s.plan.PieceSize, Published: time.Now(), Deadline: cmp.Or(s.fixedDeadline, time.Now().Add(lifetime))}
 	if s.plan.Seed%4 != 3 { // Shared pieces are the harder case, and the packs of earlier releases have them.
 		options.Layout = manifest.Packed
 	}

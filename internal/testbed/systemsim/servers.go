@@ -28,6 +28,8 @@ type serverMachine struct {
 	isDelisted atomic.Bool  // while pollen.toml lacks it
 	moveCount  atomic.Int64 // its origin is that many ports above firstOriginPort
 	running    atomic.Pointer[server.Process]
+	// keysPath, unless it is empty, is a directory with only the server's keys, which replaces the operator's.
+	keysPath string
 }
 
 func (s *swarm) addServers() {
@@ -84,7 +86,7 @@ func (m *serverMachine) runServer(ctx context.Context, nodeHost host.Host) error
 			return nil
 		}
 	}
-	directory, err := operator.Open(m.swarm.operator.Path)
+	directory, err := m.openDirectory()
 	if err != nil {
 		return err
 	}
@@ -109,6 +111,13 @@ func (m *serverMachine) runServer(ctx context.Context, nodeHost host.Host) error
 		return nil // It may exit once the catalog lacks it.
 	}
 	return err
+}
+
+func (m *serverMachine) openDirectory() (*operator.Directory, error) {
+	if m.keysPath != "" {
+		return operator.OpenWithoutBucket(m.keysPath)
+	}
+	return operator.Open(m.swarm.operator.Path)
 }
 
 // moveOrigin gives the origin of target another port, under the name that it has had from the start.

@@ -71,11 +71,15 @@ type swarm struct {
 	playback     Playback
 	served       servedContents
 
+	// operatorHost is nil while the servers read the operator's own directory.
+	operatorHost *simnet.Host
+
 	operatorMutex sync.Mutex
 	operator      *operator.Directory
 	publications  []publication        // the first is version 1
 	versions      []fileSet            // the files of all packs after each publication, by their paths in the output
 	packVersions  map[string][]fileSet // the versions of each pack, which only corrections use
+	fixedDeadline time.Time            // unless it is zero, that of every further version
 	takedowns     []signedTakedown
 	revocations   atomic.Pointer[[]revocation]
 	embargoes     embargoState

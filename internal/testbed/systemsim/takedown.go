@@ -42,7 +42,13 @@ func (s *swarm) takeDownFile(random *rand.Rand, duration time.Duration) {
 			}
 		}
 	}
-	var number int
+	if number := s.addTakedown(path, added); added.isCancelled {
+		time.Sleep(duration)
+		s.runCommand("cancel the takedown of "+path, func() error { return takedown.Cancel(s.operator, number) })
+	}
+}
+
+func (s *swarm) addTakedown(path string, added signedTakedown) (number int) {
 	s.runCommand("take down "+path, func() error {
 		plan, err := takedown.NewPlan(s.operator, []string{path})
 		if err != nil {
@@ -54,10 +60,7 @@ func (s *swarm) takeDownFile(random *rand.Rand, duration time.Duration) {
 		number, err = s.recordTakedownLocked(path, added)
 		return err
 	})
-	if added.isCancelled {
-		time.Sleep(duration)
-		s.runCommand("cancel the takedown of "+path, func() error { return takedown.Cancel(s.operator, number) })
-	}
+	return number
 }
 
 // recordTakedownLocked returns the number of the takedown of path, which is an earlier one if the command has repeated that.

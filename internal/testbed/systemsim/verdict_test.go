@@ -17,10 +17,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pollen/internal/operator"
 	"pollen/internal/operator/roster"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/server"
 	"pollen/internal/server/dashboard"
@@ -44,9 +44,14 @@ type verdictHistory struct {
 	board    atomic.Pointer[dashboard.Dashboard]
 	// invitations has the newest of each of swarm.members.
 	invitations []atomic.Pointer[identity.Invitation]
-	// mayHaveHad and mayHaveLacked are by index in swarm.members, and true if any sample says so.
-	mayHaveHad, mayHaveLacked []bool
+	// servedCatalog is the highest that any server has had.
+	servedCatalog atomic.Pointer[catalog.Catalog]
+	// truths is by the name of the pack, and then by index in swarm.members.
+	truths sync.Map
 }
+
+// truth describes one member's disk around a deadline. Each field is true if any sample says so.
+type truth struct{ mayHaveHad, mayHaveLacked, mayHaveCounted, mayNotHaveCounted bool }
 
 // drawVerdictPlan puts the deadline where members finish. Each fault of a member or a server is of a kind
 // that can destroy evidence. The clock of a server is wrong only briefly, since otherwise the deadline moves.
@@ -86,7 +91,7 @@ func TestVerdictIsExactWithoutFaults(t *testing.T) {
 }
 
 func TestVerdictIsNeverWrongUnderFaults(t *testing.T) {
-	runSeeds(t, 24, 3, func(t *testing.T, seed uint64) { checkVerdict(t, drawVerdictPlan(seed, true), true, false) }, 710)
+	runSeeds(t, 24, 3, func(t *testing.T, seed uint64) { checkVerdict(t, drawVerdictPlan(seed, true), true, false) }, 710, 50400037)
 }
 
 func TestVerdictOfALoneCoordinatorIsNeverWrongUnderFaults(t *testing.T) {
@@ -117,7 +122,7 @@ func checkVerdict(t *testing.T, plan Plan, hasFaults, readsSecond bool) {
 			h.addDashboard(second, server.Config{Coordinator: &server.CoordinatorConfig{Index: 1}}, &h.board)
 		}
 		var tasks sync.WaitGroup
-		tasks.Go(h.sampleTruth)
+		tasks.Go(func() { h.sampleTruth("", h.deadline) })
 		tasks.Go(func() { h.runOperator(rand.New(rand.NewPCG(seed, 2))) })
 		if random := rand.New(rand.NewPCG(seed, 3)); hasFaults && random.IntN(4) == 0 {
 			tasks.Go(func() { h.stepServerClock(random) })
@@ -142,7 +147,7 @@ func checkVerdict(t *testing.T, plan Plan, hasFaults, readsSecond bool) {
 func (h *verdictHistory) addDashboard(m *serverMachine, config server.Config, target *atomic.Pointer[dashboard.Dashboard]) {
 	m.runNode = func(ctx context.Context, machine host.Host) (err error) {
 		config := config
-		if config.Directory, err = operator.Open(h.operator.Path); err != nil {
+		if config.Directory, err = m.openDirectory(); err != nil {
 			return err
 		}
 		config.StateDirectory, config.Host, config.Logger = stateDirectory, machine, m.logger
@@ -152,11 +157,20 @@ func (h *verdictHistory) addDashboard(m *serverMachine, config server.Config, ta
 		}
 		board := dashboard.Open(config.Directory, process, machine, m.logger)
 		target.Store(board)
+		defer wait.StartTask(ctx, func(ctx context.Context) { config.Directory.Catalogs.Follow(ctx, 0, h.recordServedCatalog) })()
 		stopBoard := wait.StartTask(ctx, board.Run)
 		err = process.Run(ctx, board)
 		stopBoard()
 		_ = board.Save() // It fails after a crash.
 		return err
+	}
+}
+
+func (h *verdictHistory) recordServedCatalog(served *catalog.Catalog) error {
+	for {
+		if known := h.servedCatalog.Load(); known != nil && known.Sequence >= served.Sequence || h.servedCatalog.CompareAndSwap(known, served) {
+			return nil
+		}
 	}
 }
 
@@ -223,28 +237,38 @@ func (h *verdictHistory) stepServerClock(random *rand.Rand) {
 	target.clock.StepWallTime(-step)
 }
 
-// sampleTruth compares each member's disk with the newest version, less the files that are taken down.
-// A member that has those files may still count as late if its process has not found that out.
-func (h *verdictHistory) sampleTruth() {
-	h.mayHaveHad, h.mayHaveLacked = make([]bool, len(h.members)), make([]bool, len(h.members))
-	for time.Sleep(time.Until(h.deadline.Add(-truthMargin))); time.Since(h.deadline) <= truthMargin; time.Sleep(truthInterval) {
-		versions, signed := h.listVersions(), h.operator.Catalog().Takedowns
+// sampleTruth compares each member's disk, and nothing else of it, with the version of the pack that is in force, less the files that are
+// taken down. The catalog in force is the newest that a server has had or, if the servers read the operator's directory, that one's.
+func (h *verdictHistory) sampleTruth(packName string, deadline time.Time) {
+	truths := make([]truth, len(h.members))
+	for time.Sleep(time.Until(deadline.Add(-truthMargin))); time.Since(deadline) <= truthMargin; time.Sleep(truthInterval) {
+		current := h.operator.Catalog()
+		if served := h.servedCatalog.Load(); h.operatorHost != nil && served != nil {
+			current = served
+		}
+		pack, isPublished := current.FindPack(packName)
+		required := fileSet{}
+		if isPublished {
+			required = h.listVersions()[pack.Manifest.Version-1].selectPacks(packName)
+		}
 		for index, m := range h.members {
-			files, hasFiles := fileSet{}, true
+			files, hasFiles := fileSet{}, isPublished
 			_ = readOutput(m.sharedDisk.Load().Clone(), listOutputDirectories()[0], "", files) // It may not exist.
-			for path, data := range versions[len(versions)-1] {
+			for name, data := range required {
 				isTakenDown := false
 				for number, added := range h.listTakedowns() {
+					signed := current.Takedowns
 					isTakenDown = isTakenDown || number < len(signed) && len(signed[number].Digests) > 0 && slices.Concat(added.contents, added.possibleContents).contains(data)
 				}
-				actual, exists := files[path]
+				actual, exists := files[name]
 				hasFiles = hasFiles && (isTakenDown || exists && bytes.Equal(actual, data))
 			}
-			status := m.status.Load()
-			isReported := status != nil && status.Version == uint64(len(versions)) && (status.IsComplete() || status.IsPartial())
-			h.mayHaveHad[index], h.mayHaveLacked[index] = h.mayHaveHad[index] || hasFiles, h.mayHaveLacked[index] || !hasFiles || !isReported
+			isCounted, sampled := isPublished && (pack.Group == "" || current.IsInAudience(pack, identity.MemberID(m.number))), &truths[index]
+			sampled.mayHaveHad, sampled.mayHaveLacked = sampled.mayHaveHad || hasFiles, sampled.mayHaveLacked || !hasFiles
+			sampled.mayHaveCounted, sampled.mayNotHaveCounted = sampled.mayHaveCounted || isCounted, sampled.mayNotHaveCounted || !isCounted
 		}
 	}
+	h.truths.Store(packName, truths)
 }
 
 // restartExitedMembers lets the members that exit on completion learn of every later change.
@@ -280,24 +304,31 @@ func (h *verdictHistory) hasErasedDeadline(m *member) bool {
 	})
 }
 
-func (h *verdictHistory) checkOutcomes(hasFaults bool) {
-	outcomes, counts := h.exportRows("outcome=on_time&outcome=late&outcome=unknown"), map[dashboard.Outcome]int{}
+// checkMemberOutcomes compares the export of h.board with the disks, and returns how many members have each outcome.
+func (h *verdictHistory) checkMemberOutcomes(packName string, mayBeUnknown bool) map[dashboard.Outcome]int {
+	outcomes, counts := h.exportRows("outcome=on_time&outcome=late&outcome=unknown&pack="+packName), map[dashboard.Outcome]int{}
+	truths, _ := h.truths.Load(packName)
 	for index, m := range h.members {
-		number := h.invitations[index].Load().Member
+		number, actual := h.invitations[index].Load().Member, truths.([]truth)[index]
 		outcome := dashboard.Outcome(outcomes[number])
 		counts[outcome]++
 		// The receipt of a replaced invitation counts, whatever has since happened to its disk.
 		isReplacedAndLost := int(number) != m.number && len(m.diskFaults) > 0
 		isRight := map[dashboard.Outcome]bool{
-			dashboard.OutcomeOnTime:  h.mayHaveHad[index] || isReplacedAndLost,
-			dashboard.OutcomeLate:    h.mayHaveLacked[index] || h.hasErasedDeadline(m),
-			dashboard.OutcomeUnknown: hasFaults,
+			dashboard.OutcomeOnTime:  actual.mayHaveCounted && (actual.mayHaveHad || isReplacedAndLost),
+			dashboard.OutcomeLate:    actual.mayHaveCounted && (actual.mayHaveLacked || h.hasErasedDeadline(m)),
+			dashboard.OutcomeUnknown: mayBeUnknown,
+			"":                       actual.mayNotHaveCounted,
 		}[outcome]
 		if !isRight {
-			h.t.Errorf("%s, with number %d, is %q; it may have had the pack: %t, and lacked it: %t", m.name, number, outcome, h.mayHaveHad[index], h.mayHaveLacked[index])
+			h.t.Errorf("%s, with number %d, is %q for pack %q; its disk shows %+v", m.name, number, outcome, packName, actual)
 		}
 	}
-	summary := h.board.Load().Summarize()
+	return counts
+}
+
+func (h *verdictHistory) checkOutcomes(hasFaults bool) {
+	counts, summary := h.checkMemberOutcomes("", hasFaults), h.board.Load().Summarize()
 	if summary.VerdictMemberCount != len(h.members) || summary.OnTimeCount != counts[dashboard.OutcomeOnTime] || summary.UnknownCount != counts[dashboard.OutcomeUnknown] {
 		h.t.Errorf("the summary has %d on time and %d unknown of %d, but the export %v", summary.OnTimeCount, summary.UnknownCount, summary.VerdictMemberCount, counts)
 	}

@@ -1,0 +1,46 @@
+package peer
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/peer/store/takedown"
+	"pollen/internal/protocol/catalog"
+)
+
+func (p packProgress) hasFileTable() bool { return p.FileIndexes.Pending.Len() > 0 }
+
+// inspectPacks returns a copy of packs with what decides whether a missing piece shows that the member lacks a file.
+//
+// mayHaveUnknownFiles is set for a pack that this process has yet to observe, if it has no file table and its directory is not
+// empty. takedownSequence is current.Base().Sequence if the pack's store has applied each takedown that is due by its deadline.
+func (p *Peer) inspectPacks(current *catalog.Catalog, packs []packProgress) []packProgress {
+	packs, state := slices.Clone(packs), p.takedowns.Load()
+	for index, pack := range packs {
+		if pack.lacksPieces() && !pack.hasFileTable() && !p.receipts.getHistory(pack.Key()).isObserved {
+			packs[index].mayHaveUnknownFiles = p.hasVisibleFiles(current, pack.Name)
+		}
+		_, dueDigests := catalog.FindDueTakedowns(current.Takedowns, pack.Manifest.Deadline)
+		isApplied := func(saved takedown.Set) bool { return saved.ID == pack.TakedownsID && saved.Covers(dueDigests) }
+		if len(dueDigests) == 0 || state != nil && slices.ContainsFunc(state.saved, isApplied) {
+			packs[index].takedownSequence = current.Base().Sequence
+		}
+	}
+	return packs
+}
+
+// hasVisibleFiles reports whether the directory of the pack called packName may have anything but Pollen's own directories and those of other packs.
+func (p *Peer) hasVisibleFiles(current *catalog.Catalog, packName string) bool {
+	names, err := p.config.Host.FS().ListDirectory(filepath.Join(p.config.OutputDirectory, packName))
+	if err != nil {
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	return slices.ContainsFunc(names, func(name string) bool {
+		_, isOtherPack := current.FindPack(name)
+		return !strings.HasPrefix(name, layout.DefaultStateName) && (packName != "" || !isOtherPack)
+	})
+}

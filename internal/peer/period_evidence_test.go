@@ -1,0 +1,69 @@
+package peer
+
+import (
+	"testing"
+	"time"
+
+	"pollen/internal/peer/download"
+	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/takedown"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/wire"
+)
+
+func TestPauseOfTheDecryptionIsNoLoss(t *testing.T) {
+	for heldBytes, expected := range map[int64]int{1000: 1, 999: 2} {
+		log := newReceiptLog(nil)
+		reportStatus(log, download.Status{State: wire.StatePreloaded, HeldBytes: 1000})
+		if actual := reportStatus(log, download.Status{State: wire.StatePaused, Stall: wire.StallDiskFull, HeldBytes: heldBytes}).Periods; len(actual) != expected {
+			t.Errorf("with %d bytes: actual periods %+v, expected %d", heldBytes, actual, expected)
+		}
+	}
+}
+
+func TestLackOfSpaceForARemovedFileIsNoLoss(t *testing.T) {
+	log, refetching := newReceiptLog(nil), download.Status{State: wire.StatePaused, Stall: wire.StallDiskFull, FileIndexes: store.FileIndexes{Pending: *bitmap.NewFull(1)}}
+	reportStatus(log, completeStatus)
+	reportStatus(log, download.Status{State: wire.StatePartial, SkippedFileCount: 1, FileIndexes: store.FileIndexes{Omitted: []int{0}}})
+	if actual := reportStatus(log, refetching); len(actual.Periods) != 1 || !actual.WasComplete {
+		t.Errorf("actual periods %+v and WasComplete %t, expected the completion alone", actual.Periods, actual.WasComplete)
+	}
+}
+
+func TestLackIsObservedOnlyOnceTheFilesAreKnown(t *testing.T) {
+	const sequence, unobserved = 5, -1
+	pending := store.FileIndexes{Pending: *bitmap.NewFull(2)}
+	for name, test := range map[string]struct {
+		status   download.Status
+		hasFile  bool
+		expected int // the period's CheckedSequence
+	}{
+		"no table and no file":         {download.Status{}, false, 0},
+		"no table, but a file":         {download.Status{}, true, unobserved},
+		"import":                       {download.Status{FileIndexes: pending, TakedownsID: 2, IsImporting: true}, true, unobserved},
+		"takedown that is unapplied":   {download.Status{FileIndexes: pending, TakedownsID: 1}, true, 0},
+		"takedown that was applied":    {download.Status{FileIndexes: pending, TakedownsID: 2}, true, sequence},
+		"applied, but without a table": {download.Status{TakedownsID: 2}, false, 0},
+	} {
+		log := newReceiptLog(nil)
+		p := &Peer{receipts: log, config: Config{OutputDirectory: "/", Host: log.host}}
+		p.takedowns.Store(&takedownState{saved: []takedown.Set{{ID: 1}, {ID: 2, Digests: activeTakedown.Digests}}})
+		if test.hasFile {
+			if err := disk.ReplaceFile(log.host.FS(), "/film.mkv", nil, 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		test.status.State = wire.StateDownloading
+		current := &catalog.Catalog{Sequence: sequence, Takedowns: []catalog.Takedown{activeTakedown}}
+		log.recordPacks(current, p.inspectPacks(current, []packProgress{newPackProgress(1, test.status)}), time.Unix(100, 0))
+		actual := unobserved
+		if periods := log.getHistory(0).Periods; len(periods) > 0 {
+			actual = int(periods[0].CheckedSequence)
+		}
+		if actual != test.expected {
+			t.Errorf("%s: actual %d, expected %d", name, actual, test.expected)
+		}
+	}
+}

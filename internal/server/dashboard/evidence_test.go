@@ -1,0 +1,235 @@
+package dashboard
+
+import (
+	"testing"
+	"time"
+
+	"pollen/internal/exchange/catalogsync"
+	"pollen/internal/operator/packhistory"
+	"pollen/internal/operator/state"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/changelog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/wire"
+)
+
+// reportCheckedLack is reportPack for a member that has applied the takedowns of the current catalog, and still lacks a file.
+func (f *fixture) reportCheckedLack(member identity.MemberID, ending int) {
+	f.observePeriod(member, false)
+	f.periods[member][len(f.periods[member])-1].CheckedSequence = f.job.Catalog.Sequence
+	f.reportPack(member, false, ending)
+}
+
+// takeDownShare takes down files with share of the pack's bytes. A member of reportPack without the pack has half.
+func (f *fixture) takeDownShare(share float64) {
+	f.requirement = &packhistory.Requirement{
+		Bytes: int64((1 - share) * float64(f.job.PackBytes)), HasTakedown: true, PackBytes: map[uint64]int64{testContent: f.job.PackBytes},
+	}
+	f.setTakedowns([]manifest.Digest{1})
+}
+
+// withdrawFile publishes a correction that adds nothing to version 1.
+func (f *fixture) withdrawFile() {
+	f.requirement = &packhistory.Requirement{Bytes: f.job.PackBytes / 4, SufficientVersions: []uint64{1}, PackBytes: map[uint64]int64{testContent: f.job.PackBytes}}
+	f.publishCorrection(0)
+}
+
+// restartCoordinator gives the second coordinator a new link, 5 s later.
+func (f *fixture) restartCoordinator() {
+	f.jumpTo(f.now.Unix() - f.job.Deadline.Unix() + 5)
+	f.isLinked[secondSource] = false
+	f.applyRows(secondSource)
+}
+
+// runIsolated is runUntil for a first server that reaches nobody.
+func (f *fixture) runIsolated(offset int64) {
+	for f.job.OwnAddress, f.job.IsIsolated = firstSource, true; f.now.Unix() < f.job.Deadline.Unix()+offset; f.applyRows(firstSource) {
+		f.now = f.now.Add(time.Second)
+	}
+	f.job.IsIsolated = false
+}
+
+func (f *fixture) listCoordinators(addresses ...string) {
+	f.changeCatalog(func(next *catalog.Catalog) { next.Coordinators = addresses })
+}
+
+// Each history is as in TestOutcomeOfOneMember.
+func TestOutcomeNeedsEvidence(t *testing.T) {
+	const thirdSource = "three.example:7400"
+	for name, test := range map[string]struct {
+		expected Outcome
+		run      func(*testing.T, *fixture)
+	}{
+		"has the version that a cut-off server takes for current": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
+			f.reportPack(1, true, exits)
+			f.isCutOff = true
+			f.runUntil(5)
+			f.publishCorrection(0)
+			f.isCutOff = false
+		}},
+		"lacks the pack, and a cut-off server skips a takedown before a correction": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
+			f.reportPack(1, false, exits)
+			f.isCutOff = true
+			f.runUntil(5)
+			f.changeCatalog(func(next *catalog.Catalog) { next.Takedowns = []catalog.Takedown{{ID: 1}} })
+			f.publishCorrection(0)
+			f.isCutOff = false
+		}},
+		"is complete, and the server stays cut off": {OutcomeUnknown, func(_ *testing.T, f *fixture) { f.reportPack(1, true, exits); f.isCutOff = true }},
+		"is complete, and nothing has changed while the server was cut off": {OutcomeOnTime, func(_ *testing.T, f *fixture) {
+			f.reportPack(1, true, exits)
+			f.isCutOff = true
+			f.runUntil(5)
+			f.isCutOff = false
+			f.runUntil(6)
+			f.publishCorrection(0)
+		}},
+
+		"never joins, and every server restarts": {OutcomeLate, func(t *testing.T, f *fixture) { f.restartDashboard(t); f.restartCoordinator() }},
+		"quits, and every server restarts": {OutcomeLate, func(t *testing.T, f *fixture) {
+			f.reportPack(1, false, exits)
+			f.restartDashboard(t)
+			f.restartCoordinator()
+		}},
+		"never joins, and no origin runs during an outage": {OutcomeLate, func(_ *testing.T, f *fixture) {
+			f.job.HasOtherOrigin, f.state.Deadlines[0].HasOtherOrigin = false, false
+			f.jumpTo(-500)
+		}},
+		"never joins, and another coordinator runs during an outage": {OutcomeLate, func(_ *testing.T, f *fixture) {
+			f.jumpTo(-500)
+			f.applyRows(firstSource)
+			f.ApplyPage(secondSource, &wire.StatusBatch{Time: f.now.Unix(), RunningSeconds: 500})
+		}},
+		"quits, and the only running coordinator loses its network": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
+			f.reportPack(1, false, exits)
+			f.runIsolated(5)
+		}},
+		"quits, and one of two coordinators loses its network": {OutcomeLate, func(_ *testing.T, f *fixture) {
+			f.reportPack(1, false, exits)
+			f.runIsolated(5)
+			f.ApplyPage(secondSource, &wire.StatusBatch{Time: f.now.Unix(), RunningSeconds: 1005})
+		}},
+		"finishes, and a coordinator returns afterwards with a fast clock": {OutcomeOnTime, func(_ *testing.T, f *fixture) {
+			f.job.CoordinatorClocks = map[string]catalogsync.ClockCheck{secondSource: {Time: f.now.Unix()}}
+			f.reportPack(1, true, exits)
+			f.job.CoordinatorClocks = nil
+			f.runUntil(30)
+			f.job.CoordinatorClocks = map[string]catalogsync.ClockCheck{secondSource: {Time: f.now.Unix(), MinOffset: 20}}
+		}},
+		"finishes, and its fast clock applies a later takedown": {OutcomeOnTime, func(_ *testing.T, f *fixture) {
+			f.changeCatalog(func(next *catalog.Catalog) {
+				next.Takedowns = []catalog.Takedown{{ID: 1, Digests: []manifest.Digest{1}, Time: f.job.Deadline.Unix() + 300}}
+			})
+			f.reportPack(1, true, staysOnline)
+			f.runUntil(-200)
+			f.reportPack(1, true, exits, 1)
+		}},
+		"registers with a coordinator that loses the report": {OutcomeUnknown, func(_ *testing.T, f *fixture) { f.generations[1] = 1; f.restartCoordinator() }},
+		"quits, and returns to a coordinator that loses the report": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
+			f.reportPack(1, false, exits)
+			f.generations[1] = 2
+			f.restartCoordinator()
+		}},
+		"never joins, and a coordinator loses its record": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
+			f.record = wire.RecordOrigin{ID: 2, StartTime: f.now.Unix() + 1}
+			f.restartCoordinator()
+		}},
+		"never joins, and coordinators lose many records afterwards": {OutcomeLate, func(_ *testing.T, f *fixture) {
+			f.record.ID++
+			f.restartCoordinator()
+			f.runUntil(-900)
+			f.publishCorrection(0)
+			for offset := range int64(40) {
+				f.runUntil(10 * (offset + 1))
+				f.record.ID++
+				f.restartCoordinator()
+			}
+		}},
+		"may have used a coordinator that was never linked": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
+			f.listCoordinators(firstSource, secondSource, thirdSource)
+			f.runUntil(-500)
+			f.listCoordinators(firstSource, secondSource)
+		}},
+		"may have used a coordinator that lost its record before its first link": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
+			f.listCoordinators(firstSource, secondSource, thirdSource)
+			f.runUntil(5)
+			f.ApplyPage(thirdSource, &wire.StatusBatch{Time: f.now.Unix(), IsFirst: true, Record: wire.RecordOrigin{ID: 99, StartTime: f.now.Unix() - 500}})
+		}},
+		"never joins, and a coordinator is added afterwards": {OutcomeLate, func(_ *testing.T, f *fixture) {
+			f.runUntil(5)
+			f.listCoordinators(firstSource, secondSource, thirdSource)
+		}},
+		"never joins, and a linked coordinator is removed": {OutcomeLate, func(_ *testing.T, f *fixture) { f.listCoordinators(firstSource) }},
+
+		"finishes with a revoked invitation": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
+			f.reportPack(1, false, staysOnline)
+			f.replaceMember(1)
+			f.observePeriod(1, true)
+			f.applyRows(firstSource, wire.StatusRow{Member: 1, Report: wire.Report{Periods: f.periods[1], Generation: 1, Sequence: 2, HasExited: true}})
+		}},
+		"quits, and may lack only what is then taken down": {OutcomeUnknown, func(_ *testing.T, f *fixture) { f.reportPack(1, false, exits); f.takeDownShare(0.6) }},
+		"quits, and lacks more than is then taken down":    {OutcomeLate, func(_ *testing.T, f *fixture) { f.reportPack(1, false, exits); f.takeDownShare(0.4) }},
+		"still lacks a file after a takedown": {OutcomeLate, func(_ *testing.T, f *fixture) {
+			f.takeDownShare(0.6)
+			f.reportCheckedLack(1, exits)
+		}},
+		"lacks a file before a takedown": {OutcomeUnknown, func(_ *testing.T, f *fixture) { f.reportCheckedLack(1, exits); f.takeDownShare(0.6) }},
+		"returns, and still lacks a file after a takedown": {OutcomeLate, func(_ *testing.T, f *fixture) {
+			f.reportPack(1, false, exits)
+			f.takeDownShare(0.6)
+			f.runUntil(5)
+			f.reportCheckedLack(1, staysOnline)
+		}},
+		"never joins, and every file is taken down":       {OutcomeUnknown, func(_ *testing.T, f *fixture) { f.takeDownShare(1) }},
+		"quits, and may lack only what is then withdrawn": {OutcomeUnknown, func(_ *testing.T, f *fixture) { f.reportPack(1, false, exits); f.withdrawFile() }},
+		"has every file of a correction that it misses": {OutcomeOnTime, func(_ *testing.T, f *fixture) {
+			f.reportPack(1, true, exits)
+			f.withdrawFile()
+			f.runUntil(5)
+			f.reportPack(1, false, staysOnline)
+			f.reportPack(1, true, staysOnline)
+		}},
+		"quits before it has looked at its files": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
+			f.applyRows(firstSource, wire.StatusRow{Member: 1, Report: wire.Report{Content: testContent, State: wire.StateDownloading, HasExited: true}})
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newDeadlineFixture(t, 1)
+			test.run(t, f)
+			f.runUntil(100)
+			f.applyRows(secondSource)
+			f.expectOutcomes(t, test.expected)
+		})
+	}
+}
+
+// The dashboard runs, but sees only the last of several catalogs. Member 3 has meanwhile joined the jury and left it.
+func TestTakedownListsTheAudienceOfSkippedCatalogs(t *testing.T) {
+	const created, changed = changelog.ID(1), changelog.ID(2)
+	pack := catalog.Pack{Name: "Jury"}
+	for name, test := range map[string]struct {
+		change   func(*fixture)
+		expected []string
+	}{
+		"no change of the group": {func(f *fixture) { f.job.Catalog.Revoked = catalog.MemberSet{3} }, []string{"1", "2"}},
+		"removal": {func(f *fixture) {
+			f.revisions[state.FormatSetRevision("jury")], f.exclusions = changed, map[state.ExclusionKey]state.Exclusion{{Set: "jury", Member: 3}: {}}
+		}, []string{"1", "2", "3"}},
+		"revocation": {func(f *fixture) {
+			f.revisions[state.FormatSetRevision("jury")], f.job.Catalog.Revoked = changed, catalog.MemberSet{3}
+		}, []string{"1", "2", "3"}},
+		"another group": {func(f *fixture) { f.revisions[state.FormatAudienceRevision(pack)] = changed }, []string{"1", "2", "3", "4"}},
+		"older log":     {func(f *fixture) { f.job.Log = &state.State{} }, []string{"1", "2", "3", "4"}},
+		"new dashboard": {func(f *fixture) { f.loseDashboard(t) }, []string{"1 not joined", "2 not joined"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, _ := newGroupTakedownFixture(t)
+			f.revisions = map[string]changelog.ID{state.FormatAudienceRevision(pack): created, state.FormatRecordRevision(state.FormatCreationRecord(pack.Name)): created}
+			f.Summarize()
+			f.changeCatalog(func(next *catalog.Catalog) { next.Sequence += 2 })
+			test.change(f)
+			f.expectExport(t, "unconfirmed=1", test.expected...)
+		})
+	}
+}

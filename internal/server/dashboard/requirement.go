@@ -1,0 +1,61 @@
+package dashboard
+
+import (
+	"maps"
+	"slices"
+
+	"pollen/internal/operator/packhistory"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/wire"
+)
+
+// requirement decides whether what a member has reported shows that it lacked a file that the terms require. A member may have
+// observed its lack under another version, or before a takedown, and a file that it lacked may no longer be required.
+type requirement struct {
+	*deadlineTerms
+	*packhistory.Requirement
+}
+
+// findRequirementLocked assumes the least that is certain if the change log lacks the version of terms.
+func (d *Dashboard) findRequirementLocked(terms *deadlineTerms) requirement {
+	if found := d.requirements[terms]; found != nil {
+		return requirement{terms, found}
+	}
+	takenDown := slices.Sorted(slices.Values(terms.listTakenDown()))
+	found, err := d.config.FindRequirement(terms.Version, takenDown)
+	if err != nil {
+		return requirement{terms, &packhistory.Requirement{HasTakedown: len(takenDown) > 0, Bytes: int64(countIf(len(takenDown) == 0))}}
+	}
+	d.requirements[terms] = found
+	return requirement{terms, found}
+}
+
+func (t *deadlineTerms) listTakenDown() []manifest.Digest {
+	return slices.Concat(slices.Collect(maps.Values(t.Takedowns))...)
+}
+
+// isMetBy reports whether held, a period with Content, is of a version that has every required file.
+func (r requirement) isMetBy(held wire.Period) bool {
+	return held.Content == r.Content || slices.Contains(r.SufficientVersions, held.Version)
+}
+
+// isLackedIn reports whether lack, a period without Content, shows the lack of a required file. Version 0 stands for a member without any file.
+func (r requirement) isLackedIn(lack wire.Period) bool {
+	mayHaveSufficed := len(r.SufficientVersions) > 0 && r.SufficientVersions[0] <= lack.Version
+	switch {
+	case r.Bytes == 0:
+		return false
+	case lack.Version < r.Version:
+		return !mayHaveSufficed
+	case lack.Version > r.Version || lack.CheckedSequence >= max(r.TakedownSequence, 1):
+		return true
+	default:
+		return !mayHaveSufficed && !r.HasTakedown
+	}
+}
+
+// exceedsProgress reports whether a member that has reported pack held fewer bytes than are required.
+func (r requirement) exceedsProgress(pack wire.PackReport) bool {
+	packBytes, isKnown := r.PackBytes[uint64(pack.Content)]
+	return isKnown && float64(pack.Progress+1)/wire.FullProgress*float64(packBytes) < float64(r.Bytes)
+}

@@ -1,0 +1,8 @@
+# A member with every file was late after it lost its state
+
+- **Found by** a model that tested 0.5.0 and wrote none of the code.
+- **Symptom.** The pack was queued behind another at the deadline, so its files were not imported yet.
+- **Cause.** A pack without its file table counted as lacking.
+- **Fix.** It counts so only if its directory is empty. An import begins and extends no period.
+- **Tests.** `TestLackIsObservedOnlyOnceTheFilesAreKnown`
+- **Cost.** None.
