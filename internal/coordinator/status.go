@@ -30,7 +30,8 @@ type Observer interface {
 type statusEntry struct {
 	row        wire.StatusRow
 	reportTime time.Time
-	revision   uint64
+	// revision is that of the last change of row, and heldRevision that of the periods of the packs that the member has.
+	revision, heldRevision uint64
 }
 
 // statusTable keeps the last report of every member seen since the process started,
@@ -44,12 +45,29 @@ type statusTable struct {
 // the member may have reported to another coordinator since the previous row.
 func (c *statusTable) putRow(row wire.StatusRow, reportTime time.Time, isNewSession bool) {
 	previous := c.rows[row.Member]
-	revision := previous.revision
-	if isNewSession || !reflect.DeepEqual(coarsenRow(previous.row), coarsenRow(row)) {
+	revision, heldRevision := previous.revision, previous.heldRevision
+	if before, after := coarsenRow(previous.row), coarsenRow(row); isNewSession || !reflect.DeepEqual(before, after) {
 		c.revision++
 		revision = c.revision
+		if isNewSession || !row.Online || !reflect.DeepEqual(selectPeriods(before.Report.Periods, true), selectPeriods(after.Report.Periods, true)) {
+			heldRevision = revision
+		}
 	}
-	c.rows[row.Member] = statusEntry{row, reportTime, revision}
+	c.rows[row.Member] = statusEntry{row, reportTime, revision, heldRevision}
+}
+
+// selectPeriods returns the periods of the packs whose last period has Content if isHeld, and otherwise those of the other packs.
+func selectPeriods(periods []wire.Period, isHeld bool) (selected []wire.Period) {
+	start := 0
+	for index, period := range periods {
+		if index+1 == len(periods) || periods[index+1].Pack != period.Pack {
+			if (period.Content != 0) == isHeld {
+				selected = append(selected, periods[start:index+1]...)
+			}
+			start = index + 1
+		}
+	}
+	return selected
 }
 
 // coarsenRow removes the detail that changes with every report.
@@ -81,7 +99,8 @@ func (d *directory) recordExit(session *session) {
 	}
 }
 
-// takeStatusRows returns the rows that changed after revision, and advances it.
+// takeStatusRows returns the rows that changed after revision, and advances it. A row omits the periods of
+// finished packs that the reader has, since their signed receipts are most of its bytes.
 func (d *directory) takeStatusRows(revision *uint64) []wire.StatusRow {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -89,6 +108,9 @@ func (d *directory) takeStatusRows(revision *uint64) []wire.StatusRow {
 	for _, entry := range d.statusTable.rows {
 		if entry.revision > *revision {
 			entry.row.Report.Age = time.Since(entry.reportTime)
+			if entry.heldRevision <= *revision {
+				entry.row.Report.Periods = selectPeriods(entry.row.Report.Periods, false)
+			}
 			rows = append(rows, entry.row)
 		}
 	}

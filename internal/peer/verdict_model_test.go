@@ -93,7 +93,7 @@ func newVerdictModel(t *testing.T, clockOffset time.Duration, deadlineStep int) 
 				Bytes: header.TotalSize - int64(len(slices.Compact(takenDown))), HasTakedown: len(takenDown) > 0, PackBytes: map[uint64]int64{header.ContentID(): header.TotalSize},
 			}, nil
 		},
-		ListPacksWithFiles: func([]manifest.Digest) []string { return nil },
+		FindFiles: func([]manifest.Digest) packhistory.Files { return packhistory.Files{} },
 	})
 	return m
 }

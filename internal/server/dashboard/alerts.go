@@ -1,9 +1,12 @@
 package dashboard
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 
+	"pollen/internal/origin/egress"
 	"pollen/internal/platform/units"
 )
 
@@ -27,6 +30,8 @@ func (s *Summary) addAlerts() {
 		s.ServerAlerts = append(s.ServerAlerts, fmt.Sprintf(format, values...))
 	}
 	switch {
+	case errors.Is(s.Problem, egress.ErrNoLease):
+		addAlert("the first origin grants no lease, as when it is down or the egress total is spent; the last known count is %v of %v", units.Size(s.EgressBytes), units.Size(s.EgressLimit))
 	case s.LacksEgress && s.Problem != nil:
 	case s.LacksEgress:
 		addAlert(`the egress total of %v does not cover the first copy, so nobody more can finish; raise it and run "pollen apply DIR"`, units.Size(s.EgressLimit))
@@ -63,6 +68,23 @@ func (d *Dashboard) listAlerts(shown *Summary) []string {
 	}
 	slices.Sort(alerts)
 	return slices.DeleteFunc(slices.Compact(alerts), func(alert string) bool { return alert == "" })
+}
+
+// listAlertSubjects returns the words by which an alert names a server, a pack, a takedown or a release. Each may differ from another only in digits.
+func (s *Summary) listAlertSubjects() (subjects []string) {
+	for _, server := range s.Servers {
+		subjects = append(subjects, server.Address+" ")
+	}
+	for _, pack := range s.Catalog.ListPacks() {
+		subjects = append(subjects, strconv.Quote(pack.Name))
+	}
+	for index := range s.Catalog.Takedowns {
+		subjects = append(subjects, fmt.Sprintf("takedown %d ", index+1))
+	}
+	if s.Rollout != nil {
+		subjects = append(subjects, "version "+s.Rollout.Version)
+	}
+	return subjects
 }
 
 // describeRestriction returns "" unless most online members are restricted.

@@ -57,8 +57,8 @@ type Config struct {
 	LoadReplacements func() (map[identity.MemberID]identity.MemberID, error)
 	// GetJob describes the pack called packName or, with nil, the one that is due next.
 	GetJob func(packName *string) Job
-	// ListPacksWithFiles returns the names of the packs of which any version has one of digests, or nil if that is unknown.
-	ListPacksWithFiles func(digests []manifest.Digest) []string
+	// FindFiles is packhistory.FindFiles.
+	FindFiles func(digests []manifest.Digest) packhistory.Files
 	// FindFirstPublished returns when the job's version was first published. A new deadline moves only job.Published.
 	FindFirstPublished func(job *Job) time.Time
 	// AdoptEgressCount receives the count from a file of format 1. Version 0.1.0 stored it nowhere else.
@@ -85,9 +85,9 @@ type Dashboard struct {
 	recordCount int
 	// locationMembers has the member that last reported each wire.Report.LocationID.
 	locationMembers map[uint64]identity.MemberID
-	// catalog is the last that this process has applied, and takedownPacks caches ListPacksWithFiles for its versions, by the takedown's ID.
+	// catalog is the last that this process has applied, and takedownFiles caches FindFiles for its versions, by the takedown's ID.
 	catalog       *catalog.Catalog
-	takedownPacks map[uint32][]string
+	takedownFiles map[uint32]packhistory.Files
 	// log is the last Job.Log that this process has applied.
 	log *state.State
 	// requirements caches Config.FindRequirement for the terms of passed deadlines.
@@ -100,7 +100,7 @@ func New(config Config) *Dashboard {
 	if config.LoadAudience == nil {
 		d.config.LoadAudience = func(*Job) []scenario.Member { return nil }
 	}
-	d.takedownPacks, d.day = map[uint32][]string{}, presence.Day(config.Host.DayLength())
+	d.takedownFiles, d.day = map[uint32]packhistory.Files{}, presence.Day(config.Host.DayLength())
 	d.requirements = map[*deadlineTerms]*packhistory.Requirement{}
 	if err := d.loadState(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		config.Logger.Error("the dashboard starts without the earlier reports", "error", err)

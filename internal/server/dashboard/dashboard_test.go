@@ -55,8 +55,8 @@ type fixture struct {
 	// requirement, unless it is nil, is the result of Config.FindRequirement.
 	requirement  *packhistory.Requirement
 	replacements map[identity.MemberID]identity.MemberID
-	// packsWithFiles is the result of Config.ListPacksWithFiles.
-	packsWithFiles []string
+	// packsWithFiles and takenDownPaths are the result of Config.FindFiles.
+	packsWithFiles, takenDownPaths []string
 	// coordinator signs the receipts of periods, which has those of each member's disk.
 	coordinator *identity.Identity
 	periods     map[identity.MemberID][]wire.Period
@@ -98,9 +98,11 @@ func (f *fixture) openDashboard(t testing.TB, statePath string) {
 		FindRequirement: func(uint64, []manifest.Digest) (*packhistory.Requirement, error) {
 			return stdcmp.Or(f.requirement, &packhistory.Requirement{Bytes: f.job.PackBytes}), nil
 		},
-		OperatorKey:        f.coordinator.OperatorKey(),
-		LoadReplacements:   func() (map[identity.MemberID]identity.MemberID, error) { return f.replacements, nil },
-		ListPacksWithFiles: func([]manifest.Digest) []string { return f.packsWithFiles },
+		OperatorKey:      f.coordinator.OperatorKey(),
+		LoadReplacements: func() (map[identity.MemberID]identity.MemberID, error) { return f.replacements, nil },
+		FindFiles: func([]manifest.Digest) packhistory.Files {
+			return packhistory.Files{PackNames: f.packsWithFiles, Paths: f.takenDownPaths}
+		},
 		FindFirstPublished: func(job *Job) time.Time { return job.Published.Add(-f.republicationDelay) },
 		Logger:             slog.New(slog.DiscardHandler),
 	})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/operator/packhistory"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
@@ -198,6 +199,6 @@ func (d *Dashboard) applyCatalogLocked(next Job) {
 	d.state.Coverage.followCoordinators(next.Catalog.Coordinators, listingTime, now.Unix())
 	d.state.Takedowns.recordTakedowns(next.Catalog, now)
 	hasNewVersion := d.catalog.NewestVersion() != next.Catalog.NewestVersion()
-	maps.DeleteFunc(d.takedownPacks, func(_ uint32, names []string) bool { return hasNewVersion || names == nil })
+	maps.DeleteFunc(d.takedownFiles, func(_ uint32, files packhistory.Files) bool { return hasNewVersion || files.PackNames == nil })
 	d.catalog = next.Catalog
 }

@@ -10,6 +10,9 @@ type otherEgress struct {
 	ServerBytes map[string]int64 `cbor:"2,keyasint,omitempty"`
 	// AccountBytes has the highest count of each account. A server that loses its count takes a new account.
 	AccountBytes map[string]int64 `cbor:"3,keyasint,omitempty"`
+	// FirstOriginBytes is the last Job.FirstOriginBytes, and FirstOriginAddress that origin's address.
+	FirstOriginBytes   int64  `cbor:"4,keyasint,omitempty"`
+	FirstOriginAddress string `cbor:"5,keyasint,omitempty"`
 }
 
 // completeJob records the counts in job, and fills in those of the servers that do not answer.
@@ -29,7 +32,10 @@ func (e *otherEgress) completeJob(job *Job) {
 	}
 	e.ServerBytes = counts
 	if job.Catalog.EgressAccount != "" { // The leases have the counts.
-		job.EgressBytes = max(job.EgressBytes+job.Catalog.EgressStart.ComputeOffset(), 0)
+		if origins := job.Catalog.Origins; len(origins) > 0 && (job.FirstOriginBytes > 0 || e.FirstOriginAddress != origins[0].Address) {
+			e.FirstOriginBytes, e.FirstOriginAddress = job.FirstOriginBytes, origins[0].Address
+		}
+		job.EgressBytes = max(max(job.EgressBytes, e.FirstOriginBytes)+job.Catalog.EgressStart.ComputeOffset(), 0)
 		return
 	}
 	if e.AccountBytes == nil {

@@ -3,9 +3,13 @@ package dashboard
 import (
 	"bytes"
 	"encoding/csv"
+	"fmt"
 	"io"
+	"net/url"
 	"slices"
 	"strconv"
+	"strings"
+	"unicode"
 
 	"pollen/internal/operator/roster"
 )
@@ -17,6 +21,21 @@ const exportBlockCount = 16
 var csvHeader = []string{
 	"\ufeffmember", "label", "status", "cause", "progress_percent", "upload_bytes_per_second", "reachability",
 	"reported_finish", "estimated_finish", "last_seen", "live_on_time_chunks", "live_missed_chunks", "name", "client_version", "online_hours", "deadline_outcome",
+}
+
+// maxExportNameLength is in characters, and leaves room for the suffix that a browser adds.
+const maxExportNameLength = 60
+
+// formatExportName returns the file name of the export with parameters, so that the exports of two packs or lists differ.
+func formatExportName(parameters url.Values) string {
+	words := slices.Concat([]string{"members"}, parameters["pack"])
+	for _, name := range []string{"unconfirmed", "outcome", "status", "filter", "cause", "network", "client", "query"} {
+		if parameters.Get(name) != "" {
+			words = append(append(words, name), parameters[name]...)
+		}
+	}
+	words = strings.FieldsFunc(strings.Join(words, " "), func(character rune) bool { return !unicode.IsLetter(character) && !unicode.IsDigit(character) })
+	return fmt.Sprintf("%.*s.csv", maxExportNameLength, strings.Join(words, "-"))
 }
 
 // exportMembers streams the members of search as CSV, from its offset on. It fails only if output does.

@@ -42,6 +42,8 @@ type Job struct {
 	OwnEgressBytes int64 `json:"-"`
 	// OtherAccountBytes has the count of each other server that answers or has been recorded, by the ID of its account.
 	OtherAccountBytes map[string]int64 `json:"-"`
+	// FirstOriginBytes is the count of all servers that the first origin has stated, or 0 if it is silent or in this process.
+	FirstOriginBytes int64 `json:"-"`
 	// EgressBytes is what all servers have sent. It counts against EgressLimit, which is zero without
 	// a total, as does LeasedBytes, which the other servers may still send.
 	EgressBytes int64 `json:"egress_bytes"`

@@ -165,7 +165,7 @@ func (d *Dashboard) startSearch(query memberQuery) (*memberSearch, error) {
 		return nil, err
 	}
 	job, now := d.getJob(getPackName(query.filters)), d.config.Host.WallTime().Unix()
-	replacements, err := d.loadReplacements(&job, now)
+	replacements, err := d.loadReplacements(&job)
 	if err != nil {
 		return nil, err
 	}

@@ -47,6 +47,8 @@ const (
 	typicalStretch = 1.15
 	// minimumObservedProgress is the progress from which the observed rate is used instead.
 	minimumObservedProgress = wire.FullProgress / 20
+	// maxAssistedProgress exceeds the tenth of a pack that assist gives an ordinary member.
+	maxAssistedProgress = wire.FullProgress / 8
 	// rateChangeFactor separates a changed rate from the fluctuation of a steady one.
 	rateChangeFactor = 1.5
 )
@@ -79,7 +81,7 @@ func (v *view) assessMember(entry *memberEntry) (*memberRecord, assessment) {
 		record.Report.State, record.Report.WasComplete, record.Report.Progress = wire.StateDownloading, false, min(record.Report.Progress, wire.FullProgress-1)
 	}
 	result := classifyMember(record, entry.isRevoked, job, v.now)
-	if result.status == StatusTakenDown && !record.hasConfirmedOmissions(job) {
+	if result.hasCompleted() && !v.dueTakedowns.IsZero() && !record.findConfirmedTakedowns(job.Catalog).Includes(v.dueTakedowns) {
 		result.status = StatusUnconfirmed
 	}
 	if result.isAtRisk = result.cause != ""; v.verdict != nil {
@@ -201,24 +203,29 @@ func (r *memberRecord) describeDownload(job *Job, now int64) completion.Download
 	return download
 }
 
-// estimateRate prefers the rate of swaps, which neither assist nor the pieces that a correction keeps can raise.
+// estimateRate prefers the rate of swaps, which neither assist nor the pieces that a correction keeps can raise, until the member has kept up a higher one.
 func (r *memberRecord) estimateRate(bytesPerProgress float64, now int64) float64 {
 	rate := float64(r.Report.UploadRate) / typicalStretch
 	switch {
 	case r.Report.State != wire.StateDownloading:
 		return rate
-	case r.Report.SwapRate > 0:
-		return float64(r.Report.SwapRate)
 	case !r.isOnline():
 		now = r.LastSeen
 	}
-	rate = cmp.Or(float64(r.Report.DownloadRate), rate)
-	if observed := r.Report.Progress - r.baselineProgress; observed >= minimumObservedProgress && r.baselineTime != 0 && now > r.baselineTime {
-		// The mean is more exact than the current rate, until that departs from it.
-		mean := float64(observed) * bytesPerProgress / float64(now-r.baselineTime)
-		if mean < rate*rateChangeFactor && (r.Report.DownloadRate == 0 || rate < mean*rateChangeFactor) {
-			return mean
+	var mean float64
+	observed := r.Report.Progress - r.baselineProgress
+	if observed >= minimumObservedProgress && r.baselineTime != 0 && now > r.baselineTime {
+		mean = float64(observed) * bytesPerProgress / float64(now-r.baselineTime)
+	}
+	if swapRate := float64(r.Report.SwapRate); swapRate > 0 {
+		if sustained := min(mean, float64(r.Report.DownloadRate)); observed > maxAssistedProgress && sustained > swapRate*rateChangeFactor {
+			return sustained
 		}
+		return swapRate
+	}
+	// The mean is more exact than the current rate, until that departs from it.
+	if rate = cmp.Or(float64(r.Report.DownloadRate), rate); mean > 0 && mean < rate*rateChangeFactor && (r.Report.DownloadRate == 0 || rate < mean*rateChangeFactor) {
+		return mean
 	}
 	return rate
 }

@@ -38,10 +38,10 @@ func Open(directory *operator.Directory, process *server.Process, machine host.H
 		FindRequirement: func(version uint64, takenDown []manifest.Digest) (*packhistory.Requirement, error) {
 			return packhistory.FindRequirement(directory, version, takenDown)
 		},
-		OperatorKey:        directory.Catalogs.OperatorKey(),
-		ListPacksWithFiles: func(digests []manifest.Digest) []string { return packhistory.ListPacksWithFiles(directory, digests) },
-		StatePath:          filepath.Join(process.CoordinatorStateDirectory(), stateFileName),
-		FormerStatePath:    filepath.Join(directory.StateDirectory(identity.RoleCoordinator), stateFileName),
+		OperatorKey:     directory.Catalogs.OperatorKey(),
+		FindFiles:       func(digests []manifest.Digest) packhistory.Files { return packhistory.FindFiles(directory, digests) },
+		StatePath:       filepath.Join(process.CoordinatorStateDirectory(), stateFileName),
+		FormerStatePath: filepath.Join(directory.StateDirectory(identity.RoleCoordinator), stateFileName),
 		GetJob: func(packName *string) Job {
 			status := process.Status()
 			job := describeJob(directory, prices, status, packName)
@@ -173,7 +173,13 @@ func (j *Job) addServers(status server.Status) {
 		j.Servers = append(j.Servers, describeServer(other))
 		if j.addWarning(other.DescribeFault()); other.Status != nil {
 			j.addWarning(other.Status.LiveAlert)
-			j.OtherAccountBytes[other.Status.Account] = other.SentBytes
+			j.OtherAccountBytes[other.Status.Account] = max(j.OtherAccountBytes[other.Status.Account], other.SentBytes)
+			for account, byteCount := range other.Status.OtherSentBytes {
+				j.OtherAccountBytes[account] = max(j.OtherAccountBytes[account], byteCount)
+			}
+			if other.Server.Role == identity.RoleOrigin && j.Catalog != nil && other.Server.Address == j.Catalog.Origins[0].Address {
+				j.FirstOriginBytes = other.SentBytes + other.Status.GrantedSentBytes
+			}
 		}
 	}
 	delete(j.OtherAccountBytes, status.Egress.Account) // Another server's name may lead to this one.
@@ -192,16 +198,20 @@ func (j *Job) addWarning(text string) {
 }
 
 func describeServer(result catalogsync.Result) ServerSummary {
-	summary := ServerSummary{Role: result.Server.Role.String(), Address: result.Server.Address, EgressBytes: result.SentBytes}
+	summary, status := ServerSummary{Role: result.Server.Role.String(), Address: result.Server.Address}, result.Status
 	switch {
 	case !result.IsAsked:
 		summary.State = ServerUnknown
-	case result.Status == nil:
+	case status == nil:
 		summary.State = ServerDown
-	case result.Status.Problem != "":
-		summary.State, summary.MemberCount = ServerNotReady, result.Status.SessionCount
+	case status.Problem != "":
+		summary.State = ServerNotReady
 	default:
-		summary.State, summary.MemberCount = ServerReady, result.Status.SessionCount
+		summary.State = ServerReady
+	}
+	// The coordinator of a process with an origin states that origin's figures.
+	if status != nil && (result.Server.Role == identity.RoleOrigin || status.OriginName == "") {
+		summary.MemberCount, summary.EgressBytes = status.SessionCount, status.SentBytes
 	}
 	return summary
 }

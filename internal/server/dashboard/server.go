@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"mime"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -28,7 +29,9 @@ var assets embed.FS
 func (d *Dashboard) Handler(password string) http.Handler {
 	protected := page.NewRoutes(assets, "dashboard.html")
 	protected.HandleFunc("GET /api/summary", func(response http.ResponseWriter, request *http.Request) {
-		page.WriteJSON(response, d.summarizePack(getPackName(request.URL.Query())))
+		summary := d.summarizePack(getPackName(request.URL.Query()))
+		summary.Alerts = d.listAlerts(summary)
+		page.WriteJSON(response, summary)
 	})
 	protected.HandleFunc("GET /api/members", d.serveMembers)
 	protected.HandleFunc("GET /members.csv", d.serveMembers)
@@ -98,7 +101,7 @@ func (d *Dashboard) writeMembers(response http.ResponseWriter, query memberQuery
 	search, err := d.startSearch(query)
 	if err == nil {
 		response.Header().Set("Content-Type", "text/csv; charset=utf-8")
-		response.Header().Set("Content-Disposition", `attachment; filename="members.csv"`)
+		response.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": formatExportName(query.filters)}))
 		_ = d.exportMembers(response, search) // A write fails only if the client has gone, here and below.
 	}
 	return err

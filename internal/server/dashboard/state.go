@@ -23,12 +23,11 @@ import (
 const (
 	stateFormatVersion = 3
 	// membersKey is that of savedState.Members.
-	membersKey       = 30
-	maxStateFileSize = math.MaxInt32
+	membersKey = 30
 )
 
 // stateDecoder checks lengths against the data before it allocates.
-var stateDecoder, _ = cbor.DecOptions{MaxMapPairs: math.MaxInt32}.DecMode()
+var stateDecoder, _ = cbor.DecOptions{MaxMapPairs: math.MaxInt32, MaxArrayElements: math.MaxInt32}.DecMode()
 
 // savedState is all that outlasts a restart. Any earlier copy of it is safe to restore, since the coordinators then name the members that it lacks.
 type savedState struct {
@@ -96,7 +95,7 @@ func (d *Dashboard) loadState() error {
 	if _, err := fileSystem.Lstat(path); errors.Is(err, fs.ErrNotExist) && d.config.FormerStatePath != "" {
 		path = d.config.FormerStatePath
 	}
-	data, err := disk.ReadFile(fileSystem, path, maxStateFileSize)
+	data, err := disk.ReadFile(fileSystem, path, math.MaxInt-bytes.MinRead) // Save has held all of it in memory too.
 	if err == nil {
 		err = d.restoreState(data)
 	}

@@ -35,6 +35,8 @@ type Summary struct {
 	// Alert is the text of Problem. ServerAlerts describes the faults that leave this server ready.
 	Alert        string   `json:"alert"`
 	ServerAlerts []string `json:"server_alerts,omitempty"`
+	// Alerts has those two of every pack. Only the endpoint sets it.
+	Alerts []string `json:"alerts,omitempty"`
 	// MemberCount leaves out revoked members. CompletedCount includes those that are preloaded or have removed files since.
 	MemberCount    int            `json:"member_count"`
 	CompletedCount int            `json:"completed_count"`
@@ -49,6 +51,8 @@ type Summary struct {
 	// After the deadline, at least OnTimeCount of those had the pack then, and at most UnknownCount more.
 	OnTimeCount  int `json:"on_time_count"`
 	UnknownCount int `json:"unknown_count"`
+	// UnknownCause explains UnknownCount, unless that is 0.
+	UnknownCause string `json:"unknown_cause,omitempty"`
 	// ForecastCount estimates the completions at the deadline, and is OnTimeCount after it.
 	ForecastCount int64 `json:"forecast_count"`
 	// UnevenGainCount is how many of those uneven swaps are yet to bring or, while they are off, how many more they would.
@@ -61,7 +65,9 @@ type Summary struct {
 	EgressCurve []Point           `json:"egress_curve"`
 	Live        LiveSummary       `json:"live"`
 	Takedowns   []TakedownSummary `json:"takedowns"`
-	Embargoes   []EmbargoSummary  `json:"embargoes"`
+	// ScheduledTakedowns are not due yet, and have no counts.
+	ScheduledTakedowns []TakedownSummary `json:"scheduled_takedowns,omitempty"`
+	Embargoes          []EmbargoSummary  `json:"embargoes"`
 	// Versions starts with that of Rollout, which is nil until the operator publishes a release.
 	Versions []VersionSummary `json:"versions"`
 	Rollout  *RolloutSummary  `json:"rollout,omitempty"`
@@ -83,7 +89,7 @@ func (d *Dashboard) summarizePack(packName *string) *Summary {
 	memberCount, revokedCount := summary.countAudience()
 	summary.prepareFallbacks()
 	assumed := d.config.LoadAudience(&summary.Job)
-	replacements, err := d.loadReplacements(&summary.Job, summary.Now)
+	replacements, err := d.loadReplacements(&summary.Job)
 	var future *estimator
 	v := d.takeView(&summary.Job, replacements, summary.Now, func() {
 		future = newEstimator(&summary.Job, memberCount, d.recordCount, summary.Now, d.day, assumed)
@@ -126,6 +132,9 @@ func (d *Dashboard) summarizePack(packName *string) *Summary {
 		return count
 	}, future, &d.gains)
 	summary.addVerdict(v.verdict != nil, future.hasRates)
+	if summary.ScheduledTakedowns = v.listScheduledTakedowns(); summary.UnknownCount > 0 {
+		summary.UnknownCause = v.verdict.describeUnknown()
+	}
 	summary.addVersions(tallies)
 	summary.addAlerts()
 	return summary
@@ -149,7 +158,7 @@ func (s *Summary) addCurves(countKnown func(limit int64) int64, future *estimato
 		return max(countEven(limit), countEven(min(limit, deadline))+s.UnevenGainCount*(min(limit, deadline)-s.Now)/max(deadline-s.Now, 1))
 	}
 	s.ForecastCount = countExpected(s.Deadline.Unix())
-	s.ReportedCurve = buildCurve(countKnown, min(s.Published.Unix(), s.Now), s.Now)
+	s.ReportedCurve = buildCurve(countKnown, min(s.Published.Unix(), s.Deadline.Unix(), s.Now), s.Now)
 	margin := s.Deadline.Sub(s.Published) / 10
 	if end := s.Deadline.Add(max(margin, time.Second)).Unix(); end > s.Now {
 		s.ForecastCurve = buildCurve(countExpected, s.Now, end)

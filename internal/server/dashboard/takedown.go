@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
+	"pollen/internal/operator/packhistory"
 	"pollen/internal/operator/takedown"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
@@ -17,11 +19,15 @@ import (
 type TakedownSummary struct {
 	// Number is the takedown's position in the catalog, from 1.
 	Number int `json:"number"`
+	// Files names some of its files by their paths in the output directory. Time is the Unix time of one that is not due yet.
+	Files string `json:"files"`
+	Time  int64  `json:"time,omitempty"`
 	// MemberCount has the present and former audience of the packs with its files, revoked members too.
-	// The dashboard has no report of UnseenCount of them.
+	// The dashboard has no report of UnseenCount of them. RevokedCount of the unconfirmed are revoked or replaced invitations.
 	ConfirmedCount int `json:"confirmed_count"`
 	MemberCount    int `json:"member_count"`
 	UnseenCount    int `json:"unseen_count"`
+	RevokedCount   int `json:"revoked_count"`
 	// MayLackFiles means that its digests may omit files at its paths. ConfirmedCount is then zero.
 	MayLackFiles bool `json:"may_lack_files"`
 }
@@ -84,33 +90,40 @@ func (r *memberRecord) findConfirmedTakedowns(current *catalog.Catalog) bitmap.M
 	return r.Report.Takedowns
 }
 
-// hasConfirmedOmissions reports whether the member has confirmed each takedown whose files it omits from the pack of job.
-func (r *memberRecord) hasConfirmedOmissions(job *Job) bool {
-	ids, confirmed := r.getLastPeriod(job.Pack.Key).TakedownIDs, r.findConfirmedTakedowns(job.Catalog)
-	for index, takedown := range job.Catalog.Takedowns {
-		if len(takedown.Digests) > 0 && slices.Contains(ids, takedown.ID) && !confirmed.Has(index) {
-			return false
-		}
-	}
-	return true
-}
-
 // clone shares only what is replaced and never modified.
 func (r *takedownRecords) clone() takedownRecords {
 	return takedownRecords{Digests: maps.Clone(r.Digests), IsIncomplete: maps.Clone(r.IsIncomplete), Audiences: maps.Clone(r.Audiences), mayLackAudience: r.mayLackAudience}
 }
 
-// listTakedownPacksLocked returns the result of Config.ListPacksWithFiles for each takedown of current.
-func (d *Dashboard) listTakedownPacksLocked(current *catalog.Catalog) (namesByIndex [][]string) {
+// listTakenDownFilesLocked returns the result of Config.FindFiles for each takedown of current.
+func (d *Dashboard) listTakenDownFilesLocked(current *catalog.Catalog) (filesByIndex []packhistory.Files) {
 	for _, takedown := range current.Takedowns {
-		names, isCached := d.takedownPacks[takedown.ID]
+		files, isCached := d.takedownFiles[takedown.ID]
 		if !isCached {
-			names = d.config.ListPacksWithFiles(takedown.Digests)
-			d.takedownPacks[takedown.ID] = names
+			files = d.config.FindFiles(takedown.Digests)
+			d.takedownFiles[takedown.ID] = files
 		}
-		namesByIndex = append(namesByIndex, names)
+		filesByIndex = append(filesByIndex, files)
 	}
-	return namesByIndex
+	return filesByIndex
+}
+
+// describeFiles names the first of files, and counts the others.
+func describeFiles(files packhistory.Files) string {
+	const maxNamedCount = 3
+	if otherCount := len(files.Paths) - maxNamedCount; otherCount > 0 {
+		return fmt.Sprintf("%s and %d more", strings.Join(files.Paths[:maxNamedCount], ", "), otherCount)
+	}
+	return strings.Join(files.Paths, ", ")
+}
+
+func (v *view) listScheduledTakedowns() (summaries []TakedownSummary) {
+	for index, takedown := range v.job.Catalog.Takedowns {
+		if len(takedown.Digests) > 0 && !takedown.IsDue(time.Unix(v.now, 0)) {
+			summaries = append(summaries, TakedownSummary{Number: index + 1, Files: describeFiles(v.takenDown[index]), Time: takedown.Time})
+		}
+	}
+	return summaries
 }
 
 // holderSet is the present and former audience of the packs with the files of a takedown.
@@ -125,11 +138,11 @@ func (h *holderSet) hasMember(entry *memberEntry, flags *blockFlags, current *ca
 	return flags[entry.member%blockSize] || h.hasEverybody && (entry.record != nil || current.HasMember(entry.member))
 }
 
-// listHolderSets takes the result of listTakedownPacksLocked. Takedowns of the same packs get the same pointer.
-func (r *takedownRecords) listHolderSets(current *catalog.Catalog, namesByIndex [][]string) (sets []*holderSet) {
+// listHolderSets takes the result of listTakenDownFilesLocked. Takedowns of the same packs get the same pointer.
+func (r *takedownRecords) listHolderSets(current *catalog.Catalog, filesByIndex []packhistory.Files) (sets []*holderSet) {
 	known := map[string]*holderSet{}
-	for index, names := range namesByIndex {
-		mayLackFiles := r.mayLackFiles(current.Takedowns[index])
+	for index, files := range filesByIndex {
+		names, mayLackFiles := files.PackNames, r.mayLackFiles(current.Takedowns[index])
 		key := fmt.Sprintf("%t %q", mayLackFiles, names)
 		if known[key] == nil {
 			known[key] = r.buildHolderSet(current, names, mayLackFiles)
@@ -173,19 +186,19 @@ type confirmation struct {
 	holders   *holderSet
 	takedowns bitmap.Mask
 	// checksum is wire.Report.TakedownList.
-	checksum uint32
-	isUnseen bool
+	checksum            uint32
+	isUnseen, isRevoked bool
 }
 
 func (v *view) describeConfirmation(entry *memberEntry, holders *holderSet) confirmation {
 	switch {
-	case entry.record == nil:
-		return confirmation{holders: holders, isUnseen: true}
+	case entry.record == nil || entry.isInherited:
+		return confirmation{holders: holders, isUnseen: true, isRevoked: entry.isRevoked}
 	case entry.isRevoked && v.successors[entry.member] != 0:
 		deleted := v.findDeletedTakedowns(entry.member)
-		return confirmation{holders, deleted, v.job.Catalog.ComputeTakedownChecksum(deleted), false}
+		return confirmation{holders, deleted, v.job.Catalog.ComputeTakedownChecksum(deleted), false, true}
 	default:
-		return confirmation{holders, entry.record.Report.Takedowns, entry.record.Report.TakedownList, false}
+		return confirmation{holders, entry.record.Report.Takedowns, entry.record.Report.TakedownList, false, entry.isRevoked}
 	}
 }
 
@@ -200,7 +213,7 @@ func (v *view) summarizeTakedowns(counts map[confirmation]int) (summaries []Take
 	for index, takedown := range current.Takedowns {
 		mayLackFiles := v.takedowns.mayLackFiles(takedown)
 		if takedown.IsDue(time.Unix(v.now, 0)) && (takedown.CountFiles() > 0 || mayLackFiles) {
-			summaries = append(summaries, TakedownSummary{Number: index + 1, MayLackFiles: mayLackFiles})
+			summaries = append(summaries, TakedownSummary{Number: index + 1, Files: describeFiles(v.takenDown[index]), MayLackFiles: mayLackFiles})
 		}
 	}
 	for reported, count := range counts {
@@ -211,6 +224,7 @@ func (v *view) summarizeTakedowns(counts map[confirmation]int) (summaries []Take
 				summary.MemberCount += count
 				summary.ConfirmedCount += count * countIf(!summary.MayLackFiles && confirmed.Has(index))
 				summary.UnseenCount += count * countIf(reported.isUnseen)
+				summary.RevokedCount += count * countIf(reported.isRevoked && !confirmed.Has(index))
 			}
 		}
 	}

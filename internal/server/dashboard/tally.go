@@ -90,7 +90,10 @@ func (t *tally) addBlock(v *view, index blockIndex, holderSets []*holderSet, gro
 		if record == nil {
 			return
 		}
-		if t.sources.addKey(record.source); entry.isRevoked {
+		if !entry.isInherited {
+			t.sources.addKey(record.source)
+		}
+		if entry.isRevoked {
 			return
 		}
 		for position, group := range groups {

@@ -49,8 +49,10 @@ func mergeOutcomes(left, right Outcome) Outcome {
 type judge struct {
 	*deadlineRecord
 	key uint32
-	// isKnown is false if no member has a known outcome. After is then a stand-in, and the following fields are unset.
+	// isKnown is false if no member has a known outcome. The requirements, gaps and outages are then unset.
 	isKnown bool
+	// isOpen is set while there is no evidence for After, which is then a stand-in.
+	isOpen bool
 	// before and after are the requirements of Before and After.
 	before, after requirement
 	gaps, outages timeRanges
@@ -162,6 +164,22 @@ func (j judge) mayHaveFinishedUnheard(record *memberRecord, isReplaced bool, sta
 	return isUnobserved || !record.Report.HasExited || record.LostGeneration > record.Report.Generation || j.outages.overlaps(start, j.Deadline)
 }
 
+// describeUnknown returns the cause of the unknown outcomes, as a sentence for the operator.
+func (j judge) describeUnknown() string {
+	switch {
+	case j.isOpen:
+		return `A server has not answered since the deadline, and may have had a newer version. Start it, or run "pollen status" in the operator directory.`
+	case j.UncertainTimes.overlaps(j.Deadline, j.Deadline):
+		return "A server's clock was wrong, or was set across the deadline."
+	case !j.isKnown || j.Before.Content != j.After.Content:
+		return "This server was down or cut off at the deadline, and cannot tell which version was in force."
+	case j.gaps.overlaps(j.VersionTime, j.Deadline):
+		return "A coordinator is silent or has lost its records, so members may have finished there. Those that return bring their receipts."
+	default:
+		return "They were last seen without the pack, and may have finished while no coordinator heard them. Those that return may settle it."
+	}
+}
+
 // findLastPunctualPeriod returns the index of the last period that is known to have begun by the deadline, or -1. Receipts have
 // whole seconds, and clocks may differ slightly, so a period that a later catalog began can have one that seems punctual.
 // So can one that began when the member's own clock made it apply a later takedown.
@@ -180,9 +198,9 @@ func (j judge) findLastPunctualPeriod(periods periodList) int {
 	return index
 }
 
-// loadReplacements returns nil if no replacement can affect the verdict on job at the Unix time now.
-func (d *Dashboard) loadReplacements(job *Job, now int64) (map[identity.MemberID]identity.MemberID, error) {
-	if d.config.LoadReplacements == nil || now <= job.Deadline.Unix() || len(job.Catalog.Revoked) == 0 {
+// loadReplacements returns nil if the catalog of job has no revoked member.
+func (d *Dashboard) loadReplacements(job *Job) (map[identity.MemberID]identity.MemberID, error) {
+	if d.config.LoadReplacements == nil || len(job.Catalog.Revoked) == 0 {
 		return nil, nil
 	}
 	return d.config.LoadReplacements()

@@ -28,7 +28,7 @@ func (d *Dashboard) takeJudgeLocked(job *Job, now int64) (_ judge, isPassed bool
 	if now <= job.Deadline.Unix() || record == nil || record.Deadline != job.Deadline.Unix() {
 		return judge{}, false
 	}
-	j := judge{deadlineRecord: new(*record), key: job.Pack.Key, isKnown: record.isKnown()}
+	j := judge{deadlineRecord: new(*record), key: job.Pack.Key, isKnown: record.isKnown(), isOpen: record.After == nil}
 	if j.After = cmp.Or(j.After, j.latest); !j.isKnown {
 		return j, true
 	}

@@ -577,7 +577,8 @@ func TestCancelledTakedownWithdrawsAnOfflineMembersCompletionUntilItIsRepeated(t
 	f.restartDashboard(t)
 	f.expectStatusCounts(t, map[Status]int{StatusOffline: 1})
 	f.setTakedowns(nil, []manifest.Digest{1})
-	f.expectStatusCounts(t, map[Status]int{StatusTakenDown: 1})
+	f.expectStatusCounts(t, map[Status]int{StatusUnconfirmed: 1})
+	f.expectExport(t, "unconfirmed=2", "1")
 }
 
 // The servers' clock is an hour slow throughout, so no input differs from that of a punctual member.

@@ -4,8 +4,11 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"time"
 
+	"pollen/internal/operator/packhistory"
 	"pollen/internal/platform/parallel"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
 )
 
@@ -21,8 +24,13 @@ type view struct {
 	verdict    *verdictTerms
 	takedowns  takedownRecords
 	successors map[identity.MemberID]identity.MemberID
-	// holders has an element for each takedown of the catalog.
-	holders []*holderSet
+	// holders and takenDown have an element for each takedown of the catalog.
+	holders   []*holderSet
+	takenDown []packhistory.Files
+	// dueTakedowns has a bit for each takedown that is due, and that may concern the pack of job.
+	dueTakedowns bitmap.Mask
+	// predecessors has the member that each one has replaced.
+	predecessors map[identity.MemberID]identity.MemberID
 	// hasCancelledTakedown is false if no member can lack a restored file.
 	hasCancelledTakedown bool
 }
@@ -32,7 +40,7 @@ func (d *Dashboard) takeView(job *Job, replacements map[identity.MemberID]identi
 	d.mutex.Lock()
 	v := &view{job: job, now: now, records: d.records.takeSnapshot(), takedowns: d.state.Takedowns.clone(), successors: maps.Clone(d.state.Successors)}
 	deadline, isPassed := d.takeJudgeLocked(job, now)
-	takedownPacks := d.listTakedownPacksLocked(job.Catalog)
+	v.takenDown = d.listTakenDownFilesLocked(job.Catalog)
 	if readMore != nil {
 		readMore()
 	}
@@ -40,8 +48,16 @@ func (d *Dashboard) takeView(job *Job, replacements map[identity.MemberID]identi
 	if isPassed {
 		v.verdict = newVerdictTerms(deadline, v.records, replacements)
 	}
-	v.holders = v.takedowns.listHolderSets(job.Catalog, takedownPacks)
-	for _, takedown := range job.Catalog.Takedowns {
+	v.holders = v.takedowns.listHolderSets(job.Catalog, v.takenDown)
+	v.predecessors = make(map[identity.MemberID]identity.MemberID, len(replacements))
+	for member, successor := range replacements {
+		v.predecessors[successor] = max(v.predecessors[successor], member)
+	}
+	for index, takedown := range job.Catalog.Takedowns {
+		names := v.takenDown[index].PackNames
+		if takedown.IsDue(time.Unix(now, 0)) && takedown.CountFiles() > 0 && (names == nil || slices.Contains(names, job.Pack.Name)) {
+			v.dueTakedowns = v.dueTakedowns.Union(bitmap.NewMask(index))
+		}
 		v.hasCancelledTakedown = v.hasCancelledTakedown || len(takedown.Digests) == 0
 	}
 	return v
@@ -78,9 +94,9 @@ func runTasks(workerCount, taskCount int, task func(worker, index int)) {
 // memberEntry is one member number in a view.
 type memberEntry struct {
 	member identity.MemberID
-	// record is nil unless the member has joined.
-	record                  *memberRecord
-	isRevoked, isInAudience bool
+	// record is nil unless the member has joined. Until a replacement has, isInherited is set and record is that of its predecessor.
+	record                               *memberRecord
+	isRevoked, isInAudience, isInherited bool
 	// outcome is empty until the deadline has passed, and for a member that does not count for it.
 	outcome Outcome
 	// selected is the memory for the result of assessMember.
@@ -129,8 +145,21 @@ func (v *view) visitBlock(index blockIndex, readsRecords bool, visit func(*membe
 	for offset, record := range records {
 		entry.member, entry.record, entry.outcome = index.getFirstMember()+identity.MemberID(offset), record, outcomes[offset]
 		entry.isRevoked, entry.isInAudience = isRevoked[offset], group == "" || isInGroup[offset]
+		if entry.isInherited = false; record == nil && len(v.predecessors) > 0 && !entry.isRevoked {
+			entry.record = v.findPredecessorRecord(entry.member)
+			entry.isInherited = entry.record != nil
+		}
 		visit(entry)
 	}
+}
+
+// findPredecessorRecord returns the record of the last invitation that member has replaced and that has joined, or nil.
+func (v *view) findPredecessorRecord(member identity.MemberID) (record *memberRecord) {
+	for stepCount := 0; record == nil && v.predecessors[member] != 0 && stepCount < len(v.predecessors); stepCount++ {
+		member = v.predecessors[member]
+		record = v.records.getValue(member)
+	}
+	return record
 }
 
 // noRecords is never modified.

@@ -77,14 +77,19 @@ func (w *Webhook) postAlerts(ctx context.Context, name string, alerts []string) 
 	return nil
 }
 
-// alertFilter has the text of each alert by a key without its numbers. An alert starts and ends at the second check that agrees.
+// alertFilter has the text of each alert by a key that has its subjects, but none of its other numbers. An alert starts and ends at the second check that agrees.
 type alertFilter struct{ previous, firing map[string]string }
 
-func (f *alertFilter) applyCheck(alerts []string) {
+func (f *alertFilter) applyCheck(alerts, subjects []string) {
 	current, firing, keyCounts := map[string]string{}, map[string]string{}, map[string]int{}
 	for _, alert := range alerts {
 		key := numberPattern.ReplaceAllString(alert, "")
-		keyCounts[key]++ // Two addresses may differ only in numbers.
+		for _, subject := range subjects {
+			if strings.Contains(alert, subject) {
+				key += subject
+			}
+		}
+		keyCounts[key]++ // Two alerts may still differ only in numbers.
 		current[fmt.Sprint(key, keyCounts[key])] = alert
 	}
 	for key := range f.firing {
@@ -110,7 +115,7 @@ func (d *Dashboard) SendAlerts(ctx context.Context, webhook *Webhook) {
 	for interval := minAlertInterval; wait.Sleep(ctx, interval); {
 		summary := d.Summarize()
 		interval = max(minAlertInterval, time.Duration(summary.Catalog.MemberCount)*saveIntervalPerMember)
-		filter.applyCheck(d.listAlerts(summary))
+		filter.applyCheck(d.listAlerts(summary), summary.listAlertSubjects())
 		keys := slices.Sorted(maps.Keys(filter.firing))
 		if slices.Equal(keys, deliveredKeys) && (len(keys) == 0 || time.Since(deliveryTime) < reminderInterval) {
 			continue

@@ -77,7 +77,7 @@ export function drawCompletion(svg, summary) {
   chart.addArea(reported, "reported");
   chart.addLine(estimated, "estimated");
   chart.addLine([[deadline, 0], [deadline, 100]], "limit");
-  chart.addText("Deadline", deadline, 100, { dy: -6, class: "limit", "text-anchor": "end" });
+  chart.addText("Deadline", deadline, 100, { dy: -6, class: "limit", "text-anchor": 2 * deadline > chart.range[0] + chart.range[1] ? "end" : "start" });
 }
 
 export function drawHistogram(svg, { histogram }) {

@@ -10,9 +10,11 @@ const TONES = { "on track": "good", "target met": "good", behind: "error", "targ
 
 let summary = null;
 
-function showAlerts(...texts) {
-  const alerts = [...texts, summary?.alert, ...(summary?.server_alerts ?? [])].filter(Boolean);
+// showAlerts keeps the alerts in view only during a failure, since they cover a part of the page.
+function showAlerts(failure) {
+  const alerts = [failure, ...(summary?.alerts ?? [])].filter(Boolean);
   updateChildren(getElement("alert"), alerts.map((text) => createElement("p", { class: "notice error" }, text)));
+  getElement("alert").classList.toggle("failure", Boolean(failure));
   document.title = `${alerts.length > 0 ? "Alert: " : ""}Pollen dashboard`;
 }
 
@@ -50,7 +52,7 @@ function describeUnevenGain() {
 function describeForecast() {
   const { forecast_count: forecastCount, unknown_count: unknownCount, verdict_member_count: memberCount } = summary;
   if (summary.now <= Date.parse(summary.deadline) / 1000) return `About ${formatCount(forecastCount)} members${describeUnevenGain()}`;
-  return `${formatCount(forecastCount)} of ${formatCount(memberCount)} members on time${unknownCount > 0 ? `, ${formatCount(unknownCount)} unknown` : ""}`;
+  return `${formatCount(forecastCount)} of ${formatCount(memberCount)} members on time${unknownCount > 0 ? `, ${formatCount(unknownCount)} unknown. ${summary.unknown_cause}` : ""}`;
 }
 
 function renderFigures() {
@@ -108,11 +110,18 @@ function createServerRow({ address, role, state, member_count: memberCount, egre
   return createRow([address, createDetail(`${role} `, createTag(state, TONES[state]))], formatCount(memberCount), egress > 0 ? formatBytes(egress) : "–");
 }
 
-function createTakedownLine({ number, confirmed_count: confirmedCount, member_count: memberCount, unseen_count: unseenCount, may_lack_files: mayLackFiles }) {
-  if (mayLackFiles) return createElement("p", {}, `Takedown ${number}: unconfirmed, because it may lack files that were published around a recovery or under a wrong clock. Repeat it with its paths, and then cancel it.`);
+const describeTakedown = ({ number, files }) => `Takedown ${number}${files && ` (${files})`}`;
+
+function createTakedownLine(takedown) {
+  const { number, confirmed_count: confirmedCount, member_count: memberCount, unseen_count: unseenCount, revoked_count: revokedCount } = takedown;
+  if (takedown.may_lack_files) return createElement("p", {}, `${describeTakedown(takedown)}: unconfirmed, because it may lack files that were published around a recovery or under a wrong clock. Repeat it with its paths, and then cancel it.`);
   const link = confirmedCount < memberCount ? createElement("a", { href: `members.csv?unconfirmed=${number}` }, "Export the others") : "";
-  return createElement("p", {}, `Takedown ${number}: confirmed by ${formatCount(confirmedCount)} of ${formatCount(memberCount)} members that may have it${unseenCount > 0 ? `, of which ${formatCount(unseenCount)} were never seen` : ""}. `, link);
+  const unseen = unseenCount > 0 ? `, of which ${formatCount(unseenCount)} were never seen` : "";
+  const revoked = revokedCount > 0 ? ` The others include ${formatCount(revokedCount)} revoked or replaced invitations, each counted by itself.` : "";
+  return createElement("p", {}, `${describeTakedown(takedown)}: confirmed by ${formatCount(confirmedCount)} of ${formatCount(memberCount)} members that may have it${unseen}.${revoked} `, link);
 }
+
+const createScheduledLine = (takedown) => createElement("p", {}, `${describeTakedown(takedown)}: scheduled for ${formatDate(takedown.time * 1000)}.`);
 
 function createEmbargoLine({ number, pack, release_time: releaseTime, key_count: keyCount, waiting_count: waitingCount }) {
   let state = "no member has the key";
@@ -158,7 +167,7 @@ async function refreshPage() {
     updateChildren(getElement("servers"), (summary.servers ?? []).map(createServerRow));
     updateChildren(getElement("fallbacks"), createFallbackLines(summary));
     updateChildren(getElement("embargoes"), (summary.embargoes ?? []).map(createEmbargoLine));
-    updateChildren(getElement("takedowns"), (summary.takedowns ?? []).map(createTakedownLine));
+    updateChildren(getElement("takedowns"), [...(summary.takedowns ?? []).map(createTakedownLine), ...(summary.scheduled_takedowns ?? []).map(createScheduledLine)]);
     renderVersions();
     renderCharts();
     renderFilters(summary);

@@ -7,6 +7,7 @@ export const STATUS_TONES = {
   complete: "good", preloaded: "good", "removed files": "good", "files taken down": "good", "takedown unconfirmed": "error",
   "probably complete": "", verifying: "active", downloading: "active", stalled: "error", "skipped files": "", offline: "", "not joined": "", revoked: "",
 };
+const OUTCOMES = { on_time: "on time at the deadline", late: "late at the deadline", unknown: "unknown at the deadline" };
 const NETWORKS = ["public", "permissive", "punchable", "symmetric", "tcp-only", "restricted"];
 const PAGE_SIZE = 20;
 
@@ -36,6 +37,7 @@ export function renderFilters(summary) {
 function createMemberRow(row) {
   const tags = [createTag(row.status, STATUS_TONES[row.status])];
   if (row.cause && row.cause !== row.status) tags.push(createDetail(row.cause));
+  if (row.deadline_outcome) tags.push(createDetail(OUTCOMES[row.deadline_outcome]));
   return createRow(
     row.member, row.name ? [row.name, createDetail(row.label)] : row.label, tags,
     `${Math.floor(row.progress_percent)}%`, row.upload_rate > 0 ? formatBitRate(row.upload_rate) : "", row.reachability, row.client_version,
