@@ -40,6 +40,8 @@ The reviewer proposed to delete the mark of a first start. Then the runbook's or
 Naming the takedowns in each lack, as a completion does, would begin a new period at every takedown and make every member unknown that was offline during one. One number, the last catalog under which the lack was
 checked, updates the period in place. For members that stay away, their last progress against the required bytes decides most cases.
 
+That alone left unknowns in 5 of about 75 histories without faults (simulated): a member got its file table after the deadline, and had finished before it checked again. A period therefore also states until when the table was missing.
+
 ## A wrong guess
 
 The registration log first drew its ID from the host's seeded entropy. That shifted the coordinators' later draws, and `TestRevocationSpreadsWithoutServers/idle` failed 12 of 40 runs (simulated). The suspect was the

@@ -74,7 +74,7 @@ func selectPeriods(periods []wire.Period, isHeld bool) (selected []wire.Period) 
 func coarsenRow(row wire.StatusRow) wire.StatusRow {
 	row.Report.Sequence, row.Report.Periods = 0, slices.Clone(row.Report.Periods)
 	for index := range row.Report.Periods {
-		row.Report.Periods[index].LastTime = 0
+		row.Report.Periods[index].LastTime, row.Report.Periods[index].NoTableTime = 0, 0
 	}
 	row.Report.Progress /= statusProgressStep
 	row.Report.UploadRate = min(row.Report.UploadRate, 1)

@@ -25,7 +25,9 @@ func (p *Peer) inspectPacks(current *catalog.Catalog, packs []packProgress) []pa
 			packs[index].mayHaveUnknownFiles = p.hasVisibleFiles(current, pack.Name)
 		}
 		_, dueDigests := catalog.FindDueTakedowns(current.Takedowns, pack.Manifest.Deadline)
-		isApplied := func(saved takedown.Set) bool { return saved.ID == pack.TakedownsID && saved.Covers(dueDigests) }
+		isApplied := func(saved takedown.Set) bool {
+			return saved.ID == pack.FileIndexes.TakedownsID && saved.Covers(dueDigests)
+		}
 		if len(dueDigests) == 0 || state != nil && slices.ContainsFunc(state.saved, isApplied) {
 			packs[index].takedownSequence = current.Base().Sequence
 		}

@@ -34,7 +34,9 @@ func TestLackOfSpaceForARemovedFileIsNoLoss(t *testing.T) {
 
 func TestLackIsObservedOnlyOnceTheFilesAreKnown(t *testing.T) {
 	const sequence, unobserved = 5, -1
-	pending := store.FileIndexes{Pending: *bitmap.NewFull(2)}
+	listPending := func(takedownsID uint64) store.FileIndexes {
+		return store.FileIndexes{Pending: *bitmap.NewFull(2), TakedownsID: takedownsID}
+	}
 	for name, test := range map[string]struct {
 		status   download.Status
 		hasFile  bool
@@ -42,10 +44,10 @@ func TestLackIsObservedOnlyOnceTheFilesAreKnown(t *testing.T) {
 	}{
 		"no table and no file":         {download.Status{}, false, 0},
 		"no table, but a file":         {download.Status{}, true, unobserved},
-		"import":                       {download.Status{FileIndexes: pending, TakedownsID: 2, IsImporting: true}, true, unobserved},
-		"takedown that is unapplied":   {download.Status{FileIndexes: pending, TakedownsID: 1}, true, 0},
-		"takedown that was applied":    {download.Status{FileIndexes: pending, TakedownsID: 2}, true, sequence},
-		"applied, but without a table": {download.Status{TakedownsID: 2}, false, 0},
+		"import":                       {download.Status{FileIndexes: listPending(2), IsImporting: true}, true, unobserved},
+		"takedown that is unapplied":   {download.Status{FileIndexes: listPending(1)}, true, 0},
+		"takedown that was applied":    {download.Status{FileIndexes: listPending(2)}, true, sequence},
+		"applied, but without a table": {download.Status{FileIndexes: store.FileIndexes{TakedownsID: 2}}, false, 0},
 	} {
 		log := newReceiptLog(nil)
 		p := &Peer{receipts: log, config: Config{OutputDirectory: "/", Host: log.host}}

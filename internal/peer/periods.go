@@ -55,8 +55,8 @@ func (h *packHistory) classifyProgress(pack packProgress, takedowns []catalog.Ta
 		}
 		return period, true
 	}
-	if last := h.getLastPeriod(); !pack.hasSelectedFiles() && (!pack.lacksPieces() || pack.IsImporting || pack.mayHaveUnknownFiles) {
-		isCorrected, isStillLacking := h.Content != 0 && h.Content != content, h.isObserved && last.Content == 0 && !pack.IsImporting
+	if last := h.getLastPeriod(); !pack.hasSelectedFiles() && (!pack.lacksPieces() || pack.IsImporting && h.Content == 0 || pack.mayHaveUnknownFiles) {
+		isCorrected, isStillLacking := h.Content != 0 && h.Content != content, h.isObserved && last.Content == 0
 		return period, isCorrected || isStillLacking
 	}
 	if h.Content != content {
@@ -67,7 +67,7 @@ func (h *packHistory) classifyProgress(pack packProgress, takedowns []catalog.Ta
 	isSkipped := func(index int) bool { return isMissing(index) && !containsIndex(files.TakenDown, index) }
 	if slices.ContainsFunc(files.Omitted, isSkipped) || !pack.hasSelectedFiles() && !h.isRefetching(pack) {
 		h.RemovedIndexes = slices.DeleteFunc(h.RemovedIndexes, files.Pending.Has) // They are now part of an ordinary download.
-		if pack.hasFileTable() {
+		if pack.hasFileTable() && !pack.IsImporting {
 			period.CheckedSequence = pack.takedownSequence
 		}
 		return period, true
@@ -129,11 +129,12 @@ func (h *packHistory) extendPeriods(observed wire.Period, serverTime, deadline i
 	if serverTime != 0 {
 		periods[len(periods)-1].LastTime = serverTime
 	}
-	periods[len(periods)-1].CheckedSequence = max(periods[len(periods)-1].CheckedSequence, observed.CheckedSequence)
+	current := &periods[len(periods)-1]
+	current.CheckedSequence, current.NoTableTime = max(current.CheckedSequence, observed.CheckedSequence), max(current.NoTableTime, observed.NoTableTime)
 	h.Periods, h.isObserved = periods, true
 }
 
-// isSameRecord ignores LastTime, whose loss in a crash only makes a period look shorter.
+// isSameRecord ignores LastTime and NoTableTime, whose loss in a crash only makes a period look shorter.
 func (h packHistory) isSameRecord(other packHistory) bool {
 	last, otherLast := h.getLastPeriod(), other.getLastPeriod()
 	return last.ID == otherLast.ID && last.CheckedSequence == otherLast.CheckedSequence && h.Content == other.Content &&

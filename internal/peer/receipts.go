@@ -135,6 +135,9 @@ func (l *receiptLog) recordPacks(current *catalog.Catalog, packs []packProgress,
 		history := previous
 		if observed, isConclusive := history.classifyProgress(pack, current.Takedowns, l.host.WallTime()); isConclusive {
 			observed.CatalogSequence = current.Sequence
+			if observed.Content == 0 && pack.lacksPieces() && !pack.hasFileTable() && pack.StorageError == nil {
+				observed.NoTableTime = serverTime.Unix()
+			}
 			deadline := pack.Manifest.Deadline.Unix()
 			history.extendPeriods(observed, serverTime.Unix(), deadline, func() uint32 { return uint32(l.host.Uint64()) })
 			hasReachedDeadline := previous.getLastPeriod().LastTime < deadline && deadline <= serverTime.Unix()

@@ -17,6 +17,8 @@ type FileIndexes struct {
 	Pending bitmap.Bitmap
 	// TakenDown has the index of each of Status.TakenDownFiles.
 	TakenDown []int
+	// TakedownsID is that of the takedowns that these lists reflect. Unlike Status.TakedownsID, it does not wait for their deletion.
+	TakedownsID uint64
 	// WerePendingRemoved means that the version has been complete, that Pending is not empty,
 	// and that a Remove or a takedown deleted each of its files.
 	WerePendingRemoved bool
@@ -27,7 +29,7 @@ func (p *pack) listFileIndexes(selected *selection.Selection) FileIndexes {
 	if p == nil {
 		return FileIndexes{}
 	}
-	indexes := FileIndexes{Pending: *bitmap.NewFull(len(p.files)).Difference(p.intact), TakenDown: selected.TakenDownIndexes}
+	indexes := FileIndexes{Pending: *bitmap.NewFull(len(p.files)).Difference(p.intact), TakenDown: selected.TakenDownIndexes, TakedownsID: selected.Takedowns.ID}
 	for _, index := range selected.SkippedFiles {
 		if p.intact.Has(index) || !p.files[index].isLackedByChoice() {
 			continue

@@ -19,7 +19,7 @@ const (
 	maxReportPeriodCount = MaxPeriodCount * (1 + maxOtherPackCount)
 	maxReceiptProofBytes = 200
 	maxReceiptBytes      = 32 + maxReceiptProofBytes
-	maxPeriodBytes       = 80 + maxReceiptBytes
+	maxPeriodBytes       = 96 + maxReceiptBytes
 	receiptDomain        = "receipt/1"
 )
 
@@ -48,6 +48,8 @@ type Period struct {
 	// CheckedSequence is set only without Content. It is the Base().Sequence of the member's last catalog under which it had the file table,
 	// had imported its existing files and applied each takedown that is due by the deadline, and still lacked a file.
 	CheckedSequence uint64 `cbor:"9,keyasint,omitempty"`
+	// NoTableTime is set only without Content. It is the last LastTime at which the member lacked the file table, and so every file that is new in Version.
+	NoTableTime int64 `cbor:"10,keyasint,omitempty"`
 }
 
 // Receipt states when a coordinator first read a Period.

@@ -174,6 +174,14 @@ func TestOutcomeNeedsEvidence(t *testing.T) {
 			f.takeDownShare(0.6)
 			f.reportCheckedLack(1, exits)
 		}},
+		"lacks the file table after a takedown": {OutcomeLate, func(_ *testing.T, f *fixture) {
+			f.takeDownShare(0.6)
+			f.runUntil(0)
+			f.observePeriod(1, false)
+			f.periods[1][0].NoTableTime = f.now.Unix()
+			f.runUntil(5)
+			f.reportPack(1, true, exits, 1)
+		}},
 		"lacks a file before a takedown": {OutcomeUnknown, func(_ *testing.T, f *fixture) { f.reportCheckedLack(1, exits); f.takeDownShare(0.6) }},
 		"returns, and still lacks a file after a takedown": {OutcomeLate, func(_ *testing.T, f *fixture) {
 			f.reportPack(1, false, exits)

@@ -58,7 +58,7 @@ func (l periodList) mergePeriods(reported []wire.Period, limit int64) periodList
 			last--
 		}
 		l[last].LastTime, l[last].IsContinued = max(l[last].LastTime, period.LastTime), l[last].IsContinued || index < len(reported)-1
-		l[last].CheckedSequence = max(l[last].CheckedSequence, period.CheckedSequence)
+		l[last].CheckedSequence, l[last].NoTableTime = max(l[last].CheckedSequence, period.CheckedSequence), max(l[last].NoTableTime, period.NoTableTime)
 		// A period began before its successors, whichever clocks have dated them, and also within one second.
 		limit = min(limit, period.Receipt.Time, l[first].Receipt.Time)
 		l[first].Receipt.Time = limit

@@ -50,7 +50,7 @@ func (r requirement) isLackedIn(lack wire.Period) bool {
 	case lack.Version > r.Version || lack.CheckedSequence >= max(r.TakedownSequence, 1):
 		return true
 	default:
-		return !mayHaveSufficed && !r.HasTakedown
+		return !mayHaveSufficed && (!r.HasTakedown || lack.NoTableTime >= r.Deadline)
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"pollen/internal/operator/roster"
+	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
@@ -51,7 +52,11 @@ type verdictHistory struct {
 }
 
 // truth describes one member's disk around a deadline. Each field is true if any sample says so.
-type truth struct{ mayHaveHad, mayHaveLacked, mayHaveCounted, mayNotHaveCounted bool }
+type truth struct {
+	mayHaveHad, mayHaveLacked, mayHaveCounted, mayNotHaveCounted bool
+	// hasFewerFiles means that a takedown or a correction has dropped a file. A member can then have the pack before it knows that, and so without a receipt.
+	hasFewerFiles bool
+}
 
 // drawVerdictPlan puts the deadline where members finish. Each fault of a member or a server is of a kind
 // that can destroy evidence. The clock of a server is wrong only briefly, since otherwise the deadline moves.
@@ -143,6 +148,19 @@ func checkVerdict(t *testing.T, plan Plan, hasFaults, readsSecond bool) {
 	}
 }
 
+// processFS keeps the goroutines of a killed process, which run on for a moment, from moving its markers.
+type processFS struct {
+	disk.FS
+	owner *process
+}
+
+func (f processFS) Rename(oldPath, newPath string) error {
+	if f.owner.isKilled.Load() {
+		return nil
+	}
+	return f.FS.Rename(oldPath, newPath)
+}
+
 // addDashboard makes m run the roles of config with a dashboard, which it stores in target.
 func (h *verdictHistory) addDashboard(m *serverMachine, config server.Config, target *atomic.Pointer[dashboard.Dashboard]) {
 	m.runNode = func(ctx context.Context, machine host.Host) (err error) {
@@ -150,6 +168,7 @@ func (h *verdictHistory) addDashboard(m *serverMachine, config server.Config, ta
 		if config.Directory, err = m.openDirectory(); err != nil {
 			return err
 		}
+		machine.VolatileFileSystem = processFS{machine.VolatileFileSystem, m.process}
 		config.StateDirectory, config.Host, config.Logger = stateDirectory, machine, m.logger
 		process, err := server.Open(ctx, config)
 		if err != nil {
@@ -261,14 +280,23 @@ func (h *verdictHistory) sampleTruth(packName string, deadline time.Time) {
 					isTakenDown = isTakenDown || number < len(signed) && len(signed[number].Digests) > 0 && slices.Concat(added.contents, added.possibleContents).contains(data)
 				}
 				actual, exists := files[name]
+				truths[index].hasFewerFiles = truths[index].hasFewerFiles || isTakenDown
 				hasFiles = hasFiles && (isTakenDown || exists && bytes.Equal(actual, data))
 			}
+			truths[index].hasFewerFiles = truths[index].hasFewerFiles || isPublished && h.hasEarlierSuperset(required, pack.Manifest.Version)
 			isCounted, sampled := isPublished && (pack.Group == "" || current.IsInAudience(pack, identity.MemberID(m.number))), &truths[index]
 			sampled.mayHaveHad, sampled.mayHaveLacked = sampled.mayHaveHad || hasFiles, sampled.mayHaveLacked || !hasFiles
 			sampled.mayHaveCounted, sampled.mayNotHaveCounted = sampled.mayHaveCounted || isCounted, sampled.mayNotHaveCounted || !isCounted
 		}
 	}
 	h.truths.Store(packName, truths)
+}
+
+// hasEarlierSuperset reports whether a version before version has all of files.
+func (h *verdictHistory) hasEarlierSuperset(files fileSet, version uint64) bool {
+	return slices.ContainsFunc(h.listVersions()[:version-1], func(earlier fileSet) bool {
+		return !slices.ContainsFunc(files.listPaths(), func(name string) bool { return !earlier.hasFile(name, files[name]) })
+	})
 }
 
 // restartExitedMembers lets the members that exit on completion learn of every later change.
@@ -314,11 +342,13 @@ func (h *verdictHistory) checkMemberOutcomes(packName string, mayBeUnknown bool)
 		counts[outcome]++
 		// The receipt of a replaced invitation counts, whatever has since happened to its disk.
 		isReplacedAndLost := int(number) != m.number && len(m.diskFaults) > 0
+		// A dashboard that is cut off at the deadline cannot date a change of the group, nor see one that was undone.
+		mayCount := actual.mayHaveCounted || m.wasJuror.Load()
 		isRight := map[dashboard.Outcome]bool{
-			dashboard.OutcomeOnTime:  actual.mayHaveCounted && (actual.mayHaveHad || isReplacedAndLost),
-			dashboard.OutcomeLate:    actual.mayHaveCounted && (actual.mayHaveLacked || h.hasErasedDeadline(m)),
-			dashboard.OutcomeUnknown: mayBeUnknown,
-			"":                       actual.mayNotHaveCounted,
+			dashboard.OutcomeOnTime:  mayCount && (actual.mayHaveHad || isReplacedAndLost),
+			dashboard.OutcomeLate:    mayCount && (actual.mayHaveLacked || h.hasErasedDeadline(m)),
+			dashboard.OutcomeUnknown: mayBeUnknown || actual.mayHaveHad && actual.hasFewerFiles,
+			"":                       actual.mayNotHaveCounted || packName == juryPack && !m.isJuror.Load(),
 		}[outcome]
 		if !isRight {
 			h.t.Errorf("%s, with number %d, is %q for pack %q; its disk shows %+v", m.name, number, outcome, packName, actual)
