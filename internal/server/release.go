@@ -24,6 +24,7 @@ const (
 func (p *Process) releaseKeys(ctx context.Context) {
 	host, address := p.config.Host, p.roles[0].getAddress()
 	witnesses := keyrelease.NewWitnesses(getHostName(address), host.LocalTime)
+	witnesses.ReadBucket = func() bool { return p.readBucketOnce(ctx) == nil }
 	witnesses.AskServers = func() bool { return p.askWitnesses(ctx, witnesses) }
 	witnesses.IsCurrentSince = func(localTime time.Duration) bool {
 		_, isKnown := p.FindSequenceBound(localTime)

@@ -75,17 +75,17 @@ func (s *Schedule) ReleaseDueKeys(wallTime time.Time) (err error) {
 	return errors.Join(err, s.directory.ReleaseKeys(current, due...))
 }
 
-// beginChecks returns Witnesses.checkRelease for one call of ReleaseDueKeys, which asks the servers at most once. It drops the wait of each key that it does not get.
+// beginChecks returns Witnesses.checkRelease for one call of ReleaseDueKeys, which asks the servers and the bucket at most once. It drops the wait of each key that it does not get.
 func (s *Schedule) beginChecks() func(catalog.Embargo) error {
 	if s.Witnesses == nil {
 		return func(catalog.Embargo) error { return nil }
 	}
-	formerWaits, askServers := s.holdWaits, sync.OnceValue(s.Witnesses.AskServers)
+	formerWaits, askServers, readBucket := s.holdWaits, sync.OnceValue(s.Witnesses.AskServers), sync.OnceValue(s.Witnesses.ReadBucket)
 	s.holdWaits = map[scheduledKey]holdWait{}
 	return func(entry catalog.Embargo) error {
 		key := scheduledKey{entry.ID, entry.Time}
 		wait := formerWaits[key]
-		err := s.Witnesses.checkRelease(time.Unix(entry.Time, 0), &wait, askServers)
+		err := s.Witnesses.checkRelease(time.Unix(entry.Time, 0), &wait, askServers, readBucket)
 		s.holdWaits[key] = wait
 		return err
 	}

@@ -16,6 +16,8 @@ const clockTolerance = 3 * time.Second
 type Witnesses struct {
 	// AskServers takes the catalogs of every other server, passes their clocks to RecordClock, and reports whether all have answered.
 	AskServers func() bool
+	// ReadBucket takes the entries of the bucket that this server follows, and reports false if it cannot. It may be nil.
+	ReadBucket func() bool
 	// IsCurrentSince reports whether other evidence shows that this server has every catalog that was signed before localTime.
 	IsCurrentSince func(localTime time.Duration) bool
 
@@ -34,8 +36,9 @@ type clockReading struct {
 
 // holdWait is the wait of one due key for evidence that it is not held. Its zero value has not begun.
 type holdWait struct {
-	start                         time.Duration // a local time
-	hasBegun, hasEnded, isCurrent bool
+	start                        time.Duration // a local time
+	hasBegun, hasEnded           bool
+	hasAllAnswers, hasReadBucket bool
 }
 
 // NewWitnesses takes the host name of this server, and a clock that cannot be set. The caller sets the exported fields.
@@ -76,22 +79,25 @@ func (w *Witnesses) checkClocks(releaseTime time.Time) error {
 	return fmt.Errorf(`is due by this server's clock, but not by that of %s; set the clocks, or end it with "pollen release"`, slices.Min(slowServers))
 }
 
-// checkRelease returns an error, whose subject is the embargo, while its key must be withheld. It advances wait. askServers stands for AskServers.
+// checkRelease returns an error, whose subject is the embargo, while its key must be withheld. It advances wait.
+// askServers and readBucket stand for the fields with those names.
 //
 // The wait begins when the clocks agree. It ends with evidence from then on, or else with one more attempt after Delay.
-func (w *Witnesses) checkRelease(releaseTime time.Time, wait *holdWait, askServers func() bool) error {
-	err, now := w.checkClocks(releaseTime), w.readLocalTime()
-	if err == nil && !wait.hasBegun {
-		*wait = holdWait{start: now, hasBegun: true, isCurrent: askServers()}
-	} else if err == nil && !wait.isCurrent && !wait.hasEnded && now-wait.start >= Delay {
-		wait.hasEnded, wait.isCurrent = true, askServers()
+func (w *Witnesses) checkRelease(releaseTime time.Time, wait *holdWait, askServers, readBucket func() bool) error {
+	if now := w.readLocalTime(); w.checkClocks(releaseTime) == nil && !wait.hasEnded {
+		if !wait.hasBegun {
+			*wait = holdWait{start: now, hasBegun: true, hasAllAnswers: askServers()}
+		} else if wait.hasEnded = now-wait.start >= Delay; wait.hasEnded && !wait.hasAllAnswers {
+			askServers()
+		}
+		wait.hasReadBucket = wait.hasReadBucket || w.ReadBucket == nil || readBucket()
 	}
-	if err = w.checkClocks(releaseTime); err != nil {
+	switch err := w.checkClocks(releaseTime); {
+	case err != nil:
 		*wait = holdWait{}
 		return err
+	case wait.hasEnded || wait.hasReadBucket && (wait.hasAllAnswers || w.IsCurrentSince(wait.start)):
+		return nil
 	}
-	if !wait.hasBegun || !wait.isCurrent && !wait.hasEnded && !w.IsCurrentSince(wait.start) {
-		return fmt.Errorf("waits up to %v for another server that does not answer, because that may have a hold", Delay)
-	}
-	return nil
+	return fmt.Errorf("waits up to %v for another server or a bucket that does not answer, because that may have a hold", Delay)
 }
