@@ -8,6 +8,7 @@ import (
 
 	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
 
@@ -61,6 +62,20 @@ func (c *Coordinator) refreshCatalog() {
 	_ = c.offerCatalog() // followCatalog may run only after the CatalogStatus is sent.
 }
 
+// findDeferredChange returns the current catalog if it is newer than offered and gives member other packs, and otherwise nil.
+func (c *Coordinator) findDeferredChange(offered *catalog.Catalog, member identity.MemberID) *catalog.Catalog {
+	current := c.config.Catalogs.Current().Published()
+	if current == nil || offered == nil || current.Sequence <= offered.Sequence || !current.Base().IsSame(offered.Base()) {
+		return nil
+	}
+	if slices.ContainsFunc(current.ListPacks(), func(pack catalog.Pack) bool {
+		return current.IsInAudience(pack, member) != offered.IsInAudience(pack, member)
+	}) {
+		return current
+	}
+	return nil
+}
+
 // offerCatalog returns errAmendmentDeferred if it must be called again.
 func (c *Coordinator) offerCatalog() error {
 	current, offered := c.config.Catalogs.Current().Published(), c.documents.Snapshot().Catalog
@@ -68,11 +83,12 @@ func (c *Coordinator) offerCatalog() error {
 		return nil
 	}
 	if offered != nil && current.Base().IsSame(offered.Base()) {
-		if time.Now().UnixNano() < c.nextAmendmentTime.Load() {
+		now := c.config.Host.LocalTime()
+		if now < time.Duration(c.nextAmendmentTime.Load()) {
 			return errAmendmentDeferred
 		}
 		pause := catalogsync.ComputePause(current, len(c.directory.listSessions())*len(current.Coordinators)*amendmentBytes, amendmentShare)
-		c.nextAmendmentTime.Store(time.Now().Add(min(pause, maxAmendmentDelay)).UnixNano())
+		c.nextAmendmentTime.Store(int64(now + min(pause, maxAmendmentDelay)))
 	}
 	c.documents.ReplaceCatalog(current)
 	return nil

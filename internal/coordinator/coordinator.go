@@ -95,7 +95,7 @@ type Coordinator struct {
 	tasks          sync.WaitGroup
 	// shardLinks has the *shardLink of each other coordinator, by address.
 	shardLinks sync.Map
-	// nextAmendmentTime is in Unix nanoseconds.
+	// nextAmendmentTime is a Host.LocalTime.
 	nextAmendmentTime atomic.Int64
 }
 

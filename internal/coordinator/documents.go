@@ -144,6 +144,11 @@ func (c *Coordinator) pushDocuments(session *session, maxBytes int, trailer ...w
 			messages, withheldBytes = append(messages, update...), 0
 		}
 	}
+	// A CatalogStatus does not cover audiences, so it would confirm a member that lacks a pack of its own.
+	if deferred := c.findDeferredChange(snapshot.Catalog, session.member); deferred != nil && withheldBytes == 0 && known.versions[wire.CatalogDocument] < deferred.Sequence {
+		messages = append(messages, snapshot.BuildCatalogUpdate(known.versions, deferred))
+		known.versions[wire.CatalogDocument] = deferred.Sequence
+	}
 	for _, message := range messages {
 		byteCount += wire.CountDocumentBytes(message)
 	}

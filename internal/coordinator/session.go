@@ -23,8 +23,8 @@ import (
 const (
 	memberOutboxCapacity = 64
 	// Messages beyond this rate are read later, which bounds the egress and CPU
-	// time that one member can cause.
-	memberMessagesPerSecond = 16
+	// time that one member can cause. It leaves 16 beside the positions.
+	memberMessagesPerSecond = 16 + float64(time.Second/minPositionInterval)
 	memberMessageBurst      = 64
 	// idleMemberTimeout is the longest silence of a member that does not trade.
 	idleMemberTimeout = 10 * time.Minute

@@ -115,9 +115,11 @@ func (p *Peer) renewIdentity() error {
 	if err != nil {
 		return fmt.Errorf("use the invitation: %w", err)
 	}
-	isSame := renewed.Issuer() == p.identity.Issuer() && slices.Equal(renewed.Coordinators(), p.identity.Coordinators())
-	if isSame || discovery.ReadCatalog(fileSystem, stateDirectory, renewed.OperatorKey()).IsKeyRevoked(renewed.Issuer()) {
+	if renewed.Issuer() == p.identity.Issuer() && slices.Equal(renewed.Coordinators(), p.identity.Coordinators()) {
 		return nil
+	}
+	if saved, err := discovery.ReadSavedCatalog(fileSystem, stateDirectory, renewed.OperatorKey()); err != nil || saved.IsKeyRevoked(renewed.Issuer()) {
+		return err
 	}
 	p.identity = renewed
 	if err := renewed.Save(fileSystem, filepath.Join(stateDirectory, identityFileName)); err != nil { // A full disk must not delay a takedown.

@@ -275,6 +275,9 @@ func (p *Peer) createServices() (err error) {
 		Trace:          p.trace,
 		Logger:         config.Logger,
 	})
+	if err := p.discovery.LoadError(); err != nil {
+		return err
+	}
 	p.engine = trade.NewEngine(trade.Config{
 		Self: p.identity.Member(), Ledger: p.ledger, IsLedgerVerified: p.discovery.IsLedgerVerified, Network: network{p},
 		CountInterruptions: p.discovery.CountInterruptions, ConfirmLedger: p.discovery.ConfirmLedger,

@@ -16,6 +16,7 @@ import (
 	"pollen/internal/coordinator"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -37,6 +38,8 @@ type Cluster struct {
 	StateDirectories []string
 	// Machines is empty unless the cluster is simulated.
 	Machines []*simnet.Host
+	// Clock, if not nil, is that of each coordinator that starts later.
+	Clock host.Clock
 	// IsCutOff is what every coordinator tells its members.
 	IsCutOff atomic.Bool
 	// DevicePageBytes is the size of all frames with device records that a simulated cluster has sent.
@@ -84,7 +87,7 @@ func (c *Cluster) Start(index int, observer coordinator.Observer) {
 	c.catalogs[index] = catalog.NewHolder(c.Authority.PublicKey())
 	c.PublishCatalog(index, catalog.Catalog{Sequence: 1})
 	server := coordinator.New(coordinator.Config{
-		Endpoint: endpoint, Address: c.Addresses[index], OperatorKey: c.Authority.PublicKey(), Catalogs: c.catalogs[index],
+		Endpoint: endpoint, Address: c.Addresses[index], OperatorKey: c.Authority.PublicKey(), Catalogs: c.catalogs[index], Host: host.Host{Clock: c.Clock},
 		StateDirectory: c.StateDirectories[index], Observer: observer, IsCutOff: c.IsCutOff.Load, Logger: slog.New(slog.DiscardHandler),
 	})
 	c.stops[index] = RunService(c.t, endpoint, server.Run)

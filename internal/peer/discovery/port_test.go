@@ -13,10 +13,9 @@ func TestListeningPortIsSavedForTheNextProcess(t *testing.T) {
 	cluster.PublishCatalog(0, catalog.Catalog{Sequence: 100, Manifest: testHeader})
 	member := startMembers(t, cluster, 1)[0]
 	member.stop()
-	if actual, expected := ReadListeningPort(host.Host{}.FS(), member.config.StateDirectory), member.config.Endpoint.Address().Port(); actual != expected {
-		t.Errorf("actual port %d, expected %d", actual, expected)
-	}
-	if actual := ReadListeningPort(host.Host{}.FS(), t.TempDir()); actual != 0 {
-		t.Errorf("actual port %d without a state file, expected 0", actual)
+	for directory, expected := range map[string]uint16{member.config.StateDirectory: member.config.Endpoint.Address().Port(), t.TempDir(): 0} {
+		if actual, err := ReadListeningPort(host.Host{}.FS(), directory); actual != expected || err != nil {
+			t.Errorf("actual port %d and error %v, expected %d", actual, err, expected)
+		}
 	}
 }

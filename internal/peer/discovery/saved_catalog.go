@@ -2,9 +2,6 @@ package discovery
 
 import (
 	"crypto/ed25519"
-	"path/filepath"
-
-	"github.com/fxamacker/cbor/v2"
 
 	"pollen/internal/peer/store/fileio"
 	"pollen/internal/platform/disk"
@@ -15,11 +12,7 @@ import (
 // ReadSavedCatalog returns the catalog with which the next start of stateDirectory begins, or nil if that is
 // absent or damaged. It can run beside a peer.
 func ReadSavedCatalog(fileSystem disk.FS, stateDirectory string, operatorKey ed25519.PublicKey) (*catalog.Catalog, error) {
-	var state savedState
-	data, err := disk.ReadFile(fileSystem, filepath.Join(stateDirectory, stateFileName), maxStateFileSize)
-	if err != nil || cbor.Unmarshal(data, &state) != nil {
-		return nil, fileio.FilterTransientError(err)
-	}
+	state, err := readState(fileSystem, stateDirectory)
 	for _, document := range state.Documents {
 		if document.Kind != wire.CatalogDocument {
 			continue
@@ -28,5 +21,5 @@ func ReadSavedCatalog(fileSystem disk.FS, stateDirectory string, operatorKey ed2
 			return saved, nil
 		}
 	}
-	return nil, nil
+	return nil, fileio.FilterTransientError(err)
 }

@@ -136,6 +136,7 @@ type Service struct {
 	quota wire.UploadQuota
 	// sourcesChanged is notified when a candidate may have become available.
 	sourcesChanged wait.Broadcast
+	loadError      error
 }
 
 // New returns a Service with the state that an earlier process saved, if any.
@@ -163,7 +164,7 @@ func New(config Config) *Service {
 	}
 	s.rendezvousServer = rendezvous.NewServer(maxClientCount, s.Catalog, config.Host.NewRandom())
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
-	if err := s.loadState(); err != nil {
+	if err := s.loadState(); err != nil && s.loadError == nil {
 		config.Logger.Warn("continuing without the saved addresses and catalog", "error", err)
 	}
 	s.savedVersions = s.documents.Snapshot().Versions

@@ -292,7 +292,9 @@ func FuzzSavedStateAndPartnerMessages(f *testing.F) {
 	f.Add(state, frames)
 	f.Fuzz(func(t *testing.T, state, frames []byte) {
 		m := newOfflineService(device)
-		_ = m.restoreState(state)
+		if decoded, err := decodeState(state); err == nil {
+			_ = m.restoreState(decoded)
+		}
 		link := m.addLink(2, packContent, func(message wire.Message) {
 			if _, err := wire.Append(nil, message); err != nil {
 				t.Error(err)

@@ -1,7 +1,6 @@
 package discovery
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,10 +9,9 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"pollen/internal/exchange/metadata"
+	"pollen/internal/peer/store/fileio"
 	"pollen/internal/peer/store/space"
 	"pollen/internal/platform/disk"
-	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/wire"
 )
 
@@ -95,55 +93,51 @@ func (s *Service) computeSaveDelay() time.Duration {
 	return min(max(2*time.Since(s.started), firstSaveDelay), maximumSaveInterval)
 }
 
-// ReadListeningPort returns the port of the last process that used stateDirectory, or 0 if that is unknown.
-func ReadListeningPort(fileSystem disk.FS, stateDirectory string) uint16 {
-	return peekState(fileSystem, stateDirectory).ListeningPort
+// ReadListeningPort returns the port of the last process that used stateDirectory, or 0 if its record is absent or damaged.
+func ReadListeningPort(fileSystem disk.FS, stateDirectory string) (uint16, error) {
+	state, err := readState(fileSystem, stateDirectory)
+	return state.ListeningPort, fileio.FilterTransientError(err)
 }
 
-// ReadCatalog returns the catalog that the last process in stateDirectory has saved, or nil.
-func ReadCatalog(fileSystem disk.FS, stateDirectory string, operatorKey ed25519.PublicKey) *catalog.Catalog {
-	documents := metadata.NewCache(operatorKey)
-	for _, document := range peekState(fileSystem, stateDirectory).Documents {
-		_ = documents.Accept(&document) // New logs the cause.
+// readState returns the zero value if the file is absent, and with an error.
+func readState(fileSystem disk.FS, stateDirectory string) (state savedState, err error) {
+	path := filepath.Join(stateDirectory, stateFileName)
+	data, err := disk.ReadFile(fileSystem, path, maxStateFileSize)
+	if errors.Is(err, fs.ErrNotExist) {
+		return savedState{}, nil
 	}
-	return documents.Snapshot().Catalog
+	if err == nil {
+		state, err = decodeState(data)
+	}
+	if err != nil {
+		return savedState{}, fmt.Errorf("load %s: %w", path, err)
+	}
+	return state, nil
 }
 
-// peekState returns the zero value after an error, which New logs.
-func peekState(fileSystem disk.FS, stateDirectory string) (state savedState) {
-	data, err := disk.ReadFile(fileSystem, filepath.Join(stateDirectory, stateFileName), maxStateFileSize)
-	if err != nil || cbor.Unmarshal(data, &state) != nil {
-		return savedState{}
+func decodeState(data []byte) (state savedState, err error) {
+	if err = cbor.Unmarshal(data, &state); err == nil && state.FormatVersion != stateFormatVersion {
+		err = fmt.Errorf("format version is %d, expected %d", state.FormatVersion, stateFormatVersion)
 	}
-	return state
+	return state, err
 }
+
+// LoadError returns the error of New's read of the saved state, if a later read may succeed. Such a
+// Service must not run: it would miss scheduled takedowns, and overwrite the intact file.
+func (s *Service) LoadError() error { return s.loadError }
 
 func (s *Service) loadState() error {
 	if s.config.StateDirectory == "" {
 		return nil
 	}
-	path := filepath.Join(s.config.StateDirectory, stateFileName)
-	data, err := disk.ReadFile(s.config.Host.FS(), path, maxStateFileSize)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err == nil {
-		err = s.restoreState(data)
-	}
-	if err != nil {
-		return fmt.Errorf("load %s: %w", path, err)
-	}
-	return nil
-}
-
-func (s *Service) restoreState(data []byte) error {
-	var state savedState
-	if err := cbor.Unmarshal(data, &state); err != nil {
+	state, err := readState(s.config.Host.FS(), s.config.StateDirectory)
+	if s.loadError = fileio.FilterTransientError(err); err != nil {
 		return err
 	}
-	if state.FormatVersion != stateFormatVersion {
-		return fmt.Errorf("format version is %d, expected %d", state.FormatVersion, stateFormatVersion)
-	}
+	return s.restoreState(state)
+}
+
+func (s *Service) restoreState(state savedState) error {
 	for _, document := range state.Documents {
 		if err := s.documents.Accept(&document); err != nil {
 			return err
