@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -128,7 +130,8 @@ func deductSpentBytes(command *cobra.Command, directory *operator.Directory, ans
 
 // sumAssistBytes returns what counts against the assist limit, by start and by the highest count of each origin in answers.
 func sumAssistBytes(start catalog.EgressStart, answers []catalogsync.Result) (byteCount int64) {
-	originBytes := map[string]int64{start.AssistOrigin: start.AssistBytes}
+	originBytes := map[string]int64{}
+	maps.Copy(originBytes, start.ListMinAssistCounts())
 	for _, answer := range answers {
 		if status := answer.Status; status != nil {
 			originBytes[status.OriginName] = max(originBytes[status.OriginName], status.AssistBytes)
@@ -137,10 +140,18 @@ func sumAssistBytes(start catalog.EgressStart, answers []catalogsync.Result) (by
 			}
 		}
 	}
-	for _, assistBytes := range originBytes {
-		byteCount += assistBytes
+	for name, assistBytes := range originBytes {
+		if !strings.HasPrefix(name, catalog.BaselineKeyPrefix) {
+			byteCount += assistBytes
+		}
 	}
-	return byteCount
+	if start.StatementTime == 0 {
+		return byteCount
+	}
+	if baseline, isRecorded := originBytes[start.FormatBaselineKey()]; isRecorded {
+		return start.AssistBytes + max(byteCount-baseline, 0)
+	}
+	return start.AssistBytes // The first origin has not assisted since the statement.
 }
 
 // countSentEgress returns what is stated or reported as spent of the total in pollen.toml, less what they have sent of the

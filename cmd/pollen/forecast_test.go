@@ -136,4 +136,11 @@ func TestForecastCountsEachOriginsAssistOnce(t *testing.T) {
 	if actual := sumAssistBytes(catalog.EgressStart{AssistOrigin: "a", AssistBytes: 20}, answers); actual != 135 {
 		t.Errorf("actual %d bytes, expected 135", actual)
 	}
+	stated := catalog.EgressStart{AssistBytes: 7, StatementTime: 1}
+	for _, expected := range []int64{7, 12} {
+		if actual := sumAssistBytes(stated, answers); actual != expected {
+			t.Errorf("after a statement: actual %d bytes, expected %d", actual, expected)
+		}
+		first.OtherAssistBytes[stated.FormatBaselineKey()] = 130
+	}
 }
