@@ -59,6 +59,11 @@ func writeHistory(fileSystem disk.FS, stateDirectory string, history presence.Hi
 func (p *Peer) recordHistory(ctx context.Context) {
 	fileSystem, day := p.config.Host.FS(), presence.Day(p.config.Host.DayLength())
 	history, err := readHistory(fileSystem, p.config.StateDirectory)
+	for start := time.Now(); isReadFailure(err) && time.Since(start) < stateReadTimeout; history, err = readHistory(fileSystem, p.config.StateDirectory) {
+		if !wait.Sleep(ctx, statusInterval) {
+			return
+		}
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		p.config.Logger.Warn("continuing without the record of online hours", "directory", p.config.StateDirectory, "error", err)
 	}

@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"io/fs"
+	"syscall"
 	"testing"
 	"time"
 
@@ -29,6 +31,26 @@ func TestLackOfSpaceForARemovedFileIsNoLoss(t *testing.T) {
 	reportStatus(log, download.Status{State: wire.StatePartial, SkippedFileCount: 1, FileIndexes: store.FileIndexes{Omitted: []int{0}}})
 	if actual := reportStatus(log, refetching); len(actual.Periods) != 1 || !actual.WasComplete {
 		t.Errorf("actual periods %+v and WasComplete %t, expected the completion alone", actual.Periods, actual.WasComplete)
+	}
+}
+
+// failingFS cannot open any file.
+type failingFS struct{ disk.FS }
+
+func (failingFS) OpenFile(path string, _ int, _ fs.FileMode) (disk.File, error) {
+	return nil, &fs.PathError{Op: "read", Path: path, Err: syscall.EIO}
+}
+
+func TestFailedReadKeepsTheReceipts(t *testing.T) {
+	log := newReceiptLog(nil)
+	expected, fileSystem := reportStatus(log, completeStatus).Periods[0].ID, log.host.FileSystem
+	log.saveFile()
+	log.host.FileSystem = failingFS{fileSystem}
+	log = restartReceiptLog(log, 1)
+	reportStatus(log, completeStatus)
+	log.host.FileSystem = fileSystem
+	if actual := reportStatus(restartReceiptLog(log, 1), completeStatus).Periods; len(actual) != 1 || actual[0].ID != expected {
+		t.Errorf("actual periods %+v, expected the stored one with ID %d", actual, expected)
 	}
 }
 

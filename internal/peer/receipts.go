@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -25,6 +26,8 @@ import (
 const (
 	receiptsFileName    = "receipts"
 	receiptsFileVersion = 1
+	// stateReadTimeout is how long a failed read of the receipts or the hours is repeated, before a new file replaces theirs.
+	stateReadTimeout = time.Minute
 	// maxReceiptsFileSize allows for the index of every file of every pack.
 	maxReceiptsFileSize = (1 + catalog.MaxPackCount) * 10 * manifest.MaxFileCount
 )
@@ -42,6 +45,9 @@ type receiptLog struct {
 	host           host.Host
 	stateDirectory string
 	logger         *slog.Logger
+	// Until isLoaded is set, nothing is recorded or written. readDeadline is a Host.LocalTime.
+	isLoaded     atomic.Bool
+	readDeadline time.Duration
 
 	mutex     sync.Mutex
 	file      receiptsFile // The slices of a packHistory are replaced, never modified.
@@ -50,23 +56,39 @@ type receiptLog struct {
 	serverBootTime time.Time
 }
 
-// openReceiptLog continues without a file that it cannot read, and without the periods of another member.
+// isReadFailure reports whether err is a failure of the disk, after which the same file may be read whole.
+func isReadFailure(err error) bool {
+	_, isPathError := errors.AsType[*fs.PathError](err)
+	return isPathError && !errors.Is(err, fs.ErrNotExist)
+}
+
+// openReceiptLog continues without a damaged file, and without the periods of another member.
 func openReceiptLog(machine host.Host, stateDirectory string, member identity.MemberID, logger *slog.Logger) *receiptLog {
-	file, err := readReceiptsFile(machine.FS(), stateDirectory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		logger.Warn("continuing without the receipts for completed packs", "directory", stateDirectory, "error", err)
-	}
 	log := &receiptLog{host: machine, stateDirectory: stateDirectory, logger: logger, file: receiptsFile{receiptsFileVersion, member, map[uint32]packHistory{}}}
-	for key, history := range file.Packs {
-		log.isUnsaved = log.isUnsaved || history.LackedAtExit
-		history.isObserved, history.LackedAtExit = history.LackedAtExit, false
-		if file.Member != member {
-			history.Periods = nil
-		}
-		log.file.Packs[key] = history
-	}
+	log.readDeadline = machine.LocalTime() + stateReadTimeout
 	log.saveFile() // If this process crashes, it may have finished a pack.
 	return log
+}
+
+// loadFile sets isLoaded, unless the read fails before readDeadline.
+func (l *receiptLog) loadFile() {
+	file, err := readReceiptsFile(l.host.FS(), l.stateDirectory)
+	if isReadFailure(err) && l.host.LocalTime() < l.readDeadline {
+		return
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		l.logger.Warn("continuing without the receipts for completed packs", "directory", l.stateDirectory, "error", err)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for key, history := range file.Packs {
+		l.isUnsaved = l.isUnsaved || history.LackedAtExit
+		history.isObserved, history.LackedAtExit = history.LackedAtExit, false
+		if file.Member != l.file.Member {
+			history.Periods = nil
+		}
+		l.file.Packs[key] = history
+	}
+	l.isLoaded.Store(true)
 }
 
 func readReceiptsFile(fileSystem disk.FS, stateDirectory string) (file receiptsFile, err error) {
@@ -128,6 +150,9 @@ func (l *receiptLog) getHistory(key uint32) packHistory {
 
 // recordPacks applies an observation of packs that was made after serverTime. It reports whether the coordinator should be told.
 func (l *receiptLog) recordPacks(current *catalog.Catalog, packs []packProgress, serverTime time.Time) (isChanged bool) {
+	if !l.isLoaded.Load() {
+		return false
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, pack := range packs {
@@ -163,8 +188,11 @@ func (l *receiptLog) recordExit(current *catalog.Catalog, packs []packProgress) 
 	}
 }
 
-// saveFile writes any change. A failure is repeated by the next call.
+// saveFile reads the file unless it has been read, and writes any change. A failure is repeated by the next call.
 func (l *receiptLog) saveFile() {
+	if !l.isLoaded.Load() {
+		l.loadFile()
+	}
 	l.mutex.Lock()
 	file, isUnsaved := l.file, l.isUnsaved
 	file.Packs, l.isUnsaved = maps.Clone(file.Packs), false
