@@ -2,6 +2,7 @@ package viewer
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -19,6 +20,8 @@ type session struct {
 	viewer *Viewer
 	// pieceStored wakes runSyncer.
 	pieceStored wait.Signal
+	// audienceSize is the highest that an origin has stated, because one that has just restarted states too few.
+	audienceSize atomic.Int64
 
 	// Owned by the engine.
 	picker     *policy.Picker
@@ -126,7 +129,7 @@ func (s *session) handleStatusLocked(now time.Duration, status *wire.LiveStatus)
 	}
 	s.expectRangesLocked(now, status.Ranges)
 	if effect.IsNewEpoch {
-		dialSpread := 2 * s.follower.MinCheckInterval // catalog.Catalog.ComputeRetrySpread
+		dialSpread := 2 * s.follower.MinCheckInterval // computeRetrySpread
 		s.submitLocked(func(picker *policy.Picker) {
 			s.parameters = policy.NewParameters(stream)
 			s.parameters.DialSpread = dialSpread

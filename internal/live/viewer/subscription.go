@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,27 +31,33 @@ const (
 	maxOriginLag = 2
 )
 
-var errOriginBehind = errors.New("the origin does not receive the stream")
+var (
+	errOriginBehind   = errors.New("the origin does not receive the stream")
+	errSearchFutile   = fmt.Errorf("%w, nor does any other", errOriginBehind)
+	errOriginReplaced = errors.New("an origin of a lower rank has the stream")
+)
 
 // maintainSubscription keeps a connection to an origin, which supplies the stream
 // clock, seeds and grants, until ctx is cancelled. Handshakes cost budget, so it makes
 // one attempt at a time and gives each the transport's whole timeout.
 func (s *session) maintainSubscription(ctx context.Context) {
 	backoff := wait.Backoff{Initial: minRedialDelay, Maximum: maxRedialDelay, Jitter: 2.0 / 3, Entropy: s.viewer.config.Host}
-	attemptCount, search := 0, &originSearch{}
+	rank, search := 0, &originSearch{}
 	drawDelay := func(failureCount int) time.Duration {
-		current := s.viewer.config.Catalog()
-		if spread := current.ComputeRetrySpread(); spread > maxRedialDelay && failureCount >= len(current.Origins) {
+		if spread := s.computeRetrySpread(); spread > maxRedialDelay && failureCount >= len(s.viewer.config.Catalog().Origins) {
 			return s.viewer.config.Host.RandomDuration(spread)
 		}
 		return backoff.DrawDelay(failureCount)
 	}
 	wait.Retry(ctx, drawDelay, func(int) wait.Outcome {
-		conn, err := s.viewer.dialOrigin(ctx, attemptCount)
-		attemptCount++
+		origin, err := s.viewer.dialOrigin(ctx, rank)
 		connectedAt := time.Now()
-		if err == nil {
-			err = s.runSubscription(ctx, conn, search)
+		for next := origin; next.Conn != nil; {
+			origin = next
+			next, err = s.runSubscription(ctx, origin, search)
+		}
+		if rank = s.viewer.findRank(origin.address) + 1; errors.Is(err, errSearchFutile) {
+			rank = 0
 		}
 		s.viewer.config.Logger.Debug("no live connection to an origin", "cause", err)
 		if time.Since(connectedAt) > stableConnectionTime {
@@ -60,13 +67,35 @@ func (s *session) maintainSubscription(ctx context.Context) {
 	})
 }
 
-// dialOrigin tries the origins in the member's order, the next at each attempt.
-func (v *Viewer) dialOrigin(ctx context.Context, attemptCount int) (*transport.Conn, error) {
+// computeRetrySpread counts the members that watch, because the others make no attempt.
+func (s *session) computeRetrySpread() time.Duration {
+	return s.viewer.config.Catalog().ComputeAudienceSpread(int(s.audienceSize.Load()))
+}
+
+// originConnection has no Conn if the attempt at address has failed.
+type originConnection struct {
+	*transport.Conn
+	address string
+}
+
+// dialOrigin connects to the origin at index rank, modulo their number, of the member's order.
+func (v *Viewer) dialOrigin(ctx context.Context, rank int) (origin originConnection, err error) {
 	origins := catalog.RankOrigins(v.config.Member, v.waitForOrigins(ctx))
 	if len(origins) == 0 {
-		return nil, ctx.Err()
+		return origin, ctx.Err()
 	}
-	return v.config.Endpoint.DialServer(ctx, origins[attemptCount%len(origins)].Address, identity.RoleOrigin)
+	origin.address = origins[rank%len(origins)].Address
+	origin.Conn, err = v.config.Endpoint.DialServer(ctx, origin.address, identity.RoleOrigin)
+	return origin, err
+}
+
+// findRank returns the index of address in the member's order, or -1 if the catalog does not list it.
+func (v *Viewer) findRank(address string) int {
+	current := v.config.Catalog()
+	if current == nil {
+		return -1
+	}
+	return slices.IndexFunc(catalog.RankOrigins(v.config.Member, current.Origins), func(origin catalog.Origin) bool { return origin.Address == address })
 }
 
 // waitForOrigins returns nil if ctx is cancelled before a catalog names an origin.
@@ -81,16 +110,22 @@ func (v *Viewer) waitForOrigins(ctx context.Context) []catalog.Origin {
 	}
 }
 
-func (s *session) runSubscription(ctx context.Context, conn *transport.Conn, search *originSearch) error {
+// runSubscription closes origin. It returns the connection that replaces it, if there is one.
+func (s *session) runSubscription(ctx context.Context, origin originConnection, search *originSearch) (preferred originConnection, err error) {
 	outbox := make(chan wire.Message, outboxCapacity)
 	s.setOutbox(outbox)
 	defer s.setOutbox(nil)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.sendMessages(ctx, conn, outbox) })
-	group.Go(func() error { return s.receiveMessages(conn, search) })
+	group.Go(func() error { return s.sendMessages(ctx, origin.Conn, outbox) })
+	group.Go(func() error { return s.receiveMessages(origin.Conn, search) })
+	group.Go(func() error {
+		preferred = s.waitForPreferredOrigin(ctx, origin.address)
+		return errOriginReplaced
+	})
 	<-ctx.Done()
-	_ = conn.Close() // The group has the cause.
-	return group.Wait()
+	_ = origin.Close() // The group has the cause.
+	err = group.Wait()
+	return preferred, err
 }
 
 func (s *session) setOutbox(outbox chan wire.Message) {
@@ -158,14 +193,15 @@ func (s *session) receiveStatus(status *wire.LiveStatus) error {
 	if err == nil {
 		holdings = v.spool.ListHoldings(findFirstTraded(stream), true)
 	}
-	current := v.config.Catalog()
+	s.audienceSize.Store(max(s.audienceSize.Load(), int64(status.AudienceSize)))
+	current, retrySpread := v.config.Catalog(), s.computeRetrySpread()
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if current != nil && len(current.Origins) > 1 && s.isOriginBehindLocked(stream) {
 		s.expectRangesLocked(receivedAt, status.Ranges)
 		return errOriginBehind
 	}
-	s.follower.MinCheckInterval = current.ComputeRetrySpread() / 2
+	s.follower.MinCheckInterval = retrySpread / 2
 	isNewEpoch, err := s.handleStatusLocked(receivedAt, status)
 	if err != nil {
 		return err

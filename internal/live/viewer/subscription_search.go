@@ -1,15 +1,24 @@
 package viewer
 
 import (
+	"context"
 	"time"
 
 	"pollen/internal/live"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/transport"
 )
 
 // searchInterval spaces the searches for an origin that has the feed. Each costs every viewer a
 // handshake at each origin, and all are futile if the broadcaster has failed.
 const searchInterval = time.Minute
+
+const (
+	// minReturnDelay is the least time between two attempts of a viewer to return to an origin that it prefers.
+	minReturnDelay     = 5 * time.Second
+	returnProbeTimeout = 10 * time.Second
+)
 
 // originSearch decides whether to leave an origin that has no feed. It performs no I/O.
 type originSearch struct {
@@ -22,9 +31,11 @@ type originSearch struct {
 
 // shouldLeave reports whether another origin may have the feed that status lacks. An origin
 // cannot tell a lost broadcaster from a lost link, so that loss counts only after
-// the others have been tried.
-func (o *originSearch) shouldLeave(now time.Duration, status *wire.LiveStatus, originCount int, isAnnounced bool) bool {
-	if status.FeedIdleTime == 0 {
+// the others have been tried. The last origin is left too, for the member's first choice: the audience
+// must be divided by the origins' shares when the broadcaster returns.
+// isStreamOpen reports that the viewer has a stream without a signed end, of which another origin may know more.
+func (o *originSearch) shouldLeave(now time.Duration, status *wire.LiveStatus, originCount int, isAnnounced, isStreamOpen bool) bool {
+	if status.FeedIdleTime == 0 && (len(status.Stream) > 0 || !isStreamOpen) {
 		if len(status.Stream) > 0 {
 			*o = originSearch{}
 		}
@@ -35,7 +46,7 @@ func (o *originSearch) shouldLeave(now time.Duration, status *wire.LiveStatus, o
 		o.leftCount, o.startedAt = 0, now
 	}
 	o.hasSeenLoss = o.hasSeenLoss || isLost
-	if o.leftCount >= originCount-1 {
+	if originCount == 1 || o.leftCount >= originCount {
 		return false
 	}
 	o.leftCount++
@@ -48,9 +59,51 @@ func (s *session) checkOriginFeed(search *originSearch, status *wire.LiveStatus)
 	now, current := v.config.Host.LocalTime(), v.config.Catalog()
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if current == nil || !search.shouldLeave(now, status, len(current.Origins), v.isAnnouncedLocked()) {
+	if current == nil || !search.shouldLeave(now, status, len(current.Origins), v.isAnnouncedLocked(), s.hasJoinedLocked() && !s.isEndedLocked()) {
 		return nil
 	}
 	s.expectRangesLocked(now, status.Ranges)
+	if search.leftCount == len(current.Origins) {
+		return errSearchFutile
+	}
 	return errOriginBehind
+}
+
+// waitForPreferredOrigin returns a connection to an origin that precedes address in the member's current order,
+// as soon as one has the stream. It returns the zero value once ctx is cancelled.
+func (s *session) waitForPreferredOrigin(ctx context.Context, address string) originConnection {
+	v := s.viewer
+	for wait.Sleep(ctx, minReturnDelay+v.config.Host.RandomDuration(max(2*minReturnDelay, s.computeRetrySpread()))) {
+		for rank := 0; rank != v.findRank(address) && rank < len(v.waitForOrigins(ctx)); rank++ {
+			origin, err := v.dialOrigin(ctx, rank)
+			if err != nil {
+				continue
+			}
+			if s.canSupplyStream(ctx, origin.Conn) {
+				return origin
+			}
+			_ = origin.Close() // Nothing was pending on it.
+		}
+	}
+	return originConnection{}
+}
+
+// canSupplyStream probes an origin. It reports whether that has the stream, or no stream is on air.
+// It reads up to the reply, which must not be taken for that of a later probe.
+func (s *session) canSupplyStream(ctx context.Context, conn *transport.Conn) bool {
+	ctx, cancel := context.WithTimeout(ctx, returnProbeTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	for err := conn.Send(&wire.LiveProbe{}); err == nil; {
+		var message wire.Message
+		message, err = conn.Receive()
+		if status, isStatus := message.(*wire.LiveStatus); isStatus && status.IsReply {
+			offered, _ := live.DecodeStream(status.Stream) // It is zero without a stream.
+			s.viewer.mutex.Lock()
+			defer s.viewer.mutex.Unlock()
+			isCurrent := offered.Epoch >= s.follower.Stream.Epoch || offered.Epoch == 0 && s.isEndedLocked()
+			return isCurrent && status.FeedIdleTime == 0 && !s.isOriginBehindLocked(offered)
+		}
+	}
+	return false
 }

@@ -26,12 +26,12 @@ func TestViewerTriesEachOtherOriginBeforeItAcceptsALostFeed(t *testing.T) {
 		}
 	}
 	checkSearch("with a feed", 0, 0)
-	checkSearch("without a feed", 11*time.Second, 2)
+	checkSearch("without a feed", 11*time.Second, 3)
 	v.now += searchInterval / 2
 	checkSearch("soon after a search", time.Minute, 0)
 	v.now += searchInterval
-	checkSearch("long after a search", time.Minute, 2)
-	checkSearch("lost by the origin", live.FeedTimeout+time.Second, 2)
+	checkSearch("long after a search", time.Minute, 3)
+	checkSearch("lost by the origin", live.FeedTimeout+time.Second, 3)
 	v.now += live.AnnouncementLifetime
 	checkSearch("no longer announced", time.Hour, 0)
 }

@@ -48,11 +48,11 @@ func (v *Viewer) measureUplink(ctx context.Context) (float64, error) {
 	v.isTestingUplink.Store(true)
 	defer v.isTestingUplink.Store(false)
 	pacer := v.config.Endpoint.Uplink()
-	roundTrip, err := timeUpload(conn, 0)
+	roundTrip, err := timeUpload(conn.Conn, 0)
 	for blockCount := firstRoundBlockCount; err == nil; blockCount *= 2 {
 		var duration time.Duration
 		fillerSize, earlierBytes := float64(blockCount*wire.BlockSize), pacer.CountSentBytes()
-		duration, err = timeUpload(conn, blockCount)
+		duration, err = timeUpload(conn.Conn, blockCount)
 		if isLast := 4*blockCount*wire.BlockSize > wire.MaxUplinkTestSize; err == nil && (isLast || duration >= minRoundDuration) {
 			otherBytes := max(0, float64(pacer.CountSentBytes()-earlierBytes)-fillerSize)
 			return fillerSize/max(duration-roundTrip, duration/2).Seconds() + otherBytes/duration.Seconds(), nil

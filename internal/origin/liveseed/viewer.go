@@ -3,6 +3,7 @@ package liveseed
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"golang.org/x/time/rate"
 
@@ -55,6 +56,7 @@ func (s *Seeder) unregisterViewer(member identity.MemberID, viewer *session) {
 }
 
 func (s *Seeder) handleViewerMessage(member identity.MemberID, viewer *session, message wire.Message) error {
+	share := s.config.Share()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.viewers[member] != viewer {
@@ -62,7 +64,7 @@ func (s *Seeder) handleViewerMessage(member identity.MemberID, viewer *session, 
 	}
 	switch message := message.(type) {
 	case *wire.LiveProbe:
-		s.answerProbeLocked(member, viewer)
+		s.answerProbeLocked(member, viewer, share)
 	case *wire.LiveReceipt:
 		s.policy.Acknowledge(s.config.Host.LocalTime(), member)
 	case *wire.LiveDemand:
@@ -75,9 +77,12 @@ func (s *Seeder) handleViewerMessage(member identity.MemberID, viewer *session, 
 
 // answerProbeLocked also admits the viewer to the current epoch, whose clock it will then
 // have before any piece.
-func (s *Seeder) answerProbeLocked(member identity.MemberID, viewer *session) {
+func (s *Seeder) answerProbeLocked(member identity.MemberID, viewer *session, share float64) {
 	latest, _ := s.checkpoint.getLatest()
 	status := &wire.LiveStatus{IsReply: true, Ranges: latest.Ranges, LastJumpTime: s.follower.LastJumpTime, FeedIdleTime: s.describeIdleTimeLocked(latest.Stream)}
+	if share > 0 {
+		status.AudienceSize = int(min(float64(len(s.viewers))/share, math.MaxInt32))
+	}
 	if stream := s.follower.Stream; stream.Epoch != 0 {
 		status.Stream, status.Time = stream.Encode(), s.follower.Clock.ToStreamTime(s.config.Host.LocalTime())
 		s.policy.AddViewer(member)

@@ -65,6 +65,8 @@ type LiveStatus struct {
 	// FeedIdleTime, from an origin, is the time since it completed a chunk. A viewer gets it only
 	// while the origin lacks the chunks of a stream whose end the feed has not signed.
 	FeedIdleTime time.Duration `cbor:"10,keyasint,omitempty"`
+	// AudienceSize, in a reply to a viewer, is the number of the origin's viewers divided by its share, or zero if unknown.
+	AudienceSize int `cbor:"13,keyasint,omitempty"`
 	// LastJumpTime, in a reply, is the stream time of the last sign that a clock upstream paused.
 	LastJumpTime time.Duration `cbor:"8,keyasint,omitempty"`
 	// HasClockJumped is an origin's notice that its clock or the feed's has paused or

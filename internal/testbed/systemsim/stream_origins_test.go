@@ -1,0 +1,85 @@
+package systemsim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pollen/internal/testbed/simnet"
+)
+
+// newAudiencePlan has ten viewers, whose origins send five copies of the stream in all.
+func newAudiencePlan(originCount int, faults ...Fault) Plan {
+	const mediaRate, viewerCount = 32_000, 10
+	server := MachinePlan{Link: simnet.Link{Delay: 5 * time.Millisecond}}
+	viewer := MachinePlan{Link: simnet.Link{Delay: 25 * time.Millisecond, UplinkBytesPerSecond: 3 * mediaRate, QueueDuration: time.Second}}
+	return Plan{
+		Seed: 1, PackSize: 4 << 10, PieceSize: 4 << 10, FileCount: 1, Budget: 6 * mediaRate, Faults: faults,
+		Origins: slices.Repeat([]MachinePlan{server}, originCount), Coordinators: []MachinePlan{server}, Members: slices.Repeat([]MachinePlan{viewer}, viewerCount),
+		Stream: &StreamPlan{Feed: server, Rates: []int64{mediaRate}, ChunkDuration: 4 * time.Second, Deadline: 12 * time.Second, PreRoll: 20 * time.Second},
+	}
+}
+
+// checkResumeTime runs plan after prepare, and requires steady playback within limit of the last fault's end.
+func checkResumeTime(t *testing.T, plan Plan, limit time.Duration, prepare func(*swarm)) {
+	t.Parallel()
+	directory := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		s, err := newSwarm(plan, directory, newLogger(t))
+		if err != nil {
+			t.Fatal(err)
+		}
+		prepare(s)
+		s.runHistory()
+		if playback := s.checkPlayers(); playback.ResumeTime > limit {
+			t.Errorf("playback %+v, expected a ResumeTime of at most %v", playback, limit)
+		}
+		for rule, violations := range s.evidence.observed.Violations {
+			t.Errorf("%d violations of %s: %v", violations.Count, rule, violations.Examples)
+		}
+	})
+}
+
+func (s *swarm) setOriginShares(shares ...float64) {
+	addresses, _ := s.listServerAddresses()
+	var origins []map[string]any
+	for index, address := range addresses {
+		origins = append(origins, map[string]any{"address": address, "share": shares[index]})
+	}
+	s.applySettings(map[string]any{"origins": origins}, s.operator.Apply)
+}
+
+func TestViewersFollowTheSharesOfTheOrigins(t *testing.T) {
+	t.Parallel()
+	crash := func(role string, number int, duration time.Duration) Fault {
+		return Fault{Kind: Crash, Machine: formatName(role, number), Start: 37 * time.Second, Duration: duration}
+	}
+	for name, faults := range map[string][]Fault{
+		"after an outage of the broadcaster": {crash(feedRole, 0, 14*time.Second)},
+		"after an outage of both large ones": {crash(originRole, 0, 30*time.Second), crash(originRole, 1, 30*time.Second)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checkResumeTime(t, newAudiencePlan(3, faults...), time.Minute, func(s *swarm) { s.setOriginShares(0.45, 0.45, 0.1) })
+		})
+	}
+	t.Run("after a change of the catalog", func(t *testing.T) {
+		plan := newAudiencePlan(2, Fault{Kind: Offline, Machine: formatName(memberRole, 1), Start: 45 * time.Second, Duration: time.Millisecond})
+		checkResumeTime(t, plan, 2*time.Minute, func(s *swarm) {
+			s.setOriginShares(0.9, 0.1)
+			time.AfterFunc(30*time.Second, func() { s.setOriginShares(0.1, 0.9) })
+		})
+	})
+}
+
+func TestSmallAudienceOfManyMembersResumesWithItsOrigin(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []FaultKind{Restart, PowerLoss} {
+		t.Run(fmt.Sprint(kind), func(t *testing.T) {
+			plan := newAudiencePlan(1, Fault{Kind: kind, Machine: formatName(originRole, 0), Start: 37 * time.Second, Duration: 2 * time.Second})
+			plan.AbsentMemberCount = 8000
+			checkResumeTime(t, plan, 45*time.Second, func(*swarm) {})
+		})
+	}
+}
