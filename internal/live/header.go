@@ -52,7 +52,7 @@ type Header struct {
 	// number of the next one.
 	Segment uint64
 	// Range ends with the latest numbered segment, and so states the identity of Segment. Fingerprint is
-	// that of the segment's media at the encoder.
+	// that of the segment's media at the encoder. It is zero unless it covers a modification time, because two runs can have equal bytes.
 	Range       wire.SegmentRange
 	Fingerprint uint32
 	Published   time.Duration

@@ -20,7 +20,7 @@ type SourcePosition struct {
 	Duration      time.Duration
 	// Age is the time from when the encoder wrote the segment until the position was encoded, or zero if unknown.
 	Age time.Duration
-	// Fingerprints are those of the latest segments of EncoderRun that could be read, oldest first.
+	// Fingerprints are those of the latest segments of EncoderRun that could be read, oldest first. A segment with a modification time has two.
 	// FingerprintSequence is the media sequence of the last.
 	Fingerprints        []uint32
 	FingerprintSequence uint64

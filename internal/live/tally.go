@@ -126,6 +126,9 @@ func (t *Tally) AddMissed(segment uint64) {
 	t.Advance(segment + 1)
 }
 
+// AddInterruption records a gap that no range shows.
+func (t *Tally) AddInterruption() { t.settled.interruptionCount++ }
+
 // AddPlayed records the release of the segment of header, which may just precede the owed ones.
 func (t *Tally) AddPlayed(header *Header) {
 	if header.Segment < t.firstSegment || header.Segment >= t.nextSegment {

@@ -24,8 +24,8 @@ type queuedSegment struct {
 	// receivedAt is the local time at which it was read, and hadMedia reports that it had renditions then.
 	receivedAt time.Duration
 	hadMedia   bool
-	// firstFingerprint is the first of its Run that this feed has read.
-	firstFingerprint uint32
+	// firstFingerprints are the first of its Run that this feed has read.
+	firstFingerprints hls.Fingerprints
 }
 
 // backlog holds the source's segments from when they are read until they are published or
@@ -57,11 +57,11 @@ func (b *backlog) addSegment(now time.Duration, segment hls.SourceSegment) {
 	defer b.changed.Notify()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	firstFingerprint := segment.Fingerprint
+	firstFingerprints := segment.Fingerprints
 	if count := len(b.segments); count > 0 && b.segments[count-1].Run == segment.Run {
-		firstFingerprint = cmp.Or(b.segments[count-1].firstFingerprint, firstFingerprint)
+		firstFingerprints = cmp.Or(b.segments[count-1].firstFingerprints, firstFingerprints)
 	}
-	b.segments = append(b.segments, queuedSegment{segment, now - segment.Age, b.measureBurstDelay(now, segment.Duration), now, len(segment.Renditions) > 0, firstFingerprint})
+	b.segments = append(b.segments, queuedSegment{segment, now - segment.Age, b.measureBurstDelay(now, segment.Duration), now, len(segment.Renditions) > 0, firstFingerprints})
 	b.addedAt = now
 	for index := len(b.segments) - 2; index >= b.takenCount; index-- {
 		earlier, later := &b.segments[index], b.segments[index+1]

@@ -43,8 +43,8 @@ var ErrEndUnconfirmed = errors.New("no server has confirmed the end of the strea
 type Source interface {
 	// ReadSegment waits for the next segment. It returns false after the last one.
 	ReadSegment(ctx context.Context) (hls.SourceSegment, bool, error)
-	// FindFingerprint returns that of an earlier segment of run, or zero. It is called concurrently with ReadSegment.
-	FindFingerprint(ctx context.Context, run int, sequence uint64) uint32
+	// FindFingerprints returns those of an earlier segment of run, or zero. It is called concurrently with ReadSegment.
+	FindFingerprints(ctx context.Context, run int, sequence uint64) hls.Fingerprints
 }
 
 // Config describes one broadcast. Only ReloadCatalog, IsStandby, IsRehearsal, ListenAddress,
@@ -196,8 +196,11 @@ func (f *feed) waitForMedia(ctx context.Context, cancelled <-chan struct{}) bool
 func (f *feed) broadcastStream(ctx context.Context) error {
 	mayReplaceEarlierRun := !f.config.IsStandby
 	for {
-		b := newBroadcaster(f)
+		b, before := newBroadcaster(f), f.history
 		err := b.run(ctx, mayReplaceEarlierRun)
+		if !isClosed(b.sampled) && b.otherPosition.NextSegment > before.position.NextSegment && b.otherPosition.writtenAt > b.startedAt {
+			f.discardRun(b.stream, b.otherPosition)
+		}
 		switch {
 		case errors.Is(err, errOutdated):
 			f.hasRenumbered = true
@@ -239,7 +242,13 @@ func (f *feed) readSegments(ctx context.Context) {
 // only warns, and removes the renditions that fit no chunk.
 func (f *feed) admitSegment(segment *hls.SourceSegment, isFirst bool) error {
 	err := checkSegment(f.template, segment.Renditions, f.config.Budget)
-	if err != nil && isFirst {
+	duration := segment.Renditions[0].Duration
+	// A keyframe at a scene cut restarts the encoder's interval, so the right settings give up to twice the duration.
+	isFatal := isFirst && (err != nil || duration >= 2*f.template.ChunkDuration)
+	if err == nil && duration > getMaxSegmentDuration(f.template) {
+		err = fmt.Errorf("it lasts %v, expected %v; set the encoder's segment duration and keyframe interval", duration, f.template.ChunkDuration)
+	}
+	if isFatal {
 		return fmt.Errorf("the encoder's first segment: %w", err)
 	}
 	isSkipped := len(segment.Renditions[0].Media) == 0

@@ -176,6 +176,7 @@ func (b *broadcaster) mergeCheckpoint(greeting *wire.LiveStatus) error {
 	if !observed.checkpoint.Stream.Supersedes(b.stream) {
 		return nil
 	}
+	b.otherPosition = b.otherPosition.merge(observed.getPosition())
 	// A run that has never been on air does not yield on the word of another machine's wall clock.
 	isEarlier := observed.signedAt-observed.checkpoint.StreamTime < b.startedAt || !observed.isMeasured && !isClosed(b.sampled)
 	if err = ErrSuperseded; isEarlier && b.mayReplaceEarlierRun {

@@ -48,7 +48,7 @@ func (t *TestPattern) ReadSegment(ctx context.Context) (hls.SourceSegment, bool,
 	}
 	segment := hls.SourceSegment{Renditions: t.BuildSegment(t.nextIndex), Duration: t.SegmentDuration, Sequence: uint64(t.nextIndex)}
 	readyAt := t.Start.Add(time.Duration(t.nextIndex) * t.SegmentDuration)
-	segment.Fingerprint, segment.IsDated = t.computeFingerprint(segment.Sequence, segment.Renditions), true
+	segment.Fingerprints = t.computeFingerprints(segment.Sequence, segment.Renditions)
 	if !wait.Sleep(ctx, time.Until(readyAt)) {
 		return hls.SourceSegment{}, false, ctx.Err()
 	}
@@ -57,16 +57,18 @@ func (t *TestPattern) ReadSegment(ctx context.Context) (hls.SourceSegment, bool,
 	return segment, true, nil
 }
 
-// FindFingerprint implements Source.
-func (t *TestPattern) FindFingerprint(_ context.Context, _ int, sequence uint64) uint32 {
+// FindFingerprints implements Source.
+func (t *TestPattern) FindFingerprints(_ context.Context, _ int, sequence uint64) hls.Fingerprints {
 	if sequence >= uint64(t.SegmentCount) {
-		return 0
+		return hls.Fingerprints{}
 	}
-	return t.computeFingerprint(sequence, t.BuildSegment(int(sequence)))
+	return t.computeFingerprints(sequence, t.BuildSegment(int(sequence)))
 }
 
-func (t *TestPattern) computeFingerprint(sequence uint64, renditions []hls.Segment) uint32 {
-	return hls.ComputeFingerprint(sequence, t.Start.Add(time.Duration(sequence)*t.SegmentDuration), sha256.Sum256(renditions[0].Media))
+// computeFingerprints states no equal content for two patterns, because neither is a copy of the other.
+func (t *TestPattern) computeFingerprints(sequence uint64, renditions []hls.Segment) hls.Fingerprints {
+	dated := hls.ComputeFingerprints(sequence, t.Start.Add(time.Duration(sequence)*t.SegmentDuration), sha256.Sum256(renditions[0].Media)).Dated
+	return hls.Fingerprints{Content: dated, Dated: dated}
 }
 
 // BuildSegment returns segment index in each rendition. It is the same at every call.

@@ -42,11 +42,13 @@ type unrelatedSource struct{ Source }
 
 func (s unrelatedSource) ReadSegment(ctx context.Context) (hls.SourceSegment, bool, error) {
 	segment, ok, err := s.Source.ReadSegment(ctx)
-	segment.Fingerprint++
+	segment.Content, segment.Dated = segment.Content+1, segment.Dated+1
 	return segment, ok, err
 }
 
-func (unrelatedSource) FindFingerprint(context.Context, int, uint64) uint32 { return 0 }
+func (unrelatedSource) FindFingerprints(context.Context, int, uint64) hls.Fingerprints {
+	return hls.Fingerprints{}
+}
 
 // delaySegments delivers the segments of pattern late, without stating their age.
 func delaySegments(pattern *TestPattern, getDelay func(sequence uint64) time.Duration) Source {
@@ -456,7 +458,7 @@ func TestBroadcasterThatStartsLaterAgreesOnTheRunWithoutContact(t *testing.T) {
 // A standby that has missed the end of a stream continues that one, while the primary begins another.
 func TestBroadcastersOfTwoStreamsAgreeOnTheRunOfADatedEncoder(t *testing.T) {
 	for _, isDated := range []bool{true, false} {
-		segment := queuedSegment{SourceSegment: hls.SourceSegment{IsDated: isDated}, firstFingerprint: 7}
+		segment := queuedSegment{firstFingerprints: hls.Fingerprints{Content: 7, Dated: map[bool]uint32{true: 9}[isDated]}}
 		first, second := new(feed).identifyEncoder(t.Context(), segment, 100, nil), new(feed).identifyEncoder(t.Context(), segment, 108, nil)
 		if (first == second) != isDated {
 			t.Errorf("IsDated %t: encoder runs %d and %d, expected equal ones only for a dated encoder", isDated, first, second)
@@ -467,7 +469,7 @@ func TestBroadcastersOfTwoStreamsAgreeOnTheRunOfADatedEncoder(t *testing.T) {
 func TestRestartedEncoderWithTheSameOutputGetsAnotherRun(t *testing.T) {
 	runVenue(t, ceremonyRate/10, func(v *venue) {
 		v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), filteredSource{v.newPattern(6), func(segment *hls.SourceSegment) error {
-			segment.Run, segment.Sequence, segment.Fingerprint = int(segment.Sequence/2), segment.Sequence%2, uint32(1+segment.Sequence%2)
+			segment.Run, segment.Sequence, segment.Fingerprints = int(segment.Sequence/2), segment.Sequence%2, hls.Fingerprints{Content: uint32(1 + segment.Sequence%2)}
 			return nil
 		}}, false))
 		v.checkOutcomes(6, 2)

@@ -76,14 +76,18 @@ func (p *publisher) takeSegment(ctx context.Context) queuedSegment {
 		}
 		isSameRun := p.encoder.isSourceOf(p.position, segment)
 		if !p.hasResumed {
-			history := p.getHistory()
-			p.position = history.position
-			p.recognizeEncoder(p.position)
-			p.searchPlaylist(ctx, p.position, segment)
-			isSameRun = p.encoder.isSourceOf(p.position, segment) && p.position.NextSegment > p.getStream().ID
-			if p.hasResumed = p.canFollow(p.position, segment) && (isSameRun || segment.hadMedia); !p.hasResumed {
-				continue
-			}
+			streamID := p.getStream().ID
+			p.position = p.getHistory().position
+			p.recognizeEncoder(p.position, streamID)
+			p.searchPlaylist(ctx, p.position, streamID, segment)
+			isSameRun = p.encoder.isSourceOf(p.position, segment) && p.position.NextSegment > streamID
+			p.hasResumed = p.canFollow(p.position, segment) && (isSameRun || segment.hadMedia)
+		}
+		if isSameRun && segment.IsLast {
+			p.backlog.close()
+		}
+		if !p.hasResumed {
+			continue
 		}
 		encoderRun := p.identifyEncoder(ctx, segment, p.getStream().ID, slices.Concat(p.getHistory().ranges, p.ranges))
 		if first := p.position.MediaSequence + 1; isSameRun && first < segment.Sequence {
@@ -125,7 +129,7 @@ func (p *publisher) getLastRange() wire.SegmentRange {
 
 // checkSegment empties each of renditions that is too large for a chunk.
 func checkSegment(stream live.Stream, renditions []hls.Segment, budgetRate int64) error {
-	var sizeErr, durationErr error
+	var sizeErr error
 	duration, rates := renditions[0].Duration, make([]int64, len(renditions))
 	for rendition, segment := range renditions {
 		size, limit := encodePayload(segment).Size(), live.MaxDataPieceCount*stream.SelectRendition(rendition).PieceSize()
@@ -134,10 +138,7 @@ func checkSegment(stream live.Stream, renditions []hls.Segment, budgetRate int64
 			renditions[rendition], sizeErr = hls.Segment{}, fmt.Errorf("it has %d bytes, but the limit at the stated bitrate is %d", size, limit)
 		}
 	}
-	if duration > getMaxSegmentDuration(stream) {
-		durationErr = fmt.Errorf("it lasts %v, expected %v; set the encoder's segment duration and keyframe interval", duration, stream.ChunkDuration)
-	}
-	return cmp.Or(sizeErr, durationErr, checkBudget(stream, rates, budgetRate))
+	return cmp.Or(sizeErr, checkBudget(stream, rates, budgetRate))
 }
 
 func encodePayload(segment hls.Segment) live.Payload {
@@ -187,7 +188,7 @@ func (p *publisher) publishChunks(ctx context.Context, segment queuedSegment, is
 		base.Duration = stream.MinChunkSpacing()
 	}
 	header := live.Header{
-		Epoch: stream.Epoch, Segment: stream.NextSegment + uint64(p.missedCount), Range: p.getLastRange(), Fingerprint: segment.Fingerprint, Published: published,
+		Epoch: stream.Epoch, Segment: stream.NextSegment + uint64(p.missedCount), Range: p.getLastRange(), Fingerprint: segment.Dated, Published: published,
 		Duration: base.Duration, IsDiscontinuity: hasMedia && (base.IsDiscontinuity || p.isDiscontinuous || p.missedCount > 0), IsLast: isLast,
 		TargetDuration: min(max(base.TargetDuration, stream.ChunkDuration), getMaxSegmentDuration(stream)).Round(time.Second),
 	}
@@ -240,12 +241,12 @@ func (p *publisher) planNextChunk(stream live.Stream, header live.Header, startT
 }
 
 // computeAgeTolerance returns the ageTolerance after segment, or padding, was published. The first
-// segment may wait behind the pre-roll, and a backlog that drains gets no gap, even from jitter.
+// segment may wait behind the pre-roll, and a backlog that drains gets no gap, even from jitter or behind a long segment.
 func (p *publisher) computeAgeTolerance(segment queuedSegment, published time.Duration, reached position) time.Duration {
 	switch chunkDuration := p.config.ChunkDuration; {
 	case len(segment.Renditions) > 0:
 		excessAge := p.startedAt + published - segment.writtenAt - p.backlog.maxAge - segment.burstDelay
-		return min(max(0, excessAge), chunkDuration) + chunkDuration/4
+		return min(max(0, excessAge), chunkDuration) + min(max(0, segment.Duration-chunkDuration), chunkDuration) + chunkDuration/4
 	case reached.NextSegment == 0:
 		return chunkDuration
 	default:

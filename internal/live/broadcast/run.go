@@ -57,6 +57,8 @@ type broadcaster struct {
 	// stream time outdatedAt.
 	higherVersion uint64
 	outdatedAt    time.Duration
+	// otherPosition is the latest of a run that has superseded this one.
+	otherPosition position
 }
 
 func newBroadcaster(f *feed) *broadcaster {
@@ -106,6 +108,9 @@ func (b *broadcaster) run(ctx context.Context, mayReplaceEarlierRun bool) error 
 	}
 	if isClosed(b.sampled) {
 		b.history = b.history.mergeRun(b.stream)
+	}
+	if errors.Is(context.Cause(ctx), errOutdated) && live.IsEndVersion(b.higherVersion) {
+		b.history.isEnded = true // The next run follows that end, so it starts a stream.
 	}
 	if cause := context.Cause(ctx); !errors.Is(cause, context.Canceled) {
 		return cause

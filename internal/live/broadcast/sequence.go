@@ -63,6 +63,7 @@ func loadHistory(machine host.Host, stateDirectory string) (history feedHistory,
 	default:
 		history, err = readHistory(reader)
 	}
+	history.position.learnedAt = machine.LocalTime()
 	if history.nextSequence = nextSequence; err != nil || nextSequence > live.MaxSequence/2 {
 		return history, fmt.Errorf("%s is damaged; check the system clock and delete the file", path)
 	}
@@ -109,13 +110,15 @@ func (h feedHistory) mergeObservation(observed observation) feedHistory {
 		h.nextSequence = checkpoint.Stream.NextSequence + takeoverMargin
 	}
 	h.ranges = live.MergeRanges(h.ranges, checkpoint.Ranges...)
-	h.position = h.position.merge(position{checkpoint.Position, observed.signedAt - checkpoint.Position.Age, observed.isMeasured && checkpoint.Position.Age > 0})
+	h.position = h.position.merge(observed.getPosition())
 	return h.mergeRun(checkpoint.Stream)
 }
 
 func (h feedHistory) mergeRun(run live.Stream) feedHistory {
 	if run.Epoch > h.latestEpoch || run.Epoch == h.latestEpoch && run.IsEnded {
 		h.latestEpoch, h.streamID, h.isEnded, h.isRehearsal = run.Epoch, cmp.Or(run.ID, h.streamID), run.IsEnded, run.IsRehearsal
+	} else if run.ID >= h.position.NextSegment { // An origin that had lost its checkpoint let a later stream start with lower numbers.
+		h.streamID = max(h.streamID, run.ID)
 	}
 	return h
 }

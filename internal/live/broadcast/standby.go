@@ -31,6 +31,12 @@ type observation struct {
 	// signedAt is the local time of the checkpoint. It depends on wall clocks unless isMeasured is set.
 	signedAt   time.Duration
 	isMeasured bool
+	receivedAt time.Duration
+}
+
+func (o observation) getPosition() position {
+	stated := o.checkpoint.Position
+	return position{stated, o.signedAt - stated.Age, o.isMeasured && stated.Age > 0, o.receivedAt}
 }
 
 func (f *feed) verifyObservation(status *wire.LiveStatus) (observation, error) {
@@ -39,7 +45,8 @@ func (f *feed) verifyObservation(status *wire.LiveStatus) (observation, error) {
 	if age <= 0 {
 		age = measureWallAge(f.config.Host, checkpoint.IssuedAt.Add(time.Second/2)) // IssuedAt is rounded down.
 	}
-	return observation{checkpoint: checkpoint, idleTime: status.FeedIdleTime, signedAt: f.config.Host.LocalTime() - age, isMeasured: status.AnnouncementAge > 0}, err
+	now := f.config.Host.LocalTime()
+	return observation{checkpoint: checkpoint, idleTime: status.FeedIdleTime, signedAt: now - age, isMeasured: status.AnnouncementAge > 0, receivedAt: now}, err
 }
 
 // verifyCheckpoint returns the zero value if document is nil.
@@ -136,7 +143,7 @@ func (f *feed) waitForTakeover(ctx context.Context, cancelled <-chan struct{}) b
 		case observed := <-observations:
 			silence.Reset(f.config.Deadline)
 			f.mergeObservation(observed)
-			f.recognizeEncoder(f.history.position)
+			f.recognizeEncoder(f.history.position, f.history.streamID)
 			now := f.config.Host.LocalTime()
 			if !monitor.hasSeenProgress {
 				f.backlog.raiseOwedSince(now - f.config.ChunkDuration)

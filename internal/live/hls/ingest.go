@@ -206,22 +206,38 @@ func (i *Ingest) consumeEntry(version segmentVersion) SourceSegment {
 	for _, later := range i.playlist.entries[i.nextIndex+1:] {
 		writtenAt = writtenAt.Add(-later.duration)
 	}
+	if i.playlist.entries[i.nextIndex].isDiscontinuity && i.mayFollowPause(version, writtenAt) {
+		i.run++ // A restarted encoder may append to its playlist, as ffmpeg does with append_list.
+	}
 	segment := SourceSegment{
 		Duration: i.playlist.entries[i.nextIndex].duration, Run: i.run, Sequence: i.playlist.firstSequence + uint64(i.nextIndex),
 		Age: time.Since(writtenAt),
 	}
-	i.listed.Store(&listedRun{i.playlist, i.run})
+	i.listed.Store(&listedRun{i.playlist, i.run, i.nextIndex})
 	if before := i.beforeOutage; isOlderBy(before.modifiedAt, version.modifiedAt, 0) {
 		// The encoder may have stopped during the outage. Last-Modified has whole seconds.
 		segment.Age = max(segment.Age, measureElapsed(before.writtenAt)-version.modifiedAt.Sub(before.modifiedAt)-time.Second)
 	}
 	if version.isKnown() {
-		segment.Fingerprint, i.lastModifiedAt = ComputeFingerprint(segment.Sequence, version.modifiedAt, version.hash), version.modifiedAt
-		segment.IsDated = !version.modifiedAt.IsZero()
+		segment.Fingerprints, i.lastModifiedAt = ComputeFingerprints(segment.Sequence, version.modifiedAt, version.hash), version.modifiedAt
 		i.knownVersions = append(i.knownVersions[max(0, len(i.knownVersions)+1-maxKnownCount):], version)
 	}
 	i.nextIndex, i.last = i.nextIndex+1, lastSegment{version, writtenAt, i.playlist.source}
 	return segment
+}
+
+// mayFollowPause reports whether the entry at nextIndex, which has version and was listed by writtenAt, is not
+// known to have followed the last segment without a pause of the encoder.
+func (i *Ingest) mayFollowPause(version segmentVersion, writtenAt time.Time) bool {
+	duration := i.playlist.entries[i.nextIndex].duration
+	switch {
+	case i.listed.Load() == nil || i.listed.Load().run != i.run: // It starts a run already.
+		return false
+	case !version.modifiedAt.IsZero() && !i.last.modifiedAt.IsZero():
+		return isOlderBy(i.last.modifiedAt, version.modifiedAt, duration+max(duration/4, time.Second)) // Last-Modified has whole seconds.
+	default: // Only the time between two reloads is known, which bounds nothing for a segment that was listed at the start.
+		return !i.hasStarted || i.listed.Load().playlist == i.playlist || writtenAt.Sub(i.last.writtenAt) > duration+i.computeReloadDelay(false)+duration/4
+	}
 }
 
 // getRetryTimeout returns the delay that the feed absorbs without padding.

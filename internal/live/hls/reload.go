@@ -17,6 +17,8 @@ const (
 	maxBacklog = 3
 	// maxKnownCount is the number of segments by which a stale playlist is recognized.
 	maxKnownCount = 1024
+	// maxEndAge is how long a stream counts as on air without its broadcaster. A playlist that ended before that is left over.
+	maxEndAge = 10 * time.Minute
 )
 
 // divergence is a series of reloads whose playlists do not continue the current one.
@@ -81,7 +83,10 @@ func (i *Ingest) adoptFirstPlaylist(ctx context.Context, playlist *loadedPlaylis
 	i.playlist, i.nextIndex = playlist, max(0, count-maxBacklog)
 	for !isNew && i.nextIndex < count {
 		version, _ := i.readVersion(ctx, playlist, i.nextIndex) // It stays unknown on failure.
-		i.preexisting, playlist.isEnded = append(i.preexisting, i.consumeEntry(version)), false
+		i.preexisting = append(i.preexisting, i.consumeEntry(version))
+	}
+	if !isNew && playlist.isEnded {
+		i.preexisting[len(i.preexisting)-1].IsLast, playlist.isEnded = !isOlderBy(playlist.modifiedAt, i.openedAt, maxEndAge), false
 	}
 }
 
@@ -102,6 +107,9 @@ func (i *Ingest) adoptPlaylist(playlist *loadedPlaylist, nextIndex int) {
 		i.config.Logger.Warn("skipped segments that could not be read in time",
 			"count", skippedCount, "next_media_sequence", playlist.firstSequence+uint64(i.nextIndex))
 		i.isDiscontinuous = true
+		if hasDiscontinuity(playlist.entries[nextIndex:i.nextIndex]) {
+			i.run++
+		}
 	}
 }
 

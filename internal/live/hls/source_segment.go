@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"pollen/internal/protocol/wire"
@@ -21,39 +22,61 @@ type SourceSegment struct {
 	// grows with each restart of the encoder. A gap in it stands for segments that were never read.
 	Run      int
 	Sequence uint64
-	// Fingerprint is equal for all readers of one segment. It is zero if unknown.
-	Fingerprint uint32
-	// IsDated means that Fingerprint covers a modification time, so no other run of the encoder repeats it.
-	IsDated bool
+	Fingerprints
+	// IsLast marks the last segment of a playlist that had recently ended when the source was opened. That
+	// ends only a stream which this Run has supplied. For any other, the playlist is left over.
+	IsLast bool
 	// Age is a lower bound on the time since the encoder wrote the segment.
 	Age time.Duration
 }
 
-// ComputeFingerprint returns SourceSegment.Fingerprint. modifiedAt, which may be zero,
-// distinguishes two runs of an encoder that have the same output.
-func ComputeFingerprint(sequence uint64, modifiedAt time.Time, hash [sha256.Size]byte) uint32 {
-	sum := sha256.Sum256(binary.AppendVarint(binary.AppendUvarint(hash[:], sequence), modifiedAt.Unix()))
-	return max(1, binary.BigEndian.Uint32(sum[:]))
+// Fingerprints identify a segment. They are zero if it is unknown.
+type Fingerprints struct {
+	// Content covers the media sequence and the bytes. It is equal in every copy of the encoder's
+	// output, but another run repeats it if that starts with the same picture.
+	Content uint32
+	// Dated also covers the modification time, so no other run repeats it. It is zero if the source states no time.
+	Dated uint32
 }
 
-// listedRun is the playlist from which a segment of run was last taken.
+// ComputeFingerprints takes a zero modifiedAt for an unknown time.
+func ComputeFingerprints(sequence uint64, modifiedAt time.Time, hash [sha256.Size]byte) Fingerprints {
+	compute := func(date time.Time) uint32 {
+		sum := sha256.Sum256(binary.AppendVarint(binary.AppendUvarint(hash[:], sequence), date.Unix()))
+		return max(1, binary.BigEndian.Uint32(sum[:]))
+	}
+	if modifiedAt.IsZero() {
+		return Fingerprints{Content: compute(time.Time{})}
+	}
+	return Fingerprints{compute(time.Time{}), compute(modifiedAt)}
+}
+
+// listedRun is the playlist from which a segment of run was last taken, at index.
 type listedRun struct {
-	playlist *loadedPlaylist
-	run      int
+	playlist   *loadedPlaylist
+	run, index int
 }
 
-// FindFingerprint returns that of a segment of run, or zero unless the playlist still lists it.
-// It may be called concurrently with ReadSegment.
-func (i *Ingest) FindFingerprint(ctx context.Context, run int, sequence uint64) uint32 {
+// FindFingerprints returns those of a segment of run. They are zero unless the playlist still lists it, without a
+// discontinuity at which the encoder may have restarted. It may be called concurrently with ReadSegment.
+func (i *Ingest) FindFingerprints(ctx context.Context, run int, sequence uint64) Fingerprints {
 	listed := i.listed.Load()
 	if listed == nil || listed.run != run || sequence-listed.playlist.firstSequence >= uint64(len(listed.playlist.entries)) {
-		return 0
+		return Fingerprints{}
 	}
-	version, err := i.readVersion(ctx, listed.playlist, int(sequence-listed.playlist.firstSequence))
+	index := int(sequence - listed.playlist.firstSequence)
+	if hasDiscontinuity(listed.playlist.entries[min(index, listed.index)+1 : listed.index+1]) {
+		return Fingerprints{}
+	}
+	version, err := i.readVersion(ctx, listed.playlist, index)
 	if err != nil {
-		return 0
+		return Fingerprints{}
 	}
-	return ComputeFingerprint(sequence, version.modifiedAt, version.hash)
+	return ComputeFingerprints(sequence, version.modifiedAt, version.hash)
+}
+
+func hasDiscontinuity(entries []playlistEntry) bool {
+	return slices.ContainsFunc(entries, func(entry playlistEntry) bool { return entry.isDiscontinuity })
 }
 
 // segmentFile is a segment of one media playlist.

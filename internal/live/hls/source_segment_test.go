@@ -438,11 +438,11 @@ func TestFingerprintOfAnyListedSegmentIsFound(t *testing.T) {
 		s.writeTimedFile("a.m3u8", playlist)
 		writtenAt := time.Now()
 		s.openIngest(s.directory)
-		expected := ComputeFingerprint(1, writtenAt, sha256.Sum256([]byte("media")))
-		if actual := s.ingest.FindFingerprint(s.Context(), 0, 1); actual != expected {
+		expected := ComputeFingerprints(1, writtenAt, sha256.Sum256([]byte("media")))
+		if actual := s.ingest.FindFingerprints(s.Context(), 0, 1); actual != expected {
 			s.Errorf("fingerprint %d, expected %d", actual, expected)
 		}
-		if s.ingest.FindFingerprint(s.Context(), 1, 1) != 0 || s.ingest.FindFingerprint(s.Context(), 0, 2*maxBacklog) != 0 {
+		if s.ingest.FindFingerprints(s.Context(), 1, 1) != (Fingerprints{}) || s.ingest.FindFingerprints(s.Context(), 0, 2*maxBacklog) != (Fingerprints{}) {
 			s.Error("found the fingerprint of another run, or of a segment that is not listed")
 		}
 	})

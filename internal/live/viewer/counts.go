@@ -78,8 +78,20 @@ func (v *Viewer) RecountAsMissed(segment uint64) {
 	v.countsChanged.Notify()
 }
 
+// getCountsLocked includes an unknown end as an interruption, until the stream resumes and its ranges account for the gap.
+func (v *Viewer) getCountsLocked() live.Counts {
+	counts := v.tally.Counts()
+	if v.session.hasUnknownEndLocked() {
+		counts.InterruptionCount++
+	}
+	return counts
+}
+
 // closeCountsLocked records that the player has gone, so that nothing is owed until the next one.
 func (v *Viewer) closeCountsLocked() {
+	if v.session.hasUnknownEndLocked() {
+		v.tally.AddInterruption()
+	}
 	v.tally.Close()
 	v.countsChanged.Notify()
 }

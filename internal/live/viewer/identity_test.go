@@ -93,3 +93,32 @@ func TestLostBroadcasterInterruptsTheStreamWithoutEndingIt(t *testing.T) {
 		t.Errorf("status %+v, expected %s", status, StatePlaying)
 	}
 }
+
+func TestStreamThatStopsWithoutAnEndIsAnInterruption(t *testing.T) {
+	for name, continueHistory := range map[string]func(*testViewer){
+		"the stream resumes": func(v *testViewer) {
+			v.stream.NextSequence, v.stream.NextSegment = 104, 104
+			v.answerFirstProbe(wire.LiveStatus{Stream: v.stream.Encode(), Time: v.now, Ranges: v.listRanges()})
+			v.now += v.stream.Deadline
+			v.checkAllCounts(live.Counts{OnTimeCount: 1, MissedCount: 3})
+		},
+		"the player is closed and reopened": func(v *testViewer) {
+			v.now += maxStandbyDuration
+			for isWatching := true; isWatching; _, isWatching = v.checkSession() {
+			}
+			<-v.playerOpened
+			v.KeepWatching()
+			v.now += 2 * live.FeedTimeout
+			v.checkAllCounts(live.Counts{OnTimeCount: 1, InterruptionCount: 1})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := playFirstSegment(t)
+			v.now += live.FeedTimeout / 2
+			v.checkAllCounts(live.Counts{OnTimeCount: 1})
+			v.now += live.FeedTimeout
+			v.checkAllCounts(live.Counts{OnTimeCount: 1, InterruptionCount: 1})
+			continueHistory(v)
+		})
+	}
+}

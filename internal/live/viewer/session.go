@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -40,6 +41,8 @@ type session struct {
 	openedAt time.Duration
 	// firstOwed is the first segment that was published after openedAt, or zero before the first join.
 	firstOwed uint64
+	// unpublishedFrom, unless zero, exceeds every segment that was known when an origin last had no stream and none was announced.
+	unpublishedFrom uint64
 	// lastRunningAt is the local time of the last check for a suspend.
 	lastRunningAt time.Duration
 	// idleTime is the time since the player's last request. It omits any suspend, during
@@ -54,6 +57,8 @@ type session struct {
 	newestAt time.Duration
 	// isFeedLost reports that the origin has had no chunk for live.FeedTimeout, and that none has arrived since.
 	isFeedLost bool
+	// advancedAt is the local time of the last status that stated a new chunk.
+	advancedAt time.Duration
 	// outbox is nil while there is no connection to an origin.
 	outbox chan wire.Message
 
@@ -98,8 +103,23 @@ func (s *session) isEndedLocked() bool {
 
 // isOffAirLocked also holds while no origin has had a feed for live.FeedTimeout. That ends nothing.
 func (s *session) isOffAirLocked() bool {
-	isAbandoned := s.follower.LacksStream && s.viewer.config.Host.LocalTime()-s.newestAt > live.FeedTimeout
-	return s.isEndedLocked() || s.hasJoinedLocked() && (s.isFeedLost || isAbandoned)
+	return s.isEndedLocked() || s.hasJoinedLocked() && (s.isFeedLost || s.follower.LacksStream && s.isSilentLocked())
+}
+
+// isSilentLocked reports whether no piece and no status has shown a new chunk for live.FeedTimeout.
+func (s *session) isSilentLocked() bool {
+	return s.viewer.config.Host.LocalTime()-max(s.openedAt, s.newestAt, s.advancedAt) > live.FeedTimeout
+}
+
+// hasUnknownEndLocked reports whether s, which may be nil, has watched a stream that stopped without a signed end.
+// Nobody can then state how many segments followed the last known one.
+func (s *session) hasUnknownEndLocked() bool {
+	if s == nil || s.viewer.tally.PeriodCount() == 0 && s.newest.Sequence == 0 {
+		return false
+	}
+	announced := s.viewer.announced.Stream
+	isOpen := s.hasJoinedLocked() && !s.isEndedLocked() || !s.hasJoinedLocked() && announced.Epoch != 0 && !announced.IsEnded
+	return isOpen && (s.isFeedLost || s.isSilentLocked())
 }
 
 // isFinishedLocked reports whether the stream is off air, and every segment has an outcome.
@@ -113,8 +133,10 @@ func (s *session) isStarvedLocked() bool {
 
 // handleStatusLocked reports whether the status started a new epoch.
 func (s *session) handleStatusLocked(now time.Duration, status *wire.LiveStatus) (bool, error) {
+	previous := s.follower.Stream
 	effect, err := s.follower.HandleStatus(now, status)
 	if !effect.IsUpdated {
+		s.recordAbsenceLocked(status)
 		s.expectRangesLocked(now, status.Ranges)
 		return false, err
 	}
@@ -124,8 +146,11 @@ func (s *session) handleStatusLocked(now time.Duration, status *wire.LiveStatus)
 	s.withdrawStaleLocked(now, effect.MinLostTime, true)
 	s.viewer.window.ShortenDeadlines(effect.MinLostTime)
 	s.isFeedLost = status.FeedIdleTime > live.FeedTimeout
+	if stream.NextSequence > previous.NextSequence {
+		s.advancedAt = now
+	}
 	if s.firstOwed == 0 {
-		s.openStreamLocked(stream)
+		s.openStreamLocked(now, stream, status.Ranges)
 	}
 	s.expectRangesLocked(now, status.Ranges)
 	if effect.IsNewEpoch {
@@ -143,11 +168,36 @@ func (s *session) handleStatusLocked(now time.Duration, status *wire.LiveStatus)
 	return effect.IsNewEpoch, nil
 }
 
-// openStreamLocked must precede the first join. A viewer that was asleep or cut off when the epoch
+// recordAbsenceLocked notes a status which shows that no stream has started.
+func (s *session) recordAbsenceLocked(status *wire.LiveStatus) {
+	if v := s.viewer; len(status.Stream) == 0 && status.FeedIdleTime == 0 && !v.isAnnouncedLocked() {
+		s.unpublishedFrom = max(s.unpublishedFrom, v.announced.Stream.NextSequence, 1)
+		for _, segments := range status.Ranges {
+			s.unpublishedFrom = max(s.unpublishedFrom, segments.NextSegment)
+		}
+	}
+}
+
+// findFirstAwaited returns the first number of the epochs in ranges that started while the viewer was waiting for a stream. An origin
+// that has lost its checkpoint also states none, so it returns zero if they are too long for the time since openedAt.
+func (s *session) findFirstAwaited(now time.Duration, stream live.Stream, ranges []wire.SegmentRange) (first uint64) {
+	var chunkCount uint64
+	for _, segments := range ranges {
+		if s.unpublishedFrom != 0 && segments.Epoch() >= max(s.unpublishedFrom, stream.ID) {
+			first, chunkCount = cmp.Or(first, segments.Epoch()), chunkCount+segments.NextSegment-segments.FirstSegment
+		}
+	}
+	if chunkCount > uint64((now-s.openedAt+stream.Deadline)/stream.ChunkDuration) {
+		return 0
+	}
+	return first
+}
+
+// openStreamLocked must precede the first join. A viewer that was asleep or cut off when the stream or the epoch
 // started owes all of it. Anything earlier may precede the opening of its player.
-func (s *session) openStreamLocked(stream live.Stream) {
+func (s *session) openStreamLocked(now time.Duration, stream live.Stream, ranges []wire.SegmentRange) {
 	if s.firstOwed = stream.NextSegment; s.follower.Clock.ToLocalTime(0) >= s.openedAt {
-		s.firstOwed = stream.Epoch
+		s.firstOwed = min(stream.Epoch, cmp.Or(s.findFirstAwaited(now, stream, ranges), stream.Epoch))
 	}
 	if s.playout.NextOutcome() == 0 && s.firstOwed < stream.NextSegment {
 		s.playout = live.ResumePlayout(s.firstOwed)

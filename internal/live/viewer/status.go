@@ -55,7 +55,7 @@ func (v *Viewer) Status() Status {
 	ceremony, _ := v.describeCeremony()
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	counts := v.tally.Counts()
+	counts := v.getCountsLocked()
 	status := Status{
 		State: StateIdle, Ceremony: ceremony, PlayerURL: v.playerURL, StreamID: v.tally.StreamID(),
 		OnTimeCount: counts.OnTimeCount, MissedCount: counts.MissedCount, InterruptionCount: counts.InterruptionCount, HasJoinedLate: counts.HasJoinedLate,
@@ -92,7 +92,7 @@ func (v *Viewer) DescribeStatus() any {
 func (v *Viewer) FillReport(report *wire.Report) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	counts := v.tally.Counts()
+	counts := v.getCountsLocked()
 	report.OnTimeChunkCount, report.MissedChunkCount = uint32(counts.OnTimeCount), uint32(counts.MissedCount)
 	report.IsStreamInterrupted = counts.InterruptionCount > 0
 	if v.session != nil && v.session.trading.isActive {

@@ -45,3 +45,11 @@ func TestCheckpointOfOneOriginDoesNotHideARunningStream(t *testing.T) {
 		}
 	}
 }
+
+func TestViewerOfARunningStreamLeavesAnOriginThatHasNoCheckpoint(t *testing.T) {
+	v := playFirstSegment(t)
+	v.config.Catalog = func() *catalog.Catalog { return &catalog.Catalog{Origins: make([]catalog.Origin, 2)} }
+	if err := v.session.checkOriginFeed(&originSearch{}, &wire.LiveStatus{IsReply: true}); !errors.Is(err, errOriginBehind) {
+		t.Errorf("error %v, expected %v", err, errOriginBehind)
+	}
+}

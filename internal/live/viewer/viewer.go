@@ -226,8 +226,8 @@ func (v *Viewer) checkSession() (oldestSequence uint64, isWatching bool) {
 		v.session.idleTime += maintenanceInterval
 	}
 	if !v.config.AlwaysWatch && v.session.idleTime > playerTimeout {
-		v.session = nil
 		v.closeCountsLocked()
+		v.session = nil
 	}
 	return oldestSequence, v.session != nil
 }

@@ -37,9 +37,10 @@ func TestStreamThatStartsWhileTheViewerIsAwayIsCountedOrJoinedLate(t *testing.T)
 			v.openViewer(v.config)
 			v.KeepWatching()
 		}, 30 * time.Second, nil, 0},
-		"two epochs":           {sleep, 28 * time.Second, []wire.SegmentRange{rehearsal, {FirstSegment: 50, NextSegment: 52}}, 7},
-		"origin had no feed":   {func(v *testViewer) { v.now += 9 * time.Second }, time.Hour, nil, 0},
-		"other origin at once": {func(*testViewer) {}, time.Hour, nil, 0},
+		"two epochs":                     {sleep, 28 * time.Second, []wire.SegmentRange{rehearsal, {FirstSegment: 50, NextSegment: 52}}, 9},
+		"origin had lost its checkpoint": {sleep, 28 * time.Second, []wire.SegmentRange{{FirstSegment: 50, NextSegment: 90}}, 7},
+		"origin had no feed":             {func(v *testViewer) { v.now += 9 * time.Second }, time.Hour, nil, 0},
+		"other origin at once":           {func(*testViewer) {}, time.Hour, nil, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			v := newTestViewer(t)
@@ -49,7 +50,7 @@ func TestStreamThatStartsWhileTheViewerIsAwayIsCountedOrJoinedLate(t *testing.T)
 			v.stream.ID, v.stream.NextSequence, v.stream.NextSegment = 50, 107, 107
 			v.answerFirstProbe(wire.LiveStatus{Stream: v.stream.Encode(), Time: test.streamTime, Ranges: append(test.epochs, wire.SegmentRange{FirstSegment: 100, NextSegment: 107})})
 			v.now += v.stream.Deadline
-			v.checkAllCounts(live.Counts{MissedCount: test.missedCount, HasJoinedLate: test.missedCount < 7 || test.epochs != nil})
+			v.checkAllCounts(live.Counts{MissedCount: test.missedCount, HasJoinedLate: test.missedCount < 7 || len(test.epochs) == 1})
 		})
 	}
 }

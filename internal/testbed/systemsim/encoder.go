@@ -31,8 +31,10 @@ type encodedSegment struct {
 	renditions []hls.Segment
 }
 
-func (s encodedSegment) computeFingerprint() uint32 {
-	return hls.ComputeFingerprint(s.sequence, time.Time{}, sha256.Sum256(s.renditions[0].Media))
+// computeFingerprints takes the index in the media for a modification time.
+func (s encodedSegment) computeFingerprints() hls.Fingerprints {
+	media := s.renditions[0].Media
+	return hls.ComputeFingerprints(s.sequence, time.Unix(int64(binary.BigEndian.Uint32(media)), 0), sha256.Sum256(media))
 }
 
 // encoder is a feed's broadcast.Source. It outlives the feed's processes, and is safe
@@ -57,8 +59,7 @@ func (e *encoder) ReadSegment(ctx context.Context) (hls.SourceSegment, bool, err
 		}
 		if segment := e.writeSegments(int((offset - e.plan.PreRoll.Truncate(duration)) / duration)); segment.renditions != nil {
 			return hls.SourceSegment{
-				Renditions: slices.Clone(segment.renditions), Duration: duration, Run: segment.run, Sequence: segment.sequence, Fingerprint: segment.computeFingerprint(),
-				IsDated: true, // The index in the media stands for a modification time.
+				Renditions: slices.Clone(segment.renditions), Duration: duration, Run: segment.run, Sequence: segment.sequence, Fingerprints: segment.computeFingerprints(),
 			}, true, nil
 		}
 	}
@@ -86,18 +87,18 @@ func (e *encoder) writeSegments(count int) encodedSegment {
 	return e.segments[count-1]
 }
 
-// FindFingerprint implements broadcast.Source.
-func (e *encoder) FindFingerprint(_ context.Context, run int, sequence uint64) uint32 {
+// FindFingerprints implements broadcast.Source.
+func (e *encoder) FindFingerprints(_ context.Context, run int, sequence uint64) hls.Fingerprints {
 	listed := e.listSegments()
 	if e.ListSize != 0 {
 		listed = listed[max(0, len(listed)-e.ListSize):]
 	}
 	for _, segment := range listed {
 		if segment.segmentIdentity == (segmentIdentity{e, run, sequence}) {
-			return segment.computeFingerprint()
+			return segment.computeFingerprints()
 		}
 	}
-	return 0
+	return hls.Fingerprints{}
 }
 
 // drawSizeFactor returns the ratio of a segment's size to its nominal size.

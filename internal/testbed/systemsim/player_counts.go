@@ -71,6 +71,11 @@ func (p *player) checkCounts(publications audit.LiveEvidence, deadlines map[uint
 	if status.HasJoinedLate {
 		maxInterruptionCount++
 	}
+	if m.swarm.plan.Stream.EndsWithKill { // Nobody knows what followed the last segment.
+		if maxInterruptionCount++; status.InterruptionCount == 0 && status.OnTimeCount+status.MissedCount > 0 {
+			p.addViolation(audit.LiveOrder, "counts %+v, expected an interruption for the killed stream", status)
+		}
+	}
 	if count := status.OnTimeCount + status.MissedCount; count < minCount || count > maxCount || status.InterruptionCount > maxInterruptionCount {
 		p.addViolation(audit.LiveOrder, "counts %+v, expected %d to %d segments and at most %d interruptions", status, minCount, maxCount, maxInterruptionCount)
 	}
