@@ -248,14 +248,20 @@ func (m *Mirror) findEntry(name string) (found entry, isCurrent bool) {
 	return found, err == nil && info.Mode().IsRegular() && info.Size() == found.Size && info.ModTime().UnixNano() == found.Modified
 }
 
-// removeOtherFiles removes every file that is not one of names, and every directory without one.
-func (m *Mirror) removeOtherFiles(names map[string]bool) error {
+// collectDirectories returns the root, and every directory above one of names.
+func collectDirectories(names map[string]bool) map[string]bool {
 	directories := map[string]bool{".": true}
 	for name := range names {
 		for parent := path.Dir(name); !directories[parent]; parent = path.Dir(parent) {
 			directories[parent] = true
 		}
 	}
+	return directories
+}
+
+// removeOtherFiles removes every file that is not one of names, and every directory without one.
+func (m *Mirror) removeOtherFiles(names map[string]bool) error {
+	directories := collectDirectories(names)
 	maps.DeleteFunc(m.index.Entries, func(name string, _ entry) bool { return !names[name] })
 	maps.DeleteFunc(m.index.Rejections, func(name string, _ rejection) bool { return !names[name] })
 	return fs.WalkDir(os.DirFS(GetFilesDirectory(m.directory)), ".", func(name string, found fs.DirEntry, err error) error {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -103,7 +104,7 @@ func listBucket(ctx context.Context, storage *bucket.Storage, options manifest.B
 		switch name, other, omittedPath := object.Name, byFoldedName[manifest.FoldPath(object.Name)], findOmission(object.Name); {
 		case object.IsLogEntry():
 			return fmt.Errorf("it contains the change log, such as %q, which has the keys of embargoes; give the files a prefix of their own", name)
-		case strings.HasSuffix("/"+name, "/"): // Many tools create such an object for a directory.
+		case isDirectoryMarker(object):
 		case len(listed.objects)+len(listed.omittedPaths) >= manifest.MaxFileCount:
 			return fmt.Errorf("it has more objects than the %d of a pack", manifest.MaxFileCount)
 		case omittedPath != "":
@@ -117,10 +118,28 @@ func listBucket(ctx context.Context, storage *bucket.Storage, options manifest.B
 		}
 		return nil
 	})
+	listed.dropEmptyDirectoryNames()
 	if err = cmp.Or(err, nameErr); err == nil && len(listed.objects) == 0 && !options.MayBeEmpty {
 		err = fmt.Errorf("%v: it has no file; check the bucket and the prefix", storage)
 	}
 	return listed, err
+}
+
+// isDirectoryMarker reports whether a tool has created object to stand for a directory.
+func isDirectoryMarker(object bucket.Object) bool {
+	name := "/" + object.Name
+	return strings.HasSuffix(name, "/") || object.Size == 0 && (strings.HasSuffix(name, "_$folder$") || strings.HasSuffix(name, "/.bzEmpty"))
+}
+
+// dropEmptyDirectoryNames drops each empty object that has the name of a directory, as the marker of some tools does.
+func (l *listing) dropEmptyDirectoryNames() {
+	directories := collectDirectories(l.names)
+	l.objects = slices.DeleteFunc(l.objects, func(object bucket.Object) bool {
+		if object.Size == 0 && directories[object.Name] {
+			delete(l.names, object.Name)
+		}
+		return !l.names[object.Name]
+	})
 }
 
 func isLocalPath(name string) bool {

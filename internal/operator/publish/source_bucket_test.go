@@ -211,3 +211,10 @@ func TestMistypedPackNameReplacesNoServedFile(t *testing.T) {
 	operatortest.AssertErrorContains(t, err, "the source of the default pack")
 	expectServedFiles(t, directory, operatortest.SourceFiles{"Tide": "first cut"})
 }
+
+func TestDirectoryMarkersAreNoFiles(t *testing.T) {
+	objects := map[string]string{"Extras/": "", "Extras": "", "Extras_$folder$": "", "Extras/.bzEmpty": "", "Extras/Notes": "text", "Empty": ""}
+	directory := operatortest.InitDirectory(t)
+	publishURL(t, directory, buckettest.StartMock(t, objects).URL)
+	expectServedFiles(t, directory, operatortest.SourceFiles{"Extras/Notes": "text", "Empty": ""})
+}
