@@ -44,9 +44,8 @@ type takedownState struct {
 	keyCount       int                 // of the released keys that are stored with them
 	nextSearchTime time.Time           // zero while a search is unfinished
 
-	// purgeStart is when the last of saved was first applied. keepsOwedPieces means that a closed edition has pieces for its open swaps.
-	purgeStart      time.Time
-	keepsOwedPieces bool
+	// purgeStart is when the last of saved was first applied.
+	purgeStart time.Time
 }
 
 // checkTakedowns calls saveTakedowns if another takedown has become due, a key has arrived or the last call was
@@ -59,7 +58,7 @@ func (p *Peer) checkTakedowns(current *catalog.Catalog, timer *time.Timer) {
 	timer.Reset(takedownInterval)
 	p.purgeFragments(current)
 	released := p.getReleasedKeys()
-	if !state.isApplied || state.keepsOwedPieces || state.keyCount != released.Len() || !isSameDueSet(state.saved[len(state.saved)-1], current.Takedowns, p.config.Host.WallTime()) {
+	if !state.isApplied || state.keyCount != released.Len() || !isSameDueSet(state.saved[len(state.saved)-1], current.Takedowns, p.config.Host.WallTime()) {
 		p.saveTakedowns(current, timer)
 		return
 	}
@@ -189,12 +188,7 @@ func (p *Peer) listFirstKeptVersions(current *catalog.Catalog, now time.Time) (m
 
 // purgeClosedEditions keeps the owed pieces for purge.SettlementTimeout, like an open store.
 func (p *Peer) purgeClosedEditions(state *takedownState) error {
-	findOwed := func(header manifest.Header) (*bitmap.Bitmap, bool) {
-		owed, awaitsAnswer := p.findOwedPieces(header)
-		state.keepsOwedPieces = state.keepsOwedPieces || owed.Count() > 0
-		return owed, awaitsAnswer
-	}
-	return purge.ApplyToClosedEditions(p.config.Host.FS(), p.config.StateDirectory, purge.LimitAnswerWait(findOwed, p.hasUnansweredRequest, state.purgeStart), p.trace)
+	return purge.ApplyToClosedEditions(p.config.Host.FS(), p.config.StateDirectory, purge.LimitAnswerWait(p.findOwedPieces, p.hasUnansweredRequest, state.purgeStart), p.trace)
 }
 
 // searchCopies replaces state.search if the search finishes. It requires moveMutex.
@@ -294,7 +288,7 @@ func (s *takedownState) findApplied(takedowns []catalog.Takedown, packs []packPr
 	hasLeft := func(name string) bool {
 		return !slices.ContainsFunc(packs, func(pack packProgress) bool { return pack.Name == name })
 	}
-	if !s.isApplied || s.keepsOwedPieces || slices.ContainsFunc(s.packNames, hasLeft) {
+	if !s.isApplied || slices.ContainsFunc(s.packNames, hasLeft) {
 		return bitmap.Mask{}
 	}
 	applied := []takedown.Set{s.saved[len(s.saved)-1]}

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"pollen/internal/peer/store/correction"
+	"pollen/internal/peer/store/layout"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/trace"
 )
@@ -32,6 +34,17 @@ func (s *Store) ReadSupersededPiece(header manifest.Header, pieceIndex int, buff
 	}
 	s.config.Trace.Record(trace.Event{Kind: trace.PieceRestored, Content: header.ContentID(), Piece: uint64(pieceIndex), Length: 1})
 	return proof, data, nil
+}
+
+// listStoredDataPieces returns those of candidates, except the file table's, whose bytes may still be on disk.
+func (s *Store) listStoredDataPieces(older *layout.Version, candidates *bitmap.Bitmap) []int {
+	return slices.DeleteFunc(slices.Collect(candidates.All()), func(piece int) bool {
+		if piece < older.Header.TablePieceCount() {
+			return true
+		}
+		_, err := s.archive.ReadPiece(s.version, older.Header, piece, make([]byte, older.Header.PieceLength(piece)))
+		return errors.Is(err, correction.ErrNotStored)
+	})
 }
 
 // spoolOwedPieces copies the owed pieces of superseded versions into their spools, because a

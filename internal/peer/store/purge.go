@@ -73,7 +73,7 @@ func (s *Store) runPurge(takedowns takedown.Set, inputs purgeInputs) (isFinished
 	s.ioMutex.Lock() // keeps the archive from opening a spool
 	err := errors.Join(s.archive.Unload(), planned.DeleteFiles())
 	s.ioMutex.Unlock()
-	if err != nil || planned.KeepsTakenDownPiece() {
+	if err != nil {
 		s.lastFailedPurge = time.Now()
 		return false
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,7 +43,13 @@ func TestPurgeWaitsForTheAnswerToARequest(t *testing.T) {
 				if isUnanswered = !isAnswered; isUnanswered {
 					time.Sleep(purge.AnswerTimeout)
 				}
-				requireSuccess(t, planned())
+				var expected error
+				if isAnswered && !isOpen {
+					expected = purge.ErrKeepsOwedPiece
+				}
+				if err := planned(); !errors.Is(err, expected) {
+					t.Fatalf("open %v, answered %v: the purge returned %v, expected %v", isOpen, isAnswered, err, expected)
+				}
 				if _, err := m.readOutput(filmPath); err == nil {
 					t.Error("the film is still there, expected it deleted")
 				}

@@ -102,12 +102,12 @@ func (s *Store) trimRetainedFiles(selected *selection.Selection) error {
 		}
 		older, err := version.ReadLayout()
 		if errors.Is(err, layout.ErrNoTable) {
-			s.retainsOwedTakenDownPiece = s.retainsOwedTakenDownPiece || hasDataPiece(version, owed)
+			s.retainsOwedTakenDownPiece = s.retainsOwedTakenDownPiece || len(s.listStoredDataPieces(version, owed)) > 0
 			continue
 		} else if err != nil {
 			return err
 		}
-		s.retainsOwedTakenDownPiece = s.retainsOwedTakenDownPiece || selected.Takedowns.OverlapsPieces(older, slices.Collect(owed.All()))
+		s.retainsOwedTakenDownPiece = s.retainsOwedTakenDownPiece || selected.Takedowns.OverlapsPieces(older, s.listStoredDataPieces(version, owed))
 		// The current version's preferences override those of newer, since it may have restored a file that newer withdrew.
 		olderPreferences := make([]selection.Preference, len(older.Table.Files))
 		copyPreferences(older, olderPreferences, newer, preferences)

@@ -47,6 +47,10 @@ func TestOwedPieceOfTheFilmWithholdsTheConfirmationUntilItIsDeleted(t *testing.T
 				if found := findBytes(m.settings.FS(), "/", original.pieces[first+2]); found != "" || !m.isConfirmed() {
 					t.Errorf("the owed piece is in %q, and confirmed is %v; expected nowhere and true", found, m.isConfirmed())
 				}
+				m.reopenStore()
+				if requireSuccess(t, errors.Join(m.Flush(), m.Flush())); !m.isConfirmed() {
+					t.Error("after a restart the deleted piece withholds the confirmation again")
+				}
 			})
 		})
 	}

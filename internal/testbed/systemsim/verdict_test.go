@@ -370,7 +370,7 @@ func (h *verdictHistory) checkTakedowns() {
 	for _, summary := range h.board.Load().Summarize().Takedowns {
 		unconfirmed := h.exportRows(fmt.Sprint("unconfirmed=", summary.Number))
 		for index, m := range h.members {
-			if _, isListed := unconfirmed[h.invitations[index].Load().Member]; isListed {
+			if _, isListed := unconfirmed[h.invitations[index].Load().Member]; isListed && !h.awaitsCorrection(summary.Number-1) {
 				h.t.Errorf("%s has not confirmed takedown %d", m.name, summary.Number)
 			}
 			for path, data := range m.readFinishedFiles() {

@@ -32,8 +32,8 @@ type OwedPieceFinder func(manifest.Header) (owed *bitmap.Bitmap, awaitsAnswer bo
 const AnswerTimeout = time.Minute
 
 // SettlementTimeout is how long a removal keeps the pieces that open swaps owe. A partner
-// may never return, and one that returns later writes off at most two pieces.
-const SettlementTimeout = 5 * time.Minute
+// may never return, and one that returns later writes off at most two pieces. It also delays the confirmation of a takedown.
+const SettlementTimeout = 4 * time.Minute
 
 // Plan is one run for one pack.
 type Plan struct {
@@ -105,19 +105,35 @@ func NewPlan(l layout.Location, takedowns takedown.Set, versions []*layout.Versi
 	return p
 }
 
-// KeepsTakenDownPiece reports whether an owed piece, which DeleteFiles keeps, may have taken-down bytes.
-func (p Plan) KeepsTakenDownPiece() bool {
-	return slices.ContainsFunc(p.versions, func(stored *layout.Version) bool {
-		owed := slices.DeleteFunc(slices.Collect(p.owed[stored].All()), func(piece int) bool { return piece < stored.Header.TablePieceCount() })
-		if len(owed) == 0 {
-			return false
+// ErrKeepsOwedPiece makes the caller repeat a purge.
+var ErrKeepsOwedPiece = errors.New("a partner is owed a piece of a taken-down file")
+
+// checkOwedPieces follows the deletions. It returns ErrKeepsOwedPiece if an owed piece that is still stored may have taken-down bytes.
+func (p Plan) checkOwedPieces(layouts []*layout.Layout) error {
+	for _, stored := range p.versions {
+		if p.owed[stored].Count() == 0 {
+			continue
 		}
-		packLayout, err := stored.ReadLayout()
-		return err != nil || p.takedowns.OverlapsPieces(packLayout, owed)
-	})
+		record, _, err := pieces.DecodeRecordFile(stored)
+		held := record.Held
+		err = errors.Join(fileio.IgnoreNotExist(err), pieces.UseSpool(stored, func(opened *pieces.Spool) error {
+			held = held.Union(opened.Held)
+			return nil
+		}))
+		if err != nil {
+			return err
+		}
+		kept := slices.DeleteFunc(slices.Collect(p.owed[stored].All()), func(piece int) bool { return piece < stored.Header.TablePieceCount() || !held.Has(piece) })
+		index := slices.IndexFunc(layouts, func(other *layout.Layout) bool { return other.Version == stored })
+		if len(kept) > 0 && (index < 0 || p.takedowns.OverlapsPieces(layouts[index], kept)) {
+			return ErrKeepsOwedPiece
+		}
+	}
+	return nil
 }
 
-// DeleteFiles carries out the plan durably. It deletes nothing and fails if AwaitsAnswer is set.
+// DeleteFiles carries out the plan durably. It deletes nothing and fails if AwaitsAnswer is set. It also fails, after
+// all other deletions, while it keeps an owed piece of a taken-down file.
 func (p Plan) DeleteFiles() error {
 	if p.AwaitsAnswer {
 		return errAwaitsAnswer
@@ -153,7 +169,7 @@ func (p Plan) DeleteFiles() error {
 			err = errors.Join(err, p.releaseUnidentifiedPieces(stored), fileio.RemoveFiles(stored.FS, stored.PartialDirectory, fileio.ListEntryPaths(stored.FS, stored.PartialDirectory)))
 		}
 	}
-	return errors.Join(err, pack.FindOutput())
+	return errors.Join(err, pack.FindOutput(), p.checkOwedPieces(layouts))
 }
 
 func (p Plan) deleteWrittenFiles() error {
