@@ -1,12 +1,15 @@
 package main
 
 import (
+	"context"
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pollen/internal/exchange/catalogsync"
@@ -153,4 +156,27 @@ func TestLaterCatalogFromBeforeTheLogIsJoinedOnce(t *testing.T) {
 	if actual := directory.Catalog().Embargoes[0].Time; actual != 0 {
 		t.Errorf("actual release time %d, expected the hold", actual)
 	}
+}
+
+func TestUpgradedServerDeletesTheEmbargoKeysAndAddressesThatTheLogReplaces(t *testing.T) {
+	extractOperatorDirectory(t, "0.4.0")
+	keyPath := filepath.Join(operator.PrivateDirectoryName, "operator.key")
+	paths := map[string]bool{copyFormerDirectory(t, keyPath): true, copyFormerDirectory(t): false}
+	migrated := migrateAndEdit(t, "", "")
+	synctest.Test(t, func(t *testing.T) {
+		for path, isServerCopy := range paths {
+			server, err := openForServing(path)
+			requireNoError(t, err)
+			operatortest.AddServerCopy(t, server, migrated)
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			server.WatchCatalog(ctx, slog.New(slog.DiscardHandler))
+			cancel()
+			restarted, err := openForServing(path)
+			requireNoError(t, err)
+			_, err = os.Stat(filepath.Join(path, operator.PrivateDirectoryName, "members.csv"))
+			if keyCount := restarted.LoadEmbargoKeys().Len(); (keyCount == 0) != isServerCopy || (err != nil) != isServerCopy {
+				t.Errorf("isServerCopy %t: actual %d embargo keys without the log, and members.csv has the error %v", isServerCopy, keyCount, err)
+			}
+		}
+	})
 }

@@ -39,6 +39,7 @@ func (d *Directory) WatchCatalog(ctx context.Context, logger *slog.Logger) {
 			logger.Error("keeping the newest known catalog", "error", err)
 		}
 		previousErr = err
+		_ = d.removeSupersededFiles() // The directory may be read-only.
 	}
 }
 

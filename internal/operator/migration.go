@@ -59,7 +59,19 @@ func (d *Directory) isMigratedElsewhere() bool {
 	return d.hasFormerFiles() && highest.Chain != nil && highest.Catalog.CoversFormerCatalog(highest.Chain, d.own.Load().Catalog)
 }
 
-// adoptMigratedLog prepares such a backup for the servers' log. Its pollen.toml counts as edited only if it differs from its catalog.
+// removeSupersededFiles deletes the former pack records, embargo keys and addresses from a server's copy of the directory, once Log replaces
+// them. After a loss of the server's state, or under the earlier version, they would release an embargo that has been held since.
+func (d *Directory) removeSupersededFiles() error {
+	if !d.isMigratedElsewhere() {
+		return nil
+	}
+	if _, err := os.Lstat(d.getPath(PrivateDirectoryName, authorityFileName)); !errors.Is(err, fs.ErrNotExist) { // A restored backup waits for its recovery.
+		return nil
+	}
+	return operatorfiles.Remove(d.Path)
+}
+
+// adoptMigratedLog prepares a backup that isMigratedElsewhere for the servers' log. Its pollen.toml counts as edited only if it differs from its catalog.
 func (d *Directory) adoptMigratedLog() error {
 	if err := d.checkNoFormerServer(); err != nil {
 		return err
