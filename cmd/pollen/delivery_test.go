@@ -1,12 +1,15 @@
 package main
 
 import (
+	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/delivery"
 	"pollen/internal/operator/roster"
 )
 
@@ -97,4 +100,25 @@ func TestReleaseThatReachesNoServerChangesNothing(t *testing.T) {
 	runCommand(t, exitSuccess, "publish", path, source, "--embargo", "film")
 	assertContains(t, runCommand(t, exitFailure, "release", path, "1", "--yes"), "nothing was released")
 	assertContains(t, runCommand(t, exitSuccess, "release", path, "1", "--hold"), "Embargo 1: held")
+}
+
+func TestChangeOfEveryAddressReachesTheServerAtItsFormerOne(t *testing.T) {
+	t.Parallel()
+	s := newRemoteSwarm(t)
+	first, addresses := s.newRemoteServer("a", "serve", "--dashboard", "off"), findServerAddresses(t)
+	first.startWithLog()
+	directory, err := operator.Open(s.Operator.Path)
+	requireNoError(t, err)
+	var session *delivery.Session
+	s.waitUntil("the server answers", func() bool {
+		session, err = delivery.Begin(t.Context(), directory, delivery.Config{Logger: slog.New(slog.DiscardHandler)})
+		return err == nil && !directory.AreServersSilent
+	})
+	settings := fmt.Sprintf("budget = '400MB/s'\ncoordinators = ['%s=%s']\norigins = [{name = 'a', address = %q, share = 0.5}]\n", directory.Catalog().Coordinators[0], addresses[0], addresses[1])
+	requireNoError(t, os.WriteFile(filepath.Join(directory.Path, operator.ConfigFileName), []byte(settings), 0o644))
+	requireNoError(t, directory.Apply())
+	s.waitUntil("the server listens at its new address", func() bool {
+		requireNoError(t, session.Finish(t.Context())) // A loaded machine may miss the first answer.
+		return strings.Contains(first.ReadLog(), addresses[1])
+	})
 }

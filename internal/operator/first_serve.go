@@ -61,6 +61,12 @@ func (d *Directory) readStartedNames() (path string, names []string, err error) 
 	return path, strings.FieldsFunc(string(text), func(character rune) bool { return character == '\n' }), err
 }
 
+// isKnownUnserved reports whether no server has run from the directory, or answered one of its commands.
+func (d *Directory) isKnownUnserved() bool {
+	_, names, err := d.readStartedNames()
+	return err == nil && len(names) == 0 && !d.HasRunServer()
+}
+
 // ClaimFirstStart records that the coordinator called name runs, and reports whether it is known never to have run before.
 // That is true at most once for a name, and never in a copy of the original directory.
 func (d *Directory) ClaimFirstStart(name string) bool {

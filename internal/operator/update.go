@@ -355,7 +355,7 @@ func (d *Directory) prepareCatalog(t *Transaction) (*catalog.Catalog, error) {
 		next.BudgetRaiseTime = time.Now().Unix()
 	}
 	next.RecordShareChange(current)
-	if d.AreServersSilent && current.NewestVersion() == 0 { // No origin is running, and none has a pack that it could send at its former share.
+	if d.AreServersSilent && current.NewestVersion() == 0 && d.isKnownUnserved() { // No origin has a pack or a stream that it could send at its former share.
 		next.ConfirmShareChanges(func(string) bool { return true })
 	}
 	return &next, nil

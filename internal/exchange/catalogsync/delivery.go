@@ -45,11 +45,16 @@ func (r *Replica) Reconcile(ctx context.Context, self *identity.Identity, stateD
 			r.recordFailure(result.Server, errOtherBranch)
 		}
 	}
-	if len(lagging) == 0 {
+	return r.PushLog(ctx, self, lagging)
+}
+
+// PushLog gives each branch of Log to servers, which must have answered an exchange. It records each failure in Result.Err.
+func (r *Replica) PushLog(ctx context.Context, self *identity.Identity, servers []Server) error {
+	if len(servers) == 0 {
 		return nil
 	}
 	return r.runWithEndpoint(ctx, self, func(endpoint *transport.Endpoint) {
-		runInParallel(lagging, func(server Server) {
+		runInParallel(servers, func(server Server) {
 			if err := r.pushLog(ctx, endpoint, server, catchUpTimeout); err != nil {
 				r.recordFailure(server, err)
 			}

@@ -46,6 +46,8 @@ type Session struct {
 	directory *operator.Directory
 	// initialCatalog is the catalog before the command's changes.
 	initialCatalog *catalog.Catalog
+	// initialResults has the answers of its servers.
+	initialResults []catalogsync.Result
 	// offeredChain is the highest branch at the last exchange, which ended at askTime.
 	offeredChain *changelog.Chain
 	askTime      time.Time
@@ -70,6 +72,7 @@ func (s *Session) Reconcile(ctx context.Context, timeout time.Duration) (err err
 	for isRepeated := true; isRepeated; { // A server that refuses the key sends the catalog that revokes it.
 		key := directory.SelectClientKey()
 		err = replica.Reconcile(ctx, key, directory.ListStateDirectories())
+		s.initialResults = replica.ListResults()
 		isRepeated = err == nil && directory.SelectClientKey().DeviceKey() != key.DeviceKey()
 	}
 	s.initialCatalog, s.offeredChain, s.askTime = directory.Catalog(), directory.Log.Highest(), time.Now()
@@ -131,9 +134,12 @@ func (s *Session) Finish(ctx context.Context) error {
 		current.EgressStart.ComputeOffset() != previous.EgressStart.ComputeOffset())
 	isLimitLower := isTotalLower || current.Budget < previous.Budget || !slices.Equal(current.Origins, previous.Origins)
 	mayResume := s.config.ShouldWakeServers || previous.EgressLimit != 0 && current.EgressLimit != previous.EgressLimit
+	if err := s.Replica.PushLog(ctx, s.directory.SelectClientKey(), s.listDelistedServers()); err != nil {
+		return err
+	}
 	if mayResume { // A server that has stopped sending accepts no connection.
 		catalogsync.SendFragments(ctx, current, s.ListSilentServers())
-	} else if wereSilent := s.directory.AreServersSilent && time.Since(s.askTime) < minAskInterval; !isLimitLower && (wereSilent || !s.HasChange()) {
+	} else if !isLimitLower && (s.wereAllJustSilent() || !s.HasChange()) {
 		return nil
 	}
 	if err := s.Deliver(ctx, catalogsync.NewDocument(current)); err != nil || !isLimitLower {
@@ -143,6 +149,22 @@ func (s *Session) Finish(ctx context.Context) error {
 		return nil
 	}
 	return s.Deliver(ctx, catalogsync.NewDocument(s.directory.Catalog()))
+}
+
+// listDelistedServers returns the servers that have answered at an address which the command has removed. No later command
+// dials that address, and a server that is to move listens at its new one only once it has the change.
+func (s *Session) listDelistedServers() (servers []catalogsync.Server) {
+	for _, result := range s.initialResults {
+		if result.Status != nil && !slices.Contains(catalogsync.ListServers(s.directory.Catalog(), result.Server.Role), result.Server) {
+			servers = append(servers, result.Server)
+		}
+	}
+	return servers
+}
+
+func (s *Session) wereAllJustSilent() bool {
+	mayAnswer := func(result catalogsync.Result) bool { return !result.IsAsked || result.Status != nil }
+	return time.Since(s.askTime) < minAskInterval && !slices.ContainsFunc(s.Replica.ListResults(), mayAnswer)
 }
 
 // confirmShares signs which origins have confirmed the last delivery.
@@ -183,14 +205,14 @@ func (s *Session) DescribeUnconfirmed() string {
 		}
 	}
 	switch list := strings.Join(unconfirmed, ", "); {
-	case len(unconfirmed) > 0 && len(unconfirmed) == len(results):
+	case len(s.directory.Log.ListBranches()) > 1:
+		return strings.TrimSuffix(`The change log has forked, so the newest change may not be in force until you run "pollen recover"; not confirmed: `+list, "; not confirmed: ") + "."
+	case len(unconfirmed) == 0:
+		return ""
+	case len(unconfirmed) == len(results):
 		return "No server has confirmed the newest change, so it may not be in force: " + list +
 			`. A server that runs from this directory, or reads its bucket, takes it by itself; for any other, run "pollen apply" once one answers.`
-	case len(unconfirmed) > 0:
-		return "Not every server has confirmed the newest change: " + list + ". Those keep the former state until they reach one that has."
-	case len(s.directory.Log.ListBranches()) > 1:
-		return `Not every server has confirmed the newest change: one has another branch of the change log, so run "pollen recover".`
 	default:
-		return ""
+		return "Not every server has confirmed the newest change: " + list + ". Those keep the former state until they reach one that has."
 	}
 }
