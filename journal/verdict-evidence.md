@@ -46,3 +46,8 @@ That alone left unknowns in 5 of about 75 histories without faults (simulated): 
 
 The registration log first drew its ID from the host's seeded entropy. That shifted the coordinators' later draws, and `TestRevocationSpreadsWithoutServers/idle` failed 12 of 40 runs (simulated). The suspect was the
 new rule that drops overtaken reports, but it failed 5 of 30 without that rule. With another source for the ID it failed 0 of 30, and 0.5.0 failed 1 of 30, so the test depends on which members become sentinels.
+
+## Checks
+
+- Real servers and emulated members, one run: two `serve` from issued keys, ten packs, 120,000 invitations of which 8,000 were used, and a clean restart and a kill of each server while those arrived. Both dashboards had 8,000 on time and no unknown for every pack.
+- The state files that 0.5.0 saved at the end of its 55 histories of one member all gave the same outcome under this code.

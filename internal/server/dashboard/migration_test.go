@@ -28,3 +28,22 @@ func TestUpgradeKeepsTheOutcomeOfAnAbsentMemberBeforeTheFirstPage(t *testing.T) 
 		f.expectOutcomes(t, expected)
 	}
 }
+
+// 0.5.0 has written the file. It called a member late that was replaced while it was cut off, which is now unknown.
+func TestVerdictThatVersion0_5HasClosedStays(t *testing.T) {
+	t.Parallel()
+	f := newDeadlineFixture(t, 1)
+	f.replaceMember(1)
+	data, err := os.ReadFile("testdata/closed-verdict-0.5.0")
+	if err == nil {
+		err = os.WriteFile(f.config.StatePath, data, 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.jumpTo(200)
+	f.record.IsFirstStart, f.record.StartTime, f.isCutOff = false, f.now.Unix(), true
+	f.openDashboard(t, f.config.StatePath)
+	f.runUntil(205)
+	f.expectOutcomes(t, OutcomeLate)
+}
