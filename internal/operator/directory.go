@@ -155,8 +155,8 @@ func openWithReader(path string, storage changelog.Storage, readLog func(*Direct
 	directory.serverKey, directory.Config, directory.configText = serverKey, files.Config, files.configText
 	if authority != nil && authority.PublicKey().Equal(serverKey.OperatorKey()) {
 		directory.keys = changelog.NewOperatorKeys(authority)
-	} else if key, _ := os.ReadFile(directory.getPath(PrivateDirectoryName, namesKeyFileName)); len(key) == embargo.KeySize {
-		directory.keys = changelog.NewReaderKeys(embargo.Key(key))
+	} else if keys := directory.ReadNamesKey(); keys != nil {
+		directory.keys = keys
 	} else if key, err := LoadShopKey(path); err == nil {
 		directory.keys = changelog.NewReaderKeys(key.personal)
 	}
@@ -185,6 +185,14 @@ func (d *Directory) LoadAuthority() (*identity.Authority, error) {
 		return nil, fmt.Errorf("%s is the key of another operator directory", d.getPath(PrivateDirectoryName, authorityFileName))
 	}
 	return authority, err
+}
+
+// ReadNamesKey returns the keys that decrypt the labels, or nil if the directory has no such file now.
+func (d *Directory) ReadNamesKey() *changelog.Keys {
+	if key, _ := os.ReadFile(d.getPath(PrivateDirectoryName, namesKeyFileName)); len(key) == embargo.KeySize {
+		return changelog.NewReaderKeys(embargo.Key(key))
+	}
+	return nil
 }
 
 func (d *Directory) saveNamesKey() error {

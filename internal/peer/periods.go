@@ -47,10 +47,8 @@ func (h *packHistory) classifyProgress(pack packProgress, takedowns []catalog.Ta
 	if h.Content != content && files.WerePendingRemoved { // The store marks a removed file like one whose takedown was cancelled.
 		return period, false
 	}
-	if stall := pack.getReportedStall(); stall.IsStorageFault() {
-		// Without space or a free path a member can neither decrypt nor fetch a removed file again, but it loses nothing.
-		last, isHarmless := h.getLastPeriod(), stall == wire.StallDiskFull || stall == wire.StallNameConflict
-		if isHarmless && last.Content == content && (pack.countMissingBytes() == 0 || h.isRefetching(pack)) {
+	if pack.getReportedStall().IsStorageFault() {
+		if last := h.getLastPeriod(); last.Content == content && h.hasLostNothing(pack) {
 			period.Content, period.TakedownIDs = content, last.TakedownIDs
 		}
 		return period, true
@@ -89,6 +87,12 @@ func (h *packHistory) classifyProgress(pack packProgress, takedowns []catalog.Ta
 	}
 	period.Content = content
 	return period, true
+}
+
+// hasLostNothing reports whether the storage fault of pack only keeps the member from decrypting, or from fetching a removed file again.
+func (h packHistory) hasLostNothing(pack packProgress) bool {
+	stall := pack.getReportedStall()
+	return (stall == wire.StallDiskFull || stall == wire.StallNameConflict) && (pack.countMissingBytes() == 0 || h.isRefetching(pack))
 }
 
 // updateIndexes counts a newly omitted file as removed if the member had it: in a completed version, or in the last period.

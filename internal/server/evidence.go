@@ -23,7 +23,7 @@ func (p *Process) openRegistrations() {
 	if p.registrations, err = coordinator.OpenRegistrationLog(p.config.Host, served.stateDirectory, name, isFirstStart); err != nil {
 		p.config.Logger.Warn("after a crash, members that never join will have no outcome", "error", err)
 	}
-	if p.registrations.WasIncomplete() {
+	if p.registrations.WasIncomplete() || p.config.Directory.CheckCaughtUp() != nil {
 		p.replica.RecordPossibleLoss()
 	}
 }

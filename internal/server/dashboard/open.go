@@ -21,6 +21,7 @@ import (
 	"pollen/internal/operator/state"
 	"pollen/internal/platform/host"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
@@ -243,12 +244,26 @@ type peopleCache struct {
 	mutex    sync.Mutex
 	revision string
 	people   People
+	// lateKeys is a key for the names that has appeared since the directory was opened, and lateView the log as read with it.
+	lateKeys *changelog.Keys
+	lateView *state.View
 }
 
 func (c *peopleCache) loadPeople() (People, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	current := c.directory.State()
+	if c.lateKeys == nil && !c.directory.HasPersonalKey() {
+		c.lateKeys, c.lateView, c.revision = c.directory.ReadNamesKey(), &state.View{}, ""
+	}
+	if c.lateKeys != nil {
+		view, err := c.lateView.Advance(c.directory.Catalogs.OperatorKey(), c.lateKeys, c.directory.Log.Highest())
+		if err != nil {
+			c.lateKeys = nil // The operator may replace the file.
+			return People{}, fmt.Errorf("read the members' names with private/names.key: %w", err)
+		}
+		c.lateView, current = view, &view.State
+	}
 	if revision := fmt.Sprint(current.Revisions[state.LabelsRevision]); revision != c.revision {
 		c.revision, c.people = revision, NewPeople(roster.CollectLabels(current), roster.CollectNames(current))
 		c.people.AddColumns(current.Labels)

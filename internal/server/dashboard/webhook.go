@@ -83,12 +83,8 @@ type alertFilter struct{ previous, firing map[string]string }
 func (f *alertFilter) applyCheck(alerts, subjects []string) {
 	current, firing, keyCounts := map[string]string{}, map[string]string{}, map[string]int{}
 	for _, alert := range alerts {
-		key := numberPattern.ReplaceAllString(alert, "")
-		for _, subject := range subjects {
-			if strings.Contains(alert, subject) {
-				key += subject
-			}
-		}
+		named := slices.DeleteFunc(slices.Clone(subjects), func(subject string) bool { return !strings.Contains(alert, subject) })
+		key := numberPattern.ReplaceAllString(alert, "") + strings.Join(named, "")
 		keyCounts[key]++ // Two alerts may still differ only in numbers.
 		current[fmt.Sprint(key, keyCounts[key])] = alert
 	}
