@@ -49,7 +49,7 @@ func NewSchedule(directory *operator.Directory) *Schedule {
 func (s *Schedule) ReleaseDueKeys(wallTime time.Time) (err error) {
 	s.startWallTime = cmp.Or(s.startWallTime, wallTime)
 	var due []catalog.Embargo
-	current, checkWitnesses := s.directory.Catalog(), s.beginChecks()
+	current, checkWitnesses := s.directory.Catalog(), s.beginChecks(wallTime)
 	for index, entry := range current.Embargoes {
 		if !entry.IsDue(wallTime) {
 			s.awaitedTimes[entry.ID] = entry.Time
@@ -76,7 +76,7 @@ func (s *Schedule) ReleaseDueKeys(wallTime time.Time) (err error) {
 }
 
 // beginChecks returns Witnesses.checkRelease for one call of ReleaseDueKeys, which asks the servers and the bucket at most once. It drops the wait of each key that it does not get.
-func (s *Schedule) beginChecks() func(catalog.Embargo) error {
+func (s *Schedule) beginChecks(wallTime time.Time) func(catalog.Embargo) error {
 	if s.Witnesses == nil {
 		return func(catalog.Embargo) error { return nil }
 	}
@@ -85,7 +85,7 @@ func (s *Schedule) beginChecks() func(catalog.Embargo) error {
 	return func(entry catalog.Embargo) error {
 		key := scheduledKey{entry.ID, entry.Time}
 		wait := formerWaits[key]
-		err := s.Witnesses.checkRelease(time.Unix(entry.Time, 0), &wait, askServers, readBucket)
+		err := s.Witnesses.checkRelease(time.Unix(entry.Time, 0), wallTime, &wait, askServers, readBucket)
 		s.holdWaits[key] = wait
 		return err
 	}

@@ -61,13 +61,14 @@ func (w *Witnesses) KeepServers(servers []string) {
 }
 
 // checkClocks returns an error unless more machines, this one included, have reached releaseTime than have not.
-func (w *Witnesses) checkClocks(releaseTime time.Time) error {
+// One that is within clockTolerance of wallTime, which is this one's, counts as having reached it.
+func (w *Witnesses) checkClocks(releaseTime, wallTime time.Time) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	reached, behind := map[string]bool{w.ownMachine: true}, map[string]bool{}
 	var slowServers []string
 	for server, clock := range w.clocks {
-		if clock.bootTime.Add(w.readLocalTime() + clockTolerance).Before(releaseTime) {
+		if now := clock.bootTime.Add(w.readLocalTime()); now.Before(releaseTime) && now.Add(clockTolerance).Before(wallTime) {
 			behind[clock.machine], slowServers = true, append(slowServers, server)
 		} else {
 			reached[clock.machine] = true
@@ -83,8 +84,8 @@ func (w *Witnesses) checkClocks(releaseTime time.Time) error {
 // askServers and readBucket stand for the fields with those names.
 //
 // The wait begins when the clocks agree. It ends with evidence from then on, or else with one more attempt after Delay.
-func (w *Witnesses) checkRelease(releaseTime time.Time, wait *holdWait, askServers, readBucket func() bool) error {
-	if now := w.readLocalTime(); w.checkClocks(releaseTime) == nil && !wait.hasEnded {
+func (w *Witnesses) checkRelease(releaseTime, wallTime time.Time, wait *holdWait, askServers, readBucket func() bool) error {
+	if now := w.readLocalTime(); w.checkClocks(releaseTime, wallTime) == nil && !wait.hasEnded {
 		if !wait.hasBegun {
 			*wait = holdWait{start: now, hasBegun: true, hasAllAnswers: askServers()}
 		} else if wait.hasEnded = now-wait.start >= Delay; wait.hasEnded && !wait.hasAllAnswers {
@@ -92,7 +93,7 @@ func (w *Witnesses) checkRelease(releaseTime time.Time, wait *holdWait, askServe
 		}
 		wait.hasReadBucket = wait.hasReadBucket || w.ReadBucket == nil || readBucket()
 	}
-	switch err := w.checkClocks(releaseTime); {
+	switch err := w.checkClocks(releaseTime, wallTime); {
 	case err != nil:
 		*wait = holdWait{}
 		return err

@@ -25,8 +25,8 @@ func TestReleaseWaitsForTheOtherServers(t *testing.T) {
 	}{
 		"alone":                        {nil, 0},
 		"agreeing":                     {[]otherServer{{machine: "b", lag: time.Second}}, 0},
-		"clock ahead":                  {[]otherServer{{machine: "b", lag: 203 * time.Second}}, 200 * time.Second},
-		"clock ahead of a silent one":  {[]otherServer{{machine: "b", lag: 203 * time.Second, silenceEnd: never}}, 200*time.Second + keyrelease.Delay},
+		"clock ahead":                  {[]otherServer{{machine: "b", lag: 200 * time.Second}}, 200 * time.Second},
+		"clock ahead of a silent one":  {[]otherServer{{machine: "b", lag: 200 * time.Second, silenceEnd: never}}, 200*time.Second + keyrelease.Delay},
 		"two processes of one machine": {[]otherServer{{machine: "a"}, {machine: "b", lag: time.Hour}}, never},
 		"one slow clock of three":      {[]otherServer{{machine: "b"}, {machine: "c", lag: time.Hour}}, 0},
 		"silent":                       {[]otherServer{{machine: "b", silenceEnd: never}}, keyrelease.Delay},
