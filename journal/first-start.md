@@ -64,7 +64,7 @@ Real processes on loopback, one member, three cores of a busy machine, and a pro
 
 ## Limits
 
-- A build that passes its trial and fails with a network is not rolled back. It reports no success, so the permits admit few members at a time, but nothing halts it.
+- A trial shows no fault that needs the network. [A probation](probation.md) follows it.
 - Members that share a program each report its failure, although only one has tried it.
 - On Windows, `pollen.exe` stays old while only `Start Pollen.exe` runs the member. Its other commands may then refuse the converted state.
 - No real Windows, antivirus program, loss of power or systemd has run an update. Under systemd the process ID stays, which the tests check.

@@ -33,6 +33,8 @@ const (
 	noPort443Usage = "do not listen on port 443 too, for members behind firewalls"
 )
 
+var errIncomplete = errors.New("the pack is not complete")
+
 func newJoinCommand() *cobra.Command {
 	var options peer.Config
 	var uploadLimit units.Rate
@@ -139,7 +141,7 @@ func joinSwarm(ctx context.Context, options peer.Config, installer *install.Inst
 	player.Attach(member, options.Logger)
 	stopTuning := wait.StartTask(ctx, member.TuneRuntime)
 	stopProgress := wait.StartTask(ctx, func(ctx context.Context) { showProgress(ctx, member, output) })
-	err = installer.Supervise(ctx, member.HasAudience, member.Run)
+	err = installer.Supervise(ctx, member, member.Run)
 	stopTuning()
 	stopProgress()
 	if errors.Is(err, peer.ErrStateLost) {
@@ -157,9 +159,9 @@ func joinSwarm(ctx context.Context, options peer.Config, installer *install.Inst
 	case !options.ExitOnComplete || status.IsComplete():
 		return nil
 	case status.IsPartial() && status.SkippedFileCount == status.TakenDownCount:
-		return fmt.Errorf("the pack is not complete, because the organizer has taken down %d files; all others are finished", status.TakenDownCount)
+		return fmt.Errorf("%w, because the organizer has taken down %d files; all others are finished", errIncomplete, status.TakenDownCount)
 	case status.IsPartial():
-		return fmt.Errorf("the pack is not complete, because %d files are skipped or removed%s; all others are finished",
+		return fmt.Errorf("%w, because %d files are skipped or removed%s; all others are finished", errIncomplete,
 			status.SkippedFileCount-status.TakenDownCount, describeTakenDownFiles(status.TakenDownCount))
 	case ctx.Err() != nil:
 		return fmt.Errorf("stopped before the pack was complete: %w", ctx.Err())

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pollen/internal/peer"
 	"pollen/internal/peer/install"
 )
 
@@ -37,7 +38,7 @@ func main() {
 	cobra.MousetrapHelpText = "" // A double click in Windows Explorer is the normal start.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
-	os.Exit(executeCommand(ctx, root))
+	os.Exit(executeCommand(install.FollowParent(ctx), root))
 }
 
 // executeCommand runs the command line and maps its outcome to an exit code.
@@ -60,6 +61,9 @@ func executeCommand(ctx context.Context, root *cobra.Command) int {
 	}
 	fmt.Fprintf(root.ErrOrStderr(), "pollen: %v\n", err)
 	showErrorDialog(err)
+	if install.HasParent() && (errors.Is(err, peer.ErrReplaced) || errors.Is(err, peer.ErrRevoked) || errors.Is(err, errIncomplete)) {
+		return install.ExitNotAtFault
+	}
 	return exitFailure
 }
 

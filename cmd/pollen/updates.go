@@ -38,7 +38,7 @@ func restartIfUpdated(ctx context.Context, installer *install.Installer, result 
 	case ctx.Err() != nil:
 		return nil
 	}
-	return installer.Restart(environment...)
+	return installer.Restart(ctx, environment...)
 }
 
 func newAutoUpdateCommand() *cobra.Command {

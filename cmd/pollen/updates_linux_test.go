@@ -51,7 +51,7 @@ func (r testReleases) buildProgram(version, initialization string, linkerFlags .
 	}
 	encoded, _ := json.Marshal(overlay)
 	requireNoError(r.t, os.WriteFile(filepath.Join(directory, "overlay.json"), encoded, 0o600))
-	requireNoError(r.t, os.WriteFile(filepath.Join(directory, "injected.go"), fmt.Appendf(nil, "package main\nfunc init() { %s }\n", initialization), 0o600))
+	requireNoError(r.t, os.WriteFile(filepath.Join(directory, "injected.go"), fmt.Appendf(nil, "package main\nimport \"os\"\nvar getenv = os.Getenv\nfunc init() { %s }\n", initialization), 0o600))
 	if output, err := command.CombinedOutput(); err != nil {
 		r.t.Fatalf("build %s: %v\n%s", version, err, output)
 	}
@@ -172,6 +172,22 @@ func TestMembersUpdateToARealBuild(t *testing.T) {
 	for _, program := range []testProgram{shared, optedOut, packaged, page} {
 		program.Close()
 	}
+	swarm.checkPromises()
+}
+
+func TestMemberReturnsFromABuildThatFailsAfterItsTrialAndTakesALowerOne(t *testing.T) {
+	longtest.Require(t)
+	t.Parallel()
+	releases, swarm := createTestReleases(t), startTestSwarm(t, 1e5, 1)
+	program, member := releases.installProgram(releases.buildProgram("1.0.0", "")), swarm.Members[0]
+	program.startMember(swarm, member)
+	swarm.waitForProgram(member, "Pollen 1.0.0")
+	releases.publishProgram(swarm, "11.0.0", releases.buildProgram("11.0.0", `if getenv("POLLEN_START") == "restart" { panic("with a network") }`))
+	swarm.waitForProgram(member, "Pollen 1.0.0: version 11.0.0 did not start on this computer (exit status 2 after")
+	assertContains(t, program.runCommand(t, "--version"), "version 1.0.0")
+	releases.publishProgram(swarm, "1.1.0", releases.buildProgram("1.1.0", ""))
+	swarm.waitForProgram(member, "Pollen 1.1.0")
+	program.Close()
 	swarm.checkPromises()
 }
 

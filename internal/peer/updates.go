@@ -28,7 +28,7 @@ func (p *Peer) createUpdater() *update.Updater {
 			Endpoint: p.endpoint, Member: member, Host: config.Host, Trace: p.trace, Logger: config.Logger,
 			GetRegistrationTime: p.discovery.GetRegistrationTime, AwaitUplink: p.viewer.AdmitPackBlock,
 		},
-		IsPaused: p.isUpdatePaused, Logger: config.Logger,
+		IsPaused: p.isUpdatePaused, IsSpaceNeeded: p.isBuildSpaceNeeded, Logger: config.Logger,
 		OnChange: func() { p.discovery.NotifyChange(); p.statusChanged.Notify() },
 	})
 }
@@ -38,4 +38,28 @@ func (p *Peer) isUpdatePaused() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.isPausedByMember.Load() || slices.ContainsFunc(p.packs, (*memberPack).isPlayedLocked)
+}
+
+// isBuildSpaceNeeded implements update.Config.IsSpaceNeeded. A build yields only to the packs that fit without it, and
+// not if the member can fetch none without the update, so that a disk which is too small anyway postpones no update.
+func (p *Peer) isBuildSpaceNeeded(heldBytes, totalBytes int64) bool {
+	if p.Notice().IsOutdated || p.discovery.HasOtherWireVersion() {
+		return false
+	}
+	_, packs := p.readProgress((*download.Download).Status)
+	for index, pack := range packs {
+		if pack.countMissingBytes() == 0 {
+			continue
+		}
+		spareBytes, err := p.measureSpareSpace(packs[:index+1], totalBytes)
+		if spareBytes += heldBytes; err == nil && spareBytes >= 0 && spareBytes < totalBytes {
+			return true
+		}
+	}
+	return false
+}
+
+// HasCoordinator reports whether the member has a session, or a coordinator has answered with another wire version.
+func (p *Peer) HasCoordinator() bool {
+	return p.discovery.IsRegistered() || p.discovery.HasOtherWireVersion()
 }

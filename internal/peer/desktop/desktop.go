@@ -25,6 +25,8 @@ type Program struct {
 	LoginArguments []string
 	// LinkArguments open an invitation link that follows them. Without any, the program does not register for links.
 	LinkArguments []string
+	// IsDistrusted, unless nil, reports whether a copy of a version must be replaced even by an older one.
+	IsDistrusted func(buildversion.Version) bool
 	// Power may be nil, which lets the computer sleep.
 	Power Power
 }

@@ -67,7 +67,8 @@ func (p Program) installProgram() (executable string, err error) {
 		return executable, disk.WriteFile(versionPath, []byte(p.Version), 0o644)
 	}
 	installedVersion, _ := os.ReadFile(versionPath) // It is absent before the first copy.
-	if _, err := os.Stat(executable); err == nil && p.Version.IsOlderThan(buildversion.Version(installedVersion)) {
+	isDistrusted := p.IsDistrusted != nil && p.IsDistrusted(buildversion.Version(installedVersion))
+	if _, err := os.Stat(executable); err == nil && p.Version.IsOlderThan(buildversion.Version(installedVersion)) && !isDistrusted {
 		return executable, nil
 	}
 	err = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {

@@ -99,19 +99,24 @@ func (programFileSystem) Rename(oldPath, newPath string) error {
 
 // writeStagedFile leaves a synced file that matches build, or none.
 func (i *Installer) writeStagedFile(build *release.Build, content io.Reader) error {
-	i.removeStagedFile() // A process may still run from it.
-	file, err := i.fileSystem.OpenFile(i.getStagedPath(), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o755)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(io.NewOffsetWriter(file, 0), io.LimitReader(content, build.Size+1))
-	if err = errors.Join(err, file.Close()); err == nil {
+	err := i.copyToStagedFile(io.LimitReader(content, build.Size+1))
+	if err == nil {
 		err = i.verifyStagedFile(build)
 	}
 	if err != nil {
 		i.removeStagedFile()
 	}
 	return err
+}
+
+func (i *Installer) copyToStagedFile(content io.Reader) error {
+	i.removeStagedFile() // A process may still run from it.
+	file, err := i.fileSystem.OpenFile(i.getStagedPath(), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o755)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.NewOffsetWriter(file, 0), content)
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // verifyStagedFile also syncs the file, because the process that wrote it last may have been killed before its sync.

@@ -1,10 +1,11 @@
 // Package install replaces a member's program with a newer build.
 //
 // A build is staged beside the program, makes its first start as a trial that changes nothing, and is then
-// accepted or rejected. These invariants hold after a kill or a loss of power at any point:
+// accepted or rejected. An accepted build then has a probation. These invariants hold after a kill or a loss of power at any point:
 //
 //   - The program's path has a whole build that is either the installed one or has passed a trial.
-//     The path changes only by one rename of a synced file, and never to an older version.
+//     The path changes only by one rename of a synced file. It returns to an older version only if the newer one has
+//     failed its probation, and the older one passes a trial on the state that this has left.
 //   - A build that is not accepted has neither written nor sent anything, so a rejection restores nothing.
 //   - A recorded failure is permanent. An interrupted trial is no failure.
 //
@@ -65,7 +66,10 @@ type machine struct {
 	runTrial            func(ctx context.Context, path string, expected buildversion.Version) error
 	checkOwner          func(directory string) error
 	checkProgram        func(path string) error
-	pollInterval        time.Duration
+	// runningFile reads the running build after its path is replaced. It is nil where locksRunningProgram.
+	runningFile  io.ReaderAt
+	exitProcess  func(code int)
+	pollInterval time.Duration
 }
 
 type state struct {
@@ -73,12 +77,15 @@ type state struct {
 	isUnwritable bool
 	// staged is known to this process only, so that a restart needs the coordinator's permit again.
 	staged *release.Build
+	// permitTime is when a coordinator last permitted staged.
+	permitTime time.Time
 	// accepted is the newest build that the program's path starts.
 	accepted program
 	activity Activity
 	problem  error // of the last attempt at a trial, if it was not the build's fault
 	// retryTime is the earliest start of the next trial, and playTime the last at which something was playing.
 	retryTime, playTime time.Time
+	firstRun
 }
 
 // program is an executable file.
@@ -93,7 +100,14 @@ func Open(config Config) (*Installer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("find the running program: %w", err)
 	}
-	return newInstaller(config, newMachine(executable, findTrustedOwners(executable))), nil
+	i := newInstaller(config, newMachine(executable, findTrustedOwners(executable)))
+	if i.canUpdate() && !i.locksRunningProgram {
+		if file, err := os.Open(i.runningPath); err == nil { // It is closed with the process. Without it there is no rollback.
+			i.runningFile = file
+		}
+	}
+	i.startFirstRun(takeFirstRun(config.Program.Version))
+	return i, nil
 }
 
 // newMachine runs no file but the running one unless owners admits it.
@@ -106,7 +120,7 @@ func newMachine(executable string, owners trustedOwners) machine {
 	}
 	return machine{
 		fileSystem: programFileSystem{}, programPath: findProgramPath(executable), runningPath: getRunningPath(executable),
-		locksRunningProgram: runtime.GOOS == "windows", checkOwner: checkOwner, checkProgram: checkProgram,
+		locksRunningProgram: runtime.GOOS == "windows", checkOwner: checkOwner, checkProgram: checkProgram, exitProcess: os.Exit,
 		queryVersion: func(ctx context.Context, path string) (buildversion.Version, error) {
 			if err := checkProgram(path); err != nil {
 				return "", err
@@ -192,15 +206,21 @@ func (i *Installer) findCandidate(current state) (candidate program) {
 // Facts returns what the coordinator is told. It does no I/O.
 func (i *Installer) Facts() release.InstallFacts {
 	current := i.getState()
-	return release.InstallFacts{
-		IsEnabled: i.getMode(current) == ModeAutomatic, StagedVersion: i.findCandidate(current).version,
-		FailedVersion: current.failedVersion, FailureCause: current.failureCause,
-	}
+	facts := release.InstallFacts{IsEnabled: i.getMode(current) == ModeAutomatic, StagedVersion: i.findCandidate(current).version}
+	facts.FailedVersion, facts.FailureCause = current.findHighestFailure()
+	facts.NeedsPermit = facts.StagedVersion != "" && current.activity == ActivityAwaitingPermit
+	return facts
 }
 
-// Stage copies a build beside the program, for Supervise. It waits for another process that is using the
+// RenewPermit says that a coordinator has just permitted the staged build again.
+func (i *Installer) RenewPermit() {
+	i.changeState(func(s *state) { s.permitTime, s.activity = time.Now(), "" })
+}
+
+// Stage copies a build that a coordinator has just permitted beside the program, for Supervise. It waits for another process that is using the
 // directory, and does nothing if that has decided about the build meanwhile. The caller may retry after any error.
 func (i *Installer) Stage(ctx context.Context, build *release.Build, content io.Reader) error {
+	permitTime := time.Now()
 	build, err := i.config.Program.Accept(build.Signed())
 	if err != nil {
 		return err
@@ -209,12 +229,9 @@ func (i *Installer) Stage(ctx context.Context, build *release.Build, content io.
 	case i.getMode(current) != ModeAutomatic:
 		return fmt.Errorf("build %s is not installed, because the update mode is %q", build.Version, i.getMode(current))
 	case current.isRejected(build.Version):
-		return fmt.Errorf("build %s is not installed, because %s has failed its first start", build.Version, current.failedVersion)
+		return fmt.Errorf("build %s is not installed, because it has failed its first start", build.Version)
 	}
-	unlock, err := i.lockDirectory()
-	for errors.Is(err, disk.ErrLocked) && wait.Sleep(ctx, i.pollInterval/10) {
-		unlock, err = i.lockDirectory()
-	}
+	unlock, err := i.awaitDirectoryLock(ctx)
 	if err == nil {
 		defer unlock()
 		i.refreshState(ctx)
@@ -226,7 +243,7 @@ func (i *Installer) Stage(ctx context.Context, build *release.Build, content io.
 	if err != nil {
 		return fmt.Errorf("stage build %s: %w", build.Version, err)
 	}
-	i.changeState(func(s *state) { s.staged, s.problem = build, nil })
+	i.changeState(func(s *state) { s.staged, s.permitTime, s.activity, s.problem = build, permitTime, "", nil })
 	return nil
 }
 
@@ -262,4 +279,13 @@ func (i *Installer) lockDirectory() (unlock func(), err error) {
 		return nil, err
 	}
 	return func() { _ = lock.Close(); i.directoryMutex.Unlock() }, nil // The lock ends with its handle.
+}
+
+// awaitDirectoryLock is lockDirectory, but waits for another process until ctx is done.
+func (i *Installer) awaitDirectoryLock(ctx context.Context) (unlock func(), err error) {
+	unlock, err = i.lockDirectory()
+	for errors.Is(err, disk.ErrLocked) && wait.Sleep(ctx, i.pollInterval/10) {
+		unlock, err = i.lockDirectory()
+	}
+	return unlock, err
 }

@@ -19,6 +19,7 @@ import (
 	"pollen/internal/platform/buildversion"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/release"
 )
 
@@ -40,9 +41,9 @@ func requireNoError(t *testing.T, err error) {
 // fakeComputer runs no process. A program is a file with a version, a behaviour and padding.
 type fakeComputer struct {
 	*disktest.FS
-	t                   *testing.T
-	locksRunningProgram bool
-	isPlaying           atomic.Bool
+	t                    *testing.T
+	locksRunningProgram  bool
+	isPlaying, isOffline atomic.Bool
 	// beforeTrial, unless nil, may fail a trial of any build.
 	beforeTrial   func(context.Context) error
 	triedVersions []buildversion.Version
@@ -125,8 +126,19 @@ func (c *fakeComputer) stageBuild(installer *Installer, version buildversion.Ver
 func (c *fakeComputer) superviseFor(installer *Installer, duration time.Duration) error {
 	ctx, cancel := context.WithTimeout(context.Background(), duration)
 	defer cancel()
-	return installer.Supervise(ctx, c.isPlaying.Load, func(ctx context.Context) error { <-ctx.Done(); return nil })
+	return installer.Supervise(ctx, c, func(ctx context.Context) error {
+		for wait.Sleep(ctx, time.Second) {
+			if c.HasCoordinator() && installer.Facts().NeedsPermit {
+				installer.RenewPermit()
+			}
+		}
+		return nil
+	})
 }
+
+func (c *fakeComputer) HasAudience() bool { return c.isPlaying.Load() }
+
+func (c *fakeComputer) HasCoordinator() bool { return !c.isOffline.Load() }
 
 func (c *fakeComputer) expectOutcome(installer *Installer, expected error, expectedVersion buildversion.Version) {
 	c.t.Helper()

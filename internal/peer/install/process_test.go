@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -87,7 +88,12 @@ func runTestProgram(running release.Program, behavior string) error {
 	if TakeStart().IsTrial {
 		return PerformTrial(running.Version, func() error { return nil })
 	}
-	directory := os.Args[1]
+	if behavior == "online" {
+		panic("with a network")
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	ctx, directory := FollowParent(ctx), os.Args[1]
 	installer, err := Open(Config{Program: running, ProfileDirectory: filepath.Join(filepath.Dir(directory), "profile"), Logger: slog.Default()})
 	if err == nil {
 		err = installer.StartUpdatedCopy(context.Background())
@@ -99,18 +105,27 @@ func runTestProgram(running release.Program, behavior string) error {
 	_, _ = fmt.Sscan(os.Getenv(killVariable), &killer.remainingCount)
 	installer.fileSystem, installer.pollInterval = killer, 20*time.Millisecond
 	for err = ErrResume; errors.Is(err, ErrResume); {
-		err = installer.Supervise(context.Background(), func() bool { return false }, func(ctx context.Context) error { return runTestMember(ctx, installer, directory) })
+		err = installer.Supervise(ctx, testMember{}, func(ctx context.Context) error { return runTestMember(ctx, installer, directory) })
 	}
 	if errors.Is(err, ErrRestart) {
-		return installer.Restart()
+		return installer.Restart(ctx)
 	}
 	return err
 }
 
+type testMember struct{}
+
+func (testMember) HasAudience() bool { return false }
+
+func (testMember) HasCoordinator() bool { return true }
+
 func runTestMember(ctx context.Context, installer *Installer, directory string) error {
 	for offerPath := filepath.Join(directory, "offer"); wait.Sleep(ctx, 20*time.Millisecond); {
 		if _, err := os.Stat(filepath.Join(directory, "quit")); err == nil {
-			os.Exit(7)
+			os.Exit(exitInterrupted)
+		}
+		if installer.Facts().NeedsPermit {
+			installer.RenewPermit()
 		}
 		_ = os.WriteFile(filepath.Join(directory, "status"), fmt.Appendf(nil, "%s: %s", installer.Status().Version, installer.Status().Description), 0o600)
 		offered, _, err := readTrailer(offerPath)
@@ -237,8 +252,8 @@ func TestProcessesRejectBadBuildsAndRestartAsGoodOnes(t *testing.T) {
 		first.waitForStatus(string(version) + ": automatic updates are on")
 		second.waitForStatus(string(version) + ": automatic updates are on")
 	}
-	if actual := first.quitProcess(); actual != 7 {
-		t.Errorf("the caller got exit code %d, expected that of the new build, 7", actual)
+	if actual := first.quitProcess(); actual != exitInterrupted {
+		t.Errorf("the caller got exit code %d, expected that of the new build, 130", actual)
 	}
 	if actual := installation.readVersion(); actual != "3.0.0" {
 		t.Errorf("the program's path starts %s, expected 3.0.0", actual)

@@ -15,6 +15,8 @@ import (
 // StartSideBySideBuild does nothing, because a rename replaces even a running program.
 func StartSideBySideBuild(release.Program) {}
 
+func isDetached(release.Program) bool { return false }
+
 // executeProgram keeps the process ID, so a terminal, a desktop session or systemd sees no exit. It returns only after a failure.
 func executeProgram(path string, environment []string, _ release.Program) error {
 	return syscall.Exec(path, os.Args, environment)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"strings"
 
@@ -25,21 +26,30 @@ const (
 
 type records struct {
 	isOff bool
-	// failedVersion is the highest that has failed its trial, or empty.
-	failedVersion buildversion.Version
-	failureCause  string
+	// failures has the cause for each version that has failed its first start. It is replaced, never modified.
+	failures map[buildversion.Version]string
 }
 
-// isRejected also covers the versions before a failed one, which the operator has already superseded.
+// isRejected covers no other version, because a mistyped high one may be followed by a lower one.
 func (r records) isRejected(version buildversion.Version) bool {
-	return r.failedVersion != "" && !r.failedVersion.IsOlderThan(version)
+	_, hasFailed := r.failures[version]
+	return hasFailed
+}
+
+// findHighestFailure returns empty strings if there is none.
+func (r records) findHighestFailure() (highest buildversion.Version, cause string) {
+	for version := range r.failures {
+		if highest == "" || highest.IsOlderThan(version) {
+			highest = version
+		}
+	}
+	return highest, r.failures[highest]
 }
 
 // mergeRecords keeps a failure that could not be written.
 func (r *records) mergeRecords(stored records) {
-	if r.isOff = stored.isOff; stored.failedVersion != "" && !r.isRejected(stored.failedVersion) {
-		*r = stored
-	}
+	maps.Copy(stored.failures, r.failures)
+	*r = stored
 }
 
 func (i *Installer) listRecordDirectories() []string {
@@ -51,6 +61,7 @@ func (i *Installer) listRecordDirectories() []string {
 }
 
 func (i *Installer) readRecords() (found records) {
+	found.failures = map[buildversion.Version]string{}
 	for _, directory := range i.listRecordDirectories() {
 		names, _ := i.fileSystem.ListDirectory(directory) // It is absent before the first record.
 		for _, name := range names {
@@ -58,7 +69,7 @@ func (i *Installer) readRecords() (found records) {
 			version := buildversion.Version(strings.TrimSuffix(strings.TrimPrefix(name, failurePrefix), failureSuffix))
 			if name == getFailureFileName(version) && version.IsValid() && !found.isRejected(version) {
 				cause, _ := disk.ReadFile(i.fileSystem, filepath.Join(directory, name), maxRecordSize) // The name alone is the record.
-				found.failedVersion, found.failureCause = version, sanitizeCause(string(cause))
+				found.failures[version] = sanitizeCause(string(cause))
 			}
 		}
 	}
@@ -81,8 +92,14 @@ func (i *Installer) recordFailure(version buildversion.Version, cause string) (e
 	for _, directory := range i.listRecordDirectories() {
 		err = errors.Join(err, i.writeRecord(directory, getFailureFileName(version), cause))
 	}
-	i.changeState(func(s *state) { s.failedVersion, s.failureCause = version, cause })
+	i.changeState(func(s *state) { s.mergeRecords(records{s.isOff, map[buildversion.Version]string{version: cause}}) })
 	return err
+}
+
+// FindFailure returns the cause if version has failed its first start. It does no I/O.
+func (i *Installer) FindFailure(version buildversion.Version) (cause string, hasFailed bool) {
+	cause, hasFailed = i.getState().failures[version]
+	return cause, hasFailed
 }
 
 // SetEnabled turns updates on or off for every member that uses this program, and for the profile.

@@ -5,15 +5,20 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"pollen/internal/platform/disk"
 )
 
-// Restart continues as the accepted build, with the same arguments and additional variables. It returns only after a failure.
-func (i *Installer) Restart(environment ...string) error {
-	accepted := i.getState().accepted
-	err := i.executeProgram(accepted.path, slices.Concat(os.Environ(), environment, []string{startVariable + "=" + startRestart}))
+// Restart continues as the accepted build, with the same arguments and additional variables, until ctx is done. The build
+// is on probation, except where this process must exit so that the program can be replaced. It returns only after a failure.
+func (i *Installer) Restart(ctx context.Context, variables ...string) error {
+	accepted, environment := i.getState().accepted, append(os.Environ(), startVariable+"="+startRestart)
+	err := i.checkProgram(accepted.path)
+	if err == nil && isDetached(i.config.Program) {
+		err = i.executeProgram(accepted.path, append(environment, variables...))
+	} else if err == nil {
+		err = i.runOnProbation(ctx, accepted, environment, variables)
+	}
 	return fmt.Errorf("restart as version %s from %s: %w", accepted.version, accepted.path, err)
 }
 

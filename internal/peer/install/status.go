@@ -24,8 +24,9 @@ type Activity string
 
 // The activities.
 const (
-	ActivityDeferred Activity = "deferred" // until nothing is playing
-	ActivityTrial    Activity = "trial"
+	ActivityDeferred       Activity = "deferred" // until nothing is playing
+	ActivityAwaitingPermit Activity = "awaiting permit"
+	ActivityTrial          Activity = "trial"
 )
 
 // Status describes the program to its member.
@@ -65,8 +66,8 @@ func (i *Installer) Status() Status {
 	if status.NextVersion != "" {
 		status.Activity = current.activity
 	}
-	if status.Version.IsOlderThan(current.failedVersion) {
-		status.FailedVersion, status.FailureCause = current.failedVersion, current.failureCause
+	if version, cause := current.findHighestFailure(); status.Version.IsOlderThan(version) {
+		status.FailedVersion, status.FailureCause = version, cause
 	}
 	if current.problem != nil && status.NextVersion != "" {
 		status.Problem = sanitizeCause(current.problem.Error())
@@ -89,6 +90,8 @@ func (i *Installer) describeStatus(status Status) string {
 		return fmt.Sprintf("version %s is making its first start", status.NextVersion)
 	case status.Activity == ActivityDeferred:
 		return fmt.Sprintf("version %s starts once nothing is playing", status.NextVersion)
+	case status.Activity == ActivityAwaitingPermit:
+		return fmt.Sprintf("version %s starts once a server of the organizer confirms it", status.NextVersion)
 	case status.Problem != "":
 		return "an update is postponed: " + status.Problem
 	case status.NextVersion != "":

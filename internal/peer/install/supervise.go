@@ -17,6 +17,8 @@ const (
 	quietPeriod = 2 * time.Minute
 	// retryDelay follows a trial that decided nothing, because each stops the member.
 	retryDelay = 10 * time.Minute
+	// permitLifetime bounds how long after the operator has stopped a rollout a member can still begin its trial.
+	permitLifetime = 10 * time.Second
 )
 
 // The results of Supervise besides those of the member.
@@ -27,9 +29,17 @@ var (
 	ErrResume = errors.New("the member was stopped for a trial, and no build was accepted")
 )
 
-// Supervise returns the result of runMember, unless there is a candidate and isPlaying has been false for quietPeriod. It then
+// Member is the running peer.
+type Member interface {
+	// HasAudience reports whether a stop would interrupt a player.
+	HasAudience() bool
+	// HasCoordinator reports whether the member can get updates.
+	HasCoordinator() bool
+}
+
+// Supervise returns the result of runMember, unless there is a permitted candidate and member.HasAudience has been false for quietPeriod. It then
 // cancels runMember, makes the candidate's trial, and returns ErrRestart or ErrResume. Calls must not overlap.
-func (i *Installer) Supervise(ctx context.Context, isPlaying func() bool, runMember func(context.Context) error) error {
+func (i *Installer) Supervise(ctx context.Context, member Member, runMember func(context.Context) error) error {
 	if !i.canUpdate() {
 		return runMember(ctx)
 	}
@@ -39,7 +49,7 @@ func (i *Installer) Supervise(ctx context.Context, isPlaying func() bool, runMem
 	var unlock func()
 	stopWaiting := wait.StartTask(ctx, func(ctx context.Context) {
 		defer stopMember()
-		candidate, unlock = i.awaitCandidate(ctx, isPlaying)
+		candidate, unlock = i.awaitCandidate(ctx, member)
 	})
 	err := runMember(memberContext)
 	stopWaiting()
@@ -56,7 +66,7 @@ func (i *Installer) Supervise(ctx context.Context, isPlaying func() bool, runMem
 	defer stopTrial()
 	defer wait.StartTask(trialContext, func(ctx context.Context) {
 		defer stopTrial()
-		for !isPlaying() && wait.Sleep(ctx, i.pollInterval/10) {
+		for !member.HasAudience() && wait.Sleep(ctx, i.pollInterval/10) {
 		}
 	})()
 	isAccepted, err := i.tryCandidate(trialContext, candidate)
@@ -73,13 +83,16 @@ func (i *Installer) Supervise(ctx context.Context, isPlaying func() bool, runMem
 }
 
 // awaitCandidate returns with what prepareCandidate has locked, or with a nil unlock when ctx is done.
-func (i *Installer) awaitCandidate(ctx context.Context, isPlaying func() bool) (candidate program, unlock func()) {
-	for wait.Sleep(ctx, wait.UntilTick(i.pollInterval)) {
+func (i *Installer) awaitCandidate(ctx context.Context, member Member) (candidate program, unlock func()) {
+	for contactCount := 0; i.judgeFirstRun(member, contactCount) && wait.Sleep(ctx, wait.UntilTick(i.pollInterval)); {
+		if contactCount++; !member.HasCoordinator() {
+			contactCount = 0
+		}
 		i.refreshState(ctx)
 		if i.locksRunningProgram {
 			i.removeSupersededBuilds()
 		}
-		if isPlaying() {
+		if member.HasAudience() {
 			i.changeState(func(s *state) { s.playTime = time.Now() })
 		}
 		current := i.getState()
@@ -88,11 +101,18 @@ func (i *Installer) awaitCandidate(ctx context.Context, isPlaying func() bool) (
 		}
 		if time.Since(current.playTime) < quietPeriod {
 			i.changeState(func(s *state) { s.activity = ActivityDeferred })
+		} else if i.findCandidate(current).path == i.getStagedPath() && !isPermitCurrent(current.permitTime) {
+			i.changeState(func(s *state) { s.activity = ActivityAwaitingPermit })
 		} else if candidate, unlock = i.prepareCandidate(ctx); unlock != nil {
 			return candidate, unlock
 		}
 	}
 	return program{}, nil
+}
+
+// isPermitCurrent also reads the wall clock, because the monotonic one may stop while the computer sleeps.
+func isPermitCurrent(permitTime time.Time) bool {
+	return max(time.Since(permitTime), time.Since(permitTime.Round(0)).Abs()) < permitLifetime
 }
 
 // prepareCandidate locks and verifies a staged build. unlock is nil if no trial is possible now.

@@ -109,7 +109,7 @@ func (s *supervisor) runPeer(ctx context.Context, current settings, invitation *
 	}
 	s.setPeer(member, nil)
 	defer wait.StartTask(ctx, member.TuneRuntime)()
-	return s.config.getInstaller().Supervise(ctx, member.HasAudience, func(ctx context.Context) error { return s.runToEnd(ctx, member) })
+	return s.config.getInstaller().Supervise(ctx, member, func(ctx context.Context) error { return s.runToEnd(ctx, member) })
 }
 
 // runToEnd runs the current peer, after which there is none.

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"pollen/internal/peer/download"
@@ -87,7 +88,7 @@ func (u *Updater) openStoredBuilds(ctx context.Context) error {
 func (u *Updater) openStoredBuild(ctx context.Context, name string) error {
 	fileSystem, directory := u.config.Download.Host.FS(), filepath.Join(u.config.Directory, name)
 	signed, err := disk.ReadFile(fileSystem, filepath.Join(directory, rolloutFileName), wire.MaxRolloutBytes)
-	if disk.IsMediumError(err) {
+	if isSystemFault(err) {
 		return err
 	}
 	rollout, _ := release.DecodeRollout(u.config.OperatorKey, signed) // It is nil for a directory that was being created or deleted.
@@ -114,7 +115,13 @@ func (u *Updater) createBuild(ctx context.Context) error {
 	return u.openBuild(ctx, offer)
 }
 
-// openBuild deletes a store that it cannot open, unless the disk is full or failing.
+// isSystemFault reports whether err, such as a lack of descriptors or a scanner's open file, says nothing about a store's contents.
+func isSystemFault(err error) bool {
+	isAbsent := errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+	return errors.Is(err, space.ErrNoSpace) || disk.IsMediumError(err) || !isAbsent && (errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError)))
+}
+
+// openBuild deletes a store that is damaged. It keeps one after a fault of the system, because a partner may be owed a piece of it.
 func (u *Updater) openBuild(ctx context.Context, offer *release.Offer) (err error) {
 	name, config := formatDirectoryName(offer), u.config.Download
 	stored := &storedBuild{config: &u.config, directory: filepath.Join(u.config.Directory, name), header: offer.Manifest}
@@ -124,7 +131,7 @@ func (u *Updater) openBuild(ctx context.Context, offer *release.Offer) (err erro
 		config.BudgetRate = float64(max(u.getServers().Budget, 1))
 	}
 	if stored.download, err = download.Open(config); err != nil {
-		if !errors.Is(err, space.ErrNoSpace) && !disk.IsMediumError(err) {
+		if !isSystemFault(err) {
 			err = errors.Join(err, stored.removeFiles())
 		}
 		return fmt.Errorf("open the store of build %s: %w", offer.Build.Version, err)
@@ -141,12 +148,12 @@ func (u *Updater) openBuild(ctx context.Context, offer *release.Offer) (err erro
 func (u *Updater) retireBuilds(ctx context.Context, phase wire.UpdatePhase) {
 	offered := u.findOfferedBuild()
 	for name, stored := range u.stored {
-		if stored == offered && phase == wire.UpdateDownloading {
+		if stored == offered && phase == wire.UpdateDownloading && !u.lacksSpace {
 			continue
 		}
 		stored.setTrading(ctx, false, nil, nil)
 		// Without a refused build, each restart would download it again.
-		isKept := stored == offered && phase != wire.UpdateCurrent && phase != wire.UpdateFailed
+		isKept := stored == offered && phase != wire.UpdateCurrent && phase != wire.UpdateFailed && !u.lacksSpace
 		isExpired := u.config.Download.Host.WallTime().Sub(stored.header.Published) > retentionPeriod
 		if !isKept && stored.download.Status().PartnerCount == 0 && (isExpired || !stored.hasOpenSwaps()) {
 			delete(u.stored, name)

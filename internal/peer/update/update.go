@@ -37,11 +37,15 @@ const (
 	retryDelay = 5 * time.Second
 	// stageRetryDelay is longer, because each attempt can fill the disk.
 	stageRetryDelay = 30 * time.Second
+	// spaceRetryDelay follows the deletion of a build for a pack, because each further download costs the budget.
+	spaceRetryDelay = 2 * time.Minute
 	// idleQueryInterval is the least time between equal queries of a member that awaits no permit.
 	idleQueryInterval = 15 * time.Second
 	// maxQueryInterval limits what a coordinator can ask for.
 	maxQueryInterval = 6 * time.Hour
 )
+
+var errSpaceNeeded = errors.New("the files that are still to come need the free disk space")
 
 // Installer replaces the member's program.
 type Installer interface {
@@ -49,6 +53,10 @@ type Installer interface {
 	Facts() release.InstallFacts
 	// Stage copies content, which is the file that build describes, and starts it at a suitable time.
 	Stage(ctx context.Context, build *release.Build, content io.Reader) error
+	// FindFailure returns the cause if version has failed its first start. It must not block.
+	FindFailure(version buildversion.Version) (cause string, hasFailed bool)
+	// RenewPermit answers release.InstallFacts.NeedsPermit.
+	RenewPermit()
 	// Discard drops a staged build that has not started.
 	Discard() error
 }
@@ -68,6 +76,8 @@ type Config struct {
 	Origins  originclient.Config
 	// IsPaused reports whether the member's uplink is not to be used for a build.
 	IsPaused func() bool
+	// IsSpaceNeeded reports whether a pack needs the space of a build that has heldBytes on disk, and takes totalBytes in the end.
+	IsSpaceNeeded func(heldBytes, totalBytes int64) bool
 	// OnChange is called when the result of Report has changed. It must not block.
 	OnChange func()
 	Logger   *slog.Logger
@@ -108,6 +118,11 @@ type Updater struct {
 	// diskError lasts until retryTime.
 	diskError error
 	retryTime time.Time
+	// openRetryTime is apart from retryTime, so that a store that does not open delays no other build.
+	openRetryTime time.Time
+	// lacksSpace means that the offered build leaves its space to a pack, at least until spaceRetryTime.
+	lacksSpace     bool
+	spaceRetryTime time.Time
 }
 
 // New returns an Updater that works once Run is called.
@@ -128,10 +143,14 @@ func (u *Updater) Report() *wire.UpdateState { return u.report.Load() }
 func (u *Updater) Run(ctx context.Context) {
 	defer u.closeBuilds()
 	for ctx.Err() == nil {
-		if u.adoptRollout(u.config.Discovery.Catalog().GetRollout()); !u.hasOpenedStored {
-			u.tryDiskOperation(func() error { return u.openStoredBuilds(ctx) })
+		if u.adoptRollout(u.config.Discovery.Catalog().GetRollout()); !u.hasOpenedStored && !time.Now().Before(u.openRetryTime) {
+			if err := u.openStoredBuilds(ctx); err != nil && u.openRetryTime.IsZero() {
+				u.config.Logger.Warn("a downloaded build cannot be opened yet", "error", err)
+			}
+			u.openRetryTime = time.Now().Add(retryDelay)
 		}
 		phase := u.advanceUpdate(ctx)
+		u.takePermit() // One that was not used at once has expired.
 		if u.queryCoordinator(ctx, u.publishState(phase)) {
 			continue
 		}
@@ -162,11 +181,18 @@ func (u *Updater) adoptRollout(rollout *release.Rollout) {
 	}
 }
 
+// readFacts prefers a failure of the rollout's version, because a report names only one, and the halt counts that.
 func (u *Updater) readFacts() release.InstallFacts {
 	if u.config.Installer == nil {
 		return release.InstallFacts{}
 	}
-	return u.config.Installer.Facts()
+	facts := u.config.Installer.Facts()
+	if u.rollout != nil {
+		if cause, hasFailed := u.config.Installer.FindFailure(u.rollout.Version()); hasFailed {
+			facts.FailedVersion, facts.FailureCause = u.rollout.Version(), cause
+		}
+	}
+	return facts
 }
 
 // classifyOffer returns wire.UpdateDownloading if the member is to get the build, whatever it has of it.
@@ -179,7 +205,7 @@ func (u *Updater) classifyOffer(facts release.InstallFacts) wire.UpdatePhase {
 		return wire.UpdateCurrent
 	case u.build == nil:
 		return wire.UpdateRefused
-	case facts.FailedVersion != "" && !facts.FailedVersion.IsOlderThan(u.build.Version):
+	case facts.FailedVersion == u.build.Version:
 		return wire.UpdateFailed
 	case !u.rollout.IncludesMember(u.config.Download.Member):
 		return wire.UpdateLaterStage
@@ -201,11 +227,17 @@ func (u *Updater) advanceUpdate(ctx context.Context) wire.UpdatePhase {
 			u.config.Logger.Warn("a build that is no longer offered stays staged", "error", err)
 		}
 	}
+	u.checkSpace(phase == wire.UpdateDownloading && !isStaged)
 	u.retireBuilds(ctx, phase)
 	if isStaged {
+		if facts.NeedsPermit && !u.takePermit() {
+			return wire.UpdateAwaitingPermit
+		} else if facts.NeedsPermit {
+			u.config.Installer.RenewPermit()
+		}
 		return wire.UpdateInstalling
 	}
-	if phase != wire.UpdateDownloading {
+	if phase != wire.UpdateDownloading || u.lacksSpace {
 		return phase
 	}
 	stored := u.findOfferedBuild()
@@ -234,10 +266,9 @@ func (u *Updater) installBuild(ctx context.Context, stored *storedBuild) wire.Up
 		return wire.UpdateRefused
 	case stored.verifiedBuild != u.build || stored.isSettling():
 		return wire.UpdateDownloading
-	case u.answer == nil || !u.answer.HasPermit:
+	case !u.takePermit():
 		return wire.UpdateAwaitingPermit
 	}
-	u.answer.HasPermit = false // A later attempt asks again, since the rollout may be halted by then.
 	u.tryDiskOperationEvery(stageRetryDelay, func() error {
 		return stored.readProgram(func(program io.Reader) error { return u.config.Installer.Stage(ctx, u.build, program) })
 	})
@@ -245,6 +276,33 @@ func (u *Updater) installBuild(ctx context.Context, stored *storedBuild) wire.Up
 		return wire.UpdateAwaitingPermit
 	}
 	return wire.UpdateInstalling
+}
+
+// takePermit reports whether the answer that has just arrived has one. A later attempt asks again, since the rollout may be halted by then.
+func (u *Updater) takePermit() bool {
+	hasPermit := u.answer != nil && u.answer.HasPermit
+	if hasPermit {
+		u.answer.HasPermit = false
+	}
+	return hasPermit
+}
+
+// checkSpace sets lacksSpace. willGrow means that the build is yet to be downloaded or staged.
+func (u *Updater) checkSpace(willGrow bool) {
+	if time.Now().Before(u.spaceRetryTime) {
+		return
+	}
+	var heldBytes int64
+	if stored := u.findOfferedBuild(); stored != nil {
+		heldBytes = stored.download.Status().HeldBytes
+	}
+	totalBytes := heldBytes
+	if willGrow {
+		totalBytes = u.rollout.FindOffer(u.config.Program.Platform).Manifest.TotalSize + u.build.Size
+	}
+	if u.lacksSpace = totalBytes > 0 && u.config.IsSpaceNeeded(heldBytes, totalBytes); u.lacksSpace && heldBytes > 0 {
+		u.spaceRetryTime = time.Now().Add(spaceRetryDelay)
+	}
 }
 
 func (u *Updater) tryDiskOperation(operation func() error) {
@@ -284,6 +342,9 @@ func (u *Updater) publishState(phase wire.UpdatePhase) wire.UpdateState {
 		status = Status{Version: offer.Build.Version, State: phase.String(), Size: offer.Manifest.TotalSize}
 	}
 	cause := cmp.Or(u.refusal, u.diskError)
+	if u.lacksSpace && phase == wire.UpdateDownloading {
+		cause = errSpaceNeeded
+	}
 	if stored := u.findOfferedBuild(); stored != nil {
 		progress := stored.download.Status()
 		if status.HeldBytes, cause = progress.HeldBytes, cmp.Or(cause, progress.StorageError); progress.Trading {

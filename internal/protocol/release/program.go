@@ -66,6 +66,8 @@ type InstallFacts struct {
 	IsEnabled bool
 	// StagedVersion, unless empty, waits for its first start.
 	StagedVersion buildversion.Version
+	// NeedsPermit means that StagedVersion could start now, but its permit has expired.
+	NeedsPermit bool
 	// FailedVersion, unless empty, is the highest version that has failed its first start, for FailureCause.
 	FailedVersion buildversion.Version
 	FailureCause  string

@@ -303,6 +303,14 @@ func (i *installer) Facts() release.InstallFacts {
 	return release.InstallFacts{IsEnabled: true, StagedVersion: i.staged.version, FailedVersion: i.failedVersion}
 }
 
+// FindFailure implements update.Installer.
+func (i *installer) FindFailure(version buildversion.Version) (cause string, hasFailed bool) {
+	return "", i.Facts().FailedVersion == version
+}
+
+// RenewPermit implements update.Installer. A staged build starts at once, so it is never needed.
+func (i *installer) RenewPermit() {}
+
 // Stage implements update.Installer. It trusts nothing but the bytes of content.
 func (i *installer) Stage(_ context.Context, build *release.Build, content io.Reader) error {
 	program, err := io.ReadAll(content)

@@ -1,0 +1,195 @@
+package install
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"pollen/internal/platform/buildversion"
+)
+
+// A trial has no network. So the former build stays as the parent of an accepted one, and returns if that crashes or
+// reaches no coordinator. The failure is recorded only once the former build has then reached one, since an outage is none.
+//
+// These variables and exit codes are part of the contract between builds.
+const (
+	// probationVariable has the parent's process ID and the child's version. The child stops when its standard input ends.
+	probationVariable = "POLLEN_PROBATION"
+	// suspectVariable has the version that was rolled back, and the cause.
+	suspectVariable = "POLLEN_SUSPECT"
+	// ExitNotAtFault replaces the exit code 1 of a child whose error says nothing about its build.
+	ExitNotAtFault = 3
+	// exitNoCoordinator is the exit code of a child that has had no coordinator for contactTimeout.
+	exitNoCoordinator = 4
+	exitInterrupted   = 130
+)
+
+const (
+	// probationPeriod is how long after its start a crash of the accepted build is rolled back.
+	probationPeriod = 5 * time.Minute
+	contactTimeout  = 3 * time.Minute
+	// controlTimeout is how long the former build has to reach a coordinator. After a longer time, an outage may have ended.
+	controlTimeout = time.Minute
+	// minContactCount is the number of consecutive polls with a coordinator that show a working build.
+	minContactCount = 3
+)
+
+// firstRun is what a restart has left to decide. The zero value has nothing.
+type firstRun struct {
+	isOnProbation bool
+	// suspect, unless empty, was rolled back for suspectCause.
+	suspect      buildversion.Version
+	suspectCause string
+	startTime    time.Time
+}
+
+// HasParent reports whether a former build has started this process, and waits for it.
+func HasParent() bool {
+	return strings.HasPrefix(os.Getenv(probationVariable), fmt.Sprint(os.Getppid(), " "))
+}
+
+// FollowParent returns a context that also ends when the former build asks this process to stop. A forwarded
+// signal would be the second one that a terminal or systemd delivers, which ends the process at once.
+func FollowParent(ctx context.Context) context.Context {
+	if !HasParent() {
+		return ctx
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	go func() { // It ends with the process.
+		_, _ = io.Copy(io.Discard, os.Stdin)
+		cancel()
+	}()
+	return ctx
+}
+
+func takeFirstRun(running buildversion.Version) firstRun {
+	defer os.Unsetenv(suspectVariable)
+	suspect, cause, _ := strings.Cut(os.Getenv(suspectVariable), " ")
+	isOnProbation := suspect == "" && os.Getenv(probationVariable) == fmt.Sprint(os.Getppid(), " ", running)
+	return firstRun{isOnProbation: isOnProbation, suspect: buildversion.Version(suspect), suspectCause: cause}
+}
+
+func (i *Installer) startFirstRun(run firstRun) {
+	i.changeState(func(s *state) {
+		if s.firstRun, s.startTime = run, time.Now(); run.suspect != "" {
+			s.retryTime = s.startTime.Add(retryDelay)
+		}
+	})
+}
+
+// IsDistrusted reports whether version has failed its first start, or has just been rolled back.
+func (i *Installer) IsDistrusted(version buildversion.Version) bool {
+	current := i.getState()
+	return current.isRejected(version) || version != "" && current.suspect == version
+}
+
+// judgeFirstRun takes the number of consecutive polls at which member has had a coordinator. It returns true unless it has ended the process.
+func (i *Installer) judgeFirstRun(member Member, contactCount int) bool {
+	current := i.getState()
+	switch age := time.Since(current.startTime); {
+	case !current.isOnProbation && current.suspect == "":
+	case contactCount >= minContactCount:
+		if current.suspect != "" && age < controlTimeout {
+			err := i.recordFailure(current.suspect, current.suspectCause)
+			i.changeState(func(s *state) { s.retryTime = time.Time{} })
+			i.config.Logger.Warn("the new build has failed with a network, so this one stays", "version", current.suspect, "cause", current.suspectCause, "record_error", err)
+		}
+		i.changeState(func(s *state) { s.firstRun = firstRun{} })
+	case current.isOnProbation && age > contactTimeout && contactCount == 0 && !member.HasAudience():
+		i.exitProcess(exitNoCoordinator) // The member may hang, and its state survives a kill.
+		return false
+	}
+	return true
+}
+
+// runOnProbation exits like the accepted build, or continues as this build after a rollback. It returns only after a failure.
+// variables are for the accepted build alone.
+func (i *Installer) runOnProbation(ctx context.Context, accepted program, environment, variables []string) error {
+	command := exec.CommandContext(ctx, accepted.path, os.Args[1:]...)
+	command.Env = append(append(command.Env, environment...), fmt.Sprint(probationVariable, "=", os.Getpid(), " ", accepted.version))
+	command.Env, command.Stdout, command.Stderr = append(command.Env, variables...), os.Stdout, os.Stderr
+	stdin, err := command.StdinPipe()
+	if err != nil {
+		return err
+	}
+	command.Cancel = stdin.Close
+	debug.FreeOSMemory()
+	startTime := time.Now()
+	if err := runBoundProcess(command, false); command.ProcessState == nil {
+		return err
+	}
+	exitCode := command.ProcessState.ExitCode()
+	if cause := explainExit(exitCode, time.Since(startTime)); cause != "" && ctx.Err() == nil {
+		i.config.Logger.Warn("returning to the former build", "version", accepted.version, "cause", cause)
+		path, err := i.rollBack(ctx, accepted)
+		switch {
+		case ctx.Err() != nil:
+		case err == nil:
+			return i.executeProgram(path, append(environment, fmt.Sprint(suspectVariable, "=", accepted.version, " ", cause)))
+		default:
+			i.config.Logger.Warn("the former build cannot return, so the new one starts again", "error", err)
+			return i.executeProgram(i.getState().accepted.path, environment)
+		}
+	}
+	if exitCode < 0 || exitCode == exitNoCoordinator || exitCode == ExitNotAtFault && !HasParent() {
+		exitCode = 1
+	}
+	i.exitProcess(exitCode)
+	return nil
+}
+
+// explainExit returns "" for an exit that is no failure of the probation. exitCode is negative after a signal, such as a kill.
+func explainExit(exitCode int, runTime time.Duration) (cause string) {
+	switch {
+	case exitCode == exitNoCoordinator:
+		return fmt.Sprintf("it reached no coordinator within %v", contactTimeout)
+	case exitCode <= 0 || exitCode == ExitNotAtFault || exitCode == exitInterrupted || runTime > probationPeriod:
+		return ""
+	}
+	return fmt.Sprintf("exit status %d after %v with a network", exitCode, runTime.Round(time.Second))
+}
+
+// rollBack makes the program start the running build again, and returns the path that does.
+func (i *Installer) rollBack(ctx context.Context, failed program) (path string, err error) {
+	unlock, err := i.awaitDirectoryLock(ctx)
+	if err != nil {
+		return "", err
+	}
+	defer unlock()
+	i.forgetProgramInfo()
+	i.refreshState(ctx)
+	if installed := i.getState().accepted.version; failed.version.IsOlderThan(installed) {
+		return "", fmt.Errorf("version %s has replaced it meanwhile", installed)
+	}
+	if path = i.runningPath; !i.locksRunningProgram {
+		if i.runningFile == nil {
+			return "", errors.New("its file is unreadable")
+		}
+		path = i.getStagedPath()
+		defer i.removeStagedFile()
+		err = i.copyToStagedFile(io.NewSectionReader(i.runningFile, 0, math.MaxInt64))
+	}
+	if err == nil { // It fails if the newer build has converted the state.
+		err = i.runTrial(ctx, path, i.config.Program.Version)
+	}
+	if err != nil {
+		return "", err
+	}
+	if !i.locksRunningProgram {
+		path, err = i.programPath, i.fileSystem.Rename(path, i.programPath)
+	} else if err = i.fileSystem.Remove(failed.path); errors.Is(err, os.ErrNotExist) { // Another member has rolled back.
+		err = nil
+	}
+	if err == nil {
+		_ = i.fileSystem.SyncDirectory(filepath.Dir(failed.path)) // Either build may start after a loss of power.
+	}
+	return path, err
+}

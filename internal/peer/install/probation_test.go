@@ -1,0 +1,116 @@
+package install
+
+import (
+	"context"
+	"errors"
+	"os"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestBuildThatCrashesAfterItsTrialIsRolledBack(t *testing.T) {
+	installation := createTestInstallation(t, testPlatform)
+	first, second := installation.startMember("first"), installation.startMember("second")
+	second.waitForStatus("1.0.0: ")
+	first.offerBuild("2.0.0", "online")
+	for _, member := range []testProcess{first, second} {
+		member.waitForStatus("1.0.0: version 2.0.0 did not start on this computer (exit status 2 after")
+	}
+	if actual := installation.readVersion(); actual != "1.0.0" {
+		t.Errorf("the program's path starts %s, expected 1.0.0", actual)
+	}
+	first.offerBuild("3.0.0", "works")
+	first.waitForStatus("3.0.0: automatic updates are on")
+	if runtime.GOOS != "windows" { // Its console signals every process.
+		requireNoError(t, first.command.Process.Signal(os.Interrupt))
+		if <-first.exited; !first.command.ProcessState.Success() {
+			t.Errorf("after a signal to the first process: actual %v, expected an orderly exit", first.command.ProcessState)
+		}
+	}
+}
+
+func TestProbationEndsABuildOnlyWhileItHasHadNoCoordinatorAndNoAudience(t *testing.T) {
+	runOnBothSystems(t, func(t *testing.T, c *fakeComputer) {
+		for _, test := range []struct {
+			isOfflineFirst, isPlaying bool
+			expectedCode              int
+		}{{true, false, exitNoCoordinator}, {true, true, 0}, {false, false, 0}} {
+			installer, actualCode := c.startProgram(), 0
+			installer.exitProcess = func(code int) { actualCode = code }
+			installer.startFirstRun(firstRun{isOnProbation: true})
+			c.isOffline.Store(test.isOfflineFirst)
+			c.isPlaying.Store(test.isPlaying)
+			c.expectOutcome(installer, nil, "1.0.0")
+			c.isOffline.Store(true)
+			if _ = c.superviseFor(installer, time.Hour); actualCode != test.expectedCode {
+				t.Errorf("%+v: actual exit code %d", test, actualCode)
+			}
+		}
+	})
+}
+
+func TestOutageIsNoFailureOfABuildThatWasRolledBack(t *testing.T) {
+	runOnBothSystems(t, func(t *testing.T, c *fakeComputer) {
+		for _, isOutage := range []bool{true, false} {
+			installer := c.startProgram()
+			installer.startFirstRun(firstRun{suspect: "2.0.0", suspectCause: "cause"})
+			c.isOffline.Store(isOutage)
+			c.expectOutcome(installer, nil, "1.0.0")
+			c.isOffline.Store(false)
+			c.expectOutcome(installer, nil, "1.0.0")
+			if _, hasFailed := c.startProgram().FindFailure("2.0.0"); hasFailed == isOutage {
+				t.Errorf("outage %t: actual failure %t", isOutage, hasFailed)
+			}
+		}
+	})
+}
+
+func TestBuildThatCannotReadTheConvertedStateDoesNotReturn(t *testing.T) {
+	runOnBothSystems(t, func(t *testing.T, c *fakeComputer) {
+		installer := c.startProgram()
+		installer.runningFile = strings.NewReader(string(formatFakeProgram("1.0.0", "works")))
+		c.stageBuild(installer, "2.0.0", "works")
+		c.expectOutcome(installer, ErrRestart, "2.0.0")
+		for _, trialErr := range []error{errors.New("the ledger has a newer format"), nil} {
+			c.beforeTrial = func(context.Context) error { return trialErr }
+			_, err := installer.rollBack(t.Context(), installer.getState().accepted)
+			if actual := c.startProgram().Status().Version; !errors.Is(err, trialErr) || (actual == "1.0.0") != (trialErr == nil) {
+				t.Errorf("trial %v: actual error %v and version %s", trialErr, err, actual)
+			}
+		}
+	})
+}
+
+func TestBuildThatHasWaitedNeedsANewPermit(t *testing.T) {
+	runOnBothSystems(t, func(t *testing.T, c *fakeComputer) {
+		installer := c.startProgram()
+		c.stageBuild(installer, "2.0.0", "works")
+		c.isPlaying.Store(true)
+		c.expectOutcome(installer, nil, "1.0.0")
+		c.isPlaying.Store(false)
+		c.isOffline.Store(true)
+		time.Sleep(quietPeriod)
+		c.expectOutcome(installer, nil, "1.0.0")
+		c.expectDescription(installer, "once a server of the organizer confirms it")
+		c.isOffline.Store(false)
+		c.expectOutcome(installer, ErrRestart, "2.0.0")
+	})
+}
+
+func TestFailureOfAHigherVersionRejectsNoLowerOne(t *testing.T) {
+	runOnBothSystems(t, func(t *testing.T, c *fakeComputer) {
+		installer := c.startProgram()
+		c.stageBuild(installer, "11.0.0", "panics")
+		c.expectOutcome(installer, ErrResume, "1.0.0")
+		c.stageBuild(installer, "1.1.0", "exits")
+		c.expectOutcome(installer, ErrResume, "1.0.0")
+		installer = c.startProgram()
+		if cause, _ := installer.FindFailure("1.1.0"); cause != "exits" {
+			t.Errorf("actual cause %q for the lower version, expected its own", cause)
+		}
+		c.stageBuild(installer, "1.2.0", "works")
+		c.expectOutcome(installer, ErrRestart, "1.2.0")
+	})
+}

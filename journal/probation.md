@@ -1,0 +1,25 @@
+# A probation after the trial
+
+A build that passed its offline trial and then crashed or never registered left its member without a working program, so no later update could reach it. Only the chosen option was built; the others were rejected by reasoning.
+
+| Option | Why not |
+|---|---|
+| Give the trial a network, with its writes in memory | A trial that registers shows the coordinator a ledger position that the real ledger never reaches. One that only queries misses faults in sessions and swaps |
+| A second trial on the real state, before the rename | A kill after a conversion leaves an old program with a state that it cannot read |
+| The new build counts its own crashes | A desktop stays without Pollen until the next login, and reports nothing meanwhile |
+| A watchdog child, with the new build keeping the process ID | It cannot tell `kill -9` from `os.Exit`, so it would revive a member that its user has killed |
+| A parent that restarts the build once more after the probation | A second restart for every member, to save one idle process |
+| **The former build stays as the parent** | It knows the exit status, and `pollen.exe` already worked that way |
+
+The rename comes first, as before, so the program's path always reads the state. The former build returns only if it passes its own trial on what the new one has left.
+
+A rollback is no verdict. The failure is recorded only if the former build then has a coordinator within a minute. Otherwise it was an outage, and the build is tried again with a new permit.
+
+The parent stops its child by closing a pipe. Forwarding the signal was the first plan, but a terminal and systemd already signal both processes, and a second signal ends Pollen at once.
+
+## Limits
+
+- `Start Pollen.exe` has no probation: its parent would keep the program from being replaced, and the firewall would ask again for each version.
+- A probation ends with its parent, and after 5 minutes. A build that keeps its coordinator and misbehaves otherwise is replaced by a higher version.
+- A build that crashes after it has registered counts as a success until its member has returned, so it admits up to three more members.
+- An outage that starts with the restart, lasts 3 minutes and ends within the next one records a false failure.
