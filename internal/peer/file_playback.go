@@ -1,11 +1,15 @@
 package peer
 
 import (
+	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/playback"
+	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/layout"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
 )
@@ -17,6 +21,38 @@ func (p *Peer) Playback() *playback.Library { return p.config.Playback }
 func (m *memberPack) isPlayedLocked() bool {
 	status := m.readProgress((*download.Download).Status)
 	return status.IsPlaying && status.NeedsPieces && !time.Now().Before(m.deferredUntil)
+}
+
+// storedFilesLifetime bounds how long a removal or a returned drive goes unnoticed in a pack without an open file table.
+const storedFilesLifetime = 2 * time.Second
+
+// storedFilesCache has the latest result of store.ReadStoredFiles for one pack. Its mutex is held during I/O, so that readers share that.
+type storedFilesCache struct {
+	mutex   sync.Mutex
+	files   *store.StoredFiles // nil after a failure
+	layouts *layout.Cache
+	expiry  time.Time
+}
+
+// findStoredFiles returns nil if the pack's store has its file table, or if nothing on disk can stand in for that.
+func (p *Peer) findStoredFiles(state packState) *store.StoredFiles {
+	cache := state.storedFiles
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if state.download != nil && !state.lacksTable() {
+		cache.files, cache.layouts, cache.expiry = nil, nil, time.Time{}
+		return nil
+	}
+	if time.Now().Before(cache.expiry) {
+		return cache.files
+	}
+	cache.files, cache.layouts = nil, cmp.Or(cache.layouts, new(layout.Cache))
+	if target, err := layout.NewLocation(p.config.Host.FS(), p.config.StateDirectory, p.config.OutputDirectory); err == nil {
+		target.PackName, target.Cache = state.published.Name, cache.layouts
+		cache.files, _ = store.ReadStoredFiles(target) // The status names any fault.
+	}
+	cache.expiry = time.Now().Add(storedFilesLifetime)
+	return cache.files
 }
 
 // playbackMember implements playback.Member.
@@ -31,9 +67,12 @@ func (m playbackMember) ListPacks() (packs []playback.Pack, isKnown bool) {
 		}
 	}
 	for _, state := range states {
-		pack := playback.Pack{Header: state.published.Manifest, Rate: rate, IsPaused: m.isPausedByMember.Load(), IsRestricted: state.published.Group != ""}
+		pack := playback.Pack{Name: state.published.Name, Header: state.published.Manifest, Rate: rate, IsPaused: m.isPausedByMember.Load(), IsRestricted: state.published.Group != ""}
 		if state.download != nil {
 			pack.Store = state.download.Store()
+		}
+		if stored := m.findStoredFiles(state); stored != nil {
+			pack.Header, pack.Store, pack.IsStandIn = stored.Header(), stored, true
 		}
 		packs = append(packs, pack)
 	}

@@ -18,7 +18,7 @@ type PackListing struct {
 	IsStaleEdition bool
 	// Selection is replaced whenever the file table, an embargo, a takedown or a preference changes. It may be nil.
 	Selection *selection.Selection
-	// ListFiles returns nothing until the file table is whole, and while the store is closed or has a fault.
+	// ListFiles returns nothing until the file table is whole, and while the files are unavailable.
 	ListFiles func() []inventory.FileProgress
 }
 
@@ -34,7 +34,12 @@ func (l PackListing) LinkOriginals(files, fullFiles []inventory.FileProgress) {
 func (p *Peer) ListPacks() (packs []PackListing) {
 	_, states := p.getPackStates()
 	for index, state := range states {
-		pack := PackListing{Pack: state.published, IsQueued: !state.isCurrent, ListFiles: func() []inventory.FileProgress { return nil }}
+		pack := PackListing{Pack: state.published, IsQueued: !state.isCurrent, ListFiles: func() (files []inventory.FileProgress) {
+			if stored := p.findStoredFiles(state); stored != nil {
+				files, _ = stored.ListFiles() // The status names any fault.
+			}
+			return files
+		}}
 		pack.IsPreferredEdition = pack.IsEdition() && states[index+1].editionPlan.isPreferred
 		if state.download != nil {
 			pack.Selection = state.download.Store().Selection()

@@ -59,6 +59,7 @@ type packState struct {
 	editionPlan    editionPlan
 	// isSuspended marks an edition that the member may neither fetch nor decrypt.
 	isSuspended bool
+	storedFiles *storedFilesCache
 }
 
 // tableTurn is the state of claimTableTurnLocked.
@@ -94,6 +95,7 @@ func (p *Peer) setCatalogLocked(next *catalog.Catalog, storedEditions map[string
 		pack := p.findPackLocked(published.Name)
 		if pack == nil {
 			pack = &memberPack{peer: p, name: published.Name, isEdition: published.IsEdition(), changed: wait.NewSignal()}
+			pack.storedFiles = new(storedFilesCache)
 			pack.cache.Handles = &p.handlePool
 		}
 		pack.audience.Store(new(func(member identity.MemberID) bool { return next.IsInAudience(published, member) }))

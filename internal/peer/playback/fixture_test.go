@@ -33,9 +33,11 @@ type fixture struct {
 	embargoedPath string
 	closeStore    func()
 
-	stateMutex sync.Mutex
-	pack       Pack
-	takenDown  []manifest.Digest
+	stateMutex        sync.Mutex
+	pack              Pack
+	takenDown         []manifest.Digest
+	otherPacks        []Pack
+	tableRequestCount int
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -52,7 +54,13 @@ func drawBytes(seed byte, size int) []byte {
 	return data
 }
 
-func (f *fixture) ListPacks() ([]Pack, bool) { return []Pack{f.getPack()}, true }
+func (f *fixture) ListPacks() ([]Pack, bool) {
+	f.stateMutex.Lock()
+	defer f.stateMutex.Unlock()
+	return append([]Pack{f.pack}, f.otherPacks...), true
+}
+
+func (f *fixture) RequestFileTables() { f.updateState(func() { f.tableRequestCount++ }) }
 
 func (f *fixture) NotifyPositions() {}
 
@@ -67,6 +75,8 @@ func (f *fixture) getPack() Pack {
 	defer f.stateMutex.Unlock()
 	return f.pack
 }
+
+func (f *fixture) getStore() *store.Store { return f.getPack().Store.(*store.Store) }
 
 func (f *fixture) updateState(change func()) {
 	f.stateMutex.Lock()
@@ -119,7 +129,7 @@ func (f *fixture) reopenStore() {
 
 // deliverPieces returns once the pieces first <= index < end are held.
 func (f *fixture) deliverPieces(first, end int) {
-	target := f.getPack().Store
+	target := f.getStore()
 	for index := first; index < end; index++ {
 		proof, data, err := f.source.ReadPiece(index, nil)
 		f.requireSuccess(err)

@@ -14,12 +14,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
-	"pollen/internal/peer/store"
 	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -48,13 +50,27 @@ type Member interface {
 	IsTakenDown(manifest.File) bool
 	// NotifyPositions is called when the result of Library.ListPositions has changed. It must not block.
 	NotifyPositions()
+	// RequestFileTables makes the member fetch those that its queued packs lack. It must not block.
+	RequestFileTables()
+}
+
+// Store is a store.Store, or a store.StoredFiles.
+type Store interface {
+	Selection() *selection.Selection
+	Held() *bitmap.Bitmap
+	ReadPiece(pieceIndex int, buffer []byte) (proof, data []byte, err error)
 }
 
 // Pack is the published version of one pack.
 type Pack struct {
+	// Name is the directory of the pack's files, or empty for the default pack.
+	Name   string
 	Header manifest.Header
 	// Store is nil while it is closed.
-	Store *store.Store
+	Store Store
+	// IsStandIn means that Header and Store are what is on disk, because the published version is closed or lacks its
+	// file table. They serve only whole files, since nothing fetches pieces for them.
+	IsStandIn bool
 	// Rate is that at which a film is expected to arrive, in bytes per second, or zero if it is unknown.
 	Rate float64
 	// IsPaused means that the member has paused the download.
@@ -136,16 +152,19 @@ func (l *Library) locateFile(file File) (found location, err error) {
 			continue
 		}
 		index := l.indexFiles(pack, packs)
-		if index == nil {
+		if (index == nil || pack.IsStandIn) && pack.mayHaveFile(file, packs) {
 			isKnown = false
+		}
+		if index == nil {
 			continue
 		}
 		candidate, isAtPath := index.findPath(pack, file.Path)
+		isAtPath = isAtPath && (!pack.IsStandIn || candidate.isWhole() && (file.Version == "" || candidate.Version == file.Version))
 		if hasPath = hasPath || isAtPath; isAtPath && (file.Version == "" || candidate.Version == file.Version) {
 			found = candidate
 			break
 		}
-		if candidate, exists := index.findVersion(pack, file.Version); exists && found.selection == nil {
+		if candidate, exists := index.findVersion(pack, file.Version); exists && found.selection == nil && (!pack.IsStandIn || candidate.isWhole()) {
 			found = candidate
 		}
 	}
@@ -160,7 +179,25 @@ func (l *Library) locateFile(file File) (found location, err error) {
 	case isKnown:
 		return found, ErrNotFound
 	}
+	member.RequestFileTables()
 	return found, ErrUnavailable
+}
+
+// mayHaveFile reports whether the answer for file must wait for the published file table of p, which is one of packs.
+func (p Pack) mayHaveFile(file File, packs []Pack) bool {
+	if file.Path == "" { // No address names the contents of a pack that has never had a table.
+		return p.Store == nil || p.IsStandIn
+	}
+	path := manifest.FoldPath(file.Path)
+	hasDirectory := func(pack Pack) bool {
+		return pack.Name != "" && strings.HasPrefix(path, manifest.FoldPath(pack.Name)+"/")
+	}
+	return hasDirectory(p) || p.Name == "" && !slices.ContainsFunc(packs, hasDirectory)
+}
+
+func (l location) isWhole() bool {
+	first, end := l.pack.Header.PieceRange(l.getEntry())
+	return l.pack.Store.Held().CountRange(first, end) == end-first
 }
 
 // awaitFile is locateFile, but waits up to startTimeout while the file is unavailable.

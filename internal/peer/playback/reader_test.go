@@ -111,7 +111,7 @@ func TestEmbargoedFilmIsUnknownUntilItsRelease(t *testing.T) {
 	if _, err := f.FindFile(filmPath); !errors.Is(err, ErrNotFound) {
 		t.Errorf("actual %v, expected %v", err, ErrNotFound)
 	}
-	f.getPack().Store.SetEmbargoKeys([]embargo.Key{testKey})
+	f.getStore().SetEmbargoKeys([]embargo.Key{testKey})
 	waittest.Until(t, "the film is unlocked", func() bool { _, err := f.FindFile(filmPath); return err == nil })
 	check := startReading(t, f.openReader(filmPath))
 	f.deliverAll()
@@ -122,7 +122,7 @@ func TestSkippingEndsAReaderThatNeedsAPiece(t *testing.T) {
 	f := startFilmFixture(t)
 	check := f.startHalfReading()
 	f.requireSuccess(selection.SetPreference(f.config.FS(), f.config.StateDirectory, selection.PreferSkip, filmPath))
-	f.getPack().Store.ReloadPreferences()
+	f.getStore().ReloadPreferences()
 	check(film, ErrSkipped)
 	if _, err := f.Open(t.Context(), File{Path: filmPath}); !errors.Is(err, ErrSkipped) {
 		t.Errorf("actual %v, expected %v", err, ErrSkipped)
