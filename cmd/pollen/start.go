@@ -94,10 +94,20 @@ func showPage(command *cobra.Command, url string, usesBrowser bool) {
 // describeProgram leaves the registration for links alone in a start without a browser, such as that of a service.
 func describeProgram(options ui.Config, usesBrowser bool) (desktop.Program, error) {
 	executable, err := os.Executable()
-	flags := []string{
-		"--listen=" + options.Peer.ListenAddress, fmt.Sprintf("--no-port-mapping=%t", !options.Peer.PortMapping),
-		fmt.Sprintf("--no-port-search=%t", options.Peer.NoPortSearch), fmt.Sprintf("--no-port-443=%t", !options.Peer.UsesPort443),
-		fmt.Sprintf("--no-donation=%t", options.Peer.DeclinesDonation),
+	var flags []string // It omits the defaults, because Windows limits the length of a command at login.
+	if address := options.Peer.ListenAddress; address != "" {
+		flags = append(flags, "--listen="+address)
+	}
+	for _, flag := range []struct {
+		name  string
+		isSet bool
+	}{
+		{"--no-port-mapping", !options.Peer.PortMapping}, {"--no-port-search", options.Peer.NoPortSearch},
+		{"--no-port-443", !options.Peer.UsesPort443}, {"--no-donation", options.Peer.DeclinesDonation},
+	} {
+		if flag.isSet {
+			flags = append(flags, flag.name)
+		}
 	}
 	if remote := options.Remote; remote.ListenAddress != "" {
 		flags = append(flags, "--page-listen="+remote.ListenAddress, "--page-host="+remote.HostName)

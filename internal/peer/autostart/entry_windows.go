@@ -1,7 +1,9 @@
 package autostart
 
 import (
+	"fmt"
 	"slices"
+	"unicode/utf16"
 
 	"golang.org/x/sys/windows"
 	"golang.org/x/sys/windows/registry"
@@ -10,12 +12,16 @@ import (
 const (
 	runKeyPath = `Software\Microsoft\Windows\CurrentVersion\Run`
 	valueName  = "Pollen"
+	// maxCommandLength is Microsoft's documented limit for a value of runKeyPath, in UTF-16 code units.
+	maxCommandLength = 260
 )
 
 func writeEntry(command []string) error {
-	return useRunKey(func(key registry.Key) error {
-		return key.SetStringValue(valueName, windows.ComposeCommandLine(command))
-	})
+	line := windows.ComposeCommandLine(command)
+	if length := len(utf16.Encode([]rune(line))); length > maxCommandLength {
+		return fmt.Errorf("the command has %d characters, and Windows allows %d; start Pollen with a --profile directory whose path is shorter", length, maxCommandLength)
+	}
+	return useRunKey(func(key registry.Key) error { return key.SetStringValue(valueName, line) })
 }
 
 func removeEntry() error {

@@ -3,6 +3,7 @@
 package page
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"encoding/json"
@@ -12,6 +13,7 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
+	"path"
 	"time"
 )
 
@@ -29,14 +31,24 @@ var stylesheet string
 func NewRoutes(assets fs.FS, indexName string) *http.ServeMux {
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /{$}", func(response http.ResponseWriter, request *http.Request) {
-		http.ServeFileFS(response, request, assets, "assets/"+indexName)
+		serveAsset(response, request, assets, "assets/"+indexName)
 	})
-	routes.Handle("GET /assets/", http.FileServerFS(assets))
+	routes.HandleFunc("GET /assets/{name}", func(response http.ResponseWriter, request *http.Request) {
+		serveAsset(response, request, assets, "assets/"+request.PathValue("name"))
+	})
 	routes.HandleFunc("GET /pollen.css", func(response http.ResponseWriter, _ *http.Request) {
-		response.Header().Set("Content-Type", "text/css; charset=utf-8")
+		response.Header().Set("Content-Type", assetTypes[".css"])
 		_, _ = io.WriteString(response, stylesheet) // It fails only if the client has gone.
 	})
 	return routes
+}
+
+// assetTypes replaces package mime, which on Windows takes what other programs have written to the registry.
+var assetTypes = map[string]string{".css": "text/css; charset=utf-8", ".html": "text/html; charset=utf-8", ".js": "text/javascript; charset=utf-8"}
+
+func serveAsset(response http.ResponseWriter, request *http.Request, assets fs.FS, name string) {
+	response.Header().Set("Content-Type", cmp.Or(assetTypes[path.Ext(name)], "text/plain; charset=utf-8"))
+	http.ServeFileFS(response, request, assets, name)
 }
 
 // WriteJSON answers a request with value.
