@@ -287,7 +287,8 @@ func (p *Peer) createServices() (err error) {
 	p.viewer, err = viewer.Open(viewer.Config{
 		OperatorKey: p.identity.OperatorKey(), Member: p.identity.Member(), StateDirectory: config.StateDirectory, AlwaysWatch: config.Watch,
 		Host: config.Host, Engine: p.engine, Endpoint: p.endpoint, Catalog: p.getCatalog, OnTradingChange: p.discovery.NotifyChange,
-		Random: p.random, Trace: p.trace, Logger: config.Logger,
+		IsCatalogConfirmed: func() bool { return p.discovery.IsConfirmed(p.getCatalog()) },
+		Random:             p.random, Trace: p.trace, Logger: config.Logger,
 	})
 	p.updater = p.createUpdater()
 	return err

@@ -3,12 +3,15 @@ package broadcast
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"pollen/internal/exchange/metadata"
+	"pollen/internal/live"
 	"pollen/internal/live/hls"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
@@ -63,11 +66,38 @@ func (d fullDisk) Rename(oldPath, newPath string) error {
 	return d.FS.Rename(oldPath, newPath)
 }
 
+// copyOnWriteDisk also needs free space to overwrite a file.
+type copyOnWriteDisk struct{ fullDisk }
+
+func (d copyOnWriteDisk) OpenFile(path string, flags int, permissions fs.FileMode) (disk.File, error) {
+	if time.Now().After(d.fullAt) {
+		return nil, syscall.ENOSPC
+	}
+	return d.FS.OpenFile(path, flags, permissions)
+}
+
+func TestFullDiskStopsNoBroadcastAndKeepsItsNumbers(t *testing.T) {
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		pattern := v.newPattern(12)
+		fileSystem, _ := v.newDisk()
+		v.connectViewer(v.recordArrivals)
+		v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), pattern, false, func(config *Config) {
+			config.Host.FileSystem = fullDisk{fileSystem, time.Now().Add(4 * venueChunkDuration)}
+		}))
+		v.checkEachSegmentHasItsNumber(pattern)
+		fileSystem.LosePower(nil)
+		history, err := loadHistory(host.Host{FileSystem: fileSystem}, v.stateDirectory)
+		if expected := v.readCheckpoint().Stream.NextSequence; err != nil || history.nextSequence != expected || !history.isEnded {
+			v.Errorf("history %+v with error %v, expected an end and the next sequence %d", history, err, expected)
+		}
+	})
+}
+
 func TestFullDiskAnnouncesNoEnd(t *testing.T) {
 	runVenue(t, ceremonyRate/10, func(v *venue) {
 		documents, useCoordinator := v.startCoordinator()
 		err := <-v.startBroadcaster(v.addMachine(simnet.Link{}), v.newPattern(12), false, useCoordinator, func(config *Config) {
-			config.Host.FileSystem = fullDisk{config.Host.FileSystem, time.Now().Add(4 * venueChunkDuration)}
+			config.Host.FileSystem = copyOnWriteDisk{fullDisk{config.Host.FileSystem, time.Now().Add(4 * venueChunkDuration)}}
 		}).result
 		if version := documents.Snapshot().Versions[wire.StreamDocument]; !errors.Is(err, syscall.ENOSPC) || version == 0 || version%2 == 1 {
 			v.Errorf("error %v and announcement version %d, expected %v and that of a running stream", err, version, syscall.ENOSPC)
@@ -286,6 +316,30 @@ func TestOriginTellsItsViewersThatItHasLostTheFeed(t *testing.T) {
 			}
 			if status.FeedIdleTime < 2*venueChunkDuration || status.FeedIdleTime > 3*venueChunkDuration {
 				v.Errorf("the notice came after %v without a chunk, expected two to three chunk durations", status.FeedIdleTime)
+			}
+			return nil
+		}))
+	})
+}
+
+func TestOriginTellsItsViewersThatALostFeedHasReturned(t *testing.T) {
+	const outage = live.FeedTimeout + 20*time.Second
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		machine := v.addMachine(simnet.Link{})
+		v.startBroadcaster(machine, v.newPattern(100), false)
+		time.Sleep(3 * venueChunkDuration)
+		machine.SetOffline(true)
+		time.Sleep(outage)
+		time.AfterFunc(time.Second, func() { machine.SetOffline(false) })
+		v.waitForExit(v.connectViewer(func(conn *transport.Conn, status *wire.LiveStatus) error {
+			for status.FeedIdleTime > 0 {
+				message, err := conn.Receive()
+				if err != nil {
+					return fmt.Errorf("no notice of the feed's return: %w", err)
+				}
+				if notice, isStatus := message.(*wire.LiveStatus); isStatus {
+					status = notice
+				}
 			}
 			return nil
 		}))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -127,5 +128,15 @@ func (h feedHistory) mergeRun(run live.Stream) feedHistory {
 func (h feedHistory) saveWithStream(machine host.Host, stateDirectory string, current live.Stream) error {
 	checkpoint := live.Announcement{Stream: current, IsCheckpoint: true, Ranges: h.ranges, Position: h.position.SourcePosition}
 	text := fmt.Appendf(nil, sequenceFileFormat+checkpointLineFormat, sequenceFileVersion, current.NextSequence, checkpoint.Encode())
-	return disk.ReplaceFile(machine.FS(), filepath.Join(stateDirectory, sequenceFileName), text, 0o600)
+	path := filepath.Join(stateDirectory, sequenceFileName)
+	err := disk.ReplaceFile(machine.FS(), path, text, 0o600)
+	if !disk.IsFull(err) {
+		return err
+	}
+	// The file's one block needs no free space. Its first sector has the next number, and loadHistory ignores what follows text.
+	file, openErr := machine.FS().OpenFile(path, os.O_WRONLY, 0)
+	if openErr != nil {
+		return err
+	}
+	return errors.Join(disk.WriteAndSync(file, text, 0), file.Close())
 }

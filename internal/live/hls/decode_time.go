@@ -60,6 +60,22 @@ func (s *Segment) readDecodeTime() float64 {
 	return float64(fields[0].readTicks()) / fields[0].timescale
 }
 
+// findStartSeconds returns the earliest decode time of s and its tracks. It is zero if any is not fMP4, and so could not be shifted with the others.
+func (s *Segment) findStartSeconds() float64 {
+	start := math.Inf(1)
+	for track := range 1 + len(s.Tracks) {
+		selected, _ := s.selectTrack(track)
+		fields := findDecodeTimeFields(selected.InitSection, selected.Media)
+		if len(fields) == 0 {
+			return 0
+		}
+		for _, field := range fields {
+			start = min(start, float64(field.readTicks())/field.timescale)
+		}
+	}
+	return start
+}
+
 // shiftDecodeTimes returns s.Media with its decode times later by offsetSeconds.
 func (s *Segment) shiftDecodeTimes(offsetSeconds float64) []byte {
 	if offsetSeconds == 0 || len(s.InitSection) == 0 {
@@ -67,7 +83,7 @@ func (s *Segment) shiftDecodeTimes(offsetSeconds float64) []byte {
 	}
 	media := slices.Clone(s.Media)
 	for _, field := range findDecodeTimeFields(s.InitSection, media) {
-		shifted := binary.BigEndian.AppendUint64(nil, field.readTicks()+uint64(math.Round(offsetSeconds*field.timescale)))
+		shifted := binary.BigEndian.AppendUint64(nil, uint64(max(0, int64(field.readTicks())+int64(math.Round(offsetSeconds*field.timescale)))))
 		copy(field.value, shifted[len(shifted)-len(field.value):])
 	}
 	removeSegmentIndexes(media)

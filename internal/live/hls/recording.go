@@ -19,6 +19,9 @@ import (
 // maxRecordingBacklog segments may wait for the disk. Further ones are lost, because the broadcast must not wait.
 const maxRecordingBacklog = 32
 
+// recordingReserve bytes stay free, because the encoder, the broadcaster and a server may write to the same disk.
+const recordingReserve = 32 << 20
+
 var languagePattern = regexp.MustCompile(`^[A-Za-z0-9-]{1,35}$`)
 
 // Recording writes the highest rendition of a source to files that any player opens: NAME.mp4 or NAME.ts, with
@@ -35,12 +38,14 @@ type Recording struct {
 	droppedCount int
 
 	// These belong to the writer.
-	files       []recordedFile // by track; nil between parts
-	paths       []string       // of files
-	partNumber  int
-	last        SourceSegment
-	failedCount int
-	firstErr    error
+	files      []recordedFile // by track; nil between parts
+	paths      []string       // of files
+	partNumber int
+	// startSeconds is the decode time of fMP4 that becomes zero in the part.
+	startSeconds float64
+	last         SourceSegment
+	failedCount  int
+	firstErr     error
 }
 
 type recordedFile struct {
@@ -123,6 +128,9 @@ func (r *Recording) continuesPart(segment SourceSegment) bool {
 
 // writeSegment adds segment to all files of the part, or to none.
 func (r *Recording) writeSegment(segment Segment) error {
+	if freeBytes, err := r.fileSystem.FreeSpace(filepath.Dir(r.basePath)); err == nil && freeBytes < recordingReserve {
+		return fmt.Errorf("%d bytes are free, and the recording leaves %d for the broadcast: %w", freeBytes, recordingReserve, disk.ErrFull)
+	}
 	if r.files == nil {
 		if err := r.openPart(segment); err != nil {
 			return err
@@ -131,7 +139,7 @@ func (r *Recording) writeSegment(segment Segment) error {
 	sizes := make([]int64, len(r.files))
 	for track, file := range r.files {
 		selected, _ := segment.selectTrack(track)
-		data := selected.Media
+		data := selected.shiftDecodeTimes(-r.startSeconds)
 		if file.size == 0 {
 			data = slices.Concat(selected.InitSection, data)
 		} else if isWebVTT(data) {
@@ -151,7 +159,7 @@ func (r *Recording) writeSegment(segment Segment) error {
 
 // openPart takes the lowest part number of which no file exists.
 func (r *Recording) openPart(segment Segment) (err error) {
-	r.partNumber = 0
+	r.partNumber, r.startSeconds = 0, segment.findStartSeconds()
 	for err = fs.ErrExist; errors.Is(err, fs.ErrExist); {
 		r.closePart()
 		r.partNumber++

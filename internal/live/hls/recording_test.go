@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"encoding/binary"
 	"log/slog"
 	"maps"
 	"os"
@@ -109,4 +110,42 @@ func TestFFmpegDecodesEveryFrameOfARecording(t *testing.T) {
 	if actual := hashFrames(t, "v", data); err != nil || len(actual) != 30 || !slices.Equal(actual, expected) {
 		t.Errorf("%d frames with error %v, expected the segments' %d", len(actual), err, len(expected))
 	}
+}
+
+type nearlyFullDisk struct{ disk.FS }
+
+func (nearlyFullDisk) FreeSpace(string) (int64, error) { return recordingReserve - 1, nil }
+
+func TestRecordingLeavesSpaceForTheBroadcast(t *testing.T) {
+	fileSystem := disktest.New()
+	recording := openTestRecording(t, nearlyFullDisk{fileSystem}, "/recording")
+	recording.AddSegment(newSourceSegment(0, 0, "a"))
+	if err := recording.Close(); !disk.IsFull(err) {
+		t.Errorf("the error is %v, expected one for a full disk", err)
+	}
+	checkRecordedFiles(t, fileSystem, map[string]string{})
+}
+
+func TestPartOfAnFMP4RecordingStartsAtTimeZero(t *testing.T) {
+	encodeBox := func(boxType string, parts ...[]byte) []byte {
+		contents := slices.Concat(parts...)
+		return slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(boxHeaderSize+len(contents))), []byte(boxType), contents)
+	}
+	encodeField := func(offset int, value uint32) []byte {
+		return slices.Concat(make([]byte, offset), binary.BigEndian.AppendUint32(nil, value), make([]byte, 8))
+	}
+	initSection := encodeBox("moov", encodeBox("trak", encodeBox("tkhd", encodeField(12, 1)), encodeBox("mdia", encodeBox("mdhd", encodeField(12, 1000)))))
+	encodeMedia := func(milliseconds uint32) []byte {
+		return encodeBox("moof", encodeBox("traf", encodeBox("tfhd", encodeField(4, 1)), encodeBox("tfdt", encodeField(4, milliseconds)[:8])))
+	}
+	fileSystem := disktest.New()
+	recording := openTestRecording(t, fileSystem, "/recording")
+	for _, sequence := range []uint32{0, 900, 901} {
+		recording.AddSegment(SourceSegment{Sequence: uint64(sequence), Renditions: []Segment{{InitSection: initSection, Media: encodeMedia(4000 * sequence)}}})
+	}
+	if err := recording.Close(); err != nil {
+		t.Error(err)
+	}
+	first := string(initSection) + string(encodeMedia(0))
+	checkRecordedFiles(t, fileSystem, map[string]string{"Gala.mp4": first, "Gala - part2.mp4": first + string(encodeMedia(4000))})
 }

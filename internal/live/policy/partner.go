@@ -203,3 +203,13 @@ func (p *Picker) describeHoldings() *Announcement {
 	}
 	return p.announcement
 }
+
+// HasCompletePartner reports whether a partner has announced all of a chunk that the viewer still lacks.
+func (p *Picker) HasCompletePartner() bool {
+	return slices.ContainsFunc(p.chunks, func(chunk *chunkState) bool {
+		isComplete := func(partner *Partner) bool {
+			return partner.received.countPieces(chunk.Sequence) >= chunk.DataPieceCount
+		}
+		return chunk.held.Count() < chunk.DataPieceCount && slices.ContainsFunc(p.partners, isComplete)
+	})
+}

@@ -113,13 +113,17 @@ func (v *Viewer) followReservations(ctx context.Context) {
 // It reports whether the reservation is used up or outdated.
 func (v *Viewer) attendCeremony(ctx context.Context) bool {
 	lead := minConnectionLead + v.config.Host.RandomDuration(maxConnectionLead-minConnectionLead)
+	isOutdated := false
 	for remaining := v.config.Host.RandomDuration(departurePeriod); v.reservation.Load() != nil; {
 		ceremony, isKnown := v.describeCeremony()
-		if isKnown && !ceremony.IsReserved || remaining < 0 {
+		// A saved catalog may predate a postponement, and a confirmation may precede the server's catalog.
+		wasOutdated := isOutdated
+		isOutdated = isKnown && !ceremony.IsReserved && v.config.IsCatalogConfirmed()
+		if wasOutdated && isOutdated || remaining < 0 {
 			return true
 		}
 		timeUntilStart := time.Unix(ceremony.Start, 0).Sub(v.config.Host.WallTime())
-		if isKnown && timeUntilStart <= lead {
+		if ceremony.IsReserved && timeUntilStart <= lead {
 			v.KeepWatching()
 			if timeUntilStart <= 0 && v.hasProgrammeStarted() {
 				remaining -= maintenanceInterval

@@ -14,7 +14,8 @@ import (
 // ceremonyTest is a viewer on the clock of a bubble, with a catalog that the test replaces.
 type ceremonyTest struct {
 	*testViewer
-	catalog atomic.Pointer[catalog.Catalog]
+	catalog   atomic.Pointer[catalog.Catalog]
+	isOffline atomic.Bool
 }
 
 // runCeremonyTest reserves a ceremony a day ahead, cuts the power, and calls test while the next process runs.
@@ -23,6 +24,7 @@ func runCeremonyTest(t *testing.T, test func(t *testing.T, v *ceremonyTest, star
 	synctest.Test(t, func(t *testing.T) {
 		config, start := v.config, time.Now().Add(24*time.Hour)
 		config.Host.Clock, config.Catalog = nil, v.catalog.Load
+		config.IsCatalogConfirmed = func() bool { return !v.isOffline.Load() }
 		v.openViewer(config)
 		if err := v.SetReservation(true); err == nil {
 			t.Error("a reservation without a ceremony succeeded, expected an error")
@@ -59,7 +61,7 @@ func TestReservationSurvivesALossOfPowerAndFollowsAPostponedStart(t *testing.T) 
 		v.checkAt(t, start.Add(-maxConnectionLead-time.Second), false, true)
 		v.checkAt(t, start.Add(-minConnectionLead+maintenanceInterval), true, true)
 		v.checkAt(t, start.Add(maxStartDelay-time.Second), true, true)
-		v.checkAt(t, start.Add(maxStartDelay+maintenanceInterval), true, false)
+		v.checkAt(t, start.Add(maxStartDelay+2*maintenanceInterval), true, false)
 	})
 }
 
@@ -77,5 +79,15 @@ func TestCancelledReservationStaysCancelled(t *testing.T) {
 		}
 		v.loadReservation()
 		v.checkAt(t, start, false, false)
+	})
+}
+
+func TestReservationOutlastsACatalogThatNoServerHasConfirmed(t *testing.T) {
+	runCeremonyTest(t, func(t *testing.T, v *ceremonyTest, start time.Time) {
+		v.isOffline.Store(true)
+		time.Sleep(time.Until(start.Add(2 * maxStartDelay)))
+		v.announceCeremony("Gala", start.Add(3*maxStartDelay))
+		v.isOffline.Store(false)
+		v.checkAt(t, start.Add(3*maxStartDelay), true, true)
 	})
 }

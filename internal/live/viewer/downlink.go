@@ -8,6 +8,8 @@ type arrivalPeriod struct {
 	// longestPause between two pieces may be an outage, so it is not part of the measurement.
 	longestPause time.Duration
 	byteCount    int
+	// hasCompletePartner reports that a partner had a chunk which the viewer lacked, so the swarm was supplied.
+	hasCompletePartner bool
 }
 
 // addPieces starts a new period after maxPause without a piece.

@@ -18,7 +18,7 @@ func (v *testViewer) checkAllCounts(expected live.Counts) {
 		v.t.Errorf("status %+v, expected %+v", status, expected)
 	}
 	var report wire.Report
-	if v.FillReport(&report); report.IsStreamInterrupted != (expected.InterruptionCount > 0) {
+	if v.FillReport(&report); report.IsStreamInterrupted != (expected.InterruptionCount > 0) || expected.OnTimeCount > 0 && report.CountedStream != v.stream.ID+1 {
 		v.t.Errorf("report %+v, expected %+v", report, expected)
 	}
 }

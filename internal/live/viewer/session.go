@@ -233,6 +233,9 @@ func (s *session) runRoundLocked(now time.Duration) {
 		s.applyArrivalLocked(arrival)
 	}
 	s.arrivals = nil
+	if s.hasMissedLast && !s.arrivalPeriod.hasCompletePartner {
+		s.arrivalPeriod.hasCompletePartner = s.picker.HasCompletePartner()
+	}
 	s.packLimiter.SetLimit(rate.Limit(s.packThrottle.UpdateLimit(s.picker)))
 	s.sendDemandLocked()
 	wasActive := s.trading.isActive

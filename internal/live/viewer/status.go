@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"pollen/internal/live"
 	"pollen/internal/live/hls"
 	"pollen/internal/protocol/wire"
 )
@@ -95,6 +96,9 @@ func (v *Viewer) FillReport(report *wire.Report) {
 	counts := v.getCountsLocked()
 	report.OnTimeChunkCount, report.MissedChunkCount = uint32(counts.OnTimeCount), uint32(counts.MissedCount)
 	report.IsStreamInterrupted = counts.InterruptionCount > 0
+	if counts != (live.Counts{}) || v.session.hasJoinedLocked() {
+		report.CountedStream = v.tally.StreamID() + 1
+	}
 	if v.session != nil && v.session.trading.isActive {
 		report.Stream = wire.LiveContent
 	}
@@ -129,9 +133,12 @@ func (s *session) describeStateLocked() (State, string) {
 		return StateTooSlow, fmt.Sprintf("This stream needs %.1f Mbit/s of upload and this device has %.1f. "+
 			"Raise the upload limit, stop other uploads or use a faster connection.",
 			stream.RequiredUploadRate()*megabitsPerByte, s.viewer.config.Endpoint.Uplink().Rate()*megabitsPerByte)
-	case isDownloadTooSlow:
+	case isDownloadTooSlow && s.arrivalPeriod.hasCompletePartner:
 		return StateTooSlow, fmt.Sprintf("This stream needs %.1f Mbit/s of download and only %.2f is arriving. "+
-			"Unless this device has too few partners, its download is too slow: stop other downloads or use a faster connection.",
+			"This device's download is too slow: stop other downloads or use a faster connection.",
+			stream.RequiredUploadRate()*megabitsPerByte, downloadRate*megabitsPerByte)
+	case isDownloadTooSlow:
+		return StateInterrupted, fmt.Sprintf("This stream needs %.1f Mbit/s and only %.2f is arriving. This device has no partner that has all of it.",
 			stream.RequiredUploadRate()*megabitsPerByte, downloadRate*megabitsPerByte)
 	case isStarved && s.outbox == nil:
 		return StateInterrupted, "The operator's server cannot be reached. Playback resumes when it or this device's network returns."

@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"pollen/internal/live"
+	"pollen/internal/live/policy"
 	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/wire"
 )
 
@@ -67,6 +69,7 @@ func TestSlowDownloadIsNamedButNotAnOutage(t *testing.T) {
 			}
 			v.runFor(v.stream.ChunkDuration)
 			v.session.advancePlayoutLocked()
+			v.meetPartner(segment, live.MaxPieceCount)
 		}
 		if status := v.Status(); (status.State == StateTooSlow) != isExpected || strings.Contains(status.Message, "download is too slow") != isExpected {
 			t.Errorf("pause at segment %d: status %+v, expected a slow download: %t", pausedSegment, status, isExpected)
@@ -84,8 +87,41 @@ func TestDownloadThatCompletesOnlyOccasionalPiecesIsTooSlow(t *testing.T) {
 		}
 		v.runFor(v.stream.ChunkDuration)
 		v.session.advancePlayoutLocked()
+		v.meetPartner(segment, live.MaxPieceCount)
 		if status := v.Status(); segment >= 112 && status.State != StateTooSlow {
 			t.Errorf("at segment %d: status %+v, expected %s", segment, status, StateTooSlow)
+		}
+	}
+}
+
+// meetPartner runs a round with a partner that has pieceCount pieces of each chunk up to sequence.
+func (v *testViewer) meetPartner(sequence uint64, pieceCount int) {
+	s := v.session
+	s.applyPickerEventsLocked()
+	_ = s.syncArrivals() // The disk has no fault.
+	s.runRoundLocked(v.now)
+	if partner := s.picker.AddPartner(false); partner != nil && pieceCount > 0 {
+		announcement := &policy.Announcement{}
+		for ; sequence >= v.stream.Epoch; sequence-- {
+			announcement.Holdings = append(announcement.Holdings, policy.Holding{Sequence: sequence, Pieces: bitmap.NewFull(pieceCount)})
+		}
+		partner.ApplyAnnouncement(announcement)
+		s.runRoundLocked(v.now)
+	}
+}
+
+func TestViewerWithoutASuppliedPartnerIsNotToldThatItIsSlow(t *testing.T) {
+	for _, pieceCount := range []int{0, 2} {
+		v := newTestViewer(t)
+		v.joinStream(t)
+		for segment := uint64(100); segment < 107; segment++ {
+			v.deliverPieces(v.signSegment(segment, v.now), 0, 2)
+			v.runFor(v.stream.ChunkDuration)
+			v.session.advancePlayoutLocked()
+			v.meetPartner(segment, pieceCount)
+		}
+		if status := v.Status(); status.State != StateInterrupted || !strings.Contains(status.Message, "no partner") {
+			t.Errorf("partners with %d pieces: status %+v, expected a lack of partners", pieceCount, status)
 		}
 	}
 }

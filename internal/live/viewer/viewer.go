@@ -65,6 +65,8 @@ type Config struct {
 	Random *rand.Rand
 	// Catalog returns the current catalog, or nil.
 	Catalog func() *catalog.Catalog
+	// IsCatalogConfirmed reports whether a server has recently agreed with the catalog.
+	IsCatalogConfirmed func() bool
 	// OnTradingChange is called when FillReport starts or stops naming the stream.
 	// It must not block or call the Viewer.
 	OnTradingChange func()

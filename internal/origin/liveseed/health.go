@@ -131,14 +131,14 @@ func (s *Seeder) measureSilence() time.Duration {
 	return s.config.Host.LocalTime() - s.health.repliedAt
 }
 
-// checkFeed tells the viewers when no chunk arrives, and again when the feed is lost. It returns Totals.Alert.
+// checkFeed tells the viewers when no chunk arrives, and again when the feed is lost or returns. It returns Totals.Alert.
 func (s *Seeder) checkFeed() string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	latest, _ := s.checkpoint.getLatest()
 	idleTime := s.describeIdleTimeLocked(latest.Stream)
 	isIdle, isLost := idleTime > 0, idleTime > live.FeedTimeout
-	if isIdle && !s.health.isIdleReported || isLost && !s.health.isLostReported {
+	if isIdle && !s.health.isIdleReported || isLost != s.health.isLostReported {
 		s.notifyViewersLocked(false)
 	}
 	s.health.isIdleReported, s.health.isLostReported = isIdle, isLost

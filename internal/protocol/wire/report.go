@@ -134,6 +134,8 @@ type Report struct {
 	IsPreview bool `cbor:"42,keyasint,omitempty"`
 	// IsStreamInterrupted reports that the stream watched last had a gap which MissedChunkCount omits.
 	IsStreamInterrupted bool `cbor:"90,keyasint,omitempty"`
+	// CountedStream is the live.Stream.ID of that stream plus one, or 0 if unknown.
+	CountedStream uint64 `cbor:"91,keyasint,omitempty"`
 	// Obstacle explains StallNoPartners and StallStarved.
 	Obstacle Obstacle `cbor:"170,keyasint,omitempty"`
 	// Update is nil while the member knows no rollout. It is immutable.

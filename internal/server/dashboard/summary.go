@@ -19,7 +19,7 @@ type Point struct {
 	Value int64    `json:"value"`
 }
 
-// LiveSummary adds up the viewers' reports.
+// LiveSummary adds up the viewers' reports on the newest stream.
 type LiveSummary struct {
 	ViewerCount      int   `json:"viewer_count"`
 	OnTimeChunkCount int64 `json:"on_time_chunk_count"`
@@ -30,6 +30,8 @@ type LiveSummary struct {
 
 // Summary is the state of the whole swarm.
 type Summary struct {
+	live liveTally
+
 	Job
 	Now int64 `json:"now"`
 	// Alert is the text of Problem. ServerAlerts describes the faults that leave this server ready.

@@ -45,7 +45,7 @@ type tally struct {
 	// absentCount has the persons that have not joined and were not on time.
 	absentCount int
 	histogram   [histogramBinCount]int
-	live        LiveSummary
+	live        liveTally
 	fallbacks   fallbackCounts
 	versions    versionTally
 
@@ -124,11 +124,8 @@ func (t *tally) addDevice(record *memberRecord) {
 	if record.isOnline() {
 		t.sessionCount++
 		t.restrictedCount += countIf(record.Reachability.LacksUDP())
-		t.live.ViewerCount += countIf(record.Report.Stream != 0)
 	}
-	t.live.OnTimeChunkCount += int64(record.Report.OnTimeChunkCount)
-	t.live.MissedChunkCount += int64(record.Report.MissedChunkCount)
-	t.live.InterruptedCount += countIf(record.Report.IsStreamInterrupted)
+	t.live.addReport(&record.Report, record.isOnline())
 }
 
 // addMember takes an unrevoked member of the audience that has joined.
@@ -166,10 +163,8 @@ func (s *Summary) addTally(t *tally) {
 	for bin, count := range t.histogram {
 		s.Histogram[bin] += count
 	}
-	s.Live.ViewerCount += t.live.ViewerCount
-	s.Live.OnTimeChunkCount += t.live.OnTimeChunkCount
-	s.Live.MissedChunkCount += t.live.MissedChunkCount
-	s.Live.InterruptedCount += t.live.InterruptedCount
+	s.live.addTally(t.live)
+	s.Live = s.live.summarize()
 	s.addFallbacks(t.fallbacks)
 	t.statuses.addTo(s.StatusCounts)
 	t.causes.addTo(s.CauseCounts)

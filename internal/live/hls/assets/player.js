@@ -19,6 +19,7 @@ const STATES = {
   unresponsive: { label: "Not responding", tone: "error" },
   stopped: { label: "Not running", tone: "error" },
 };
+const STATES_AHEAD_OF_PICTURE = ["waiting", "buffering", "interrupted", "ended"];
 
 const getElement = (id) => document.getElementById(id);
 const video = getElement("video");
@@ -27,6 +28,7 @@ const playback = new Playback(video, schedule);
 // A video in fullscreen hides the page, but shows its own text tracks.
 const messageTrack = video.addTextTrack("captions", "Pollen messages");
 let stopCause = "";
+let hasShownStream = false;
 let lastProgress = { position: 0, time: -Infinity };
 
 async function fetchStatus() {
@@ -45,21 +47,26 @@ async function fetchStatus() {
   return { state: "stopped", message: stopCause ? `Pollen has stopped: ${stopCause}.` : "Pollen is not running on this device. Start it again to continue." };
 }
 
-// The stream counts as live only while the picture moves, and as ended only after its last segment.
+// The picture is a deadline behind the viewer's status, so the state follows the picture.
 function applyVideoState(status) {
   if (playback.isUnsupported) {
     return { ...status, state: "interrupted", message: "This browser cannot play the stream. Open the address below in another player." };
   }
   if (video.currentTime !== lastProgress.position && !video.paused) {
-    lastProgress = { position: video.currentTime, time: performance.now() };
+    [lastProgress, hasShownStream] = [{ position: video.currentTime, time: performance.now() }, true];
   }
-  if (status.state === "ended" && playback.hasSegmentsLeft) {
+  const isMoving = !video.paused && performance.now() - lastProgress.time < FREEZE_TIMEOUT_MS;
+  if (isMoving && STATES_AHEAD_OF_PICTURE.includes(status.state) || ["ended", "waiting"].includes(status.state) && playback.hasSegmentsLeft) {
     status = { ...status, state: "playing", message: "" };
   }
-  if (status.state !== "playing" || performance.now() - lastProgress.time < FREEZE_TIMEOUT_MS) {
+  hasShownStream &&= !["ended", "waiting"].includes(status.state);
+  if (status.state !== "playing" || isMoving) {
     return status;
   }
-  return playback.isPausedByUser ? { ...status, state: "paused" } : { ...status, state: "buffering", message: "Playback starts in a few seconds." };
+  if (playback.isPausedByUser) {
+    return { ...status, state: "paused" };
+  }
+  return { ...status, state: "buffering", message: hasShownStream ? "Playback resumes in a few seconds, after a gap in the stream." : "Playback starts in a few seconds." };
 }
 
 function showFullscreenMessage(text) {
@@ -77,6 +84,7 @@ function renderStatus(status) {
   if (getElement("notice").textContent !== status.message) {
     getElement("notice").textContent = status.message; // A screen reader announces every assignment.
   }
+  getElement("screen").classList.toggle("still", video.paused);
   getElement("unmute").hidden = !video.muted && (!video.paused || navigator.userActivation?.hasBeenActive !== false);
   getElement("pause").textContent = playback.isPausedByUser ? "Play" : "Pause";
   showFullscreenMessage(status.state === "playing" ? "" : status.message);
