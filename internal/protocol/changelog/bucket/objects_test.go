@@ -62,10 +62,10 @@ func TestAcceptEncodingIsNotSigned(t *testing.T) {
 	})
 	storage := newStorage(t, bucket.Config{URL: mock.URL})
 	_, _ = storage.List(t.Context(), "entries")
-	if err := storage.Delete(t.Context(), "film"); err != nil {
+	if _, err := storage.Read(t.Context(), "film", 100); err != nil {
 		t.Error(err)
 	}
-	if _, err := storage.Read(t.Context(), "film", 100); err != nil {
+	if err := storage.Delete(t.Context(), "film"); err != nil {
 		t.Error(err)
 	}
 }
