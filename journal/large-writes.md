@@ -23,3 +23,6 @@ a newcomer would wait for all of them. They get three bytes for each byte of a p
 ## Result
 
 Real processes: the reproductions with 300 members and 80 kB, and with 200 members and 89 kB, pass. Simulated, the heap grows by under 2 MB plus 10 kB for each of 50 and of 200 members, against 307 kB for each before, the members' side included.
+
+9,000 emulated members, all registered, asked a real `serve` with 3 MB/s for a patch of 88 kB within 3 s (one run). All got it, and all stayed registered. The server's anonymous memory went from 250 to at most 258 MB,
+the fullest window had 97.4% by the interface's counter, and a real newcomer had its first piece after 2.1 s.

@@ -28,7 +28,11 @@ func (e *Endpoint) SetRevokedKeys(keys []identity.DeviceKey) {
 	e.revokedKeys = keys
 	e.mutex.Unlock()
 	for _, conn := range e.listConns() {
-		if conn.remote.HasAnyKey(keys) {
+		switch {
+		case !conn.remote.HasAnyKey(keys):
+		case e.config.Meter != nil && conn.remote.Role == identity.RoleMember: // A shop's key has invited all of them, so their closes must wait for the budget.
+			conn.closeWithCause(ErrRevokedKey)
+		default:
 			conn.abortWithCause(ErrRevokedKey)
 		}
 	}

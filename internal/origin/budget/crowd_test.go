@@ -180,6 +180,13 @@ func TestEndOfAllConnectionsStaysWithinTheBudget(t *testing.T) {
 	}{
 		"stop":  {budget.Control, func(c *crowd) { c.checkError(c.server.Close()) }},
 		"crash": {budget.Pack, func(c *crowd) { c.serverProcess.Crash() }},
+		"revoked keys": {budget.Control, func(c *crowd) {
+			var keys []identity.DeviceKey
+			for _, conn := range c.serverConns[1:] {
+				keys = append(keys, conn.Remote().DeviceKey)
+			}
+			c.server.SetRevokedKeys(keys)
+		}},
 		"reports at one instant": {budget.Pack, func(c *crowd) {
 			for _, conn := range c.memberConns[1:] {
 				c.checkError(conn.Send(&wire.Report{}))
