@@ -11,6 +11,7 @@ import (
 	"pollen/internal/platform/host"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/ledger"
+	"pollen/internal/protocol/match"
 	"pollen/internal/protocol/trace"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/audit"
@@ -99,9 +100,11 @@ func (m *member) hadTimeToReport(fault audit.DiskFault) bool {
 		if swapTime.IsZero() {
 			return false
 		}
+		// A large audience reports its positions less often, but at least with each report.
+		interval := coordinator.ComputePositionInterval(m.swarm.operator.Catalog())
 		allowance := reportAllowance
-		if m.swarm.plan.AbsentMemberCount > 0 { // A large audience reports its positions less often.
-			allowance = max(allowance, coordinator.ComputePositionInterval(m.swarm.operator.Catalog()))
+		if m.swarm.plan.AbsentMemberCount > 0 {
+			allowance = max(allowance, min(interval, match.MaximumControlInterval+reportAllowance))
 		}
 		start = slices.MaxFunc([]time.Time{start, swapTime.Add(allowance - registrationAllowance)}, time.Time.Compare)
 	}

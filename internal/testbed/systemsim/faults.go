@@ -196,7 +196,6 @@ func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
 	case NewPack:
 		s.addPack(random)
 	case GroupChange:
-		m.allowPieceLoss() // A former member of a group sends none of its pack.
 		s.setJuror(s.findMember(m), !s.findMember(m).isJuror.Load())
 	case Revocation:
 		s.revokeMembers(s.findMember(m).invitation.Member)

@@ -61,8 +61,8 @@ type machine struct {
 	drive            driveState   // of externalVolume
 	process          *process
 
-	forwardStepSum time.Duration             // of the wall clock
-	pieceLossTime  atomic.Pointer[time.Time] // see allowPieceLoss
+	forwardStepSum   time.Duration             // of the wall clock
+	retentionEndTime atomic.Pointer[time.Time] // of superseded versions, by those steps
 }
 
 type process struct {

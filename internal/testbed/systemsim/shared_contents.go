@@ -34,7 +34,6 @@ func (s *swarm) shareContents(random *rand.Rand, duration time.Duration) {
 	files[paths[0]] = film
 	s.publishVersion("", files)
 	if random.IntN(3) == 0 {
-		s.members[0].allowPieceLoss() // A former member of a group sends none of its pack.
 		s.setJuror(s.members[0], false)
 	}
 	time.Sleep(pause)

@@ -10,6 +10,7 @@ import (
 	"pollen/internal/peer/store/correction"
 	"pollen/internal/peer/swap"
 	"pollen/internal/peer/trade"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/ledger"
 	"pollen/internal/protocol/trace"
@@ -36,13 +37,10 @@ func (e *evidence) addPairError(logged pairError) {
 	e.pairErrors = append(e.pairErrors, logged)
 }
 
-// allowPieceLoss records that, from now on, m may lack a piece that it owes.
-func (m *machine) allowPieceLoss() { m.pieceLossTime.CompareAndSwap(nil, new(time.Now())) }
-
 // stepWallTime can end the retention of a superseded version.
 func (m *machine) stepWallTime(step time.Duration) {
 	if m.forwardStepSum += max(step, 0); m.forwardStepSum+time.Since(m.swarm.start)+recoveryTimeout >= correction.RetentionPeriod {
-		m.allowPieceLoss()
+		m.retentionEndTime.CompareAndSwap(nil, new(time.Now()))
 	}
 	m.clock.StepWallTime(step)
 }
@@ -111,11 +109,10 @@ func (s *swarm) isForced(logged pairError) bool {
 	}
 	switch m, partner := s.findMember(source), s.getMember(logged.partner); {
 	case errors.Is(logged.err, trade.ErrPieceLost):
-		start := m.pieceLossTime.Load()
 		deletesOwedPiece := func(full audit.Period) bool { // Retained versions and removed files are deleted.
 			return !full.Start.After(logged.time) && m.hasRequestedBefore(partner, full.End)
 		}
-		return start != nil && !start.After(logged.time) || m.mayLackRecordOf(partner, logged.time) ||
+		return m.owesDiscardedContent(logged.partner, logged.time) || m.mayLackRecordOf(partner, logged.time) ||
 			slices.ContainsFunc(m.fullDiskPeriods, deletesOwedPiece) ||
 			m.removesFiles() && m.hadUnansweredRequest(logged.partner, logged.sessionStart) ||
 			s.plan.Stream != nil && m.hasCrossedExpiredRequest(logged.partner, logged.time)
@@ -124,6 +121,32 @@ func (s *swarm) isForced(logged pairError) bool {
 	default:
 		return m.mayWriteOff(partner, logged.time) || s.mayBeAbandonedHandshake(m, partner, logged) || s.isRefusalOfSecondDevice(m, partner, logged)
 	}
+}
+
+// owesDiscardedContent reports whether a swap with partner that can be open at instant is of a version whose
+// retention a clock step has ended, or of the pack of a group that m has left.
+func (m *member) owesDiscardedContent(partner identity.MemberID, instant time.Time) bool {
+	contents, lastSequence := map[uint64]uint64{}, uint64(0)
+	m.visitEvents(func(event trace.Event) {
+		if event.Kind == trace.SwapAgreed && event.Partner == partner && event.Time <= instant.UnixNano() {
+			contents[event.Sequence], lastSequence = event.Content, event.Sequence
+		}
+	})
+	retentionEnd := m.retentionEndTime.Load()
+	hasLeftGroup := slices.ContainsFunc(m.juryAbsences, func(absence audit.GroupAbsence) bool { return !absence.Start.After(instant) })
+	for index, published := range m.swarm.publications {
+		if content := published.Header().ContentID(); contents[lastSequence] != content && contents[lastSequence-1] != content {
+			continue
+		}
+		isSuperseded := slices.ContainsFunc(m.swarm.publications[index+1:], func(later publication) bool {
+			return later.packName == published.packName && !later.Header().Published.After(instant)
+		})
+		isOfGroup := published.packName == juryPack || published.packName == catalog.FormatEditionName(juryPack)
+		if isOfGroup && hasLeftGroup || isSuperseded && retentionEnd != nil && !retentionEnd.After(instant) {
+			return true
+		}
+	}
+	return false
 }
 
 // isRefusalOfSecondDevice reports whether the other side of the session was an idle second device of partner, whose
