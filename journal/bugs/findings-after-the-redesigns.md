@@ -1,7 +1,7 @@
 # Findings of the tests after the redesigns
 
 Models that had not written the code found these on 781b6170. The tables have the first attempts. The commits that they name have been applied since,
-and [another page](operator-findings.md) has the fixes of the operator's findings. The [known issues](../../docs/known-issues.md) list what is still open.
+and [another page](operator-findings.md) has the fixes of the operator's findings. The [known issues](../../README.md#known-issues) list what is still open.
 
 | Finding | Evidence | Attempt |
 |---|---|---|

@@ -3,7 +3,7 @@
 
 limit_*       a limit of docs/manual/limits.md. LIMIT: it shows.
 regression_*  a fixed bug. FAIL: it shows again.
-any other     an open bug of docs/known-issues.md. XFAIL: it shows.
+any other     an open bug of README.md. XFAIL: it shows.
 
 PASS: it does not show. SKIP: this machine cannot run the script. ERROR: the run shows nothing.
 The exit code is 1 if a regression script gives FAIL or ERROR.

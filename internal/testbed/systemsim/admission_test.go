@@ -66,7 +66,7 @@ func TestViewerAdmission(t *testing.T) {
 // It shows with -viewers 1200. See journal/viewer-admission.md.
 func TestKnownIssueViewersMissSegmentsAtTheBudgetOfALargeAudience(t *testing.T) {
 	if playAtLargeAudienceBudget(t) {
-		t.Error("99.9% of the segments were on time; remove this test and its line in docs/known-issues.md")
+		t.Error("99.9% of the segments were on time; remove this test and its line in README.md")
 	}
 }
 
