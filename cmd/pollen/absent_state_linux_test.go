@@ -8,27 +8,41 @@ import (
 	"testing"
 
 	"pollen/internal/peer"
+	"pollen/internal/testbed/localswarm"
 )
 
 // A copy of the directory has other files at the paths of the locks, as a drive has after it was mounted again.
 func TestMemberLocksItsStateAgainAfterItsDriveReturns(t *testing.T) {
 	t.Parallel()
 	swarm := startTestSwarm(t, 1e6, 1)
-	member := swarm.Members[0]
 	swarm.startMembers(swarm.Members)
-	stateDirectory, drive := filepath.Join(member.OutputDirectory, ".pollen"), member.OutputDirectory+"-drive"
-	swarm.waitForStatus(stateDirectory, peer.Status.IsComplete)
-	requireNoError(t, os.Rename(member.OutputDirectory, drive))
-	swarm.waitUntil("the member waits for its state", func() bool {
-		return strings.Contains(member.Process.ReadLogTail(), stateDirectory+" is unavailable")
-	})
-	if _, err := os.Lstat(member.OutputDirectory); err == nil {
-		t.Fatal("the output directory was created in the empty mount point")
+	swarm.checkReplug(swarm.Members[0].Process, swarm.Members[0].OutputDirectory)
+}
+
+func TestMemberWithARelativeOutputLocksItsStateAgain(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
 	}
-	requireNoError(t, exec.Command("cp", "-a", drive, drive+"-copy").Run())
-	requireNoError(t, os.Rename(drive+"-copy", member.OutputDirectory))
-	swarm.waitForStatus(stateDirectory, peer.Status.IsComplete)
-	expectCommandOutput(t, exitFailure, "in use by another Pollen process", "join", "--output", member.OutputDirectory, "--no-port-mapping", "--listen", "127.0.0.1:0")
+	swarm, drive := startTestSwarm(t, 1e6, 1), filepath.Join(t.TempDir(), "drive")
+	requireNoError(t, os.Mkdir(drive, 0o700))
+	t.Chdir(drive)
+	swarm.Members[0].OutputDirectory = "."
+	swarm.startMembers(swarm.Members)
+	swarm.checkReplug(swarm.Members[0].Process, drive)
+}
+
+func (s *testSwarm) checkReplug(process *localswarm.Process, outputDirectory string) {
+	stateDirectory, drive := filepath.Join(outputDirectory, ".pollen"), outputDirectory+"-drive"
+	s.waitForStatus(stateDirectory, peer.Status.IsComplete)
+	requireNoError(s.t, os.Rename(outputDirectory, drive))
+	s.waitUntil("the member waits for its state", func() bool { return strings.Contains(process.ReadLogTail(), stateDirectory+" is unavailable") })
+	if _, err := os.Lstat(outputDirectory); err == nil {
+		s.t.Fatal("the output directory was created in the empty mount point")
+	}
+	requireNoError(s.t, exec.Command("cp", "-a", drive, drive+"-copy").Run())
+	requireNoError(s.t, os.Rename(drive+"-copy", outputDirectory))
+	s.waitForStatus(stateDirectory, peer.Status.IsComplete)
+	expectCommandOutput(s.t, exitFailure, "in use by another Pollen process", "join", "--output", outputDirectory, "--no-port-mapping", "--listen", "127.0.0.1:0")
 }
 
 func TestVerifyFailsForAPackThatTheMemberCouldNotStore(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -61,6 +62,9 @@ corrections, unless --exit-on-complete is set.`,
 			if options.Proxy, err = proxy.ReadEnvironment(os.Getenv).ApplySetting(proxySetting); err != nil {
 				return fmt.Errorf("--proxy: %w", err)
 			}
+			if err := makePathsAbsolute(&options.OutputDirectory, &options.StateDirectory); err != nil {
+				return err
+			}
 			if command.Flags().Changed("edition") {
 				options.EditionChoice = &editionChoice
 			}
@@ -107,6 +111,16 @@ corrections, unless --exit-on-complete is set.`,
 	flags.StringVar(&options.TraceDirectory, "trace", "", "record events for pollen-lab audit in `directory`")
 	cobra.CheckErr(command.MarkFlagRequired("output"))
 	return command
+}
+
+// makePathsAbsolute skips empty paths. After a drive is mounted again, the working directory is still on its former mount.
+func makePathsAbsolute(paths ...*string) (err error) {
+	for _, path := range paths {
+		if *path != "" && err == nil {
+			*path, err = filepath.Abs(*path)
+		}
+	}
+	return err
 }
 
 func readInvitation(stdin io.Reader, path string) (*identity.Invitation, error) {

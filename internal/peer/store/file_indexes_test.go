@@ -27,8 +27,8 @@ func TestFileIndexesDistinguishARemovalFromATakedown(t *testing.T) {
 	}{
 		{selection.PreferRemove, takedown.Set{}, FileIndexes{Pending: *empty, Omitted: film}},
 		{selection.PreferNormal, takedown.Set{}, FileIndexes{Pending: *pending, WerePendingRemoved: true}},
-		{selection.PreferNormal, takedowns, FileIndexes{Pending: *empty, TakenDown: film}},
-		{selection.PreferRemove, takedowns, FileIndexes{Pending: *empty, Omitted: film, TakenDown: film}},
+		{selection.PreferNormal, takedowns, FileIndexes{Pending: *empty, TakenDown: film, TakedownsID: takedowns.ID}},
+		{selection.PreferRemove, takedowns, FileIndexes{Pending: *empty, Omitted: film, TakenDown: film, TakedownsID: takedowns.ID}},
 	} {
 		requireSuccess(t, purge.SetTakedowns(m.settings.FS(), m.settings.StateDirectory, takedown.Set{}, nil))
 		m.setPreference(step.preference, filmPath)

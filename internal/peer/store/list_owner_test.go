@@ -1,10 +1,13 @@
 package store
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"pollen/internal/peer/store/layout"
@@ -19,6 +22,24 @@ func (m *member) saveIdentity(authority *identity.Authority, number identity.Mem
 	m.settings.Member = number
 	requireSuccess(m.t, disk.MakeDirectories(m.settings.FS(), m.settings.StateDirectory, 0o700))
 	requireSuccess(m.t, identitytest.NewMember(m.t, authority, number).Save(m.settings.FS(), filepath.Join(m.settings.StateDirectory, identity.FileName)))
+}
+
+func TestFailedReadOfTheIdentityDisownsNoDownload(t *testing.T) {
+	for _, fault := range []error{syscall.ESTALE, syscall.ENOTCONN, fs.ErrPermission} {
+		isFailing := false
+		m := newMember(t, refusingDisk{disktest.New(), func(operation, path, _ string) error {
+			if isFailing && operation == "open" && filepath.Base(path) == identity.FileName {
+				return fault
+			}
+			return nil
+		}}, publishDefaultPack(t))
+		m.saveIdentity(identitytest.NewAuthority(t), 1)
+		m.completeVersion(m.source)
+		isFailing = true
+		if list, err := ownership.ReadWrittenList(m.version.Location); !errors.Is(err, fault) {
+			t.Errorf("actual %d entries and error %v, expected %v", len(list), err, fault)
+		}
+	}
 }
 
 func TestMoveLeavesTheFilesOfAnotherOperator(t *testing.T) {

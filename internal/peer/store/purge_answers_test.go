@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,9 +30,10 @@ func TestPurgeWaitsForTheAnswerToARequest(t *testing.T) {
 				m.completeVersion(original)
 				m.switchVersion(correction) // It lacks the file table.
 				m.takeDown(original.getDigest(filmPath))
-				planned := m.Flush
+				planned, expected := m.Flush, error(nil)
 				if !isOpen {
 					m.closeStore()
+					expected = map[bool]error{true: purge.ErrKeepsOwedPiece}[isAnswered]
 					findOwed := purge.LimitAnswerWait(m.settings.FindOwedPieces, m.settings.HasUnansweredRequest, start)
 					planned = func() error { return purge.ApplyToPack(m.settings.FS(), m.settings.StateDirectory, "", findOwed, nil) }
 				}
@@ -43,13 +43,7 @@ func TestPurgeWaitsForTheAnswerToARequest(t *testing.T) {
 				if isUnanswered = !isAnswered; isUnanswered {
 					time.Sleep(purge.AnswerTimeout)
 				}
-				var expected error
-				if isAnswered && !isOpen {
-					expected = purge.ErrKeepsOwedPiece
-				}
-				if err := planned(); !errors.Is(err, expected) {
-					t.Fatalf("open %v, answered %v: the purge returned %v, expected %v", isOpen, isAnswered, err, expected)
-				}
+				expectError(t, planned(), expected)
 				if _, err := m.readOutput(filmPath); err == nil {
 					t.Error("the film is still there, expected it deleted")
 				}

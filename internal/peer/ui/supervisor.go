@@ -26,6 +26,9 @@ type supervisor struct {
 	// playback is shared by the peers, so that a film plays on when one is replaced.
 	playback playback.Library
 
+	// lastStart is that of the latest peer that has opened its state. Only runPeer uses it.
+	lastStart peerStart
+
 	saveMutex sync.Mutex // serializes updateSettings
 
 	mutex      sync.Mutex
@@ -36,6 +39,12 @@ type supervisor struct {
 	restart    context.CancelFunc
 	// sentBytes is the latest Status.SentBytes of the current peer, and formerSentBytes the sum of those before it.
 	sentBytes, formerSentBytes int64
+}
+
+// peerStart identifies a first start, which may create the state directory.
+type peerStart struct {
+	stateName  string
+	invitation *identity.Invitation
 }
 
 func newSupervisor(config Config) (*supervisor, error) {
@@ -99,11 +108,15 @@ func (s *supervisor) buildPeerConfig(current settings, invitation *identity.Invi
 }
 
 func (s *supervisor) runPeer(ctx context.Context, current settings, invitation *identity.Invitation) error {
-	config := s.buildPeerConfig(current, invitation)
+	config, start := s.buildPeerConfig(current, invitation), peerStart{current.StateName, invitation}
+	if start == s.lastStart {
+		config.Invitation, config.IsResumed = nil, true
+	}
 	member, err := peer.New(config)
 	if err != nil {
 		return err
 	}
+	s.lastStart = start
 	if s.player.host != "" {
 		s.player.Attach(member, config.Logger)
 	}

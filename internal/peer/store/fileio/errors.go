@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
+	"syscall"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/merkle"
@@ -26,7 +28,7 @@ var ErrMediumFailure = fmt.Errorf("an I/O error prevents reading the file: %w", 
 
 // FilterMediumError returns ErrMediumFailure if err is an I/O error, and otherwise nil.
 func FilterMediumError(err error) error {
-	if disk.IsMediumError(err) {
+	if isStorageFault(err) {
 		return ErrMediumFailure
 	}
 	return nil
@@ -34,10 +36,17 @@ func FilterMediumError(err error) error {
 
 // FilterTransientError returns err if a later read may succeed, and otherwise nil.
 func FilterTransientError(err error) error {
-	if disk.IsMediumError(err) || disk.IsOutOfDescriptors(err) || disk.IsSharingViolation(err) {
+	if isStorageFault(err) || disk.IsSharingViolation(err) {
 		return err
 	}
 	return nil
+}
+
+// isStorageFault reports whether err is an error of the system that says nothing about the file, such as EIO, EMFILE or ESTALE.
+func isStorageFault(err error) bool {
+	code, isSystemError := errors.AsType[syscall.Errno](err)
+	describesFile := errors.Is(err, fs.ErrNotExist) || disk.IsInaccessible(err) || slices.Contains([]syscall.Errno{syscall.ENOTDIR, syscall.EISDIR, syscall.ELOOP}, code)
+	return disk.IsMediumError(err) || isSystemError && !describesFile
 }
 
 // ErrBadSector is an I/O error that layout.Location.RetryRead has found to recur on a working drive.

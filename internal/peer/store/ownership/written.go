@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -98,11 +99,11 @@ func GetIdentityPath(l layout.Location) string {
 }
 
 // ReadOperatorSuffix returns the part of a list's name that identifies the operator, since downloads of several can
-// use one directory in turn. It is empty without an identity. Its error is that of fileio.FilterTransientError.
+// use one directory in turn. It is empty without an identity.
 func ReadOperatorSuffix(l layout.Location) (string, error) {
 	key, err := identity.ReadOperatorKey(l, GetIdentityPath(l))
 	if err != nil {
-		return "", fileio.FilterTransientError(err)
+		return "", filterIdentityError(err)
 	}
 	return fmt.Sprintf(".%.8x", []byte(key)), nil
 }
@@ -114,22 +115,35 @@ func ReadWrittenListPath(l layout.Location) (string, error) {
 }
 
 // readMember returns the number of the stored identity, or else l.member.
-func readMember(l layout.Location) identity.MemberID {
-	if device, err := identity.Load(l, GetIdentityPath(l)); err == nil {
-		return device.Member()
+func readMember(l layout.Location) (identity.MemberID, error) {
+	device, err := identity.Load(l, GetIdentityPath(l))
+	if err != nil {
+		return l.Member, filterIdentityError(err)
 	}
-	return l.Member
+	return device.Member(), nil
+}
+
+// filterIdentityError returns nil if err shows that the identity is absent or invalid.
+func filterIdentityError(err error) error {
+	if errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return fileio.FilterTransientError(err)
 }
 
 // ReadWrittenList omits the entries of other members, which a copy of their directory has. Those of a
 // replaced invitation count. It also omits the own files whose removal the member has undone.
 func ReadWrittenList(l layout.Location) (WrittenList, error) {
 	list, _, err := decodeWrittenList(l)
-	member := readMember(l)
+	member, memberErr := readMember(l)
+	if memberErr != nil {
+		return nil, memberErr
+	}
 	isOwn := map[identity.MemberID]bool{0: true, member: true}
 	maps.DeleteFunc(list, func(_ string, entry WrittenFile) bool {
 		if _, isKnown := isOwn[entry.Member]; !isKnown {
-			isOwn[entry.Member] = isPredecessor(l, entry.Member) || member == 0
+			isListed, statErr := isPredecessor(l, entry.Member)
+			isOwn[entry.Member], err = isListed || member == 0, cmp.Or(err, statErr)
 		}
 		return !isOwn[entry.Member]
 	})
@@ -163,7 +177,10 @@ func AddWrittenFiles(l layout.Location, entries ...WrittenFile) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	member := readMember(l)
+	member, err := readMember(l)
+	if err != nil {
+		return err
+	}
 	for index := range entries {
 		entries[index].Member = cmp.Or(entries[index].Member, member)
 	}
