@@ -25,7 +25,7 @@ A second reader compared the deleted tests of bf0ac614 with their replacements, 
 
 | Tests | Verdict | Restored |
 |---|---|---|
-| [Embargo declarations](embargo-declarations.md) | Stricter, since every new content needs a declaration, with one exception: if no copy of the log has the record of a held film, a new embargo takes a copy of it without a question. That was refused, along with every unrelated film, and the catalog no longer has the digests that could tell them apart | A taken-down premiere, an overdue embargo and one that only a catalog has: `TestEmbargoThatMayStillHoldRequiresDeclarations` |
+| [Embargo declarations](embargo-declarations.md) | Stricter, since every new content needs a declaration, with one exception: if no copy of the log has the record of a held film, a new embargo takes a copy of it without a question. That was refused, along with every unrelated film, and the catalog no longer has the digests that could tell them apart. [It needs a declaration again](bugs/new-embargo-takes-held-film-after-lost-log.md) | A taken-down premiere, an overdue embargo and one that only a catalog has: `TestEmbargoThatMayStillHoldRequiresDeclarations` |
 | [Takedown digests](takedown-digests.md) | Less automatic after a missed version, as declared | Four scenarios of lost versions in `takedown_lost_versions_test.go`, without their checks of `MayLackFiles`, which is now set after any missed version |
 | [File alignment](file-alignment.md) | Stricter: every piece size, and no shared byte instead of 512 KiB. The two tests that reproduced a lost layout went with their mechanism, and are a limit | |
 | [Named servers](named-servers.md) | Each scenario has a test, whose outcome is a refusal where it was a guess | |

@@ -270,3 +270,15 @@ func (h *joinHistory) runShopRequest(directory *operator.Directory, apply func(*
 	})
 	return cmp.Or(err, refusal)
 }
+
+func TestKnownIssueExportMissesTheRefundOfASaleThatNoJoinedBranchHas(t *testing.T) {
+	original := operatortest.InitWithTwoMembers(t)
+	recovered := operatortest.RecoverCopy(t, original, 0)
+	sold, err := operatortest.RegisterLabels(original, []string{"c@example.org"})
+	operatortest.RequireNoError(t, err)
+	const byExport = 1
+	(&joinHistory{t: t}).refund(recovered, "c@example.org", byExport)
+	if operatortest.RecoverWithLog(t, recovered, original); recovered.Catalog().IsRevoked(sold[0]) {
+		t.Error("the join has revoked the refunded member, so the issue is fixed")
+	}
+}

@@ -13,3 +13,5 @@
 
 If the shared clock is set back before an applied takedown, a replacement at its path joins it, and members do not get it until the takedown is cancelled. The command sees exactly what it sees before the takedown.
 A stored "latest time seen" would tell, but after a fast clock it would leave every new cut out, which is the worse error. `TestKnownIssueSlowClockAddsAReplacementToAnAppliedTakedown` shows it.
+
+The limit of a slow clock [has since been removed](slow-clock-adds-replacement-to-takedown.md).
