@@ -12,6 +12,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"pollen/internal/peer/download"
+	"pollen/internal/peer/store/fileio"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/presence"
@@ -59,7 +60,7 @@ func writeHistory(fileSystem disk.FS, stateDirectory string, history presence.Hi
 func (p *Peer) recordHistory(ctx context.Context) {
 	fileSystem, day := p.config.Host.FS(), presence.Day(p.config.Host.DayLength())
 	history, err := readHistory(fileSystem, p.config.StateDirectory)
-	for start := time.Now(); isReadFailure(err) && time.Since(start) < stateReadTimeout; history, err = readHistory(fileSystem, p.config.StateDirectory) {
+	for start := time.Now(); fileio.FilterTransientError(err) != nil && time.Since(start) < stateReadTimeout; history, err = readHistory(fileSystem, p.config.StateDirectory) {
 		if !wait.Sleep(ctx, statusInterval) {
 			return
 		}

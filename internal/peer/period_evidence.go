@@ -6,10 +6,15 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"pollen/internal/peer/store/layout"
 	"pollen/internal/peer/store/takedown"
+	"pollen/internal/platform/sorted"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/wire"
 )
 
 func (p packProgress) hasFileTable() bool { return p.FileIndexes.Pending.Len() > 0 }
@@ -18,9 +23,14 @@ func (p packProgress) hasFileTable() bool { return p.FileIndexes.Pending.Len() >
 //
 // mayHaveUnknownFiles is set for a pack that this process has yet to observe, if it has no file table and its directory is not
 // empty. takedownSequence is current.Base().Sequence if the pack's store has applied each takedown that is due by its deadline.
-func (p *Peer) inspectPacks(current *catalog.Catalog, packs []packProgress) []packProgress {
+// serverTime is a lower bound of the coordinator's clock.
+func (p *Peer) inspectPacks(current *catalog.Catalog, packs []packProgress, serverTime time.Time) []packProgress {
 	packs, state := slices.Clone(packs), p.takedowns.Load()
+	_, takenDown := catalog.FindDueTakedowns(current.Takedowns, serverTime)
 	for index, pack := range packs {
+		if len(takenDown) > 0 {
+			packs[index].omitTakenDownFiles(takenDown)
+		}
 		if pack.lacksPieces() && !pack.hasFileTable() && !p.receipts.getHistory(pack.Key()).isObserved {
 			packs[index].mayHaveUnknownFiles = p.hasVisibleFiles(current, pack.Name)
 		}
@@ -33,6 +43,25 @@ func (p *Peer) inspectPacks(current *catalog.Catalog, packs []packProgress) []pa
 		}
 	}
 	return packs
+}
+
+// omitTakenDownFiles describes a pack that waits only for files with one of the ascending digests as if its store had taken them down.
+// The store does so by the member's own clock, which may be slow.
+func (p *packProgress) omitTakenDownFiles(digests []manifest.Digest) {
+	files := &p.FileIndexes
+	if !p.lacksPieces() || p.StorageError != nil || files.Pending.Count() == 0 || len(files.Files) == 0 {
+		return
+	}
+	for index := range files.Pending.All() {
+		if !files.Files[index].IsListedIn(digests) {
+			return
+		}
+	}
+	files.TakenDown = sorted.Unique(slices.AppendSeq(slices.Clone(files.TakenDown), files.Pending.All()))
+	p.State, p.TakenDownFiles, files.Pending = wire.StatePartial, nil, *bitmap.New(len(files.Files))
+	for _, index := range files.TakenDown {
+		p.TakenDownFiles = append(p.TakenDownFiles, files.Files[index])
+	}
 }
 
 // hasVisibleFiles reports whether the directory of the pack called packName may have anything but Pollen's own directories and those of other packs.

@@ -12,6 +12,7 @@ import (
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
 
@@ -54,6 +55,21 @@ func TestFailedReadKeepsTheReceipts(t *testing.T) {
 	}
 }
 
+func TestSlowClockDoesNotMakeAMemberLackATakenDownFile(t *testing.T) {
+	scheduled, log := activeTakedown, newReceiptLog(nil)
+	scheduled.Time = time.Now().Add(time.Hour).Unix()
+	status, current := download.Status{State: wire.StateDownloading}, &catalog.Catalog{Takedowns: []catalog.Takedown{scheduled}}
+	status.FileIndexes = store.FileIndexes{Pending: *bitmap.New(2), Files: []manifest.File{{Digest: 1}, {Digest: 2}}}
+	status.FileIndexes.Pending.Set(0)
+	for _, offset := range []int64{-1, 0} {
+		serverTime := time.Unix(scheduled.Time+offset, 0)
+		log.recordPacks(current, (&Peer{receipts: log}).inspectPacks(current, []packProgress{newPackProgress(1, status)}, serverTime), serverTime)
+		if actual := log.getHistory(0).getLastPeriod(); (actual.Content != 0) != (offset == 0) || len(actual.TakedownIDs) != int(offset+1) {
+			t.Errorf("%d s after the takedown: actual period %+v, expected the pack without that file from then on", offset, actual)
+		}
+	}
+}
+
 func TestLackIsObservedOnlyOnceTheFilesAreKnown(t *testing.T) {
 	const sequence, unobserved = 5, -1
 	listPending := func(takedownsID uint64) store.FileIndexes {
@@ -81,7 +97,7 @@ func TestLackIsObservedOnlyOnceTheFilesAreKnown(t *testing.T) {
 		}
 		test.status.State = wire.StateDownloading
 		current := &catalog.Catalog{Sequence: sequence, Takedowns: []catalog.Takedown{activeTakedown}}
-		log.recordPacks(current, p.inspectPacks(current, []packProgress{newPackProgress(1, test.status)}), time.Unix(100, 0))
+		log.recordPacks(current, p.inspectPacks(current, []packProgress{newPackProgress(1, test.status)}, time.Unix(100, 0)), time.Unix(100, 0))
 		actual := unobserved
 		if periods := log.getHistory(0).Periods; len(periods) > 0 {
 			actual = int(periods[0].CheckedSequence)

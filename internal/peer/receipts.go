@@ -15,6 +15,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"pollen/internal/peer/store/fileio"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
 	"pollen/internal/protocol/catalog"
@@ -56,12 +57,6 @@ type receiptLog struct {
 	serverBootTime time.Time
 }
 
-// isReadFailure reports whether err is a failure of the disk, after which the same file may be read whole.
-func isReadFailure(err error) bool {
-	_, isPathError := errors.AsType[*fs.PathError](err)
-	return isPathError && !errors.Is(err, fs.ErrNotExist)
-}
-
 // openReceiptLog continues without a damaged file, and without the periods of another member.
 func openReceiptLog(machine host.Host, stateDirectory string, member identity.MemberID, logger *slog.Logger) *receiptLog {
 	log := &receiptLog{host: machine, stateDirectory: stateDirectory, logger: logger, file: receiptsFile{receiptsFileVersion, member, map[uint32]packHistory{}}}
@@ -73,7 +68,7 @@ func openReceiptLog(machine host.Host, stateDirectory string, member identity.Me
 // loadFile sets isLoaded, unless the read fails before readDeadline.
 func (l *receiptLog) loadFile() {
 	file, err := readReceiptsFile(l.host.FS(), l.stateDirectory)
-	if isReadFailure(err) && l.host.LocalTime() < l.readDeadline {
+	if fileio.FilterTransientError(err) != nil && l.host.LocalTime() < l.readDeadline {
 		return
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		l.logger.Warn("continuing without the receipts for completed packs", "directory", l.stateDirectory, "error", err)
@@ -155,10 +150,14 @@ func (l *receiptLog) recordPacks(current *catalog.Catalog, packs []packProgress,
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	takedownTime := l.host.WallTime()
+	if serverTime.After(takedownTime) { // inspectPacks has applied the takedowns that are due by then.
+		takedownTime = serverTime
+	}
 	for _, pack := range packs {
 		previous := l.file.Packs[pack.Key()]
 		history := previous
-		if observed, isConclusive := history.classifyProgress(pack, current.Takedowns, l.host.WallTime()); isConclusive {
+		if observed, isConclusive := history.classifyProgress(pack, current.Takedowns, takedownTime); isConclusive {
 			observed.CatalogSequence = current.Sequence
 			if observed.Content == 0 && pack.lacksPieces() && !pack.hasFileTable() && pack.StorageError == nil {
 				observed.NoTableTime = serverTime.Unix()

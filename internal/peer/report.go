@@ -52,7 +52,7 @@ func (p *Peer) observePacks() (*catalog.Catalog, []packProgress) {
 		getStatus = (*download.Download).ConfirmStatus
 	}
 	current, packs := p.readProgress(getStatus)
-	if current != nil && p.receipts.recordPacks(current, p.inspectPacks(current, packs), serverTime) {
+	if current != nil && p.receipts.recordPacks(current, p.inspectPacks(current, packs, serverTime), serverTime) {
 		p.discovery.NotifyChange()
 	}
 	return current, packs

@@ -21,3 +21,5 @@
   - A dashboard of beb8ac8f would accept a revoked member's time from a copy, and show a false "target met".
   - A full catalog dropped all replacements at once.
   - Foreign times were removed before the check for lost reports, and no test covered that order.
+
+**Since then,** [signed receipts](../../docs/design/verdict.md) have replaced this mechanism, and the expected failures that this page names are gone. What remains is in [the limits](../../docs/manual/limits.md).

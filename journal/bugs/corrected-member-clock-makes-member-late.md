@@ -8,3 +8,5 @@
   A member that [notices the step](member-clock-step-meets-target.md) now corrects its own times. If its clock was set during a reboot as well, the reports equal those of a late member and a server whose clock was behind, so no rule can be right for both.
 - **Test.** `TestCorrectedMembersClockKeepsItPunctual`
 - **Expected failure** for the limit. `TestKnownIssueCorrectedMembersClockMakesItLateAfterAReboot`
+
+**Since then,** [signed receipts](../../docs/design/verdict.md) have replaced this mechanism, and the expected failures that this page names are gone. What remains is in [the limits](../../docs/manual/limits.md).

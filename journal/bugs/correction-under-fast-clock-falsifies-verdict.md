@@ -13,3 +13,5 @@
 
 A late correction that a slow clock dates before the deadline turns "target met" into "target missed". The same record would show it when the clock steps forward, but the pause of a virtual machine looks like that step,
 and a punctual correction would then be judged by its former version, which can claim a success. `TestKnownIssueLateCorrectionUnderASlowClockChangesTheVerdict` shows it.
+
+**Since then,** [signed receipts](../../docs/design/verdict.md) have replaced this mechanism, and the expected failures that this page names are gone. What remains is in [the limits](../../docs/manual/limits.md).

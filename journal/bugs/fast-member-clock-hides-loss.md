@@ -10,3 +10,5 @@
 - **Open.** Merged losses include the time between them. With three or more losses, a wrong clock and an outage, a punctual member can count as late: `TestKnownIssueMergedLossesMakeAMemberLate`.
 - **Tests.** `TestCompletionLogKeepsTheStateAtTheDeadline`, `TestVerdictAfterAnOutageFollowsTheStatedTimes`, `TestFastClockHidesNoSecondLoss`,
   `TestSlowClockHidesNoFirstLoss`, `TestWrongClockDuringOutagesNeverMeetsAMissedTarget`
+
+**Since then,** [signed receipts](../../docs/design/verdict.md) have replaced this mechanism, and the expected failures that this page names are gone. What remains is in [the limits](../../docs/manual/limits.md).

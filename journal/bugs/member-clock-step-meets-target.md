@@ -10,3 +10,5 @@
 - **Open.** A step during a reboot, or between two runs on Windows, which has no boot ID, leaves no trace if the dashboard has no earlier report of that member. Counting all such members from their first report would make an outage miss the target.
 - **Tests.** `TestStatedTimesFollowAStepBetweenTwoRunsOfOneBoot`, `TestStatedTimesFollowAStepOfTheClock`, `TestStepOfAMembersClockDuringAnOutageNeverMakesItPunctual`,
   `TestKnownIssueClockStepBeforeTheFirstReportMakesAMemberPunctual`
+
+**Since then,** [signed receipts](../../docs/design/verdict.md) have replaced this mechanism, and the expected failures that this page names are gone. What remains is in [the limits](../../docs/manual/limits.md).

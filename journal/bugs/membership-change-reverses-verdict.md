@@ -9,3 +9,5 @@
 - **Cost.** A copy of the revocations and the group for each such pack, until the first change of members 30 days after its deadline. A full catalog omits them.
 - **Tests.** `TestChangeOfMembersAfterTheDeadlineKeepsTheVerdict`, `TestInvitationDuringAnOutageCountsIfItPrecedesTheDeadline`, `TestVerdictAfterAnOutageCountsTheMembersOfTheDeadline`,
   `TestChangeOfMembersIsDatedDespiteOneWrongClock`, `TestAudienceOfARestoredBackupDoesNotReplaceALaterOne`, `TestChangeOfMembersUnderASlowClockFollowsTheDeadline`
+
+**Since then,** [signed receipts](../../docs/design/verdict.md) have replaced this mechanism, and the expected failures that this page names are gone. What remains is in [the limits](../../docs/manual/limits.md).

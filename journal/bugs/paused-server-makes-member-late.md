@@ -11,3 +11,5 @@
 - **Cost.** 7 bytes in a report, and one round trip after a delay of 1 s or more. The report counts as later by the travel time of the answer.
 - **Limit.** If the sender exits before it answers, the apparent delay stands: `TestKnownIssuePauseBeforeAnExitCountsAsDelay`. Otherwise a paused server would make every member late that exits on completion.
 - **Tests.** `TestPauseOfEveryClockIsNoDelay`, `TestMemberWhoseUptimeStopsStillReports`, `TestAgeIncludesTheDelayOfAReport`, `TestAgeIncludesTheDelayOfABatch`, `TestEstimatedDelayNeverExceedsTheActualOne`
+
+**Since then,** [signed receipts](../../docs/design/verdict.md) have replaced this mechanism, and the expected failures that this page names are gone. What remains is in [the limits](../../docs/manual/limits.md).

@@ -12,3 +12,5 @@
 
 The symptom stays after a longer outage, or if the slow clock ran until it passed the original reading: `TestKnownIssueSlowClockBeforeALongOutageChangesTheVerdict`.
 Conversely, an outage that happens to match the correction of a fast clock undoes it: `TestKnownIssueOutageAsLongAsAClockStepUndoesItsCorrection`.
+
+**Since then,** [signed receipts](../../docs/design/verdict.md) have replaced this mechanism, and the expected failures that this page names are gone. What remains is in [the limits](../../docs/manual/limits.md).

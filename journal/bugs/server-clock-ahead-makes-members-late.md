@@ -6,3 +6,5 @@
 - **Idle and offline members** stayed late, since that needs a report. When the server's clock is set back, the dashboard now shifts each time that lies in the future, if the clock of the member's last report agrees with the new one and not with the old.
 - **Limit.** Without that agreement, as for a member of an earlier release, which states no time, the step looks the same as a right clock that is set wrongly back after a late finish: `TestKnownIssueCompletionUnderAFastServerClockIsLateWithoutTheMembersClock`.
 - **Tests.** `TestServersClockThatWasAheadMakesNobodyLate`, `TestCompletionFollowsAClockStepOnlyIfTheMembersClockConfirmsIt`
+
+**Since then,** [signed receipts](../../docs/design/verdict.md) have replaced this mechanism, and the expected failures that this page names are gone. What remains is in [the limits](../../docs/manual/limits.md).

@@ -6,3 +6,5 @@
 - **No fix is possible.** A punctual and a late member leave the same state, so keeping that verdict would report a missed target as met.
   Both histories were run on 9608cf5, with a correction that replaced every file. The verdicts were "target met" and "target missed" before it. Afterwards both were "target met", with the finish time of the correction.
 - **Test.** `TestKnownIssueUpgradeAfterALateCorrectionHasNoVerdict`
+
+**Since then,** [signed receipts](../../docs/design/verdict.md) have replaced this mechanism, and the expected failures that this page names are gone. What remains is in [the limits](../../docs/manual/limits.md).

@@ -7,6 +7,7 @@ import (
 	"pollen/internal/peer/store/layout"
 	"pollen/internal/peer/store/selection"
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/manifest"
 )
 
 // FileIndexes has the files that the member lacks, by ascending index in the file table. The caller must not modify them.
@@ -17,6 +18,8 @@ type FileIndexes struct {
 	Pending bitmap.Bitmap
 	// TakenDown has the index of each of Status.TakenDownFiles.
 	TakenDown []int
+	// Files is the file table's list, to which the indexes refer.
+	Files []manifest.File
 	// TakedownsID is that of the takedowns that these lists reflect. Unlike Status.TakedownsID, it does not wait for their deletion.
 	TakedownsID uint64
 	// WerePendingRemoved means that the version has been complete, that Pending is not empty,
@@ -29,7 +32,7 @@ func (p *pack) listFileIndexes(selected *selection.Selection) FileIndexes {
 	if p == nil {
 		return FileIndexes{}
 	}
-	indexes := FileIndexes{Pending: *bitmap.NewFull(len(p.files)).Difference(p.intact), TakenDown: selected.TakenDownIndexes, TakedownsID: selected.Takedowns.ID}
+	indexes := FileIndexes{Pending: *bitmap.NewFull(len(p.files)).Difference(p.intact), TakenDown: selected.TakenDownIndexes, Files: p.Table.Files, TakedownsID: selected.Takedowns.ID}
 	for _, index := range selected.SkippedFiles {
 		if p.intact.Has(index) || !p.files[index].isLackedByChoice() {
 			continue

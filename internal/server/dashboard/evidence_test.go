@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -76,7 +77,6 @@ func TestOutcomeNeedsEvidence(t *testing.T) {
 			f.publishCorrection(0)
 			f.isCutOff = false
 		}},
-		"is complete, and the server stays cut off": {OutcomeUnknown, func(_ *testing.T, f *fixture) { f.reportPack(1, true, exits); f.isCutOff = true }},
 		"is complete, and nothing has changed while the server was cut off": {OutcomeOnTime, func(_ *testing.T, f *fixture) {
 			f.reportPack(1, true, exits)
 			f.isCutOff = true
@@ -129,10 +129,6 @@ func TestOutcomeNeedsEvidence(t *testing.T) {
 		"quits, and returns to a coordinator that loses the report": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
 			f.reportPack(1, false, exits)
 			f.generations[1] = 2
-			f.restartCoordinator()
-		}},
-		"never joins, and a coordinator loses its record": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
-			f.record = wire.RecordOrigin{ID: 2, StartTime: f.now.Unix() + 1}
 			f.restartCoordinator()
 		}},
 		"never joins, and coordinators lose many records afterwards": {OutcomeLate, func(_ *testing.T, f *fixture) {
@@ -210,6 +206,28 @@ func TestOutcomeNeedsEvidence(t *testing.T) {
 			f.expectOutcomes(t, test.expected)
 		})
 	}
+}
+
+// The coordinator's record has a new origin, as it has after the restore of a disk image.
+func TestLimitLossOfPowerLeavesAnAbsentMemberUnknown(t *testing.T) {
+	f := newDeadlineFixture(t, 1)
+	f.record = wire.RecordOrigin{ID: 2, StartTime: f.now.Unix() + 1}
+	f.restartCoordinator()
+	f.runUntil(100)
+	f.expectOutcomes(t, OutcomeUnknown)
+}
+
+func TestLimitSilentServerWithholdsTheVerdict(t *testing.T) {
+	f := newDeadlineFixture(t, 1)
+	f.reportPack(1, true, exits)
+	f.isCutOff = true
+	f.runUntil(100)
+	f.expectOutcomes(t, OutcomeUnknown)
+	if actual := f.Summarize().UnknownCause; !strings.Contains(actual, "pollen status") {
+		t.Errorf("actual cause %q, expected it to name the remedy", actual)
+	}
+	f.isCutOff = false
+	f.expectOutcomes(t, OutcomeOnTime)
 }
 
 // The dashboard runs, but sees only the last of several catalogs. Member 3 has meanwhile joined the jury and left it.
