@@ -1,6 +1,7 @@
 package systemsim
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"log/slog"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"pollen/internal/platform/wait"
+	"pollen/internal/testbed/longtest"
 	"pollen/internal/testbed/simnet"
 )
 
@@ -17,14 +19,16 @@ var viewerCount = flag.Int("viewers", 0, "measure the admission of this `number`
 const (
 	// budgetPerViewer is 20 MB/s for 600,000 viewers, and entrySeedingRate what the pre-roll's seeds add, which does not scale.
 	budgetPerViewer, entrySeedingRate = 33, 7e3
-	admissionLead, admissionPreRoll   = 10 * time.Minute, 3 * time.Minute
+	// minAdmissionBudget is close to the least that the broadcaster accepts. It applies below 243 viewers.
+	minAdmissionBudget, defaultViewerCount = 15_000, 24
+	admissionLead, admissionPreRoll        = 10 * time.Minute, 3 * time.Minute
 )
 
 // drawAdmissionPlan has viewers that connect ahead of the pre-roll. Its stream has the fewest pieces, to save CPU time.
 func drawAdmissionPlan(seed uint64, count int) Plan {
 	server := MachinePlan{Link: simnet.Link{Delay: 10 * time.Millisecond}}
 	plan := Plan{
-		Seed: seed, PackSize: 1 << 10, PieceSize: 1 << 10, FileCount: 1, Budget: budgetPerViewer*count + entrySeedingRate, SharesFirstServer: true,
+		Seed: seed, PackSize: 1 << 10, PieceSize: 1 << 10, FileCount: 1, Budget: max(budgetPerViewer*count+entrySeedingRate, minAdmissionBudget), SharesFirstServer: true,
 		PackLifetime: 36 * time.Hour, Origins: []MachinePlan{server}, Coordinators: []MachinePlan{server},
 		Stream: &StreamPlan{
 			Feed: MachinePlan{Link: server.Link, Arrival: admissionLead}, Rates: []int64{4 << 10},
@@ -58,27 +62,29 @@ func (s *swarm) logAdmission(ctx context.Context, t *testing.T) {
 }
 
 func TestViewerAdmission(t *testing.T) {
-	if !playAtLargeAudienceBudget(t) {
+	longtest.Require(t)
+	t.Parallel()
+	if !playAtLargeAudienceBudget(t, cmp.Or(*viewerCount, defaultViewerCount)) {
 		t.Error("expected at least 99.9% of the segments on time")
 	}
 }
 
-// It shows with -viewers 1200. See journal/viewer-admission.md.
+// It shows with -viewers 1200, and not with 100 or fewer. See journal/viewer-admission.md.
 func TestKnownIssueViewersMissSegmentsAtTheBudgetOfALargeAudience(t *testing.T) {
-	if playAtLargeAudienceBudget(t) {
+	if *viewerCount == 0 {
+		t.Skip("set -viewers to run this measurement; TestViewerAdmission runs its scenario with fewer")
+	}
+	if playAtLargeAudienceBudget(t, *viewerCount) {
 		t.Error("99.9% of the segments were on time; remove this test and its line in README.md")
 	}
 }
 
 // playAtLargeAudienceBudget runs the product's own viewers and servers with the budget that each of 600,000 viewers has.
 // It reports whether 99.9% of the segments were on time.
-func playAtLargeAudienceBudget(t *testing.T) (isOnTime bool) {
-	if *viewerCount == 0 {
-		t.Skip("set -viewers to run this measurement; see docs/testing/simulated-network.md")
-	}
+func playAtLargeAudienceBudget(t *testing.T, count int) (isOnTime bool) {
 	directory := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
-		s, err := newSwarm(drawAdmissionPlan(*selectedSeed, *viewerCount), directory, slog.New(slog.DiscardHandler))
+		s, err := newSwarm(drawAdmissionPlan(*selectedSeed, count), directory, slog.New(slog.DiscardHandler))
 		if err != nil {
 			t.Fatal(err)
 		}
