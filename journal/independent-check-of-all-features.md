@@ -88,7 +88,7 @@ Not checked on real processes with faults: buckets, recovery, a standby, the egr
 It ran on cddfe16b, after the last change of the product. `scripts/check-promises.sh` passed all seven parts. The combined run had 24 households behind NAT, four servers and 271 faults, and no violation:
 all 22 unrevoked members completed and updated, the pair balance reached 2 and the budget 96.4%. Viewers missed 57% of the segments, and reported each. The upgrades from 0.1.0 to 0.4.0 passed.
 
-Of 4,371 new histories, two failed. Neither is fixed:
+Of 4,371 new histories, two failed. Both were fixed later ([the interruption](bugs/stream-id-ignored-a-known-end.md), [the count](bugs/killed-stream-looked-complete.md)):
 
 | History | What happens |
 |---|---|

@@ -73,3 +73,16 @@ An independent review compared the histories' checks with their predecessors. Th
 is the former one or higher, and now holds at each segment. Two checks are weaker, both by the changed contract: a release while the player is away may count as on time, and an
 interruption may replace misses where a playlist is short or there are two encoders. Neither hides Live 9500039, which still fails. The upper bound on interruptions
 counts every change of run, so only `TestTallyCountsEachRestartOfTheEncoderOnce` detects an overcount by two broadcasters.
+
+## Proof and presumption
+
+A tester then showed that one fingerprint was [too strict with a date and too weak without](bugs/copy-of-an-encoder-was-another-run.md).
+
+| Option | Result |
+|---|---|
+| Content alone | Built first. Two test patterns became one encoder, and 3 tests of takeovers failed. It also discards the only proof that a source can give |
+| Content, and a new run beyond 8 segments of lag | Not built: a restart within the first 8 segments looks like a copy |
+| Refuse a source without dates | Not built: it excludes byte ranges and many servers |
+| **Dates prove; content presumes if the runs overlap in time** (chosen) | 600 of 600 seeds of `TestIngestHistories` pass (simulated network and clock, real ingest). No format changes |
+
+The position lists both fingerprints of a segment, so an upgrade in mid-stream still recognizes its encoder.

@@ -106,3 +106,8 @@ uplinks without consent, and lose half of all partners two minutes into the prog
 - A viewer that arrives during the programme, or restarts, still needs a full piece: about 500 a second.
 - After an outage of over two chunks, every viewer needs one, which takes 20 minutes for 600,000 unless the broadcaster is restarted with a pre-roll.
 - Clock probes take 12% of the budget for as long as 600,000 viewers are connected.
+
+## The known issue at a size for CI
+
+It does not show at one. With 30, 40, 60 and 100 viewers, on 14.8 to 18.5 kB/s (simulated, one run of each of eight settings), all of six segments were on time; at 14.3 kB/s nothing is broadcast.
+60 viewers took 45 s on a loaded machine. CI therefore runs the same scenario with 24 viewers and requires 99.9%, and the known issue still needs `-viewers 1200`.

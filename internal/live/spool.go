@@ -17,13 +17,20 @@ import (
 const (
 	// spoolExtension states the version of the file format.
 	spoolExtension = ".pieces1"
-	// The limits on expired data: 17 MB of pieces and, at 3 Mbit/s, 38 MB of chunks.
+	// The limits on expired data: 17 MB of pieces and, at 3 Mbit/s and a deadline of 12 s, 38 MB of chunks.
 	maxOwedPieceCount = 1024
-	maxKeptChunkCount = 24
-	// maxAnswerDistance is how many publications apart the two pieces of a swap can be, with a
-	// deadline of three chunk durations.
-	maxAnswerDistance = 3
+	// keptChunkFactor chunks are kept for each publication of the answer distance.
+	keptChunkFactor   = 8
+	minAnswerDistance = 3
 )
+
+// ComputeAnswerDistance returns how many publications apart the two pieces of a swap can be. The zero Stream gives the most for any.
+func (s Stream) ComputeAnswerDistance() int {
+	if s.ChunkDuration == 0 {
+		return maxDeadlineChunks
+	}
+	return max(minAnswerDistance, int((s.Deadline+s.ChunkDuration-1)/s.ChunkDuration))
+}
 
 // ErrNotHeld reports a piece that the Spool cannot produce. It wraps fs.ErrNotExist.
 var ErrNotHeld = fmt.Errorf("live piece is not held: %w", fs.ErrNotExist)
@@ -116,8 +123,8 @@ func (s *Spool) ReadPiece(id wire.PieceID) (*wire.LivePiece, error) {
 
 // Prune discards the chunks below firstSequence, except what a partner may still claim:
 // the pieces of owed, and the chunks from which it may have answered a request in
-// unanswered. Beyond the limits, the newest of each are kept. What it keeps is durable.
-func (s *Spool) Prune(firstSequence uint64, owed, unanswered []wire.PieceID) (err error) {
+// unanswered, up to answerDistance publications away. Beyond the limits, the newest of each are kept. What it keeps is durable.
+func (s *Spool) Prune(firstSequence uint64, answerDistance int, owed, unanswered []wire.PieceID) (err error) {
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
 	owedIndexes := map[uint64][]int{}
@@ -130,7 +137,7 @@ func (s *Spool) Prune(firstSequence uint64, owed, unanswered []wire.PieceID) (er
 	for _, sequence := range slices.Backward(slices.Sorted(maps.Keys(files))) {
 		switch file := files[sequence]; {
 		case sequence >= firstSequence:
-		case keptCount < maxKeptChunkCount && mayHoldAnswer(file.header, unanswered):
+		case keptCount < keptChunkFactor*answerDistance && mayHoldAnswer(file.header, answerDistance, unanswered):
 			keptCount++
 			err = errors.Join(err, file.syncPieces(), file.releaseResources())
 		case len(owedIndexes[sequence]) > 0:
@@ -145,11 +152,11 @@ func (s *Spool) Prune(firstSequence uint64, owed, unanswered []wire.PieceID) (er
 	return err
 }
 
-func mayHoldAnswer(header *Header, requests []wire.PieceID) bool {
+func mayHoldAnswer(header *Header, answerDistance int, requests []wire.PieceID) bool {
 	sequence, renditionCount := header.Sequence, uint64(max(1, header.RenditionCount))
 	return slices.ContainsFunc(requests, func(id wire.PieceID) bool {
 		requested := DecodePieceID(id).Sequence
-		return max(sequence, requested)-min(sequence, requested) < (maxAnswerDistance+1)*renditionCount
+		return max(sequence, requested)-min(sequence, requested) < uint64(answerDistance+1)*renditionCount
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
@@ -59,7 +60,7 @@ func TestOwedPiecesOutliveTheProcessAndTheDeadline(t *testing.T) {
 
 	spool = feed.openSpool(directory) // without Close, as after SIGKILL
 	feed.checkHeld(spool, decodable, 30, true)
-	if err := spool.Prune(103, []wire.PieceID{feed.readPiece(decodable, 30).Piece, feed.readPiece(partial, 1).Piece}, nil); err != nil {
+	if err := spool.Prune(103, minAnswerDistance, []wire.PieceID{feed.readPiece(decodable, 30).Piece, feed.readPiece(partial, 1).Piece}, nil); err != nil {
 		t.Fatal(err)
 	}
 	for _, spool := range []*Spool{spool, feed.openSpool(directory)} {
@@ -68,7 +69,7 @@ func TestOwedPiecesOutliveTheProcessAndTheDeadline(t *testing.T) {
 		feed.checkHeld(spool, decodable, 0, false)
 		feed.checkHeld(spool, unowed, 0, false)
 	}
-	if err := spool.Prune(103, nil, nil); err != nil {
+	if err := spool.Prune(103, minAnswerDistance, nil, nil); err != nil {
 		t.Fatal(err)
 	}
 	if entries, _ := os.ReadDir(directory); len(entries) != 0 {
@@ -81,7 +82,7 @@ func TestUnansweredRequestKeepsEveryPossibleAnswer(t *testing.T) {
 	spool, concurrent, later := feed.openSpool(t.TempDir()), feed.signChunk(102, 16_000), feed.signChunk(110, 16_000)
 	feed.writePieces(spool, concurrent, concurrent.DataPieceCount)
 	feed.writePieces(spool, later, 1)
-	if err := spool.Prune(MaxSequence, nil, []wire.PieceID{100 * MaxPieceCount}); err != nil {
+	if err := spool.Prune(MaxSequence, minAnswerDistance, nil, []wire.PieceID{100 * MaxPieceCount}); err != nil {
 		t.Fatal(err)
 	}
 	feed.checkHeld(spool, concurrent, 30, true)
@@ -101,7 +102,7 @@ func TestSpoolKeepsOnlyTheNewestOwedPieces(t *testing.T) {
 		}
 		chunks = append(chunks, chunk)
 	}
-	if err := spool.Prune(MaxSequence, owed, nil); err != nil {
+	if err := spool.Prune(MaxSequence, minAnswerDistance, owed, nil); err != nil {
 		t.Fatal(err)
 	}
 	feed.checkHeld(spool, chunks[0], 0, false)
@@ -161,7 +162,7 @@ func TestPiecesKeptByPruneSurviveAPowerLoss(t *testing.T) {
 			chunk := feed.signChunk(100, 16_000)
 			feed.writePieces(feed.openSpoolOn(fileSystem, "/live"), chunk, 2)
 			fileSystem.Restart()
-			if err := feed.openSpoolOn(fileSystem, "/live").Prune(MaxSequence, test.owed, test.unanswered); err != nil {
+			if err := feed.openSpoolOn(fileSystem, "/live").Prune(MaxSequence, minAnswerDistance, test.owed, test.unanswered); err != nil {
 				t.Fatal(err)
 			}
 			fileSystem.LosePower(nil)
@@ -199,4 +200,14 @@ func FuzzOpenSpool(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestSpoolKeepsEveryPossibleAnswerWithinALongDeadline(t *testing.T) {
+	feed, stream := newTestFeed(t, 4_000), Stream{ChunkDuration: time.Second, Deadline: 12 * time.Second}
+	spool, chunk := feed.openSpool(t.TempDir()), feed.signChunk(112, 10_000)
+	feed.writePieces(spool, chunk, chunk.DataPieceCount)
+	if err := spool.Prune(MaxSequence, stream.ComputeAnswerDistance(), nil, []wire.PieceID{100 * MaxPieceCount}); err != nil {
+		t.Fatal(err)
+	}
+	feed.checkHeld(spool, chunk, 0, true)
 }

@@ -367,3 +367,18 @@ func (v *venue) runIngestHistory(random *rand.Rand) {
 	e.endStream(<-onAir)
 	e.checkViewer(e.sizes, 2+int(downtime/venueChunkDuration)+e.titleCardCount, len(runLengths)-1)
 }
+
+func TestEncoderThatStartsWhileTheBroadcasterIsDownIsAnInterruption(t *testing.T) {
+	runEncoderKinds(t, func(e *fileEncoder) {
+		primary := e.startPrimary()
+		time.Sleep(2 * venueChunkDuration)
+		primary.kill()
+		e.writeRun(3)
+		primary = e.startPrimary()
+		for range 3 {
+			e.writeSegment(venueChunkDuration, false)
+		}
+		e.endStream(primary)
+		e.checkViewer(e.sizes, 3, 1)
+	})
+}

@@ -35,6 +35,8 @@ type publisher struct {
 	// Once hasResumed is set, position is that of the last segment taken, and ranges has this run's latest numbers.
 	position position
 	ranges   []wire.SegmentRange
+	// skipped is the last segment that was taken before hasResumed.
+	skipped queuedSegment
 	// missedCount is the number of segments taken since the last chunk that will get none.
 	missedCount int
 }
@@ -87,6 +89,7 @@ func (p *publisher) takeSegment(ctx context.Context) queuedSegment {
 			p.backlog.close()
 		}
 		if !p.hasResumed {
+			p.skipped = segment
 			continue
 		}
 		encoderRun := p.identifyEncoder(ctx, segment, p.getStream().ID, slices.Concat(p.getHistory().ranges, p.ranges))
@@ -106,7 +109,9 @@ func (p *publisher) numberSegments(encoderRun uint32, mediaSequence, count uint6
 	number, last := stream.NextSegment+uint64(p.missedCount), p.getLastRange()
 	isContinuous := last.EncoderRun == encoderRun && last.MediaSequence(number) == mediaSequence
 	if !isContinuous || areLost && last.FirstSegment+last.LostCount < number {
-		if last.EncoderRun != encoderRun && p.position.NextSegment > stream.ID {
+		// A viewer from an earlier epoch's pre-roll has missed what the encoder wrote before this feed opened it.
+		startsLate := len(p.ranges) == 0 && p.skipped.Duration != 0 && !p.skipped.hadMedia && p.skipped.Run == p.encoder.sourceRun && p.skipped.Sequence+1 == mediaSequence
+		if last.EncoderRun != encoderRun && (p.position.NextSegment > stream.ID || startsLate) {
 			last.RestartCount++
 		}
 		last = wire.SegmentRange{

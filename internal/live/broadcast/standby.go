@@ -230,7 +230,11 @@ func (m *primaryMonitor) lacksSegments(now time.Duration, segments []queuedSegme
 func (m *primaryMonitor) addObservation(now time.Duration, observed observation, segments []queuedSegment) (cause string) {
 	// After an outage of the standby or of the origin, the other broadcaster needs time to reconnect.
 	if outage := now - m.observedAt; !m.hasObservation || outage > m.chunkDuration {
-		m.publishedAt, m.completedAt, m.segmentAt = now-m.chunkDuration, now-m.chunkDuration, now
+		resumedAt := now
+		if m.hasObservation && observed.isMeasured && observed.idleTime > outage-m.chunkDuration {
+			resumedAt += min(outage, dialTimeout) // The origin was cut off from both, and TCP's retransmissions back off for up to as long.
+		}
+		m.publishedAt, m.completedAt, m.segmentAt = resumedAt-m.chunkDuration, resumedAt-m.chunkDuration, resumedAt
 	} else if outage > m.chunkDuration/4 && !m.hasExcusedOutage {
 		m.publishedAt, m.completedAt, m.hasExcusedOutage = max(m.publishedAt, now-m.chunkDuration), max(m.completedAt, now-m.chunkDuration), true
 	}

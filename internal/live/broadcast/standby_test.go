@@ -269,3 +269,19 @@ func TestRestartBeforeATakeoverInThePreRollHidesNoMiss(t *testing.T) {
 		})
 	}
 }
+
+func TestPartitionOfTheOriginCausesNoTakeover(t *testing.T) {
+	t.Parallel()
+	for outage := 4 * time.Second; outage < 24*time.Second; outage += 1300 * time.Millisecond {
+		t.Run(outage.String(), func(t *testing.T) {
+			runVenue(t, ceremonyRate/50, func(v *venue) {
+				primary, _ := v.startPair(v.newPattern(14), v.newPattern(14))
+				v.originHost.SetOffline(true)
+				time.Sleep(outage)
+				v.originHost.SetOffline(false)
+				v.waitForExit(primary)
+				v.checkTakeoverCount(0)
+			})
+		})
+	}
+}

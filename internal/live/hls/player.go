@@ -124,8 +124,11 @@ func (p *Player) Close(cause error) {
 	}
 }
 
-func (p *Player) serveStatus(response http.ResponseWriter, _ *http.Request) {
+func (p *Player) serveStatus(response http.ResponseWriter, request *http.Request) {
 	p.viewer.KeepWatching()
+	if number, err := strconv.ParseUint(request.FormValue("shown"), 10, 64); err == nil {
+		p.window.recordShown(number)
+	}
 	p.pageRequestTime.Store(new(time.Now()))
 	page.WriteJSON(response, p.viewer.DescribeStatus())
 }

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -16,7 +17,8 @@ const (
 type release struct {
 	number             uint64
 	deadline, duration time.Duration
-	isSkipped          bool
+	// isShown reports that some page has shown it, so that the skip of another page is no miss.
+	isSkipped, isShown bool
 }
 
 // RestoreReleases lets the page report a skip of the segments that the previous process released, in ascending order.
@@ -25,6 +27,14 @@ func (w *Window) RestoreReleases(numbers []uint64) {
 	defer w.mutex.Unlock()
 	for _, number := range numbers {
 		w.releases = append(w.releases, release{number: number})
+	}
+}
+
+func (w *Window) recordShown(number uint64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if index, isFound := slices.BinarySearchFunc(w.releases, number, func(released release, number uint64) int { return cmp.Compare(released.number, number) }); isFound {
+		w.releases[index].isShown = true
 	}
 }
 
@@ -38,7 +48,7 @@ func (w *Window) recordSkip(first, last uint64) (numbers []uint64) {
 
 func (w *Window) recordSkipLocked(first, last uint64) (numbers []uint64) {
 	for index, released := range w.releases {
-		if first <= released.number && released.number <= last && !released.isSkipped {
+		if first <= released.number && released.number <= last && !released.isSkipped && !released.isShown {
 			w.releases[index].isSkipped, numbers = true, append(numbers, released.number)
 		}
 	}

@@ -123,3 +123,10 @@ func TestReopenedPlayerGetsNoEarlierSegment(t *testing.T) {
 		t.Errorf("message %q, expected that of a new session", message)
 	}
 }
+
+func TestSegmentThatAnotherPageHasShownIsNotMissed(t *testing.T) {
+	v := releaseThreeSegments(t)
+	v.player.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "http://localhost/status.json?shown=100", nil))
+	v.checkSkipReport("first=100&last=101", http.StatusNoContent)
+	v.checkCounts(2, 1)
+}

@@ -236,6 +236,10 @@ func (s *session) runRoundLocked(now time.Duration) {
 	if s.hasMissedLast && !s.arrivalPeriod.hasCompletePartner {
 		s.arrivalPeriod.hasCompletePartner = s.picker.HasCompletePartner()
 	}
+	// A large audience loses its partners in an outage, and must not then move to one origin.
+	_, isUnsupplied := s.measureSlowDownloadLocked()
+	isAlone := s.picker.PartnerCount() == 0 && s.audienceSize.Load() <= maxLoneAudienceSize
+	s.viewer.isUnsuppliedAlone.Store(isAlone && (isUnsupplied || s.viewer.isUnsuppliedAlone.Load()))
 	s.packLimiter.SetLimit(rate.Limit(s.packThrottle.UpdateLimit(s.picker)))
 	s.sendDemandLocked()
 	wasActive := s.trading.isActive

@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,7 +81,7 @@ type originConnection struct {
 
 // dialOrigin connects to the origin at index rank, modulo their number, of the member's order.
 func (v *Viewer) dialOrigin(ctx context.Context, rank int) (origin originConnection, err error) {
-	origins := catalog.RankOrigins(v.config.Member, v.waitForOrigins(ctx))
+	origins := v.rankOrigins(v.waitForOrigins(ctx))
 	if len(origins) == 0 {
 		return origin, ctx.Err()
 	}
@@ -89,13 +90,22 @@ func (v *Viewer) dialOrigin(ctx context.Context, rank int) (origin originConnect
 	return origin, err
 }
 
+// rankOrigins returns the member's order. It starts with the largest share while the viewer depends on one origin for the whole stream.
+func (v *Viewer) rankOrigins(origins []catalog.Origin) []catalog.Origin {
+	ranked := catalog.RankOrigins(v.config.Member, origins)
+	if v.isUnsuppliedAlone.Load() {
+		slices.SortStableFunc(ranked, func(a, b catalog.Origin) int { return cmp.Compare(b.Share, a.Share) })
+	}
+	return ranked
+}
+
 // findRank returns the index of address in the member's order, or -1 if the catalog does not list it.
 func (v *Viewer) findRank(address string) int {
 	current := v.config.Catalog()
 	if current == nil {
 		return -1
 	}
-	return slices.IndexFunc(catalog.RankOrigins(v.config.Member, current.Origins), func(origin catalog.Origin) bool { return origin.Address == address })
+	return slices.IndexFunc(v.rankOrigins(current.Origins), func(origin catalog.Origin) bool { return origin.Address == address })
 }
 
 // waitForOrigins returns nil if ctx is cancelled before a catalog names an origin.

@@ -18,6 +18,8 @@ const (
 	// minReturnDelay is the least time between two attempts of a viewer to return to an origin that it prefers.
 	minReturnDelay     = 5 * time.Second
 	returnProbeTimeout = 10 * time.Second
+	// maxLoneAudienceSize is what an origin with a share of 1% states to its only viewer.
+	maxLoneAudienceSize = 100
 )
 
 // originSearch decides whether to leave an origin that has no feed. It performs no I/O.

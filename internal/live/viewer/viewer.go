@@ -90,6 +90,8 @@ type Viewer struct {
 	countsGeneration uint32
 	// hasSpoolFailed reports that the last piece could not be written.
 	hasSpoolFailed atomic.Bool
+	// isUnsuppliedAlone holds from when too little arrives without a partner, until there is one.
+	isUnsuppliedAlone atomic.Bool
 	// uplinkTest makes concurrent requests share one test.
 	uplinkTest      singleflight.Group
 	isTestingUplink atomic.Bool
@@ -236,7 +238,13 @@ func (v *Viewer) checkSession() (oldestSequence uint64, isWatching bool) {
 
 func (v *Viewer) pruneSpool(firstSequence uint64) {
 	open := v.config.Engine.FindOpenSwaps(wire.LiveContent)
-	if err := v.spool.Prune(firstSequence, open.Unacknowledged, open.Unanswered); err != nil {
+	v.mutex.Lock()
+	stream := v.announced.Stream
+	if v.session.hasJoinedLocked() {
+		stream = v.session.follower.Stream
+	}
+	v.mutex.Unlock()
+	if err := v.spool.Prune(firstSequence, stream.ComputeAnswerDistance(), open.Unacknowledged, open.Unanswered); err != nil {
 		v.config.Logger.Warn("could not prune the live spool", "error", err)
 	}
 }

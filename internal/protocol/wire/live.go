@@ -97,7 +97,7 @@ type SegmentRange struct {
 	// LostCount segments at the start were lost before the feed could publish them, and have no chunk.
 	LostCount uint64 `cbor:"92,keyasint,omitempty"`
 	// EarlierCount numbers of the epoch precede FirstSegment. RestartCount is the number of changes of
-	// EncoderRun in the epoch up to this range, plus one if the stream had segments before the epoch. Both
+	// EncoderRun in the epoch up to this range, plus one if the stream or its encoder had segments before the epoch. Both
 	// stand for the earlier ranges, which a list may have dropped.
 	EarlierCount uint64 `cbor:"140,keyasint,omitempty"`
 	RestartCount uint32 `cbor:"141,keyasint,omitempty"`

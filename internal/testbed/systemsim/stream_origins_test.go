@@ -3,6 +3,7 @@ package systemsim
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,6 +25,17 @@ func newAudiencePlan(originCount int, faults ...Fault) Plan {
 
 // checkResumeTime runs plan after prepare, and requires steady playback within limit of the last fault's end.
 func checkResumeTime(t *testing.T, plan Plan, limit time.Duration, prepare func(*swarm)) {
+	runPrepared(t, plan, prepare, func(t *testing.T, s *swarm, playback Playback) {
+		if playback.ResumeTime > limit {
+			t.Errorf("playback %+v, expected a ResumeTime of at most %v", playback, limit)
+		}
+		for rule, violations := range s.evidence.observed.Violations {
+			t.Errorf("%d violations of %s: %v", violations.Count, rule, violations.Examples)
+		}
+	})
+}
+
+func runPrepared(t *testing.T, plan Plan, prepare func(*swarm), check func(*testing.T, *swarm, Playback)) {
 	t.Parallel()
 	directory := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
@@ -33,12 +45,7 @@ func checkResumeTime(t *testing.T, plan Plan, limit time.Duration, prepare func(
 		}
 		prepare(s)
 		s.runHistory()
-		if playback := s.checkPlayers(); playback.ResumeTime > limit {
-			t.Errorf("playback %+v, expected a ResumeTime of at most %v", playback, limit)
-		}
-		for rule, violations := range s.evidence.observed.Violations {
-			t.Errorf("%d violations of %s: %v", violations.Count, rule, violations.Examples)
-		}
+		check(t, s, s.checkPlayers())
 	})
 }
 
@@ -82,4 +89,41 @@ func TestSmallAudienceOfManyMembersResumesWithItsOrigin(t *testing.T) {
 			checkResumeTime(t, plan, 45*time.Second, func(*swarm) {})
 		})
 	}
+}
+
+func TestLoneViewerLeavesAnOriginWithUnderOneCopy(t *testing.T) {
+	t.Parallel()
+	for _, shares := range [][]float64{{0.4, 0.12, 0.12, 0.12, 0.12, 0.12}, {0.12, 0.4, 0.12, 0.12, 0.12, 0.12}} {
+		t.Run(fmt.Sprint(shares), func(t *testing.T) {
+			plan := newAudiencePlan(len(shares))
+			plan.Members = plan.Members[:1]
+			checkResumeTime(t, plan, 2*time.Minute, func(s *swarm) { s.setOriginShares(shares...) })
+		})
+	}
+}
+
+// See journal/bugs/lone-viewer-at-a-small-origin.md.
+func TestKnownIssueLoneViewerNeedsAnOriginWithOneCopy(t *testing.T) {
+	plan := newAudiencePlan(10)
+	plan.Members = plan.Members[:1]
+	runPrepared(t, plan, func(*swarm) {}, func(t *testing.T, _ *swarm, playback Playback) {
+		if playback.MissedCount < playback.OnTimeCount {
+			t.Errorf("playback %+v; remove this test and its line in README.md", playback)
+		}
+	})
+}
+
+// See journal/bugs/stream-occupies-every-pair.md.
+func TestKnownIssueSmallAudienceTradesNoPackWhileItWatches(t *testing.T) {
+	const duration = time.Minute
+	plan := newAudiencePlan(1, Fault{Kind: Offline, Machine: formatName(memberRole, 1), Start: duration, Duration: time.Millisecond})
+	plan.Members, plan.PackSize, plan.PieceSize = plan.Members[:6], 3<<20, 16<<10 // Without the stream, half of the budget delivers it in 50 s.
+	var isComplete atomic.Bool
+	runPrepared(t, plan, func(s *swarm) {
+		time.AfterFunc(duration, func() { isComplete.Store(s.members[0].status.Load().IsComplete()) })
+	}, func(t *testing.T, _ *swarm, _ Playback) {
+		if isComplete.Load() {
+			t.Error("the pack completed during the stream; remove this test and its line in README.md")
+		}
+	})
 }

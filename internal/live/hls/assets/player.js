@@ -33,7 +33,7 @@ let lastProgress = { position: 0, time: -Infinity };
 
 async function fetchStatus() {
   try {
-    const response = await fetch("status.json", { signal: AbortSignal.timeout(STATUS_TIMEOUT_MS) });
+    const response = await fetch(`status.json?shown=${schedule.lastShownNumber}`, { signal: AbortSignal.timeout(STATUS_TIMEOUT_MS) });
     const status = await response.json();
     stopCause = status.state === "stopped" ? status.message : "";
     if (response.ok) {
