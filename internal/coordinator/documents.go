@@ -180,16 +180,11 @@ func (c *Coordinator) listRevocation(versions wire.Versions, maxBytes int) []wir
 	return messages
 }
 
-// removeIfRevoked leaves a large update to the member's next registration. A member that gets its revocation may still send its last report.
+// removeIfRevoked leaves a large update to the member's next registration. The session stays open for its last report.
 func (c *Coordinator) removeIfRevoked(session *session) {
 	if c.config.Catalogs.IsRevoked(session.member) {
-		revocation := c.listRevocation(session.getDocuments().versions, wire.MaxPushBytes)
-		session.outbox.Enqueue(revocation...)
+		session.outbox.Enqueue(c.listRevocation(session.getDocuments().versions, wire.MaxPushBytes)...)
 		c.directory.removeSession(session, false)
-		if len(revocation) == 0 {
-			session.outbox.CloseWhenSent()
-		} else {
-			time.AfterFunc(lastReportTimeout, session.outbox.CloseWhenSent)
-		}
+		time.AfterFunc(lastReportTimeout, session.outbox.CloseWhenSent)
 	}
 }

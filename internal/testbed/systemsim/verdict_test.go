@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -92,7 +93,7 @@ func countIfTrue(condition bool) int {
 }
 
 func TestVerdictIsExactWithoutFaults(t *testing.T) {
-	runSeeds(t, 12, 2, func(t *testing.T, seed uint64) { checkVerdict(t, drawVerdictPlan(seed, false), false, false) }, 104, 229)
+	runSeeds(t, 12, 2, func(t *testing.T, seed uint64) { checkVerdict(t, drawVerdictPlan(seed, false), false, false) }, 104, 229, 2115)
 }
 
 func TestVerdictIsNeverWrongUnderFaults(t *testing.T) {
@@ -325,6 +326,13 @@ func (h *verdictHistory) exportRows(query string) map[identity.MemberID]string {
 	return rows
 }
 
+// hasServerLoss reports whether a server loses its disk, and with it any change that it alone has had.
+func (p *Plan) hasServerLoss() bool {
+	return slices.ContainsFunc(p.Faults, func(fault Fault) bool {
+		return (fault.Kind == Wipe || fault.Kind == Rollback) && !strings.HasPrefix(fault.Machine, memberRole)
+	})
+}
+
 // hasErasedDeadline reports whether a rollback has undone the deadline, which leaves the disk of a member to which nothing happened.
 func (h *verdictHistory) hasErasedDeadline(m *member) bool {
 	return slices.ContainsFunc(m.diskFaults, func(fault audit.DiskFault) bool {
@@ -348,7 +356,7 @@ func (h *verdictHistory) checkMemberOutcomes(packName string, mayBeUnknown bool)
 			dashboard.OutcomeOnTime:  mayCount && (actual.mayHaveHad || isReplacedAndLost),
 			dashboard.OutcomeLate:    mayCount && (actual.mayHaveLacked || h.hasErasedDeadline(m)),
 			dashboard.OutcomeUnknown: mayBeUnknown || actual.mayHaveHad && actual.hasFewerFiles,
-			"":                       actual.mayNotHaveCounted || packName == juryPack && !m.isJuror.Load(),
+			"":                       actual.mayNotHaveCounted || packName == juryPack && (!m.isJuror.Load() || h.plan.hasServerLoss()),
 		}[outcome]
 		if !isRight {
 			h.t.Errorf("%s, with number %d, is %q for pack %q; its disk shows %+v", m.name, number, outcome, packName, actual)
