@@ -11,6 +11,7 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/operator/delivery"
 	"pollen/internal/operator/roster"
+	"pollen/internal/testbed/freeport"
 )
 
 // startWithLog starts r, and gives it the log.
@@ -105,8 +106,10 @@ func TestReleaseThatReachesNoServerChangesNothing(t *testing.T) {
 func TestChangeOfEveryAddressReachesTheServerAtItsFormerOne(t *testing.T) {
 	t.Parallel()
 	s := newRemoteSwarm(t)
-	first, addresses := s.newRemoteServer("a", "serve", "--dashboard", "off"), findServerAddresses(t)
+	first := s.newRemoteServer("a", "serve", "--dashboard", "off")
 	first.startWithLog()
+	addresses, err := freeport.FindLoopbackAddresses(2)
+	requireNoError(t, err)
 	directory, err := operator.Open(s.Operator.Path)
 	requireNoError(t, err)
 	var session *delivery.Session
@@ -119,6 +122,6 @@ func TestChangeOfEveryAddressReachesTheServerAtItsFormerOne(t *testing.T) {
 	requireNoError(t, directory.Apply())
 	s.waitUntil("the server listens at its new address", func() bool {
 		requireNoError(t, session.Finish(t.Context())) // A loaded machine may miss the first answer.
-		return strings.Contains(first.ReadLog(), addresses[1])
+		return strings.Contains(first.ReadLog(), `"coordinator listening" address=`+addresses[0])
 	})
 }

@@ -108,7 +108,11 @@ type deliveryHistory struct {
 }
 
 func TestDeliveryHistories(t *testing.T) {
-	for seed := range uint64(*deliverySeedCount) {
+	seedCount := *deliverySeedCount
+	if testing.Short() { // One history takes 15 s under the race detector.
+		seedCount = 1
+	}
+	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
