@@ -20,6 +20,7 @@ The parent stops its child by closing a pipe. Forwarding the signal was the firs
 ## Limits
 
 - `Start Pollen.exe` has no probation: its parent would keep the program from being replaced, and the firewall would ask again for each version.
-- A probation ends with its parent, and after 5 minutes. A build that keeps its coordinator and misbehaves otherwise is replaced by a higher version.
+- The first version ended the probation with its parent, but a member that sees no connection restarts Pollen well within 3 minutes. So a copy of the former build stays until the new one has had a coordinator, and a start that finds it runs itself on probation. Windows, a full disk and `join -` lack that.
+- A probation ends after 5 minutes. A build that keeps its coordinator and misbehaves otherwise is replaced by a higher version.
 - A build that crashes after it has registered counts as a success until its member has returned, so it admits up to three more members.
 - An outage that starts with the restart, lasts 3 minutes and ends within the next one records a false failure.

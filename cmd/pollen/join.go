@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -79,6 +80,10 @@ corrections, unless --exit-on-complete is set.`,
 			}
 			if !isFirstStart {
 				clearOneTimeOptions(&options)
+			} else if !slices.Contains(arguments, "-") {
+				if err := installer.ResumeProbation(command.Context()); err != nil {
+					return err
+				}
 			}
 			if start.IsTrial {
 				return install.PerformTrial(options.Version, func() error {

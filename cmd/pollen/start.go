@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/pkg/browser"
@@ -56,6 +57,9 @@ func newStartCommand() *cobra.Command {
 				if err := options.Installer.StartUpdatedCopy(command.Context()); err != nil {
 					return err
 				}
+				if err := options.Installer.ResumeProbation(command.Context()); err != nil {
+					return err
+				}
 			}
 			options.OpenDirectory, options.SuccessorToken = openPath, rand.Text()
 			options.OnReady = func(url string) { showPage(command, url, !noBrowser) }
@@ -81,7 +85,7 @@ func resolveProfileDirectory(directory string) (string, error) {
 	if directory == "" {
 		return ui.FindProfileDirectory()
 	}
-	return directory, nil
+	return filepath.Abs(directory) // A relative path would stay on the former mount of a drive that is connected again.
 }
 
 func showPage(command *cobra.Command, url string, usesBrowser bool) {

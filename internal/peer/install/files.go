@@ -3,6 +3,7 @@ package install
 import (
 	"errors"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,6 +22,8 @@ const (
 	stagedFileName        = "staged.exe" // Windows needs the extension.
 	// sideBySidePrefix and a version name a directory with an accepted build, under the program's own file name.
 	sideBySidePrefix = "accepted-"
+	// formerPrefix and a version name the copy of the build that this version has replaced, until it has had a coordinator.
+	formerPrefix = "former-"
 	// runningProgramLink starts the running build on Linux, whatever has happened to its file.
 	runningProgramLink = "/proc/self/exe"
 )
@@ -35,6 +38,10 @@ func getSideBySidePath(programPath string, version buildversion.Version) string 
 
 func (i *Installer) getStagedPath() string {
 	return filepath.Join(getUpdateDirectory(i.programPath), stagedFileName)
+}
+
+func (i *Installer) getFormerPath(successor buildversion.Version) string {
+	return filepath.Join(getUpdateDirectory(i.programPath), formerPrefix+string(successor))
 }
 
 // findExecutable follows symbolic links, which a rename would replace.
@@ -99,7 +106,7 @@ func (programFileSystem) Rename(oldPath, newPath string) error {
 
 // writeStagedFile leaves a synced file that matches build, or none.
 func (i *Installer) writeStagedFile(build *release.Build, content io.Reader) error {
-	err := i.copyToStagedFile(io.LimitReader(content, build.Size+1))
+	err := i.writeProgramFile(i.getStagedPath(), io.LimitReader(content, build.Size+1))
 	if err == nil {
 		err = i.verifyStagedFile(build)
 	}
@@ -109,9 +116,9 @@ func (i *Installer) writeStagedFile(build *release.Build, content io.Reader) err
 	return err
 }
 
-func (i *Installer) copyToStagedFile(content io.Reader) error {
-	i.removeStagedFile() // A process may still run from it.
-	file, err := i.fileSystem.OpenFile(i.getStagedPath(), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o755)
+func (i *Installer) writeProgramFile(path string, content io.Reader) error {
+	_ = i.fileSystem.Remove(path) // A process may still run from it. OpenFile reports a file that remains.
+	file, err := i.fileSystem.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o755)
 	if err != nil {
 		return err
 	}
@@ -130,6 +137,27 @@ func (i *Installer) verifyStagedFile(build *release.Build) error {
 
 func (i *Installer) removeStagedFile() {
 	_ = i.fileSystem.Remove(i.getStagedPath()) // A file that remains is verified or replaced before any use.
+}
+
+// keepFormerBuild lets a later start resume the probation of successor. Without space for that, only this process can roll it back.
+func (i *Installer) keepFormerBuild(successor buildversion.Version) {
+	names, _ := i.fileSystem.ListDirectory(getUpdateDirectory(i.programPath)) // What remains only takes space.
+	for _, name := range names {
+		if version, isFormer := strings.CutPrefix(name, formerPrefix); isFormer {
+			i.removeFormerBuild(buildversion.Version(version))
+		}
+	}
+	if i.formerFile == nil {
+		return
+	}
+	err := i.writeProgramFile(i.getFormerPath(successor), io.NewSectionReader(i.formerFile, 0, math.MaxInt64))
+	if err != nil || i.fileSystem.SyncDirectory(getUpdateDirectory(i.programPath)) != nil {
+		i.removeFormerBuild(successor)
+	}
+}
+
+func (i *Installer) removeFormerBuild(successor buildversion.Version) {
+	_ = i.fileSystem.Remove(i.getFormerPath(successor)) // A file that remains causes another probation.
 }
 
 // acceptStagedFile is the one rename after which every start of the program runs version. It returns the file's new path.

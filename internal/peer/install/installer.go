@@ -66,8 +66,8 @@ type machine struct {
 	runTrial            func(ctx context.Context, path string, expected buildversion.Version) error
 	checkOwner          func(directory string) error
 	checkProgram        func(path string) error
-	// runningFile reads the running build after its path is replaced. It is nil where locksRunningProgram.
-	runningFile  io.ReaderAt
+	// formerFile reads the build to which a rollback returns: the running one, except in ResumeProbation. It is nil where locksRunningProgram.
+	formerFile   io.ReaderAt
 	exitProcess  func(code int)
 	pollInterval time.Duration
 }
@@ -103,7 +103,7 @@ func Open(config Config) (*Installer, error) {
 	i := newInstaller(config, newMachine(executable, findTrustedOwners(executable)))
 	if i.canUpdate() && !i.locksRunningProgram {
 		if file, err := os.Open(i.runningPath); err == nil { // It is closed with the process. Without it there is no rollback.
-			i.runningFile = file
+			i.formerFile = file
 		}
 	}
 	i.startFirstRun(takeFirstRun(config.Program.Version))

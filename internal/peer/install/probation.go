@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"time"
 
@@ -102,6 +103,7 @@ func (i *Installer) judgeFirstRun(member Member, contactCount int) bool {
 			i.changeState(func(s *state) { s.retryTime = time.Time{} })
 			i.config.Logger.Warn("the new build has failed with a network, so this one stays", "version", current.suspect, "cause", current.suspectCause, "record_error", err)
 		}
+		i.removeFormerBuild(i.config.Program.Version)
 		i.changeState(func(s *state) { s.firstRun = firstRun{} })
 	case current.isOnProbation && age > contactTimeout && contactCount == 0 && !member.HasAudience():
 		i.exitProcess(exitNoCoordinator) // The member may hang, and its state survives a kill.
@@ -110,12 +112,27 @@ func (i *Installer) judgeFirstRun(member Member, contactCount int) bool {
 	return true
 }
 
-// runOnProbation exits like the accepted build, or continues as this build after a rollback. It returns only after a failure.
+// ResumeProbation returns nil at once, unless the running build's probation was interrupted before it had a coordinator.
+// It then continues as the parent of that build, and returns only after a failure. The build gets no standard input.
+func (i *Installer) ResumeProbation(ctx context.Context) error {
+	running := program{i.programPath, i.config.Program.Version}
+	if !i.canUpdate() || HasParent() || i.checkOwner(getUpdateDirectory(i.programPath)) != nil {
+		return nil
+	}
+	file, err := os.Open(i.getFormerPath(running.version)) // It is closed with the process.
+	if err != nil {
+		return nil
+	}
+	i.formerFile = file
+	return i.runOnProbation(ctx, running, nil)
+}
+
+// runOnProbation exits like the accepted build, or continues as the former one after a rollback. It returns only after a failure.
 // variables are for the accepted build alone.
-func (i *Installer) runOnProbation(ctx context.Context, accepted program, environment, variables []string) error {
+func (i *Installer) runOnProbation(ctx context.Context, accepted program, variables []string) error {
 	command := exec.CommandContext(ctx, accepted.path, os.Args[1:]...)
-	command.Env = append(append(command.Env, environment...), fmt.Sprint(probationVariable, "=", os.Getpid(), " ", accepted.version))
-	command.Env, command.Stdout, command.Stderr = append(command.Env, variables...), os.Stdout, os.Stderr
+	command.Env = slices.Concat(os.Environ(), variables, []string{fmt.Sprint(probationVariable, "=", os.Getpid(), " ", accepted.version)})
+	command.Stdout, command.Stderr = os.Stdout, os.Stderr
 	stdin, err := command.StdinPipe()
 	if err != nil {
 		return err
@@ -127,16 +144,18 @@ func (i *Installer) runOnProbation(ctx context.Context, accepted program, enviro
 		return err
 	}
 	exitCode := command.ProcessState.ExitCode()
-	if cause := explainExit(exitCode, time.Since(startTime)); cause != "" && ctx.Err() == nil {
+	// A start by the member can fail for its arguments, or for another process. A restart repeats one that has worked.
+	isOwnError := exitCode == 1 && accepted.version == i.config.Program.Version
+	if cause := explainExit(exitCode, time.Since(startTime)); cause != "" && !isOwnError && ctx.Err() == nil {
 		i.config.Logger.Warn("returning to the former build", "version", accepted.version, "cause", cause)
 		path, err := i.rollBack(ctx, accepted)
 		switch {
 		case ctx.Err() != nil:
 		case err == nil:
-			return i.executeProgram(path, append(environment, fmt.Sprint(suspectVariable, "=", accepted.version, " ", cause)))
+			return i.executeProgram(path, buildRestartEnvironment(fmt.Sprint(suspectVariable, "=", accepted.version, " ", cause)))
 		default:
 			i.config.Logger.Warn("the former build cannot return, so the new one starts again", "error", err)
-			return i.executeProgram(i.getState().accepted.path, environment)
+			return i.executeProgram(i.getState().accepted.path, buildRestartEnvironment())
 		}
 	}
 	if exitCode < 0 || exitCode == exitNoCoordinator || exitCode == ExitNotAtFault && !HasParent() {
@@ -157,28 +176,33 @@ func explainExit(exitCode int, runTime time.Duration) (cause string) {
 	return fmt.Sprintf("exit status %d after %v with a network", exitCode, runTime.Round(time.Second))
 }
 
-// rollBack makes the program start the running build again, and returns the path that does.
+// rollBack makes the program start the former build again, and returns the path that does.
 func (i *Installer) rollBack(ctx context.Context, failed program) (path string, err error) {
 	unlock, err := i.awaitDirectoryLock(ctx)
 	if err != nil {
 		return "", err
 	}
 	defer unlock()
+	defer i.removeFormerBuild(failed.version)
 	i.forgetProgramInfo()
 	i.refreshState(ctx)
 	if installed := i.getState().accepted.version; failed.version.IsOlderThan(installed) {
 		return "", fmt.Errorf("version %s has replaced it meanwhile", installed)
 	}
 	if path = i.runningPath; !i.locksRunningProgram {
-		if i.runningFile == nil {
+		if i.formerFile == nil {
 			return "", errors.New("its file is unreadable")
 		}
 		path = i.getStagedPath()
 		defer i.removeStagedFile()
-		err = i.copyToStagedFile(io.NewSectionReader(i.runningFile, 0, math.MaxInt64))
+		err = i.writeProgramFile(path, io.NewSectionReader(i.formerFile, 0, math.MaxInt64))
+	}
+	formerVersion := i.config.Program.Version
+	if err == nil && formerVersion == failed.version { // after ResumeProbation
+		formerVersion, err = i.queryVersion(ctx, path)
 	}
 	if err == nil { // It fails if the newer build has converted the state.
-		err = i.runTrial(ctx, path, i.config.Program.Version)
+		err = i.runTrial(ctx, path, formerVersion)
 	}
 	if err != nil {
 		return "", err

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"pollen/internal/platform/wait/waittest"
 )
 
 func TestBuildThatCrashesAfterItsTrialIsRolledBack(t *testing.T) {
@@ -29,6 +31,19 @@ func TestBuildThatCrashesAfterItsTrialIsRolledBack(t *testing.T) {
 			t.Errorf("after a signal to the first process: actual %v, expected an orderly exit", first.command.ProcessState)
 		}
 	}
+}
+
+func TestInterruptedProbationResumesAtTheNextStart(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("Windows keeps no copy of the former build")
+	}
+	installation := createTestInstallation(t, testPlatform)
+	member := installation.startMember("member", holdVariable+"=1")
+	member.offerBuild("2.0.0", "online")
+	waittest.Until(t, "the build is accepted", func() bool { running, _, _ := readTrailer(installation.programPath); return running.Version == "2.0.0" })
+	requireNoError(t, member.command.Process.Kill())
+	<-member.exited
+	installation.startMember("member").waitForStatus("1.0.0: version 2.0.0 did not start on this computer (exit status 2 after")
 }
 
 func TestProbationEndsABuildOnlyWhileItHasHadNoCoordinatorAndNoAudience(t *testing.T) {
@@ -70,7 +85,7 @@ func TestOutageIsNoFailureOfABuildThatWasRolledBack(t *testing.T) {
 func TestBuildThatCannotReadTheConvertedStateDoesNotReturn(t *testing.T) {
 	runOnBothSystems(t, func(t *testing.T, c *fakeComputer) {
 		installer := c.startProgram()
-		installer.runningFile = strings.NewReader(string(formatFakeProgram("1.0.0", "works")))
+		installer.formerFile = strings.NewReader(string(formatFakeProgram("1.0.0", "works")))
 		c.stageBuild(installer, "2.0.0", "works")
 		c.expectOutcome(installer, ErrRestart, "2.0.0")
 		for _, trialErr := range []error{errors.New("the ledger has a newer format"), nil} {

@@ -29,6 +29,8 @@ const (
 	trailerSize   = len("\ntest program ") + 11 + 11 + 20
 	// killVariable is the number of the file system call before which a test program kills itself.
 	killVariable = "POLLEN_TEST_KILL_AT"
+	// holdVariable delays the crash of a test program with the behaviour "online".
+	holdVariable = "POLLEN_TEST_HOLD"
 	// quotedArgument must survive every start.
 	quotedArgument = `two "words" \ é`
 )
@@ -85,11 +87,9 @@ func runTestProgram(running release.Program, behavior string) error {
 	if len(os.Args) != 3 || os.Args[2] != quotedArgument {
 		return fmt.Errorf("the arguments are %q", os.Args)
 	}
-	if TakeStart().IsTrial {
+	start := TakeStart()
+	if start.IsTrial {
 		return PerformTrial(running.Version, func() error { return nil })
-	}
-	if behavior == "online" {
-		panic("with a network")
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
@@ -100,6 +100,17 @@ func runTestProgram(running release.Program, behavior string) error {
 	}
 	if err != nil {
 		return err
+	}
+	if !start.IsRestart {
+		if err := installer.ResumeProbation(ctx); err != nil {
+			return err
+		}
+	}
+	if behavior == "online" {
+		if os.Getenv(holdVariable) != "" {
+			<-ctx.Done()
+		}
+		panic("with a network")
 	}
 	killer := &killingFileSystem{FS: installer.fileSystem}
 	_, _ = fmt.Sscan(os.Getenv(killVariable), &killer.remainingCount)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"pollen/internal/platform/disk"
 )
@@ -12,14 +13,18 @@ import (
 // Restart continues as the accepted build, with the same arguments and additional variables, until ctx is done. The build
 // is on probation, except where this process must exit so that the program can be replaced. It returns only after a failure.
 func (i *Installer) Restart(ctx context.Context, variables ...string) error {
-	accepted, environment := i.getState().accepted, append(os.Environ(), startVariable+"="+startRestart)
+	accepted := i.getState().accepted
 	err := i.checkProgram(accepted.path)
 	if err == nil && isDetached(i.config.Program) {
-		err = i.executeProgram(accepted.path, append(environment, variables...))
+		err = i.executeProgram(accepted.path, buildRestartEnvironment(variables...))
 	} else if err == nil {
-		err = i.runOnProbation(ctx, accepted, environment, variables)
+		err = i.runOnProbation(ctx, accepted, append(variables, startVariable+"="+startRestart))
 	}
 	return fmt.Errorf("restart as version %s from %s: %w", accepted.version, accepted.path, err)
+}
+
+func buildRestartEnvironment(variables ...string) []string {
+	return slices.Concat(os.Environ(), variables, []string{startVariable + "=" + startRestart})
 }
 
 // StartUpdatedCopy continues as another copy of the program, if that has updated itself with this profile and is newer.

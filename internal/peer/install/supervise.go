@@ -164,6 +164,7 @@ func (i *Installer) tryCandidate(ctx context.Context, candidate program) (isAcce
 		return false, nil
 	}
 	if isStaged {
+		i.keepFormerBuild(candidate.version)
 		if candidate.path, err = i.acceptStagedFile(candidate.version); err != nil {
 			return false, fmt.Errorf("replace %s: %w", i.programPath, err)
 		}
