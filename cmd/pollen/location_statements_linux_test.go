@@ -30,7 +30,7 @@ func TestChangeOfLocationNamesAMissingDirectoryAndKeepsTheUploadCount(t *testing
 		browser.Click("#move")
 		browser.WaitForText("#free-space", "is free there")
 		setInputValue(browser, "#directory", filepath.Join(t.TempDir(), "unplugged", "films"))
-		pagetest.Evaluate[bool](browser, `document.querySelector("#directory").dispatchEvent(new Event("change"))`)
+		pagetest.Evaluate[bool](browser, `document.querySelector("#directory").dispatchEvent(new Event("input"))`)
 		browser.WaitForText("#free-space", "There is no directory")
 	})
 	setInputValue(browser, "#directory", output+" moved")

@@ -80,14 +80,14 @@ func TestPageReadsSettingsAsMembersTypeThem(t *testing.T) {
 	browser, _ := startTestSwarm(t, 1e5, 1).joinThroughPage()
 	browser.WaitForText("#state", "complete")
 	for _, test := range []struct{ field, button, text, selector, expected string }{
-		{"#hours", "#apply-hours", "6-11", "#error", "06:00-11:00 or 18:00-23:00"},
+		{"#hours", "#apply-hours", "6-11", "#hours-error", "06:00-11:00 or 18:00-23:00"},
 		{"#hours", "#apply-hours", "6-11pm", "#hours-saved", "Saved: 18:00-23:00"},
 		{"#limit", "#apply", "5 Mbit/s", "#limit-saved", "Saved: 5 Mbit/s"},
 		{"#limit", "#apply", "1,5MBit", "#limit-saved", "Saved: 1.5 Mbit/s"},
 		{"#limit", "#apply", "800 kbps", "#limit-saved", "Saved: 0.8 Mbit/s"},
 		{"#limit", "#apply", "2 MB/s", "#limit-saved", "Saved: 16 Mbit/s"},
-		{"#limit", "#apply", "3 mb/s", "#error", "3 Mbit/s or 3 MB/s"},
-		{"#limit", "#apply", "1,000 kbit/s", "#error", "at most two decimals"},
+		{"#limit", "#apply", "3 mb/s", "#limit-error", "3 Mbit/s or 3 MB/s"},
+		{"#limit", "#apply", "1,000 kbit/s", "#limit-error", "at most two decimals"},
 		{"#limit", "#apply", "No limit", "#limit-saved", "Saved: no limit"},
 	} {
 		setInputValue(browser, test.field, test.text)

@@ -341,6 +341,7 @@ func TestPageShowsACodeForOtherDevices(t *testing.T) {
 	namespacetest.AddNeighbor(t)
 	browser.Click("#share-browser")
 	browser.WaitForText("#share-link", "http://"+namespacetest.OwnAddress)
+	browser.WaitUntil(`document.querySelector("#share summary #share-state").checkVisibility()`)
 	browser.Click("#share-dlna")
 	browser.WaitForText("#share-dlna-name", "(Pollen)")
 	browser.CheckLayouts("library-sharing")

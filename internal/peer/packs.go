@@ -59,7 +59,9 @@ type packState struct {
 	editionPlan    editionPlan
 	// isSuspended marks an edition that the member may neither fetch nor decrypt.
 	isSuspended bool
-	storedFiles *storedFilesCache
+	// lacksFirstFile means that a file with selection.PreferFirst lacks a piece.
+	lacksFirstFile bool
+	storedFiles    *storedFilesCache
 }
 
 // tableTurn is the state of claimTableTurnLocked.
@@ -282,8 +284,8 @@ func (s packState) countHeldTablePieces() int {
 	return s.download.CloneHeld().CountRange(0, s.published.Manifest.TablePieceCount())
 }
 
-// selectCurrentPack chooses a pack of claimTableTurnLocked, one that is played, or else the first of findTurnLocked that needs
-// pieces, preferably one that is not deferred. One of findRequestedTableLocked precedes the last kind. It pauses the others.
+// selectCurrentPack chooses a pack of claimTableTurnLocked, one that is played, one of findFirstFileLocked, or else the first of findTurnLocked that needs
+// pieces, preferably one that is not deferred. One of findRequestedTableLocked precedes the last two kinds. It pauses the others.
 func (p *Peer) selectCurrentPack() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -294,6 +296,9 @@ func (p *Peer) selectCurrentPack() {
 		currentIndex = slices.IndexFunc(p.packs, (*memberPack).isPlayedLocked)
 	}
 	mayFetchTables := currentIndex < 0 && !isPaused
+	if currentIndex < 0 {
+		currentIndex = p.findFirstFileLocked(needsPieces)
+	}
 	if currentIndex < 0 {
 		currentIndex = p.findTurnLocked(func(pack *memberPack) bool { return !time.Now().Before(pack.deferredUntil) && needsPieces(pack) })
 	}

@@ -56,6 +56,7 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 		p.planEditions(current, packs)
 		p.pollTableRequest(packs)
 		p.hurryOrderedFiles()
+		p.markFirstFiles()
 		status := p.buildStatus(current, packs)
 		p.endpoint.Uplink().SetRequiredRate(computeUrgentRate(status))
 		if p.config.ExitOnComplete && p.isReadyToExit(status) {

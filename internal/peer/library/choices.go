@@ -37,18 +37,20 @@ func (l *Library) ListChoices() (choices []Choice, artworkBytes int64) {
 	return choices, artworkBytes
 }
 
-// ListPaths returns the unfinished files of the films or choices with ids.
-func (l *Library) ListPaths(ids []string) (paths []string, err error) {
+// ListPaths returns the unfinished files of the films or choices with ids. includesArtwork adds a film's poster and .nfo file.
+func (l *Library) ListPaths(ids []string, includesArtwork bool) (paths []string, err error) {
 	current := l.getSnapshot()
 	for _, id := range ids {
 		files := current.otherFiles
 		if film := current.byID[id]; film != nil {
-			files = film.ListFiles()
+			if files = film.ListFiles(); includesArtwork {
+				files = append(files, film.Poster, film.NFO)
+			}
 		} else if id != otherFilesID {
 			return nil, fmt.Errorf("film %.40q: %w", id, errNotListed)
 		}
 		for _, file := range files {
-			if !file.IsReady {
+			if file != nil && !file.IsReady {
 				paths = append(paths, file.Path)
 			}
 		}

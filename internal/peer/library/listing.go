@@ -50,6 +50,10 @@ type filmSummary struct {
 	Size           int64   `json:"bytes"`
 	IsSmallEdition bool    `json:"small_edition,omitempty"`
 	HeldShare      float64 `json:"held_share"`
+	// IsRemoved refines stateSkipped.
+	IsRemoved bool `json:"removed,omitempty"`
+	// VideoVersion is the playback.File.Version of the video, which outlasts a rename, or empty while that is unknown.
+	VideoVersion string `json:"video_version,omitempty"`
 }
 
 type filmDetails struct {
@@ -105,12 +109,15 @@ func (l *Library) summarizeFilm(current *snapshot, film *Film) filmSummary {
 		PosterURL: l.buildPosterURL(film), State: stateDownloading, IsSmallEdition: video.IsEdition,
 		Size: video.Size, HeldShare: float64(video.HeldBytes) / float64(max(video.Size, 1)),
 	}
+	if file, err := l.member.Playback().FindFile(video.Path); err == nil {
+		summary.VideoVersion = file.Version
+	}
 	pack := current.packs[slices.IndexFunc(current.packs, func(pack packSummary) bool { return pack.Name == film.Pack })]
 	switch {
 	case video.IsReady:
 		summary.State = stateReady
 	case video.Preference.IsSkipped():
-		summary.State = stateSkipped
+		summary.State, summary.IsRemoved = stateSkipped, video.Preference == selection.PreferRemove
 	case video.IsEdition && pack.isEditionQueued, !video.IsEdition && pack.isQueued:
 		summary.State = stateQueued
 	case video.Preference == selection.PreferFirst:

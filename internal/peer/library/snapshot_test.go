@@ -62,7 +62,7 @@ func TestFullFilmsReplaceTheSmallOnesOneByOne(t *testing.T) {
 			t.Errorf("%s: actual %q, expected %q", name, actual, test.expected)
 		}
 	}
-	paths, err := New(&listedMember{packs: []peer.PackListing{preferred, full}}).ListPaths([]string{computeID("C.mkv")})
+	paths, err := New(&listedMember{packs: []peer.PackListing{preferred, full}}).ListPaths([]string{computeID("C.mkv")}, false)
 	if expected := []string{"Small/C.mp4", "C.mkv"}; err != nil || !slices.Equal(paths, expected) {
 		t.Errorf("the files of a choice: actual %q, %v, expected %q", paths, err, expected)
 	}

@@ -3,6 +3,7 @@ package ui
 import (
 	"context"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -22,10 +23,10 @@ func TestPageOffersTheEdition(t *testing.T) {
 		response := listOutlookCases()[0].response
 		entry := peer.EditionStatus{FullName: "<b>Day 1</b>", State: peer.EditionOffered, TotalBytes: 12e9, MissingBytes: 12e9}
 		if isChosen.Load() {
-			entry.State, entry.Choice = peer.EditionDownloading, edition.ChoiceAlways
+			entry.State, entry.Choice, entry.MissingBytes = peer.EditionDownloading, edition.ChoiceAlways, 3e9
 		}
 		response.Peer.Editions = []peer.EditionStatus{entry}
-		response.Outlook.Edition = describeEditions(response.Peer.Editions)
+		response.Outlook = buildOutlook(response.Peer, preferences{}, nil)
 		return response, nil
 	}))
 	routes.Handle("POST /api/library", adaptMethod(func(_ context.Context, query libraryQuery) (any, error) { return buildLibraryPage(nil, query), nil }))
@@ -40,5 +41,19 @@ func TestPageOffersTheEdition(t *testing.T) {
 	browser.WaitUntil(`document.querySelector("#edition-choices [value=auto]").checked`)
 	pagetest.Run(browser, chromedp.Click("#edition-choices [value=always]"))
 	browser.WaitForText("#edition-message", "Pollen gets the smaller edition of <b>Day 1</b> first")
+	browser.WaitForText("#percent", "75%")
+	browser.WaitForText("#amount", "of the smaller edition")
 	browser.WaitUntil(`document.querySelector("#edition-choices [value=always]").checked`)
+}
+
+func TestEditionSentenceFollowsItsState(t *testing.T) {
+	for expected, entry := range map[string]peer.EditionStatus{
+		"replace it one by one":       {State: peer.EditionHeld},
+		"of an earlier version":       {State: peer.EditionHeld, IsSuspended: true},
+		"once the download continues": {State: peer.EditionOffered, Choice: edition.ChoiceAlways},
+	} {
+		if actual := describeEditions([]peer.EditionStatus{entry}); !strings.Contains(actual, expected) {
+			t.Errorf("%+v: actual %q, expected %q", entry, actual, expected)
+		}
+	}
 }

@@ -1,8 +1,11 @@
 package ui
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"os/exec"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 
@@ -20,12 +23,7 @@ func TestPageStartsASlowFilmOnlyOnceItIsReady(t *testing.T) {
 		"id": "1", "title": "Moth", "state": "downloading", "bytes": 1, "held_share": 0, "description": struct{}{}, "extras": []any{}, "subtitles": []any{},
 		"video_url": "video", "readiness_url": "readiness",
 	}
-	routes := page.NewRoutes(assets, "screen.html")
-	for path, value := range map[string]any{
-		"/status": map[string]any{"ceremony": struct{}{}}, "/films": map[string]any{"films": []any{film}, "film_count": 1, "packs": []any{}}, "/films/1": film,
-	} {
-		routes.HandleFunc(path, func(response http.ResponseWriter, _ *http.Request) { page.WriteJSON(response, value) })
-	}
+	routes := newFilmRoutes(film)
 	routes.HandleFunc("/readiness", func(response http.ResponseWriter, request *http.Request) {
 		isPrepared.CompareAndSwap(false, request.Method == http.MethodPost)
 		page.WriteJSON(response, readiness.Load())
@@ -48,4 +46,51 @@ func TestPageStartsASlowFilmOnlyOnceItIsReady(t *testing.T) {
 	}
 	readiness.Store(&playback.Readiness{State: playback.StateReady})
 	waittest.Until(t, "the page reads the film", isRead.Load)
+}
+
+func TestFilmPlaysWhileItsSubtitlesAreMissing(t *testing.T) {
+	t.Parallel()
+	videoPath := filepath.Join(t.TempDir(), "film.mp4")
+	if output, err := exec.Command("ffmpeg", "-v", "error", "-f", "lavfi", "-i", "color=size=64x36:rate=2:duration=600", "-pix_fmt", "yuv420p", videoPath).CombinedOutput(); err != nil {
+		t.Skipf("needs ffmpeg: %v: %s", err, output)
+	}
+	film := map[string]any{
+		"id": "1", "title": "Moth", "state": "ready", "bytes": 1, "held_share": 1, "description": struct{}{}, "extras": []any{},
+		"subtitles": []any{map[string]any{"url": "subtitles", "language": "fr", "default": true}}, "video_url": "video", "readiness_url": "readiness",
+	}
+	routes, hasArrived := newFilmRoutes(film), make(chan struct{})
+	routes.HandleFunc("/readiness", func(response http.ResponseWriter, _ *http.Request) {
+		page.WriteJSON(response, playback.Readiness{State: playback.StateComplete})
+	})
+	routes.HandleFunc("/video", func(response http.ResponseWriter, request *http.Request) {
+		http.ServeFile(response, request, videoPath)
+	})
+	routes.HandleFunc("/subtitles", func(response http.ResponseWriter, request *http.Request) {
+		select {
+		case <-hasArrived:
+			response.Header().Set("Content-Type", "text/vtt")
+			_, _ = io.WriteString(response, "WEBVTT\n\n00:00.000 --> 10:00.000\nBonjour\n")
+		case <-request.Context().Done():
+		}
+	})
+	server := httptest.NewServer(routes)
+	t.Cleanup(server.Close) // after the browser
+	browser := pagetest.Open(t, server.URL)
+	browser.Click(".film-card")
+	browser.Click("#film-play")
+	browser.WaitForText("#film-notice", "subtitles have not arrived")
+	browser.WaitUntil(`document.querySelector("#film-video").currentTime > 0.5`)
+	close(hasArrived)
+	browser.WaitUntil(`document.querySelector("#film-video").textTracks[0].activeCues?.[0]?.text === "Bonjour" && !document.querySelector("#film-notice").textContent.includes("subtitles")`)
+}
+
+// newFilmRoutes serves the page for other devices, with one film.
+func newFilmRoutes(film map[string]any) *http.ServeMux {
+	routes := page.NewRoutes(assets, "screen.html")
+	for path, value := range map[string]any{
+		"/status": map[string]any{"ceremony": struct{}{}}, "/films": map[string]any{"films": []any{film}, "film_count": 1, "packs": []any{}}, "/films/1": film,
+	} {
+		routes.HandleFunc(path, func(response http.ResponseWriter, _ *http.Request) { page.WriteJSON(response, value) })
+	}
+	return routes
 }

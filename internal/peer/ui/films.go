@@ -61,13 +61,13 @@ func (a *api) listFilmChoices(context.Context, struct{}) (any, error) {
 	return result, nil
 }
 
-// setFilmPreference applies to the unfinished videos, subtitles and extras of films.
+// setFilmPreference applies to the unfinished videos, subtitles and extras of films. Get also restores their artwork.
 func (a *api) setFilmPreference(_ context.Context, request filmPreferenceRequest) (any, error) {
 	service, err := a.getScreenService()
 	if err != nil {
 		return nil, err
 	}
-	paths, err := service.library.ListPaths(request.IDs)
+	paths, err := service.library.ListPaths(request.IDs, !request.Preference.IsSkipped())
 	if err != nil || len(paths) == 0 {
 		return nil, err
 	}

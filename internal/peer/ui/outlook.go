@@ -31,15 +31,17 @@ type verdict struct {
 // outlook is everything that the page concludes from a status. An empty text is not shown.
 type outlook struct {
 	verdict
-	// Share is the progress on the selected files, or of a move, from 0 to 1. It is nil if unknown.
-	Share       *float64 `json:"share"`
-	Correction  string   `json:"correction"`
-	LockedFiles string   `json:"locked_files"`
-	EditedFiles string   `json:"edited_files"`
-	Takedown    string   `json:"takedown"`
-	Embargo     string   `json:"embargo"`
-	Edition     string   `json:"edition"`
-	Donations   string   `json:"donations"`
+	// Share is the progress on the selected files, or of a move or of the editions that go first, from 0 to 1. It is nil if unknown.
+	Share *float64 `json:"share"`
+	// EditionAmount replaces the amount of the packs while Share is that of editions.
+	EditionAmount string `json:"edition_amount"`
+	Correction    string `json:"correction"`
+	LockedFiles   string `json:"locked_files"`
+	EditedFiles   string `json:"edited_files"`
+	Takedown      string `json:"takedown"`
+	Embargo       string `json:"embargo"`
+	Edition       string `json:"edition"`
+	Donations     string `json:"donations"`
 }
 
 // buildOutlook takes the error that stopped the peer, if there is one.
@@ -54,6 +56,9 @@ func buildOutlook(status peer.Status, chosen preferences, failure error) outlook
 	if len(status.EditedFiles) > 0 {
 		result.EditedFiles = fmt.Sprintf("Something keeps changing %s, so Pollen leaves it as it is. To get the original back, delete it or one of its edited copies.",
 			strings.Join(status.EditedFiles, ", "))
+	}
+	if heldBytes, totalBytes := sumFetchedEditions(status.Editions); totalBytes > 0 {
+		result.EditionAmount = fmt.Sprintf("%s of %s of the smaller edition", units.FormatSize(heldBytes), units.FormatSize(totalBytes))
 	}
 	result.Takedown = describeTakedown(status)
 	result.Embargo, result.Edition = describeEmbargo(status), describeEditions(status.Editions)
@@ -91,6 +96,9 @@ func computeShare(status peer.Status) *float64 {
 		return nil
 	case status.IsPartial() || status.IsPreloaded():
 		return new(1.0)
+	}
+	if heldBytes, totalBytes := sumFetchedEditions(status.Editions); totalBytes > 0 {
+		return new(float64(heldBytes) / float64(totalBytes))
 	}
 	return new(min(float64(status.CountProgressBytes())/float64(max(status.TotalBytes-status.SkippedBytes, 1)), 1))
 }
@@ -156,7 +164,7 @@ func judgeWait(status peer.Status) verdict {
 	case status.ProxyError != "" && status.PartnerCount == 0:
 		return verdict{"offline", toneError, fmt.Sprintf("No connection to the organizer's server: %s. Check the proxy below. Pollen keeps trying by itself.", status.ProxyError)}
 	case !status.IsRegistered && status.PartnerCount == 0:
-		return verdict{"offline", toneError, "No connection to the organizer's server or to another member. Check your internet connection. Pollen keeps trying by itself."}
+		return verdict{"offline", toneError, "No connection to the organizer's server or to another member. The server may be down; if other sites fail too, check your internet connection. Pollen keeps trying by itself."}
 	case status.TotalBytes == 0:
 		return verdict{"unpublished", toneActive, "The files are not published yet. The download starts by itself when they are."}
 	case status.Obstacle == wire.ObstacleNoOrigin.String():

@@ -15,6 +15,7 @@ const markup = `
     <div class="stack">
       <div id="film-heading" class="row"><h2 id="film-title" class="grow"></h2><button id="film-close">Close</button></div>
       <video id="film-video" controls playsinline hidden></video>
+      <p id="film-notice" class="notice" role="status"></p>
       <p id="film-error" class="notice error sentence" role="alert"></p>
       <div id="film-summary">
         <div id="film-poster"></div>
@@ -48,6 +49,9 @@ const markup = `
 
 const mustWait = (readiness) => readiness?.state === "waiting" || Boolean(readiness?.awaits_index);
 
+// formatClause fits a refusal of the program into a sentence. Its advice about addresses is for other players.
+const formatClause = (message) => message.trim().replace(/^play ".*": |; get its new address$|\.$/g, "").replace(/^This /, "this ");
+
 const joinFacts = (...facts) => facts.filter(Boolean).join(" · ");
 
 // createFilmDialog takes controls only on the member's own page: getLastingURL(), setPreference(id, preference) and openFile(path).
@@ -55,7 +59,7 @@ export function createFilmDialog({ getBaseURL, controls, onChange }) {
   appendMarkup(document.querySelector("main"), markup);
   const dialog = getElement("film");
   const poster = getElement("film-poster").appendChild(createPoster());
-  const player = new FilmPlayer(getElement("film-video"), getElement("film-subtitles"), showError);
+  const player = new FilmPlayer(getElement("film-video"), getElement("film-subtitles"), showError, (text) => setTexts({ "film-notice": text }));
   let film;
   // The position from which the film starts once it is ready, or undefined.
   let awaitedStart;
@@ -88,16 +92,16 @@ export function createFilmDialog({ getBaseURL, controls, onChange }) {
   }
 
   function describeReadiness() {
-    if (film.state === "skipped") return controls ? "This film is skipped." : "This film is skipped. Choose Get on the computer that runs Pollen.";
+    if (film.state === "skipped") return `This film is ${film.removed ? "removed" : "skipped"}.${controls ? "" : " Choose Get on the computer that runs Pollen."}`;
     if (!readiness) return "";
-    if (readiness instanceof RequestError) return `${readiness.message.trim()}.`;
+    if (readiness instanceof RequestError) return `${formatClause(readiness.message)}.`;
     if (player.isActive && readiness.state !== "paused" && readiness.state !== "waiting") return "";
     if (readiness.awaits_index) return awaitedStart === undefined ? "You can watch it before it has arrived." : "Getting the start of the film…";
     return awaitedStart === undefined ? readiness.text : `${readiness.text}. It starts by itself.`;
   }
 
   function renderControls() {
-    const { seconds } = loadPosition(film.id);
+    const { seconds } = loadPosition(film);
     const isAvailable = film.state !== "skipped" && Boolean(film.video_url) && !finalStatuses.includes(readiness?.status);
     const opensFile = Boolean(controls) && !document.documentElement.classList.contains("remote") && film.state === "ready";
     const playLabel = seconds ? `Resume at ${formatPosition(seconds)}` : readiness?.state === "waiting" ? "Play when ready" : "Play";
@@ -106,7 +110,7 @@ export function createFilmDialog({ getBaseURL, controls, onChange }) {
     const isShownById = {
       "film-play": isAvailable && !player.isActive,
       "film-restart": isAvailable && !player.isActive && seconds && awaitedStart === undefined,
-      "film-first": controls && film.state === "downloading",
+      "film-first": controls && ["downloading", "queued"].includes(film.state),
       "film-skip": controls && !player.isActive && !["ready", "skipped"].includes(film.state),
       "film-get": controls && film.state === "skipped",
       "film-other": isAvailable,
@@ -125,13 +129,13 @@ export function createFilmDialog({ getBaseURL, controls, onChange }) {
   async function refreshFilm() {
     const { id } = film;
     const details = player.isActive ? film : await fetchJSON(`${getBaseURL()}films/${id}`).catch(ignoreRequestError) ?? film;
-    const start = awaitedStart ?? (player.isActive ? player.position : loadPosition(id).seconds);
+    const start = awaitedStart ?? (player.isActive ? player.position : loadPosition(details).seconds);
     const method = awaitedStart === undefined ? "GET" : "POST";
     const result = details.readiness_url && await fetchJSON(`${getBaseURL()}${details.readiness_url}?start=${start}`, { method }).catch((error) => ignoreRequestError(error) ?? error);
     if (!dialog.open || film.id !== id || player.isActive && details !== film) return;
     [film, readiness] = [details, result];
     if (finalStatuses.includes(readiness?.status)) {
-      if (player.isActive || awaitedStart !== undefined) showError(`The film has stopped, because ${readiness.message.trim()}`);
+      if (player.isActive || awaitedStart !== undefined) showError(`The film has stopped, because ${formatClause(readiness.message)}.`);
       awaitedStart = undefined;
       player.stop();
     } else if (readiness?.state) {
@@ -149,7 +153,10 @@ export function createFilmDialog({ getBaseURL, controls, onChange }) {
     getElement("film-other").open = false;
     renderDescription();
     renderControls();
-    if (!dialog.open) dialog.showModal();
+    if (!dialog.open) {
+      dialog.showModal();
+      if (!history.state?.isFilm) history.pushState({ isFilm: true }, ""); // A phone's Back then closes the film, and not the library.
+    }
     await refreshFilm();
   }
 
@@ -163,7 +170,7 @@ export function createFilmDialog({ getBaseURL, controls, onChange }) {
   }
 
   const handleClick = (id, action) => handleEvent(id, "click", action, "film-error");
-  handleClick("film-play", () => requestStart(loadPosition(film.id).seconds));
+  handleClick("film-play", () => requestStart(loadPosition(film).seconds));
   handleClick("film-restart", () => requestStart(0));
   handleClick("film-close", () => dialog.close());
   handleClick("film-extras", ({ target }) => target.value && showFilm(target.value));
@@ -176,6 +183,7 @@ export function createFilmDialog({ getBaseURL, controls, onChange }) {
     player.stop();
     onChange();
   });
+  addEventListener("popstate", () => dialog.close());
   // A hidden tab can still play, so it must still learn of a takedown.
   setInterval(() => dialog.open && (!document.hidden || player.isActive || awaitedStart !== undefined) && refreshFilm(), refreshMilliseconds);
   return { showFilm };

@@ -1,10 +1,13 @@
 // Plays one film in a video element, with its subtitles, and resumes it after a restart of Pollen.
 
-import { createElement, fetchJSON } from "./page.js";
+import { createElement } from "./page.js";
 import { loadSubtitleChoice, savePosition, saveSubtitleChoice } from "./positions.js";
 
 // A film that fails this often without advancing is damaged or unsupported, and Pollen's absence is not the cause.
 const maxFailureCount = 2;
+// Subtitles that take longer are missing, and a film that has played this long without sound gets none.
+const subtitleDelayMilliseconds = 2000;
+const silenceSeconds = 3;
 const languageNames = new Intl.DisplayNames(undefined, { type: "language" });
 
 function describeTrack({ language, label, forced, hearing_impaired }) {
@@ -19,16 +22,22 @@ export class FilmPlayer {
   #video;
   #menu;
   #showError;
-  #id;
+  #showNotice;
+  #film;
   #source;
+  #subtitleRequest;
+  #notices = {};
   #failure = { count: 0, position: 0 };
   #listedSubtitles;
   #isPausedByMember = false;
 
-  // showError takes a text, and whether another player may help.
-  constructor(video, menu, showError) {
-    [this.#video, this.#menu, this.#showError] = [video, menu, showError];
-    video.addEventListener("timeupdate", () => this.#recordPosition());
+  // showError takes a text, and whether another player may help. showNotice takes what a playing film lacks.
+  constructor(video, menu, showError, showNotice) {
+    [this.#video, this.#menu, this.#showError, this.#showNotice] = [video, menu, showError, showNotice];
+    video.addEventListener("timeupdate", () => {
+      this.#recordPosition();
+      this.#checkSound();
+    });
     for (const type of ["play", "pause"]) video.addEventListener(type, () => { this.#isPausedByMember = video.paused && !video.error; });
     video.addEventListener("loadedmetadata", () => {
       video.currentTime = this.position;
@@ -37,6 +46,7 @@ export class FilmPlayer {
     // The browser's own controls have a menu too.
     video.textTracks.addEventListener("change", () => {
       if (this.isActive) menu.selectedIndex = this.#listTracks().findIndex(({ track }) => track.mode === "showing") + 1;
+      this.#loadSelectedTrack();
     });
     menu.addEventListener("change", () => {
       saveSubtitleChoice(menu.value);
@@ -51,7 +61,20 @@ export class FilmPlayer {
   #recordPosition() {
     if (!this.isActive || this.#video.readyState === HTMLMediaElement.HAVE_NOTHING) return;
     this.position = this.#video.currentTime;
-    savePosition(this.#id, this.position, this.#video.duration);
+    savePosition(this.#film, this.position, this.#video.duration);
+  }
+
+  #setNotice(name, text) {
+    this.#notices[name] = this.isActive ? text : "";
+    this.#showNotice(Object.values(this.#notices).join(" ").trim());
+  }
+
+  // A browser reports no error for a sound format that it lacks. Chromium and Safari count the decoded bytes, and Firefox has a flag.
+  #checkSound() {
+    const { played, mozHasAudio, webkitAudioDecodedByteCount } = this.#video;
+    const hasPlayed = Array.from({ length: played.length }, (_, index) => played.end(index) - played.start(index)).some((seconds) => seconds > silenceSeconds);
+    const isSilent = hasPlayed && (webkitAudioDecodedByteCount === 0 || mozHasAudio === false);
+    this.#setNotice("sound", isSilent ? "This browser finds no sound that it can play. Unless the film is silent, open it in another player." : "");
   }
 
   #fail(text) {
@@ -61,12 +84,31 @@ export class FilmPlayer {
 
   #showSelectedTrack() {
     this.#listTracks().forEach(({ track }, index) => { track.mode = this.isActive && index + 1 === this.#menu.selectedIndex ? "showing" : "disabled"; });
+    this.#loadSelectedTrack();
+  }
+
+  // A video element does not play while its track loads, so a track gets its source only once Pollen has the file.
+  async #loadSelectedTrack() {
+    const track = this.isActive ? this.#listTracks()[this.#menu.selectedIndex - 1] : undefined;
+    if (track && track === this.#subtitleRequest?.track) return;
+    this.#subtitleRequest?.controller.abort();
+    this.#subtitleRequest = undefined;
+    if (!track || track.src) return this.#setNotice("subtitles", "");
+    const request = this.#subtitleRequest = { track, controller: new AbortController() };
+    const timer = setTimeout(() => this.#setNotice("subtitles", "These subtitles have not arrived yet, so the film plays without them."), subtitleDelayMilliseconds);
+    const answer = await fetch(track.dataset.source, { signal: request.controller.signal })
+      .then(async (response) => ({ status: response.status, text: await response.text() })).catch(() => ({}));
+    clearTimeout(timer);
+    if (request !== this.#subtitleRequest) return;
+    if (!answer.status || answer.status >= 500) return void (this.#subtitleRequest = undefined); // recover asks again.
+    this.#setNotice("subtitles", "");
+    if (answer.status === 200) track.src = track.dataset.source;
+    else this.#showError(answer.text);
   }
 
   #createTrack(subtitle, baseURL) {
-    const track = createElement("track", { kind: "subtitles", src: baseURL + subtitle.url, srclang: subtitle.language, label: describeTrack(subtitle) });
-    // The element does not tell why it failed.
-    track.addEventListener("error", () => fetchJSON(track.src).catch(({ status, message }) => status && this.#showError(message)));
+    const track = createElement("track", { kind: "subtitles", srclang: subtitle.language, label: describeTrack(subtitle) });
+    track.dataset.source = baseURL + subtitle.url;
     return track;
   }
 
@@ -85,8 +127,8 @@ export class FilmPlayer {
     this.#showSelectedTrack();
   }
 
-  start({ id, video_url }, baseURL, seconds) {
-    [this.#id, this.#source, this.position, this.#failure] = [id, baseURL + video_url, seconds, { count: 0, position: seconds }];
+  start(film, baseURL, seconds) {
+    [this.#film, this.#source, this.position, this.#failure] = [film, baseURL + film.video_url, seconds, { count: 0, position: seconds }];
     [this.isActive, this.#isPausedByMember] = [true, false];
     this.#load();
     this.#video.scrollIntoView({ block: "nearest" });
@@ -101,6 +143,7 @@ export class FilmPlayer {
 
   // recover must be called whenever Pollen has answered that the film is available.
   recover() {
+    this.#loadSelectedTrack();
     if (!this.isActive || !this.#video.error) return;
     const hasAdvanced = this.position > this.#failure.position + 1;
     this.#failure = { count: hasAdvanced ? 1 : this.#failure.count + 1, position: this.position };
@@ -113,6 +156,7 @@ export class FilmPlayer {
     if (!this.isActive) return;
     this.#recordPosition();
     this.isActive = false;
+    this.#setNotice("sound", "");
     if (document.fullscreenElement) document.exitFullscreen();
     this.#showSelectedTrack();
     this.#video.hidden = true;

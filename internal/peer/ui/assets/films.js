@@ -18,9 +18,9 @@ const markup = `
     <button id="films-previous">Previous</button><span id="films-page" class="muted"></span><button id="films-next">Next</button>
   </div>`;
 
-function describeState({ state, held_share, small_edition }) {
+function describeState({ state, removed, held_share, small_edition }) {
   const percentage = `${Math.floor(100 * held_share)}%`;
-  const text = { ready: "", skipped: "Skipped", queued: held_share ? `Queued, ${percentage}` : "Queued", first: `First, ${percentage}` }[state] ?? percentage;
+  const text = { ready: "", skipped: removed ? "Removed" : "Skipped", queued: held_share ? `Queued, ${percentage}` : "Queued", first: `First, ${percentage}` }[state] ?? percentage;
   return [small_edition && "Smaller edition", text].filter(Boolean).join(", ");
 }
 
@@ -34,7 +34,7 @@ function createCard(id) {
 
 function renderCard(card, film, baseURL) {
   const [poster, title, facts] = card.children;
-  const { share } = loadPosition(film.id);
+  const { share } = loadPosition(film);
   renderPoster(poster, film, baseURL);
   card.dataset.state = film.state;
   poster.querySelector(".film-state").textContent = describeState(film);

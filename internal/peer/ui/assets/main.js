@@ -47,8 +47,8 @@ async function refreshStatus() {
   renderProgress(status);
   showView("progress");
   setPlayerURL(status.peer.live.player_url, status.player_path);
-  const { state, version, held_bytes, finished_files, skipped_files, taken_down_files, embargo, packs } = status.peer;
-  const progress = JSON.stringify([state, version, held_bytes, finished_files, skipped_files, taken_down_files, embargo, packs]);
+  const { state, version, held_bytes, finished_files, skipped_files, taken_down_files, embargo, packs, editions } = status.peer;
+  const progress = JSON.stringify([state, version, held_bytes, finished_files, skipped_files, taken_down_files, embargo, packs, editions]);
   nextRefreshTime = state === "complete" ? performance.now() + completeRefreshMilliseconds : 0;
   // The status names the cause of a failed request.
   if (progress !== listedProgress) listedProgress = await refreshLibrary().then(() => progress, ignoreRequestError);
@@ -65,12 +65,12 @@ handleEvent("settings", "submit", async () => {
   const limit = parseRate(getElement("limit").value);
   await changePreferences({ upload_limit: limit * bytesPerMegabit });
   setTexts({ "limit-saved": limit ? `Saved: ${limit} Mbit/s` : "Saved: no limit" });
-});
+}, "limit-error");
 handleEvent("hours-form", "submit", async () => {
   setTexts({ "hours-saved": "" });
   await changePreferences({ online_hours: getElement("hours").value });
   setTexts({ "hours-saved": `Saved: ${settings.online_hours ?? "always"}` });
-});
+}, "hours-error");
 handleEvent("donation", "change", ({ target }) => changePreferences({ no_donation: !target.checked }));
 handleEvent("port-search", "change", ({ target }) => changePreferences({ no_port_search: !target.checked }));
 handleEvent("edition-choices", "change", ({ target }) => callMethod("edition", { choice: target.value }));

@@ -71,6 +71,7 @@ getElement("films-header").append(getElement("fit-open"));
 function renderSwitches({ browser, dlna }) {
   getElement("share-browser").checked = browser.on;
   getElement("share-dlna").checked = dlna.on;
+  getElement("share-state").hidden = !browser.on && !dlna.on;
   getElement("share-code").hidden = !browser.link;
   if (browser.link && getElement("share-qr").src !== browser.qr_code) getElement("share-qr").src = browser.qr_code;
   setTexts({

@@ -20,13 +20,17 @@ function saveValue(key, value) {
   }
 }
 
-// loadPosition returns seconds, which are zero for a film that is new or finished, and the share that was seen.
-export const loadPosition = (id) => loadValue(`position-${id}`) ?? { seconds: 0, share: 0 };
+// A film keeps its id when a correction replaces its video, and its video_version when one renames it.
+const listKeys = ({ id, video_version }) => [id, video_version].filter(Boolean).map((name) => `position-${name}`);
 
-export function savePosition(id, seconds, duration) {
+// loadPosition returns seconds, which are zero for a film that is new or finished, and the share that was seen.
+export const loadPosition = (film) => listKeys(film).map(loadValue).reduce((newest, saved) => (saved && !(saved.time <= newest.time) ? saved : newest), { seconds: 0, share: 0 });
+
+export function savePosition(film, seconds, duration) {
   const share = seconds / duration || 0;
-  if (share >= finishedShare) saveValue(`position-${id}`, { seconds: 0, share: 1 });
-  else if (seconds >= minSeconds) saveValue(`position-${id}`, { seconds, share });
+  if (share < finishedShare && seconds < minSeconds) return;
+  const position = share >= finishedShare ? { seconds: 0, share: 1 } : { seconds, share };
+  for (const key of listKeys(film)) saveValue(key, { ...position, time: Date.now() });
 }
 
 // loadSubtitleChoice returns the label of a track, "" for none, or null if the member has not chosen.

@@ -40,7 +40,7 @@ export function renderProgress(status) {
     title: peer.name ?? "Your download",
     percent: share === null ? "–" : `${Math.floor(100 * share)}%`,
     state: moving ? "moving" : peer.state,
-    amount: isAmountKnown ? `${formatSize(peer.held_bytes + peer.carried_bytes)} of ${formatSize(peer.total_bytes - peer.skipped_bytes)}${skipped}` : "",
+    amount: isAmountKnown ? outlook.edition_amount || `${formatSize(peer.held_bytes + peer.carried_bytes)} of ${formatSize(peer.total_bytes - peer.skipped_bytes)}${skipped}` : "",
     outlook: outlook.message,
     embargo: outlook.embargo,
     "edition-message": outlook.edition,

@@ -25,7 +25,7 @@ export async function showOffer() {
 // showLocationView asks only for the directory. Leaving the view reloads the page.
 export function showLocationView(method) {
   locationMethod = method;
-  for (const id of ["costs", "unpublished", "upload-notice", "setup-option"]) getElement(id).hidden = true;
+  for (const id of ["costs", "unpublished", "upload-notice", "device-notice", "setup-option"]) getElement(id).hidden = true;
   getElement(method === "locate" ? "locate-notice" : "move-notice").hidden = false;
   setTexts({ start: "Use this location" });
   showView("setup");
@@ -35,6 +35,7 @@ export function showLocationView(method) {
 async function showFreeSpace() {
   const directory = getElement("directory").value;
   const { free_bytes, missing_parent } = await callMethod("directory", directory);
+  if (directory !== getElement("directory").value) return;
   if (missing_parent) {
     getElement("free-space").className = "notice error";
     return setTexts({ "free-space": `There is no directory ${missing_parent}.` });
@@ -89,7 +90,8 @@ handleEvent("setup-view", "submit", async () => {
 
 handleEvent("back", "click", () => location.reload());
 handleEvent("cancel", "click", () => location.reload());
-handleEvent("directory", "change", showFreeSpace);
+// The event "change" would come with the press of a button, and move that away before its release. A submission names any fault.
+handleEvent("directory", "input", () => showFreeSpace().catch((error) => ignoreRequestError(error) ?? setTexts({ "free-space": "" })));
 handleEvent("browse", "click", () => showChooser(getElement("directory").value).catch((error) => ignoreRequestError(error) ?? showChooser("~")));
 handleEvent("chooser-links", "click", ({ target }) => target.value && showChooser(target.value));
 handleEvent("choose", "click", ({ target }) => {

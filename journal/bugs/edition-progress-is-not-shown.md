@@ -1,0 +1,11 @@
+# The page showed no progress during an edition
+
+A model that used the pages of 0.5.0 in Chromium, and wrote none of the code, found it. The headline and the list stayed at 1%. A suspended edition was still said to be replaced film by film, and Always to be "also offered".
+
+**Cause:** the share and the list's refresh ignored editions, and the sentence ignored two states.
+
+**Fix:** the headline shows the edition that goes first, and each state has its sentence. **Not fixed:** a suspended edition's films are listed apart, because after two corrections nothing proves which full film a name stands for. On a disk too small for the full pack, its posters and subtitles do not arrive until the member has chosen what fits, because the store pauses as a whole.
+
+**Test:** `TestPageOffersTheEdition`, `TestEditionSentenceFollowsItsState`.
+
+**Cost:** None.
