@@ -4,8 +4,8 @@ A model that used the pages of 0.5.0 in Chromium, and wrote none of the code, fo
 
 **Cause:** the share and the list's refresh ignored editions, and the sentence ignored two states.
 
-**Fix:** the headline shows the edition that goes first, and each state has its sentence. **Not fixed:** a suspended edition's films are listed apart, because after two corrections nothing proves which full film a name stands for. On a disk too small for the full pack, its posters and subtitles do not arrive until the member has chosen what fits, because the store pauses as a whole.
+**Fix:** the headline shows the edition that goes first, and each state has its sentence. **Not fixed:** a suspended edition's films are listed apart, because after two corrections nothing proves which full film a name stands for. On a disk too small for the full pack, posters and subtitles arrive only once the member has chosen what fits, because a store pauses as a whole. That choice now spares the subtitles of a finished small film.
 
-**Test:** `TestPageOffersTheEdition`, `TestEditionSentenceFollowsItsState`.
+**Test:** `TestPageOffersTheEdition`, `TestEditionSentenceFollowsItsState`, `TestSkippingTheOriginalOfAFinishedSmallFilmSparesItsSubtitles`.
 
 **Cost:** None.

@@ -31,10 +31,19 @@ func (l *Library) ListChoices() (choices []Choice, artworkBytes int64) {
 		}
 	}
 	for _, film := range current.films {
-		addChoice(film.ID, film.FormatTitle(), film.ListFiles())
+		addChoice(film.ID, film.FormatTitle(), film.listDeclinableFiles())
 	}
 	addChoice(otherFilesID, "All other files", current.otherFiles)
 	return choices, artworkBytes
+}
+
+// listDeclinableFiles is ListFiles without the subtitles of a finished small film, which stays when its original is skipped.
+func (f *Film) listDeclinableFiles() []*inventory.FileProgress {
+	declined := *f
+	if f.Video.IsEdition && f.Video.IsReady {
+		declined.Subtitles = nil
+	}
+	return declined.ListFiles()
 }
 
 // ListPaths returns the unfinished files of the films or choices with ids. includesArtwork adds a film's poster and .nfo file.
@@ -43,8 +52,8 @@ func (l *Library) ListPaths(ids []string, includesArtwork bool) (paths []string,
 	for _, id := range ids {
 		files := current.otherFiles
 		if film := current.byID[id]; film != nil {
-			if files = film.ListFiles(); includesArtwork {
-				files = append(files, film.Poster, film.NFO)
+			if files = film.listDeclinableFiles(); includesArtwork {
+				files = append(film.ListFiles(), film.Poster, film.NFO)
 			}
 		} else if id != otherFilesID {
 			return nil, fmt.Errorf("film %.40q: %w", id, errNotListed)

@@ -83,3 +83,12 @@ func BenchmarkSnapshot(b *testing.B) {
 		})
 	}
 }
+
+func TestSkippingTheOriginalOfAFinishedSmallFilmSparesItsSubtitles(t *testing.T) {
+	full := newListing(catalog.Pack{}, inventory.FileProgress{Path: "B.fr.srt"}, inventory.FileProgress{Path: "B.mkv"})
+	small := newListing(catalog.Pack{Name: "Small", Edition: &catalog.Edition{}}, inventory.FileProgress{Path: "Small/B.mp4", IsReady: true, IsEdition: true})
+	paths, err := New(&listedMember{packs: []peer.PackListing{small, full}}).ListPaths([]string{computeID("B.mkv")}, false)
+	if expected := []string{"B.mkv"}; err != nil || !slices.Equal(paths, expected) {
+		t.Errorf("actual %q, %v, expected %q", paths, err, expected)
+	}
+}
