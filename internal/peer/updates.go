@@ -1,13 +1,17 @@
 package peer
 
 import (
+	"context"
 	"path/filepath"
 	"slices"
 
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/originclient"
+	"pollen/internal/peer/store"
 	"pollen/internal/peer/update"
+	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/release"
+	"pollen/internal/protocol/wire"
 )
 
 const updateDirectoryName = "update"
@@ -28,7 +32,7 @@ func (p *Peer) createUpdater() *update.Updater {
 			Endpoint: p.endpoint, Member: member, Host: config.Host, Trace: p.trace, Logger: config.Logger,
 			GetRegistrationTime: p.discovery.GetRegistrationTime, AwaitUplink: p.viewer.AdmitPackBlock,
 		},
-		IsPaused: p.isUpdatePaused, IsSpaceNeeded: p.isBuildSpaceNeeded, Logger: config.Logger,
+		IsPaused: p.isUpdatePaused, IsSpaceNeeded: p.isBuildSpaceNeeded, AddArchive: p.addBuildArchive, Logger: config.Logger,
 		OnChange: func() { p.discovery.NotifyChange(); p.statusChanged.Notify() },
 	})
 }
@@ -38,6 +42,16 @@ func (p *Peer) isUpdatePaused() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.isPausedByMember.Load() || slices.ContainsFunc(p.packs, (*memberPack).isPlayedLocked)
+}
+
+// addBuildArchive implements update.Config.AddArchive.
+func (p *Peer) addBuildArchive(header manifest.Header) (removeArchive func(context.Context)) {
+	content := wire.ContentID(header.ContentID())
+	if open := p.engine.FindOpenSwaps(content); open.Count+len(open.Unanswered) == 0 {
+		return nil
+	}
+	p.engine.AddSwarm(archiveSwarm{header, func(manifest.Header, int, []byte) (_, _ []byte, _ error) { return nil, nil, store.ErrNotHeld }})
+	return func(ctx context.Context) { p.engine.RemoveSwarm(ctx, content) }
 }
 
 // isBuildSpaceNeeded implements update.Config.IsSpaceNeeded. A build yields only to the packs that fit without it, and

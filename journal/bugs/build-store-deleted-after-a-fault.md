@@ -4,8 +4,8 @@ A model that read 0.5.0 and wrote none of the code suspected it. A pair with an 
 
 **Cause:** any error but a full or failing disk counted as damage, also a lack of descriptors or a scanner. A store that kept failing also used up every retry, so no later build was downloaded.
 
-**Fix:** only an absent or invalid file is damage, and the retries are separate. **Not fixed:** a store that is really damaged is still deleted with its open swaps, which resume only if the member downloads that build again.
+**Fix:** only an absent or invalid file is damage, and the retries are separate. A damaged store with open swaps stays as an archive without pieces, so its pairs write those off and go on.
 
-**Test:** `TestStoreThatCannotBeOpenedNowIsKept`.
+**Test:** `TestStoreThatCannotBeOpenedNowIsKept`, `TestDamagedStoreStaysAsAnArchiveWhileItHasOpenSwaps`.
 
 **Cost:** None.

@@ -4,7 +4,7 @@ It was a known limit. It was neither rolled back nor counted towards the halt.
 
 **Cause:** the trial has no network, and the former build was gone after it.
 
-**Fix:** [a probation](../probation.md). **Not fixed:** `Start Pollen.exe`, the first update from 0.5.0 or older, and a build that has converted the state.
+**Fix:** [a probation](../probation.md). **Not fixed:** the first update from 0.5.0 or older, which keeps no former build, and a build that has converted the state.
 
 **Test:** `TestBuildThatCrashesAfterItsTrialIsRolledBack`, `TestMemberReturnsFromABuildThatFailsAfterItsTrialAndTakesALowerOne` and the others in `probation_test.go`.
 

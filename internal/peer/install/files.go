@@ -22,6 +22,8 @@ const (
 	stagedFileName        = "staged.exe" // Windows needs the extension.
 	// sideBySidePrefix and a version name a directory with an accepted build, under the program's own file name.
 	sideBySidePrefix = "accepted-"
+	// rejectedFileName replaces the name of such a build after a rollback.
+	rejectedFileName = "rejected"
 	// formerPrefix and a version name the copy of the build that this version has replaced, until it has had a coordinator.
 	formerPrefix = "former-"
 	// runningProgramLink starts the running build on Linux, whatever has happened to its file.
@@ -88,7 +90,11 @@ func (i *Installer) removeSupersededBuilds() {
 	running := i.config.Program.Version
 	for _, build := range listSideBySideBuilds(i.fileSystem, i.programPath) {
 		if build.version.IsOlderThan(running) || build.version == running && i.runningPath == i.programPath {
-			_, _ = i.fileSystem.Remove(build.path), i.fileSystem.Remove(filepath.Dir(build.path))
+			_ = i.fileSystem.Remove(build.path)
+		}
+		directory := filepath.Dir(build.path)
+		if _, err := i.fileSystem.Lstat(build.path); err != nil && (!running.IsOlderThan(build.version) || i.IsDistrusted(build.version)) {
+			_, _ = i.fileSystem.Remove(filepath.Join(directory, rejectedFileName)), i.fileSystem.Remove(directory)
 		}
 	}
 }
@@ -147,10 +153,17 @@ func (i *Installer) keepFormerBuild(successor buildversion.Version) {
 			i.removeFormerBuild(buildversion.Version(version))
 		}
 	}
-	if i.formerFile == nil {
+	source := i.formerFile
+	if isDetached(i.config.Program) { // Its file is about to be replaced too.
+		if file, err := os.Open(i.runningPath); err == nil {
+			defer file.Close()
+			source = file
+		}
+	}
+	if source == nil {
 		return
 	}
-	err := i.writeProgramFile(i.getFormerPath(successor), io.NewSectionReader(i.formerFile, 0, math.MaxInt64))
+	err := i.writeProgramFile(i.getFormerPath(successor), io.NewSectionReader(source, 0, math.MaxInt64))
 	if err != nil || i.fileSystem.SyncDirectory(getUpdateDirectory(i.programPath)) != nil {
 		i.removeFormerBuild(successor)
 	}

@@ -1,6 +1,7 @@
 package install
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,8 @@ import (
 	"time"
 
 	"pollen/internal/platform/buildversion"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/release"
 )
 
 // A trial has no network. So the former build stays as the parent of an accepted one, and returns if that crashes or
@@ -116,14 +119,16 @@ func (i *Installer) judgeFirstRun(member Member, contactCount int) bool {
 // It then continues as the parent of that build, and returns only after a failure. The build gets no standard input.
 func (i *Installer) ResumeProbation(ctx context.Context) error {
 	running := program{i.programPath, i.config.Program.Version}
-	if !i.canUpdate() || HasParent() || i.checkOwner(getUpdateDirectory(i.programPath)) != nil {
+	isProgramLocked := i.locksRunningProgram && i.runningPath == i.programPath
+	if !i.canUpdate() || HasParent() || isProgramLocked || i.checkOwner(getUpdateDirectory(i.programPath)) != nil {
 		return nil
 	}
-	file, err := os.Open(i.getFormerPath(running.version)) // It is closed with the process.
+	// The child deletes the file, which Windows refuses while it is open.
+	content, err := disk.ReadFile(i.fileSystem, i.getFormerPath(running.version), release.MaxProgramSize)
 	if err != nil {
 		return nil
 	}
-	i.formerFile = file
+	i.formerFile = bytes.NewReader(content)
 	return i.runOnProbation(ctx, running, nil)
 }
 
@@ -132,7 +137,9 @@ func (i *Installer) ResumeProbation(ctx context.Context) error {
 func (i *Installer) runOnProbation(ctx context.Context, accepted program, variables []string) error {
 	command := exec.CommandContext(ctx, accepted.path, os.Args[1:]...)
 	command.Env = slices.Concat(os.Environ(), variables, []string{fmt.Sprint(probationVariable, "=", os.Getpid(), " ", accepted.version)})
-	command.Stdout, command.Stderr = os.Stdout, os.Stderr
+	if !isDetached(i.config.Program) {
+		command.Stdout, command.Stderr = os.Stdout, os.Stderr
+	}
 	stdin, err := command.StdinPipe()
 	if err != nil {
 		return err
@@ -140,12 +147,12 @@ func (i *Installer) runOnProbation(ctx context.Context, accepted program, variab
 	command.Cancel = stdin.Close
 	debug.FreeOSMemory()
 	startTime := time.Now()
-	if err := runBoundProcess(command, false); command.ProcessState == nil {
+	if err := runBoundProcess(command, isDetached(i.config.Program)); command.ProcessState == nil {
 		return err
 	}
 	exitCode := command.ProcessState.ExitCode()
 	// A start by the member can fail for its arguments, or for another process. A restart repeats one that has worked.
-	isOwnError := exitCode == 1 && accepted.version == i.config.Program.Version
+	isOwnError := exitCode == 1 && accepted.version == i.config.Program.Version && !ReadStart().IsRestart
 	if cause := explainExit(exitCode, time.Since(startTime)); cause != "" && !isOwnError && ctx.Err() == nil {
 		i.config.Logger.Warn("returning to the former build", "version", accepted.version, "cause", cause)
 		path, err := i.rollBack(ctx, accepted)
@@ -189,7 +196,8 @@ func (i *Installer) rollBack(ctx context.Context, failed program) (path string, 
 	if installed := i.getState().accepted.version; failed.version.IsOlderThan(installed) {
 		return "", fmt.Errorf("version %s has replaced it meanwhile", installed)
 	}
-	if path = i.runningPath; !i.locksRunningProgram {
+	isSideBySide := i.locksRunningProgram && failed.path != i.programPath
+	if path = i.runningPath; !isSideBySide {
 		if i.formerFile == nil {
 			return "", errors.New("its file is unreadable")
 		}
@@ -207,10 +215,14 @@ func (i *Installer) rollBack(ctx context.Context, failed program) (path string, 
 	if err != nil {
 		return "", err
 	}
-	if !i.locksRunningProgram {
+	if i.locksRunningProgram { // The program would start that file again. This process may run from it, so only a rename works.
+		sideBySidePath := getSideBySidePath(i.programPath, failed.version)
+		if err = i.fileSystem.Rename(sideBySidePath, filepath.Join(filepath.Dir(sideBySidePath), rejectedFileName)); errors.Is(err, os.ErrNotExist) {
+			err = nil
+		}
+	}
+	if err == nil && !isSideBySide {
 		path, err = i.programPath, i.fileSystem.Rename(path, i.programPath)
-	} else if err = i.fileSystem.Remove(failed.path); errors.Is(err, os.ErrNotExist) { // Another member has rolled back.
-		err = nil
 	}
 	if err == nil {
 		_ = i.fileSystem.SyncDirectory(filepath.Dir(failed.path)) // Either build may start after a loss of power.

@@ -33,6 +33,18 @@ func TestBuildThatCrashesAfterItsTrialIsRolledBack(t *testing.T) {
 	}
 }
 
+func TestWindowedProgramIsRolledBack(t *testing.T) {
+	installation := createTestInstallation(t, testPlatform+"-gui")
+	member := installation.startMember("member")
+	member.offerBuild("2.0.0", "online")
+	member.waitForStatus("1.0.0: version 2.0.0 did not start on this computer (exit status 2 after")
+	if actual, _, err := readTrailer(installation.programPath); actual.Version != "1.0.0" {
+		t.Errorf("the program's file has version %q (error %v), expected 1.0.0", actual.Version, err)
+	}
+	member.offerBuild("3.0.0", "works")
+	member.waitForStatus("3.0.0: automatic updates are on")
+}
+
 func TestInterruptedProbationResumesAtTheNextStart(t *testing.T) {
 	if runtime.GOOS == "windows" {
 		t.Skip("Windows keeps no copy of the former build")

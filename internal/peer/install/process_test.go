@@ -293,6 +293,12 @@ func TestWindowedProgramIsReplacedOnceItHasExited(t *testing.T) {
 	if actual, _, err := readTrailer(installation.programPath); actual.Version != "2.0.0" {
 		t.Errorf("the program's file has version %q (error %v), expected 2.0.0", actual.Version, err)
 	}
+	waittest.Until(t, "the probation has ended", func() bool {
+		_, err := os.Stat(filepath.Join(getUpdateDirectory(installation.programPath), formerPrefix+"2.0.0"))
+		return err != nil
+	})
+	member.quitProcess() // On Windows the parent of the probation has run from the update directory.
+	installation.startMember("member")
 	waittest.Until(t, "only the lock remains", func() bool {
 		names, _ := disk.OS{}.ListDirectory(getUpdateDirectory(installation.programPath))
 		return len(names) == 1

@@ -3,6 +3,7 @@ package install
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -42,6 +43,10 @@ func StartSideBySideBuild(running release.Program) {
 	case newest.path != executable:
 		_ = executeProgram(newest.path, os.Environ(), running)
 	case executable != programPath && isDetached(running) && replaceProgram(programPath, executable, running) == nil:
+		// This process does not keep the program from being replaced, so it can be the parent during a probation.
+		if installer, err := Open(Config{Program: running, Logger: slog.Default()}); err == nil {
+			_ = installer.ResumeProbation(context.Background())
+		}
 		_ = executeProgram(programPath, os.Environ(), running) // The firewall's permission is for that path.
 	}
 }

@@ -77,7 +77,7 @@ func (u *Updater) openStoredBuilds(ctx context.Context) error {
 		err = nil
 	}
 	for _, name := range names {
-		if u.stored[name] == nil {
+		if u.stored[name] == nil && u.archives[name] == nil {
 			err = errors.Join(err, u.openStoredBuild(ctx, name))
 		}
 	}
@@ -105,6 +105,15 @@ func (u *Updater) openStoredBuild(ctx context.Context, name string) error {
 func (u *Updater) createBuild(ctx context.Context) error {
 	offer, fileSystem := u.rollout.FindOffer(u.config.Program.Platform), u.config.Download.Host.FS()
 	directory := filepath.Join(u.config.Directory, formatDirectoryName(offer))
+	if removeArchive := u.archives[formatDirectoryName(offer)]; removeArchive != nil { // The download replaces the lost pieces.
+		if err := removeTree(fileSystem, directory); err != nil {
+			return fmt.Errorf("delete the damaged store of build %s: %w", offer.Build.Version, err)
+		}
+		drainContext, cancel := context.WithTimeout(ctx, drainTimeout)
+		defer cancel()
+		removeArchive(drainContext)
+		delete(u.archives, formatDirectoryName(offer))
+	}
 	err := disk.MakeDirectoriesExcept(fileSystem, filepath.Join(directory, stateDirectoryName), 0o700, filepath.Dir(u.config.Directory))
 	if err == nil {
 		err = disk.ReplaceFile(fileSystem, filepath.Join(directory, rolloutFileName), u.rollout.Signed(), 0o600)
@@ -121,7 +130,7 @@ func isSystemFault(err error) bool {
 	return errors.Is(err, space.ErrNoSpace) || disk.IsMediumError(err) || !isAbsent && (errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError)))
 }
 
-// openBuild deletes a store that is damaged. It keeps one after a fault of the system, because a partner may be owed a piece of it.
+// openBuild deletes a store that is damaged, once it has no open swaps at a start. It keeps one after a fault of the system, because a partner may be owed a piece of it.
 func (u *Updater) openBuild(ctx context.Context, offer *release.Offer) (err error) {
 	name, config := formatDirectoryName(offer), u.config.Download
 	stored := &storedBuild{config: &u.config, directory: filepath.Join(u.config.Directory, name), header: offer.Manifest}
@@ -132,7 +141,9 @@ func (u *Updater) openBuild(ctx context.Context, offer *release.Offer) (err erro
 	}
 	if stored.download, err = download.Open(config); err != nil {
 		if !isSystemFault(err) {
-			err = errors.Join(err, stored.removeFiles())
+			if u.archives[name] = u.config.AddArchive(offer.Manifest); u.archives[name] == nil {
+				err = errors.Join(err, stored.removeFiles())
+			}
 		}
 		return fmt.Errorf("open the store of build %s: %w", offer.Build.Version, err)
 	}

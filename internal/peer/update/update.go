@@ -27,6 +27,7 @@ import (
 	"pollen/internal/platform/buildversion"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/release"
 	"pollen/internal/protocol/wire"
 )
@@ -78,6 +79,8 @@ type Config struct {
 	IsPaused func() bool
 	// IsSpaceNeeded reports whether a pack needs the space of a build that has heldBytes on disk, and takes totalBytes in the end.
 	IsSpaceNeeded func(heldBytes, totalBytes int64) bool
+	// AddArchive lets pairs write off their open swaps of a build whose pieces are lost. It returns nil if there are none.
+	AddArchive func(manifest.Header) (removeArchive func(context.Context))
 	// OnChange is called when the result of Report has changed. It must not block.
 	OnChange func()
 	Logger   *slog.Logger
@@ -107,7 +110,8 @@ type Updater struct {
 	// build is the accepted description of the offer in rollout. If it is nil, refusal may say why.
 	build           *release.Build
 	refusal         error
-	stored          map[string]*storedBuild // by the name of the directory
+	stored          map[string]*storedBuild          // by the name of the directory
+	archives        map[string]func(context.Context) // the results of Config.AddArchive, likewise
 	hasOpenedStored bool
 	// answer is the last one about rollout, or nil. It was given to lastQuery.
 	answer    *wire.UpdateAnswer
@@ -127,7 +131,7 @@ type Updater struct {
 
 // New returns an Updater that works once Run is called.
 func New(config Config) *Updater {
-	return &Updater{config: config, changed: wait.NewSignal(), stored: map[string]*storedBuild{}}
+	return &Updater{config: config, changed: wait.NewSignal(), stored: map[string]*storedBuild{}, archives: map[string]func(context.Context){}}
 }
 
 // NotifyChange is to be called for each catalog, and when no coordinator accepts the member. It never blocks.

@@ -11,8 +11,11 @@ import (
 	"syscall"
 	"testing"
 
+	"pollen/internal/peer/discovery"
+	"pollen/internal/peer/download"
 	"pollen/internal/platform/buildversion"
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/release"
 	"pollen/internal/protocol/wire"
@@ -102,5 +105,29 @@ func TestStoreThatCannotBeOpenedNowIsKept(t *testing.T) {
 	openErr := u.openStoredBuilds(t.Context())
 	if _, err := os.Stat(directory); err != nil || openErr == nil || u.hasOpenedStored {
 		t.Errorf("actual errors %v and %v, expected that the store stays for another attempt", openErr, err)
+	}
+}
+
+type idleNetwork struct {
+	download.Topology
+	download.Uplink
+}
+
+func (idleNetwork) Rate() float64 { return 0 }
+
+func (idleNetwork) IsSymmetric() bool { return false }
+
+func TestDamagedStoreStaysAsAnArchiveWhileItHasOpenSwaps(t *testing.T) {
+	for _, hasOpenSwaps := range []bool{true, false} {
+		u, _ := newTestUpdater(t)
+		u.servers, u.config.Discovery = &catalog.Catalog{}, new(discovery.Service)
+		u.config.Download.Uplink, u.config.Download.Topology = idleNetwork{}, idleNetwork{}
+		u.config.AddArchive = func(manifest.Header) func(context.Context) {
+			return map[bool]func(context.Context){true: func(context.Context) {}}[hasOpenSwaps]
+		}
+		createErr := u.createBuild(t.Context()) // Its header is invalid.
+		if names, _ := os.ReadDir(u.config.Directory); createErr == nil || (len(names) == 1) != hasOpenSwaps {
+			t.Errorf("open swaps %t: actual error %v and entries %v", hasOpenSwaps, createErr, names)
+		}
 	}
 }
