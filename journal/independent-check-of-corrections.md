@@ -13,7 +13,7 @@ All runs were real processes on four shared cores of an overloaded machine, on e
 | Budget | The kernel's counter over every 10 s of the second set | At most 0.99 |
 | The former film stays usable, and a member's own data stays | 45 cases of one member in mid-correction: a takedown (scheduled, offline, on a full disk, in a pack that is not current, after leaving its group), an embargo, an undo, 19 further corrections, renames, skips, edits, links, a copied directory and damaged lists | One fault, below |
 | A correction costs about what changed | Subtitles for a film of 13.7 MB, also with a damaged base, and with the state of each of the four releases | 0.19 to 0.26 MB |
-| A confirmed takedown leaves only owed pieces | A search for the film's bytes in the first set | Confirmed within 61 s. Up to 0.9 MB stayed, which the ledger's open swaps explain |
+| A confirmed takedown leaves only owed pieces | A search for the film's bytes in the first set | Confirmed within 61 s. Up to 0.9 MB stayed, which the ledger's open swaps explain. The confirmation [now waits](bugs/owed-piece-outlasts-confirmation.md) for those |
 | All, by the audit | `every-fault` with 30 members, `check-power`, `proxies-40`, `live-faults`, and `symmetric-40` with a crashed and a wiped origin; `exercise.py` from bf0ac614, and `exercise_embargo.py` | No violation |
 
 Four more swarms of the first set and two of the second passed on 14e4f625.

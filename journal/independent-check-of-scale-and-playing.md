@@ -33,7 +33,7 @@ Every run is listed. All 22 unrevoked members completed in each run of `exercise
 |---|---|
 | Every served byte is right, and an address serves one version | 13,709 responses, none wrong |
 | A film under embargo and its edition have no address, and nothing readable on a disk | None before the release, in 21,100 searches in all |
-| A taken-down film and its edition are neither served nor left | No response and no named file after a member's confirmation. Owed pieces stay for 5 minutes (finding 2) |
+| A taken-down film and its edition are neither served nor left | No response and no named file after a member's confirmation. Owed pieces stayed for 5 minutes (finding 2, [fixed](bugs/owed-piece-outlasts-confirmation.md) since) |
 | "Complete" is true, and an edition does not set it | 5,636 reports matched the files by hash. The dashboard's complete members had the three films that never changed |
 | Pair bound | At most 2, with fragments and donations |
 | All servers together keep the budget | The kernel's counter reached 96.1% of a 10 s window, and 96.7% in the lab |

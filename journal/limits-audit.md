@@ -35,7 +35,7 @@ to revoke, for each generation. Each successor is also a range of its own. It wo
 | Members that never joined count as late after a lost first coordinator; the only server spends `assist_limit` again | A first start must give a verdict and must assist |
 | Restored disk images exceed the pair bound | Members must trade while no coordinator runs |
 | A frozen server's kernel retransmits | Some members have only TCP |
-| A copy on a drive that was absent when the member gave another directory | A move by hand must not need a declaration at every takedown |
+| A copy on a drive that was absent when the member gave another directory | A move by hand must not need a declaration at every takedown. [Fixed](bugs/absent-drive-confirms-takedown.md) since: one declaration suffices |
 | Households complete 86.4% | The bound is 89.0%. It proves that 90% is out of reach, and not that 86.4% is the best |
 
 The other rows hold as written.

@@ -21,7 +21,7 @@ It needs no new transfer, storage or wire format: one catalog field names the fu
 
 A suspended edition was first closed on the member. Two of 140 simulated histories then wrote off a piece, because a partner still waited for its repayment, and enough write-offs
 exhaust a pair. It now stays open and paused, without its keys. One whose table has not arrived is still closed, since an open store could confirm no takedown without it.
-Its open swaps were at first written off, which the histories excused. It now sends the owed pieces from its spool without a store, and a takedown spares them for five minutes, as it does in an open one.
+Its open swaps were at first written off, which the histories excused. It now sends the owed pieces from its spool without a store, and a takedown spares them for a few minutes, as it does in an open one.
 `TestEditionThatIsSuspendedBeforeItsTableSettlesItsSwaps` had nine or ten write-offs before that.
 
 ## Who takes it

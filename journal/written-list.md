@@ -39,7 +39,7 @@ The simulated members save own copies, and the check follows each by its inode's
 | A drive was unplugged as a move ended, so its marker was recorded as empty. It then passed for another download's, and kept a leftover | A marker that names its own directory is accepted |
 | A written file waited for a skipped successor that would never import it | Only selected files are awaited |
 | A purge on a full disk deleted spooled pieces of a taken-down file without tracing them, since the record did not have them yet | They are traced |
-| A member confirmed beside its own copy in a former directory on an unplugged drive | A limit. That directory equals a deleted one, and most former directories are deleted |
+| A member confirmed beside its own copy in a former directory on an unplugged drive | At first a limit, since that directory equals a deleted one. [Fixed](bugs/absent-drive-confirms-takedown.md) since |
 | On a full disk a removal could not end its entry, and the member saved the same bytes at that path 0.3 s later | A limit. Deletion and record are two writes. In the other order, a crash would leave a download that no takedown deletes |
 
 Some failures were the test's: a simulated member that deletes its copy before the store has let go of it loses the pieces in that copy, as with any deletion by hand. It now acts on advice that has stood for 5 s.
@@ -68,5 +68,5 @@ By a model that wrote none of them. The replaced store tests follow contracts th
 |---|---|
 | A purge without a file table | It describes an intended deletion, but any takedown of the run excused it, even a later one. Now only an earlier one does |
 | Imported pieces | Importing is intended, but the contents of any other pack were excused, even of one that the member never had. Now it must have opened that version |
-| Own files on an unplugged drive | It was added for a failing run. It is right for copies that Pollen has never seen, and hides [an open bug](bugs/search-for-copies.md) for the others |
+| Own files on an unplugged drive | It was added for a failing run. It is right for copies that Pollen has never seen, and hid [a bug](bugs/search-for-copies.md) for the others |
 | 5 s before a member saves files | It avoids a failing case instead of checking it. The limit that it cites had no test, and now has `TestLimitIdenticalReplacementCountsAsTheDownload`. The instant between Pollen's own deletion and its record stays untested |

@@ -18,13 +18,6 @@ import (
 	"pollen/internal/testbed/localswarm"
 )
 
-func expectCommandOutput(t *testing.T, exitCode int, expected string, arguments ...string) {
-	t.Helper()
-	if actual := runCommand(t, exitCode, arguments...); !strings.Contains(actual, expected) {
-		t.Errorf("pollen %q: actual output %q, expected it to contain %q", arguments, actual, expected)
-	}
-}
-
 func (s *testSwarm) waitForFileTable(member *localswarm.Member) {
 	s.t.Helper()
 	s.waitUntil("the member lists its files", func() bool {

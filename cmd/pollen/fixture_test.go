@@ -57,6 +57,13 @@ func (s *testSwarm) publishSource() {
 	runCommand(s.t, exitSuccess, "publish", s.Operator.Path, s.sourceDirectory, "--outside-embargo", "*")
 }
 
+func expectCommandOutput(t *testing.T, exitCode int, expected string, arguments ...string) {
+	t.Helper()
+	if actual := runCommand(t, exitCode, arguments...); !strings.Contains(actual, expected) {
+		t.Errorf("pollen %q: actual output %q, expected it to contain %q", arguments, actual, expected)
+	}
+}
+
 func (s *testSwarm) startMembers(members []*localswarm.Member, flags ...string) {
 	s.t.Helper()
 	for _, member := range members {

@@ -29,7 +29,8 @@ func newTakedownCommand() *cobra.Command {
 		Short: "Delete files from members' computers, now or at a stated time",
 		Long: `Each PATH is a file or directory as members have it, so that of a named pack
 begins with the pack's name. Members delete every version of those files, retained
-copies included, and keep their own edits. Without a PATH, this lists the takedowns.`,
+copies included, and keep their own edits. A member must itself delete a copy that it
+imported, or downloaded before 0.4.0. Without a PATH, this lists the takedowns.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			paths, isCancellation := arguments[1:], command.Flags().Changed("cancel")

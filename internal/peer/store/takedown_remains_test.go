@@ -2,10 +2,12 @@ package store
 
 import (
 	"errors"
+	"os"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"pollen/internal/peer/store/layout"
 	"pollen/internal/peer/store/purge"
 	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/disk/disktest"
@@ -59,15 +61,56 @@ func TestOwedPieceOfTheFilmWithholdsTheConfirmationUntilItIsDeleted(t *testing.T
 func TestStatusNamesALargeTakenDownFileThatSharesAPiece(t *testing.T) {
 	t.Parallel()
 	files := map[string][]byte{"a.srt": []byte("text"), "film": generateBytes("film", manifest.MaxSharedSize+1)}
-	for layout, expectedCount := range map[manifest.Layout]int{manifest.Packed: 1, manifest.Isolated: 0} {
-		m := newCompleteMember(t, disktest.New(), publishPack(t, files, manifest.BuildOptions{PieceSize: 256 << 10, Layout: layout}))
+	for packLayout, expectedCount := range map[manifest.Layout]int{manifest.Packed: 1, manifest.Isolated: 0} {
+		m := newCompleteMember(t, disktest.New(), publishPack(t, files, manifest.BuildOptions{PieceSize: 256 << 10, Layout: packLayout}))
 		m.takeDown(m.source.getDigest("film"))
 		requireSuccess(t, m.Flush())
 		if actual := m.Status().PartlyKeptFiles; len(actual) != expectedCount {
-			t.Errorf("layout %d: actual %v, expected %d files", layout, actual, expectedCount)
+			t.Errorf("layout %d: actual %v, expected %d files", packLayout, actual, expectedCount)
 		}
 		if m.applyPreference(selection.PreferRemove, "a.srt"); len(m.Status().PartlyKeptFiles) > 0 {
-			t.Errorf("layout %d: the film is partly kept without its neighbour", layout)
+			t.Errorf("layout %d: the film is partly kept without its neighbour", packLayout)
 		}
 	}
+}
+
+func TestInactivePackKeepsNoPartOfATakenDownFile(t *testing.T) {
+	t.Parallel()
+	film := generateBytes("film", manifest.MaxSharedSize+1000)
+	source := publishPack(t, map[string][]byte{"a.srt": []byte("text"), "film": film}, manifest.BuildOptions{PieceSize: 256 << 10})
+	for _, isTakenDownFirst := range []bool{false, true} {
+		m := newMember(t, disktest.New(), source)
+		m.settings.PackName = "jury"
+		m.reopenStore()
+		if m.fetchSelection(); isTakenDownFirst {
+			m.takeDown(source.getDigest("film"))
+			requireSuccess(t, m.Flush())
+		}
+		m.closeStore()
+		_, err := layout.SetActivePacks(m.settings.FS(), m.settings.StateDirectory, nil)
+		requireSuccess(t, err)
+		m.takeDown(source.getDigest("film"))
+		for _, part := range [][]byte{film[:100], film[len(film)-100:]} {
+			if found := findBytes(m.settings.FS(), "/", part); found != "" {
+				t.Errorf("isTakenDownFirst %t: a part of the film is in %q, expected nowhere", isTakenDownFirst, found)
+			}
+		}
+		expected := map[string][]byte{"jury/a.srt": []byte("text")}
+		m.expectOutput(expected)
+		m.reopenStore() // The member returns to the group.
+		m.fetchSelection()
+		m.expectOutput(expected)
+	}
+}
+
+func TestLimitWriteThroughAnOpenDescriptorFollowsItsFile(t *testing.T) {
+	t.Parallel()
+	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
+	editor, err := m.version.OpenFile(m.getPath(filmPath), os.O_WRONLY, 0)
+	requireSuccess(t, err)
+	m.takeDown(m.source.getDigest(filmPath))
+	requireSuccess(t, m.Flush())
+	_, err = editor.WriteAt([]byte("edit"), 0)
+	requireSuccess(t, errors.Join(err, editor.Close()))
+	m.expectOutput(changeFile(m.source.files, filmPath, nil))
 }

@@ -21,6 +21,7 @@ const (
 	// lockTimeout is longer than a member takes to finish its swaps and exit.
 	lockTimeout       = time.Minute
 	lockRetryInterval = 100 * time.Millisecond
+	lockCheckInterval = 2 * time.Second
 )
 
 // lockProfile returns the profile's lock, or else the URL of the page of the process that keeps
@@ -32,8 +33,10 @@ func lockProfile(ctx context.Context, config Config) (lock io.Closer, runningURL
 		lock, err = disk.LockDirectory(disk.OS{}, config.ProfileDirectory)
 		if errors.Is(err, fs.ErrPermission) { // Docker creates a missing volume for root.
 			return nil, "", fmt.Errorf("%w; give that directory, or a container's volume, to the user who runs Pollen", err)
+		} else if err == nil {
+			return renewProfileLock(lock, config.ProfileDirectory), "", nil
 		} else if !errors.Is(err, disk.ErrLocked) {
-			return lock, "", err
+			return nil, "", err
 		}
 		if running := readPageURL(config.ProfileDirectory); running != nil {
 			var state desktopResponse
@@ -49,6 +52,33 @@ func lockProfile(ctx context.Context, config Config) (lock io.Closer, runningURL
 			return nil, "", fmt.Errorf("another Pollen process uses the profile and does not answer; end it or restart the computer: %w", err)
 		}
 	}
+}
+
+// profileLock is taken again once its drive is back, since a new mount has lost it.
+type profileLock struct {
+	current     io.Closer
+	stopRenewal func()
+}
+
+func renewProfileLock(first io.Closer, directory string) io.Closer {
+	lock := &profileLock{current: first}
+	lock.stopRenewal = wait.StartTask(context.Background(), func(ctx context.Context) {
+		for wait.Sleep(ctx, lockCheckInterval) {
+			if !disk.IsLockLost(lock.current) {
+				continue
+			}
+			if renewed, err := disk.LockExistingDirectory(disk.OS{}, directory); err == nil {
+				_ = lock.current.Close() // It excludes nobody.
+				lock.current = renewed
+			}
+		}
+	})
+	return lock
+}
+
+func (l *profileLock) Close() error {
+	l.stopRenewal()
+	return l.current.Close()
 }
 
 // recordPageURL retries until stop is called, because no other process can reach this one without the file. The

@@ -217,7 +217,7 @@ func (m *member) deleteOwnCopy(node *peer.Peer, namedPath string, key int64) {
 // hasConfirmedTakedowns reports whether status confirms every takedown that is not cancelled.
 func (m *member) hasConfirmedTakedowns(status *peer.Status) bool {
 	for index, signed := range m.swarm.listTakedowns() {
-		if !signed.isCancelled && !status.AppliedTakedowns.Has(index) && !m.swarm.awaitsCorrection(index) {
+		if !signed.isCancelled && !status.AppliedTakedowns.Has(index) {
 			return false
 		}
 	}

@@ -1,27 +1,47 @@
 package systemsim
 
 import (
+	"maps"
 	"slices"
 
 	"pollen/internal/protocol/manifest"
 )
 
-// awaitsCorrection reports whether the takedown at index lists a file of over manifest.MaxSharedSize that is still
-// published in a piece with another file. A member that holds that piece must not confirm it.
-func (s *swarm) awaitsCorrection(index int) bool {
+// withdrawTakenDownFiles follows the advice of "pollen takedown" for a layout of an earlier release: it publishes each pack
+// without its taken-down files if one of over manifest.MaxSharedSize shares a piece. Members confirm only then.
+func (s *swarm) withdrawTakenDownFiles() (hasPublished bool) {
+	corrections := s.planWithdrawals()
+	for _, packName := range slices.Sorted(maps.Keys(corrections)) {
+		s.publishVersion(packName, corrections[packName])
+	}
+	return len(corrections) > 0
+}
+
+// planWithdrawals returns the remaining files by the name of their pack.
+func (s *swarm) planWithdrawals() map[string]fileSet {
 	s.operatorMutex.Lock()
 	defer s.operatorMutex.Unlock()
-	current := s.operator.Catalog()
-	digests := slices.Sorted(slices.Values(current.Takedowns[index].Digests))
+	current, corrections := s.operator.Catalog(), map[string]fileSet{}
+	var digests []manifest.Digest
+	for _, signed := range current.Takedowns {
+		digests = append(digests, signed.Digests...)
+	}
+	slices.Sort(digests)
 	for _, published := range s.publications {
-		if pack, _ := current.FindPack(published.packName); pack.Manifest.Version != published.Header().Version {
+		versions, sharesPiece := s.packVersions[published.packName], false // An edition has no versions there.
+		if pack, _ := current.FindPack(published.packName); len(versions) == 0 || pack.Manifest.Version != published.Header().Version {
 			continue
 		}
+		remaining := maps.Clone(versions[len(versions)-1])
 		for fileIndex, file := range published.Table().Files {
-			if file.Size > manifest.MaxSharedSize && file.IsListedIn(digests) && published.Table().MeasureSharedSize(published.Header(), fileIndex) > 0 {
-				return true
+			if file.IsListedIn(digests) {
+				delete(remaining, file.Path)
+				sharesPiece = sharesPiece || file.Size > manifest.MaxSharedSize && published.Table().MeasureSharedSize(published.Header(), fileIndex) > 0
 			}
 		}
+		if sharesPiece && len(remaining) > 0 {
+			corrections[published.packName] = remaining
+		}
 	}
-	return false
+	return corrections
 }

@@ -150,6 +150,7 @@ func (s *swarm) runHistory() (recoveryTime time.Duration) {
 	}
 	stopOutsider := wait.StartTask(context.Background(), s.runOutsider)
 	s.runSchedule()
+	s.withdrawTakenDownFiles()
 	s.embargoes.tasks.Wait()
 	faultsEnded := time.Now()
 	if s.feed != nil {

@@ -375,10 +375,14 @@ func (h *verdictHistory) checkOutcomes(hasFaults bool) {
 
 // checkTakedowns requires that each member has confirmed each takedown by its newest invitation, and lacks its file.
 func (h *verdictHistory) checkTakedowns() {
+	if h.withdrawTakenDownFiles() {
+		h.restartExitedMembers()
+		time.Sleep(verdictAllowance)
+	}
 	for _, summary := range h.board.Load().Summarize().Takedowns {
 		unconfirmed := h.exportRows(fmt.Sprint("unconfirmed=", summary.Number))
 		for index, m := range h.members {
-			if _, isListed := unconfirmed[h.invitations[index].Load().Member]; isListed && !h.awaitsCorrection(summary.Number-1) {
+			if _, isListed := unconfirmed[h.invitations[index].Load().Member]; isListed {
 				h.t.Errorf("%s has not confirmed takedown %d", m.name, summary.Number)
 			}
 			for path, data := range m.readFinishedFiles() {

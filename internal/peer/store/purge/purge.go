@@ -193,8 +193,8 @@ func (p Plan) releaseUnidentifiedPieces(v *layout.Version) error {
 	return errors.Join(err, pieces.TrimSpool(v, p.owed[v]))
 }
 
-// releasePieces durably withdraws the pieces of files, except the shared and owed ones. It spools
-// those of the files at final paths, or withdraws them too on a full disk.
+// releasePieces durably withdraws the pieces of files, except the owed ones and those that findRemovablePieces omits. It spools those of the files at
+// final paths, or withdraws them too on a full disk.
 func (p Plan) releasePieces(l *layout.Layout, files []int) error {
 	stored, _, err := pieces.DecodeRecordFile(l.Version)
 	if fileio.IgnoreNotExist(err) != nil {
@@ -202,11 +202,7 @@ func (p Plan) releasePieces(l *layout.Layout, files []int) error {
 	}
 	isRetired, kept := l.IsRetired(), p.owed[l.Version]
 	if !isRetired {
-		exclusive := l.FindExclusivePieces(func(index int) bool {
-			_, isSelected := slices.BinarySearch(files, index)
-			return isSelected
-		})
-		kept = bitmap.NewFull(kept.Len()).Difference(exclusive).Union(kept)
+		kept = bitmap.NewFull(kept.Len()).Difference(findRemovablePieces(l, files)).Union(kept)
 	}
 	var released, spooled []int
 	for _, index := range files {
@@ -239,6 +235,22 @@ func (p Plan) releasePieces(l *layout.Layout, files []int) error {
 		}
 	}
 	return errors.Join(pieces.ClearHeldPieces(l.Version, released), pieces.TrimSpool(l.Version, kept))
+}
+
+// findRemovablePieces returns the pieces of files. It omits the shared ones, unless the pack is inactive and so gets no correction.
+func findRemovablePieces(l *layout.Layout, files []int) *bitmap.Bitmap {
+	removable := l.FindExclusivePieces(func(index int) bool {
+		_, isSelected := slices.BinarySearch(files, index)
+		return isSelected
+	})
+	if l.IsInactive() {
+		for _, index := range files {
+			for _, piece := range l.AppendPieces(nil, index) {
+				removable.Set(piece)
+			}
+		}
+	}
+	return removable
 }
 
 // trimPartialFiles durably reduces the partial files of files to their held pieces.
