@@ -125,3 +125,12 @@ func TestChangeOfEveryAddressReachesTheServerAtItsFormerOne(t *testing.T) {
 		return strings.Contains(first.ReadLog(), `"coordinator listening" address=`+addresses[0])
 	})
 }
+
+func TestLimitRepeatedPublicationWithATimeFromNowIsRefused(t *testing.T) {
+	t.Parallel()
+	path, source := initUnservedDirectory(t), t.TempDir()
+	requireNoError(t, os.WriteFile(filepath.Join(source, "film"), []byte("contents"), 0o644))
+	runCommand(t, exitSuccess, "publish", path, source, "--embargo", "film", "--release-at", "119min") // So does "2h", a minute earlier.
+	assertContains(t, runCommand(t, exitFailure, "publish", path, source, "--embargo", "film", "--release-at", "2h"), "omit --release-at")
+	runCommand(t, exitSuccess, "publish", path, source, "--embargo", "film")
+}

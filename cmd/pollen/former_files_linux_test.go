@@ -19,6 +19,7 @@ import (
 	"pollen/internal/operator/roster"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
@@ -179,4 +180,24 @@ func TestUpgradedServerDeletesTheEmbargoKeysAndAddressesThatTheLogReplaces(t *te
 			}
 		}
 	})
+}
+
+func TestLimitLogThatVersion0_5HasMigratedMissesALateHold(t *testing.T) {
+	extractOperatorDirectory(t, "0.4.0")
+	directory, err := operator.Open("operator")
+	requireNoError(t, err)
+	lost := *directory.Catalog()
+	requireNoError(t, errors.Join(operatortest.RecoverAt(directory, time.Now()), keyrelease.ScheduleRelease(directory, 1, operatortest.DistantTime)))
+	authority, err := directory.LoadAuthority()
+	requireNoError(t, err)
+	lost.Sequence++
+	keyrelease.SetTime(&lost, 0, time.Time{})
+	held, err := catalog.Sign(authority, lost)
+	requireNoError(t, err)
+	draft := directory.Log.Highest().NewDraft()
+	draft.IsSnapshot, draft.Former = true, changelog.FormerDocuments{}
+	unrecorded, err := draft.Sign(changelog.NewOperatorKeys(authority))
+	if requireNoError(t, err); directory.Catalog().CoversFormerCatalog(directory.Log.Highest(), held) || !directory.Catalog().CoversFormerCatalog(unrecorded, held) {
+		t.Error("expected only a log without the migrated catalog's number to take the hold for covered")
+	}
 }

@@ -4,7 +4,7 @@ A model that tested 0.5.0 and wrote none of the code found it. A scheduled relea
 
 **Cause:** the backup was migrated a second time, and merged as a fork in which every value had changed.
 
-**Fix:** nothing is migrated if a server's log continues the backup's catalog. Its `pollen.toml` then counts as unedited. Deriving the ID of entry 0 from the files was rejected: two different entries would share it. If no server answers during `recover`, the second migration still happens, and a later merge keeps the stricter values and names them.
+**Fix:** nothing is migrated if a server's log continues the backup's catalog. Its `pollen.toml` then counts as unedited. Deriving the ID of entry 0 from the files was rejected: two different entries would share it. If no server answers during `recover`, the second migration still happens, and the servers' log is the losing branch of an ordinary fork, whose loosening is dropped and named.
 
 **Test:** `TestBackupFromBeforeTheMigrationTakesTheServersLog`.
 
