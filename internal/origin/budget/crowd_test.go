@@ -174,6 +174,9 @@ func TestMemberThatDoesNotReadDelaysNoOtherPatch(t *testing.T) {
 }
 
 func TestEndOfAllConnectionsStaysWithinTheBudget(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow under the race detector")
+	}
 	for name, test := range map[string]struct {
 		priority budget.Priority
 		end      func(*crowd)
