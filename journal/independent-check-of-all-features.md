@@ -95,4 +95,4 @@ Of 4,371 new histories, two failed. Both were fixed later ([the interruption](bu
 | `TestVerdictIsNeverWrongUnderFaults`, seed 50400037 | **A wrong answer.** A member that is replaced just after a takedown of every file counts as late. [Since fixed](bugs/lack-before-takedown-counts-as-late.md) |
 | Entry 49900042 | A delayed request for a fragment crosses one for a whole piece, and the session ends with a protocol error |
 
-The reproduction of a total that closing connections exceed reached 101.7% on eeb5a2b6, at a load average of 450, and had failed once on 0dcbe234. Uncharged retransmissions of handshakes are the likely cause; that is not proved.
+The reproduction of a total that closing connections exceed reached 101.7% on eeb5a2b6, at a load average of 450, and had failed once on 0dcbe234. Uncharged retransmissions of handshakes are the likely cause; that is not proved. [They are charged now](bugs/redials-exceed-total.md).

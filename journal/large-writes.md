@@ -26,3 +26,5 @@ Real processes: the reproductions with 300 members and 80 kB, and with 200 membe
 
 9,000 emulated members, all registered, asked a real `serve` with 3 MB/s for a patch of 88 kB within 3 s (one run). All got it, and all stayed registered. The server's anonymous memory went from 250 to at most 258 MB,
 the fullest window had 97.4% by the interface's counter, and a real newcomer had its first piece after 2.1 s.
+
+The idle cost is separate: with ten packs and 12,000 emulated complete members, `serve` took 46 kB for each (one run), which extrapolates to 5.6 GB for 120,000.

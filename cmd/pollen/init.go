@@ -37,7 +37,7 @@ func newInitCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&address, "address", operator.DefaultAddress, "`HOST:PORT` at which members reach the coordinator; the origin takes the next port")
-	command.Flags().StringVar(&options.Budget, "budget", operator.DefaultBudget, "origin egress limit, a `RATE` such as 72GB/h")
+	command.Flags().StringVar(&options.Budget, "budget", operator.DefaultBudget, "egress limit of all origins and coordinators together, a `RATE` such as 72GB/h")
 	command.Flags().StringVar(&options.Name, "name", "", "`TITLE` that members see")
 	return command
 }

@@ -73,17 +73,6 @@ func TestAssistGivesANamedMemberItsWholeShortfall(t *testing.T) {
 
 func TestAssistCapOfAMemberSurvivesARestartAndACorrection(t *testing.T) {
 	f := newFixture(t, smallPackSize, "100MB/s", 1)
-	pieceCount := f.source.Header().PieceCount()
-	// claimAssist reports whether an origin without sessions assists member with a tenth of the pack.
-	claimAssist := func(server *Origin, member identity.MemberID) bool {
-		d := f.findDistribution(server)
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		defer d.superSeeder.Remove(member)
-		d.superSeeder.Update(time.Now(), member, superseed.Demand{MissingCount: 1, Shortfall: pieceCount / 10, Candidates: []int{1}})
-		grant, isGranted := d.superSeeder.Next(time.Now().Add(time.Hour - time.Minute))
-		return isGranted && grant.Reason == superseed.GrantAssist
-	}
 	for step, name := range []string{"first process", "restart", "correction"} {
 		if name == "correction" {
 			f.writeFile("subtitles", 100)
@@ -93,9 +82,37 @@ func TestAssistCapOfAMemberSurvivesARestartAndACorrection(t *testing.T) {
 		f.waitUntil("the first copy is out", f.startMember(identity.MemberID(10+step), nil, originclient.Demand{IsStarved: true}).isComplete)
 		if step == 0 {
 			server.logs[""].recordAssist(1, f.source.Header().PieceSize)
-		} else if claimAssist(server, 1) || !claimAssist(server, 2) {
+		} else if f.claimAssist(server, 1) || !f.claimAssist(server, 2) {
 			t.Errorf("after a %s: expected a tenth of the pack only for the member that has had no assist", name)
 		}
 		stop()
+	}
+}
+
+// claimAssist reports whether an origin without sessions assists member with a tenth of the pack.
+func (f *fixture) claimAssist(server *Origin, member identity.MemberID) bool {
+	d := f.findDistribution(server)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	defer d.superSeeder.Remove(member)
+	d.superSeeder.Update(time.Now(), member, superseed.Demand{MissingCount: 1, Shortfall: f.source.Header().PieceCount() / 10, Candidates: []int{1}})
+	grant, isGranted := d.superSeeder.Next(time.Now().Add(time.Hour - time.Minute))
+	return isGranted && grant.Reason == superseed.GrantAssist
+}
+
+// See journal/bugs/new-first-origin-repeats-the-tenth.md.
+func TestKnownIssueNewFirstOriginGivesAMemberAnotherTenth(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, smallPackSize, "100MB/s", 2)
+	former, stop := f.startOrigin(Config{})
+	former.logs[""].recordAssist(1, smallPackSize/10)
+	stop()
+	f.directory.Config.Origins = f.directory.Config.Origins[1:]
+	f.directory.Config.Origins[0].Share = 1
+	f.checkError(f.directory.Apply())
+	server, _ := f.startOrigin(Config{StateDirectory: t.TempDir()})
+	f.waitUntil("the first copy is out", f.startMember(10, nil, originclient.Demand{IsStarved: true}).isComplete)
+	if !f.claimAssist(server, 1) {
+		t.Error("the member gets no second tenth; remove this known issue")
 	}
 }

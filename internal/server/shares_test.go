@@ -200,3 +200,13 @@ func TestOriginThatAnswersForAnotherEntryExitsUntilItHasThatName(t *testing.T) {
 	process, _ = f.startOrigin(path, config)
 	f.waitForRate(process, testBudget/4)
 }
+
+func TestLimitOriginThatReachesNobodyKeepsARemovedShare(t *testing.T) {
+	f := newFixture(t, 0.5, 0.5)
+	outdated := f.copyDirectory()
+	f.applyOrigins(newOrigin(f.first, 1))
+	removed, _ := f.startOrigin(outdated, OriginConfig{Index: 1})
+	waittest.Until(t, "the origin sends at its former share", func() bool { return removed.Status().Origin.Rate == testBudget/2 })
+	f.startOrigin(f.directory.Path, OriginConfig{})
+	waittest.Until(t, "the origin stops once another server reaches it", func() bool { return removed.origin.Load() == nil })
+}

@@ -1,4 +1,4 @@
-# A server that misses a lower budget keeps spending (open)
+# A server that misses a lower budget keeps spending (a limit)
 
 - **Found by** a model that tested 0.5.0 and wrote none of the code, among the documented limits.
 - **Symptom.** A server that reaches members, but no other server, storage or command, keeps the share and the budget of its catalog. If it has been removed, or the budget lowered, the servers together exceed the budget.
@@ -8,3 +8,4 @@
   Members get the catalog from partners too, and then leave a removed server.
 - **Options, none built.** Shares that expire unless the operator's key renews them would give a time, but a closed laptop would then stop the festival. Shares that a majority of servers renews would stop the survivor of the runbook's two.
   Members could pass a newer catalog to an origin, as they do to a coordinator. That would end the case of a lowered budget wherever one informed member reaches the origin, and states no time for the rest.
+- **Test.** `TestLimitOriginThatReachesNobodyKeepsARemovedShare`
