@@ -36,7 +36,7 @@ func (d *Directory) markOriginal() error {
 	return os.WriteFile(path, []byte(fileID), 0o600)
 }
 
-// isOriginal reports whether Init has created this very directory, which is then no copy and no restored backup.
+// isOriginal reports whether markOriginal has marked this very directory, which is then no copy and no restored backup.
 func (d *Directory) isOriginal() bool {
 	path := d.getPath(PrivateDirectoryName, originalFileName)
 	_ = os.Rename(d.getPath(PrivateDirectoryName, unservedFileName), path) // It is usually absent.
@@ -84,8 +84,25 @@ func (d *Directory) ClaimFirstStart(name string) bool {
 
 // RecordStartedCoordinator notes that the coordinator at address has answered, so keys that are issued later claim no first start for it.
 func (d *Directory) RecordStartedCoordinator(address string) {
+	if !d.isOriginal() {
+		d.adoptAsOriginal()
+	}
 	if entry, isListed := d.Catalog().FindServerEntry(identity.RoleCoordinator, address); isListed && d.isOriginal() {
 		d.ClaimFirstStart(entry.Name)
+	}
+}
+
+// adoptAsOriginal marks a directory that signs with a local log, but is of an earlier release or was recovered. Any listed coordinator may have run.
+func (d *Directory) adoptAsOriginal() {
+	if isCopy, err := d.IsCopy(); isCopy || err != nil || d.HasBucket() {
+		return
+	}
+	var names []string
+	for _, entry := range d.Catalog().ListServerEntries(identity.RoleCoordinator) {
+		names = append(names, entry.Name)
+	}
+	if disk.WriteFile(d.getPath(PrivateDirectoryName, startedFileName), []byte(strings.Join(names, "\n")+"\n"), 0o600) == nil {
+		_ = d.markOriginal() // The next command repeats it.
 	}
 }
 

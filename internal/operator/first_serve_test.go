@@ -35,3 +35,14 @@ func TestIssuedKeysHaveAFirstStartUntilTheCoordinatorHasAnswered(t *testing.T) {
 		original.RecordStartedCoordinator(address)
 	}
 }
+
+func TestDirectoryOfAnEarlierReleaseHasAFirstStartOnlyForANewCoordinator(t *testing.T) {
+	directory := operatortest.InitDirectory(t)
+	if err := os.Remove(filepath.Join(directory.Path, operator.PrivateDirectoryName, "original-1")); err != nil {
+		t.Fatal(err)
+	}
+	directory.RecordStartedCoordinator("removed.example.org:7400")
+	if actual := [2]bool{directory.ClaimFirstStart(directory.Catalog().Coordinators[0]), directory.ClaimFirstStart("b")}; actual != [2]bool{false, true} {
+		t.Errorf("actual results %v for the listed coordinator and a new one, expected only the second", actual)
+	}
+}

@@ -5,4 +5,4 @@
 - **Cause.** Every restart was a gap for all members, and only the operator's own directory could show a first start.
 - **Fix.** A coordinator keeps on disk who has registered, and names those whose reports it has lost. `key issue` passes on which coordinators have run ([the design](../verdict-evidence.md)).
 - **Tests.** `TestRegistrationLogKeepsItsOriginOnlyWhileNothingCanBeLost`, `TestRestartsLeaveNoUnusedInvitationUnknown`, `TestIssuedKeysHaveAFirstStartUntilTheCoordinatorHasAnswered`
-- **Cost.** 16 bytes and one unsynced write for each process of a member. A loss of power, and the upgrade from 0.5.0, are still gaps.
+- **Cost.** 16 bytes and one unsynced write for each process of a member. A loss of power, and an upgrade from 0.5.0 that takes over 10 s, are still gaps.

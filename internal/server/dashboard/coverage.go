@@ -93,7 +93,10 @@ func (c *coverage) recordPage(address string, isLocal bool, page *wire.StatusBat
 			if record.StartTime > source.Time { // Otherwise its clock was wrong then.
 				end = min(end, record.StartTime)
 			}
-			c.Gaps.addRange(source.Time, end)
+			// A coordinator of 0.5.0 has no record, but its device records name the members that have joined. They outlast the restart of an upgrade.
+			if isUpgrade := source.RecordID == 0 && !source.IsUnheard && end-source.Time <= maxRestartSeconds; !isUpgrade {
+				c.Gaps.addRange(source.Time, end)
+			}
 		}
 		source.RecordID, source.IsUnheard, c.RunningTime = record.ID, false, cmp.Or(c.RunningTime, record.StartTime)
 	}

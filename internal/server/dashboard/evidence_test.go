@@ -131,6 +131,11 @@ func TestOutcomeNeedsEvidence(t *testing.T) {
 			f.generations[1] = 2
 			f.restartCoordinator()
 		}},
+		"never joins, and a coordinator of 0.5.0 is upgraded": {OutcomeLate, func(_ *testing.T, f *fixture) {
+			f.state.Coverage.Sources[secondSource] = sourceRecord{Time: f.now.Unix()}
+			f.record = wire.RecordOrigin{ID: 2, StartTime: f.now.Unix() + 5}
+			f.restartCoordinator()
+		}},
 		"never joins, and coordinators lose many records afterwards": {OutcomeLate, func(_ *testing.T, f *fixture) {
 			f.record.ID++
 			f.restartCoordinator()
