@@ -54,6 +54,7 @@ type packState struct {
 	isDeferredByOutage bool
 	tableTurn          tableTurn
 	tableRequest       tableRequest
+	owedTurn           owedTurn
 	// needsOnlyTable means that the pack is current only for its tableRequest.
 	needsOnlyTable bool
 	editionPlan    editionPlan
@@ -284,7 +285,7 @@ func (s packState) countHeldTablePieces() int {
 	return s.download.CloneHeld().CountRange(0, s.published.Manifest.TablePieceCount())
 }
 
-// selectCurrentPack chooses a pack of claimTableTurnLocked, one that is played, one of findFirstFileLocked, or else the first of findTurnLocked that needs
+// selectCurrentPack chooses a pack of claimTableTurnLocked, one that is played, one of claimOwedTurnLocked, one of findFirstFileLocked, or else the first of findTurnLocked that needs
 // pieces, preferably one that is not deferred. One of findRequestedTableLocked precedes the last two kinds. It pauses the others.
 func (p *Peer) selectCurrentPack() {
 	p.mutex.Lock()
@@ -294,6 +295,9 @@ func (p *Peer) selectCurrentPack() {
 	currentIndex := slices.IndexFunc(p.packs, func(pack *memberPack) bool { return !isPaused && pack.claimTableTurnLocked() })
 	if currentIndex < 0 {
 		currentIndex = slices.IndexFunc(p.packs, (*memberPack).isPlayedLocked)
+	}
+	if currentIndex < 0 && !isPaused {
+		currentIndex = slices.IndexFunc(p.packs, (*memberPack).claimOwedTurnLocked)
 	}
 	mayFetchTables := currentIndex < 0 && !isPaused
 	if currentIndex < 0 {

@@ -18,6 +18,7 @@ func (s *swarm) awaitOwedPieces() {
 	absent := slices.Collect(owed.Difference(s.store.Held()).All())
 	s.config.Engine.Submit(func() {
 		s.owedPieces = absent
+		s.publishProgress()
 		s.notifyStatusChange()
 	})
 }

@@ -60,6 +60,8 @@ type Status struct {
 	EmbargoedFileCount, UnlockingFileCount int
 	// IsOriginLost means that every origin is unreachable or lacks the pack.
 	IsOriginLost bool
+	// AwaitedCount counts the pieces that the member owes to partners and has lost.
+	AwaitedCount int
 	// IsPlaying means that a piece of a Position is not held.
 	IsPlaying bool
 	// IsReceiving means that the next piece is not overdue.
@@ -114,6 +116,7 @@ func (d *Download) Status() Status {
 		IsReceiving:       now.Sub(stored.LastReceipt) < min(max(receiptTimeoutRatio*stored.ReceiptInterval, minReceiptTimeout), maxReceiptTimeout),
 		IsPlaying:         snapshot.isPlaying,
 		IsOriginLost:      snapshot.isOriginLost,
+		AwaitedCount:      snapshot.awaitedCount,
 		Fingerprint:       stored.Fingerprint,
 		PartnerCount:      snapshot.partnerCount,
 		GuessedUploadRate: snapshot.guessedRate,
@@ -178,6 +181,7 @@ type progress struct {
 	heldBytes    int64
 	missingBytes int64 // neither held nor skipped
 	partnerCount int
+	awaitedCount int
 	swapRate     float64
 }
 
@@ -186,12 +190,12 @@ func (s *swarm) publishProgress() {
 	header := &s.config.Header
 	s.heldBytes, s.missingBytes = header.SumPieceLengths(s.picker.Held())+s.unreadableBytes, header.TotalSize-header.SumPieceLengths(s.picker.HeldOrSkipped())
 	s.rateWindow, s.partnerCount = s.partnerSet.Timers().Rotation, len(s.partners)
-	s.swapRate, s.isBarterAwaited = 0, s.awaitsBarter(time.Now())
+	s.swapRate, s.isBarterAwaited, s.awaitedCount = 0, s.awaitsBarter(time.Now()), len(s.listAwaitedPieces())
 	if measured := s.swapMeter.ReadRate(time.Now(), s.GetHeader()); s.partnerCount > 0 && measured.MeasuredTime >= s.rateWindow {
 		s.swapRate = measured.BytesPerSecond
 	}
 	old := s.snapshot.Swap(new(s.progress))
-	if old != nil && (old.isPlaying != s.isPlaying || old.isBarterAwaited != s.isBarterAwaited) { // They decide the current pack and the report.
+	if old != nil && (old.isPlaying != s.isPlaying || old.isBarterAwaited != s.isBarterAwaited || old.awaitedCount != s.awaitedCount) { // They decide the current pack and the report.
 		s.config.OnStatusChange()
 	}
 	if old != nil && (old.isStarved != s.isStarved || old.isOriginLost != s.isOriginLost || old.guessedRate != s.guessedRate || old.canStorePieces() != s.canStorePieces()) {

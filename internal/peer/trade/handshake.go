@@ -49,11 +49,10 @@ func (s *session) initiateHandshake(swarm *swarmState) error {
 	if remote.Content != swarm.info.Content {
 		return fmt.Errorf("%w: Handshake for content %x, expected %x", swap.ErrProtocol, remote.Content, swarm.info.Content)
 	}
-	hasAsked := s.confirmLedger(remote)
+	s.confirmLedger(remote)
 	return s.updateState(func() error {
-		if hasAsked { // A change of either field can only refuse the session.
-			own.History, own.IsUnverified = s.engine.config.Ledger.History(), s.engine.isLedgerUnverifiedLocked(time.Now())
-		}
+		// The answer, or an interruption, may have outdated own. A change of either field can only refuse the session.
+		own.History, own.IsUnverified = s.engine.config.Ledger.History(), own.IsUnverified || s.engine.isLedgerUnverifiedLocked(time.Now())
 		return s.openSwapsLocked(own, remote)
 	})
 }

@@ -43,3 +43,15 @@ func TestEachInterruptionBeginsTheWaitAgain(t *testing.T) {
 		expectEqual(t, "refusal", measureRefusal(interrupted, stale).Truncate(5*time.Second), time.Minute)
 	})
 }
+
+func TestInterruptionDuringAHandshakeRefusesAStalePartner(t *testing.T) {
+	runPair(t, 50, func(t *testing.T, interrupted, stale *testNode) {
+		stale.ledger.recordLoss()
+		interrupted.answerQueries(func(*atomic.Uint64) {})
+		var readCount atomic.Int64
+		interrupted.config.IsLedgerVerified = func() bool { return readCount.Add(1) == 1 } // only for its own Handshake
+		interrupted.connectTo(stale, packInfo.Content)
+		time.Sleep(time.Second)
+		expectEqual(t, "bytes sent", interrupted.Totals().SentBytes, 0)
+	})
+}

@@ -28,18 +28,18 @@ func (e *Engine) isLedgerUnverifiedLocked(now time.Time) bool {
 	return e.config.Ledger.IsUnconfirmedCopy() || !hasTimedOut && !isVerified
 }
 
-// confirmLedger calls Config.ConfirmLedger if this side's record alone would bound the pair of remote, and reports whether it has.
+// confirmLedger calls Config.ConfirmLedger if this side's record alone would bound the pair of remote.
 // Among other sessions it does so only for a stale partner: after an outage many are unverified, and each would cost a query.
-func (s *session) confirmLedger(remote *wire.Handshake) bool {
+func (s *session) confirmLedger(remote *wire.Handshake) {
 	e := s.engine
 	own, ownErr := swap.DecodeAccount(e.config.Ledger.Get(s.member))
 	stated, statedErr := swap.DecodeAccount(remote.Account)
 	if e.config.ConfirmLedger == nil || ownErr != nil || statedErr != nil { // reconcileAccountsLocked reports the errors.
-		return false
+		return
 	}
 	isPartnerStale := (&swap.Statement{Account: stated, History: remote.History}).IsStale(&swap.Statement{Account: own})
 	if !isPartnerStale && !remote.IsUnverified {
-		return false
+		return
 	}
 	e.mutex.Lock()
 	isNeeded := !e.isLedgerUnverifiedLocked(time.Now()) && (isPartnerStale || len(e.listOpenSessionsLocked()) == 0)
@@ -47,7 +47,6 @@ func (s *session) confirmLedger(remote *wire.Handshake) bool {
 	if isNeeded {
 		e.config.ConfirmLedger()
 	}
-	return isNeeded
 }
 
 // updateVerificationLocked records the result of swap.Open.
