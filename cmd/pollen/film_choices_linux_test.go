@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"pollen/internal/platform/page/pagetest"
 )
 
@@ -58,4 +60,27 @@ func TestFilmKeepsItsPositionThroughARenameAndItsPosterThroughRemoveAndGet(t *te
 	s.waitUntil("the poster is deleted", func() bool { return isAbsent(outputDirectory, "Day 1/Wasp/poster.jpg") })
 	browser.Click("#film-get")
 	s.waitUntil("the poster is back", func() bool { return !isAbsent(outputDirectory, "Day 1/Wasp/poster.jpg") })
+}
+
+func TestPageNamesATakenDownFilmAndPlaysTheOthersAfterARevocation(t *testing.T) {
+	if !enterOwnProcess(t) {
+		return
+	}
+	s, source := createTestSwarm(t, 1e5, 1), t.TempDir()
+	writePlayableFilm(t, source, "Moth.mp4", "blue")
+	writePlayableFilm(t, source, "Wasp.mp4", "gray")
+	s.publishNamedPack("Day 1", source)
+	requireNoError(t, s.StartServer(t.Context(), "--budget", "20MB/s"))
+	browser, _ := s.joinThroughPage()
+	browser.WaitForText("#state", "complete")
+	runCommand(t, exitSuccess, "takedown", s.Operator.Path, "Day 1/Wasp.mp4", "--yes")
+	browser.WaitForText("#takedown", "Taken down: Day 1/Wasp.mp4")
+	runCommand(t, exitSuccess, "revoke", s.Operator.Path, fmt.Sprint(s.Members[0].ID))
+	browser.WaitForText("#outlook", "revoked")
+	browser.CheckAcrossReload(func() {
+		pagetest.Run(browser, chromedp.Reload())
+		openFilm(browser, "Moth")
+	})
+	browser.Click("#film-play")
+	waitForPlayback(browser, 0)
 }

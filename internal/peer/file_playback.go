@@ -55,11 +55,31 @@ func (p *Peer) findStoredFiles(state packState) *store.StoredFiles {
 	return cache.files
 }
 
+// AttachStoredFiles makes Playback serve the finished files of a peer whose Run has returned, until detach is called.
+func (p *Peer) AttachStoredFiles() (detach func()) {
+	return p.config.Playback.Attach(stoppedMember{playbackMember{p}})
+}
+
+// stoppedMember is a playbackMember whose stores are closed.
+type stoppedMember struct{ playbackMember }
+
+func (m stoppedMember) ListPacks() (packs []playback.Pack, isKnown bool) {
+	current, states := m.getPackStates()
+	for index := range states {
+		states[index].download = nil
+	}
+	return m.describePacks(states), current != nil
+}
+
 // playbackMember implements playback.Member.
 type playbackMember struct{ *Peer }
 
 func (m playbackMember) ListPacks() (packs []playback.Pack, isKnown bool) {
 	current, states := m.getPackStates()
+	return m.describePacks(states), current != nil
+}
+
+func (m playbackMember) describePacks(states []packState) (packs []playback.Pack) {
 	var rate float64 // of the current pack, which a played one becomes
 	for _, state := range states {
 		if state.isCurrent && state.download != nil {
@@ -76,7 +96,7 @@ func (m playbackMember) ListPacks() (packs []playback.Pack, isKnown bool) {
 		}
 		packs = append(packs, pack)
 	}
-	return packs, current != nil
+	return packs
 }
 
 func (m playbackMember) IsTakenDown(file manifest.File) bool {

@@ -1,11 +1,11 @@
 # Several statements of the page were missing or garbled
 
-A model that used the pages of 0.5.0 in Chromium, and wrote none of the code, found it. The closed sharing section did not show that sharing was on, the setup did not warn that a second computer stops the first, a wrong limit scrolled to the top, an outage blamed the member, and refusals read "because This link… again..".
+A model that used the pages of 0.5.0 in Chromium, and wrote none of the code, found it. The closed sharing section did not show that sharing was on, the setup did not warn that a second computer stops the first, a wrong limit scrolled to the top, an outage blamed the member, a takedown named no film, a replaced small film was "removed", the open chooser kept stale sizes, and refusals read "because This link… again..".
 
 **Cause:** wording and placement.
 
-**Fix:** each is corrected. **Not fixed:** a phone plays its buffer after sharing is turned off, because a closed port looks like a restart, through which it must play on. A revoked or replaced member's library stays closed, because no takedown would reach it. A takedown's notice names no film.
+**Fix:** each is corrected. **Not fixed:** a phone plays its buffer after sharing is turned off, because a closed port looks like a restart, through which it must play on. The directories of replaced small films stay when they are empty.
 
-**Test:** `TestPageReadsSettingsAsMembersTypeThem`, `TestPageShowsACodeForOtherDevices`.
+**Test:** `TestPageReadsSettingsAsMembersTypeThem`, `TestPageShowsACodeForOtherDevices`, `TestSmallFilmWhoseOriginalIsReadyIsListedAsReplaced`, `TestOpenChooserFollowsTheDownloadAndKeepsItsSelection`.
 
 **Cost:** None.

@@ -44,6 +44,8 @@ type statusResponse struct {
 	IsRemote     bool        `json:"remote"`
 	// PlayerPath is where the page itself requests the library.
 	PlayerPath string `json:"player_path"`
+	// StoppedPlayerURL stands in for that of Peer once the membership has ended, for the finished films.
+	StoppedPlayerURL string `json:"stopped_player_url,omitempty"`
 }
 
 func (a *api) getStatus(ctx context.Context, _ struct{}) (any, error) {
@@ -62,7 +64,14 @@ func (a *api) getStatus(ctx context.Context, _ struct{}) (any, error) {
 	playerPath := cmp.Or(remotePath, "/"+a.pagePlayerToken+"/")
 	form := describeProxy(current.Proxy)
 	current.Proxy = ""
-	return statusResponse{current, status, status.IsLate(), status.RequiredRate(), buildOutlook(status, current.preferences, failure), form, remotePath != "", playerPath}, nil
+	response := statusResponse{current, status, status.IsLate(), status.RequiredRate(), buildOutlook(status, current.preferences, failure), form, remotePath != "", playerPath, ""}
+	if service := a.member.player.service.Load(); service != nil && isFinalFailure(failure) {
+		response.StoppedPlayerURL = cmp.Or(remotePath, service.playerURL.String())
+	}
+	if member != nil && status.TakenDownCount > 0 {
+		response.Outlook.Takedown += nameTakenDownFiles(member.ListPacks())
+	}
+	return response, nil
 }
 
 // setPreferences changes only the fields that change has.

@@ -2,6 +2,7 @@ package ui
 
 import (
 	"context"
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
@@ -10,6 +11,9 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"pollen/internal/peer"
+	"pollen/internal/peer/library"
+	"pollen/internal/peer/store/inventory"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/page"
 	"pollen/internal/platform/page/pagetest"
 	"pollen/internal/protocol/edition"
@@ -56,4 +60,46 @@ func TestEditionSentenceFollowsItsState(t *testing.T) {
 			t.Errorf("%+v: actual %q, expected %q", entry, actual, expected)
 		}
 	}
+}
+
+func TestSmallFilmWhoseOriginalIsReadyIsListedAsReplaced(t *testing.T) {
+	files := []inventory.FileProgress{
+		{Path: "Small/A.mp4", Original: "A.mkv", Preference: selection.PreferRemove}, {Path: "Small/B.mp4", Original: "B.mkv", Preference: selection.PreferRemove},
+		{Path: "A.mkv", IsReady: true}, {Path: "B.mkv"},
+	}
+	if entries := buildLibraryPage(files, libraryQuery{Directory: "Small"}).Entries; entries[0].State != "replaced" || entries[1].State != "removed" {
+		t.Errorf("actual states %q and %q, expected replaced and removed", entries[0].State, entries[1].State)
+	}
+}
+
+func TestOpenChooserFollowsTheDownloadAndKeepsItsSelection(t *testing.T) {
+	t.Parallel()
+	var missingBytes atomic.Int64
+	missingBytes.Store(9e6)
+	routes := page.NewRoutes(assets, "index.html")
+	for path, getValue := range map[string]func() any{
+		"/api/status": func() any {
+			response := listOutlookCases()[0].response
+			response.Peer.Live.PlayerURL, response.PlayerPath = "/player/", "/player/"
+			return response
+		},
+		"/api/library": func() any { return buildLibraryPage(nil, libraryQuery{}) },
+		"/player/library/films": func() any {
+			return map[string]any{"films": []any{}, "packs": []any{}, "film_count": 1, "missing_bytes": missingBytes.Load()}
+		},
+		"/api/film-choices": func() any {
+			return filmChoices{[]library.Choice{{ID: "1", Title: "Moth", MissingBytes: missingBytes.Load()}}, new(int64(5e6))}
+		},
+	} {
+		for _, method := range []string{"GET ", "POST "} {
+			routes.HandleFunc(method+path, func(response http.ResponseWriter, _ *http.Request) { page.WriteJSON(response, getValue()) })
+		}
+	}
+	server := httptest.NewServer(routes)
+	defer server.Close()
+	browser := pagetest.Open(t, server.URL)
+	browser.WaitForText("#fit-list", "Moth9")
+	missingBytes.Store(4e6)
+	browser.WaitForText("#fit-list", "Moth4")
+	browser.WaitUntil(`!document.querySelector("#fit-list input").checked`)
 }

@@ -60,7 +60,9 @@ type libraryEntry struct {
 	// unreadyCounts counts the files that are not ready.
 	unreadyCounts  map[selection.Preference]int
 	takenDownCount int
-	sortKey        string
+	// replacedCount counts the files of an edition that were removed for their originals.
+	replacedCount int
+	sortKey       string
 }
 
 func (a *api) listLibrary(_ context.Context, query libraryQuery) (any, error) {
@@ -172,6 +174,7 @@ func sortEntries(entries []*libraryEntry) {
 func collectEntries(files []inventory.FileProgress, isListed func(path string) bool) []*libraryEntry {
 	entries := []*libraryEntry{}
 	directories := map[string]*libraryEntry{} // nil for one that is not listed
+	isReady := findReadyOriginals(files)
 	for _, file := range files {
 		for index, character := range file.Path {
 			if character != '/' {
@@ -185,14 +188,14 @@ func collectEntries(files []inventory.FileProgress, isListed func(path string) b
 			}
 			directories[path] = entry
 			if entry != nil {
-				entry.addFile(file)
+				entry.addFile(file, isReady[file.Original])
 			}
 		}
 	}
 	for _, file := range files {
 		if isListed(file.Path) {
 			entry := newLibraryEntry(file.Path, false)
-			entry.addFile(file)
+			entry.addFile(file, isReady[file.Original])
 			if entry.Change = string(file.Change); isViewable(file) {
 				entry.Actions = []action{actionOpen}
 			}
@@ -202,11 +205,27 @@ func collectEntries(files []inventory.FileProgress, isListed func(path string) b
 	return entries
 }
 
+// findReadyOriginals has each path that a file of an edition stands for, and whether that is ready.
+func findReadyOriginals(files []inventory.FileProgress) map[string]bool {
+	isReady := map[string]bool{}
+	for _, file := range files {
+		if file.Original != "" {
+			isReady[file.Original] = false
+		}
+	}
+	for _, file := range files {
+		if _, isOriginal := isReady[file.Path]; isOriginal {
+			isReady[file.Path] = file.IsReady
+		}
+	}
+	return isReady
+}
+
 func newLibraryEntry(path string, isDirectory bool) *libraryEntry {
 	return &libraryEntry{Path: path, IsDirectory: isDirectory, Actions: []action{}, unreadyCounts: map[selection.Preference]int{}}
 }
 
-func (e *libraryEntry) addFile(file inventory.FileProgress) {
+func (e *libraryEntry) addFile(file inventory.FileProgress, hasReadyOriginal bool) {
 	e.FileCount++
 	e.Size += file.Size
 	e.HeldBytes += file.HeldBytes
@@ -219,6 +238,9 @@ func (e *libraryEntry) addFile(file inventory.FileProgress) {
 		e.takenDownCount++
 	} else {
 		e.unreadyCounts[file.Preference]++
+	}
+	if !file.IsReady && hasReadyOriginal && file.Preference.IsSkipped() {
+		e.replacedCount++
 	}
 }
 
@@ -233,6 +255,8 @@ func (e *libraryEntry) deriveState() {
 		e.State = "ready"
 	case e.takenDownCount == e.FileCount:
 		e.State = "taken down"
+	case e.replacedCount == e.FileCount:
+		e.State = "replaced"
 	case removedCount == e.FileCount:
 		e.State = "removed"
 	case skippedCount == e.FileCount:

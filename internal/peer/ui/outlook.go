@@ -88,6 +88,28 @@ func describeTakedown(status peer.Status) string {
 	return fmt.Sprintf("The organizer has taken down %s, which Pollen has deleted from this computer. Files that you added or edited stay.", formatFileCount(status.TakenDownCount))
 }
 
+// nameTakenDownFiles returns a sentence with the first few paths that are not under embargo, or "".
+func nameTakenDownFiles(packs []peer.PackListing) string {
+	const maxPathCount = 5
+	var paths []string
+	for _, pack := range packs {
+		if pack.Selection == nil || pack.IsEdition() {
+			continue
+		}
+		for _, file := range pack.Selection.TakenDownFiles {
+			if !file.IsEmbargoed() {
+				paths = append(paths, file.Path)
+			}
+		}
+	}
+	if len(paths) == 0 {
+		return ""
+	} else if len(paths) > maxPathCount {
+		paths = append(paths[:maxPathCount], "and others")
+	}
+	return " Taken down: " + strings.Join(paths, ", ") + "."
+}
+
 func computeShare(status peer.Status) *float64 {
 	switch {
 	case status.Output.IsMoving:

@@ -68,6 +68,7 @@ func (s *supervisor) supervisePeer(ctx context.Context) error {
 		}
 
 		var retry <-chan time.Time
+		detachFiles := func() {}
 		if current.StateName != "" {
 			err := s.runPeer(peerContext, current, invitation)
 			if errors.Is(err, install.ErrRestart) {
@@ -82,12 +83,15 @@ func (s *supervisor) supervisePeer(ctx context.Context) error {
 			}
 			if !isFinalFailure(err) {
 				retry = time.After(restartInterval)
+			} else if service := s.player.service.Load(); service != nil { // The films stay the member's own.
+				detachFiles = service.member.Load().AttachStoredFiles()
 			}
 		}
 		select {
 		case <-retry:
 		case <-peerContext.Done():
 		}
+		detachFiles()
 		restart()
 	}
 	return nil

@@ -97,7 +97,7 @@ func decodeInvitationBody(text string) ([]byte, error) {
 	}
 	parts := strings.Split(strings.Map(normalizeInvitationRune, percentEscape.ReplaceAllString(text, "")), invitationPrefix)
 	if len(parts) == 1 {
-		return nil, fmt.Errorf(`expected text that starts with %q, which follows the "#" of a link`, invitationPrefix)
+		return nil, fmt.Errorf(`expected text that starts with %q, which follows the "#" of a link; copy the whole invitation`, invitationPrefix)
 	}
 	var body []byte
 	distinctBodies := make(map[string]bool)

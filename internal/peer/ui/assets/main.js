@@ -46,7 +46,7 @@ async function refreshStatus() {
   getElement("setup-autostart").checked = false;
   renderProgress(status);
   showView("progress");
-  setPlayerURL(status.peer.live.player_url, status.player_path);
+  setPlayerURL(status.stopped_player_url ?? status.peer.live.player_url, status.player_path);
   const { state, version, held_bytes, finished_files, skipped_files, taken_down_files, embargo, packs, editions } = status.peer;
   const progress = JSON.stringify([state, version, held_bytes, finished_files, skipped_files, taken_down_files, embargo, packs, editions]);
   nextRefreshTime = state === "complete" ? performance.now() + completeRefreshMilliseconds : 0;

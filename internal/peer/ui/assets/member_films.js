@@ -36,13 +36,14 @@ function renderTotal() {
   getElement("fit-apply").disabled = excess > 0;
 }
 
-// showChooser selects the films that the member has not skipped, in their order, as far as they fit.
+// showChooser selects the films that the member has not skipped, in their order, as far as they fit. An open chooser keeps its selection.
 function showChooser(result) {
+  const isChosenByID = new Map(getElement("fit").hidden ? [] : [...choices.map(({ id }) => [id, false]), ...listChosen().map(({ id }) => [id, true])]);
   [choices, availableBytes] = [result.choices ?? [], result.available_bytes];
   let remainingBytes = availableBytes ?? Infinity;
   const rows = document.createDocumentFragment();
-  for (const { title, missing_bytes, skipped } of choices) {
-    const checked = !skipped && missing_bytes <= remainingBytes;
+  for (const { id, title, missing_bytes, skipped } of choices) {
+    const checked = isChosenByID.get(id) ?? (!skipped && missing_bytes <= remainingBytes);
     remainingBytes -= checked ? missing_bytes : 0;
     rows.appendChild(createElement("label", { className: "option row" })).append(createElement("input", { type: "checkbox", checked }),
       createElement("span", { className: "grow", textContent: title }), createElement("span", { className: "muted", textContent: formatSize(missing_bytes) }));
@@ -56,6 +57,12 @@ function showChooser(result) {
 async function offerChoice({ missing_bytes, film_count }) {
   getElement("fit-open").hidden = missing_bytes === 0 && !getElement("film-grid").querySelector('[data-state="skipped"]');
   const hasGrown = missing_bytes > checkedBytes;
+  // An open chooser follows the download, but replaces no row under the pointer or the focus.
+  if (missing_bytes < checkedBytes && !getElement("fit").hidden) {
+    const result = await callMethod("film-choices").catch(ignoreRequestError);
+    if (!result || getElement("fit").hidden || getElement("fit-list").matches(":hover, :focus-within")) return;
+    showChooser(result);
+  }
   checkedBytes = missing_bytes;
   const result = hasGrown && film_count > 0 && await callMethod("film-choices").catch(ignoreRequestError);
   if (result?.choices && sumMissingBytes(result.choices.filter(({ skipped }) => !skipped)) > (result.available_bytes ?? Infinity)) showChooser(result);
