@@ -4,7 +4,7 @@ A model that used the pages of 0.5.0 in Chromium, and wrote none of the code, fo
 
 **Cause:** wording and placement.
 
-**Fix:** each is corrected. **Not fixed:** a phone plays its buffer after sharing is turned off, because a closed port looks like a restart, through which it must play on. The directories of replaced small films stay when they are empty.
+**Fix:** each is corrected. **Not fixed:** a phone plays its buffer after sharing is turned off, because a closed port looks like a restart, through which it must play on. The empty directories of replaced small films stay, like those of any removed file.
 
 **Test:** `TestPageReadsSettingsAsMembersTypeThem`, `TestPageShowsACodeForOtherDevices`, `TestSmallFilmWhoseOriginalIsReadyIsListedAsReplaced`, `TestOpenChooserFollowsTheDownloadAndKeepsItsSelection`.
 
