@@ -66,6 +66,12 @@ func TestSaleWithGroupsDoesNotRepeatEarlierSales(t *testing.T) {
 	if saleSize > amendmentSize/4 {
 		t.Errorf("a sale stores %d bytes, expected far less than the amendment's %d", saleSize, amendmentSize)
 	}
+	sizeBefore, shop.WritesWholeAmendments = measureSize(), true
+	if sellTickets(1, func() []string { return groups[:1] }); int(measureSize()-sizeBefore) < amendmentSize {
+		t.Errorf("a sale for a server of 0.5.0 stores %d bytes, expected the whole amendment", measureSize()-sizeBefore)
+	}
+	shop.WritesWholeAmendments = false
+	sellTickets(1, func() []string { return groups[:1] })
 	if actual, expected := openDirectory(t, directory.Path).Catalog().Published(), shop.Directory().Catalog(); !reflect.DeepEqual(actual.ListSets(), expected.ListSets()) {
 		t.Errorf("members get %s, expected the groups of %s", actual.Describe(), expected.Describe())
 	}

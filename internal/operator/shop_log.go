@@ -22,6 +22,9 @@ const (
 
 // ShopLog appends the entries of one server of the ticket shop. It stores nothing else, and is not safe for concurrent use.
 type ShopLog struct {
+	// WritesWholeAmendments is set while a server would ignore state.PublicChange.AmendmentDelta.
+	WritesWholeAmendments bool
+
 	directory *Directory
 	members   roster.Shop
 	// requests and members index the state of chain.
@@ -97,7 +100,11 @@ func (s *ShopLog) Update(ctx context.Context, mayWrite bool, edit func(*ShopTran
 		if err != nil {
 			return err
 		}
-		change.Public.SetAmendment(own.Catalog, amendment)
+		if s.WritesWholeAmendments {
+			change.Public.Amendment = amendment
+		} else {
+			change.Public.SetAmendment(own.Catalog, amendment)
+		}
 		if draft.Payload, err = change.Encode(); err != nil {
 			return err
 		}

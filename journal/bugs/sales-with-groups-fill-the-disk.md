@@ -9,4 +9,4 @@ The delta alone would have moved the growth into the servers' copies. Each summa
 
 **Test:** `TestSaleWithGroupsDoesNotRepeatEarlierSales`, `TestSummariesWithALargeOverheadStillReplaceEachOther`.
 
-**Cost:** One new field in an entry. A server of 0.5.0 ignores it, so upgrade the servers before the shops.
+**Cost:** One new field in an entry. A server of 0.5.0 [ignores it](former-server-ignores-amendment-delta.md).

@@ -56,10 +56,7 @@ func (r *Replica) pushLog(ctx context.Context, endpoint *transport.Endpoint, ser
 	if r.Log == nil || r.Log.Highest() == nil {
 		return nil
 	}
-	return runTransfer(ctx, endpoint, server, timeout, func(conn *transport.Conn) error {
-		_, err := r.sendLog(conn, timeout)
-		return err
-	})
+	return runTransfer(ctx, endpoint, server, timeout, func(conn *transport.Conn) error { return r.sendLog(conn, timeout, nil) })
 }
 
 // forwardLog offers each change of Log to the other servers, which would otherwise pull it after their next poll.

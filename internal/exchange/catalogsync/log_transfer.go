@@ -69,8 +69,7 @@ func (r *Replica) ServeLog(conn *transport.Conn, first wire.Message) error {
 	}
 	offer, isOffer := first.(*wire.LogOffer)
 	if !isOffer {
-		_, err := r.sendLog(conn, pollTimeout)
-		return err
+		return r.sendLog(conn, pollTimeout, nil)
 	}
 	for offer != nil {
 		if err := r.receiveLog(conn, offer); err != nil {
@@ -112,39 +111,41 @@ func (r *Replica) pullLog(ctx context.Context, endpoint *transport.Endpoint, ser
 }
 
 // sendLog returns nil once the receiver has saved what it requested. timeout limits the wait for the request.
-// heads are those that the receiver had before the transfer, if it has stated them.
-func (r *Replica) sendLog(conn *transport.Conn, timeout time.Duration) (heads []changelog.Stamp, err error) {
+// onRequest, unless it is nil, gets that request before any entry is sent.
+func (r *Replica) sendLog(conn *transport.Conn, timeout time.Duration, onRequest func(*wire.LogRequest)) error {
 	branches, offer := r.Log.ListBranches(), &wire.LogOffer{IsMetered: len(r.LocalServers) > 0}
 	for _, branch := range branches {
 		offer.Heads = append(offer.Heads, encodeStamps([]changelog.Stamp{branch.Head().Stamp()})...)
 	}
 	if err := sendMessage(conn, offer); err != nil {
-		return nil, err
+		return err
 	}
 	request, err := receiveMessage[*wire.LogRequest](conn, timeout)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	heads = decodeStamps(request.Heads)
+	if onRequest != nil {
+		onRequest(request)
+	}
 	for index, branch := range branches {
 		if !slices.Contains(request.Missing, offer.Heads[index]) {
 			continue
 		}
-		delta, err := branch.EncodeDelta(heads)
+		delta, err := branch.EncodeDelta(decodeStamps(request.Heads))
 		for err == nil && len(delta) > 0 {
 			size := min(len(delta), wire.MaxLogPartSize)
 			err = sendMessage(conn, &wire.LogPart{Data: delta[:size], IsLast: size == len(delta)})
 			delta = delta[size:]
 		}
 		if err != nil {
-			return heads, err
+			return err
 		}
 	}
 	receipt, err := receiveMessage[*wire.LogReceipt](conn, pollTimeout)
 	if err == nil && receipt.IsUnsaved {
 		err = errUnsaved
 	}
-	return heads, err
+	return err
 }
 
 func (r *Replica) receiveLog(conn *transport.Conn, offer *wire.LogOffer) error {
@@ -153,7 +154,7 @@ func (r *Replica) receiveLog(conn *transport.Conn, offer *wire.LogOffer) error {
 	}
 	missing, release := r.reserveBranches(decodeStamps(offer.Heads), offer.IsMetered)
 	defer release()
-	if err := sendMessage(conn, &wire.LogRequest{Missing: encodeStamps(missing), Heads: r.ListLogHeads()}); err != nil {
+	if err := sendMessage(conn, &wire.LogRequest{Missing: encodeStamps(missing), Heads: r.ListLogHeads(), ReadsAmendmentDeltas: true}); err != nil {
 		return err
 	}
 	for range missing {

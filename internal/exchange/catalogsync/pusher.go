@@ -37,19 +37,20 @@ type Pusher struct {
 
 	mutex  sync.Mutex
 	copies map[Server]serverCopy
-	// roundCount counts the calls of CatchUp.
-	roundCount uint64
-	changed    wait.Broadcast
+	// round counts the calls of StartRound, and dueRound is the highest argument of CatchUp.
+	round, dueRound uint64
+	changed         wait.Broadcast
 }
 
 // serverCopy is what a Pusher knows about one server.
 type serverCopy struct {
-	// saved is the highest branch, and roundCount that of the Pusher, at the start of the last transfer that has succeeded.
-	saved      *changelog.Chain
-	roundCount uint64
-	// heads are those that the server has stated in the last transfer. They are nil once it cannot be reached.
-	heads    []changelog.Stamp
-	isSilent bool
+	// saved is the highest branch at the start of the last transfer that has succeeded.
+	saved *changelog.Chain
+	// heads are those that the server has stated in a transfer which began in round. They are nil once it cannot be reached.
+	heads                []changelog.Stamp
+	round                uint64
+	needsWholeAmendments bool
+	isSilent             bool
 }
 
 // Run pushes until ctx is done, or returns ErrKeyRevoked once a catalog revokes Identity.
@@ -93,10 +94,9 @@ func (p *Pusher) checkKey() error {
 // followServer connects whenever a transfer to server is due. One failure does not make it silent: a restart ends the connection too.
 func (p *Pusher) followServer(ctx context.Context, endpoint *transport.Endpoint, server Server) {
 	for failureCount := 0; p.waitUntilDue(ctx, server); {
-		var heads []changelog.Stamp
-		err := runTransfer(ctx, endpoint, server, copyTimeout, func(conn *transport.Conn) (err error) {
-			heads, err = p.pushUntilIdle(ctx, conn, server, func() { failureCount = 0 })
-			return err
+		initialRound := p.StartRound()
+		err := runTransfer(ctx, endpoint, server, copyTimeout, func(conn *transport.Conn) error {
+			return p.pushUntilIdle(ctx, conn, server, func() { failureCount = 0 })
 		})
 		if err == nil || ctx.Err() != nil {
 			continue
@@ -108,34 +108,43 @@ func (p *Pusher) followServer(ctx context.Context, endpoint *transport.Endpoint,
 			p.Replica.Logger.Warn("a server gets no changes, so they are confirmed without it", "error", err)
 		}
 		if failureCount >= 2 {
-			p.updateCopy(server, func(known *serverCopy) { known.isSilent, known.heads = true, heads })
+			p.updateCopy(server, func(known *serverCopy) {
+				if known.isSilent = true; known.round < initialRound {
+					known.heads = nil
+				}
+			})
 			wait.Sleep(ctx, pushRetryInterval)
 		}
 	}
 }
 
-// pushUntilIdle calls onSaved after each transfer. It returns the results of the last one.
-func (p *Pusher) pushUntilIdle(ctx context.Context, conn *transport.Conn, server Server, onSaved func()) (heads []changelog.Stamp, err error) {
+// pushUntilIdle calls onSaved after each transfer.
+func (p *Pusher) pushUntilIdle(ctx context.Context, conn *transport.Conn, server Server, onSaved func()) error {
 	for isDue := true; isDue; {
-		chain, roundCount := p.Replica.Log.Highest(), p.getRoundCount()
-		if heads, err = p.Replica.sendLog(conn, pollTimeout); err != nil {
-			return heads, err
+		chain, round := p.Replica.Log.Highest(), p.StartRound()
+		err := p.Replica.sendLog(conn, pollTimeout, func(request *wire.LogRequest) { // The next batch need not wait for the server's disk.
+			p.updateCopy(server, func(known *serverCopy) {
+				known.heads, known.round, known.needsWholeAmendments = decodeStamps(request.Heads), round, !request.ReadsAmendmentDeltas
+			})
+		})
+		if err != nil {
+			return err
 		}
-		p.updateCopy(server, func(known *serverCopy) { *known = serverCopy{saved: chain, roundCount: roundCount, heads: heads} })
+		p.updateCopy(server, func(known *serverCopy) { known.saved, known.isSilent = chain, false })
 		onSaved()
 		wait.Sleep(ctx, min(ComputePause(p.Replica.Catalogs.Current(), pushBytes*len(p.Replica.listRemoteServers()), forwardShare), maxPushPause))
 		idleContext, cancel := context.WithTimeout(ctx, pushIdleTimeout)
 		isDue = p.waitUntilDue(idleContext, server)
 		cancel()
 	}
-	return heads, nil
+	return nil
 }
 
-// waitUntilDue reports true once server lacks an entry, or CatchUp has been called since its last transfer. It reports false once ctx is done.
+// waitUntilDue reports true once server lacks an entry, or CatchUp awaits a later round than that of its last transfer. It reports false once ctx is done.
 func (p *Pusher) waitUntilDue(ctx context.Context, server Server) bool {
 	for ctx.Err() == nil {
 		logChanged, changed := p.Replica.Log.Changed(), p.changed.Changed()
-		if known := p.getCopy(server); known.saved != p.Replica.Log.Highest() || known.roundCount != p.getRoundCount() {
+		if known := p.getCopy(server); known.saved != p.Replica.Log.Highest() || known.round < p.getDueRound() {
 			return true
 		}
 		select {
@@ -147,18 +156,25 @@ func (p *Pusher) waitUntilDue(ctx context.Context, server Server) bool {
 	return false
 }
 
-func (p *Pusher) getRoundCount() uint64 {
+// StartRound returns an argument for CatchUp that stands for the present. It starts no transfer.
+func (p *Pusher) StartRound() (round uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.roundCount
+	p.round++
+	return p.round
 }
 
-func (p *Pusher) startRound() (roundCount uint64) {
+func (p *Pusher) getDueRound() uint64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.roundCount++
+	return p.dueRound
+}
+
+func (p *Pusher) requireRound(round uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.dueRound = max(p.dueRound, round)
 	p.changed.Notify()
-	return p.roundCount
 }
 
 func (p *Pusher) getCopy(server Server) serverCopy {
@@ -179,11 +195,11 @@ func (p *Pusher) updateCopy(server Server, update func(*serverCopy)) {
 	p.changed.Notify()
 }
 
-// CatchUp returns nil once the Replica's log has every entry that a server which answers had before the call.
+// CatchUp returns nil once the Replica's log has every entry that a server which answers had before StartRound returned round.
 // It calls readStorage before it takes any from a server, which would pay for them.
-func (p *Pusher) CatchUp(ctx context.Context, readStorage func()) error {
-	roundCount := p.startRound()
-	if err := p.waitForServers(ctx, func(known serverCopy) bool { return known.roundCount >= roundCount }); err != nil {
+func (p *Pusher) CatchUp(ctx context.Context, round uint64, readStorage func()) error {
+	p.requireRound(round)
+	if err := p.waitForServers(ctx, func(known serverCopy) bool { return known.round >= round }); err != nil {
 		return err
 	}
 	for _, server := range p.Replica.listRemoteServers() {
@@ -206,6 +222,11 @@ func (p *Pusher) CatchUp(ctx context.Context, readStorage func()) error {
 // WaitForCopies returns nil once every server that answers has saved chain, which the Replica's log must include.
 func (p *Pusher) WaitForCopies(ctx context.Context, chain *changelog.Chain) error {
 	return p.waitForServers(ctx, func(known serverCopy) bool { return known.saved.Includes(chain) })
+}
+
+// NeedsWholeAmendments reports whether the last answer of any server was that of a version which ignores a delta of an amendment.
+func (p *Pusher) NeedsWholeAmendments() bool {
+	return slices.ContainsFunc(p.Replica.listRemoteServers(), func(server Server) bool { return p.getCopy(server).needsWholeAmendments })
 }
 
 // ComputeIdleInterval returns the time between the calls of CatchUp by a writer that has nothing to write.

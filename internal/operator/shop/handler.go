@@ -105,7 +105,7 @@ func (s *Service) answerRequest(served *operation, key *operator.ShopKey, receiv
 	}
 	ctx, cancel := context.WithTimeout(received.Context(), requestTimeout)
 	defer cancel()
-	c.key, c.abandoned = key, ctx.Done()
+	c.key, c.abandoned, c.round = key, ctx.Done(), s.config.Servers.StartRound()
 	select {
 	case s.calls <- c:
 	default:

@@ -7,6 +7,7 @@
 package shop
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -36,7 +37,9 @@ type Config struct {
 
 // Servers has the methods of catalogsync.Pusher that reconcile the log of Config.Directory with the servers' copies.
 type Servers interface {
-	CatchUp(ctx context.Context, readStorage func()) error
+	StartRound() uint64
+	CatchUp(ctx context.Context, round uint64, readStorage func()) error
+	NeedsWholeAmendments() bool
 	WaitForCopies(ctx context.Context, chain *changelog.Chain) error
 	ComputeIdleInterval() time.Duration
 }
@@ -57,6 +60,8 @@ type call struct {
 	key       *operator.ShopKey
 	// identity has the Key and the Fingerprint of a write.
 	identity state.Request
+	// round is that of Servers at the request's arrival.
+	round uint64
 	// abandoned is closed once nobody waits for the outcome.
 	abandoned <-chan struct{}
 	outcomes  chan outcome
@@ -111,8 +116,9 @@ func (s *Service) runBatch(ctx context.Context, batch []*call) (key *operator.Sh
 	outcomes := make([]outcome, len(batch))
 	mayWrite := slices.ContainsFunc(batch, func(c *call) bool { return c.operation.isWrite() })
 	var view *state.View
-	err := s.config.Servers.CatchUp(ctx, s.config.Directory.RefreshCatalog)
+	err := s.config.Servers.CatchUp(ctx, s.findRequiredRound(batch), s.config.Directory.RefreshCatalog)
 	if err == nil {
+		s.log.WritesWholeAmendments = s.config.Servers.NeedsWholeAmendments()
 		view, err = s.log.Update(ctx, mayWrite, func(t *operator.ShopTransaction) {
 			for index, c := range batch {
 				outcomes[index] = c.applyTo(t)
@@ -136,6 +142,14 @@ func (s *Service) runBatch(ctx context.Context, batch []*call) (key *operator.Sh
 		c.outcomes <- outcomes[index]
 	}
 	return key
+}
+
+// findRequiredRound returns the round of the last call of batch, so that the push of the previous batch may already answer for it.
+func (s *Service) findRequiredRound(batch []*call) uint64 {
+	if len(batch) == 0 {
+		return s.config.Servers.StartRound()
+	}
+	return slices.MaxFunc(batch, func(left, right *call) int { return cmp.Compare(left.round, right.round) }).round
 }
 
 func (s *Service) logFailure(err error) {

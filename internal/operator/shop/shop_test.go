@@ -319,7 +319,7 @@ func TestRequestsFailWhileTheStorageIsUnusable(t *testing.T) {
 
 func TestRequestBeyondTheQueueIsRefused(t *testing.T) {
 	f := newFixture(t)
-	service := New(Config{Directory: f.directory})
+	service := New(Config{Servers: noServers{}, Directory: f.directory})
 	for range maxWaitingCount {
 		service.calls <- &call{}
 	}
@@ -345,7 +345,9 @@ func FuzzRequest(f *testing.F) {
 // noServers is the Servers of a shop before any server runs.
 type noServers struct{}
 
-func (noServers) CatchUp(context.Context, func()) error                 { return nil }
+func (noServers) StartRound() uint64                                    { return 0 }
+func (noServers) NeedsWholeAmendments() bool                            { return false }
+func (noServers) CatchUp(context.Context, uint64, func()) error         { return nil }
 func (noServers) WaitForCopies(context.Context, *changelog.Chain) error { return nil }
 func (noServers) ComputeIdleInterval() time.Duration                    { return time.Hour }
 

@@ -49,6 +49,8 @@ type LogRequest struct {
 	// Missing selects from the offered heads, and Heads are those of the sender.
 	Missing []LogStamp `cbor:"1,keyasint,omitempty"`
 	Heads   []LogStamp `cbor:"2,keyasint,omitempty"`
+	// ReadsAmendmentDeltas is false in version 0.5.0, which passes only whole amendments on to members.
+	ReadsAmendmentDeltas bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Type implements Message.
