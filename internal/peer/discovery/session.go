@@ -241,7 +241,11 @@ func (s *Service) deliverReceipts(receipts *wire.Receipts) {
 }
 
 // waitForReceipts lets a member that exits on completion keep its receipt. The end of ctx closes session within finalReportTimeout.
+// A revoked member gets no receipt.
 func (s *Service) waitForReceipts(ctx context.Context, session *session) {
+	if s.documents.Snapshot().Catalog.IsRevoked(s.config.Identity.Member()) {
+		return
+	}
 	for ctx.Err() != nil && slices.ContainsFunc(s.config.Report().Periods, wire.Period.LacksReceipt) {
 		select {
 		case <-session.receiptsArrived:
