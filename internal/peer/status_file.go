@@ -62,12 +62,13 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 		if p.config.ExitOnComplete && p.isReadyToExit(status) {
 			stop(errComplete)
 		}
-		if status.State != writtenState {
+		state := status.State + " " + status.Update.State
+		if state != writtenState {
 			p.writeStatusFile(status, full.observeWrites(replaceStatusFile))
 		} else if isRefreshDue {
 			p.writeStatusFile(status, full.observeWrites(overwriteStatusFile))
 		}
-		writtenState, isRefreshDue = status.State, false
+		writtenState, isRefreshDue = state, false
 		p.receipts.saveFile()
 		select {
 		case <-p.statusChanged:
