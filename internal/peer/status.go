@@ -77,7 +77,7 @@ type Status struct {
 	IsTakedownPending bool `json:"takedown_pending,omitempty"`
 	// TakenDownCopies are the first files that keep a takedown from being confirmed, and that Pollen may not or cannot delete by itself.
 	TakenDownCopies []string `json:"taken_down_copies,omitempty"`
-	// UnsearchedDirectories are the first directories that keep a takedown from being confirmed, because Pollen may not read them.
+	// UnsearchedDirectories are the first directories and files that keep a takedown from being confirmed, because Pollen cannot read them.
 	UnsearchedDirectories []string `json:"unsearched_directories,omitempty"`
 	// AbsentDirectories are the first former output directories that keep a takedown from being confirmed, because they had its contents and are absent.
 	AbsentDirectories []string `json:"absent_directories,omitempty"`
@@ -204,7 +204,7 @@ func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Statu
 		TakenDownCount:        progress.TakenDownCount,
 		AppliedTakedowns:      p.findAppliedTakedowns(current),
 		TakenDownCopies:       p.listCopyPaths(copies.FileCopy),
-		UnsearchedDirectories: p.listCopyPaths(copies.UnreadableDirectory),
+		UnsearchedDirectories: p.listCopyPaths(copies.Unreadable),
 		AbsentDirectories:     p.listCopyPaths(copies.AbsentDirectory),
 		WasComplete:           progress.WasComplete,
 		RecentFiles:           progress.RecentFiles,

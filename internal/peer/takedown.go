@@ -329,7 +329,7 @@ func (p *Peer) describeTakedowns(current *catalog.Catalog, status *Status) {
 	case len(status.TakenDownCopies) > 0:
 		status.Cause = fmt.Sprintf(`the organizer has taken down the contents of %q; "pollen files delete-copies" deletes it`, status.TakenDownCopies[0])
 	case len(status.UnsearchedDirectories) > 0:
-		status.Cause = fmt.Sprintf("the directory %q cannot be searched for taken-down files; make it readable, or move it elsewhere", status.UnsearchedDirectories[0])
+		status.Cause = fmt.Sprintf("%q cannot be searched for taken-down files; make it readable, or move it elsewhere", status.UnsearchedDirectories[0])
 	case len(status.AbsentDirectories) > 0:
 		status.Cause = fmt.Sprintf(`the former output directory %q had a taken-down file, and is absent; connect its drive, or run "pollen files forget" if you have deleted it`, status.AbsentDirectories[0])
 	case status.IsTakedownPending && status.IsPartial() && p.findDeletedTakedowns(current) != p.findAppliedTakedowns(current):

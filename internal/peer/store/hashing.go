@@ -9,6 +9,7 @@ import (
 	"pollen/internal/peer/store/filestate"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/parallel"
+	"pollen/internal/platform/sorted"
 	"pollen/internal/protocol/bitmap"
 )
 
@@ -50,7 +51,7 @@ func (p *pack) stopHashing(fileIndex int) {
 
 // needsHashing reports whether verifyBatch or importBatch has work. A nil pack has none.
 func (p *pack) needsHashing() bool {
-	return p != nil && (p.queued.Count()+p.partialBatch.files.Count()+p.finalBatch.files.Count()+p.countImportPieces() > 0 || p.deltas.hasWork())
+	return p != nil && (p.queued.Count()+p.partialBatch.files.Count()+p.finalBatch.files.Count()+len(p.suspectPieces)+p.countImportPieces() > 0 || p.deltas.hasWork())
 }
 
 // hasUnhashedPartialFile reports whether a whole file that lacks its final path awaits its decryption or hashing.
@@ -84,6 +85,8 @@ func (p *pack) verifyBatch() (damaged []int, err error) {
 	batch := &p.finalBatch
 	if p.hasUnhashedPartialFile() {
 		batch = &p.partialBatch
+	} else if len(p.suspectPieces) > 0 {
+		return p.verifySuspectPieces()
 	}
 	if batch.files.Count() == 0 {
 		if damaged, err = p.startHashing(batch); len(damaged) > 0 || err != nil {
@@ -97,7 +100,9 @@ func (p *pack) verifyBatch() (damaged []int, err error) {
 	}
 	damaged, err = p.findDamage(batch.pieces[:count])
 	prefetcher.Wait()
-	batch.pieces = batch.pieces[count:]
+	if batch.pieces = batch.pieces[count:]; len(batch.pieces) > 0 {
+		p.addSuspectPieces(p.ListFiles(damaged), batch.pieces[0])
+	}
 	if len(damaged)+len(batch.pieces) > 0 || err != nil {
 		return damaged, err
 	}
@@ -108,6 +113,29 @@ func (p *pack) verifyBatch() (damaged []int, err error) {
 		}
 	}
 	return nil, p.recordFinishedFiles(slices.DeleteFunc(files, func(index int) bool { return !p.finished.Has(index) })...)
+}
+
+// addSuspectPieces schedules the hashing of the pieces of files from firstPiece on. Those files have damage or
+// an edit and are not whole, so no batch would find their other damaged pieces before the repair ends.
+func (p *pack) addSuspectPieces(files []int, firstPiece int) {
+	if len(files) == 0 {
+		return
+	}
+	var added []int
+	for _, index := range files {
+		added = p.AppendPieces(added, index)
+	}
+	p.suspectPieces = sorted.Unique(append(p.suspectPieces, slices.DeleteFunc(added, func(piece int) bool { return piece < firstPiece })...))
+}
+
+// verifySuspectPieces returns the damaged ones among the next suspectPieces. It skips those whose files are whole again.
+func (p *pack) verifySuspectPieces() (damaged []int, err error) {
+	count := min(len(p.suspectPieces), p.countBatchPieces())
+	next := slices.DeleteFunc(slices.Clone(p.suspectPieces[:count]), func(piece int) bool {
+		return !p.record.Held.Has(piece) || !slices.ContainsFunc(p.ListFiles([]int{piece}), func(index int) bool { return !p.isWhole(index) })
+	})
+	p.suspectPieces = p.suspectPieces[count:]
+	return p.findDamage(next)
 }
 
 // countPrefetchWorkers is zero for new files, which are still in the page cache.

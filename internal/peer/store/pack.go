@@ -32,6 +32,7 @@ type pack struct {
 	*layout.Layout
 	renameLock    sync.Locker
 	workerCount   int
+	suspectPieces []int         // ascending; see addSuspectPieces
 	growthTimeout time.Duration // see Config
 	handles       *fileio.HandleCache
 	tags          *blocktag.Cache

@@ -134,7 +134,9 @@ func (p *pack) scanIntactFiles() (err error) {
 			if p.embargoed.Has(index) {
 				delete(p.hashedFiles, p.Table.Files[index].Path)
 			}
-			p.applyEvent(index, filestate.EventModified)
+			if p.applyEvent(index, filestate.EventModified); !p.isWhole(index) {
+				p.addSuspectPieces([]int{index}, 0)
+			}
 		}
 	}
 	return err

@@ -240,6 +240,7 @@ func (s *Store) handleFaults() error {
 	if err != nil {
 		return err
 	}
+	s.pack.addSuspectPieces(s.pack.ListFiles(damaged), 0)
 	s.updateSuspendedPieces()
 	return s.withdrawPieces(damaged)
 }

@@ -38,8 +38,8 @@ type Kind int
 // The kinds of a Copy.
 const (
 	FileCopy Kind = iota
-	// UnreadableDirectory has files that the search was not permitted to examine.
-	UnreadableDirectory
+	// Unreadable is a directory that the search was not permitted to examine, or an own file that a storage fault hides.
+	Unreadable
 	// AbsentDirectory is a former output directory that had a leftover or a known copy. See output.ForgetDirectories.
 	AbsentDirectory
 )
@@ -152,7 +152,7 @@ func Delete(fileSystem disk.FS, stateDirectory string, paths ...string) (deleted
 			deleteErr = errors.Join(deleteErr, fileSystem.SyncDirectory(filepath.Dir(found.absolutePath)))
 		}
 		if found.Kind != FileCopy {
-			err = errors.Join(err, fmt.Errorf("search the directory %q: %w", found.Path, deleteErr))
+			err = errors.Join(err, fmt.Errorf("search %q: %w", found.Path, deleteErr))
 		} else if deleteErr != nil {
 			err = errors.Join(err, fmt.Errorf("delete %q: %w", found.Path, deleteErr))
 		} else {
@@ -299,7 +299,7 @@ func (s *copySearch) searchDirectory(root layout.Location, written ownership.Wri
 	}
 	if errors.Is(err, fs.ErrPermission) {
 		if found := newCopy(directory); !manifest.IsSystemPath(directory) { // A system directory, such as lost+found, is unreadable on every drive.
-			found.Kind, found.readErr = UnreadableDirectory, err
+			found.Kind, found.readErr = Unreadable, err
 			s.Copies = append(s.Copies, found)
 		}
 		return nil
@@ -337,6 +337,9 @@ func (s *copySearch) examineFile(found Copy, tablePath string, entry ownership.W
 	if err != nil {
 		// An unreadable file is reported only if its size or its written entry matches a takedown.
 		hasTakenDownSize := !isWritten && areSizesKnown
+		if hasTakenDownSize && fileio.FilterTransientError(err) != nil {
+			found.Kind = Unreadable
+		}
 		if found.readErr = err; isWrittenAndTakenDown || hasTakenDownSize {
 			s.Copies = append(s.Copies, found)
 		}

@@ -75,14 +75,19 @@ func HandOverVersions(superseded []*layout.Version, current *layout.Layout, patc
 		if versionIndex <= firstActive || target.IsRetired() {
 			continue
 		}
-		retired, err := readRetiredSources(target, superseded[:firstActive], layouts[:layoutIndex], patchContents)
-		if err != nil {
-			return err
+		// A crash between two retirements leaves active only versions that have never had a file. A repeated
+		// handover would then take the incomplete files of retired ones for those that the record describes.
+		predecessors := versions[firstActive:versionIndex]
+		if isComplete := layoutIndex == 0 && hasRecord(target.Version) && !slices.ContainsFunc(predecessors, hasRecord); !isComplete {
+			retired, err := readRetiredSources(target, superseded[:firstActive], layouts[:layoutIndex], patchContents)
+			if err == nil {
+				err = handOverFiles(append(retired, layouts[:layoutIndex]...), target, recoverVersion)
+			}
+			if err != nil {
+				return err
+			}
 		}
-		if err := handOverFiles(append(retired, layouts[:layoutIndex]...), target, recoverVersion); err != nil {
-			return err
-		}
-		for _, older := range versions[firstActive:versionIndex] {
+		for _, older := range predecessors {
 			if err := retire(older, now); err != nil {
 				return err
 			}
@@ -90,6 +95,8 @@ func HandOverVersions(superseded []*layout.Version, current *layout.Layout, patc
 	}
 	return nil
 }
+
+func hasRecord(v *layout.Version) bool { return v.HasMarker(layout.RecordFileName) }
 
 // readRetiredSources returns the retired versions that a handover to l needs besides active. If
 // a file has no edits.Stamp in active, any of them may tell it from an edit. Any of them may
