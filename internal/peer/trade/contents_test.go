@@ -80,6 +80,7 @@ func (shortVerifier) Length() int { return shortPieceSize }
 func TestRefusalForAPackDoesNotBarAStream(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, first, second *testNode) {
 		first.AddSwarm(newMemorySwarm(liveInfo, 0, 1))
+		second.pack.extraStallTimeout.Store(int64(time.Hour)) // Otherwise both time out at once, and either may close first.
 		stallAfter(first, second, packInfo.Content, 0)
 		expectEqual(t, "skipped for the pack", first.shouldSkip(second.member, first.swarms[packInfo.Content]), true)
 		expectEqual(t, "skipped for the stream", first.shouldSkip(second.member, first.swarms[liveInfo.Content]), false)

@@ -69,10 +69,11 @@ func (l *testLedger) saveBackup() (restore func()) {
 
 // memorySwarm trades up to 256 pieces, each filled with its own index.
 type memorySwarm struct {
-	info           SwarmInfo
-	mutex          sync.Mutex
-	held, reserved map[wire.PieceID]bool
-	roundCount     atomic.Int64
+	info              SwarmInfo
+	mutex             sync.Mutex
+	held, reserved    map[wire.PieceID]bool
+	roundCount        atomic.Int64
+	extraStallTimeout atomic.Int64 // a time.Duration
 }
 
 func newMemorySwarm(info SwarmInfo, firstPiece, pieceCount int) *memorySwarm {
@@ -110,7 +111,7 @@ func (m *memorySwarm) PlanRound(time.Time) RoundConfig {
 	m.roundCount.Add(1)
 	return RoundConfig{
 		RoundInterval: time.Millisecond, PollInterval: time.Second, RetryInterval: time.Second,
-		RedialInterval: time.Second, StallTimeout: testStallTimeout,
+		RedialInterval: time.Second, StallTimeout: testStallTimeout + time.Duration(m.extraStallTimeout.Load()),
 	}
 }
 
