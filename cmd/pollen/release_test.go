@@ -84,6 +84,7 @@ func TestReleaseSucceedsIfItsTimePassesWhileItRuns(t *testing.T) {
 	command.SetOut(t.Output())
 	directory, err := operator.Open(swarm.Operator.Path)
 	requireNoError(t, err)
+	requireNoError(t, beginSession(command, directory)) // A later exchange could already bring the key.
 	server, err := operator.Open(swarm.Operator.Path)
 	requireNoError(t, err)
 	requireNoError(t, keyrelease.EndEmbargo(server, 1))
@@ -96,7 +97,6 @@ func TestReleaseSucceedsIfItsTimePassesWhileItRuns(t *testing.T) {
 			return nil
 		})
 	})()
-	requireNoError(t, beginSession(command, directory))
 	requireNoError(t, scheduleRelease(command, directory, 1, time.Now().Add(-2*time.Second)))
 	swarm.waitUntil("the member is complete", func() bool { return member.ReadStatus().IsComplete() })
 }
