@@ -24,6 +24,8 @@ Each page records one design decision: the problem, every option that was tried 
 - [Which policies strand members](policy-comparison.md)
 - [Which origin and partner rules pay](ablation.md)
 - [Damaged, restored and wiped ledgers](ledger-loss.md)
+- [One invitation on devices that alternate](two-devices.md)
+- [How soon a coordinator knows a ledger's position](position-interval.md)
 - [Admitting 1.2 million members](entry-swaps.md)
 - [Stretch of the fastest members in a short job](fast-member-stretch.md)
 - [The slowest members when machines fail](machine-failure.md)
@@ -34,6 +36,7 @@ Each page records one design decision: the problem, every option that was tried 
 ## Members that would be late
 
 - [Planning assist, and the operator's total](assist.md)
+- [One owner for each allowance](assist-owner.md)
 - [Making a false need earn nothing](false-need.md)
 - [Matched rescue](matched-rescue.md)
 - [The last member's rate under packet loss](last-member.md)
@@ -52,6 +55,8 @@ Each page records one design decision: the problem, every option that was tried 
 - [Enforcing the budget on the wire](origin-budget.md)
 - [What the origin must remember](origin-state.md)
 - [A reserve for retransmissions](retransmission-reserve.md)
+- [Bytes that the kernel sends without a write](unadmitted-bytes.md)
+- [Large writes to every member](large-writes.md)
 - [One budget for all servers](one-budget.md)
 - [One egress total for all servers](egress-total.md)
 - [A total counts from its signing](total-from-its-signing.md)
@@ -85,6 +90,9 @@ Each page records one design decision: the problem, every option that was tried 
 - [Each file starts a piece](file-alignment.md)
 - [The states of a file, and what a preference follows](file-states.md)
 - [One list of what Pollen wrote](written-list.md)
+- [Acting on a file that was checked earlier](checked-files.md)
+- [A failed read, and a lost lock](failed-reads.md)
+- [Preferences and space of an edition](derived-preferences.md)
 - [Keeping a member's files](retention.md)
 - [What a correction costs](correction-cost.md)
 - [Fetching only what a correction changed](correction-deltas.md)
@@ -109,6 +117,7 @@ Each page records one design decision: the problem, every option that was tried 
 - [A member on a NAS or Raspberry Pi](small-computers.md)
 - [Updates by barter](updates-by-barter.md)
 - [The first start of a new build](first-start.md)
+- [A probation after the trial](probation.md)
 
 ## The operator
 
@@ -117,13 +126,18 @@ Each page records one design decision: the problem, every option that was tried 
 - [The change log: entries, snapshots and erasure](change-log-format.md)
 - [The change log's storage: a bucket, not etcd or Raft](change-log-storage.md)
 - [Servers' copies of the change log](change-log-copies.md)
+- [One exchange for the change log](log-delivery.md)
+- [Telling a lost entry from the end of the log](lost-log-entries.md)
+- [Joins against an exact model](exact-joins.md)
 - [Restored disks and the identity of signed state](stale-state.md)
 - [Allocating member numbers](member-numbers.md)
 - [Finding, replacing and revoking invitations](invitation-support.md)
 - [An API for a ticket shop](shop.md)
 - [Mistakes in publishing](publishing.md)
 - [A pack's source in a bucket](sources-in-a-bucket.md)
+- [Publishing from a bucket without touching the served copy](staged-publication.md)
 - [Preload under embargo](embargo.md)
+- [Who may release a key at its time](release-witnesses.md)
 - [New contents need a declaration while an embargo is pending](embargo-declarations.md)
 - [A takedown's digests are fixed when it is signed](takedown-digests.md)
 - [The runbook's week, without a manual copy](runbook-week.md)
@@ -131,6 +145,7 @@ Each page records one design decision: the problem, every option that was tried 
 - [The dashboard with 1.2 million members](dashboard-scale.md)
 - [Alerts, and a dashboard on any coordinator](alerts-and-second-dashboard.md)
 - [A verdict from receipts](verdict-receipts.md)
+- [Evidence for the verdict](verdict-evidence.md)
 
 ## Live
 
