@@ -23,6 +23,7 @@ import (
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/release"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )
@@ -167,7 +168,11 @@ func (u *Updater) retireBuilds(ctx context.Context, phase wire.UpdatePhase) {
 		isKept := stored == offered && phase != wire.UpdateCurrent && phase != wire.UpdateFailed && !u.lacksSpace
 		isExpired := u.config.Download.Host.WallTime().Sub(stored.header.Published) > retentionPeriod
 		if !isKept && stored.download.Status().PartnerCount == 0 && (isExpired || !stored.hasOpenSwaps()) {
-			delete(u.stored, name)
+			if delete(u.stored, name); stored == offered && u.lacksSpace { // It is downloaded again, so a trace must explain the loss.
+				for piece := range stored.download.CloneHeld().All() {
+					u.config.Download.Trace.Record(trace.Event{Kind: trace.PieceRemoved, Content: stored.header.ContentID(), Piece: uint64(piece), Length: 1})
+				}
+			}
 			if err := errors.Join(stored.close(), stored.removeFiles()); err != nil {
 				u.config.Logger.Warn("a downloaded build stays until the next start", "error", err)
 			}
