@@ -29,7 +29,7 @@ The former schedule was 2 s only in a session's first 16 s, and grew to a minute
 ## The check
 
 The widened check was wider than the product needs: it allowed the position interval, which is about 95 s in an entry plan and grows to an hour. But each report carries the position, and a trading member reports at least once a minute.
-The check now allows the lower of the two. A small audience still has 2 s.
+The check now allows the lower of the position interval and the member's report interval, which is 19 s in an entry plan ([review](reviewed-test-changes.md)). A small audience still has 2 s.
 
 ## Write-offs
 

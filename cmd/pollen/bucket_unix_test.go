@@ -234,10 +234,18 @@ func TestCommandsAreLinearizableWhileTheBucketFails(t *testing.T) {
 	emptyBucketFile := bytes.Replace(bucketFile, []byte(proxy.url), []byte(proxy.url+"-empty"), 1)
 	requireNoError(t, os.WriteFile(filepath.Join(s.Operator.Path, operator.BucketFileName), emptyBucketFile, 0o600))
 	runCommand(t, exitSuccess, "recover", s.Operator.Path)
+	expectedCount := len(s.Members)
 	for index := range callCount.Load()/callsPerAddress + 3 {
-		if history.recordCall(t, s.Operator.Path, rosterCall{"lookup", fmt.Sprintf("member%d@example.org", index)}) == resultFailed {
+		if result := history.recordCall(t, s.Operator.Path, rosterCall{"lookup", fmt.Sprintf("member%d@example.org", index)}); result == resultFailed {
 			t.Errorf("the last lookup of address %d has failed", index)
+		} else if result != resultAbsent {
+			expectedCount++
 		}
+	}
+	recovered, err := operator.Open(s.Operator.Path)
+	requireNoError(t, err)
+	if actual := len(slices.Collect(recovered.Catalog().Members())); actual != expectedCount {
+		t.Errorf("the catalog has %d member numbers, expected %d, one for each invited address", actual, expectedCount)
 	}
 	server.waitForLog(s.Operator.Path)
 	model := rosterModel

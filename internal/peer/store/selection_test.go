@@ -15,6 +15,7 @@ import (
 	"pollen/internal/peer/store/pieces"
 	"pollen/internal/peer/store/purge"
 	"pollen/internal/peer/store/selection"
+	"pollen/internal/peer/store/takedown"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/platform/sorted"
@@ -67,10 +68,11 @@ func (m *member) fetchSelection() int {
 func (m *member) expectAllFilesExcept(paths ...string) {
 	m.t.Helper()
 	expected := m.source.files
+	takedowns := takedown.Read(layout.Location{FS: m.settings.FS(), StateDirectory: m.settings.StateDirectory})
 	var problems []inventory.Problem
 	for _, path := range paths {
 		reason := inventory.ReasonSkipped
-		if slices.ContainsFunc(m.Status().TakenDownFiles, func(file manifest.File) bool { return file.Path == path }) {
+		if index, exists := m.source.Table().FindPath(path); exists && takedowns.Contains(m.source.Table().Files[index]) {
 			reason = inventory.ReasonTakenDown
 		}
 		expected, problems = changeFile(expected, path, nil), append(problems, inventory.Problem{Path: path, Reason: reason})

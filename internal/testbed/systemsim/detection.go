@@ -101,10 +101,10 @@ func (m *member) hadTimeToReport(fault audit.DiskFault) bool {
 			return false
 		}
 		// A large audience reports its positions less often, but at least with each report.
-		interval := coordinator.ComputePositionInterval(m.swarm.operator.Catalog())
 		allowance := reportAllowance
-		if m.swarm.plan.AbsentMemberCount > 0 {
-			allowance = max(allowance, min(interval, match.MaximumControlInterval+reportAllowance))
+		if current := m.swarm.operator.Catalog(); m.swarm.plan.AbsentMemberCount > 0 {
+			reportInterval := match.ComputeReportInterval(swapTime.Sub(start), match.ComputeMinReportInterval(current.MemberCount, float64(current.Budget)))
+			allowance = max(allowance, min(coordinator.ComputePositionInterval(current), reportInterval+reportAllowance))
 		}
 		start = slices.MaxFunc([]time.Time{start, swapTime.Add(allowance - registrationAllowance)}, time.Time.Compare)
 	}

@@ -237,7 +237,7 @@ func (m *member) hasOpened(published publication) (isOpened bool) {
 	return isOpened
 }
 
-// mayRemoveEditionFile reports whether m had received, before instant, contents that the file at editionPath has stood for, or may remove those.
+// mayRemoveEditionFile reports whether m had received, before instant, contents that the file at editionPath has stood for, or the operator takes those down.
 // Those that it stands for in version may have had any name.
 func (m *member) mayRemoveEditionFile(editionPath string, version fileSet, instant time.Time) bool {
 	originalPath, isInEdition := findOriginalPath(editionPath)
@@ -249,7 +249,7 @@ func (m *member) mayRemoveEditionFile(editionPath string, version fileSet, insta
 			name := path.Join(published.packName, file.Path)
 			data := m.swarm.versions[index][name]
 			isOriginal := name == originalPath || published.packName == getPackName(originalPath) && version.hasFile(originalPath, data)
-			if isOriginal && (m.hasHeldFile(published, file, instant) || m.mayRemoveFile(name, data, instant)) {
+			if isOriginal && (m.hasHeldFile(published, file, instant) || m.swarm.mayTakeDown(data)) {
 				return true
 			}
 		}
@@ -259,8 +259,7 @@ func (m *member) mayRemoveEditionFile(editionPath string, version fileSet, insta
 
 // needsSpaceOfEdition reports whether m has not chosen the edition, and its disk cannot hold that beside the packs published by instant.
 func (m *member) needsSpaceOfEdition(instant time.Time) bool {
-	const stateSize = 512 << 10 // an upper bound, for the state directory in the output
-	requiredBytes := int64(stateSize)
+	var requiredBytes int64
 	for _, published := range m.swarm.publications {
 		if !published.Header().Published.After(instant) {
 			requiredBytes += published.Header().TotalSize

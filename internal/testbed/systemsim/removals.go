@@ -61,10 +61,13 @@ func (m *member) mayRemoveFile(name string, data []byte, instant time.Time) bool
 	removesFile := func(made choice) bool {
 		return made.preference == selection.PreferRemove && computeExpectation(m.swarm.versions, []choice{made}, name, data).mayBeAbsent
 	}
-	takesDownFile := func(signed signedTakedown) bool {
+	return m.swarm.mayTakeDown(data) || slices.ContainsFunc(m.listStartedChoices(instant), removesFile)
+}
+
+func (s *swarm) mayTakeDown(data []byte) bool {
+	return slices.ContainsFunc(s.takedowns, func(signed signedTakedown) bool {
 		return signed.contents.contains(data) || signed.possibleContents.contains(data)
-	}
-	return slices.ContainsFunc(m.swarm.takedowns, takesDownFile) || slices.ContainsFunc(m.listStartedChoices(instant), removesFile)
+	})
 }
 
 // listStartedChoices adds to listChoices the command that may have been running at instant.

@@ -57,6 +57,8 @@ type truth struct {
 	mayHaveHad, mayHaveLacked, mayHaveCounted, mayNotHaveCounted bool
 	// hasFewerFiles means that a takedown or a correction has dropped a file. A member can then have the pack before it knows that, and so without a receipt.
 	hasFewerFiles bool
+	// mayNotHaveKnown means that the member's status did not show that it had the version in force.
+	mayNotHaveKnown bool
 }
 
 // drawVerdictPlan puts the deadline where members finish. Each fault of a member or a server is of a kind
@@ -257,7 +259,7 @@ func (h *verdictHistory) stepServerClock(random *rand.Rand) {
 	target.clock.StepWallTime(-step)
 }
 
-// sampleTruth compares each member's disk, and nothing else of it, with the version of the pack that is in force, less the files that are
+// sampleTruth compares each member's disk with the version of the pack that is in force, less the files that are
 // taken down. The catalog in force is the newest that a server has had or, if the servers read the operator's directory, that one's.
 func (h *verdictHistory) sampleTruth(packName string, deadline time.Time) {
 	truths := make([]truth, len(h.members))
@@ -287,10 +289,17 @@ func (h *verdictHistory) sampleTruth(packName string, deadline time.Time) {
 			truths[index].hasFewerFiles = truths[index].hasFewerFiles || isPublished && h.hasEarlierSuperset(required, pack.Manifest.Version)
 			isCounted, sampled := isPublished && (pack.Group == "" || current.IsInAudience(pack, identity.MemberID(m.number))), &truths[index]
 			sampled.mayHaveHad, sampled.mayHaveLacked = sampled.mayHaveHad || hasFiles, sampled.mayHaveLacked || !hasFiles
+			sampled.mayNotHaveKnown = sampled.mayNotHaveKnown || !m.reportsVersion(pack.Manifest.Version)
 			sampled.mayHaveCounted, sampled.mayNotHaveCounted = sampled.mayHaveCounted || isCounted, sampled.mayNotHaveCounted || !isCounted
 		}
 	}
 	h.truths.Store(packName, truths)
+}
+
+// reportsVersion reports whether the status of m shows that it has its selected files of version.
+func (m *member) reportsVersion(version uint64) bool {
+	status := m.status.Load()
+	return status != nil && status.Version == version && (status.IsComplete() || status.IsPartial())
 }
 
 // hasEarlierSuperset reports whether a version before version has all of files.
@@ -355,7 +364,7 @@ func (h *verdictHistory) checkMemberOutcomes(packName string, mayBeUnknown bool)
 		isRight := map[dashboard.Outcome]bool{
 			dashboard.OutcomeOnTime:  mayCount && (actual.mayHaveHad || isReplacedAndLost),
 			dashboard.OutcomeLate:    mayCount && (actual.mayHaveLacked || h.hasErasedDeadline(m)),
-			dashboard.OutcomeUnknown: mayBeUnknown || actual.mayHaveHad && actual.hasFewerFiles,
+			dashboard.OutcomeUnknown: mayBeUnknown || actual.mayHaveHad && actual.hasFewerFiles && actual.mayNotHaveKnown,
 			"":                       actual.mayNotHaveCounted || packName == juryPack && (!m.isJuror.Load() || h.plan.hasServerLoss()),
 		}[outcome]
 		if !isRight {

@@ -1,0 +1,81 @@
+# Review of the changed tests
+
+A model that wrote none of the changes read every changed or removed line of an existing test or check since 0.5.0 (c28f8648), and two older changes, 51bf2050 and 30352520.
+
+| Verdict | Meaning |
+|---|---|
+| Weaker | It could pass with a fault that it used to catch, or its excuse was wider than the new contract. Each one is now tightened, and passes |
+| As strict | The contract changed on purpose, or the test checks more |
+| Mechanical | It follows a name, a signature or a fixture, with the same expectations |
+
+The other two verdicts rest on reading. The table of weaker changes says where a mutation of the product was run. All histories are simulated.
+
+## Weaker
+
+| Old | New | Why | Verdict |
+|---|---|---|---|
+| `mayRemoveEditionFile`: lack of space excuses nothing | It excuses a member whose disk cannot hold the packs, the edition and 512 KiB | An edition yields its space to a pack | Weaker. With the 512 KiB the excuse held from the start of its test, even while everything fitted. They are removed. A mutation that deletes a held edition without need passed `TestEditionLeavesTheSpaceOfALaterPack`, and now fails it |
+| The same: a member's removal of the original excuses that of the small film | Unchanged, and since 51bf2050 under any name of the original | A finished small film now stays | Weaker than the contract. Only the original's arrival or takedown excuses it now. The former behaviour still passes 19 edition histories, so `TestSmallFileFollowsItsOriginal` is its only known check |
+| Verdict histories without faults: nobody is unknown | Unknown is allowed for any member that had the pack after a takedown or withdrawal | Such a member can have the pack before it knows that. The old check accepted a wrong "late" there | Weaker. It also excused a member that had reported its completion. The member's status must now have lacked it. No mutation was run |
+| `hadTimeToReport`: 2 s for a position to reach a coordinator | The position interval, 95 s (30352520), and then 62 s | [A large audience cannot pay for 2 s](position-interval.md) | Weaker. The argument holds, but these members report every 19 s. The check now allows their report interval and 2 s. A mutation that sends no position with a report passed four histories with either limit, and the tests of `discovery`. The new `TestEachReportOfALargeAudienceCarriesThePosition` catches it |
+| `TestCommandsAreLinearizableWhileTheBucketFails`: consecutive member numbers | Any unused number | Each machine has its own range | Weaker. A number that a failed or repeated command issued to nobody no longer showed. The catalog must now have one number for each invited address. No mutation was run |
+| `expectAllFilesExcept`: every absent file is "skipped" | "Taken down" if the store's status says so | `verify` names taken-down files | Weaker. The expectation came from the code under test. It now comes from the stored takedowns. No mutation was run |
+
+## As strict
+
+| Old | New | Why | Verdict |
+|---|---|---|---|
+| `mayRemoveEditionFile` finds the original by its path | Also by its contents in the same pack (51bf2050) | A rename keeps the original, whose pieces the member must still have held | As strict |
+| Verdict histories accept "late" for any member that had not reported | Only if its disk lacked a file | Late needs evidence | As strict |
+| A clock step or any change of groups excuses every lost piece | Only a superseded version, or the pack of a group that the member left | The excuse had no bound | As strict |
+| A simulated capacity limits no write, and an unplugged drive's open files work | Both fail | Real disks do | As strict |
+| The last member may wait half of the first copy for its file table | One limit for all | It is served first | As strict |
+| `TestViewerAdmission` runs only on request | It runs with 24 viewers, at a budget of at least 15 kB/s | It was always skipped. Runs from 243 viewers on are unchanged | As strict |
+| A killed stream adds no interruption | It must add one | Nobody knows what followed | As strict |
+| `TestOnlyOneOriginAssistsAnUnnamedMember` | `TestOnlyTheFirstOriginAssistsWhateverTheShares` | Assist has one owner | As strict |
+| Three tests of assist in `counts_test.go` expect a share of the limit | The first origin has all of it, less what others spent | The same | As strict |
+| A server without its disk continues the stated count of assist | It has the stated remainder. The old check is in `TestStatementOfAnEarlierReleaseStillRaisesTheCountOfAssist` | Each statement restarts the count | As strict |
+| A free rider's tenth is divided by shares | By the number of origins | Shares can change | As strict |
+| A login works again after 13 s | Not at 59 s, and at 61 s | Five in any minute | As strict |
+| Exit code 7 of a new build reaches the caller | 130 does | 7 during a probation is a rollback. The parent has no 130 of its own | As strict |
+| Only the lock remains right after a windowed program's update | After its probation, a quit and a start | The probation's parent runs from that directory | As strict |
+| A viewer leaves 2 of 3 origins in a search | 3 | It returns to its first choice | As strict |
+| Two missed epochs count 7 segments and a late join | 9 and none. The old case stays for a lost checkpoint | The gap is known | As strict |
+| `TestFullDiskAnnouncesNoEnd`: renames fail | Overwrites fail too. Another test must survive the old fault | A full disk stops no broadcast | As strict |
+| A reservation is deleted 5 s after it expires | 10 s. It must still exist 1 s before | Two confirmed checks | As strict |
+| A slow download is named without a partner | With a complete partner | Otherwise the link is not the cause | As strict |
+| A rolled-back bucket reuses a member number | It reuses none | The limit is removed | As strict |
+| Concurrent commands issue 1 to 30 | 30 distinct numbers, exactly the catalog's, and 1 to 30 with one lock | Each machine has its own range | As strict |
+| "Not every server has confirmed" | The stopped origin is named | The message changed | As strict |
+| `search` prints only the CSV | Its standard output is only the CSV | Standard error names silent servers | As strict |
+| The shop refuses a number in a column | It refuses an array | Numbers are accepted | As strict |
+| After a lost record, a new embargo needs no declared path | It is refused without one, and encrypted with one | The film may be a held one | As strict |
+| A slow clock adds a replacement to an applied takedown | `TestNewContentsJoinAScheduledTakedownOnlyByADeclaration`. Two corrections pass `--into-takedown` | The limit is removed | As strict |
+| Shop histories skip refunds of revoked addresses | They include them | Those were lost | As strict |
+| A takedown is confirmed beside a lost drive | Only after `forget` | The drive may have the film | As strict |
+| A takedown is confirmed beside an owed piece | Only once that is settled. A closed pack returns `ErrKeepsOwedPiece` | The piece is part of the film | As strict |
+| Removing an original removes its finished small film | It stays. Three more cases | It may be the only copy | As strict |
+| A member that is replaced while it is cut off is late | It is unknown. One that exits is late | A revocation shows no exit | As strict |
+| A slow coordinator clock shows in its pages | In the poll. The same outcome and alert | Pages can queue | As strict |
+| A lost dashboard lists everybody for a takedown | Only after a change of the catalog. Another test has the exact case | The log shows the audience | As strict |
+| A repeated takedown counts as confirmed by an offline member | It is unconfirmed, and exported | The figures disagreed | As strict |
+| A directory has one first serve | One first start for each coordinator | It is recorded by name | As strict |
+| Tables and histories without some cases | More status codes, URLs, film names, seeds and assertions | New bugs | As strict |
+
+## Mechanical
+
+| Old | New | Why | Verdict |
+|---|---|---|---|
+| Names, signatures, fields and interfaces in fixtures, and two patterns in `mutations.toml` | The present ones | The code changed | Mechanical |
+| The page's `#error` and `change` event | `#limit-error`, `#hours-error` and `input` | The page changed | Mechanical |
+| Dashboard fixtures and the verdict model | They also send the record's origin and the registrations | New inputs | Mechanical |
+| Installer fixtures | They renew a permit on request | A permit expires | Mechanical |
+| The command template has no server state, and two tests no session | They have them | A release needs the servers' consent | Mechanical |
+| `startIdleMember` reads the machine's uptime | The simulated clock's | A confirmation expires | Mechanical |
+| A killed simulated server can still rename its markers | It cannot | A killed process does nothing | Mechanical |
+| Both sides of a stalled test session time out at once | Only one does, in a test that is new since 0.5.0 | Either could close first | Mechanical |
+
+## Found on the way
+
+- Seed 3 of `TestVerdictIsExactWithoutFaults` failed in 4 of 17 runs, [because of the product](bugs/revoked-member-waits-for-a-receipt.md). That is fixed.
+- Of its seeds 13 to 90, which CI does not run, 28 failed in 1 of 7 runs, for a reason that the old check also rejects: a replaced member that had the pack was unknown. That fits the limit of a completion between two invitations, but the failing run had no log.
