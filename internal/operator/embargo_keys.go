@@ -69,7 +69,7 @@ func (d *Directory) lockReleasedKeys() (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return d.waitForLock(path)
+	return d.WaitForLock(path)
 }
 
 // ReleaseKeys adds the keys of entries to Catalogs, in memory and all at once. It passes schedule to catalog.Holder.ReleaseKeys.

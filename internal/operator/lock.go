@@ -11,9 +11,9 @@ import (
 	"pollen/internal/platform/wait"
 )
 
-// waitForLock takes the lock at path. It fails once one other command has held that for disk.LockTimeout, or Interrupted is closed.
+// WaitForLock takes the lock at path. It fails once one other command has held that for disk.LockTimeout, or Interrupted is closed.
 // Each holder sets the file's time, so that any number of simultaneous commands succeed.
-func (d *Directory) waitForLock(path string) (io.Closer, error) {
+func (d *Directory) WaitForLock(path string) (io.Closer, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	defer wait.StartTask(ctx, func(ctx context.Context) {

@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -74,5 +75,25 @@ func TestSaleWithGroupsDoesNotRepeatEarlierSales(t *testing.T) {
 	sellTickets(1, func() []string { return groups[:1] })
 	if actual, expected := openDirectory(t, directory.Path).Catalog().Published(), shop.Directory().Catalog(); !reflect.DeepEqual(actual.ListSets(), expected.ListSets()) {
 		t.Errorf("members get %s, expected the groups of %s", actual.Describe(), expected.Describe())
+	}
+}
+
+func TestLimitLostSummaryNeedsARecovery(t *testing.T) {
+	t.Parallel()
+	directory := operatortest.InitDirectory(t)
+	shop := openTestShop(t, directory)
+	for index := 0; !shop.Directory().OwnChain().NeedsSummary(); index++ {
+		shop.sellTicket(fmt.Sprintf("m%d@example.org", index))
+	}
+	operatortest.RequireNoError(t, shop.AppendSummary(t.Context(), shop.key))
+	paths, err := filepath.Glob(filepath.Join(directory.Path, operator.LogDirectoryName, "entries", "*", "*"))
+	operatortest.RequireNoError(t, errors.Join(err, os.Remove(paths[len(paths)-1]), os.Remove(paths[len(paths)-2])))
+	if _, err := shop.trySale("a@example.org"); !errors.Is(err, operator.ErrOutdated) {
+		t.Errorf("actual error %v, expected %v", err, operator.ErrOutdated)
+	}
+	expectedCount := shop.Directory().Catalog().MemberCount + 1
+	operatortest.RecoverWithLog(t, directory, shop.Directory())
+	if shop.sellTicket("a@example.org"); shop.Directory().Catalog().MemberCount != expectedCount {
+		t.Errorf("actual %s, expected %d members", shop.Directory().Catalog().Describe(), expectedCount)
 	}
 }

@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"pollen/internal/operator/mirror"
+	"pollen/internal/origin"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/changelog/bucket"
 	"pollen/internal/protocol/manifest"
 )
@@ -85,14 +87,16 @@ func (d *Directory) OpenMirror(ctx context.Context, storage *bucket.Storage) (*m
 }
 
 // ListMirroredFiles returns the files of each current pack that is published from storage, or that the origins copy from there.
+// It leaves out those that an origin deletes for a takedown.
 func (d *Directory) ListMirroredFiles(storage *bucket.Storage) (files []manifest.File) {
+	_, takenDown := catalog.FindDueTakedowns(d.Catalog().Takedowns, time.Now().Add(d.ClockOffsets.EstimateOffset()))
 	for _, pack := range d.Catalog().ListPacks() {
 		record, _ := d.ReadPackRecord(pack.Manifest.Version) // No origin serves a version whose record is lost.
 		if bucket.NormalizeURL(d.findSourceLocation(record)) != storage.String() && getRecordedLocation(record) != storage.String() {
 			continue
 		}
 		if source, err := d.OpenSource(&pack.Manifest); err == nil {
-			files = append(files, source.Table().Files...)
+			files = append(files, origin.ListNeededFiles(source, takenDown)...)
 		}
 	}
 	return files

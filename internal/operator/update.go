@@ -110,7 +110,7 @@ func (d *Directory) runWriter(write func(*identity.Authority) error) error {
 	}
 	var lock io.Closer
 	if err == nil {
-		lock, err = d.waitForLock(d.getPath(PrivateDirectoryName, "lock"))
+		lock, err = d.WaitForLock(d.getPath(PrivateDirectoryName, "lock"))
 	}
 	if err != nil {
 		return err

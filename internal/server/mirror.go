@@ -136,6 +136,7 @@ func (p *Process) copySource(ctx context.Context, current *catalog.Catalog, url 
 	if err != nil {
 		return err
 	}
+	_ = p.readBucketOnce(ctx) // pollBucket logs a failure, and the copy must not depend on the log's bucket.
 	if p.config.Directory.RefreshCatalog(); p.config.Directory.Catalog().CombinedContentID() == current.CombinedContentID() {
 		err = copied.CopyFiles(ctx, files, isIndexSuspect)
 	}

@@ -173,10 +173,18 @@ func (m *Mirror) copyObjects(ctx context.Context, listed *listing, served *Mirro
 	return err
 }
 
-// findObject returns the entry of the file with the name of object, and whether that is a copy of it.
+// findObject returns the entry of the file with the name of object, and whether that is a copy of it. It hashes
+// the file, because damage that changes no timestamp would be signed as a correction, and forgets a damaged one.
 func (m *Mirror) findObject(object bucket.Object) (found entry, isCopy bool) {
 	found, isCurrent := m.findEntry(object.Name)
-	return found, isCurrent && found.ETag == object.ETag && found.ETag != ""
+	if !isCurrent || found.ETag != object.ETag || found.ETag == "" {
+		return found, false
+	}
+	if actual, err := describeFile(m.getPath(object.Name)); err != nil || actual.Digest != found.Digest {
+		m.updateIndex(func() { delete(m.index.Entries, object.Name) })
+		return found, false
+	}
+	return found, true
 }
 
 var errUnverified = errors.New("differs from its entity tag and between downloads; check the connection, and publish again")

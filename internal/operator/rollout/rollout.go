@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"pollen/internal/operator"
@@ -15,6 +16,15 @@ import (
 
 // Publish offers the builds in releaseDirectory, which releaseKey must have signed, to percent of the members.
 func Publish(ctx context.Context, directory *operator.Directory, releaseDirectory string, releaseKey ed25519.PublicKey, percent uint8) error {
+	if _, err := directory.LoadAuthority(); err != nil {
+		return err
+	}
+	// Another publication would delete the imported builds before they are offered.
+	lock, err := directory.WaitForLock(filepath.Join(directory.Path, operator.PrivateDirectoryName, builds.DirectoryName+".lock"))
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	offers, err := builds.Import(ctx, directory.Path, releaseDirectory, releaseKey, time.Now())
 	if err == nil {
 		err = Edit(directory, func(next *release.Rollout) error {

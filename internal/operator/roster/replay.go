@@ -140,12 +140,12 @@ func (e *Editor) renumberDevices(winner, lost side) {
 	var renumbered []state.Label
 	isTaken := map[string]bool{}
 	for _, label := range lost.Labels {
-		_, isShared := winner.FindLabel(label.Member)
+		label, _ = e.transaction.FindLabel(label.Member)
+		winnerLabel, isShared := winner.FindLabel(label.Member)
 		_, isLinked := winner.FindLink(label.Member)
-		if _, isSuccessor := lost.FindLink(label.Member); isShared && isLinked == isSuccessor || e.catalog.IsRevoked(label.Member) {
+		if _, isSuccessor := lost.FindLink(label.Member); isShared && winnerLabel.Text == label.Text && isLinked == isSuccessor || e.catalog.IsRevoked(label.Member) {
 			continue
 		}
-		label, _ = e.transaction.FindLabel(label.Member)
 		isOther := func(member identity.MemberID) bool { return member != label.Member && !e.catalog.IsRevoked(member) }
 		if slices.ContainsFunc(e.findByLabel(label.Text), isOther) {
 			label.Text = e.findFreeDeviceLabel(e.getAddress(label.Member), isTaken)
