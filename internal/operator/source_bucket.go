@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"pollen/internal/operator/mirror"
-	"pollen/internal/origin"
+	"pollen/internal/origin/withdrawal"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
@@ -96,7 +96,7 @@ func (d *Directory) ListMirroredFiles(storage *bucket.Storage) (files []manifest
 			continue
 		}
 		if source, err := d.OpenSource(&pack.Manifest); err == nil {
-			files = append(files, origin.ListNeededFiles(source, takenDown)...)
+			files = append(files, withdrawal.ListNeededFiles(source, takenDown)...)
 		}
 	}
 	return files

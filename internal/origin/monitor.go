@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/origin/withdrawal"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/manifest"
@@ -34,7 +35,7 @@ func (d *distribution) monitorSource(ctx context.Context) {
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 		start := time.Now()
 		withdrawn := d.getWithdrawnPieces()
-		monitor.IsUnneeded = func(file manifest.File) bool { return isFileWithdrawn(d.header, withdrawn, file) }
+		monitor.IsUnneeded = func(file manifest.File) bool { return withdrawal.ContainsFile(d.header, withdrawn, file) }
 		var err error
 		if !d.isPackWithdrawn() {
 			err = monitor.ScanFiles(ctx, maxScanBytes)

@@ -2,9 +2,9 @@ package origin
 
 import (
 	"maps"
-	"slices"
 	"time"
 
+	"pollen/internal/origin/withdrawal"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
@@ -14,24 +14,12 @@ import (
 func (d *distribution) applyTakedownsLocked(now time.Time) {
 	if dueMask, digests := catalog.FindDueTakedowns(d.takedowns, now); dueMask != d.appliedTakedowns {
 		d.appliedTakedowns = dueMask
-		d.withdrawn = findWithdrawnPieces(d.source, digests)
+		d.withdrawn = withdrawal.FindPieces(d.source, digests)
 		d.superSeeder.SetWithdrawn(d.withdrawn.Clone())
 		maps.DeleteFunc(d.readErrors, func(piece int, _ error) bool { return d.withdrawn.Has(piece) })
 		d.takedownTime = findTakedownTime(d.source, d.takedowns, now)
 		d.wake.Notify()
 	}
-}
-
-// ListNeededFiles returns the files of source that an origin may have to read, given the digests of the due takedowns.
-func ListNeededFiles(source *manifest.Source, digests []manifest.Digest) []manifest.File {
-	withdrawn := findWithdrawnPieces(source, digests)
-	return slices.DeleteFunc(slices.Clone(source.Table().Files), func(file manifest.File) bool { return isFileWithdrawn(source.Header(), withdrawn, file) })
-}
-
-// isFileWithdrawn is false for an empty file.
-func isFileWithdrawn(header manifest.Header, withdrawn *bitmap.Bitmap, file manifest.File) bool {
-	first, end := header.PieceRange(file)
-	return first < end && withdrawn.CountRange(first, end) == end-first
 }
 
 func (d *distribution) getWithdrawnPieces() *bitmap.Bitmap {
@@ -67,23 +55,4 @@ func findTakedownTime(source *manifest.Source, takedowns []catalog.Takedown, now
 		latestTime = max(latestTime, times[file.PublicDigest()])
 	}
 	return latestTime
-}
-
-// findWithdrawnPieces returns the pieces in which every file has one of digests, which are ascending. Only the
-// public digest counts: a member without the key knows no other, and would wait for the pieces forever.
-func findWithdrawnPieces(source *manifest.Source, digests []manifest.Digest) *bitmap.Bitmap {
-	header := source.Header()
-	withdrawn, needed := bitmap.New(header.PieceCount()), bitmap.New(header.PieceCount())
-	for _, file := range source.Table().Files {
-		_, isListed := slices.BinarySearch(digests, file.PublicDigest())
-		for piece, end := header.PieceRange(file); piece < end; piece++ {
-			if !isListed || file.Digest == 0 {
-				needed.Set(piece)
-				withdrawn.Clear(piece)
-			} else if !needed.Has(piece) {
-				withdrawn.Set(piece)
-			}
-		}
-	}
-	return withdrawn
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pollen/internal/operator/publish"
+	"pollen/internal/origin/withdrawal"
 	"pollen/internal/peer/originclient"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
@@ -77,7 +78,7 @@ func TestOnlyThePublicDigestWithdrawsAnEncryptedFile(t *testing.T) {
 	f.checkError(err)
 	file := source.Table().Files[4]
 	for digest, expected := range map[manifest.Digest]bool{file.Digest: false, file.PublicDigest(): true} {
-		if actual := findWithdrawnPieces(source, []manifest.Digest{digest}).Count() > 0; actual != expected {
+		if actual := withdrawal.FindPieces(source, []manifest.Digest{digest}).Count() > 0; actual != expected {
 			t.Errorf("digest %x of %+v: actual withdrawal %t, expected %t", digest, file, actual, expected)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"pollen/internal/origin"
 	"pollen/internal/origin/budget"
+	"pollen/internal/origin/withdrawal"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
@@ -112,7 +113,7 @@ func (p *Process) copySources(ctx context.Context, current *catalog.Catalog, isI
 				return err
 			}
 			url = bucket.NormalizeURL(url)
-			filesByURL[url] = append(filesByURL[url], origin.ListNeededFiles(source, takenDown)...)
+			filesByURL[url] = append(filesByURL[url], withdrawal.ListNeededFiles(source, takenDown)...)
 		}
 	}
 	if len(filesByURL) > 0 && p.getMirrorError() == nil {

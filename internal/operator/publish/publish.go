@@ -103,7 +103,7 @@ func addVersion(ctx context.Context, directory *operator.Directory, t *operator.
 		return nil, err
 	}
 	if target.Group == "" {
-		if err := checkAudienceImplied(directory, pack, options.Previous, source, files.servedDirectory); err != nil {
+		if err := cmp.Or(checkAudienceImplied(directory, pack, options.Previous, source, files.servedDirectory), checkNoNestedGroupSource(directory, pack, options.Previous, source, files)); err != nil {
 			return nil, err
 		}
 	}
