@@ -61,3 +61,18 @@ func TestNamedMemberGetsItsWholeShortfallWithSeveralOrigins(t *testing.T) {
 		t.Errorf("assist bytes: actual %d, expected most of %d", actual, smallPackSize)
 	}
 }
+
+// See journal/bugs/small-first-origin-denies-assist.md.
+func TestKnownIssueFirstOriginWithASmallShareDeniesAssist(t *testing.T) {
+	f := newFixture(t, smallPackSize, "10MB/s", 2)
+	_, err := roster.SetPriority(f.directory, roster.Reference("1"), true)
+	f.checkError(err)
+	for _, firstShare := range []float64{0.99, 0.01} {
+		f.directory.Config.Origins[0].Share, f.directory.Config.Origins[1].Share = firstShare, 1-firstShare
+		f.checkError(f.directory.Apply())
+		origins := f.directory.Catalog().Origins
+		if count := f.countAssistedPieces(origins[0].Address, 1) + f.countAssistedPieces(origins[1].Address, 1); (count > 0) != (firstShare > 0.5) {
+			t.Errorf("first share %v: actual %d pieces; if the small share has some, remove this test and its line in README.md", firstShare, count)
+		}
+	}
+}

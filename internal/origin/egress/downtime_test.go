@@ -112,3 +112,27 @@ func TestRestoredFirstOriginCountsTheLeasesThatItMayHaveForgotten(t *testing.T) 
 		})
 	}
 }
+
+// See journal/bugs/assumed-lease-outlasts-its-server.md.
+func TestKnownIssueAssumedLeaseOutlastsItsServer(t *testing.T) {
+	for _, hasRebooted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			first := f.startServers()[0]
+			if first.reserveLocked(); hasRebooted {
+				time.Sleep(time.Second)
+				first.volatileFileSystem = disktest.New()
+				f.startProcess(first)
+			}
+			f.signCatalog(func(next *catalog.Catalog) {
+				next.Origins, next.Coordinators, next.EgressStart.StatementTime = []catalog.Origin{newOrigin(0, 1)}, nil, time.Now().UnixNano()
+			})
+			for range 200 {
+				f.sendDatagrams(first, 30)
+			}
+			if isWithheld := f.sentBytes < 0.9*testLimit; isWithheld != hasRebooted {
+				t.Errorf("hasRebooted %v: actual %d bytes of %d; if a reboot withholds none, remove this test and its line in README.md", hasRebooted, f.sentBytes, testLimit)
+			}
+		})
+	}
+}
