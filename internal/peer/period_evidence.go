@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"pollen/internal/peer/store/layout"
 	"pollen/internal/peer/store/takedown"
 	"pollen/internal/platform/sorted"
 	"pollen/internal/protocol/bitmap"
@@ -64,7 +63,7 @@ func (p *packProgress) omitTakenDownFiles(digests []manifest.Digest) {
 	}
 }
 
-// hasVisibleFiles reports whether the directory of the pack called packName may have anything but Pollen's own directories and those of other packs.
+// hasVisibleFiles reports whether the directory of the pack called packName may have anything but hidden files, as of Pollen or a file manager, and other packs.
 func (p *Peer) hasVisibleFiles(current *catalog.Catalog, packName string) bool {
 	names, err := p.config.Host.FS().ListDirectory(filepath.Join(p.config.OutputDirectory, packName))
 	if err != nil {
@@ -72,6 +71,6 @@ func (p *Peer) hasVisibleFiles(current *catalog.Catalog, packName string) bool {
 	}
 	return slices.ContainsFunc(names, func(name string) bool {
 		_, isOtherPack := current.FindPack(name)
-		return !strings.HasPrefix(name, layout.DefaultStateName) && (packName != "" || !isOtherPack)
+		return !strings.HasPrefix(name, ".") && !strings.EqualFold(name, "desktop.ini") && (packName != "" || !isOtherPack)
 	})
 }

@@ -90,10 +90,8 @@ func TestLackIsObservedOnlyOnceTheFilesAreKnown(t *testing.T) {
 		log := newReceiptLog(nil)
 		p := &Peer{receipts: log, config: Config{OutputDirectory: "/", Host: log.host}}
 		p.takedowns.Store(&takedownState{saved: []takedown.Set{{ID: 1}, {ID: 2, Digests: activeTakedown.Digests}}})
-		if test.hasFile {
-			if err := disk.ReplaceFile(log.host.FS(), "/film.mkv", nil, 0o600); err != nil {
-				t.Fatal(err)
-			}
+		if err := disk.ReplaceFile(log.host.FS(), map[bool]string{true: "/film.mkv", false: "/.DS_Store"}[test.hasFile], nil, 0o600); err != nil {
+			t.Fatal(err)
 		}
 		test.status.State = wire.StateDownloading
 		current := &catalog.Catalog{Sequence: sequence, Takedowns: []catalog.Takedown{activeTakedown}}

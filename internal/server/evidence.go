@@ -43,3 +43,12 @@ func (p *Process) FindSequenceBound(localTime time.Duration) (sequence uint64, i
 	}
 	return p.replica.FindSequenceBound(localTime)
 }
+
+// MayLackCatalog reports whether the only server serves a log that may be from an old disk, and has no evidence against that yet.
+func (p *Process) MayLackCatalog() bool {
+	if !p.replica.MayHaveLostCatalog() || p.config.Directory.CheckCaughtUp() != nil {
+		return false
+	}
+	_, isKnown := p.FindSequenceBound(0)
+	return !isKnown
+}

@@ -43,6 +43,11 @@ func (r *Replica) RecordCurrent(checkTime time.Duration, sequence uint64) {
 // RecordPossibleLoss states that the server may have started from an old disk. If it is the only one, it is not current until RecordCurrent.
 func (r *Replica) RecordPossibleLoss() { r.currency.mayHaveLostCatalog.Store(true) }
 
+// MayHaveLostCatalog reports whether this is the only server, and RecordPossibleLoss has not been followed by RecordCurrent.
+func (r *Replica) MayHaveLostCatalog() bool {
+	return r.currency.mayHaveLostCatalog.Load() && len(r.listRemoteServers()) == 0
+}
+
 // addConfirmation raises sequence to that of Catalogs.
 func (r *Replica) addConfirmation(checkTime time.Duration, sequence uint64) {
 	c := &r.currency
@@ -87,7 +92,7 @@ func (r *Replica) recordRefusal(server Server, askTime time.Duration) {
 func (r *Replica) confirmByAnswers() {
 	checkTime, servers := r.Host.LocalTime(), r.listRemoteServers()
 	r.currency.mutex.Lock()
-	hasAllAnswers := len(servers) > 0 || !r.currency.mayHaveLostCatalog.Load()
+	hasAllAnswers := !r.MayHaveLostCatalog()
 	for _, server := range servers {
 		askTime, hasAnswered := r.currency.answerTimes[server]
 		checkTime, hasAllAnswers = min(checkTime, askTime), hasAllAnswers && hasAnswered

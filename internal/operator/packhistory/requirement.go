@@ -14,7 +14,10 @@ type Requirement struct {
 	HasTakedown bool
 	// SufficientVersions has the earlier versions of the pack, ascending, that have each of those files at the same path.
 	SufficientVersions []uint64
-	// PackBytes has the size of the version and of each earlier one, by its content ID.
+	// FirstPossibleVersion is the lowest earlier version that, together with those before it, has each of them, or 0. A member keeps a
+	// replaced file until it has the new one, so one that has had no higher version may have them all.
+	FirstPossibleVersion uint64
+	// PackBytes has, by its content ID, the size of the version whose progress counts every required file that a member can have. It may be empty.
 	PackBytes map[uint64]int64
 }
 
@@ -29,15 +32,21 @@ func FindRequirement(directory *operator.Directory, version uint64, takenDown []
 	for _, file := range required {
 		requirement.Bytes += file.Size
 	}
+	unpublished := required
 	for earlier := uint64(1); earlier < version; earlier++ {
 		earlierRecord, earlierTable, err := readTable(directory, earlier)
 		if err != nil || earlierRecord.PackName != record.PackName {
 			continue
 		}
-		requirement.PackBytes[earlierRecord.Header.ContentID()] = earlierRecord.Header.TotalSize
-		isMissing := func(file manifest.File) bool { return !file.HasSameDigest(FindFileAt(earlierTable, file.Path)) }
-		if !slices.ContainsFunc(required, isMissing) {
+		isIncluded := func(file manifest.File) bool { return file.HasSameDigest(FindFileAt(earlierTable, file.Path)) }
+		isSufficient := !slices.ContainsFunc(required, func(file manifest.File) bool { return !isIncluded(file) })
+		if isSufficient {
 			requirement.SufficientVersions = append(requirement.SufficientVersions, earlier)
+		}
+		if unpublished = slices.DeleteFunc(slices.Clone(unpublished), isIncluded); len(unpublished) == 0 && requirement.FirstPossibleVersion == 0 {
+			if requirement.FirstPossibleVersion, requirement.PackBytes = earlier, nil; isSufficient {
+				requirement.PackBytes = map[uint64]int64{earlierRecord.Header.ContentID(): earlierRecord.Header.TotalSize}
+			}
 		}
 	}
 	return requirement, nil

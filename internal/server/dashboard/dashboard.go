@@ -150,7 +150,9 @@ func (d *Dashboard) getJob(packName *string) Job {
 		job = d.config.GetJob(packName)
 	}
 	d.state.OtherEgress.completeJob(&job)
-	job.addClockWarnings()
+	if job.addClockWarnings(); job.MayLackCatalog {
+		job.addWarning(mayLackCatalogWarning)
+	}
 	job.addTakedownWarnings(d.config.Host.WallTime())
 	if release := d.state.Releases[job.Pack.Name]; job.Version > 0 {
 		published := job.Published.Unix()

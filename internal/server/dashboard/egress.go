@@ -13,6 +13,9 @@ type otherEgress struct {
 	// FirstOriginBytes is the last Job.FirstOriginBytes, and FirstOriginAddress that origin's address.
 	FirstOriginBytes   int64  `cbor:"4,keyasint,omitempty"`
 	FirstOriginAddress string `cbor:"5,keyasint,omitempty"`
+	// FirstOriginOwnBytes is the part of FirstOriginBytes that it has sent itself, under FirstOriginAccount.
+	FirstOriginOwnBytes int64  `cbor:"6,keyasint,omitempty"`
+	FirstOriginAccount  string `cbor:"7,keyasint,omitempty"`
 }
 
 // completeJob records the counts in job, and fills in those of the servers that do not answer.
@@ -34,7 +37,9 @@ func (e *otherEgress) completeJob(job *Job) {
 	if job.Catalog.EgressAccount != "" { // The leases have the counts.
 		if origins := job.Catalog.Origins; len(origins) > 0 && (job.FirstOriginBytes > 0 || e.FirstOriginAddress != origins[0].Address) {
 			e.FirstOriginBytes, e.FirstOriginAddress = job.FirstOriginBytes, origins[0].Address
+			e.FirstOriginOwnBytes, e.FirstOriginAccount = job.OtherAccountBytes[job.FirstOriginAccount], job.FirstOriginAccount
 		}
+		job.EgressBytes += max(e.FirstOriginOwnBytes-job.OtherAccountBytes[e.FirstOriginAccount], 0) // Its count of the others lags behind theirs.
 		job.EgressBytes = max(max(job.EgressBytes, e.FirstOriginBytes)+job.Catalog.EgressStart.ComputeOffset(), 0)
 		return
 	}

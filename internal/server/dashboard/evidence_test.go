@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -32,7 +33,7 @@ func (f *fixture) takeDownShare(share float64) {
 
 // withdrawFile publishes a correction that adds nothing to version 1.
 func (f *fixture) withdrawFile() {
-	f.requirement = &packhistory.Requirement{Bytes: f.job.PackBytes / 4, SufficientVersions: []uint64{1}, PackBytes: map[uint64]int64{testContent: f.job.PackBytes}}
+	f.requirement = &packhistory.Requirement{Bytes: f.job.PackBytes / 4, SufficientVersions: []uint64{1}, FirstPossibleVersion: 1, PackBytes: map[uint64]int64{testContent: f.job.PackBytes}}
 	f.publishCorrection(0)
 }
 
@@ -192,6 +193,18 @@ func TestOutcomeNeedsEvidence(t *testing.T) {
 		}},
 		"never joins, and every file is taken down":       {OutcomeUnknown, func(_ *testing.T, f *fixture) { f.takeDownShare(1) }},
 		"quits, and may lack only what is then withdrawn": {OutcomeUnknown, func(_ *testing.T, f *fixture) { f.reportPack(1, false, exits); f.withdrawFile() }},
+		"may have finished in a gap before a file is withdrawn": {OutcomeUnknown, func(t *testing.T, f *fixture) {
+			f.reportPack(1, true, exits)
+			f.loseDashboard(t)
+			f.runUntil(-900)
+			f.withdrawFile()
+		}},
+		"has removed a film, and lacks only what is then taken down": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
+			f.observePeriod(1, false)
+			report := wire.Report{Content: testContent, Progress: 100, SkipsFiles: true, Periods: f.issueReceipts(1), HasExited: true}
+			f.applyRows(firstSource, wire.StatusRow{Member: 1, Report: report})
+			f.takeDownShare(0.1)
+		}},
 		"has every file of a correction that it misses": {OutcomeOnTime, func(_ *testing.T, f *fixture) {
 			f.reportPack(1, true, exits)
 			f.withdrawFile()
@@ -230,6 +243,10 @@ func TestLimitSilentServerWithholdsTheVerdict(t *testing.T) {
 	f.expectOutcomes(t, OutcomeUnknown)
 	if actual := f.Summarize().UnknownCause; !strings.Contains(actual, "pollen status") {
 		t.Errorf("actual cause %q, expected it to name the remedy", actual)
+	}
+	f.job.MayLackCatalog = true
+	if actual := f.Summarize(); actual.UnknownCause != mayLackCatalogWarning || !slices.Contains(actual.ServerAlerts, mayLackCatalogWarning) {
+		t.Errorf("actual cause %q and alerts %q, expected both to name an old disk", actual.UnknownCause, actual.ServerAlerts)
 	}
 	f.isCutOff = false
 	f.expectOutcomes(t, OutcomeOnTime)

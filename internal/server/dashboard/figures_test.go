@@ -58,6 +58,10 @@ func TestSecondDashboardKeepsTheFirstOriginsCount(t *testing.T) {
 	browser.WaitForText("#egress", "39.6 MB")
 	browser.WaitForText("#alert", "the egress total is spent; the last known count is 39.6 MB of 40 MB")
 	browser.WaitUntil(`document.querySelector("#servers").textContent.split("30.6 MB").length === 2`)
+	f.mutex.Lock()
+	f.job.EgressBytes = 12e6 // This server's own count has passed what the first origin knows of it.
+	f.mutex.Unlock()
+	browser.WaitForText("#egress", "42.6 MB")
 }
 
 func TestPageShowsTheAlertsOfEveryPack(t *testing.T) {

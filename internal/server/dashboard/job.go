@@ -44,6 +44,8 @@ type Job struct {
 	OtherAccountBytes map[string]int64 `json:"-"`
 	// FirstOriginBytes is the count of all servers that the first origin has stated, or 0 if it is silent or in this process.
 	FirstOriginBytes int64 `json:"-"`
+	// FirstOriginAccount is then the key of that origin's own count in OtherAccountBytes.
+	FirstOriginAccount string `json:"-"`
 	// EgressBytes is what all servers have sent. It counts against EgressLimit, which is zero without
 	// a total, as does LeasedBytes, which the other servers may still send.
 	EgressBytes int64 `json:"egress_bytes"`
@@ -60,6 +62,8 @@ type Job struct {
 	CoordinatorClocks map[string]catalogsync.ClockCheck `json:"-"`
 	// HasOtherOrigin is set if the catalog lists an origin that is not in this process.
 	HasOtherOrigin bool `json:"-"`
+	// MayLackCatalog is server.Process.MayLackCatalog.
+	MayLackCatalog bool `json:"-"`
 	// OwnAddress is that of this process's coordinator.
 	OwnAddress string `json:"-"`
 	// ContactTime is the Unix time of the last answer or refusal of another server, or 0. IsIsolated is set

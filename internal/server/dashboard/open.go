@@ -46,6 +46,7 @@ func Open(directory *operator.Directory, process *server.Process, machine host.H
 		GetJob: func(packName *string) Job {
 			status := process.Status()
 			job := describeJob(directory, prices, status, packName)
+			job.MayLackCatalog = process.MayLackCatalog()
 			job.addContacts(status, machine.WallTime().Unix())
 			return job
 		},
@@ -179,7 +180,7 @@ func (j *Job) addServers(status server.Status) {
 				j.OtherAccountBytes[account] = max(j.OtherAccountBytes[account], byteCount)
 			}
 			if other.Server.Role == identity.RoleOrigin && j.Catalog != nil && other.Server.Address == j.Catalog.Origins[0].Address {
-				j.FirstOriginBytes = other.SentBytes + other.Status.GrantedSentBytes
+				j.FirstOriginBytes, j.FirstOriginAccount = other.SentBytes+other.Status.GrantedSentBytes, other.Status.Account
 			}
 		}
 	}

@@ -41,7 +41,7 @@ func (r requirement) isMetBy(held wire.Period) bool {
 
 // isLackedIn reports whether lack, a period without Content, shows the lack of a required file. Version 0 stands for a member without any file.
 func (r requirement) isLackedIn(lack wire.Period) bool {
-	mayHaveSufficed := len(r.SufficientVersions) > 0 && r.SufficientVersions[0] <= lack.Version
+	mayHaveSufficed := r.FirstPossibleVersion != 0 && r.FirstPossibleVersion <= lack.Version
 	switch {
 	case r.Bytes == 0:
 		return false
@@ -54,8 +54,8 @@ func (r requirement) isLackedIn(lack wire.Period) bool {
 	}
 }
 
-// exceedsProgress reports whether a member that has reported pack held fewer bytes than are required.
+// exceedsProgress reports whether a member that has reported pack held fewer bytes than are required. Progress omits removed files, which count as held.
 func (r requirement) exceedsProgress(pack wire.PackReport) bool {
 	packBytes, isKnown := r.PackBytes[uint64(pack.Content)]
-	return isKnown && float64(pack.Progress+1)/wire.FullProgress*float64(packBytes) < float64(r.Bytes)
+	return isKnown && !pack.SkipsFiles && float64(pack.Progress+1)/wire.FullProgress*float64(packBytes) < float64(r.Bytes)
 }

@@ -12,6 +12,8 @@ import (
 // targetPercent is the promised share of members that are complete by the deadline.
 const targetPercent = 90
 
+const mayLackCatalogWarning = `This server may have started from an old disk, so it gives no verdict until you run "pollen status" in the operator directory.`
+
 // Verdict compares the completions at the deadline with targetPercent of the members.
 type Verdict string
 
@@ -53,9 +55,13 @@ type judge struct {
 	isKnown bool
 	// isOpen is set while there is no evidence for After, which is then a stand-in.
 	isOpen bool
+	// mayLackCatalog is Job.MayLackCatalog.
+	mayLackCatalog bool
 	// before and after are the requirements of Before and After.
 	before, after requirement
 	gaps, outages timeRanges
+	// startTime is a Unix time before which no member can have had every required file.
+	startTime int64
 	// hasUnseenTerms is set if a catalog between Before and After may have required less than either.
 	hasUnseenTerms bool
 	// knownDigests has the digests of takedowns that have since been cancelled.
@@ -124,7 +130,7 @@ func (j judge) judgeInvitation(record *memberRecord, isReplaced bool) Outcome {
 	}
 	index := j.findLastPunctualPeriod(periods)
 	// Before its first period, the member lacked the pack unless it had periods that no report has shown.
-	period := keptPeriod{IsContinued: len(periods) > 0 && !j.gaps.overlaps(j.VersionTime, j.Deadline) && (!j.IsConfirmed || record.LossTime <= j.VersionTime)}
+	period := keptPeriod{IsContinued: len(periods) > 0 && !j.gaps.overlaps(j.startTime, j.Deadline) && (!j.IsConfirmed || record.LossTime <= j.startTime)}
 	if index >= 0 {
 		period = periods[index]
 	}
@@ -143,7 +149,7 @@ func (j judge) judgeInvitation(record *memberRecord, isReplaced bool) Outcome {
 		period = next
 	}
 	// A receipt stands until a loss is reported. A member without one is late only if it would have been heard.
-	if period.LastTime < j.Deadline && outcome == OutcomeLate && j.mayHaveFinishedUnheard(record, isReplaced, max(period.LastTime, j.VersionTime)) {
+	if period.LastTime < j.Deadline && outcome == OutcomeLate && j.mayHaveFinishedUnheard(record, isReplaced, max(period.LastTime, j.startTime)) {
 		return OutcomeUnknown
 	}
 	return outcome
@@ -167,16 +173,18 @@ func (j judge) mayHaveFinishedUnheard(record *memberRecord, isReplaced bool, sta
 // describeUnknown returns the cause of the unknown outcomes, as a sentence for the operator.
 func (j judge) describeUnknown() string {
 	switch {
+	case j.isOpen && j.mayLackCatalog:
+		return mayLackCatalogWarning
 	case j.isOpen:
 		return `A server has not answered since the deadline, and may have had a newer version. Start it, or run "pollen status" in the operator directory.`
 	case j.UncertainTimes.overlaps(j.Deadline, j.Deadline):
 		return "A server's clock was wrong, or was set across the deadline."
 	case !j.isKnown || j.Before.Content != j.After.Content:
 		return "This server was down or cut off at the deadline, and cannot tell which version was in force."
-	case j.gaps.overlaps(j.VersionTime, j.Deadline):
+	case j.gaps.overlaps(j.startTime, j.Deadline):
 		return "A coordinator is silent or has lost its records, so members may have finished there. Those that return bring their receipts."
 	default:
-		return "They were last seen without the pack, and may have finished while no coordinator heard them. Those that return may settle it."
+		return "They were last seen without the pack, and may have finished while no coordinator heard them, or have yet to check their files. Those that return may settle it."
 	}
 }
 

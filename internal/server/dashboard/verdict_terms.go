@@ -28,7 +28,7 @@ func (d *Dashboard) takeJudgeLocked(job *Job, now int64) (_ judge, isPassed bool
 	if now <= job.Deadline.Unix() || record == nil || record.Deadline != job.Deadline.Unix() {
 		return judge{}, false
 	}
-	j := judge{deadlineRecord: new(*record), key: job.Pack.Key, isKnown: record.isKnown(), isOpen: record.After == nil}
+	j := judge{deadlineRecord: new(*record), key: job.Pack.Key, isKnown: record.isKnown(), isOpen: record.After == nil, mayLackCatalog: job.MayLackCatalog}
 	if j.After = cmp.Or(j.After, j.latest); !j.isKnown {
 		return j, true
 	}
@@ -41,6 +41,9 @@ func (d *Dashboard) takeJudgeLocked(job *Job, now int64) (_ judge, isPassed bool
 	if j.before, j.after = (requirement{j.Before, everyFile}), (requirement{j.After, everyFile}); j.IsConfirmed {
 		j.before, j.after = d.findRequirementLocked(j.Before), d.findRequirementLocked(j.After)
 		j.hasUnseenTerms = j.After.Sequence > j.Before.Sequence+1 && (j.Before.Content != j.After.Content || !j.Before.hasSameTakedowns(j.After))
+	}
+	if j.before.FirstPossibleVersion == 0 && j.after.FirstPossibleVersion == 0 {
+		j.startTime = j.VersionTime
 	}
 	return j, true
 }
