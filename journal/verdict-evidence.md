@@ -45,7 +45,7 @@ That alone left unknowns in 5 of about 75 histories without faults (simulated): 
 ## A wrong guess
 
 The registration log first drew its ID from the host's seeded entropy. That shifted the coordinators' later draws, and `TestRevocationSpreadsWithoutServers/idle` failed 12 of 40 runs (simulated). The suspect was the
-new rule that drops overtaken reports, but it failed 5 of 30 without that rule. With another source for the ID it failed 0 of 30, and 0.5.0 failed 1 of 30, so the test depends on which members become sentinels.
+new rule that drops overtaken reports, but it failed 5 of 30 without that rule. With another source for the ID it failed 0 of 30, and 0.5.0 failed 1 of 30, and the cause was [a second connection in the test](bugs/idle-test-members-keep-a-link.md).
 
 ## Checks
 

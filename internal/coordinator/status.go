@@ -17,6 +17,8 @@ const (
 	statusInterval = 2 * time.Second
 	// statusProgressStep is the change in Report.Progress that is sent to the observer.
 	statusProgressStep = 10
+	// maxFormerRowCount limits the statusTable.formerRows of one member.
+	maxFormerRowCount = 2
 )
 
 // Observer receives member reports. source is the address of the coordinator
@@ -37,14 +39,19 @@ type statusEntry struct {
 // statusTable keeps the last report of every member seen since the process started,
 // and numbers the changes so that each reader gets only what is new.
 type statusTable struct {
-	rows     map[identity.MemberID]statusEntry
-	revision uint64
+	rows map[identity.MemberID]statusEntry
+	// formerRows has, oldest first, the rows with a completion that their member has since forgotten, as in a wipe or a rollback.
+	formerRows map[identity.MemberID][]statusEntry
+	revision   uint64
 }
 
 // putRow sends the row again if it has changed much. isNewSession forces that, because
 // the member may have reported to another coordinator since the previous row.
 func (c *statusTable) putRow(row wire.StatusRow, reportTime time.Time, isNewSession bool) {
 	previous := c.rows[row.Member]
+	if isNewSession {
+		c.keepForgottenRow(previous, row.Report.Periods)
+	}
 	revision, heldRevision := previous.revision, previous.heldRevision
 	if before, after := coarsenRow(previous.row), coarsenRow(row); isNewSession || !reflect.DeepEqual(before, after) {
 		c.revision++
@@ -54,6 +61,25 @@ func (c *statusTable) putRow(row wire.StatusRow, reportTime time.Time, isNewSess
 		}
 	}
 	c.rows[row.Member] = statusEntry{row, reportTime, revision, heldRevision}
+}
+
+// keepForgottenRow adds previous to formerRows if the last period of one of its packs has Content, and is not in periods.
+func (c *statusTable) keepForgottenRow(previous statusEntry, periods []wire.Period) {
+	former := previous.row.Report.Periods
+	for index, held := range former {
+		isLast := index+1 == len(former) || former[index+1].Pack != held.Pack
+		if !isLast || held.Content == 0 || slices.ContainsFunc(periods, func(other wire.Period) bool { return other.ID == held.ID }) {
+			continue
+		}
+		if c.formerRows == nil {
+			c.formerRows = map[identity.MemberID][]statusEntry{}
+		}
+		kept := c.formerRows[previous.row.Member]
+		c.revision++
+		previous.row.Online, previous.revision = false, c.revision
+		c.formerRows[previous.row.Member] = append(kept[max(len(kept)+1-maxFormerRowCount, 0):], previous)
+		return
+	}
 }
 
 // selectPeriods returns the periods of the packs whose last period has Content if isHeld, and otherwise those of the other packs.
@@ -105,6 +131,13 @@ func (d *directory) takeStatusRows(revision *uint64) []wire.StatusRow {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	var rows []wire.StatusRow
+	for _, entries := range d.statusTable.formerRows {
+		for _, entry := range entries {
+			if entry.row.Report.Age = time.Since(entry.reportTime); entry.revision > *revision {
+				rows = append(rows, entry.row)
+			}
+		}
+	}
 	for _, entry := range d.statusTable.rows {
 		if entry.revision > *revision {
 			entry.row.Report.Age = time.Since(entry.reportTime)

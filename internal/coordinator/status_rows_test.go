@@ -32,3 +32,14 @@ func TestRowRepeatsNoReceiptThatItsReaderHas(t *testing.T) {
 		}
 	}
 }
+
+// The reader is not linked while the member finishes, and then returns with an older disk.
+func TestReaderGetsACompletionThatItsMemberHasForgotten(t *testing.T) {
+	d := newDirectory(match.Config{}, nil)
+	for generation, period := range []wire.Period{{ID: 1}, {ID: 2, Content: 7}, {ID: 2, Content: 7}, {ID: 3}} {
+		d.statusTable.putRow(wire.StatusRow{Member: 1, Online: true, Report: wire.Report{Generation: uint64(generation), Periods: []wire.Period{period}}}, time.Now(), true)
+	}
+	if actual := d.takeStatusRows(new(uint64)); len(actual) != 2 || actual[0].Online || actual[0].Report.Periods[0].ID != 2 || actual[1].Report.Periods[0].ID != 3 {
+		t.Errorf("actual rows %+v, expected the completion and then the newest", actual)
+	}
+}

@@ -70,6 +70,15 @@ func TestSlowClockDoesNotMakeAMemberLackATakenDownFile(t *testing.T) {
 	}
 }
 
+// A correction has added the file 0, which is taken down. The member removed the file 2 from the version before.
+func TestTakedownOfAnAddedFileKeepsAnEarlierRemoval(t *testing.T) {
+	status := takenDownStatus
+	status.FileIndexes.Omitted, status.FileIndexes.OmittedSinceCompletion = []int{2}, []int{2}
+	if actual := reportStatus(newReceiptLog(nil), status, activeTakedown).Periods; len(actual) != 1 || actual[0].Content == 0 {
+		t.Errorf("actual periods %+v, expected one with the pack", actual)
+	}
+}
+
 func TestLackIsObservedOnlyOnceTheFilesAreKnown(t *testing.T) {
 	const sequence, unobserved = 5, -1
 	listPending := func(takedownsID uint64) store.FileIndexes {

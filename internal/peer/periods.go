@@ -101,7 +101,7 @@ func (h *packHistory) updateIndexes(pack packProgress) {
 	removed := slices.DeleteFunc(slices.Clone(h.RemovedIndexes), func(index int) bool { return !files.Pending.Has(index) })
 	for _, index := range files.Omitted {
 		wasTakenDown := containsIndex(h.TakenDownIndexes, index) || containsIndex(files.TakenDown, index)
-		if pack.WasComplete || containsIndex(h.RemovedIndexes, index) || hadVersion && !wasTakenDown {
+		if pack.WasComplete || containsIndex(files.OmittedSinceCompletion, index) || containsIndex(h.RemovedIndexes, index) || hadVersion && !wasTakenDown {
 			removed = append(removed, index)
 		}
 	}

@@ -14,6 +14,8 @@ import (
 type FileIndexes struct {
 	// Omitted are the files that the member's own rules skip or remove, even if they are also taken down.
 	Omitted []int
+	// OmittedSinceCompletion has those of Omitted that the member had in an earlier, complete version.
+	OmittedSinceCompletion []int
 	// Pending are the selected files that are not intact, except the encrypted ones that have all their pieces.
 	Pending bitmap.Bitmap
 	// TakenDown has the index of each of Status.TakenDownFiles.
@@ -38,7 +40,9 @@ func (p *pack) listFileIndexes(selected *selection.Selection) FileIndexes {
 			continue
 		}
 		if indexes.Pending.Clear(index); selected.OwnPreferences[index].IsSkipped() {
-			indexes.Omitted = append(indexes.Omitted, index)
+			if indexes.Omitted = append(indexes.Omitted, index); p.changes.WasCompleted(index) {
+				indexes.OmittedSinceCompletion = append(indexes.OmittedSinceCompletion, index)
+			}
 		}
 	}
 	for _, index := range p.encryptedFiles {

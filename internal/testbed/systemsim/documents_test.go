@@ -63,11 +63,13 @@ type audience struct {
 // listener is a member that has partners, unless it is idle, but makes no swap.
 type listener struct {
 	*discovery.Service
-	number    identity.MemberID
-	machine   *simnet.Host
-	isIdle    atomic.Bool
-	partners  sync.Map // the *transport.Conn of each identity.MemberID
-	linkCount atomic.Int64
+	number   identity.MemberID
+	machine  *simnet.Host
+	isIdle   atomic.Bool
+	partners sync.Map // the *transport.Conn of each identity.MemberID
+	// connections has every *transport.Conn as a key. Two members that dial each other at once have two, of which partners has one.
+	connections sync.Map
+	linkCount   atomic.Int64
 }
 
 // runAudience calls run once the servers have started. prepare precedes that.
@@ -154,7 +156,7 @@ func (a *audience) startListeners(isIdle bool) {
 	}
 	time.Sleep(10 * time.Second)
 	for _, l := range a.listeners {
-		for _, conn := range l.partners.Range {
+		for conn := range l.connections.Range {
 			conn.(*transport.Conn).Close()
 		}
 	}
@@ -229,6 +231,7 @@ func (l *listener) serveConnection(conn *transport.Conn, content wire.ContentID,
 	link := l.Attach(conn, content, func(message wire.Message) { queue.Enqueue(message) })
 	defer link.Close()
 	l.partners.Store(conn.Remote().Member, conn)
+	l.connections.Store(conn, nil)
 	l.linkCount.Add(1)
 	defer l.linkCount.Add(-1)
 	for message, err := conn.Receive(); err == nil && !l.Catalog().IsRevoked(conn.Remote().Member); message, err = conn.Receive() {
