@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/audit"
 )
 
@@ -84,10 +85,7 @@ func TestCorrectionTransfersOnlyTheChange(t *testing.T) {
 	swarm.startMembers(swarm.Members)
 	swarm.waitForVersion(1)
 	swarm.Members[0].Process.Stop() // It learns of the correction after a restart.
-	var fetchedCounts []int
-	for _, member := range swarm.Members {
-		fetchedCounts = append(fetchedCounts, swarm.countFetchedPieces(member))
-	}
+	firstContent := swarm.Operator.Catalog().Manifest.ContentID()
 
 	source, err := os.OpenRoot(swarm.sourceDirectory)
 	requireNoError(t, err)
@@ -100,9 +98,15 @@ func TestCorrectionTransfersOnlyTheChange(t *testing.T) {
 	swarm.startMembers(swarm.Members[:1])
 	swarm.waitForVersion(2)
 
-	for index, member := range swarm.Members {
+	for _, member := range swarm.Members {
 		const maxPieceCount = 33 // a tenth of the pack
-		if actual := swarm.countFetchedPieces(member) - fetchedCounts[index]; actual > maxPieceCount {
+		actual := 0              // It omits the open swaps of version 1 that a stall has left, which a pair settles when it next meets.
+		requireNoError(t, trace.ReadDirectory(audit.MemberDirectory(swarm.TraceDirectory(), member.ID), func(event trace.Event) {
+			if event.Content != firstContent && (event.Kind == trace.PieceReceived || event.Kind == trace.PieceGranted) {
+				actual++
+			}
+		}))
+		if actual > maxPieceCount {
 			t.Errorf("member %d fetched %d pieces for the correction, expected at most %d", member.ID, actual, maxPieceCount)
 		}
 	}

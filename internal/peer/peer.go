@@ -136,6 +136,7 @@ type Peer struct {
 
 	packsChanged     wait.Signal
 	statusChanged    wait.Signal
+	settlementDue    wait.Signal // for settleOpenSwaps
 	loadChanged      wait.Signal // for TuneRuntime
 	isPausedByMember atomic.Bool
 	onlineHours      atomic.Pointer[completion.Hours]
@@ -164,6 +165,7 @@ func New(config Config) (*Peer, error) {
 		config:        config,
 		packsChanged:  wait.NewSignal(),
 		statusChanged: wait.NewSignal(),
+		settlementDue: wait.NewSignal(),
 		loadChanged:   wait.NewSignal(),
 		openPermit:    make(chan struct{}, 1),
 		observePermit: make(chan struct{}, 1),
@@ -316,6 +318,7 @@ func (p *Peer) Run(ctx context.Context) error {
 	services.Go(func() { stopDownload(p.viewer.Run(serviceContext)) })
 	services.Go(func() { p.recordHistory(serviceContext) })
 	services.Go(func() { p.acceptPartners(serviceContext) })
+	services.Go(func() { p.settleOpenSwaps(serviceContext) })
 	services.Go(func() { p.publishStatus(serviceContext, stopDownload) })
 
 	stopUpdater := wait.StartTask(downloadContext, p.updater.Run)

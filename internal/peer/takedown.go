@@ -57,6 +57,9 @@ func (p *Peer) checkTakedowns(current *catalog.Catalog, timer *time.Timer) {
 	}
 	timer.Reset(takedownInterval)
 	p.purgeFragments(current)
+	if p.CachedStatus().IsTakedownPending && time.Since(state.purgeStart) < purge.SettlementTimeout && !p.isPausedByMember.Load() {
+		p.settlementDue.Notify()
+	}
 	released := p.getReleasedKeys()
 	if !state.isApplied || state.keyCount != released.Len() || !isSameDueSet(state.saved[len(state.saved)-1], current.Takedowns, p.config.Host.WallTime()) {
 		p.saveTakedowns(current, timer)

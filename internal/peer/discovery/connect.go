@@ -49,6 +49,22 @@ func (s *Service) Connect(ctx context.Context, content wire.ContentID, skip func
 	}
 }
 
+// ConnectMember makes one attempt to connect to a member of the address book. It starts no port search.
+func (s *Service) ConnectMember(ctx context.Context, member identity.MemberID) (*transport.Conn, error) {
+	var contact wire.Contact
+	s.mutex.Lock()
+	entry := s.book.entries[member]
+	if entry != nil {
+		contact = entry.contact
+	}
+	s.mutex.Unlock()
+	if entry == nil || s.config.Endpoint.Route().NeedsPortSearch(contact.Route) {
+		return nil, errors.New("the address book has no direct route to the member")
+	}
+	s.waitForFreeEntries(ctx)
+	return s.connectCandidate(ctx, contact)
+}
+
 // waitForFreeEntries returns when the limit of router entries allows a dial, or ctx has ended.
 func (s *Service) waitForFreeEntries(ctx context.Context) {
 	for {

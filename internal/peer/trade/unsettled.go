@@ -1,6 +1,7 @@
 package trade
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"time"
@@ -52,6 +53,39 @@ func (e *Engine) FindOpenSwaps(content wire.ContentID) (open OpenSwaps) {
 		}
 	}
 	return open
+}
+
+// Creditor is a partner that has not acknowledged a piece of Content.
+type Creditor struct {
+	Member  identity.MemberID
+	Content wire.ContentID
+}
+
+// ListCreditors returns those without a session whose oldest unacknowledged piece is of a swarm of this engine.
+func (e *Engine) ListCreditors() (creditors []Creditor) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, member := range slices.Sorted(maps.Keys(e.unsettledMembers)) {
+		account, _ := swap.DecodeAccount(e.config.Ledger.Get(member)) // A damaged record has no swap.
+		if owed := account.Unacknowledged(); len(owed) > 0 && e.swarms[owed[0].Content] != nil && e.sessions[member] == nil && !e.isRevoked(member) {
+			creditors = append(creditors, Creditor{member, owed[0].Content})
+		}
+	}
+	return creditors
+}
+
+// SettleSwaps is Serve for a connection that this peer has opened to a Creditor.
+func (e *Engine) SettleSwaps(ctx context.Context, conn Conn, content wire.ContentID) {
+	s := e.newSession(conn)
+	s.run(ctx, func() error {
+		e.mutex.Lock()
+		swarm, err := e.findSwarmLocked(content)
+		e.mutex.Unlock()
+		if err != nil {
+			return err
+		}
+		return s.initiateHandshake(swarm)
+	})
 }
 
 // deferOutstandingLocked reports the pieces that the partner of account has yet to deliver.
