@@ -57,7 +57,7 @@ func (p *Peer) checkTakedowns(current *catalog.Catalog, timer *time.Timer) {
 	}
 	timer.Reset(takedownInterval)
 	p.purgeFragments(current)
-	if p.CachedStatus().IsTakedownPending && time.Since(state.purgeStart) < purge.SettlementTimeout && !p.isPausedByMember.Load() {
+	if time.Since(state.purgeStart) < purge.SettlementTimeout && !p.isPausedByMember.Load() && !p.hasAppliedDueTakedowns(current) {
 		p.settlementDue.Notify()
 	}
 	released := p.getReleasedKeys()
