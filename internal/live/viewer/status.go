@@ -11,6 +11,13 @@ import (
 
 const megabitsPerByte = 8e-6
 
+// blockedByPackMessage applies for blockedByPackLifetime after the viewer had to refuse a partner for an open swap of a pack.
+const (
+	blockedByPackLifetime = time.Minute
+	blockedByPackMessage  = "This device cannot trade with its partners, because it still owes them pieces of a download whose files it cannot read. " +
+		"If those are on an external drive, connect that drive."
+)
+
 // State is what the viewer is doing.
 type State string
 
@@ -110,6 +117,8 @@ func (s *session) describeStateLocked() (State, string) {
 	counts := s.viewer.tally.Counts()
 	hasCounted := counts.OnTimeCount+counts.MissedCount > 0
 	downloadRate, isDownloadTooSlow := s.measureSlowDownloadLocked()
+	isBlocked := time.Since(s.viewer.config.Engine.GetBlockedStreamTime()) < blockedByPackLifetime
+	isPlaying := s.hasOutcome && !s.hasMissedLast || !s.hasOutcome && s.playout.IsIdle()
 	switch {
 	case !s.hasJoinedLocked() && s.outbox == nil:
 		return StateWaiting, "Connecting to the operator's server."
@@ -122,9 +131,8 @@ func (s *session) describeStateLocked() (State, string) {
 		return StateInterrupted, "The broadcast has been interrupted. Playback resumes if the broadcaster returns."
 	case s.viewer.hasSpoolFailed.Load():
 		return StateInterrupted, "The stream cannot be written to this device's disk. Free some space on it."
-	case s.isBlockedByPackLocked():
-		return StateInterrupted, "This device cannot trade with its partners, because it still owes them pieces of a download whose files it cannot read. " +
-			"If those are on an external drive, connect that drive."
+	case isBlocked && !isPlaying:
+		return StateInterrupted, blockedByPackMessage
 	case !hasCounted && s.playout.IsIdle():
 		return StateWaiting, "The stream has not started. It will play as soon as it does."
 	case !s.hasOutcome && !s.playout.IsIdle():
@@ -148,16 +156,11 @@ func (s *session) describeStateLocked() (State, string) {
 		return StateInterrupted, "The broadcaster is sending no picture at the moment. Playback resumes by itself."
 	case s.hasMissedLast:
 		return StateInterrupted, "A part of the stream did not arrive in time and was skipped."
+	case isBlocked && counts.MissedCount > 0: // The remaining partners supply only some segments.
+		return StatePlaying, blockedByPackMessage
 	case s.playedRendition+1 < stream.RenditionCount():
 		return StatePlaying, "The picture quality is reduced, to suit this device's connection."
 	default:
 		return StatePlaying, ""
 	}
-}
-
-// isBlockedByPackLocked reports whether the viewer does not play, and has lately had to refuse a partner for an open swap of a pack.
-func (s *session) isBlockedByPackLocked() bool {
-	const causeLifetime = time.Minute
-	isPlaying := s.hasOutcome && !s.hasMissedLast || !s.hasOutcome && s.playout.IsIdle()
-	return !isPlaying && time.Since(s.viewer.config.Engine.GetBlockedStreamTime()) < causeLifetime
 }

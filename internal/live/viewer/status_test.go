@@ -3,6 +3,7 @@ package viewer
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"pollen/internal/live"
 	"pollen/internal/live/policy"
@@ -123,5 +124,25 @@ func TestViewerWithoutASuppliedPartnerIsNotToldThatItIsSlow(t *testing.T) {
 		if status := v.Status(); status.State != StateInterrupted || !strings.Contains(status.Message, "no partner") {
 			t.Errorf("partners with %d pieces: status %+v, expected a lack of partners", pieceCount, status)
 		}
+	}
+}
+
+// blockingEngine has just refused a partner for an open swap of a pack.
+type blockingEngine struct{ idleEngine }
+
+func (blockingEngine) GetBlockedStreamTime() time.Time { return time.Now() }
+
+func TestViewerThatPlaysOnlySomeSegmentsStillNamesItsAbsentDrive(t *testing.T) {
+	v := playFirstSegment(t)
+	v.config.Engine = blockingEngine{}
+	if status := v.Status(); status.Message != "" {
+		t.Errorf("status %+v, expected no message before a miss", status)
+	}
+	v.session.queueArrival(live.Holding{Header: v.signSegment(101, 0).Header, Indexes: []int{0}})
+	v.runFor(v.stream.Deadline)
+	v.deliverSegment(102, v.now)
+	v.checkCounts(2, 1)
+	if status := v.Status(); status.State != StatePlaying || !strings.Contains(status.Message, "drive") {
+		t.Errorf("status %+v, expected a playing viewer that names the drive", status)
 	}
 }
