@@ -20,6 +20,7 @@ The other two verdicts rest on reading. The table of weaker changes says where a
 | `hadTimeToReport`: 2 s for a position to reach a coordinator | The position interval, 95 s (30352520), and then 62 s | [A large audience cannot pay for 2 s](position-interval.md) | Weaker. The argument holds, but these members report every 19 s. The check now allows their report interval and 2 s. A mutation that sends no position with a report passed four histories with either limit, and the tests of `discovery`. The new `TestEachReportOfALargeAudienceCarriesThePosition` catches it |
 | `TestCommandsAreLinearizableWhileTheBucketFails`: consecutive member numbers | Any unused number | Each machine has its own range | Weaker. A number that a failed or repeated command issued to nobody no longer showed. The catalog must now have one number for each invited address. No mutation was run |
 | `expectAllFilesExcept`: every absent file is "skipped" | "Taken down" if the store's status says so | `verify` names taken-down files | Weaker. The expectation came from the code under test. It now comes from the stored takedowns. No mutation was run |
+| `TestCorrectionTransfersOnlyTheChange` counts every piece after the first version | Only pieces of later versions | Open swaps of version 1 can be settled late | Weaker. A member could fetch version 1 again. It now omits only the swaps that had begun before. No mutation was run |
 
 ## As strict
 
@@ -74,6 +75,7 @@ The other two verdicts rest on reading. The table of weaker changes says where a
 | `startIdleMember` reads the machine's uptime | The simulated clock's | A confirmation expires | Mechanical |
 | A killed simulated server can still rename its markers | It cannot | A killed process does nothing | Mechanical |
 | Both sides of a stalled test session time out at once | Only one does, in a test that is new since 0.5.0 | Either could close first | Mechanical |
+| An idle audience closes one connection for each partner | All of them | Two members can dial each other at once | Mechanical |
 
 ## Found on the way
 

@@ -5,7 +5,9 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/audit"
@@ -79,13 +81,23 @@ func TestRevocationReachesRunningSwarm(t *testing.T) {
 	swarm.waitForVersion(1)
 }
 
+// swapKey is the same in the traces of both members of a swap.
+type swapKey struct {
+	lowerMember, higherMember identity.MemberID
+	sequence                  uint64
+}
+
+func newSwapKey(member identity.MemberID, event trace.Event) swapKey {
+	return swapKey{min(member, event.Partner), max(member, event.Partner), event.Sequence}
+}
+
 func TestCorrectionTransfersOnlyTheChange(t *testing.T) {
 	t.Parallel()
 	swarm := startTestSwarm(t, 6e6, 3)
 	swarm.startMembers(swarm.Members)
 	swarm.waitForVersion(1)
 	swarm.Members[0].Process.Stop() // It learns of the correction after a restart.
-	firstContent := swarm.Operator.Catalog().Manifest.ContentID()
+	stopTime := time.Now().UnixNano()
 
 	source, err := os.OpenRoot(swarm.sourceDirectory)
 	requireNoError(t, err)
@@ -98,11 +110,20 @@ func TestCorrectionTransfersOnlyTheChange(t *testing.T) {
 	swarm.startMembers(swarm.Members[:1])
 	swarm.waitForVersion(2)
 
+	isEarlier := map[swapKey]bool{} // A stall can leave such a swap open, and the pair settles it when it next meets.
+	for _, member := range swarm.Members {
+		requireNoError(t, trace.ReadDirectory(audit.MemberDirectory(swarm.TraceDirectory(), member.ID), func(event trace.Event) {
+			if event.Time <= stopTime {
+				isEarlier[newSwapKey(member.ID, event)] = true
+			}
+		}))
+	}
 	for _, member := range swarm.Members {
 		const maxPieceCount = 33 // a tenth of the pack
-		actual := 0              // It omits the open swaps of version 1 that a stall has left, which a pair settles when it next meets.
+		actual := 0
 		requireNoError(t, trace.ReadDirectory(audit.MemberDirectory(swarm.TraceDirectory(), member.ID), func(event trace.Event) {
-			if event.Content != firstContent && (event.Kind == trace.PieceReceived || event.Kind == trace.PieceGranted) {
+			isNewSwap := event.Kind == trace.PieceReceived && !isEarlier[newSwapKey(member.ID, event)]
+			if isNewSwap || event.Kind == trace.PieceGranted && event.Time > stopTime {
 				actual++
 			}
 		}))
