@@ -41,3 +41,18 @@ func TestServeWithABudgetInCopiesAnswersWithoutAPack(t *testing.T) {
 		})
 	}
 }
+
+// See journal/bugs/first-backup-cannot-serve.md.
+func TestKnownIssueBudgetInCopiesAllowsOneMegabytePerSecondWithoutAPack(t *testing.T) {
+	t.Parallel()
+	f := &fixture{T: t}
+	addresses, err := freeport.FindLoopbackAddresses(2)
+	f.checkError(err)
+	f.directory, err = operator.Init(t.TempDir(), operator.InitOptions{Budget: "1copy/h", Coordinators: addresses[:1], Origins: addresses[1:]})
+	f.checkError(err)
+	process, _ := f.startServe()
+	f.waitForAnswers(process, 2)
+	if signed, actual := f.directory.Catalog().Budget, process.limiter.Portion().Budget; signed != 0 || actual != 1e6 {
+		t.Errorf("a signed budget of %d B/s allows %d B/s; remove this test and its line in README.md", signed, actual)
+	}
+}

@@ -6,3 +6,4 @@
 - **Fix.** The server runs, and reports that no pack is published. Its budget applies once a command, a server or a member brings a catalog with a pack.
 - **Cost.** Until then each server may send 1 MB/s, even if the lost budget was lower.
 - **Test.** `TestServeWithABudgetInCopiesAnswersWithoutAPack`
+- **Still open.** That cost exceeds the signed budget of zero: `TestKnownIssueBudgetInCopiesAllowsOneMegabytePerSecondWithoutAPack`. A budget or flag of zero is refused, so only a budget in copies has it. Sending nothing would bring back this bug, which is worse.

@@ -7,3 +7,5 @@
 - **Cost.** While the first server's machine is dead, a start is confirmed 8 s later.
 - **Limit.** A coordinator needs up to one poll and its timeout, 25 s, to notice. `publish` cannot reach it either.
 - **Test.** `TestCoordinatorThatIsCutOffConfirmsOnlyIfTheFirstOriginIsSilent`
+- **Still open.** That limit breaks the promise that "complete" is true. In the simulation a member exits with version 1 straight after the correction, and does not 40 s later: `TestKnownIssueCoordinatorThatWasJustCutOffConfirmsAReplacedVersion`.
+  No fix was tried. A shorter timeout only narrows the window. Closing it needs an answer of the first origin that is newer than the registration, which delays every start and costs budget.

@@ -7,3 +7,5 @@
 - **Cost.** After a reboot and a recovery, a raise can need a new total.
 - **Limit.** A raise that was also undone within the period leaves no trace. The rule compares the clocks of the operator and the server.
 - **Tests.** `TestDowntimeCountsAtABudgetThatWasRaisedDuringIt`, `TestCatalogHasTheTimeOfARaiseOfTheBudgetUnderATotal`
+- **Still open.** In the simulation a restored `serve` counts under half of what it has sent, and carries on: `TestKnownIssueRestoredImageMissesARaiseOfTheBudgetThatWasUndone`. It stops if the budget stays raised, or if the lease of a separate coordinator reveals the restore.
+  No fix was tried. The signed catalog would need the highest former budget and the time at which it ended, also across merges and recoveries.

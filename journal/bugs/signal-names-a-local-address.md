@@ -29,3 +29,5 @@ until that route has failed. `TestOnePartnerCannotChangeWhatAnotherHasNamed`
 
 **Tests.** `TestNoClaimDirectsAMemberIntoItsOwnNetwork` replaces the expected failure `TestKnownIssueSignalMakesAMemberDialALocalService`, whose nodes were all on loopback, where such an address is legitimate.
 `TestMemberDialsANeighbourThatTheCoordinatorSeesBehindItsRouter` is its control.
+
+**Still open.** `TestKnownIssueStrangerBehindTheSameNATDirectsAMemberToAPrivateAddress` shows what remains. It has the input of that control, because a coordinator cannot tell a stranger from a neighbour. No fix was tried: a member would have to find its neighbours on the local network.

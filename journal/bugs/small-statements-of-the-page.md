@@ -9,3 +9,5 @@ A model that used the pages of 0.5.0 in Chromium, and wrote none of the code, fo
 **Test:** `TestPageReadsSettingsAsMembersTypeThem`, `TestPageShowsACodeForOtherDevices`, `TestSmallFilmWhoseOriginalIsReadyIsListedAsReplaced`, `TestOpenChooserFollowsTheDownloadAndKeepsItsSelection`.
 
 **Cost:** None.
+
+**Still open:** `TestKnownIssueRemovedFileLeavesItsEmptyDirectory`. No fix was tried. The store creates every directory of the table before it finishes files, so deleting one at the removal is not enough.

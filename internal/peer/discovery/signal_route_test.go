@@ -140,3 +140,11 @@ func TestConnectionProvesThePartnersLocalAddress(t *testing.T) {
 		}
 	}
 }
+
+// See journal/bugs/signal-names-a-local-address.md. The sender shares only the target's public address, and does not have the local one that it states.
+func TestKnownIssueStrangerBehindTheSameNATDirectsAMemberToAPrivateAddress(t *testing.T) {
+	claim := func(s claimScenario, route wire.Route) { s.signalThroughCoordinator(s.targetMachine, route) }
+	if countInnerBytes(t, claim) == 0 {
+		t.Errorf("nothing was sent to %s; remove this test and its line in README.md", innerService)
+	}
+}

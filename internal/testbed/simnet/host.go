@@ -55,6 +55,8 @@ type Host struct {
 
 	isOffline, isPoweredOff, isSuspended, isPartitioned bool
 
+	blockedReceiver *Host
+
 	queueEmptyTime    time.Duration
 	lastExitTime      time.Duration // when the latest packet leaves the link
 	packetsUntilLoss  int
@@ -145,6 +147,11 @@ func (h *Host) SetSuspended(isSuspended bool) {
 // keeps the local address. Without NAT, existing TCP connections become silent.
 func (h *Host) ChangeAddress() { h.network.runWithMutex(h.assignAddress) }
 
+// BlockReceiver drops the host's packets to receiver, which replaces the previous one and may be nil.
+func (h *Host) BlockReceiver(receiver *Host) {
+	h.network.runWithMutex(func() { h.blockedReceiver = receiver })
+}
+
 func (h *Host) assignAddress() {
 	n := h.network
 	delete(n.hostsByAddress, h.publicAddress)
@@ -198,7 +205,7 @@ func (h *Host) sendPacket(sent *packet) {
 		sent.source = netip.AddrPortFrom(h.publicAddress, h.router.translateOutbound(now, flow{sent.isTCP, sent.source.Port(), sent.target}))
 	}
 	exitTime, isDelivered := h.enqueuePackets(now, sent.packetCount, wireBytes)
-	if receiver := h.network.hostsByAddress[sent.target.Addr()]; isDelivered && receiver != nil && receiver.isPartitioned == h.isPartitioned {
+	if receiver := h.network.hostsByAddress[sent.target.Addr()]; isDelivered && receiver != nil && receiver != h.blockedReceiver && receiver.isPartitioned == h.isPartitioned {
 		sent.arrival.run = func() { receiver.receivePacket(sent) }
 		h.network.scheduleEvent(&sent.arrival, exitTime-now+receiver.config.Link.Delay)
 	}

@@ -1,0 +1,88 @@
+package systemsim
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// runWithSeparateServers starts the servers of plan, which have only their keys, and stops every process after run.
+func runWithSeparateServers(t *testing.T, plan Plan, run func(*testing.T, *swarm)) {
+	t.Parallel()
+	directory := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		s, err := newSwarm(plan, directory, newLogger(t))
+		if err == nil {
+			err = s.separateServers()
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, m := range s.servers {
+			m.startProcess()
+		}
+		time.Sleep(time.Second)
+		s.beginCommand()()
+		time.Sleep(10 * time.Second)
+		run(t, s)
+		for _, m := range slices.Backward(s.machines) {
+			m.stopProcess()
+		}
+		s.network.Close()
+	})
+}
+
+// See journal/bugs/partitioned-coordinator-confirms-old-version.md.
+func TestKnownIssueCoordinatorThatWasJustCutOffConfirmsAReplacedVersion(t *testing.T) {
+	plan := buildOutagePlan(1)
+	plan.PackSize, plan.EqualSizeFileCount, plan.Members[0].ExitsOnComplete = 16<<10, 0, true
+	runWithSeparateServers(t, plan, func(t *testing.T, s *swarm) {
+		origin, coordinator, m := s.servers[0].network, s.servers[1].network, s.members[0]
+		m.startProcess()
+		if !m.awaitExit(time.Minute) {
+			t.Error("the member has not completed version 1")
+			return
+		}
+		origin.BlockReceiver(coordinator)
+		s.operatorHost.BlockReceiver(coordinator)
+		s.publishVersion("", fileSet{"film": []byte("corrected")})
+		m.startProcess()
+		hasExited := m.awaitExit(time.Minute)
+		if status := m.status.Load(); !hasExited || !status.IsComplete() || status.Version != 1 || len(s.listVersions()) != 2 {
+			t.Error("the member has not exited with version 1 of 2; remove this test and its line in README.md")
+		}
+	})
+}
+
+// See journal/bugs/restored-image-ignores-raised-budget.md.
+func TestKnownIssueRestoredImageMissesARaiseOfTheBudgetThatWasUndone(t *testing.T) {
+	plan := buildOutagePlan(1)
+	plan.Budget, plan.PackSize, plan.PieceSize, plan.EqualSizeFileCount = 10e3, 4<<20, 32<<10, 0
+	plan.SharesFirstServer = true // The lease of a separate coordinator would reveal the restore.
+	runWithSeparateServers(t, plan, func(t *testing.T, s *swarm) {
+		origin := s.servers[0]
+		applySetting := func(key, value string) {
+			s.applySettings(map[string]any{key: value}, s.operator.Apply)
+			time.Sleep(15 * time.Second)
+		}
+		applySetting("egress_limit", "20MB")
+		image := origin.disk.Clone()
+		applySetting("budget", "1MB/s")
+		s.members[0].startProcess()
+		time.Sleep(20 * time.Second)
+		s.members[0].stopProcess()
+		applySetting("budget", "10kB/s")
+		origin.stopProcess()
+		origin.attachDisk(image)
+		origin.bootSystem()
+		origin.startProcess()
+		time.Sleep(15 * time.Second)
+		s.beginCommand()()
+		time.Sleep(15 * time.Second)
+		status := origin.running.Load().Status().Egress
+		if sentBytes := origin.network.SentBytes(); status.StopCause != nil || status.SentBytes > sentBytes/2 {
+			t.Errorf("the origin counts %d of %d bytes, with the stop cause %v; remove this test and its line in README.md", status.SentBytes, sentBytes, status.StopCause)
+		}
+	})
+}
