@@ -85,8 +85,9 @@ func newVerdictModel(t *testing.T, clockOffset time.Duration, deadlineStep int) 
 				Published: header.Published, Deadline: header.Deadline, Catalog: m.signed, Log: &state.State{Catalog: m.signed}, HasOtherOrigin: true,
 			}
 		},
-		FindFirstPublished: func(job *dashboard.Job) time.Time { return job.Published },
-		FindSequenceBound:  func(time.Duration) (uint64, bool) { return m.signed.Sequence, true },
+		FindFirstPublished:  func(job *dashboard.Job) time.Time { return job.Published },
+		FindSequenceBound:   func(time.Duration) (uint64, bool) { return m.signed.Sequence, true },
+		FindLastCurrentTime: func(uint64) (time.Duration, bool) { return m.LocalTime(), true },
 		FindRequirement: func(_ uint64, takenDown []manifest.Digest) (*packhistory.Requirement, error) {
 			header := m.pack.Manifest
 			return &packhistory.Requirement{

@@ -52,3 +52,8 @@ func (p *Process) MayLackCatalog() bool {
 	_, isKnown := p.FindSequenceBound(0)
 	return !isKnown
 }
+
+// FindLastCurrentTime is catalogsync.Replica.FindLastCurrentTime.
+func (p *Process) FindLastCurrentTime(sequence uint64) (localTime time.Duration, isKnown bool) {
+	return p.replica.FindLastCurrentTime(sequence)
+}

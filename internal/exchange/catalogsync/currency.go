@@ -119,6 +119,18 @@ func (r *Replica) FindSequenceBound(localTime time.Duration) (sequence uint64, i
 	return 0, false
 }
 
+// FindLastCurrentTime returns the latest Host.LocalTime until which no server is known to have had a catalog above sequence.
+func (r *Replica) FindLastCurrentTime(sequence uint64) (localTime time.Duration, isKnown bool) {
+	r.currency.mutex.Lock()
+	defer r.currency.mutex.Unlock()
+	for _, confirmed := range r.currency.confirmations {
+		if confirmed.sequence <= sequence {
+			localTime, isKnown = max(localTime, confirmed.localTime), true
+		}
+	}
+	return localTime, isKnown
+}
+
 // waitForPoll returns true after interval or a request of FindSequenceBound, and false once ctx is done.
 func (r *Replica) waitForPoll(ctx context.Context, interval time.Duration) bool {
 	select {

@@ -39,6 +39,9 @@ func TestSequenceBoundNeedsEveryServerOrTheStorage(t *testing.T) {
 	expectBound(30, 1)
 	expectBound(31, 2)
 	expectBound(41, 0)
+	if actual, isKnown := r.FindLastCurrentTime(1); actual != 30 || !isKnown {
+		t.Errorf("actual last time %v of sequence 1, expected 30ns", actual)
+	}
 	r.RecordCurrent(50, 3)
 	expectBound(41, 3)
 	for _, askTime := range []time.Duration{minInterval, time.Hour} { // The second follows polls without any response.

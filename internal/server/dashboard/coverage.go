@@ -157,11 +157,12 @@ func (c *coverage) followCoordinators(addresses []string, listingTime, now int64
 	}
 }
 
-// listGaps adds to Gaps the time in which each coordinator has been listed since its last page.
+// listGaps adds to Gaps the time in which each coordinator has been listed since its last page. One that was linked
+// until its removal stops before its next page, which counts like a restart.
 func (c *coverage) listGaps() timeRanges {
 	gaps := slices.Clone(c.Gaps)
 	for _, source := range c.Sources {
-		if end := cmp.Or(source.RemovalTime, math.MaxInt64); source.Time < end {
+		if end := cmp.Or(source.RemovalTime, math.MaxInt64); source.Time < end && (source.IsUnheard || end-source.Time > maxRestartSeconds) {
 			gaps = append(gaps, timeRange{Start: source.Time, End: end})
 		}
 	}

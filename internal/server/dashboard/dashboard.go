@@ -49,6 +49,8 @@ type Config struct {
 	StatePath, FormerStatePath string
 	// FindSequenceBound is server.Process.FindSequenceBound.
 	FindSequenceBound func(localTime time.Duration) (sequence uint64, isKnown bool)
+	// FindLastCurrentTime is server.Process.FindLastCurrentTime.
+	FindLastCurrentTime func(sequence uint64) (localTime time.Duration, isKnown bool)
 	// FindRequirement is packhistory.FindRequirement.
 	FindRequirement func(version uint64, takenDown []manifest.Digest) (*packhistory.Requirement, error)
 	// OperatorKey verifies the receipts.

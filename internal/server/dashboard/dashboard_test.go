@@ -88,13 +88,14 @@ func (f *fixture) openDashboard(t testing.TB, statePath string) {
 	t.Helper()
 	f.isLinked = map[string]bool{}
 	f.Dashboard = New(Config{
-		StatePath:         statePath,
-		GetJob:            f.selectJob,
-		AdoptEgressCount:  func(byteCount int64) { f.job.EgressBytes = byteCount },
-		LoadPeople:        func() (People, error) { return NewPeople(f.roster, f.names), nil },
-		LoadAudience:      func(*Job) []scenario.Member { return f.audience },
-		Host:              host.Host{Clock: f, BootID: f.bootID},
-		FindSequenceBound: func(time.Duration) (uint64, bool) { return f.job.Catalog.Sequence, !f.isCutOff },
+		StatePath:           statePath,
+		GetJob:              f.selectJob,
+		AdoptEgressCount:    func(byteCount int64) { f.job.EgressBytes = byteCount },
+		LoadPeople:          func() (People, error) { return NewPeople(f.roster, f.names), nil },
+		LoadAudience:        func(*Job) []scenario.Member { return f.audience },
+		Host:                host.Host{Clock: f, BootID: f.bootID},
+		FindSequenceBound:   func(time.Duration) (uint64, bool) { return f.job.Catalog.Sequence, !f.isCutOff },
+		FindLastCurrentTime: func(uint64) (time.Duration, bool) { return f.LocalTime(), !f.isCutOff },
 		FindRequirement: func(uint64, []manifest.Digest) (*packhistory.Requirement, error) {
 			return stdcmp.Or(f.requirement, &packhistory.Requirement{Bytes: f.job.PackBytes}), nil
 		},

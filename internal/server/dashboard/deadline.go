@@ -74,6 +74,8 @@ type deadlineRecord struct {
 
 	// latest is that of the current catalog.
 	latest *deadlineTerms
+	// latestTime is a Unix time at which no server had the version of latest yet, or 0.
+	latestTime int64
 }
 
 // followClock applies r.latest, which was read at the Unix millisecond now. The previous reading was at previous, which is 0 if there was none.
@@ -89,7 +91,7 @@ func (r *deadlineRecord) followClock(previous, now int64, findBound func() (sequ
 	isDue := now >= deadlineMilli
 	if !isDue || previous < deadlineMilli && now-deadlineMilli <= maxReadingDelay.Milliseconds() {
 		if r.Before == nil || r.Before.Content != r.latest.Content {
-			r.VersionTime, r.UncertainTimes = min(previous, now)/1000, nil
+			r.VersionTime, r.UncertainTimes = min(cmp.Or(r.latestTime, r.VersionTime), now/1000), nil
 		}
 		r.Before, r.After, r.WitnessedSequence = r.latest, nil, 0
 	}
@@ -186,10 +188,23 @@ func (d *Dashboard) listJobs(next Job) []Job {
 	return slices.DeleteFunc(jobs, func(job Job) bool { return job.Version == 0 })
 }
 
+// findLastCurrentTimeLocked returns the Unix time until which d.catalog is known to have been the newest, or 0. A catalog may arrive long after its signing.
+func (d *Dashboard) findLastCurrentTimeLocked() int64 {
+	if d.catalog == nil {
+		return 0
+	}
+	localTime, isKnown := d.config.FindLastCurrentTime(d.catalog.Sequence)
+	return int64(countIf(isKnown)) * (d.state.Clock.Milli - (d.state.Clock.Uptime - localTime).Milliseconds()) / 1000
+}
+
 func (d *Dashboard) applyCatalogLocked(next Job) {
 	listingTime := int64(0) // A coordinator that is new in this catalog has served nobody before a deadline with earlier terms.
+	currentTime := d.findLastCurrentTimeLocked()
 	for _, job := range d.listJobs(next) {
 		record := cmp.Or(d.state.Deadlines[job.Pack.Key], &deadlineRecord{})
+		if record.latest == nil || record.latest.Content != job.Content {
+			record.latestTime = currentTime
+		}
 		record.latest, d.state.Deadlines[job.Pack.Key] = describeTerms(&job, cmp.Or(record.latest, record.getLastTerms())), record
 		if record.After != nil && record.After.Sequence < next.Catalog.Sequence {
 			listingTime = max(listingTime, record.Deadline+1)

@@ -162,7 +162,25 @@ func TestOutcomeNeedsEvidence(t *testing.T) {
 			f.runUntil(5)
 			f.listCoordinators(firstSource, secondSource, thirdSource)
 		}},
-		"never joins, and a linked coordinator is removed": {OutcomeLate, func(_ *testing.T, f *fixture) { f.listCoordinators(firstSource) }},
+		"never joins, and a linked coordinator is removed": {OutcomeLate, func(t *testing.T, f *fixture) {
+			f.now = f.now.Add(2 * time.Second)
+			f.listCoordinators(firstSource)
+			for f.now.Before(f.job.Deadline.Add(100 * time.Second)) {
+				f.now = f.now.Add(time.Second)
+				f.applyRows(firstSource)
+			}
+			if actual := f.Summarize().UnknownCount; actual != 0 {
+				t.Errorf("actual %d unknown without a further page of the removed coordinator, expected none", actual)
+			}
+		}},
+		"may have finished a version that a wiped server gets late": {OutcomeUnknown, func(t *testing.T, f *fixture) {
+			f.loseDashboard(t)
+			f.isCutOff = true
+			f.runUntil(-900)
+			f.publishCorrection(0)
+			f.runUntil(-899)
+			f.isCutOff = false
+		}},
 
 		"finishes with a revoked invitation": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
 			f.reportPack(1, false, staysOnline)

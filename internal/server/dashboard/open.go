@@ -35,7 +35,8 @@ const stateFileName = "dashboard"
 func Open(directory *operator.Directory, process *server.Process, machine host.Host, logger *slog.Logger) *Dashboard {
 	prices := &priceCache{directory: directory, config: directory.Config}
 	return New(Config{
-		FindSequenceBound: process.FindSequenceBound,
+		FindSequenceBound:   process.FindSequenceBound,
+		FindLastCurrentTime: process.FindLastCurrentTime,
 		FindRequirement: func(version uint64, takenDown []manifest.Digest) (*packhistory.Requirement, error) {
 			return packhistory.FindRequirement(directory, version, takenDown)
 		},
