@@ -164,7 +164,7 @@ func (l *Library) locateFile(file File) (found location, err error) {
 			found = candidate
 			break
 		}
-		if candidate, exists := index.findVersion(pack, file.Version); exists && found.selection == nil && (!pack.IsStandIn || candidate.isWhole()) {
+		if candidate, exists := index.findVersion(pack, file.Version); exists && found.selection == nil && (!pack.IsStandIn || candidate.isWhole() || member.IsTakenDown(candidate.getEntry())) {
 			found = candidate
 		}
 	}

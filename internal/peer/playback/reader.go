@@ -32,6 +32,8 @@ type Reader struct {
 	bufferingStart time.Time
 	isBuffered     bool
 	hasHeader      bool // The first piece was held at Open.
+	// faultStart is the time since which a stand-in has failed to read the piece at offset, or zero.
+	faultStart time.Time
 }
 
 // Open returns a reader whose calls fail once ctx is done. Without file.Version it takes the current
@@ -45,6 +47,11 @@ func (l *Library) Open(ctx context.Context, file File) (*Reader, error) {
 	if err == nil {
 		reader.hasHeader = found.pack.Store.Held().Has(found.findPiece(0))
 		reader.position, err = l.openPosition(found.File)
+	}
+	if err == nil && found.pack.IsStandIn && found.Size > 0 { // A deleted file must fail before a response begins.
+		if _, err = reader.Read(nil); err != nil {
+			err = errors.Join(err, reader.Close())
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open %q: %w", file.Path, err)
@@ -118,8 +125,15 @@ func (r *Reader) loadContents() (isLoaded bool, err error) {
 		if found.selection.Skipped.Has(found.findPiece(r.offset)) {
 			return false, ErrSkipped
 		}
+		if !found.pack.IsStandIn || r.faultStart.IsZero() {
+			r.faultStart = time.Now()
+		}
+		if time.Since(r.faultStart) >= startTimeout { // Nothing fetches the piece for a stand-in.
+			return false, ErrUnavailable
+		}
 		return false, nil
 	}
+	r.faultStart = time.Time{}
 	// The player reads on elsewhere if it resumes, or needs an MP4 index.
 	isHeader := r.offset == 0 && (r.hasHeader || filmindex.IsMP4(r.buffer.contents))
 	r.isBuffered = r.isBuffered || isHeader || time.Since(r.bufferingStart) >= maxBufferingTime || found.hasBuffer(r.offset)

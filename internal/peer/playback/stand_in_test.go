@@ -55,3 +55,31 @@ func TestFinishedFileIsReadFromDiskWhileTheStoreIsClosedAndItsFilesMove(t *testi
 	f.takenDown = []manifest.Digest{f.getEntry("film.mp4").Digest}
 	f.expectFindError("film.mp4", ErrTakenDown)
 }
+
+func TestStandInAnswersForATakenDownOrDeletedFile(t *testing.T) {
+	f := newFixture(t)
+	f.publishFiles(map[string][]byte{"deleted.mp4": drawBytes(1, 2*testPieceSize), "unfinished.mp4": drawBytes(2, 5*testPieceSize)})
+	_, end := f.getPieces("deleted.mp4")
+	f.deliverPieces(f.config.Header.TablePieceCount(), end)
+	deletedPath := filepath.Join(f.config.OutputDirectory, "deleted.mp4")
+	waittest.Until(t, "the film is finished", func() bool { _, err := os.Stat(deletedPath); return err == nil })
+	unfinished, err := f.FindFile("unfinished.mp4")
+	f.requireSuccess(err)
+	f.closeStore()
+	stored, err := store.ReadStoredFiles(layout.Location{FS: disk.OS{}, StateDirectory: f.config.StateDirectory, OutputDirectory: f.config.OutputDirectory})
+	f.requireSuccess(err)
+	f.pack, f.takenDown = Pack{Header: stored.Header(), Store: stored, IsStandIn: true}, []manifest.Digest{f.getEntry("unfinished.mp4").Digest}
+	if _, err := f.locateFile(unfinished); !errors.Is(err, ErrTakenDown) {
+		t.Errorf("a taken-down file that is not on disk: actual %v, expected %v", err, ErrTakenDown)
+	}
+
+	reader := f.openReader("deleted.mp4")
+	f.requireSuccess(os.Remove(deletedPath))
+	reader.offset = testPieceSize // Open has read the first piece.
+	for _, expected := range []error{nil, ErrUnavailable} {
+		if isLoaded, err := reader.loadContents(); isLoaded || !errors.Is(err, expected) {
+			t.Errorf("a deleted file: actual %v and %v, expected false and %v", isLoaded, err, expected)
+		}
+		reader.faultStart = reader.faultStart.Add(-startTimeout)
+	}
+}
