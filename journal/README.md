@@ -179,6 +179,8 @@ Each page records one design decision: the problem, every option that was tried 
 - [The time of `go test ./...`](test-time.md)
 - [The figures of 0.5.0, run by run](final-figures.md)
 - [Independent check of all features together](independent-check-of-all-features.md)
+- [What the testers of the fixes found](testers.md)
+- [Review of the changed tests](reviewed-test-changes.md)
 - [Alternating runs, or simultaneous ones](side-by-side.md)
 
 ## Code and documents

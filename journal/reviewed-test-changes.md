@@ -76,6 +76,7 @@ The other two verdicts rest on reading. The table of weaker changes says where a
 | A killed simulated server can still rename its markers | It cannot | A killed process does nothing | Mechanical |
 | Both sides of a stalled test session time out at once | Only one does, in a test that is new since 0.5.0 | Either could close first | Mechanical |
 | An idle audience closes one connection for each partner | All of them | Two members can dial each other at once | Mechanical |
+| The dashboard's fixtures have no time of the last current catalog; a removed coordinator sends a further page | They have one; it sends none, with the same outcome | A new input, and a harder case | Mechanical |
 
 ## Found on the way
 

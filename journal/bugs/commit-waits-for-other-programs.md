@@ -16,3 +16,6 @@
 - **Fix.** The store times both ways, starts with a sync of each file, and uses `syncfs` only while its last duration is below what the files would take. A busy volume therefore delays one commit, and not each.
 - **Test.** `TestVolumeIsSyncedOnlyWhileThatIsFaster`. The original stall was not reproduced, so that it had this cause remains unproven.
 - **Cost.** After one slow `syncfs`, a download keeps the way that was up to 1.6 times slower on a quiet disk.
+- **Seen again after the fix**, once, at a load average of 300 with 3 GB of other programs' dirty pages. One member held 73% of the pieces and had finished only 47% of the files for two minutes, so a commit was stuck.
+  That fits the store's first trial of `syncfs`, whose duration it cannot know before. 150 runs that were to dump the stacks did not stall. Removing `syncfs` would cost [a factor of 4.6](../many-files.md) on a quiet disk.
+  Not tried: a timeout after which the files are synced one by one. The call itself cannot be interrupted, so it would still delay an exit.
