@@ -15,14 +15,14 @@ The rename comes first, as before, so the program's path always reads the state.
 
 A rollback is no verdict. The failure is recorded only if the former build then has a coordinator within a minute. Otherwise it was an outage, and the build is tried again with a new permit.
 
-The parent stops its child by closing a pipe. Forwarding the signal was the first plan, but a terminal and systemd already signal both processes, and a second signal ends Pollen at once.
+The parent stops its child by closing a pipe. Forwarding the signal was the first plan, but a terminal and systemd already signal both processes, and a second signal ends Pollen at once. 0.5.0 does not watch the pipe, so a signal follows after 5 s, and only the parent counts signals.
 
 With 12 real members that crashed at random (`exercise_update.py`, with a build that panics only on probation), three returned and the other nine halted, within 65 s. They had first updated from 0.5.0.
 
 ## Limits
 
 - The former `Start Pollen.exe` cannot be the parent: it would keep the program from being replaced, and the firewall would ask again for each version. The accepted build in the update directory is, with a copy of the former one. Only Wine has run that.
-- The first version ended the probation with its parent, but a member that sees no connection restarts Pollen well within 3 minutes. So a copy of the former build stays until the new one has had a coordinator, and a start that finds it runs itself on probation. Windows, a full disk and `join -` lack that resumption.
+- The first version ended the probation with its parent, but a member that sees no connection restarts Pollen well within 3 minutes. So a copy of the former build stays until the new one has had a coordinator, and a start that finds it runs itself on probation. Windows and a full disk lack that resumption.
 - A probation ends after 5 minutes. A build that keeps its coordinator and misbehaves otherwise is replaced by a higher version.
 - A build that crashes after it has registered counts as a success until its member has returned, so it admits up to three more members.
 - An outage that starts with the restart, lasts 3 minutes and ends within the next one records a false failure.

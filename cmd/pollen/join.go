@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -35,6 +34,9 @@ const (
 	noPort443Usage = "do not listen on port 443 too, for members behind firewalls"
 )
 
+// invitationVariable passes the invitation to a resumed probation, because INVITATION_FILE may be a pipe. Other users cannot read it.
+const invitationVariable = "POLLEN_PROBATION_INVITATION"
+
 var errIncomplete = errors.New("the pack is not complete")
 
 func newJoinCommand() *cobra.Command {
@@ -55,10 +57,12 @@ corrections, unless --exit-on-complete is set.`,
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			start := install.TakeStart()
 			isFirstStart := start == install.Start{}
+			var probationVariables []string
 			if len(arguments) > 0 && isFirstStart {
 				if options.Invitation, err = readInvitation(command.InOrStdin(), arguments[0]); err != nil {
 					return err
 				}
+				probationVariables = []string{invitationVariable + "=" + options.Invitation.Encode()}
 			}
 			if options.Proxy, err = proxy.ReadEnvironment(os.Getenv).ApplySetting(proxySetting); err != nil {
 				return fmt.Errorf("--proxy: %w", err)
@@ -80,10 +84,8 @@ corrections, unless --exit-on-complete is set.`,
 			}
 			if !isFirstStart {
 				clearOneTimeOptions(&options)
-			} else if !slices.Contains(arguments, "-") {
-				if err := installer.ResumeProbation(command.Context()); err != nil {
-					return err
-				}
+			} else if err := installer.ResumeProbation(command.Context(), probationVariables...); err != nil {
+				return err
 			}
 			if start.IsTrial {
 				return install.PerformTrial(options.Version, func() error {
@@ -131,7 +133,9 @@ func makePathsAbsolute(paths ...*string) (err error) {
 func readInvitation(stdin io.Reader, path string) (*identity.Invitation, error) {
 	var text []byte
 	var err error
-	if path == "-" {
+	if inherited := os.Getenv(invitationVariable); inherited != "" && install.HasParent() {
+		text, err = []byte(inherited), os.Unsetenv(invitationVariable)
+	} else if path == "-" {
 		text, err = textfile.Read(stdin, identity.MaxInvitationSize)
 	} else if _, parseErr := identity.ParseInvitation(path); parseErr == nil {
 		return nil, errors.New(`INVITATION_FILE is the invitation itself; save it in a file, or give "-" and paste it`)

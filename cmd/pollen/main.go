@@ -37,7 +37,9 @@ func main() {
 	tuneProcess(root, os.Args[1:])
 	cobra.MousetrapHelpText = "" // A double click in Windows Explorer is the normal start.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	if !install.HasParent() { // A parent repeats the signal, and takes the second one itself.
+		context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	}
 	os.Exit(executeCommand(install.FollowParent(ctx), root))
 }
 

@@ -46,7 +46,7 @@ func newStartCommand() *cobra.Command {
 			if options.Installer, err = openInstaller(command, &options.Peer, options.ProfileDirectory); err != nil {
 				return err
 			}
-			options.Desktop.IsDistrusted = options.Installer.IsDistrusted
+			options.Desktop.IsDistrusted, options.Desktop.IsOnProbation = options.Installer.IsDistrusted, options.Installer.IsOnProbation
 			switch start := install.TakeStart(); {
 			case start.IsTrial:
 				return install.PerformTrial(options.Peer.Version, func() error { return ui.TryStart(command.Context(), options) })

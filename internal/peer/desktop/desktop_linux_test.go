@@ -115,3 +115,22 @@ func TestEndOfTheReleaseRemovesOnlyItsOwnLoginItem(t *testing.T) {
 		}
 	}
 }
+
+func TestLoginCopyIsReplacedOnlyAfterTheProbation(t *testing.T) {
+	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
+	profile := t.TempDir()
+	requireNoError(t, unpackProgram(t, profile, "pollen", "1.0").SetStartAtLogin(true))
+	var hasPassed atomic.Bool
+	program := unpackProgram(t, profile, "pollen", "1.1")
+	program.IsOnProbation = func() bool { return !hasPassed.Load() }
+	runFor(t, program, Activity{}, time.Minute, func() {
+		for _, expected := range []string{"1.0", "1.1"} {
+			if actual, err := os.ReadFile(filepath.Join(profile, programDirectoryName, "pollen")); string(actual) != expected {
+				t.Errorf("passed %t: actual build %q (error %v), expected %s", hasPassed.Load(), actual, err, expected)
+			}
+			hasPassed.Store(true)
+			time.Sleep(pollInterval)
+			synctest.Wait()
+		}
+	})
+}

@@ -49,7 +49,8 @@ func (p Program) formatProfileArgument() (string, error) {
 	return "--profile=" + directory, err
 }
 
-// installProgram returns the executable in a stable location. It keeps a copy that is newer.
+// installProgram returns the executable in a stable location. It keeps a copy that is newer. During a probation it keeps
+// any, because a copy of this build could not be rolled back, whereas an older one starts the updated program.
 func (p Program) installProgram() (executable string, err error) {
 	if slices.ContainsFunc(stableDirectories, func(prefix string) bool { return strings.HasPrefix(p.Executable, prefix) }) {
 		return p.Executable, nil
@@ -68,7 +69,8 @@ func (p Program) installProgram() (executable string, err error) {
 	}
 	installedVersion, _ := os.ReadFile(versionPath) // It is absent before the first copy.
 	isDistrusted := p.IsDistrusted != nil && p.IsDistrusted(buildversion.Version(installedVersion))
-	if _, err := os.Stat(executable); err == nil && p.Version.IsOlderThan(buildversion.Version(installedVersion)) && !isDistrusted {
+	keepsCopy := p.Version.IsOlderThan(buildversion.Version(installedVersion)) || p.isOnProbation()
+	if _, err := os.Stat(executable); err == nil && keepsCopy && !isDistrusted {
 		return executable, nil
 	}
 	err = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {

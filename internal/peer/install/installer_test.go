@@ -44,6 +44,7 @@ type fakeComputer struct {
 	t                    *testing.T
 	locksRunningProgram  bool
 	isPlaying, isOffline atomic.Bool
+	isCeremonyNear       atomic.Bool
 	// beforeTrial, unless nil, may fail a trial of any build.
 	beforeTrial   func(context.Context) error
 	triedVersions []buildversion.Version
@@ -136,7 +137,9 @@ func (c *fakeComputer) superviseFor(installer *Installer, duration time.Duration
 	})
 }
 
-func (c *fakeComputer) HasAudience() bool { return c.isPlaying.Load() }
+func (c *fakeComputer) HasPlayer() bool { return c.isPlaying.Load() }
+
+func (c *fakeComputer) HasAudience() bool { return c.HasPlayer() || c.isCeremonyNear.Load() }
 
 func (c *fakeComputer) HasCoordinator() bool { return !c.isOffline.Load() }
 

@@ -44,6 +44,9 @@ const (
 	controlTimeout = time.Minute
 	// minContactCount is the number of consecutive polls with a coordinator that show a working build.
 	minContactCount = 3
+	// interruptDelay is how long a child may ignore the end of its standard input, as builds before the probation do.
+	// It exceeds an orderly stop, which a second signal would abort in those builds.
+	interruptDelay = 5 * time.Second
 )
 
 // firstRun is what a restart has left to decide. The zero value has nothing.
@@ -60,8 +63,7 @@ func HasParent() bool {
 	return strings.HasPrefix(os.Getenv(probationVariable), fmt.Sprint(os.Getppid(), " "))
 }
 
-// FollowParent returns a context that also ends when the former build asks this process to stop. A forwarded
-// signal would be the second one that a terminal or systemd delivers, which ends the process at once.
+// FollowParent returns a context that also ends when the former build asks this process to stop.
 func FollowParent(ctx context.Context) context.Context {
 	if !HasParent() {
 		return ctx
@@ -95,29 +97,42 @@ func (i *Installer) IsDistrusted(version buildversion.Version) bool {
 	return current.isRejected(version) || version != "" && current.suspect == version
 }
 
-// judgeFirstRun takes the number of consecutive polls at which member has had a coordinator. It returns true unless it has ended the process.
-func (i *Installer) judgeFirstRun(member Member, contactCount int) bool {
-	current := i.getState()
-	switch age := time.Since(current.startTime); {
+// IsOnProbation reports whether the running build is rolled back unless it reaches a coordinator.
+func (i *Installer) IsOnProbation() bool { return i.getState().isOnProbation }
+
+// judgeFirstRun takes the number of polls since member has started, and of the last consecutive ones at which it has had
+// a coordinator. Only polls measure contactTimeout, because no peer dials while its drive is absent or the computer sleeps.
+// It returns true unless it has ended the process.
+func (i *Installer) judgeFirstRun(member Member, pollCount, contactCount int) bool {
+	switch current := i.getState(); {
 	case !current.isOnProbation && current.suspect == "":
+	case current.isOnProbation && i.hasReachedCoordinator():
+		i.endFirstRun()
 	case contactCount >= minContactCount:
-		if current.suspect != "" && age < controlTimeout {
+		if current.isOnProbation {
+			i.recordContact()
+		} else if time.Since(current.startTime) < controlTimeout {
 			err := i.recordFailure(current.suspect, current.suspectCause)
 			i.changeState(func(s *state) { s.retryTime = time.Time{} })
 			i.config.Logger.Warn("the new build has failed with a network, so this one stays", "version", current.suspect, "cause", current.suspectCause, "record_error", err)
 		}
-		i.removeFormerBuild(i.config.Program.Version)
-		i.changeState(func(s *state) { s.firstRun = firstRun{} })
-	case current.isOnProbation && age > contactTimeout && contactCount == 0 && !member.HasAudience():
+		i.endFirstRun()
+	case current.isOnProbation && time.Duration(pollCount)*i.pollInterval > contactTimeout && contactCount == 0 && !member.HasPlayer():
 		i.exitProcess(exitNoCoordinator) // The member may hang, and its state survives a kill.
 		return false
 	}
 	return true
 }
 
+func (i *Installer) endFirstRun() {
+	i.removeFormerBuild(i.config.Program.Version)
+	i.changeState(func(s *state) { s.firstRun = firstRun{} })
+}
+
 // ResumeProbation returns nil at once, unless the running build's probation was interrupted before it had a coordinator.
-// It then continues as the parent of that build, and returns only after a failure. The build gets no standard input.
-func (i *Installer) ResumeProbation(ctx context.Context) error {
+// It then continues as the parent of that build, and returns only after a failure. The build gets no standard input,
+// so variables must pass on what this process has read from a stream.
+func (i *Installer) ResumeProbation(ctx context.Context, variables ...string) error {
 	running := program{i.programPath, i.config.Program.Version}
 	isProgramLocked := i.locksRunningProgram && i.runningPath == i.programPath
 	if !i.canUpdate() || HasParent() || isProgramLocked || i.checkOwner(getUpdateDirectory(i.programPath)) != nil {
@@ -129,7 +144,7 @@ func (i *Installer) ResumeProbation(ctx context.Context) error {
 		return nil
 	}
 	i.formerFile = bytes.NewReader(content)
-	return i.runOnProbation(ctx, running, nil)
+	return i.runOnProbation(ctx, running, variables)
 }
 
 // runOnProbation exits like the accepted build, or continues as the former one after a rollback. It returns only after a failure.
@@ -144,7 +159,11 @@ func (i *Installer) runOnProbation(ctx context.Context, accepted program, variab
 	if err != nil {
 		return err
 	}
-	command.Cancel = stdin.Close
+	command.Cancel = func() error {
+		// Signal fails after the child's exit, and on Windows, whose console signals every process.
+		time.AfterFunc(interruptDelay, func() { _ = command.Process.Signal(os.Interrupt) })
+		return stdin.Close()
+	}
 	debug.FreeOSMemory()
 	startTime := time.Now()
 	if err := runBoundProcess(command, isDetached(i.config.Program)); command.ProcessState == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
@@ -56,6 +57,90 @@ func TestInterruptedProbationResumesAtTheNextStart(t *testing.T) {
 	requireNoError(t, member.command.Process.Kill())
 	<-member.exited
 	installation.startMember("member").waitForStatus("1.0.0: version 2.0.0 did not start on this computer (exit status 2 after")
+	member.expectToken("2.0.0", "resumed")
+}
+
+func (p testProcess) expectToken(version, expected string) {
+	p.t.Helper()
+	if actual, err := os.ReadFile(filepath.Join(p.directory, "token-"+version)); err != nil || string(actual) != expected {
+		p.t.Errorf("%s of version %s: actual %q (error %v), expected %q", tokenVariable, version, actual, err, expected)
+	}
+}
+
+// An open page needs a token that the former build accepts.
+func TestKnownIssueRollbackLosesThePageToken(t *testing.T) {
+	member := createTestInstallation(t, testPlatform).startMember("member")
+	member.offerBuild("2.0.0", "online")
+	member.waitForStatus("1.0.0: version 2.0.0 did not start on this computer")
+	member.expectToken("2.0.0", "restarted")
+	member.expectToken("1.0.0", "")
+}
+
+func TestStopReachesABuildThatIgnoresItsStandardInput(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("its console signals every process")
+	}
+	member := createTestInstallation(t, testPlatform).startMember("member")
+	member.offerBuild("2.0.0", "no-stdin")
+	member.waitForStatus("2.0.0: ")
+	requireNoError(t, member.command.Process.Signal(os.Interrupt))
+	select {
+	case <-member.exited:
+	case <-time.After(time.Minute):
+		t.Fatal("the member still runs a minute after the signal")
+	}
+	if !member.command.ProcessState.Success() {
+		t.Errorf("actual %v, expected an orderly exit", member.command.ProcessState)
+	}
+}
+
+// startProbation returns an installer on probation, and its exit code, which is 0 while it runs.
+func (c *fakeComputer) startProbation() (installer *Installer, exitCode *int) {
+	installer, exitCode = c.startProgram(), new(int)
+	installer.exitProcess = func(code int) { *exitCode = code }
+	installer.startFirstRun(firstRun{isOnProbation: true})
+	return installer, exitCode
+}
+
+func TestTimeWithoutARunningPeerDoesNotCountTowardsTheContactTimeout(t *testing.T) {
+	runOnBothSystems(t, func(t *testing.T, c *fakeComputer) {
+		installer, exitCode := c.startProbation()
+		time.Sleep(2 * contactTimeout)
+		if _ = c.superviseFor(installer, time.Minute); *exitCode != 0 || installer.IsOnProbation() {
+			t.Errorf("actual exit code %d and probation %t, expected a passed probation", *exitCode, installer.IsOnProbation())
+		}
+	})
+}
+
+func TestAnnouncedCeremonyDoesNotDelayARollback(t *testing.T) {
+	runOnBothSystems(t, func(t *testing.T, c *fakeComputer) {
+		installer, exitCode := c.startProbation()
+		c.isOffline.Store(true)
+		c.isCeremonyNear.Store(true)
+		if _ = c.superviseFor(installer, contactTimeout+time.Minute); *exitCode != exitNoCoordinator {
+			t.Errorf("actual exit code %d, expected %d", *exitCode, exitNoCoordinator)
+		}
+	})
+}
+
+func TestOfflineMemberKeepsOnlyTheBuildWithWhichAnotherHasHadACoordinator(t *testing.T) {
+	runOnBothSystems(t, func(t *testing.T, c *fakeComputer) {
+		online, _ := c.startProbation()
+		c.stageBuild(online, "2.0.0", "works")
+		c.isPlaying.Store(true)
+		c.expectOutcome(online, nil, "1.0.0")
+		sameBuild, sameBuildCode := c.startProbation()
+		c.isPlaying.Store(false)
+		time.Sleep(quietPeriod)
+		c.expectOutcome(online, ErrRestart, "2.0.0")
+		nextBuild, nextBuildCode := c.startProbation()
+		requireNoError(t, nextBuild.SetEnabled(false)) // sameBuild must not follow it.
+		c.isOffline.Store(true)
+		_, _ = c.superviseFor(sameBuild, time.Hour), c.superviseFor(nextBuild, time.Hour)
+		if *sameBuildCode != 0 || *nextBuildCode != exitNoCoordinator {
+			t.Errorf("actual exit codes %d and %d, expected 0 and %d", *sameBuildCode, *nextBuildCode, exitNoCoordinator)
+		}
+	})
 }
 
 func TestProbationEndsABuildOnlyWhileItHasHadNoCoordinatorAndNoAudience(t *testing.T) {

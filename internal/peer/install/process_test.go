@@ -12,6 +12,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -31,6 +32,8 @@ const (
 	killVariable = "POLLEN_TEST_KILL_AT"
 	// holdVariable delays the crash of a test program with the behaviour "online".
 	holdVariable = "POLLEN_TEST_HOLD"
+	// tokenVariable is what a test program passes to the build on probation, which writes it to the file "token-VERSION".
+	tokenVariable = "POLLEN_TEST_TOKEN"
 	// quotedArgument must survive every start.
 	quotedArgument = `two "words" \ é`
 )
@@ -93,7 +96,10 @@ func runTestProgram(running release.Program, behavior string) error {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
-	ctx, directory := FollowParent(ctx), os.Args[1]
+	if behavior != "no-stdin" {
+		ctx = FollowParent(ctx)
+	}
+	directory := os.Args[1]
 	installer, err := Open(Config{Program: running, ProfileDirectory: filepath.Join(filepath.Dir(directory), "profile"), Logger: slog.Default()})
 	if err == nil {
 		err = installer.StartUpdatedCopy(context.Background())
@@ -102,10 +108,11 @@ func runTestProgram(running release.Program, behavior string) error {
 		return err
 	}
 	if !start.IsRestart {
-		if err := installer.ResumeProbation(ctx); err != nil {
+		if err := installer.ResumeProbation(ctx, tokenVariable+"=resumed"); err != nil {
 			return err
 		}
 	}
+	_ = os.WriteFile(filepath.Join(directory, "token-"+string(running.Version)), []byte(os.Getenv(tokenVariable)), 0o600)
 	if behavior == "online" {
 		if os.Getenv(holdVariable) != "" {
 			<-ctx.Done()
@@ -119,12 +126,14 @@ func runTestProgram(running release.Program, behavior string) error {
 		err = installer.Supervise(ctx, testMember{}, func(ctx context.Context) error { return runTestMember(ctx, installer, directory) })
 	}
 	if errors.Is(err, ErrRestart) {
-		return installer.Restart(ctx)
+		return installer.Restart(ctx, tokenVariable+"=restarted")
 	}
 	return err
 }
 
 type testMember struct{}
+
+func (testMember) HasPlayer() bool { return false }
 
 func (testMember) HasAudience() bool { return false }
 
@@ -299,9 +308,10 @@ func TestWindowedProgramIsReplacedOnceItHasExited(t *testing.T) {
 	})
 	member.quitProcess() // On Windows the parent of the probation has run from the update directory.
 	installation.startMember("member")
-	waittest.Until(t, "only the lock remains", func() bool {
+	waittest.Until(t, "only the lock and the record of the contact remain", func() bool {
 		names, _ := disk.OS{}.ListDirectory(getUpdateDirectory(installation.programPath))
-		return len(names) == 1
+		slices.Sort(names)
+		return slices.Equal(names, []string{contactFileName, lockFileName})
 	})
 }
 

@@ -21,7 +21,9 @@ const (
 	failurePrefix, failureSuffix = "failed-", ".txt"
 	// updatedProgramFileName, in profileRecordsName only, has the path of the program that was updated last.
 	updatedProgramFileName = "program"
-	maxRecordSize          = 32 << 10
+	// contactFileName, in the update directory only, has the last version that has reached a coordinator on probation.
+	contactFileName = "contact"
+	maxRecordSize   = 32 << 10
 )
 
 type records struct {
@@ -94,6 +96,19 @@ func (i *Installer) recordFailure(version buildversion.Version, cause string) (e
 	}
 	i.changeState(func(s *state) { s.mergeRecords(records{s.isOff, map[buildversion.Version]string{version: cause}}) })
 	return err
+}
+
+// recordContact tells the other members of this program that the running build works, so that their outages do not roll it back.
+func (i *Installer) recordContact() {
+	if err := i.writeRecord(getUpdateDirectory(i.programPath), contactFileName, string(i.config.Program.Version)); err != nil {
+		i.config.Logger.Warn("another member of this program may roll this build back", "error", err)
+	}
+}
+
+// hasReachedCoordinator reports whether any member of this program has called recordContact with the running build.
+func (i *Installer) hasReachedCoordinator() bool {
+	version, err := disk.ReadFile(i.fileSystem, filepath.Join(getUpdateDirectory(i.programPath), contactFileName), maxRecordSize)
+	return err == nil && buildversion.Version(version) == i.config.Program.Version
 }
 
 // FindFailure returns the cause if version has failed its first start. It does no I/O.

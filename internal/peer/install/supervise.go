@@ -31,7 +31,9 @@ var (
 
 // Member is the running peer.
 type Member interface {
-	// HasAudience reports whether a stop would interrupt a player.
+	// HasPlayer reports whether a stop would interrupt a player.
+	HasPlayer() bool
+	// HasAudience reports whether HasPlayer is true, or players are expected soon.
 	HasAudience() bool
 	// HasCoordinator reports whether the member can get updates.
 	HasCoordinator() bool
@@ -84,7 +86,7 @@ func (i *Installer) Supervise(ctx context.Context, member Member, runMember func
 
 // awaitCandidate returns with what prepareCandidate has locked, or with a nil unlock when ctx is done.
 func (i *Installer) awaitCandidate(ctx context.Context, member Member) (candidate program, unlock func()) {
-	for contactCount := 0; i.judgeFirstRun(member, contactCount) && wait.Sleep(ctx, wait.UntilTick(i.pollInterval)); {
+	for pollCount, contactCount := 0, 0; i.judgeFirstRun(member, pollCount, contactCount) && wait.Sleep(ctx, wait.UntilTick(i.pollInterval)); pollCount++ {
 		if contactCount++; !member.HasCoordinator() {
 			contactCount = 0
 		}
