@@ -15,6 +15,7 @@ import (
 
 	"pollen/internal/peer"
 	"pollen/internal/peer/install"
+	"pollen/internal/platform/disk"
 )
 
 // Exit codes.
@@ -63,7 +64,7 @@ func executeCommand(ctx context.Context, root *cobra.Command) int {
 	}
 	fmt.Fprintf(root.ErrOrStderr(), "pollen: %v\n", err)
 	showErrorDialog(err)
-	if install.HasParent() && (errors.Is(err, peer.ErrReplaced) || errors.Is(err, peer.ErrRevoked) || errors.Is(err, errIncomplete)) {
+	if install.HasParent() && (errors.Is(err, peer.ErrReplaced) || errors.Is(err, peer.ErrRevoked) || errors.Is(err, errIncomplete) || errors.Is(err, disk.ErrLocked)) {
 		return install.ExitNotAtFault
 	}
 	return exitFailure

@@ -77,3 +77,6 @@ func (p *Peer) isBuildSpaceNeeded(heldBytes, totalBytes int64) bool {
 func (p *Peer) HasCoordinator() bool {
 	return p.discovery.IsRegistered() || p.discovery.HasOtherWireVersion()
 }
+
+// RetryRegistration dials the coordinators at once, unless the member has a session. It never blocks.
+func (p *Peer) RetryRegistration() { p.discovery.RetryRegistration() }

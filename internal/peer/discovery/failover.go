@@ -76,7 +76,14 @@ func (s *Service) listCoordinators() (addresses []string) {
 	return addresses
 }
 
-// registerUntilNetworkChanges returns nil when the device wakes or changes its address.
+// RetryRegistration dials the coordinators at once, unless the member has a session. It never blocks.
+func (s *Service) RetryRegistration() {
+	if !s.IsRegistered() {
+		s.retryRequested.Notify()
+	}
+}
+
+// registerUntilNetworkChanges returns nil when the device wakes or changes its address, and after RetryRegistration.
 func (s *Service) registerUntilNetworkChanges(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -86,9 +93,10 @@ func (s *Service) registerUntilNetworkChanges(ctx context.Context) error {
 	case err := <-result:
 		return err
 	case <-networkChanged:
-		cancel(transport.ErrNetworkChanged)
-		return <-result
+	case <-s.retryRequested:
 	}
+	cancel(transport.ErrNetworkChanged)
+	return <-result
 }
 
 func (s *Service) maintainRegistration(ctx context.Context) (permanentErr error) {

@@ -81,6 +81,8 @@ type Service struct {
 	endLifetime context.CancelFunc
 	// reportChanged wakes the goroutine that reports to the coordinator.
 	reportChanged wait.Signal
+	// retryRequested ends the delay before the next registration.
+	retryRequested wait.Signal
 	// reportPermit is held from the call of Config.Report until its result has a Sequence.
 	reportPermit chan struct{}
 	// signals holds the members to dial or punch towards; overflow is dropped.
@@ -147,6 +149,7 @@ func New(config Config) *Service {
 		started:         time.Now(),
 		device:          newDeviceState(),
 		reportChanged:   wait.NewSignal(),
+		retryRequested:  wait.NewSignal(),
 		reportPermit:    make(chan struct{}, 1),
 		cutOffChanged:   wait.NewSignal(),
 		partnerIsAhead:  wait.NewSignal(),

@@ -44,7 +44,9 @@ type fakeComputer struct {
 	t                    *testing.T
 	locksRunningProgram  bool
 	isPlaying, isOffline atomic.Bool
-	isCeremonyNear       atomic.Bool
+	// isRetryDelayed hides a coordinator until RetryRegistration.
+	isRetryDelayed atomic.Bool
+	isCeremonyNear atomic.Bool
 	// beforeTrial, unless nil, may fail a trial of any build.
 	beforeTrial   func(context.Context) error
 	triedVersions []buildversion.Version
@@ -141,7 +143,9 @@ func (c *fakeComputer) HasPlayer() bool { return c.isPlaying.Load() }
 
 func (c *fakeComputer) HasAudience() bool { return c.HasPlayer() || c.isCeremonyNear.Load() }
 
-func (c *fakeComputer) HasCoordinator() bool { return !c.isOffline.Load() }
+func (c *fakeComputer) HasCoordinator() bool { return !c.isOffline.Load() && !c.isRetryDelayed.Load() }
+
+func (c *fakeComputer) RetryRegistration() { c.isRetryDelayed.Store(false) }
 
 func (c *fakeComputer) expectOutcome(installer *Installer, expected error, expectedVersion buildversion.Version) {
 	c.t.Helper()

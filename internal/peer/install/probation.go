@@ -40,6 +40,8 @@ const (
 	// probationPeriod is how long after its start a crash of the accepted build is rolled back.
 	probationPeriod = 5 * time.Minute
 	contactTimeout  = 3 * time.Minute
+	// lastAttemptLead is how long before contactTimeout the member dials again, because its retry delay may exceed that.
+	lastAttemptLead = 20 * time.Second
 	// controlTimeout is how long the former build has to reach a coordinator. After a longer time, an outage may have ended.
 	controlTimeout = time.Minute
 	// minContactCount is the number of consecutive polls with a coordinator that show a working build.
@@ -117,6 +119,8 @@ func (i *Installer) judgeFirstRun(member Member, pollCount, contactCount int) bo
 			i.config.Logger.Warn("the new build has failed with a network, so this one stays", "version", current.suspect, "cause", current.suspectCause, "record_error", err)
 		}
 		i.endFirstRun()
+	case current.isOnProbation && pollCount == int((contactTimeout-lastAttemptLead)/i.pollInterval):
+		member.RetryRegistration()
 	case current.isOnProbation && time.Duration(pollCount)*i.pollInterval > contactTimeout && contactCount == 0 && !member.HasPlayer():
 		i.exitProcess(exitNoCoordinator) // The member may hang, and its state survives a kill.
 		return false
@@ -209,23 +213,32 @@ func (i *Installer) rollBack(ctx context.Context, failed program) (path string, 
 		return "", err
 	}
 	defer unlock()
-	defer i.removeFormerBuild(failed.version)
+	defer func() {
+		// After a failure, a later start tries again. On Windows every restart would, without end.
+		if err == nil || i.locksRunningProgram && ctx.Err() == nil {
+			i.removeFormerBuild(failed.version)
+		}
+	}()
 	i.forgetProgramInfo()
 	i.refreshState(ctx)
 	if installed := i.getState().accepted.version; failed.version.IsOlderThan(installed) {
 		return "", fmt.Errorf("version %s has replaced it meanwhile", installed)
 	}
 	isSideBySide := i.locksRunningProgram && failed.path != i.programPath
-	if path = i.runningPath; !isSideBySide {
-		if i.formerFile == nil {
-			return "", errors.New("its file is unreadable")
-		}
+	formerVersion := i.config.Program.Version
+	switch _, copyErr := i.fileSystem.Lstat(i.getFormerPath(failed.version)); {
+	case isSideBySide:
+		path = i.runningPath
+	case copyErr == nil && !i.locksRunningProgram: // It needs no space. Another member may have made it, from another version.
+		path, formerVersion = i.getFormerPath(failed.version), failed.version
+	case i.formerFile == nil:
+		return "", errors.New("its file is unreadable")
+	default:
 		path = i.getStagedPath()
 		defer i.removeStagedFile()
 		err = i.writeProgramFile(path, io.NewSectionReader(i.formerFile, 0, math.MaxInt64))
 	}
-	formerVersion := i.config.Program.Version
-	if err == nil && formerVersion == failed.version { // after ResumeProbation
+	if err == nil && formerVersion == failed.version { // The file is not the running build.
 		formerVersion, err = i.queryVersion(ctx, path)
 	}
 	if err == nil { // It fails if the newer build has converted the state.

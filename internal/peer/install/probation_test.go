@@ -3,13 +3,17 @@ package install
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait/waittest"
 )
 
@@ -224,5 +228,43 @@ func TestFailureOfAHigherVersionRejectsNoLowerOne(t *testing.T) {
 		}
 		c.stageBuild(installer, "1.2.0", "works")
 		c.expectOutcome(installer, ErrRestart, "1.2.0")
+	})
+}
+
+func TestLongRetryDelayDoesNotFailAProbation(t *testing.T) {
+	runOnBothSystems(t, func(t *testing.T, c *fakeComputer) {
+		installer, exitCode := c.startProbation()
+		c.isRetryDelayed.Store(true)
+		if _ = c.superviseFor(installer, time.Hour); *exitCode != 0 || installer.IsOnProbation() {
+			t.Errorf("actual exit code %d and probation %t, expected a passed probation", *exitCode, installer.IsOnProbation())
+		}
+	})
+}
+
+// fullFileSystem creates no file.
+type fullFileSystem struct{ disk.FS }
+
+func (f fullFileSystem) OpenFile(path string, flag int, permissions fs.FileMode) (disk.File, error) {
+	if flag&os.O_CREATE != 0 {
+		return nil, syscall.ENOSPC
+	}
+	return f.FS.OpenFile(path, flag, permissions)
+}
+
+func TestRollbackNeedsNoSpaceAndCanBeRepeatedAfterAStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newFakeComputer(t, false)
+		installer := c.startProgram()
+		installer.formerFile = strings.NewReader(string(formatFakeProgram("1.0.0", "works")))
+		c.stageBuild(installer, "2.0.0", "works")
+		c.expectOutcome(installer, ErrRestart, "2.0.0")
+		installer.fileSystem = fullFileSystem{c}
+		for _, trialErr := range []error{context.Canceled, nil} {
+			c.beforeTrial = func(context.Context) error { return trialErr }
+			_, err := installer.rollBack(t.Context(), installer.getState().accepted)
+			if actual := c.startProgram().Status().Version; !errors.Is(err, trialErr) || (actual == "1.0.0") != (trialErr == nil) {
+				t.Errorf("trial %v: actual error %v and version %s", trialErr, err, actual)
+			}
+		}
 	})
 }

@@ -135,6 +135,8 @@ type testMember struct{}
 
 func (testMember) HasPlayer() bool { return false }
 
+func (testMember) RetryRegistration() {}
+
 func (testMember) HasAudience() bool { return false }
 
 func (testMember) HasCoordinator() bool { return true }

@@ -37,6 +37,8 @@ type Member interface {
 	HasAudience() bool
 	// HasCoordinator reports whether the member can get updates.
 	HasCoordinator() bool
+	// RetryRegistration ends the delay before the next attempt to reach a coordinator. It never blocks.
+	RetryRegistration()
 }
 
 // Supervise returns the result of runMember, unless there is a permitted candidate and member.HasAudience has been false for quietPeriod. It then
