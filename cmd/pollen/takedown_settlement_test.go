@@ -1,17 +1,26 @@
 package main
 
 import (
+	"slices"
 	"testing"
 
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/trace"
+	"pollen/internal/testbed/localswarm"
 )
 
 // Two complete members have no other reason to meet, and would wait for purge.SettlementTimeout.
 func TestTakedownSettlesTheOpenSwapsOfCompleteMembers(t *testing.T) {
 	t.Parallel()
-	swarm := startTestSwarm(t, 4e6, 2)
+	swarm := startTestSwarm(t, 2e6, 2)
 	swarm.startMembers(swarm.Members, "--upload-limit", "400kbit/s")
+	swarm.waitUntil("both have a partner and pieces", func() bool {
+		return !slices.ContainsFunc(swarm.Members, func(member *localswarm.Member) bool {
+			status := member.ReadStatus()
+			return status.PartnerCount == 0 || status.HeldBytes < 500e3
+		})
+	})
+	swarm.Server.Stop() // While a slow disk delays their swaps, it would rescue both.
 	swarm.waitUntil("the members trade", func() bool { return swarm.Members[0].ReadStatus().ReceivedBytes > 100e3 })
 	for _, member := range swarm.Members { // An orderly exit saves the partner's address.
 		member.Process.Stop()
@@ -22,6 +31,7 @@ func TestTakedownSettlesTheOpenSwapsOfCompleteMembers(t *testing.T) {
 	for _, member := range swarm.Members {
 		member.Process.Kill()
 	}
+	requireNoError(t, swarm.StartServer(t.Context()))
 	for index := range swarm.Members {
 		swarm.completeMembers(swarm.Members[index : index+1])
 	}
