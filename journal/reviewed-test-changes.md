@@ -77,6 +77,7 @@ The other two verdicts rest on reading. The table of weaker changes says where a
 | Both sides of a stalled test session time out at once | Only one does, in a test that is new since 0.5.0 | Either could close first | Mechanical |
 | An idle audience closes one connection for each partner | All of them | Two members can dial each other at once | Mechanical |
 | The dashboard's fixtures have no time of the last current catalog; a removed coordinator sends a further page | They have one; it sends none, with the same outcome | A new input, and a harder case | Mechanical |
+| After an update, one entry remains in its directory | Exactly the lock and the record of a contact | That record is new | As strict |
 
 ## Found on the way
 

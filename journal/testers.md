@@ -11,7 +11,7 @@ the others read the fixes. Each worked for 15 to 45 minutes on three or four cor
 | The ledger and a member's files | The fixes | 1 | 3 | 0 | 1 | 2 | 1 |
 | The log, buckets, joins and upgrades | The fixes | 0 | 1 | 1 | 0 | 1 | 6 |
 | The verdict, the budget and assist | The fixes | 0 | 3 | 0 | 0 | 3 | 6 |
-| Updates, playback and the stream | The fixes | 0 | 1 | 0 | 2 | 2 | 3 |
+| Updates, playback and the stream | The fixes | 0 | 4 | 0 | 3 | 2 | 3 |
 
 Two new mechanisms caused most of the regressions: the [probation](probation.md) of a build, and [one owner of assist](assist-owner.md). Fixes that removed a guess, such as those for a failed read, mostly had further sites instead.
 

@@ -185,6 +185,19 @@ func TestStandbyThatReadsALateCopyRepeatsNothing(t *testing.T) {
 	})
 }
 
+func TestSecondEncoderWithTheSameTitleCardTakesOverAtOnce(t *testing.T) {
+	runEncoderKinds(t, func(e *fileEncoder) {
+		e.copyDelay, e.titleCardCount = 6*venueChunkDuration, 20 // Its output equals that of an encoder that started so much later.
+		primary, standby := e.startPrimary(), e.startBroadcaster(e.addMachine(simnet.Link{}), e.openIngest(1), true)
+		time.AfterFunc(10*venueChunkDuration+2500*time.Millisecond, primary.kill)
+		e.writeRun(14)
+		e.endStream(standby)
+		if counts, sizes := e.countAsViewer(); counts.InterruptionCount != 1 || len(sizes) <= len(e.sizes) {
+			e.Errorf("played %v with counts %+v, expected an interruption and the standby's segments from the takeover on", sizes, counts)
+		}
+	})
+}
+
 func TestTitleCardOfARehearsalDropsNothingOfTheNextStream(t *testing.T) {
 	runEncoderKinds(t, func(e *fileEncoder) {
 		for _, isRehearsal := range []bool{true, false} {

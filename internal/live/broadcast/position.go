@@ -12,6 +12,10 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
+// maxCopyLag is how far a source with equal bytes may be behind and still count as a copy. A second encoder
+// with the same title card looks the same, and a takeover would wait for it in silence.
+const maxCopyLag = 10 * time.Second
+
 // position is a live.SourcePosition on the local clock, which replaces its Age.
 type position struct {
 	live.SourcePosition
@@ -82,7 +86,8 @@ func (e encoderIdentity) isSourceOf(last position, segment queuedSegment) bool {
 func (f *feed) recognizeEncoder(last position, streamID uint64) {
 	for _, segment := range f.backlog.listSegments(f.config.Host.LocalTime()) {
 		if segment.Sequence <= last.FingerprintSequence {
-			f.compareFingerprints(last, streamID, segment, segment.Fingerprints)
+			lag := float64(last.FingerprintSequence-segment.Sequence) * segment.Duration.Seconds()
+			f.compareFingerprints(last, streamID, segment, segment.Fingerprints, lag <= maxCopyLag.Seconds())
 		}
 	}
 }
@@ -90,20 +95,20 @@ func (f *feed) recognizeEncoder(last position, streamID uint64) {
 // searchPlaylist compares the segment of last with its counterpart in the playlist of segment, if that is still listed.
 func (f *feed) searchPlaylist(ctx context.Context, last position, streamID uint64, segment queuedSegment) {
 	if len(last.Fingerprints) > 0 && (!f.encoder.isSourceOf(last, segment) || f.encoder.isPresumed) {
-		f.compareFingerprints(last, streamID, segment, f.findFingerprints(ctx, segment.Run, last.FingerprintSequence))
+		f.compareFingerprints(last, streamID, segment, f.findFingerprints(ctx, segment.Run, last.FingerprintSequence), true)
 	}
 }
 
 // compareFingerprints decides whether the Run of segment, in which found was read, is the encoder run of last. An equal
 // modification time proves that. Equal bytes also occur in a later run that opens with the same picture, so
-// they count only within one stream, only if both runs overlap in time, and only until a later segment differs.
-func (f *feed) compareFingerprints(last position, streamID uint64, segment queuedSegment, found hls.Fingerprints) {
+// they count only within one stream, only if isRecent and both runs overlap in time, and only until a later segment differs.
+func (f *feed) compareFingerprints(last position, streamID uint64, segment queuedSegment, found hls.Fingerprints, isRecent bool) {
 	isLinked := f.encoder.isSourceOf(last, segment)
 	switch {
 	case found.Content == 0 || segment.Run < f.encoder.sourceRun || isLinked && !f.encoder.isPresumed:
 	case found.Dated != 0 && slices.Contains(last.Fingerprints, found.Dated):
 		f.encoder = encoderIdentity{sourceRun: segment.Run, encoderRun: last.EncoderRun, isKnown: true}
-	case slices.Contains(last.Fingerprints, found.Content) && last.NextSegment > streamID && last.overlapsRunOf(segment):
+	case isRecent && slices.Contains(last.Fingerprints, found.Content) && last.NextSegment > streamID && last.overlapsRunOf(segment):
 		f.encoder = encoderIdentity{sourceRun: segment.Run, encoderRun: last.EncoderRun, isKnown: true, isPresumed: true}
 	case isLinked:
 		f.encoder = encoderIdentity{sourceRun: segment.Run}
