@@ -83,6 +83,9 @@ func TestRefusalForAPackDoesNotBarAStream(t *testing.T) {
 		second.pack.extraStallTimeout.Store(int64(time.Hour)) // Otherwise both time out at once, and either may close first.
 		stallAfter(first, second, packInfo.Content, 0)
 		expectEqual(t, "skipped for the pack", first.shouldSkip(second.member, first.swarms[packInfo.Content]), true)
+		laterPack := SwarmInfo{Content: packInfo.Content + 100, PieceSize: packInfo.PieceSize}
+		first.AddSwarm(newMemorySwarm(laterPack, 0, 1))
+		expectEqual(t, "skipped for another pack", first.shouldSkip(second.member, first.swarms[laterPack.Content]), true)
 		expectEqual(t, "skipped for the stream", first.shouldSkip(second.member, first.swarms[liveInfo.Content]), false)
 	})
 }

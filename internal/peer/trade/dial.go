@@ -31,7 +31,7 @@ const (
 )
 
 // backoff keeps the engine from reconnecting to a member too soon. It belongs to one swarm, so that
-// a failure of one content never keeps a pair from trading another.
+// a failure of a pack never keeps a pair from a stream or a build, nor theirs from a pack.
 type backoff struct {
 	until time.Time
 	// abortCount counts towards maxAbortCount and refusalCount towards promptRedialCount. Both are kept until expiry.
@@ -94,7 +94,19 @@ func (e *Engine) shouldSkip(member identity.MemberID, swarm *swarmState) bool {
 			return true
 		}
 	}
-	return member == e.config.Self || e.isRevoked(member) || time.Now().Before(swarm.backoffs[member].until)
+	return member == e.config.Self || e.isRevoked(member) || time.Now().Before(e.getBackoffLocked(swarm, member).until)
+}
+
+// isPack reports whether the swarm is neither a stream nor a build.
+func (s *swarmState) isPack() bool { return !s.info.IsUrgent && !s.info.IsPreferred }
+
+// getBackoffLocked returns the backoff of member for swarm. A member that has stalled in one pack is refused
+// for all, because each would otherwise begin with another stall.
+func (e *Engine) getBackoffLocked(swarm *swarmState, member identity.MemberID) backoff {
+	if shared := e.packRefusals[member]; swarm.isPack() && time.Now().Before(shared.until) {
+		return shared
+	}
+	return swarm.backoffs[member]
 }
 
 // isDisplacingLocked reports whether a session of swarm, which is preferred, can keep the pair from a swarm that trades.
@@ -120,7 +132,8 @@ func (s *session) shouldYieldLocked(now time.Time) bool {
 func (e *Engine) recordBackoffLocked(now time.Time, s *session, cause error) {
 	backoffs, config := s.swarm.backoffs, &s.swarm.config
 	maps.DeleteFunc(backoffs, func(_ identity.MemberID, entry backoff) bool { return now.After(entry.expiry) })
-	previous := backoffs[s.member]
+	maps.DeleteFunc(e.packRefusals, func(_ identity.MemberID, entry backoff) bool { return now.After(entry.expiry) })
+	previous := e.getBackoffLocked(s.swarm, s.member)
 	if previous.refuseInbound || errors.Is(cause, transport.ErrNetworkChanged) || errors.Is(cause, swap.ErrInitiatorExhausted) {
 		return
 	}
@@ -149,7 +162,9 @@ func (e *Engine) recordBackoffLocked(now time.Time, s *session, cause error) {
 	}
 	next.until = now.Add(partners.ComputeRedialDelay(redialInterval, config.StallTimeout, isUnproductive))
 	next.expiry = now.Add(partners.ComputeRedialDelay(config.RedialInterval, config.StallTimeout, isUnproductive || next.abortCount+next.refusalCount > 0))
-	backoffs[s.member] = next
+	if backoffs[s.member] = next; next.refuseInbound && s.swarm.isPack() {
+		e.packRefusals[s.member] = next
+	}
 }
 
 // GetUnusablePairTime returns when a session last failed because its pair is exhausted or has lost its history,

@@ -123,6 +123,8 @@ type Engine struct {
 	verification verification
 	// unsettledMembers are those whose record in the ledger has open swaps.
 	unsettledMembers map[identity.MemberID]struct{}
+	// packRefusals has the backoffs with refuseInbound of all packs.
+	packRefusals map[identity.MemberID]backoff
 	// fragmentTime is when a record with retained fragments was last stored or loaded, or zero after DiscardFragments.
 	fragmentTime time.Time
 	// needsSync makes the next round sync the ledger even if no message waits for it.
@@ -166,6 +168,7 @@ func NewEngine(config Config) *Engine {
 		sessions:       map[identity.MemberID]*session{},
 
 		donatedBytes:     map[swap.PackKey]int64{},
+		packRefusals:     map[identity.MemberID]backoff{},
 		unsettledMembers: map[identity.MemberID]struct{}{},
 	}
 	e.loadAccounts()

@@ -150,7 +150,7 @@ func (s *session) registerSessionLocked(swarm *swarmState) error {
 	if e.isRevoked(s.member) {
 		return errRevoked
 	}
-	if entry := swarm.backoffs[s.member]; s.member == e.config.Self || entry.refuseInbound && time.Now().Before(entry.until) {
+	if entry := e.getBackoffLocked(swarm, s.member); s.member == e.config.Self || entry.refuseInbound && time.Now().Before(entry.until) {
 		return fmt.Errorf("%w: the member is this peer, or stalled or had nothing to swap recently", errRefused)
 	}
 	s.swarm = swarm
