@@ -78,6 +78,9 @@ The other two verdicts rest on reading. The table of weaker changes says where a
 | An idle audience closes one connection for each partner | All of them | Two members can dial each other at once | Mechanical |
 | The dashboard's fixtures have no time of the last current catalog; a removed coordinator sends a further page | They have one; it sends none, with the same outcome | A new input, and a harder case | Mechanical |
 | After an update, one entry remains in its directory | Exactly the lock and the record of a contact | That record is new | As strict |
+| The shop's history accepts a failed command only if it names the bucket | Also one that names the lock, after waiting at least 5 s beside a paused shop | A command now gives up after 10 s. A pause under the race detector lasted longer | The first form excused any pause, and was tightened |
+| Two tests of unanswered handshakes always run | They skip where the kernel lacks `sock_diag`, as under qemu | They could not pass there | The first form skipped at any error, and was tightened |
+| A test of a takedown waits for two members to trade | The server is off meanwhile | Under load it rescued both first | As strict |
 
 ## Found on the way
 

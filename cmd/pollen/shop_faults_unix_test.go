@@ -5,6 +5,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -110,9 +111,12 @@ func (c *shopCluster) injectProcessFaults() {
 	requireNoError(c.t, os.Rename(oldPath, statePath))
 	c.servers[1].start()
 	// It may be paused with the lock of a local log, which stops the others too.
+	c.pauseStart.Store(int64(time.Since(c.start)))
+	c.pauseEnd.Store(math.MaxInt64)
 	requireNoError(c.t, c.shops[0].SendSignal(syscall.SIGSTOP))
 	c.waitForMore("0", 30)
 	requireNoError(c.t, c.shops[0].SendSignal(syscall.SIGCONT))
+	c.pauseEnd.Store(int64(time.Since(c.start)))
 	c.waitForProgress()
 }
 

@@ -14,11 +14,13 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/anishathalye/porcupine"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -107,6 +109,9 @@ type confirmedWrite struct{ key, path, body, answer string }
 
 // shopHistory records what clients have sent and got.
 type shopHistory struct {
+	// pauseStart and pauseEnd are the times from start of a shop's pause. pauseEnd is zero before it, and the maximum during it.
+	pauseStart, pauseEnd atomic.Int64
+
 	t     *testing.T
 	shops []*shopServer
 	start time.Time
@@ -239,8 +244,11 @@ func (h *shopHistory) recordCommand(path string, call shopCall) bool {
 			result.members, result.isNew = append(result.members, identity.MemberID(number)), strings.Contains(text, "Invited 1 new")
 		}
 	default:
-		if h.addCount("failed command"); !strings.Contains(text, "http://127.0.0.1") {
-			h.t.Errorf("pollen %q has the output %q, expected a result or an error that names the bucket", arguments, text)
+		pausedTime := min(time.Since(h.start), time.Duration(h.pauseEnd.Load())) - max(callTime, time.Duration(h.pauseStart.Load()))
+		// The shop has taken the lock before its pause, and releases it after.
+		isLockTimeout := pausedTime >= disk.LockTimeout/2 && strings.Contains(text, "has been in use by another Pollen process")
+		if h.addCount("failed command"); !isLockTimeout && !strings.Contains(text, "http://127.0.0.1") {
+			h.t.Errorf("pollen %q has the output %q, expected a result, or an error that names the bucket or a paused shop's lock", arguments, text)
 		}
 		return false
 	}

@@ -42,8 +42,11 @@ func TestSynCookiesOfAFullListenerAreCharged(t *testing.T) {
 
 func checkUnfinishedHandshakes(t *testing.T, attemptCount, backlogLength int) {
 	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
-	if err = errors.Join(err, unix.Close(descriptor)); err != nil {
+	if errors.Is(err, unix.EPROTONOSUPPORT) || errors.Is(err, unix.EAFNOSUPPORT) {
 		t.Skipf("needs sock_diag(7), which qemu-user lacks: %v", err)
+	}
+	if err = errors.Join(err, unix.Close(descriptor)); err != nil {
+		t.Fatal(err)
 	}
 	meter := &chargeCounter{}
 	endpoint, err := Listen(Config{Identity: identitytest.NewServer(t, identitytest.NewAuthority(t), identity.RoleOrigin), Address: "127.0.0.1:0", Meter: meter})
