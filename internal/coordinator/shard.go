@@ -106,7 +106,6 @@ func (c *Coordinator) serveShardLink(ctx context.Context, conn *transport.Conn, 
 		}
 	}()
 	c.config.Logger.Info("linked to another coordinator", "address", link.address)
-	defer c.config.Logger.Info("the link to another coordinator ended", "address", link.address)
 
 	group, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
@@ -119,7 +118,9 @@ func (c *Coordinator) serveShardLink(ctx context.Context, conn *transport.Conn, 
 			return c.streamStatuses(ctx, func(page *wire.StatusBatch) error { return conn.Send(page) })
 		})
 	}
-	return group.Wait()
+	err = group.Wait()
+	c.config.Logger.Info("the link to another coordinator ended", "address", link.address, "error", err)
+	return err
 }
 
 func (c *Coordinator) sendShardUpdates(ctx context.Context, conn *transport.Conn, versions wire.Versions) error {
