@@ -21,6 +21,8 @@ const (
 	requestBurst       = 6
 	minRedialDelay     = 250 * time.Millisecond
 	maxRedialDelay     = time.Second
+	// A surge starts at surgeFactor times the base share (journal/one-budget.md).
+	surgeFactor = 4
 )
 
 // remoteOrigin is what a coordinator uses of one origin's rate.
@@ -86,6 +88,10 @@ type link struct {
 	ownAddress string
 	outdated   <-chan struct{}
 	demand     demandMeter
+	// earlyRequests limits the requests ahead of the renewal.
+	earlyRequests *rate.Limiter
+	// surge is the last result of updateSurgeLocked.
+	surge share
 }
 
 // AcceptOffer takes a connection on which an origin has sent offer, and returns when that is closed.
@@ -160,8 +166,8 @@ func (l *link) renewLoans(ctx context.Context, conn *transport.Conn) {
 		return
 	}
 	l.updateIfCurrent(func() { l.remote.rate, l.remote.isLinked = response.OriginRate, true })
-	earlyRequests := rate.NewLimiter(rate.Every(l.computePause(exchangeBytes)), requestBurst)
-	for isFirst := true; isFirst || l.waitUntilDue(ctx, earlyRequests); isFirst = false {
+	l.earlyRequests = rate.NewLimiter(rate.Every(l.computePause(exchangeBytes)), requestBurst)
+	for isFirst := true; isFirst || l.waitUntilDue(ctx); isFirst = false {
 		requestTime, usage := time.Now(), l.divider.config.Limiter.MeasureUsage()
 		var request *wire.LoanRequest
 		if l.updateIfCurrent(func() { request = l.buildRequestLocked(usage, isFirst) }); request == nil {
@@ -191,13 +197,13 @@ func (l *link) updateIfCurrent(change func()) {
 }
 
 // waitUntilDue returns true at the time of the next renewal, or earlier if the coordinator lacks tokens.
-func (l *link) waitUntilDue(ctx context.Context, earlyRequests *rate.Limiter) bool {
+func (l *link) waitUntilDue(ctx context.Context) bool {
 	renewalContext, cancel := context.WithTimeout(ctx, renewalInterval)
 	defer cancel()
 	var shortage <-chan struct{}
-	if wait.Sleep(ctx, minRequestInterval) && earlyRequests.Tokens() >= 1 {
-		if l.demand.growth > 0 { // The last request was a guess.
-			return earlyRequests.Allow()
+	if wait.Sleep(ctx, minRequestInterval) && l.earlyRequests.Tokens() >= 1 {
+		if l.demand.growth > 0 || l.surge > 0 { // The last request was a guess.
+			return l.earlyRequests.Allow()
 		}
 		if l.mayBorrowMore() {
 			shortage = l.divider.config.Limiter.Shortage()
@@ -206,7 +212,7 @@ func (l *link) waitUntilDue(ctx context.Context, earlyRequests *rate.Limiter) bo
 	select {
 	case <-renewalContext.Done():
 	case <-shortage:
-		earlyRequests.Allow()
+		l.earlyRequests.Allow()
 	}
 	return ctx.Err() == nil
 }
@@ -242,9 +248,7 @@ func (l *link) computeRequestedShareLocked(usage budget.Usage) share {
 		return lowest
 	}
 	demand := l.demand.estimateDemand(time.Now(), usage, l.divider.config.Limiter.Portion().Rate)
-	if usage.BacklogBytes > 0 && l.remote.term.getShare(time.Now(), l.limits.base) < 2*l.limits.minimum { // Growth from there would take a second.
-		lowest = l.limits.base
-	}
+	lowest = max(lowest, l.updateSurgeLocked(usage))
 	var linkedRate int64
 	for _, remote := range l.divider.origins {
 		if remote.isLinked {
@@ -254,4 +258,21 @@ func (l *link) computeRequestedShareLocked(usage budget.Usage) share {
 		}
 	}
 	return min(max(convertFraction(demand/float64(max(linkedRate, 1))), lowest), l.limits.maximum)
+}
+
+// updateSurgeLocked returns the least share to request after a backlog that began below the base share. The backlog
+// understates that demand, because members wait in the listen queue or for an answer before they cause more. Without a backlog
+// the result falls to the base share and then to zero. It exceeds the base share only while an early request can lower it again.
+func (l *link) updateSurgeLocked(usage budget.Usage) share {
+	isLending := l.remote.term.getShare(time.Now(), l.limits.base) < l.limits.base
+	if l.surge /= surgeFactor; usage.BacklogBytes > 0 && (isLending || l.surge > 0) {
+		l.surge = surgeFactor * l.limits.base
+	}
+	if l.earlyRequests.Tokens() < 1 {
+		l.surge = min(l.surge, l.limits.base)
+	}
+	if l.surge < l.limits.base {
+		l.surge = 0
+	}
+	return l.surge
 }
