@@ -39,6 +39,9 @@ type client struct {
 
 func dialCoordinator(t *testing.T, cluster *coordinatortest.Cluster, index int, member identity.MemberID) client {
 	t.Helper()
+	if cluster.Network != nil {
+		return dialAsMember(t, cluster, cluster.Network, index, member)
+	}
 	endpoint := coordinatortest.Listen(t, identitytest.NewMember(t, cluster.Authority, member), "127.0.0.1:0")
 	conn, err := endpoint.Dial(t.Context(), cluster.Addresses[index])
 	if err == nil {

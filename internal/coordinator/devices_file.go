@@ -94,6 +94,7 @@ func (c *Coordinator) persistDevices(ctx context.Context) {
 		isFailing = err != nil
 	}
 	logFirstFailure(file.loadRecords())
+	c.devices.restartLinkTimeout() // No link could be made during the load.
 	reader := c.devices.addReader()
 	c.tasks.Go(func() {
 		for active := true; active; {

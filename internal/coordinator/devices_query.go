@@ -37,6 +37,12 @@ func computeRecordChecksum(record wire.DeviceRecord) uint32 {
 	return crc32.ChecksumIEEE(fmt.Append(nil, record.Generation, record.PositionGeneration, record.Position.Sequence, record.IsFinal, record.HasExited))
 }
 
+func (t *deviceTable) restartLinkTimeout() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.placement.start = time.Now()
+}
+
 // awaitLinks returns a nil channel once every listed coordinator has a link, or deadline has passed. Otherwise the channel signals a new link.
 func (t *deviceTable) awaitLinks() (changed <-chan struct{}, deadline time.Time) {
 	t.mutex.Lock()

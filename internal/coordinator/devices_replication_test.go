@@ -45,18 +45,20 @@ func storeOnReplicas(t *testing.T, cluster *coordinatortest.Cluster, index int) 
 
 func TestOnlyTheReplicasKeepARecordAndAnyCoordinatorAnswersWithIt(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.StartCluster(t, 5)
-	others := rankIndexes(cluster, 1)[replicaCount:]
-	storeOnReplicas(t, cluster, others[0])
-	process, registration := registerProcess(t, cluster, others[1], 0)
-	if expectPosition(t, "at another coordinator", registration.Device, reportedPosition); registration.IsDeviceUnknown {
-		t.Error("the record is stated as unknown, expected it from the replicas")
-	}
-	cluster.WaitForDevice(others[1], 1, hasReportedPosition)
-	process.conn.Close()
-	for _, index := range others {
-		cluster.WaitForDevice(index, 1, isMissing)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		cluster, _ := coordinatortest.StartSimulatedCluster(t, 5)
+		others := rankIndexes(cluster, 1)[replicaCount:]
+		storeOnReplicas(t, cluster, others[0])
+		process, registration := registerProcess(t, cluster, others[1], 0)
+		if expectPosition(t, "at another coordinator", registration.Device, reportedPosition); registration.IsDeviceUnknown {
+			t.Error("the record is stated as unknown, expected it from the replicas")
+		}
+		cluster.WaitForDevice(others[1], 1, hasReportedPosition)
+		process.conn.Close()
+		for _, index := range others {
+			cluster.WaitForDevice(index, 1, isMissing)
+		}
+	})
 }
 
 func TestReplicaWithAnOldOrEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
@@ -64,16 +66,18 @@ func TestReplicaWithAnOldOrEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
 	for name, isEmpty := range map[string]bool{"empty": true, "old": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := coordinatortest.StartCluster(t, 5)
-			first := rankIndexes(cluster, 1)[0]
-			storeOnReplicas(t, cluster, first)
-			cluster.Stop(first)
-			if cluster.StateDirectories[first] = t.TempDir(); !isEmpty {
-				writeDeviceFile(t, cluster.StateDirectories[first], wire.DeviceRecord{Member: 1, Generation: 1, PositionGeneration: 1, Position: wire.LedgerPosition{Run: 6, Sequence: 1}})
-			}
-			cluster.Start(first, nil)
-			_, registration := registerProcess(t, cluster, first, 0)
-			expectPosition(t, "straight after the start", registration.Device, reportedPosition)
+			synctest.Test(t, func(t *testing.T) {
+				cluster, _ := coordinatortest.StartSimulatedCluster(t, 5)
+				first := rankIndexes(cluster, 1)[0]
+				storeOnReplicas(t, cluster, first)
+				cluster.Stop(first)
+				if cluster.StateDirectories[first] = t.TempDir(); !isEmpty {
+					writeDeviceFile(t, cluster.StateDirectories[first], wire.DeviceRecord{Member: 1, Generation: 1, PositionGeneration: 1, Position: wire.LedgerPosition{Run: 6, Sequence: 1}})
+				}
+				cluster.Start(first, nil)
+				_, registration := registerProcess(t, cluster, first, 0)
+				expectPosition(t, "straight after the start", registration.Device, reportedPosition)
+			})
 		})
 	}
 }
@@ -96,22 +100,24 @@ func writeDeviceFile(t *testing.T, directory string, records ...wire.DeviceRecor
 
 func TestRecordIsUnknownOnlyOnceEveryReplicaIsLost(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.StartCluster(t, 5)
-	ranking := rankIndexes(cluster, 1)
-	storeOnReplicas(t, cluster, ranking[0])
-	cluster.Stop(ranking[0])
-	cluster.Stop(ranking[1])
-	_, registration := registerProcess(t, cluster, ranking[3], 0)
-	if expectPosition(t, "with one replica", registration.Device, reportedPosition); registration.IsDeviceUnknown {
-		t.Error("with one replica the record is stated as unknown")
-	}
-	cluster.Stop(ranking[2])
-	process, registration := registerProcess(t, cluster, ranking[4], 0)
-	if !registration.IsDeviceUnknown {
-		t.Errorf("without a replica: actual %+v, expected IsDeviceUnknown", registration)
-	}
-	cluster.Start(ranking[0], nil)
-	expectPosition(t, "pushed after a replica's return", *receiveNext[*wire.DeviceRecord](process), reportedPosition)
+	synctest.Test(t, func(t *testing.T) {
+		cluster, _ := coordinatortest.StartSimulatedCluster(t, 5)
+		ranking := rankIndexes(cluster, 1)
+		storeOnReplicas(t, cluster, ranking[0])
+		cluster.Stop(ranking[0])
+		cluster.Stop(ranking[1])
+		_, registration := registerProcess(t, cluster, ranking[3], 0)
+		if expectPosition(t, "with one replica", registration.Device, reportedPosition); registration.IsDeviceUnknown {
+			t.Error("with one replica the record is stated as unknown")
+		}
+		cluster.Stop(ranking[2])
+		process, registration := registerProcess(t, cluster, ranking[4], 0)
+		if !registration.IsDeviceUnknown {
+			t.Errorf("without a replica: actual %+v, expected IsDeviceUnknown", registration)
+		}
+		cluster.Start(ranking[0], nil)
+		expectPosition(t, "pushed after a replica's return", *receiveNext[*wire.DeviceRecord](process), reportedPosition)
+	})
 }
 
 func TestTakeoverPassesBetweenCoordinatorsThatAreNoReplicas(t *testing.T) {
@@ -130,32 +136,34 @@ func TestTakeoverPassesBetweenCoordinatorsThatAreNoReplicas(t *testing.T) {
 
 func TestRecordsFollowAListWithOnlyNewCoordinators(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.NewCluster(t, 5)
-	// Nobody would dial the removed one, whose address sorts last.
-	removed := slices.Index(cluster.Addresses, slices.Max(cluster.Addresses))
-	remaining := slices.Delete(slices.Clone(cluster.Addresses), removed, removed+1)
-	var records []wire.DeviceRecord // as in the file of a release that kept every record everywhere
-	for member := range identity.MemberID(300) {
-		records = append(records, wire.DeviceRecord{Member: member + 1, Generation: 5, PositionGeneration: 5, Position: reportedPosition})
-	}
-	writeDeviceFile(t, cluster.StateDirectories[removed], records...)
-	for _, address := range append(slices.Clone(remaining), cluster.Addresses[removed]) {
-		index := slices.Index(cluster.Addresses, address)
-		cluster.Start(index, nil)
-		cluster.PublishCatalog(index, catalog.Catalog{Sequence: 2, Coordinators: remaining})
-	}
-	for part := range slices.Chunk(records, 15) { // Each check reads a whole file.
-		record := part[0]
-		for _, address := range catalog.RankCoordinators(record.Member, remaining)[:replicaCount] {
-			cluster.WaitForDevice(slices.Index(cluster.Addresses, address), record.Member, hasReportedPosition)
+	synctest.Test(t, func(t *testing.T) {
+		cluster := coordinatortest.NewSimulatedCluster(t, 5)
+		// Nobody would dial the removed one, whose address sorts last.
+		removed := slices.Index(cluster.Addresses, slices.Max(cluster.Addresses))
+		remaining := slices.Delete(slices.Clone(cluster.Addresses), removed, removed+1)
+		var records []wire.DeviceRecord // as in the file of a release that kept every record everywhere
+		for member := range identity.MemberID(300) {
+			records = append(records, wire.DeviceRecord{Member: member + 1, Generation: 5, PositionGeneration: 5, Position: reportedPosition})
 		}
-		cluster.WaitForDevice(removed, record.Member, isMissing)
-	}
-	cluster.Stop(removed)
-	cluster.Start(removed, nil) // Its file of deleted records must open.
-	cluster.PublishCatalog(removed, catalog.Catalog{Sequence: 2, Coordinators: remaining})
-	_, registration := registerProcess(t, cluster, removed, 0)
-	expectPosition(t, "after the handover", registration.Device, reportedPosition)
+		writeDeviceFile(t, cluster.StateDirectories[removed], records...)
+		for _, address := range append(slices.Clone(remaining), cluster.Addresses[removed]) {
+			index := slices.Index(cluster.Addresses, address)
+			cluster.Start(index, nil)
+			cluster.PublishCatalog(index, catalog.Catalog{Sequence: 2, Coordinators: remaining})
+		}
+		for part := range slices.Chunk(records, 15) { // Each check reads a whole file.
+			record := part[0]
+			for _, address := range catalog.RankCoordinators(record.Member, remaining)[:replicaCount] {
+				cluster.WaitForDevice(slices.Index(cluster.Addresses, address), record.Member, hasReportedPosition)
+			}
+			cluster.WaitForDevice(removed, record.Member, isMissing)
+		}
+		cluster.Stop(removed)
+		cluster.Start(removed, nil) // Its file of deleted records must open.
+		cluster.PublishCatalog(removed, catalog.Catalog{Sequence: 2, Coordinators: remaining})
+		_, registration := registerProcess(t, cluster, removed, 0)
+		expectPosition(t, "after the handover", registration.Device, reportedPosition)
+	})
 }
 
 func TestReplicaPassesOnWhatALostCoordinatorSentOnlyToIt(t *testing.T) {
@@ -206,15 +214,17 @@ func TestTrafficBetweenCoordinatorsForEachRegistration(t *testing.T) {
 // The links of a restarted coordinator can take longer than it waits for them.
 func TestEmptyReplicaStatesNoAbsenceUntilItHasHeardBothOthers(t *testing.T) {
 	t.Parallel()
-	cluster := coordinatortest.NewCluster(t, 4)
-	ranking := rankIndexes(cluster, 1)
-	writeDeviceFile(t, cluster.StateDirectories[ranking[2]], wire.DeviceRecord{Member: 1, Generation: 5, PositionGeneration: 5, Position: reportedPosition})
-	cluster.Start(ranking[0], nil)
-	cluster.Start(ranking[1], nil)
-	process, registration := registerProcess(t, cluster, ranking[0], 0)
-	if !registration.IsDeviceUnknown {
-		t.Errorf("actual %+v, expected IsDeviceUnknown", registration)
-	}
-	cluster.Start(ranking[2], nil)
-	expectPosition(t, "pushed", *receiveNext[*wire.DeviceRecord](process), reportedPosition)
+	synctest.Test(t, func(t *testing.T) {
+		cluster := coordinatortest.NewSimulatedCluster(t, 4)
+		ranking := rankIndexes(cluster, 1)
+		writeDeviceFile(t, cluster.StateDirectories[ranking[2]], wire.DeviceRecord{Member: 1, Generation: 5, PositionGeneration: 5, Position: reportedPosition})
+		cluster.Start(ranking[0], nil)
+		cluster.Start(ranking[1], nil)
+		process, registration := registerProcess(t, cluster, ranking[0], 0)
+		if !registration.IsDeviceUnknown {
+			t.Errorf("actual %+v, expected IsDeviceUnknown", registration)
+		}
+		cluster.Start(ranking[2], nil)
+		expectPosition(t, "pushed", *receiveNext[*wire.DeviceRecord](process), reportedPosition)
+	})
 }

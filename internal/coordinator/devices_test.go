@@ -158,22 +158,26 @@ func reportToSeparateCoordinators(t *testing.T, cluster *coordinatortest.Cluster
 }
 
 func TestPositionFromAReturningCoordinatorReachesTheMember(t *testing.T) {
-	cluster := coordinatortest.NewCluster(t, 2)
-	second, _ := reportToSeparateCoordinators(t, cluster)
-	cluster.Start(0, nil)
-	expectPosition(t, "pushed", *receiveNext[*wire.DeviceRecord](second), reportedPosition)
+	synctest.Test(t, func(t *testing.T) {
+		cluster := coordinatortest.NewSimulatedCluster(t, 2)
+		second, _ := reportToSeparateCoordinators(t, cluster)
+		cluster.Start(0, nil)
+		expectPosition(t, "pushed", *receiveNext[*wire.DeviceRecord](second), reportedPosition)
+	})
 }
 
 func TestDisplacedPositionReachesTheMemberAtItsNextRegistration(t *testing.T) {
-	cluster := coordinatortest.NewCluster(t, 2)
-	_, registration := reportToSeparateCoordinators(t, cluster)
-	cluster.Stop(1)
-	cluster.Start(0, nil)
-	cluster.Start(1, nil)
-	cluster.WaitForDevice(0, 1, func(record wire.DeviceRecord) bool { return record.Position.Run == 8 })
-	returning := dialCoordinator(t, cluster, 0, 1)
-	returning.sendMessages(&wire.Register{HasLedger: true, FirstGeneration: registration.Generation, Generation: registration.Generation}, &wire.Report{})
-	expectPosition(t, "pushed", *receiveNext[*wire.DeviceRecord](returning), reportedPosition)
+	synctest.Test(t, func(t *testing.T) {
+		cluster := coordinatortest.NewSimulatedCluster(t, 2)
+		_, registration := reportToSeparateCoordinators(t, cluster)
+		cluster.Stop(1)
+		cluster.Start(0, nil)
+		cluster.Start(1, nil)
+		cluster.WaitForDevice(0, 1, func(record wire.DeviceRecord) bool { return record.Position.Run == 8 })
+		returning := dialCoordinator(t, cluster, 0, 1)
+		returning.sendMessages(&wire.Register{HasLedger: true, FirstGeneration: registration.Generation, Generation: registration.Generation}, &wire.Report{})
+		expectPosition(t, "pushed", *receiveNext[*wire.DeviceRecord](returning), reportedPosition)
+	})
 }
 
 func TestDamagedDeviceFileIsRebuilt(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// linkTimeout is how long after its start, or a new list of coordinators, a coordinator waits for its links before it answers a member.
+	// linkTimeout is how long after the load of its file, or a new list of coordinators, a coordinator waits for its links before it answers a member.
 	linkTimeout = 2 * time.Second
 	// queryTimeout is the most that a silent coordinator delays a registration.
 	queryTimeout = time.Second

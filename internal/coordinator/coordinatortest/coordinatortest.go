@@ -2,7 +2,9 @@
 package coordinatortest
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -36,10 +38,12 @@ type Cluster struct {
 	Authority        *identity.Authority
 	Addresses        []string
 	StateDirectories []string
-	// Machines is empty unless the cluster is simulated.
+	// Network and Machines are nil unless the cluster is simulated.
+	Network  *simnet.Network
 	Machines []*simnet.Host
-	// Clock, if not nil, is that of each coordinator that starts later.
-	Clock host.Clock
+	// Clock and FileSystem, if not nil, are those of each coordinator that starts later.
+	Clock      host.Clock
+	FileSystem disk.FS
 	// IsCutOff is what every coordinator tells its members.
 	IsCutOff atomic.Bool
 	// DevicePageBytes is the size of all frames with device records that a simulated cluster has sent.
@@ -59,12 +63,23 @@ func NewCluster(t testing.TB, count int) *Cluster {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, address := range addresses {
+	for index, address := range addresses {
 		c.StateDirectories = append(c.StateDirectories, t.TempDir())
-		endpoint := Listen(t, identitytest.NewServer(t, c.Authority, identity.RoleCoordinator), address)
-		c.endpoints, c.Addresses = append(c.endpoints, endpoint), append(c.Addresses, endpoint.Address().String())
+		c.Addresses = append(c.Addresses, address)
+		c.endpoints = append(c.endpoints, c.openEndpoint(index))
 	}
 	return c
+}
+
+// openEndpoint returns an endpoint at the address of the coordinator at index, which is closed when the test ends.
+func (c *Cluster) openEndpoint(index int) *transport.Endpoint {
+	c.t.Helper()
+	config := transport.Config{Identity: identitytest.NewServer(c.t, c.Authority, identity.RoleCoordinator), Address: c.Addresses[index]}
+	if c.Network != nil {
+		config.Host.Network, config.Address = c.Machines[index].NewProcess(), fmt.Sprintf(":%d", simulatedPort)
+		config.WrapSender = func(_ *transport.Conn, next transport.Sender) transport.Sender { return pageCounter{next, c} }
+	}
+	return listenUntilCleanup(c.t, config)
 }
 
 // StartCluster returns a Cluster of count running coordinators.
@@ -81,13 +96,14 @@ func StartCluster(t testing.TB, count int) *Cluster {
 func (c *Cluster) Start(index int, observer coordinator.Observer) {
 	c.t.Helper()
 	if c.stops[index] != nil {
-		c.endpoints[index] = Listen(c.t, identitytest.NewServer(c.t, c.Authority, identity.RoleCoordinator), c.Addresses[index])
+		c.endpoints[index] = c.openEndpoint(index)
 	}
 	endpoint := c.endpoints[index]
 	c.catalogs[index] = catalog.NewHolder(c.Authority.PublicKey())
 	c.PublishCatalog(index, catalog.Catalog{Sequence: 1})
 	server := coordinator.New(coordinator.Config{
-		Endpoint: endpoint, Address: c.Addresses[index], OperatorKey: c.Authority.PublicKey(), Catalogs: c.catalogs[index], Host: host.Host{Clock: c.Clock},
+		Endpoint: endpoint, Address: c.Addresses[index], OperatorKey: c.Authority.PublicKey(), Catalogs: c.catalogs[index],
+		Host:           host.Host{Clock: c.Clock, FileSystem: c.FileSystem},
 		StateDirectory: c.StateDirectories[index], Observer: observer, IsCutOff: c.IsCutOff.Load, Logger: slog.New(slog.DiscardHandler),
 	})
 	c.stops[index] = RunService(c.t, endpoint, server.Run)
@@ -114,12 +130,14 @@ func (c *Cluster) PublishCatalog(index int, content catalog.Catalog) {
 // WaitForDevice waits until the coordinator at index has stored a record of member that satisfies condition. A missing one is zero.
 func (c *Cluster) WaitForDevice(index int, member identity.MemberID, condition func(wire.DeviceRecord) bool) {
 	c.t.Helper()
+	var previousContents []byte
 	WaitUntil(c.t, "the coordinator has stored the expected device record", func() bool {
 		memory := disktest.New() // Opening a ledger rewrites it, so this opens a copy.
 		contents, err := os.ReadFile(filepath.Join(c.StateDirectories[index], "devices"))
-		if err != nil || disk.ReplaceFile(memory, "/devices", contents, 0o600) != nil {
+		if err != nil || bytes.Equal(contents, previousContents) || disk.ReplaceFile(memory, "/devices", contents, 0o600) != nil {
 			return false
 		}
+		previousContents = contents
 		var record wire.DeviceRecord
 		records, err := ledger.Open(memory, "/devices")
 		return err == nil && (len(records.Get(member)) == 0 || cbor.Unmarshal(records.Get(member), &record) == nil) && condition(record)
@@ -129,7 +147,12 @@ func (c *Cluster) WaitForDevice(index int, member identity.MemberID, condition f
 // Listen returns an endpoint that is closed when the test ends.
 func Listen(t testing.TB, node *identity.Identity, address string) *transport.Endpoint {
 	t.Helper()
-	endpoint, err := transport.Listen(transport.Config{Identity: node, Address: address})
+	return listenUntilCleanup(t, transport.Config{Identity: node, Address: address})
+}
+
+func listenUntilCleanup(t testing.TB, config transport.Config) *transport.Endpoint {
+	t.Helper()
+	endpoint, err := transport.Listen(config)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -4,14 +4,13 @@ import (
 	"net/netip"
 	"testing"
 
-	"pollen/internal/platform/host"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/identity"
-	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/simnet"
 	"pollen/internal/transport"
 )
+
+const simulatedPort = 7400
 
 // pageCounter adds to Cluster.DevicePageBytes.
 type pageCounter struct {
@@ -29,29 +28,28 @@ func (c pageCounter) Send(messages ...wire.Message) error {
 	return c.next.Send(messages...)
 }
 
-// StartSimulatedCluster is StartCluster for a synctest bubble, on a network that is closed
-// when the test ends. Its coordinators cannot be started again.
+// NewSimulatedCluster is NewCluster for a synctest bubble, on a network that is closed when the test ends.
+// A test needs it if its result depends on a coordinator's timeouts, which a loaded machine can exceed.
+func NewSimulatedCluster(t testing.TB, count int) *Cluster {
+	t.Helper()
+	c := NewCluster(t, 0)
+	c.Network, c.catalogs, c.stops = simnet.New(1), make([]*catalog.Holder, count), make([]func(), count)
+	t.Cleanup(c.Network.Close)
+	for index := range count {
+		machine := c.Network.AddHost(simnet.HostConfig{})
+		c.Machines, c.StateDirectories = append(c.Machines, machine), append(c.StateDirectories, t.TempDir())
+		c.Addresses = append(c.Addresses, netip.AddrPortFrom(machine.Address(), simulatedPort).String())
+		c.endpoints = append(c.endpoints, c.openEndpoint(index))
+	}
+	return c
+}
+
+// StartSimulatedCluster returns a simulated Cluster of count running coordinators, and its Network.
 func StartSimulatedCluster(t testing.TB, count int) (*Cluster, *simnet.Network) {
 	t.Helper()
-	network := simnet.New(1)
-	t.Cleanup(network.Close)
-	c := NewCluster(t, 0)
-	c.catalogs, c.stops = make([]*catalog.Holder, count), make([]func(), count)
-	for range count {
-		machine := network.AddHost(simnet.HostConfig{})
-		c.Machines = append(c.Machines, machine)
-		endpoint, err := transport.Listen(transport.Config{
-			Identity: identitytest.NewServer(t, c.Authority, identity.RoleCoordinator), Host: host.Host{Network: machine.NewProcess()}, Address: ":7400",
-			WrapSender: func(_ *transport.Conn, next transport.Sender) transport.Sender { return pageCounter{next, c} },
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
-		c.endpoints, c.StateDirectories = append(c.endpoints, endpoint), append(c.StateDirectories, t.TempDir())
-		c.Addresses = append(c.Addresses, netip.AddrPortFrom(machine.Address(), endpoint.Address().Port()).String())
-	}
+	c := NewSimulatedCluster(t, count)
 	for index := range count {
 		c.Start(index, nil)
 	}
-	return c, network
+	return c, c.Network
 }
