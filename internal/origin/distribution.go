@@ -212,8 +212,8 @@ func (d *distribution) assignPiecesWithinBudget() (delay time.Duration, isPendin
 		s.sendingCount++
 		d.sendingCount++
 		s.hasNeed = s.hasNeed && !grant.EndsDemand
-		isDelta := s.demand.IsDelta
-		d.goroutines.Go(func() { d.transferPiece(s, grant, isDelta) })
+		demand := s.demand
+		d.goroutines.Go(func() { d.transferPiece(s, grant, &demand) })
 	}
 	return max(d.computePieceTime()/4, time.Millisecond), true
 }

@@ -12,8 +12,8 @@ import (
 
 // transferPiece reads, verifies and sends one granted piece. Transfers to the
 // same member verify in parallel and send in turn.
-func (d *distribution) transferPiece(s *session, grant superseed.Grant, isDelta bool) {
-	omittedBytes, err := d.sendPiece(s, grant, isDelta)
+func (d *distribution) transferPiece(s *session, grant superseed.Grant, demand *wire.PackDemand) {
+	omittedBytes, err := d.sendPiece(s, grant, demand)
 
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -28,9 +28,9 @@ func (d *distribution) transferPiece(s *session, grant superseed.Grant, isDelta 
 }
 
 // sendPiece fails only if the piece is unreadable.
-func (d *distribution) sendPiece(s *session, grant superseed.Grant, isDelta bool) (omittedBytes int, err error) {
+func (d *distribution) sendPiece(s *session, grant superseed.Grant, demand *wire.PackDemand) (omittedBytes int, err error) {
 	var omitted delta.BlockSet
-	if isDelta {
+	if demand.IsDelta {
 		if omitted, err = d.offerDelta(s, grant.Piece); err != nil {
 			return 0, err
 		}
@@ -41,11 +41,15 @@ func (d *distribution) sendPiece(s *session, grant superseed.Grant, isDelta bool
 	if err != nil {
 		return 0, err
 	}
-	if isDelta {
+	if demand.IsDelta {
 		proof = nil
+	} else if demand.CanOmitPadding {
+		omittedBytes = d.source.Table().MeasurePadding(d.header, grant.Piece)
 	}
-	messages := []wire.Message{&wire.PackGrant{Piece: grant.Piece, EndsDemand: grant.EndsDemand, IsMatchedRescue: grant.Reason == superseed.GrantMatched}}
-	for block := range slices.Chunk(data, wire.BlockSize) {
+	messages := []wire.Message{&wire.PackGrant{
+		Piece: grant.Piece, EndsDemand: grant.EndsDemand, IsMatchedRescue: grant.Reason == superseed.GrantMatched, OmittedSize: omittedBytes,
+	}}
+	for block := range slices.Chunk(data[:len(data)-omittedBytes], wire.BlockSize) {
 		if omitted.Has(len(messages) - 1) {
 			block, omittedBytes = nil, omittedBytes+len(block)
 		}

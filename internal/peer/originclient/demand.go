@@ -27,7 +27,7 @@ func (l *link) buildDemand(state Demand) *wire.PackDemand {
 		whole := demand.Build(time.Now(), l.GetHeader(), state, l.isStalled.Load(), true)
 		next.Shortfall, next.Ticket = whole.Shortfall, whole.Ticket
 	}
-	next.Content, next.IsDelta = wire.ContentID(l.header.ContentID()), state.HasDeltaBase
+	next.Content, next.IsDelta, next.CanOmitPadding = wire.ContentID(l.header.ContentID()), state.HasDeltaBase, true
 	return &next
 }
 

@@ -88,7 +88,11 @@ func (s *session) receiveBlocks(grant *wire.PackGrant, piece *grantedPiece) erro
 	offer := s.offers[grant.Piece]
 	piece.isDelta = offer.local.Set != 0
 	piece.grant, piece.proof, piece.data = grant, piece.proof[:0], piece.data[:0]
-	for blockIndex := 0; blockIndex*wire.BlockSize < s.header.PieceLength(grant.Piece); blockIndex++ {
+	pieceLength := s.header.PieceLength(grant.Piece)
+	if grant.OmittedSize < 0 || grant.OmittedSize > pieceLength {
+		return fmt.Errorf("%w: the grant of piece %d omits %d of %d bytes", wire.ErrMalformed, grant.Piece, grant.OmittedSize, pieceLength)
+	}
+	for blockIndex := 0; blockIndex*wire.BlockSize < pieceLength-grant.OmittedSize; blockIndex++ {
 		message, err := s.conn.Receive()
 		if err != nil {
 			return err
@@ -103,6 +107,7 @@ func (s *session) receiveBlocks(grant *wire.PackGrant, piece *grantedPiece) erro
 			return fmt.Errorf("read block %d of piece %d from an earlier version: %w", blockIndex, grant.Piece, err)
 		}
 	}
+	piece.data = append(piece.data, make([]byte, grant.OmittedSize)...)
 	if len(piece.proof) == 0 {
 		piece.proof = s.takeOfferedProof(grant.Piece)
 	}

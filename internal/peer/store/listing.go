@@ -46,3 +46,12 @@ func (s *Store) countFinishedFiles() int {
 	}
 	return s.pack.intact.Count()
 }
+
+// MeasurePadding is manifest.Table.MeasurePadding, or 0 until the file table is whole. It does not block.
+func (s *Store) MeasurePadding(pieceIndex int) int {
+	listed := s.listedLayout.Load()
+	if listed == nil || listed.Header.Root != s.config.Header.Root {
+		return 0
+	}
+	return listed.Table.MeasurePadding(listed.Header, pieceIndex)
+}

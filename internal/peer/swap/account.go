@@ -10,6 +10,7 @@
 //     plus an eighth of what the partner has ever delivered. The extra pieces of an
 //     uneven swap stop counting as sent once the donor has its piece. They add their
 //     size to the recipient's window, and at least that of the piece which it sends.
+//     Padding that the partner has omitted does not count as received.
 //
 // Both limits are positions in the log, not running totals, so repeating a transfer
 // after a failure uses no further credit. A ledger that has lost a receipt only lowers
@@ -88,6 +89,7 @@ type Account struct {
 	donationPack                        PackKey // of donatedBytes
 
 	// What each side sent in swaps that can no longer be settled, or as extra pieces.
+	// While lostPieces is zero, lostBytes is the partner's padding debt (padding.go).
 	lostPieces        uint64
 	lostBytes         int64
 	partnerLostPieces uint64

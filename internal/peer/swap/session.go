@@ -20,6 +20,10 @@ type Session struct {
 	offers []wire.PieceID
 	// deltaRequests has the IsDelta of the partner's requests, by their number modulo MaxOpen.
 	deltaRequests [MaxOpen]bool
+	// The OmittedSize of this side's requests and of the partner's, indexed in the same way.
+	downloadOmissions, uploadOmissions [MaxOpen]int32
+	// paddingSurplus is what this side has omitted beyond the partner's padding debt.
+	paddingSurplus int64
 
 	uncommitted   []wire.Message // wait for the next checkpoint
 	dirty         bool           // the ledger lacks something that they depend on
@@ -82,7 +86,7 @@ func (s *Session) RequestPiece(proposal Swap) (Agreement, bool) {
 
 func (s *Session) appendRequest(proposal Swap, isUneven bool) Agreement {
 	s.log = append(s.log, proposal)
-	s.dirty = true
+	s.dirty, s.downloadOmissions[s.lastRequested()%MaxOpen] = true, 0
 	s.uncommitted = append(s.uncommitted,
 		&wire.Request{Sequence: s.lastRequested(), Piece: proposal.DownloadPiece, Received: s.received, IsUneven: isUneven})
 	return Agreement{proposal, s.lastRequested()}
@@ -113,6 +117,7 @@ func (s *Session) HandleRequest(request *wire.Request) (Agreement, bool, error) 
 		return Agreement{}, false, fmt.Errorf("%w: unexpected request for swap %d", ErrProtocol, request.Sequence)
 	}
 	s.deltaRequests[request.Sequence%MaxOpen] = request.IsDelta
+	s.uploadOmissions[request.Sequence%MaxOpen] = int32(request.OmittedSize)
 	if !isAnswer {
 		s.offers = append(s.offers, request.Piece)
 		if request.IsUneven {

@@ -11,6 +11,8 @@ type Position struct {
 	Agreement
 	// Offset is the block's position within the piece, in bytes.
 	Offset int
+	// OmittedSize is the number of bytes at the end of the piece that the transfer leaves out.
+	OmittedSize int
 }
 
 // Sending reports whether an agreed transfer still has blocks to send.
@@ -48,7 +50,7 @@ func (s *Session) NextBlock() (Position, bool) {
 	if sentBytes-receivedBytes > s.availableCredit()+s.computeRecipientCredit(entry.PieceSize) {
 		return Position{}, false
 	}
-	return Position{Agreement{*entry, sequence}, s.sendOffset}, true
+	return Position{Agreement{*entry, sequence}, s.sendOffset, int(s.uploadOmissions[sequence%MaxOpen])}, true
 }
 
 // MarkSent advances past the block that NextBlock returned. The caller calls it
@@ -86,7 +88,7 @@ func (s *Session) ExpectBlock(block *wire.Block) (Position, error) {
 	if sequence > s.agreed || block.Sequence != sequence || block.Index*wire.BlockSize != s.receiveOffset {
 		return Position{}, fmt.Errorf("%w: unexpected block %d of swap %d", ErrProtocol, block.Index, block.Sequence)
 	}
-	return Position{Agreement{*s.getEntry(sequence), sequence}, s.receiveOffset}, nil
+	return Position{Agreement{*s.getEntry(sequence), sequence}, s.receiveOffset, int(s.downloadOmissions[sequence%MaxOpen])}, nil
 }
 
 // MarkReceived credits the expected block once it is verified.
@@ -102,6 +104,7 @@ func (s *Session) MarkReceived(length int, lastOfPiece bool) {
 		// backlog prevents requests, so every further crash would repeat all of it.
 		s.dirty = s.dirty || s.received <= s.resumed
 		s.deliveredBytes += int64(s.receiveOffset)
+		s.addPaddingDebt(int(s.downloadOmissions[s.received%MaxOpen]))
 		if s.getEntry(s.received).UploadPiece == NoPiece {
 			s.receivedDonationBytes += int64(s.receiveOffset)
 		}

@@ -79,6 +79,7 @@ func (s *Session) skipEmptyTransfers() {
 	for s.received < s.agreed && s.getEntry(s.received+1).DownloadPiece == NoPiece && s.lostPieces < MaxBalance {
 		s.received++
 		s.lostPieces++
+		s.lostBytes = 0 // A donor never sends first again, so a padding debt no longer limits it.
 	}
 	s.pruneLog()
 }

@@ -116,7 +116,7 @@ func (s *session) prepareHandshakeLocked(swarm *swarmState) (*wire.Handshake, er
 	_, stated := swap.SplitRecord(s.initialRecord)
 	return &wire.Handshake{
 		Content: swarm.info.Content, Account: stated, History: ledger.History(),
-		IsUnverified: s.engine.isLedgerUnverifiedLocked(time.Now()), IsUneven: s.isUneven,
+		IsUnverified: s.engine.isLedgerUnverifiedLocked(time.Now()), IsUneven: s.isUneven, CanOmitPadding: true,
 	}, nil
 }
 
@@ -196,7 +196,7 @@ func (s *session) openSwapsLocked(own, remote *wire.Handshake) error {
 	if s.partner == nil && swaps.Settled() {
 		return fmt.Errorf("%w: no free slot", errRefused)
 	}
-	s.swaps = swaps
+	s.swaps, s.canPartnerOmitPadding = swaps, remote.CanOmitPadding
 	s.resumeOpenSwapsLocked()
 	s.announceHoldingsLocked()
 	s.engine.Wake()

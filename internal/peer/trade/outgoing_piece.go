@@ -80,7 +80,7 @@ func (p *outgoingPiece) describeBlock(position swap.Position) wire.Block {
 
 // getBlockLength also counts the data of an omitted block.
 func (p *outgoingPiece) getBlockLength(position swap.Position) int {
-	return min(wire.BlockSize, p.length-position.Offset)
+	return min(wire.BlockSize, computeTransferLength(position, p.length)-position.Offset)
 }
 
 // loadBlocks sets the Data of consecutive blocks, which is valid until they have been encoded.

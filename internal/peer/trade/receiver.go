@@ -136,11 +136,11 @@ func (r *receiver) handleBlock(block *wire.Block) error {
 	if err != nil {
 		return err
 	}
-	length, err := r.appendBlock(position.DownloadPiece, block)
+	length, err := r.appendBlock(position, block)
 	if err != nil {
 		return err
 	}
-	whole := position.Offset+length == r.verifier.Length()
+	whole := position.Offset+length == computeTransferLength(position, r.verifier.Length())
 
 	var reserved bool
 	err = r.updateState(func() error {
@@ -157,7 +157,8 @@ func (r *receiver) handleBlock(block *wire.Block) error {
 }
 
 // appendBlock verifies block and adds it to blocks.
-func (r *receiver) appendBlock(piece wire.PieceID, block *wire.Block) (length int, err error) {
+func (r *receiver) appendBlock(position swap.Position, block *wire.Block) (length int, err error) {
+	piece := position.DownloadPiece
 	if block.Index == 0 && !r.isOffered {
 		if err := r.verifyProof(piece, block.Proof); err != nil {
 			return 0, err
@@ -172,11 +173,14 @@ func (r *receiver) appendBlock(piece wire.PieceID, block *wire.Block) (length in
 			return 0, fmt.Errorf("read block %d of piece %d from an earlier version: %w", block.Index, piece, err)
 		}
 	}
-	if err := r.verifier.VerifyBlock(block.Index, data); err != nil {
-		return 0, fmt.Errorf("%w: block %d of piece %d: %w", errInvalidData, block.Index, piece, err)
+	remainingLength := computeTransferLength(position, r.verifier.Length()) - position.Offset
+	switch {
+	case position.OmittedSize == 0 || remainingLength > wire.BlockSize:
+		return len(data), r.appendVerifiedBlock(piece, block.Index, data)
+	case len(data) != remainingLength:
+		return 0, fmt.Errorf("%w: block %d of piece %d has %d bytes, expected %d", errInvalidData, block.Index, piece, len(data), remainingLength)
 	}
-	r.blocks.AppendCopy(data)
-	return len(data), nil
+	return len(data), r.appendPaddedBlocks(piece, block.Index, data)
 }
 
 func (r *receiver) verifyProof(piece wire.PieceID, proof []byte) (err error) {

@@ -173,6 +173,9 @@ func (s *session) buildProposal(piece wire.PieceID) swap.Swap {
 func (s *session) recordRequestLocked(requested swap.Agreement, isAgreed bool) {
 	s.reserved = append(s.reserved, requested.DownloadPiece)
 	s.requestDeltaLocked(requested.DownloadPiece)
+	if s.canPartnerOmitPadding && !s.isUneven {
+		s.swaps.RequestOmission(s.swarm.measurePadding(requested.DownloadPiece))
+	}
 	s.traceRequestLocked(requested, isAgreed)
 }
 

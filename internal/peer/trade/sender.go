@@ -126,8 +126,11 @@ func (s *sender) takeBlocksLocked(blockLimit int) {
 			blockLimit--
 		}
 		s.batch, s.blockCount = append(s.batch, block), index+1
-		s.piece.batched = position.Offset+length == s.piece.length
+		s.piece.batched = position.Offset+length == computeTransferLength(position, s.piece.length)
 		s.swaps.MarkSent(s.piece.batched)
+		if s.piece.batched && position.OmittedSize > 0 {
+			s.swaps.CreditOmission(min(position.OmittedSize, s.piece.swarm.measurePadding(position.UploadPiece)))
+		}
 		s.writingLastBlock = s.piece.batched
 		s.tracePiece(trace.BlockSent, position, position.UploadPiece, length)
 		s.engine.totals.SentBytes += int64(len(block.Data))

@@ -70,6 +70,8 @@ type session struct {
 	retryInterval     time.Duration // zero unless the last request was rejected
 	retryAt           time.Time
 	cause             error
+
+	canPartnerOmitPadding bool // from its Handshake
 }
 
 func (e *Engine) newSession(conn Conn) *session {

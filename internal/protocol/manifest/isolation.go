@@ -48,6 +48,14 @@ func (t *Table) chooseMaxSharedSize(pieceSize int) int64 {
 	return smallFileSize
 }
 
+// MeasurePadding returns the number of zeros after the last file of a piece, or 0 for a piece that holds no file.
+func (t *Table) MeasurePadding(header Header, pieceIndex int) (size int) {
+	for extent := range t.Extents(header, pieceIndex) {
+		size = header.PieceLength(pieceIndex) - extent.PieceOffset - extent.Length
+	}
+	return size
+}
+
 // MeasureSharedSize returns how many bytes of the file at fileIndex are in pieces with other files.
 func (t *Table) MeasureSharedSize(header Header, fileIndex int) (size int64) {
 	first, end := header.PieceRange(t.Files[fileIndex])

@@ -17,6 +17,7 @@ func listPeerMessages() []Message {
 		&Holdings{Data: bytes.Repeat([]byte{7}, 100_000)},
 		&Request{Sequence: 9, Piece: 183_105, Received: 7},
 		&Request{Sequence: 9, Piece: 1, IsDelta: true},
+		&Request{Sequence: 9, Piece: 1, OmittedSize: 1<<20 - 1},
 		&DeltaOffer{Transfer: 9, Proof: []byte("proof"), Fingerprints: []delta.Fingerprint{{Offset: 2048, Value: 1 << 31}, {Offset: 1 << 20, Value: 7}}},
 		&DeltaReply{Transfer: 9, Local: 1<<63 | 1},
 		&Reject{Sequence: 300},

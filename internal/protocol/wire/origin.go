@@ -55,6 +55,8 @@ type PackDemand struct {
 	NeedsOnlyTable bool `cbor:"224,keyasint,omitempty"`
 	// IsOwing, with IsStarved, says that the member owes Candidates to partners and has lost them.
 	IsOwing bool `cbor:"9,keyasint,omitempty"`
+	// CanOmitPadding allows a PackGrant with an OmittedSize.
+	CanOmitPadding bool `cbor:"20,keyasint,omitempty"`
 }
 
 // Type implements Message.
@@ -101,6 +103,8 @@ type PackGrant struct {
 	EndsDemand bool `cbor:"2,keyasint,omitempty"`
 	// IsMatchedRescue reports that the piece counts against the operator's limit of matched rescue.
 	IsMatchedRescue bool `cbor:"150,keyasint,omitempty"`
+	// OmittedSize is the number of zeros at the end of the piece that its blocks leave out.
+	OmittedSize int `cbor:"20,keyasint,omitempty"`
 }
 
 // Type implements Message.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/merkle"
 )
 
@@ -31,7 +32,7 @@ const (
 func init() {
 	register[Handshake](8 << 10)
 	register[Holdings](maxHoldingsBytes)
-	register[Request](3*binary.MaxVarintLen64 + 1)
+	register[Request](3*binary.MaxVarintLen64 + 1 + binary.MaxVarintLen32)
 	register[Reject](binary.MaxVarintLen64)
 	register[Block](3*binary.MaxVarintLen64 + maxProofBytes + BlockSize)
 	register[Confirm](binary.MaxVarintLen64)
@@ -54,6 +55,8 @@ type Handshake struct {
 	IsUnverified bool `cbor:"5,keyasint,omitempty"`
 	// IsUneven asks for a session of one uneven swap, whose donor is the initiator.
 	IsUneven bool `cbor:"6,keyasint,omitempty"`
+	// CanOmitPadding allows a Request with an OmittedSize, which releases up to 0.5.0 refuse.
+	CanOmitPadding bool `cbor:"7,keyasint,omitempty"`
 	// IsOftenRefused asks a member without a free slot to make room, because most others have refused the initiator.
 	IsOftenRefused bool `cbor:"170,keyasint,omitempty"`
 	// IsSearching asks a member without a free slot for its holdings, and for a slot if it has what the initiator waits for.
@@ -88,12 +91,15 @@ type Request struct {
 	IsUneven bool
 	// IsDelta asks for a DeltaOffer before the piece's blocks.
 	IsDelta bool
+	// OmittedSize is the number of zeros at the end of the piece that its transfer leaves out.
+	OmittedSize int
 }
 
-// The bits of a Request's last field, which is omitted if it is zero.
+// The bits of a Request's flags, which are omitted if they are zero. flagOmission precedes OmittedSize.
 const (
 	flagUneven = 1 << iota
 	flagDelta
+	flagOmission
 )
 
 // Type implements Message.
@@ -108,6 +114,9 @@ func (m *Request) appendPayload(buffer []byte) []byte {
 	if m.IsDelta {
 		flags |= flagDelta
 	}
+	if m.OmittedSize > 0 {
+		return AppendUvarints(append(buffer, flags|flagOmission), uint64(m.OmittedSize))
+	}
 	if flags != 0 {
 		return append(buffer, flags)
 	}
@@ -120,9 +129,12 @@ func (m *Request) parsePayload(payload *Cursor) {
 	m.Received = payload.ReadUvarint(math.MaxUint64)
 	var flags uint64
 	if payload.Len() > 0 {
-		flags = payload.ReadUvarint(flagUneven | flagDelta)
+		flags = payload.ReadUvarint(flagUneven | flagDelta | flagOmission)
 	}
-	m.IsUneven, m.IsDelta = flags&flagUneven != 0, flags&flagDelta != 0
+	m.IsUneven, m.IsDelta, m.OmittedSize = flags&flagUneven != 0, flags&flagDelta != 0, 0
+	if flags&flagOmission != 0 {
+		m.OmittedSize = int(payload.ReadUvarint(manifest.MaxPieceSize))
+	}
 }
 
 // Reject refuses the partner's Request for Sequence and every later one.
