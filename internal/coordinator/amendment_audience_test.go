@@ -29,6 +29,7 @@ func deferGroupChange(t *testing.T, cluster *coordinatortest.Cluster) (uint64, c
 	}
 	sender := registerMember(t, cluster, 0, 9, tradingReport)
 	sender.sendMessages(catalogsync.NewDocument(current))
+	sender.requestCandidates(packContent) // The next registration then offers the base, apart from the first amendment.
 	for index, change := range []catalog.SetChange{{}, {Added: catalog.MemberSet{3}, Removed: catalog.MemberSet{4}}} {
 		member := identity.MemberID(index + 1)
 		revoked := registerMember(t, cluster, 0, member, tradingReport)

@@ -22,6 +22,7 @@ func TestAmendmentsWaitForTheBudgetButRevokeAtOnce(t *testing.T) {
 	}
 	sender := registerMember(t, cluster, 0, 9, tradingReport)
 	sender.sendMessages(catalogsync.NewDocument(current))
+	sender.requestCandidates(packContent) // The next registration then offers the base, apart from the first amendment.
 	for _, member := range []identity.MemberID{1, 2} {
 		revoked := registerMember(t, cluster, 0, member, tradingReport)
 		stamp.Position.Index++

@@ -130,18 +130,31 @@ func (c *Cluster) PublishCatalog(index int, content catalog.Catalog) {
 // WaitForDevice waits until the coordinator at index has stored a record of member that satisfies condition. A missing one is zero.
 func (c *Cluster) WaitForDevice(index int, member identity.MemberID, condition func(wire.DeviceRecord) bool) {
 	c.t.Helper()
-	var previousContents []byte
+	var decodedContents []byte
+	var record wire.DeviceRecord
 	WaitUntil(c.t, "the coordinator has stored the expected device record", func() bool {
-		memory := disktest.New() // Opening a ledger rewrites it, so this opens a copy.
 		contents, err := os.ReadFile(filepath.Join(c.StateDirectories[index], "devices"))
-		if err != nil || bytes.Equal(contents, previousContents) || disk.ReplaceFile(memory, "/devices", contents, 0o600) != nil {
-			return false
+		if err == nil && (decodedContents == nil || !bytes.Equal(contents, decodedContents)) {
+			if record, err = decodeDeviceRecord(contents, member); err != nil {
+				contents = nil
+			}
+			decodedContents = contents
 		}
-		previousContents = contents
-		var record wire.DeviceRecord
-		records, err := ledger.Open(memory, "/devices")
-		return err == nil && (len(records.Get(member)) == 0 || cbor.Unmarshal(records.Get(member), &record) == nil) && condition(record)
+		return err == nil && condition(record)
 	})
+}
+
+// decodeDeviceRecord returns the record of member from the contents of a device file.
+func decodeDeviceRecord(contents []byte, member identity.MemberID) (record wire.DeviceRecord, err error) {
+	memory := disktest.New() // Opening a ledger rewrites it, so this opens a copy.
+	if err := disk.ReplaceFile(memory, "/devices", contents, 0o600); err != nil {
+		return record, err
+	}
+	records, err := ledger.Open(memory, "/devices")
+	if err == nil && len(records.Get(member)) > 0 {
+		err = cbor.Unmarshal(records.Get(member), &record)
+	}
+	return record, err
 }
 
 // Listen returns an endpoint that is closed when the test ends.
