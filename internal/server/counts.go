@@ -49,8 +49,7 @@ func (p *Process) loadAssistCounts() map[string]int64 {
 
 // followOtherServers records what the other servers report, until ctx is done or checkOwnEntry fails.
 func (p *Process) followOtherServers(ctx context.Context) (err error) {
-	processIDs := map[string]uint64{}
-	for p.detectOriginRestarts(processIDs); err == nil && wait.Sleep(ctx, countInterval); p.detectOriginRestarts(processIDs) {
+	for err == nil && wait.Sleep(ctx, countInterval) {
 		if err = p.checkOwnEntry(ctx); err == nil {
 			p.recordPolledCounts()
 		}
@@ -71,21 +70,19 @@ func (p *Process) listOtherLargeSwarms() (contents []wire.ContentID) {
 	return contents
 }
 
-// detectOriginRestarts updates processIDs, which has the last wire.ServerStatus.ProcessID of each other origin by address.
-func (p *Process) detectOriginRestarts(processIDs map[string]uint64) {
-	for _, result := range p.replica.ListResults() {
-		if result.Server.Role != identity.RoleOrigin || result.Status == nil {
-			continue
-		}
-		if formerID, isKnown := processIDs[result.Server.Address]; isKnown && formerID != result.Status.ProcessID {
-			p.originRestarted.Notify()
-		}
-		processIDs[result.Server.Address] = result.Status.ProcessID
+// detectOriginRestart ignores a result that is no answer of an origin.
+func (p *Process) detectOriginRestart(result catalogsync.Result) {
+	if result.Server.Role != identity.RoleOrigin || result.Status == nil {
+		return
+	}
+	if formerID, isKnown := p.originProcessIDs.Swap(result.Server.Address, result.Status.ProcessID); isKnown && formerID != result.Status.ProcessID {
+		p.originRestarted.Notify()
 	}
 }
 
 func (p *Process) recordPolledCounts() {
 	for _, result := range p.replica.ListResults() {
+		p.detectOriginRestart(result)
 		p.recordCounts(result.Server, result.Status)
 	}
 }

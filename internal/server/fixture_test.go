@@ -110,13 +110,18 @@ func (f *fixture) startServe() (process *Process, stop func()) {
 
 // startCoordinator starts the coordinator, beside origin unless that is nil.
 func (f *fixture) startCoordinator(origin *OriginConfig) (process *Process, stop func()) {
+	process = f.openCoordinator(origin)
+	return process, f.runProcess(process)
+}
+
+func (f *fixture) openCoordinator(origin *OriginConfig) *Process {
 	directory, err := operator.Open(f.directory.Path)
 	f.checkError(err)
-	process, err = Open(f.Context(), Config{
+	process, err := Open(f.Context(), Config{
 		Directory: directory, Origin: origin, Coordinator: &CoordinatorConfig{}, Logger: slog.New(slog.NewTextHandler(f.Output(), nil)),
 	})
 	f.checkError(err)
-	return process, f.runProcess(process)
+	return process
 }
 
 func (f *fixture) runProcess(process *Process) (stop func()) {

@@ -1,11 +1,13 @@
 package server
 
 import (
+	"context"
 	"log/slog"
 	"testing"
 
 	"pollen/internal/coordinator/coordinatortest"
 	"pollen/internal/peer/discovery"
+	"pollen/internal/platform/wait"
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
@@ -16,7 +18,10 @@ func TestSeparateCoordinatorAnnouncesTheRestartOfAnOrigin(t *testing.T) {
 	origin, stopOrigin := f.startOrigin(f.directory.Path, OriginConfig{})
 	f.waitForRate(origin, testBudget)
 	origin.origin.Load().RaiseAssistCount(1)
-	coordinator, _ := f.startCoordinator(nil)
+	coordinator := f.openCoordinator(nil)
+	// The start of the polls expires the results of Open, possibly before any other goroutine of Run has read them.
+	wait.StartTask(t.Context(), func(ctx context.Context) { coordinator.replica.PollServers(ctx, nil) })()
+	f.runProcess(coordinator)
 	waittest.Until(t, "the coordinator has recorded the origin's answer", func() bool { return coordinator.assistCounts.getByteCounts()[f.first] == 1 })
 	authority, err := f.directory.LoadAuthority()
 	f.checkError(err)

@@ -129,6 +129,8 @@ type Process struct {
 	mirrorError atomic.Pointer[error]
 	// originRestarted is for coordinator.Config.OriginRestarts.
 	originRestarted wait.Signal
+	// originProcessIDs has the last wire.ServerStatus.ProcessID of each other origin, by address.
+	originProcessIDs sync.Map
 	// registrations is nil without a coordinator.
 	registrations *coordinator.RegistrationLog
 }
