@@ -36,6 +36,12 @@ Three simpler versions were dropped on paper:
 - **Counting whatever the partner lets this side omit.** It could name real data, disconnect, and get the whole piece in the repetition. Only what the own table shows as padding counts.
 - **Empty blocks, as in a delta transfer.** They would earn credit one by one, and the partner could withhold the last. The transfer ends with its data instead, and the debt is recorded with the receipt.
 
+## What went wrong
+
+`check-crashes` with 30 files reported nine violations of the audit's exposure rule, by 1 to 3 kB. A member had received a short transfer and crashed before recording it. The repetition was whole, and earned credit for
+its padding, while the audit counts a transfer's first delivery. The zeros at the end of a resumed transfer now earn none (`TestZerosAtTheEndOfAResumedTransferEarnNoCredit`). They are found in the data, since a superseded version may have no table loaded.
+The audit is unchanged. The simulated histories had passed: three of four have no padding.
+
 ## Cost
 
 - A modified member can end 4 pieces' worth of bytes ahead of a partner instead of 2, from 32 swaps on. Its share cannot exceed the former ninth, but it needs half as many partners for that.

@@ -22,9 +22,9 @@ func (s *Session) RequestOmission(paddingSize int) {
 	if !isRequest || request.IsDelta || paddingSize == 0 || s.HasWriteOff() {
 		return
 	}
-	// The partner delivers the earlier pieces first, so the limit may count them.
+	// The partner delivers the earlier pieces first, so the limit may count them, unless DiscountZeros applies.
 	debtBytes, deliveredBytes := s.lostBytes-s.paddingSurplus, s.deliveredBytes
-	for sequence := s.received + 1; sequence < request.Sequence; sequence++ {
+	for sequence := max(s.received, s.resumed) + 1; sequence < request.Sequence; sequence++ {
 		omittedSize := int64(s.downloadOmissions[sequence%MaxOpen])
 		debtBytes += omittedSize
 		deliveredBytes += int64(s.getEntry(sequence).PieceSize) - omittedSize
@@ -37,6 +37,13 @@ func (s *Session) RequestOmission(paddingSize int) {
 // CreditOmission lowers the partner's padding debt, after MarkSent of a piece's last block. paddingSize must count only omitted
 // bytes that this side knows to be padding: a partner could get any others by a repetition of the transfer.
 func (s *Session) CreditOmission(paddingSize int) { s.addPaddingDebt(-paddingSize) }
+
+// IsResumed reports whether an earlier session agreed the swap at position.
+func (s *Session) IsResumed(position Position) bool { return position.Sequence <= s.resumed }
+
+// DiscountZeros follows MarkReceived of a resumed transfer that ends with zeroCount zeros, which must be fewer than its bytes.
+// They earn no credit, so that a repetition never earns more than a first delivery that omitted them.
+func (s *Session) DiscountZeros(zeroCount int) { s.deliveredBytes -= int64(zeroCount) }
 
 func (s *Session) addPaddingDebt(byteCount int) {
 	if s.lostPieces == 0 {

@@ -1,6 +1,7 @@
 package trade
 
 import (
+	"bytes"
 	"fmt"
 
 	"pollen/internal/peer/swap"
@@ -43,5 +44,10 @@ func (r *receiver) appendVerifiedBlock(piece wire.PieceID, blockIndex int, data 
 		return fmt.Errorf("%w: block %d of piece %d: %w", errInvalidData, blockIndex, piece, err)
 	}
 	r.blocks.AppendCopy(data)
+	if r.isResumed {
+		if length := len(bytes.TrimRight(data, "\x00")); length > 0 {
+			r.nonzeroLength = blockIndex*wire.BlockSize + length
+		}
+	}
 	return nil
 }

@@ -3,6 +3,8 @@ package trade
 import (
 	"bytes"
 	"errors"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,6 +45,17 @@ func (m paddedSwarm) WritePiece(piece wire.PieceID, proof, data []byte) error {
 	return m.memorySwarm.WritePiece(piece, proof, data)
 }
 
+func (m paddedSwarm) AddPartner(now time.Time, stats *PartnerStats) Partner {
+	return ascendingPartner{m.memorySwarm.AddPartner(now, stats)}
+}
+
+// ascendingPartner picks the pieces in the order of their indexes.
+type ascendingPartner struct{ Partner }
+
+func (p ascendingPartner) ApplyAnnouncement(data []byte) error {
+	return p.Partner.ApplyAnnouncement(slices.Sorted(slices.Values(data)))
+}
+
 type exactVerifier []byte
 
 func (v exactVerifier) Length() int { return len(v) }
@@ -70,10 +83,7 @@ func TestPartnersOmitEachOthersPadding(t *testing.T) {
 		time.Sleep(time.Minute)
 		for _, node := range []*testNode{first, second} {
 			expectEqual(t, "pieces", len(node.pack.listHeld()), 200)
-			// The first padded piece may come before the credit for it.
-			if actual, limit := node.Totals().SentBytes, int64(100*testPieceSize-(paddedCount-1)*testPaddingSize); actual > limit {
-				t.Errorf("member %d: actual %d bytes sent, expected at most %d", node.member, actual, limit)
-			}
+			expectEqual(t, "sent bytes", node.Totals().SentBytes, 100*testPieceSize-paddedCount*testPaddingSize)
 		}
 	})
 }
@@ -116,4 +126,30 @@ func TestPartnerOfAnEarlierReleaseIsAskedForNoOmission(t *testing.T) {
 			expectEqual(t, "the second request has an omission", receiveAnswer[*wire.Request](t, conn).OmittedSize > 0, canOmitPadding)
 		})
 	}
+}
+
+// The first delivery may have omitted them, and a crash may have lost that receipt.
+func TestZerosAtTheEndOfAResumedTransferEarnNoCredit(t *testing.T) {
+	isPadded := func(wire.PieceID) bool { return true }
+	runPaddedPair(t, isPadded, func(t *testing.T, first, second *testNode) {
+		restartSecond := func() {
+			second.restartAfter(func() { second.pack = newMemorySwarm(packInfo, 100, 1) })
+			second.AddSwarm(paddedSwarm{second.pack, isPadded})
+		}
+		restartSecond()
+		second.intercept = func(*wire.Block) bool { return false }
+		first.connectTo(second, packInfo.Content)
+		time.Sleep(time.Second)
+		restartSecond()
+		second.intercept = nil
+		second.connectTo(first, packInfo.Content)
+		time.Sleep(time.Second)
+		first.crash()
+		expectEqual(t, "pieces", len(first.pack.listHeld()), 101)
+		record := wire.NewCursor(first.ledger.Get(second.member))
+		for range 5 { // The version and the counters precede the delivered bytes.
+			record.ReadUvarint(math.MaxUint64)
+		}
+		expectEqual(t, "delivered bytes", record.ReadUvarint(math.MaxUint64), testPieceSize-testPaddingSize)
+	})
 }

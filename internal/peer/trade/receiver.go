@@ -25,6 +25,9 @@ type receiver struct {
 	blocks   blocklist.List
 	proof    []byte
 	verifier BlockVerifier
+	// nonzeroLength is the offset after its last byte that is not zero, and at least 1. It is valid only if isResumed.
+	isResumed     bool
+	nonzeroLength int
 	// isOffered means that a wire.DeltaOffer has set proof and local.
 	isOffered bool
 	local     delta.LocalBlocks
@@ -124,6 +127,7 @@ func (r *receiver) expectBlock(block *wire.Block) (position swap.Position, err e
 	err = r.updateState(func() (err error) {
 		position, err = r.swaps.ExpectBlock(block)
 		if err == nil && block.Index == 0 {
+			r.isResumed, r.nonzeroLength = r.swaps.IsResumed(position), 1
 			r.source, err = r.findSourceLocked(position.Content, position.DownloadPiece)
 		}
 		return err
@@ -199,6 +203,9 @@ func (r *receiver) creditBlockLocked(position swap.Position, length int, whole b
 		r.engine.Wake()
 	}
 	r.swaps.MarkReceived(length, whole)
+	if whole && r.isResumed {
+		r.swaps.DiscountZeros(position.Offset + length - r.nonzeroLength)
+	}
 	r.stats.ReceivedBytes += int64(length)
 	r.lastProgress = time.Now()
 	if _, ok := r.swaps.NextBlock(); ok {
