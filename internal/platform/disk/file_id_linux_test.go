@@ -11,6 +11,8 @@ func TestFileIDSurvivesEverythingButACopy(t *testing.T) {
 	const (
 		mountOverlay = "mount -t overlay overlay -o lowerdir=lower,upperdir=upper,workdir=work volume"
 		mountExFAT   = `device=$(losetup --find --show image) && mount.exfat-fuse "$device" volume && losetup --detach "$device"`
+		// A mount namespace that another test has created meanwhile keeps the volume mounted, and its writes cached, until rmdir.
+		unmountExFAT = `umount volume && rmdir volume && mkdir volume && while [ -n "$(losetup --associated image)" ]; do sleep 0.01; done`
 	)
 	for _, test := range []struct {
 		name, setup, change string
@@ -21,7 +23,7 @@ func TestFileIDSurvivesEverythingButACopy(t *testing.T) {
 		{"image", "touch volume/file", "mv volume lower && mkdir volume upper work && (" + mountOverlay + " || mv lower/file volume) && touch volume/file", true},
 		{
 			"exFAT", "truncate -s 8M image && mkfs.exfat image && " + mountExFAT + " && touch volume/a volume/b volume/file",
-			"umount volume && " + mountExFAT, false,
+			unmountExFAT + " && " + mountExFAT, false,
 		},
 	} {
 		t.Run(test.name, func(t *testing.T) {
