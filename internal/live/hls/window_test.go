@@ -94,7 +94,7 @@ func TestFFmpegFetchesSegmentsThatLeftThePlaylistWhileItWasBusy(t *testing.T) {
 	}))
 	defer server.Close()
 	output, err := exec.CommandContext(t.Context(), "ffmpeg", "-v", "warning", "-nostdin", "-live_start_index", "0", "-i", server.URL+"/"+PlaylistName, "-f", "null", "-").CombinedOutput()
-	if err != nil || strings.Contains(string(output), "404") {
+	if err != nil || strings.Contains(string(output), "404 Not Found") { // The addresses in its log can contain the number.
 		t.Errorf("ffmpeg: %v\n%s", err, output)
 	}
 }
