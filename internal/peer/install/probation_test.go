@@ -38,6 +38,25 @@ func TestBuildThatCrashesAfterItsTrialIsRolledBack(t *testing.T) {
 	}
 }
 
+func TestRollbackByAnotherMemberDuringATrialIsNoFailure(t *testing.T) {
+	runOnBothSystems(t, func(t *testing.T, c *fakeComputer) {
+		first, second := c.startProgram(), c.startProgram()
+		first.formerFile = strings.NewReader(string(formatFakeProgram("1.0.0", "works")))
+		c.stageBuild(first, "2.0.0", "works")
+		c.expectOutcome(first, ErrRestart, "2.0.0")
+		c.beforeTrial = func(ctx context.Context) error {
+			c.beforeTrial = nil
+			_, err := first.rollBack(ctx, first.getState().accepted)
+			requireNoError(t, err)
+			return errors.New("it exited without confirming version 2.0.0")
+		}
+		c.expectOutcome(second, ErrResume, "1.0.0")
+		if cause, hasFailed := c.startProgram().FindFailure("2.0.0"); hasFailed {
+			t.Errorf("actual failure %q, expected none for a build that the trial has not run", cause)
+		}
+	})
+}
+
 func TestWindowedProgramIsRolledBack(t *testing.T) {
 	installation := createTestInstallation(t, testPlatform+"-gui")
 	member := installation.startMember("member")

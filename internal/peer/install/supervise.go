@@ -158,6 +158,8 @@ func (i *Installer) tryCandidate(ctx context.Context, candidate program) (isAcce
 		}
 		if isStaged {
 			i.removeStagedFile() // That makes room for the record.
+		} else if !i.isStillAccepted(ctx, candidate) { // Another process has rolled it back, so the trial may have run another file.
+			return false, nil
 		}
 		recordErr := i.recordFailure(candidate.version, sanitizeCause(failure.Error()))
 		logger.Warn("the new build has failed its first start, so this one stays", "cause", failure, "record_error", recordErr)
@@ -185,6 +187,12 @@ func (i *Installer) tryCandidate(ctx context.Context, candidate program) (isAcce
 	}
 	logger.Info("the new build is accepted; restarting")
 	return true, nil
+}
+
+func (i *Installer) isStillAccepted(ctx context.Context, candidate program) bool {
+	i.forgetProgramInfo()
+	i.refreshState(ctx)
+	return i.getState().accepted == candidate
 }
 
 func (i *Installer) forgetProgramInfo() {
