@@ -123,14 +123,17 @@ func (p *Process) followEntries(current *catalog.Catalog) {
 		if index == 0 {
 			p.account.SetAddress(entry.Address)
 		}
+		// This precedes the confirmation, which would let the origin start only to be restarted.
+		if isListed && served.lastAddress.Swap(entry.Address) != entry.Address {
+			if restart := p.restartRoles.Load(); restart != nil {
+				(*restart)()
+			}
+		}
 		if served.identity.Role() == identity.RoleOrigin && isListed && former.Address != "" && former.Address != entry.Address {
 			p.recordConfirmation(former.Address, current.Sequence) // This process was the origin there.
 		}
 		if entry.Name != former.Name {
 			p.storeName(served)
-		}
-		if isListed && served.lastAddress.Swap(entry.Address) != entry.Address {
-			p.moved.Notify()
 		}
 		p.confirmations.changed.Notify()
 		p.entryChanged.Notify()

@@ -21,13 +21,7 @@ import (
 func (p *Process) runUntilMoved(ctx context.Context, observer coordinator.Observer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer wait.StartTask(ctx, func(ctx context.Context) {
-		select {
-		case <-ctx.Done():
-		case <-p.moved:
-			cancel()
-		}
-	})()
+	p.restartRoles.Store(&cancel)
 	if !p.waitUntilAllowed(ctx) {
 		return nil
 	}

@@ -116,7 +116,8 @@ type Process struct {
 	confirmations       confirmations
 	assistCounts        assistCounts
 	entryChanged        wait.Signal // for maintainShare
-	moved               wait.Signal // A role has a new address.
+	// restartRoles, once it is set, ends the current call of runUntilMoved.
+	restartRoles atomic.Pointer[context.CancelFunc]
 	// isResumed is set once the process has been stopped. Run and superviseOrigin use it in turn.
 	isResumed bool
 	// discardingListeners is owned by Run.
@@ -140,7 +141,7 @@ type Process struct {
 func Open(ctx context.Context, config Config) (*Process, error) {
 	directory := config.Directory
 	p := &Process{
-		config: config, id: rand.Uint64(), entryChanged: wait.NewSignal(), moved: wait.NewSignal(),
+		config: config, id: rand.Uint64(), entryChanged: wait.NewSignal(),
 		originRestarted: wait.NewSignal(), limiter: budget.NewLimiter(0, config.Trace),
 	}
 	p.replica = &catalogsync.Replica{Catalogs: directory.Catalogs, Log: directory.Log, ApplyLog: directory.ApplyLog, Host: config.Host, Logger: config.Logger}
