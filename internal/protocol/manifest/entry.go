@@ -13,13 +13,18 @@ const (
 	minEntryPieceCount = 64
 	// minEntrySaving is the egress time from which entry swaps, which take minutes to reach a large audience, are worth it.
 	minEntrySaving = 5 * time.Minute
+	// The time of a barter grows with the piece, like the queue at an origin. So a piece counts as at most
+	// maxQueuedPieceSize in that queue, at which a barter takes a tenth of minEntrySaving.
+	maxQueuedPieceSize = 256 << 10
 )
 
 // UsesEntrySwaps reports whether memberCount members barter for their first pieces, because an origin
-// with budgetRate bytes per second would take too long for those beyond one copy (journal/entry-swaps.md).
+// with budgetRate bytes per second would take too long for those beyond one copy, or for those of half of the members (journal/entry-swaps.md).
 func (h Header) UsesEntrySwaps(memberCount int, budgetRate float64) bool {
 	canBarter := h.PieceSize >= minEntryPieceSize && h.PieceCount() >= minEntryPieceCount
-	return canBarter && exceedsEntrySaving(int64(memberCount-h.PieceCount())*int64(h.PieceSize), budgetRate)
+	extraBytes := int64(memberCount-h.PieceCount()) * int64(h.PieceSize)
+	medianQueueBytes := int64(memberCount/2) * int64(min(h.PieceSize, maxQueuedPieceSize))
+	return canBarter && exceedsEntrySaving(max(extraBytes, medianQueueBytes), budgetRate)
 }
 
 // CountFragments returns the number of fragments of a piece, or zero if it is too short to be bartered.
