@@ -70,12 +70,15 @@ func (o *origin) start() {
 		PieceRanks: s.rankPieces(), MatchedShare: float64(settings.MatchedRescuePercent) / 100 / float64(s.scale),
 		Seed: s.plan.Scenario.Seed, Delivered: o.held, StartTime: toTime(s.now), Published: s.header.Published, Deadline: s.header.Deadline,
 	}
-	if settings.Assist {
-		config.AssistLimit = cmp.Or(int64(settings.AssistLimit), math.MaxInt64) / int64(settings.Count)
+	if settings.Assist && o.isAssisting() {
+		config.AssistLimit = cmp.Or(int64(settings.AssistLimit), math.MaxInt64)
 	}
 	o.superSeeder, o.bucket = superseed.NewSeeder(config, s.random), budget.NewBucket(o.rate, toTime(s.now))
 	o.sessionLimit = superseed.NewSessionLimit(s.maxSessions, s.parameters.PieceSize)
 }
+
+// isAssisting reports whether o is the first origin, which alone assists.
+func (o *origin) isAssisting() bool { return o.index == 0 }
 
 func (o *origin) stop() {
 	for len(o.connected) > 0 {
@@ -228,12 +231,14 @@ func (m *member) storeGrant(grant superseed.Grant) superseed.GrantOutcome {
 }
 
 func (o *origin) sampleHoldings() {
-	for _, id := range o.superSeeder.StartSample(toTime(o.now)) {
-		if m := o.swarm.getMember(id); m.canReach(&o.node) {
-			o.superSeeder.AddSampleReply(id, m.announced)
+	for range 2 { // A confirmation follows its sample within a second.
+		for _, id := range o.superSeeder.StartSample(toTime(o.now)) {
+			if m := o.swarm.getMember(id); m.canReach(&o.node) {
+				o.superSeeder.AddSampleReply(id, m.announced)
+			}
 		}
+		o.swarm.counters.lostPieces += o.superSeeder.FinishSample(toTime(o.now))
 	}
-	o.swarm.counters.lostPieces += o.superSeeder.FinishSample(toTime(o.now))
 }
 
 // checkBudget allows the bucket's burst, and one piece because a piece is charged as a whole.

@@ -61,10 +61,14 @@ func (o *origin) prepareDemand(m *member, now time.Duration) {
 	s, client, session := o.swarm, &m.client, &m.client.sessions[o.index]
 	// The progress includes the swaps of the whole step.
 	next := demand.Build(toTime(s.now+s.step+m.clockOffset), &s.header, client.progress, client.isStalled, o == m.findPrimaryOrigin())
-	if !s.plan.Scenario.Origin.Assist {
+	switch {
+	case !s.plan.Scenario.Origin.Assist || !o.isAssisting():
 		next.Shortfall = 0
-	} else if m.behavior.claimsNeed {
+	case m.behavior.claimsNeed:
 		next.Shortfall, next.Ticket = min(1+s.pieceCount/falseAssistDivisor, next.MissingCount), m.deliveries.ticket
+	case o != m.findPrimaryOrigin():
+		whole := demand.Build(toTime(s.now+s.step+m.clockOffset), &s.header, client.progress, client.isStalled, true)
+		next.Shortfall, next.Ticket = whole.Shortfall, whole.Ticket
 	}
 	if m.behavior.claimsLag {
 		next.Lag, next.DeadlineLag = next.MissingCount, 1
