@@ -40,6 +40,22 @@ func WithSocketHook(ctx context.Context, prepare func(net.Conn)) context.Context
 	return context.WithValue(ctx, socketHookKey{}, prepare)
 }
 
+type stepTimeoutKey struct{}
+
+// WithStepTimeout returns a context with which Dial and DialServer allow timeout for the TCP connection, and then timeout plus
+// the time that it took for the TLS handshake. Each is a round trip, and behind a full uplink one can take most of timeout.
+func WithStepTimeout(ctx context.Context, timeout time.Duration) context.Context {
+	return context.WithValue(ctx, stepTimeoutKey{}, timeout)
+}
+
+// startStep applies the timeout of WithStepTimeout, if ctx has one.
+func startStep(ctx context.Context, previousStepDuration time.Duration) (context.Context, context.CancelFunc) {
+	if timeout, ok := ctx.Value(stepTimeoutKey{}).(time.Duration); ok {
+		return context.WithTimeout(ctx, timeout+previousStepDuration)
+	}
+	return context.WithCancel(ctx)
+}
+
 // Dial connects over TCP to the node at address, a HOST:PORT. The caller checks
 // its role. A member's source port is its listening port, unless that one is
 // already connected to address.
@@ -79,14 +95,19 @@ func (e *Endpoint) dialHost(ctx context.Context, isRegistration bool, addresses 
 		ipv6Delay, minDelay = registrationIPv6Delay, registrationIPv6Delay+dial.AttemptDelay
 	}
 	err = e.admitOutbound(ctx, remote, func(ctx context.Context) error {
+		start := time.Now()
+		connectContext, cancel := startStep(ctx, 0)
+		defer cancel()
 		if e.isMember() {
-			e.nat64.DiscoverPrefix(ctx)
+			e.nat64.DiscoverPrefix(connectContext)
 		}
 		dialer := dial.Dialer{IPv6Delay: ipv6Delay, OpenSocket: e.openServerSocket, LookupIP: e.config.Host.Network.LookupNetIP}
-		stream, address, err := e.openStream(ctx, dialPlan{entries.Server, remote, addresses, dialer.DialTCP, minDelay, isRegistration})
+		stream, address, err := e.openStream(connectContext, dialPlan{entries.Server, remote, addresses, dialer.DialTCP, minDelay, isRegistration})
 		if err != nil {
 			return err
 		}
+		ctx, cancel = startStep(ctx, time.Since(start))
+		defer cancel()
 		stream.markServerLink() // A server dials only servers.
 		if prepare, ok := ctx.Value(socketHookKey{}).(func(net.Conn)); ok {
 			prepare(stream.batcher.Conn)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -67,6 +68,9 @@ func (s *Service) listCoordinators() (addresses []string) {
 	member := s.config.Identity.Member()
 	if current := s.Catalog(); current != nil {
 		addresses = catalog.RankCoordinators(member, current.Coordinators)
+	}
+	if silent := s.silentCoordinator.Load(); silent != nil && slices.Contains(addresses, *silent) {
+		addresses = append(slices.DeleteFunc(addresses, func(address string) bool { return address == *silent }), *silent)
 	}
 	for _, address := range catalog.RankCoordinators(member, s.config.Identity.Coordinators()) {
 		if !slices.Contains(addresses, address) {
@@ -143,6 +147,9 @@ func (s *Service) tryCoordinators(ctx context.Context, timeout *time.Duration) (
 		}
 		s.config.Logger.Debug("no session with a coordinator", "address", address, "error", err)
 		if duration > 0 {
+			if s.silentCoordinator.Store(nil); errors.Is(err, os.ErrDeadlineExceeded) {
+				s.silentCoordinator.Store(&address)
+			}
 			return duration, nil
 		}
 		if errors.Is(err, context.DeadlineExceeded) {

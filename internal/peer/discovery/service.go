@@ -102,9 +102,11 @@ type Service struct {
 	searchResponses sync.Map
 	// lacksCoordinator is set from when every coordinator has failed until the next registration.
 	lacksCoordinator atomic.Bool
-	swarmHours       atomic.Pointer[presence.Swarm]
-	probeEnded       atomic.Pointer[chan struct{}] // closed at the end of the latest probe
-	rendezvousServer *rendezvous.Server
+	// silentCoordinator is nil unless the last session has ended for lack of an answer. It is the last of the catalog to be dialed.
+	silentCoordinator atomic.Pointer[string]
+	swarmHours        atomic.Pointer[presence.Swarm]
+	probeEnded        atomic.Pointer[chan struct{}] // closed at the end of the latest probe
+	rendezvousServer  *rendezvous.Server
 	// isConfirmed is set while the last server to state its pack stated the member's.
 	isConfirmed atomic.Bool
 	// serverContactTime is the Host.LocalTime of that statement or of the last session's end, whichever is later.

@@ -50,14 +50,12 @@ type session struct {
 	fallback []wire.Contact
 }
 
-// runSession connects to address within timeout, registers, and reports until the session
-// ends. It returns for how long the member was registered, and why it no longer is.
+// runSession connects to address, registers, and reports until the session ends. Each round trip before that has
+// timeout, plus the time of the earlier ones. It returns for how long the member was registered, and why it no longer is.
 func (s *Service) runSession(ctx context.Context, address string, timeout time.Duration) (time.Duration, error) {
-	setupContext, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
 	s.refuseRevokedKeys() // A saved catalog may not have been delivered yet.
 	dialTime, formerVersions := time.Now(), s.documents.Snapshot().Versions
-	conn, err := s.config.Endpoint.DialServer(setupContext, address, identity.RoleCoordinator)
+	conn, err := s.config.Endpoint.DialServer(transport.WithStepTimeout(ctx, timeout), address, identity.RoleCoordinator)
 	if err != nil {
 		return 0, err
 	}
@@ -65,7 +63,7 @@ func (s *Service) runSession(ctx context.Context, address string, timeout time.D
 	// The handshake has shown that the coordinator runs, and has cost its budget. Behind a full
 	// uplink it can take most of timeout, and would take as long at the next coordinator.
 	timeout += time.Since(dialTime)
-	setupContext, cancel = context.WithTimeout(ctx, timeout)
+	setupContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	registration, offer, err := s.sendRegistration(setupContext, conn)
 	if offer != nil {
@@ -205,6 +203,7 @@ func (s *Service) sendReports(ctx context.Context, session *session, minInterval
 	var nextRateReport time.Time // A fluctuating rate must not multiply the reports.
 	timer := time.NewTimer(match.ComputeReportInterval(0, minInterval))
 	defer timer.Stop()
+	var receiptDue <-chan time.Time
 	for registered := time.Now(); ctx.Err() == nil; {
 		isDue := false
 		select {
@@ -214,11 +213,18 @@ func (s *Service) sendReports(ctx context.Context, session *session, minInterval
 		case <-ctx.Done():
 		case <-timer.C:
 			isDue = true
+		case <-receiptDue:
+			if receiptDue = nil; s.awaitsReceipt() { // The verdict depends on it, and the next request may be minutes away.
+				session.sendRequestWithin(max(answerTimeout, s.Catalog().ComputeRetrySpread()), &wire.Document{Kind: wire.KeysDocument})
+			}
 		}
 		report, _ := s.describeSelf()
 		if isDue || isStateChange(sent, report) || (isRateChange(sent, report) && time.Now().After(nextRateReport)) {
 			if session.conn.Send(s.appendPosition(&report)...) != nil {
 				return
+			}
+			if receiptDue == nil && slices.ContainsFunc(report.Periods, wire.Period.LacksReceipt) {
+				receiptDue = time.After(answerTimeout)
 			}
 			s.announcePeerInfo()
 			interval := match.IdleReportInterval
@@ -240,13 +246,14 @@ func (s *Service) deliverReceipts(receipts *wire.Receipts) {
 	}
 }
 
+// awaitsReceipt is false for a revoked member, which gets none.
+func (s *Service) awaitsReceipt() bool {
+	return !s.Catalog().IsRevoked(s.config.Identity.Member()) && slices.ContainsFunc(s.config.Report().Periods, wire.Period.LacksReceipt)
+}
+
 // waitForReceipts lets a member that exits on completion keep its receipt. The end of ctx closes session within finalReportTimeout.
-// A revoked member gets no receipt.
 func (s *Service) waitForReceipts(ctx context.Context, session *session) {
-	if s.documents.Snapshot().Catalog.IsRevoked(s.config.Identity.Member()) {
-		return
-	}
-	for ctx.Err() != nil && slices.ContainsFunc(s.config.Report().Periods, wire.Period.LacksReceipt) {
+	for ctx.Err() != nil && s.awaitsReceipt() {
 		select {
 		case <-session.receiptsArrived:
 		case <-session.closed:
