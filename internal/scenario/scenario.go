@@ -33,6 +33,8 @@ type Scenario struct {
 	// Regions divides the members into equal ranges of consecutive indexes.
 	Regions      int `toml:"regions"`
 	Coordinators int `toml:"coordinators"`
+	// ServerMachines is the number of machines of a real run that have the servers and no member. With 0 all have both.
+	ServerMachines int `toml:"server_machines"`
 	// UnevenSwapsPercent is the operator's setting of the same name.
 	UnevenSwapsPercent int `toml:"uneven_swaps_percent"`
 	// DecliningShare is the share of members that decline to donate.

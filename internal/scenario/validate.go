@@ -60,6 +60,7 @@ func (s *Scenario) validateKeys(v validator) error {
 	requireRange(v, "absent_members", s.AbsentMembers, 0, MaxMembers)
 	requireRange(v, "regions", s.Regions, 1, max(1, s.Members))
 	requireRange(v, "coordinators", s.Coordinators, 1, config.MaxServerCount)
+	requireRange(v, "server_machines", s.ServerMachines, 0, 2*config.MaxServerCount+1)
 	requireRange(v, "origin.matched_rescue_percent", s.Origin.MatchedRescuePercent, 0, 100)
 	requireRange(v, "uneven_swaps_percent", s.UnevenSwapsPercent, 0, catalog.MaxDonorPercent)
 	requireRange(v, "declining_share", s.DecliningShare, 0, 1)

@@ -17,6 +17,7 @@ import (
 
 	"pollen/internal/scenario"
 	"pollen/internal/testbed/audit"
+	"pollen/internal/testbed/lab/network"
 	"pollen/internal/testbed/report"
 )
 
@@ -58,11 +59,12 @@ func Merge(plan *scenario.Plan, results []*Result, lossTimes map[int]time.Durati
 	}
 	addMachineDetails(measurements, plan, results)
 	measurements.Outcomes = measurements.IndexOutcomes(len(plan.Members))
-	applyMachineLosses(measurements.Outcomes, results[0].MachineCount, lossTimes)
+	_, memberMachines := network.SplitMachines(plan.Scenario, results[0].MachineCount)
+	applyMachineLosses(measurements.Outcomes, memberMachines, lossTimes)
 	// The machines' audits know neither the loss times nor the members without a result.
 	honestCount, completeCount := report.CountCompletions(plan, measurements.Outcomes)
 	verdict.MemberCount, verdict.CompleteCount = honestCount, min(verdict.CompleteCount, completeCount)
-	if plan.Scenario.HasLive() && !hasServerResult(results, countServers(plan.Scenario)) {
+	if plan.Scenario.HasLive() && !hasServerResult(plan, results, countServers(plan.Scenario)) {
 		verdict.AddViolation(audit.MissingEvidence, "the feed's machine has no result, so no deadline is known")
 		verdict.Live = nil
 	}
@@ -80,8 +82,9 @@ func Merge(plan *scenario.Plan, results []*Result, lossTimes map[int]time.Durati
 func countServers(s *scenario.Scenario) int { return s.Origin.Count + s.Coordinators }
 
 // hasServerResult reports whether results include the machine of the server at serverIndex.
-func hasServerResult(results []*Result, serverIndex int) bool {
-	return slices.ContainsFunc(results, func(result *Result) bool { return result.Machine == serverIndex%result.MachineCount })
+func hasServerResult(plan *scenario.Plan, results []*Result, serverIndex int) bool {
+	machines, _ := network.SplitMachines(plan.Scenario, results[0].MachineCount)
+	return slices.ContainsFunc(results, func(result *Result) bool { return result.Machine == machines.FindMachine(serverIndex) })
 }
 
 // addMachineDetails states what the figures lack, and how exactly the clocks are known.
@@ -90,7 +93,7 @@ func addMachineDetails(measurements *report.Measurements, plan *scenario.Plan, r
 		measurements.AddDetail("machines_without_result", float64(missingCount))
 	}
 	for index := range countServers(plan.Scenario) {
-		if !hasServerResult(results, index) {
+		if !hasServerResult(plan, results, index) {
 			measurements.AddDetail("servers_without_result", 1)
 		}
 	}
@@ -151,9 +154,9 @@ func checkResults(plan *scenario.Plan, results []*Result, lossTimes map[int]time
 
 // applyMachineLosses makes each member of a lost machine offline from the time
 // of the loss. outcomes is indexed like Plan.Members.
-func applyMachineLosses(outcomes []report.Outcome, machineCount int, lossTimes map[int]time.Duration) {
+func applyMachineLosses(outcomes []report.Outcome, machines network.MachineRange, lossTimes map[int]time.Duration) {
 	for index := range outcomes {
-		if lossTime, isLost := lossTimes[index%machineCount]; isLost {
+		if lossTime, isLost := lossTimes[machines.FindMachine(index)]; isLost {
 			outcome := &outcomes[index]
 			outcome.Interruptions = append(outcome.Interruptions, scenario.Interval{Start: lossTime, End: scenario.Never})
 			outcome.Complete = outcome.Complete && outcome.Completion <= lossTime

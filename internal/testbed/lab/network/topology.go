@@ -34,8 +34,27 @@ const (
 	ipv6Prefix   = "2001:2::/48"
 )
 
-// Topology assigns every node a machine and an address. Servers and members
-// are each assigned round-robin to the machines.
+// MachineRange is the machines to which the servers, or the members, are assigned round-robin.
+type MachineRange struct{ first, count int }
+
+// SplitMachines gives both kinds every machine, unless there are more than s.ServerMachines, and that is not 0.
+func SplitMachines(s *scenario.Scenario, machineCount int) (servers, members MachineRange) {
+	if s.ServerMachines == 0 || s.ServerMachines >= machineCount {
+		return MachineRange{0, machineCount}, MachineRange{0, machineCount}
+	}
+	return MachineRange{0, s.ServerMachines}, MachineRange{s.ServerMachines, machineCount - s.ServerMachines}
+}
+
+// FindMachine returns the machine of the node at index among those of its kind.
+func (r MachineRange) FindMachine(index int) int { return r.first + index%r.count }
+
+// findIndex returns the index of the node that has portOffset on machine, if that is below nodeCount.
+func (r MachineRange) findIndex(machine, portOffset, nodeCount int) (index int, exists bool) {
+	index = portOffset*r.count + machine - r.first
+	return index, machine >= r.first && machine < r.first+r.count && index < nodeCount
+}
+
+// Topology assigns every node a machine and an address.
 //
 // On several machines a node has its machine's IP address and is identified by
 // its port. In a private namespace it also has an IP address of its own, whose
@@ -45,6 +64,8 @@ type Topology struct {
 	servers       []scenario.Node
 	hosts         []netip.Addr
 	machineByHost map[netip.Addr]int
+
+	serverMachines, memberMachines MachineRange
 }
 
 // NewTopology places the plan's nodes on hosts, or in one private namespace if
@@ -60,8 +81,9 @@ func NewTopology(plan *scenario.Plan, hosts []netip.Addr) (*Topology, error) {
 		}
 		t.machineByHost[host] = machine
 	}
-	if limit := (firstPort + portCount - firstMemberPort) * t.MachineCount(); len(plan.Members) > limit {
-		return nil, fmt.Errorf("%d members exceed the limit of %d for %d machines", len(plan.Members), limit, t.MachineCount())
+	t.serverMachines, t.memberMachines = SplitMachines(plan.Scenario, t.MachineCount())
+	if limit := (firstPort + portCount - firstMemberPort) * t.memberMachines.count; len(plan.Members) > limit {
+		return nil, fmt.Errorf("%d members exceed the limit of %d for %d machines", len(plan.Members), limit, t.memberMachines.count)
 	}
 	for _, role := range []scenario.Role{scenario.RoleOrigin, scenario.RoleCoordinator} {
 		for index := range plan.Scenario.NodeCount(role) {
@@ -82,27 +104,31 @@ func (t *Topology) isPrivate() bool { return len(t.hosts) == 0 }
 // ListNodes returns the nodes of one machine, servers first.
 func (t *Topology) ListNodes(machine int) []scenario.Node {
 	var nodes []scenario.Node
-	for index := machine; index < len(t.servers); index += t.MachineCount() {
-		nodes = append(nodes, t.servers[index])
+	for index, server := range t.servers {
+		if t.serverMachines.FindMachine(index) == machine {
+			nodes = append(nodes, server)
+		}
 	}
-	for index := machine; index < len(t.plan.Members); index += t.MachineCount() {
-		nodes = append(nodes, t.plan.Members[index].Node())
+	for index := range t.plan.Members {
+		if t.memberMachines.FindMachine(index) == machine {
+			nodes = append(nodes, t.plan.Members[index].Node())
+		}
 	}
 	return nodes
 }
 
 // Address returns the address at which other nodes reach node.
 func (t *Topology) Address(node scenario.Node) netip.AddrPort {
-	basePort, position := firstPort, node.Index
+	basePort, machines, position := firstPort, t.serverMachines, node.Index
 	switch node.Role {
 	case scenario.RoleMember:
-		basePort = firstMemberPort
+		basePort, machines = firstMemberPort, t.memberMachines
 	case scenario.RoleCoordinator:
 		position += t.plan.Scenario.Origin.Count
 	case RoleFeed:
 		position = len(t.servers) - 1
 	}
-	return t.buildAddress(position%t.MachineCount(), uint16(basePort+position/t.MachineCount()))
+	return t.buildAddress(machines.FindMachine(position), uint16(basePort+position/machines.count))
 }
 
 // ObserverAddress returns the address from which the test bed connects to the
@@ -163,10 +189,10 @@ func (t *Topology) findNode(address netip.AddrPort) scenario.Node {
 		return scenario.Node{}
 	}
 	if port < firstMemberPort {
-		if position := (port-firstPort)*t.MachineCount() + machine; position < len(t.servers) {
+		if position, exists := t.serverMachines.findIndex(machine, port-firstPort, len(t.servers)); exists {
 			return t.servers[position]
 		}
-	} else if index := (port-firstMemberPort)*t.MachineCount() + machine; index < len(t.plan.Members) {
+	} else if index, exists := t.memberMachines.findIndex(machine, port-firstMemberPort, len(t.plan.Members)); exists {
 		return t.plan.Members[index].Node()
 	}
 	return scenario.Node{}

@@ -62,3 +62,29 @@ func TestPartitionsAndOutages(t *testing.T) {
 		}
 	}
 }
+
+func TestServerMachinesHaveNoMember(t *testing.T) {
+	hosts := []netip.Addr{netip.MustParseAddr("192.0.2.1")}
+	for range 4 {
+		hosts = append(hosts, hosts[len(hosts)-1].Next())
+	}
+	topology, err := NewTopology(expandPlan(t, "members=10", "coordinators=2", "server_machines=2"), hosts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for machine, expectedCount := range []int{2, 1, 4, 3, 3} {
+		nodes := topology.ListNodes(machine)
+		if len(nodes) != expectedCount {
+			t.Errorf("machine %d has %v, expected %d nodes", machine, nodes, expectedCount)
+		}
+		for _, node := range nodes {
+			address := topology.Address(node)
+			if (node.Role == scenario.RoleMember) != (machine >= 2) || address.Addr() != hosts[machine] || topology.findNode(address) != node {
+				t.Errorf("%v on machine %d has address %v, which belongs to %v", node, machine, address, topology.findNode(address))
+			}
+		}
+	}
+	if actual := topology.findNode(netip.AddrPortFrom(hosts[0], firstMemberPort)); actual != (scenario.Node{}) {
+		t.Errorf("a member's port on a server machine belongs to %v, expected nobody", actual)
+	}
+}
