@@ -42,3 +42,29 @@ My first suspect was `hasExhaustedReserve`, since the coordinators retransmit ab
 | A report with a new period expects an answer | Only once its receipt is 8 s late. After a correction every member has a new period, and a request from each would take a second of the budget |
 
 Question 1 is therefore still open for the full size, and needs a run of 120,000 until two minutes after the fault. It also tells whether question 2 needs further changes.
+
+## 120,000 members until 470 s
+
+The three changes, on 108 machines of eight cores as in the last full run. One run, stopped early, so the times are from the logs of every tenth member, and include the test of its route.
+
+| Former coordinator | Failovers | p50 / p90 / p99, s |
+|---|---|---|
+| Killed | 1,965 | 17.7 / 33 / 48 |
+| Paused | 1,308 | 10.5 / 21 / 34 |
+| Still running | 222 | 13.4 / 31 / 52 |
+
+Links between survivors ended again, **from 236 s on, which is 139 s before the fault**. So neither effect needed the fault. Both came from a few machines, each of which had a coordinator beside 1,111 members:
+
+1. The host withheld 39% of the cores of coordinator 8's machine, and 54% in the worst reading, against 3% for the median machine. Its tunnel then had round trips of seconds.
+2. A loan lasts 4.8 s from its request and is renewed 1.5 s after its answer, so it lapses above a round trip of 1.65 s. The coordinator fell to its base share of 166 kB/s, where its members needed 300 to 400.
+3. Its limiter's slack fell with it, to 25 kB. The unsent bytes of its eleven links filled half of that, and `isStalled` then resets a socket after 1 s without progress. 54 of the 78 logged ends involved this coordinator.
+   None was a timeout, so the lead that heartbeats wait behind members no longer applies. Each new link sends all device records again.
+4. Two thirds of the dials and requests that timed out at the eight survivors were at this one and at the one with the next most steal time, 18%. Each cost a member 4 to 8 s.
+5. The machine of one killed coordinator was 81% busy, and 60% of the first dials to it got no refusal within 4 s, against 13% at the other.
+
+A coordinator on a healthy machine took 200 members a second, had tokens left in most seconds, and borrowed 1.0 to 1.3 MB/s of the 2 that it may.
+
+**Answer to question 1.** In the last full run each member lost 4 s at every coordinator for which its own queue, or that coordinator's machine, was too slow, and a round has twelve. Three of that run's machines were saturated too.
+I did not run that build again, so this explanation of its 69 s is an inference from the same faults in this one. The links end because a slow machine's own limiter resets them.
+
+`server_machines` now keeps members off the servers' machines, as in a deployment.
