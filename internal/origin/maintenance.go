@@ -80,8 +80,12 @@ func (d *distribution) computeRepeatDelayLocked(now time.Time) time.Duration {
 }
 
 func (d *distribution) finishSampleLocked(now time.Time) {
+	formerCount := d.superSeeder.CountHandoverPieces()
 	if lostCount := d.superSeeder.FinishSample(now); lostCount > 0 {
 		d.logger.Info("assigning lost pieces again", "pieces", lostCount)
+	}
+	if addedCount := d.superSeeder.CountHandoverPieces() - formerCount; addedCount > 0 {
+		d.logger.Info("handing over pieces that only finishing members hold", "pieces", addedCount)
 	}
 	d.wake.Notify()
 }

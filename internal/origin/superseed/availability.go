@@ -3,6 +3,7 @@ package superseed
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"pollen/internal/protocol/bitmap"
@@ -45,6 +46,10 @@ type availabilitySample struct {
 	startTime time.Time
 	pending   []identity.MemberID // asked, and not yet answered
 	replies   []sampleReply
+	// confirmation follows the sample, as a second round of StartSample and FinishSample.
+	confirmation confirmation
+	// holderCounts is the result of countHolders for the last sample after initial seeding, or nil.
+	holderCounts []uint8
 
 	lastTime       time.Time
 	totalLostCount int
@@ -62,6 +67,11 @@ type sampleReply struct {
 // StartSample returns the members to ask for their holdings, or nil if no sample
 // is due. The caller passes the answers to AddSampleReply, then calls FinishSample.
 func (s *Seeder) StartSample(now time.Time) []identity.MemberID {
+	if sample := &s.sample; !sample.isOpen && len(sample.confirmation.members) > 0 {
+		sample.isOpen = true
+		sample.pending = slices.DeleteFunc(slices.Clone(sample.confirmation.members), func(member identity.MemberID) bool { return s.recipients[member].presentIndex < 0 })
+		return slices.Clone(sample.pending)
+	}
 	if !s.isSampleDue(now) {
 		return nil
 	}
@@ -87,7 +97,11 @@ func (s *Seeder) AddSampleReply(member identity.MemberID, held *bitmap.Bitmap) b
 		return false
 	}
 	s.sample.pending = slices.Delete(s.sample.pending, index, index+1)
-	s.sample.replies = append(s.sample.replies, sampleReply{s.recipients[member], held})
+	if reply := (sampleReply{s.recipients[member], held}); len(s.sample.confirmation.members) > 0 {
+		s.applyConfirmationReply(reply)
+	} else {
+		s.sample.replies = append(s.sample.replies, reply)
+	}
 	return len(s.sample.pending) == 0
 }
 
@@ -98,19 +112,27 @@ func (s *Seeder) FinishSample(now time.Time) (lostCount int) {
 	if !sample.isOpen {
 		return 0
 	}
+	defer func() { sample.isOpen, sample.pending, sample.replies = false, nil, nil }()
+	if len(sample.confirmation.members) > 0 {
+		return s.finishConfirmation()
+	}
 	sample.lastTime = now
 	slices.SortStableFunc(sample.replies, func(left, right sampleReply) int { return right.held.Count() - left.held.Count() })
 	switch {
 	case !s.IsSeeding():
-		lostCount = s.returnLostPieces(now)
+		var lostPieces []int
+		lostPieces, sample.confirmation.lostPieces = s.findLostPieces(now)
+		lostCount, sample.holderCounts = s.returnLostPieces(lostPieces), s.countHolders(sample.replies)
 		s.rescueUntradablePieces(now)
 	case sample.suspectsLostState:
 		s.skipWidespreadPieces()
 	default:
 		sample.isCurrent = false
 	}
-	s.planHandover(now)
-	sample.isOpen, sample.pending, sample.replies = false, nil, nil
+	sample.confirmation.handoverPieces = s.planHandover(now)
+	if s.planConfirmation(); len(sample.confirmation.members) == 0 {
+		lostCount += s.finishConfirmation()
+	}
 	return lostCount
 }
 
@@ -184,34 +206,52 @@ func (s *Seeder) hasTable(reply sampleReply) bool {
 	return reply.held.CountRange(0, s.config.TablePieceCount) == s.config.TablePieceCount
 }
 
-// returnLostPieces evaluates a sample taken after initial seeding.
-func (s *Seeder) returnLostPieces(now time.Time) (lostCount int) {
+// findLostPieces evaluates a sample taken after initial seeding. Of the pieces that have had time to spread, it returns those
+// to assign again, and the other rare ones, for which a holder outside the sample suffices.
+func (s *Seeder) findLostPieces(now time.Time) (lostPieces, rarePieces []int) {
 	sample, replies := &s.sample, s.sample.replies
 	countedReplies := replies[len(replies)/trimDivisor:]
 	holderCounts, outageLosses := s.countHolders(countedReplies), s.findOutageLosses(countedReplies)
 	median := int(slices.Sorted(slices.Values(holderCounts))[s.config.PieceCount/2])
 	isFullSample := s.isFullSample(now)
 	s.mayBeNewCohort = s.mayBeNewCohort && !isFullSample
-	isRare := func(piece int) bool { return int(holderCounts[piece]+1)*lostHolderRatio <= median }
-	isSpreading := s.findSpreadingRecipients(isRare)
-	for piece := range holderCounts {
-		isUnavailable := outageLosses != nil && outageLosses.Has(piece) || isFullSample && !slices.ContainsFunc(replies, func(reply sampleReply) bool { return reply.held.Has(piece) })
-		switch {
-		case !isUnavailable && !isRare(piece) || s.seedQueue.withdrawn.Has(piece):
-		case !isUnavailable && isSpreading[s.seedQueue.lastAssignments[piece].member]:
-			sample.isCurrent = false
-		case s.returnLostPiece(piece, isUnavailable):
-			lostCount++
-		}
-	}
 	isConclusive := median >= conclusiveHolderCount || isFullSample && len(replies) <= conclusiveHolderCount
 	sample.isCurrent = sample.isCurrent && isConclusive
-	// Replies can be false, so losses beyond one copy are paced like excess rescue.
-	sample.totalLostCount += lostCount
-	if sample.totalLostCount > s.config.PieceCount {
-		sample.lastTime = now.Add(s.computeExcessDelay(lostCount))
+	isRare := func(piece int) bool { return int(holderCounts[piece]+1)*lostHolderRatio <= median }
+	isSpreading, finishing := s.findSpreadingRecipients(isRare), replies[:s.countRepliesAbove(finishingShare)]
+	for piece := range holderCounts {
+		isUnavailable := outageLosses != nil && outageLosses.Has(piece) || isFullSample && countHoldersOf(piece, replies) == 0
+		if !isUnavailable && !isRare(piece) || s.seedQueue.withdrawn.Has(piece) {
+			continue
+		}
+		sample.isCurrent = false
+		lackingCount := len(finishing) - countHoldersOf(piece, finishing)
+		switch {
+		case !s.hasHadSpreadTime(piece, isUnavailable):
+		case isUnavailable || lackingCount > max(len(finishing)/2, 1):
+			lostPieces = append(lostPieces, piece)
+		case len(finishing) > 0 || !isSpreading[s.seedQueue.lastAssignments[piece].member]:
+			rarePieces = append(rarePieces, piece)
+		}
 	}
-	return lostCount
+	return lostPieces, rarePieces
+}
+
+// countRepliesAbove counts the replies with at least heldShare of the pack. The replies must be sorted, fullest first.
+func (s *Seeder) countRepliesAbove(heldShare float64) int {
+	replies := s.sample.replies
+	return sort.Search(len(replies), func(index int) bool {
+		return float64(replies[index].held.Count()) < heldShare*float64(s.config.PieceCount)
+	})
+}
+
+func countHoldersOf(piece int, replies []sampleReply) (holderCount int) {
+	for _, reply := range replies {
+		if reply.held.Has(piece) {
+			holderCount++
+		}
+	}
+	return holderCount
 }
 
 // canCompareShares reports whether there are other origins, and they serve the same members.
@@ -251,12 +291,8 @@ func (s *Seeder) findOutageLosses(replies []sampleReply) *bitmap.Bitmap {
 }
 
 // findSpreadingRecipients returns the connected members that have passed on most of their pieces. Members
-// fetch file by file, so nobody may have requested the others yet. It returns none once a respondent
-// is about to need every piece. The replies must be sorted, fullest first.
+// fetch file by file, so nobody may have requested the others yet.
 func (s *Seeder) findSpreadingRecipients(isRare func(piece int) bool) map[identity.MemberID]bool {
-	if replies := s.sample.replies; len(replies) == 0 || float64(replies[0].held.Count()) > finishingShare*float64(s.config.PieceCount) {
-		return nil
-	}
 	margins, isSpreading := map[identity.MemberID]int{}, map[identity.MemberID]bool{}
 	for piece, assignment := range s.seedQueue.lastAssignments {
 		if isRare(piece) {
@@ -271,22 +307,30 @@ func (s *Seeder) findSpreadingRecipients(isRare func(piece int) bool) map[identi
 	return isSpreading
 }
 
-// returnLostPiece has a rare piece assigned again, unless it has had no time to spread.
+// hasHadSpreadTime reports whether a rare piece was assigned long enough before the sample.
 // isUnavailable is true if no active member is likely to hold it.
-func (s *Seeder) returnLostPiece(piece int, isUnavailable bool) bool {
-	s.sample.isCurrent = false
+func (s *Seeder) hasHadSpreadTime(piece int, isUnavailable bool) bool {
 	assignment, spreadTime := s.seedQueue.lastAssignments[piece], s.computeSampleInterval()
 	if !isUnavailable {
 		spreadTime *= spreadIntervalCount
 	}
-	if r := s.recipients[assignment.member]; r != nil {
-		if slices.Contains(r.outstanding, piece) || s.sample.startTime.Sub(assignment.time) < spreadTime {
-			return false
+	r := s.recipients[assignment.member]
+	return r == nil || !slices.Contains(r.outstanding, piece) && s.sample.startTime.Sub(assignment.time) >= spreadTime
+}
+
+// returnLostPieces has pieces assigned again, demotes their last recipients, and returns len(pieces).
+func (s *Seeder) returnLostPieces(pieces []int) (lostCount int) {
+	for _, piece := range pieces {
+		if r := s.recipients[s.seedQueue.lastAssignments[piece].member]; r != nil {
+			r.isDemoted = true
+			s.updateQueues(r)
 		}
-		r.isDemoted = true
-		s.updateQueues(r)
+		s.seedQueue.delivered.Clear(piece)
+		s.seedQueue.returnPiece(piece)
 	}
-	s.seedQueue.delivered.Clear(piece)
-	s.seedQueue.returnPiece(piece)
-	return true
+	// Replies can be false, so losses beyond one copy are paced like excess rescue.
+	if s.sample.totalLostCount += len(pieces); s.sample.totalLostCount > s.config.PieceCount {
+		s.sample.lastTime = s.sample.lastTime.Add(s.computeExcessDelay(len(pieces)))
+	}
+	return len(pieces)
 }

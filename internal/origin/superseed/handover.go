@@ -2,7 +2,6 @@ package superseed
 
 import (
 	"slices"
-	"sort"
 	"time"
 )
 
@@ -42,15 +41,15 @@ type handover struct {
 	outrunning []*recipient
 }
 
+// CountHandoverPieces returns the number of pieces that have been handed over or are about to be.
+func (s *Seeder) CountHandoverPieces() int { return s.handover.grantCount + len(s.handover.pieces) }
+
 // splitReplies returns the replies of finishing and of remaining members. The replies must be sorted, fullest first.
 func (s *Seeder) splitReplies(now time.Time) (finishing, remaining []sampleReply) {
 	replies, pieceCount := s.sample.replies, float64(s.config.PieceCount)
-	countAbove := func(heldCount float64) int {
-		return sort.Search(len(replies), func(index int) bool { return float64(replies[index].held.Count()) < heldCount })
-	}
 	if len(replies) > 0 && !s.IsSeeding() && s.isSampleOfMostMembers(now) && 2*len(replies) > len(s.recipients) {
 		leadCount := float64(replies[0].held.Count())
-		split, slowCount := countAbove(slowProgressRatio*leadCount), 0
+		split, slowCount := s.countRepliesAbove(slowProgressRatio*leadCount/pieceCount), 0
 		for _, reply := range replies[split:] {
 			slowCount += reply.held.Count()
 		}
@@ -58,7 +57,7 @@ func (s *Seeder) splitReplies(now time.Time) (finishing, remaining []sampleReply
 			return replies[:split], replies[split:]
 		}
 	}
-	return replies[:countAbove((1-finishingMissingShare)*pieceCount)], replies[countAbove((1-remainingMissingShare)*pieceCount):]
+	return replies[:s.countRepliesAbove(1-finishingMissingShare)], replies[s.countRepliesAbove(1-remainingMissingShare):]
 }
 
 // isSampleOfMostMembers is like isFullSample, but allows for slow uplinks, whose replies come too late.
@@ -67,8 +66,8 @@ func (s *Seeder) isSampleOfMostMembers(now time.Time) bool {
 	return haveAllConnected && float64(len(s.sample.replies)) >= minReplyShare*float64(s.countActive())
 }
 
-// planHandover evaluates a sample. The replies must be sorted, fullest first.
-func (s *Seeder) planHandover(now time.Time) {
+// planHandover chooses the recipients, and returns the pieces that no remaining respondent holds. The replies must be sorted, fullest first.
+func (s *Seeder) planHandover(now time.Time) (pieces []int) {
 	h := &s.handover
 	s.markOutrunning(h.outrunning, false)
 	h.pieces, h.recipients, h.outrunning = nil, nil, nil
@@ -80,7 +79,7 @@ func (s *Seeder) planHandover(now time.Time) {
 	}
 	isConclusive := heldCount >= minRemainingCopies*s.config.PieceCount || s.isSampleOfMostMembers(now) && minRemainingDivisor*len(remaining) >= len(s.recipients)
 	if len(finishing) == 0 || !isConclusive {
-		return
+		return nil
 	}
 	if s.IsSeeding() {
 		for _, reply := range finishing {
@@ -89,12 +88,11 @@ func (s *Seeder) planHandover(now time.Time) {
 		s.markOutrunning(h.outrunning, true)
 	}
 	for piece, holderCount := range s.countHolders(remaining) {
-		isHeld := func(reply sampleReply) bool { return reply.held.Has(piece) }
-		if holderCount == 0 && slices.ContainsFunc(finishing, isHeld) && !s.hasRemainingRecipient(piece, remaining) {
-			h.pieces = append(h.pieces, piece)
+		if holderCount == 0 && countHoldersOf(piece, finishing) > 0 && !s.hasRemainingRecipient(piece, remaining) {
+			pieces = append(pieces, piece)
 		}
 	}
-	h.pieces = h.pieces[:min(len(h.pieces), int(maxHandoverShare*float64(s.config.PieceCount))-h.grantCount)]
+	return pieces
 }
 
 // hasRemainingRecipient reports whether the last recipient of piece, which countHolders leaves out, is a remaining
@@ -146,11 +144,16 @@ func (s *Seeder) grantHandover(now time.Time) (Grant, bool) {
 	r := h.recipients[index]
 	h.pieces, h.recipients, h.grantCount = h.pieces[1:], append(slices.Delete(h.recipients, index, index+1), r), h.grantCount+1
 	h.lastRecipients[piece] = r
+	return s.grantUnrequestedPiece(now, r, piece), true
+}
+
+// grantUnrequestedPiece leaves the demand of r as it is. The piece counts towards those that r gets without an upload.
+func (s *Seeder) grantUnrequestedPiece(now time.Time, r *recipient, piece int) Grant {
 	s.chargeUpload(r, GrantSeeding)
 	s.seedQueue.markAssigned(now, piece, r.member)
 	r.outstanding = append(r.outstanding, piece)
 	s.updateQueues(r)
-	return Grant{Member: r.member, Piece: piece, Reason: GrantSeeding, EndsDemand: r.credit == 0}, true
+	return Grant{Member: r.member, Piece: piece, Reason: GrantSeeding, EndsDemand: r.credit == 0}
 }
 
 // isSeedingAboutToEnd reports whether a member that keeps up with initial seeding is finishing.

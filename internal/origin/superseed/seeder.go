@@ -90,6 +90,7 @@ type Seeder struct {
 	seedCounts            map[identity.MemberID]uint8
 	present               []*recipient
 	preferring            []*recipient // those whose preferred range may have unassigned pieces, oldest first
+	starting              []*recipient // those that may have a starterCount, oldest first
 	absentCount           int
 	mayBeNewCohort        bool
 	isSwarmLargeElsewhere bool
@@ -129,6 +130,7 @@ type recipient struct {
 	outrunsSeeding    bool    // it would complete before a piece assigned to it now has spread
 	hasBootstrapPiece bool
 	emptySince        time.Time // of its first demand for a first piece, or zero
+	starterCount      int       // starter pieces still to be granted
 	rescuedCount      int
 	assistedCount     int
 	// assistCommitment is the number of pieces that assist has reserved for it.
@@ -297,7 +299,7 @@ func (s *Seeder) Next(now time.Time) (Grant, bool) {
 	}
 	for reason := range GrantReasonCount {
 		for r := s.queues[reason].Peek(); r != nil && s.admitGrant(now, r, reason); r = s.queues[reason].Peek() {
-			piece, ok := s.selectPiece(r, reason)
+			piece, ok := s.selectPiece(now, r, reason)
 			isMatched := ok && s.chargeGrant(now, r, reason)
 			if ok {
 				s.recordAssignment(now, piece, r)
@@ -309,7 +311,7 @@ func (s *Seeder) Next(now time.Time) (Grant, bool) {
 			}
 		}
 	}
-	return Grant{}, false
+	return s.grantStarterPiece(now)
 }
 
 // recordAssignment leaves piece in the first copy if r will not pass it on.
@@ -376,7 +378,7 @@ func (s *Seeder) admitGrant(now time.Time, r *recipient, reason GrantReason) boo
 
 // selectPiece chooses the piece and uses up that much of the demand of r. If no
 // piece fits, it cancels the demand.
-func (s *Seeder) selectPiece(r *recipient, reason GrantReason) (piece int, ok bool) {
+func (s *Seeder) selectPiece(now time.Time, r *recipient, reason GrantReason) (piece int, ok bool) {
 	switch {
 	case reason == GrantRescue && !s.canAffordRescue(r): // More members have become active since it was queued.
 	case reason == GrantSeeding:
@@ -386,7 +388,9 @@ func (s *Seeder) selectPiece(r *recipient, reason GrantReason) (piece int, ok bo
 			r.demand.IsEmpty, r.demand.IsStarved, r.demand.Candidates = false, false, nil
 		}
 	case r.demand.IsEmpty:
-		piece, ok = s.selectBootstrapPiece()
+		if piece, ok = s.selectBootstrapPiece(); ok && !r.hasBootstrapPiece {
+			s.scheduleStarterPieces(now, r)
+		}
 		r.demand.IsEmpty, r.demand.IsStarved, r.hasBootstrapPiece, r.credit = false, false, true, 0
 	default:
 		piece, ok = s.selectCandidate(r)
@@ -422,8 +426,12 @@ func (s *Seeder) selectBootstrapPiece() (piece int, ok bool) {
 // computeBootstrapOrder returns the time, in seconds from the start, at which the wait of r for its first piece has
 // added bootstrapStretch to its stretch. By rate alone, the slowest would wait for as long as faster members arrive.
 func (s *Seeder) computeBootstrapOrder(r *recipient) float64 {
-	boundSeconds := float64(s.config.PieceCount) * float64(s.config.PieceSize) / s.fairQueue.computeCreditedRate(r)
-	return r.emptySince.Sub(s.config.StartTime).Seconds() + bootstrapStretch*boundSeconds
+	return r.emptySince.Sub(s.config.StartTime).Seconds() + bootstrapStretch*s.computeBoundSeconds(r)
+}
+
+// computeBoundSeconds returns the time that the uplink of r needs for the pack.
+func (s *Seeder) computeBoundSeconds(r *recipient) float64 {
+	return float64(s.config.PieceCount) * float64(s.config.PieceSize) / s.fairQueue.computeCreditedRate(r)
 }
 
 // updateQueues puts r in exactly the queues that it qualifies for.
