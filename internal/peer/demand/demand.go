@@ -55,6 +55,8 @@ type Progress struct {
 	// MatchedShare is the part of the budget that matched rescue may take, for a pack of MemberCount members.
 	MatchedShare float64
 	MemberCount  int
+	// IsFirstCopyOver reports that the origin has stated that it has assigned its part of the first copy.
+	IsFirstCopyOver bool
 	// GrantedCount counts the pieces from origins, before HeldCount does.
 	GrantedCount int
 	// MayUploadFaster reports that no upload to an origin has confirmed UploadRate, which may come from a probe over a lossy path.

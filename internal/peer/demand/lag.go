@@ -21,6 +21,9 @@ const (
 	rateErrorFactor = 1.1
 	// minLinkPlanDelay keeps the search for partners in a short job from counting as lag.
 	minLinkPlanDelay = 30 * time.Second
+	// minLatePlanDelay replaces it for a member that gets its first piece after the first copy, unless its link needs less than that.
+	// Such a member finds the others trading, and their uplinks may never fill its own (journal/late-members.md).
+	minLatePlanDelay = 3 * time.Second
 	// The fast and the slow plan apply if matched rescue could send the pack to 1/linkPlanAudienceDivisor of the members.
 	// In a larger audience they would spend the whole limit and hardly change anybody's time.
 	linkPlanAudienceDivisor = 100
@@ -54,6 +57,8 @@ type LagMeter struct {
 	// idleSeconds grows while swaps use less than maxSwapUtilization of the uplink, and shrinks while they use more.
 	idleSeconds  float64
 	swappedCount int
+	// isLate is set if the first copy ended before the member had a piece.
+	isLate bool
 }
 
 // MeasureLag advances the plans to now. budgetRate is that of all origins, in bytes per second. It
@@ -61,7 +66,7 @@ type LagMeter struct {
 func (m *LagMeter) MeasureLag(now time.Time, header *manifest.Header, progress Progress, budgetRate float64) (lag Lag) {
 	missingCount := header.PieceCount() - progress.HeldCount
 	if progress.HeldCount == 0 || progress.MatchedShare == 0 {
-		*m = LagMeter{}
+		*m = LagMeter{isLate: progress.IsFirstCopyOver && !progress.HasDeltaBase}
 		return Lag{}
 	}
 	duration := header.Deadline.Sub(header.Published)
@@ -108,7 +113,11 @@ func (m *LagMeter) detectIdleUplink(elapsed, threshold time.Duration, swappedCou
 }
 
 func (m *LagMeter) advanceLinkPlans(elapsed time.Duration, boundSeconds float64) {
-	if m.onlineTime.Seconds() > max(linkPlanDelay*boundSeconds, minLinkPlanDelay.Seconds()) && boundSeconds > 0 {
+	minDelay := minLinkPlanDelay
+	if m.isLate && boundSeconds > minLatePlanDelay.Seconds() {
+		minDelay = minLatePlanDelay
+	}
+	if m.onlineTime.Seconds() > max(linkPlanDelay*boundSeconds, minDelay.Seconds()) && boundSeconds > 0 {
 		pieceCount := float64(m.startCount) * elapsed.Seconds() / boundSeconds
 		m.fastCount, m.slowCount = max(m.fastCount-pieceCount/fastPlanDuration, 0), max(m.slowCount-pieceCount/slowPlanDuration, 0)
 	}

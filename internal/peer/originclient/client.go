@@ -97,6 +97,8 @@ type link struct {
 	budgetRate    float64 // this origin's, in bytes per second
 	stallDetector partners.StallDetector
 	lagMeter      demand.LagMeter
+	// isFirstCopyOver is from the last PackStatus.
+	isFirstCopyOver bool
 	// grantedCount is the number of pieces granted for candidates.
 	grantedCount int
 	// timeoutCount is the number of consecutive sessions that timed out.

@@ -15,7 +15,7 @@ import (
 // buildDemand returns the demand for state, without its candidates.
 func (l *link) buildDemand(state Demand) *wire.PackDemand {
 	state.MatchedShare, state.MemberCount, state.GrantedCount = float64(l.Catalog.GetMatchedRescuePercent())/100, l.memberCount, int(l.storedCount.Load())
-	state.MayUploadFaster = !l.hasMeasuredUpload.Load()
+	state.MayUploadFaster, state.IsFirstCopyOver = !l.hasMeasuredUpload.Load(), l.isFirstCopyOver
 	state.Lag = l.lagMeter.MeasureLag(time.Now(), l.GetHeader(), state, l.budgetRate/l.origin.Share)
 	l.observeProgress(state)
 	l.hasPriority.Store(state.HasPriority)

@@ -203,7 +203,7 @@ func (s *session) applyStatus(status *wire.PackStatus) {
 		s.wakeLinks()
 	}
 	s.schedule.RecordStatus(*status)
-	s.budgetRate = float64(max(status.Rate, 1))
+	s.budgetRate, s.isFirstCopyOver = float64(max(status.Rate, 1)), !status.IsSeeding
 	s.queueEnd = time.Now().Add(queueTimeFactor * status.QueueTime)
 	if s.OnBudget != nil {
 		s.OnBudget(s.budgetRate / s.origin.Share)

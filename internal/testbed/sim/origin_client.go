@@ -38,7 +38,7 @@ func (s *swarm) observeProgress(m *member, now time.Duration) {
 		SwapRate:  client.swapMeter.ReadRate(toTime(now), &s.header), Schedule: m.statedSchedule,
 		Ticket: m.deliveries.ticket, MemberCount: len(s.members) * s.scale, GrantedCount: m.grantedCount, Hours: s.observeHours(m, now),
 	}
-	client.progress.MayBarter = s.mayBarter(m, now)
+	client.progress.MayBarter, client.progress.IsFirstCopyOver = s.mayBarter(m, now), s.coordinatorBudget.firstCopyTime > 0 && !m.origins[0].isSeeding
 	if client.progress.IsEdition, client.progress.PartnerCount = s.isEdition, len(m.links); allowsRescue {
 		client.progress.MatchedShare = float64(s.plan.Scenario.Origin.MatchedRescuePercent) / 100
 	}
