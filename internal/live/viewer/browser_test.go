@@ -72,8 +72,8 @@ type pageTest struct {
 	*testViewer
 	browser       *pagetest.Browser
 	filmDirectory string
-	// encodeSegment, unless nil, replaces the film. Each of its segments follows a discontinuity.
-	encodeSegment func(index int) live.Payload
+	// segments, unless nil, replace the film. Each follows a discontinuity.
+	segments []live.Payload
 	// requestGate delays every request of the page while it is locked.
 	requestGate sync.RWMutex
 	epochStart  time.Duration
@@ -146,8 +146,8 @@ func (p *pageTest) publishSegment() *live.Chunk {
 		Published: p.nextPublication - p.epochStart, Duration: filmSegmentDuration,
 	}
 	payload := live.Payload{Media: media}
-	if p.encodeSegment != nil {
-		payload, header.IsDiscontinuity = p.encodeSegment(p.publishedCount), true
+	if p.segments != nil {
+		payload, header.IsDiscontinuity = p.segments[p.publishedCount], true
 	}
 	chunk, err := live.SignChunk(identitytest.NewServer(p.t, p.authority, identity.RoleFeed), p.stream, header, payload)
 	if err != nil {
@@ -414,7 +414,8 @@ func TestPageCountsASegmentThatAStoppedPlayerStillAppended(t *testing.T) {
 // Each segment is the second of a new encoder. Its audio starts after its keyframe, and ends early as after SIGINT.
 func TestPageShowsTheFMP4SegmentAfterADiscontinuity(t *testing.T) {
 	p := startPageTest(t)
-	p.encodeSegment = func(index int) live.Payload {
+	p.segments = make([]live.Payload, 18)
+	for index := range p.segments {
 		arguments := strings.NewReplacer("2*T", fmt.Sprintf("2*(T+%d)", 2*index-2), "-i sine -t 120", "-i sine=duration=3.92 -t 4").Replace(filmArguments)
 		encoder := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(arguments+" -hls_segment_type fmp4 film.m3u8")...)
 		encoder.Dir = t.TempDir()
@@ -424,10 +425,11 @@ func TestPageShowsTheFMP4SegmentAfterADiscontinuity(t *testing.T) {
 		if err = errors.Join(err, initErr, mediaErr); err != nil {
 			t.Fatalf("ffmpeg: %v\n%s", err, output)
 		}
-		return live.Payload{InitSection: initSection, Media: media}
+		p.segments[index] = live.Payload{InitSection: initSection, Media: media}
 	}
+	p.nextPublication = p.config.Host.LocalTime() // On a loaded machine the encoding is slower than real time.
 	for !pagetest.Evaluate[bool](p.browser, "[...certainIndexes].some((index) => certainIndexes.has(index - 1) && certainIndexes.has(index - 2))") {
-		if p.publishedCount == 18 {
+		if p.publishedCount == len(p.segments) {
 			t.Fatalf("the picture moved in the segments %v, expected three consecutive ones", pagetest.Evaluate[[]int](p.browser, "[...certainIndexes]"))
 		}
 		p.deliverSegments(1)
