@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"pollen/internal/protocol/catalog"
@@ -13,9 +14,19 @@ import (
 // A member learns its upload rate by filling its uplink, which takes fast
 // partners and a first piece. Both are allotted by upload rate, so the
 // coordinator measures the uplink at registration, while it is still idle.
-//
-// A probe lasts for match.ComputeProbeDuration and for minArrivalCount messages.
-const minArrivalCount = 12
+const (
+	// A probe lasts for match.ComputeProbeDuration and for minArrivalCount messages, and
+	// for up to maxProbeOvertime more until it has windowCount windows (journal/rate-probe.md).
+	minArrivalCount  = 12
+	maxProbeOvertime = 300 * time.Millisecond
+	windowCount      = 3
+	// A window has at least minWindowDuration and minWindowArrivalCount, and starts with a gap of minInputWait.
+	minWindowDuration     = 10 * time.Millisecond
+	minWindowArrivalCount = 4
+	minInputWait          = time.Millisecond
+	// A shaper may pass the first burstArrivalCount messages at line rate.
+	burstArrivalCount = 8
+)
 
 // computeProbeBytes returns the padding that one member may send, or zero.
 func computeProbeBytes(current *catalog.Catalog) (byteCount int) {
@@ -46,36 +57,41 @@ func (p *probe) isDue() bool {
 	if len(p.arrivals) < minArrivalCount {
 		return false
 	}
-	elapsed := p.arrivals[len(p.arrivals)-1].Sub(p.arrivals[0])
-	return elapsed >= match.ComputeProbeDuration(p.roundTrip)
+	overtime := p.arrivals[len(p.arrivals)-1].Sub(p.arrivals[0]) - match.ComputeProbeDuration(p.roundTrip)
+	return overtime >= maxProbeOvertime || overtime >= 0 && len(p.listWindowRates()) == windowCount
 }
 
-// estimateRate returns bytes per second, or 0 with too few arrivals. It ignores
-// the first half, which slow start and the burst allowance of a shaper distort.
+// estimateRate returns bytes per second, or 0 with too few arrivals. It takes the median of the
+// last windows, so one pause of either side or one retransmission does not change it.
 func (p *probe) estimateRate() int64 {
-	arrivals := truncateAtRetransmission(p.arrivals)
-	measured := arrivals[len(arrivals)/2:]
-	if len(measured) < 2 {
-		return 0
+	if rates := p.listWindowRates(); len(rates) > 0 {
+		slices.Sort(rates)
+		return rates[len(rates)/2]
 	}
-	elapsed := max(measured[len(measured)-1].Sub(measured[0]), time.Millisecond)
-	return int64(float64((len(measured)-1)*wire.ProbePaddingBytes) / elapsed.Seconds())
+	// The probe had few arrivals, or was faster than one window. Its first half includes a shaper's burst.
+	if secondHalf := p.arrivals[len(p.arrivals)/2:]; len(secondHalf) > 1 {
+		return min(computeArrivalRate(secondHalf), computeArrivalRate(p.arrivals))
+	}
+	return 0
 }
 
-// truncateAtRetransmission returns the arrivals before the first lost packet, which
-// delays the following ones and then releases them at once. It shows as a gap
-// that slow start, by doubling the previous ones, cannot explain.
-func truncateAtRetransmission(arrivals []time.Time) []time.Time {
-	const minGap, minGapGrowth = 20 * time.Millisecond, 2.5
-	var longestGap time.Duration
-	for index := 1; index < len(arrivals); index++ {
-		gap := arrivals[index].Sub(arrivals[index-1])
-		if index >= minArrivalCount && gap > minGap && gap.Seconds() > minGapGrowth*longestGap.Seconds() {
-			return arrivals[:index]
+// listWindowRates returns the rates of the last windowCount windows, or of fewer. A window starts where the
+// coordinator has waited for input. Elsewhere it may be reading a backlog, which would measure its own CPU.
+func (p *probe) listWindowRates() (rates []int64) {
+	end := len(p.arrivals) - 1
+	for start := end - 1; start >= burstArrivalCount-1 && len(rates) < windowCount; start-- {
+		hasWaited := p.arrivals[start+1].Sub(p.arrivals[start]) >= minInputWait
+		if hasWaited && end-start >= minWindowArrivalCount && p.arrivals[end].Sub(p.arrivals[start]) >= minWindowDuration {
+			rates, end = append(rates, computeArrivalRate(p.arrivals[start:end+1])), start
 		}
-		longestGap = max(longestGap, gap)
 	}
-	return arrivals
+	return rates
+}
+
+// computeArrivalRate returns the bytes per second that followed the first of arrivals.
+func computeArrivalRate(arrivals []time.Time) int64 {
+	elapsed := max(arrivals[len(arrivals)-1].Sub(arrivals[0]), time.Millisecond)
+	return int64(float64((len(arrivals)-1)*wire.ProbePaddingBytes) / elapsed.Seconds())
 }
 
 func (s *session) handleProbe(paddingBytes int) error {

@@ -65,3 +65,21 @@ func TestProbeIgnoresArrivalsFromARetransmissionOn(t *testing.T) {
 		}
 	}
 }
+
+func TestProbeIgnoresAPauseOfTheCoordinator(t *testing.T) {
+	const expected, pause = 5_000_000, 100 * time.Millisecond
+	const interval = wire.ProbePaddingBytes * time.Second / expected
+	for pauseStart := interval / 2; pauseStart < 100*time.Millisecond; pauseStart += interval {
+		start, probe := time.Now(), &probe{}
+		for elapsed := time.Duration(0); !probe.isDue(); elapsed += interval {
+			readTime := elapsed
+			if elapsed > pauseStart {
+				readTime = max(elapsed, pauseStart+pause)
+			}
+			probe.arrivals = append(probe.arrivals, start.Add(readTime))
+		}
+		if actual := probe.estimateRate(); actual < expected*0.9 || actual > expected*1.1 {
+			t.Errorf("pause from %v: rate = %d, expected %d", pauseStart, actual, expected)
+		}
+	}
+}
