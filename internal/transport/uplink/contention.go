@@ -9,9 +9,8 @@ import (
 // yields to it, unless that would cost the deadline (journal/competing-upload.md).
 const (
 	// A queue is another program's once it has outlasted the member's yielding by minForeignDuration. The member's
-	// own queue drains sooner. A period counts if its delay exceeds foreignDelayFactor times the target.
+	// own queue drains sooner.
 	minForeignDuration = 3 * time.Second
-	foreignDelayFactor = 2
 	// fairShare of the link is about half, after the pauses between two leases.
 	fairShare = 0.52
 	// A finding holds for one leaseDuration. The member then yields again, because while it
@@ -64,7 +63,7 @@ func (c *contention) addPeriod(now time.Duration, model *queueModel, requiredRat
 	if c.hidden.addPeriod(now, elapsed, model, trialRate) {
 		c.reportEnd = now + reportMargin
 	}
-	hasQueue, hasYielded := model.previous.delay > foreignDelayFactor*model.computeTarget(), model.capacity < recoveredShare*c.linkRate
+	hasQueue, hasYielded := model.isQueueLong(model.previous), model.capacity < recoveredShare*c.linkRate
 	// Within a minute the flows' base delays have absorbed a queue that lasts.
 	hasLastingQueue := !c.isLinkRateSuspect && c.hidden.hasStandingQueue(model)
 	switch {
@@ -81,6 +80,11 @@ func (c *contention) addPeriod(now time.Duration, model *queueModel, requiredRat
 	default:
 		c.foreignDuration = max(c.foreignDuration-elapsed, 0)
 	}
+}
+
+// isLinkShared reports a finding of another upload, or round trips that are too long for a slow link alone.
+func (c *contention) isLinkShared(model *queueModel) bool {
+	return c.leaseEnd > 0 || c.hidden.roundTrips.getRoundTrip() > max(minStandingRoundTrip, model.computeTolerance())
 }
 
 func (c *contention) isAtRisk(requiredRate float64) bool {

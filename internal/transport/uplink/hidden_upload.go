@@ -1,6 +1,9 @@
 package uplink
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // An upload that began before the member's hides the link's rate, and its queue is part of every flow's base delay.
 // Only the long round trips show, as on a distant link. A member whose deadline is at risk then sends what
@@ -20,7 +23,10 @@ const (
 )
 
 // roundTripFilter is the least round trip without the measured queue, over one to two roundTripWindow.
-type roundTripFilter struct{ current, previous, windowEnd time.Duration }
+type roundTripFilter struct {
+	current, previous, windowEnd time.Duration
+	lowest                       time.Duration // in this network
+}
 
 func (f *roundTripFilter) addSample(now time.Duration, measured sample) {
 	roundTrip := now - measured.computeDeparture()
@@ -28,9 +34,12 @@ func (f *roundTripFilter) addSample(now time.Duration, measured sample) {
 		f.current, f.previous, f.windowEnd = roundTrip, f.current, now+roundTripWindow
 	}
 	f.current = min(f.current, roundTrip)
+	f.lowest = min(cmp.Or(f.lowest, roundTrip), roundTrip)
 }
 
-func (f *roundTripFilter) getRoundTrip() time.Duration { return min(f.current, f.previous) }
+func (f *roundTripFilter) getRoundTrip() time.Duration {
+	return min(f.current, cmp.Or(f.previous, f.current))
+}
 
 // hiddenUpload is the state of a member that suspects such an upload.
 type hiddenUpload struct {
@@ -42,7 +51,7 @@ type hiddenUpload struct {
 }
 
 func (h *hiddenUpload) hasStandingQueue(model *queueModel) bool {
-	return h.roundTrips.getRoundTrip() > max(minStandingRoundTrip, 2*model.computeTarget())
+	return h.roundTrips.getRoundTrip() > max(minStandingRoundTrip, 2*model.computeTolerance())
 }
 
 // addPeriod starts, continues or ends a trial. It reports whether sending more has gained throughput,
@@ -59,7 +68,7 @@ func (h *hiddenUpload) addPeriod(now, elapsed time.Duration, model *queueModel, 
 	h.floorRate = min(deadlineMargin*requiredRate, maxTrialGrowth*model.confirmedRate)
 	isElastic = model.confirmedRate >= minElasticGain*h.firstRate
 	// The queue of a CUBIC upload varies by under half of its least length.
-	if model.previous.delay > h.roundTrips.getRoundTrip()/2+model.computeTarget() {
+	if model.previous.delay > h.roundTrips.getRoundTrip()/2+model.computeTolerance() {
 		h.ownQueueDuration += elapsed
 	} else {
 		h.ownQueueDuration = max(h.ownQueueDuration-elapsed, 0)

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	megabit     = 125_000 // bytes per second
-	millisecond = time.Millisecond
+	megabit      = 125_000 // bytes per second
+	millisecond  = time.Millisecond
+	partnerCount = 8
 )
 
 // linkScenario describes an uplink with an unbounded FIFO queue and eight
@@ -30,6 +31,12 @@ type linkScenario struct {
 	isOtherFirst bool // starts it before the member instead
 	// maxQueue, unless zero, is the queue at which the flows wait, as losses would make them.
 	maxQueue time.Duration
+	// burst is the time that a token-bucket shaper gains while it is idle.
+	burst time.Duration
+	// The member and its partners all pause for about this long, three times a second.
+	pause time.Duration
+	// For slowStart the application sends a tenth of rate, and the receivers' CPUs are overloaded.
+	slowStart time.Duration
 }
 
 // simulatedLink records the second half of a run.
@@ -54,7 +61,7 @@ func (l *simulatedLink) transmitBlock() time.Duration {
 		rate = cmp.Or(l.laterRate, rate)
 	}
 	delay, transmission := max(l.emptyAt-now, 0), computeDuration(blockBytes, rate)
-	l.emptyAt = now + delay + transmission
+	l.emptyAt = max(l.emptyAt, now-l.burst) + transmission
 	if l.pacer.IsContended() {
 		l.lastContendedTime = now
 	}
@@ -70,6 +77,23 @@ func (l *simulatedLink) isQueueFull() bool {
 	return l.maxQueue > 0 && l.emptyAt-l.pacer.readClock() > l.maxQueue
 }
 
+// computeResumeTime returns the end of the pause that contains instant, or else instant.
+func (l *simulatedLink) computeResumeTime(instant time.Duration) time.Duration {
+	const cycle = time.Second / 3
+	random := rand.New(rand.NewPCG(uint64(instant/cycle), 0))
+	length := time.Duration((0.5 + random.Float64()) * float64(l.pause))
+	start := instant.Truncate(cycle) + time.Duration(random.Float64()*float64(cycle-length))
+	if instant >= start && instant < start+length {
+		return start + length + (instant-start)/1000 // Simultaneous events would run in a random order.
+	}
+	return instant
+}
+
+func (l *simulatedLink) waitUntilResumed() {
+	now := l.pacer.readClock()
+	time.Sleep(l.computeResumeTime(now) - now)
+}
+
 // runFlow keeps up to 32 blocks unanswered, like a pair with two pieces in flight.
 func (l *simulatedLink) runFlow(ctx context.Context, random *rand.Rand) {
 	sender, receiver := l.pacer.NewFlow(true), NewPacer().NewFlow(true)
@@ -82,6 +106,7 @@ func (l *simulatedLink) runFlow(ctx context.Context, random *rand.Rand) {
 		for len(window) > min(index/4, cap(window)-1) || l.isQueueFull() {
 			time.Sleep(l.duration / 20_000)
 		}
+		l.waitUntilResumed()
 		separateEvents()
 		record, _ := sender.Wait(blockBytes, Pack, ctx.Done())
 		if ctx.Err() != nil {
@@ -92,15 +117,20 @@ func (l *simulatedLink) runFlow(ctx context.Context, random *rand.Rand) {
 		var feedback [FeedbackBytes]byte
 		sender.WriteFeedback(&feedback, record)
 		now := l.pacer.readClock()
-		arrival = max(arrival+1, now+l.transmitBlock()+l.roundTrip/2+time.Duration(random.ExpFloat64()*float64(l.noise)))
+		noise, interval := l.noise, l.interval
+		if now < l.slowStart {
+			noise, interval = 150*millisecond, computeDuration(partnerCount*blockBytes, l.rate/10)
+		}
+		arrival = max(arrival+1, l.computeResumeTime(now+l.transmitBlock()+l.roundTrip/2+time.Duration(random.ExpFloat64()*float64(noise))))
 		time.AfterFunc(arrival-now, func() {
 			receiver.ReadFeedback(&feedback)
 			receiver.WriteFeedback(&feedback, SendRecord{})
 			time.Sleep(l.roundTrip/2 + minTargetDelay)
+			l.waitUntilResumed()
 			sender.ReadFeedback(&feedback)
 			<-window
 		})
-		time.Sleep(time.Duration(random.ExpFloat64() * float64(l.interval)))
+		time.Sleep(time.Duration(random.ExpFloat64() * float64(interval)))
 	}
 }
 
@@ -127,7 +157,7 @@ func simulateLink(scenario linkScenario) *simulatedLink {
 	if scenario.otherQueue > 0 {
 		partners.Go(func() { link.runOtherUpload(ctx) })
 	}
-	for seed := range uint64(8) {
+	for seed := range uint64(partnerCount) {
 		partners.Go(func() {
 			for random := rand.New(rand.NewPCG(seed, 0)); ctx.Err() == nil; {
 				link.runFlow(ctx, random)

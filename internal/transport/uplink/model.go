@@ -11,8 +11,9 @@ const (
 	// minTargetDelay is the queueing delay that a saturated uplink is held at.
 	minTargetDelay = 35 * time.Millisecond
 	// blockBytes is the usual size of a write. On a slow link the target is the
-	// transmission time of one.
-	blockBytes = 16 << 10
+	// transmission time of slowLinkQueueBytes, to which each write adds its own.
+	blockBytes         = 16 << 10
+	slowLinkQueueBytes = blockBytes / 3
 	// The target delay grows by noiseFactor times the jitter between samples, which is capped at maxNoise.
 	// Jitter under minNoise is ignored: most of it comes from errors in the flows' base delays,
 	// which a longer queue would increase.
@@ -21,9 +22,12 @@ const (
 	noiseFactor = 4
 
 	// A measurement period ends when it has both minPeriodDuration and minPeriodSampleCount.
-	minPeriodDuration    = 100 * time.Millisecond
-	minPeriodSampleCount = 5
-	maxPeriodSampleCount = 256
+	// One that has lasted longPeriodDuration, as on a slow link, needs only minLongPeriodSampleCount.
+	minPeriodDuration        = 100 * time.Millisecond
+	minPeriodSampleCount     = 5
+	maxPeriodSampleCount     = 256
+	longPeriodDuration       = 2 * time.Second
+	minLongPeriodSampleCount = 3
 
 	// The first capacity is measured over minDetectionDuration and minDetectionBytes, and
 	// raised by detectionHeadroom because too low a value would idle the link.
@@ -33,6 +37,14 @@ const (
 
 	// burstHeadroom is how far a burst can raise the capacity above confirmedRate.
 	burstHeadroom = 1.04
+	// From minEarlyPeriodCount early periods on, each raises the capacity, up to maxGrowth times.
+	minEarlyPeriodCount = 4
+	maxGrowth           = 2
+	// A queue is long above longQueueFactor times the delay that the member's own writes explain.
+	longQueueFactor = 2
+	// A single late period that is shorter than maxPauseDuration lowers the capacity to no less than minSingleLateShare of confirmedRate.
+	maxPauseDuration   = time.Second
+	minSingleLateShare = 0.97
 
 	// minCapacity is in bytes per second.
 	minCapacity = 2000
@@ -68,7 +80,7 @@ func (s sample) computeError() time.Duration { return s.computeDeparture() - max
 // Once per period it compares prediction and measurement, and corrects both the
 // queue length and the capacity. A period uses only writes made since the last
 // correction, so late feedback slows the model down but cannot make it
-// oscillate. Times are offsets on one monotonic clock.
+// oscillate. Only a sudden queue is checked with earlier writes. Times are offsets on one monotonic clock.
 type queueModel struct {
 	capacity      float64 // bytes per second; 0 is unlimited, until a queue is seen
 	confirmedRate float64 // average capacity of the periods that predicted a queue correctly
@@ -78,10 +90,19 @@ type queueModel struct {
 	offset        int64
 	emptyAt       time.Duration
 
+	// earlyPeriodCount counts the periods that predicted a queue and measured none, since the last that measured one.
+	earlyPeriodCount int
+	// hadLateQueue reports that the last correction found more delay than predicted, and above the target for nearly all writes.
+	hadLateQueue bool
+	// isQueueSudden holds from the first period with a long queue until that has ended or its drain rate is known.
+	isQueueSudden bool
+	// isLinkShared reports that a low capacity may be due to another upload. One block in its queue keeps the member a share.
+	isLinkShared bool
+
 	period      uint32
 	periodStart time.Duration
 	samples     []sample
-	queueStart  sample // while capacity is 0, the tercile sample of the period in which the queue appeared
+	queueStart  sample // the tercile sample from which measureDrainRate counts; zero while capacity is 0 and there is no queue
 	previous    sample // the tercile sample of the previous period
 }
 
@@ -103,11 +124,24 @@ func (m *queueModel) requeueWrite(now time.Duration, byteCount int) SendRecord {
 // The uplink's queue delays all samples alike. Their spread comes from CPU
 // scheduling and other paths, and sending less would not reduce it.
 func (m *queueModel) computeTarget() time.Duration {
-	target := max(minTargetDelay, computeDuration(blockBytes, m.capacity))
+	target := max(minTargetDelay, computeDuration(slowLinkQueueBytes, m.capacity))
+	if m.isLinkShared {
+		target = max(target, computeDuration(blockBytes, m.capacity))
+	}
 	if m.noise < minNoise {
 		return target
 	}
 	return max(target, minTargetDelay/2+noiseFactor*m.noise)
+}
+
+// computeTolerance returns the measured delay up to which the member's own writes explain a queue.
+func (m *queueModel) computeTolerance() time.Duration {
+	return max(m.computeTarget(), computeDuration(blockBytes, m.capacity))
+}
+
+// isQueueLong reports whether measured has more delay than the usual errors of the model explain.
+func (m *queueModel) isQueueLong(measured sample) bool {
+	return measured.delay > longQueueFactor*m.computeTolerance()
 }
 
 // isCapacityDoubtful reports whether most recent periods measured no queue. Retransmissions
@@ -120,27 +154,36 @@ func (m *queueModel) isCapacityDoubtful() bool {
 // addSample reports whether measured ended a period.
 func (m *queueModel) addSample(now time.Duration, measured sample) bool {
 	if m.capacity > 0 && measured.period != m.period {
-		return false
+		if !m.isQueueSudden || measured.offset <= m.previous.offset {
+			return false
+		}
+		// A write from before the correction tells a pause from a slower link without a wait for the longer queue.
+		measured.departure = max(measured.departure, m.previous.computeDeparture()+computeDuration(float64(measured.offset-m.previous.offset), m.capacity))
 	}
 	if len(m.samples) < maxPeriodSampleCount {
 		m.samples = append(m.samples, measured)
 	}
-	count := len(m.samples)
-	if count < minPeriodSampleCount || now-m.periodStart < minPeriodDuration {
+	count, duration := len(m.samples), now-m.periodStart
+	if (count < minPeriodSampleCount || duration < minPeriodDuration) && (count < minLongPeriodSampleCount || duration < longPeriodDuration) {
 		return false
 	}
 	m.updateNoise()
-	// The lower tercile ignores both slow partners and those that report no delay.
 	slices.SortFunc(m.samples, func(a, b sample) int { return cmp.Compare(a.computeError(), b.computeError()) })
-	tercile := m.samples[count/3]
+	// The lower tercile ignores both slow partners and those that report no delay.
+	// A queue delays every write, and a busy CPU only most, so the lower sextile decides whether there is one.
+	tercile, sextile := m.samples[count/3], m.samples[max(count/6, 1)]
 	m.emptyShare -= m.emptyShare / smoothingPeriodCount
 	if m.samples[count/2].delay < minTargetDelay/2 {
 		m.emptyShare += 1.0 / smoothingPeriodCount
 	}
-	if m.capacity == 0 {
-		m.detectQueue(tercile)
-	} else {
-		m.correctCapacity(tercile, now-m.periodStart)
+	switch {
+	case m.capacity == 0:
+		m.detectQueue(tercile, sextile)
+	case m.isQueueSudden:
+		m.confirmSuddenQueue(tercile)
+	default:
+		m.queueStart, m.isQueueSudden = tercile, m.isQueueLong(tercile) && !m.isQueueLong(m.previous)
+		m.correctCapacity(tercile, sextile, duration)
 	}
 	if m.capacity > 0 {
 		m.emptyAt = tercile.computeDeparture() + computeDuration(float64(m.offset-tercile.offset), m.capacity)
@@ -166,28 +209,60 @@ func (m *queueModel) updateNoise() {
 
 // detectQueue sets the first capacity, from the rate at which a queue that has
 // lasted for several periods drains.
-func (m *queueModel) detectQueue(tercile sample) {
-	byteCount := tercile.offset - m.queueStart.offset
-	elapsed := tercile.computeDeparture() - m.queueStart.computeDeparture()
-	switch {
-	case tercile.delay < m.computeTarget()/2:
+func (m *queueModel) detectQueue(tercile, sextile sample) {
+	if sextile.delay < m.computeTarget()/2 {
 		m.queueStart = sample{}
-	case m.queueStart.delay == 0:
+	} else if m.queueStart.delay == 0 {
 		m.queueStart = tercile
-	case elapsed >= minDetectionDuration && byteCount >= minDetectionBytes:
-		m.confirmedRate = max(float64(byteCount)/elapsed.Seconds(), minCapacity)
-		m.capacity = m.confirmedRate * detectionHeadroom
+	} else if rate := m.measureDrainRate(tercile); rate > 0 {
+		m.confirmedRate, m.capacity = rate, rate*detectionHeadroom
+		m.earlyPeriodCount = minEarlyPeriodCount - 1 // A busy CPU may have imitated the queue.
 	}
 }
 
-func (m *queueModel) correctCapacity(tercile sample, periodDuration time.Duration) {
+// confirmSuddenQueue lowers the capacity if a sudden queue lasts. That of a pause is gone with the next writes.
+func (m *queueModel) confirmSuddenQueue(tercile sample) {
+	if !m.isQueueLong(tercile) {
+		m.isQueueSudden, m.hadLateQueue = false, false
+	} else if rate := m.measureDrainRate(tercile); rate > 0 {
+		m.capacity, m.isQueueSudden = max(min(m.capacity, rate), m.computeMinCapacity()), false
+	}
+}
+
+// measureDrainRate returns the rate at which the writes from queueStart to tercile left
+// the queue, and starts the next measurement. It returns 0 while they are too few.
+func (m *queueModel) measureDrainRate(tercile sample) float64 {
+	byteCount, elapsed := tercile.offset-m.queueStart.offset, tercile.computeDeparture()-m.queueStart.computeDeparture()
+	if elapsed < minDetectionDuration || byteCount < minDetectionBytes {
+		return 0
+	}
+	m.queueStart = tercile
+	return max(float64(byteCount)/elapsed.Seconds(), minCapacity)
+}
+
+func (m *queueModel) computeMinCapacity() float64 {
+	return max(m.confirmedRate*minCapacityShare, minCapacity)
+}
+
+// correctCapacity trusts no single period. A pause of this process or of its partners makes one period late,
+// and a shaper's burst makes one early. A wrong capacity repeats its error in the next (journal/pacer-under-bursts.md).
+func (m *queueModel) correctCapacity(tercile, sextile sample, periodDuration time.Duration) {
 	target, lateness := m.computeTarget(), tercile.computeError()
 	predicted := max(computeDuration(float64(tercile.offset-m.previous.offset), m.capacity), periodDuration/2)
 	measured := m.capacity / min(max(1+lateness.Seconds()/predicted.Seconds(), 0.5), 2)
-	isAccurate := lateness.Abs() < target/2
-	ceiling := m.updateCeiling(tercile)
-	switch {
-	case lateness > 0 && tercile.delay <= target:
+	isAccurate, isLate := lateness.Abs() < target/2, lateness > 0 && tercile.delay > target
+	floor, ceiling := m.computeMinCapacity(), m.updateCeiling(tercile)
+	hasLateQueue := isLate && sextile.delay > target
+	if isRepeated := hasLateQueue && m.hadLateQueue || m.isQueueLong(m.previous); !isRepeated && periodDuration < maxPauseDuration {
+		floor = max(floor, min(m.capacity, m.confirmedRate)*minSingleLateShare)
+	}
+	m.hadLateQueue = hasLateQueue
+	switch growth := m.updateGrowth(tercile, sextile, periodDuration); {
+	case growth > 1 && max(measured, m.capacity*growth) > m.confirmedRate && m.capacity < m.confirmedRate*minSingleLateShare:
+		m.capacity, m.earlyPeriodCount, isAccurate = m.confirmedRate, 0, false // A rate beyond that needs new evidence.
+	case growth > 1:
+		m.capacity, ceiling, isAccurate = max(measured, m.capacity*growth), math.Inf(1), false
+	case lateness > 0 && !isLate:
 		// Lowering the capacity for a delay within the target would let noise pull
 		// it down to whatever rate the application happens to send at.
 	case isAccurate:
@@ -195,7 +270,7 @@ func (m *queueModel) correctCapacity(tercile sample, periodDuration time.Duratio
 	default:
 		m.capacity = measured
 	}
-	m.capacity = max(min(m.capacity, ceiling), m.confirmedRate*minCapacityShare, minCapacity)
+	m.capacity = max(min(m.capacity, ceiling), floor)
 	if isAccurate && tercile.delay > target/2 {
 		m.confirmedRate += (measured - m.confirmedRate) / smoothingPeriodCount
 	} else if m.capacity < m.confirmedRate {
@@ -203,12 +278,26 @@ func (m *queueModel) correctCapacity(tercile sample, periodDuration time.Duratio
 	}
 }
 
+// updateGrowth returns the least factor by which a period raises the capacity. An empty queue shows
+// that the capacity is too low, but not by how much, so each such period risks half a target delay more.
+func (m *queueModel) updateGrowth(tercile, sextile sample, periodDuration time.Duration) float64 {
+	switch target := m.computeTarget(); {
+	case sextile.delay >= target/2 || tercile.delay > target:
+		m.earlyPeriodCount = 0
+	case sextile.computeError() < -target/3, sextile.delay < minTargetDelay/2 && sextile.computeError() < -minTargetDelay/3:
+		m.earlyPeriodCount++
+		addedDelay := time.Duration(max(m.earlyPeriodCount+1-minEarlyPeriodCount, 0)) * target / 2
+		return min(1+addedDelay.Seconds()/periodDuration.Seconds(), maxGrowth)
+	}
+	return 1
+}
+
 // updateCeiling returns the highest capacity that a period can justify. After a
 // pause, a token-bucket shaper passes a burst at line rate. Only a link that
 // gains more time than the pauses explain is faster than confirmedRate.
 func (m *queueModel) updateCeiling(tercile sample) float64 {
 	predicted := computeDuration(float64(tercile.offset-m.previous.offset), m.capacity)
-	requiredLead := 2 * m.computeTarget()
+	requiredLead := 2 * m.computeTolerance()
 	m.lead = min(max(m.lead+predicted-(tercile.computeDeparture()-m.previous.computeDeparture()), 0), requiredLead)
 	if m.lead == requiredLead {
 		return math.Inf(1)

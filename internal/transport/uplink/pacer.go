@@ -61,6 +61,8 @@ const (
 	// After a drain each flow leaves the queue empty once more, so drains are at least
 	// drainIntervalPerFlow apart for each flow.
 	drainIntervalPerFlow = 250 * time.Millisecond
+	// maxHiddenDrain bounds the pause, once in each leaseDuration, for a queue that only the round trips show.
+	maxHiddenDrain = 3 * time.Second
 	// The send rate is averaged over minAveragingTime or averagingBlockCount
 	// blocks, whichever takes longer.
 	minAveragingTime    = time.Second
@@ -90,6 +92,7 @@ type Pacer struct {
 	sendRateTime     time.Duration
 	sentBytes        int64
 	drainEnd         time.Duration
+	nextHiddenDrain  time.Duration
 	drainCount       int
 	drainedFlowCount int     // flows that have waited for an empty queue since the last drain
 	waiters          []*Flow // by descending priority, then by arrival
@@ -225,10 +228,24 @@ func (p *Pacer) computeAdmissionTimeLocked(flow *Flow) time.Duration {
 func (p *Pacer) scheduleDrainLocked(now time.Duration) {
 	interval := min(max(computeDuration(drainBlockCount*blockBytes, p.model.capacity), minDrainInterval), baseDelayWindow)
 	flowInterval := min(time.Duration(p.drainedFlowCount)*drainIntervalPerFlow, baseDelayWindow/2)
-	if now-p.drainEnd >= max(interval, flowInterval) && p.model.emptyAt-now > p.model.computeTarget() {
-		p.drainEnd = p.model.emptyAt + interval/drainIntervalRatio - timerSlack
+	hiddenDelay := p.takeHiddenDelayLocked(now)
+	if hiddenDelay > 0 || now-p.drainEnd >= max(interval, flowInterval) && p.model.emptyAt-now > p.model.computeTarget() {
+		p.drainEnd = p.model.emptyAt + hiddenDelay + interval/drainIntervalRatio - timerSlack
 		p.drainCount, p.drainedFlowCount = p.drainCount+1, 0
 	}
+}
+
+// takeHiddenDelayLocked returns the length of a queue that every flow's baseDelay includes, or 0 if no drain of it is due.
+// Only the round trips show it. A member whose floor has filled a slower link would otherwise take its own queue for another upload.
+func (p *Pacer) takeHiddenDelayLocked(now time.Duration) time.Duration {
+	c := &p.contention
+	hasCompeted := c.leaseEnd > 0 && now >= c.leaseEnd && c.hidden.floorRate == 0 && c.isAtRisk(p.requiredRate)
+	delay := c.hidden.roundTrips.getRoundTrip() - c.hidden.roundTrips.lowest
+	if !hasCompeted || now < p.nextHiddenDrain || delay < max(minStandingRoundTrip, p.model.computeTolerance()) {
+		return 0
+	}
+	p.nextHiddenDrain = now + leaseDuration
+	return min(delay, maxHiddenDrain)
 }
 
 func (p *Pacer) addWaiterLocked(flow *Flow) {
@@ -280,10 +297,15 @@ func (p *Pacer) addSampleLocked(now time.Duration, measured sample) {
 		return
 	}
 	p.contention.addPeriod(now, &p.model, p.requiredRate)
+	p.model.isLinkShared = p.contention.isLinkShared(&p.model)
 	if p.model.confirmedRate == 0 && p.model.queueStart.delay == 0 && p.sendRate > p.estimate*estimateReachedShare {
 		p.estimate *= estimateGrowth // sendRate reached the estimate without queueing delay.
 	}
-	if confirmedRate := p.model.confirmedRate; confirmedRate > 0 && p.sendRate > confirmedRate {
-		p.model.confirmedRate += (p.sendRate - confirmedRate) / smoothingPeriodCount // The capacity is at least sendRate.
+	switch confirmedRate := p.model.confirmedRate; {
+	case confirmedRate == 0 || p.sendRate <= confirmedRate:
+	case p.model.earlyPeriodCount >= minEarlyPeriodCount: // The link has carried sendRate without a queue.
+		p.model.confirmedRate = p.sendRate
+	default:
+		p.model.confirmedRate += (p.sendRate - confirmedRate) / smoothingPeriodCount
 	}
 }
