@@ -42,7 +42,7 @@ type pack struct {
 	extensionMutex sync.RWMutex
 
 	record        pieces.Record
-	volume        disk.File // see minVolumeSyncFileCount; nil unless a download can use it
+	volume        disk.Volume // see minVolumeSyncFileCount; nil unless a download can use it
 	syncCost      syncCost
 	recordFile    disk.File
 	encodedRecord []byte // as it is durable, or nil
@@ -362,23 +362,31 @@ func (p *pack) CommitPieces(pieceIndexes []int) error {
 	return p.saveRecord()
 }
 
-// syncFiles makes partial files and their names durable. Where each file needs its own
-// sync, the calls are concurrent, so that the kernel merges their flushes of the drive.
+// syncFiles makes partial files and their names durable.
 func (p *pack) syncFiles(files []int) error {
 	files = slices.DeleteFunc(files, func(index int) bool { return p.files[index].isFinalized() })
-	start := time.Now()
-	if p.volume != nil && p.syncCost.prefersVolume(len(files)) {
-		for _, index := range files {
-			p.syncedNames.Set(index)
+	if dirtyBytes := p.measureDirtyBytes(len(files)); !p.syncCost.prefersVolume(len(files), dirtyBytes) {
+		if isSynced, err := p.syncEachFile(files, dirtyBytes); isSynced || err != nil {
+			return err
 		}
-		err := p.volume.Sync()
-		p.syncCost.volume = time.Since(start)
-		return err
 	}
+	for _, index := range files {
+		p.syncedNames.Set(index)
+	}
+	start := time.Now()
+	err := p.volume.Sync()
+	p.syncCost.volume = time.Since(start)
+	return err
+}
+
+// syncEachFile stops early if a sync of the volume, with dirtyBytes to write, would end sooner.
+// The calls are concurrent, so that the kernel merges their flushes of the drive.
+func (p *pack) syncEachFile(files []int, dirtyBytes int64) (isSynced bool, err error) {
+	start := time.Now()
 	defer func() { p.syncCost.recordFileSyncs(len(files), time.Since(start)) }()
 	unsynced, err := p.writeBackFiles(files)
 	if err != nil {
-		return err
+		return false, err
 	}
 	taskCount := len(unsynced)
 	for _, index := range files {
@@ -386,12 +394,19 @@ func (p *pack) syncFiles(files []int) error {
 			taskCount = len(unsynced) + 1
 		}
 	}
-	return parallel.Run(disk.LimitOpenFiles(p.workerCount), taskCount, func(_, task int) error {
-		if task == len(unsynced) {
-			return p.SyncDirectory(p.PartialDirectory)
-		}
-		return p.useFile(unsynced[task], 0, disk.File.Sync)
+	progress := syncProgress{
+		start: time.Now(), workerCount: disk.LimitOpenFiles(p.workerCount), taskCount: taskCount,
+		volumeSeconds: max(p.syncCost.volume.Seconds(), float64(dirtyBytes)/assumedWriteRate),
+	}
+	err = parallel.Run(progress.workerCount, taskCount, func(_, task int) error {
+		return progress.runTask(func() error {
+			if task == len(unsynced) {
+				return p.SyncDirectory(p.PartialDirectory)
+			}
+			return p.useFile(unsynced[task], 0, disk.File.Sync)
+		})
 	})
+	return !progress.isSlowerThanVolume(), err
 }
 
 // writeBackFiles returns those of files whose Sync makes all of them durable.

@@ -1,15 +1,17 @@
 package disk
 
 import (
+	"errors"
 	"fmt"
 	"os"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
-// OpenVolume returns a File whose Sync makes every file of directory's volume durable, and reports each write
+// OpenVolume returns the Volume of directory, whose Sync reports each write
 // that has failed there since this call. It returns nil unless fileSystem is OS and the system can do that.
-func OpenVolume(fileSystem FS, directory string) File {
+func OpenVolume(fileSystem FS, directory string) Volume {
 	if _, isReal := fileSystem.(OS); !isReal || !isLocalVolume(directory) || !reportsVolumeSyncErrors() {
 		return nil
 	}
@@ -30,6 +32,22 @@ func reportsVolumeSyncErrors() bool {
 }
 
 type volumeFile struct{ osFile }
+
+// MeasureDirtyBytes counts the pages of all volumes, since only root can read the figure of one.
+func (volumeFile) MeasureDirtyBytes() (int64, error) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	memory, err := proc.Meminfo()
+	if err != nil {
+		return 0, err
+	}
+	if memory.DirtyBytes == nil || memory.WritebackBytes == nil {
+		return 0, errors.New("/proc/meminfo lacks Dirty or Writeback")
+	}
+	return int64(*memory.DirtyBytes + *memory.WritebackBytes), nil
+}
 
 // Sync ends with a flush of the drive's cache, because syncfs(2) writes the metadata of ext4 without a journal after its own.
 func (f volumeFile) Sync() error {
