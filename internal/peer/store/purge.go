@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"pollen/internal/peer/store/output"
 	"pollen/internal/peer/store/purge"
 	"pollen/internal/peer/store/takedown"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/trace"
 )
@@ -52,6 +54,17 @@ func (s *Store) purgeWithoutPack() {
 	s.takedownsAwaitTable = isUnknown && !inputs.hasTable
 	if s.takedownsID = takedowns.ID; isUnknown {
 		s.takedownsID = 0
+	}
+}
+
+// PurgeBeforePatch applies the takedowns to the earlier versions until ctx is done, and confirms none.
+// It requires a result of FindPatchBase, and must return before ApplyPatch or Run is called.
+func (s *Store) PurgeBeforePatch(ctx context.Context) {
+	for wait.Sleep(ctx, rulesPollInterval) {
+		takedowns := takedown.Read(s.version.Location)
+		if inputs := (purgeInputs{takedownsID: takedowns.ID}); len(takedowns.Digests) > 0 && inputs != s.purgedInputs {
+			s.runPurge(takedowns, inputs)
+		}
 	}
 }
 

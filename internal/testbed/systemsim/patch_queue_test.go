@@ -44,3 +44,44 @@ func TestEveryMemberGetsTheLargestPatchWithoutTrading(t *testing.T) {
 		}
 	})
 }
+
+func TestTakedownDoesNotWaitForTheTurnOfAPatch(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow under the race detector")
+	}
+	t.Parallel()
+	directory, plan := t.TempDir(), buildOutagePlan(8)
+	plan.PackSize, plan.Budget = 128<<10, 10e3
+	plan.Faults = []Fault{{Kind: Restart, Machine: formatName(coordinatorRole, 0), Start: 4 * time.Minute, Duration: time.Second}} // It prolongs the history.
+	synctest.Test(t, func(t *testing.T) {
+		s, err := newSwarm(plan, directory, newLogger(t))
+		if err != nil {
+			t.Fatal(err)
+		}
+		path := s.versions[0].listPaths()[0]
+		countHolders := func(path string) (count int) {
+			for _, m := range s.members {
+				count += min(len(m.readFinishedFiles()[path]), 1)
+			}
+			return count
+		}
+		time.AfterFunc(3*time.Minute, func() {
+			files := maps.Clone(s.versions[0])
+			files["poster.jpg"] = drawBytes(rand.New(rand.NewPCG(1, 1)), 88_000)
+			s.publishVersion("", files)
+			time.Sleep(10 * time.Second)
+			if count := countHolders(path); count != len(s.members) {
+				t.Errorf("%d members have %s before its takedown, expected all", count, path)
+			}
+			s.addTakedown(path, signedTakedown{contents: contentList{files[path]}, time: time.Now()})
+			time.Sleep(20 * time.Second)
+			if holderCount, patchedCount := countHolders(path), countHolders("poster.jpg"); holderCount > 0 || patchedCount == len(s.members) {
+				t.Errorf("20 s after the takedown, %d members have %s and %d have their patch, expected none and not all", holderCount, path, patchedCount)
+			}
+		})
+		s.runHistory()
+		if count := countHolders("poster.jpg"); count != len(s.members) {
+			t.Errorf("%d members have the poster at the end, expected all", count)
+		}
+	})
+}
