@@ -52,8 +52,12 @@ type (
 // kernel repeats for lack of an answer, and the SYN cookies that it sends once its queue of requests is full.
 func chargeHalfOpenRequests(ctx context.Context, listener *net.TCPListener, meter BacklogMeter) {
 	var chargedCounts map[diagSocketID]int
-	address, cookieCount, wasFull := host.ConvertAddress(listener.Addr()), readSynCookieCount(), false
+	address, counters, wasFull := host.ConvertAddress(listener.Addr()), readSynCounters(), false
 	for interval := halfOpenInterval; wait.Sleep(ctx, interval); {
+		previous := counters
+		if counters = readSynCounters(); counters.isKnown && counters == previous { // A dump would find nothing to charge.
+			continue
+		}
 		start := time.Now()
 		requests, counts, segmentCount := listHalfOpenRequests(address), map[diagSocketID]int{}, 0
 		interval = min(max(dumpTimeDivisor*time.Since(start), halfOpenInterval), maxHalfOpenInterval)
@@ -64,9 +68,9 @@ func chargeHalfOpenRequests(ctx context.Context, listener *net.TCPListener, mete
 			}
 		}
 		// The count of cookies is that of the network namespace. For a listener, tcpi_sacked is the length of its queues.
-		previousCount, isFull := cookieCount, len(requests) > 0 && 2*len(requests) >= int(readTCPInfo(listener).Sacked)
-		if cookieCount = readSynCookieCount(); isFull || wasFull {
-			segmentCount += int(max(cookieCount-previousCount, 0))
+		isFull := len(requests) > 0 && 2*len(requests) >= int(readTCPInfo(listener).Sacked)
+		if isFull || wasFull {
+			segmentCount += int(max(counters.cookieCount-previous.cookieCount, 0))
 		}
 		if chargedCounts, wasFull = counts, isFull; segmentCount > 0 {
 			meter.ChargeBytes(segmentCount * synAckBytes)
@@ -117,14 +121,24 @@ func receiveDiagMessages(descriptor int) (messages []diagMessage) {
 	}
 }
 
-// readSynCookieCount returns 0 if the count is unreadable. The file has pairs of lines, with names and with values.
-func readSynCookieCount() int64 {
+// synCounters are the network namespace's counts of SYN cookies, and of repeated SYNs and SYN-ACKs.
+type synCounters struct {
+	cookieCount, retransmissionCount int64
+	isKnown                          bool
+}
+
+// readSynCounters returns the zero value if a count is unreadable. The file has pairs of lines, with names and with values.
+func readSynCounters() (counters synCounters) {
 	text, _ := os.ReadFile("/proc/self/net/netstat")
-	names, values, _ := strings.Cut(string(text), "\n")
-	index, fields := slices.Index(strings.Fields(names), "SyncookiesSent"), strings.Fields(values)
-	if index < 0 || index >= len(fields) {
-		return 0
+	firstLine, rest, _ := strings.Cut(string(text), "\n")
+	names, values := strings.Fields(firstLine), strings.Fields(rest)
+	for name, count := range map[string]*int64{"SyncookiesSent": &counters.cookieCount, "TCPSynRetrans": &counters.retransmissionCount} {
+		index := slices.Index(names, name)
+		if index < 0 || index >= len(values) {
+			return synCounters{}
+		}
+		*count, _ = strconv.ParseInt(values[index], 10, 64)
 	}
-	count, _ := strconv.ParseInt(fields[index], 10, 64)
-	return count
+	counters.isKnown = true
+	return counters
 }
