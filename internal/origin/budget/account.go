@@ -17,6 +17,11 @@ const (
 	stallTimeout          = 15 * time.Second
 	congestedStallTimeout = time.Second
 	stopTimeout           = 500 * time.Millisecond
+	// That is from congestedSlackShare of Limits.Slack. A link between servers sends its tables again after a reset, so it is kept
+	// until the queued bytes do block others, and for most of the 8 s that a member waits for an answer.
+	congestedSlackShare       = 0.5
+	congestedLinkSlackShare   = 0.9
+	congestedLinkStallTimeout = 6 * time.Second
 	// An overdraft ends at 1/overdraftHysteresis of the debt that starts it. Each time that the
 	// backlog fills, the kernel has answered attempts that no longer fit, which cannot be charged.
 	overdraftHysteresis = 8
@@ -239,9 +244,12 @@ func (l *Limiter) stopDraining() {
 func (l *Limiter) isStalled(conn *meteredConn) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	timeout := stallTimeout
-	if l.bucket.queuedBytes > l.bucket.limits.Slack/2 {
-		timeout = congestedStallTimeout
+	timeout, congestedShare, congestedTimeout := stallTimeout, congestedSlackShare, congestedStallTimeout
+	if priority := Priority(conn.priority.Load()); priority == ServerLink || priority == LoanExchange {
+		congestedShare, congestedTimeout = congestedLinkSlackShare, congestedLinkStallTimeout
+	}
+	if float64(l.bucket.queuedBytes) > congestedShare*float64(l.bucket.limits.Slack) {
+		timeout = congestedTimeout
 	}
 	return conn.account.counters.QueuedBytes > 0 && time.Since(conn.account.lastProgress) > timeout
 }
