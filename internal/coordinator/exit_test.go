@@ -25,6 +25,23 @@ func TestOlderReportDoesNotReplaceANewerOne(t *testing.T) {
 	})
 }
 
+// A member also closes its connection when its registration has timed out.
+func TestAbandonedRegistrationIsNoExit(t *testing.T) {
+	t.Parallel()
+	cluster, observer := coordinatortest.NewCluster(t, 1), new(lastRowObserver)
+	cluster.Start(0, observer)
+	member := dialCoordinator(t, cluster, 0, 1)
+	member.sendMessages(&wire.Register{Report: wire.Report{Sequence: 1}})
+	receiveNext[*wire.RegisterResponse](member)
+	member.conn.Close()
+	observer.waitForRow(t, false, func(row wire.StatusRow) bool {
+		if row.Report.HasExited {
+			t.Fatalf("actual last report %+v, expected no exit", row.Report)
+		}
+		return !row.Online
+	})
+}
+
 func TestPreviewGetsTheCatalogAndLeavesNoRow(t *testing.T) {
 	t.Parallel()
 	cluster, observer := coordinatortest.NewCluster(t, 1), new(lastRowObserver)

@@ -21,21 +21,14 @@ func (c *Coordinator) acceptReport(ctx context.Context, session *session, report
 	for index := range report.Periods {
 		period := &report.Periods[index]
 		period.LastTime = min(period.LastTime, c.config.Host.WallTime().Unix())
-		if !period.LacksReceipt() {
-			continue
-		}
-		if known := slices.IndexFunc(session.report.Periods, func(other wire.Period) bool { return other.ID == period.ID }); known >= 0 {
-			period.Receipt = session.report.Periods[known].Receipt // The report has crossed the answer to the previous one.
-			continue
-		}
-		if isRevoked && period.Content != 0 {
+		if period.IsOwnReceipt = false; session.restoreReceipt(period) || !period.LacksReceipt() || isRevoked && period.Content != 0 {
 			continue
 		}
 		if err := c.memberMessages.WaitForTokens(ctx, session.member, 1); err != nil {
 			return err
 		}
 		period.Receipt = period.IssueReceipt(c.config.Endpoint.Identity(), session.member, c.config.Host.WallTime().Unix(), c.config.Catalogs.Current().Sequence)
-		answer.ByPeriod[period.ID] = period.Receipt
+		answer.ByPeriod[period.ID], period.IsOwnReceipt = period.Receipt, period.Content != 0
 	}
 	session.report, session.reportTime = report, time.Now()
 	if !isRevoked && (len(answer.ByPeriod) > 0 || time.Since(session.clockTime) > clockRefreshInterval) {
@@ -43,4 +36,18 @@ func (c *Coordinator) acceptReport(ctx context.Context, session *session, report
 		session.outbox.Enqueue(answer)
 	}
 	return nil
+}
+
+// restoreReceipt reports whether the session's last report had period, and then takes over what is known of its receipt.
+func (s *session) restoreReceipt(period *wire.Period) bool {
+	index := slices.IndexFunc(s.report.Periods, func(other wire.Period) bool { return other.ID == period.ID })
+	if index < 0 {
+		return false
+	}
+	known := s.report.Periods[index]
+	if period.LacksReceipt() { // The report has crossed the answer to the previous one.
+		period.Receipt = known.Receipt
+	}
+	period.IsOwnReceipt = known.IsOwnReceipt && known.HasSameStatement(*period)
+	return true
 }

@@ -44,3 +44,31 @@ func TestCompletionGetsOneReceiptThatOnlyItsMemberCanUse(t *testing.T) {
 		return row.Report.HasExited && len(periods) == 2 && periods[0].Receipt.Time == held.Receipt.Time && periods[0].LastTime <= time.Now().Unix()
 	})
 }
+
+func TestRowMarksOnlyTheReceiptsThatItsCoordinatorHasSigned(t *testing.T) {
+	t.Parallel()
+	cluster, observer := coordinatortest.NewCluster(t, 1), new(lastRowObserver)
+	cluster.Start(0, observer)
+	member := dialCoordinator(t, cluster, 0, 1)
+	periods := []wire.Period{{ID: 1, Content: 7}, {ID: 2, Content: 7}, {ID: 3, Content: 7}, {ID: 4, Content: 7}}
+	member.sendMessages(&wire.Register{Report: wire.Report{Periods: periods}})
+	receipts := receiveNext[*wire.Receipts](member).ByPeriod
+	periods[0].Receipt, periods[1].Receipt = receipts[1], receipts[2]
+	periods[1].Receipt.Time--                                                                 // predated
+	periods[3].Content++                                                                      // changed before its receipt has arrived
+	periods = append(periods, wire.Period{ID: 5, Content: 7, Receipt: wire.Receipt{Time: 1}}) // invented
+	for index := range periods {
+		periods[index].IsOwnReceipt = true
+	}
+	member.sendMessages(&wire.Report{Sequence: 1, Periods: periods}, &wire.CandidateRequest{})
+	receiveNext[*wire.Candidates](member)
+	member.conn.Close()
+	observer.waitForRow(t, false, func(row wire.StatusRow) bool {
+		for _, period := range row.Report.Periods {
+			if expected := period.ID == 1 || period.ID == 3; !row.Online && period.IsOwnReceipt != expected {
+				t.Errorf("period %d has IsOwnReceipt %v, expected %v", period.ID, period.IsOwnReceipt, expected)
+			}
+		}
+		return !row.Online && len(row.Report.Periods) == len(periods)
+	})
+}

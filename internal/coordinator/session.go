@@ -60,6 +60,8 @@ type session struct {
 	hasRoute bool
 	position wire.LedgerReport
 	probe    *probe
+	// hasAnswered is set by the first message after Register.
+	hasAnswered bool
 	// hasAnnouncedExit is set once any report has had HasExited.
 	hasAnnouncedExit bool
 	// reportTime is when report was read, and clockTime when the last wire.Receipts was sent.
@@ -90,8 +92,9 @@ func (s *session) buildStatusRow() wire.StatusRow {
 
 // hasExited reports whether the member's process has ended, given the cause that has ended its session. A reset
 // is no evidence, since a router can send one. A revoked member closes the session only to stop.
+// Any other also closes it when its registration times out.
 func (s *session) hasExited(cause error) bool {
-	return s.hasAnnouncedExit || errors.Is(cause, io.EOF) && (!s.position.KeepsRunning || s.catalogs.IsRevoked(s.member))
+	return s.hasAnnouncedExit || errors.Is(cause, io.EOF) && (s.hasAnswered && !s.position.KeepsRunning || s.catalogs.IsRevoked(s.member))
 }
 
 // mayTrade is false for a pack whose audience lacks the member.
@@ -237,6 +240,7 @@ func (c *Coordinator) startReceiving(ctx context.Context, session *session) {
 
 func (c *Coordinator) admitMemberMessage(ctx context.Context, session *session, message wire.Message) error {
 	session.takeOver()
+	session.hasAnswered = true
 	if padding, isProbe := message.(*wire.Probe); !isProbe {
 		if err := c.memberMessages.WaitForTokens(ctx, session.member, 1); err != nil {
 			return err

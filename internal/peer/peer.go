@@ -117,6 +117,7 @@ func (c *Config) applyDefaults() {
 // Peer is one member's device.
 type Peer struct {
 	config     Config
+	processID  uint32 // for wire.Report
 	identity   *identity.Identity
 	trace      *trace.Recorder
 	ledger     *ledger.Ledger
@@ -163,6 +164,7 @@ func New(config Config) (*Peer, error) {
 	config.applyDefaults()
 	p := &Peer{
 		config:        config,
+		processID:     rand.Uint32(),
 		packsChanged:  wait.NewSignal(),
 		statusChanged: wait.NewSignal(),
 		settlementDue: wait.NewSignal(),

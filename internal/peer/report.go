@@ -27,7 +27,7 @@ func (p *Peer) buildCoordinatorReport() wire.Report {
 	if report.Stall == wire.StallUserPaused && p.Notice().IsOutdated {
 		report.Stall = wire.StallOutdatedProgram
 	}
-	report.Obstacle = p.findObstacle(progress.Status)
+	report.Obstacle, report.ProcessID = p.findObstacle(progress.Status), p.processID
 	report.UploadRate = int64(cmp.Or(p.endpoint.Uplink().Rate(), progress.GuessedUploadRate))
 	report.Takedowns, report.Keys = p.findAppliedTakedowns(signed), p.findReceivedKeys(signed)
 	report.LocationID = readLocationID(p.config.Host, p.config.StateDirectory, p.config.OutputDirectory)

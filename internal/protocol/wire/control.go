@@ -48,7 +48,7 @@ const (
 	ProbePaddingBytes = 8000
 
 	maxContactBytes = 128
-	maxReportBytes  = 617 + maxUpdateStateBytes + 2*bitmap.MaxMaskLength/8 + (24+24)*maxOtherPackCount + maxReportPeriodCount*maxPeriodBytes + 5*MaxTakedownIDCount
+	maxReportBytes  = 624 + maxUpdateStateBytes + 2*bitmap.MaxMaskLength/8 + (24+24)*maxOtherPackCount + maxReportPeriodCount*maxPeriodBytes + 5*MaxTakedownIDCount
 	maxDeviceBytes  = 96
 )
 

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
@@ -19,7 +20,7 @@ const (
 	maxReportPeriodCount = MaxPeriodCount * (1 + maxOtherPackCount)
 	maxReceiptProofBytes = 200
 	maxReceiptBytes      = 32 + maxReceiptProofBytes
-	maxPeriodBytes       = 96 + maxReceiptBytes
+	maxPeriodBytes       = 98 + maxReceiptBytes
 	receiptDomain        = "receipt/1"
 )
 
@@ -50,6 +51,8 @@ type Period struct {
 	CheckedSequence uint64 `cbor:"9,keyasint,omitempty"`
 	// NoTableTime is set only without Content. It is the last LastTime at which the member lacked the file table, and so every file that is new in Version.
 	NoTableTime int64 `cbor:"10,keyasint,omitempty"`
+	// IsOwnReceipt is set only in a StatusRow, if the sending coordinator has signed Receipt for this period. Its reader then need not verify that.
+	IsOwnReceipt bool `cbor:"11,keyasint,omitempty"`
 }
 
 // Receipt states when a coordinator first read a Period.
@@ -99,6 +102,12 @@ func (p Period) VerifyReceipt(operatorKey ed25519.PublicKey, member identity.Mem
 		return fmt.Errorf("%w: the receipt is not that of member %d for content %d at time %d", ErrMalformed, member, p.Content, p.Receipt.Time)
 	}
 	return err
+}
+
+// HasSameStatement reports whether a signature for p also covers other.
+func (p Period) HasSameStatement(other Period) bool {
+	return p.Pack == other.Pack && p.Version == other.Version && p.Content == other.Content && slices.Equal(p.TakedownIDs, other.TakedownIDs) &&
+		p.Receipt.Time == other.Receipt.Time && p.Receipt.CatalogSequence == other.Receipt.CatalogSequence
 }
 
 func (p Period) computeDigest(member identity.MemberID) []byte {

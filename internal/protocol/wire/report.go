@@ -121,6 +121,8 @@ type Report struct {
 	Details []PackDetail `cbor:"26,keyasint,omitempty"`
 	// Sequence increases with each report of one process.
 	Sequence uint64 `cbor:"28,keyasint,omitempty"`
+	// ProcessID is random, or 0 if unknown. A process can have several generations, of which a later one may answer an earlier Register.
+	ProcessID uint32 `cbor:"31,keyasint,omitempty"`
 	// A coordinator sets these in a StatusRow: the generation of the member's process, and the time since it read the report.
 	Generation uint64        `cbor:"29,keyasint,omitempty"`
 	Age        time.Duration `cbor:"30,keyasint,omitempty"`

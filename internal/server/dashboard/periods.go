@@ -48,7 +48,7 @@ func (l periodList) findFinishTime(content wire.ContentID, deadline int64) (fini
 func (l periodList) mergePeriods(reported []wire.Period, limit int64) periodList {
 	successorIndex := math.MaxInt
 	for index, period := range slices.Backward(reported) {
-		period.Receipt = wire.Receipt{Time: period.Receipt.Time}
+		period.Receipt, period.IsOwnReceipt = wire.Receipt{Time: period.Receipt.Time}, false
 		hasID := func(kept keptPeriod) bool { return kept.ID == period.ID && kept.Content == period.Content }
 		if !slices.ContainsFunc(l, hasID) {
 			l = append(l, keptPeriod{Period: period})
@@ -129,7 +129,7 @@ func (d *Dashboard) mergeReportLocked(member identity.MemberID, record *memberRe
 	report.Periods = nil
 }
 
-// acceptReceiptLocked verifies the receipt of period, unless known has the same, and records what it shows of the catalog and the servers.
+// acceptReceiptLocked verifies the receipt of period, unless known has the same or the row is from its signer, and records what it shows of the catalog and the servers.
 func (d *Dashboard) acceptReceiptLocked(member identity.MemberID, known periodList, period wire.Period) (isValid bool) {
 	isKnown := func(kept keptPeriod) bool {
 		return kept.ID == period.ID && kept.Content == period.Content && kept.Receipt.Time <= period.Receipt.Time
@@ -137,7 +137,7 @@ func (d *Dashboard) acceptReceiptLocked(member identity.MemberID, known periodLi
 	if period.Content == 0 || slices.ContainsFunc(known, isKnown) {
 		return !period.LacksReceipt()
 	}
-	if period.VerifyReceipt(d.config.OperatorKey, member) != nil {
+	if !period.IsOwnReceipt && period.VerifyReceipt(d.config.OperatorKey, member) != nil {
 		return false
 	}
 	for _, record := range d.state.Deadlines {

@@ -102,6 +102,23 @@ func TestOldRowNeverReplacesANewerReport(t *testing.T) {
 	}
 }
 
+// The member has given up on an overloaded coordinator, which then reads its Register and assigns the highest generation.
+func TestAbandonedRegistrationDoesNotReplaceTheSessionOfItsProcess(t *testing.T) {
+	current, abandoned := stampReport(completeReport, 20, 3, 0), stampReport(wire.Report{}, 21, 1, 0)
+	current.ProcessID, abandoned.ProcessID = 7, 7
+	f := newFixture(t, 1)
+	f.applyReport(firstSource, 1, true, current)
+	f.applyReport(secondSource, 1, false, abandoned)
+	if actual := f.Summarize().OnlineCount; actual != 1 {
+		t.Errorf("OnlineCount is %d after the abandoned registration, expected 1", actual)
+	}
+	abandoned.ProcessID = 8
+	f.applyReport(secondSource, 1, false, abandoned)
+	if actual := f.Summarize().OnlineCount; actual != 0 {
+		t.Errorf("OnlineCount is %d after the end of a later process, expected 0", actual)
+	}
+}
+
 func TestNewerReportWithLessProgressCounts(t *testing.T) {
 	f := newFixture(t, 2)
 	f.applyReport(firstSource, 1, false, stampReport(completeReport, 10, 90, time.Hour))

@@ -61,10 +61,11 @@ func (r *memberRecord) isNewerThan(source string, row wire.StatusRow, reportedMi
 	known, other := &r.Report, &row.Report
 	hasGenerations := known.Generation != 0 && other.Generation != 0
 	isRepeatedEnd := !row.Online && r.source != source && r.LastSeen != 0
+	isOtherProcess := hasGenerations && (other.ProcessID == 0 || other.ProcessID != known.ProcessID)
 	switch {
-	case hasGenerations && other.Generation > known.Generation:
+	case isOtherProcess && other.Generation > known.Generation:
 		return false
-	case hasGenerations && other.Generation < known.Generation:
+	case isOtherProcess && other.Generation < known.Generation:
 		// A coordinator whose clock was ahead has given a generation that later processes may not reach.
 		return !row.Online || reportedMilli <= r.ReportedMilli
 	case hasGenerations && other.Sequence != 0:

@@ -650,3 +650,16 @@ func TestLimitReceiptOfALostCoordinatorBeforeTheFirstServeIsMissed(t *testing.T)
 	f.reportPack(1, true, staysOnline)
 	f.expectOutcomes(t, OutcomeOnTime)
 }
+
+func TestOnlyAReceiptFromItsSignerNeedsNoVerification(t *testing.T) {
+	for isOwnReceipt, expectedCount := range map[bool]int{false: 0, true: 1} {
+		f := newFixture(t, 1)
+		f.observePeriod(1, true)
+		periods := f.issueReceipts(1)
+		periods[0].Receipt.Proof, periods[0].IsOwnReceipt = nil, isOwnReceipt
+		f.applyRows(firstSource, wire.StatusRow{Member: 1, Online: true, Report: wire.Report{Periods: periods}})
+		if actual := len(f.records.getValue(1).Periods.findList(periods[0].Pack)); actual != expectedCount {
+			t.Errorf("with IsOwnReceipt %v and no proof, %d periods are kept, expected %d", isOwnReceipt, actual, expectedCount)
+		}
+	}
+}
