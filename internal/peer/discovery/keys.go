@@ -38,6 +38,19 @@ func computeLivenessInterval(current *catalog.Catalog) time.Duration {
 	return computeRequestInterval(current, livenessBudgetShare, minLivenessInterval)
 }
 
+// ComputeKeyRequestInterval returns the mean time from a request for keys at requestTime to the next one.
+// release is the time of the next key that the member lacks, or zero. current may be nil.
+func ComputeKeyRequestInterval(current *catalog.Catalog, isSentinel bool, requestTime, release time.Time) time.Duration {
+	interval := computeLivenessInterval(current)
+	if isSentinel {
+		interval = minLivenessInterval
+	}
+	if release.IsZero() || current == nil {
+		return interval
+	}
+	return min(interval, max(release.Sub(requestTime).Abs()/2, computeRequestInterval(current, releaseBudgetShare, minKeyRequestInterval)))
+}
+
 // findScheduledRelease returns the time until the next one whose key the member lacks. It is negative if that is overdue.
 func (s *Service) findScheduledRelease() (untilRelease time.Duration, isScheduled bool) {
 	snapshot := s.documents.Snapshot()
@@ -62,14 +75,10 @@ func (s *Service) requestKeys(ctx context.Context) {
 	// One draw serves until the next request. Another at each document would make a quarter of all members ask at once.
 	random := s.config.Host.NewRandom()
 	for requested, factor := time.Now(), 0.5+random.Float64(); ctx.Err() == nil; {
-		changed, current := s.documents.Changed(), s.Catalog()
-		interval, elapsed := computeLivenessInterval(current), time.Since(requested)
-		if s.isSentinel.Load() {
-			interval = minLivenessInterval
-		}
-		if untilRelease, isScheduled := s.findScheduledRelease(); isScheduled && current != nil {
-			interval = min(interval, max((untilRelease+elapsed).Abs()/2, computeRequestInterval(current, releaseBudgetShare, minKeyRequestInterval)))
-		}
+		changed, snapshot := s.documents.Changed(), s.documents.Snapshot()
+		release, _ := snapshot.Catalog.FindNextRelease(s.config.Identity.Member(), snapshot.ReleasedKeys)
+		elapsed := time.Since(requested)
+		interval := ComputeKeyRequestInterval(snapshot.Catalog, s.isSentinel.Load(), s.config.Host.WallTime().Add(-elapsed), release)
 		delay := time.Duration(factor*float64(interval)) - elapsed
 		select {
 		case <-ctx.Done():
