@@ -66,7 +66,7 @@ func (r PackRecord) GetFirstPublished(published time.Time) time.Time {
 
 // HasPackRecord reports whether the change log has the record of version. A catalog can arrive before the log.
 func (d *Directory) HasPackRecord(version uint64) bool {
-	_, exists := d.State().FindPackRecord(version)
+	_, exists := d.State().Records[state.FormatPackRecord(version)] // FindPackRecord would copy all of it, for each request of a patch.
 	return exists
 }
 
