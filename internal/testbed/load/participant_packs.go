@@ -58,11 +58,12 @@ func (p *participant) followCatalogLocked(ctx context.Context) {
 
 // fetchPatch runs the product's client. A member without a patch would trade the file table.
 func (p *participant) fetchPatch(ctx context.Context, pack *packState, request *wire.PatchRequest) {
+	dialKind := firstPatchDial
 	client := peer.PatchClient{
 		Member: p.id, GetCatalog: p.getCatalog, Host: host.Host{}, Logger: slog.New(slog.DiscardHandler),
 		DialServer: func(ctx context.Context, address string, _ identity.Role) (peer.PatchConn, error) {
-			conn, _, err := p.dialServer(ctx, address, originDialTimeout)
-			if err != nil {
+			conn, _, err := p.dialServer(ctx, p.dialSlots[dialKind], address, originDialTimeout)
+			if dialKind = laterPatchDial; err != nil {
 				p.recordEvent("origin-dial-failed")
 			}
 			return &messageConn{Conn: conn}, err

@@ -25,7 +25,7 @@ func (p *participant) watchCeremony(ctx context.Context, start time.Time) {
 	for rank := 0; ctx.Err() == nil; rank++ {
 		current := p.getCatalog()
 		origins := catalog.RankOrigins(p.id, current.Origins)
-		if conn, _, err := p.dialServer(ctx, origins[rank%len(origins)].Address, originDialTimeout); err == nil {
+		if conn, _, err := p.dialServer(ctx, p.dialSlots[sessionDial], origins[rank%len(origins)].Address, originDialTimeout); err == nil {
 			stopClosing := context.AfterFunc(ctx, func() { conn.Close() })
 			(&subscription{participant: p, conn: &messageConn{Conn: conn}}).receiveMessages()
 			stopClosing()
