@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -55,9 +54,9 @@ type registrationEntry struct {
 // that was restored, truncated or not written is detected until a reboot. After one, only a file that Close has just saved
 // counts as whole. Any other gets a new wire.RecordOrigin.
 type RegistrationLog struct {
-	machine            host.Host
-	path, markerPrefix string
-	wasIncomplete      bool
+	machine               host.Host
+	path, markerDirectory string
+	wasIncomplete         bool
 
 	mutex       sync.Mutex
 	header      registrationsHeader
@@ -73,11 +72,11 @@ type RegistrationLog struct {
 func OpenRegistrationLog(machine host.Host, stateDirectory, name string, isFirstStart bool) (*RegistrationLog, error) {
 	digest := sha256.Sum256([]byte(name))
 	l := &RegistrationLog{
-		machine: machine, path: filepath.Join(stateDirectory, registrationsFileName), markerPrefix: fmt.Sprintf("pollen-registrations-%x-", digest[:12]),
+		machine: machine, path: filepath.Join(stateDirectory, registrationsFileName), markerDirectory: fmt.Sprintf("pollen-registrations-%x/", digest[:12]),
 		generations: map[identity.MemberID]uint64{},
 	}
 	data, err := disk.ReadFile(machine.FS(), l.path, maxRegistrationsFileSize)
-	markers, now := machine.ListMarkers(l.markerPrefix), machine.WallTime()
+	markers, now := machine.ListMarkers(l.markerDirectory), machine.WallTime()
 	isWhole := l.decodeFile(data)
 	if stoppedTime := now.Sub(time.Unix(l.header.StopTime, 0)); len(markers) == 0 {
 		isWhole = isWhole && stoppedTime >= 0 && stoppedTime <= maxRebootTime
@@ -91,7 +90,7 @@ func OpenRegistrationLog(machine host.Host, stateDirectory, name string, isFirst
 		l.file, err = machine.FS().OpenFile(l.path, os.O_WRONLY, 0o600)
 	}
 	for _, previous := range append(markers, l.formatMarker()) {
-		machine.ReplaceMarker(previous, l.formatMarker())
+		l.replaceMarker(previous)
 	}
 	if err != nil {
 		l.file = nil
@@ -104,13 +103,17 @@ func OpenRegistrationLog(machine host.Host, stateDirectory, name string, isFirst
 func (l *RegistrationLog) WasIncomplete() bool { return l.wasIncomplete }
 
 func (l *RegistrationLog) formatMarker() string {
-	return fmt.Sprintf("%s%x-%d", l.markerPrefix, l.header.ID, l.writeCount)
+	return fmt.Sprintf("%x-%d", l.header.ID, l.writeCount)
+}
+
+func (l *RegistrationLog) replaceMarker(previous string) {
+	l.machine.ReplaceMarker(l.markerDirectory+previous, l.markerDirectory+l.formatMarker())
 }
 
 // lacksEntries reports whether marker is of another file, or of a later state of this one.
 func (l *RegistrationLog) lacksEntries(marker string) bool {
 	var id, writeCount uint64
-	_, err := fmt.Sscanf(strings.TrimPrefix(marker, l.markerPrefix), "%x-%d", &id, &writeCount)
+	_, err := fmt.Sscanf(marker, "%x-%d", &id, &writeCount)
 	return err != nil || id != l.header.ID || writeCount > l.writeCount
 }
 
@@ -173,7 +176,7 @@ func (l *RegistrationLog) addRegistration(member identity.MemberID, generation u
 	}
 	previous := l.formatMarker()
 	l.generations[member], l.writeCount = generation, l.writeCount+1
-	l.machine.ReplaceMarker(previous, l.formatMarker())
+	l.replaceMarker(previous)
 }
 
 func (l *RegistrationLog) copyGenerations() map[identity.MemberID]uint64 {
