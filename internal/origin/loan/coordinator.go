@@ -23,6 +23,9 @@ const (
 	maxRedialDelay     = time.Second
 	// A surge starts at surgeFactor times the base share (journal/one-budget.md).
 	surgeFactor = 4
+	// Beyond surgeBurst such requests there is one in surgeInterval, so that recurring bursts do not take from the origins.
+	surgeBurst    = 10
+	surgeInterval = 10 * time.Second
 )
 
 // remoteOrigin is what a coordinator uses of one origin's rate.
@@ -67,6 +70,7 @@ func (d *Divider) MaintainLinks(ctx context.Context, endpoint *transport.Endpoin
 		for _, origin := range d.catalog.Origins {
 			if origin.Address != d.originAddress {
 				added := &link{divider: d, remote: d.origins[origin.Address], limits: limits, ownAddress: d.coordinatorAddress, outdated: outdated}
+				added.surgeRequests = rate.NewLimiter(rate.Every(surgeInterval), surgeBurst)
 				links.Go(func() { added.redial(linkContext, endpoint, origin.Address) })
 			}
 		}
@@ -88,8 +92,8 @@ type link struct {
 	ownAddress string
 	outdated   <-chan struct{}
 	demand     demandMeter
-	// earlyRequests limits the requests ahead of the renewal.
-	earlyRequests *rate.Limiter
+	// earlyRequests limits the requests ahead of the renewal, and surgeRequests those of a surge above the base share.
+	earlyRequests, surgeRequests *rate.Limiter
 	// surge is the last result of updateSurgeLocked.
 	surge share
 }
@@ -268,8 +272,8 @@ func (l *link) updateSurgeLocked(usage budget.Usage) share {
 	if l.surge /= surgeFactor; usage.BacklogBytes > 0 && (isLending || l.surge > 0) {
 		l.surge = surgeFactor * l.limits.base
 	}
-	if l.earlyRequests.Tokens() < 1 {
-		l.surge = min(l.surge, l.limits.base)
+	if l.surge > l.limits.base && (l.earlyRequests.Tokens() < 1 || !l.surgeRequests.Allow()) {
+		l.surge = l.limits.base
 	}
 	if l.surge < l.limits.base {
 		l.surge = 0
