@@ -107,6 +107,31 @@ With whole pieces 166 completed, on a busier machine.
 
 That origin is idle and the job takes 3 minutes, so a barter only costs time, and more with cheaters: a newcomer used 2.8 seeds. That is why it needs 5 minutes to save.
 
+## The festival itself
+
+120,000 members did not barter, because their first pieces are part of the first copy and so cost no egress. But they cost time. 200 members arrive each second, and the budget has 65 pieces for them.
+
+| Option | The median wait, by calculation |
+|---|---|
+| Whole pieces of 256 KiB in order of arrival | 10 min; 13 with the coordinators' bytes and faster members first |
+| The newest first | 8 min, and over 30 for the first to queue |
+| Pieces of 64 KiB | Near 0, with four times the file table and the swaps |
+| **Barter** | 20 kB of the 100 that each arrival has, so only the search and the barter: 1 to 2 min |
+
+So members also barter if half of them would queue for 5 minutes, which at 20 MB/s begins with 46,000. Simulated, means of two or three seeds, before and after. The later builds also
+[confirm rare pieces](extra-copies.md); the barter alone gave 116 s, 1.12 and 1.50 copies in one seed at `--scale 64`.
+
+| | Median wait, s | Stretch p50 | Stretch p90 | Origin copies |
+|---|---|---|---|---|
+| `festival --scale 16` | 796, 111 | 1.114, 1.090 | 1.151, 1.103 | 1.35, 1.16 |
+| `--scale 32` | 794, 112 | 1.115, 1.091 | 1.148, 1.105 | 1.30, 1.26 |
+| `--scale 64`, with the NAT of `homes-100` | 805, 115 | 1.123, 1.096 | 1.164, 1.123 | 1.32, 1.35 |
+| The same with that of `cgnat-200` | 837, 119 | 1.141, 1.107 | 1.340, 1.255 | 1.45, 1.47 |
+| `households --scale 64` | 45, 105 | 1.105, 1.105 | 1.130, 1.130 | 1.54, 1.10 |
+
+Completion did not change, and whole files at half fell by under a point. Where arrivals are spread, a member waits a minute longer, and the origin saves the first pieces after the first copy.
+No real run had this rule; the barter is that of `entry-flash-300`. A member of 0.5.0 derives the former rule, and so asks for a whole piece. If the origin releases it first, it returns only after the first copy.
+
 ## The simulator's scale
 
 `--scale` kept members × piece size, because that product is the cost of first pieces. With entry swaps it no longer is, so `--piece-scale` keeps the pieces finer.

@@ -39,6 +39,23 @@ now outlasts a slow answer, which costs nothing because loans expire by themselv
 
 One history had `serve` at 1.0004 times its origin's share: its coordinator had added its part of the other origin's rate to the one bucket. It no longer uses that.
 
+## A crowd at an idle coordinator
+
+That rule delayed every start. When 64 members arrived, the coordinator stayed at 2-3% of the budget for three seconds, with a backlog of 5 to 34 kB. It accepts nobody during a debt, and members wait for
+an answer before they cause more, so the backlog showed a tenth of the demand. Real, 64 members with a quarter of `lab-200`'s sizes and rates:
+
+| Rule | The median member has 32 pieces, s | The origins' share beside bursts of 2%, 5% and 8% |
+|---|---|---|
+| 0.4.0, whose coordinator was outside the budget | 1.5, 1.6 | |
+| As above | 3.0, 3.2, 3.3 | 0.93, 0.90, 0.86 |
+| Four times the base share from a backlog that begins while lending, halved with each request | 2.1, 2.1 | |
+| Eight times | 2.0, 1.9 | |
+| Four times, then the base share, then the estimate | 2.0, 2.0, 1.9 | 0.92, 0.86, 0.83 |
+| **The same, ten times and then once in 10 s** | 2.0, 1.9, 1.9 | 0.93, 0.90, 0.86 |
+
+A first demand that does not wait for the probe gained another 0.2 s on those links, whose probes take four times as long as `lab-200`'s. The wait stays: it saves
+[retransmissions](where-the-time-goes.md#the-first-piece-was-not-the-limit) on slow links, and the first copy then starts with known rates.
+
 ## Real processes
 
 One origin, four coordinators and 12,000 emulated members that join at 200 a second, in a network namespace with an MTU of 1,500 and the kernel's counters.

@@ -200,7 +200,7 @@ overstated the cost: the emulated members did not state their catalog, and so go
 ## What stands in the way
 
 - **A lost origin takes its share with it.** The others cannot tell its loss from a partition, in which it goes on sending. Removing it from `pollen.toml` frees the share.
-- **First pieces leave little margin.** 343 arrivals a second take over four fifths of the budget, and loans and the reserve for retransmissions most of the rest. Beyond that members queue. In `festival` the median member waits 15 minutes.
+- **First pieces leave little margin.** 343 arrivals a second take over four fifths of the budget, and loans and the reserve for retransmissions most of the rest. Beyond that members queue. In `festival` the median member waited 15 minutes, and [now barters](entry-swaps.md#the-festival-itself).
 - **Members redial a dead origin** every few seconds. Its machine's resets cost 150 kB/s for 4,000 of them.
 - **Matched rescue keeps some members.** With 4,480 members and a close deadline, 3.6% took over 10 of 190 pieces from the origin, some over 100, and together most of its egress. Their upload to it leaves their swaps too little to look served.
 - **Not explained:** in `large-pack` each member's registration ended every 30 to 60 s, and was back in 0.2 s. Four smaller runs on one machine did not show it.
