@@ -33,6 +33,15 @@ So there are two causes.
 
 A confirmation only removes pieces from the list, so a false reply can do what one in the sample could. A rare piece that most finishing respondents lack is sent again without it: each of them would otherwise need a rescue.
 
+**Cheaters.** At first every reply counted, also the recipient's. Among 152 further members some pass nothing on, and the false alarms had been what spread their pieces. Simulated, 24 and 12 seeds:
+
+| Whose reply counts | `misbehaving-200`: stretch p90, p99; whole files at half | `lab-200`: origin copies |
+|---|---|---|
+| No confirmation | 1.39, 3.08; 72% | 1.150 |
+| Any member's that lacks over 30%, as in the real runs below | 1.47, 3.61; 67% | 1.071 |
+| Not the recipient's | 1.45, 3.36; 69% | 1.093 |
+| **Nor that of a member that was rescued or demoted, or got over a quarter of its pieces for nothing** | 1.38, 3.08; 73% | 1.095 |
+
 **The quota.** Each `Pick` earned 0.02 to 0.04 of a pick, and a whole one allowed `sampleLeavingPieces` while the origin was up. A first pair of runs with 120 members and 0.05 had 0.07 extra copies against 0.14,
 and the scaled run a payload of 2.05 (0.02) and 2.07 (0.04) against 2.26. That did not hold at full size, and in simulation it took 1 to 5 points of whole files from `long-80`.
 

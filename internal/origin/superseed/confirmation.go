@@ -13,6 +13,8 @@ const (
 	confirmationSize = 4 * sampleSize
 	// holdingsRequestBytes is the egress for one request and the acknowledgement of its reply.
 	holdingsRequestBytes = 170
+	// A reply counts only with minTradeFactor times as many pieces as its member has had without an upload.
+	minTradeFactor = 4
 )
 
 // confirmation has the pieces that a sample would have sent again, unless a further respondent holds them.
@@ -41,16 +43,22 @@ func (s *Seeder) planConfirmation() {
 }
 
 // applyConfirmationReply removes the pieces that the respondent will keep in the swarm. The recipient
-// of a lost piece may be withholding it.
+// of a piece may be withholding it.
 func (s *Seeder) applyConfirmationReply(reply sampleReply) {
-	if float64(reply.held.Count()) >= (1-remainingMissingShare)*float64(s.config.PieceCount) || !s.mayPassOnPieces(reply) {
+	if float64(reply.held.Count()) >= (1-remainingMissingShare)*float64(s.config.PieceCount) || !s.mayPassOnPieces(reply) || !hasTraded(reply) {
 		return
 	}
 	c := &s.sample.confirmation
-	c.handoverPieces = slices.DeleteFunc(c.handoverPieces, reply.held.Has)
-	c.lostPieces = slices.DeleteFunc(c.lostPieces, func(piece int) bool {
+	hasSpread := func(piece int) bool {
 		return reply.held.Has(piece) && s.seedQueue.lastAssignments[piece].member != reply.respondent.member
-	})
+	}
+	c.lostPieces, c.handoverPieces = slices.DeleteFunc(c.lostPieces, hasSpread), slices.DeleteFunc(c.handoverPieces, hasSpread)
+}
+
+// hasTraded is stricter than mayPassOnPieces. Among so many respondents some cheat, and one would leave a piece unspread.
+func hasTraded(reply sampleReply) bool {
+	r := reply.respondent
+	return r.rescuedCount == 0 && !r.isDemoted && reply.held.Count() >= minTradeFactor*r.unmatchedCount
 }
 
 // finishConfirmation has the remaining pieces sent, and returns the number of lost ones.

@@ -14,9 +14,12 @@ func TestPieceThatAMemberOutsideTheSampleHoldsIsNotSentAgain(t *testing.T) {
 		finishingCount identity.MemberID
 		density        float64
 		hasLeft        bool
+		// isRescued is set if the members outside the sample have been rescued, so that their replies do not count.
+		isRescued bool
 	}{
-		"handover": {finishingCount: finishingMemberCount, density: 0.25},
-		"loss":     {density: 0.5, hasLeft: true},
+		"handover":        {finishingCount: finishingMemberCount, density: 0.25},
+		"loss":            {density: 0.5, hasLeft: true},
+		"rescued holders": {finishingCount: finishingMemberCount, density: 0.25, isRescued: true},
 	} {
 		f := newSeederFixture()
 		f.addMembers(sampleSize, Demand{UploadRate: 2e6})
@@ -24,6 +27,14 @@ func TestPieceThatAMemberOutsideTheSampleHoldsIsNotSentAgain(t *testing.T) {
 		f.addMembers(sampleSize, Demand{UploadRate: 1e6})
 		rarePieces := slices.Collect(f.held[1].All())[2:]
 		heldPieces, expected := rarePieces[:len(rarePieces)/2], rarePieces[len(rarePieces)/2:]
+		if test.isRescued {
+			expected = rarePieces
+			for member := identity.MemberID(sampleSize + 1); member <= 2*sampleSize; member++ {
+				f.Update(f.now, member, Demand{UploadRate: 1e6, IsStarved: true, MissingCount: 1, Candidates: []int{0}})
+				f.deliverGrants(1)
+				f.Update(f.now, member, Demand{UploadRate: 1e6})
+			}
+		}
 		if test.hasLeft {
 			f.Remove(1)
 		}
