@@ -33,8 +33,12 @@ func TestEveryMemberGetsTheLargestPatchWithoutTrading(t *testing.T) {
 		s.runHistory()
 		for index, m := range s.members {
 			var sentCount int
+			earlierSwaps := map[[2]uint64]bool{} // A pair whose session has stalled settles them when it meets again.
 			m.visitEvents(func(event trace.Event) {
-				if event.Time > correctionTime.UnixNano() && event.Kind == trace.BlockSent {
+				swap := [2]uint64{uint64(event.Partner), event.Sequence}
+				if event.Time <= correctionTime.UnixNano() && event.Kind == trace.SwapAgreed {
+					earlierSwaps[swap] = true
+				} else if event.Time > correctionTime.UnixNano() && event.Kind == trace.BlockSent && !earlierSwaps[swap] {
 					sentCount++
 				}
 			})
