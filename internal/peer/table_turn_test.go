@@ -29,11 +29,13 @@ func (e *idleEnvironment) Submit(event func()) {
 	event()
 }
 
-func (*idleEnvironment) Wake()                {}
-func (*idleEnvironment) IsOverloaded() bool   { return false }
-func (*idleEnvironment) IsSymmetric() bool    { return false }
-func (*idleEnvironment) Rate() float64        { return 0 }
-func (*idleEnvironment) Utilization() float64 { return 0 }
+func (*idleEnvironment) Wake()                       {}
+func (*idleEnvironment) IsOverloaded() bool          { return false }
+func (*idleEnvironment) IsMeasured() bool            { return true }
+func (*idleEnvironment) GetRoundTrip() time.Duration { return 0 }
+func (*idleEnvironment) IsSymmetric() bool           { return false }
+func (*idleEnvironment) Rate() float64               { return 0 }
+func (*idleEnvironment) Utilization() float64        { return 0 }
 
 // runTableTurn takes down the film of a queued pack without a file table. If hasPiece, it has a piece that only
 // the table can identify, and must get one turn. It delivers the table in that turn if isTableAvailable.

@@ -35,6 +35,8 @@ type Uplink interface {
 	Rate() float64
 	// Utilization returns the share of the capacity recently in use.
 	Utilization() float64
+	// IsMeasured is false while Rate is only a lower bound.
+	IsMeasured() bool
 }
 
 // Engine is the part of trade.Engine that a Download calls.

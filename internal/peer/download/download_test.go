@@ -30,12 +30,14 @@ func (inlineEngine) Wake()               {}
 type fixedUplink float64
 
 func (u fixedUplink) Rate() float64      { return float64(u) }
+func (fixedUplink) IsMeasured() bool     { return true }
 func (fixedUplink) Utilization() float64 { return 1 }
 
 type publicSwarm struct{}
 
 func (publicSwarm) GetQuota(wire.ContentID) wire.UploadQuota         { return wire.UploadQuota{} }
 func (publicSwarm) Reachability(identity.MemberID) wire.Reachability { return wire.Public }
+func (publicSwarm) GetRoundTrip() time.Duration                      { return 0 }
 func (publicSwarm) IsSymmetric() bool                                { return false }
 func (publicSwarm) HasScarcePath(identity.MemberID) bool             { return false }
 

@@ -43,14 +43,15 @@ func (p *partner) estimatePieceSeconds() float64 {
 
 // wouldDelayCompletion reports whether the other partners can supply piece, which is reserved,
 // and every missing piece before p delivers one beyond its openCount open swaps. It is false
-// for the fastest partner while that has no open swap, so trading never stops.
+// for the fastest partner while that has no open swap, so trading never stops. A partner that rejects requests,
+// as one does that has reserved all of its own missing pieces, counts as no source.
 func (p *partner) wouldDelayCompletion(piece, openCount int) bool {
 	pieceSeconds := p.estimatePieceSeconds()
 	deliverySeconds := float64(openCount+1+marginPieceCount) * pieceSeconds
 	soonerCount, hasOtherSource := 0, false
 	for _, other := range p.swarm.partners {
 		otherSeconds := other.estimatePieceSeconds()
-		if other == p || other.holdings == nil || openCount == 0 && otherSeconds >= pieceSeconds {
+		if other == p || other.holdings == nil || other.stats.IsRejecting || openCount == 0 && otherSeconds >= pieceSeconds {
 			continue
 		}
 		swapCount := int(min(deliverySeconds/otherSeconds-marginPieceCount, float64(other.holdings.NeededCount()))) - other.stats.OpenCount

@@ -8,6 +8,7 @@ func (overloadedEngine) IsOverloaded() bool { return true }
 
 type idleUplink struct{ Uplink }
 
+func (idleUplink) IsMeasured() bool     { return true }
 func (idleUplink) Utilization() float64 { return 0.1 }
 
 func TestOverloadedCPUCountsAsAFullUplink(t *testing.T) {

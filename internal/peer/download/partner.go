@@ -13,6 +13,13 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
+const (
+	// A request of the partner may exceed this member's own depth by one swap plus 1/answerDepthDivisor of it, because the two estimates differ.
+	answerDepthDivisor = 4
+	// A pair's rate is averaged over the time of rateWindowPieceCount pieces. With fewer, each arrival looks like a burst.
+	rateWindowPieceCount = 8
+)
+
 // partner is the swarm's record of one session. The engine writes stats, swarm.partnerSet
 // writes record, and swarm.picker writes holdings.
 type partner struct {
@@ -95,7 +102,11 @@ func (p *partner) isQueueFull(now time.Time, isAnswer bool) bool {
 			return len(p.urgentPieces) > 0
 		}
 	}
-	return !isAnswer && p.stats.OpenCount >= p.computeDepth(now)
+	depth := p.computeDepth(now)
+	if isAnswer {
+		depth += 1 + depth/answerDepthDivisor
+	}
+	return p.stats.OpenCount >= depth
 }
 
 // hasBacklogRoom has a higher limit for a pair that is waited for, whose swaps overtake the backlog.
@@ -124,12 +135,22 @@ func (s *swarm) countUnsent() (unsentCount int) {
 
 // computeDepth returns the number of open swaps that keeps the pair busy.
 func (p *partner) computeDepth(now time.Time) int {
-	timers := p.swarm.partnerSet.Timers()
-	rate := p.receiveRate.ReadRate(now, timers.Starvation)
+	rate := p.receiveRate.ReadRate(now, p.computeRateWindow())
 	if len(p.swarm.partners) == 1 {
 		rate = max(rate, p.swarm.buildParameters().UploadRate) // No other partner could deliver them sooner.
 	}
-	return partners.ComputeRequestDepth(rate, p.stats.AgreementDelay, timers.Round, p.swarm.config.Header.PieceSize)
+	config := &p.swarm.config
+	return partners.ComputeRequestDepth(rate, p.stats.AgreementDelay, p.swarm.partnerSet.Timers().Round, config.Header.PieceSize, !config.Uplink.IsMeasured())
+}
+
+// computeRateWindow returns the time constant of receiveRate. It is short until the uplink has been saturated, because the rate still grows.
+func (p *partner) computeRateWindow() time.Duration {
+	timers := p.swarm.partnerSet.Timers()
+	if !p.swarm.config.Uplink.IsMeasured() {
+		return timers.Starvation
+	}
+	seconds := min(rateWindowPieceCount*p.estimatePieceSeconds(), timers.Rotation.Seconds())
+	return max(time.Duration(seconds*float64(time.Second)), timers.Starvation)
 }
 
 // ShouldDrain implements trade.Partner.
@@ -138,7 +159,7 @@ func (p *partner) ShouldDrain(now time.Time) bool {
 }
 
 func (p *partner) updateRecord(now time.Time) {
-	p.receiveRate.AddBytes(now, p.stats.ReceivedBytes-p.meteredBytes, p.swarm.partnerSet.Timers().Starvation)
+	p.receiveRate.AddBytes(now, p.stats.ReceivedBytes-p.meteredBytes, p.computeRateWindow())
 	p.meteredBytes = p.stats.ReceivedBytes
 	tradable := p.stats.OpenCount > 0 || p.holdings != nil && p.holdings.PickableCount() > 0 && p.holdings.NeededCount() > 0
 	p.delivery.advanceTime(now, p.stats.OpenCount > 0 || tradable && !p.isDeferred)

@@ -15,6 +15,8 @@ type Topology interface {
 	Reachability(partner identity.MemberID) wire.Reachability
 	// IsSymmetric reports whether this member is behind a symmetric NAT.
 	IsSymmetric() bool
+	// GetRoundTrip returns the round-trip time to the coordinator, or zero if it is unknown.
+	GetRoundTrip() time.Duration
 	// HasScarcePath reports whether the connection to partner is hard to replace for one of its ends.
 	HasScarcePath(partner identity.MemberID) bool
 }

@@ -195,7 +195,9 @@ func (s *swarm) buildParameters() partners.Parameters {
 		UploadRate: cmp.Or(s.config.Uplink.Rate(), max(s.guessedRate, wire.AssumedUploadRate)),
 		BudgetRate: s.budgetRate,
 
-		IsSymmetric: s.config.Topology.IsSymmetric(),
+		IsRateLowerBound: !s.config.Uplink.IsMeasured(),
+		RoundTrip:        s.config.Topology.GetRoundTrip(),
+		IsSymmetric:      s.config.Topology.IsSymmetric(),
 	}
 }
 

@@ -80,6 +80,9 @@ func (p *partner) reservePiece() (piece int, ok bool) {
 			return piece, true
 		}
 	}
+	if s.picker.MissingCount() < s.partnerSet.CountFinalPieces() && s.picker.HasOutlastingPartner() {
+		return s.picker.PickRarest(p.holdings)
+	}
 	return s.picker.Pick(p.holdings)
 }
 

@@ -20,9 +20,14 @@ func ComputeRedialDelay(redialInterval, stallTimeout time.Duration, isUnproducti
 }
 
 // ComputeRequestDepth returns the number of open swaps that keeps a pair busy at rate
-// bytes per second: those in flight, plus twice those that finish while the next ones
+// bytes per second: the one being sent, plus twice those that finish while the next ones
 // are being agreed. More would only reserve pieces at a partner that may be slow.
-func ComputeRequestDepth(rate float64, agreementDelay, round time.Duration, pieceSize int) int {
+// hasSpareUplink adds one, which lets the rate grow.
+func ComputeRequestDepth(rate float64, agreementDelay, round time.Duration, pieceSize int, hasSpareUplink bool) int {
 	leadTime := agreementDelay + 2*round
-	return swap.MaxBalance + int(2*rate*leadTime.Seconds()/float64(pieceSize))
+	depth := 1 + int(2*rate*leadTime.Seconds()/float64(pieceSize))
+	if hasSpareUplink {
+		depth++
+	}
+	return max(depth, swap.MaxBalance)
 }

@@ -45,9 +45,9 @@ func TestDependentPartnersDoNotFillTheTarget(t *testing.T) {
 	}
 }
 
-func TestFullSetAdmitsFasterPartnersOfALongJob(t *testing.T) {
+func TestFullSetAdmitsFasterPartners(t *testing.T) {
 	now, parameters := time.Unix(0, 0), Parameters{PackSize: 1e9, PieceSize: 1 << 16, UploadRate: 1e6, BudgetRate: 1e7}
-	for uploadRate, expected := range map[float64]int{1.4e6: 0, 2e6: parameters.PartnerTarget(), 1e8: 0} {
+	for uploadRate, expected := range map[float64]int{1.4e6: 0, 2e6: parameters.PartnerTarget(), 1e8: parameters.PartnerTarget()} {
 		set := NewSet(now, parameters)
 		for set.HasRoom() {
 			set.Add(now)

@@ -95,6 +95,9 @@ func (s *Set) SetParameters(parameters Parameters) {
 // Timers returns the timers of the current parameters.
 func (s *Set) Timers() Timers { return s.timers }
 
+// CountFinalPieces is that of the current parameters.
+func (s *Set) CountFinalPieces() int { return s.parameters.CountFinalPieces() }
+
 // Len returns the number of partners.
 func (s *Set) Len() int { return len(s.partners) }
 
@@ -106,7 +109,7 @@ func (s *Set) HasRoom() bool { return s.countRoom() > 0 }
 // partner: one with a scarce path, and one whose uploadRate takes many slower partners to fill.
 func (s *Set) HasRoomFor(hasScarcePath bool, uploadRate float64) bool {
 	slotCount := s.parameters.PartnerTarget()
-	isFaster := uploadRate > fasterRatio*s.parameters.UploadRate && s.computeJobSeconds(uploadRate) >= minSurplusJobSeconds
+	isFaster := uploadRate > fasterRatio*s.parameters.UploadRate
 	hasExtraSlot := hasScarcePath && s.countScarcePaths() < slotCount || isFaster && s.countRoom()+slotCount > 0
 	return s.HasRoom() || hasExtraSlot && len(s.partners) < maxPartnerCount
 }
@@ -142,7 +145,7 @@ func (s *Set) CountDials(now time.Time, heldCount int) int {
 	if heldCount > 0 {
 		allowance = max(allowance, int(connectionBurst-s.usedConnectionTokens))
 	}
-	if heldCount > 0 && heldCount < fewPieceCount {
+	if heldCount > 0 && heldCount < fewPieceCount || len(s.partners) < s.computeDistantTarget() {
 		return min(s.CountFreeSlots(), allowance)
 	}
 	return min((s.CountFreeSlots()+1)/2, allowance)

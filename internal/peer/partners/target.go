@@ -21,9 +21,13 @@ const (
 	// For startupTime, in which the upload rate settles, the target assumes pairs with 0.3% loss at 100 ms.
 	startupTime     = 3 * time.Second
 	assumedPairRate = 300e3
-	// A job shorter than minSurplusJobSeconds would end before a surplus of partners is dropped,
-	// and wait for the slowest of them.
-	minSurplusJobSeconds = 30
+	// Until a distant member has saturated its uplink, its rate is that of TCP slow start. In a short job it assumes
+	// distantUploadRate, and new pairs that deliver newPairBlockCount blocks in each round trip.
+	distantUploadRate = 5e6
+	newPairBlockCount = 3
+	maxDistantTarget  = 24
+	// That may be wrong, and a surplus pair costs a slow uplink some blocks. So there is at most one for each minDistantPairBytes of the pack.
+	minDistantPairBytes = 2e6
 	// Finding a replacement takes a noticeable part of a job under maxShortJobSeconds, which therefore has spare partners.
 	maxShortJobSeconds    = 180
 	spareShortJobPartners = 4
@@ -154,14 +158,24 @@ func (s *Set) computeJobSeconds(uploadRate float64) float64 {
 }
 
 func (s *Set) setTarget(target int) {
-	jobSeconds := s.computeJobSeconds(s.parameters.UploadRate)
-	if jobSeconds >= minSurplusJobSeconds && s.adaptation.lastSample.Sub(s.adaptation.started) < startupTime {
+	if s.adaptation.lastSample.Sub(s.adaptation.started) < startupTime {
 		target = max(target, int(s.parameters.UploadRate/assumedPairRate))
 	}
-	if jobSeconds < maxShortJobSeconds && s.countScarcePaths() == 0 { // Spare partners would take upload from those paths.
+	if s.computeJobSeconds(s.parameters.UploadRate) < maxShortJobSeconds && s.countScarcePaths() == 0 { // Spare partners would take upload from those paths.
 		target = max(target, s.parameters.PartnerTarget()+spareShortJobPartners)
 	}
 	s.target = max(min(target, int(s.parameters.UploadRate/minPairRate), maxTarget), s.parameters.PartnerTarget())
+	s.target = max(s.target, s.computeDistantTarget())
+}
+
+// computeDistantTarget returns the least target while the upload rate is only a lower bound, or zero.
+func (s *Set) computeDistantTarget() int {
+	roundTripSeconds := s.parameters.RoundTrip.Seconds()
+	isWithinInitialWindow := s.parameters.UploadRate*roundTripSeconds < wire.BlockSize // Slow start cannot have limited it.
+	if !s.parameters.IsRateLowerBound || isWithinInitialWindow || s.computeJobSeconds(distantUploadRate) >= maxShortJobSeconds {
+		return 0
+	}
+	return min(int(distantUploadRate*roundTripSeconds/(newPairBlockCount*wire.BlockSize)), int(s.parameters.PackSize/minDistantPairBytes), maxDistantTarget)
 }
 
 // BacklogLimits returns Parameters.BacklogLimit, extended for a raised target, and the higher

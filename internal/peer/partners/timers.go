@@ -15,7 +15,11 @@ type Parameters struct {
 	PieceSize int
 	// UploadRate is zero until the member has measured it.
 	UploadRate float64
-	BudgetRate float64
+	// IsRateLowerBound is set until the uplink has been saturated.
+	IsRateLowerBound bool
+	BudgetRate       float64
+	// RoundTrip is that to the coordinator, or zero if unknown.
+	RoundTrip time.Duration
 	// IsSymmetric is set behind a symmetric NAT.
 	IsSymmetric bool
 }
@@ -77,6 +81,15 @@ func (p Parameters) BacklogLimit() int {
 	const minPieceCount, minSeconds, jobShare = 4, 1.5, 1.0 / 50
 	backlogBytes := max(cmp.Or(p.UploadRate, wire.AssumedUploadRate)*minSeconds, float64(p.PackSize)*jobShare)
 	return max(int(backlogBytes/float64(p.PieceSize)), minPieceCount)
+}
+
+// CountFinalPieces returns the number of missing pieces below which a member that is far ahead of a partner picks the rarest
+// ones, in any file. Otherwise the last ones have few holders, and those are slow.
+// It is at most half of the pack, and a smaller part of a longer job.
+func (p Parameters) CountFinalPieces() int {
+	const rotationCount = 4
+	byteCount := rotationCount * p.Timers().Rotation.Seconds() * min(cmp.Or(p.UploadRate, wire.AssumedUploadRate), p.BudgetRate)
+	return int(min(byteCount, float64(p.PackSize/2))) / p.PieceSize
 }
 
 func clampSeconds(seconds float64, lower, upper time.Duration) time.Duration {

@@ -33,6 +33,8 @@ type FileOrder struct {
 	// lateGroup is the result of Picker.ChooseFirstGroup, or zero. firstGroupSize is that of the group that was first before.
 	lateGroup      fileGroup
 	firstGroupSize int
+	// hasOrderedFilesFirst is set by PutOrderedFilesFirst.
+	hasOrderedFilesFirst bool
 }
 
 // fileGroup is the pieces first <= index < end of adjacent files of one rank.

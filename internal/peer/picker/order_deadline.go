@@ -6,7 +6,10 @@ import "slices"
 // the members that may miss the deadline; the others still have something to swap with them (journal/ordered-files-at-the-deadline.md).
 func (o *FileOrder) PutOrderedFilesFirst() {
 	compareRanks := func(a, b fileGroup) int { return a.rank - b.rank }
-	if o != nil && !slices.IsSortedFunc(o.groups[o.heldGroupCount:], compareRanks) {
+	if o == nil {
+		return
+	}
+	if o.hasOrderedFilesFirst = true; !slices.IsSortedFunc(o.groups[o.heldGroupCount:], compareRanks) {
 		slices.SortStableFunc(o.groups[o.heldGroupCount:], compareRanks)
 	}
 }

@@ -189,7 +189,7 @@ func (s *session) traceRequestLocked(requested swap.Agreement, isAgreed bool) {
 
 func (s *session) updateStatsLocked() {
 	s.stats.OpenCount, s.stats.UnsentCount = len(s.swaps.Outstanding()), s.swaps.CountUnsent()
-	s.stats.IsNewPair = s.swaps.IsUnused()
+	s.stats.IsNewPair, s.stats.IsRejecting = s.swaps.IsUnused(), s.retryInterval > 0
 	if s.writingLastBlock {
 		s.stats.UnsentCount++
 	}

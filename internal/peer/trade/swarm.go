@@ -141,6 +141,8 @@ type PartnerStats struct {
 	IsOftenRefused bool
 	// IsNewPair is true until the pair's first swap is requested.
 	IsNewPair bool
+	// IsRejecting is true from the member's rejection of a request until it agrees another.
+	IsRejecting bool
 	// UploadRate is the unverified rate that the member advertises, in bytes per second, or zero.
 	UploadRate float64
 	// OpenCount is the number of pieces requested and not yet received.

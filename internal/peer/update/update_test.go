@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"pollen/internal/peer/discovery"
 	"pollen/internal/peer/download"
@@ -114,6 +115,10 @@ type idleNetwork struct {
 }
 
 func (idleNetwork) Rate() float64 { return 0 }
+
+func (idleNetwork) IsMeasured() bool { return false }
+
+func (idleNetwork) GetRoundTrip() time.Duration { return 0 }
 
 func (idleNetwork) IsSymmetric() bool { return false }
 

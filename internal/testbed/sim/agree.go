@@ -49,7 +49,7 @@ func (s *swarm) refillQueues(p *pair, buffers *choiceBuffers) {
 	setupDelay := l.roundTrip + l.owner.setupDelay + l.partner.setupDelay
 	// The product keeps depth swaps open at all times, so those that end in this step come on top.
 	round := max(l.owner.partners.Timers().Round, l.partner.partners.Timers().Round)
-	depth := partners.ComputeRequestDepth(swapRate*s.pieceSize, l.roundTrip+4*syncDelay, round, s.parameters.PieceSize)
+	depth := partners.ComputeRequestDepth(swapRate*s.pieceSize, l.roundTrip+4*syncDelay, round, s.parameters.PieceSize, l.owner.measuredRate == 0)
 	neededCount := int(swapRate*s.step.Seconds()) + depth - len(l.queue)
 	if neededCount <= 0 {
 		return

@@ -35,6 +35,9 @@ func (s *swarm) reservePieces(l *link, buffers *choiceBuffers, side, pieceCount 
 	queueLength := len(l.queue) + pieceCount
 	pieceCount -= s.reserveLeavingPieces(l, sample, choice, pieceCount)
 	rarestCount := pieceCount - m.fileOrder.CountOrderedPicks(pieceCount, buffers.possibleCounts[side], buffers.possibleCounts[1-side], m.random)
+	if s.picksRarest(m) {
+		rarestCount = pieceCount
+	}
 	if rarestCount > 0 {
 		buffers.selection = sample.SelectRarest(buffers.selection[:0], rarestCount, holders, m.random)
 		l.enqueuePieces(buffers.selection)
@@ -45,6 +48,13 @@ func (s *swarm) reservePieces(l *link, buffers *choiceBuffers, side, pieceCount 
 		buffers.selection = sample.SelectRarest(buffers.selection[:0], queueLength-len(l.queue), holders, m.random)
 		l.enqueuePieces(buffers.selection)
 	}
+}
+
+// picksRarest reports whether m is at its final pieces, and far ahead of a partner.
+func (s *swarm) picksRarest(m *member) bool {
+	return s.countMissing(m) < m.partners.CountFinalPieces() && m.fileOrder.IsOptional() && slices.ContainsFunc(m.links, func(l *link) bool {
+		return picker.IsLeaving(m.held.Count(), l.partner.announced.Count(), s.pieceCount)
+	})
 }
 
 func (l *link) enqueuePieces(selection []picker.PieceWord) {
