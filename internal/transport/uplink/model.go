@@ -178,7 +178,7 @@ func (m *queueModel) addSample(now time.Duration, measured sample) bool {
 	}
 	switch {
 	case m.capacity == 0:
-		m.detectQueue(tercile, sextile)
+		m.detectQueue(tercile, sextile, m.samples[count*2/3].delay-sextile.delay)
 	case m.isQueueSudden:
 		m.confirmSuddenQueue(tercile)
 	default:
@@ -208,9 +208,10 @@ func (m *queueModel) updateNoise() {
 }
 
 // detectQueue sets the first capacity, from the rate at which a queue that has
-// lasted for several periods drains.
-func (m *queueModel) detectQueue(tercile, sextile sample) {
-	if sextile.delay < m.computeTarget()/2 {
+// lasted for several periods drains. Busy CPUs scatter the delays, and a queue shifts them
+// all, so it counts only once it exceeds spread, the range of the middle half of the samples.
+func (m *queueModel) detectQueue(tercile, sextile sample, spread time.Duration) {
+	if sextile.delay < max(m.computeTarget()/2, min(spread, maxNoise)) {
 		m.queueStart = sample{}
 	} else if m.queueStart.delay == 0 {
 		m.queueStart = tercile
@@ -288,6 +289,8 @@ func (m *queueModel) updateGrowth(tercile, sextile sample, periodDuration time.D
 		m.earlyPeriodCount++
 		addedDelay := time.Duration(max(m.earlyPeriodCount+1-minEarlyPeriodCount, 0)) * target / 2
 		return min(1+addedDelay.Seconds()/periodDuration.Seconds(), maxGrowth)
+	case tercile.departure <= tercile.sent: // The member had little to send, so a shaper regained its burst.
+		m.earlyPeriodCount = max(m.earlyPeriodCount-1, 0)
 	}
 	return 1
 }

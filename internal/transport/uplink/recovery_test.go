@@ -71,3 +71,29 @@ func TestRoundTripIsKnownInItsFirstWindow(t *testing.T) {
 		t.Errorf("getRoundTrip() = %v, expected %v", actual, expected)
 	}
 }
+
+func TestScatteredDelaysAreNoQueue(t *testing.T) {
+	for queueDelay, expectsCapacity := range map[time.Duration]bool{0: false, 100 * millisecond: true} {
+		var model queueModel
+		scatter := []time.Duration{20, 90, 25, 200, 60, 150}
+		for index := range 120 {
+			now := time.Duration(index) * 20 * millisecond
+			model.addSample(now, sample{SendRecord: model.enqueueWrite(now, blockBytes), sent: now, delay: queueDelay + scatter[index%len(scatter)]*millisecond})
+		}
+		if (model.capacity > 0) != expectsCapacity {
+			t.Errorf("queueDelay %v: capacity %v, expected one: %t", queueDelay, model.capacity, expectsCapacity)
+		}
+	}
+}
+
+func TestShaperBurstsBetweenIdlePeriodsDoNotRaiseTheCapacity(t *testing.T) {
+	model := queueModel{capacity: 5 * megabit}
+	early, idle := sample{SendRecord: SendRecord{departure: minTargetDelay}}, sample{}
+	for range 10 {
+		for _, measured := range []sample{early, early, idle, idle} {
+			if growth := model.updateGrowth(measured, measured, minPeriodDuration); growth != 1 {
+				t.Fatalf("growth = %v, expected 1", growth)
+			}
+		}
+	}
+}
