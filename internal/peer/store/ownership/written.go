@@ -177,9 +177,12 @@ func AddWrittenFiles(l layout.Location, entries ...WrittenFile) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	member, err := readMember(l)
-	if err != nil {
-		return err
+	member := l.Member // A store calls this for each group of files, and loading the identity verifies signatures.
+	if member == 0 {
+		var err error
+		if member, err = readMember(l); err != nil {
+			return err
+		}
 	}
 	for index := range entries {
 		entries[index].Member = cmp.Or(entries[index].Member, member)
