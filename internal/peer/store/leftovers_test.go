@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"pollen/internal/peer/store/layout"
@@ -103,6 +104,22 @@ func TestLeftoverIsDeletedIfItsMarkerNamesAnEarlierMountPoint(t *testing.T) {
 	m.settings.FileSystem = disk.OS{}
 	m.reopenStore()
 	_, err := os.Lstat(remounted.GetOutputPath(filmPath))
+	expectError(t, err, fs.ErrNotExist)
+}
+
+func TestLeftoverOutlastsAFailedReadOfItsMarker(t *testing.T) {
+	m, former := newMemberWithLeftovers(t)
+	root := layout.Location{StateDirectory: m.settings.StateDirectory, OutputDirectory: m.settings.OutputDirectory}
+	root.FS = disktest.Intercept(disk.OS{}, func(call disktest.Call) error {
+		if strings.HasPrefix(call.Path, former) && call.Operation != disktest.OperationStat {
+			return syscall.EIO // The drive is unplugged, and the kernel still has its names in a cache.
+		}
+		return nil
+	})
+	output.RemoveLeftovers(root)
+	root.FS = disk.OS{}
+	output.RemoveLeftovers(root)
+	_, err := os.Lstat(filepath.Join(former, filmPath))
 	expectError(t, err, fs.ErrNotExist)
 }
 

@@ -36,15 +36,21 @@ func (l Location) NewMarker() Marker {
 	return Marker{markerFormat, l.StateDirectory, l.OutputDirectory}
 }
 
-// ReadMarker returns the zero value if the file is absent, empty or damaged.
+// ReadMarker returns the zero value if the file is absent, unreadable, empty or damaged.
 func (l Location) ReadMarker() Marker {
-	contents, _ := disk.ReadFile(l, l.GetReservedPath(MarkerFileName), maxMarkerSize)
+	marker, _ := l.LoadMarker()
+	return marker
+}
+
+// LoadMarker is ReadMarker with the error of a failed read.
+func (l Location) LoadMarker() (Marker, error) {
+	contents, readErr := disk.ReadFile(l, l.GetReservedPath(MarkerFileName), maxMarkerSize)
 	var format int
 	fields := strings.Split(string(contents), "\x00")
 	if _, err := fmt.Sscanf(fields[0], markerLine, &format); err != nil || len(fields) != 3 {
-		return Marker{}
+		return Marker{}, readErr
 	}
-	return Marker{format, fields[1], fields[2]}
+	return Marker{format, fields[1], fields[2]}, readErr
 }
 
 // OverwriteMarker durably writes NewMarker into the existing marker file.

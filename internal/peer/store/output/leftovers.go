@@ -53,8 +53,11 @@ func RemoveLeftovers(l layout.Location) (paths []string, delaysExit bool) {
 		if output.IsCleared || !previous.HasOutputMarker() || FindOtherState(previous) != "" {
 			continue
 		}
-		writtenIn := previous.ReadMarker().OutputDirectory
-		isCopy := writtenIn != output.MarkerPath && writtenIn != output.Directory
+		marker, err := previous.LoadMarker()
+		if err != nil { // Its drive is failing, which does not show that the directory is another one.
+			continue
+		}
+		isCopy := marker.OutputDirectory != output.MarkerPath && marker.OutputDirectory != output.Directory
 		isReused := isCopy || l.IsOutputDirectory(output.Directory)
 		if !isReused {
 			remaining, err := deleteLeftovers(previous)
