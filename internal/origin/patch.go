@@ -3,6 +3,7 @@ package origin
 import (
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pollen/internal/origin/budget"
@@ -20,6 +21,10 @@ const (
 	// That schedule gives each patch its size, patchConnectionBytes for two handshakes, and payloadShare of the rate.
 	patchConnectionBytes = 4 << 10
 	payloadShare         = 0.9
+	// Pieces and live chunks make patches fall behind it. A member that then returns to maxWaitingPatchCount
+	// others on their connections gets a later turn, up to maxTurnCount in all.
+	maxWaitingPatchCount = 1024
+	maxTurnCount         = 3
 )
 
 // PatchServer answers members' requests for patches, and holds those to the current version of each pack.
@@ -31,6 +36,9 @@ type PatchServer struct {
 	ComputeRate func(*catalog.Catalog) int64
 	Logger      *slog.Logger
 
+	// waitingCount is the number of large patches that are being sent.
+	waitingCount atomic.Int64
+
 	mutex    sync.Mutex
 	versions map[wire.ContentID]*versionPatches
 }
@@ -38,7 +46,7 @@ type PatchServer struct {
 type versionPatches struct {
 	byBaseVersion map[uint64]func() []byte
 	sentCounts    map[identity.MemberID]int
-	isScheduled   map[identity.MemberID]bool
+	turnCounts    map[identity.MemberID]int
 	// scheduleEnd is when all scheduled patches will have been sent at scheduleRate, in bytes per second.
 	scheduleEnd  time.Time
 	scheduleRate float64
@@ -57,20 +65,26 @@ func (c *PatchServer) ServeRequest(conn *transport.Conn, request *wire.PatchRequ
 	}
 	if len(answer.Data) >= transport.MinLargeWriteBytes { // A smaller one costs about as much as its handshake, and must not wait for those of all members.
 		budget.SetPriority(conn.NetConn(), budget.Patch)
+		c.waitingCount.Add(1)
+		defer c.waitingCount.Add(-1)
 	}
 	return conn.Send(answer)
 }
 
 // schedulePatch returns the answer with data, or with the time at which to ask again.
-// It delays a member at most once for each version.
 func (c *PatchServer) schedulePatch(patches *versionPatches, member identity.MemberID, request *wire.PatchRequest, data []byte, bytesPerSecond int64) *wire.Patch {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(data) >= transport.MinLargeWriteBytes && !patches.isScheduled[member] {
+	turnCount, waitingCount := patches.turnCounts[member], c.waitingCount.Load()
+	isBehind := waitingCount >= maxWaitingPatchCount
+	if len(data) >= transport.MinLargeWriteBytes && (turnCount == 0 || isBehind && request.AcceptsDelay && turnCount < maxTurnCount) {
 		now, rate := time.Now(), payloadShare*float64(max(bytesPerSecond, 1))
 		queuedBytes := max(patches.scheduleEnd.Sub(now), 0).Seconds() * patches.scheduleRate
+		if isBehind {
+			queuedBytes = max(queuedBytes, float64(waitingCount)*float64(len(data)))
+		}
 		computeDuration := func(byteCount float64) time.Duration { return time.Duration(byteCount / rate * float64(time.Second)) }
-		patches.isScheduled[member] = true
+		patches.turnCounts[member]++
 		patches.scheduleEnd, patches.scheduleRate = now.Add(computeDuration(queuedBytes+float64(len(data)+patchConnectionBytes))), rate
 		if delay := computeDuration(queuedBytes); request.AcceptsDelay && delay > maxPatchQueueTime {
 			patches.sentCounts[member]--
@@ -86,7 +100,7 @@ func (c *PatchServer) findBuilder(pack catalog.Pack, member identity.MemberID, r
 	defer c.mutex.Unlock()
 	if c.versions[request.Content] == nil {
 		versions := map[wire.ContentID]*versionPatches{request.Content: {
-			byBaseVersion: map[uint64]func() []byte{}, sentCounts: map[identity.MemberID]int{}, isScheduled: map[identity.MemberID]bool{},
+			byBaseVersion: map[uint64]func() []byte{}, sentCounts: map[identity.MemberID]int{}, turnCounts: map[identity.MemberID]int{},
 		}}
 		for content, patches := range c.versions {
 			if _, isCurrent := c.Directory.Catalog().FindContent(uint64(content)); isCurrent {

@@ -13,7 +13,7 @@ func TestMembersAreToldWhenTheirPatchIsDue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const memberCount, bytesPerSecond = 120_000, 20_000_000
 		server, data, request := &PatchServer{}, make([]byte, 90_000), &wire.PatchRequest{AcceptsDelay: true}
-		patches := &versionPatches{sentCounts: map[identity.MemberID]int{}, isScheduled: map[identity.MemberID]bool{}}
+		patches := &versionPatches{sentCounts: map[identity.MemberID]int{}, turnCounts: map[identity.MemberID]int{}}
 		var connectedCount int
 		var lastDelay time.Duration
 		for member := range identity.MemberID(memberCount) {
@@ -34,5 +34,28 @@ func TestMembersAreToldWhenTheirPatchIsDue(t *testing.T) {
 				t.Errorf("%s: actual delay of %v, expected the patch", name, answer.RetryAfter)
 			}
 		}
+	})
+}
+
+func TestMemberGetsALaterTurnWhilePatchesAreBehindTheirSchedule(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		server, data := &PatchServer{}, make([]byte, 88_000)
+		patches := &versionPatches{sentCounts: map[identity.MemberID]int{}, turnCounts: map[identity.MemberID]int{}}
+		expectAnswer := func(situation string, waitingCount int64, acceptsDelay, expectsDelay bool) {
+			server.waitingCount.Store(waitingCount)
+			answer := server.schedulePatch(patches, 1, &wire.PatchRequest{AcceptsDelay: acceptsDelay}, data, 2e6)
+			if isDelayed := answer.RetryAfter > 0; isDelayed != expectsDelay || isDelayed == (len(answer.Data) > 0) {
+				t.Errorf("%s: RetryAfter is %v with %d bytes, expected a delay: %v", situation, answer.RetryAfter, len(answer.Data), expectsDelay)
+			}
+			time.Sleep(answer.RetryAfter)
+		}
+		expectAnswer("first turn", 0, true, false)
+		expectAnswer("on schedule", maxWaitingPatchCount-1, true, false)
+		expectAnswer("a member of an earlier release", maxWaitingPatchCount, false, false)
+		for range maxTurnCount - 1 {
+			expectAnswer("behind the schedule", maxWaitingPatchCount, true, true)
+		}
+		expectAnswer("after the last turn", maxWaitingPatchCount, true, false)
 	})
 }

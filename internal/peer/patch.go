@@ -12,6 +12,9 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
+// A member that has been registered for minOnlineTime did not get the correction with its registration.
+const minOnlineTime = 5 * time.Second
+
 // outagePatchBackoff separates the checks of startOutagePatch.
 var outagePatchBackoff = wait.Backoff{Initial: time.Second, Maximum: time.Minute, Jitter: 0.5}
 
@@ -29,7 +32,8 @@ func (m *memberPack) applyPatch(ctx context.Context, header *manifest.Header, ta
 			return request
 		}
 		stopPurging := wait.StartTask(ctx, target.PurgeBeforePatch) // The member's turn can be minutes away.
-		patch = m.peer.newPatchClient().FetchPatch(ctx, request)
+		registrationTime := m.peer.discovery.GetRegistrationTime()
+		patch = m.peer.newPatchClient().FetchPatch(ctx, request, !registrationTime.IsZero() && time.Since(registrationTime) > minOnlineTime)
 		stopPurging()
 	}
 	if patch == nil {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
@@ -23,11 +24,17 @@ const (
 	minPatchTimeout = 5 * time.Second
 	// A server may name a time up to maxPatchDelayFactor times that far ahead, which covers an outage of one of two origins.
 	maxPatchDelayFactor = 3
+	// It names another if the patches have fallen behind their schedule. After maxPatchDelayCount, the member waits on its connection.
+	maxPatchDelayCount = 3
 	// patchRoundCount bounds its requests to each origin, which may get the catalog after it.
 	patchRoundCount = 5
 	// The range of the pause between two rounds grows by patchPauseFactor, up to their share of the timeout.
 	firstPatchPause  = 2 * time.Second
 	patchPauseFactor = 5
+	// Members that get a correction together spread their first requests, of about firstRequestBytes of egress each, so that these take
+	// firstRequestShare of the budget. The kernel answers every dial at once, and those bytes would delay the coordinators' answers.
+	firstRequestBytes = 4 << 10
+	firstRequestShare = 0.8
 )
 
 // patchRepeatBackoff separates the repetitions of an unanswered request, which the server ignores. The answer may be
@@ -55,28 +62,42 @@ type PatchClient struct {
 	Logger     *slog.Logger
 }
 
-// FetchPatch returns an origin's answer to request, or nil if none has a patch.
-func (c *PatchClient) FetchPatch(ctx context.Context, request *wire.PatchRequest) []byte {
+// FetchPatch returns an origin's answer to request, or nil if none has a patch. wasOnline means that
+// the member was registered when the correction arrived, so that every other online member asks now too.
+func (c *PatchClient) FetchPatch(ctx context.Context, request *wire.PatchRequest, wasOnline bool) []byte {
+	if spread := computeRequestSpread(c.GetCatalog(), request.Content); wasOnline && spread > minPatchTimeout {
+		c.waitForTurn(ctx, request.Content, c.GetCatalog(), c.Host.RandomDuration(spread))
+	}
 	patch, _ := c.fetchWithDelay(ctx, *request, manifest.MaxPatchSize, c.askOrigins)
 	return patch
 }
 
-// fetchWithDelay calls ask with the timeout for a patch of patchSize bytes, and again after the delay that its answer states. ask returns nil without an answer.
+// fetchWithDelay calls ask with the timeout for a patch of patchSize bytes, and again after each delay that its answer states. ask returns nil without an answer.
 func (c *PatchClient) fetchWithDelay(ctx context.Context, request wire.PatchRequest, patchSize int, ask func(context.Context, *wire.PatchRequest, time.Duration) *wire.Patch) (patch []byte, hasAnswer bool) {
-	current, first := c.GetCatalog(), request
-	first.AcceptsDelay = true
-	answer := ask(ctx, &first, computePatchTimeout(current, patchSize))
-	if answer != nil && answer.RetryAfter > 0 && answer.RetryAfter <= maxPatchDelayFactor*computePatchTimeout(current, patchSize) {
-		// The delay passes faster while the budget is higher than it was, and ends with the next correction.
-		for remaining := answer.RetryAfter; remaining > 0 && c.isCurrentContent(request.Content) && wait.Sleep(ctx, min(remaining, time.Second)); {
-			remaining -= time.Duration(float64(time.Second) * max(float64(c.GetCatalog().Budget)/float64(max(current.Budget, 1)), 1))
+	for delayCount := 0; ; delayCount++ {
+		current := c.GetCatalog()
+		request.AcceptsDelay = delayCount < maxPatchDelayCount
+		answer := ask(ctx, &request, computePatchTimeout(current, patchSize))
+		if answer == nil {
+			return nil, false
 		}
-		answer = ask(ctx, &request, computePatchTimeout(c.GetCatalog(), patchSize))
+		if !request.AcceptsDelay || answer.RetryAfter <= 0 || answer.RetryAfter > maxPatchDelayFactor*computePatchTimeout(current, patchSize) {
+			return answer.Data, true
+		}
+		c.waitForTurn(ctx, request.Content, current, answer.RetryAfter)
 	}
-	if answer == nil {
-		return nil, false
+}
+
+// waitForTurn lets delay pass, faster while the budget is higher than that of former. The next correction of content ends the wait.
+func (c *PatchClient) waitForTurn(ctx context.Context, content wire.ContentID, former *catalog.Catalog, delay time.Duration) {
+	for delay > 0 && c.isCurrentContent(content) && wait.Sleep(ctx, min(delay, time.Second)) {
+		delay -= time.Duration(float64(time.Second) * max(float64(c.GetCatalog().Budget)/float64(max(former.Budget, 1)), 1))
 	}
-	return answer.Data, true
+}
+
+func computeRequestSpread(current *catalog.Catalog, content wire.ContentID) time.Duration {
+	pack, _ := current.FindContent(uint64(content))
+	return catalogsync.ComputePause(current, current.CountAudience(pack)*firstRequestBytes, firstRequestShare)
 }
 
 func (c *PatchClient) askOrigins(ctx context.Context, request *wire.PatchRequest, timeout time.Duration) *wire.Patch {

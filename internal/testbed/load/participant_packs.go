@@ -69,7 +69,7 @@ func (p *participant) fetchPatch(ctx context.Context, pack *packState, request *
 			return &messageConn{Conn: conn}, err
 		},
 	}
-	if patch := client.FetchPatch(ctx, request); len(patch) > 0 {
+	if patch := client.FetchPatch(ctx, request, true); len(patch) > 0 {
 		p.recordEvent("patch")
 	} else if ctx.Err() == nil {
 		p.recordEvent("no-patch")
