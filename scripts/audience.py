@@ -163,6 +163,11 @@ def run_restart_first(audience: Audience) -> Figures:
     return restart_servers(audience, ["server-0"], is_kill=False)
 
 
+def run_kill_first(audience: Audience) -> Figures:
+    """Kills and starts only the first server."""
+    return restart_servers(audience, ["server-0"], is_kill=True)
+
+
 def run_kill_second(audience: Audience) -> Figures:
     """Kills and starts only the second server."""
     return restart_servers(audience, ["server-1"], is_kill=True)

@@ -39,3 +39,19 @@ func TestLinkBetweenServersOutlastsAShortStallUnlessItBlocksOthers(t *testing.T)
 		})
 	}
 }
+
+func TestReserveRateCoversAResetOfEveryConnection(t *testing.T) {
+	t.Parallel()
+	const rate, windowSeconds = 1e6, 10
+	for connCount, isReserved := range map[int]bool{100: false, 4000: true} {
+		limiter := NewLimiter(rate, nil)
+		for range connCount {
+			limiter.WrapTCP(&modelSocket{kernel: &modelKernel{}})
+		}
+		reserveRate := limiter.ComputeConnectionReserveRate(rate, 1)
+		fullestBytes := (refillShare*(rate-reserveRate)+burstShare*rate)*windowSeconds + float64(connCount*ipv6HeaderBytes)
+		if fullestBytes > rate*windowSeconds || (reserveRate > 0) != isReserved {
+			t.Errorf("%d connections: a reserve of %.0f B/s leaves a window of %.0f bytes, expected at most %.0f", connCount, reserveRate, fullestBytes, rate*windowSeconds)
+		}
+	}
+}

@@ -67,6 +67,15 @@ func (l *Limiter) computeConnectionReserveLocked() int {
 	return int(min(l.closingBytes/closeSegmentCount, l.computeWindowPartLocked(maxConnectionReserveShare)))
 }
 
+// ComputeConnectionReserveRate returns the bytes per second that a process without packs must leave unspent, so that one segment on each of
+// its connections fits every window of budgetRate, that of all servers. The headroom of that window is divided among processCount such processes.
+func (l *Limiter) ComputeConnectionReserveRate(budgetRate float64, processCount int) float64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	reserveRate := float64(l.closingBytes/closeSegmentCount) / l.history.window.Seconds()
+	return max(min(reserveRate, maxConnectionReserveShare*budgetRate)-(admissionShare-refillShare-burstShare)*budgetRate/float64(max(processCount, 1)), 0)
+}
+
 // computeWindowPartLocked returns share of the bytes that one window allows.
 func (l *Limiter) computeWindowPartLocked(share float64) int64 {
 	return int64(share * float64(l.portion.Rate) * l.history.window.Seconds())

@@ -252,6 +252,7 @@ func (l *link) computeRequestedShareLocked(usage budget.Usage) share {
 		return lowest
 	}
 	demand := l.demand.estimateDemand(time.Now(), usage, l.divider.config.Limiter.Portion().Rate)
+	demand += l.divider.config.Limiter.ComputeConnectionReserveRate(float64(l.divider.budget), len(l.divider.catalog.Coordinators))
 	lowest = max(lowest, l.updateSurgeLocked(usage))
 	var linkedRate int64
 	for _, remote := range l.divider.origins {
