@@ -124,7 +124,8 @@ func testRunInjectsFaultsAndKeepsRecords(t *testing.T) {
 }
 
 func testMembersPlayAFilm(t *testing.T) {
-	output := runLab(t, "run", smallScenario, "--json", "--set", "pack.films=1", "--set", `viewing={share=0.5, bitrate="8Mbit/s", seeks=1, index_size="10kB"}`)
+	// A member exits once it is complete, so its seek must follow the start before the download can end.
+	output := runLab(t, "run", smallScenario, "--json", "--set", "pack.films=1", "--set", `viewing={share=0.5, bitrate="8Mbit/s", seeks=1, segment="100ms", index_size="10kB"}`)
 	assertCompleteRun(t, output, "film_viewers", "film_bytes", "film_start_seconds_p90", "film_seek_seconds_p90")
 }
 

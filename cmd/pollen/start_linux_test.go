@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"syscall"
 	"testing"
 	"time"
 
@@ -71,13 +72,20 @@ func TestMemberPage(t *testing.T) {
 	browser.Click("#start")
 	browser.WaitUntil(`document.querySelector("#bar")?.value > 0.3`)
 	browser.WaitForText("#outlook", "On time")
+	browser.WaitForText("#library", "Low Tide") // Nothing is on the drive before the file table has arrived.
+	signalSources := func(signal os.Signal) {
+		requireNoError(t, swarm.Server.SendSignal(signal))
+		for _, partner := range swarm.Members[1:] {
+			requireNoError(t, partner.Process.SendSignal(signal))
+		}
+	}
+	signalSources(syscall.SIGSTOP) // The download must outlast the steps up to its pause, also with a slow browser.
 	browser.CheckLayouts("member-progress")
 	if !autostart.IsEnabled() {
 		t.Error("start at login was selected but is not enabled")
 	}
 
 	t.Log("an unplugged drive pauses the download until it is back")
-	browser.WaitForText("#library", "Low Tide") // Nothing is on the drive before the file table has arrived.
 	requireNoError(t, os.Rename(drive, drive+".unplugged"))
 	browser.WaitForText("#state", "paused")
 	browser.CheckLayouts("member-unplugged")
@@ -87,6 +95,7 @@ func TestMemberPage(t *testing.T) {
 	t.Log("a second start finds the first; quit ends it")
 	browser.Click("#pause")
 	browser.WaitForText("#state", "paused")
+	signalSources(syscall.SIGCONT)
 	browser.Click("#port-search")
 	browser.Click("#donation")
 	browser.TypeText("#hours", "invalid")
