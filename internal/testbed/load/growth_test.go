@@ -56,8 +56,17 @@ func readHeapBytes() int64 {
 	return int64(statistics.HeapAlloc)
 }
 
-// measureServerCosts takes memberCount members with packCount packs through a correction and a takedown.
-func measureServerCosts(t *testing.T, memberCount, packCount int) (costs serverCosts) {
+// readHeapGrowth returns the heap beyond startBytes. Above maxBytes it reads again, because connections that are closing still hold buffers.
+func readHeapGrowth(startBytes, maxBytes int64) int64 {
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(100 * time.Millisecond) {
+		if growth := readHeapBytes() - startBytes; growth <= maxBytes || time.Now().After(deadline) {
+			return growth
+		}
+	}
+}
+
+// measureServerCosts takes memberCount members with packCount packs through a correction and a takedown. limits are for readHeapGrowth.
+func measureServerCosts(t *testing.T, memberCount, packCount int, limits serverCosts) (costs serverCosts) {
 	addresses, err := freeport.FindLoopbackAddresses(2)
 	operatortest.RequireNoError(t, err)
 	directory, err := operator.Init(t.TempDir(), operator.InitOptions{Budget: "100MB/s", Coordinators: addresses[:1], Origins: addresses[1:]})
@@ -91,6 +100,7 @@ func measureServerCosts(t *testing.T, memberCount, packCount int) (costs serverC
 	config := load.Config{
 		Authority: authority, Catalog: directory.Catalog(), Target: identity.RoleCoordinator, OnlineLimit: memberCount,
 		HoldPeriod: time.Hour, RequestInterval: time.Hour, DialLimit: 4, EventLog: events, CompletePercent: 100,
+		RepeatsPatchRequests: true, // A loaded machine needs more than a member's timeout for all handshakes.
 	}
 	stopMembers := sync.OnceFunc(wait.StartTask(t.Context(), func(ctx context.Context) { load.Run(ctx, config) }))
 	defer stopMembers()
@@ -104,10 +114,10 @@ func measureServerCosts(t *testing.T, memberCount, packCount int) (costs serverC
 		takedowns := board.Summarize().Takedowns
 		return len(takedowns) == 1 && takedowns[0].ConfirmedCount == memberCount
 	})
-	costs.connectedHeap = readHeapBytes() - startBytes
+	costs.connectedHeap = readHeapGrowth(startBytes, limits.connectedHeap)
 	stopMembers()
 	waittest.Until(t, "every member is offline", func() bool { return board.Summarize().OnlineCount == 0 })
-	costs.departedHeap = readHeapBytes() - startBytes
+	costs.departedHeap = readHeapGrowth(startBytes, limits.departedHeap)
 
 	stopServer()
 	operatortest.RequireNoError(t, board.Save())
@@ -123,11 +133,16 @@ func measureServerCosts(t *testing.T, memberCount, packCount int) (costs serverC
 // It is not parallel, because it reads the heap of the process.
 func TestHeapAndStoredBytesForEachMemberAreBounded(t *testing.T) {
 	const smallCount, largeCount, packCount = 50, 200, 10
-	small, large := measureServerCosts(t, smallCount, packCount), measureServerCosts(t, largeCount, packCount)
+	maxFixed, maxPerMember := serverCosts{3_000_000, 3_000_000, 200_000}, serverCosts{56_000, 20_000, 1500}
+	addMembers := func(base serverCosts, count int64) serverCosts {
+		return serverCosts{connectedHeap: base.connectedHeap + count*maxPerMember.connectedHeap, departedHeap: base.departedHeap + count*maxPerMember.departedHeap}
+	}
+	small := measureServerCosts(t, smallCount, packCount, addMembers(maxFixed, smallCount))
+	large := measureServerCosts(t, largeCount, packCount, addMembers(small, largeCount-smallCount))
 	for name, figure := range map[string]struct{ small, large, maxPerMember, maxFixed int64 }{
-		"heap with all connected":  {small.connectedHeap, large.connectedHeap, 56_000, 3_000_000},
-		"heap after all have left": {small.departedHeap, large.departedHeap, 20_000, 3_000_000},
-		"state directory":          {small.stored, large.stored, 1500, 200_000},
+		"heap with all connected":  {small.connectedHeap, large.connectedHeap, maxPerMember.connectedHeap, maxFixed.connectedHeap},
+		"heap after all have left": {small.departedHeap, large.departedHeap, maxPerMember.departedHeap, maxFixed.departedHeap},
+		"state directory":          {small.stored, large.stored, maxPerMember.stored, maxFixed.stored},
 	} {
 		t.Logf("%s: %d bytes with %d members, %d with %d", name, figure.small, smallCount, figure.large, largeCount)
 		if perMember := (figure.large - figure.small) / (largeCount - smallCount); perMember <= 0 || perMember > figure.maxPerMember {

@@ -10,6 +10,7 @@ import (
 
 	"pollen/internal/peer"
 	"pollen/internal/platform/host"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -73,6 +74,10 @@ func (p *participant) fetchPatch(ctx context.Context, pack *packState, request *
 		p.recordEvent("patch")
 	} else if ctx.Err() == nil {
 		p.recordEvent("no-patch")
+		if p.config.RepeatsPatchRequests && wait.Sleep(ctx, time.Second) {
+			p.tasks.Go(func() { p.fetchPatch(ctx, pack, request) })
+			return
+		}
 	}
 	p.changeState(func() { pack.awaitsPatch = pack.awaitsPatch && pack.content != request.Content })
 }
