@@ -18,7 +18,7 @@ Padding is traded like data. The figures are calculated for 48 GB in 6,000 files
 | Align those at every piece size | 1.51% | 6.28% | Small files, whole |
 | **Align every file, if that adds at most 1/64 or 16 pieces** | 1.73% | 7.72% | Nothing in this pack |
 | Align every file always | 1.73% | 7.72% | Nothing; but 1,000 files of 100 bytes take 160 times their size |
-| Do not send the padding | 0 | 0 | Nothing; but pieces of unequal size break "one piece for one". Not built |
+| Do not send the padding | 0 | 0 | Nothing; but pieces of unequal size break "one piece for one". [Built later](omitted-padding.md), with a limited debt |
 | Erase the file's part of a shared piece | 0 | 0 | Nothing; but nobody can then verify or supply the neighbour |
 
 The guess was that small files would be the expensive part. They add 0.22 points, because most of them already follow or precede a large one.

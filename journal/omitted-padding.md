@@ -36,6 +36,36 @@ Three simpler versions were dropped on paper:
 - **Counting whatever the partner lets this side omit.** It could name real data, disconnect, and get the whole piece in the repetition. Only what the own table shows as padding counts.
 - **Empty blocks, as in a delta transfer.** They would earn credit one by one, and the partner could withhold the last. The transfer ends with its data instead, and the debt is recorded with the receipt.
 
+## Measured
+
+Real processes. 8e918c83 ran with and without this change alone, at the same time on two cores each, which they exchanged for each seed. Other programs loaded the rest of the machine.
+The last two rows have 16 members at 10 Mbit/s, 30 ms apart, and 100 MB in 100 files. With 32 KiB a file has as many pieces as the festival's. Each cell has the seeds 1 to 3.
+
+| Scenario | Build | Packs received | Stretch p50 | Stretch p90 | Origin copies | Whole files at half |
+|---|---|---|---|---|---|---|
+| `lab-200`, 30 members, 10 MB/s | Before | 1.021, 1.030, 1.022 | 1.110, 1.137, 1.184 | 1.29, 1.61, 1.84 | 1.39, 1.33, 1.20 | 75, 75, 72% |
+| | Now | **1.004, 1.007, 1.006** | 1.095, 1.102, 1.160 | 1.43, 1.54, 1.67 | 1.48, 1.24, 1.32 | 75, 72, 71% |
+| Pieces of 32 KiB | Before | 1.018, 1.017, 1.018 | 1.070, 1.078, 1.088 | 1.10, 1.11, 1.13 | 1.11, 1.09, 1.10 | 56, 40, 72% |
+| | Now | **1.005, 1.004, 1.005** | 1.059, 1.059, 1.129 | 1.09, 1.08, 1.18 | 1.08, 1.09, 1.08 | 22, 51, 74% |
+| Pieces of 128 KiB | Before | 1.027, 1.029, 1.039 | 1.071, 1.083, 1.082 | 1.08, 1.10, 1.11 | 1.09, 1.10, 1.10 | 18, 40, 56% |
+| | Now | **1.009, 1.007, 1.011** | 1.057, 1.051, 1.056 | 1.07, 1.06, 1.08 | 1.06, 1.07, 1.07 | 35, 37, 61% |
+
+The median member was faster in eight of nine pairs; the ninth is unexplained. The first seed of `lab-200` preceded the origin's part of the change.
+The packs received include the file table, 0.1% with 32 KiB, and count an origin's pieces with their padding, another 0.1% there.
+
+**The target of 1.003 is missed in these runs.** Their pairs make 50 to 200 swaps, and a debt must first be earned. In the simulated `households` a member has 114 to 132 partners, so a pair makes about 1,500 swaps, for which the calculation gives 1.002.
+Going lower takes a larger debt, which is what a modified member would gain.
+
+The simulator has no padding, so the pack was enlarged instead. Complete members, seed 23, one run each:
+
+| Simulated | Without padding | All of it: 1.7%, or 7.7% | What remains: 0.3%, or an assumed 2.1% |
+|---|---|---|---|
+| `households`, `--scale 16` | 86.88% | 86.59% | 86.83% |
+| `households`, `--scale 32` | 86.13% | 85.73% | 86.03% |
+| `households-uneven`, `--scale 32` | 93.07% | 92.48% | 92.77% |
+
+Members of 0.5.0 and of this build, drawn anew at each restart, completed `check-crashes` with 30 files together without a violation. So did 120 histories of packs, uneven swaps, remuxes and embargoes in which every pack had padding.
+
 ## What went wrong
 
 `check-crashes` with 30 files reported nine violations of the audit's exposure rule, by 1 to 3 kB. A member had received a short transfer and crashed before recording it. The repetition was whole, and earned credit for
@@ -47,3 +77,4 @@ The audit is unchanged. The simulated histories had passed: three of four have n
 - A modified member can end 4 pieces' worth of bytes ahead of a partner instead of 2, from 32 swaps on. Its share cannot exceed the former ninth, but it needs half as many partners for that.
 - A debt takes up to half of the earned credit. After a write-off, a pair of under 64 swaps is therefore exhausted somewhat more easily.
 - The layout is unchanged, so corrections, takedowns, editions, embargoes and stored packs are too. The picker does not know of padding.
+- Uneven swaps themselves omit nothing, and `pollen forecast` still counts a published pack with all its padding, so it is that much too cautious.

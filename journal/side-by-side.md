@@ -25,4 +25,4 @@ During seed 951 other programs kept the cores 95 to 98% busy for 90 s, and both 
 On free cores the median member of 0.5.0 is 0.5 to 1.7% slower, and p90 differs in both directions. Two seeds cannot resolve a few percent of p90.
 
 The likely cost is the [padding between files](file-alignment.md), which is traded like data. Leaving a piece's padding off the wire would return it: 1.7% of the festival's pack, and 7.7% with the large pieces of uneven swaps.
-It was not built. A modified member could then offer only pieces that are mostly padding, and get the pack for a small part of the upload.
+It was not built. A modified member could then offer only pieces that are mostly padding, and get the pack for a small part of the upload. [A limited debt](omitted-padding.md) later prevented that.
