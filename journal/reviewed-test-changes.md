@@ -86,3 +86,27 @@ The other two verdicts rest on reading. The table of weaker changes says where a
 
 - Seed 3 of `TestVerdictIsExactWithoutFaults` failed in 4 of 17 runs, [because of the product](bugs/revoked-member-waits-for-a-receipt.md). That is fixed.
 - Of its seeds 13 to 90, which CI does not run, 28 failed in 1 of 7 runs, for a reason that the old check also rejects: a replaced member that had the pack was unknown. That fits the limit of a completion between two invitations, but the failing run had no log.
+
+## The work on speed
+
+A model that wrote none of the changes read every changed or removed line of a test or check since 8e918c83. The verdicts rest on reading, unless they name runs.
+
+| Old | New | Why | Verdict |
+|---|---|---|---|
+| `TestEveryMemberGetsTheLargestPatchWithoutTrading`: no block after the correction | None, except of any swap agreed before it | A pair whose session has stalled settles later. The old check failed 2 of 75 simulated runs, whose traces show that, and 1 of 60 on 8e918c83, which also had stalls | Weaker. It also excused the repetition of a finished transfer, and any content under that swap's number. Only a transfer that was open at the correction is excused now, with its content and piece |
+| `TestRun/viewing` plays on to a seek in the middle of the film | It plays 100 ms before and after the seek | Its member could finish and exit before the seek | Weaker. The player compares each byte with the source, and now read about 200 kB. `TestRun/whole_film` has the former workload without the seek |
+| `TestMemberPage` unplugs a drive while pieces arrive | Its sources are stopped meanwhile | The download could end before that step | The same assertions on the page, with less load on the store, and left so. `TestDriveThatFailsAtAnyCallLosesNoPiece` and the storage histories fail a drive during writes |
+| 120,000 and 190,000 members do not barter | They do, and 40,000 do not | [The rule changed](entry-swaps.md) | As strict. Rows for 45,000 and 46,000 now fix the threshold |
+| A faster partner of a job under 30 s gets no extra slot | It gets exactly `PartnerTarget` | That condition was removed | As strict |
+| Two cases of a volume's sync | The same with dirty bytes, and two more | A new input | As strict |
+| Nine tests of device records on real sockets and time | On the simulated network and clock, with the same assertions | Their waits depended on the load of the machine | As strict. Other tests of those records keep real sockets |
+| ffmpeg's log has no `404` | No `404 Not Found` | An address can contain the number | As strict |
+| A browser test encodes each segment when it is due | All 18 beforehand | Encoding was slower than real time | As strict |
+| Two tests of amendments; a test of an origin's restart | They wait for the base catalog; the polls start first | An order was left to chance | As strict. The second now forces the harder order |
+| Fixtures, report fields, the unmount of exFAT, the pacer's link model and the file of `no_block_verification` | The present ones. The model's new options are off in the former cases | The code changed | Mechanical |
+| The simulator, the load generator and the lab's merging | They follow the product's policies and the new placement of servers | No limit or verdict of theirs changed | Mechanical |
+
+`TestHeapAndStoredBytesForEachMemberAreBounded` replaces no test. Its limits are those of its first form, but it now waits up to 30 s for the heap to meet them, so it bounds what stays and no peak.
+
+The stall behind the first row is that of an honest member with 40 kB/s, against a timeout of 3 s. One trace also showed a lead: a `Confirm` does not wake the engine, so a complete member
+that had withdrawn a request sent its owed piece only at its next poll. That interval equals the stall timeout, and its partner ended the session again.

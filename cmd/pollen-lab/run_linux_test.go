@@ -23,7 +23,7 @@ func TestRun(t *testing.T) {
 	namespacetest.BuildPrograms(t)
 	for name, test := range map[string]func(*testing.T){
 		"faults": testRunInjectsFaultsAndKeepsRecords, "interrupt": testInterruptLeavesNothingBehind, "resume": testKilledMachineResumes,
-		"viewing": testMembersPlayAFilm,
+		"viewing": testMembersPlayAFilm, "whole film": testMembersPlayAFilmFromItsStart,
 	} {
 		t.Run(name, func(t *testing.T) {
 			if namespacetest.Enter(t) {
@@ -127,6 +127,12 @@ func testMembersPlayAFilm(t *testing.T) {
 	// A member exits once it is complete, so its seek must follow the start before the download can end.
 	output := runLab(t, "run", smallScenario, "--json", "--set", "pack.films=1", "--set", `viewing={share=0.5, bitrate="8Mbit/s", seeks=1, segment="100ms", index_size="10kB"}`)
 	assertCompleteRun(t, output, "film_viewers", "film_bytes", "film_start_seconds_p90", "film_seek_seconds_p90")
+}
+
+// The player compares every byte that it reads with the source, for as long as its member runs.
+func testMembersPlayAFilmFromItsStart(t *testing.T) {
+	output := runLab(t, "run", smallScenario, "--json", "--set", "pack.films=1", "--set", `viewing={share=0.5, bitrate="8Mbit/s", index_size="10kB"}`)
+	assertCompleteRun(t, output, "film_viewers", "film_bytes", "film_start_seconds_p90")
 }
 
 func testInterruptLeavesNothingBehind(t *testing.T) {

@@ -11,6 +11,7 @@ func TestOnlyALongAdmissionKeepsLargePiecesAndBarters(t *testing.T) {
 		expectedUse    bool
 	}{
 		{48e9, 40_000, false, 256 << 10, false}, {48e9, 120_000, false, 256 << 10, true}, {48e9, 190_000, false, 256 << 10, true},
+		{48e9, 45_000, false, 256 << 10, false}, {48e9, 46_000, false, 256 << 10, true},
 		{48e9, 40_000, true, 1 << 20, false}, {48e9, 1_200_000, false, 256 << 10, true},
 		{48e9, 120_000, true, 1 << 20, true}, {48e9, 1_200_000, true, 1 << 20, true},
 		{300e6, 100_000, false, 16 << 10, false}, {3e6, 1_200_000, false, 16 << 10, false}, {96e6, 200, true, 64 << 10, false},

@@ -7,8 +7,34 @@ import (
 	"testing/synctest"
 	"time"
 
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/trace"
 )
+
+type transferKey struct {
+	sender, receiver         identity.MemberID
+	sequence, content, piece uint64
+}
+
+// listOpenTransfers returns the transfers that either side had agreed by end, and that their receiver had not received.
+func listOpenTransfers(s *swarm, end time.Time) map[transferKey]bool {
+	transfers, received := map[transferKey]bool{}, map[transferKey]bool{}
+	for index, m := range s.members {
+		member := identity.MemberID(index + 1)
+		m.visitEvents(func(event trace.Event) {
+			switch {
+			case event.Time > end.UnixNano():
+			case event.Kind == trace.SwapAgreed:
+				transfers[transferKey{member, event.Partner, event.Sequence, event.Content, event.Piece}] = true
+				transfers[transferKey{event.Partner, member, event.Sequence, event.Content, event.OtherPiece}] = true
+			case event.Kind == trace.PieceReceived:
+				received[transferKey{event.Partner, member, event.Sequence, event.Content, event.Piece}] = true
+			}
+		})
+	}
+	maps.DeleteFunc(transfers, func(key transferKey, _ bool) bool { return received[key] })
+	return transfers
+}
 
 // The patches take longer than a member waits on one connection, because of their headers and handshakes.
 func TestEveryMemberGetsTheLargestPatchWithoutTrading(t *testing.T) {
@@ -31,14 +57,13 @@ func TestEveryMemberGetsTheLargestPatchWithoutTrading(t *testing.T) {
 			s.publishVersion("", files)
 		})
 		s.runHistory()
+		// A pair whose session has stalled finishes its open transfers when it meets again.
+		openTransfers := listOpenTransfers(s, correctionTime)
 		for index, m := range s.members {
 			var sentCount int
-			earlierSwaps := map[[2]uint64]bool{} // A pair whose session has stalled settles them when it meets again.
 			m.visitEvents(func(event trace.Event) {
-				swap := [2]uint64{uint64(event.Partner), event.Sequence}
-				if event.Time <= correctionTime.UnixNano() && event.Kind == trace.SwapAgreed {
-					earlierSwaps[swap] = true
-				} else if event.Time > correctionTime.UnixNano() && event.Kind == trace.BlockSent && !earlierSwaps[swap] {
+				isOpen := openTransfers[transferKey{identity.MemberID(index + 1), event.Partner, event.Sequence, event.Content, event.Piece}]
+				if event.Time > correctionTime.UnixNano() && event.Kind == trace.BlockSent && !isOpen {
 					sentCount++
 				}
 			})
