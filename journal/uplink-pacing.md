@@ -52,3 +52,4 @@ An early rehearsal dropped 3% of its packets, and slow convergence was suspected
 | Off | 0.1 / 0.1 / 0.5 / 0.7% | 1.20 / 1.52 |
 
 With one-block pieces the mean queue stays near two blocks or less even without the pacer, which is about its target. Faster convergence has nothing to gain there.
+[pacer-under-bursts.md](pacer-under-bursts.md) later halved that queue, and continues from here.
