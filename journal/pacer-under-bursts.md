@@ -44,10 +44,11 @@ So the pacer has at most 1% to give on quiet cores. With bursts of 45% the five 
 | The same: link in use; the slowest member's seconds | 0.57, 0.58; 21.8, 24.4 | 0.85, 0.82; 16.1, 17.3 |
 | Separate swarms of 30 at 20, 50 and 200 Mbit/s, bursts of 45%, two seeds, without the later rules for spread and repeats: stretch p50 / p90 | 1.57 / 3.25, 1.79 / 5.27 | 1.43 / 3.39, 1.32 / 3.24 |
 | The same, quiet, one seed | 1.118 / 1.569 | 1.107 / 1.548 |
+| The same with all rules, bursts of 25% while other programs also took the cores (95-100% busy), three seeds | 1.82 / 5.7, 2.00 / 4.3, 2.81 / 14.6 | 1.43 / 6.4, 1.52 / 6.0, 1.57 / 5.9 |
 | `live-200-churn` with 36 viewers, three swarms at once on saturated cores, one run: on time | 49% | 74% (82% without the rule for spread) |
 | `BenchmarkHomeRouter -short`, added delay p50 / p95 / p99, one run | | 41 / 75 / 177 ms |
 
-**The aim is missed.** p90 under those bursts is still twice the quiet one. It is that of the 200 Mbit/s members, most of which now never throttle, use 0.4 of their link, and have a job of 2.6 s. They wait for cores and for partners that wait for cores.
+**The aim is missed.** The median gains in every pair of separate swarms, but p90 in only two of five, and it is still at least twice the quiet one. It is that of the 200 Mbit/s members, most of which now never throttle, use 0.4 of their link, and have a job of 2.6 s. They wait for cores and for partners that wait for cores.
 `lab-200` itself was tried on 32 cores, but that host withheld 660 to 1,000 CPU seconds in each 90 s, and in neither build did the classes finish before the cut-off.
 
 The slow links took 2% longer in three runs of one seed, and 0.6% less with the two groups exchanged, so that is mostly the groups' arrival times.
