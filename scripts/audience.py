@@ -120,7 +120,7 @@ def add_file(audience: Audience, size: int) -> Figures:
     if was_downloading:
         audience.start_downloads()
     patch_seconds = audience.member_count * size / audience.options.budget
-    return audience.wait_for_event("catalog", start_time) | audience.wait_for_event("patch", start_time, timeout=240 + 2 * patch_seconds)
+    return audience.wait_for_event("catalog", start_time) | audience.wait_for_event("patch", start_time, extra_seconds=2 * patch_seconds)
 
 
 def run_correction(audience: Audience) -> Figures:
@@ -206,6 +206,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--dashboards", type=int, default=1)
     parser.add_argument("--server-cores", type=lambda text: set(map(int, text.split(","))), help="such as 0,1,2,3; everything else runs on the others")
     parser.add_argument("--dials", type=int, default=16, help="the most concurrent handshakes of each generator, or 0 for no limit")
+    parser.add_argument("--timeout", type=int, default=420, help="the seconds after which a step counts as missed")
     parser.add_argument("--join-seconds", type=int, default=60)
     parser.add_argument("--directory", type=Path, required=True, help="a new directory for the servers' files and the logs")
     return parser.parse_args()

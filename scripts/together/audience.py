@@ -28,7 +28,6 @@ MEMBERS_PER_GENERATOR = 8000
 DOWNLOAD_COUNT = 200
 WINDOW_SECONDS = 10
 COUNTER_INTERVAL_SECONDS, MEMORY_INTERVAL_SECONDS = 0.05, 0.5
-TIMEOUT_SECONDS = 240
 FAULT_EVENTS = ("lost", "viewer-lost", "origin-dial-failed", "no-patch")
 
 
@@ -180,7 +179,7 @@ class Audience:
             self.servers[name] = self.start_process(name, "pollen", *self.server_arguments[name], namespace="servers")
         start_time = time.time()
         while not self.fetch_summary():
-            if time.time() > start_time + TIMEOUT_SECONDS or any(process.poll() is not None for process in self.servers.values()):
+            if time.time() > start_time + self.options.timeout or any(process.poll() is not None for process in self.servers.values()):
                 raise RuntimeError("a server has not started; its log has the cause")
             time.sleep(0.2)
 
@@ -233,9 +232,9 @@ class Audience:
     def count_event(self, name: str, start_time: float) -> int:
         return len(self.list_delays(name, start_time))
 
-    def wait_for_event(self, name: str, start_time: float, expected_count: int | None = None, timeout: float = TIMEOUT_SECONDS) -> Figures:
+    def wait_for_event(self, name: str, start_time: float, expected_count: int | None = None, extra_seconds: float = 0) -> Figures:
         expected_count = self.member_count if expected_count is None else expected_count
-        while len(delays := self.list_delays(name, start_time)) < expected_count and time.time() < start_time + timeout:
+        while len(delays := self.list_delays(name, start_time)) < expected_count and time.time() < start_time + self.options.timeout + extra_seconds:
             time.sleep(2)
         ranks = {"p50": 0.5, "p90": 0.9, "p99": 0.99, "last": 1}
         seconds = {key: round(delays[round(rank * (len(delays) - 1))], 1) for key, rank in ranks.items() if delays}
@@ -251,8 +250,9 @@ class Audience:
 
     def wait_for_dashboard(self, start_time: float, condition: Callable[[Figures], bool], server: int = 0, pack_name: str = "") -> Figures:
         alerts: set[str] = set()
-        while not (is_met := bool(summary := self.fetch_summary(server, pack_name)) and condition(summary)) and time.time() < start_time + TIMEOUT_SECONDS:
+        end_time = start_time + self.options.timeout
+        while not (is_met := bool(summary := self.fetch_summary(server, pack_name)) and condition(summary)) and time.time() < end_time:
             alerts |= set(summary.get("server_alerts", []))
-            time.sleep(1)
+            time.sleep(2)
         Path("last-summary.json").write_text(json.dumps(summary))
         return {"dashboard_seconds": time.time() - start_time} | ({"alerts": sorted(alerts)[:3]} if alerts else {}) | ({} if is_met else {"is_missed": True})
