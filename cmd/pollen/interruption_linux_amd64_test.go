@@ -26,6 +26,10 @@ func runUntilWrite(t *testing.T, writeCount int, arguments ...string) (isKilled 
 	command := exec.Command(executable, arguments...)
 	command.SysProcAttr = &syscall.SysProcAttr{Ptrace: true, Setpgid: true}
 	command.Env = append(os.Environ(), "GOMAXPROCS=1") // Each call of an idle thread would stop too.
+	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
+	requireNoError(t, err)
+	defer output.Close()
+	command.Stderr = output
 	requireNoError(t, command.Start())
 	processID := command.Process.Pid
 	defer func() { requireNoError(t, command.Process.Release()) }()
@@ -41,10 +45,14 @@ func runUntilWrite(t *testing.T, writeCount int, arguments ...string) (isKilled 
 			requireNoError(t, unix.PtraceSetOptions(processID, unix.PTRACE_O_TRACECLONE|unix.PTRACE_O_TRACESYSGOOD|unix.PTRACE_O_EXITKILL))
 		}
 		if !status.Stopped() {
-			if threadID == processID {
-				return isKilled
+			if threadID != processID {
+				continue
 			}
-			continue
+			if !isKilled {
+				text, _ := os.ReadFile(output.Name()) // It only explains a failure.
+				t.Logf("pollen %q ended with exit code %d and signal %v: %s", arguments, status.ExitStatus(), status.Signal(), text)
+			}
+			return isKilled
 		}
 		signal := status.StopSignal()
 		var registers unix.PtraceRegs
