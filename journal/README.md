@@ -6,6 +6,7 @@ Each page records one design decision: the problem, every option that was tried 
 ## Start here
 
 - [Where the time goes](where-the-time-goes.md)
+- [The figures after the work on speed](figures-after-the-speed-work.md)
 - [No one-for-one schedule completes 90% of `households`](households-bound.md)
 - [What the barter literature offers a one-for-one swarm](literature.md)
 - [Baseline](baseline.md)
@@ -29,7 +30,12 @@ Each page records one design decision: the problem, every option that was tried 
 - [Admitting 1.2 million members](entry-swaps.md)
 - [Stretch of the fastest members in a short job](fast-member-stretch.md)
 - [The slowest members when machines fail](machine-failure.md)
+- [The first and last seconds of a fast member](fast-minority.md)
+- [A fast member that joins late](late-members.md)
+- [Leaving the padding off the wire](omitted-padding.md)
 - [Uplink pacing](uplink-pacing.md)
+- [The pacer on busy cores, and on slow links](pacer-under-bursts.md)
+- [The probed rate under pauses](rate-probe.md)
 - [Another upload in the household](competing-upload.md)
 - [Several packs on a member](several-packs-on-a-member.md)
 
@@ -52,6 +58,9 @@ Each page records one design decision: the problem, every option that was tried 
 ## Servers
 
 - [Dealing the first copy, and rescue](origin-dealing.md)
+- [Copies beyond the first](extra-copies.md)
+- [Failover among 120,000 real members](failover-at-size.md)
+- [The operator's steps with the whole audience connected](whole-audience.md)
 - [Enforcing the budget on the wire](origin-budget.md)
 - [What the origin must remember](origin-state.md)
 - [A reserve for retransmissions](retransmission-reserve.md)
@@ -163,6 +172,7 @@ Each page records one design decision: the problem, every option that was tried 
 
 ## Testing
 
+- [Finding tests that fail now and then](intermittent-failures.md)
 - [A test bed of real processes](test-bed.md)
 - [Auditing the promises from records](audit.md)
 - [Loss, NAT behaviors and slow disks in the lab](network-emulation.md)
