@@ -35,6 +35,9 @@ const (
 	// firstRequestShare of the budget. The kernel answers every dial at once, and those bytes would delay the coordinators' answers.
 	firstRequestBytes = 4 << 10
 	firstRequestShare = 0.8
+	// maxRequestSpread bounds that spread, because the catalog counts the invited members, of which few may be online.
+	// It is the spread at 17 B/s of budget for each member. Below that rate, a timeout spreads the requests further.
+	maxRequestSpread = 5 * time.Minute
 )
 
 // patchRepeatBackoff separates the repetitions of an unanswered request, which the server ignores. The answer may be
@@ -97,7 +100,7 @@ func (c *PatchClient) waitForTurn(ctx context.Context, content wire.ContentID, f
 
 func computeRequestSpread(current *catalog.Catalog, content wire.ContentID) time.Duration {
 	pack, _ := current.FindContent(uint64(content))
-	return catalogsync.ComputePause(current, current.CountAudience(pack)*firstRequestBytes, firstRequestShare)
+	return min(catalogsync.ComputePause(current, current.CountAudience(pack)*firstRequestBytes, firstRequestShare), maxRequestSpread)
 }
 
 func (c *PatchClient) askOrigins(ctx context.Context, request *wire.PatchRequest, timeout time.Duration) *wire.Patch {
@@ -119,8 +122,11 @@ func (c *PatchClient) askOrigins(ctx context.Context, request *wire.PatchRequest
 		if spread := current.ComputeRetrySpread(); hasTimedOut && spread > minPatchTimeout {
 			isOutage, delayRange = false, spread
 		}
-		isLast := !c.isCurrentContent(request.Content) || isOutage && round > 0 || round == patchRoundCount-1
-		if isLast || !wait.Sleep(ctx, c.Host.RandomDuration(delayRange)) {
+		if isOutage && round > 0 || round == patchRoundCount-1 {
+			return nil
+		}
+		c.waitForTurn(ctx, request.Content, current, c.Host.RandomDuration(delayRange))
+		if ctx.Err() != nil || !c.isCurrentContent(request.Content) {
 			return nil
 		}
 	}

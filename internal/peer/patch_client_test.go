@@ -77,3 +77,57 @@ func TestMemberTakesALimitedNumberOfTurnsForItsPatch(t *testing.T) {
 		}
 	})
 }
+
+// The catalog counts the invited members, of which few may be online.
+func TestPatchRequestDelayIsBoundedForAnyMemberCount(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const memberCount, expectedMaxDelay = 5_000_000, 5 * time.Minute // 4 B/s of the budget for each
+		var members sync.WaitGroup
+		durations := make([]time.Duration, 200)
+		for index := range durations {
+			members.Go(func() { durations[index] = timePatch(t, memberCount, true, 0) })
+		}
+		members.Wait()
+		if last := slices.Max(durations); last < expectedMaxDelay/2 || last > expectedMaxDelay {
+			t.Errorf("the last request among %d invited members came after %v, expected %v to %v", memberCount, last, expectedMaxDelay/2, expectedMaxDelay)
+		}
+	})
+}
+
+// outdatedOrigin answers every request with LacksContent.
+type outdatedOrigin struct{}
+
+func (outdatedOrigin) Send(...wire.Message) error     { return nil }
+func (outdatedOrigin) Receive() (wire.Message, error) { return &wire.Patch{LacksContent: true}, nil }
+func (outdatedOrigin) Close() error                   { return nil }
+
+func TestNextCorrectionEndsThePauseBetweenPatchRequests(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const correctionDelay = 20 * time.Second
+		first := catalog.Catalog{Manifest: &manifest.Header{Version: 2}, MemberCount: 24_000, Budget: 100e3, Origins: []catalog.Origin{{Address: "origin:1", Share: 1}}}
+		next, start := first, time.Now()
+		next.Manifest = &manifest.Header{Version: 3}
+		client := PatchClient{
+			Member: 1, Logger: slog.New(slog.DiscardHandler),
+			GetCatalog: func() *catalog.Catalog {
+				if time.Since(start) < correctionDelay {
+					return &first
+				}
+				return &next
+			},
+			DialServer: func(context.Context, string, identity.Role) (PatchConn, error) { return outdatedOrigin{}, nil },
+		}
+		var members sync.WaitGroup
+		for range 200 {
+			members.Go(func() {
+				client.FetchPatch(t.Context(), &wire.PatchRequest{Content: wire.ContentID(first.Manifest.ContentID())}, false)
+			})
+		}
+		members.Wait()
+		if actual := time.Since(start); actual < correctionDelay || actual > correctionDelay+time.Second {
+			t.Errorf("the last FetchPatch returned after %v, expected within 1 s of the next correction at %v", actual, correctionDelay)
+		}
+	})
+}
