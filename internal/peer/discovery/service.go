@@ -76,7 +76,9 @@ type Service struct {
 	documents *metadata.Cache
 	started   time.Time
 	device    *deviceState
-	// lifetime ends with the context of Run.
+	// runContext is that of Run, and only its goroutines may read it. It is done before any session's context that it cancels.
+	runContext context.Context
+	// lifetime exists before Run, and ends some time after runContext.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 	// reportChanged wakes the goroutine that reports to the coordinator.
@@ -184,6 +186,7 @@ func New(config Config) *Service {
 // belonging to another operator gives identity.ErrWrongOperator.
 func (s *Service) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
+	s.runContext = ctx
 	context.AfterFunc(ctx, s.endLifetime)
 	s.listeningPort = s.config.Endpoint.Address().Port()
 	var tasks sync.WaitGroup

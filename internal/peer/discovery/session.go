@@ -3,7 +3,6 @@ package discovery
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -236,7 +235,7 @@ func (s *Service) sendReports(ctx context.Context, session *session, minInterval
 		}
 	}
 	report, _ := s.describeSelf()
-	report.HasExited = errors.Is(context.Cause(ctx), context.Canceled) || s.lifetime.Err() != nil
+	report.HasExited = s.runContext.Err() != nil
 	_ = session.conn.Send(s.appendPosition(&report)...) // The session ends either way.
 }
 
