@@ -68,3 +68,48 @@ A coordinator on a healthy machine took 200 members a second, had tokens left in
 I did not run that build again, so this explanation of its 69 s is an inference from the same faults in this one. The links end because a slow machine's own limiter resets them.
 
 `server_machines` now keeps members off the servers' machines, as in a deployment.
+[Links now outlast such a pause](bugs/short-stall-resets-a-server-link.md).
+
+## 120,000 members, after the changes
+
+All work on speed is in this build, so the columns do not separate the changes' gains. The servers had 16 machines of four cores, and also logged their limiters. Each column is one run; [lab.md](../docs/testing/lab.md#where-the-time-goes) defines the rows.
+
+| | `simultaneous`, real, e872bdfe | The same, 1c5db1ac | `festival`, simulated, `--scale 12`, seed 941 |
+|---|---|---|---|
+| Members × pack | 120,000 × 10 MB | 120,000 × 10 MB | 120,000 × 48 GB |
+| Members' machines × cores | 128 × 8 | 108 × 8, with the servers | |
+| Complete (target 99.9% in `simultaneous`) | **99.82%** | 98.9% | 97.0%, as the limit |
+| Stretch p50 / p90 (target 1.18) | 1.104 / 1.141 | 1.15 / 1.23 | 1.090 / 1.101 |
+| Packs received from partners; from the origin | 1.003; 0.004 | | |
+| **Half / 90% / last** | seconds | seconds | hours |
+| Registered | 175 / 315 / 367 | 176 / 322 / 601 | 0.10 / 0.16 / 0.28 |
+| First piece | 179 / 319 / 812 | 180 / 329 / 688 | 0.12 / 0.18 / 0.37 |
+| First swap | 182 / 323 / 852 | 184 / 334 / 702 | 0.12 / 0.18 / 0.37 |
+| Half | 406 / 547 / never | 414 / 573 / never | 3.3 / 11.5 / never |
+| Complete | 623 / 779 / never | 644 / 817 / never | 6.4 / 22.8 / never |
+| **Limit** | 581 / 730 / 849 | 581 / 730 / 849 | 5.9 / 20.9 / never |
+| **Requests: typical / slowest 1%** | seconds | seconds | not modelled |
+| Registration | 0.02 / 5.8 | 0.21 / 9.8 | |
+| Failover (target 10 / 60) | 6.1 / 18.7 | 69 / 287 | |
+| Swap | 9.0 / 27 | 9.8 / 33 | |
+| **Online time until the 90%** | | | |
+| Sending | 98.4% | 95.1% | 98.4% |
+| Waiting for a coordinator | 0.00% | 0.8% | 0 |
+| For a first piece | 0.1% | 0.4% | 0.3% |
+| For a partner or a possible swap | 0.1% | 0.4% | 0.2% |
+| For an open swap's blocks | 1.3% | 3.3% | 1.0% |
+| **Why the last 10% were last** | 88% arrived late, 6% had a slower link, 4% waited to send, 1% for a first piece | 82% arrived late, 11% waited for a coordinator | All have slower links |
+
+No link between surviving coordinators ended. Of the logged members' dials to running coordinators 60 timed out, for 3,906 failovers; among 40,000 before the changes it was 466 for 1,363.
+The swarm uploaded 2.93 GB/s before the fault and 2.94 at 30 s after it. The fullest window had 82% of the budget, and the audit of 37 million transfers found no violation.
+
+**Answer to question 2.** Stretch and failover meet their targets, and completion misses it by 96 members. 215 of the 216 incomplete ones were on one machine, whose host withheld 57% of its cores, and the other on a second with as much.
+The other 126 machines, of which the median was 42% busy, completed all their members. So 117 members for each core did not keep every machine from saturating, and a test of each machine's speed at the start had not predicted it in the run of 40,000.
+
+## What stands in the way
+
+- **Failover is near its limit.** The 20,000 members of the killed coordinators need about 3 kB each, which is 6 s of what coordinators may borrow, and they spread their dials over 6.7 s. Four round trips through their own queues follow.
+- **A silent coordinator is noticed late.** Its members registered elsewhere 85 s after the pause in the median, and 268 s at p99, since each finds out by its next request. They trade meanwhile, but nobody is introduced to them.
+  Asking every 30 s would take 3% of the budget for as long as the release lasts.
+- **Sending beyond the bound is 9% of a member's time**, and the main part of its stretch. At 0.2 Mbit/s the probe, handshakes and spurious retransmissions weigh far more than on the festival's links, so I did not tune for it.
+- **Loans lapse above a round trip of 1.65 s between servers.** A longer term would keep a restarted origin from its budget for as long.

@@ -2,7 +2,7 @@
 
 The main job is 48 GB for each of 120,000 members: 5.76 PB, which no cluster can move. So the table has it simulated, beside all its members for real with a
 small pack, and few members with a large one. [lab.md](../docs/testing/lab.md#where-the-time-goes) defines each row. Every column is one run, on virtual machines
-whose tunnels share their cores and whose speeds differ by up to a factor of two.
+whose tunnels share their cores and whose speeds differ by up to a factor of two. [A later page](failover-at-size.md#120000-members-after-the-changes) has the table of a newer build, and explains the failover.
 
 ## The table
 
