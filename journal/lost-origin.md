@@ -81,7 +81,7 @@ not one in every half of them. Here parity is better: with 3% the half completed
   lost straight after the first copy, 4 to 17 pieces of 258 still left. The wrong guess was that the giver knows better than the taker. A
   fast member had 4 to 6 slow partners, so half of its pieces looked endangered. The code is in the commits "Keep swaps for the partners
   that a member leaves behind" and "Try offering only the pieces that slower partners lack". Such a swarm stays exposed from the end of the
-  first copy until its fastest member holds 60%.
+  first copy until its fastest member holds 60%, which [has since become 40%](bugs/handover-began-too-late-in-a-small-swarm.md).
 - **A handover whenever every member has answered** cost "spread" 1.40 copies, since the last few members always lack the same pieces.
   It now needs a quarter of the swarm, or four copies, among the remaining members.
 - **Trusting the slow respondents.** Two free riders among eight members would each have got 37% of the pack, and one slow member most of the end of the first copy.

@@ -15,7 +15,7 @@ const (
 	remainingMissingShare = 2 * finishingMissingShare
 	// If most members hold under slowProgressRatio of the fullest one's pieces, and together under minTradedCopies
 	// times as many, swaps will not bring them every piece. The others then count as finishing from earlyFinishingShare of the pack on.
-	earlyFinishingShare = 0.6
+	earlyFinishingShare = 0.4
 	slowProgressRatio   = 0.6
 	minTradedCopies     = 6
 	// The remaining respondents must hold minRemainingCopies together, or many pieces are absent from them

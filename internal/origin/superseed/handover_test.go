@@ -132,3 +132,29 @@ func TestSamplesWithoutALossBecomeRarer(t *testing.T) {
 		t.Errorf("actual %d samples in an hour, expected 50 to 110", sampleCount)
 	}
 }
+
+// The slow members hold too few copies to trade for every piece, and the fast ones lack over half of the pack.
+func TestHandoverToFewSlowMembersStartsBeforeHalfOfThePack(t *testing.T) {
+	const fastCount, memberCount = 3, 18
+	for _, test := range []struct {
+		fastPercent     int
+		expectsHandover bool
+	}{{35, false}, {45, true}} {
+		f := newSeederFixture()
+		f.addMembers(memberCount, Demand{})
+		f.deliverAll()
+		f.now = f.now.Add(time.Second)
+		for _, member := range f.StartSample(f.now) {
+			held := f.held[member].Clone()
+			if member <= fastCount {
+				held = bitmap.New(fixturePieceCount)
+				held.SetRange(0, fixturePieceCount*test.fastPercent/100)
+			}
+			f.AddSampleReply(member, held)
+		}
+		f.FinishSample(f.now)
+		if pieceCount := f.CountHandoverPieces(); (pieceCount > 0) != test.expectsHandover {
+			t.Errorf("fastPercent %d: actual %d pieces in the handover, expected a handover: %t", test.fastPercent, pieceCount, test.expectsHandover)
+		}
+	}
+}
