@@ -2,6 +2,102 @@
 
 [results.md](../docs/results.md) has the current figures, and [final-figures.md](final-figures.md) those of 0.5.0's last hours.
 
+## Against the targets
+
+e872bdfe, on seeds that no change was tuned on; medians of three. "Before" is the figure from which the work started, and 0.5.0 ran alternately with e872bdfe. Real unless stated.
+
+| Work | Before | 0.5.0 | Target | Now | |
+|---|---|---|---|---|---|
+| [`simultaneous`](failover-at-size.md#120000-members-after-the-changes), one run: complete; stretch p90 | 98.9%; 1.23 | | 99.9%; 1.18 | **99.82%**; 1.14 | Missed; met |
+| Its failover, p50 / p99 | 69 / 287 s | | 10 / 60 s | 6 / 19 s once noticed; 85 / 268 s from a coordinator's pause | Met once noticed |
+| `lab-200`: stretch p50 / p90; origin copies | 1.17 / 1.48; 1.45 | 1.17 / 1.40; 1.38 | 1.10 / 1.25; 1.15 | **1.20 / 1.59; 1.36** | Missed, and slower |
+| `long-80`, 48 members: stretch p90 | 1.20 | 1.23 | 1.12 | **1.41** | Missed, and slower |
+| Packs received: `long-80`; `lab-200` | 1.02 | 1.010; 1.031 | 1.003 | 1.002; **1.013** | Met; missed |
+| `fast-minority`, fast class's p50 at 100 and 280 ms | 1.5-1.6; 2.0-2.1 | 1.40; 2.02 | 1.25; 1.5 | **1.39; 1.82** | Missed |
+| `late-fast-joiners`, late fast members; unfinished | 2.86; 1 of 43 | 2.99; none | 1.8; none | 1.77; none of 15 | Met |
+| `lab-200` under bursts of load | p90 3.3 | | 1.2 times the quiet p90 | **Twice or more**, [in smaller swarms](pacer-under-bursts.md). Not run at full size | Missed |
+| `festival`, simulated, one run: median wait; stretch p90 | 15 min; 1.16-1.18 | | 5 min; 1.12 | 111 s; 1.10 | Met |
+
+## Against 0.5.0, run by run
+
+32 cores (AMD EPYC), 0.5.0 first, without a warm-up, each build with its own lab. The last three scenarios start after 100 s, beside the slowest class of `lab-200`.
+
+```sh
+run() { cores=$1; shift; taskset -c $cores pollen-lab run "$@" --json --seed $seed; }
+run 0-11 scenarios/long-80.toml --set members=48 --set pack.size=400MB --set network.portable=true --set deadline=210s --set crashes.per_member=0 &
+run 12-31 scenarios/lab-200.toml &
+sleep 100
+run 12-18 scenarios/fast-minority.toml --set network.round_trip=100ms &
+run 19-25 scenarios/fast-minority.toml --set network.round_trip=280ms &
+run 26-31 scenarios/late-fast-joiners.toml --records records
+```
+
+Every feasible member completed, without a violation. Cells have seeds 941, 942 and 943.
+
+| | 0.5.0 | e872bdfe |
+|---|---|---|
+| Steal time, s | 402, 5, 3 | 30, 6, 14 |
+| `long-80`: stretch p50 | 1.151, 1.110, 1.110 | 1.112, 1.111, 1.116 |
+| p90 | 1.309, 1.234, 1.226 | 1.401, 1.412, 1.436 |
+| p99 | 1.443, 1.302, 1.312 | 1.559, 1.475, 1.530 |
+| p50 at 100 Mbit/s | 1.337, 1.236, 1.226 | 1.403, 1.436, 1.454 |
+| Origin copies | 1.073, 1.082, 1.094 | 1.277, 1.195, 1.169 |
+| Packs received | 1.010, 1.009, 1.010 | 1.002, 1.002, 1.002 |
+| Whole files at half, % | 69, 68, 68 | 58, 55, 55 |
+| CPU s/GB | 22.5, 18.6, 18.7 | 19.3, 19.5, 20.1 |
+| Peak CPU, % | 94, 91, 91 | 91, 92, 92 |
+| `lab-200`: stretch p50 | 1.291, 1.166, 1.155 | 1.215, 1.200, 1.185 |
+| p90 | 1.800, 1.397, 1.373 | 1.832, 1.559, 1.589 |
+| p99 | 2.922, 2.284, 2.419 | 3.278, 2.485, 2.125 |
+| p50 of the slowest class | 1.139, 1.130, 1.129 | 1.115, 1.118, 1.106 |
+| Origin copies | 1.313, 1.383, 1.415 | 1.361, 1.403, 1.293 |
+| Packs received | 1.031, 1.032, 1.023 | 1.014, 1.013, 1.008 |
+| Whole files at half, % | 74, 73, 75 | 60, 48, 59 |
+| CPU s/GB | 37.4, 27.8, 27.8 | 36.7, 37.3, 36.5 |
+| Peak CPU, % | 95, 87, 87 | 88, 94, 94 |
+| `fast-minority`, 100 ms: the fast class's p50 | 1.404, 1.518, 1.342 | 1.384, 1.386, 1.450 |
+| Its p90 | 1.445, 1.710, 1.490 | 1.490, 1.556, 1.555 |
+| 280 ms: p50 | 2.016, 2.022, 1.929 | 1.884, 1.820, 1.793 |
+| Its p90 | 2.578, 2.516, 2.612 | 2.422, 2.385, 2.182 |
+| Whole files at half at 280 ms, % | 47, 46, 23 | 20, 15, 12 |
+| `late-fast-joiners`: median of the 4, 5 and 6 fast members that arrive after 10 s, from their traces | 2.74, 2.03, 3.31 | 1.79, 1.81, 1.76 |
+| The worst of them | 3.45, 3.77, 3.90 | 1.87, 1.97, 2.84 |
+| Origin copies | 4.32, 4.25, 2.80 | 5.71, 5.15, 4.54 |
+
+## Where the loss comes from
+
+The median stretch of the seven fastest members of that `long-80`, side by side on 16 cores each (peak 85-90%), from the traces of runs that were stopped after 52 s:
+1.26, 1.23 and 1.26 with ebc528a7, and 1.21, 1.16 and 1.20 with its successor f16f0c68. So the changes for fast members gain, and the loss either follows them or needs the 12 cores.
+The next commit, 5e4e72b0, lets the pacer throttle later on busy cores. It is the suspect, and is not proven.
+
+## One run each
+
+e872bdfe and seed 941, on a machine whose other cores ran tests. None had a violation, and 0.5.0 did not run beside them.
+
+| Real | Cores; peak | Result |
+|---|---|---|
+| `origin-lost` | 4, shared at first; 95% | 100% complete; stretch p50 / p90 1.28 / 2.34; 1.09 origin copies |
+| `entry-flash-300 --set pack.size=40MB` | 4; **100%** | 297 of 300 complete in 600 s; a first piece from a partner after 85 s in the median, and 171 s at most; 2.12 copies |
+| `live-200-churn` | 8; 77% | 100% on time; 1.98 copies |
+| `live-200 --set live.duration=3m` | 8; 46% | 100% on time; 2.14 copies |
+
+Simulated, with rows of [the earlier table](where-the-time-goes.md#the-table), whose scale was 3. The households' packs have 48.1 and 48.6 GB, for the padding.
+
+| | `festival --scale 12` | `households --scale 16` | `households-uneven --scale 16` |
+|---|---|---|---|
+| Complete | 97.0% | 86.7% | 93.4% |
+| Stretch p50 / p90 / p99 | 1.090 / 1.101 / 1.281 | 1.092 / 1.103 / 1.133 | 1.164 / 1.207 / 1.661 |
+| Wait for a first piece, s: p50 / p90 / p99 | 111 / 214 / 386 | 105 / 118 / 149 | 181 / 208 / 254 |
+| Registered, hours: half / 90% / last | 0.10 / 0.16 / 0.28 | 1.0 / 13.2 / 32.0 | |
+| First piece, and first swap | 0.12 / 0.18 / 0.37 | 1.0 / 13.2 / 32.0 | |
+| Half | 3.3 / 11.5 / never | 8.5 / 31.2 / never | |
+| Last piece | 6.4 / 22.8 / never | 13.2 / never / never | |
+| Limit | 5.9 / 20.9 / never | 12.4 / never / never | |
+| Online time until the 90%: sending | 98.4% | 98.3% | |
+| Waiting for a first piece; a partner or swap; blocks | 0.3%; 0.2%; 1.0% | 0.2%; 0.1%; 1.4% | |
+| Why the last 10% were last | All have slower links | 45% a slower link, 34% hours offline, 20% a late start | |
+| At `--scale 32`: complete; stretch p90 | 97.0%; 1.104 | 86.5%; 1.110 | 92.8%; 1.234 |
+
 ## Measured with the changes
 
 Each change's author timed it, on builds without the later changes. 8e918c83 is 0.5.0 with bug fixes.
