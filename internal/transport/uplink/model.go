@@ -178,7 +178,7 @@ func (m *queueModel) addSample(now time.Duration, measured sample) bool {
 	}
 	switch {
 	case m.capacity == 0:
-		m.detectQueue(tercile, sextile, m.samples[count*2/3].delay-sextile.delay)
+		m.detectQueue(tercile, sextile)
 	case m.isQueueSudden:
 		m.confirmSuddenQueue(tercile)
 	default:
@@ -208,10 +208,9 @@ func (m *queueModel) updateNoise() {
 }
 
 // detectQueue sets the first capacity, from the rate at which a queue that has
-// lasted for several periods drains. Busy CPUs scatter the delays, and a queue shifts them
-// all, so it counts only once it exceeds spread, the range of the middle half of the samples.
-func (m *queueModel) detectQueue(tercile, sextile sample, spread time.Duration) {
-	if sextile.delay < max(m.computeTarget()/2, min(spread, maxNoise)) {
+// lasted for several periods drains.
+func (m *queueModel) detectQueue(tercile, sextile sample) {
+	if sextile.delay < m.computeTarget()/2 {
 		m.queueStart = sample{}
 	} else if m.queueStart.delay == 0 {
 		m.queueStart = tercile

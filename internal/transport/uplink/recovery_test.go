@@ -72,20 +72,6 @@ func TestRoundTripIsKnownInItsFirstWindow(t *testing.T) {
 	}
 }
 
-func TestScatteredDelaysAreNoQueue(t *testing.T) {
-	for queueDelay, expectsCapacity := range map[time.Duration]bool{0: false, 100 * millisecond: true} {
-		var model queueModel
-		scatter := []int{20, 90, 25, 200, 60, 150}
-		for index := range 120 {
-			now := time.Duration(index) * 20 * millisecond
-			model.addSample(now, sample{SendRecord: model.enqueueWrite(now, blockBytes), sent: now, delay: queueDelay + time.Duration(scatter[index%len(scatter)])*millisecond})
-		}
-		if (model.capacity > 0) != expectsCapacity {
-			t.Errorf("queueDelay %v: capacity %v, expected one: %t", queueDelay, model.capacity, expectsCapacity)
-		}
-	}
-}
-
 func TestShaperBurstsBetweenIdlePeriodsDoNotRaiseTheCapacity(t *testing.T) {
 	model := queueModel{capacity: 5 * megabit}
 	early, idle := sample{SendRecord: SendRecord{departure: minTargetDelay}}, sample{}
