@@ -67,8 +67,11 @@ Every feasible member completed, without a violation. Cells have seeds 941, 942 
 ## Where the loss comes from
 
 The median stretch of the seven fastest members of that `long-80`, side by side on 16 cores each (peak 85-90%), from the traces of runs that were stopped after 52 s:
-1.26, 1.23 and 1.26 with ebc528a7, and 1.21, 1.16 and 1.20 with its successor f16f0c68. So the changes for fast members gain, and the loss either follows them or needs the 12 cores.
-The next commit, 5e4e72b0, lets the pacer throttle later on busy cores. It is the suspect, and is not proven.
+1.26, 1.23 and 1.26 with ebc528a7, and 1.21, 1.16 and 1.20 with its successor f16f0c68. So the changes for fast members gain.
+The next commit, 5e4e72b0, lets the pacer throttle later on busy cores. Side by side on 12 cores each (peak 95%), with seed 942 only, f16f0c68 had 1.23 and 5e4e72b0 **1.52**.
+
+5b6f3d11 therefore withdraws that rule. **That build was not timed**, and a smaller trial does not confirm it: with 32 members, in turn on eight cores of a busy machine, e872bdfe had 1.40 with the rule
+and 1.42 without with seed 941, and 1.49 and 1.38 with seed 942. f55c0d1d, which begins the handover earlier, also follows all runs of this page.
 
 ## One run each
 
