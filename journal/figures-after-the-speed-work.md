@@ -4,21 +4,23 @@
 
 ## Against the targets
 
-e872bdfe, on seeds that no change was tuned on; medians of three. "Before" is the figure from which the work started, and 0.5.0 ran alternately with e872bdfe. Real unless stated.
+Medians of three. The rows of `lab-200`, `long-80` and `fast-minority` with a figure for 0.5.0 time [20edc264](#after-the-withdrawal), and the others e872bdfe, on seeds that no change was tuned on. "Before" is the figure from which the work started, and 0.5.0 ran alternately with the row's build. Real unless stated.
 
 | Work | Before | 0.5.0 | Target | Now | |
 |---|---|---|---|---|---|
 | [`simultaneous`](failover-at-size.md#120000-members-after-the-changes), one run: complete; stretch p90 | 98.9%; 1.23 | | 99.9%; 1.18 | **99.82%**; 1.14 | Missed; met |
 | Its failover, p50 / p99 | 69 / 287 s | | 10 / 60 s | 6 / 19 s once noticed; 85 / 268 s from a coordinator's pause | Met once noticed |
-| `lab-200`: stretch p50 / p90; origin copies | 1.17 / 1.48; 1.45 | 1.17 / 1.40; 1.38 | 1.10 / 1.25; 1.15 | **1.20 / 1.59; 1.36** | Missed, and slower |
-| `long-80`, 48 members: stretch p90 | 1.20 | 1.23 | 1.12 | **1.41** | Missed, and slower |
-| Packs received: `long-80`; `lab-200` | 1.02 | 1.010; 1.031 | 1.003 | 1.002; **1.013** | Met; missed |
-| `fast-minority`, fast class's p50 at 100 and 280 ms | 1.5-1.6; 2.0-2.1 | 1.40; 2.02 | 1.25; 1.5 | **1.39; 1.82** | Missed |
+| `lab-200`: stretch p50 / p90; origin copies | 1.17 / 1.48; 1.45 | 1.17 / 1.41; 1.34 | 1.10 / 1.25; 1.15 | **1.13 / 1.34; 1.19** | Missed |
+| `long-80`, 48 members: stretch p90 | 1.20 | 1.26 | 1.12 | **1.21** | Missed |
+| Packs received: `long-80`; `lab-200` | 1.02 | 1.010; 1.030 | 1.003 | 1.002; **1.008** | Met; missed |
+| `fast-minority`, fast class's p50 at 100 and 280 ms | 1.5-1.6; 2.0-2.1 | 1.37; 2.02 | 1.25; 1.5 | **1.34; 1.76** | Missed |
 | `late-fast-joiners`, late fast members; unfinished | 2.86; 1 of 43 | 2.99; none | 1.8; none | 1.77; none of 15 | Met |
 | `lab-200` under bursts of load | p90 3.3 | | 1.2 times the quiet p90 | **Twice or more**, [in smaller swarms](pacer-under-bursts.md). Not run at full size | Missed |
 | `festival`, simulated, one run: median wait; stretch p90 | 15 min; 1.16-1.18 | | 5 min; 1.12 | 111 s; 1.10 | Met |
 
 ## Against 0.5.0, run by run
+
+These runs of e872bdfe are the record of a failure: it was slower than 0.5.0. [The later runs](#after-the-withdrawal) replace them.
 
 32 cores (AMD EPYC), 0.5.0 first, without a warm-up, each build with its own lab. The last three scenarios start after 100 s, beside the slowest class of `lab-200`.
 
@@ -70,8 +72,51 @@ The median stretch of the seven fastest members of that `long-80`, side by side 
 1.26, 1.23 and 1.26 with ebc528a7, and 1.21, 1.16 and 1.20 with its successor f16f0c68. So the changes for fast members gain.
 The next commit, 5e4e72b0, lets the pacer throttle later on busy cores. Side by side on 12 cores each (peak 95%), with seed 942 only, f16f0c68 had 1.23 and 5e4e72b0 **1.52**.
 
-5b6f3d11 therefore withdraws that rule. **That build was not timed**, and a smaller trial does not confirm it: with 32 members, in turn on eight cores of a busy machine, e872bdfe had 1.40 with the rule
-and 1.42 without with seed 941, and 1.49 and 1.38 with seed 942. f55c0d1d, which begins the handover earlier, also follows all runs of this page.
+5b6f3d11 therefore withdraws that rule. Two more pairs, side by side on 12 cores each of a 32-core machine and stopped after 52 s, gave these medians for the fastest members:
+with seed 941, 1.21 with 5b6f3d11 against 1.38 with e872bdfe; with seed 942, 1.19 with 5b6f3d11 against 1.19 with 0.5.0.
+
+A smaller trial had not confirmed it: with 32 members, in turn on eight cores of a busy machine, e872bdfe had 1.40 with the rule
+and 1.42 without with seed 941, and 1.49 and 1.38 with seed 942. At that size every build, 0.5.0 too, has about 1.35 to 1.4, so the trial could not show the loss.
+
+## After the withdrawal
+
+20edc264 against 0.5.0 (c28f8648), with the commands, cores and seeds above, but without `late-fast-joiners`. Besides the withdrawal it has f55c0d1d, which begins the handover earlier, so these runs do not isolate either change. The loss was traced with seeds 941 and 942, which are therefore no longer new.
+Every member completed, without a violation. Steal time was 27, 29 and 4 s with 0.5.0, and 3, 10 and 9 s with 20edc264.
+
+| | `long-80`: 0.5.0 | 20edc264 | `lab-200`: 0.5.0 | 20edc264 |
+|---|---|---|---|---|
+| Stretch p50 | 1.122, 1.113, 1.109 | 1.101, 1.103, 1.101 | 1.182, 1.171, 1.142 | 1.122, 1.130, 1.129 |
+| p90 | 1.269, 1.263, 1.217 | 1.199, 1.237, 1.208 | 1.529, 1.411, 1.325 | 1.279, 1.339, 1.337 |
+| p99 | 1.331, 1.346, 1.290 | 1.292, 1.339, 1.284 | 2.568, 2.552, 1.972 | 1.841, 1.976, 1.880 |
+| Origin copies | 1.092, 1.071, 1.069 | 1.061, 1.067, 1.060 | 1.316, 1.459, 1.343 | 1.184, 1.193, 1.197 |
+| Packs received | 1.010, 1.009, 1.010 | 1.002, 1.002, 1.002 | 1.030, 1.032, 1.023 | 1.008, 1.008, 1.005 |
+| Whole files at half, % | 69, 68, 68 | 69, 69, 69 | 79, 73, 78 | 76, 75, 74 |
+| CPU s/GB | 20.8, 19.6, 18.6 | 18.8, 19.5, 18.8 | 31.1, 29.4, 27.3 | 29.2, 29.9, 29.8 |
+| PSS p50, MB | 16.8, 16.5, 17.6 | 16.3, 16.6, 17.6 | 10.2, 10.1, 10.1 | 10.2, 10.3, 10.3 |
+| Peak CPU, % | 95, 93, 91 | 92, 92, 92 | 95, 89, 89 | 92, 93, 93 |
+| Fastest class: p50 | 1.275, 1.272, 1.234 | 1.219, 1.257, 1.212 | 2.511, 2.482, 1.888 | 1.738, 1.854, 1.796 |
+| Its p90 | 1.331, 1.346, 1.290 | 1.292, 1.339, 1.284 | 2.625, 2.640, 1.981 | 1.893, 2.010, 1.913 |
+| Slowest class: p50 | 1.109, 1.104, 1.104 | 1.093, 1.097, 1.098 | 1.134, 1.131, 1.124 | 1.098, 1.100, 1.102 |
+| Its p90 | 1.126, 1.113, 1.119 | 1.101, 1.105, 1.109 | 1.145, 1.148, 1.136 | 1.103, 1.113, 1.109 |
+
+| | `fast-minority`, 100 ms: 0.5.0 | 20edc264 | 280 ms: 0.5.0 | 20edc264 |
+|---|---|---|---|---|
+| Stretch p50 | 1.168, 1.170, 1.169 | 1.151, 1.152, 1.149 | 1.229, 1.222, 1.258 | 1.254, 1.264, 1.231 |
+| p90 | 1.460, 1.372, 1.368 | 1.290, 1.382, 1.344 | 1.887, 2.164, 2.025 | 1.720, 1.762, 1.805 |
+| p99 | 1.649, 1.612, 1.475 | 1.367, 1.443, 1.573 | 2.222, 2.247, 2.534 | 2.052, 2.063, 1.970 |
+| Origin copies | 1.183, 1.342, 1.156 | 1.127, 1.274, 1.138 | 1.195, 1.165, 1.147 | 1.194, 1.215, 1.122 |
+| Packs received | 1.018, 1.015, 1.015 | 1.005, 1.005, 1.007 | 1.018, 1.016, 1.015 | 1.007, 1.006, 1.008 |
+| Whole files at half, % | 49, 42, 24 | 30, 54, 24 | 50, 54, 22 | 38, 23, 21 |
+| CPU s/GB | 35.7, 36.7, 35.0 | 34.9, 36.7, 36.1 | 36.9, 38.4, 35.9 | 38.0, 40.6, 40.0 |
+| PSS p50, MB | 8.9, 8.9, 8.8 | 9.0, 9.0, 9.0 | 9.1, 9.1, 9.0 | 10.2, 10.2, 10.3 |
+| Peak CPU, % | 74, 75, 76 | 76, 79, 76 | 61, 60, 57 | 72, 73, 72 |
+| Fastest class: p50 | 1.460, 1.372, 1.368 | 1.290, 1.382, 1.344 | 1.887, 2.164, 2.025 | 1.720, 1.762, 1.805 |
+| Its p90 | 1.649, 1.612, 1.475 | 1.367, 1.443, 1.573 | 2.222, 2.247, 2.534 | 2.052, 2.063, 1.970 |
+| Slowest class: p50 | 1.152, 1.150, 1.148 | 1.139, 1.136, 1.135 | 1.201, 1.188, 1.192 | 1.186, 1.186, 1.185 |
+| Its p90 | 1.181, 1.175, 1.173 | 1.161, 1.159, 1.159 | 1.226, 1.219, 1.236 | 1.223, 1.251, 1.215 |
+
+The loss is gone. With seed 943, which had little steal time in both builds, the stretch p90 is level: 1.208 against 1.217 in `long-80`, and 1.337 against 1.325 in `lab-200`.
+Still worse than 0.5.0 in the median are the whole files at half, except in `long-80`, and at 280 ms the stretch p50 (2%), origin copies (2%), CPU time (8%) and memory (12%). Of these, only the memory's ranges do not overlap. `lab-200` and the 100 ms runs take about 1% more CPU time and memory. The causes were not examined.
 
 ## One run each
 

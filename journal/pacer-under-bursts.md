@@ -53,6 +53,11 @@ So the pacer has at most 1% to give on quiet cores. With bursts of 45% the five 
 
 The slow links took 2% longer in three runs of one seed, and 0.6% less with the two groups exchanged, so that is mostly the groups' arrival times.
 
+## The rule for spread was withdrawn
+
+5b6f3d11 removes the rule that the first queue must exceed the spread of the delays; the figures above "with all rules" include it. Behind a router queue of 100 ms it could keep a fast member from ever being paced.
+`long-80` with 48 members had a stretch p90 of 1.41 in a build with it, and [1.21 in a later one without](figures-after-the-speed-work.md#after-the-withdrawal). The runs under bursts were not repeated.
+
 ## Not kept
 
 | Attempt | Why not |
