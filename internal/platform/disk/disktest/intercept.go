@@ -70,7 +70,7 @@ func (f interceptedFS) OpenFile(path string, flag int, permissions fs.FileMode) 
 	if err != nil {
 		return nil, err
 	}
-	return interceptedFile{opened, f, path}, nil
+	return &interceptedFile{opened, f, path}, nil // Callers compare files, as they can those of disk.OS.
 }
 
 func (f interceptedFS) Lstat(path string) (disk.Info, error) {
