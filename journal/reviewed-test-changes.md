@@ -108,5 +108,4 @@ A model that wrote none of the changes read every changed or removed line of a t
 
 `TestHeapAndStoredBytesForEachMemberAreBounded` replaces no test. Its limits are those of its first form, but it now waits up to 30 s for the heap to meet them, so it bounds what stays and no peak.
 
-The stall behind the first row is that of an honest member with 40 kB/s, against a timeout of 3 s. One trace also showed a lead: a `Confirm` does not wake the engine, so a complete member
-that had withdrawn a request sent its owed piece only at its next poll. That interval equals the stall timeout, and its partner ended the session again.
+The stall behind the first row is that of an honest member with 40 kB/s, against a timeout of 3 s. One trace also showed that [a `Confirm` did not wake the engine](bugs/confirmation-waits-for-the-next-poll.md).

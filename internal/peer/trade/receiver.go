@@ -49,6 +49,9 @@ func (r *receiver) run() error {
 			err = r.updateState(func() error { return r.handleDeltaReplyLocked(message) })
 		case *wire.Confirm:
 			err = r.updateState(func() error {
+				if r.swaps.IsProvisional() {
+					r.engine.Wake() // The session's output waits for the next commit.
+				}
 				r.sampleAgreementDelayLocked(time.Now(), message.Sequence)
 				return r.swaps.HandleConfirm(message)
 			})

@@ -121,3 +121,21 @@ func TestPairWithoutARequestLeavesNoRecord(t *testing.T) {
 		})
 	}
 }
+
+// A complete member polls once in a stall timeout, so its partner would end a session that waits for the poll.
+func TestConfirmationReleasesAProvisionalSessionWithoutAPoll(t *testing.T) {
+	runPair(t, 0, func(t *testing.T, node, newPeer *testNode) {
+		holdings := &wire.Holdings{Data: []byte{201}}
+		conn, _ := openScriptedSession(t, node, newPeer)
+		sendMessages(t, conn, holdings)
+		receiveAnswer[*wire.Request](t, conn)
+
+		conn, _ = openScriptedSession(t, node, newPeer) // This withdraws the request.
+		sendMessages(t, conn, holdings)
+		time.Sleep(20 * testSendDelay)
+		sendMessages(t, conn, &wire.Confirm{})
+		time.Sleep(20 * testSendDelay)
+		expectEqual(t, "close error", conn.Close(), nil)
+		expectEqual(t, "requested piece", receiveAnswer[*wire.Request](t, conn).Piece, 201)
+	})
+}
