@@ -137,8 +137,40 @@ func TestMembersBehindOneRouterUseLocalAddresses(t *testing.T) {
 	for _, member := range members {
 		member.SetRoute(wire.Route{Reachability: wire.Restricted, Public: netip.MustParseAddrPort("127.9.9.9:1"), Local: member.Address()})
 	}
+	if !members[0].traversal.ConfirmLocalAddress(newTestContext(t), 2, members[1].Address()) {
+		t.Error("member 2 did not answer at its local address")
+	}
 	initiated, accepted := connectMembers(t, members[0], members[1])
 	expectDelivery(t, initiated, accepted)
+}
+
+func TestLocalAddressOfAnotherServiceIsNotDialled(t *testing.T) {
+	members := startMembers(t, wire.Restricted, wire.Restricted)
+	service, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer service.Close()
+	route := wire.Route{Reachability: wire.Restricted, Public: netip.MustParseAddrPort("127.9.9.9:1"), Local: members[0].Address()}
+	members[0].SetRoute(route)
+	route.Local = service.Addr().(*net.TCPAddr).AddrPort()
+	errNoSignal := errors.New("no signal")
+	if _, err := members[0].Connect(t.Context(), 2, route, func() error { return errNoSignal }); !errors.Is(err, errNoSignal) {
+		t.Errorf("actual error %v, expected that of the punch", err)
+	}
+	marker, err := net.Dial("tcp", route.Local.String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer marker.Close()
+	first, err := service.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer first.Close()
+	if actual := first.RemoteAddr().String(); actual != marker.LocalAddr().String() {
+		t.Errorf("the service got a connection from %s, expected none from the member at %s", actual, members[0].Address())
+	}
 }
 
 func TestForcedQUICConnectsEveryPair(t *testing.T) {

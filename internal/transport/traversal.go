@@ -40,6 +40,14 @@ func (e *Endpoint) Route() wire.Route {
 func (e *Endpoint) SetRoute(route wire.Route) {
 	e.traversal.SetRoute(route)
 	e.updatePort443()
+	e.listenForNeighbors()
+}
+
+// listenForNeighbors starts to read datagrams if the route has a local address, which a neighbor confirms before it dials.
+func (e *Endpoint) listenForNeighbors() {
+	if e.Route().Local.IsValid() {
+		_ = e.startQUIC() // It fails only for a closed endpoint.
+	}
 }
 
 // NetworkChanged returns a channel that is closed when the route must be discovered again.
@@ -75,6 +83,7 @@ func (e *Endpoint) DiscoverRoute(ctx context.Context, coordinator *Conn, observe
 		IsClosed:         coordinator.IsClosed,
 	})
 	e.updatePort443()
+	e.listenForNeighbors()
 	if hasMoved {
 		e.abortConnections(func(conn *Conn) bool { return conn != coordinator })
 		e.pacer.Reset()

@@ -20,7 +20,7 @@ each of 15 combinations: a false local, public or UDP address, in a signal, in g
 | The coordinator's signed proof of the address in each contact | Up to 192 bytes, ten times the contact, on every introduction |
 | Drop the whole local address | Members behind different routers would lose the TCP punch |
 
-**Cost.** Two devices of a household that no coordinator has introduced do not find each other during an outage. **What remains:** a member behind the same public address, as a carrier's NAT gives to strangers, is believed.
+**Cost.** Two devices of a household that no coordinator has introduced do not find each other during an outage.
 
 ## One partner overwrote another's routes
 
@@ -30,4 +30,11 @@ until that route has failed. `TestOnePartnerCannotChangeWhatAnotherHasNamed`
 **Tests.** `TestNoClaimDirectsAMemberIntoItsOwnNetwork` replaces the expected failure `TestKnownIssueSignalMakesAMemberDialALocalService`, whose nodes were all on loopback, where such an address is legitimate.
 `TestMemberDialsANeighbourThatTheCoordinatorSeesBehindItsRouter` is its control.
 
-**Still open.** `TestKnownIssueStrangerBehindTheSameNATDirectsAMemberToAPrivateAddress` shows what remains. It has the input of that control, because a coordinator cannot tell a stranger from a neighbour. No fix was tried: a member would have to find its neighbours on the local network.
+## A stranger behind the same carrier NAT
+
+A coordinator cannot tell a stranger with the same public address from a neighbour, so its local address was believed, and any service there got a TCP connection and a TLS greeting.
+
+- **Fix.** The member first sends a datagram with the claimed member's number and 32 random bits. Only that member answers, and only to an address that is not global. TCP follows the answer.
+- **Rejected by reasoning.** A broadcast on the local network: it needs a fixed port, which two members of one machine cannot share, and does not cross the subnets behind one NAT. A punch before TCP: it needs a signal, which two neighbours lack during an outage.
+- **Tests.** `TestLocalAddressOfAnotherServiceIsNotDialled`. `TestLimitStrangerBehindTheSameNATDirectsOnlyDatagramsToAPrivateAddress` shows what remains, and replaces the expected failure.
+- **Cost.** One round trip on the local network. A neighbour that runs 0.5.0, or whose firewall admits only TCP, does not answer. After 1 s it is reached by a punch, or it dials itself.

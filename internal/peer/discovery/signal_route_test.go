@@ -14,6 +14,7 @@ import (
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/simnet"
 	"pollen/internal/transport"
+	"pollen/internal/transport/nat"
 )
 
 // innerService is an address of the target's own network.
@@ -141,10 +142,11 @@ func TestConnectionProvesThePartnersLocalAddress(t *testing.T) {
 	}
 }
 
-// See journal/bugs/signal-names-a-local-address.md. The sender shares only the target's public address, and does not have the local one that it states.
-func TestKnownIssueStrangerBehindTheSameNATDirectsAMemberToAPrivateAddress(t *testing.T) {
+// The sender shares only the target's public address, and does not have the local one that it states.
+func TestLimitStrangerBehindTheSameNATDirectsOnlyDatagramsToAPrivateAddress(t *testing.T) {
+	const packetBytes = nat.DatagramBytes + 42 // with the headers of Ethernet, IPv4 and UDP
 	claim := func(s claimScenario, route wire.Route) { s.signalThroughCoordinator(s.targetMachine, route) }
-	if countInnerBytes(t, claim) == 0 {
-		t.Errorf("nothing was sent to %s; remove this test and its line in README.md", innerService)
+	if actual := countInnerBytes(t, claim); actual == 0 || actual%packetBytes != 0 {
+		t.Errorf("actual %d bytes to %s, expected only packets of %d", actual, innerService, packetBytes)
 	}
 }

@@ -27,6 +27,9 @@ func getScope(address netip.AddrPort) addressScope {
 	return scopeGlobal
 }
 
+// HasGlobalScope reports whether address has one meaning on the whole internet.
+func HasGlobalScope(address netip.AddrPort) bool { return getScope(address) == scopeGlobal }
+
 // RemoveInnerAddresses returns r as the member at local may use it, and whether that leaves its Public address.
 // A member is directed to no address of a narrower scope than the one at which the coordinator sees it, except to
 // a private Local address, which it dials only if SharesRouter holds.

@@ -21,6 +21,10 @@ const (
 	kindReady
 	// kindTestFilter is kindObserve with the answer sent from another port.
 	kindTestFilter
+	// kindIdentify asks whether the receiver is a member. Its key is 32 random bits and that member's number.
+	kindIdentify
+	// kindIdentified is that member's answer, with the request's key.
+	kindIdentified
 )
 
 // DatagramBytes is the size of every kind, so a response is no larger than its request.

@@ -77,9 +77,11 @@ func (t *Traversal) Run(ctx context.Context) {
 	tasks.Wait()
 }
 
-// HandleDatagram ignores data unless it is a datagram that a call is waiting for.
+// HandleDatagram ignores data unless it is a datagram that a call is waiting for, or kindIdentify.
 func (t *Traversal) HandleDatagram(data []byte, source netip.AddrPort) {
-	if received, ok := decodeDatagram(data); ok {
+	if received, ok := decodeDatagram(data); received.kind == kindIdentify {
+		t.answerIdentification(received.key, source)
+	} else if ok {
 		if received.kind != kindObserved {
 			received.address = source
 		}
