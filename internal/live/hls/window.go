@@ -23,8 +23,6 @@ const (
 	// it does not shrink. RFC 8216 requires three, but VLC skips two and needs four
 	// (journal/live-playlist.md).
 	minSegmentCount = 6
-	// loadMargin is the time that the page's player may take to fetch and append a segment.
-	loadMargin = 500 * time.Millisecond
 )
 
 // Segment is one media segment.

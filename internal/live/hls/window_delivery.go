@@ -94,7 +94,7 @@ type PlaylistState struct {
 // SegmentState describes one released segment.
 type SegmentState struct {
 	Number uint64 `json:"number"`
-	// StartDelaySeconds is the time until the page should start to show it. It is negative afterwards.
+	// StartDelaySeconds is the time until the deadline, by which the page must start to show it. It is negative afterwards.
 	StartDelaySeconds float64 `json:"start_delay_seconds"`
 	DurationSeconds   float64 `json:"duration_seconds"`
 	IsListed          bool    `json:"listed"`
@@ -110,7 +110,7 @@ func (w *Window) DescribePlaylist() PlaylistState {
 			continue // The previous process released it.
 		}
 		isListed := slices.ContainsFunc(listed, func(entry windowEntry) bool { return entry.number == released.number })
-		state.Segments = append(state.Segments, SegmentState{released.number, (released.deadline + loadMargin - now).Seconds(), released.duration.Seconds(), isListed})
+		state.Segments = append(state.Segments, SegmentState{released.number, (released.deadline - now).Seconds(), released.duration.Seconds(), isListed})
 	}
 	return state
 }

@@ -34,8 +34,9 @@ const (
 	// recorderScript lists the index of each segment that the moving picture shows, again if it goes back
 	// within one, and each label shown over it. A busy browser reports only some frames, so it also
 	// bounds the played segments: certainIndexes moved on the screen, and possibleIndexes may have.
+	// lastFrameTimes has, for each quarter, the Unix time in milliseconds at which a frame of it last appeared.
 	recorderScript = `{
-		Object.assign(globalThis, { shownIndexes: [], shownLabels: new Set(), certainIndexes: new Set(), possibleIndexes: new Set() });
+		Object.assign(globalThis, { shownIndexes: [], shownLabels: new Set(), certainIndexes: new Set(), possibleIndexes: new Set(), lastFrameTimes: {} });
 		const context = new OffscreenCanvas(8, 1).getContext("2d");
 		context.imageSmoothingEnabled = false;
 		let lastQuarter = -1, runStart = null;
@@ -50,7 +51,8 @@ const (
 		const recordFrame = () => {
 			video.requestVideoFrameCallback(recordFrame);
 			if (video.paused || video.seeking || video.readyState < video.HAVE_CURRENT_DATA) return;
-			const quarter = readQuarter();
+			const [time, quarter] = [Date.now(), readQuarter()];
+			lastFrameTimes[quarter] = time;
 			if (quarter >> 2 != shownIndexes.at(-1) || quarter < lastQuarter) shownIndexes.push(quarter >> 2);
 			else if (quarter > lastQuarter) certainIndexes.add(quarter >> 2);
 			lastQuarter = quarter;
@@ -80,6 +82,8 @@ type pageTest struct {
 	// publishedCount is the number of segments in all epochs, and nextPublication the local time of the next.
 	publishedCount  int
 	nextPublication time.Duration
+	// deadlines has the wall time of each published segment's deadline.
+	deadlines []time.Time
 }
 
 func startPageTest(t *testing.T) *pageTest {
@@ -154,6 +158,7 @@ func (p *pageTest) publishSegment() *live.Chunk {
 		p.t.Fatal(err)
 	}
 	p.stream.NextSequence, p.stream.NextSegment = header.Sequence+1, header.Segment+1
+	p.deadlines = append(p.deadlines, time.Now().Add(p.nextPublication+p.stream.Deadline-p.config.Host.LocalTime()))
 	p.publishedCount, p.nextPublication = p.publishedCount+1, p.nextPublication+filmSegmentDuration
 	return chunk
 }
@@ -194,7 +199,24 @@ func (p *pageTest) checkRecording() []int {
 		p.t.Errorf("the page showed the segments %v, expected each at most once and in order", shown)
 	}
 	p.t.Logf("the page showed %v of %d segments", shown, p.publishedCount)
+	p.checkDeadlines()
 	return shown
+}
+
+// checkDeadlines fails if the picture kept moving behind its deadline. A browser that resumes after
+// a stall can show a frame before the page's timer runs, and two frames can be of two quarters.
+func (p *pageTest) checkDeadlines() {
+	p.t.Helper()
+	times := pagetest.Evaluate[map[int]int64](p.browser, "lastFrameTimes")
+	measureLateness := func(quarter int) time.Duration {
+		return time.UnixMilli(times[quarter]).Sub(p.deadlines[quarter/4].Add(time.Duration(quarter%4+1) * filmSegmentDuration / 4))
+	}
+	for quarter := range 4*p.publishedCount - 2 {
+		if lateness := min(measureLateness(quarter), measureLateness(quarter+1), measureLateness(quarter+2)); lateness > 0 {
+			p.t.Errorf("the page played on from segment %d at least %v after its deadline", quarter/4, lateness)
+			return
+		}
+	}
 }
 
 func (p *pageTest) checkUnshownSegmentsAreMissed() []int {
@@ -246,6 +268,30 @@ func TestPageSkipsAndCountsSegmentsThatItLoadsTooLate(t *testing.T) {
 	if shown := p.checkUnshownSegmentsAreMissed(); slices.Contains(shown, lateIndex) {
 		t.Errorf("the page showed %v, of which %d was over 8 s late", shown, lateIndex)
 	}
+}
+
+func TestPageThatDecodesSlowlyPlaysNothingAfterItsDeadline(t *testing.T) {
+	longtest.Require(t)
+	p := startPageTest(t)
+	p.deliverUntilShown()
+	pagetest.Evaluate[any](p.browser, `
+		video.defaultPlaybackRate = video.playbackRate = 0.5;
+		Object.defineProperty(video, "playbackRate", { set() {} });
+	null`)
+	p.deliverSegments(3)
+	p.deliverUntilShown()
+	p.checkUnshownSegmentsAreMissed()
+}
+
+func TestPagePlaysSegmentsThatArriveJustBeforeTheirDeadlines(t *testing.T) {
+	longtest.Require(t)
+	p := startPageTest(t)
+	for !pagetest.Evaluate[bool](p.browser, "certainIndexes.size > 1") {
+		chunk := p.publishSegment()
+		time.Sleep(time.Until(p.deadlines[p.publishedCount-1]) - 2*releaseMargin)
+		p.deliverPieces(chunk, 0, chunk.DataPieceCount)
+	}
+	p.checkUnshownSegmentsAreMissed()
 }
 
 func TestReloadedPageShowsNoSegmentWhoseTimeIsOver(t *testing.T) {

@@ -1,11 +1,14 @@
-// Shows each segment at the time that the schedule states. Times are in seconds.
+// Shows each frame before the time at which the schedule says it is due, or not at all. Times are in seconds.
 
-// Playback that is late by more than the first value runs faster, and by more than the second it seeks.
-const CATCH_UP_LATENESS = 1;
-const MAX_LATENESS = 3;
+import { RESUME_LEAD, START_LEAD } from "./schedule.js";
+
+// Playback with less lead seeks. It exceeds TICK_INTERVAL_MS, so that a stall between two checks makes no frame late.
+const MIN_LEAD = 0.15;
+// Playback whose lead is below RESUME_LEAD runs faster until it has this one.
+const CATCH_UP_LEAD = 1;
 const CATCH_UP_RATE = 1.04;
-// After a gap, a segment that is earlier than this waits for its time.
-const MAX_EARLINESS = 1;
+// After a gap, a segment with more lead waits for its time.
+const MAX_LEAD = START_LEAD + 1;
 // The bounds of a segment are known only to within a few frames.
 const BOUNDARY_TOLERANCE = 0.1;
 // A seek to the exact start of a segment can show the last frame of the previous one.
@@ -84,10 +87,10 @@ export class Playback {
     setInterval(() => this.#followSchedule(), TICK_INTERVAL_MS);
   }
 
-  // playlist is the state of the playlist, or undefined if Pollen does not answer.
-  update(playlist) {
+  // playlist is the state of the playlist, or undefined if Pollen does not answer. It was requested requestAge ago.
+  update(playlist, requestAge) {
     this.#isReachable = Boolean(playlist);
-    if (playlist && !this.#schedule.update(playlist.segments)) {
+    if (playlist && !this.#schedule.update(playlist.segments, requestAge)) {
       this.#discardBuffer();
     }
     this.#followSchedule();
@@ -176,11 +179,11 @@ export class Playback {
     if (!segment || ended) {
       return false;
     }
-    const lateness = this.#schedule.measureLateness(segment.number, currentTime - segment.start);
-    if (lateness > CATCH_UP_LATENESS || lateness <= 0) {
-      this.#video.playbackRate = lateness > 0 ? CATCH_UP_RATE : 1;
+    const lead = this.#schedule.measureLead(segment.number, currentTime - segment.start);
+    if (lead < RESUME_LEAD || lead >= CATCH_UP_LEAD) {
+      this.#video.playbackRate = lead < RESUME_LEAD ? CATCH_UP_RATE : 1;
     }
-    return lateness <= MAX_LATENESS && (lateness >= -MAX_EARLINESS || this.#findBuffered(segment.number - 1) !== undefined);
+    return lead >= MIN_LEAD && (lead <= MAX_LEAD || this.#findBuffered(segment.number - 1) !== undefined);
   }
 
   #loadSegment(number) {

@@ -111,9 +111,10 @@ async function reportSkips() {
 }
 
 async function pollStatus() {
+  const requestTime = performance.now();
   const [status] = await Promise.all([fetchStatus(), reportSkips()]);
   setTimeout(pollStatus, POLL_INTERVAL_MS);
-  playback.update(status.playlist);
+  playback.update(status.playlist, (performance.now() - requestTime) / 1000);
   renderStatus(applyVideoState(status));
   renderCeremony(status);
 }

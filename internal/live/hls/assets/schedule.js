@@ -1,7 +1,10 @@
 // Knows when each released segment is due on the screen, and which ones were shown. Times are in seconds.
+// A frame is due by the deadline of its segment plus its offset, and its lead is the time left until then.
 
-// After an interruption, playback continues where it stopped only if that is at most this late.
-const MAX_RESUME_LATENESS = 1;
+// Playback starts with this lead, if the segment has arrived by then.
+export const START_LEAD = 1.5;
+// After an interruption, playback skips what has less lead than this.
+export const RESUME_LEAD = 0.75;
 // Playback does not resume for a shorter remainder of a segment.
 const MIN_REMAINDER = 0.5;
 // A larger gain of the wall clock on performance.now() is a suspend.
@@ -52,8 +55,8 @@ export class Schedule {
     return performance.now() / 1000 + this.#suspendedTime;
   }
 
-  // Returns false if released belongs to an unrelated stream, whose numbers are lower.
-  update(released) {
+  // Returns false if released belongs to an unrelated stream, whose numbers are lower. Pollen was asked for it requestAge ago.
+  update(released, requestAge) {
     const isRelated = !(released.at(-1)?.number < this.#segments.at(-1)?.number);
     if (!isRelated) {
       [this.#segments, this.#firstOwed, this.#lastSettled, this.#progress] = [[], null, 0, { number: 0, offset: 0 }];
@@ -61,13 +64,14 @@ export class Schedule {
     const now = this.#readClock();
     // Segments of an earlier process may still be buffered.
     const earlier = this.#segments.filter(({ number }) => !(number >= released[0]?.number)).map((segment) => ({ ...segment, isListed: false }));
-    const current = released.map(({ number, start_delay_seconds: delay, duration_seconds: duration, listed: isListed }) => (
-      // A slow response overstates the delay, so the earliest time holds.
-      { number, startTime: Math.min(now + delay, this.#findSegment(number)?.startTime ?? Infinity), duration, isListed }
-    ));
+    const current = released.map(({ number, start_delay_seconds: delay, duration_seconds: duration, listed: isListed }) => {
+      // delay was measured between the request and now. The earliest deadline holds, unless a quicker response has excluded it.
+      const known = this.#findSegment(number)?.deadline ?? -Infinity, earliest = now - requestAge + delay;
+      return { number, deadline: known > now + delay ? earliest : Math.max(known, earliest), duration, isListed };
+    });
     this.#segments = [...earlier, ...current].slice(-MAX_SEGMENT_COUNT);
     if (this.#firstOwed === null) {
-      this.#firstOwed = 1 + (current.findLast(({ startTime }) => startTime < now)?.number ?? 0);
+      this.#firstOwed = 1 + (current.findLast(({ deadline }) => deadline < now)?.number ?? 0);
       const progress = loadProgress();
       if (this.#findSegment(progress?.number)) {
         [this.#progress, this.#lastSettled] = [progress, progress.number];
@@ -84,13 +88,13 @@ export class Schedule {
     return this.#segments.find((segment) => segment.number === number);
   }
 
-  // Returns how long ago offset in the segment was due, or 0 for a segment that is newer than the last update.
-  measureLateness(number, offset) {
+  // Returns the lead of offset in the segment, or START_LEAD for a segment that is newer than the last update.
+  measureLead(number, offset) {
     const segment = this.#findSegment(number);
     if (!segment) {
-      return number < this.#segments[0]?.number ? Infinity : 0;
+      return number < this.#segments[0]?.number ? -Infinity : START_LEAD;
     }
-    return this.#readClock() - segment.startTime - offset;
+    return segment.deadline + offset - this.#readClock();
   }
 
   // Returns the number and offset at which playback continues, if any segment is left.
@@ -99,11 +103,11 @@ export class Schedule {
     for (const { number, duration, isListed } of this.#segments) {
       const isStarted = number === this.#progress.number;
       const shownLength = isStarted ? this.#progress.offset : 0;
-      const lateness = this.measureLateness(number, shownLength);
-      const offset = shownLength + (lateness > MAX_RESUME_LATENESS ? lateness : 0);
+      const lead = this.measureLead(number, shownLength);
+      const offset = shownLength + Math.max(0, RESUME_LEAD - lead);
       const length = measureBuffered(number) ?? (isListed ? duration : 0);
       if ((number > this.#lastSettled || isStarted) && length - offset > Math.min(MIN_REMAINDER, duration / 2)) {
-        return { number, offset, isDue: lateness >= 0 };
+        return { number, offset, isDue: lead <= START_LEAD };
       }
     }
     return undefined;
