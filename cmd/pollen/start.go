@@ -22,9 +22,6 @@ import (
 // launchTimeout is how long a browser or file manager has to report a failure.
 const launchTimeout = time.Second
 
-// pageTokenVariable passes ui.Config.SuccessorToken across a restart. Other users cannot read it.
-const pageTokenVariable = "POLLEN_PAGE_TOKEN"
-
 // newStartCommand returns the command that also runs when none is given.
 func newStartCommand() *cobra.Command {
 	var options ui.Config
@@ -51,8 +48,7 @@ func newStartCommand() *cobra.Command {
 			case start.IsTrial:
 				return install.PerformTrial(options.Peer.Version, func() error { return ui.TryStart(command.Context(), options) })
 			case start.IsRestart:
-				noBrowser, options.ProxySetting, options.InheritedToken = true, "", os.Getenv(pageTokenVariable)
-				_ = os.Unsetenv(pageTokenVariable) // It fails only for an invalid name.
+				noBrowser, options.ProxySetting, options.InheritedToken = true, "", takeVariable(install.PageTokenVariable)
 			default:
 				if err := options.Installer.StartUpdatedCopy(command.Context()); err != nil {
 					return err
@@ -61,10 +57,15 @@ func newStartCommand() *cobra.Command {
 					return err
 				}
 			}
-			options.OpenDirectory, options.SuccessorToken = openPath, rand.Text()
+			updateToken, rollbackToken := rand.Text(), rand.Text()
+			options.OpenDirectory, options.SuccessorTokens = openPath, []string{updateToken, rollbackToken}
+			if parentToken := takeVariable(install.RollbackTokenVariable); parentToken != "" {
+				options.SuccessorTokens = append(options.SuccessorTokens, parentToken)
+			}
 			options.OnReady = func(url string) { showPage(command, url, !noBrowser) }
 			err = ui.Run(command.Context(), options)
-			return restartIfUpdated(command.Context(), options.Installer, err, pageTokenVariable+"="+options.SuccessorToken)
+			_ = os.Setenv(install.RollbackTokenVariable, rollbackToken) // It fails only for an invalid name.
+			return restartIfUpdated(command.Context(), options.Installer, err, install.PageTokenVariable+"="+updateToken)
 		},
 	}
 	flags := command.Flags()
@@ -78,6 +79,12 @@ func newStartCommand() *cobra.Command {
 	flags.BoolVar(&noBrowser, "no-browser", false, "only print the page's address, and do not register for invitation links")
 	addRemoteFlags(command, &options.Remote)
 	return command
+}
+
+// takeVariable removes an environment variable, and returns its value.
+func takeVariable(name string) string {
+	defer os.Unsetenv(name)
+	return os.Getenv(name)
 }
 
 // resolveProfileDirectory returns the value of --profile, or its default.

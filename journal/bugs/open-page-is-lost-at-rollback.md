@@ -1,10 +1,9 @@
-# An open page is lost at a rollback
-
-Open.
+# An open page was lost at a rollback
 
 - **Found by** a model that tested the probation and wrote none of the code. 0.5.0 has no probation.
-- **Symptom.** After a rollback, both tokens of an open page get 403. The member runs on, and starting Pollen again opens a page.
-- **Cause.** The former build returns without `POLLEN_PAGE_TOKEN`, and does not know the successor's token that the failed build chose.
-- **Rejected by reasoning.** Reusing the failed build's token: the page keeps sending it during the rollback, so a program that takes the port would get a valid one.
-- **Not tried.** The parent chooses both tokens, and returns with the second if the child has served the first.
-- **Test.** `TestKnownIssueRollbackLosesThePageToken`.
+- **Symptom.** After a rollback, both tokens of an open page got 403. The member ran on, and starting Pollen again opened a page.
+- **Cause.** The former build returned without `POLLEN_PAGE_TOKEN`, and did not know the successor's token that the failed build chose.
+- **Fix.** The parent also chooses the token with which it would return. Its own page and the child's both list it among their successors, because the child may crash before the page has followed it.
+- **Rejected by reasoning.** Reusing the failed build's token, or deriving the next from it: the page keeps sending it during the rollback, so a program that takes the port would get a valid one.
+- **Tests.** `TestFormerBuildReturnsWithThePageTokenThatItAnnouncedToTheFailedOne`, `TestOpenPageFollowsEachOfItsSuccessors`
+- **Cost.** One more variable in the contract between builds.

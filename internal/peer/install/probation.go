@@ -2,7 +2,9 @@ package install
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -22,13 +24,20 @@ import (
 
 // A trial has no network. So the former build stays as the parent of an accepted one, and returns if that crashes or
 // reaches no coordinator. The failure is recorded only once the former build has then reached one, since an outage is none.
+// An outage that ends with the rollback looks the same, so the lack of a coordinator counts only when it repeats.
 //
 // These variables and exit codes are part of the contract between builds.
 const (
 	// probationVariable has the parent's process ID and the child's version. The child stops when its standard input ends.
 	probationVariable = "POLLEN_PROBATION"
-	// suspectVariable has the version that was rolled back, and the cause.
+	// suspectVariable has the version that was rolled back, and the cause if that is to be recorded.
 	suspectVariable = "POLLEN_SUSPECT"
+	// unreachedVariable has the last version that was rolled back for lack of a coordinator. It stays set through restarts.
+	unreachedVariable = "POLLEN_UNREACHED"
+	// PageTokenVariable has the token of a restarted build's page, and RollbackTokenVariable that of the build
+	// which returns after a probation. Other users cannot read them.
+	PageTokenVariable     = "POLLEN_PAGE_TOKEN"
+	RollbackTokenVariable = "POLLEN_ROLLBACK_PAGE_TOKEN"
 	// ExitNotAtFault replaces the exit code 1 of a child whose error says nothing about its build.
 	ExitNotAtFault = 3
 	// exitNoCoordinator is the exit code of a child that has had no coordinator for contactTimeout.
@@ -54,7 +63,7 @@ const (
 // firstRun is what a restart has left to decide. The zero value has nothing.
 type firstRun struct {
 	isOnProbation bool
-	// suspect, unless empty, was rolled back for suspectCause.
+	// suspect, unless empty, was rolled back. If suspectCause is empty, it gets another probation.
 	suspect      buildversion.Version
 	suspectCause string
 	startTime    time.Time
@@ -113,6 +122,8 @@ func (i *Installer) judgeFirstRun(member Member, pollCount, contactCount int) bo
 	case contactCount >= minContactCount:
 		if current.isOnProbation {
 			i.recordContact()
+		} else if current.suspectCause == "" {
+			i.changeState(func(s *state) { s.retryTime = time.Time{} })
 		} else if time.Since(current.startTime) < controlTimeout {
 			err := i.recordFailure(current.suspect, current.suspectCause)
 			i.changeState(func(s *state) { s.retryTime = time.Time{} })
@@ -155,7 +166,10 @@ func (i *Installer) ResumeProbation(ctx context.Context, variables ...string) er
 // variables are for the accepted build alone.
 func (i *Installer) runOnProbation(ctx context.Context, accepted program, variables []string) error {
 	command := exec.CommandContext(ctx, accepted.path, os.Args[1:]...)
-	command.Env = slices.Concat(os.Environ(), variables, []string{fmt.Sprint(probationVariable, "=", os.Getpid(), " ", accepted.version)})
+	rollbackToken := cmp.Or(os.Getenv(RollbackTokenVariable), rand.Text())
+	command.Env = slices.Concat(os.Environ(), variables, []string{
+		fmt.Sprint(probationVariable, "=", os.Getpid(), " ", accepted.version), RollbackTokenVariable + "=" + rollbackToken,
+	})
 	if !isDetached(i.config.Program) {
 		command.Stdout, command.Stderr = os.Stdout, os.Stderr
 	}
@@ -178,6 +192,11 @@ func (i *Installer) runOnProbation(ctx context.Context, accepted program, variab
 	isOwnError := exitCode == 1 && accepted.version == i.config.Program.Version && !ReadStart().IsRestart
 	if cause := explainExit(exitCode, time.Since(startTime)); cause != "" && !isOwnError && ctx.Err() == nil {
 		i.config.Logger.Warn("returning to the former build", "version", accepted.version, "cause", cause)
+		// syscall.Exec would pass both values of a repeated variable. These calls fail only for an invalid name.
+		_, _ = os.Setenv(PageTokenVariable, rollbackToken), os.Unsetenv(RollbackTokenVariable)
+		if exitCode == exitNoCoordinator && os.Getenv(unreachedVariable) != string(accepted.version) {
+			cause, _ = "", os.Setenv(unreachedVariable, string(accepted.version))
+		}
 		path, err := i.rollBack(ctx, accepted)
 		switch {
 		case ctx.Err() != nil:

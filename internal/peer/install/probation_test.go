@@ -90,13 +90,40 @@ func (p testProcess) expectToken(version, expected string) {
 	}
 }
 
-// An open page needs a token that the former build accepts.
-func TestKnownIssueRollbackLosesThePageToken(t *testing.T) {
+func TestFormerBuildReturnsWithThePageTokenThatItAnnouncedToTheFailedOne(t *testing.T) {
+	for _, platform := range []string{testPlatform, testPlatform + "-gui"} {
+		t.Run(platform, func(t *testing.T) {
+			member := createTestInstallation(t, platform).startMember("member", RollbackTokenVariable+"=announced")
+			member.offerBuild("2.0.0", "online")
+			member.waitForStatus("1.0.0: version 2.0.0 did not start on this computer")
+			member.expectToken("2.0.0", "restarted")
+			member.expectToken("rollback-2.0.0", "announced")
+			member.expectToken("1.0.0", "announced")
+			member.expectToken("rollback-1.0.0", "")
+		})
+	}
+}
+
+func TestOutageThatEndsWithTheRollbackIsNoFailure(t *testing.T) {
 	member := createTestInstallation(t, testPlatform).startMember("member")
-	member.offerBuild("2.0.0", "online")
-	member.waitForStatus("1.0.0: version 2.0.0 did not start on this computer")
-	member.expectToken("2.0.0", "restarted")
-	member.expectToken("1.0.0", "")
+	member.waitForStatus("1.0.0: ")
+	outagePath := filepath.Join(member.directory, "outage")
+	requireNoError(t, os.WriteFile(outagePath, nil, 0o600))
+	member.offerBuild("2.0.0", "works")
+	waittest.Until(t, "the build runs or has failed", func() bool { return member.hasStatus("2.0.0: ") || member.hasStatus("did not start") })
+	if _, err := os.Stat(outagePath); err == nil || member.hasStatus("did not start") {
+		t.Errorf("actual a failure or no outage (error %v), expected version 2.0.0 after a second probation", err)
+	}
+}
+
+func TestBuildThatReachesNoCoordinatorTwiceHasFailed(t *testing.T) {
+	for _, platform := range []string{testPlatform, testPlatform + "-gui"} {
+		t.Run(platform, func(t *testing.T) {
+			member := createTestInstallation(t, platform).startMember("member")
+			member.offerBuild("2.0.0", "unreached")
+			member.waitForStatus("1.0.0: version 2.0.0 did not start on this computer (it reached no coordinator")
+		})
+	}
 }
 
 func TestStopReachesABuildThatIgnoresItsStandardInput(t *testing.T) {

@@ -33,7 +33,7 @@ const (
 	// holdVariable delays the crash of a test program with the behaviour "online".
 	holdVariable = "POLLEN_TEST_HOLD"
 	// tokenVariable is what a test program passes to the build on probation, which writes it to the file "token-VERSION".
-	tokenVariable = "POLLEN_TEST_TOKEN"
+	tokenVariable = PageTokenVariable
 	// quotedArgument must survive every start.
 	quotedArgument = `two "words" \ é`
 )
@@ -113,6 +113,11 @@ func runTestProgram(running release.Program, behavior string) error {
 		}
 	}
 	_ = os.WriteFile(filepath.Join(directory, "token-"+string(running.Version)), []byte(os.Getenv(tokenVariable)), 0o600)
+	_ = os.WriteFile(filepath.Join(directory, "token-rollback-"+string(running.Version)), []byte(os.Getenv(RollbackTokenVariable)), 0o600)
+	_ = os.Unsetenv(tokenVariable)
+	if outagePath := filepath.Join(directory, "outage"); behavior == "unreached" || HasParent() && os.Remove(outagePath) == nil {
+		os.Exit(exitNoCoordinator)
+	}
 	if behavior == "online" {
 		if os.Getenv(holdVariable) != "" {
 			<-ctx.Done()

@@ -22,7 +22,7 @@ type desktopResponse struct {
 	UpdateMode      install.Mode         `json:"update_mode"`
 	UpdateText      string               `json:"update_text"`
 	HasUpdateNotice bool                 `json:"update_notice"`
-	Successor       successor            `json:"successor"`
+	Successors      []successor          `json:"successors"`
 }
 
 func (a *api) addDesktopMethods(methods *http.ServeMux) {
@@ -44,7 +44,9 @@ func (a *api) describeDesktop(ctx context.Context, _ struct{}) (any, error) {
 	program := a.config.Desktop
 	response := desktopResponse{Version: program.Version, StartsAtLogin: program.StartsAtLogin(), KeepsAwake: program.KeepsAwake()}
 	if getRemotePlayerPath(ctx) == "" {
-		response.Successor = successor{a.config.SuccessorToken, computeTokenProof(a.config.SuccessorToken)}
+		for _, token := range a.config.SuccessorTokens {
+			response.Successors = append(response.Successors, successor{token, computeTokenProof(token)})
+		}
 	}
 	status := peer.Status{Program: a.config.getInstaller().Status()}
 	if _, member, _ := a.member.getState(); member != nil {

@@ -16,7 +16,7 @@ import (
 
 const tokenProofPath = "/token-proof"
 
-// successor lets an open page continue after a restart for an update. The page sends Token only to a server that
+// successor lets an open page continue after an update or a rollback. The page sends Token only to a server that
 // shows Proof at tokenProofPath, so a program that takes the port during the restart does not get it.
 type successor struct {
 	Token string `json:"token"`

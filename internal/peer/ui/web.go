@@ -35,8 +35,10 @@ type Config struct {
 	Remote RemoteConfig
 	// Installer may be nil. Run returns install.ErrRestart once it has accepted a build.
 	Installer *install.Installer
-	// SuccessorToken is for the page of that build. InheritedToken, unless empty, is the predecessor's SuccessorToken.
-	SuccessorToken, InheritedToken string
+	// SuccessorTokens has the page's token in each process that can follow this one, by an update or a rollback.
+	SuccessorTokens []string
+	// InheritedToken, unless empty, is one of the predecessor's SuccessorTokens.
+	InheritedToken string
 	// OnReady receives the page's URL.
 	OnReady func(url string)
 	// OpenDirectory shows a directory in the file manager.

@@ -4,11 +4,13 @@ import { callMethod, fetchJSON, getElement, handleEvent, ignoreRequestError, set
 
 const refreshMilliseconds = 3000;
 
-let successor;
+let successors;
 
 // followRestart loads the page of the build that has replaced this one, once the server has shown that it is that build.
 export async function followRestart() {
-  if (!successor || (await fetchJSON("/token-proof").catch(ignoreRequestError)) !== successor.proof) return;
+  const shownProof = successors && await fetchJSON("/token-proof").catch(ignoreRequestError);
+  const successor = successors?.find(({ proof }) => proof === shownProof);
+  if (!successor) return;
   location.hash = successor.token;
   location.reload();
 }
@@ -25,7 +27,7 @@ async function refreshDesktop() {
   getElement("autostart").checked = desktop.starts_at_login;
   getElement("autostart").disabled = Boolean(ended);
   getElement("keep-awake").checked = desktop.keeps_awake;
-  successor = desktop.successor;
+  successors = desktop.successors;
   getElement("auto-update").checked = desktop.update_mode === "automatic";
   getElement("auto-update-option").hidden = !["automatic", "off"].includes(desktop.update_mode);
   setTexts({ "program-state": desktop.update_text, "update-notice": desktop.update_notice ? desktop.update_text : "" });
