@@ -1,8 +1,24 @@
-# The stream occupies every pair of a small audience (open)
+# The stream occupied every pair of a small audience
 
 - **Found by** a model that read the code of 0.5.0 and wrote none of it.
 - **Symptom.** Ten simulated viewers held 40% of a pack of 3 MiB after 150 s of a stream, and six 63%. Without a stream, six completed within 50 s on half the budget.
-- **Cause.** A pair has one session, for one content, and the stream has priority. Where every member is a partner for the stream, only the origin's grants add to the pack. The guess was that idle sessions block the pairs, but these are busy.
-- **Fix.** None. Yielding idle sessions would change nothing, and keeping pairs for the pack would take partners from the audience that has the fewest. Two contents in one session need a new protocol.
-- **Test.** `TestKnownIssueSmallAudienceTradesNoPackWhileItWatches`.
-- **Cost.** The pack completes after the stream.
+- **Cause.** A pair has one session, for one content, and the stream had priority without a condition. Where every member was a partner for the stream, only the origin's grants added to the pack.
+  The first guess was that idle sessions block the pairs, but these are busy.
+- **Fix.** A viewer that has needed no grant for a whole deadline lets the packs have up to a third of its sessions. Each side decides alone, so there is no new message: a dial for a pack replaces the
+  stream's session, and a viewer that runs short dials for the stream, which replaces any other as before.
+- **Rejected.** Two contents in one session: a pair's swaps are ordered, so a piece of the pack would delay those of the stream. Ending a session of the stream whenever the pack has a free slot: most
+  viewers of a ceremony are complete, and only the coordinator's candidates show which are not. A fixed number of pairs for the pack: it takes partners from a viewer that needs them.
+- **Test.** `TestSmallAudienceTradesAPackWhileItWatches`, and the tests in `trade/spare_pairs_test.go`.
+
+The product's code in virtual time, with 193 pieces and a stream of 150 s, one run each. No run missed a segment.
+
+| Viewers | Pieces held at the end of the stream, before | Last completion, before | After |
+|---|---|---|---|
+| 2 | All | 47 s | 47 s |
+| 4 | 192-193 | 150 s | 154 s |
+| 5 | 151-156 | 216 s | 115 s |
+| 6 | 113-127 | 227 s | 94 s |
+| 10 | 64-78 | 235 s | 95 s |
+| 16 | 35-52 | 243 s | 102 s |
+
+- **Cost.** A small audience has up to a third fewer partners for the stream while it also downloads. Up to four viewers keep every pair for the stream; the origin supplies so few without an upload.

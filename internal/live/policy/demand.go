@@ -23,6 +23,9 @@ type Demand struct {
 func (p *Picker) PollDemand() (Demand, bool) {
 	demand := p.computeDemand()
 	demand.Rendition = p.choice.Rendition
+	if demand.Count > 0 || p.lacksRenditionPartners() {
+		p.lastShortageAt = p.now
+	}
 	repeatInterval := 2 * p.parameters.ChunkDuration
 	if demand.Sequence != 0 {
 		repeatInterval = p.parameters.OverdueTimeout * 3 / 4

@@ -92,6 +92,9 @@ func (p *Picker) FindOldestOffered() uint64 {
 	return oldest
 }
 
+// CanSparePartners reports whether the partners have supplied every chunk for a whole Deadline.
+func (p *Picker) CanSparePartners() bool { return p.now-p.lastShortageAt > p.parameters.Deadline }
+
 // PartnerCount returns the number of partners.
 func (p *Picker) PartnerCount() int { return len(p.partners) }
 

@@ -48,6 +48,8 @@ type Picker struct {
 
 	demand   Demand
 	demandAt time.Duration
+	// lastShortageAt is when the partners last left the viewer short of pieces.
+	lastShortageAt time.Duration
 	// hasReceivedPiece includes a piece that was of no use.
 	hasReceivedPiece bool
 }

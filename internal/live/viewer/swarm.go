@@ -105,6 +105,7 @@ func (v *swarm) PlanRound(time.Time) trade.RoundConfig {
 		RetryInterval:  parameters.RetryInterval,
 		RedialInterval: parameters.OverdueTimeout,
 		StallTimeout:   s.picker.ComputeStallTimeout(),
+		CanSparePairs:  s.picker.CanSparePartners(),
 	}
 }
 

@@ -86,7 +86,7 @@ func (e *Engine) dialPartner(ctx, dialContext context.Context, swarm *swarmState
 func (e *Engine) shouldSkip(member identity.MemberID, swarm *swarmState) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if existing := e.sessions[member]; existing != nil && !swarm.hasPriorityOver(existing.swarm) {
+	if existing := e.sessions[member]; existing != nil && !e.mayDialOverLocked(swarm, existing) {
 		return true
 	}
 	if _, isUnsettled := e.unsettledMembers[member]; isUnsettled {

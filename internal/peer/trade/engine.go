@@ -125,6 +125,8 @@ type Engine struct {
 	unsettledMembers map[identity.MemberID]struct{}
 	// packRefusals has the backoffs with refuseInbound of all packs.
 	packRefusals map[identity.MemberID]backoff
+	// sparePairTime is when a session of a pack last replaced one of the stream.
+	sparePairTime time.Time
 	// fragmentTime is when a record with retained fragments was last stored or loaded, or zero after DiscardFragments.
 	fragmentTime time.Time
 	// needsSync makes the next round sync the ledger even if no message waits for it.

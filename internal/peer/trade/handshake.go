@@ -155,7 +155,9 @@ func (s *session) registerSessionLocked(swarm *swarmState) error {
 	}
 	s.swarm = swarm
 	if existing := e.sessions[s.member]; existing != nil {
-		if !s.shouldReplace(existing) {
+		if !s.isUneven && e.mayTakeSparePairLocked(swarm, existing) {
+			e.sparePairTime = time.Now()
+		} else if !s.shouldReplace(existing) {
 			return fmt.Errorf("%w: the member is already connected", errRefused)
 		}
 		s.hasDisplaced = swarm.info.IsPreferred && existing.swarm != swarm

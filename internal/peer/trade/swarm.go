@@ -104,6 +104,8 @@ type RoundConfig struct {
 	RedialInterval time.Duration
 	// StallTimeout drops a partner whose next block or answer is outstanding for this long.
 	StallTimeout time.Duration
+	// CanSparePairs is set by an urgent swarm whose partners supply all that it needs. The packs may then have some of its pairs.
+	CanSparePairs bool
 }
 
 // NewSettlementConfig returns the RoundConfig of a swarm whose sessions only settle open swaps.

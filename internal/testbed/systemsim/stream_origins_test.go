@@ -113,17 +113,23 @@ func TestKnownIssueLoneViewerNeedsAnOriginWithOneCopy(t *testing.T) {
 	})
 }
 
-// See journal/bugs/stream-occupies-every-pair.md.
-func TestKnownIssueSmallAudienceTradesNoPackWhileItWatches(t *testing.T) {
-	const duration = time.Minute
-	plan := newAudiencePlan(1, Fault{Kind: Offline, Machine: formatName(memberRole, 1), Start: duration, Duration: time.Millisecond})
-	plan.Members, plan.PackSize, plan.PieceSize = plan.Members[:6], 3<<20, 16<<10 // Without the stream, half of the budget delivers it in 50 s.
-	var isComplete atomic.Bool
+// Every member is a partner of every other for the stream. If that keeps all pairs, they have about 60% of the pack at its end.
+func TestSmallAudienceTradesAPackWhileItWatches(t *testing.T) {
+	const duration = 150 * time.Second
+	plan := newAudiencePlan(1, Fault{Kind: SlowDisk, Machine: formatName(coordinatorRole, 0), Start: duration, Duration: time.Millisecond})
+	plan.Members, plan.PackSize, plan.PieceSize = plan.Members[:6], 3<<20, 16<<10
+	var completeCount atomic.Int64
 	runPrepared(t, plan, func(s *swarm) {
-		time.AfterFunc(duration, func() { isComplete.Store(s.members[0].status.Load().IsComplete()) })
-	}, func(t *testing.T, _ *swarm, _ Playback) {
-		if isComplete.Load() {
-			t.Error("the pack completed during the stream; remove this test and its line in README.md")
+		for _, m := range s.members {
+			time.AfterFunc(duration, func() {
+				if m.status.Load().IsComplete() {
+					completeCount.Add(1)
+				}
+			})
+		}
+	}, func(t *testing.T, s *swarm, playback Playback) {
+		if actual := int(completeCount.Load()); actual != len(plan.Members) || playback.MissedCount > 0 || len(s.evidence.observed.Violations) > 0 {
+			t.Errorf("%d members completed during the stream, with playback %+v and violations %v; expected all, and no miss or violation", actual, playback, s.evidence.observed.Violations)
 		}
 	})
 }
