@@ -3,14 +3,12 @@ package mirror
 import (
 	"cmp"
 	"context"
-	"crypto/md5"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -185,41 +183,6 @@ func (m *Mirror) findObject(object bucket.Object) (found entry, isCopy bool) {
 		return found, false
 	}
 	return found, true
-}
-
-var errUnverified = errors.New("differs from its entity tag and between downloads; check the connection, and publish again")
-
-// downloadObject accepts a download that has the MD5 of its entity tag. An encrypted object's tag only looks like one, so two equal downloads suffice too.
-func (m *Mirror) downloadObject(ctx context.Context, object bucket.Object) (err error) {
-	const maxAttemptCount = 3
-	isSeen := map[manifest.Digest]bool{}
-	for range maxAttemptCount {
-		err = m.downloadFile(ctx, object.Name, "", object.Size, func(fetched entry, path string) error {
-			if fetched.ETag != object.ETag || fetched.Size != object.Size {
-				return fmt.Errorf("%v/%s changed while it was read; publish again when the upload has finished", m.storage, object.Name)
-			}
-			if isSeen[fetched.Digest] || !contradictsETag(path, object.ETag) {
-				return nil
-			}
-			isSeen[fetched.Digest] = true
-			return fmt.Errorf("%v/%s %w", m.storage, object.Name, errUnverified)
-		})
-		if !errors.Is(err, errUnverified) {
-			break
-		}
-	}
-	return err
-}
-
-var md5ETag = regexp.MustCompile(`^"[0-9a-f]{32}"$`)
-
-// contradictsETag reports whether eTag has the form of an MD5, and is not that of the file at path.
-func contradictsETag(path, eTag string) bool {
-	if !md5ETag.MatchString(eTag) {
-		return false
-	}
-	hash := md5.New()
-	return copyContents(hash, path) != nil || fmt.Sprintf(`"%x"`, hash.Sum(nil)) != eTag
 }
 
 // linkFile replaces targetPath by a hard link to sourcePath or, on a file system without those, by a copy with the same modification time.

@@ -2,7 +2,6 @@ package publish_test
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"maps"
 	"net/http"
@@ -218,19 +217,4 @@ func TestDirectoryMarkersAreNoFiles(t *testing.T) {
 	directory := operatortest.InitDirectory(t)
 	publishURL(t, directory, buckettest.StartMock(t, objects).URL)
 	expectServedFiles(t, directory, operatortest.SourceFiles{"Extras/Notes": "text", "Empty": ""})
-}
-
-func TestKnownIssueDamagedDownloadOfAMultipartObjectIsPublished(t *testing.T) {
-	mock, directory := buckettest.StartMock(t, map[string]string{"Tide": "film"}), operatortest.InitDirectory(t)
-	const multipartETag = `"0123456789abcdef0123456789abcdef-2"`
-	mock.SetInterceptor(func(writer http.ResponseWriter, _ *http.Request, key string, _ func(http.ResponseWriter)) {
-		if writer.Header().Set("ETag", multipartETag); key == "" {
-			fmt.Fprintf(writer, "<ListBucketResult><Contents><Key>Tide</Key><ETag>%s</ETag><Size>4</Size></Contents></ListBucketResult>", multipartETag)
-			return
-		}
-		mock.SetInterceptor(nil)
-		fmt.Fprint(writer, "FILM")
-	})
-	publishURL(t, directory, mock.URL)
-	expectServedFiles(t, directory, operatortest.SourceFiles{"Tide": "FILM"}) // The object has "film".
 }

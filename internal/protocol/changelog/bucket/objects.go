@@ -60,6 +60,19 @@ func (s *Storage) VisitObjects(ctx context.Context, visit func(Object) error) er
 	return nil
 }
 
+// ReadFirstPartSize returns the size in bytes of the first part of the multipart object called name. A server without
+// support for the parameter partNumber fails, or returns the size of the object.
+func (s *Storage) ReadFirstPartSize(ctx context.Context, name string) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	part, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: new(s.prefix + name), PartNumber: new(int32(1))})
+	if err != nil {
+		return 0, s.wrapError("read", name, err)
+	}
+	_ = part.Body.Close() // Only the header is needed, but SeaweedFS answers a HEAD with the size of the object.
+	return aws.ToInt64(part.ContentLength), nil
+}
+
 // CopyObject writes at most sizeLimit bytes of an object to target, unless its entity tag is knownETag. It resumes an
 // interrupted answer, and fails once it has received nothing for requestTimeout or from maxAttemptCount answers in a row.
 func (s *Storage) CopyObject(ctx context.Context, name, knownETag string, sizeLimit int64, target io.Writer) (eTag string, err error) {
