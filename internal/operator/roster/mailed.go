@@ -59,7 +59,7 @@ func (e *Editor) recordMailedInvitations(list *MemberList, areNewRowsConfirmed b
 	return list.joinBadRows(badRows)
 }
 
-// labelMailedMembers gives members their labels, and applies each exclusion of an address that followed the member's range.
+// labelMailedMembers gives members their labels, and applies each exclusion or unmatched refund of an address that followed the member's range.
 func (e *Editor) labelMailedMembers(labels map[identity.MemberID]string) {
 	members := slices.Sorted(maps.Keys(labels))
 	includeMembers(e.catalog, members)
@@ -69,14 +69,19 @@ func (e *Editor) labelMailedMembers(labels map[identity.MemberID]string) {
 			exclusions[key.Member] = append(exclusions[key.Member], exclusion)
 		}
 	}
-	removed := map[string][]identity.MemberID{}
+	removed, hashAddress := map[string][]identity.MemberID{}, e.newAddressHasher()
 	for _, member := range members {
 		text := labels[member]
 		address, _ := splitLabel(text)
+		precedesRange := func(rangeStart identity.MemberID) bool {
+			return findRangeIndex(ranges, member) < slices.IndexFunc(ranges, func(numbers catalog.MemberRange) bool { return numbers.First == rangeStart })
+		}
+		if refund, isRefunded := e.transaction.Base.UnmatchedRefunds[hashAddress(address)]; isRefunded && precedesRange(refund.RangeStart) {
+			removed[state.ValidSet] = append(removed[state.ValidSet], member)
+		}
 		for _, other := range e.listAddressMembers(address) {
 			for _, exclusion := range exclusions[other] {
-				exclusionIndex := slices.IndexFunc(ranges, func(numbers catalog.MemberRange) bool { return numbers.First == exclusion.RangeStart })
-				if findRangeIndex(ranges, member) < exclusionIndex {
+				if precedesRange(exclusion.RangeStart) {
 					removed[exclusion.Key.Set] = append(removed[exclusion.Key.Set], member)
 				}
 			}

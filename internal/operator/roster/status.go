@@ -95,7 +95,8 @@ func (l *MemberList) RefundedMembers() []identity.MemberID {
 	return l.status.revoked
 }
 
-// revokeRefunds revokes each valid person of list that has no valid row.
+// revokeRefunds revokes each valid person of list that has no valid row. It records every other refund without a
+// confirmation, for a sale that only a missing entry has.
 func (e *Editor) revokeRefunds(list *MemberList) (err error) {
 	if list.status == nil {
 		return nil
@@ -112,9 +113,14 @@ func (e *Editor) revokeRefunds(list *MemberList) (err error) {
 		if former := e.transaction.Base.FormerAddresses[hashAddress(label)].Member; members == nil && former != 0 {
 			// The refund would otherwise miss that person.
 			address := e.getAddress(former)
-			if valid := e.findUnrevoked(append(e.listAddressMembers(address), former)); valid != 0 && !hasValidRow[NormalizeLabel(address)] {
+			members = append(e.listAddressMembers(address), former)
+			if hasValidRow[NormalizeLabel(address)] {
+				continue
+			}
+			if valid := e.findUnrevoked(members); valid != 0 {
 				err := fmt.Errorf("the refunded %q was changed or erased; update the row, or revoke %s", label, e.describeMember(valid))
 				badRows = append(badRows, badRow{refunds.lines[index], refunds.rows[index], err})
+				continue
 			}
 		}
 		switch valid := slices.DeleteFunc(slices.Clone(members), e.catalog.IsRevoked); {
@@ -122,7 +128,9 @@ func (e *Editor) revokeRefunds(list *MemberList) (err error) {
 		case len(valid) > 0:
 			selected.rows, selected.lines = append(selected.rows, refunds.rows[index]), append(selected.lines, refunds.lines[index])
 			list.status.revoked = append(list.status.revoked, valid...)
-		case list.status.AreRefundsConfirmed:
+		case members == nil:
+			e.transaction.AddUnmatchedRefund(hashAddress(label))
+		default:
 			e.excludeAddress(members)
 		}
 	}
