@@ -77,4 +77,4 @@ The audit is unchanged. The simulated histories had passed: three of four have n
 - A modified member can end 4 pieces' worth of bytes ahead of a partner instead of 2, from 32 swaps on. Its share cannot exceed the former ninth, but it needs half as many partners for that.
 - A debt takes up to half of the earned credit. After a write-off, a pair of under 64 swaps is therefore exhausted somewhat more easily.
 - The layout is unchanged, so corrections, takedowns, editions, embargoes and stored packs are too. The picker does not know of padding.
-- Uneven swaps themselves omit nothing, and `pollen forecast` still counts a published pack with all its padding, so it is that much too cautious.
+- Uneven swaps themselves omit nothing. `pollen forecast` [leaves out 73% of the padding](bugs/forecast-counts-omitted-padding.md).

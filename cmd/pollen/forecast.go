@@ -238,6 +238,9 @@ func (o *forecastOptions) describeRelease(directory *operator.Directory, pack ca
 		release.Deadline = (time.Until(header.Deadline) - directory.ClockOffsets.EstimateOffset()).Round(time.Second)
 		if release.PackSize == 0 {
 			release.PackSize, release.PieceSize = header.TotalSize, header.PieceSize
+			if source, err := directory.OpenSource(&header); err == nil { // Without the file table, all padding counts as sent.
+				release.PaddingShare = float64(source.Table().SumPadding(header)) / float64(header.TotalSize)
+			}
 		}
 	}
 	if edition, _ := directory.Catalog().FindEdition(pack.Name); edition.Manifest.TotalSize < release.PackSize {

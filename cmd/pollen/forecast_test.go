@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/operator"
 	"pollen/internal/operator/forecast"
+	"pollen/internal/platform/units"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/demo"
@@ -142,5 +144,30 @@ func TestForecastCountsEachOriginsAssistOnce(t *testing.T) {
 			t.Errorf("after a statement: actual %d bytes, expected %d", actual, expected)
 		}
 		first.OtherAssistBytes[stated.FormatBaselineKey()] = 130
+	}
+}
+
+func TestForecastLeavesOutThePaddingThatIsNotSent(t *testing.T) {
+	t.Parallel()
+	path, files := initUnservedDirectory(t), map[string]string{}
+	for index := range 8 {
+		files[fmt.Sprint("film", index)] = strings.Repeat(fmt.Sprint(index), 320<<10)
+	}
+	runCommand(t, exitSuccess, "publish", path, writeSource(t, files), "--piece-size", "256KiB")
+	directory, err := operator.Open(path)
+	requireNoError(t, err)
+	const paddingSize = 7 * 192 << 10
+	totalSize := directory.Catalog().Manifest.TotalSize
+	readRequiredUpload := func(arguments ...string) (rate float64) {
+		var result struct {
+			RequiredUpload units.Rate `json:"required_upload"`
+		}
+		output := runCommand(t, exitSuccess, append([]string{"forecast", path, "--members", "100", "--deadline", "1min", "--json"}, arguments...)...)
+		requireNoError(t, json.NewDecoder(strings.NewReader(output)).Decode(&result))
+		return float64(result.RequiredUpload)
+	}
+	sentShare := readRequiredUpload() / readRequiredUpload("--size", fmt.Sprint(totalSize, "B"))
+	if omittedShare := (1 - sentShare) * float64(totalSize) / paddingSize; omittedShare < 0.7 || omittedShare > 0.76 {
+		t.Errorf("actual omitted share of the padding %.3f, expected the measured 0.7 to 0.76", omittedShare)
 	}
 }

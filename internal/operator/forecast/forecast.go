@@ -33,11 +33,15 @@ const (
 	originEfficiency = 0.95
 	// assistEfficiency is the share of assist that a member turns out to need and to finish with.
 	assistEfficiency = 0.5
+	// omittedPaddingShare is the measured share of a pack's padding that nobody sends. See journal/omitted-padding.md.
+	omittedPaddingShare = 0.73
 )
 
 // Release holds the operator's choices. Sizes are in bytes and rates in bytes per second.
 type Release struct {
 	PackSize int64
+	// PaddingShare is the share of PackSize that is zeros between files. It is zero for a pack that is not published.
+	PaddingShare float64
 	// EditionSize is zero without a smaller edition.
 	EditionSize int64
 	// PieceSize is zero for the size that publishing would choose.
@@ -90,6 +94,7 @@ type Forecast struct {
 
 	model        *model
 	firstCopyEnd time.Duration
+	paddingShare float64
 }
 
 // Group is the outcome for a set of members. A time is infinite if it is after the deadline.
@@ -147,6 +152,7 @@ func evaluateRelease(release Release, audience scenario.Scenario) Forecast {
 	release.PieceSize = cmp.Or(release.PieceSize, manifest.ChooseDefaultPieceSize(release.PackSize, release.MemberCount, release.BudgetRate, release.UnevenSwapsPercent > 0))
 	m := model{Release: release, plan: audience.Expand(), weight: float64(release.MemberCount) / sampleSize}
 	packSize := float64(release.PackSize)
+	m.PackSize -= computeOmittedSize(release.PackSize, release.PaddingShare)
 	m.sortByStart()
 	m.firstCopyEnd = m.findFirstCopyEnd()
 	seededBytes := m.assignFirstPieces()
@@ -170,12 +176,17 @@ func evaluateRelease(release Release, audience scenario.Scenario) Forecast {
 		EgressBytes: units.Size(egressBytes), Cost: statistics.Figure(egressBytes / 1e9 * release.CostPerGB),
 		ExceedsTotal:  release.EgressLimit > 0 && egressBytes > float64(release.EgressLimit-release.SpentEgress),
 		MatchedCopies: statistics.Figure(matchedBytes / packSize), MatchedLimitBytes: units.Size(matchedLimit), MatchedLimitCost: statistics.Figure(matchedLimit / 1e9 * release.CostPerGB),
-		firstCopyEnd: m.firstCopyEnd, model: &m,
+		firstCopyEnd: m.firstCopyEnd, paddingShare: release.PaddingShare, model: &m,
 	}
 	for class, link := range audience.Links {
 		result.Classes = append(result.Classes, m.summarizeGroup(link.Name, func(member *scenario.Member) bool { return member.Class == class }))
 	}
 	return result
+}
+
+// computeOmittedSize returns how many of a pack's size bytes are padding that is not sent.
+func computeOmittedSize(size int64, paddingShare float64) int64 {
+	return int64(float64(size) * paddingShare * omittedPaddingShare)
 }
 
 // computeEmissionTime returns how long the origin takes to send byteCount bytes of payload. It

@@ -56,9 +56,10 @@ func (r *Release) sumAllEarlierBytes() (byteCount float64) {
 // budget and the limits on assist and egress, which all packs share.
 func (r *Release) AddEarlierPack(earlier EarlierPack, result *Forecast) {
 	earlier.firstCopyEnd = result.firstCopyEnd
-	r.earlierPacks = append(r.earlierPacks, earlier)
 	r.SpentAssist += int64(float64(result.AssistCopies) * originEfficiency * float64(earlier.Size))
 	r.spentMatched += int64(float64(result.MatchedCopies) * float64(earlier.Size))
 	r.SpentEgress += int64(result.EgressBytes)
 	r.earlierEgress += int64(result.EgressBytes)
+	earlier.Size -= computeOmittedSize(earlier.Size, result.paddingShare)
+	r.earlierPacks = append(r.earlierPacks, earlier)
 }

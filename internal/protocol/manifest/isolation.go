@@ -56,6 +56,11 @@ func (t *Table) MeasurePadding(header Header, pieceIndex int) (size int) {
 	return size
 }
 
+// SumPadding returns the number of bytes after the table that belong to no file.
+func (t *Table) SumPadding(header Header) int64 {
+	return header.TotalSize - header.DataOffset() - t.sumSizes()
+}
+
 // MeasureSharedSize returns how many bytes of the file at fileIndex are in pieces with other files.
 func (t *Table) MeasureSharedSize(header Header, fileIndex int) (size int64) {
 	first, end := header.PieceRange(t.Files[fileIndex])
