@@ -48,7 +48,7 @@ imported, or downloaded before 0.4.0. Without a PATH, this lists the takedowns.`
 			if err == nil && isCancellation {
 				err = takedown.Cancel(directory, cancelledNumber)
 			} else if err == nil && len(paths) > 0 {
-				err = addTakedown(command, directory, paths, at.Time, isConfirmed)
+				err = addTakedown(command, directory, paths, at, isConfirmed)
 			}
 			if err == nil {
 				printTakedowns(command, directory)
@@ -62,8 +62,11 @@ imported, or downloaded before 0.4.0. Without a PATH, this lists the takedowns.`
 	return command
 }
 
-func addTakedown(command *cobra.Command, directory *operator.Directory, paths []string, at time.Time, isConfirmed bool) error {
-	plan, err := takedown.NewPlanAt(directory, paths, at)
+func addTakedown(command *cobra.Command, directory *operator.Directory, paths []string, at futureTime, isConfirmed bool) error {
+	plan, err := takedown.NewPlanAt(directory, paths, at.Time)
+	if err == nil && at.isRelative {
+		err = takedown.CheckNotScheduled(directory, paths, at.Time)
+	}
 	if err != nil {
 		return err
 	}
@@ -76,7 +79,7 @@ func addTakedown(command *cobra.Command, directory *operator.Directory, paths []
 	if !isConfirmed {
 		return errors.New("nothing was taken down; check the list, and repeat the command with --yes")
 	}
-	return takedown.Add(directory, plan, at)
+	return takedown.Add(directory, plan, at.Time)
 }
 
 func printTakedowns(command *cobra.Command, directory *operator.Directory) {
