@@ -86,6 +86,11 @@ func (d *Directory) OpenMirror(ctx context.Context, storage *bucket.Storage) (*m
 	}
 }
 
+// HasMirroredFiles is mirror.HasFiles for the bucket at url.
+func (d *Directory) HasMirroredFiles(url string, published []manifest.File) bool {
+	return mirror.HasFiles(d.getMirrorPath(url), published)
+}
+
 // ListMirroredFiles returns the files of each current pack that is published from storage, or that the origins copy from there.
 // It leaves out those that an origin deletes for a takedown.
 func (d *Directory) ListMirroredFiles(storage *bucket.Storage) (files []manifest.File) {

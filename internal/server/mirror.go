@@ -116,8 +116,11 @@ func (p *Process) copySources(ctx context.Context, current *catalog.Catalog, isI
 			filesByURL[url] = append(filesByURL[url], withdrawal.ListNeededFiles(source, takenDown)...)
 		}
 	}
-	if len(filesByURL) > 0 && p.getMirrorError() == nil {
-		p.mirrorError.Store(&origin.ErrCopyingSource)
+	for url, files := range filesByURL {
+		// A whole copy is served while copySource waits for its lock, which a command holds during its downloads.
+		if p.getMirrorError() == nil && !p.config.Directory.HasMirroredFiles(url, files) {
+			p.mirrorError.Store(&origin.ErrCopyingSource)
+		}
 	}
 	for url, files := range filesByURL {
 		err = errors.Join(err, p.copySource(ctx, current, url, files, isIndexSuspect))

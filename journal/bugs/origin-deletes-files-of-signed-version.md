@@ -4,7 +4,7 @@ A model that tested the fixes of 0.5.0's bugs and wrote none of the code found i
 
 **Cause:** its check for a newer version read only a local log.
 
-**Fix:** it also reads the log's bucket once it has the lock. A restarted origin still fails `/readyz` while a `publish` holds that lock, because it has not yet checked its copy.
+**Fix:** it also reads the log's bucket once it has the lock.
 
 **Test:** `TestOriginKeepsTheFilesOfAVersionThatOnlyTheBucketHasYet`.
 

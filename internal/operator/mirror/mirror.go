@@ -16,6 +16,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,6 +31,7 @@ import (
 const (
 	filesDirectoryName     = "files"
 	temporaryDirectoryName = "temporary"
+	lockFileName           = "lock" // as disk.LockExistingDirectory names it
 	// The suffix of indexFileName is the format version.
 	indexFileName     = "index-1"
 	maxIndexSize      = 1 << 30
@@ -78,9 +80,11 @@ type Mirror struct {
 	storage   *bucket.Storage
 	directory string
 	lock      io.Closer
-	mutex     sync.Mutex // guards index
-	index     index
-	saved     index // as Open has read it
+	// created has directory and each of its parents that Open has created, the deepest first.
+	created []string
+	mutex   sync.Mutex // guards index
+	index   index
+	saved   index // as Open has read it
 }
 
 // GetFilesDirectory returns where the Mirror in directory has the files.
@@ -88,20 +92,44 @@ func GetFilesDirectory(directory string) string { return filepath.Join(directory
 
 // Open fails with disk.ErrLocked while another process uses directory. The caller must call Close.
 func Open(storage *bucket.Storage, directory string) (*Mirror, error) {
-	if err := os.MkdirAll(GetFilesDirectory(directory), 0o700); err != nil {
+	created := listAbsentDirectories(directory)
+	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	lock, err := disk.LockDirectory(disk.OS{}, directory)
+	lock, err := disk.LockExistingDirectory(disk.OS{}, directory)
 	if err != nil {
 		return nil, err
 	}
-	m := &Mirror{storage: storage, directory: directory, lock: lock, saved: readIndex(directory)}
+	if _, err := os.Lstat(filepath.Join(directory, lockFileName)); err != nil { // RemoveIfUnused has deleted the file that lock holds.
+		return nil, errors.Join(disk.ErrLocked, lock.Close())
+	}
+	m := &Mirror{storage: storage, directory: directory, lock: lock, created: created, saved: readIndex(directory)}
 	m.index = index{maps.Clone(m.saved.Entries), maps.Clone(m.saved.Rejections)}
 	temporaryDirectory := filepath.Join(directory, temporaryDirectoryName)
-	if err := errors.Join(os.RemoveAll(temporaryDirectory), os.Mkdir(temporaryDirectory, 0o700)); err != nil {
+	if err := errors.Join(os.MkdirAll(m.GetFilesDirectory(), 0o700), os.RemoveAll(temporaryDirectory), os.Mkdir(temporaryDirectory, 0o700)); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return m, nil
+}
+
+// listAbsentDirectories returns directory and its parents, as far as they do not exist.
+func listAbsentDirectories(directory string) (absent []string) {
+	for ; !slices.Contains(absent, directory); directory = filepath.Dir(directory) {
+		if _, err := os.Lstat(directory); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+		absent = append(absent, directory)
+	}
+	return absent
+}
+
+// HasFiles reports whether the Mirror in directory has each of published, by its saved index. It needs no lock.
+func HasFiles(directory string, published []manifest.File) bool {
+	m := &Mirror{directory: directory, index: readIndex(directory)}
+	return !slices.ContainsFunc(published, func(file manifest.File) bool {
+		known, isCurrent := m.findEntry(file.Path)
+		return !isCurrent || !known.matches(file)
+	})
 }
 
 // readIndex returns an index whose maps are not nil.
@@ -128,6 +156,19 @@ func (m *Mirror) Close() error {
 		err = disk.ReplaceFile(disk.OS{}, filepath.Join(m.directory, indexFileName), encoded, 0o600)
 	}
 	return errors.Join(err, m.lock.Close())
+}
+
+// RemoveIfUnused deletes what Open has created, unless m has a file or a staging directory. Only Close may follow.
+func (m *Mirror) RemoveIfUnused() {
+	if _, err := os.Lstat(m.getStagingPath()); err == nil || len(m.created) == 0 {
+		return
+	}
+	contents := []string{m.GetFilesDirectory(), filepath.Join(m.directory, temporaryDirectoryName), filepath.Join(m.directory, lockFileName)}
+	for _, name := range slices.Concat(contents, m.created) {
+		if os.Remove(name) != nil { // It is not empty, or Windows keeps the open lock.
+			return
+		}
+	}
 }
 
 // CopyFiles makes the files equal to published, as far as the bucket has them, and returns the first

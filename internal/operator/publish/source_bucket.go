@@ -40,6 +40,7 @@ func publishBucket(ctx context.Context, directory *operator.Directory, target Pa
 	if mustDiscardStage && !errors.Is(err, changelog.ErrUnknownOutcome) {
 		_ = copied.DiscardStage() // A leftover only costs space.
 	}
+	copied.RemoveIfUnused()
 	return nil, err
 }
 

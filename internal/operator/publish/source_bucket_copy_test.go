@@ -2,13 +2,17 @@ package publish_test
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"pollen/internal/operator/operatortest"
+	"pollen/internal/operator/publish"
 	"pollen/internal/protocol/changelog/bucket/buckettest"
+	"pollen/internal/protocol/manifest"
 )
 
 func TestDamagedCopyOfAnObjectIsNeverPublished(t *testing.T) {
@@ -37,5 +41,25 @@ func TestPublicationRestoresNoCopyOfATakenDownFile(t *testing.T) {
 	publishURL(t, directory, url)
 	if files := readTree(t, openDefaultPack(t, directory).Directory()); len(files) != 1 || files["Moth"] != kept {
 		t.Errorf("the copy has %d files, expected only Moth", len(files))
+	}
+}
+
+func TestUnsignedFirstPublicationFromABucketLeavesNoPath(t *testing.T) {
+	mock, directory := buckettest.StartMock(t, map[string]string{"films/Tide": "film"}), operatortest.InitDirectory(t)
+	listPaths := func() (paths []string) {
+		operatortest.RequireNoError(t, filepath.WalkDir(directory.Path, func(path string, _ fs.DirEntry, err error) error {
+			paths = append(paths, path)
+			return err
+		}))
+		return paths
+	}
+	operatortest.RequireNoError(t, directory.Apply())
+	expected := listPaths()
+	for prefix, expectedError := range map[string]string{"films": "dry run", "flims": "has no file"} {
+		_, err := publish.DefaultPack(t.Context(), directory, mock.URL+"/"+prefix, manifest.BuildOptions{Review: func(*manifest.Report) error { return errors.New("dry run") }})
+		operatortest.AssertErrorContains(t, err, expectedError)
+		if actual := listPaths(); !slices.Equal(actual, expected) {
+			t.Errorf("prefix %q: actual paths %q, expected %q", prefix, actual, expected)
+		}
 	}
 }
