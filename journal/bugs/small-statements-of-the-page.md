@@ -4,10 +4,10 @@ A model that used the pages of 0.5.0 in Chromium, and wrote none of the code, fo
 
 **Cause:** wording and placement.
 
-**Fix:** each is corrected. **Not fixed:** a phone plays its buffer after sharing is turned off, because a closed port looks like a restart, through which it must play on. The empty directories of replaced small films stay, like those of any removed file.
+**Fix:** each is corrected. **Not fixed:** a phone plays its buffer after sharing is turned off, because a closed port looks like a restart, through which it must play on.
 
 **Test:** `TestPageReadsSettingsAsMembersTypeThem`, `TestPageShowsACodeForOtherDevices`, `TestSmallFilmWhoseOriginalIsReadyIsListedAsReplaced`, `TestOpenChooserFollowsTheDownloadAndKeepsItsSelection`.
 
 **Cost:** None.
 
-**Still open:** `TestKnownIssueRemovedFileLeavesItsEmptyDirectory`. No fix was tried. The store creates every directory of the table before it finishes files, so deleting one at the removal is not enough.
+**Empty directories.** A replaced small film, like any removed file, left its directory. A removal now ends by deleting each empty directory that has a removed file and no selected one. A load created every directory of the table, and now creates only those with a selected file. `TestDirectoryExistsOnlyWhileItHasASelectedFile`

@@ -18,7 +18,7 @@ import (
 	"pollen/internal/protocol/manifest"
 )
 
-// inspectOutput creates the pack's directories. It reports a final path that is
+// inspectOutput creates the required directories. It reports a final path that is
 // unusable, or taken by something that cannot be the pack's file.
 func (p *pack) inspectOutput() error {
 	if err := p.makeUsableDirectories(); err != nil {
@@ -35,14 +35,25 @@ func (p *pack) listFilesAwaitingPaths() []int {
 	return slices.DeleteFunc(slices.Collect(p.finalized.Missing()), func(index int) bool { return p.files[index].isOmitted() || p.isOccupied(index) })
 }
 
-// makeUsableDirectories creates the pack's directories. It accepts one that permissions forbid, which later
+// listRequiredDirectories returns the table's empty directories and those with a file that is not omitted, parents first.
+func (p *pack) listRequiredDirectories() []string {
+	directories := slices.Clone(p.Table.Directories)
+	for index, file := range p.Table.Files {
+		if !p.files[index].isOmitted() {
+			directories = append(directories, path.Dir(file.Path))
+		}
+	}
+	return layout.AddAncestors(directories)
+}
+
+// makeUsableDirectories creates the required directories. It accepts one that permissions forbid, which later
 // blocks only its own files, and a regular file at the path of one that has only omitted files.
 func (p *pack) makeUsableDirectories() error {
-	if p.makeFreeDirectories(p.ListDirectories()) == nil {
+	if p.makeFreeDirectories(p.listRequiredDirectories()) == nil {
 		return nil
 	}
 	isAbsent := map[string]bool{}
-	for _, directory := range p.ListDirectories() { // parents first
+	for _, directory := range p.listRequiredDirectories() {
 		if isAbsent[directory] = isAbsent[path.Dir(directory)]; isAbsent[directory] {
 			continue
 		}
@@ -71,12 +82,15 @@ func (p *pack) makeFreeDirectories(directories []string) error {
 	return p.MakeDirectories(slices.DeleteFunc(directories, p.isDirectoryOccupied))
 }
 
-func (p *pack) makeParents(files ...int) error {
+func (p *pack) makeParents(files ...int) error { return p.makeFreeDirectories(p.listAncestors(files)) }
+
+// listAncestors returns the directories of files, parents first.
+func (p *pack) listAncestors(files []int) []string {
 	directories := make([]string, len(files))
 	for position, index := range files {
 		directories[position] = path.Dir(p.Table.Files[index].Path)
 	}
-	return p.makeFreeDirectories(layout.AddAncestors(directories))
+	return layout.AddAncestors(directories)
 }
 
 // acquireFinalPaths sets Record.Owned for each file whose final path is free or, as after

@@ -52,6 +52,7 @@ func (s *Store) removeFiles() error {
 		if err := s.deletePieces(pieceIndexes, files, unwritable); err != nil {
 			return err
 		}
+		s.pack.removeUnusedDirectories(files)
 		if s.removedSelection = selected; s.shortage != nil {
 			return s.checkOutput()
 		}
@@ -93,6 +94,21 @@ func (s *Store) deletePieces(pieceIndexes, files, unwritable []int) error {
 		return err
 	}
 	return fileio.RemoveFile(s.version.FS, s.version.GetStatePath(layout.TrimmingMarkerName))
+}
+
+// removeUnusedDirectories deletes the empty directories of files that are not required. It syncs each
+// first, so that its deletion is not durable without those of its files.
+func (p *pack) removeUnusedDirectories(files []int) {
+	required, isReachable := p.listRequiredDirectories(), map[string]bool{".": true}
+	directories := p.listAncestors(files)
+	for _, directory := range directories { // None is reached through a symbolic link.
+		isReachable[directory] = isReachable[path.Dir(directory)] && p.CheckDirectory(directory) == nil
+	}
+	for _, directory := range slices.Backward(directories) {
+		if _, isRequired := slices.BinarySearch(required, directory); !isRequired && isReachable[directory] && p.SyncDirectory(p.GetOutputPath(directory)) == nil {
+			p.RemoveUnusedDirectory(directory)
+		}
+	}
 }
 
 // releaseRemovedFiles durably moves the removed files to their partial paths, if they are as
