@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"pollen/internal/peer"
@@ -32,6 +33,7 @@ type api struct {
 	// pagePlayerToken replaces the player's token in the requests of the local page. It ends with the process, because
 	// a page that was left open sends it to any program that takes the port.
 	pagePlayerToken string
+	positionsMutex  sync.Mutex // guards positionsFileName
 }
 
 type statusResponse struct {

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/chromedp/chromedp"
-
 	"pollen/internal/peer/playback"
 	"pollen/internal/platform/page"
 	"pollen/internal/platform/page/pagetest"
@@ -95,19 +93,4 @@ func newFilmRoutes(film map[string]any) *http.ServeMux {
 		routes.HandleFunc(path, func(response http.ResponseWriter, _ *http.Request) { page.WriteJSON(response, value) })
 	}
 	return routes
-}
-
-// A browser keeps its storage apart for each port.
-func TestKnownIssuePositionIsLostWithThePort(t *testing.T) {
-	t.Parallel()
-	film := map[string]any{"id": "1", "title": "Moth", "state": "ready", "bytes": 1, "held_share": 1}
-	first, second := httptest.NewServer(newFilmRoutes(film)), httptest.NewServer(newFilmRoutes(film))
-	defer first.Close()
-	defer second.Close()
-	browser := pagetest.Open(t, first.URL)
-	pagetest.Evaluate[any](browser, `localStorage.setItem("pollen-position-1", JSON.stringify({ seconds: 60, share: 0.5 }))`)
-	for _, test := range []struct{ url, expectedShare string }{{first.URL, "0.5"}, {second.URL, "0"}} {
-		pagetest.Run(browser, chromedp.Navigate(test.url))
-		browser.WaitUntil(`document.querySelector(".film-card progress")?.value === ` + test.expectedShare)
-	}
 }

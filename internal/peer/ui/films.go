@@ -26,6 +26,7 @@ type filmPreferenceRequest struct {
 
 func (a *api) addFilmMethods(methods *http.ServeMux) {
 	methods.Handle("/api/"+screensMethod, adaptMethod(a.changeSwitch))
+	methods.Handle("/api/positions", adaptMethod(a.mergePositions))
 	methods.Handle("/api/film-choices", adaptMethod(a.listFilmChoices))
 	methods.Handle("/api/film-preference", a.requireMembership(adaptMethod(a.setFilmPreference)))
 }

@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -138,7 +137,7 @@ func (s *screenService) mountPlayer(host string, logger *slog.Logger) {
 	location, err := ReadPlayerURL(member.StateDirectory())
 	if err != nil || location.Host != host {
 		location = &url.URL{Scheme: "http", Host: host, Path: "/" + rand.Text() + "/"}
-		err := os.WriteFile(filepath.Join(member.StateDirectory(), playerURLFileName), []byte(location.String()), 0o600)
+		err := disk.WriteFile(filepath.Join(member.StateDirectory(), playerURLFileName), []byte(location.String()), 0o600)
 		if err != nil {
 			logger.Warn("the player's address will change at the next start", "error", err)
 		}

@@ -95,3 +95,16 @@ func TestPlayerRunsIfItsAddressCannotBeRecorded(t *testing.T) {
 	requireSuccess(t, os.MkdirAll(filepath.Join(config.StateDirectory, playerURLFileName), 0o700))
 	checkResponse(t, startPlayer(t, config), http.StatusOK, "<video")
 }
+
+// A write in place is not synced, so a loss of power would leave an empty file and change the address.
+func TestPlayerURLIsReplacedDurably(t *testing.T) {
+	config := newPeerConfig(t)
+	t.Run("first start", func(t *testing.T) { startPlayer(t, config) })
+	path, linkPath := filepath.Join(config.StateDirectory, playerURLFileName), filepath.Join(config.StateDirectory, "link")
+	requireSuccess(t, os.Truncate(path, 0))
+	requireSuccess(t, os.Link(path, linkPath))
+	startPlayer(t, config)
+	if actual, err := os.ReadFile(linkPath); err != nil || len(actual) > 0 {
+		t.Errorf("actual %q (error %v) in the former file, expected a new file", actual, err)
+	}
+}

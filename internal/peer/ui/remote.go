@@ -21,8 +21,8 @@ type RemoteConfig struct {
 	OnReady func(address net.Addr, generatedPassword string)
 }
 
-// localMethods act on this computer's desktop, or could not be undone from another computer.
-var localMethods = []string{"open", "quit", "autostart"}
+// localMethods act on this computer's desktop or browser, or could not be undone from another computer.
+var localMethods = []string{"open", "quit", "autostart", "positions"}
 
 // remotePlayerKey is the context key of the player's path, in a request from another computer.
 type remotePlayerKey struct{}

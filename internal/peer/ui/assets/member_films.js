@@ -3,6 +3,7 @@
 import { mountFilms } from "./films.js";
 import { formatSize } from "./format.js";
 import { callMethod, createElement, getElement, handleEvent, ignoreRequestError, isViewShown, setTexts } from "./page.js";
+import { keepPositionsInProfile } from "./positions.js";
 
 const refreshMilliseconds = 2000;
 // That many IDs fit in one request.
@@ -132,4 +133,5 @@ handleEvent("fit", "submit", async () => {
   await films.refresh();
 });
 
+keepPositionsInProfile();
 setInterval(() => !document.hidden && isViewShown("progress") && !getElement("film").open && refreshAll(), refreshMilliseconds);

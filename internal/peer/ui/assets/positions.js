@@ -1,8 +1,15 @@
-// Where each film was stopped, and the choice of subtitles. They stay in this browser, which can deny access to its storage.
+// Where each film was stopped, and the choice of subtitles. They are in this browser, which can deny access to its storage.
+
+import { callMethod, ignoreRequestError } from "./page.js";
 
 const minSeconds = 1;
 // A film that was stopped in its last part, the credits, starts again from the beginning.
 const finishedShare = 0.97;
+const copyMilliseconds = 5000;
+// As in positions.go.
+const maxCopiedCount = 600;
+
+let hasUncopiedPosition = true;
 
 function loadValue(key) {
   try {
@@ -31,6 +38,32 @@ export function savePosition(film, seconds, duration) {
   if (share < finishedShare && seconds < minSeconds) return;
   const position = share >= finishedShare ? { seconds: 0, share: 1 } : { seconds, share };
   for (const key of listKeys(film)) saveValue(key, { ...position, time: Date.now() });
+  hasUncopiedPosition = true;
+}
+
+function listPositions() {
+  try {
+    const keys = Object.keys(localStorage).filter((key) => key.startsWith("pollen-position-")).map((key) => key.slice("pollen-".length));
+    return keys.map((key) => [key, loadValue(key)]).filter(([, position]) => position?.time).sort(([, first], [, second]) => second.time - first.time);
+  } catch {
+    return [];
+  }
+}
+
+async function exchangePositions() {
+  if (!hasUncopiedPosition) return;
+  hasUncopiedPosition = false;
+  const copied = await callMethod("positions", Object.fromEntries(listPositions().slice(0, maxCopiedCount))).catch(ignoreRequestError);
+  for (const [key, position] of Object.entries(copied ?? {})) {
+    if (!(loadValue(key)?.time >= position.time)) saveValue(key, position);
+  }
+}
+
+// keepPositionsInProfile lets the positions outlast a change of the port, which gives the page another storage.
+export function keepPositionsInProfile() {
+  exchangePositions();
+  setInterval(exchangePositions, copyMilliseconds);
+  addEventListener("visibilitychange", exchangePositions);
 }
 
 // loadSubtitleChoice returns the label of a track, "" for none, or null if the member has not chosen.
