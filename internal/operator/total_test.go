@@ -26,6 +26,24 @@ func TestCatalogHasTheTimeOfARaiseOfTheBudgetUnderATotal(t *testing.T) {
 	})
 }
 
+func TestJoinedBranchKeepsItsFormerBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		original := applyEdit(t, operatortest.InitDirectory(t), "\nbudget", "\negress_limit = '1GB'\nbudget = '1MB/s'\n#")
+		recovered := operatortest.RecoverCopy(t, original, 0)
+		for _, edit := range [][2]string{{"'1MB/s'", "'9MB/s'"}, {"'9MB/s'", "'1MB/s'"}} {
+			original = applyEdit(t, original, edit[0], edit[1])
+			time.Sleep(time.Minute)
+		}
+		operatortest.RecoverWithLog(t, recovered, original)
+		now := time.Now().Unix()
+		for start, expected := range map[int64]int64{now - 100: 9e6, now - 30: 1e6} {
+			if actual := recovered.Catalog().FindHighestBudget(start, start+10); actual != expected {
+				t.Errorf("%d s ago: actual %d B/s, expected %d", now-start, actual, expected)
+			}
+		}
+	})
+}
+
 func TestTotalThatIsSignedAgainNamesNoOtherAccount(t *testing.T) {
 	const former = "AAAAAAAAAA"
 	for running, expected := range map[string]string{former: former, "": former, "BBBBBBBBBB": operator.UnconfirmedAccount} {

@@ -351,9 +351,7 @@ func (d *Directory) prepareCatalog(t *Transaction) (*catalog.Catalog, error) {
 	if err := d.checkOrderHidesNames(&next, t.unstored); err != nil {
 		return nil, err
 	}
-	if current != nil && current.EgressLimit > 0 && next.Budget > current.Budget {
-		next.BudgetRaiseTime = time.Now().Unix()
-	}
+	next.RecordBudgetChange(current, time.Now().Unix())
 	next.RecordShareChange(current)
 	if d.AreServersSilent && current.NewestVersion() == 0 && d.isKnownUnserved() { // No origin has a pack or a stream that it could send at its former share.
 		next.ConfirmShareChanges(func(string) bool { return true })

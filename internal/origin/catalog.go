@@ -11,7 +11,6 @@ import (
 
 	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/origin/budget"
-	"pollen/internal/origin/loan"
 	"pollen/internal/platform/units"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -96,10 +95,7 @@ func (o *Origin) applyCatalog(current *catalog.Catalog) error {
 func (o *Origin) applyRate() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	current, bytesPerSecond := o.config.Directory.Catalog(), int64(loan.ControlRate)
-	if !o.config.isAwaitingPack(current) {
-		bytesPerSecond = o.computeRate(current)
-	}
+	bytesPerSecond := o.computeRate(o.config.Directory.Catalog())
 	if o.config.Loans != nil {
 		o.config.Loans.SetOriginRate(bytesPerSecond)
 	} else {
@@ -109,7 +105,7 @@ func (o *Origin) applyRate() {
 
 // isAwaitingPack reports whether the budget is in copies, and current has no pack to give it a size.
 func (c *Config) isAwaitingPack(current *catalog.Catalog) bool {
-	return c.computeBudget(current) == 0 && len(current.ListPacks()) == 0
+	return c.computeStatedBudget(current) == 0 && len(current.ListPacks()) == 0
 }
 
 // computeRate returns this origin's budget in bytes per second. It is zero if
@@ -123,6 +119,13 @@ func (o *Origin) computeRate(current *catalog.Catalog) int64 {
 
 // computeBudget returns the budget of all origins in bytes per second.
 func (c *Config) computeBudget(current *catalog.Catalog) float64 {
+	if c.isAwaitingPack(current) {
+		return budget.RateWithoutPack
+	}
+	return c.computeStatedBudget(current)
+}
+
+func (c *Config) computeStatedBudget(current *catalog.Catalog) float64 {
 	if c.Budget == (units.Budget{}) {
 		return float64(current.Budget)
 	}
@@ -135,7 +138,8 @@ func (c *Config) computeListedRate(current *catalog.Catalog) int64 {
 
 func (c *Config) checkRate(current *catalog.Catalog) error {
 	if c.isAwaitingPack(current) {
-		return fmt.Errorf("%w, or for a live stream alone state the budget in bytes, such as 72GB/h", catalog.ErrNoPack)
+		return fmt.Errorf("%w, or for a live stream alone state the budget in bytes, such as 72GB/h; until then all servers together answer at up to %v/s",
+			catalog.ErrNoPack, units.Size(budget.RateWithoutPack))
 	}
 	if listedRate := c.computeListedRate(current); listedRate < budget.MinRate {
 		return fmt.Errorf("this origin's budget is %d bytes per second and must be at least %d; state a higher budget in bytes, such as 72GB/h", listedRate, budget.MinRate)

@@ -42,17 +42,17 @@ func TestServeWithABudgetInCopiesAnswersWithoutAPack(t *testing.T) {
 	}
 }
 
-// See journal/bugs/first-backup-cannot-serve.md.
-func TestKnownIssueBudgetInCopiesAllowsOneMegabytePerSecondWithoutAPack(t *testing.T) {
+// See docs/manual/limits.md.
+func TestLimitServersWithoutAPackShareASmallRate(t *testing.T) {
 	t.Parallel()
 	f := &fixture{T: t}
-	addresses, err := freeport.FindLoopbackAddresses(2)
+	addresses, err := freeport.FindLoopbackAddresses(3)
 	f.checkError(err)
 	f.directory, err = operator.Init(t.TempDir(), operator.InitOptions{Budget: "1copy/h", Coordinators: addresses[:1], Origins: addresses[1:]})
 	f.checkError(err)
 	process, _ := f.startServe()
 	f.waitForAnswers(process, 2)
-	if signed, actual := f.directory.Catalog().Budget, process.limiter.Portion().Budget; signed != 0 || actual != 1e6 {
-		t.Errorf("a signed budget of %d B/s allows %d B/s; remove this test and its line in README.md", signed, actual)
+	if actual := process.limiter.Portion().Budget; actual != 25_000 {
+		t.Errorf("one of two origins may send %d B/s, expected half of 50 kB/s", actual)
 	}
 }

@@ -5,7 +5,8 @@
 - **Cause.** [The unknown period](restored-image-ignores-budget-flag.md) was charged once, at the image's budget.
 - **Fix.** The account keeps its last 8 charged periods, and the catalog has the time of the last raise. A period is charged again if a raise from before its end arrives, or any raise after a recovery. Charging at every raise was rejected: it would stop a server that was merely off before its real pack was published.
 - **Cost.** After a reboot and a recovery, a raise can need a new total.
-- **Limit.** A raise that was also undone within the period leaves no trace. The rule compares the clocks of the operator and the server.
-- **Tests.** `TestDowntimeCountsAtABudgetThatWasRaisedDuringIt`, `TestCatalogHasTheTimeOfARaiseOfTheBudgetUnderATotal`
-- **Still open.** In the simulation a restored `serve` counts under half of what it has sent, and carries on: `TestKnownIssueRestoredImageMissesARaiseOfTheBudgetThatWasUndone`. It stops if the budget stays raised, or if the lease of a separate coordinator reveals the restore.
-  No fix was tried. The signed catalog would need the highest former budget and the time at which it ended, also across merges and recoveries.
+- **Second trigger.** A raise that was undone, or followed by another after the restore, left no trace in the newest catalog. A restored `serve` counted under half of what it had sent (simulated).
+  The catalog now has up to 8 former budgets with their times, also those of a joined branch, and a period is charged at the highest that overlaps it. Beyond 8, the neighbours with the closest rates are merged at the higher one,
+  so the small changes of a budget in copies go first. Keeping only the highest budget ever was rejected: one fast rehearsal would make every later reboot cost a tenth of the total.
+- **Cost of that.** Catalog key 19, at most 180 bytes, and only under a total. The rule compares the clocks of the operator and the server.
+- **Tests.** `TestDowntimeCountsAtABudgetThatWasRaisedDuringIt`, `TestDowntimeCountsAtABudgetThatHasBeenReplaced`, `TestRestoredImageCountsARaiseOfTheBudgetThatWasUndone`, `TestJoinedBranchKeepsItsFormerBudget`, `TestHighestBudgetCoversEveryBudgetOfBothBranches`

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"time"
 
 	"pollen/internal/operator/config"
 	"pollen/internal/operator/state"
@@ -109,6 +110,7 @@ func (r *replay) replaySettings() error {
 	if r.Lost.Catalog.EgressLimit > 0 && (r.next.EgressLimit == 0 || statesMore || r.hasOnlyLostChanged(state.AccountRevision)) {
 		r.next.CopyEgressAccount(r.Lost.Catalog)
 	}
+	r.next.IncludeBudgets(r.Lost.Catalog, time.Now().Unix())
 	return nil
 }
 

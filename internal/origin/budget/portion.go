@@ -18,3 +18,7 @@ func (l *Limiter) Portion() Portion {
 	defer l.mutex.Unlock()
 	return l.portion
 }
+
+// RateWithoutPack, in bytes per second, is the budget of all servers together while one in copies has no pack to give it a size.
+// A server has to accept members then, because they may have the only catalog that a restored backup lacks.
+const RateWithoutPack = 50_000

@@ -282,6 +282,7 @@ func (a *Account) followCatalogLocked() *catalog.Catalog {
 	}
 	a.state.TotalID = totalID
 	a.includeStartCountsLocked(current.EgressStart.Counts)
+	a.dropUnlistedLeasesLocked(current)
 	if current.EgressLimit < a.state.Held.Limit || current.EgressStart.ComputeOffset() != a.state.Held.Offset {
 		a.state.Held.Ceiling = 0
 	}

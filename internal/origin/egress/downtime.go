@@ -1,11 +1,15 @@
 package egress
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"pollen/internal/origin/budget"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
 )
 
 const (
@@ -56,7 +60,7 @@ func (a *Account) chargeClockStepLocked() {
 
 // computeBudget returns the higher of the signed budget and the one that replaces it, in bytes per second.
 func (a *Account) computeBudget(current *catalog.Catalog) int64 {
-	return max(current.Budget, int64(a.config.Budget.Rate(current.TotalPackSize())))
+	return cmp.Or(max(current.Budget, int64(a.config.Budget.Rate(current.TotalPackSize()))), budget.RateWithoutPack)
 }
 
 // chargePeriodLocked assumes that the whole budget was spent for the period before end. example is for the operator.
@@ -82,16 +86,20 @@ func (a *Account) chargeMissedRaiseLocked(current *catalog.Catalog) {
 	if a.isFirstOrigin() && a.state.ID != getTotalID(current) { // It awaits a new total, which replaces the unknown count.
 		a.state.ChargedPeriods = nil
 	}
-	a.state.ChargedPeriods = slices.DeleteFunc(a.state.ChargedPeriods, func(charged chargedPeriod) bool {
-		isRaisedLater := current.BudgetRaiseTime == 0 || current.BudgetRaiseTime >= charged.End
-		return current.Budget > charged.Budget && isRaisedLater && current.RecoveryCount == charged.RecoveryCount
-	})
 	for index := 0; index < len(a.state.ChargedPeriods); index++ { // A reset empties the list.
-		if charged := a.state.ChargedPeriods[index]; current.Budget > charged.Budget {
-			a.state.ChargedPeriods[index].Budget = a.computeBudget(current)
-			a.chargeUnknownBytesLocked(current, a.computeBudget(current)-charged.Budget, charged.Duration, "disk image from before the total or a raise of the budget")
+		charged := a.state.ChargedPeriods[index]
+		highestBudget := current.FindHighestBudget(charged.End-int64(charged.Duration/time.Second), charged.End)
+		if current.RecoveryCount != charged.RecoveryCount {
+			highestBudget = max(highestBudget, current.Budget)
+		}
+		if highestBudget > charged.Budget {
+			highestBudget = max(highestBudget, int64(a.config.Budget.Rate(current.TotalPackSize())))
+			a.state.ChargedPeriods[index].Budget = highestBudget
+			a.chargeUnknownBytesLocked(current, highestBudget-charged.Budget, charged.Duration, "disk image from before the total or a raise of the budget")
 		}
 	}
+	// The current budget is above these only by a later raise, which a recovery must not charge to them.
+	a.state.ChargedPeriods = slices.DeleteFunc(a.state.ChargedPeriods, func(charged chargedPeriod) bool { return current.Budget > charged.Budget })
 }
 
 func (a *Account) chargeUnknownBytesLocked(current *catalog.Catalog, bytesPerSecond int64, period time.Duration, example string) {
@@ -125,4 +133,17 @@ func (a *Account) addUnknownLeasesLocked(current *catalog.Catalog) {
 	for _, address := range current.Coordinators {
 		addLease(address, coordinatorFraction)
 	}
+}
+
+// dropUnlistedLeasesLocked ends the assumed leases of the servers that current does not list, if it has a new statement of the
+// operator. A removal alone ends none, because a server that has missed it may still hold a lease that the count has lost.
+func (a *Account) dropUnlistedLeasesLocked(current *catalog.Catalog) {
+	if a.state.StatementTime == current.EgressStart.StatementTime {
+		return
+	}
+	a.state.StatementTime = current.EgressStart.StatementTime
+	maps.DeleteFunc(a.state.UnknownLeases, func(checksum uint32, _ int64) bool {
+		hasChecksum := func(entry catalog.ServerEntry) bool { return computeChecksum(entry.Address) == checksum }
+		return !slices.ContainsFunc(slices.Concat(current.ListServerEntries(identity.RoleOrigin), current.ListServerEntries(identity.RoleCoordinator)), hasChecksum)
+	})
 }

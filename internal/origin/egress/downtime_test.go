@@ -113,25 +113,68 @@ func TestRestoredFirstOriginCountsTheLeasesThatItMayHaveForgotten(t *testing.T) 
 	}
 }
 
-// See journal/bugs/assumed-lease-outlasts-its-server.md.
-func TestKnownIssueAssumedLeaseOutlastsItsServer(t *testing.T) {
-	for _, hasRebooted := range []bool{false, true} {
+func TestStatementEndsTheAssumedLeasesOfRemovedServers(t *testing.T) {
+	removeServers := func(next *catalog.Catalog) { next.Origins, next.Coordinators = []catalog.Origin{newOrigin(0, 1)}, nil }
+	stateSpent := func(next *catalog.Catalog) { next.EgressStart.StatementTime = time.Now().UnixNano() }
+	for name, test := range map[string]struct {
+		changes    []func(*catalog.Catalog)
+		isWithheld bool
+	}{
+		"removal, then statement": {[]func(*catalog.Catalog){removeServers, stateSpent}, false},
+		"statement, then removal": {[]func(*catalog.Catalog){stateSpent, removeServers}, true},
+		"only a statement":        {[]func(*catalog.Catalog){stateSpent}, true},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture(t)
 			first := f.startServers()[0]
-			if first.reserveLocked(); hasRebooted {
-				time.Sleep(time.Second)
-				first.volatileFileSystem = disktest.New()
-				f.startProcess(first)
+			first.reserveLocked()
+			time.Sleep(time.Second)
+			first.volatileFileSystem = disktest.New()
+			f.startProcess(first)
+			for _, change := range test.changes {
+				f.signCatalog(change)
+				first.reserveLocked()
 			}
-			f.signCatalog(func(next *catalog.Catalog) {
-				next.Origins, next.Coordinators, next.EgressStart.StatementTime = []catalog.Origin{newOrigin(0, 1)}, nil, time.Now().UnixNano()
-			})
 			for range 200 {
 				f.sendDatagrams(first, 30)
 			}
-			if isWithheld := f.sentBytes < 0.9*testLimit; isWithheld != hasRebooted {
-				t.Errorf("hasRebooted %v: actual %d bytes of %d; if a reboot withholds none, remove this test and its line in README.md", hasRebooted, f.sentBytes, testLimit)
+			if isWithheld := f.sentBytes < 0.9*testLimit; isWithheld != test.isWithheld {
+				t.Errorf("%s: actual %d bytes of %d, expected a part to be withheld: %v", name, f.sentBytes, testLimit, test.isWithheld)
+			}
+		})
+	}
+}
+
+func TestDowntimeCountsAtABudgetThatHasBeenReplaced(t *testing.T) {
+	for name, test := range map[string]struct {
+		// The budget is tripled at raiseOffset from the end of the downtime, and is laterBudget from changeOffset on.
+		raiseOffset, changeOffset, laterBudget, expected int64
+	}{
+		"undone during the downtime": {-30, -20, testBudget, 180 * testBudget},
+		"undone afterwards":          {-30, 20, testBudget, 180 * testBudget},
+		"raised again afterwards":    {-30, 20, 4 * testBudget, 180 * testBudget},
+		"undone before the downtime": {-90, -80, testBudget, 60 * testBudget},
+		"raised only afterwards":     {10, 20, testBudget, 60 * testBudget},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			first := f.startServers()[0]
+			f.checkError(first.Close())
+			time.Sleep(time.Minute)
+			first.volatileFileSystem = disktest.New()
+			f.checkError(f.startProcess(first).Close())
+			for _, change := range [][2]int64{{3 * testBudget, test.raiseOffset}, {test.laterBudget, test.changeOffset}} {
+				f.signCatalog(func(next *catalog.Catalog) {
+					former := *next
+					next.Budget = change[0]
+					next.RecordBudgetChange(&former, time.Now().Unix()+change[1])
+				})
+			}
+			for range 2 {
+				if actual := f.startProcess(first).Status().SentBytes; actual != test.expected {
+					t.Errorf("%s: actual %d bytes, expected %d", name, actual, test.expected)
+				}
+				f.checkError(first.Close())
 			}
 		})
 	}

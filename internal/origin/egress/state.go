@@ -73,6 +73,8 @@ type state struct {
 	ChargedPeriods []chargedPeriod `cbor:"15,keyasint,omitempty"`
 	// UnknownLeases has, by the checksum of its address, the bytes that a server may have leased in those periods, until it has stated its lease.
 	UnknownLeases map[uint32]int64 `cbor:"16,keyasint,omitempty"`
+	// StatementTime is the last catalog.EgressStart.StatementTime that was applied to UnknownLeases.
+	StatementTime int64 `cbor:"17,keyasint,omitempty"`
 }
 
 // lease lets a server send until its count reaches Ceiling.

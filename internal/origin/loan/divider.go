@@ -110,7 +110,7 @@ func (d *Divider) update(change func()) {
 
 func (d *Divider) followCatalogLocked() {
 	former, current := d.catalog, d.config.Catalogs.Current()
-	bytesPerSecond, originAddress, coordinatorAddress := cmp.Or(d.config.ComputeBudget(current), ControlRate), d.config.GetOriginAddress(), d.config.GetCoordinatorAddress()
+	bytesPerSecond, originAddress, coordinatorAddress := cmp.Or(d.config.ComputeBudget(current), budget.RateWithoutPack), d.config.GetOriginAddress(), d.config.GetCoordinatorAddress()
 	hasSameServers := former != nil && slices.Equal(former.Origins, current.Origins) && slices.Equal(former.Coordinators, current.Coordinators)
 	if hasSameServers && bytesPerSecond == d.budget && originAddress == d.originAddress && coordinatorAddress == d.coordinatorAddress {
 		return

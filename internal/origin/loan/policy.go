@@ -35,10 +35,6 @@ const (
 	minLoanRate = 4 * exchangeBytes * float64(time.Second) / float64(renewalInterval)
 )
 
-// ControlRate, in bytes per second, stands for a budget in copies until there is a pack. A server has to
-// accept members then, because they may have the only catalog that a restored backup lacks.
-const ControlRate = 1_000_000
-
 // share is a part of one origin's rate, in units of 1/wire.LoanShareScale.
 type share uint32
 

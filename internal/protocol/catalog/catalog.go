@@ -69,6 +69,8 @@ type Catalog struct {
 	EgressStart EgressStart `cbor:"101,keyasint,omitzero"`
 	// BudgetRaiseTime, in Unix seconds, is when EgressLimit was introduced, or Budget was last raised under it.
 	BudgetRaiseTime int64 `cbor:"17,keyasint,omitempty"`
+	// FormerBudgets has the budgets under a total that have been replaced, ascending by End.
+	FormerBudgets []FormerBudget `cbor:"19,keyasint,omitempty"`
 	// FormerEgressAccount is the EgressAccount of a total that has been removed.
 	FormerEgressAccount string `cbor:"18,keyasint,omitempty"`
 	// PriorityMembers is ascending. Deadline assist serves them first.
