@@ -45,6 +45,7 @@ func (o *Origin) followCatalog(ctx context.Context) {
 		o.mutex.Lock()
 		o.catalogError = err
 		o.mutex.Unlock()
+		o.catalogApplied.Notify()
 		if err != nil {
 			errorLog.Do(func() {
 				o.config.Logger.Error("cannot serve the current version", "version", current.NewestVersion(), "error", err)

@@ -3,6 +3,7 @@ package origin
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -25,6 +26,7 @@ const (
 	ownPieceKey       uint64 = math.MaxUint64 - 2 // the value is the hash prefix of a piece whose first copy is this origin's
 	otherPieceKey     uint64 = math.MaxUint64 - 3 // the same for another origin's
 	originCountKey    uint64 = math.MaxUint64 - 4 // the value is the number of origins among which those were divided
+	firstInheritedKey uint64 = 1 << 60            // plus a member; the value is bytes of assist that another origin gave it
 	firstUnmatchedKey uint64 = 1 << 61            // plus a member; the value is bytes that it got without an upload
 	firstAssistKey    uint64 = 1 << 62            // plus a member; the value is bytes that deadline assist gave it
 	firstAbsenceKey   uint64 = 1 << 63            // plus a member; the value is an expiry in Unix seconds, or 0 after its return
@@ -43,6 +45,8 @@ type deliveries struct {
 	originCount int
 	// assistedBytes has what each member got from deadline assist in any version, and under 0 what assistKey counts.
 	assistedBytes map[identity.MemberID]int64
+	// inheritedBytes has what each member got from other origins, beyond assistedBytes.
+	inheritedBytes map[identity.MemberID]int64
 	// unmatchedBytes is superseed.Config.UnmatchedBytes, for all versions.
 	unmatchedBytes map[identity.MemberID]int64
 	// absenceExpiries says until when each released member counts as active. Such a
@@ -56,7 +60,7 @@ type deliveries struct {
 func decodeDeliveries(encoded []byte, source *manifest.Source) deliveries {
 	header := source.Header()
 	past := deliveries{
-		pieces: bitmap.New(header.PieceCount()), assistedBytes: map[identity.MemberID]int64{},
+		pieces: bitmap.New(header.PieceCount()), assistedBytes: map[identity.MemberID]int64{}, inheritedBytes: map[identity.MemberID]int64{},
 		unmatchedBytes: map[identity.MemberID]int64{}, absenceExpiries: map[identity.MemberID]time.Time{}, isOwnByHash: map[uint64]bool{},
 	}
 	if len(encoded) < deliveryHeaderSize || !bytes.HasPrefix(encoded, []byte(deliveryMagic)) {
@@ -72,7 +76,7 @@ func decodeDeliveries(encoded []byte, source *manifest.Source) deliveries {
 			past.isOwnByHash[value] = key == ownPieceKey
 		case key == originCountKey:
 			past.originCount = int(min(value, math.MaxInt32))
-		case key == assistKey, isMemberKey(key, firstAssistKey), isMemberKey(key, firstUnmatchedKey), isSameVersion:
+		case key == assistKey, isMemberKey(key, firstAssistKey), isMemberKey(key, firstInheritedKey), isMemberKey(key, firstUnmatchedKey), isSameVersion:
 			past.applyRecord(key, value, source)
 		}
 	}
@@ -89,6 +93,15 @@ func (d *deliveries) sumAssistedBytes() (byteCount int64) {
 	return byteCount
 }
 
+// listMemberAssist returns superseed.Config.AssistedBytes.
+func (d *deliveries) listMemberAssist() map[identity.MemberID]int64 {
+	byteCounts := maps.Clone(d.assistedBytes)
+	for member, byteCount := range d.inheritedBytes {
+		byteCounts[member] = max(byteCounts[member], byteCounts[member]+byteCount)
+	}
+	return byteCounts
+}
+
 // applyRecord reports whether a record of the version of source changed d.
 func (d *deliveries) applyRecord(key, value uint64, source *manifest.Source) bool {
 	switch member := identity.MemberID(key); {
@@ -96,6 +109,8 @@ func (d *deliveries) applyRecord(key, value uint64, source *manifest.Source) boo
 		return d.applyRecord(firstAssistKey, value, source)
 	case isMemberKey(key, firstAssistKey):
 		d.assistedBytes[member] = max(d.assistedBytes[member], d.assistedBytes[member]+int64(value))
+	case isMemberKey(key, firstInheritedKey):
+		d.inheritedBytes[member] = max(d.inheritedBytes[member], d.inheritedBytes[member]+int64(value))
 	case isMemberKey(key, firstUnmatchedKey):
 		d.unmatchedBytes[member] = max(d.unmatchedBytes[member], d.unmatchedBytes[member]+int64(value))
 	case !isMemberKey(key, firstAbsenceKey):
@@ -151,11 +166,10 @@ func (d *deliveries) keepOwners(source *manifest.Source, own *bitmap.Bitmap, ori
 
 func encodeDeliveries(past deliveries, source *manifest.Source) []byte {
 	encoded := binary.LittleEndian.AppendUint64([]byte(deliveryMagic), source.Header().ContentID())
-	for member, byteCount := range past.assistedBytes {
-		encoded = appendDeliveryRecord(encoded, firstAssistKey+uint64(member), uint64(byteCount))
-	}
-	for member, byteCount := range past.unmatchedBytes {
-		encoded = appendDeliveryRecord(encoded, firstUnmatchedKey+uint64(member), uint64(byteCount))
+	for firstKey, byteCounts := range map[uint64]map[identity.MemberID]int64{firstAssistKey: past.assistedBytes, firstInheritedKey: past.inheritedBytes, firstUnmatchedKey: past.unmatchedBytes} {
+		for member, byteCount := range byteCounts {
+			encoded = appendDeliveryRecord(encoded, firstKey+uint64(member), uint64(byteCount))
+		}
 	}
 	for _, hash := range past.earlierHashes {
 		encoded = appendDeliveryRecord(encoded, earlierPieceKey, hash)

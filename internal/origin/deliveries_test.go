@@ -52,7 +52,7 @@ func TestAssistCountSurvivesALossOfPower(t *testing.T) {
 
 func FuzzDecodeDeliveries(f *testing.F) {
 	source := newFixture(f, 1<<18, "1MB/s", 1).source
-	f.Add(encodeDeliveries(deliveries{bitmap.NewFull(source.Header().PieceCount()), []uint64{7}, map[uint64]bool{8: true, 9: false}, 2, map[identity.MemberID]int64{2: 5}, map[identity.MemberID]int64{4: 6}, map[identity.MemberID]time.Time{3: time.Unix(9, 0)}}, source))
+	f.Add(encodeDeliveries(deliveries{bitmap.NewFull(source.Header().PieceCount()), []uint64{7}, map[uint64]bool{8: true, 9: false}, 2, map[identity.MemberID]int64{2: 5}, map[identity.MemberID]int64{2: 3}, map[identity.MemberID]int64{4: 6}, map[identity.MemberID]time.Time{3: time.Unix(9, 0)}}, source))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		expected := decodeDeliveries(encoded, source)
 		actual := decodeDeliveries(encodeDeliveries(expected, source), source)

@@ -64,7 +64,7 @@ func (l *deliveryLog) startVersion(source *manifest.Source) (_ deliveries, isFir
 	l.source, isFirst = source, l.source == nil
 	l.reportError(l.rewriteFileLocked())
 	return deliveries{
-		pieces: l.content.pieces.Clone(), assistedBytes: maps.Clone(l.content.assistedBytes),
+		pieces: l.content.pieces.Clone(), assistedBytes: maps.Clone(l.content.assistedBytes), inheritedBytes: maps.Clone(l.content.inheritedBytes),
 		unmatchedBytes: maps.Clone(l.content.unmatchedBytes), absenceExpiries: maps.Clone(l.content.absenceExpiries),
 	}, isFirst
 }
@@ -102,7 +102,7 @@ func (l *deliveryLog) recordUnmatched(member identity.MemberID, byteCount int) {
 }
 
 // recordAssist returns once the record is durable. Concurrent calls share a sync.
-func (l *deliveryLog) recordAssist(member identity.MemberID, byteCount int) {
+func (l *deliveryLog) recordAssist(member identity.MemberID, byteCount int64) {
 	l.addRecord(firstAssistKey+uint64(member), uint64(byteCount))
 	l.isAssistUnsynced.Store(true)
 	l.syncMutex.Lock()

@@ -73,6 +73,7 @@ type distribution struct {
 	takedownTime, announcedTakedownTime int64 // see wire.PackStatus
 	isInAudience                        func(identity.MemberID) bool
 	assistBytes                         int64 // its part of counters.newAssistBytes
+	hasAssistLimit                      bool  // of the last setLimits
 	accountedMatchedBytes               int64 // the part of counters.matchedEgressBytes that is its own, or from before its start
 	seedSchedule                        superseed.SeedSchedule
 	sessionLimit                        *superseed.SessionLimit
@@ -85,7 +86,7 @@ func startDistribution(o *Origin, current *catalog.Catalog, pack catalog.Pack, s
 	if isFirst {
 		o.counters.loggedAssistBytes.Add(past.sumAssistedBytes())
 	}
-	policy.Delivered, policy.AssistedBytes, policy.StartTime = past.pieces, past.assistedBytes, time.Now()
+	policy.Delivered, policy.AssistedBytes, policy.StartTime = past.pieces, past.listMemberAssist(), time.Now()
 	policy.OwnPieces = log.selectOwnPieces(policy)
 	balance := o.getMatchedBalance(pack.Name)
 	policy.UnmatchedBytes, policy.UnspentMatchedBytes = past.unmatchedBytes, balance.unspentBytes
@@ -127,6 +128,9 @@ func (d *distribution) setLimits(policy superseed.Config) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.superSeeder.SetLimits(time.Now(), policy)
+	isTakeover := !d.hasAssistLimit || d.superSeeder.IsAssistPaused() // followAssistCounts ends the pause.
+	d.hasAssistLimit = policy.AssistLimit > 0
+	d.superSeeder.SetAssistPaused(isTakeover && d.hasAssistLimit && policy.OriginCount > 1)
 	d.budgetRate = max(policy.Rate, 1)
 	d.wake.Notify()
 }
@@ -201,11 +205,10 @@ func (d *distribution) assignPiecesWithinBudget() (delay time.Duration, isPendin
 		} else if d.pacer.TokensAt(now) > 0 { // Aborted transfers leave a deficit of at most one piece.
 			d.pacer.ReserveN(now, 1)
 		}
-		switch grant.Reason {
-		case superseed.GrantAssist:
-			d.assistBytes += int64(d.header.PieceSize)
-			d.counters.newAssistBytes.Add(int64(d.header.PieceSize))
-		case superseed.GrantMatched:
+		switch {
+		case grant.Reason == superseed.GrantAssist && !grant.IsRelayed:
+			d.countAssistLocked(1)
+		case grant.Reason == superseed.GrantMatched:
 			d.countMatchedLocked()
 		}
 		s := d.sessions[grant.Member]
@@ -216,6 +219,12 @@ func (d *distribution) assignPiecesWithinBudget() (delay time.Duration, isPendin
 		d.goroutines.Go(func() { d.transferPiece(s, grant, &demand) })
 	}
 	return max(d.computePieceTime()/4, time.Millisecond), true
+}
+
+func (d *distribution) countAssistLocked(pieceCount int) {
+	byteCount := int64(pieceCount) * int64(d.header.PieceSize)
+	d.assistBytes += byteCount
+	d.counters.newAssistBytes.Add(byteCount)
 }
 
 // hasBudgetForPieceLocked reports whether a transfer may start. The pacer and the backlog only keep

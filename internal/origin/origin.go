@@ -72,6 +72,8 @@ type Config struct {
 	// ComputeAssistOffset, if not nil, returns what must be added to Status.AssistBytes to get the bytes that count against
 	// a catalog's assist limit. The caller calls ReapplyCatalog when that has changed.
 	ComputeAssistOffset func(*catalog.Catalog) int64
+	// RecordAssistBytes, if not nil, takes the Status.AssistBytes of the origin at address, for ComputeAssistOffset.
+	RecordAssistBytes func(address string, byteCount int64)
 	// IsResumed means that the process has been running. New then leaves it to CheckReady to report a budget that is too low.
 	IsResumed bool
 	// MaxSessions bounds the open pack sessions; zero means superseed.DefaultMaxSessions.
@@ -101,6 +103,8 @@ type Origin struct {
 	counters counters
 	patches  *PatchServer
 	reapply  wait.Signal
+	// catalogApplied is for followAssistCounts.
+	catalogApplied wait.Signal
 	// matchedBalances is by pack name, and only applyCatalog uses it.
 	matchedBalances map[string]matchedBalance
 
@@ -124,7 +128,7 @@ func New(config Config) (*Origin, error) {
 	config.StateDirectory = cmp.Or(config.StateDirectory, config.Directory.IndexedStateDirectory(identity.RoleOrigin, config.Index))
 	config.MaxSessions = cmp.Or(config.MaxSessions, superseed.DefaultMaxSessions)
 	o := &Origin{config: config, logs: map[string]*deliveryLog{}, connections: make(map[identity.MemberID][]*transport.Conn), reapply: wait.NewSignal()}
-	o.matchedBalances = map[string]matchedBalance{}
+	o.matchedBalances, o.catalogApplied = map[string]matchedBalance{}, wait.NewSignal()
 	if err := config.checkRate(current); err != nil && !config.IsResumed && !config.isAwaitingPack(current) {
 		return nil, err
 	}
@@ -159,6 +163,8 @@ func (o *Origin) Run(ctx context.Context) error {
 		group.Go(func() error { o.limiter.Run(ctx); return nil })
 	}
 	group.Go(func() error { o.followCatalog(ctx); return nil })
+	group.Go(func() error { o.followAssistCounts(ctx); return nil })
+	group.Go(func() error { o.relayClaims(ctx); return nil })
 	group.Go(func() error { return o.acceptConnections(ctx, group) })
 	group.Go(func() error { return o.live.Run(ctx) })
 	err, status := group.Wait(), o.Status()
@@ -223,6 +229,12 @@ func (o *Origin) serveConnection(ctx context.Context, conn *transport.Conn) erro
 	}
 	if link, isLink := first.(*wire.LoanLink); isLink && o.config.Loans != nil {
 		return o.config.Loans.ServeLink(conn, link)
+	}
+	if _, isRequest := first.(*wire.AssistCountsRequest); isRequest && conn.Remote().Role == identity.RoleOrigin {
+		return o.serveAssistCounts(conn)
+	}
+	if claims, isRelay := first.(*wire.AssistClaims); isRelay && conn.Remote().Role == identity.RoleOrigin {
+		return o.serveClaims(conn, claims)
 	}
 	if request, isRendezvous := first.(*wire.Rendezvous); isRendezvous {
 		return o.standIn.Serve(ctx, conn, request)

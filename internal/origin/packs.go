@@ -121,11 +121,10 @@ func (o *Origin) buildSeederConfig(current *catalog.Catalog, pack catalog.Pack) 
 	}
 }
 
-// computeAssistLimit returns the value that Status.AssistBytes may reach. Only the first origin assists, so that the limit
-// and each member's tenth have one owner whatever the shares.
+// computeAssistLimit returns the value that Status.AssistBytes may reach. It is zero unless this origin is the one that assists.
 func (o *Origin) computeAssistLimit(current *catalog.Catalog) int64 {
 	limit := current.AssistLimit
-	if limit == 0 || current.Origins[0].Address != o.config.Address {
+	if limit == 0 || current.FindAssistingOrigin() != o.config.Address {
 		return 0
 	}
 	if o.config.ComputeAssistOffset != nil {

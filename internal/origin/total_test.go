@@ -81,7 +81,7 @@ func TestAssistCapOfAMemberSurvivesARestartAndACorrection(t *testing.T) {
 		server, stop := f.startOrigin(Config{})
 		f.waitUntil("the first copy is out", f.startMember(identity.MemberID(10+step), nil, originclient.Demand{IsStarved: true}).isComplete)
 		if step == 0 {
-			server.logs[""].recordAssist(1, f.source.Header().PieceSize)
+			server.logs[""].recordAssist(1, int64(f.source.Header().PieceSize))
 		} else if f.claimAssist(server, 1) || !f.claimAssist(server, 2) {
 			t.Errorf("after a %s: expected a tenth of the pack only for the member that has had no assist", name)
 		}
@@ -98,21 +98,4 @@ func (f *fixture) claimAssist(server *Origin, member identity.MemberID) bool {
 	d.superSeeder.Update(time.Now(), member, superseed.Demand{MissingCount: 1, Shortfall: f.source.Header().PieceCount() / 10, Candidates: []int{1}})
 	grant, isGranted := d.superSeeder.Next(time.Now().Add(time.Hour - time.Minute))
 	return isGranted && grant.Reason == superseed.GrantAssist
-}
-
-// See journal/bugs/new-first-origin-repeats-the-tenth.md.
-func TestKnownIssueNewFirstOriginGivesAMemberAnotherTenth(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, smallPackSize, "100MB/s", 2)
-	former, stop := f.startOrigin(Config{})
-	former.logs[""].recordAssist(1, smallPackSize/10)
-	stop()
-	f.directory.Config.Origins = f.directory.Config.Origins[1:]
-	f.directory.Config.Origins[0].Share = 1
-	f.checkError(f.directory.Apply())
-	server, _ := f.startOrigin(Config{StateDirectory: t.TempDir()})
-	f.waitUntil("the first copy is out", f.startMember(10, nil, originclient.Demand{IsStarved: true}).isComplete)
-	if !f.claimAssist(server, 1) {
-		t.Error("the member gets no second tenth; remove this known issue")
-	}
 }

@@ -57,8 +57,8 @@ func (d *distribution) sendPiece(s *session, grant superseed.Grant, demand *wire
 		proof = nil
 	}
 	d.counters.grantedBytes[grant.Reason].Add(int64(len(data) - omittedBytes))
-	if grant.Reason == superseed.GrantAssist {
-		d.log.recordAssist(s.member, len(data))
+	if grant.Reason == superseed.GrantAssist && !grant.IsRelayed {
+		d.log.recordAssist(s.member, int64(len(data)))
 	} else if grant.IsUnmatched() {
 		d.log.recordUnmatched(s.member, len(data))
 	}

@@ -56,7 +56,7 @@ func TestLeaseSurvivesARestartWhileTheFirstOriginIsOff(t *testing.T) {
 }
 
 func TestAssistOfOtherOriginsIsKept(t *testing.T) {
-	f := newFixture(t, 0.25, 0.75)
+	f := newFixture(t, 0.75, 0.25)
 	f.directory.Config.AssistLimit = units.Volume{Bytes: 8000}
 	f.checkError(f.directory.Apply())
 	first, stop := f.startOrigin(f.directory.Path, OriginConfig{})

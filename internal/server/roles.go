@@ -94,6 +94,7 @@ func (p *Process) openOrigin(served *role) (running *origin.Origin, err error) {
 		Budget: p.config.Origin.Budget, Limiter: p.limiter, Loans: p.loans, Account: p.account, DescribeServer: p.describeServer, ServeLog: p.serveLog,
 		FindUsableShare:     func(current *catalog.Catalog) float64 { share, _ := p.findUsableShare(current); return share },
 		ComputeAssistOffset: p.computeAssistOffset,
+		RecordAssistBytes:   func(address string, byteCount int64) { p.raiseAssistCounts(map[string]int64{address: byteCount}) },
 		IsResumed:           p.isResumed, Host: p.config.Host, Logger: p.config.Logger,
 	})
 	if err == nil {

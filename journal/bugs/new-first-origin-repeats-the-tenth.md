@@ -1,7 +1,9 @@
-# A new first origin can give a member another tenth (open)
+# A new first origin gave a member another tenth
 
-- **Found by** the model that fixed [the same fault after new shares](new-shares-repeat-the-tenth.md), by reading.
-- **Symptom.** After the first origin is replaced, or another is moved to the top of the list, a member can get a second tenth of a pack from assist. `assist_limit` still holds.
-- **Cause.** Servers pass on each origin's sum of assist, but each member's part is only in that origin's delivery log.
-- **Not fixed.** It needs those counts on a second server before each grant, which [was rejected](../assist-owner.md) for its size and for partitions.
-- **Test.** `TestKnownIssueNewFirstOriginGivesAMemberAnotherTenth`
+- **Found by** the model that fixed [the same fault after new shares](new-shares-repeat-the-tenth.md), by reading. A tester then showed it with real processes.
+- **Symptom.** After the first origin was replaced, or another was moved to the top of the list, a member got over 12% of a pack from assist. `assist_limit` still held.
+- **Cause.** Servers passed on each origin's sum of assist, but each member's part was only in that origin's delivery log.
+- **Fix.** [The other origins copy those counts](../assist-owner.md#passing-on-the-counts), and one that takes over first gets the final ones.
+- **Cost.** Two messages between origins, and one key in the delivery log. Among several origins, assist begins after one exchange with each, or after 10 s if one is silent.
+- **Limit.** What a lost origin has given since the last copy can be given again: [limits.md](../../docs/manual/limits.md).
+- **Tests.** `TestOriginTakesOverAssistOnlyWithTheFinalCounts`, `TestOriginThatReplacesALostOneHasItsCounts`, `TestLimitAssistThatNoOtherOriginHasCopiedIsGivenAgain`

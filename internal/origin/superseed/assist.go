@@ -1,6 +1,8 @@
 package superseed
 
 import (
+	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -53,6 +55,7 @@ type assistAccount struct {
 	// remainingEgress is what the operator's total leaves, in bytes on the wire.
 	remainingEgress int64
 	otherBytes      int64 // see SetOtherAssist
+	isPaused        bool
 }
 
 func (a *assistAccount) limitCommitment(r *recipient, pieceCount int) {
@@ -68,11 +71,14 @@ func (a *assistAccount) setCommitment(r *recipient, pieceCount int) {
 }
 
 func (a *assistAccount) chargeGrant(r *recipient) {
+	if r.demand.Shortfall--; r.relayedCount > 0 {
+		r.relayedCount--
+		return
+	}
 	a.committedCount--
 	r.assistCommitment--
 	a.spentCount++
 	r.assistedCount++
-	r.demand.Shortfall--
 }
 
 // SetRemainingEgress states how many more bytes all origins may send in total.
@@ -80,6 +86,54 @@ func (s *Seeder) SetRemainingEgress(byteCount int64) { s.assist.remainingEgress 
 
 // SetOtherAssist states how much of Config.AssistLimit other Seeders have spent.
 func (s *Seeder) SetOtherAssist(byteCount int64) { s.assist.otherBytes = byteCount }
+
+// SetAssistPaused keeps every claim waiting while isPaused.
+func (s *Seeder) SetAssistPaused(isPaused bool) { s.assist.isPaused = isPaused }
+
+// IsAssistPaused returns the last argument of SetAssistPaused.
+func (s *Seeder) IsAssistPaused() bool { return s.assist.isPaused }
+
+// LowerAssistLimit reduces Config.AssistLimit to at most byteCount.
+func (s *Seeder) LowerAssistLimit(byteCount int64) {
+	s.config.AssistLimit = min(s.config.AssistLimit, byteCount)
+}
+
+// ListAssistedBytes returns Config.AssistedBytes with all later assist, for the members that have had any.
+func (s *Seeder) ListAssistedBytes() map[identity.MemberID]int64 {
+	byteCounts := maps.Clone(s.config.AssistedBytes)
+	for member, r := range s.recipients {
+		if r.assistedCount > 0 {
+			byteCounts[member] = int64(r.assistedCount) * int64(s.config.PieceSize)
+		}
+	}
+	return byteCounts
+}
+
+// RaiseAssistedBytes takes a part of ListAssistedBytes of another origin, and returns what that has added for each member.
+func (s *Seeder) RaiseAssistedBytes(byteCounts map[identity.MemberID]int64) (addedBytes map[identity.MemberID]int64) {
+	addedBytes = map[identity.MemberID]int64{}
+	for member, byteCount := range byteCounts {
+		r, knownBytes := s.recipients[member], s.config.AssistedBytes[member]
+		if r != nil {
+			knownBytes = int64(r.assistedCount) * int64(s.config.PieceSize)
+		}
+		if byteCount <= knownBytes {
+			continue
+		}
+		addedBytes[member], s.config.AssistedBytes[member] = byteCount-knownBytes, byteCount
+		if r != nil {
+			r.assistedCount = s.countEarlierAssist(member)
+			s.assist.limitCommitment(r, 0)
+			s.updateQueues(r)
+		}
+	}
+	return addedBytes
+}
+
+// countEarlierAssist returns Config.AssistedBytes of member in pieces.
+func (s *Seeder) countEarlierAssist(member identity.MemberID) int {
+	return int(math.Ceil(float64(s.config.AssistedBytes[member]) / float64(s.config.PieceSize)))
+}
 
 func (s *Seeder) hasPriority(r *recipient) bool {
 	_, isListed := slices.BinarySearch(s.config.PriorityMembers, r.member)
@@ -98,6 +152,9 @@ func (s *Seeder) isWithinAssistLimit(r *recipient) bool {
 // computeAssistOrder puts members with priority first. Within either class those with a commitment
 // come first, and then the order of rankClaim.
 func (s *Seeder) computeAssistOrder(r *recipient) float64 {
+	if r.relayedCount > 0 {
+		return -3 // below every other
+	}
 	order := s.rankClaim(r)
 	if r.assistCommitment > 0 {
 		order = -1 / float64(r.assistCommitment)
@@ -130,8 +187,11 @@ func (s *Seeder) rankClaim(r *recipient) float64 {
 
 // commitAssist reports whether r has a commitment, and makes one if the plan covers its shortfall.
 func (s *Seeder) commitAssist(now time.Time, r *recipient) bool {
-	if !now.Before(s.config.Deadline) {
+	if s.assist.isPaused || !now.Before(s.config.Deadline) {
 		return false
+	}
+	if r.relayedCount > 0 {
+		return true
 	}
 	affordableCount, dueCount := s.planAssist(now)
 	if s.hasPriority(r) {
@@ -149,6 +209,9 @@ func (s *Seeder) commitAssist(now time.Time, r *recipient) bool {
 // dequeueUnaffordable removes the members with priority whose shortfall cannot be covered, so that
 // they do not block smaller ones. Their next demand queues them again.
 func (s *Seeder) dequeueUnaffordable(now time.Time) {
+	if s.assist.isPaused {
+		return
+	}
 	queue := s.queues[GrantAssist]
 	for r := queue.Peek(); r != nil && (s.hasPriority(r) || !now.Before(s.config.Deadline)) && !s.commitAssist(now, r); r = queue.Peek() {
 		queue.Remove(r)

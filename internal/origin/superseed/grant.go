@@ -33,6 +33,8 @@ type Grant struct {
 	Reason GrantReason
 	// IsMatched is set if the member has uploaded as many bytes for it, which GrantRescue can require too.
 	IsMatched bool
+	// IsRelayed marks a GrantAssist that another origin has counted.
+	IsRelayed bool
 	// EndsDemand is set on the last grant for the member's latest Demand.
 	EndsDemand bool
 }

@@ -2,6 +2,7 @@ package superseed
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -136,6 +137,7 @@ type recipient struct {
 	// assistCommitment is the number of pieces that assist has reserved for it.
 	assistCommitment        int
 	isCommitmentUnconfirmed bool
+	relayedCount            int // pieces left of AddRelayedAssist
 	matchedState
 }
 
@@ -147,6 +149,7 @@ type queueEntry struct {
 
 // NewSeeder returns a Seeder with no members.
 func NewSeeder(config Config, random *rand.Rand) *Seeder {
+	config.AssistedBytes = maps.Collect(maps.All(config.AssistedBytes))
 	s := &Seeder{
 		config: config, random: random, seedQueue: newSeedQueue(config),
 		recipients:   make(map[identity.MemberID]*recipient),
@@ -222,7 +225,7 @@ func (s *Seeder) Update(now time.Time, member identity.MemberID, demand Demand) 
 	if r == nil {
 		s.detectNewCohort(now, demand.IsEmpty || demand.IsBartering)
 		r = &recipient{member: member, arrivalOrder: len(s.recipients), presentIndex: -1, hasBootstrapPiece: s.seedCounts[member] > 0}
-		r.assistedCount = int(math.Ceil(float64(s.config.AssistedBytes[member]) / float64(s.config.PieceSize)))
+		r.assistedCount = s.countEarlierAssist(member)
 		r.unmatchedCount = int(s.config.UnmatchedBytes[member] / int64(s.config.PieceSize))
 		s.recipients[member] = r
 		s.fairQueue.recordArrival(now, len(s.recipients) < s.config.MemberCount)
@@ -300,6 +303,7 @@ func (s *Seeder) Next(now time.Time) (Grant, bool) {
 	for reason := range GrantReasonCount {
 		for r := s.queues[reason].Peek(); r != nil && s.admitGrant(now, r, reason); r = s.queues[reason].Peek() {
 			piece, ok := s.selectPiece(now, r, reason)
+			isRelayed := reason == GrantAssist && r.relayedCount > 0
 			isMatched := ok && s.chargeGrant(now, r, reason)
 			if ok {
 				s.recordAssignment(now, piece, r)
@@ -307,7 +311,7 @@ func (s *Seeder) Next(now time.Time) (Grant, bool) {
 			}
 			s.updateQueues(r)
 			if ok {
-				return Grant{Member: r.member, Piece: piece, Reason: reason, IsMatched: isMatched, EndsDemand: r.credit == 0}, true
+				return Grant{Member: r.member, Piece: piece, Reason: reason, IsMatched: isMatched, IsRelayed: isRelayed, EndsDemand: r.credit == 0}, true
 			}
 		}
 	}
@@ -444,7 +448,7 @@ func (s *Seeder) updateQueues(r *recipient) {
 	}
 	s.updateQueue(GrantSeeding, r, isOpen && !r.demand.NeedsOnlyTable, seedingOrder)
 	s.updateQueue(GrantRescue, r, isOpen && s.needsRescue(r) && s.canAffordRescue(r), float64(r.rescuedCount))
-	s.updateQueue(GrantAssist, r, isOpen && r.credit > 0 && s.isWithinAssistLimit(r), s.computeAssistOrder(r))
+	s.updateQueue(GrantAssist, r, isOpen && r.credit > 0 && (s.isWithinAssistLimit(r) || r.relayedCount > 0 && r.demand.Shortfall > 0), s.computeAssistOrder(r))
 	s.updateQueue(GrantMatched, r, s.isMatchedQueued(r), s.computeMatchedOrder(r))
 }
 

@@ -70,7 +70,7 @@ type client struct {
 	Config
 	header      manifest.Header
 	links       []*link     // most preferred first
-	assistLink  *link       // to the catalog's first origin, which alone assists
+	assistLink  *link       // to catalog.Catalog.FindAssistingOrigin
 	memberCount int         // of the pack's audience
 	hasPriority atomic.Bool // of the last Demand
 	// storedCount is the number of granted pieces passed to the Consumer.
@@ -121,7 +121,7 @@ func Run(ctx context.Context, config Config) {
 	for _, origin := range catalog.RankOrigins(config.Member, config.Catalog.Origins) {
 		budgetRate := max(float64(config.Catalog.Budget)*origin.Share, 1)
 		c.links = append(c.links, &link{client: c, origin: origin, budgetRate: budgetRate, wake: wait.NewSignal()})
-		if origin.Address == config.Catalog.Origins[0].Address {
+		if origin.Address == config.Catalog.FindAssistingOrigin() {
 			c.assistLink = c.links[len(c.links)-1]
 		}
 	}

@@ -35,3 +35,14 @@ func computeRendezvousScore(member identity.MemberID, address string) float64 {
 	hash := sha256.Sum256(binary.BigEndian.AppendUint32([]byte(address), uint32(member)))
 	return -math.Log1p(-float64(binary.BigEndian.Uint64(hash[:])) / (1 << 64))
 }
+
+// FindAssistingOrigin returns the address of the only origin that gives assist: the first of those with the largest share.
+func (c *Catalog) FindAssistingOrigin() string {
+	var largest Origin
+	for _, listed := range c.Origins {
+		if listed.Share > largest.Share {
+			largest = listed
+		}
+	}
+	return largest.Address
+}
