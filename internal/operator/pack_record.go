@@ -25,6 +25,8 @@ type PackRecord struct {
 	PackName        string          `cbor:"5,keyasint,omitempty"`
 	// FirstPublished is when the first publication of this version began, in Unix seconds, or 0 if that is Header.Published.
 	FirstPublished int64 `cbor:"7,keyasint,omitempty"`
+	// PreviousVersion is the newest version of any pack before this one, or 0. It is nil if that is Header.Version - 1.
+	PreviousVersion *uint64 `cbor:"8,keyasint,omitempty"`
 	// Originals has, for each file of an edition, the digest of the plaintext of the file that it stands for.
 	Originals []manifest.Digest `cbor:"246,keyasint,omitempty"`
 }
@@ -62,6 +64,11 @@ func (d *Directory) FindFirstPublished(version uint64, published time.Time) time
 // GetFirstPublished returns the time of the first publication, which is at most published.
 func (r PackRecord) GetFirstPublished(published time.Time) time.Time {
 	return time.Unix(min(cmp.Or(r.FirstPublished, r.Header.Published.Unix()), published.Unix()), 0)
+}
+
+// GetPreviousVersion returns PreviousVersion or its default. If that version has no record, the log has lost it.
+func (r PackRecord) GetPreviousVersion() uint64 {
+	return *cmp.Or(r.PreviousVersion, new(r.Header.Version-1))
 }
 
 // HasPackRecord reports whether the change log has the record of version. A catalog can arrive before the log.

@@ -33,7 +33,10 @@ func FindRequirement(directory *operator.Directory, version uint64, takenDown []
 		requirement.Bytes += file.Size
 	}
 	unpublished := required
-	for earlier := uint64(1); earlier < version; earlier++ {
+	for _, earlier := range directory.State().ListPackVersions() { // The numbers have a gap after each recovery.
+		if earlier >= version {
+			break
+		}
 		earlierRecord, earlierTable, err := readTable(directory, earlier)
 		if err != nil || earlierRecord.PackName != record.PackName {
 			continue

@@ -112,6 +112,9 @@ func addVersion(ctx context.Context, directory *operator.Directory, t *operator.
 	}
 	record := buildPackRecord(directory, pack, source, files.url)
 	record.Originals = originals
+	if newest := next.NewestVersion(); record.Header.Version > newest+1 {
+		record.PreviousVersion = &newest
+	}
 	if record.Header.Version != pack.Manifest.Version && record.Header.Published.After(options.Published) {
 		record.FirstPublished = options.Published.Unix()
 	}
@@ -143,7 +146,7 @@ func buildPackRecord(directory *operator.Directory, pack catalog.Pack, source *m
 	record := operator.PackRecord{Header: source.Header(), SourceDirectory: []byte(cmp.Or(url, source.Directory())), Table: source.Table().Encode(), PackName: pack.Name}
 	if record.Header.Version == pack.Manifest.Version {
 		stored, _ := directory.ReadPackRecord(record.Header.Version) // It may be lost.
-		record.FirstPublished = stored.FirstPublished
+		record.FirstPublished, record.PreviousVersion = stored.FirstPublished, stored.PreviousVersion
 		if !record.Header.Published.Equal(pack.Manifest.Published) {
 			record.FirstPublished = cmp.Or(stored.FirstPublished, pack.Manifest.Published.Unix())
 		}

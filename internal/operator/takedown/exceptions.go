@@ -31,7 +31,7 @@ func ListExceptions(directory *operator.Directory) (map[uint32]Exceptions, error
 		return nil, err
 	}
 	versions, _, err := packhistory.Load(directory, operator.DeriveEmbargoKeys(authority, current), current)
-	all := map[uint32]Exceptions{}
+	all, published, lastFiles := map[uint32]Exceptions{}, newHistory(versions), packhistory.ListLastFiles(versions)
 	for _, takedown := range current.Takedowns {
 		target, dueTime := targets.find(takedown, now), time.Unix(max(takedown.Time, now.Unix()), 0)
 		if len(takedown.Digests) == 0 || target.paths == nil {
@@ -41,16 +41,16 @@ func ListExceptions(directory *operator.Directory) (map[uint32]Exceptions, error
 		due := targets.listDue(current.Takedowns, now, dueTime)
 		_, dueDigests := catalog.FindDueTakedowns(current.Takedowns, dueTime)
 		if takedown.MayLackFiles || takedown.OmitsLaterFiles { // Files that the signed takedown lacks must not be reported as spared.
-			dueDigests = append(dueDigests, planTakedown(versions, target, due).addDigests(takedown).Digests...)
+			dueDigests = append(dueDigests, published.planTakedown(target, due).addDigests(takedown).Digests...)
 		}
 		isDue := newDigestSet(dueDigests)
-		for file := range target.listFiles(target.selectFiles(versions)) {
+		for file := range target.listFiles(target.selectFiles(published.selectVersions(published.findGroups(target.paths)))) {
 			if file.Digest != 0 && !isDue[file.PublicDigest] {
 				spared = append(spared, file.Path)
 			}
 		}
 		isSigned, named := newDigestSet(takedown.Digests), pathset.New(target.paths)
-		for _, file := range packhistory.ListLastFiles(versions) {
+		for _, file := range lastFiles {
 			if file.Digest != 0 && isSigned[file.PublicDigest] && !named.Covers(file.Path) {
 				outside = append(outside, file.Path)
 			}

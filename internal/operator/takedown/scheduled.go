@@ -35,6 +35,7 @@ func AmendScheduled(directory *operator.Directory, t *operator.Transaction, now 
 	}
 	versions, _, _ := packhistory.Load(directory, operator.DeriveEmbargoKeys(t.Authority, next), next, published...) // The digests of a damaged version stay in the takedown.
 	replacesLostVersion := slices.ContainsFunc(published, func(record operator.PackRecord) bool { return isPredecessorLost(directory, record) })
+	stored := newHistory(versions)
 	next.Takedowns = slices.Clone(next.Takedowns)
 	for index, takedown := range next.Takedowns {
 		if !needsPlan(takedown) {
@@ -45,7 +46,7 @@ func AmendScheduled(directory *operator.Directory, t *operator.Transaction, now 
 		if replacesLostVersion && !takedown.IsDue(now) && target.overlapsPack(published[0].PackName) {
 			takedown.MayLackFiles, target.signed.MayLackFiles = true, true
 		}
-		plan := planTakedown(versions, target, targets.listDue(next.Takedowns, pendingTime, time.Unix(takedown.Time, 0)))
+		plan := stored.planTakedown(target, targets.listDue(next.Takedowns, pendingTime, time.Unix(takedown.Time, 0)))
 		switch {
 		case takedown.IsDue(now): // Every clock may be fast, so the digests stay, and the operator is told if files are missing.
 			takedown.OmitsLaterFiles = target.paths == nil || plan.addDigests(takedown).CountFiles() > takedown.CountFiles()

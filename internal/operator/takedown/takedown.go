@@ -76,7 +76,7 @@ func NewPlanAt(directory *operator.Directory, paths []string, at time.Time) (Pla
 	if err := errors.Join(targetsErr, err, checkTakedownPaths(versions, paths)); err != nil {
 		return Plan{}, err
 	}
-	plan := planTakedown(versions, takedownTarget{paths: paths, version: current.NewestVersion()}, targets.listDue(current.Takedowns, now, cmp.Or(at, now)))
+	plan := newHistory(versions).planTakedown(takedownTarget{paths: paths, version: current.NewestVersion()}, targets.listDue(current.Takedowns, now, cmp.Or(at, now)))
 	if len(plan.Files) == 0 {
 		err = errors.New("each of those files is also published under another path; name every copy")
 	}
@@ -155,10 +155,11 @@ func restoreSharedContents(directory *operator.Directory, t *operator.Transactio
 	}
 	versions, _, _ := packhistory.Load(directory, operator.DeriveEmbargoKeys(t.Authority, next), next) // The digests of a damaged version stay.
 	due := targets.listDue(next.Takedowns, now, now)
-	restored := planTakedown(versions, targets.find(cancelled, now), due)
+	published := newHistory(versions)
+	restored := published.planTakedown(targets.find(cancelled, now), due)
 	for index, takedown := range next.Takedowns {
 		if target := targets.find(takedown, now); target.isApplied && target.paths != nil {
-			plan := planTakedown(versions, target, due)
+			plan := published.planTakedown(target, due)
 			next.Takedowns[index] = amendDigests(takedown, nil, func(digest manifest.Digest) bool {
 				_, isShared := plan.isShared[digest]
 				_, isRestored := restored.sizes[digest]

@@ -59,7 +59,7 @@ type Config struct {
 	LoadReplacements func() (map[identity.MemberID]identity.MemberID, error)
 	// GetJob describes the pack called packName or, with nil, the one that is due next.
 	GetJob func(packName *string) Job
-	// FindFiles is packhistory.FindFiles.
+	// FindFiles is packhistory.Index.FindFiles.
 	FindFiles func(digests []manifest.Digest) packhistory.Files
 	// FindFirstPublished returns when the job's version was first published. A new deadline moves only job.Published.
 	FindFirstPublished func(job *Job) time.Time

@@ -41,7 +41,7 @@ func Open(directory *operator.Directory, process *server.Process, machine host.H
 			return packhistory.FindRequirement(directory, version, takenDown)
 		},
 		OperatorKey:     directory.Catalogs.OperatorKey(),
-		FindFiles:       func(digests []manifest.Digest) packhistory.Files { return packhistory.FindFiles(directory, digests) },
+		FindFiles:       packhistory.NewIndex(directory).FindFiles,
 		StatePath:       filepath.Join(process.CoordinatorStateDirectory(), stateFileName),
 		FormerStatePath: filepath.Join(directory.StateDirectory(identity.RoleCoordinator), stateFileName),
 		GetJob: func(packName *string) Job {
