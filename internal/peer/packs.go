@@ -291,7 +291,10 @@ func (p *Peer) selectCurrentPack() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	isPaused := p.isPausedByMember.Load() || p.getNoticeLocked().IsOutdated
-	needsPieces := func(pack *memberPack) bool { return pack.readProgress((*download.Download).Status).NeedsPieces }
+	needsPieces := func(pack *memberPack) bool {
+		progress := pack.readProgress((*download.Download).Status)
+		return progress.NeedsPieces && !progress.AwaitsPatch
+	}
 	currentIndex := slices.IndexFunc(p.packs, func(pack *memberPack) bool { return !isPaused && pack.claimTableTurnLocked() })
 	if currentIndex < 0 {
 		currentIndex = slices.IndexFunc(p.packs, (*memberPack).isPlayedLocked)

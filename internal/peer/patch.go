@@ -2,10 +2,12 @@ package peer
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
+	"pollen/internal/peer/store/inventory"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
@@ -32,8 +34,10 @@ func (m *memberPack) applyPatch(ctx context.Context, header *manifest.Header, ta
 			return request
 		}
 		stopPurging := wait.StartTask(ctx, target.PurgeBeforePatch) // The member's turn can be minutes away.
+		stopReporting := wait.StartTask(ctx, func(ctx context.Context) { m.reportPatchWait(ctx, header, target) })
 		registrationTime := m.peer.discovery.GetRegistrationTime()
 		patch = m.peer.newPatchClient().FetchPatch(ctx, request, !registrationTime.IsZero() && time.Since(registrationTime) > minOnlineTime)
+		stopReporting()
 		stopPurging()
 	}
 	if patch == nil {
@@ -43,6 +47,21 @@ func (m *memberPack) applyPatch(ctx context.Context, header *manifest.Header, ta
 		m.peer.config.Logger.Info("fetching the whole file table", "error", err)
 	}
 	return nil
+}
+
+// reportPatchWait keeps the status current during a long wait for the patch of header, which leaves the turn to the other packs.
+func (m *memberPack) reportPatchWait(ctx context.Context, header *manifest.Header, target *store.Store) {
+	p := m.peer
+	for wait.Sleep(ctx, minPatchTimeout) {
+		files, _ := target.ListFiles() // none after an error
+		readyCount := len(slices.DeleteFunc(files, func(file inventory.FileProgress) bool { return !file.IsReady }))
+		p.mutex.Lock()
+		if m.hasVersion(header) {
+			m.openStatus.AwaitsPatch, m.openStatus.FinishedFileCount = true, min(readyCount, header.FileCount)
+		}
+		p.mutex.Unlock()
+		p.notifyProgress()
+	}
 }
 
 func (p *Peer) newPatchClient() *PatchClient {

@@ -294,6 +294,8 @@ func describeWait(current *catalog.Catalog, packCount int, progress download.Sta
 		return "no pack is published yet"
 	case progress.StorageError != nil:
 		return progress.StorageError.Error()
+	case progress.AwaitsPatch:
+		return "waiting for this member's turn to get a correction"
 	case len(progress.RefusedFiles) > 0:
 		return fmt.Sprintf("the drive does not allow the name %q; skip that file, or choose another output directory", progress.RefusedFiles[0])
 	case len(progress.LockedFiles) > 0:

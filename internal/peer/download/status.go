@@ -33,6 +33,8 @@ type Status struct {
 	Trading bool
 	// AwaitsBarter means that it wants no introduction yet, because its entry swaps start later.
 	AwaitsBarter bool
+	// AwaitsPatch means that the store has not started, because the member's turn for a correction's patch is still to come.
+	AwaitsPatch bool
 	// NeedsPieces is Trading without regard to IsPaused, the value of SetPaused.
 	NeedsPieces, IsPaused bool
 	HeldBytes             int64

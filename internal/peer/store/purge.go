@@ -11,6 +11,7 @@ import (
 	"pollen/internal/peer/store/layout"
 	"pollen/internal/peer/store/output"
 	"pollen/internal/peer/store/purge"
+	"pollen/internal/peer/store/selection"
 	"pollen/internal/peer/store/takedown"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/bitmap"
@@ -57,7 +58,7 @@ func (s *Store) purgeWithoutPack() {
 	}
 }
 
-// PurgeBeforePatch applies the takedowns to the earlier versions until ctx is done, and confirms none.
+// PurgeBeforePatch applies the takedowns and removals to the earlier versions until ctx is done, and confirms no takedown.
 // It requires a result of FindPatchBase, and must return before ApplyPatch or Run is called.
 func (s *Store) PurgeBeforePatch(ctx context.Context) {
 	for wait.Sleep(ctx, rulesPollInterval) {
@@ -65,6 +66,29 @@ func (s *Store) PurgeBeforePatch(ctx context.Context) {
 		if inputs := (purgeInputs{takedownsID: takedowns.ID}); len(takedowns.Digests) > 0 && inputs != s.purgedInputs {
 			s.runPurge(takedowns, inputs)
 		}
+		s.removeFormerFiles()
+	}
+}
+
+// removeFormerFiles applies the member's removals to the previous version while the store lacks the file table. That
+// deletes whole files, so it first waits for the swaps of that version, as long as any removal would.
+func (s *Store) removeFormerFiles() {
+	previous := s.listedLayout.Load()
+	isPurging := !s.purgeStart.IsZero() // A purge keeps the shared pieces of its files.
+	if previous == nil || isPurging || s.readSelectionInputs() == s.removalInputs || !selection.HasRemoveRule(s.version.Location) || output.CheckVersionPresent(s.version) != nil {
+		return
+	}
+	if s.formerRemovalStart.IsZero() {
+		s.formerRemovalStart = time.Now()
+	}
+	owed, awaitsAnswer := purge.LimitAnswerWait(s.config.FindOwedPieces, s.config.HasUnansweredRequest, s.formerRemovalStart)(previous.Header)
+	if awaitsAnswer || owed.Count() > 0 {
+		return
+	}
+	s.ioMutex.Lock() // keeps the archive from opening a file
+	defer s.ioMutex.Unlock()
+	if s.archive.Unload() == nil {
+		s.removeFilesWithoutPack()
 	}
 }
 

@@ -105,6 +105,7 @@ func (s *Store) scanOutput() error {
 	}
 	if s.pack == nil {
 		s.purgeWithoutPack()
+		s.removeFormerFiles()
 		return nil
 	}
 	s.leftoverPaths, s.awaitsLeftover = output.RemoveLeftovers(s.version.Location)

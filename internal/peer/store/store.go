@@ -136,6 +136,7 @@ type Store struct {
 
 	// Owned by Run.
 	removalInputs             selectionInputs // of the last removeFilesWithoutPack
+	formerRemovalStart        time.Time       // of the first removeFormerFiles
 	selectionInputs           selectionInputs
 	appliedKeys               *[]embargo.Key
 	inherited                 inventory.Progress   // of the previous version

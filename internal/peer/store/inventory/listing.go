@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"errors"
+	"io/fs"
 	"path"
 	"slices"
 	"strconv"
@@ -81,7 +82,7 @@ func ReadFileProgress(l *layout.Layout) ([]FileProgress, error) {
 	changes, takedowns := lineage.ReadChanges(l.Version), takedown.Read(l.Location)
 	partialNames, _ := l.ListDirectory(l.PartialDirectory) // absent for a complete pack
 	readStamps := sync.OnceValue(func() []edits.Stamp { return edits.ReadStamps(l.Version) })
-	list := make([]FileProgress, len(l.Table.Files))
+	list, mayBeStale := make([]FileProgress, len(l.Table.Files)), isUnscanned(l)
 	for index, file := range l.Table.Files {
 		heldBytes := file.Size
 		if first, end := l.Header.PieceRange(file); first < end {
@@ -94,6 +95,11 @@ func ReadFileProgress(l *layout.Layout) ([]FileProgress, error) {
 		if _, isPartial := slices.BinarySearch(partialNames, strconv.Itoa(index)); isPartial {
 			isReady = false
 		}
+		if isReady && mayBeStale && !file.IsEmbargoed() {
+			if _, err := l.Lstat(l.GetFinalPath(index)); errors.Is(err, fs.ErrNotExist) {
+				isReady, heldBytes = false, 0
+			}
+		}
 		if !isReady {
 			preference = choices[index].Effective
 		}
@@ -103,6 +109,15 @@ func ReadFileProgress(l *layout.Layout) ([]FileProgress, error) {
 		list[index] = FileProgress{file.Path, file.Size, heldBytes, isReady, preference, changes.Files[index], takedowns.Contains(file), file.IsEmbargoed(), false, ""}
 	}
 	return list, nil
+}
+
+// isUnscanned reports whether a correction has superseded l, so that no scan records a deletion, and its files are all in its output directory.
+func isUnscanned(l *layout.Layout) bool {
+	if layout.ReadVersion(l.FS, l.StateDirectory, l.PackName) <= l.Header.Version {
+		return false
+	}
+	_, err := l.Lstat(l.GetMoveFilePath())
+	return errors.Is(err, fs.ErrNotExist) && l.FindOutput() == nil
 }
 
 // lacksOnlyOthersBytes reports whether a file is as it was when it was verified, and every piece of it
