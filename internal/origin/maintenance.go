@@ -66,7 +66,7 @@ func (d *distribution) repeatStatusLocked(now time.Time) {
 	if isLone {
 		d.statusRepeatTime = time.Time{}
 	}
-	repetition := &wire.PackStatus{RepeatDelay: d.computeRepeatDelayLocked(now), IsRepetition: true, NeedsHandover: d.superSeeder.NeedsHandoverBySwaps()}
+	repetition := &wire.PackStatus{RepeatDelay: d.computeRepeatDelayLocked(now), IsRepetition: true}
 	for _, s := range d.sessions {
 		s.enqueueWrite(func() { s.sendMessages(budget.Control, repetition) })
 	}

@@ -237,7 +237,6 @@ func (m *memberPack) runOriginClient(ctx context.Context, header *manifest.Heade
 			Trace: p.trace, Consumer: plannedDownload{active, p}, OnBudget: active.SetBudgetRate, OnUnserved: m.deferTurn, Logger: p.config.Logger,
 			GetRegistrationTime: p.discovery.GetRegistrationTime, OnStatus: p.endOutageDeferrals, AwaitUplink: p.viewer.AdmitPackBlock,
 			SeedRequests: active.SeedRequests(), OnSeedTime: active.ScheduleBarter, AwaitProbe: p.discovery.AwaitProbe, OnFullAssist: active.SuspendSwaps,
-			OnHandover: active.ExtendHandover,
 		}
 		stopOriginClient := wait.StartTask(ctx, func(ctx context.Context) { originclient.Run(ctx, config) })
 		current, state = m.awaitState(ctx, func(next *catalog.Catalog, state packState) bool {

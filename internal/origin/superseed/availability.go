@@ -130,7 +130,6 @@ func (s *Seeder) FinishSample(now time.Time) (lostCount int) {
 		sample.isCurrent = false
 	}
 	sample.confirmation.handoverPieces = s.planHandover(now)
-	s.planHandoverBySwaps(now)
 	if s.planConfirmation(); len(sample.confirmation.members) == 0 {
 		lostCount += s.finishConfirmation()
 	}

@@ -39,7 +39,6 @@ type handover struct {
 	lastRecipients map[int]*recipient
 	// outrunning has the members with recipient.outrunsSeeding.
 	outrunning []*recipient
-	needsSwaps bool // see Seeder.NeedsHandoverBySwaps
 }
 
 // CountHandoverPieces returns the number of pieces that have been handed over or are about to be.

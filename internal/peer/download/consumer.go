@@ -46,6 +46,7 @@ func (d *Download) RarestMissing(pieceCount int) (pieces []int) {
 func (d *Download) SetOriginLost(isLost bool) {
 	d.applyEvent(func() {
 		d.swarm.isOriginLost = isLost
+		d.swarm.picker.SetOriginLost(isLost)
 		d.swarm.publishProgress()
 	})
 }

@@ -17,16 +17,10 @@ type outage struct {
 	updateTime   time.Time
 }
 
-// ExtendHandover is the function for originclient.Config.OnHandover. Until end, the member protects endangered pieces as it does without an origin.
-func (d *Download) ExtendHandover(end time.Time) { d.applyEvent(func() { d.swarm.handoverEnd = end }) }
-
 // planOutage updates the retained pieces, and the swaps that the member keeps for slower partners.
 func (s *swarm) planOutage(now time.Time) {
-	terms := partners.ReserveTerms{
-		IsOriginLost: s.isOriginLost, NeedsHandover: s.isOriginLost || now.Before(s.handoverEnd),
-		MissingCount: s.picker.MissingCount(), TimeLeft: s.GetHeader().Deadline.Sub(now),
-	}
-	if s.picker.SetOriginLost(terms.NeedsHandover); !terms.NeedsHandover {
+	terms := partners.ReserveTerms{IsOriginLost: s.isOriginLost, MissingCount: s.picker.MissingCount(), TimeLeft: s.GetHeader().Deadline.Sub(now)}
+	if !s.isOriginLost {
 		s.outage = outage{}
 	} else if terms.EndangeredCount = s.picker.CountEndangered(); now.Sub(s.outage.updateTime) >= max(s.partnerSet.Timers().Starvation, minRetainedInterval) {
 		marker := wire.AppendUvarints(nil, 2*uint64(s.picker.Held().Len())+retainedPieces)

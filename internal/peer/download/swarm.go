@@ -53,7 +53,6 @@ type swarm struct {
 	tradingStart    time.Time
 	tableWaitStart  time.Time // see isTableOverdue
 	swapsResumeTime time.Time // see SuspendSwaps
-	handoverEnd     time.Time // see ExtendHandover
 	// grantedPieces are reserved for an origin or as a donor's extra pieces. swapMeter omits them.
 	grantedPieces map[int]bool
 	owedPieces    []int // see listAwaitedPieces

@@ -52,8 +52,6 @@ type Config struct {
 	OnUnserved func(isOutage bool)
 	// OnFullAssist, if not nil, is called for each grant while demand.NeedsFullAssist holds.
 	OnFullAssist func()
-	// OnHandover, if not nil, is called for each status with wire.PackStatus.NeedsHandover, which applies until end.
-	OnHandover func(end time.Time)
 	// OnStatus, if not nil, is called for each PackStatus, which shows that an origin is reachable.
 	OnStatus func()
 	// GetRegistrationTime, if not nil, returns when the member's session with a coordinator began, or last announced an origin's restart.

@@ -181,9 +181,6 @@ func (s *session) applyStatus(status *wire.PackStatus) {
 		s.statusDeadline = time.Now().Add(status.RepeatDelay + max(status.RepeatDelay/2, minStatusGrace))
 	}
 	if status.IsRepetition {
-		if status.NeedsHandover && s.OnHandover != nil {
-			s.OnHandover(s.statusDeadline)
-		}
 		if wasOverdue {
 			s.setFailing(s.schedule.Status().IsDamaged)
 		}

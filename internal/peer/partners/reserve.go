@@ -19,8 +19,6 @@ const (
 	handoverFactor = 2
 	// A member waits for at most maxWaitShare of the time that its uplink needs for the pack.
 	maxWaitShare = 0.25
-	// It keeps swaps for endangered pieces for at most maxHandoverShare of that time. It goes on trading meanwhile, with the slower partners.
-	maxHandoverShare = 0.75
 	// reserveDeadlineMargin multiplies the time that the missing pieces need before it is compared with the deadline.
 	reserveDeadlineMargin = 4
 )
@@ -29,8 +27,6 @@ const (
 type ReserveTerms struct {
 	// IsOriginLost reports that no origin can supply the pack.
 	IsOriginLost bool
-	// NeedsHandover reports that an origin cannot supply the endangered pieces to the slower members. IsOriginLost implies it.
-	NeedsHandover bool
 	// MissingCount counts the pieces that are neither held nor reserved for a swap.
 	MissingCount int
 	// EndangeredCount counts the held pieces that would leave the swarm with this member and its faster partners.
@@ -46,9 +42,8 @@ type reserve struct {
 	handoverCount int
 	// neediestCount is the most pieces that a delivering partner lacks.
 	neediestCount int
-	// These are the times for which swapCount and handoverCount have restricted the member.
-	waitTime, handoverTime time.Duration
-	updated                time.Time
+	waitTime      time.Duration
+	updated       time.Time
 }
 
 // SetNeed records how many pieces the partner lacks, and whether a swap with it is open or possible.
@@ -63,26 +58,23 @@ func (p *Partner) SetOutlasting(isOutlasting bool) { p.isOutlasting = isOutlasti
 // waits for partners that do not deliver, or at the risk of missing the deadline itself.
 func (s *Set) UpdateReserve(now time.Time, terms ReserveTerms) {
 	r := &s.reserve
-	if elapsed := min(now.Sub(r.updated), s.timers.Rotation); r.handoverCount > 0 && terms.MissingCount <= r.handoverCount {
-		r.handoverTime += elapsed
-	} else if r.swapCount > 0 && terms.MissingCount <= r.swapCount {
-		r.waitTime += elapsed
+	if keptCount := max(r.swapCount, r.handoverCount); keptCount > 0 && terms.MissingCount <= keptCount {
+		r.waitTime += min(now.Sub(r.updated), s.timers.Rotation)
 	}
 	r.swapCount, r.handoverCount, r.neediestCount, r.updated = 0, 0, 0, now
 	jobSeconds, pieceCount := s.computeJobSeconds(s.parameters.UploadRate), float64(s.parameters.PackSize)/float64(s.parameters.PieceSize)
 	neededSeconds := jobSeconds*float64(terms.MissingCount)/pieceCount + s.timers.Rotation.Seconds()
 	isAtRisk := terms.TimeLeft > 0 && reserveDeadlineMargin*neededSeconds > terms.TimeLeft.Seconds()
-	if !terms.IsOriginLost && !terms.NeedsHandover || isAtRisk {
+	if !terms.IsOriginLost || isAtRisk || r.waitTime.Seconds() > maxWaitShare*jobSeconds {
 		return
 	}
-	mayWait := terms.IsOriginLost && r.waitTime.Seconds() <= maxWaitShare*jobSeconds
 	partnerCount := 0.0
 	for _, partner := range s.partners {
 		isDelivering := partner.canSwap && now.Sub(partner.lastDelivery) < s.timers.Stall
-		if isDelivering && partner.isOutlasting && r.handoverTime.Seconds() <= maxHandoverShare*jobSeconds {
+		if isDelivering && partner.isOutlasting {
 			r.handoverCount = handoverFactor * terms.EndangeredCount
 		}
-		if isDelivering && mayWait && float64(partner.missingCount) <= maxNeedShare*pieceCount {
+		if isDelivering && float64(partner.missingCount) <= maxNeedShare*pieceCount {
 			partnerCount++
 			r.neediestCount = max(r.neediestCount, partner.missingCount)
 		}

@@ -9,9 +9,6 @@ const (
 	leavingRatio        = 1.5
 )
 
-// minPaymentCount pieces that a partner lacks keep a pair trading.
-const minPaymentCount = 3
-
 // IsLeaving reports whether a partner with partnerCount of pieceCount pieces will complete, and
 // stop trading, long before a member with heldCount.
 func IsLeaving(partnerCount, heldCount, pieceCount int) bool {
@@ -70,14 +67,7 @@ func (p *Picker) PickEndangered(partner *Holdings) (piece int, ok bool) {
 	}
 	p.sampleTable(partner)
 	p.sampleLeavingPieces(partner, true)
-	// All slow members would take the same rarest pieces at once. So rarity counts only among the partners that this peer can hardly pay.
-	var holders [][]uint64
-	for _, other := range p.partners {
-		if p.isLeaving(other) && other.neededCount < minPaymentCount {
-			holders = append(holders, other.pieces.Words())
-		}
-	}
-	return p.reserveRarest(holders)
+	return p.reserveRarest(p.holders)
 }
 
 // sampleLeavingPieces adds to an empty sample the candidates that only leaving partners hold, or with usesRetained that no other retains either.

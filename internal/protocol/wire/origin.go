@@ -89,10 +89,8 @@ type PackStatus struct {
 	TakedownTime int64 `cbor:"7,keyasint,omitempty"`
 	// RepeatDelay is the time until the origin repeats its status, or zero if it will not. A member that gets none has lost the origin.
 	RepeatDelay time.Duration `cbor:"170,keyasint,omitempty"`
-	// IsRepetition marks a status that has only RepeatDelay and NeedsHandover. It answers no demand.
+	// IsRepetition marks a status that has only RepeatDelay. It answers no demand.
 	IsRepetition bool `cbor:"171,keyasint,omitempty"`
-	// NeedsHandover asks the member, until the next repetition, to swap first the pieces that would leave the swarm with its fullest members.
-	NeedsHandover bool `cbor:"172,keyasint,omitempty"`
 }
 
 // Type implements Message.
