@@ -23,6 +23,8 @@ type session struct {
 	pieceStored wait.Signal
 	// audienceSize is the highest that an origin has stated, because one that has just restarted states too few.
 	audienceSize atomic.Int64
+	// needsMoreSeeds holds in a small audience from when too little arrives and no partner has more, until nothing is traded.
+	needsMoreSeeds atomic.Bool
 
 	// Owned by the engine.
 	picker     *policy.Picker
@@ -238,7 +240,10 @@ func (s *session) runRoundLocked(now time.Duration) {
 	}
 	// A large audience loses its partners in an outage, and must not then move to one origin.
 	_, isUnsupplied := s.measureSlowDownloadLocked()
-	isAlone := s.picker.PartnerCount() == 0 && s.audienceSize.Load() <= maxLoneAudienceSize
+	isAudienceSmall := s.audienceSize.Load() <= maxLoneAudienceSize
+	isUnderseeded := isUnsupplied && !s.arrivalPeriod.hasCompletePartner
+	s.needsMoreSeeds.Store(isAudienceSmall && s.picker.IsActive() && (isUnderseeded || s.needsMoreSeeds.Load()))
+	isAlone := s.picker.PartnerCount() == 0 && isAudienceSmall
 	s.viewer.isUnsuppliedAlone.Store(isAlone && (isUnsupplied || s.viewer.isUnsuppliedAlone.Load()))
 	s.packLimiter.SetLimit(rate.Limit(s.packThrottle.UpdateLimit(s.picker)))
 	s.sendDemandLocked()

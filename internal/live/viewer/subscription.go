@@ -132,6 +132,7 @@ func (s *session) runSubscription(ctx context.Context, origin originConnection, 
 		preferred = s.waitForPreferredOrigin(ctx, origin.address)
 		return errOriginReplaced
 	})
+	defer wait.StartTask(ctx, func(ctx context.Context) { s.maintainAdditionalOrigins(ctx, origin.address) })()
 	<-ctx.Done()
 	_ = origin.Close() // The group has the cause.
 	err = group.Wait()
@@ -184,7 +185,11 @@ func (s *session) receiveMessages(conn *transport.Conn, search *originSearch) er
 				err = s.receiveStatus(message)
 			}
 		case *wire.LivePiece:
-			err = s.receivePiece(message)
+			if err = s.receivePiece(message); err == nil {
+				s.viewer.mutex.Lock()
+				s.postMessageLocked(&wire.LiveReceipt{})
+				s.viewer.mutex.Unlock()
+			}
 		default:
 			err = fmt.Errorf("%w: unexpected %T from the origin", wire.ErrMalformed, message)
 		}
@@ -243,8 +248,5 @@ func (s *session) receivePiece(piece *wire.LivePiece) error {
 	if err := v.storePiece(header, piece); err != nil {
 		return fmt.Errorf("store piece %d: %w", piece.Piece, err)
 	}
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	s.postMessageLocked(&wire.LiveReceipt{})
 	return nil
 }

@@ -102,15 +102,16 @@ func TestLoneViewerLeavesAnOriginWithUnderOneCopy(t *testing.T) {
 	}
 }
 
-// See journal/bugs/lone-viewer-at-a-small-origin.md.
-func TestKnownIssueLoneViewerNeedsAnOriginWithOneCopy(t *testing.T) {
-	plan := newAudiencePlan(10)
-	plan.Members = plan.Members[:1]
-	runPrepared(t, plan, func(*swarm) {}, func(t *testing.T, _ *swarm, playback Playback) {
-		if playback.MissedCount < playback.OnTimeCount {
-			t.Errorf("playback %+v; remove this test and its line in README.md", playback)
-		}
-	})
+// Each origin has a budget of half a copy of the stream.
+func TestFewViewersPlayFromOriginsWithUnderOneCopyEach(t *testing.T) {
+	t.Parallel()
+	for _, viewerCount := range []int{1, 2} {
+		t.Run(fmt.Sprint(viewerCount), func(t *testing.T) {
+			plan := newAudiencePlan(10)
+			plan.Members = plan.Members[:viewerCount]
+			checkResumeTime(t, plan, 2*time.Minute, func(*swarm) {})
+		})
+	}
 }
 
 // Every member is a partner of every other for the stream. If that keeps all pairs, they have about 60% of the pack at its end.
