@@ -112,4 +112,4 @@ The other 126 machines, of which the median was 42% busy, completed all their me
 - **A silent coordinator is noticed late.** Its members registered elsewhere 85 s after the pause in the median, and 268 s at p99, since each finds out by its next request. They trade meanwhile, but nobody is introduced to them.
   Asking every 30 s would take 3% of the budget for as long as the release lasts.
 - **Sending beyond the bound is 9% of a member's time**, and the main part of its stretch. At 0.2 Mbit/s the probe, handshakes and spurious retransmissions weigh far more than on the festival's links, so I did not tune for it.
-- **Loans lapse above a round trip of 1.65 s between servers.** A longer term would keep a restarted origin from its budget for as long.
+- **Loans lapse above a round trip of 1.65 s between servers,** [since raised to 2.3 s](bugs/slow-link-ends-a-loan.md). A longer term would keep a restarted origin from its budget for as long.

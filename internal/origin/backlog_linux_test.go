@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"context"
 	"crypto/tls"
 	"io"
 	"net"
@@ -11,7 +10,6 @@ import (
 
 	"pollen/internal/origin/budget"
 	"pollen/internal/platform/host"
-	"pollen/internal/platform/wait"
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
@@ -144,21 +142,3 @@ func TestClientThatLeftTheBacklogGetsNoHandshake(t *testing.T) {
 type helloOnlyConn struct{ net.Conn }
 
 func (helloOnlyConn) Read([]byte) (int, error) { return 0, io.EOF }
-
-// See journal/bugs/server-connections-wait-in-accept-queue.md.
-func TestKnownIssueServerWaitsInTheAcceptQueueOfAnOverloadedOne(t *testing.T) {
-	t.Parallel()
-	endpoint, meter := listenOverdrawn(t)
-	other, err := transport.Listen(transport.Config{Identity: endpoint.Identity(), Address: "127.0.0.1:0"})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer other.Close()
-	defer wait.StartTask(t.Context(), func(ctx context.Context) { _, _ = other.Dial(ctx, endpoint.Address().String()) })()
-	waittest.Until(t, "the connection is in the accept queue, or accepted", func() bool { return meter.ClosingBytes() > 0 })
-	pollCount := meter.pollCount.Load()
-	waittest.Until(t, "the endpoint has decided again", func() bool { return meter.pollCount.Load() > pollCount+2 || meter.acceptedCount.Load() > 0 })
-	if meter.acceptedCount.Load() > 0 {
-		t.Error("the server's connection was accepted; remove this known issue")
-	}
-}

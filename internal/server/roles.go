@@ -119,6 +119,7 @@ func (p *Process) runOrigin(ctx context.Context, running *origin.Origin) error {
 		defer p.startPolling(ctx, running.Endpoint())()
 	}
 	defer p.startRefusingKeys(ctx, running.Endpoint())()
+	defer p.startAdmittingServers(ctx, running.Endpoint())()
 	defer wait.StartTask(ctx, func(ctx context.Context) { p.loans.OfferLinks(ctx, running.Endpoint()) })()
 	return running.Run(ctx)
 }
@@ -136,6 +137,7 @@ func (p *Process) runCoordinator(ctx context.Context, served *role, observer coo
 	defer p.coordinatorEndpoint.Store(nil)
 	p.storeName(served)
 	defer p.startRefusingKeys(ctx, endpoint)()
+	defer p.startAdmittingServers(ctx, endpoint)()
 	defer p.startPolling(ctx, endpoint)()
 	defer wait.StartTask(ctx, func(ctx context.Context) { p.loans.MaintainLinks(ctx, endpoint) })()
 	config.Logger.Info("coordinator listening", "address", endpoint.Address())

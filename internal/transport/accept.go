@@ -63,14 +63,17 @@ func (l *inboundLimits) freeDescriptor() bool {
 // acceptTCP runs until the endpoint or listener closes. While the CPU or the budget is
 // overloaded, new connections wait in the listener's backlog.
 func (e *Endpoint) acceptTCP(listener net.Listener) {
-	accepts := rate.NewLimiter(acceptsPerSecond, e.config.Limits.PendingSockets)
 	waiting := newBacklog(listener, e.config.Meter)
-	defer waiting.dropAll()
 	if waiting.meter != nil {
 		defer wait.StartTask(e.ctx, func(ctx context.Context) { chargeHalfOpenRequests(ctx, waiting.listener, waiting.meter) })()
 	}
-	for accepts.Wait(e.ctx) == nil && waiting.acquireSlot(e.ctx, e.inbound.replySlots) == nil {
-		e.inbound.replySlots.release()
+	e.acceptFromBacklog(listener, waiting)
+}
+
+func (e *Endpoint) acceptFromBacklog(listener net.Listener, waiting *backlog) {
+	accepts := rate.NewLimiter(acceptsPerSecond, e.config.Limits.PendingSockets)
+	defer waiting.dropAll()
+	for accepts.Wait(e.ctx) == nil && waiting.waitForSlot(e.ctx, e.inbound.replySlots) == nil {
 		runtime.Gosched() // Established sessions run before the next handshake starts.
 		socket, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -101,6 +104,9 @@ func (e *Endpoint) startHandshake(socket net.Conn, waiting *backlog) bool {
 		source: getSource(host.ConvertAddress(socket.RemoteAddr()).Addr()),
 		reader: &handshakeReader{Conn: &stream.batcher, remainingBytes: maxHandshakeBytes},
 	}
+	if handshake.isUrgent = waiting.urgentAccepts != nil && waiting.urgentAccepts.Allow(); handshake.isUrgent {
+		stream.markUrgentHandshake()
+	}
 	handshake.leavePool = e.inbound.awaitingHello.acquire(handshake.source, 1, handshake.closeSocket)
 	e.tasks.Go(func() {
 		conn, err := e.authenticateTCP(ctx, stream, func(ctx context.Context) error { return handshake.run(ctx, e.tlsConfig) })
@@ -123,6 +129,8 @@ type inboundHandshake struct {
 	reader    *handshakeReader
 	cancel    context.CancelFunc
 	leavePool func()
+	// isUrgent skips the limits of replies, which all sources share.
+	isUrgent bool
 }
 
 func (h *inboundHandshake) closeSocket() {
@@ -138,19 +146,23 @@ func (h *inboundHandshake) run(ctx context.Context, config *tls.Config) error {
 	if err := h.limits.sourceRates.WaitForTokens(ctx, h.source, 1); err != nil {
 		return err
 	}
-	h.leavePool()
-	if err := h.limits.replySlots.acquire(ctx); err != nil {
-		return err
+	if h.isUrgent { // It stays in awaitingHello.
+		h.reader.beforeLoad = func() {}
+	} else {
+		h.leavePool()
+		if err := h.limits.replySlots.acquire(ctx); err != nil {
+			return err
+		}
+		finishReply := sync.OnceFunc(func() {
+			h.leavePool = h.limits.awaitingFinished.acquire(h.source, 1, h.closeSocket)
+			h.limits.replySlots.release()
+		})
+		defer finishReply()
+		if err := h.limits.replyRate.Wait(ctx); err != nil {
+			return err
+		}
+		h.reader.beforeLoad = finishReply
 	}
-	finishReply := sync.OnceFunc(func() {
-		h.leavePool = h.limits.awaitingFinished.acquire(h.source, 1, h.closeSocket)
-		h.limits.replySlots.release()
-	})
-	defer finishReply()
-	if err := h.limits.replyRate.Wait(ctx); err != nil {
-		return err
-	}
-	h.reader.beforeLoad = finishReply
 	defer h.reader.removeLimit()
 	h.stream.Conn = tls.Server(h.reader, config)
 	return h.stream.Handshake()

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // backlogInterval separates the readings of the backlog while no connection is accepted.
@@ -39,6 +41,8 @@ type backlog struct {
 	// chargedCount is the number of connections in the queue that meter knows of.
 	chargedCount int
 	length       int
+	// urgentAccepts is nil except for the servers' queue. A connection that gets a token of it waits for no member.
+	urgentAccepts *rate.Limiter
 
 	// Since periodStart, servedCount connections had a client, and an accept has waited if hasWaited.
 	periodStart time.Time
@@ -55,26 +59,36 @@ func newBacklog(listener net.Listener, meter Meter) *backlog {
 	return b
 }
 
-// acquireSlot is slots.acquire that charges the connections which arrive meanwhile. It also waits while
+// waitForSlot returns once one of slots is free, and charges the connections which arrive meanwhile. It also waits while
 // the meter is overdrawn, because each accept lets the kernel answer another connection.
-func (b *backlog) acquireSlot(ctx context.Context, slots semaphore) error {
-	if b.meter == nil {
-		return slots.acquire(ctx)
+func (b *backlog) waitForSlot(ctx context.Context, slots semaphore) error {
+	awaitFreeSlot := func(ctx context.Context) error {
+		err := slots.acquire(ctx)
+		if err == nil {
+			slots.release()
+		}
+		return err
+	}
+	if b.meter == nil && b.urgentAccepts == nil {
+		return awaitFreeSlot(ctx)
 	}
 	for {
 		waitContext, cancel := context.WithTimeout(ctx, backlogInterval)
 		err := context.DeadlineExceeded
-		if b.meter.IsOverdrawn() {
+		switch {
+		case b.urgentAccepts != nil && b.urgentAccepts.Tokens() >= 1:
+			err = ctx.Err()
+		case b.meter != nil && b.meter.IsOverdrawn():
 			<-waitContext.Done()
-		} else {
-			err = slots.acquire(waitContext)
+		default:
+			err = awaitFreeSlot(waitContext)
 		}
 		cancel()
-		if addedCount := readBacklogLength(b.listener) - b.chargedCount; addedCount > 0 {
+		if addedCount := readBacklogLength(b.listener) - b.chargedCount; addedCount > 0 && b.meter != nil {
 			b.chargedCount += addedCount
 			b.meter.AddBacklog(addedCount)
 		}
-		b.hasWaited = b.hasWaited || err != nil || len(slots) >= cap(slots)
+		b.hasWaited = b.hasWaited || err != nil || b.urgentAccepts == nil && len(slots) >= cap(slots)-1
 		b.adaptLength()
 		if err == nil || ctx.Err() != nil {
 			return err

@@ -16,12 +16,20 @@ type PacedConn interface {
 	WaitToClose()
 	// MarkServerLink keeps later writes from waiting behind those to all members.
 	MarkServerLink()
+	// MarkUrgentHandshake does the same only for the reply of the TLS handshake.
+	MarkUrgentHandshake()
 }
 
 // markServerLink does nothing on a member's or an unmetered stream.
 func (s *tcpStream) markServerLink() {
 	if paced, isPaced := s.batcher.Conn.(PacedConn); isPaced {
 		paced.MarkServerLink()
+	}
+}
+
+func (s *tcpStream) markUrgentHandshake() {
+	if paced, isPaced := s.batcher.Conn.(PacedConn); isPaced {
+		paced.MarkUrgentHandshake()
 	}
 }
 

@@ -57,7 +57,7 @@ type meteredConn struct {
 	segmentSize, congestionWindow atomic.Int64 // from the latest SocketCounters
 	writtenBytes                  atomic.Int64
 	readBytes                     atomic.Int64
-	pacesReads                    atomic.Bool
+	pacesReads, isHandshakeUrgent atomic.Bool
 	largeWrite                    atomic.Pointer[largeWrite] // nil unless one has started
 	isPartial                     bool                       // SocketCounters.IsPartial
 	account                       socketAccount
@@ -109,6 +109,9 @@ func (c *meteredConn) MarkServerLink() {
 	c.priority.CompareAndSwap(uint32(Control), uint32(ServerLink))
 }
 
+// MarkUrgentHandshake implements transport.PacedConn.
+func (c *meteredConn) MarkUrgentHandshake() { c.isHandshakeUrgent.Store(true) }
+
 // computeWriteSize returns the most bytes that one admission covers. It is a
 // small part of the slack, so that one stalled socket cannot block the others.
 func computeWriteSize(limits Limits) int {
@@ -155,7 +158,9 @@ func (c *meteredConn) writePart(data []byte) (int, error) {
 // waitForTokens blocks until up to byteCount bytes are paid for, and returns how many.
 func (c *meteredConn) waitForTokens(byteCount int) (int, error) {
 	priority := Priority(c.priority.Load())
-	if priority == Control && c.readBytes.Load() > 0 && c.writtenBytes.Load() == 0 { // A client writes first.
+	if priority == Control && c.isHandshakeUrgent.Load() && c.writtenBytes.Load() < handshakeBytes {
+		priority = ServerLink
+	} else if priority == Control && c.readBytes.Load() > 0 && c.writtenBytes.Load() == 0 { // A client writes first.
 		priority = Handshake
 	}
 	pending := c.limiter.requestTokens(c, priority, byteCount)

@@ -171,8 +171,10 @@ func (l *link) renewLoans(ctx context.Context, conn *transport.Conn) {
 	}
 	l.updateIfCurrent(func() { l.remote.rate, l.remote.isLinked = response.OriginRate, true })
 	l.earlyRequests = rate.NewLimiter(rate.Every(l.computePause(exchangeBytes)), requestBurst)
-	for isFirst := true; isFirst || l.waitUntilDue(ctx); isFirst = false {
-		requestTime, usage := time.Now(), l.divider.config.Limiter.MeasureUsage()
+	var requestTime time.Time
+	for isFirst := true; isFirst || l.waitUntilDue(ctx, requestTime); isFirst = false {
+		requestTime = time.Now()
+		usage := l.divider.config.Limiter.MeasureUsage()
 		var request *wire.LoanRequest
 		if l.updateIfCurrent(func() { request = l.buildRequestLocked(usage, isFirst) }); request == nil {
 			continue
@@ -201,8 +203,9 @@ func (l *link) updateIfCurrent(change func()) {
 }
 
 // waitUntilDue returns true at the time of the next renewal, or earlier if the coordinator lacks tokens.
-func (l *link) waitUntilDue(ctx context.Context) bool {
-	renewalContext, cancel := context.WithTimeout(ctx, renewalInterval)
+// The interval counts from lastRequestTime, as the loan does, so that a slow answer does not delay the renewal too.
+func (l *link) waitUntilDue(ctx context.Context, lastRequestTime time.Time) bool {
+	renewalContext, cancel := context.WithDeadline(ctx, lastRequestTime.Add(renewalInterval))
 	defer cancel()
 	var shortage <-chan struct{}
 	if wait.Sleep(ctx, minRequestInterval) && l.earlyRequests.Tokens() >= 1 {

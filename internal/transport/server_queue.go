@@ -1,0 +1,51 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// maxServerSourceCount bounds the kernel's filter. Further addresses use the members' queue.
+	maxServerSourceCount = 256
+	// An address is no proof, and members may share a server's. So beyond this rate the servers' queue has the members' limits.
+	urgentAcceptsPerSecond = 50
+	urgentAcceptBurst      = 128
+)
+
+// SetServerSources gives the connections from sources an accept queue of their own, on Linux, and lets their
+// handshakes go before those of members. It does nothing on a simulated network.
+func (e *Endpoint) SetServerSources(sources []netip.Addr) error {
+	listener, isSystemSocket := e.listener.(*net.TCPListener)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if !isSystemSocket || e.ctx.Err() != nil || len(sources) == 0 && e.serverListener == nil {
+		return nil
+	}
+	err := steerSources(listener, sources[:min(len(sources), maxServerSourceCount)])
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	if err != nil || e.serverListener != nil {
+		return err
+	}
+	added, err := ListenSharedTCP(listener.Addr().String())
+	if err == nil {
+		e.serverListener = added
+		waiting := newBacklog(added, e.config.Meter)
+		waiting.urgentAccepts = rate.NewLimiter(urgentAcceptsPerSecond, urgentAcceptBurst)
+		e.tasks.Go(func() { e.acceptFromBacklog(added, waiting) })
+	}
+	return err
+}
+
+func (e *Endpoint) closeServerListener() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.serverListener != nil {
+		_ = e.serverListener.Close() // Nothing was written.
+	}
+}
