@@ -65,6 +65,20 @@ func TestRevokedMemberHasExitedOnlyAfterItsLastReport(t *testing.T) {
 	member.conn.Close()
 	observer.waitForRow(t, false, func(row wire.StatusRow) bool {
 		periods := row.Report.Periods
-		return row.Report.HasExited && len(periods) == 2 && !periods[0].LacksReceipt() && periods[1].LacksReceipt()
+		return row.Report.HasExited && len(periods) == 2 && !periods[0].LacksReceipt() && periods[1].VerifyReceipt(cluster.Authority.PublicKey(), 1) == nil
+	})
+}
+
+func TestMemberThatRegistersAfterItsRevocationGetsNoSignedReceipt(t *testing.T) {
+	t.Parallel()
+	cluster, observer := coordinatortest.NewCluster(t, 1), new(lastRowObserver)
+	cluster.Start(0, observer)
+	cluster.PublishCatalog(0, catalog.Catalog{Sequence: 2, MemberCount: 1, Revoked: []identity.MemberID{1}})
+	member := dialCoordinator(t, cluster, 0, 1)
+	member.sendMessages(&wire.Register{Report: wire.Report{Periods: []wire.Period{{ID: 1}, {ID: 2, Content: 7}}}})
+	member.waitForCatalog(2)
+	observer.waitForRow(t, false, func(row wire.StatusRow) bool {
+		periods := row.Report.Periods
+		return len(periods) == 2 && !periods[0].LacksReceipt() && periods[1].LacksReceipt()
 	})
 }

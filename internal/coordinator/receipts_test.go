@@ -72,3 +72,22 @@ func TestRowMarksOnlyTheReceiptsThatItsCoordinatorHasSigned(t *testing.T) {
 		return !row.Online && len(row.Report.Periods) == len(periods)
 	})
 }
+
+func TestAgeDatesAReceiptEarlierButNotBeforeItsSession(t *testing.T) {
+	t.Parallel()
+	cluster := coordinatortest.NewCluster(t, 1)
+	cluster.Start(0, nil)
+	member, startTime := dialCoordinator(t, cluster, 0, 1), time.Now().Unix()
+	member.sendMessages(&wire.Register{})
+	registrationTime := receiveNext[*wire.Receipts](member).TimeMilli / 1000
+	coordinatortest.WaitUntil(t, "the next second has begun", func() bool { return time.Now().Unix() > registrationTime })
+	held := wire.Period{ID: 5, Version: 1, Content: 7}
+	member.sendMessages(&wire.Report{Sequence: 1, Periods: []wire.Period{held}})
+	first := receiveNext[*wire.Receipts](member).ByPeriod[held.ID]
+	held.Age = wire.MaxPeriodAge
+	member.sendMessages(&wire.Report{Sequence: 2, Periods: []wire.Period{held}})
+	held.Receipt = receiveNext[*wire.Receipts](member).ByPeriod[held.ID]
+	if actual := held.Receipt; actual.Time < startTime || actual.Time >= first.Time || actual.CatalogSequence != 0 || held.VerifyReceipt(cluster.Authority.PublicKey(), 1) != nil {
+		t.Errorf("actual receipt %+v after %+v, expected a valid, earlier one from %d or later, without a catalog", actual, first, startTime)
+	}
+}

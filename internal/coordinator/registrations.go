@@ -27,6 +27,8 @@ const (
 	maxRegistrationsFileSize = 1 << 30
 	// maxRebootTime is the longest stop after which a file without a marker still counts as the one that was saved.
 	maxRebootTime = 10 * time.Minute
+	// firstStartMarker stands in until the first start has saved the file, so that a kill meanwhile leaves the next start the first.
+	firstStartMarker = "first"
 )
 
 // registrationsHeader starts the file. It and each registrationEntry after it are followed by their CRC-32.
@@ -77,13 +79,17 @@ func OpenRegistrationLog(machine host.Host, stateDirectory, name string, isFirst
 	}
 	data, err := disk.ReadFile(machine.FS(), l.path, maxRegistrationsFileSize)
 	markers, now := machine.ListMarkers(l.markerDirectory), machine.WallTime()
+	if isFirstStart && errors.Is(err, fs.ErrNotExist) && len(markers) == 0 {
+		markers = []string{firstStartMarker}
+		machine.ReplaceMarker(l.markerDirectory+firstStartMarker, l.markerDirectory+firstStartMarker)
+	}
 	isWhole := l.decodeFile(data)
 	if stoppedTime := now.Sub(time.Unix(l.header.StopTime, 0)); len(markers) == 0 {
 		isWhole = isWhole && stoppedTime >= 0 && stoppedTime <= maxRebootTime
 	}
 	if !isWhole || slices.ContainsFunc(markers, l.lacksEntries) {
-		l.wasIncomplete = err == nil
-		isFirstStart = isFirstStart && errors.Is(err, fs.ErrNotExist) && len(markers) == 0
+		isFirstStart = slices.Equal(markers, []string{firstStartMarker})
+		l.wasIncomplete = err == nil && !isFirstStart
 		l.header = registrationsHeader{Version: registrationsFileVersion, ID: max(rand.Uint64(), 1), StartTime: now.Unix(), IsFirstStart: isFirstStart}
 	}
 	if err = l.saveFile(0); err == nil {

@@ -71,3 +71,20 @@ func TestRegistrationLogKeepsItsOriginOnlyWhileNothingCanBeLost(t *testing.T) {
 		})
 	}
 }
+
+func TestKillDuringTheFirstSaveLeavesTheNextStartTheFirst(t *testing.T) {
+	volatile, markersAtKill := disktest.New(), (*disktest.FS)(nil)
+	fileSystem := disktest.Intercept(disktest.New(), func(call disktest.Call) error {
+		if call.Operation == disktest.OperationCreate {
+			markersAtKill = volatile.Clone()
+		}
+		return nil
+	})
+	if _, err := OpenRegistrationLog(host.Host{FileSystem: fileSystem, VolatileFileSystem: volatile}, "/", "first", true); err != nil {
+		t.Fatal(err)
+	}
+	log, err := OpenRegistrationLog(host.Host{FileSystem: disktest.New(), VolatileFileSystem: markersAtKill}, "/", "first", false)
+	if actual := log.describeOrigin(); err != nil || !actual.IsFirstStart {
+		t.Errorf("actual origin %+v and error %v, expected a first start", actual, err)
+	}
+}

@@ -24,6 +24,10 @@ type packHistory struct {
 
 	// isObserved means that this process has observed the last period, or continues it because of LackedAtExit.
 	isObserved bool
+	// hadTakedown means that the catalog of this process's last observation had a takedown that was not cancelled.
+	hadTakedown bool
+	// completionTime is the Host.LocalTime at which the last period ended a lack within wire.MaxPeriodAge before the deadline, or else 0.
+	completionTime time.Duration
 }
 
 // getLastPeriod returns the zero value if there is none.
@@ -32,6 +36,17 @@ func (h packHistory) getLastPeriod() wire.Period {
 		return wire.Period{}
 	}
 	return h.Periods[len(h.Periods)-1]
+}
+
+// listPeriods returns Periods for a report that is made at the Host.LocalTime now.
+func (h packHistory) listPeriods(now time.Duration) []wire.Period {
+	age := max(now-h.completionTime, 1)
+	if h.completionTime == 0 || age > wire.MaxPeriodAge || !h.getLastPeriod().LacksReceipt() {
+		return h.Periods
+	}
+	periods := slices.Clone(h.Periods)
+	periods[len(periods)-1].Age = age
+	return periods
 }
 
 func containsIndex(ascendingIndexes []int, index int) bool {
@@ -44,6 +59,7 @@ func containsIndex(ascendingIndexes []int, index int) bool {
 func (h *packHistory) classifyProgress(pack packProgress, takedowns []catalog.Takedown, wallTime time.Time) (_ wire.Period, isConclusive bool) {
 	period := wire.Period{Pack: pack.Key(), Version: pack.Manifest.Version}
 	content, files := wire.ContentID(pack.Manifest.ContentID()), pack.FileIndexes
+	isRestoring := h.followTakedowns(takedowns)
 	if h.Content != content && files.WerePendingRemoved { // The store marks a removed file like one whose takedown was cancelled.
 		return period, false
 	}
@@ -55,7 +71,7 @@ func (h *packHistory) classifyProgress(pack packProgress, takedowns []catalog.Ta
 	}
 	if last := h.getLastPeriod(); !pack.hasSelectedFiles() && (!pack.lacksPieces() || pack.IsImporting && h.Content == 0 || pack.mayHaveUnknownFiles) {
 		isCorrected, isStillLacking := h.Content != 0 && h.Content != content, h.isObserved && last.Content == 0
-		return period, isCorrected || isStillLacking
+		return period, isCorrected || isStillLacking || isRestoring
 	}
 	if h.Content != content {
 		h.Content, h.RemovedIndexes, h.TakenDownIndexes = content, nil, nil
@@ -87,6 +103,13 @@ func (h *packHistory) classifyProgress(pack packProgress, takedowns []catalog.Ta
 	}
 	period.Content = content
 	return period, true
+}
+
+// followTakedowns sets hadTakedown. It reports whether the last period omits files, and the last of takedowns has just been cancelled.
+func (h *packHistory) followTakedowns(takedowns []catalog.Takedown) (isRestoring bool) {
+	hadTakedown := h.hadTakedown
+	h.hadTakedown = slices.ContainsFunc(takedowns, func(takedown catalog.Takedown) bool { return len(takedown.Digests) > 0 })
+	return hadTakedown && !h.hadTakedown && len(h.getLastPeriod().TakedownIDs) > 0
 }
 
 // hasLostNothing reports whether the storage fault of pack only keeps the member from decrypting, or from fetching a removed file again.

@@ -38,6 +38,8 @@ type receiptsFile struct {
 	Member identity.MemberID `cbor:"2,keyasint"`
 	// Packs is by the key of the pack.
 	Packs map[uint32]packHistory `cbor:"3,keyasint"`
+	// FormerMember is that of each new wire.Period.
+	FormerMember identity.MemberID `cbor:"4,keyasint,omitempty"`
 }
 
 // receiptLog keeps the periods of each pack with their receipts, which every report repeats.
@@ -57,9 +59,9 @@ type receiptLog struct {
 	serverBootTime time.Time
 }
 
-// openReceiptLog continues without a damaged file, and without the periods of another member.
+// openReceiptLog continues without a damaged file, and without the receipts of another member.
 func openReceiptLog(machine host.Host, stateDirectory string, member identity.MemberID, logger *slog.Logger) *receiptLog {
-	log := &receiptLog{host: machine, stateDirectory: stateDirectory, logger: logger, file: receiptsFile{receiptsFileVersion, member, map[uint32]packHistory{}}}
+	log := &receiptLog{host: machine, stateDirectory: stateDirectory, logger: logger, file: receiptsFile{receiptsFileVersion, member, map[uint32]packHistory{}, 0}}
 	log.readDeadline = machine.LocalTime() + stateReadTimeout
 	log.saveFile() // If this process crashes, it may have finished a pack.
 	return log
@@ -75,11 +77,17 @@ func (l *receiptLog) loadFile() {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.file.FormerMember = file.FormerMember; file.Member != l.file.Member {
+		l.file.FormerMember = file.Member
+	}
 	for key, history := range file.Packs {
 		l.isUnsaved = l.isUnsaved || history.LackedAtExit
 		history.isObserved, history.LackedAtExit = history.LackedAtExit, false
-		if file.Member != l.file.Member {
-			history.Periods = nil
+		if last := history.getLastPeriod(); file.Member != l.file.Member {
+			if history.Periods = nil; last.ID != 0 && last.Content == 0 { // What was checked of a lack holds for the directory.
+				last.Receipt, last.FormerMember = wire.Receipt{}, file.Member
+				history.Periods = []wire.Period{last}
+			}
 		}
 		l.file.Packs[key] = history
 	}
@@ -101,7 +109,7 @@ func readReceiptsFile(fileSystem disk.FS, stateDirectory string) (file receiptsF
 	return file, nil
 }
 
-// acceptReceipts keeps the first receipt of each period.
+// acceptReceipts keeps the earliest receipt of each period.
 func (l *receiptLog) acceptReceipts(receipts *wire.Receipts) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -109,7 +117,7 @@ func (l *receiptLog) acceptReceipts(receipts *wire.Receipts) {
 	for key, history := range l.file.Packs {
 		history.Periods = slices.Clone(history.Periods)
 		for index, period := range history.Periods {
-			if receipt, exists := receipts.ByPeriod[period.ID]; exists && period.LacksReceipt() {
+			if receipt, exists := receipts.ByPeriod[period.ID]; exists && (period.LacksReceipt() || receipt.Time < period.Receipt.Time) {
 				history.Periods[index].Receipt, l.isUnsaved = receipt, true
 			}
 		}
@@ -158,15 +166,22 @@ func (l *receiptLog) recordPacks(current *catalog.Catalog, packs []packProgress,
 		previous := l.file.Packs[pack.Key()]
 		history := previous
 		if observed, isConclusive := history.classifyProgress(pack, current.Takedowns, takedownTime); isConclusive {
-			observed.CatalogSequence = current.Sequence
+			observed.CatalogSequence, observed.FormerMember = current.Sequence, l.file.FormerMember
 			if observed.Content == 0 && pack.lacksPieces() && !pack.hasFileTable() && pack.StorageError == nil {
 				observed.NoTableTime = serverTime.Unix()
 			}
 			deadline := pack.Manifest.Deadline.Unix()
 			history.extendPeriods(observed, serverTime.Unix(), deadline, func() uint32 { return uint32(l.host.Uint64()) })
+			if former := previous.getLastPeriod(); history.getLastPeriod().ID != former.ID {
+				history.completionTime = 0
+				if lead := deadline - serverTime.Unix(); former.Content == 0 && observed.Content != 0 && lead >= 0 && lead <= int64(wire.MaxPeriodAge.Seconds()) {
+					history.completionTime = l.host.LocalTime()
+				}
+			}
 			hasReachedDeadline := previous.getLastPeriod().LastTime < deadline && deadline <= serverTime.Unix()
-			l.file.Packs[pack.Key()], isChanged = history, isChanged || hasReachedDeadline || !history.isSameRecord(previous)
+			isChanged = isChanged || hasReachedDeadline || !history.isSameRecord(previous)
 		}
+		l.file.Packs[pack.Key()] = history
 	}
 	l.isUnsaved = l.isUnsaved || isChanged
 	return isChanged

@@ -225,3 +225,36 @@ func TestOnlyAnExitWithoutThePackContinuesItsPeriod(t *testing.T) {
 		}
 	}
 }
+
+func TestPeriodsNameTheInvitationThatHadTheDirectoryBefore(t *testing.T) {
+	log := newReceiptLog(nil)
+	for index, step := range []struct{ member, expected identity.MemberID }{{1, 0}, {2, 1}, {2, 1}, {3, 2}} {
+		log = restartReceiptLog(log, step.member)
+		log.recordPacks(&catalog.Catalog{}, []packProgress{newPackProgress(uint64(index+1), completeStatus)}, log.readServerTime())
+		if actual := log.getHistory(0).getLastPeriod().FormerMember; actual != step.expected {
+			t.Errorf("step %d: actual former member %d, expected %d", index, actual, step.expected)
+		}
+	}
+}
+
+func TestAnotherInvitationContinuesALackWithoutItsReceipt(t *testing.T) {
+	log := newReceiptLog(nil)
+	expected := reportStatus(log, download.Status{State: wire.StateDownloading}).Periods[0]
+	log.acceptReceipts(&wire.Receipts{TimeMilli: 10_000, ByPeriod: map[uint32]wire.Receipt{expected.ID: {Time: 10}}})
+	if actual := restartReceiptLog(log, 2).getHistory(0).Periods; len(actual) != 1 || actual[0].ID != expected.ID || !actual[0].LacksReceipt() || actual[0].FormerMember != 1 {
+		t.Errorf("actual periods %+v, expected period %d without a receipt, and with the former member 1", actual, expected.ID)
+	}
+}
+
+func TestCancellationBeginsALackWhileTheStoreOpens(t *testing.T) {
+	log := newReceiptLog(nil)
+	reportStatus(log, takenDownStatus, activeTakedown)
+	log, verifying, cancelled := restartReceiptLog(log, 1), download.Status{State: wire.StateVerifying}, catalog.Takedown{ID: activeTakedown.ID}
+	if actual := reportStatus(restartReceiptLog(log, 1), verifying, cancelled).Periods; len(actual) != 1 {
+		t.Errorf("actual periods %+v, expected no lack if an earlier process may have restored the file", actual)
+	}
+	reportStatus(log, verifying, activeTakedown)
+	if actual := reportStatus(log, verifying, cancelled).Periods; len(actual) != 2 || actual[1].Content != 0 {
+		t.Errorf("actual periods %+v, expected a lack to follow", actual)
+	}
+}

@@ -84,7 +84,7 @@ func (p *Peer) buildProgressReport(signed *catalog.Catalog, packs []packProgress
 	for index, pack := range packs {
 		history := p.receipts.getHistory(pack.Key())
 		// Each later pack keeps room for its last period.
-		idLimit, own := wire.MaxTakedownIDCount-wire.CountTakedownIDs(periods)-(len(packs)-1-index)*len(signed.Takedowns), history.Periods
+		idLimit, own := wire.MaxTakedownIDCount-wire.CountTakedownIDs(periods)-(len(packs)-1-index)*len(signed.Takedowns), history.listPeriods(p.config.Host.LocalTime())
 		for len(own) > 0 && wire.CountTakedownIDs(own) > idLimit {
 			own = own[1:]
 		}

@@ -89,9 +89,9 @@ func newVerdictModel(t *testing.T, clockOffset time.Duration, deadlineStep int) 
 		FindSequenceBound:   func(time.Duration) (uint64, bool) { return m.signed.Sequence, true },
 		FindLastCurrentTime: func(uint64) (time.Duration, bool) { return m.LocalTime(), true },
 		FindRequirement: func(_ uint64, takenDown []manifest.Digest) (*packhistory.Requirement, error) {
-			header := m.pack.Manifest
+			header, fileCount := m.pack.Manifest, len(m.files)-len(slices.Compact(takenDown))
 			return &packhistory.Requirement{
-				Bytes: header.TotalSize - int64(len(slices.Compact(takenDown))), HasTakedown: len(takenDown) > 0, PackBytes: map[uint64]int64{header.ContentID(): header.TotalSize},
+				FileCount: fileCount, Bytes: int64(fileCount), HasTakedown: len(takenDown) > 0, PackBytes: map[uint64]int64{header.ContentID(): header.TotalSize},
 			}, nil
 		},
 		FindFiles: func([]manifest.Digest) packhistory.Files { return packhistory.Files{} },

@@ -158,7 +158,7 @@ func Open(ctx context.Context, config Config) (*Process, error) {
 	if err == nil && config.Coordinator != nil {
 		err = p.addRole(configured, identity.RoleCoordinator, config.Coordinator.Name, config.Coordinator.Index, config.Coordinator.ListenAddress)
 	}
-	if err != nil {
+	if err = cmp.Or(err, ctx.Err()); err != nil { // A process that will not serve must not claim the first start.
 		return nil, errors.Join(err, p.unlockDirectories())
 	}
 	p.openRegistrations()

@@ -9,7 +9,8 @@ import (
 
 // Requirement is what a member needs of one version of a pack, once some files are taken down.
 type Requirement struct {
-	// Bytes is the size of the files that are not taken down. HasTakedown is set if any other file exists.
+	// FileCount and Bytes describe the files that are not taken down. HasTakedown is set if any other file exists.
+	FileCount   int
 	Bytes       int64
 	HasTakedown bool
 	// SufficientVersions has the earlier versions of the pack, ascending, that have each of those files at the same path.
@@ -28,7 +29,7 @@ func FindRequirement(directory *operator.Directory, version uint64, takenDown []
 		return nil, err
 	}
 	required := slices.DeleteFunc(slices.Clone(table.Files), func(file manifest.File) bool { return file.IsListedIn(takenDown) })
-	requirement := &Requirement{HasTakedown: len(required) < len(table.Files), PackBytes: map[uint64]int64{record.Header.ContentID(): record.Header.TotalSize}}
+	requirement := &Requirement{FileCount: len(required), HasTakedown: len(required) < len(table.Files), PackBytes: map[uint64]int64{record.Header.ContentID(): record.Header.TotalSize}}
 	for _, file := range required {
 		requirement.Bytes += file.Size
 	}

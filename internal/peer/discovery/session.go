@@ -24,6 +24,9 @@ const (
 	answerTimeout = 8 * time.Second
 	// finalReportTimeout limits the wait to send the last report at shutdown.
 	finalReportTimeout = 2 * time.Second
+	// agedReportInterval separates the reports with a wire.Period.Age. TCP delivers a retransmitted
+	// report together with the later ones, of which the last dates the period to within this interval.
+	agedReportInterval = 250 * time.Millisecond
 )
 
 // session is a registration with one coordinator.
@@ -230,8 +233,11 @@ func (s *Service) sendReports(ctx context.Context, session *session, minInterval
 			if report.IsTrading() {
 				interval = match.ComputeReportInterval(time.Since(registered), minInterval)
 			}
-			timer.Reset(interval)
 			sent, nextRateReport = report, time.Now().Add(interval/4)
+			if slices.ContainsFunc(report.Periods, wire.Period.HasAge) {
+				interval = agedReportInterval
+			}
+			timer.Reset(interval)
 		}
 	}
 	report, _ := s.describeSelf()
@@ -255,6 +261,10 @@ func (s *Service) waitForReceipts(ctx context.Context, session *session) {
 	for ctx.Err() != nil && s.awaitsReceipt() {
 		select {
 		case <-session.receiptsArrived:
+		case <-time.After(agedReportInterval):
+			if report, _ := s.describeSelf(); slices.ContainsFunc(report.Periods, wire.Period.HasAge) {
+				_ = session.conn.Send(&report) // The session ends either way.
+			}
 		case <-session.closed:
 			return
 		}

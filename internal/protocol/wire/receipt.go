@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"time"
 
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
@@ -16,11 +17,13 @@ const (
 	MaxPeriodCount = 8
 	// MaxTakedownIDCount limits the Period.TakedownIDs of one Report together. It allows every takedown in the last period of each pack.
 	MaxTakedownIDCount = (1 + maxOtherPackCount) * bitmap.MaxMaskLength
+	// MaxPeriodAge limits Period.Age.
+	MaxPeriodAge = 10 * time.Second
 
 	maxReportPeriodCount = MaxPeriodCount * (1 + maxOtherPackCount)
 	maxReceiptProofBytes = 200
 	maxReceiptBytes      = 32 + maxReceiptProofBytes
-	maxPeriodBytes       = 98 + maxReceiptBytes
+	maxPeriodBytes       = 108 + maxReceiptBytes
 	receiptDomain        = "receipt/1"
 )
 
@@ -53,11 +56,16 @@ type Period struct {
 	NoTableTime int64 `cbor:"10,keyasint,omitempty"`
 	// IsOwnReceipt is set only in a StatusRow, if the sending coordinator has signed Receipt for this period. Its reader then need not verify that.
 	IsOwnReceipt bool `cbor:"11,keyasint,omitempty"`
+	// Age is the member's uptime from its first observation of the period until this report. It is set only for
+	// a completion close to the deadline that lacks its receipt, which the coordinator then dates that much earlier.
+	Age time.Duration `cbor:"12,keyasint,omitempty"`
+	// FormerMember, unless it is 0, is the invitation that last ran in the member's state directory before its own.
+	FormerMember identity.MemberID `cbor:"13,keyasint,omitempty"`
 }
 
-// Receipt states when a coordinator first read a Period.
+// Receipt states when a coordinator first read a Period, less its Age.
 type Receipt struct {
-	// Time is the coordinator's clock in Unix seconds, and CatalogSequence is that of its catalog then.
+	// Time is the coordinator's clock in Unix seconds. CatalogSequence is that of its catalog then, or 0 if Time precedes the second of the reading.
 	Time            int64  `cbor:"1,keyasint,omitempty"`
 	CatalogSequence uint64 `cbor:"2,keyasint,omitempty"`
 	// Proof is the coordinator's signature. Only a period with Content has one.
@@ -86,6 +94,9 @@ func CountTakedownIDs(periods []Period) (count int) {
 
 // LacksReceipt reports whether p awaits its Receipt.
 func (p Period) LacksReceipt() bool { return p.Receipt.Time == 0 }
+
+// HasAge reports whether p states its Age.
+func (p Period) HasAge() bool { return p.Age > 0 }
 
 // IssueReceipt returns the receipt of member for p at the Unix time now.
 func (p Period) IssueReceipt(coordinator *identity.Identity, member identity.MemberID, now int64, catalogSequence uint64) Receipt {
@@ -120,5 +131,5 @@ func (p Period) computeDigest(member identity.MemberID) []byte {
 }
 
 func (p Period) isOutOfRange() bool {
-	return len(p.Receipt.Proof) > maxReceiptProofBytes || min(p.Receipt.Time, p.LastTime) < 0
+	return len(p.Receipt.Proof) > maxReceiptProofBytes || min(p.Receipt.Time, p.LastTime) < 0 || p.Age < 0 || p.Age > MaxPeriodAge
 }

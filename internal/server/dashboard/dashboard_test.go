@@ -97,7 +97,7 @@ func (f *fixture) openDashboard(t testing.TB, statePath string) {
 		FindSequenceBound:   func(time.Duration) (uint64, bool) { return f.job.Catalog.Sequence, !f.isCutOff },
 		FindLastCurrentTime: func(uint64) (time.Duration, bool) { return f.LocalTime(), !f.isCutOff },
 		FindRequirement: func(uint64, []manifest.Digest) (*packhistory.Requirement, error) {
-			return stdcmp.Or(f.requirement, &packhistory.Requirement{Bytes: f.job.PackBytes}), nil
+			return stdcmp.Or(f.requirement, &packhistory.Requirement{FileCount: 1, Bytes: f.job.PackBytes}), nil
 		},
 		OperatorKey:      f.coordinator.OperatorKey(),
 		LoadReplacements: func() (map[identity.MemberID]identity.MemberID, error) { return f.replacements, nil },

@@ -23,17 +23,23 @@ func (f *fixture) reportCheckedLack(member identity.MemberID, ending int) {
 	f.reportPack(member, false, ending)
 }
 
+// takeOverDirectory begins the first period of member, in the directory of formerMember.
+func (f *fixture) takeOverDirectory(member, formerMember identity.MemberID, hasPack bool) {
+	f.observePeriod(member, hasPack)
+	f.periods[member][0].FormerMember = formerMember
+}
+
 // takeDownShare takes down files with share of the pack's bytes. A member of reportPack without the pack has half.
 func (f *fixture) takeDownShare(share float64) {
 	f.requirement = &packhistory.Requirement{
-		Bytes: int64((1 - share) * float64(f.job.PackBytes)), HasTakedown: true, PackBytes: map[uint64]int64{testContent: f.job.PackBytes},
+		FileCount: countIf(share < 1), Bytes: int64((1 - share) * float64(f.job.PackBytes)), HasTakedown: true, PackBytes: map[uint64]int64{testContent: f.job.PackBytes},
 	}
 	f.setTakedowns([]manifest.Digest{1})
 }
 
 // withdrawFile publishes a correction that adds nothing to version 1.
 func (f *fixture) withdrawFile() {
-	f.requirement = &packhistory.Requirement{Bytes: f.job.PackBytes / 4, SufficientVersions: []uint64{1}, FirstPossibleVersion: 1, PackBytes: map[uint64]int64{testContent: f.job.PackBytes}}
+	f.requirement = &packhistory.Requirement{FileCount: 1, Bytes: f.job.PackBytes / 4, SufficientVersions: []uint64{1}, FirstPossibleVersion: 1, PackBytes: map[uint64]int64{testContent: f.job.PackBytes}}
 	f.publishCorrection(0)
 }
 
@@ -208,6 +214,40 @@ func TestOutcomeNeedsEvidence(t *testing.T) {
 			f.takeDownShare(0.6)
 			f.runUntil(5)
 			f.reportCheckedLack(1, staysOnline)
+		}},
+		"never joins, and only an empty file is left": {OutcomeLate, func(_ *testing.T, f *fixture) { f.takeDownShare(1); f.requirement.FileCount = 1 }},
+		"is replaced before a takedown, and then still lacks a file in that directory": {OutcomeLate, func(_ *testing.T, f *fixture) {
+			f.reportPack(1, false, exits)
+			f.replaceMember(1)
+			f.takeDownShare(0.6)
+			f.runUntil(5)
+			f.takeOverDirectory(2, 1, false)
+			f.reportCheckedLack(2, staysOnline)
+		}},
+		"is replaced before a takedown, and then lacks a file in another directory": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
+			f.reportPack(1, false, exits)
+			f.replaceMember(1)
+			f.takeDownShare(0.6)
+			f.runUntil(5)
+			f.reportCheckedLack(2, staysOnline)
+		}},
+		"finishes, is replaced, and loses a file in that directory": {OutcomeLate, func(_ *testing.T, f *fixture) {
+			f.reportPack(1, true, exits)
+			f.replaceMember(1)
+			f.takeOverDirectory(2, 1, false)
+			f.reportPack(2, false, exits)
+		}},
+		"finishes, is replaced, and lacks the pack in another directory": {OutcomeOnTime, func(_ *testing.T, f *fixture) {
+			f.reportPack(1, true, exits)
+			f.replaceMember(1)
+			f.reportPack(2, false, exits)
+		}},
+		"finishes, is replaced while it is cut off, and returns to that directory afterwards": {OutcomeOnTime, func(_ *testing.T, f *fixture) {
+			f.reportPack(1, true, timesOut)
+			f.replaceMember(1)
+			f.runUntil(5)
+			f.takeOverDirectory(2, 1, true)
+			f.reportPack(2, true, exits)
 		}},
 		"never joins, and every file is taken down":       {OutcomeUnknown, func(_ *testing.T, f *fixture) { f.takeDownShare(1) }},
 		"quits, and may lack only what is then withdrawn": {OutcomeUnknown, func(_ *testing.T, f *fixture) { f.reportPack(1, false, exits); f.withdrawFile() }},

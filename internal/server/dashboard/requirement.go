@@ -24,7 +24,7 @@ func (d *Dashboard) findRequirementLocked(terms *deadlineTerms) requirement {
 	takenDown := slices.Sorted(slices.Values(terms.listTakenDown()))
 	found, err := d.config.FindRequirement(terms.Version, takenDown)
 	if err != nil {
-		return requirement{terms, &packhistory.Requirement{HasTakedown: len(takenDown) > 0, Bytes: int64(countIf(len(takenDown) == 0))}}
+		return requirement{terms, &packhistory.Requirement{HasTakedown: len(takenDown) > 0, FileCount: countIf(len(takenDown) == 0)}}
 	}
 	d.requirements[terms] = found
 	return requirement{terms, found}
@@ -43,7 +43,7 @@ func (r requirement) isMetBy(held wire.Period) bool {
 func (r requirement) isLackedIn(lack wire.Period) bool {
 	mayHaveSufficed := r.FirstPossibleVersion != 0 && r.FirstPossibleVersion <= lack.Version
 	switch {
-	case r.Bytes == 0:
+	case r.FileCount == 0:
 		return false
 	case lack.Version < r.Version:
 		return !mayHaveSufficed

@@ -71,7 +71,7 @@ type judge struct {
 // judgeHeldPeriod returns the outcome if the deadline fell in held, which has Content.
 func (j judge) judgeHeldPeriod(held wire.Period) Outcome {
 	switch {
-	case !j.before.isMetBy(held) && !j.after.isMetBy(held) && held.Version <= j.Before.Version && j.after.Bytes > 0 && j.before.Bytes > 0:
+	case !j.before.isMetBy(held) && !j.after.isMetBy(held) && held.Version <= j.Before.Version && j.after.FileCount > 0 && j.before.FileCount > 0:
 		return OutcomeLate
 	case j.Before.Content != j.After.Content || !j.before.isMetBy(held) || !j.after.isMetBy(held):
 		return OutcomeUnknown

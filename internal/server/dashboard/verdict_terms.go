@@ -37,7 +37,7 @@ func (d *Dashboard) takeJudgeLocked(job *Job, now int64) (_ judge, isPassed bool
 	if startTime > record.Deadline || covered.FirstReceiptTime != 0 && covered.FirstReceiptTime < startTime { // An unknown server has had members.
 		j.gaps.addRange(0, startTime)
 	}
-	everyFile := &packhistory.Requirement{Bytes: job.PackBytes}
+	everyFile := &packhistory.Requirement{FileCount: 1, Bytes: job.PackBytes}
 	if j.before, j.after = (requirement{j.Before, everyFile}), (requirement{j.After, everyFile}); j.IsConfirmed {
 		j.before, j.after = d.findRequirementLocked(j.Before), d.findRequirementLocked(j.After)
 		j.hasUnseenTerms = j.After.Sequence > j.Before.Sequence+1 && (j.Before.Content != j.After.Content || !j.Before.hasSameTakedowns(j.After))
@@ -71,21 +71,43 @@ func newVerdictTerms(j judge, records recordTable, replacements map[identity.Mem
 	}
 	for _, member := range slices.DeleteFunc(slices.Clone(t.linked), func(member identity.MemberID) bool { return !j.After.Audience.Contains(member) }) {
 		person := findPerson(member)
-		if t.linkedOutcomes[person] = OutcomeUnknown; !j.isKnown || !wasInAudience[person] {
-			continue
-		}
-		var results []Outcome
-		for invitations := []identity.MemberID{member}; len(invitations) > 0 && len(results) <= len(replacements); invitations = invitations[1:] {
-			results = append(results, j.judgeInvitation(records.getValue(invitations[0]), invitations[0] != member))
-			invitations = append(invitations, predecessors[invitations[0]]...)
-		}
-		if slices.Contains(results, OutcomeOnTime) {
-			t.linkedOutcomes[person] = OutcomeOnTime
-		} else if !slices.Contains(results, OutcomeUnknown) {
-			t.linkedOutcomes[person] = OutcomeLate
+		if t.linkedOutcomes[person] = OutcomeUnknown; j.isKnown && wasInAudience[person] {
+			invitations := []identity.MemberID{member}
+			for index := 0; index < len(invitations) && index <= len(replacements); index++ {
+				invitations = append(invitations, predecessors[invitations[index]]...)
+			}
+			t.linkedOutcomes[person] = j.judgePerson(records, invitations)
 		}
 	}
 	return t
+}
+
+// judgePerson returns the best outcome of invitations, of which the first has replaced the others. An invitation
+// that has taken over the directory of another continues that one's history, as its next process would have.
+func (j judge) judgePerson(records recordTable, invitations []identity.MemberID) Outcome {
+	outcome, continuations := OutcomeLate, map[identity.MemberID]periodList{}
+	for index, member := range invitations {
+		record, continuation := records.getValue(member), continuations[member]
+		periods := cmp.Or(record, &memberRecord{}).Periods.findList(j.key)
+		for _, period := range periods {
+			continuations[period.FormerMember] = append(continuations[period.FormerMember], period)
+		}
+		if j.findLastPunctualPeriod(continuation) >= 0 { // The directory was no longer its own at the deadline.
+			continue
+		}
+		// A completion stands, so only a lack is continued.
+		if last := len(periods) - 1; last >= 0 && len(continuation) > 0 && periods[last].Content == 0 && !j.mayHaveFinishedUnheard(record, true, periods[last].LastTime) {
+			periods, record = slices.Concat(periods, continuation), new(*record)
+			periods[last].IsContinued, record.Periods = true, record.Periods.replaceList(j.key, periods)
+		}
+		switch j.judgeInvitation(record, index > 0) {
+		case OutcomeOnTime:
+			return OutcomeOnTime
+		case OutcomeUnknown:
+			outcome = OutcomeUnknown
+		}
+	}
+	return outcome
 }
 
 // judgeBlock sets the outcomes of the persons in the block at index, which has records.

@@ -86,3 +86,40 @@ func checkOutcomeAfterExit(t *testing.T, expected dashboard.Outcome, shouldQuit 
 		s.network.Close()
 	})
 }
+
+// A takedown leaves the member with every required file, while its packets to the server are lost until 2 s after the deadline.
+func TestCompletionWhoseReportIsRetransmittedAfterTheDeadlineIsOnTime(t *testing.T) {
+	plan, directory := drawVerdictPlan(1, false), t.TempDir()
+	plan.PackLifetime, plan.Members, plan.Coordinators = time.Minute, plan.Members[:1], plan.Coordinators[:1]
+	plan.PackSize, plan.FileCount, plan.EqualSizeFileCount, plan.Budget = 4<<20, 1, 0, 20e3
+	for name, exitsOnComplete := range map[string]bool{"runs on": false, "exits": true} {
+		t.Run(name, func(t *testing.T) {
+			plan.Members[0].ExitsOnComplete = exitsOnComplete
+			synctest.Test(t, func(t *testing.T) {
+				s, err := newSwarm(plan, filepath.Join(directory, name), newLogger(t))
+				if err != nil {
+					t.Fatal(err)
+				}
+				h, m := &verdictHistory{swarm: s, t: t, deadline: s.start.Add(plan.PackLifetime)}, s.members[0]
+				h.replaceNodes()
+				s.runSchedule()
+				time.Sleep(time.Until(h.deadline) - time.Second)
+				if status := m.status.Load(); status.IsComplete() {
+					t.Errorf("actual status %+v, expected the member to lack the file", status)
+				}
+				m.network.BlockReceiver(s.servers[0].network)
+				s.addTakedown(s.listVersions()[0].listPaths()[0], signedTakedown{})
+				time.Sleep(time.Until(h.deadline) + 2*time.Second)
+				m.network.BlockReceiver(nil)
+				time.Sleep(time.Minute)
+				if actual := h.exportRows("")[m.invitation.Member]; actual != string(dashboard.OutcomeOnTime) {
+					t.Errorf("actual outcome %q, expected on time", actual)
+				}
+				for _, m := range slices.Backward(s.machines) {
+					m.stopProcess()
+				}
+				s.network.Close()
+			})
+		})
+	}
+}

@@ -55,7 +55,7 @@ func TestTwoDashboardsAgreeWithTheDisksUnderPartitions(t *testing.T) {
 			})
 			h.checkHoldersAreListed()
 		})
-	})
+	}, 2051)
 }
 
 // No record is lost in a restart or a kill, so whoever never joined is late.
@@ -73,7 +73,7 @@ func TestRestartsLeaveNoUnusedInvitationUnknown(t *testing.T) {
 				}
 			}
 		})
-	})
+	}, 3094)
 }
 
 // runTwoServers runs plan with servers that have only their keys, and calls check once with each dashboard as h.board.
@@ -127,9 +127,16 @@ func (h *verdictHistory) changeGroupsAndPacks(random *rand.Rand) {
 	lifetime := h.plan.PackLifetime
 	h.setJuror(h.members[0], true)
 	h.plan.PackLifetime = 2 * lifetime // publishFiles halves it.
+	// The command may wait for a server until after that deadline.
+	sampling.Go(func() {
+		for ; ; time.Sleep(truthInterval) {
+			if jury, isPublished := h.operator.Catalog().FindPack(juryPack); isPublished {
+				h.sampleTruth(juryPack, jury.Manifest.Deadline)
+				return
+			}
+		}
+	})
 	h.publishVersion(juryPack, (&Plan{Seed: random.Uint64(), FileCount: 2, PackSize: 2 * h.plan.PieceSize}).drawFiles())
-	jury, _ := h.operator.Catalog().FindPack(juryPack)
-	sampling.Go(func() { h.sampleTruth(juryPack, jury.Manifest.Deadline) })
 	for range 2 + random.IntN(8) {
 		time.Sleep(drawInstant(random, lifetime/3))
 		switch action := random.IntN(6); {

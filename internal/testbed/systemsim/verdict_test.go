@@ -1,7 +1,6 @@
 package systemsim
 
 import (
-	"bytes"
 	"context"
 	"encoding/csv"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -59,6 +59,8 @@ type truth struct {
 	hasFewerFiles bool
 	// mayNotHaveKnown means that the member's status did not show that it had the version in force.
 	mayNotHaveKnown bool
+	// stoppedTerms is the result of formatTerms for the first sample at which the member had no process, or else empty.
+	stoppedTerms string
 }
 
 // drawVerdictPlan puts the deadline where members finish. Each fault of a member or a server is of a kind
@@ -95,7 +97,7 @@ func countIfTrue(condition bool) int {
 }
 
 func TestVerdictIsExactWithoutFaults(t *testing.T) {
-	runSeeds(t, 12, 2, func(t *testing.T, seed uint64) { checkVerdict(t, drawVerdictPlan(seed, false), false, false) }, 104, 229, 2115)
+	runSeeds(t, 12, 2, func(t *testing.T, seed uint64) { checkVerdict(t, drawVerdictPlan(seed, false), false, false) }, 104, 229, 2019, 2115, 3142, 3244, 3302, 3959)
 }
 
 func TestVerdictIsNeverWrongUnderFaults(t *testing.T) {
@@ -269,44 +271,65 @@ func (h *verdictHistory) sampleTruth(packName string, deadline time.Time) {
 			current = served
 		}
 		pack, isPublished := current.FindPack(packName)
-		required := fileSet{}
+		required, hasFewerFiles := fileSet{}, false
 		if isPublished {
-			required = h.listVersions()[pack.Manifest.Version-1].selectPacks(packName)
+			required, hasFewerFiles = h.listRequiredFiles(current, pack)
 		}
 		for index, m := range h.members {
-			files, hasFiles := fileSet{}, isPublished
+			files := fileSet{}
 			_ = readOutput(m.sharedDisk.Load().Clone(), listOutputDirectories()[0], "", files) // It may not exist.
-			for name, data := range required {
-				isTakenDown := false
-				for number, added := range h.listTakedowns() {
-					signed := current.Takedowns
-					isTakenDown = isTakenDown || number < len(signed) && len(signed[number].Digests) > 0 && slices.Concat(added.contents, added.possibleContents).contains(data)
-				}
-				actual, exists := files[name]
-				truths[index].hasFewerFiles = truths[index].hasFewerFiles || isTakenDown
-				hasFiles = hasFiles && (isTakenDown || exists && bytes.Equal(actual, data))
-			}
-			truths[index].hasFewerFiles = truths[index].hasFewerFiles || isPublished && h.hasEarlierSuperset(required, pack.Manifest.Version)
+			hasFiles := isPublished && files.hasAll(required)
+			truths[index].hasFewerFiles = truths[index].hasFewerFiles || hasFewerFiles
 			isCounted, sampled := isPublished && (pack.Group == "" || current.IsInAudience(pack, identity.MemberID(m.number))), &truths[index]
 			sampled.mayHaveHad, sampled.mayHaveLacked = sampled.mayHaveHad || hasFiles, sampled.mayHaveLacked || !hasFiles
-			sampled.mayNotHaveKnown = sampled.mayNotHaveKnown || !m.reportsVersion(pack.Manifest.Version)
+			sampled.mayNotHaveKnown = sampled.mayNotHaveKnown || !m.reportsVersion(pack.Manifest.Version, current.Takedowns)
+			if sampled.stoppedTerms == "" && m.node.Load() == nil {
+				sampled.stoppedTerms = formatTerms(current)
+			}
 			sampled.mayHaveCounted, sampled.mayNotHaveCounted = sampled.mayHaveCounted || isCounted, sampled.mayNotHaveCounted || !isCounted
 		}
 	}
 	h.truths.Store(packName, truths)
 }
 
-// reportsVersion reports whether the status of m shows that it has its selected files of version.
-func (m *member) reportsVersion(version uint64) bool {
-	status := m.status.Load()
-	return status != nil && status.Version == version && (status.IsComplete() || status.IsPartial())
+// formatTerms changes with each correction, takedown and cancellation.
+func formatTerms(current *catalog.Catalog) string {
+	return fmt.Sprint(current.NewestVersion(), current.Takedowns)
 }
 
-// hasEarlierSuperset reports whether a version before version has all of files.
-func (h *verdictHistory) hasEarlierSuperset(files fileSet, version uint64) bool {
-	return slices.ContainsFunc(h.listVersions()[:version-1], func(earlier fileSet) bool {
-		return !slices.ContainsFunc(files.listPaths(), func(name string) bool { return !earlier.hasFile(name, files[name]) })
-	})
+// reportsVersion reports whether the status of m shows that it has its selected files of version. A partial status shows
+// nothing once m has yet to apply a takedown that follows a cancelled one.
+func (m *member) reportsVersion(version uint64, takedowns []catalog.Takedown) bool {
+	status := m.status.Load()
+	if status == nil || status.Version != version {
+		return false
+	}
+	hasCancellation := slices.ContainsFunc(takedowns, func(signed catalog.Takedown) bool { return len(signed.Digests) == 0 })
+	return status.IsComplete() || status.IsPartial() && (!hasCancellation || status.AppliedTakedowns.Has(len(takedowns)-1))
+}
+
+// listRequiredFiles returns the files of pack that current does not take down. hasFewerFiles is set if
+// pack has others, or if its earlier versions together have them all.
+func (h *verdictHistory) listRequiredFiles(current *catalog.Catalog, pack catalog.Pack) (required fileSet, hasFewerFiles bool) {
+	h.operatorMutex.Lock()
+	defer h.operatorMutex.Unlock()
+	index := pack.Manifest.Version - 1
+	_, digests := catalog.FindDueTakedowns(current.Takedowns, time.Now())
+	required = h.versions[index].selectPacks(pack.Name)
+	for _, file := range h.publications[index].Table().Files {
+		if file.IsListedIn(digests) {
+			delete(required, path.Join(pack.Name, file.Path))
+			hasFewerFiles = true
+		}
+	}
+	isNew := func(name string) bool {
+		return !slices.ContainsFunc(h.versions[:index], func(earlier fileSet) bool { return earlier.hasFile(name, required[name]) })
+	}
+	return required, hasFewerFiles || !slices.ContainsFunc(required.listPaths(), isNew)
+}
+
+func (f fileSet) hasAll(required fileSet) bool {
+	return !slices.ContainsFunc(required.listPaths(), func(name string) bool { return !f.hasFile(name, required[name]) })
 }
 
 // restartExitedMembers lets the members that exit on completion learn of every later change.
@@ -361,10 +384,13 @@ func (h *verdictHistory) checkMemberOutcomes(packName string, mayBeUnknown bool)
 		isReplacedAndLost := int(number) != m.number && len(m.diskFaults) > 0
 		// A dashboard that is cut off at the deadline cannot date a change of the group, nor see one that was undone.
 		mayCount := actual.mayHaveCounted || m.wasJuror.Load()
+		// A member that is stopped until the terms have changed again never compares its files with those of the deadline.
+		// If they require fewer files than it last knew, its reports are the same whichever of them it lacked.
+		hasMissedTerms := actual.stoppedTerms != "" && actual.stoppedTerms != formatTerms(h.operator.Catalog())
 		isRight := map[dashboard.Outcome]bool{
 			dashboard.OutcomeOnTime:  mayCount && (actual.mayHaveHad || isReplacedAndLost),
 			dashboard.OutcomeLate:    mayCount && (actual.mayHaveLacked || h.hasErasedDeadline(m)),
-			dashboard.OutcomeUnknown: mayBeUnknown || actual.mayHaveHad && actual.hasFewerFiles && actual.mayNotHaveKnown,
+			dashboard.OutcomeUnknown: mayBeUnknown || actual.hasFewerFiles && actual.mayNotHaveKnown && (actual.mayHaveHad || hasMissedTerms),
 			"":                       actual.mayNotHaveCounted || packName == juryPack && (!m.isJuror.Load() || h.plan.hasServerLoss()),
 		}[outcome]
 		if !isRight {
@@ -394,9 +420,9 @@ func (h *verdictHistory) checkTakedowns() {
 			if _, isListed := unconfirmed[h.invitations[index].Load().Member]; isListed {
 				h.t.Errorf("%s has not confirmed takedown %d", m.name, summary.Number)
 			}
-			for path, data := range m.readFinishedFiles() {
+			for name, data := range m.readFinishedFiles() {
 				if h.listTakedowns()[summary.Number-1].contents.contains(data) {
-					h.t.Errorf("%s has %q of takedown %d", m.name, path, summary.Number)
+					h.t.Errorf("%s has %q of takedown %d", m.name, name, summary.Number)
 				}
 			}
 		}
