@@ -19,8 +19,11 @@ import (
 
 const (
 	// A trial runs until every pack's store is open, within these limits. A slow disk is no failure.
-	minTrialDuration  = time.Second
-	maxTrialDuration  = 15 * time.Second
+	minTrialDuration = time.Second
+	maxTrialDuration = 15 * time.Second
+	// trialDiskTimeout ends the trial's access to the disk. Loading a store cannot be cancelled, and can
+	// take minutes on a network share, while the former build waits for one.
+	trialDiskTimeout  = 30 * time.Second
 	trialPollInterval = 100 * time.Millisecond
 	// trialMemoryLimit bounds what a trial writes. Beyond it the trial sees a full disk, which is no failure either.
 	trialMemoryLimit = 64 << 20
@@ -32,7 +35,20 @@ var errTrialOffline = errors.New("a trial start has no network")
 // any conversion of the state, and it reaches no other node. No other peer may use the state meanwhile.
 // inspect is called while the peer runs.
 func TryStart(ctx context.Context, config Config, inspect func(*Peer) error) error {
-	config.Host.FileSystem = overlay.New(config.Host.FS(), trialMemoryLimit)
+	return tryStartWithin(ctx, config, inspect, trialDiskTimeout)
+}
+
+// tryStartWithin returns no error after diskTimeout, so only a crash or a hang then fails the trial.
+func tryStartWithin(ctx context.Context, config Config, inspect func(*Peer) error, diskTimeout time.Duration) (err error) {
+	fileSystem := overlay.New(config.Host.FS(), trialMemoryLimit)
+	detachTime := time.Now().Add(diskTimeout)
+	defer time.AfterFunc(diskTimeout, fileSystem.Detach).Stop()
+	defer func() {
+		if !time.Now().Before(detachTime) {
+			err = nil
+		}
+	}()
+	config.Host.FileSystem = fileSystem
 	config.Host.VolatileFileSystem = overlay.New(disk.OS{}, trialMemoryLimit) // It has no markers, as after a reboot.
 	config.Host.Network = offlineNetwork{}
 	config.PortMapping, config.UsesPort443, config.ExitOnComplete, config.TraceDirectory = false, false, false, ""

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -22,7 +23,8 @@ import (
 
 // FS implements disk.FS.
 type FS struct {
-	base disk.FS
+	base       disk.FS
+	isDetached atomic.Bool
 
 	mutex          sync.Mutex // also guards every node
 	roots          map[string]*node
@@ -109,8 +111,14 @@ func (f *FS) findNodeLocked(path string) (*node, error) {
 	return found.node, err
 }
 
+// Detach makes every later call with a path fail at once, as on an unplugged drive.
+func (f *FS) Detach() { f.isDetached.Store(true) }
+
 // useEntry calls operation under the mutex.
 func (f *FS) useEntry(name, path string, operation func(entry) error) error {
+	if f.isDetached.Load() {
+		return &fs.PathError{Op: name, Path: path, Err: disk.ErrMedium}
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	found, err := f.findEntryLocked(path)
