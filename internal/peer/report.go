@@ -49,7 +49,7 @@ func (p *Peer) observePacks() (*catalog.Catalog, []packProgress) {
 	defer func() { <-p.observePermit }()
 	serverTime, getStatus := p.receipts.readServerTime(), (*download.Download).Status
 	if !serverTime.Before(p.receipts.findUnobservedDeadline(p.getCatalog())) {
-		getStatus = (*download.Download).ConfirmStatus
+		getStatus = (*download.Download).InspectStatus
 	}
 	current, packs := p.readProgress(getStatus)
 	if current != nil && p.receipts.recordPacks(current, p.inspectPacks(current, packs, serverTime), serverTime) {

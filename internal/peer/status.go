@@ -179,7 +179,7 @@ func (s Status) countDueBytes() int64 {
 }
 
 // Status returns the current state. It is complete only if every file is unchanged
-// now, which takes one stat call a file.
+// now, which takes one stat call a file. If those take over a second, the store's last scan counts.
 func (p *Peer) Status() Status {
 	return p.buildStatus(p.readProgress((*download.Download).ConfirmStatus))
 }

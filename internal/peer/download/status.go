@@ -131,10 +131,15 @@ func (d *Download) Status() Status {
 	return status
 }
 
-// ConfirmStatus is Status, but checks StateComplete against the files.
-func (d *Download) ConfirmStatus() Status {
+// ConfirmStatus is Status, but checks StateComplete against the files, unless their drive is too slow for that.
+func (d *Download) ConfirmStatus() Status { return d.checkStatus(d.store.ConfirmComplete) }
+
+// InspectStatus is ConfirmStatus, but waits for any drive.
+func (d *Download) InspectStatus() Status { return d.checkStatus(d.store.InspectComplete) }
+
+func (d *Download) checkStatus(isComplete func() bool) Status {
 	status := d.Status()
-	if status.State == wire.StateComplete && !d.store.ConfirmComplete() {
+	if status.State == wire.StateComplete && !isComplete() {
 		status.State = wire.StateVerifying
 	}
 	return status

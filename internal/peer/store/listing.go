@@ -1,6 +1,11 @@
 package store
 
-import "pollen/internal/peer/store/inventory"
+import (
+	"context"
+	"time"
+
+	"pollen/internal/peer/store/inventory"
+)
 
 // ListFiles is the function inventory.ListFiles without the cost of reading the file table. The list
 // is empty until the first one is whole.
@@ -12,18 +17,41 @@ func (s *Store) ListFiles() ([]inventory.FileProgress, error) {
 	return inventory.ReadFileProgress(layout)
 }
 
-// ConfirmComplete reports whether the state is Complete and every file is unchanged
-// now, for one stat call a file. After a change, Run scans the files at once.
+// confirmTimeout is far below the timeout of a registration, whose report waits for ConfirmComplete.
+const confirmTimeout = time.Second
+
+// ConfirmComplete is InspectComplete, unless that takes over confirmTimeout. For maxScanInterval it then
+// returns the result of Run's last scan, since a report that waits for such a drive would miss its timeout.
 func (s *Store) ConfirmComplete() bool {
+	if slowTime := s.slowConfirmationTime.Load(); slowTime == nil || time.Since(*slowTime) > maxScanInterval {
+		ctx, cancel := context.WithTimeout(context.Background(), confirmTimeout)
+		defer cancel()
+		if isComplete, err := s.inspectCompleteUntil(ctx); err == nil {
+			return isComplete
+		}
+		s.slowConfirmationTime.Store(new(time.Now()))
+	}
+	return s.Status().State == Complete
+}
+
+// InspectComplete reports whether the state is Complete and every file is unchanged now, for one stat call
+// a file. After a change, Run scans the files at once.
+func (s *Store) InspectComplete() bool {
+	isComplete, _ := s.inspectCompleteUntil(context.Background())
+	return isComplete
+}
+
+// inspectCompleteUntil fails only if ctx ends first.
+func (s *Store) inspectCompleteUntil(ctx context.Context) (bool, error) {
 	status := s.Status()
 	if status.State != Complete {
-		return false
+		return false, nil
 	}
-	isUnchanged := inventory.ReadFingerprint(status.layout) == status.Fingerprint
-	if !isUnchanged {
+	fingerprint, err := inventory.ReadFingerprint(ctx, status.layout)
+	if err == nil && fingerprint != status.Fingerprint {
 		s.scanRequest.Notify()
 	}
-	return isUnchanged
+	return err == nil && fingerprint == status.Fingerprint, err
 }
 
 // estimateCarriedBytes returns Status.CarriedBytes, which is less than the pack's size.

@@ -134,6 +134,8 @@ type Store struct {
 	failure          error // of a write
 	status           Status
 
+	slowConfirmationTime atomic.Pointer[time.Time] // of the last timeout of ConfirmComplete
+
 	// Owned by Run.
 	removalInputs             selectionInputs // of the last removeFilesWithoutPack
 	formerRemovalStart        time.Time       // of the first removeFormerFiles

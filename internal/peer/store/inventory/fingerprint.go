@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -8,7 +9,11 @@ import (
 
 	"pollen/internal/peer/store/layout"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/parallel"
 )
+
+// A stat call on a network share waits for a round trip, so several batches of them run at once.
+const statBatchSize, maxConcurrentStats = 100, 16
 
 // Fingerprint is a digest of the types, sizes and timestamps of a pack's files. With
 // it, any process can check that a complete pack is unchanged since it was hashed.
@@ -22,7 +27,8 @@ func (f Fingerprint) Matches(fileSystem disk.FS, stateDirectory string, packName
 	layouts, err := layout.ReadLayouts(versions)
 	var fingerprints []Fingerprint
 	for _, packLayout := range layouts {
-		fingerprints = append(fingerprints, ReadFingerprint(packLayout))
+		fingerprint, _ := ReadFingerprint(context.Background(), packLayout)
+		fingerprints = append(fingerprints, fingerprint)
 	}
 	areAllLoaded := listErr == nil && err == nil && len(layouts) == len(versions)
 	return areAllLoaded && JoinFingerprints(fingerprints) == f
@@ -37,11 +43,20 @@ func JoinFingerprints(fingerprints []Fingerprint) (joined Fingerprint) {
 }
 
 // ReadFingerprint returns the fingerprint of the files at the final paths of l, with one stat call for each.
-func ReadFingerprint(l *layout.Layout) Fingerprint {
-	return ComputeFingerprint(l, func(fileIndex int) disk.Info {
-		info, _ := l.Lstat(l.GetFinalPath(fileIndex)) // the zero value equals no file's
-		return info
+// It fails only if ctx ends first.
+func ReadFingerprint(ctx context.Context, l *layout.Layout) (Fingerprint, error) {
+	infos := make([]disk.Info, len(l.Table.Files))
+	batchCount := (len(infos) + statBatchSize - 1) / statBatchSize
+	err := parallel.Run(maxConcurrentStats, batchCount, func(_, batch int) error {
+		if batch > 0 && ctx.Err() != nil {
+			return ctx.Err()
+		}
+		for index := batch * statBatchSize; index < min((batch+1)*statBatchSize, len(infos)); index++ {
+			infos[index], _ = l.Lstat(l.GetFinalPath(index)) // the zero value equals no file's
+		}
+		return nil
 	})
+	return ComputeFingerprint(l, func(fileIndex int) disk.Info { return infos[fileIndex] }), err
 }
 
 // ComputeFingerprint is ReadFingerprint for the metadata that getInfo returns.
