@@ -95,7 +95,7 @@ A model that wrote none of the changes read every changed or removed line of a t
 |---|---|---|---|
 | `TestEveryMemberGetsTheLargestPatchWithoutTrading`: no block after the correction | None, except of any swap agreed before it | A pair whose session has stalled settles later. The old check failed 2 of 75 simulated runs, whose traces show that, and 1 of 60 on 8e918c83, which also had stalls | Weaker. It also excused the repetition of a finished transfer, and any content under that swap's number. Only a transfer that was open at the correction is excused now, with its content and piece |
 | `TestRun/viewing` plays on to a seek in the middle of the film | It plays 100 ms before and after the seek | Its member could finish and exit before the seek | Weaker. The player compares each byte with the source, and now read about 200 kB. `TestRun/whole_film` has the former workload without the seek |
-| `TestMemberPage` unplugs a drive while pieces arrive | Its sources are stopped meanwhile | The download could end before that step | The same assertions on the page, with less load on the store, and left so. `TestDriveThatFailsAtAnyCallLosesNoPiece` and the storage histories fail a drive during writes |
+| `TestMemberPage` unplugs a drive while pieces arrive | Its sources are stopped straight after the unplug | The download could end before that step | They were first stopped before it, which left the store idle. The pieces in flight now meet the absent drive. `TestDriveThatFailsAtAnyCallLosesNoPiece` and the storage histories fail a drive during writes |
 | 120,000 and 190,000 members do not barter | They do, and 40,000 do not | [The rule changed](entry-swaps.md) | As strict. Rows for 45,000 and 46,000 now fix the threshold |
 | A faster partner of a job under 30 s gets no extra slot | It gets exactly `PartnerTarget` | That condition was removed | As strict |
 | Two cases of a volume's sync | The same with dirty bytes, and two more | A new input | As strict |

@@ -79,18 +79,18 @@ func TestMemberPage(t *testing.T) {
 			requireNoError(t, partner.Process.SendSignal(signal))
 		}
 	}
-	signalSources(syscall.SIGSTOP) // The download must outlast the steps up to its pause, also with a slow browser.
-	browser.CheckLayouts("member-progress")
-	if !autostart.IsEnabled() {
-		t.Error("start at login was selected but is not enabled")
-	}
 
-	t.Log("an unplugged drive pauses the download until it is back")
+	t.Log("a drive that is unplugged while pieces arrive pauses the download until it is back")
 	requireNoError(t, os.Rename(drive, drive+".unplugged"))
+	signalSources(syscall.SIGSTOP) // The download must outlast the steps up to its pause, also with a slow browser.
 	browser.WaitForText("#state", "paused")
 	browser.CheckLayouts("member-unplugged")
 	requireNoError(t, os.Rename(drive+".unplugged", drive))
 	browser.WaitForText("#state", "downloading")
+	browser.CheckLayouts("member-progress")
+	if !autostart.IsEnabled() {
+		t.Error("start at login was selected but is not enabled")
+	}
 
 	t.Log("a second start finds the first; quit ends it")
 	browser.Click("#pause")
