@@ -49,6 +49,7 @@ func (m *memberPack) followVersions(ctx context.Context) error {
 			m.runDownload(ctx, &state.published.Manifest, active)
 			removeArchives(ctx)
 			err = active.Close()
+			isTransient = isStorageFault(err) // The next load continues from the durable state, as after a crash.
 		}
 		switch {
 		case errors.Is(err, context.Canceled):

@@ -333,6 +333,9 @@ func (p *Peer) Run(ctx context.Context) error {
 	if cause := context.Cause(downloadContext); ctx.Err() == nil && !errors.Is(cause, errComplete) {
 		err = errors.Join(err, cause)
 	}
+	if err != nil && ctx.Err() == nil && !errors.Is(err, ErrStateLost) && disk.IsLockLost(p.stateLock) { // A failure can precede publishStatus's check.
+		err = errors.Join(err, ErrStateLost)
+	}
 	// A store may have finished while it stopped, and the last report gets the receipt.
 	p.observePacks()
 	stopServices(err) // An open player page shows the cause.

@@ -36,6 +36,10 @@ func (p *Peer) checkResumedState() error {
 // isStartFaultTransient reports whether NewWithRetry waits after err. The directories of a resumed member have
 // worked before, so no fault of theirs means that they were badly chosen.
 func isStartFaultTransient(config Config, err error) bool {
-	isStorageFault := errors.Is(err, layout.ErrOutputUnavailable) || errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError))
-	return errors.Is(err, space.ErrNoSpace) || disk.IsMediumError(err) || disk.IsSharingViolation(err) || config.IsResumed && isStorageFault
+	return errors.Is(err, space.ErrNoSpace) || disk.IsMediumError(err) || disk.IsSharingViolation(err) || config.IsResumed && isStorageFault(err)
+}
+
+// isStorageFault reports whether err is that of a call on a file, or of an absent drive.
+func isStorageFault(err error) bool {
+	return errors.Is(err, layout.ErrOutputUnavailable) || errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError))
 }

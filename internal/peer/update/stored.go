@@ -164,8 +164,9 @@ func (u *Updater) retireBuilds(ctx context.Context, phase wire.UpdatePhase) {
 			continue
 		}
 		stored.setTrading(ctx, false, nil, nil)
-		// Without a refused build, each restart would download it again.
-		isKept := stored == offered && phase != wire.UpdateCurrent && phase != wire.UpdateFailed && !u.lacksSpace
+		// Without a refused build, each restart would download it again. So would a rollback without the running one.
+		isSettled := phase == wire.UpdateCurrent && (u.config.Installer == nil || !u.config.Installer.IsOnProbation())
+		isKept := stored == offered && !isSettled && phase != wire.UpdateFailed && !u.lacksSpace
 		isExpired := u.config.Download.Host.WallTime().Sub(stored.header.Published) > retentionPeriod
 		if !isKept && stored.download.Status().PartnerCount == 0 && (isExpired || !stored.hasOpenSwaps()) {
 			if delete(u.stored, name); stored == offered && u.lacksSpace { // It is downloaded again, so a trace must explain the loss.
@@ -251,7 +252,7 @@ func (s *storedBuild) verifyProgram(build *release.Build) error {
 	switch {
 	case err == nil:
 		s.verifiedBuild = build
-	case isMalformed && s.download.ConfirmStatus().State == wire.StateComplete:
+	case isMalformed && s.download.InspectStatus().State == wire.StateComplete:
 		return fmt.Errorf("%w %s for %s", release.ErrWrongContents, build.Version, build.Platform)
 	case isMalformed:
 		return errors.New("the downloaded build was changed on disk, and is being repaired")

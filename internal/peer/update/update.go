@@ -56,6 +56,8 @@ type Installer interface {
 	Stage(ctx context.Context, build *release.Build, content io.Reader) error
 	// FindFailure returns the cause if version has failed its first start. It must not block.
 	FindFailure(version buildversion.Version) (cause string, hasFailed bool)
+	// IsOnProbation reports whether the running build may be rolled back, and then tried again. It must not block.
+	IsOnProbation() bool
 	// RenewPermit answers release.InstallFacts.NeedsPermit.
 	RenewPermit()
 	// Discard drops a staged build that has not started.

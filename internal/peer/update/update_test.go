@@ -33,6 +33,8 @@ func (i *fakeInstaller) Stage(context.Context, *release.Build, io.Reader) error 
 
 func (i *fakeInstaller) Discard() error { return nil }
 
+func (i *fakeInstaller) IsOnProbation() bool { return false }
+
 func (i *fakeInstaller) RenewPermit() { i.facts.NeedsPermit = false }
 
 func (i *fakeInstaller) FindFailure(version buildversion.Version) (cause string, hasFailed bool) {

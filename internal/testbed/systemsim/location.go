@@ -23,7 +23,9 @@ func listOutputDirectories() []string {
 func (m *member) getOutputDirectory() string { return listOutputDirectories()[m.locationIndex] }
 
 func (m *member) getStateDirectory() string {
-	if m.plan.HasSeparateState {
+	if m.plan.HasSeparateState && m.plan.HasStateOnDrive {
+		return path.Join(externalVolume, stateDirectory)
+	} else if m.plan.HasSeparateState {
 		return stateDirectory
 	}
 	return path.Join(m.getOutputDirectory(), ".pollen")
@@ -57,6 +59,10 @@ func (m *member) hasSettledOutput() bool {
 
 // unplugDrive disconnects externalVolume for duration: during a move to it or from it, or while m uses it.
 func (m *member) unplugDrive(random *rand.Rand, duration time.Duration) {
+	if m.plan.HasStateOnDrive {
+		m.unplugState(random, duration)
+		return
+	}
 	driveIndex := len(listOutputDirectories()) - 1
 	m.stopForRelocation()
 	if !m.hasSettledOutput() {
@@ -75,11 +81,19 @@ func (m *member) unplugDrive(random *rand.Rand, duration time.Duration) {
 	}
 	m.startProcess()
 	time.Sleep(drawLogUniform(random, time.Millisecond, 3*time.Second))
+	m.disconnectDrive(random, duration)
+}
+
+// disconnectDrive requires that the peer creates nothing in mountPoint meanwhile.
+func (m *member) disconnectDrive(random *rand.Rand, duration time.Duration) {
 	m.drive.isFailing.Store(true)
 	time.Sleep(drawInstant(random, maxUnmountDelay))
 	m.drive.unmount()
 	m.swarm.sleepThroughOutage(m.machine, duration)
 	m.drive.isUnplugged.Store(false)
+	if names, _ := m.disk.ListDirectory(mountPoint); len(names) > 0 {
+		m.swarm.evidence.addViolation(Ownership, "%s at %v has created %q in an empty mount point", m.name, time.Since(m.swarm.start), names)
+	}
 }
 
 // copyOutput gives m a copy of its output directory with new timestamps. Either the original is

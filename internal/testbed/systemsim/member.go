@@ -63,6 +63,9 @@ func (s *swarm) addMembers() error {
 			invitation: authority.Invite(number, s.operator.Catalog().Coordinators),
 		}
 		added.runNode, added.traceDirectory = added.runPeer, audit.MemberDirectory(s.directory, number)
+		if added.plan.HasStateOnDrive && !added.plan.HasSeparateState {
+			added.locationIndex = len(listOutputDirectories()) - 1
+		}
 		if s.plan.Update != nil {
 			added.addInstaller()
 		}
@@ -71,9 +74,20 @@ func (s *swarm) addMembers() error {
 	return nil
 }
 
+// runPeer starts another peer after the loss of the state directory, as "pollen join" does.
 func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
+	nodeHost.FileSystem = m.trackMovedOwnFiles(nodeHost.FileSystem)
+	err := m.runPeerOnce(ctx, nodeHost, false)
+	for errors.Is(err, peer.ErrStateLost) {
+		err = m.runPeerOnce(ctx, nodeHost, true)
+	}
+	return err
+}
+
+func (m *member) runPeerOnce(ctx context.Context, nodeHost host.Host, isResumed bool) error {
 	m.status.Store(nil)
 	m.hasExitedAsRevoked.Store(false)
+	unmountCount := m.drive.unmountCount.Load()
 	startVersion := m.swarm.findNewestVersion("", publicPack)
 	var hours completion.Hours
 	if m.plan.IsAlwaysOn {
@@ -93,6 +107,7 @@ func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
 	node, err := peer.NewWithRetry(ctx, m.installer.configurePeer(peer.Config{
 		Invitation: m.invitation, OutputDirectory: m.getOutputDirectory(), StateDirectory: m.getStateDirectory(), EditionChoice: editionChoice, UploadLimit: m.plan.UploadLimit,
 		OnlineHours: hours, DeclinesDonation: m.plan.DeclinesDonation, ExitOnComplete: m.plan.ExitsOnComplete, TraceDirectory: m.traceDirectory, Host: nodeHost, Logger: m.logger,
+		IsResumed: isResumed,
 	}))
 	if err != nil && ctx.Err() != nil {
 		return nil // It was stopped while it waited for disk space.
@@ -131,7 +146,8 @@ func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
 		m.hasExitedAsRevoked.Store(true)
 		return nil
 	}
-	if disk.IsFull(err) && (ctx.Err() != nil || m.plan.ExitsOnComplete) {
+	hasLostState := m.plan.HasStateOnDrive && m.drive.unmountCount.Load() != unmountCount
+	if (disk.IsFull(err) || hasLostState && disk.IsMediumError(err)) && (ctx.Err() != nil || m.plan.ExitsOnComplete) {
 		return nil // An intended exit reports that its last writes failed.
 	}
 	return err

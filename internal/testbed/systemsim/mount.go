@@ -1,6 +1,7 @@
 package systemsim
 
 import (
+	"io"
 	"io/fs"
 	"strings"
 	"sync/atomic"
@@ -63,6 +64,25 @@ func (f mountFS) OpenFile(path string, flag int, permissions fs.FileMode) (disk.
 		}
 		return nil
 	}).OpenFile(path, flag, permissions)
+}
+
+// driveLock is a lock on the drive, which its next unmount ends.
+type driveLock struct {
+	io.Closer
+	drive        *driveState
+	unmountCount int64
+}
+
+// IsLost implements the optional method of disk.IsLockLost.
+func (l driveLock) IsLost() bool { return l.drive.unmountCount.Load() != l.unmountCount }
+
+func (f mountFS) LockFile(path string, shouldWait bool) (io.Closer, error) {
+	path, unmountCount := f.resolvePath(path), f.drive.unmountCount.Load()
+	lock, err := f.FS.LockFile(path, shouldWait)
+	if err != nil || !strings.HasPrefix(path, externalVolume) {
+		return lock, err
+	}
+	return driveLock{lock, f.drive, unmountCount}, nil
 }
 
 func (f mountFS) Lstat(path string) (disk.Info, error) { return f.FS.Lstat(f.resolvePath(path)) }

@@ -17,6 +17,7 @@ import (
 	"pollen/internal/peer/store/fileio"
 	"pollen/internal/peer/store/selection"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/audit"
 )
@@ -134,6 +135,38 @@ func (m *member) trackCopiedOwnFiles(original, target string) (finish func()) {
 			delete(m.own.files, key)
 		}
 	}
+}
+
+// trackMovedOwnFiles follows an own file that a move copies to another volume and then deletes, as it does with one that the member
+// has removed. The copy is as much the member's own as a renamed file would be. The original can return after a loss of power.
+func (m *member) trackMovedOwnFiles(fileSystem disk.FS) disk.FS {
+	if !m.swarm.plan.hasFault(OwnFile) {
+		return fileSystem
+	}
+	storage, target, movePath := m.disk, m.getOutputDirectory(), path.Join(m.getStateDirectory(), "move")
+	return disktest.Intercept(fileSystem, func(call disktest.Call) error {
+		if call.Operation != disktest.OperationRemove {
+			return nil
+		}
+		if _, err := storage.Lstat(movePath); err != nil {
+			return nil
+		}
+		for _, source := range listOutputDirectories() {
+			name, isInSource := strings.CutPrefix(call.Path, source+"/")
+			if !isInSource || source == target {
+				continue
+			}
+			original, _ := storage.Lstat(call.Path)
+			copied, _ := storage.Lstat(path.Join(target, name))
+			data, err := disk.ReadFile(storage, path.Join(target, name), copied.Size)
+			m.own.mutex.Lock()
+			if file, isOwn := m.own.files[original.Modified]; isOwn && err == nil && bytes.Equal(data, file.data) {
+				m.own.files[copied.Modified] = file
+			}
+			m.own.mutex.Unlock()
+		}
+		return nil
+	})
 }
 
 // checkOwnFiles requires that each own file is visible and unchanged, unless the member has deleted or removed it.

@@ -63,6 +63,8 @@ type MachinePlan struct {
 	// These apply to members. HasSeparateState puts the state directory outside the output, and
 	// IsAlwaysOn states the online hours.
 	ExitsOnComplete, HasSeparateState, IsAlwaysOn bool
+	// HasStateOnDrive puts the state directory on externalVolume. Without HasSeparateState the output is there too.
+	HasStateOnDrive bool
 	// StatesFalseHours makes a member state that it will be offline until after the deadline.
 	StatesFalseHours bool
 	DeclinesDonation bool

@@ -32,7 +32,11 @@ const Updates audit.Rule = "updates"
 // InstalledBuilds counts the first starts that succeeded, and FailedBuilds the others.
 const InstalledBuilds, FailedBuilds audit.Evidence = "installed_builds", "failed_builds"
 
+// RolledBackBuilds counts the InstalledBuilds that ended in their probation.
+const RolledBackBuilds audit.Evidence = "rolled_back_builds"
+
 const (
+	maxProbationDuration                              = time.Minute
 	firstVersion                 buildversion.Version = "1.0.0"
 	commonPlatform, rarePlatform                      = "linux-amd64", "linux-arm"
 	trialDuration                                     = 2 * time.Second
@@ -45,8 +49,12 @@ type ReleaseKind string
 const (
 	GoodRelease     ReleaseKind = "good"
 	CrashingRelease ReleaseKind = "crashing"
-	ForgedRelease   ReleaseKind = "forged"
-	OlderRelease    ReleaseKind = "older"
+	// LateCrashingRelease passes its trial, and fails during its probation.
+	LateCrashingRelease ReleaseKind = "late-crashing"
+	// InterruptedRelease is good, but each member rolls it back once without a failure, as after an outage.
+	InterruptedRelease ReleaseKind = "interrupted"
+	ForgedRelease      ReleaseKind = "forged"
+	OlderRelease       ReleaseKind = "older"
 	// SwappedRelease has each genuine description with the file of the other platform.
 	SwappedRelease ReleaseKind = "swapped"
 )
@@ -91,6 +99,11 @@ func DrawUpdatePlan(seed uint64) Plan {
 	}
 	for range random.IntN(3) {
 		plan.addFault(random, ShareChange, "")
+	}
+	for index, planned := range plan.Update.Releases {
+		if kind, exists := map[ReleaseKind]ReleaseKind{GoodRelease: InterruptedRelease, CrashingRelease: LateCrashingRelease}[planned.Kind]; exists && random.IntN(2) == 0 {
+			plan.Update.Releases[index].Kind = kind
+		}
 	}
 	return plan
 }
@@ -225,6 +238,9 @@ type installer struct {
 	staged                 publishedBuild // or zero
 	stageFailureCount      int
 	stageFailureTime       time.Time
+	// formerVersion, unless empty, returns when the probation of a build of probationKind fails.
+	formerVersion, interruptedVersion buildversion.Version
+	probationKind                     ReleaseKind
 }
 
 func (m *member) addInstaller() {
@@ -262,19 +278,47 @@ func (i *installer) runPrograms(ctx context.Context, nodeHost host.Host) error {
 	defer func() { _ = i.Discard() }() // It cannot fail.
 	for {
 		peerContext, stopPeer := context.WithCancel(ctx)
+		hasFailedProbation := false
 		stopWaiting := wait.StartTask(ctx, func(ctx context.Context) {
 			select {
 			case <-ctx.Done():
 			case <-i.needsRestart:
+			case <-i.startProbationTimer(nodeHost):
+				hasFailedProbation = true
 			}
 			stopPeer()
 		})
 		err := i.member.runPeer(peerContext, nodeHost)
 		isRestart := peerContext.Err() != nil
-		if stopWaiting(); err != nil || !isRestart || !i.tryStagedBuild(ctx) {
+		if stopWaiting(); hasFailedProbation {
+			i.rollBack()
+		}
+		if err != nil || !isRestart || !i.tryStagedBuild(ctx) {
 			return err
 		}
 	}
+}
+
+// startProbationTimer returns nil unless the running build is going to be rolled back.
+func (i *installer) startProbationTimer(nodeHost host.Host) <-chan time.Time {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.formerVersion == "" {
+		return nil
+	}
+	return time.After(nodeHost.RandomDuration(1 + nodeHost.RandomDuration(maxProbationDuration)))
+}
+
+func (i *installer) rollBack() {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.probationKind == LateCrashingRelease {
+		i.failedVersion = i.version
+	} else {
+		i.interruptedVersion = i.version
+	}
+	i.version, i.formerVersion, i.staged = i.formerVersion, "", publishedBuild{}
+	i.member.swarm.evidence.countObservation(RolledBackBuilds)
 }
 
 // tryStagedBuild reports false if ctx is done first.
@@ -289,6 +333,10 @@ func (i *installer) tryStagedBuild(ctx context.Context) bool {
 		i.failedVersion = i.staged.version
 		i.member.swarm.evidence.countObservation(FailedBuilds)
 	} else if i.staged.kind != "" {
+		i.formerVersion, i.probationKind = "", i.staged.kind
+		if i.staged.kind == LateCrashingRelease || i.staged.kind == InterruptedRelease && i.interruptedVersion != i.staged.version {
+			i.formerVersion = i.version
+		}
 		i.version = i.staged.version
 		i.member.swarm.evidence.countObservation(InstalledBuilds)
 	}
@@ -306,6 +354,13 @@ func (i *installer) Facts() release.InstallFacts {
 // FindFailure implements update.Installer.
 func (i *installer) FindFailure(version buildversion.Version) (cause string, hasFailed bool) {
 	return "", i.Facts().FailedVersion == version
+}
+
+// IsOnProbation implements update.Installer.
+func (i *installer) IsOnProbation() bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.formerVersion != ""
 }
 
 // RenewPermit implements update.Installer. A staged build starts at once, so it is never needed.
@@ -330,7 +385,7 @@ func (i *installer) Stage(_ context.Context, build *release.Build, content io.Re
 		return i.failStageLocked()
 	}
 	switch index := slices.IndexFunc(offered, func(other publishedBuild) bool { return bytes.Equal(other.program, program) }); {
-	case index < 0 || offered[index].kind != GoodRelease && offered[index].kind != CrashingRelease:
+	case index < 0 || slices.Contains([]ReleaseKind{ForgedRelease, OlderRelease, SwappedRelease}, offered[index].kind):
 		s.evidence.addViolation(Updates, "%s has staged a file as version %s that is no genuine build for %s", m.name, build.Version, i.platform)
 	case !wasIncluded || !i.version.IsOlderThan(offered[index].version) || i.failedVersion == offered[index].version:
 		s.evidence.addViolation(Updates, "%s, which runs %s and has failed %q, has staged %s (in its share: %v)", m.name, i.version, i.failedVersion, build.Version, wasIncluded)

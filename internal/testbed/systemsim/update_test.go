@@ -111,3 +111,12 @@ func TestOnlyTheShareOfAReleaseInstallsIt(t *testing.T) {
 		t.Errorf("%d first starts, expected %d: some members for the first release, and all for the last", actual, expected)
 	}
 }
+
+func TestBuildIsTriedAgainOnlyAfterARollbackWithoutAFailure(t *testing.T) {
+	t.Parallel()
+	for kind, expectedCount := range map[ReleaseKind]int{LateCrashingRelease: 2, InterruptedRelease: 3} {
+		if counts := checkHistory(t, buildUpdatePlan(1, kind)).EvidenceCounts; counts[RolledBackBuilds] != 1 || counts[InstalledBuilds] != expectedCount {
+			t.Errorf("%s: %d rollbacks and %d first starts, expected 1 and %d", kind, counts[RolledBackBuilds], counts[InstalledBuilds], expectedCount)
+		}
+	}
+}
