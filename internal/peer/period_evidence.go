@@ -18,6 +18,11 @@ import (
 
 func (p packProgress) hasFileTable() bool { return p.FileIndexes.Pending.Len() > 0 }
 
+// isFileMissing reports whether the member is known to lack a file. One that has them all may still fetch a piece that a correction has moved.
+func (p packProgress) isFileMissing(skipsFile bool) bool {
+	return (skipsFile || p.FileIndexes.Pending.Count() > 0) && !p.IsImporting
+}
+
 // inspectPacks returns a copy of packs with what decides whether a missing piece shows that the member lacks a file.
 //
 // mayHaveUnknownFiles is set for a pack that this process has yet to observe, if it has no file table and its directory is not

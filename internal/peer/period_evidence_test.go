@@ -114,3 +114,16 @@ func TestLackIsObservedOnlyOnceTheFilesAreKnown(t *testing.T) {
 		}
 	}
 }
+
+// The member still fetches a piece that a correction has moved.
+func TestLackIsCheckedOnlyWhileAFileIsMissing(t *testing.T) {
+	for pendingCount, expected := range []uint64{0, 5} {
+		pack := newPackProgress(1, download.Status{State: wire.StateDownloading, FileIndexes: store.FileIndexes{Pending: *bitmap.New(2)}})
+		if pack.takedownSequence = 5; pendingCount > 0 {
+			pack.FileIndexes.Pending.Set(0)
+		}
+		if actual, _ := new(packHistory).classifyProgress(pack, nil, time.Now()); actual.CheckedSequence != expected {
+			t.Errorf("with %d missing files: actual period %+v, expected CheckedSequence %d", pendingCount, actual, expected)
+		}
+	}
+}

@@ -79,9 +79,9 @@ func (h *packHistory) classifyProgress(pack packProgress, takedowns []catalog.Ta
 	h.updateIndexes(pack)
 	isMissing := func(index int) bool { return !containsIndex(h.RemovedIndexes, index) }
 	isSkipped := func(index int) bool { return isMissing(index) && !containsIndex(files.TakenDown, index) }
-	if slices.ContainsFunc(files.Omitted, isSkipped) || !pack.hasSelectedFiles() && !h.isRefetching(pack) {
+	if skipsFile := slices.ContainsFunc(files.Omitted, isSkipped); skipsFile || !pack.hasSelectedFiles() && !h.isRefetching(pack) {
 		h.RemovedIndexes = slices.DeleteFunc(h.RemovedIndexes, files.Pending.Has) // They are now part of an ordinary download.
-		if pack.hasFileTable() && !pack.IsImporting {
+		if pack.isFileMissing(skipsFile) {
 			period.CheckedSequence = pack.takedownSequence
 		}
 		return period, true

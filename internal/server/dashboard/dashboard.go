@@ -79,6 +79,8 @@ type Dashboard struct {
 	bootID string
 	day    presence.Day
 	gains  gainCache
+	// requirements caches Config.FindRequirement for the terms of passed deadlines, as a *packhistory.Requirement by *deadlineTerms.
+	requirements sync.Map
 
 	mutex sync.Mutex
 	state savedState
@@ -87,13 +89,10 @@ type Dashboard struct {
 	recordCount int
 	// locationMembers has the member that last reported each wire.Report.LocationID.
 	locationMembers map[uint64]identity.MemberID
-	// catalog is the last that this process has applied, and takedownFiles caches FindFiles for its versions, by the takedown's ID.
-	catalog       *catalog.Catalog
-	takedownFiles map[uint32]packhistory.Files
+	// catalog is the last that this process has applied.
+	catalog *catalog.Catalog
 	// log is the last Job.Log that this process has applied.
 	log *state.State
-	// requirements caches Config.FindRequirement for the terms of passed deadlines.
-	requirements map[*deadlineTerms]*packhistory.Requirement
 }
 
 // New returns a Dashboard with the state that an earlier process saved, if any.
@@ -102,8 +101,7 @@ func New(config Config) *Dashboard {
 	if config.LoadAudience == nil {
 		d.config.LoadAudience = func(*Job) []scenario.Member { return nil }
 	}
-	d.takedownFiles, d.day = map[uint32]packhistory.Files{}, presence.Day(config.Host.DayLength())
-	d.requirements = map[*deadlineTerms]*packhistory.Requirement{}
+	d.day = presence.Day(config.Host.DayLength())
 	if err := d.loadState(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		config.Logger.Error("the dashboard starts without the earlier reports", "error", err)
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/operator/packhistory"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
@@ -28,14 +27,17 @@ type deadlineTerms struct {
 	Takedowns map[uint32][]manifest.Digest `cbor:"6,keyasint,omitempty"`
 	// TakedownSequence is the Base().Sequence of the first catalog that was seen with Takedowns.
 	TakedownSequence uint64 `cbor:"7,keyasint,omitempty"`
+	// FormerAudience has the others that a group's pack may ever have been for, also under catalogs that this server has skipped.
+	FormerAudience catalog.MemberSet `cbor:"8,keyasint,omitzero"`
 }
 
-// describeTerms is the only link from a catalog to the verdict. previous may be nil.
-func describeTerms(job *Job, previous *deadlineTerms) *deadlineTerms {
+// describeTerms is the only link from a catalog to the verdict. everAudience is the pack's entry in takedownRecords.Audiences. previous may be nil.
+func describeTerms(job *Job, everAudience catalog.MemberSet, previous *deadlineTerms) *deadlineTerms {
 	terms := &deadlineTerms{
 		Sequence: job.Catalog.Sequence, Deadline: job.Deadline.Unix(), Version: job.Version, Content: job.Content,
 		Audience: slices.DeleteFunc(job.listInvited(), job.Catalog.IsRevoked), Takedowns: map[uint32][]manifest.Digest{},
 	}
+	terms.FormerAudience = catalog.SubtractMembers(everAudience, terms.Audience)
 	for _, takedown := range job.Catalog.Takedowns {
 		if takedown.IsDue(job.Deadline) || len(takedown.Digests) == 0 {
 			terms.Takedowns[takedown.ID] = takedown.Digests
@@ -122,15 +124,6 @@ func (r *deadlineRecord) isKnown() bool {
 	return r.Before != nil && r.After != nil && r.After.Sequence >= r.WitnessedSequence && !r.UncertainTimes.overlaps(r.Deadline, r.Deadline)
 }
 
-// findCover compares the digests of a cancelled takedown, which are nil if unknown, with those that are due.
-func findCover(digests, dueDigests []manifest.Digest) (isAllDown, mayBeAnyDown bool) {
-	downCount := 0
-	for _, digest := range digests {
-		downCount += countIf(slices.Contains(dueDigests, digest))
-	}
-	return downCount > 0 && downCount == len(digests), downCount > 0 || len(digests) == 0 && len(dueDigests) > 0
-}
-
 // isCausedLater reports whether next, which follows previous, began with a change of the catalog after the deadline.
 func (r *deadlineRecord) isCausedLater(previous, next wire.Period) bool {
 	isLater := func(id uint32) bool { _, exists := r.After.Takedowns[id]; return !exists }
@@ -205,7 +198,8 @@ func (d *Dashboard) applyCatalogLocked(next Job) {
 		if record.latest == nil || record.latest.Content != job.Content {
 			record.latestTime = currentTime
 		}
-		record.latest, d.state.Deadlines[job.Pack.Key] = describeTerms(&job, cmp.Or(record.latest, record.getLastTerms())), record
+		record.latest = describeTerms(&job, d.state.Takedowns.Audiences[job.Pack.Name], cmp.Or(record.latest, record.getLastTerms()))
+		d.state.Deadlines[job.Pack.Key] = record
 		if record.After != nil && record.After.Sequence < next.Catalog.Sequence {
 			listingTime = max(listingTime, record.Deadline+1)
 		}
@@ -213,7 +207,5 @@ func (d *Dashboard) applyCatalogLocked(next Job) {
 	now := time.UnixMilli(d.state.Clock.Milli)
 	d.state.Coverage.followCoordinators(next.Catalog.Coordinators, listingTime, now.Unix())
 	d.state.Takedowns.recordTakedowns(next.Catalog, now)
-	hasNewVersion := d.catalog.NewestVersion() != next.Catalog.NewestVersion()
-	maps.DeleteFunc(d.takedownFiles, func(_ uint32, files packhistory.Files) bool { return hasNewVersion || files.PackNames == nil })
 	d.catalog = next.Catalog
 }

@@ -239,16 +239,18 @@ func (s *memberSearch) buildSelector(index blockIndex) func(*memberEntry) bool {
 			return holders.hasMember(entry, &flags, current) && !isConfirmed[reported]
 		}
 	}
-	if s.filters.outcome != nil && s.matcher.text == "" { // They may have been revoked or left the group since.
+	if s.filters.outcome != nil && s.matcher.text == "" { // They may have been revoked since.
 		return func(entry *memberEntry) bool { return entry.outcome != "" }
 	}
-	persons := s.people.persons.blocks[index]
+	// Whoever has left the group since the deadline keeps an outcome and a cause, but counts for no status or version.
+	persons, listsFormerMembers := s.people.persons.blocks[index], s.filters.status == nil && s.filters.client == nil
 	return func(entry *memberEntry) bool {
 		var found person
 		if persons != nil {
 			found = persons.values[entry.member%blockSize]
 		}
-		isMatch := entry.isInAudience && s.matcher.matchesPerson(entry.member, &found) && current.HasMember(entry.member)
+		isListed := entry.isInAudience || listsFormerMembers && entry.outcome != ""
+		isMatch := isListed && s.matcher.matchesPerson(entry.member, &found) && current.HasMember(entry.member)
 		return isMatch && (!entry.isRevoked || s.showsRevoked(entry.member, &found))
 	}
 }

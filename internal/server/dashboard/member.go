@@ -75,7 +75,7 @@ func (a assessment) hasCompleted() bool {
 func (v *view) assessMember(entry *memberEntry) (*memberRecord, assessment) {
 	job := v.job
 	record := entry.record.selectPack(job, &entry.selected)
-	if record != nil && v.hasCancelledTakedown && v.takedowns.lacksRestoredFile(record.getLastPeriod(job.Pack.Key), job.Catalog, v.now) {
+	if record != nil && v.lacksRestoredFile(record) {
 		entry.selected = *record
 		record = &entry.selected
 		record.Report.State, record.Report.WasComplete, record.Report.Progress = wire.StateDownloading, false, min(record.Report.Progress, wire.FullProgress-1)

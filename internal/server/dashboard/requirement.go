@@ -16,22 +16,23 @@ type requirement struct {
 	*packhistory.Requirement
 }
 
-// findRequirementLocked assumes the least that is certain if the change log lacks the version of terms.
-func (d *Dashboard) findRequirementLocked(terms *deadlineTerms) requirement {
-	if found := d.requirements[terms]; found != nil {
-		return requirement{terms, found}
+// findRequirement assumes the least that is certain if the change log lacks the version of terms.
+func (d *Dashboard) findRequirement(terms *deadlineTerms) requirement {
+	if found, isCached := d.requirements.Load(terms); isCached {
+		return requirement{terms, found.(*packhistory.Requirement)}
 	}
-	takenDown := slices.Sorted(slices.Values(terms.listTakenDown()))
+	takenDown := terms.listTakenDown()
 	found, err := d.config.FindRequirement(terms.Version, takenDown)
 	if err != nil {
 		return requirement{terms, &packhistory.Requirement{HasTakedown: len(takenDown) > 0, FileCount: countIf(len(takenDown) == 0)}}
 	}
-	d.requirements[terms] = found
+	d.requirements.Store(terms, found)
 	return requirement{terms, found}
 }
 
+// listTakenDown returns ascending digests.
 func (t *deadlineTerms) listTakenDown() []manifest.Digest {
-	return slices.Concat(slices.Collect(maps.Values(t.Takedowns))...)
+	return slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(t.Takedowns))...)))
 }
 
 // isMetBy reports whether held, a period with Content, is of a version that has every required file.

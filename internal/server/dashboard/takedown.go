@@ -69,16 +69,43 @@ func (r *takedownRecords) mayLackFiles(takedown catalog.Takedown) bool {
 	return takedown.MayLackFiles || r.IsIncomplete[takedown.ID]
 }
 
-// lacksRestoredFile reports whether held omits a file of a takedown that current has cancelled, and that no other has taken down again.
-func (r *takedownRecords) lacksRestoredFile(held wire.Period, current *catalog.Catalog, now int64) bool {
-	return slices.ContainsFunc(held.TakedownIDs, func(id uint32) bool {
-		if !slices.ContainsFunc(current.Takedowns, func(other catalog.Takedown) bool { return other.ID == id && len(other.Digests) == 0 }) {
-			return false
+// cover compares the files of one takedown with those of the takedowns that are due.
+type cover struct{ isAllDown, mayBeAnyDown bool }
+
+// compareTakedowns returns the cover of a takedown by its ID, given the ascending dueDigests. The result takes constant time.
+func (r *takedownRecords) compareTakedowns(dueDigests []manifest.Digest) func(id uint32) cover {
+	covers := map[uint32]cover{}
+	for id, digests := range r.Digests {
+		downCount := 0
+		for _, digest := range digests {
+			_, isDue := slices.BinarySearch(dueDigests, digest)
+			downCount += countIf(isDue)
 		}
-		_, dueDigests := catalog.FindDueTakedowns(current.Takedowns, time.Unix(now, 0))
-		isAllDown, _ := findCover(r.Digests[id], dueDigests)
-		return !isAllDown
-	})
+		covers[id] = cover{isAllDown: downCount == len(digests), mayBeAnyDown: downCount > 0}
+	}
+	return func(id uint32) cover {
+		if known, exists := covers[id]; exists {
+			return known
+		}
+		return cover{mayBeAnyDown: len(dueDigests) > 0}
+	}
+}
+
+// listRestoringIDs returns the takedowns that current has cancelled, and that have a file which no other takes down at the Unix time now.
+func (r *takedownRecords) listRestoringIDs(current *catalog.Catalog, now int64) map[uint32]bool {
+	_, dueDigests := catalog.FindDueTakedowns(current.Takedowns, time.Unix(now, 0))
+	ids, findCover := map[uint32]bool{}, r.compareTakedowns(dueDigests)
+	for _, takedown := range current.Takedowns {
+		if len(takedown.Digests) == 0 && !findCover(takedown.ID).isAllDown {
+			ids[takedown.ID] = true
+		}
+	}
+	return ids
+}
+
+// lacksRestoredFile reports whether the last period of record omits the files of one of v.restoringIDs.
+func (v *view) lacksRestoredFile(record *memberRecord) bool {
+	return len(v.restoringIDs) > 0 && slices.ContainsFunc(record.getLastPeriod(v.job.Pack.Key).TakedownIDs, func(id uint32) bool { return v.restoringIDs[id] })
 }
 
 // findConfirmedTakedowns returns a bit for each takedown of current. After a recovery, the bits
@@ -93,19 +120,6 @@ func (r *memberRecord) findConfirmedTakedowns(current *catalog.Catalog) bitmap.M
 // clone shares only what is replaced and never modified.
 func (r *takedownRecords) clone() takedownRecords {
 	return takedownRecords{Digests: maps.Clone(r.Digests), IsIncomplete: maps.Clone(r.IsIncomplete), Audiences: maps.Clone(r.Audiences), mayLackAudience: r.mayLackAudience}
-}
-
-// listTakenDownFilesLocked returns the result of Config.FindFiles for each takedown of current.
-func (d *Dashboard) listTakenDownFilesLocked(current *catalog.Catalog) (filesByIndex []packhistory.Files) {
-	for _, takedown := range current.Takedowns {
-		files, isCached := d.takedownFiles[takedown.ID]
-		if !isCached {
-			files = d.config.FindFiles(takedown.Digests)
-			d.takedownFiles[takedown.ID] = files
-		}
-		filesByIndex = append(filesByIndex, files)
-	}
-	return filesByIndex
 }
 
 // describeFiles names the first of files, and counts the others.
@@ -138,7 +152,7 @@ func (h *holderSet) hasMember(entry *memberEntry, flags *blockFlags, current *ca
 	return flags[entry.member%blockSize] || h.hasEverybody && (entry.record != nil || current.HasMember(entry.member))
 }
 
-// listHolderSets takes the result of listTakenDownFilesLocked. Takedowns of the same packs get the same pointer.
+// listHolderSets takes view.takenDown. Takedowns of the same packs get the same pointer.
 func (r *takedownRecords) listHolderSets(current *catalog.Catalog, filesByIndex []packhistory.Files) (sets []*holderSet) {
 	known := map[string]*holderSet{}
 	for index, files := range filesByIndex {

@@ -104,6 +104,10 @@ func (t *tally) addBlock(v *view, index blockIndex, holderSets []*holderSet, gro
 		t.versions.addMember(entry.member, record, current.GetRollout())
 		if t.addDevice(record); entry.isInAudience {
 			t.addMember(v, entry)
+		} else if entry.outcome != "" { // It has left the group since the deadline.
+			if _, result := v.assessMember(entry); result.isAtRisk {
+				t.causes.addKey(result.cause)
+			}
 		}
 	})
 }
@@ -115,8 +119,7 @@ func (t *tally) addOutcome(entry *memberEntry) {
 	t.verdictMemberCount++
 	t.onTimeCount += countIf(entry.outcome == OutcomeOnTime)
 	t.unknownCount += countIf(entry.outcome == OutcomeUnknown)
-	isListed := entry.isInAudience && !entry.isRevoked
-	t.absentCount += countIf(entry.record == nil && entry.outcome != OutcomeOnTime && isListed)
+	t.absentCount += countIf(entry.record == nil && entry.outcome != OutcomeOnTime && !entry.isRevoked)
 }
 
 // addDevice counts what depends on no pack.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"pollen/internal/protocol/identity"
-	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
 
@@ -64,8 +63,9 @@ type judge struct {
 	startTime int64
 	// hasUnseenTerms is set if a catalog between Before and After may have required less than either.
 	hasUnseenTerms bool
-	// knownDigests has the digests of takedowns that have since been cancelled.
-	knownDigests map[uint32][]manifest.Digest
+	// hasSameTakedowns compares Before and After, and findCover any takedown with those of After.
+	hasSameTakedowns bool
+	findCover        func(id uint32) cover
 }
 
 // judgeHeldPeriod returns the outcome if the deadline fell in held, which has Content.
@@ -80,13 +80,12 @@ func (j judge) judgeHeldPeriod(held wire.Period) Outcome {
 	for _, id := range held.TakedownIDs {
 		switch {
 		case len(j.Before.Takedowns[id]) > 0 && len(j.After.Takedowns[id]) > 0:
-		case !j.Before.hasSameTakedowns(j.After):
+		case !j.hasSameTakedowns:
 			outcome = OutcomeUnknown
 		default:
-			isAllDown, mayBeAnyDown := findCover(j.knownDigests[id], j.After.listTakenDown())
-			if !mayBeAnyDown && held.Content == j.After.Content {
+			if omitted := j.findCover(id); !omitted.mayBeAnyDown && held.Content == j.After.Content {
 				return OutcomeLate
-			} else if !isAllDown { // The member may have omitted only some of them, or files that a correction has withdrawn.
+			} else if !omitted.isAllDown { // The member may have omitted only some of them, or files that a correction has withdrawn.
 				outcome = OutcomeUnknown
 			}
 		}

@@ -2,7 +2,6 @@ package dashboard
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"pollen/internal/operator/packhistory"
@@ -13,7 +12,7 @@ import (
 // verdictTerms gives the outcome of each person that a pack may have been for, by their newest invitation.
 type verdictTerms struct {
 	judge
-	// before is the audience before the deadline.
+	// before is the audience before the deadline, and those who may have joined it and left again between Before and After.
 	before catalog.MemberSet
 	// linked has the members that have replaced another or were replaced, and linkedOutcomes the persons among them.
 	linked         catalog.MemberSet
@@ -33,24 +32,37 @@ func (d *Dashboard) takeJudgeLocked(job *Job, now int64) (_ judge, isPassed bool
 		return j, true
 	}
 	covered, startTime := &d.state.Coverage, d.state.FirstStartTime
-	j.gaps, j.outages, j.knownDigests = covered.listGaps(), slices.Concat(covered.Outages, covered.Isolations), maps.Clone(d.state.Takedowns.Digests)
+	j.gaps, j.outages = covered.listGaps(), slices.Concat(covered.Outages, covered.Isolations)
 	if startTime > record.Deadline || covered.FirstReceiptTime != 0 && covered.FirstReceiptTime < startTime { // An unknown server has had members.
 		j.gaps.addRange(0, startTime)
-	}
-	everyFile := &packhistory.Requirement{FileCount: 1, Bytes: job.PackBytes}
-	if j.before, j.after = (requirement{j.Before, everyFile}), (requirement{j.After, everyFile}); j.IsConfirmed {
-		j.before, j.after = d.findRequirementLocked(j.Before), d.findRequirementLocked(j.After)
-		j.hasUnseenTerms = j.After.Sequence > j.Before.Sequence+1 && (j.Before.Content != j.After.Content || !j.Before.hasSameTakedowns(j.After))
-	}
-	if j.before.FirstPossibleVersion == 0 && j.after.FirstPossibleVersion == 0 {
-		j.startTime = j.VersionTime
 	}
 	return j, true
 }
 
+// addRequirements completes the result of takeJudgeLocked with what follows from the files of its terms.
+func (d *Dashboard) addRequirements(j judge, job *Job, takedowns *takedownRecords) judge {
+	if !j.isKnown {
+		return j
+	}
+	j.hasSameTakedowns, j.findCover = j.Before.hasSameTakedowns(j.After), takedowns.compareTakedowns(j.After.listTakenDown())
+	everyFile := &packhistory.Requirement{FileCount: 1, Bytes: job.PackBytes}
+	if j.before, j.after = (requirement{j.Before, everyFile}), (requirement{j.After, everyFile}); j.IsConfirmed {
+		j.before, j.after = d.findRequirement(j.Before), d.findRequirement(j.After)
+		j.hasUnseenTerms = j.After.Sequence > j.Before.Sequence+1 && (j.Before.Content != j.After.Content || !j.hasSameTakedowns)
+	}
+	if j.before.FirstPossibleVersion == 0 && j.after.FirstPossibleVersion == 0 {
+		j.startTime = j.VersionTime
+	}
+	return j
+}
+
 // newVerdictTerms takes the successor of each replaced member.
 func newVerdictTerms(j judge, records recordTable, replacements map[identity.MemberID]identity.MemberID) *verdictTerms {
-	t := &verdictTerms{judge: j, before: cmp.Or(j.Before, j.After).Audience, linkedOutcomes: map[identity.MemberID]Outcome{}}
+	before := cmp.Or(j.Before, j.After)
+	t := &verdictTerms{judge: j, before: before.Audience, linkedOutcomes: map[identity.MemberID]Outcome{}}
+	if j.IsConfirmed && j.After.Sequence > before.Sequence+1 {
+		t.before = catalog.UniteMembers(t.before, catalog.SubtractMembers(j.After.FormerAudience, before.FormerAudience))
+	}
 	findPerson := func(member identity.MemberID) identity.MemberID {
 		for stepCount := 0; replacements[member] != 0 && stepCount < len(replacements); stepCount++ {
 			member = replacements[member]

@@ -31,24 +31,26 @@ type view struct {
 	dueTakedowns bitmap.Mask
 	// predecessors has the member that each one has replaced.
 	predecessors map[identity.MemberID]identity.MemberID
-	// hasCancelledTakedown is false if no member can lack a restored file.
-	hasCancelledTakedown bool
+	// restoringIDs is the result of listRestoringIDs.
+	restoringIDs map[uint32]bool
 }
 
-// takeView holds the mutex for a time that does not grow with the number of reports. readMore, unless it is nil, is called under it.
+// takeView holds the mutex for a time that does not grow with the number of reports, and reads no file table under it. readMore, unless it is nil, is called under it.
 func (d *Dashboard) takeView(job *Job, replacements map[identity.MemberID]identity.MemberID, now int64, readMore func()) *view {
 	d.mutex.Lock()
 	v := &view{job: job, now: now, records: d.records.takeSnapshot(), takedowns: d.state.Takedowns.clone(), successors: maps.Clone(d.state.Successors)}
 	deadline, isPassed := d.takeJudgeLocked(job, now)
-	v.takenDown = d.listTakenDownFilesLocked(job.Catalog)
 	if readMore != nil {
 		readMore()
 	}
 	d.mutex.Unlock()
 	if isPassed {
-		v.verdict = newVerdictTerms(deadline, v.records, replacements)
+		v.verdict = newVerdictTerms(d.addRequirements(deadline, job, &v.takedowns), v.records, replacements)
 	}
-	v.holders = v.takedowns.listHolderSets(job.Catalog, v.takenDown)
+	for _, takedown := range job.Catalog.Takedowns {
+		v.takenDown = append(v.takenDown, d.config.FindFiles(takedown.Digests))
+	}
+	v.holders, v.restoringIDs = v.takedowns.listHolderSets(job.Catalog, v.takenDown), v.takedowns.listRestoringIDs(job.Catalog, now)
 	v.predecessors = make(map[identity.MemberID]identity.MemberID, len(replacements))
 	for member, successor := range replacements {
 		v.predecessors[successor] = max(v.predecessors[successor], member)
@@ -58,7 +60,6 @@ func (d *Dashboard) takeView(job *Job, replacements map[identity.MemberID]identi
 		if takedown.IsDue(time.Unix(now, 0)) && takedown.CountFiles() > 0 && (names == nil || slices.Contains(names, job.Pack.Name)) {
 			v.dueTakedowns = v.dueTakedowns.Union(bitmap.NewMask(index))
 		}
-		v.hasCancelledTakedown = v.hasCancelledTakedown || len(takedown.Digests) == 0
 	}
 	return v
 }
