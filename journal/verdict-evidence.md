@@ -12,8 +12,8 @@ It also treated every restart as a loss for all members. The first two faults as
 | Each server stores when it got each catalog | Exact, but also needs every server, and a history that a shop extends 1,000 times a second |
 | An upper bound from the storage, a command or all servers | Chosen. A command contacts the servers before it signs, so a correction after the deadline closes the terms before it arrives |
 
-At first a stopped second server also held the verdict back until a command ran, which a tester's script took for a fault. A refusal now counts as an answer if every poll since the last answer was refused. A change
-that reaches only that server, in the seconds before it stops, and that neither it nor a member passes on, is then missed.
+At first a stopped second server also held the verdict back until a command ran, which a tester's script took for a fault. A refusal then counted as an answer if every poll since the last answer was refused. That missed a change
+that reached only that server in the seconds before it stopped, and [was withdrawn](bugs/last-seconds-of-a-server.md).
 
 The first version compared only the two ends of the uncertain range. Seed 12 of the new history with two dashboards showed the mistake: between them every file had been taken down, and then a correction added one.
 Nobody is late now if catalogs lie between two different terms.

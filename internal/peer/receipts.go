@@ -162,6 +162,12 @@ func (l *receiptLog) recordPacks(current *catalog.Catalog, packs []packProgress,
 	if serverTime.After(takedownTime) { // inspectPacks has applied the takedowns that are due by then.
 		takedownTime = serverTime
 	}
+	for key, history := range l.file.Packs {
+		if !slices.ContainsFunc(packs, func(pack packProgress) bool { return pack.Key() == key }) { // The member has left its group.
+			history.isObserved = false
+			l.file.Packs[key] = history
+		}
+	}
 	for _, pack := range packs {
 		previous := l.file.Packs[pack.Key()]
 		history := previous

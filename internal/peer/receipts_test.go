@@ -258,3 +258,17 @@ func TestCancellationBeginsALackWhileTheStoreOpens(t *testing.T) {
 		t.Errorf("actual periods %+v, expected a lack to follow", actual)
 	}
 }
+
+func TestMemberThatHasLeftAGroupStillReportsItsPeriods(t *testing.T) {
+	log, pack := newReceiptLog(nil), newPackProgress(1, completeStatus)
+	pack.Manifest.Deadline = time.Unix(100, 0)
+	current := &catalog.Catalog{Manifest: &pack.Manifest}
+	log.recordPacks(current, []packProgress{pack}, time.Unix(50, 0))
+	log.recordPacks(current, nil, time.Unix(60, 0))
+	if actual, _ := (&Peer{receipts: log}).buildProgressReport(current, nil); len(actual.Periods) != 1 || actual.Periods[0].Content == 0 {
+		t.Errorf("actual periods %+v, expected the completion", actual.Periods)
+	}
+	if actual := log.findUnobservedDeadline(current); actual.Equal(pack.Manifest.Deadline) {
+		t.Error("the member still waits to observe the deadline of that pack")
+	}
+}

@@ -80,15 +80,9 @@ func (p *Peer) notifyAtDeadline(current *catalog.Catalog) <-chan time.Time {
 func (p *Peer) buildProgressReport(signed *catalog.Catalog, packs []packProgress) (wire.Report, packProgress) {
 	progress := packProgress{Status: download.Status{State: wire.StateStarting}}
 	var details []wire.PackDetail
-	var periods []wire.Period
+	periods := p.listReportedPeriods(signed, packs)
 	for index, pack := range packs {
 		history := p.receipts.getHistory(pack.Key())
-		// Each later pack keeps room for its last period.
-		idLimit, own := wire.MaxTakedownIDCount-wire.CountTakedownIDs(periods)-(len(packs)-1-index)*len(signed.Takedowns), history.listPeriods(p.config.Host.LocalTime())
-		for len(own) > 0 && wire.CountTakedownIDs(own) > idLimit {
-			own = own[1:]
-		}
-		periods = append(periods, own...)
 		if detail := pack.buildDetail(history.getLastPeriod()); detail != (wire.PackDetail{Pack: pack.Key()}) {
 			details = append(details, detail)
 		}
@@ -115,6 +109,30 @@ func (p *Peer) buildProgressReport(signed *catalog.Catalog, packs []packProgress
 		report.OtherPacks = append(report.OtherPacks, other.buildReport())
 	}
 	return report, progress
+}
+
+// listReportedPeriods returns the periods of packs, and of the other packs of signed. The member may have
+// finished one of those unheard, before it left its group.
+func (p *Peer) listReportedPeriods(signed *catalog.Catalog, packs []packProgress) (periods []wire.Period) {
+	var keys []uint32
+	for _, pack := range packs {
+		keys = append(keys, pack.Key())
+	}
+	for _, pack := range signed.ListPacks() {
+		if !slices.Contains(keys, pack.Key()) && len(p.receipts.getHistory(pack.Key()).Periods) > 0 {
+			keys = append(keys, pack.Key())
+		}
+	}
+	for index, key := range keys {
+		// Each later pack keeps room for its last period.
+		idLimit := wire.MaxTakedownIDCount - wire.CountTakedownIDs(periods) - (len(keys)-1-index)*len(signed.Takedowns)
+		own := p.receipts.getHistory(key).listPeriods(p.config.Host.LocalTime())
+		for len(own) > 0 && wire.CountTakedownIDs(own) > idLimit {
+			own = own[1:]
+		}
+		periods = append(periods, own...)
+	}
+	return periods
 }
 
 func (p packProgress) buildDetail(lastPeriod wire.Period) wire.PackDetail {

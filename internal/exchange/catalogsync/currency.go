@@ -27,10 +27,10 @@ type currency struct {
 	confirmations []confirmation
 	// answerTimes has, for each server, the Host.LocalTime at which the last exchange that it answered began.
 	answerTimes map[Server]time.Duration
-	// pollTime is the Host.LocalTime at which waitForPoll last returned, and pollInterval is its argument.
-	pollTime, pollInterval time.Duration
-	pollRequested          wait.Broadcast
-	mayHaveLostCatalog     atomic.Bool
+	// pollTime is the Host.LocalTime at which waitForPoll last returned.
+	pollTime           time.Duration
+	pollRequested      wait.Broadcast
+	mayHaveLostCatalog atomic.Bool
 }
 
 // RecordCurrent states that the log's storage had no catalog above sequence at the Host.LocalTime checkTime.
@@ -74,18 +74,6 @@ func (r *Replica) recordAnswer(server Server, askTime time.Duration) {
 	r.currency.answerTimes[server] = max(r.currency.answerTimes[server], askTime)
 	r.currency.mutex.Unlock()
 	r.confirmByAnswers()
-}
-
-// recordRefusal is recordAnswer for a server whose port is closed. That counts only if the previous poll had an answer or such a
-// refusal too, so that the server has stopped without a newer catalog while this one could reach it.
-func (r *Replica) recordRefusal(server Server, askTime time.Duration) {
-	r.currency.mutex.Lock()
-	answerTime, hasAnswered := r.currency.answerTimes[server]
-	isUnbroken := hasAnswered && askTime-answerTime <= r.currency.pollInterval+minInterval
-	r.currency.mutex.Unlock()
-	if isUnbroken {
-		r.recordAnswer(server, askTime)
-	}
 }
 
 // confirmByAnswers adds a confirmation for the time since which every other server has answered. Without another server that is now.
@@ -140,7 +128,7 @@ func (r *Replica) waitForPoll(ctx context.Context, interval time.Duration) bool 
 	}
 	r.currency.mutex.Lock()
 	defer r.currency.mutex.Unlock()
-	r.currency.pollTime, r.currency.pollInterval = r.Host.LocalTime(), interval
+	r.currency.pollTime = r.Host.LocalTime()
 	return ctx.Err() == nil
 }
 

@@ -44,18 +44,28 @@ func TestSequenceBoundNeedsEveryServerOrTheStorage(t *testing.T) {
 	}
 	r.RecordCurrent(50, 3)
 	expectBound(41, 3)
-	for _, askTime := range []time.Duration{minInterval, time.Hour} { // The second follows polls without any response.
-		r.recordAnswer(first, askTime)
-		r.recordRefusal(second, askTime)
-	}
-	expectBound(minInterval, 2)
-	expectBound(time.Hour, 0)
 
 	r = &Replica{Catalogs: r.Catalogs, LocalServers: []Server{first, second}}
 	r.RecordPossibleLoss()
 	expectBound(0, 0)
 	r.RecordCurrent(0, 2)
 	expectBound(1, 2)
+}
+
+// The second server may have got a catalog since its last answer.
+func TestStoppedServerIsNoEvidence(t *testing.T) {
+	f := newFixture(t, 2)
+	first := f.servers[0]
+	for _, isRunning := range []bool{true, false} {
+		if !isRunning {
+			f.checkError(f.servers[1].endpoint.Close())
+		}
+		askTime := first.Host.LocalTime()
+		first.askServers(t.Context(), first.endpoint, NewDocument(f.catalog), pollTimeout)
+		if _, isKnown := first.FindSequenceBound(askTime); isKnown != isRunning {
+			t.Errorf("actual isKnown %t, expected %t", isKnown, isRunning)
+		}
+	}
 }
 
 func TestSlowAnswerIsNoWrongClock(t *testing.T) {

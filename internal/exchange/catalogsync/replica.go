@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"pollen/internal/platform/host"
@@ -277,8 +276,6 @@ func (r *Replica) askServer(ctx context.Context, endpoint *transport.Endpoint, s
 		r.Logger.Debug("no catalog exchange", "error", err)
 		if hasDocument && r.isKeyRevoked(endpoint.Identity()) {
 			err = errKeyRefused
-		} else if errors.Is(err, syscall.ECONNREFUSED) {
-			r.recordRefusal(server, askTime)
 		}
 	} else {
 		answer = cmp.Or(status.Server, &wire.ServerStatus{})

@@ -157,12 +157,12 @@ func (c *coverage) followCoordinators(addresses []string, listingTime, now int64
 	}
 }
 
-// listGaps adds to Gaps the time in which each coordinator has been listed since its last page. One that was linked
-// until its removal stops before its next page, which counts like a restart.
+// listGaps adds to Gaps the time in which each coordinator has been listed since its last page. One that still runs
+// after its removal sends further pages.
 func (c *coverage) listGaps() timeRanges {
 	gaps := slices.Clone(c.Gaps)
 	for _, source := range c.Sources {
-		if end := cmp.Or(source.RemovalTime, math.MaxInt64); source.Time < end && (source.IsUnheard || end-source.Time > maxRestartSeconds) {
+		if end := cmp.Or(source.RemovalTime, math.MaxInt64); source.Time < end {
 			gaps = append(gaps, timeRange{Start: source.Time, End: end})
 		}
 	}

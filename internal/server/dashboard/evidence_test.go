@@ -62,6 +62,19 @@ func (f *fixture) listCoordinators(addresses ...string) {
 	f.changeCatalog(func(next *catalog.Catalog) { next.Coordinators = addresses })
 }
 
+// removeSecondCoordinator removes it 2 s after its last page, and runs the first alone until 100 s after the deadline.
+func (f *fixture) removeSecondCoordinator(sendsAnotherPage bool) {
+	f.now = f.now.Add(2 * time.Second)
+	f.listCoordinators(firstSource)
+	if f.applyRows(firstSource); sendsAnotherPage {
+		f.applyRows(secondSource)
+	}
+	for f.now.Before(f.job.Deadline.Add(100 * time.Second)) {
+		f.now = f.now.Add(time.Second)
+		f.applyRows(firstSource)
+	}
+}
+
 // Each history is as in TestOutcomeOfOneMember.
 func TestOutcomeNeedsEvidence(t *testing.T) {
 	const thirdSource = "three.example:7400"
@@ -168,16 +181,13 @@ func TestOutcomeNeedsEvidence(t *testing.T) {
 			f.runUntil(5)
 			f.listCoordinators(firstSource, secondSource, thirdSource)
 		}},
-		"never joins, and a linked coordinator is removed": {OutcomeLate, func(t *testing.T, f *fixture) {
-			f.now = f.now.Add(2 * time.Second)
-			f.listCoordinators(firstSource)
-			for f.now.Before(f.job.Deadline.Add(100 * time.Second)) {
-				f.now = f.now.Add(time.Second)
-				f.applyRows(firstSource)
-			}
-			if actual := f.Summarize().UnknownCount; actual != 0 {
-				t.Errorf("actual %d unknown without a further page of the removed coordinator, expected none", actual)
-			}
+		"never joins, and a coordinator stops after its removal": {OutcomeLate, func(t *testing.T, f *fixture) {
+			f.removeSecondCoordinator(true)
+			f.expectOutcomes(t, OutcomeLate)
+		}},
+		"may have finished at a coordinator in the seconds before its removal": {OutcomeLate, func(t *testing.T, f *fixture) {
+			f.removeSecondCoordinator(false)
+			f.expectOutcomes(t, OutcomeUnknown) // until its next page
 		}},
 		"may have finished a version that a wiped server gets late": {OutcomeUnknown, func(t *testing.T, f *fixture) {
 			f.loseDashboard(t)

@@ -55,7 +55,7 @@ func TestTwoDashboardsAgreeWithTheDisksUnderPartitions(t *testing.T) {
 			})
 			h.checkHoldersAreListed()
 		})
-	}, 2051)
+	}, 2051, 3305, 4442)
 }
 
 // No record is lost in a restart or a kill, so whoever never joined is late.

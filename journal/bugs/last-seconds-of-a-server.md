@@ -1,0 +1,9 @@
+# The verdict guessed what a server did in its last seconds
+
+- **Found by** the control of a model's script for unlinked coordinators, on real processes, and by reading.
+- **Symptom.** Four members finished at a coordinator that was cut off, stopped and removed within 10 s of its last page. They were late, and the target was missed. Likewise, a correction or a takedown that reached only a server which then stopped did not count.
+- **Cause.** Two rules of thumb, added to avoid "unknown": a coordinator's last 10 s before its removal were no gap, and a refused connection counted as an answer.
+- **Fix.** Both rules are deleted. A gap lasts from a coordinator's last page until its removal, and only an answer, a command or the log's storage closes the terms.
+- **Rejected.** A last page at a clean stop: the coordinator may start again unheard. A provisional verdict after a refusal: it would be wrong until it was corrected.
+- **Cost.** If a coordinator stops before it is removed, or in the 2 s after that, members without a receipt or an observed lack can be unknown. A server with only its keys has no verdict while another is stopped, until any command runs.
+- **Tests.** "may have finished at a coordinator in the seconds before its removal" in `TestOutcomeNeedsEvidence`, `TestStoppedServerIsNoEvidence`
