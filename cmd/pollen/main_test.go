@@ -13,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"pollen/internal/platform/host/hosttest"
 	"pollen/internal/protocol/identity/identitytest"
 )
 
@@ -34,7 +35,7 @@ func TestMain(m *testing.M) {
 	// A test mostly waits for its processes, and uses a sixth of a core. -parallel overrides this.
 	coreCount := runtime.GOMAXPROCS(0)
 	_ = flag.Set("test.parallel", strconv.Itoa(max(coreCount, min(2*coreCount, 16))))
-	m.Run()
+	hosttest.PrivateMarkers{M: m}.Run()
 }
 
 func requireNoError(t testing.TB, err error) {

@@ -13,6 +13,7 @@ import (
 	"pollen/internal/origin/superseed"
 	"pollen/internal/peer/demand"
 	"pollen/internal/peer/originclient"
+	"pollen/internal/platform/host/hosttest"
 	"pollen/internal/platform/units"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
@@ -21,7 +22,7 @@ import (
 
 const smallPackSize = 4 << 20
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) { goleak.VerifyTestMain(hosttest.PrivateMarkers{M: m}) }
 
 func TestLoneMemberAndLateJoinerCostOneCopyEachWithinBudget(t *testing.T) {
 	f := newFixture(t, smallPackSize, "20MB/s", 1)

@@ -51,15 +51,20 @@ type (
 // chargeHalfOpenRequests charges, until ctx is done, the SYN-ACKs of listener that no connection pays for: those that the
 // kernel repeats for lack of an answer, and the SYN cookies that it sends once its queue of requests is full.
 func chargeHalfOpenRequests(ctx context.Context, listener *net.TCPListener, meter BacklogMeter) {
+	chargeListedRequests(ctx, listener, meter, readSynCounters, listHalfOpenRequests)
+}
+
+// chargeListedRequests is chargeHalfOpenRequests with its two readings of the kernel as parameters.
+func chargeListedRequests(ctx context.Context, listener *net.TCPListener, meter BacklogMeter, readCounters func() synCounters, listRequests func(netip.AddrPort) []diagMessage) {
 	var chargedCounts map[diagSocketID]int
-	address, counters, wasFull := host.ConvertAddress(listener.Addr()), readSynCounters(), false
+	address, counters, wasFull := host.ConvertAddress(listener.Addr()), readCounters(), false
 	for interval := halfOpenInterval; wait.Sleep(ctx, interval); {
 		previous := counters
-		if counters = readSynCounters(); counters.isKnown && counters == previous { // A dump would find nothing to charge.
+		if counters = readCounters(); counters.isKnown && counters == previous { // A dump would find nothing to charge.
 			continue
 		}
 		start := time.Now()
-		requests, counts, segmentCount := listHalfOpenRequests(address), map[diagSocketID]int{}, 0
+		requests, counts, segmentCount := listRequests(address), map[diagSocketID]int{}, 0
 		interval = min(max(dumpTimeDivisor*time.Since(start), halfOpenInterval), maxHalfOpenInterval)
 		for _, request := range requests {
 			if request.RetransmissionCount > 0 { // Otherwise it is likely to become a connection.

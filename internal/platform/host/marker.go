@@ -10,11 +10,17 @@ import (
 	"pollen/internal/platform/disk"
 )
 
+// MarkerDirectoryVariable names the environment variable by which tests replace the machine's directories of markers.
+const MarkerDirectoryVariable = "POLLEN_TEST_MARKER_DIRECTORY"
+
 // listMarkerDirectories returns directories whose files outlive a process, and which cannot be rolled
 // back while the machine runs. Each has a copy of every marker. Other users may write to them.
 func (h Host) listMarkerDirectories() (fileSystem disk.FS, paths []string) {
 	if h.VolatileFileSystem != nil {
 		return h.VolatileFileSystem, []string{"/"}
+	}
+	if directory := os.Getenv(MarkerDirectoryVariable); directory != "" {
+		return disk.OS{}, []string{directory}
 	}
 	return disk.OS{}, listVolatileDirectories()
 }

@@ -97,6 +97,8 @@ func (f Fault) getResource() string {
 	switch f.Kind {
 	case Restart, Crash, PowerLoss, Wipe, Rollback, DiskFull, FileChoice, Move, Sleep, SecondDevice, Delisting, Unplug, ManualCopy, OwnFile:
 		return f.Machine
+	case CrowdRestart, CrowdCrash, LeaseRestore, RaiseRestore, Reweighting:
+		return f.Machine
 	case SlowDisk:
 		return f.Machine + " disk"
 	case Reorganization, Remux, NewPack, Takedown, SharedContents, Edition:
@@ -235,6 +237,8 @@ func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
 		m.extraSyncLatency.Store(int64(drawLogUniform(random, 100*time.Millisecond, 2*time.Second)))
 		s.sleepThroughOutage(m, fault.Duration)
 		m.extraSyncLatency.Store(0)
+	default:
+		s.injectBudgetFault(fault, m, random)
 	}
 }
 

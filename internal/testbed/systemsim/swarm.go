@@ -90,6 +90,9 @@ type swarm struct {
 // whose end detects leaked goroutines. directory must be empty, and receives the traces.
 func Run(plan Plan, directory string, logger *slog.Logger) (Result, error) {
 	s, err := newSwarm(plan, directory, logger)
+	if err == nil && plan.hasFault(Reweighting) {
+		err = s.separateServers()
+	}
 	if err != nil {
 		return Result{}, err
 	}

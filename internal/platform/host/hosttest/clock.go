@@ -1,4 +1,4 @@
-// Package hosttest provides clocks for a host.Host in tests.
+// Package hosttest provides clocks and a directory of markers for a host.Host in tests.
 package hosttest
 
 import (

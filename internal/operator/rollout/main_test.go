@@ -1,0 +1,9 @@
+package rollout
+
+import (
+	"testing"
+
+	"pollen/internal/platform/host/hosttest"
+)
+
+func TestMain(m *testing.M) { hosttest.PrivateMarkers{M: m}.Run() }

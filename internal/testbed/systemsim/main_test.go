@@ -1,0 +1,11 @@
+//go:build !race
+
+package systemsim
+
+import (
+	"testing"
+
+	"pollen/internal/platform/host/hosttest"
+)
+
+func TestMain(m *testing.M) { hosttest.PrivateMarkers{M: m}.Run() }
