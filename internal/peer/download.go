@@ -3,7 +3,6 @@ package peer
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"os"
 	"slices"
 	"time"
@@ -145,21 +144,26 @@ func (m *memberPack) openDownload(ctx context.Context, current *catalog.Catalog,
 		ListPositions:        func() []download.Position { return p.config.Playback.ListPositions(published.Manifest.ContentID()) },
 		OnStatusChange:       p.notifyProgress,
 	})
+	if err == nil {
+		p.hasOpenedStore.Store(true)
+	}
 	return active, err != nil && m.isStorageFaultTransient(err), err
 }
 
-// isStorageFaultTransient reports whether a store that failed to open is to pause. At a first start,
-// most faults instead mean that the output directory was badly chosen.
+// isStorageFaultTransient reports whether a store that failed to open is to pause. Until the directories
+// have worked for some pack, most faults instead mean that the output directory was badly chosen.
 func (m *memberPack) isStorageFaultTransient(err error) bool {
 	if disk.IsMediumError(err) { // It can also hide the progress from EstimateProgress.
 		return true
 	}
 	config := m.peer.config
-	isRenameError := errors.As(err, new(*os.LinkError))
-	if _, state := m.getState(); inventory.EstimateProgress(config.Host.FS(), config.StateDirectory, m.name, state.published.Manifest).HeldBytes == 0 {
-		return isRenameError && disk.IsInaccessible(err)
+	hasProgress := func(state packState) bool {
+		return inventory.EstimateProgress(config.Host.FS(), config.StateDirectory, state.published.Name, state.published.Manifest).HeldBytes > 0
 	}
-	return isRenameError || errors.As(err, new(*fs.PathError)) || errors.As(err, new(*output.InUseError))
+	if _, states := m.peer.getPackStates(); !m.peer.hasOpenedStore.Load() && !config.IsResumed && !slices.ContainsFunc(states, hasProgress) {
+		return errors.As(err, new(*os.LinkError)) && disk.IsInaccessible(err)
+	}
+	return isStorageFault(err) || errors.As(err, new(*output.InUseError))
 }
 
 // runDownload trades until the version is replaced or ctx is done, and then lets

@@ -25,6 +25,17 @@ func TestReadErrorPausesAPackWithoutReadableProgress(t *testing.T) {
 	}
 }
 
+func TestAnyFaultPausesANewPackOnceAStoreHasOpened(t *testing.T) {
+	pack := &memberPack{peer: new(Peer)}
+	pack.peer.config.Host.FileSystem = disktest.New()
+	pack.peer.hasOpenedStore.Store(true)
+	for _, cause := range []syscall.Errno{syscall.EROFS, syscall.ESTALE} {
+		if !pack.isStorageFaultTransient(&fs.PathError{Op: "mkdir", Path: "packs", Err: cause}) {
+			t.Errorf("isStorageFaultTransient(%v): actual false, expected true", cause)
+		}
+	}
+}
+
 // unreadableIdentityDisk fails to open an identity file with EIO, until the status beside it is paused by that error.
 type unreadableIdentityDisk struct {
 	disk.OS

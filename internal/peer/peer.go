@@ -140,6 +140,7 @@ type Peer struct {
 	settlementDue    wait.Signal // for settleOpenSwaps
 	loadChanged      wait.Signal // for TuneRuntime
 	isPausedByMember atomic.Bool
+	hasOpenedStore   atomic.Bool // of any pack, which shows that the directories are usable
 	onlineHours      atomic.Pointer[completion.Hours]
 	history          atomic.Pointer[presence.History] // nil before Run
 	declinesDonation atomic.Bool
