@@ -19,9 +19,10 @@ const (
 	maxFinalizedGroupSize = 2048
 )
 
-// mapFiles returns the result of get for each of files. Its calls are concurrent if there are many.
+// mapFiles returns the result of get for each of files. Its calls are concurrent if there are many, even
+// on one core, because each can wait for a network share.
 func mapFiles[T any](p *pack, files []int, get func(fileIndex int) T) []T {
-	results, workerCount := make([]T, len(files)), min(p.countHashWorkers(), 1+len(files)/minWorkerFileCount)
+	results, workerCount := make([]T, len(files)), min(p.workerCount, 1+len(files)/minWorkerFileCount)
 	_ = parallel.Run(disk.LimitOpenFiles(workerCount), len(files), func(_, position int) error {
 		results[position] = get(files[position])
 		return nil

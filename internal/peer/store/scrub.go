@@ -9,6 +9,8 @@ import (
 const (
 	scrubInterval  = 20 * time.Second
 	scrubBatchSize = 8 << 20
+	// scrubBatchTimeout ends a batch early, because Run applies no removal or takedown meanwhile.
+	scrubBatchTimeout = 5 * time.Second
 )
 
 // scrubBatch hashes the next pieces of a finished download, to find the damage that
@@ -18,13 +20,16 @@ func (s *Store) scrubBatch() error {
 		return nil
 	}
 	header := s.config.Header
-	buffer := make([]byte, header.PieceSize)
+	buffer, start := make([]byte, header.PieceSize), time.Now()
 	for range min(header.PieceCount(), max(1, scrubBatchSize/header.PieceSize)) {
 		// ReadPiece queues a damaged piece for the next step of Run.
 		if _, _, err := s.ReadPiece(s.scrubIndex, buffer); err != nil && !errors.Is(err, ErrNotHeld) {
 			return err
 		}
 		s.scrubIndex = (s.scrubIndex + 1) % header.PieceCount()
+		if time.Since(start) > scrubBatchTimeout {
+			break
+		}
 	}
 	s.ioMutex.Lock()
 	defer s.ioMutex.Unlock()

@@ -84,10 +84,13 @@ func (s *Store) measureRequiredSpace() (int64, error) {
 // allocationReader is disk.FS.AllocatedSize for a file of the pack.
 type allocationReader func(fileIndex int) (int64, error)
 
-// newAllocationReader returns one that needs no system call for a file that has yet to be created.
+// newAllocationReader returns one that needs no system call for a file that is finished, or has yet to be created.
 func (p *pack) newAllocationReader() allocationReader {
 	names, listErr := p.ListDirectory(p.PartialDirectory)
 	return func(fileIndex int) (int64, error) {
+		if p.finished.Has(fileIndex) {
+			return p.Table.Files[fileIndex].Size, nil
+		}
 		if _, isListed := slices.BinarySearch(names, strconv.Itoa(fileIndex)); listErr == nil && !isListed && !p.files[fileIndex].isFinalized() {
 			return 0, fs.ErrNotExist
 		}
