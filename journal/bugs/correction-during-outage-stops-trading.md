@@ -13,6 +13,6 @@
   A patch needs the former table, and so does the reuse of stored pieces, so such a member starts the new version empty. With 20 real members that all had the table, trading went on to 91% with both servers down, also across restarts.
 - **A member without the former table** first stayed empty until an origin returned. A threefold stall timeout before a session's first piece, while a rate is unknown, left 2 of 60 slow runs, but keeps a free rider three
   times as long, and was dropped. The guess was that a server must send the former table, which would show every member the names in a withdrawn version. But the new table has the hash of each piece. So the member
-  asks for that one whole, and looks up the pieces of its spool. `TestMemberWithoutTheFormerTableKeepsItsPiecesDuringAnOutage`, formerly an expected failure, checks that.
-  With its three or so pieces the member then went on trading during the outage in 19 of 24 runs, typically to 650 of 770 pieces. In the one other run that was examined, the origin had sent them again and a partner refused it after a stall. So the test asserts no swap.
+  asks for that one whole, and looks up the pieces of its spool. `TestMemberWithoutTheFormerTableTradesDuringAnOutage`, formerly an expected failure, checks that.
+  With its three or so pieces the member then went on trading during the outage in 19 of 24 runs, typically to 650 of 770 pieces. In the one other run that was examined, the origin had sent them again and a partner refused it after a stall. The test then asserted no swap, which hid [another bug](newcomer-runs-out-of-pieces-to-give.md).
   The limit on the patch stays, so in an audience of over 8,192 such a member still waits, like one that arrives during the outage.

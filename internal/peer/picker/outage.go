@@ -20,6 +20,13 @@ func IsLeaving(partnerCount, heldCount, pieceCount int) bool {
 // ignores the file order for the pieces that only leaving partners hold.
 func (p *Picker) SetOriginLost(isLost bool) { p.isOriginLost = isLost }
 
+// isShortOfPayment reports whether the origin is lost and this peer has few pieces left that partner lacks. It must then take
+// rare ones instead of the next in its order: once its partners hold all that it has, nothing gives it another.
+func (p *Picker) isShortOfPayment(partner *Holdings) bool {
+	const minPaymentCount = 16
+	return p.isOriginLost && partner.neededCount > 0 && partner.neededCount < min(partner.pickableCount/2, minPaymentCount)
+}
+
 func (p *Picker) isLeaving(partner *Holdings) bool {
 	return IsLeaving(partner.Count(), p.heldOrSkipped.Count(), p.held.Len())
 }

@@ -60,3 +60,20 @@ func TestRetainedPiecesSingleOutThePieceThatWouldLeave(t *testing.T) {
 		t.Errorf("endangered pieces: %d of the fast member and %d of the slow one, expected 1 and 0", fastCount, slowCount)
 	}
 }
+
+func TestWithoutAnOriginAMemberWithLittleToGiveTakesTheRarestPiece(t *testing.T) {
+	const pieceCount, ownPiece, rarePiece = 1000, 999, 900
+	for _, isOriginLost := range []bool{false, true} {
+		held, common := bitmap.New(pieceCount), bitmap.New(pieceCount)
+		held.Set(ownPiece)
+		common.SetRange(0, 100)
+		picker := New(held, 0, rand.New(rand.NewPCG(1, 2)))
+		picker.SetOrder(&FileOrder{groups: []fileGroup{{first: 0, end: 100}, {first: 100, end: pieceCount}}})
+		picker.SetOriginLost(isOriginLost)
+		picker.AddPartner(common.Clone())
+		common.Set(rarePiece)
+		if actual, _ := picker.Pick(picker.AddPartner(common)); (actual == rarePiece) != isOriginLost {
+			t.Errorf("isOriginLost %t: actual pick %d, expected piece %d only without an origin", isOriginLost, actual, rarePiece)
+		}
+	}
+}

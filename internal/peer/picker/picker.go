@@ -318,7 +318,7 @@ func (p *Picker) fillEmptySample(partner *Holdings, excluded *bitmap.Bitmap) {
 	if p.sample.CandidateCount() > 0 || partner.pickableCount == 0 {
 		return
 	}
-	if p.order.CountOrderedPicks(1, partner.pickableCount, partner.neededCount, p.random) > 0 {
+	if !p.isShortOfPayment(partner) && p.order.CountOrderedPicks(1, partner.pickableCount, partner.neededCount, p.random) > 0 {
 		p.sample.AddEarliestFiles(1, p.order, p.buildChoice(partner.pieces, excluded))
 	}
 	if p.sample.CandidateCount() == 0 {

@@ -2,18 +2,21 @@ package systemsim
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/trace"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/simnet"
 )
 
 // Member 5 arrives after the table has gone to another. It has pieces of the first copy when it goes offline, but has made no swap.
-// Whether it can then trade depends on who still lacks those pieces.
-func TestMemberWithoutTheFormerTableKeepsItsPiecesDuringAnOutage(t *testing.T) {
+// The origin may have sent them to another member too. Once everybody has them, no program could swap for it.
+func TestMemberWithoutTheFormerTableTradesDuringAnOutage(t *testing.T) {
 	if testing.Short() {
 		t.Skip("trades 12 MB")
 	}
@@ -29,19 +32,58 @@ func TestMemberWithoutTheFormerTableKeepsItsPiecesDuringAnOutage(t *testing.T) {
 			{Kind: Correction, Start: 21 * time.Second, Seed: 1},
 		},
 	}
-	const outageEnd, tablePieceCount = 5 * time.Minute, 2
+	// In about one run of 100, its first piece is still on its way when it goes offline.
+	var failures []error
+	for range 3 {
+		if err := checkTradingOfLateMember(t, runWithTraces(t, plan)); err != nil {
+			failures = append(failures, err)
+		}
+	}
+	if len(failures) > 1 {
+		t.Errorf("%d of 3 runs failed, expected at most 1: %v", len(failures), failures)
+	}
+}
+
+// checkTradingOfLateMember returns an error unless member 5 kept its pieces, and swapped during the outage if anybody lacked one of them.
+func checkTradingOfLateMember(t *testing.T, directory string) error {
+	const outageEnd, minSwapCount, maxSwapDelay = 5 * time.Minute, 16, 10 * time.Second
+	heldTimes, swapCount := readCorrectionProgress(t, directory, 5, outageEnd)
+	if len(heldTimes) == 0 {
+		return errors.New("member 5 had no data piece of the correction before the origin returned, expected those that it got at the start")
+	}
+	for other := identity.MemberID(1); other < 5 && swapCount < minSwapCount; other++ {
+		otherTimes, _ := readCorrectionProgress(t, directory, other, outageEnd)
+		for piece, heldTime := range heldTimes {
+			if otherTime, isHeld := otherTimes[piece]; !isHeld || otherTime-heldTime > int64(maxSwapDelay) {
+				return fmt.Errorf("member 5 swapped %d pieces before the origin returned, expected %d: member %d lacked its piece %d for over %v", swapCount, minSwapCount, other, piece, maxSwapDelay)
+			}
+		}
+	}
+	return nil
+}
+
+// readCorrectionProgress returns the Unix nanoseconds at which member first held each data piece of the second
+// version, and the number of pieces that it received in swaps. Both end at the given time after its start.
+func readCorrectionProgress(t *testing.T, directory string, member identity.MemberID, end time.Duration) (heldTimes map[uint64]int64, swapCount int) {
+	const tablePieceCount = 2
 	var start int64
 	var formerContent uint64
-	keptCount := 0
-	err := trace.ReadDirectory(audit.MemberDirectory(runWithTraces(t, plan), 5), func(event trace.Event) {
-		start = cmp.Or(start, event.Time)
-		if event.Kind == trace.StoreOpened {
+	heldTimes = map[uint64]int64{}
+	err := trace.ReadDirectory(audit.MemberDirectory(directory, member), func(event trace.Event) {
+		switch start = cmp.Or(start, event.Time); {
+		case time.Duration(event.Time-start) >= end:
+		case event.Kind == trace.StoreOpened:
 			formerContent = cmp.Or(formerContent, event.Content)
-		} else if event.Kind == trace.PieceRestored && event.Content != formerContent && event.Piece >= tablePieceCount && time.Duration(event.Time-start) < outageEnd {
-			keptCount += int(event.Length)
+		case event.Kind == trace.PieceReceived:
+			swapCount++
+		case (event.Kind == trace.PieceRestored || event.Kind == trace.PieceHeld) && event.Content != formerContent:
+			for piece := max(event.Piece, tablePieceCount); piece < event.Piece+max(uint64(event.Length), 1); piece++ {
+				heldTimes[piece] = cmp.Or(heldTimes[piece], event.Time)
+			}
 		}
 	})
-	if err != nil || keptCount == 0 {
-		t.Errorf("member 5 had %d data pieces of the correction before the origin returned (error %v), expected those that it got at the start", keptCount, err)
+	if err != nil {
+		t.Fatal(err)
 	}
+	return heldTimes, swapCount
 }
