@@ -73,6 +73,20 @@ Simulated, six seeds: half of `origin-lost` is cut off from the rest and from th
 
 A half of 20 members lacks about 20 pieces at the cut, which no choice can bring back. The handover keeps one copy of each piece among the slow members,
 not one in every half of them. Here parity is better: with 3% the half completed in four of six runs at 18 s. A partition that heals always completes.
+
+A later attempt, with 12 seeds of 40 members that are cut at 18 s, changed each of the two things that decide who holds a piece at the cut:
+
+| Change | Runs in which that half completes, but for its last member | Origin copies without a partition |
+|---|---|---|
+| None | 3 | 1.06-1.07 |
+| A quarter of the picks ignore the order of files, instead of 5% | 4 | |
+| Half of them; all | 2; 2 | |
+| The handover makes three holders among the slow members, instead of one | 5 | 1.08-1.20 |
+| Six holders | 5 | 1.51-1.71 |
+
+The guess that the order of files is the cause was wrong: plain rarest-first does no better. More holders cost every healthy swarm, and still fail in most runs. Neither was kept.
+Without a code no rule is certain: a half can be sure of a piece only if over half of the members hold it, and at the cut the slow ones hold about a quarter of the pack.
+
 `TestKnownIssueHalfOfASmallSwarmLacksPiecesAfterAPermanentPartition` has a seed that shows it.
 
 ## Failures
