@@ -25,8 +25,6 @@ const (
 	// consecutive segments that were encoded after that fault.
 	resumeTimeout      = 5 * time.Minute
 	steadySegmentCount = 4
-	// minUsablePairCount partners let a viewer pay each with the pieces of another.
-	minUsablePairCount = 2
 	// endTimeout is the time after the feed's exit in which every player must see the end.
 	endTimeout = time.Minute
 	// feedRestartDelay is how soon the operator restarts a broadcaster that has exited.
@@ -148,29 +146,6 @@ func (s *swarm) awaitSteadyPlayback() time.Duration {
 		return p.isSteady(firstIndex) || isIsolated
 	})
 	return time.Since(start)
-}
-
-// lacksPartners also holds if more viewers depend on the partners of m alone than there are such
-// partners. A viewer swaps only for pieces that it lacks, so it supplies one stream in all.
-func (s *swarm) lacksPartners(m *member) bool {
-	ledgers := s.copyLedgers()
-	partners, dependentCount := s.listUsablePartners(m, ledgers), 0
-	isOutside := func(other *member) bool { return !slices.Contains(partners, other) }
-	for _, other := range s.members {
-		if usable := s.listUsablePartners(other, ledgers); len(usable) > 0 && !other.isRevoked() && !slices.ContainsFunc(usable, isOutside) {
-			dependentCount++
-		}
-	}
-	return len(partners) < max(minUsablePairCount, dependentCount)
-}
-
-// listUsablePartners does not rely on a logged refusal alone. That may concern an outdated Handshake,
-// a second device, the larger pieces of a pack, or a ledger that has been replaced since.
-func (s *swarm) listUsablePartners(m *member, ledgers ledgerCopies) []*member {
-	return slices.DeleteFunc(slices.Clone(s.members), func(other *member) bool {
-		_, isRefused := s.evidence.refusedPairs.Load(pair{m.name, other.invitation.Member})
-		return other == m || isRefused && ledgers.forbidsLiveSwaps(m, other) || other.isRevoked()
-	})
 }
 
 func (s *swarm) awaitPlayers(description string, timeout time.Duration, condition func(*player) bool) {
