@@ -198,8 +198,10 @@ func (f *feed) broadcastStream(ctx context.Context) error {
 	for {
 		b, before := newBroadcaster(f), f.history
 		err := b.run(ctx, mayReplaceEarlierRun)
-		if !isClosed(b.sampled) && b.otherPosition.NextSegment > before.position.NextSegment && b.otherPosition.writtenAt > b.startedAt {
-			f.discardRun(b.stream, b.otherPosition)
+		if b.otherPosition.NextSegment > before.position.NextSegment && b.otherPosition.writtenAt > b.startedAt {
+			if f.history = f.history.yieldTo(f.successor); !isClosed(b.sampled) {
+				f.discardRun(b.stream, b.otherPosition)
+			}
 		}
 		switch {
 		case errors.Is(err, errOutdated):

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"pollen/internal/live"
@@ -113,6 +114,21 @@ func (h feedHistory) mergeObservation(observed observation) feedHistory {
 	h.ranges = live.MergeRanges(h.ranges, checkpoint.Ranges...)
 	h.position = h.position.merge(observed.getPosition())
 	return h.mergeRun(checkpoint.Stream)
+}
+
+// yieldTo returns h without the numbers of this feed's runs that successor does not know, if a later run has published
+// another encoder's segments. Those stand for the same time, and viewers would count it twice. Within one encoder run they count identities.
+func (h feedHistory) yieldTo(successor live.Announcement) feedHistory {
+	if len(successor.Ranges) == 0 {
+		return h
+	}
+	if last := successor.Ranges[len(successor.Ranges)-1]; last.Epoch() > h.ownEpoch {
+		isReplaced := func(own wire.SegmentRange) bool {
+			return own.Epoch() <= h.ownEpoch && own.EncoderRun != last.EncoderRun
+		}
+		h.ranges = live.MergeRanges(slices.DeleteFunc(slices.Clone(h.ranges), isReplaced), successor.Ranges...)
+	}
+	return h
 }
 
 func (h feedHistory) mergeRun(run live.Stream) feedHistory {

@@ -143,6 +143,7 @@ func (f *feed) waitForTakeover(ctx context.Context, cancelled <-chan struct{}) b
 		case observed := <-observations:
 			silence.Reset(f.config.Deadline)
 			f.mergeObservation(observed)
+			f.history = f.history.yieldTo(observed.checkpoint)
 			f.recognizeEncoder(f.history.position, f.history.streamID)
 			now := f.config.Host.LocalTime()
 			if !monitor.hasSeenProgress {

@@ -114,6 +114,7 @@ func (f *feed) surveyOrigins(ctx context.Context, knownVersion uint64) bool {
 			}
 			survey.addObservation(f.config.Host.LocalTime(), observed, f.history.ownEpoch)
 			f.mergeObservation(observed)
+			f.history = f.history.yieldTo(observed.checkpoint)
 		}
 	}
 }
