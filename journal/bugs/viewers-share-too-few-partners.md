@@ -1,4 +1,4 @@
-# Viewers that have lost their ledgers share too few partners (open)
+# Viewers that have lost their ledgers share too few partners (a limit)
 
 - **Found by** the simulated live history 7100044, which failed in 5 of 15 runs. Most of its 14 members are rolled back within 15 s.
 - **Symptom.** One or two viewers keep two partners, get a quarter to two thirds of the pieces, and never play steadily. They count their misses.
@@ -12,8 +12,9 @@
 
   Each partner made all of its 594 swaps, about 95% or more of them with those viewers, and divided them about evenly. A viewer with two pairs got 160 to 225.
   The origin grants none of the rest of a chunk of which a viewer lacks over half, because a free rider would ask for the same.
-- **Why it varies.** The interleaving decides which pairs end. The history excuses only a viewer with under two pairs, or whose partners are the only ones of too many.
-  Of five runs on two threads, three failed and two ended with that excuse. The rule was not widened.
+- **Why it varies.** The interleaving decides which pairs end. The history used to recognize the limit only for a viewer with under two pairs, or whose partners are the only ones of too many.
+  Of five runs on two threads, three failed and two ended with that excuse. It now also applies the same argument in its exact form, Hall's condition: a viewer that lost its ledger is excused
+  if it is one of a minimal set that outnumbers all of its partners. `TestOnlyViewersThatOutnumberTheirPartnersAreDeficient` checks that.
 - **Why it stays.** No choice of partners closes the deficit. That takes pieces given without a return, which the pair bound forbids, or a stream from the origin for anybody who claims to have no partners.
 - **Attempts,** on ten viewers of which eight have lost their ledgers. Granting the rest of any chunk in audiences of up to 16, instead of 4, changed nothing in three runs: all viewers beyond their allowance
   share two copies of a chunk. Without that limit too, all played after 26 s and missed nothing. But the origin then sends the whole stream to whoever asks, so neither change was kept.
