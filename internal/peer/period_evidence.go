@@ -2,6 +2,7 @@ package peer
 
 import (
 	"errors"
+	"hash/crc32"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -21,6 +22,34 @@ func (p packProgress) hasFileTable() bool { return p.FileIndexes.Pending.Len() >
 // isFileMissing reports whether the member is known to lack a file. One that has them all may still fetch a piece that a correction has moved.
 func (p packProgress) isFileMissing(skipsFile bool) bool {
 	return (skipsFile || p.FileIndexes.Pending.Count() > 0) && !p.IsImporting
+}
+
+// followMissingFiles updates MissingPaths with observed, the result of classifyProgress for pack, and returns wire.Period.FollowsLoss.
+// A lack that is checked after the deadline shows one at the deadline only if the same file was missing then.
+func (h *packHistory) followMissingFiles(pack packProgress, observed wire.Period) (followsLoss bool) {
+	files := pack.FileIndexes
+	if observed.Content != 0 {
+		h.MissingPaths = nil
+	}
+	if observed.Content != 0 || len(files.Files) == 0 || pack.IsImporting {
+		return false
+	}
+	var paths []uint32
+	for _, index := range slices.AppendSeq(slices.Clone(files.Omitted), files.Pending.All()) {
+		if !containsIndex(h.RemovedIndexes, index) && !containsIndex(files.TakenDown, index) {
+			paths = append(paths, crc32.ChecksumIEEE([]byte(files.Files[index].Path)))
+		}
+	}
+	if len(paths) == 0 {
+		return false
+	}
+	slices.Sort(paths)
+	kept := slices.DeleteFunc(slices.Clone(paths), func(path uint32) bool { _, isKept := slices.BinarySearch(h.MissingPaths, path); return !isKept })
+	if followsLoss = len(kept) == 0 && len(h.MissingPaths) > 0; len(kept) == 0 {
+		kept = paths
+	}
+	h.MissingPaths = kept
+	return followsLoss
 }
 
 // inspectPacks returns a copy of packs with what decides whether a missing piece shows that the member lacks a file.

@@ -127,3 +127,20 @@ func TestLackIsCheckedOnlyWhileAFileIsMissing(t *testing.T) {
 		}
 	}
 }
+
+func TestLackEndsWhenNoFileHasBeenMissingThroughout(t *testing.T) {
+	log, files := newReceiptLog(nil), []manifest.File{{Path: "film"}, {Path: "short"}, {Path: "trailer"}}
+	for index, step := range []struct {
+		pending, takenDown []int
+		periodCount        int
+	}{{[]int{0, 1}, nil, 1}, {[]int{0}, nil, 1}, {[]int{0, 1}, nil, 1}, {[]int{1}, []int{0}, 2}, {[]int{1, 2}, []int{0}, 2}} {
+		status := download.Status{State: wire.StateDownloading, FileIndexes: store.FileIndexes{Pending: *bitmap.New(len(files)), TakenDown: step.takenDown, Files: files}}
+		for _, pending := range step.pending {
+			status.FileIndexes.Pending.Set(pending)
+		}
+		log = restartReceiptLog(log, 1)
+		if actual := reportStatus(log, status).Periods; len(actual) != step.periodCount || actual[len(actual)-1].FollowsLoss != (len(actual) > 1) {
+			t.Fatalf("step %d: actual periods %+v, expected %d", index, actual, step.periodCount)
+		}
+	}
+}

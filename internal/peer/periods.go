@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ type packHistory struct {
 	TakenDownIndexes []int `cbor:"4,keyasint,omitempty"`
 	// LackedAtExit means that the last process still lacked the pack after it had closed the store. The next one clears it.
 	LackedAtExit bool `cbor:"5,keyasint,omitempty"`
+	// MissingPaths has the ascending CRC-32 of the path of each file that the member has lacked ever since it last had the pack or lost a file.
+	MissingPaths []uint32 `cbor:"6,keyasint,omitempty"`
 
 	// isObserved means that this process has observed the last period, or continues it because of LackedAtExit.
 	isObserved bool
@@ -146,7 +149,7 @@ func (h packHistory) isRefetching(pack packProgress) bool {
 func (h *packHistory) extendPeriods(observed wire.Period, serverTime, deadline int64, drawID func() uint32) {
 	last, periods := h.getLastPeriod(), slices.Clone(h.Periods)
 	isSameVersion := last.Content == observed.Content && (last.Content != 0 || last.Version == observed.Version)
-	if len(periods) == 0 || !isSameVersion || !slices.Equal(last.TakedownIDs, observed.TakedownIDs) {
+	if len(periods) == 0 || !isSameVersion || observed.FollowsLoss || !slices.Equal(last.TakedownIDs, observed.TakedownIDs) {
 		for len(periods) > 1 && !periods[1].LacksReceipt() && periods[1].Receipt.Time < deadline { // It ended before the deadline.
 			periods = periods[1:]
 		}
@@ -162,8 +165,12 @@ func (h *packHistory) extendPeriods(observed wire.Period, serverTime, deadline i
 }
 
 // isSameRecord ignores LastTime and NoTableTime, whose loss in a crash only makes a period look shorter.
+// It also ignores that one of many missing files is finished, which would cost a sync for each.
 func (h packHistory) isSameRecord(other packHistory) bool {
+	const fewFileCount = 32
 	last, otherLast := h.getLastPeriod(), other.getLastPeriod()
-	return last.ID == otherLast.ID && last.CheckedSequence == otherLast.CheckedSequence && h.Content == other.Content &&
+	count, otherCount := uint(len(h.MissingPaths)), uint(len(other.MissingPaths))
+	hasSameFiles := count == otherCount || count >= fewFileCount && bits.Len(count) == bits.Len(otherCount)
+	return hasSameFiles && last.ID == otherLast.ID && last.CheckedSequence == otherLast.CheckedSequence && h.Content == other.Content &&
 		slices.Equal(h.RemovedIndexes, other.RemovedIndexes) && slices.Equal(h.TakenDownIndexes, other.TakenDownIndexes)
 }

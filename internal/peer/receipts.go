@@ -173,6 +173,7 @@ func (l *receiptLog) recordPacks(current *catalog.Catalog, packs []packProgress,
 		history := previous
 		if observed, isConclusive := history.classifyProgress(pack, current.Takedowns, takedownTime); isConclusive {
 			observed.CatalogSequence, observed.FormerMember = current.Sequence, l.file.FormerMember
+			observed.FollowsLoss = history.followMissingFiles(pack, observed)
 			if observed.Content == 0 && pack.lacksPieces() && !pack.hasFileTable() && pack.StorageError == nil {
 				observed.NoTableTime = serverTime.Unix()
 			}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 	"pollen/internal/peer/store/inventory"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
 
@@ -59,7 +62,7 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 		p.markFirstFiles()
 		status := p.buildStatus(current, packs)
 		p.endpoint.Uplink().SetRequiredRate(computeUrgentRate(status))
-		if p.config.ExitOnComplete && p.isReadyToExit(status) {
+		if p.config.ExitOnComplete && p.isReadyToExit(status) && !p.hasFileToRestore(packs) {
 			stop(errComplete)
 		}
 		state := status.State + " " + status.Update.State
@@ -93,6 +96,14 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 func (p *Peer) isReadyToExit(cached Status) bool {
 	isFinished := cached.IsPartial() && p.discovery.IsConfirmed(p.getCatalog()) || cached.IsComplete() && p.Status().IsComplete()
 	return isFinished && !p.hasReplacedFiles() && p.hasAppliedDueTakedowns(p.discovery.Catalog())
+}
+
+// hasFileToRestore reports whether one of packs still omits a file whose takedown the newest catalog has cancelled.
+func (p *Peer) hasFileToRestore(packs []packProgress) bool {
+	_, digests := catalog.FindDueTakedowns(p.discovery.Catalog().Takedowns, p.config.Host.WallTime())
+	return slices.ContainsFunc(packs, func(pack packProgress) bool {
+		return slices.ContainsFunc(pack.TakenDownFiles, func(file manifest.File) bool { return !file.IsListedIn(digests) })
+	})
 }
 
 // lockStatusFile replaces the status of the previous process, and only then marks the

@@ -23,7 +23,7 @@ const (
 	maxReportPeriodCount = MaxPeriodCount * (1 + maxOtherPackCount)
 	maxReceiptProofBytes = 200
 	maxReceiptBytes      = 32 + maxReceiptProofBytes
-	maxPeriodBytes       = 108 + maxReceiptBytes
+	maxPeriodBytes       = 110 + maxReceiptBytes
 	receiptDomain        = "receipt/1"
 )
 
@@ -61,6 +61,8 @@ type Period struct {
 	Age time.Duration `cbor:"12,keyasint,omitempty"`
 	// FormerMember, unless it is 0, is the invitation that last ran in the member's state directory before its own.
 	FormerMember identity.MemberID `cbor:"13,keyasint,omitempty"`
+	// FollowsLoss is set only without Content. The member lacks none of the files that it lacked throughout the period before.
+	FollowsLoss bool `cbor:"14,keyasint,omitempty"`
 }
 
 // Receipt states when a coordinator first read a Period, less its Age.

@@ -63,7 +63,7 @@ func TestEveryDecodedMessageCanBeRelayed(t *testing.T) {
 func TestBatchOfTheLargestValidReportsCanBeSent(t *testing.T) {
 	const most32, most63, most64 = math.MaxUint32, math.MaxInt64, math.MaxUint64
 	fullMask := bitmap.NewMask(bitmap.MaxMaskLength - 1)
-	period := Period{most32, most32, most64, most64, slices.Repeat([]uint32{most32}, MaxTakedownIDCount/maxReportPeriodCount), Receipt{most63, most64, make([]byte, maxReceiptProofBytes)}, most63, most64, most64, most63, true, MaxPeriodAge, most32}
+	period := Period{most32, most32, most64, most64, slices.Repeat([]uint32{most32}, MaxTakedownIDCount/maxReportPeriodCount), Receipt{most63, most64, make([]byte, maxReceiptProofBytes)}, most63, most64, most64, most63, true, MaxPeriodAge, most32, true}
 	report := Report{
 		most64, FullProgress, math.MaxUint8, math.MaxUint8, most63, true, most64, most32, most32, true, most63, most63, true,
 		strings.Repeat("x", maxOnlineHoursBytes), math.MinInt16, strings.Repeat("x", MaxClientVersionBytes), most32,

@@ -225,6 +225,13 @@ func TestOutcomeNeedsEvidence(t *testing.T) {
 			f.runUntil(5)
 			f.reportCheckedLack(1, staysOnline)
 		}},
+		"returns after a takedown, and lacks only a file that it has lost since": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
+			f.reportPack(1, false, exits)
+			f.takeDownShare(0.4)
+			f.runUntil(5)
+			f.periods[1] = append(f.periods[1], wire.Period{ID: 99, Version: 1, FollowsLoss: true})
+			f.reportCheckedLack(1, staysOnline)
+		}},
 		"never joins, and only an empty file is left": {OutcomeLate, func(_ *testing.T, f *fixture) { f.takeDownShare(1); f.requirement.FileCount = 1 }},
 		"is replaced before a takedown, and then still lacks a file in that directory": {OutcomeLate, func(_ *testing.T, f *fixture) {
 			f.reportPack(1, false, exits)

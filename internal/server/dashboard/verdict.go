@@ -103,8 +103,8 @@ func (j judge) judgePeriod(record *memberRecord, period keptPeriod, successors p
 	}
 	isLacked := func(r requirement) bool {
 		lack := period
-		for _, next := range successors { // A member that has lacked the pack ever since did not have it at the deadline.
-			if r.isLackedIn(lack.Period) || !lack.IsContinued || next.Content != 0 || next.Version > r.Version {
+		for _, next := range successors { // A member that has lacked one file ever since did not have it at the deadline.
+			if r.isLackedIn(lack.Period) || !lack.IsContinued || next.Content != 0 || next.FollowsLoss || next.Version > r.Version {
 				return r.isLackedIn(lack.Period)
 			}
 			lack = next

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"pollen/internal/operator/takedown"
 	"pollen/internal/peer"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
@@ -122,4 +123,24 @@ func TestCompletionWhoseReportIsRetransmittedAfterTheDeadlineIsOnTime(t *testing
 			})
 		})
 	}
+}
+
+func TestMemberDoesNotExitWithoutAFileWhoseTakedownIsCancelled(t *testing.T) {
+	plan := buildOutagePlan(1)
+	plan.PackSize, plan.FileCount, plan.EqualSizeFileCount, plan.Members[0].ExitsOnComplete = 64<<10, 0, 2, true
+	runWithSeparateServers(t, plan, func(t *testing.T, s *swarm) {
+		m, name := s.members[0], s.listVersions()[0].listPaths()[0]
+		number := s.addTakedown(name, signedTakedown{})
+		for _, isCancelled := range []bool{false, true} {
+			if isCancelled {
+				s.runCommand("cancel the takedown", func() error { return takedown.Cancel(s.operator, number) })
+			}
+			m.startProcess()
+			hasExited := m.awaitExit(5 * time.Minute)
+			if _, hasFile := m.readFinishedFiles()[name]; !hasExited || hasFile != isCancelled {
+				t.Errorf("actual exit %t and file %t, expected an exit and file %t", hasExited, hasFile, isCancelled)
+				return
+			}
+		}
+	})
 }

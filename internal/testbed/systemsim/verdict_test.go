@@ -61,6 +61,9 @@ type truth struct {
 	mayNotHaveKnown bool
 	// stoppedTerms is the result of formatTerms for the first sample at which the member had no process, or else empty.
 	stoppedTerms string
+	// mayDeleteOnReturn means that the member has exited with a takedown that it had yet to apply, and that has been cancelled.
+	// Its next process deletes the file before it learns that, and no report dates the deletion.
+	mayDeleteOnReturn bool
 }
 
 // drawVerdictPlan puts the deadline where members finish. Each fault of a member or a server is of a kind
@@ -284,7 +287,8 @@ func (h *verdictHistory) sampleTruth(packName string, deadline time.Time) {
 			sampled.mayHaveHad, sampled.mayHaveLacked = sampled.mayHaveHad || hasFiles, sampled.mayHaveLacked || !hasFiles
 			sampled.mayNotHaveKnown = sampled.mayNotHaveKnown || !m.reportsVersion(pack.Manifest.Version, current.Takedowns)
 			if sampled.stoppedTerms == "" && m.node.Load() == nil {
-				sampled.stoppedTerms = formatTerms(current)
+				status := m.status.Load()
+				sampled.stoppedTerms, sampled.mayDeleteOnReturn = formatTerms(current), status != nil && status.IsTakedownPending && hasCancellation(current.Takedowns)
 			}
 			sampled.mayHaveCounted, sampled.mayNotHaveCounted = sampled.mayHaveCounted || isCounted, sampled.mayNotHaveCounted || !isCounted
 		}
@@ -304,8 +308,11 @@ func (m *member) reportsVersion(version uint64, takedowns []catalog.Takedown) bo
 	if status == nil || status.Version != version {
 		return false
 	}
-	hasCancellation := slices.ContainsFunc(takedowns, func(signed catalog.Takedown) bool { return len(signed.Digests) == 0 })
-	return status.IsComplete() || status.IsPartial() && (!hasCancellation || status.AppliedTakedowns.Has(len(takedowns)-1))
+	return status.IsComplete() || status.IsPartial() && (!hasCancellation(takedowns) || status.AppliedTakedowns.Has(len(takedowns)-1))
+}
+
+func hasCancellation(takedowns []catalog.Takedown) bool {
+	return slices.ContainsFunc(takedowns, func(signed catalog.Takedown) bool { return len(signed.Digests) == 0 })
 }
 
 // listRequiredFiles returns the files of pack that current does not take down. hasFewerFiles is set if
@@ -390,7 +397,7 @@ func (h *verdictHistory) checkMemberOutcomes(packName string, mayBeUnknown bool)
 		isRight := map[dashboard.Outcome]bool{
 			dashboard.OutcomeOnTime:  mayCount && (actual.mayHaveHad || isReplacedAndLost),
 			dashboard.OutcomeLate:    mayCount && (actual.mayHaveLacked || h.hasErasedDeadline(m)),
-			dashboard.OutcomeUnknown: mayBeUnknown || actual.hasFewerFiles && actual.mayNotHaveKnown && (actual.mayHaveHad || hasMissedTerms),
+			dashboard.OutcomeUnknown: mayBeUnknown || actual.mayDeleteOnReturn || actual.hasFewerFiles && actual.mayNotHaveKnown && (actual.mayHaveHad || hasMissedTerms),
 			"":                       actual.mayNotHaveCounted || packName == juryPack && (!m.isJuror.Load() || h.plan.hasServerLoss()),
 		}[outcome]
 		if !isRight {
