@@ -61,7 +61,7 @@ type distribution struct {
 	sendingCount                        int       // transfers that have not finished writing
 	isSeeding                           bool      // as last announced
 	isDamaged                           bool      // as last announced
-	budgetRate                          int64     // bytes per second
+	budgetRate, announcedRate           int64     // bytes per second
 	statusRepeatTime                    time.Time // zero while the status is not repeated
 	omittedBytes                        int       // see creditOmittedBytesLocked
 	isClosed                            bool

@@ -187,12 +187,14 @@ func (d *distribution) applyHoldingsLocked(s *session, holdings *wire.Holdings) 
 	return err
 }
 
-// announceStatusLocked tells every member when the first copy, or damage to the source, begins or ends, and when a scheduled takedown applies.
+// announceStatusLocked tells every member when the first copy, or damage to the source, begins or ends, when a scheduled takedown applies,
+// and when the rate is lowered. A member that still has a higher rate would offer its catalog.
 func (d *distribution) announceStatusLocked() {
 	isSeeding, isDamaged := d.superSeeder.IsSeeding(), len(d.readErrors) > 0
-	if isSeeding != d.isSeeding {
+	isRateLower := d.budgetRate < d.announcedRate
+	if d.announcedRate = d.budgetRate; isSeeding != d.isSeeding {
 		d.logger.Info("first copy", "unassigned_pieces", d.superSeeder.UnassignedCount(), "members", len(d.sessions))
-	} else if isDamaged == d.isDamaged && d.takedownTime == d.announcedTakedownTime {
+	} else if isDamaged == d.isDamaged && d.takedownTime == d.announcedTakedownTime && !isRateLower {
 		return
 	}
 	d.isSeeding, d.isDamaged, d.announcedTakedownTime = isSeeding, isDamaged, d.takedownTime

@@ -238,7 +238,7 @@ func (m *memberPack) runOriginClient(ctx context.Context, header *manifest.Heade
 	current, state := m.getState()
 	for current != nil && state.isCurrent && state.hasVersion(header) {
 		config := originclient.Config{
-			Endpoint: p.endpoint, Member: p.identity.Member(), Catalog: current, Header: header, GetHeader: active.GetHeader, Host: p.config.Host,
+			Endpoint: p.endpoint, Member: p.identity.Member(), Catalog: current, GetCatalog: p.discovery.Catalog, Header: header, GetHeader: active.GetHeader, Host: p.config.Host,
 			Trace: p.trace, Consumer: plannedDownload{active, p}, OnBudget: active.SetBudgetRate, OnUnserved: m.deferTurn, Logger: p.config.Logger,
 			GetRegistrationTime: p.discovery.GetRegistrationTime, OnStatus: p.endOutageDeferrals, AwaitUplink: p.viewer.AdmitPackBlock,
 			SeedRequests: active.SeedRequests(), OnSeedTime: active.ScheduleBarter, AwaitProbe: p.discovery.AwaitProbe, OnFullAssist: active.SuspendSwaps,

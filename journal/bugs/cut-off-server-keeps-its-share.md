@@ -7,5 +7,7 @@
 - **What bounds it.** A merely lowered share is not handed on until its holder confirms. Under a total, the server stops at the end of its lease. The command names each server that has not confirmed.
   Members get the catalog from partners too, and then leave a removed server.
 - **Options, none built.** Shares that expire unless the operator's key renews them would give a time, but a closed laptop would then stop the festival. Shares that a majority of servers renews would stop the survivor of the runbook's two.
-  Members could pass a newer catalog to an origin, as they do to a coordinator. That would end the case of a lowered budget wherever one informed member reaches the origin, and states no time for the rest.
-- **Test.** `TestLimitOriginThatReachesNobodyKeepsARemovedShare`
+- **Outside that argument,** and fixed: members that had a lower budget kept downloading from a cut-off origin at its former rate, unless it was the first, which they poll. Each now offers its catalog to an origin that states too high a rate for over 10 s.
+  An informed origin states its lower rate at once, which costs one status for each session and spares the offers. With `--budget` above the signed one, each downloading member makes one offer, within the 0.5% that polls take.
+  An origin that serves only viewers learns nothing this way.
+- **Tests.** `TestMembersPassALowerBudgetOnlyToAnOriginThatLacksIt`, `TestLimitOriginThatReachesNobodyKeepsARemovedShare`

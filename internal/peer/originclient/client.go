@@ -36,6 +36,8 @@ type Config struct {
 	Host     host.Host
 	// Catalog names the origins, and has the limit of matched rescue.
 	Catalog *catalog.Catalog
+	// GetCatalog, if not nil, returns the member's newest catalog.
+	GetCatalog func() *catalog.Catalog
 	// Header is that of the pack. It defaults to Catalog.Manifest.
 	Header *manifest.Header
 	// GetHeader, if not nil, returns Header with its current Deadline and Published.
@@ -91,6 +93,8 @@ type link struct {
 	isLost    atomic.Bool
 	fault     atomic.Int32 // a sourceFault
 	isStalled atomic.Bool  // see observeProgress
+	// offeredBudget is that of the last catalog that offerCatalog has passed on.
+	offeredBudget atomic.Int64
 
 	// Only the goroutine of maintainConnection uses the rest.
 	isReleased    bool

@@ -58,10 +58,11 @@ type session struct {
 	conn *transport.Conn
 	// events carries each PackStatus and PackHoldingsRequest, and each PackGrant once its
 	// piece is stored.
-	events      chan wire.Message
-	hasReceived atomic.Bool
-	uploads     uploadQueue
-	offers      map[int]acceptedOffer // by piece; belongs to the receiver
+	events        chan wire.Message
+	hasReceived   atomic.Bool
+	uploads       uploadQueue
+	catalogOffers sync.WaitGroup
+	offers        map[int]acceptedOffer // by piece; belongs to the receiver
 	// demandLock keeps a receipt from overtaking a demand that names its piece,
 	// which would have the piece granted twice.
 	demandLock *semaphore.Weighted
@@ -96,11 +97,12 @@ func (l *link) runSession(ctx context.Context) error {
 	l.isReleased = false // The origin counts the member as connected again, so it must reconnect after a failure.
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
+	s := l.newSession(conn)
+	defer s.catalogOffers.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { _ = conn.Close() }) // The receiver gets any error.
 	l.awaitProbe(ctx)
-	s := l.newSession(conn)
 	goroutines.Go(func() { s.receiveMessages(ctx, cancel) })
 	goroutines.Go(func() { s.sendUploads(ctx) })
 	if err := s.sendDemands(ctx); err != nil {
@@ -129,7 +131,7 @@ func acquireSlots(slots *semaphore.Weighted, slotCount int64) (release func()) {
 func (s *session) sendDemands(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for {
+	for offerTime := (time.Time{}); ; offerTime = s.offerLowerBudget(ctx, offerTime) {
 		var err error
 		select {
 		case <-ctx.Done():
