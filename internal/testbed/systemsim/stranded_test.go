@@ -58,12 +58,13 @@ func TestLimitViewersThatHaveAllLostTheirLedgersCannotPlay(t *testing.T) {
 }
 
 // Two members keep their ledgers. Each swaps only for the pieces that it lacks, so together they supply under two streams.
-func TestLimitViewersThatShareTwoPartnersCannotAllPlay(t *testing.T) {
+// The budget could supply the rest. See journal/bugs/viewers-share-too-few-partners.md.
+func TestKnownIssueViewersThatShareTwoPartnersCannotAllPlay(t *testing.T) {
 	t.Parallel()
 	plan := buildWipePlan(10, 30*time.Second)
 	plan.PackSize, plan.Budget, plan.Faults = 1<<16, 1e6, plan.Faults[2:]
 	plan.Stream = &StreamPlan{Rates: []int64{8500}, ChunkDuration: 4 * time.Second, Deadline: 16 * time.Second}
 	if actual := checkHistory(t, plan).Playback; actual.ResumeTime < resumeTimeout/2 {
-		t.Errorf("actual %+v, expected no steady playback, as docs/manual/limits.md states", actual)
+		t.Errorf("playback %+v was steady; remove this test and its line in README.md", actual)
 	}
 }
