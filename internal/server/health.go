@@ -10,6 +10,8 @@ import (
 	"pollen/internal/protocol/catalog"
 )
 
+var errStarting = errors.New("the server is starting")
+
 // NewHealthRoutes serves /healthz, and /readyz, which fails while checkReady does.
 func NewHealthRoutes(checkReady func() error) *http.ServeMux {
 	routes := http.NewServeMux()
@@ -20,7 +22,7 @@ func NewHealthRoutes(checkReady func() error) *http.ServeMux {
 
 // findProblemKind returns the known error that problem wraps, or nil.
 func findProblemKind(problem error) (found error) {
-	for _, kind := range []error{operator.ErrOutdated, catalog.ErrNoPack, errNoShare, egress.ErrSpent, egress.ErrUnknownCount, egress.ErrNoLease} {
+	for _, kind := range []error{operator.ErrOutdated, catalog.ErrNoPack, errNoShare, egress.ErrSpent, egress.ErrUnknownCount, egress.ErrNoLease, errStarting} {
 		if errors.Is(problem, kind) {
 			found = kind
 		}

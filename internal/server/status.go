@@ -59,8 +59,16 @@ func (p *Process) logRefusals(ctx context.Context) {
 	}
 }
 
-// CheckReady returns Status.Problem.
-func (p *Process) CheckReady() error { return p.Status().Problem }
+// CheckReady returns Status.Problem, or else the result of CheckListening.
+func (p *Process) CheckReady() error { return cmp.Or(p.Status().Problem, p.CheckListening()) }
+
+// CheckListening fails until every role of the process accepts connections. That is no Status.Problem, so a start raises no alert.
+func (p *Process) CheckListening() error {
+	if p.config.Origin != nil && p.origin.Load() == nil || p.config.Coordinator != nil && p.coordinatorEndpoint.Load() == nil {
+		return errStarting
+	}
+	return nil
+}
 
 func (p *Process) describeServer() wire.ServerStatus {
 	status := p.Status()

@@ -51,6 +51,8 @@ type Config struct {
 	FindSequenceBound func(localTime time.Duration) (sequence uint64, isKnown bool)
 	// FindLastCurrentTime is server.Process.FindLastCurrentTime.
 	FindLastCurrentTime func(sequence uint64) (localTime time.Duration, isKnown bool)
+	// CheckListening is that of server.Process.
+	CheckListening func() error
 	// FindRequirement is packhistory.FindRequirement.
 	FindRequirement func(version uint64, takenDown []manifest.Digest) (*packhistory.Requirement, error)
 	// OperatorKey verifies the receipts.

@@ -90,6 +90,7 @@ func (f *fixture) openDashboard(t testing.TB, statePath string) {
 	f.Dashboard = New(Config{
 		StatePath:           statePath,
 		GetJob:              f.selectJob,
+		CheckListening:      func() error { return nil },
 		AdoptEgressCount:    func(byteCount int64) { f.job.EgressBytes = byteCount },
 		LoadPeople:          func() (People, error) { return NewPeople(f.roster, f.names), nil },
 		LoadAudience:        func(*Job) []scenario.Member { return f.audience },

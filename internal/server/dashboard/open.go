@@ -35,6 +35,7 @@ const stateFileName = "dashboard"
 func Open(directory *operator.Directory, process *server.Process, machine host.Host, logger *slog.Logger) *Dashboard {
 	prices := &priceCache{directory: directory, config: directory.Config}
 	return New(Config{
+		CheckListening:      process.CheckListening,
 		FindSequenceBound:   process.FindSequenceBound,
 		FindLastCurrentTime: process.FindLastCurrentTime,
 		FindRequirement: func(version uint64, takenDown []manifest.Digest) (*packhistory.Requirement, error) {

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"embed"
 	"errors"
 	"fmt"
@@ -37,7 +38,7 @@ func (d *Dashboard) Handler(password string) http.Handler {
 	protected.HandleFunc("GET /members.csv", d.serveMembers)
 	protected.HandleFunc("GET /metrics", d.serveMetrics)
 
-	routes := server.NewHealthRoutes(func() error { return d.config.GetJob(nil).Problem })
+	routes := server.NewHealthRoutes(func() error { return cmp.Or(d.config.GetJob(nil).Problem, d.config.CheckListening()) })
 	routes.Handle("/", page.Guard{Password: password}.Protect(limitConcurrency(d.refuseUnknownPack(protected))))
 	return routes
 }
