@@ -25,6 +25,8 @@ The guess was that small files would be the expensive part. They add 0.22 points
 
 Simulated with 7,500 members, seed 11 and one run each, by enlarging the pack: `households` completes 86.33% without padding and 86.03% with it. `households-uneven` completes 91.76% with its former padding and 91.64% with the new.
 
+The 16 pieces [later became 64](bugs/takedown-confirmed-despite-shared-piece.md).
+
 ## Corrections
 
 Only a boundary between new neighbours is decided anew. A run of published files keeps its offsets within the pieces, so a pack of an earlier release keeps its root, and a film that replaces a placeholder in it gets pieces of its own.

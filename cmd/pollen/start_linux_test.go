@@ -59,7 +59,7 @@ func TestMemberPage(t *testing.T) {
 	browser.CheckLayouts("member-invitation")
 	setInputValue(browser, "#invitation", string(invitation))
 	browser.Click("#continue")
-	browser.WaitForText("#cost-disk", "24.2 MB")
+	browser.WaitForText("#cost-disk", "24.6 MB")
 	browser.WaitForText("#free-space", "is free there")
 	browser.CheckLayouts("member-setup")
 

@@ -74,7 +74,7 @@ func addTakedown(command *cobra.Command, directory *operator.Directory, paths []
 	printList(command, sparedTitle, plan.SharedPaths, strconv.Quote)
 	if plan.MaxKeptSize > 0 {
 		fmt.Fprintf(command.OutOrStdout(), "Up to %v of a file stay in pieces that it shares with others, until you publish the pack without it. "+
-			"For a file of over %v, members confirm only then.\n", units.Size(plan.MaxKeptSize), units.Size(manifest.MaxSharedSize))
+			"Members confirm only then.\n", units.Size(plan.MaxKeptSize))
 	}
 	if !isConfirmed {
 		return errors.New("nothing was taken down; check the list, and repeat the command with --yes")

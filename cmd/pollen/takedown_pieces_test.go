@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-// takeDownClip returns a swarm whose member has confirmed the takedown of a clip that repeats marker, between smallFileCount small files and a film.
+// takeDownClip returns a swarm whose member has a taken-down clip that repeats marker, between smallFileCount small files and a film.
 func takeDownClip(t *testing.T, marker string, smallFileCount int) (s *testSwarm, source string) {
 	files := map[string]string{"Clip.mkv": strings.Repeat(marker, 2000), "Feature.mkv": strings.Repeat("film", 500_000)}
 	for index := range smallFileCount {
@@ -25,7 +25,6 @@ func takeDownClip(t *testing.T, marker string, smallFileCount int) (s *testSwarm
 	if isStated := strings.Contains(output, "stay in pieces"); isStated != (smallFileCount > 1) {
 		t.Errorf("actual output %q, expected a shared size only beside many small files", output)
 	}
-	s.waitForDashboard("/api/summary", `"confirmed_count":1`)
 	return s, source
 }
 
@@ -33,6 +32,7 @@ func TestTakedownLeavesNoByteOfAClip(t *testing.T) {
 	t.Parallel()
 	marker := rand.Text()
 	s, _ := takeDownClip(t, marker, 1)
+	s.waitForDashboard("/api/summary", `"confirmed_count":1`)
 	if s.Members[0].Process.Stop(); mayContainText(s.Members[0].OutputDirectory, marker) {
 		t.Error("the member has confirmed the takedown but keeps bytes of the clip")
 	}
@@ -41,11 +41,18 @@ func TestTakedownLeavesNoByteOfAClip(t *testing.T) {
 func TestLimitSharedPieceOutlastsATakedownUntilACorrection(t *testing.T) {
 	t.Parallel()
 	marker := rand.Text()
-	s, source := takeDownClip(t, marker, 40)
+	s, source := takeDownClip(t, marker, 100)
+	s.waitUntil("the member withholds its confirmation", func() bool {
+		status := s.Members[0].ReadStatus()
+		return strings.Contains(status.Cause, "shares a piece") && status.AppliedTakedowns.IsZero()
+	})
 	if !mayContainText(s.Members[0].OutputDirectory, marker) {
 		t.Error("the member keeps no byte of the clip, expected its shared piece")
 	}
 	requireNoError(t, os.Remove(filepath.Join(source, "Clip.mkv")))
 	runCommand(t, exitSuccess, "publish", s.Operator.Path, source, "--pack", "Day 1")
-	s.waitUntil("the member keeps no byte of the clip", func() bool { return !mayContainText(s.Members[0].OutputDirectory, marker) })
+	s.waitForDashboard("/api/summary", `"confirmed_count":1`)
+	if s.Members[0].Process.Stop(); mayContainText(s.Members[0].OutputDirectory, marker) {
+		t.Error("the member has confirmed the takedown but keeps bytes of the clip")
+	}
 }

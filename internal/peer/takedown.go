@@ -246,7 +246,7 @@ func appendTakedowns(saved []takedown.Set, added takedown.Set) (next []takedown.
 	return append(next, added)
 }
 
-// findAppliedTakedowns is findDeletedTakedowns without those of which a pack must keep a part of a large file.
+// findAppliedTakedowns is findDeletedTakedowns without those of which a pack must keep a part of a file.
 func (p *Peer) findAppliedTakedowns(current *catalog.Catalog) bitmap.Mask {
 	deleted := p.findDeletedTakedowns(current)
 	if deleted.IsZero() {

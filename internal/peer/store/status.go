@@ -70,8 +70,7 @@ type Status struct {
 	TakedownsAwaitTable bool
 	// TakenDownFiles are those of TakenDownCount. The caller must not modify them.
 	TakenDownFiles []manifest.File
-	// PartlyKeptFiles are those of TakenDownFiles that share a held piece with another file, although they exceed
-	// manifest.MaxSharedSize. Only earlier releases have laid out such packs.
+	// PartlyKeptFiles are those of TakenDownFiles that share a held piece with another file.
 	PartlyKeptFiles []manifest.File
 	FileIndexes     FileIndexes
 	// HasOrderedFiles means that the operator's order selects files, and that each is whole or taken down.

@@ -54,7 +54,7 @@ func (p *pack) listPartlyKeptFiles(selected *selection.Selection) (files []manif
 	for _, file := range selected.TakenDownFiles {
 		first, end := p.Header.PieceRange(file)
 		isKept := func(piece int) bool { return p.record.Held.Has(piece) && !selected.Removed.Has(piece) }
-		if file.Size > manifest.MaxSharedSize && (isKept(first) || isKept(end-1)) {
+		if first < end && (isKept(first) || isKept(end-1)) {
 			files = append(files, file)
 		}
 	}

@@ -58,18 +58,20 @@ func TestOwedPieceOfTheFilmWithholdsTheConfirmationUntilItIsDeleted(t *testing.T
 	}
 }
 
-func TestStatusNamesALargeTakenDownFileThatSharesAPiece(t *testing.T) {
+func TestStatusNamesATakenDownFileThatSharesAPiece(t *testing.T) {
 	t.Parallel()
-	files := map[string][]byte{"a.srt": []byte("text"), "film": generateBytes("film", manifest.MaxSharedSize+1)}
-	for packLayout, expectedCount := range map[manifest.Layout]int{manifest.Packed: 1, manifest.Isolated: 0} {
-		m := newCompleteMember(t, disktest.New(), publishPack(t, files, manifest.BuildOptions{PieceSize: 256 << 10, Layout: packLayout}))
-		m.takeDown(m.source.getDigest("film"))
-		requireSuccess(t, m.Flush())
-		if actual := m.Status().PartlyKeptFiles; len(actual) != expectedCount {
-			t.Errorf("layout %d: actual %v, expected %d files", packLayout, actual, expectedCount)
-		}
-		if m.applyPreference(selection.PreferRemove, "a.srt"); len(m.Status().PartlyKeptFiles) > 0 {
-			t.Errorf("layout %d: the film is partly kept without its neighbour", packLayout)
+	for _, size := range []int{10, manifest.MaxSharedSize + 1} {
+		files := map[string][]byte{"a.srt": []byte("text"), "film": generateBytes("film", size)}
+		for packLayout, expectedCount := range map[manifest.Layout]int{manifest.Packed: 1, manifest.Isolated: 0} {
+			m := newCompleteMember(t, disktest.New(), publishPack(t, files, manifest.BuildOptions{PieceSize: 256 << 10, Layout: packLayout}))
+			m.takeDown(m.source.getDigest("film"))
+			requireSuccess(t, m.Flush())
+			if actual := m.Status().PartlyKeptFiles; len(actual) != expectedCount {
+				t.Errorf("layout %d: actual %v, expected %d files", packLayout, actual, expectedCount)
+			}
+			if m.applyPreference(selection.PreferRemove, "a.srt"); len(m.Status().PartlyKeptFiles) > 0 {
+				t.Errorf("layout %d: the film is partly kept without its neighbour", packLayout)
+			}
 		}
 	}
 }

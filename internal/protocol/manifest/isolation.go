@@ -8,7 +8,7 @@ const MaxSharedSize = 512 << 10
 // Small files are isolated too if that adds at most 1/smallPaddingDivisor of the pack, or freePaddingPieces.
 const (
 	smallPaddingDivisor = 64
-	freePaddingPieces   = 16
+	freePaddingPieces   = 64
 )
 
 // Layout says which new files get pieces of their own. Unchanged files keep the pieces of their published version in either.

@@ -58,8 +58,10 @@ func TestLargeFileSharesNoPieceInAnyCorrection(t *testing.T) {
 }
 
 func TestSmallFilesShareNoPieceIfTheyAreFew(t *testing.T) {
-	if actual := listSharedSizes(t, newSizedTable(4, 500_000, 4, 0, 4_000_000), nil, 256<<10); slices.Max(actual) > 0 {
-		t.Errorf("actual shared sizes %v, expected none", actual)
+	for _, sizes := range [][]int64{{4, 500_000, 4, 0, 4_000_000}, slices.Repeat([]int64{1}, 64)} {
+		if actual := listSharedSizes(t, newSizedTable(sizes...), nil, 256<<10); slices.Max(actual) > 0 {
+			t.Errorf("actual shared sizes %v, expected none", actual)
+		}
 	}
 }
 
@@ -116,7 +118,7 @@ func TestPaddingOfTheFestivalPack(t *testing.T) {
 	}
 }
 
-// This is an expected failure: journal/limits-audit.md. Pieces of their own would make this pack 160 times as large.
+// This is an expected failure: journal/bugs/takedown-confirmed-despite-shared-piece.md. Pieces of their own would make this pack 160 times as large.
 func TestKnownIssueManySmallFilesSharePieces(t *testing.T) {
 	table := newSizedTable(slices.Repeat([]int64{100}, 1000)...)
 	if sharedSize := listSharedSizes(t, table, nil, 16<<10)[1]; sharedSize != 100 || table.Files[999].End() != 100_000 {

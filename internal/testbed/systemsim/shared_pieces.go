@@ -7,8 +7,8 @@ import (
 	"pollen/internal/protocol/manifest"
 )
 
-// withdrawTakenDownFiles follows the advice of "pollen takedown" for a layout of an earlier release: it publishes each pack
-// without its taken-down files if one of over manifest.MaxSharedSize shares a piece. Members confirm only then.
+// withdrawTakenDownFiles follows the advice of "pollen takedown": it publishes each pack
+// without its taken-down files if one of them shares a piece. Members confirm only then.
 func (s *swarm) withdrawTakenDownFiles() (hasPublished bool) {
 	corrections := s.planWithdrawals()
 	for _, packName := range slices.Sorted(maps.Keys(corrections)) {
@@ -36,7 +36,7 @@ func (s *swarm) planWithdrawals() map[string]fileSet {
 		for fileIndex, file := range published.Table().Files {
 			if file.IsListedIn(digests) {
 				delete(remaining, file.Path)
-				sharesPiece = sharesPiece || file.Size > manifest.MaxSharedSize && published.Table().MeasureSharedSize(published.Header(), fileIndex) > 0
+				sharesPiece = sharesPiece || published.Table().MeasureSharedSize(published.Header(), fileIndex) > 0
 			}
 		}
 		if sharesPiece && len(remaining) > 0 {
