@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
@@ -30,10 +31,29 @@ func decodeStamps(encoded []wire.LogStamp) (stamps []changelog.Stamp) {
 	return stamps
 }
 
-// receiveMessage waits up to timeout for a message of type M.
+// closeWhenStalled closes conn once the other end has acknowledged no byte for timeout, unless stop is called first.
+// A socket's buffer holds megabytes, which a slow uplink sends for longer than any fixed timeout.
+func closeWhenStalled(conn *transport.Conn, timeout time.Duration) (stop func()) {
+	const checkCount = 10
+	return wait.StartTask(context.Background(), func(ctx context.Context) {
+		formerByteCount := 0
+		for stalledCount := 0; stalledCount < checkCount; stalledCount++ {
+			if !wait.Sleep(ctx, timeout/checkCount) {
+				return
+			}
+			byteCount := conn.CountUnacknowledged()
+			if byteCount < formerByteCount {
+				stalledCount = -1
+			}
+			formerByteCount = byteCount
+		}
+		conn.Close()
+	})
+}
+
+// receiveMessage waits for a message of type M, up to timeout after the other end has got what conn has sent.
 func receiveMessage[M wire.Message](conn *transport.Conn, timeout time.Duration) (expected M, err error) {
-	timer := time.AfterFunc(timeout, func() { conn.Close() })
-	defer timer.Stop()
+	defer closeWhenStalled(conn, timeout)()
 	message, err := conn.Receive()
 	if _, isRevocationNotice := message.(*wire.Document); isRevocationNotice { // The next exchange of catalogs accepts it.
 		return expected, errKeyRefused
@@ -45,10 +65,9 @@ func receiveMessage[M wire.Message](conn *transport.Conn, timeout time.Duration)
 	return expected, err
 }
 
-// sendMessage gives up after pollTimeout, so that a receiver that has stopped reading holds no delta in memory.
+// sendMessage gives up after pollTimeout without progress, so that a receiver that has stopped reading holds no delta in memory.
 func sendMessage(conn *transport.Conn, message wire.Message) error {
-	timer := time.AfterFunc(pollTimeout, func() { conn.Close() })
-	defer timer.Stop()
+	defer closeWhenStalled(conn, pollTimeout)()
 	return conn.Send(message)
 }
 
