@@ -78,7 +78,7 @@ func TestSaleWithGroupsDoesNotRepeatEarlierSales(t *testing.T) {
 	}
 }
 
-func TestLimitLostSummaryNeedsARecovery(t *testing.T) {
+func TestKnownIssueLostSummaryNeedsARecovery(t *testing.T) {
 	t.Parallel()
 	directory := operatortest.InitDirectory(t)
 	shop := openTestShop(t, directory)

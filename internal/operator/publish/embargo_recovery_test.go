@@ -58,7 +58,7 @@ func TestServersLogRestoresTheRecordOfACorrection(t *testing.T) {
 	operatortest.RequireNoError(t, err)
 }
 
-func TestLimitPackedCorrectionWithoutAnyLogIsSentAgain(t *testing.T) {
+func TestKnownIssuePackedCorrectionWithoutAnyLogIsSentAgain(t *testing.T) {
 	original := operatortest.InitDirectory(t)
 	backup, files := publishPackedCorrection(t, original)
 	operatortest.RecoverFrom(t, backup, original)
