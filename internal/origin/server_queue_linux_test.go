@@ -45,8 +45,8 @@ func TestServerPassesTheFullAcceptQueueOfMembers(t *testing.T) {
 			f.checkError(err)
 			defer endpoint.Close()
 			source, port := netip.MustParseAddr(test.serverSource), endpoint.Address().Port()
-			f.checkError(endpoint.SetServerSources([]netip.Addr{netip.MustParseAddr("192.0.2.1")}))
-			f.checkError(endpoint.SetServerSources([]netip.Addr{netip.MustParseAddr("2001:db8::1"), source}))
+			f.checkError(endpoint.SetServerSources([]netip.Addr{netip.MustParseAddr("192.0.2.1")}, 1e6))
+			f.checkError(endpoint.SetServerSources([]netip.Addr{netip.MustParseAddr("2001:db8::1"), source}, 1e6))
 			waittest.Until(t, "accepts have waited for a second", func() bool { return meter.pollCount.Load() > 60 })
 			for err == nil { // until the kernel drops a member's SYN
 				_, err = dialFrom(t, "127.0.0.2", netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), port), 300*time.Millisecond)
@@ -73,7 +73,7 @@ func TestReplyToAServerWaitsBehindNoHandshakeOfAMember(t *testing.T) {
 	})
 	f.checkError(err)
 	defer endpoint.Close()
-	f.checkError(endpoint.SetServerSources([]netip.Addr{netip.MustParseAddr("127.0.0.1")}))
+	f.checkError(endpoint.SetServerSources([]netip.Addr{netip.MustParseAddr("127.0.0.1")}, 1e6))
 	config := identitytest.NewMember(t, authority, 1).TLSConfig()
 	config.NextProtos = []string{wire.Protocol}
 	for _, step := range []struct {
@@ -91,13 +91,13 @@ func TestMembersAtTheAddressOfAServerGetOnlyALimitedRate(t *testing.T) {
 	t.Parallel()
 	f := fixture{TB: t}
 	endpoint, meter := listenOverdrawn(t)
-	f.checkError(endpoint.SetServerSources([]netip.Addr{netip.MustParseAddr("127.0.0.1")}))
+	f.checkError(endpoint.SetServerSources([]netip.Addr{netip.MustParseAddr("127.0.0.1")}, 40_000))
 	start := time.Now()
 	for count, err := 0, error(nil); count < 400 && err == nil; count++ {
 		_, err = dialFrom(t, "127.0.0.1", endpoint.Address(), 300*time.Millisecond)
 	}
 	f.waitUntil("the burst is accepted", func() bool { return meter.acceptedCount.Load() >= 128 })
-	if actual, limit := meter.acceptedCount.Load(), 129+int64(50*time.Since(start).Seconds()); actual > limit {
+	if actual, limit := meter.acceptedCount.Load(), 130+int64(time.Since(start).Seconds()); actual > limit {
 		t.Errorf("actual %d connections under a debt of 100 MB, expected at most %d", actual, limit)
 	}
 }

@@ -1,12 +1,15 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"slices"
 	"time"
 
+	"pollen/internal/origin/budget"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/transport"
 	"pollen/internal/transport/dial"
 )
@@ -22,7 +25,7 @@ func (p *Process) startAdmittingServers(ctx context.Context, endpoint *transport
 	return wait.StartTask(ctx, func(ctx context.Context) {
 		var known map[string][]netip.Addr
 		for ctx.Err() == nil {
-			changed, current := p.config.Directory.Catalogs.Changed(), p.config.Directory.Catalog()
+			current := p.config.Directory.Catalog()
 			addresses := slices.Clone(current.Coordinators)
 			for _, listed := range current.Origins {
 				addresses = append(addresses, listed.Address)
@@ -34,16 +37,29 @@ func (p *Process) startAdmittingServers(ctx context.Context, endpoint *transport
 			}
 			known = resolved
 			slices.SortFunc(sources, netip.Addr.Compare)
-			if err := endpoint.SetServerSources(slices.Compact(sources)); err != nil {
+			if err := endpoint.SetServerSources(slices.Compact(sources), cmp.Or(current.Budget, budget.RateWithoutPack)); err != nil {
 				p.config.Logger.Debug("other servers share the members' accept queue", "error", err)
 			}
-			select {
-			case <-ctx.Done():
-			case <-changed:
-			case <-time.After(sourceLookupInterval):
-			}
+			p.awaitNextLookup(ctx, current)
 		}
 	})
+}
+
+// awaitNextLookup returns after sourceLookupInterval, or once the servers or the budget differ from those of former. Each sale is a new catalog.
+func (p *Process) awaitNextLookup(ctx context.Context, former *catalog.Catalog) {
+	for timeout := time.After(sourceLookupInterval); ; {
+		changed, current := p.config.Directory.Catalogs.Changed(), p.config.Directory.Catalog()
+		if current.Budget != former.Budget || !slices.Equal(current.Origins, former.Origins) || !slices.Equal(current.Coordinators, former.Coordinators) {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-timeout:
+			return
+		case <-changed:
+		}
+	}
 }
 
 // resolveSources returns the IP addresses of a HOST:PORT, or former if the lookup fails. It leaves out loopback, from which every local program connects.

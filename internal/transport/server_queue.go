@@ -11,14 +11,17 @@ import (
 const (
 	// maxServerSourceCount bounds the kernel's filter. Further addresses use the members' queue.
 	maxServerSourceCount = 256
-	// An address is no proof, and members may share a server's. So beyond this rate the servers' queue has the members' limits.
-	urgentAcceptsPerSecond = 50
-	urgentAcceptBurst      = 128
+	// An address is no proof, and behind a proxy all members have a server's. So beyond urgentAcceptBurst, the servers' queue has
+	// the members' limits, except for maxUrgentAcceptsPerSecond or one accept for each budgetBytesPerUrgentAccept, if that is less.
+	urgentAcceptBurst          = 128
+	maxUrgentAcceptsPerSecond  = 50
+	budgetBytesPerUrgentAccept = 40_000
 )
 
 // SetServerSources gives the connections from sources an accept queue of their own, on Linux, and lets their
-// handshakes go before those of members. It does nothing on a simulated network.
-func (e *Endpoint) SetServerSources(sources []netip.Addr) error {
+// handshakes go before those of members. budgetRate is in bytes per second. It does nothing on a simulated network.
+func (e *Endpoint) SetServerSources(sources []netip.Addr, budgetRate int64) error {
+	e.urgentAccepts.SetLimit(min(rate.Limit(budgetRate)/budgetBytesPerUrgentAccept, maxUrgentAcceptsPerSecond))
 	listener, isSystemSocket := e.listener.(*net.TCPListener)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -36,7 +39,7 @@ func (e *Endpoint) SetServerSources(sources []netip.Addr) error {
 	if err == nil {
 		e.serverListener = added
 		waiting := newBacklog(added, e.config.Meter)
-		waiting.urgentAccepts = rate.NewLimiter(urgentAcceptsPerSecond, urgentAcceptBurst)
+		waiting.urgentAccepts = e.urgentAccepts
 		e.tasks.Go(func() { e.acceptFromBacklog(added, waiting) })
 	}
 	return err
