@@ -22,7 +22,7 @@ With 12 real members that crashed at random (`exercise_update.py`, with a build 
 ## Limits
 
 - The former `Start Pollen.exe` cannot be the parent: it would keep the program from being replaced, and the firewall would ask again for each version. The accepted build in the update directory is, with a copy of the former one. Only Wine has run that.
-- The first version ended the probation with its parent, but a member that sees no connection restarts Pollen well within 3 minutes. So a copy of the former build stays until the new one has had a coordinator, and a start that finds it runs itself on probation. Windows and a full disk lack that resumption.
+- The first version ended the probation with its parent, but a member that sees no connection restarts Pollen well within 3 minutes. So a copy of the former build stays until the new one has had a coordinator and run for 5 minutes, and a start that finds it runs itself on probation. Windows and a full disk lack that resumption.
 - A probation ends after 5 minutes. A build that keeps its coordinator and misbehaves otherwise is replaced by a higher version.
 - A build that crashes after it has registered counts as a success until its member has returned, so it admits up to three more members.
 - Two outages that each start with the restart, last over 160 s and end within a minute of the rollback record a false failure ([one did](bugs/outage-that-ends-with-the-rollback.md)).

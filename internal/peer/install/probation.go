@@ -48,7 +48,9 @@ const (
 const (
 	// probationPeriod is how long after its start a crash of the accepted build is rolled back.
 	probationPeriod = 5 * time.Minute
-	contactTimeout  = 3 * time.Minute
+	// probationPollCount is probationPeriod in polls, which omit the time in which no peer runs.
+	probationPollCount = int(probationPeriod / defaultPollInterval)
+	contactTimeout     = 3 * time.Minute
 	// lastAttemptLead is how long before contactTimeout the member dials again, because its retry delay may exceed that.
 	lastAttemptLead = 20 * time.Second
 	// controlTimeout is how long the former build has to reach a coordinator. After a longer time, an outage may have ended.
@@ -117,6 +119,9 @@ func (i *Installer) IsOnProbation() bool { return i.getState().isOnProbation }
 func (i *Installer) judgeFirstRun(member Member, pollCount, contactCount int) bool {
 	switch current := i.getState(); {
 	case !current.isOnProbation && current.suspect == "":
+		if pollCount > 0 && pollCount%probationPollCount == 0 {
+			i.removeFormerBuild(i.config.Program.Version) // Until then a crash is rolled back, also after a restart.
+		}
 	case current.isOnProbation && i.hasReachedCoordinator():
 		i.endFirstRun()
 	case contactCount >= minContactCount:
@@ -139,12 +144,9 @@ func (i *Installer) judgeFirstRun(member Member, pollCount, contactCount int) bo
 	return true
 }
 
-func (i *Installer) endFirstRun() {
-	i.removeFormerBuild(i.config.Program.Version)
-	i.changeState(func(s *state) { s.firstRun = firstRun{} })
-}
+func (i *Installer) endFirstRun() { i.changeState(func(s *state) { s.firstRun = firstRun{} }) }
 
-// ResumeProbation returns nil at once, unless the running build's probation was interrupted before it had a coordinator.
+// ResumeProbation returns nil at once, unless the running build's probation was interrupted before it had run for probationPeriod.
 // It then continues as the parent of that build, and returns only after a failure. The build gets no standard input,
 // so variables must pass on what this process has read from a stream.
 func (i *Installer) ResumeProbation(ctx context.Context, variables ...string) error {

@@ -314,3 +314,20 @@ func TestRollbackNeedsNoSpaceAndCanBeRepeatedAfterAStop(t *testing.T) {
 		}
 	})
 }
+
+func TestFormerBuildStaysUntilTheNewOneHasRunForTheWholePeriod(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newFakeComputer(t, false)
+		former := c.startProgram()
+		former.formerFile = strings.NewReader(string(formatFakeProgram("1.0.0", "works")))
+		c.stageBuild(former, "2.0.0", "works")
+		c.expectOutcome(former, ErrRestart, "2.0.0")
+		for _, runTime := range []time.Duration{probationPeriod - time.Minute, probationPeriod + time.Minute} {
+			installer, _ := c.startProbation()
+			_ = c.superviseFor(installer, runTime)
+			if _, err := c.Lstat(installer.getFormerPath("2.0.0")); (err == nil) != (runTime < probationPeriod) {
+				t.Errorf("after a run of %v: actual error %v for the former build", runTime, err)
+			}
+		}
+	})
+}
