@@ -134,7 +134,7 @@ func TestLibraryPlaysThroughCrashCorrectionAndTakedown(t *testing.T) {
 	t.Log("a correction stops the former contents, and the new ones resume there")
 	writePlayableFilm(t, source, "Low Tide (2024)/Low Tide.mp4", "green")
 	s.publishNamedPack("Day 1", source, "--outside-embargo", "*")
-	waitForStoppedFilm(browser, "replaced")
+	waitForStoppedFilm(browser, "replaced or withdrawn the file.") // without the advice for other players
 	browser.Click("#film-play")
 	waitForPlayback(browser, 125)
 

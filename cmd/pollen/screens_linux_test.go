@@ -191,6 +191,18 @@ func TestPhoneWatchesOnlyAtHomeAndWithTheLink(t *testing.T) {
 	expectAbortedResponse(t, running)
 	waitForStoppedFilm(phone, "revoked")
 
+	t.Log("so does turning the switch off, if the phone polls before the port closes, which a busy browser can miss")
+	h.waitUntil("the film stops", func() bool {
+		pagetest.Run(phone, chromedp.Navigate(link))
+		openFilm(phone, "Moth")
+		phone.Click("#film-play")
+		waitForPlayback(phone, 0)
+		h.changeScreens("off")
+		hasStopped := pagetest.Evaluate[bool](phone, `document.querySelector("#film-error").textContent.includes("revoked")`)
+		link = h.changeScreens("on")[ui.BrowserSwitch].Link
+		return hasStopped
+	})
+
 	t.Log("with the new link, the phone plays the live stream")
 	pagetest.Run(phone, chromedp.Navigate(link))
 	h.computer.Run(func() { h.startBroadcaster("broadcaster", h.Operator.Path, "--test-pattern", "1h", "--pre-roll", "1s") })

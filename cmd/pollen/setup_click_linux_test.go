@@ -14,6 +14,7 @@ func TestStartButtonStaysWhileItTakesTheFocusFromACorrectedLocation(t *testing.T
 	s := startTestSwarm(t, 1e5, 1)
 	browser := s.openMemberPage()
 	enterInvitation(t, browser, s)
+	browser.WaitUntil(`document.body.innerText.includes("If this one is in use on another, Pollen stops there")`)
 	setInputValue(browser, "#directory", filepath.Join(t.TempDir(), "missing", "films"))
 	browser.Click("#start")
 	browser.WaitForText("#error", "check its spelling")

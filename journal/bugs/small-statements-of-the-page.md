@@ -4,7 +4,9 @@ A model that used the pages of 0.5.0 in Chromium, and wrote none of the code, fo
 
 **Cause:** wording and placement.
 
-**Fix:** each is corrected. **Not fixed:** a phone plays its buffer after sharing is turned off, because a closed port looks like a restart, through which it must play on.
+**Fix:** each is corrected.
+
+**Turning off.** A phone played its buffer after sharing was turned off, because a closed port looks like a restart, through which it must play on. That was first listed as a limit. The switch now refuses every link for 3 s before it closes the port, so turning it off takes that long. `TestTurningOffRefusesTheFormerTokenBeforeItClosesThePort`
 
 **Test:** `TestPageReadsSettingsAsMembersTypeThem`, `TestPageShowsACodeForOtherDevices`, `TestSmallFilmWhoseOriginalIsReadyIsListedAsReplaced`, `TestOpenChooserFollowsTheDownloadAndKeepsItsSelection`.
 

@@ -92,3 +92,13 @@ func TestSkippingTheOriginalOfAFinishedSmallFilmSparesItsSubtitles(t *testing.T)
 		t.Errorf("actual %q, %v, expected %q", paths, err, expected)
 	}
 }
+
+// See journal/bugs/edition-progress-is-not-shown.md.
+func TestKnownIssueSuspendedEditionListsAnUnchangedFilmTwice(t *testing.T) {
+	full := newListing(catalog.Pack{}, inventory.FileProgress{Path: "A.mkv"})
+	small := newListing(catalog.Pack{Name: "Small", Edition: &catalog.Edition{}}, inventory.FileProgress{Path: "Small/A.mp4", IsReady: true})
+	small.IsStaleEdition = true
+	if actual := listVideoPaths(PublicPacks, small, full); len(actual) != 2 {
+		t.Errorf("actual films %q; remove this test and its line in README.md", actual)
+	}
+}

@@ -35,12 +35,14 @@ type Endpoint struct {
 	IsAdmitted func(client net.IP) bool
 }
 
-// Config configures a Switch. Every field is required.
+// Config configures a Switch. Every field but RefusalPeriod is required.
 type Config struct {
 	StateDirectory string
 	// Name is part of the name of the switch's file.
 	Name     string
 	Networks NetworkFinder
+	// RefusalPeriod is how long TurnOff runs Serve with a token that nobody has. A client cannot tell a closed port from a restart.
+	RefusalPeriod time.Duration
 	// Serve answers until ctx is done, and closes the listener and every connection before it returns.
 	Serve func(ctx context.Context, endpoint Endpoint) error
 }
@@ -69,6 +71,7 @@ type Switch struct {
 
 type server struct {
 	attachment Attachment
+	address    *net.TCPAddr
 	stop       func()
 	result     chan error
 }
@@ -143,7 +146,17 @@ func (s *Switch) RevokeToken() error {
 func (s *Switch) TurnOff() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.replaceGrantLocked(nil)
+	former := s.server
+	err := s.replaceGrantLocked(nil)
+	if former == nil || s.isClosed || s.config.RefusalPeriod == 0 {
+		return err
+	}
+	if listener, err := net.ListenTCP("tcp4", former.address); err == nil {
+		s.serveLocked(listener, former.attachment, rand.Text())
+		time.Sleep(s.config.RefusalPeriod)
+		s.stopServerLocked()
+	}
+	return err
 }
 
 // replaceGrantLocked ends the old grant first, so that the switch is off after any failure.
@@ -200,6 +213,11 @@ func (s *Switch) startServerLocked(attachment Attachment) error {
 		s.grant.Port = port
 		_ = s.grant.writeFile(s.path) // After a failure the next start has another port.
 	}
+	s.serveLocked(listener, attachment, s.grant.Token)
+	return nil
+}
+
+func (s *Switch) serveLocked(listener *net.TCPListener, attachment Attachment, token string) {
 	isAdmitted := func(client net.IP) bool {
 		if !attachment.Prefix.Contains(convertAddress(client)) {
 			return false
@@ -207,11 +225,10 @@ func (s *Switch) startServerLocked(attachment Attachment) error {
 		current, err := s.config.Networks.FindAttachment(attachment.Router)
 		return err == nil && current == attachment
 	}
-	token, result := s.grant.Token, make(chan error, 1)
-	s.server = &server{attachment: attachment, result: result, stop: wait.StartTask(context.Background(), func(ctx context.Context) {
+	result := make(chan error, 1)
+	s.server = &server{attachment: attachment, address: listener.Addr().(*net.TCPAddr), result: result, stop: wait.StartTask(context.Background(), func(ctx context.Context) {
 		result <- s.config.Serve(ctx, Endpoint{guardedListener{listener, ctx, isAdmitted}, attachment.InterfaceIndex, token, isAdmitted})
 	})}
-	return nil
 }
 
 func (s *Switch) stopServerLocked() {

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"pollen/internal/platform/page"
 	"pollen/internal/platform/wait"
@@ -204,5 +205,26 @@ func TestTerminalCodeIsReadable(t *testing.T) {
 	}
 	if actual, err := exec.CommandContext(t.Context(), "zbarimg", "--quiet", "--raw", "--nodbus", path).Output(); err != nil || string(actual) != link+"\n" {
 		t.Errorf("actual %q, %v, expected %q", actual, err, link)
+	}
+}
+
+func TestTurningOffRefusesTheFormerTokenBeforeItClosesThePort(t *testing.T) {
+	directory, endpoints := t.TempDir(), make(chan Endpoint, 2)
+	s := newTestSwitch(directory, newLoopbackNetwork("02:00:00:00:00:01"))
+	s.config.RefusalPeriod, s.config.Serve = time.Millisecond, func(ctx context.Context, endpoint Endpoint) error {
+		endpoints <- endpoint
+		<-ctx.Done()
+		return endpoint.Listener.Close()
+	}
+	status := turnOn(t, s)
+	<-endpoints
+	if err := s.TurnOff(); err != nil || len(endpoints) == 0 {
+		t.Fatalf("actual error %v and %d further servers, expected one that refuses", err, len(endpoints))
+	}
+	if actual := <-endpoints; actual.Listener.Addr().String() != status.Address || actual.Token == status.Token || actual.Token == "" {
+		t.Errorf("actual address %s and token %q, expected %s with a new token", actual.Listener.Addr(), actual.Token, status.Address)
+	}
+	if s.Status() != (Status{}) || newTestSwitch(directory, s.config.Networks).Status().IsOn {
+		t.Errorf("actual %+v, expected a switch that is off, also after a restart", s.Status())
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -82,6 +83,30 @@ func TestFilmPlaysWhileItsSubtitlesAreMissing(t *testing.T) {
 	browser.WaitUntil(`document.querySelector("#film-video").currentTime > 0.5`)
 	close(hasArrived)
 	browser.WaitUntil(`document.querySelector("#film-video").textTracks[0].activeCues?.[0]?.text === "Bonjour" && !document.querySelector("#film-notice").textContent.includes("subtitles")`)
+}
+
+func TestFilmWhoseSoundTheBrowserLacksHasAHint(t *testing.T) {
+	t.Parallel()
+	videoPath := filepath.Join(t.TempDir(), "film.mkv")
+	arguments := strings.Fields("-v error -f lavfi -i color=size=64x36:rate=2 -f lavfi -i sine -t 120 -pix_fmt yuv420p -c:v libx264 -c:a ac3")
+	if output, err := exec.Command("ffmpeg", append(arguments, videoPath)...).CombinedOutput(); err != nil {
+		t.Skipf("needs ffmpeg: %v: %s", err, output)
+	}
+	routes := newFilmRoutes(map[string]any{
+		"id": "1", "title": "Moth", "state": "ready", "bytes": 1, "held_share": 1, "description": struct{}{}, "extras": []any{}, "subtitles": []any{}, "video_url": "video",
+	})
+	routes.HandleFunc("/video", func(response http.ResponseWriter, request *http.Request) {
+		http.ServeFile(response, request, videoPath)
+	})
+	server := httptest.NewServer(routes)
+	t.Cleanup(server.Close) // after the browser
+	browser := pagetest.Open(t, server.URL)
+	if pagetest.Evaluate[bool](browser, `new Audio().canPlayType('audio/mp4; codecs="ac-3"') !== ""`) {
+		t.Skip("this browser has AC-3")
+	}
+	browser.Click(".film-card")
+	browser.Click("#film-play")
+	browser.WaitForText("#film-notice", "no sound")
 }
 
 // newFilmRoutes serves the page for other devices, with one film.

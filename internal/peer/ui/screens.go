@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"pollen/internal/peer"
 	"pollen/internal/peer/dlna"
@@ -32,6 +33,8 @@ const (
 	screensMethod        = "screens"
 	controlTokenFileName = "screens.token"
 	screensLockName      = "screens.lock"
+	// browserRefusalPeriod covers three polls of a page that plays a film, which stops at a refusal.
+	browserRefusalPeriod = 3 * time.Second
 )
 
 // controlTokenPattern matches the results of rand.Text.
@@ -95,7 +98,11 @@ func newScreenService(member *peer.Peer) *screenService {
 	routes.Handle("POST /", films)
 	s.libraryPage = page.Guard{}.Protect(http.StripPrefix(strings.TrimSuffix("/"+LibraryPath, "/"), routes))
 	for name, serve := range map[string]func(context.Context, screens.Endpoint) error{BrowserSwitch: s.serveBrowsers, TelevisionSwitch: s.serveTelevisions} {
-		s.switches[name] = screens.NewSwitch(screens.Config{StateDirectory: member.StateDirectory(), Name: name, Networks: screens.SystemNetworks{}, Serve: serve})
+		config := screens.Config{StateDirectory: member.StateDirectory(), Name: name, Networks: screens.SystemNetworks{}, Serve: serve}
+		if name == BrowserSwitch {
+			config.RefusalPeriod = browserRefusalPeriod
+		}
+		s.switches[name] = screens.NewSwitch(config)
 	}
 	return s
 }
