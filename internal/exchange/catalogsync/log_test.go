@@ -68,6 +68,7 @@ func (s testServer) acceptConnections(ctx context.Context) {
 		}
 		sessions.Go(func() {
 			defer conn.Close()
+			_ = conn.SetReadDeadline(time.Now().Add(30 * time.Second)) // as a coordinator does
 			first, _ := conn.Receive()
 			if offer, isExchange := first.(*wire.Document); isExchange {
 				_ = Answer(conn, s.Catalogs, offer, func() wire.ServerStatus { return wire.ServerStatus{LogHeads: s.ListLogHeads()} })

@@ -86,6 +86,9 @@ func (r *Replica) ServeLog(conn *transport.Conn, first wire.Message) error {
 	if role := conn.Remote().Role; role != identity.RoleOrigin && role != identity.RoleCoordinator {
 		return fmt.Errorf("%w: %T from role %v", wire.ErrMalformed, first, role)
 	}
+	if err := conn.SetReadDeadline(time.Time{}); err != nil { // That of first would limit the whole transfer.
+		return err
+	}
 	offer, isOffer := first.(*wire.LogOffer)
 	if !isOffer {
 		return r.sendLog(conn, pollTimeout, nil)
