@@ -41,4 +41,5 @@ So neither way is always right, and the duration of an earlier commit predicts n
 - **Also tried.** 64 concurrent calls instead of 8 took 17.1 s in the third row, but need descriptors that the fourth lacks, and 32 gained nothing on a quiet disk (10.4 s for the last row).
 - **Tests.** `TestVolumeIsSyncedOnlyWhileThatIsFaster` has cases with dirty pages, and `TestCommitChangesToTheVolumeOnlyIfItsFilesWouldTakeLonger` the second cause.
 - **Cost.** Only root can read the dirty bytes of one volume, so those of all count. They were 1.4 GB in the third row, which is why nothing changed there. Such a machine syncs each file even if the member's volume is quiet, which takes up to 1.5 times as long for tiny files.
-- **Left.** Beside the writer of 200 MB every sync takes seconds, and no build was complete after 45 s. The original stalls left no stacks, so which cause they had is unknown.
+- **Left.** Beside the writer of 200 MB every sync takes seconds, and no build was complete after 45 s. `TestKnownIssueSmallFilesWaitForABusyDriveAtEachSync` simulates 4 s for each, and takes 52 s. That is 13 rounds, whatever the number of files: three that measure the drive,
+  one for the data, two for the record, two for the written list, two for the stamps, one for the directories and two for the marker of completion. Some could be merged, but most order one write before another, so it was left. The original stalls left no stacks, so which cause they had is unknown.
