@@ -122,6 +122,21 @@ The product's code in virtual time, with 3 fast and 15 slow members, whose first
 With 40 real members and the origin killed after 12 to 19 s, no piece left in eight runs. Two further runs are left out, because the whole machine stood still for a minute and the slow half missed the deadline.
 The two rules were not measured apart. The large simulator shows no such loss with or without them, and does not model them.
 
+## Whose knowledge counts
+
+Straight after the first copy a piece still left in a quarter of the runs. The first guesses were that the slow members all take the same pieces, and that the fast ones give up waiting. A random choice and a threefold wait changed nothing: 4 of 16 runs against 5.
+
+The cause was that the two sides count differently. A fast member unites what several slow partners retain, so it knows nearly exactly what is endangered, and keeps two swaps for each such piece. A slow member knows less,
+takes many more pieces for endangered, and spends those few swaps on the wrong ones. So a fast member now announces that union to its slow partners, in place of its own retained pieces, which they ignored. The message is the same, and
+with a member of 0.5.0 on either side the choice is the former one. Simulated runs in which a piece left the swarm, with 3 fast and 15 slow members:
+
+| Origin killed at | Before | After |
+|---|---|---|
+| 5 s | 13 of 48 | 1 of 64 |
+| 8 s | 0 of 16 | 0 of 32 |
+
+In two more of the 64 a piece had not yet left the origin. It does not help [late members](bugs/late-members-without-an-origin.md), whose uplinks are too slow for what is left of the others' time.
+
 ## The last member
 
 Each swap gives two members one piece. If the members together lack an odd number, one stays incomplete whatever they choose, so

@@ -143,7 +143,7 @@ func (p *partner) Announce() []byte {
 	if len(p.barterSignals) > 0 { // They are kept apart because a snapshot replaces the pending announcement.
 		p.announcement.data, p.announcement.isForced, p.barterSignals = append(p.announcement.data, p.barterSignals...), true, nil
 	}
-	if retained := p.swarm.outage.announcement; !bytes.Equal(retained, p.announcedRetained) && retained != nil {
+	if retained := p.getRetainedAnnouncement(); !bytes.Equal(retained, p.announcedRetained) && retained != nil {
 		p.announcement.data, p.announcement.isForced, p.announcedRetained = append(p.announcement.data, retained...), true, retained
 	}
 	if !p.announcement.isDue(p.holdings) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pollen/internal/peer/partners"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/wire"
 )
 
@@ -12,9 +13,10 @@ const minRetainedInterval = 250 * time.Millisecond
 
 // outage is the state of a member that has lost every origin.
 type outage struct {
-	// announcement has the retained pieces as of updateTime. It is replaced and never modified.
-	announcement []byte
-	updateTime   time.Time
+	// announcement has the retained pieces as of updateTime, and outlastingAnnouncement, unless nil, replaces it
+	// for the partners that outlast this member. Both are replaced and never modified.
+	announcement, outlastingAnnouncement []byte
+	updateTime                           time.Time
 }
 
 // planOutage updates the retained pieces, and the swaps that the member keeps for slower partners.
@@ -23,10 +25,25 @@ func (s *swarm) planOutage(now time.Time) {
 	if !s.isOriginLost {
 		s.outage = outage{}
 	} else if terms.EndangeredCount = s.picker.CountEndangered(); now.Sub(s.outage.updateTime) >= max(s.partnerSet.Timers().Starvation, minRetainedInterval) {
-		marker := wire.AppendUvarints(nil, 2*uint64(s.picker.Held().Len())+retainedPieces)
-		s.outage = outage{appendBitmap(marker, s.picker.ListRetainedPieces()), now}
+		s.outage = outage{encodeRetainedPieces(s.picker.ListRetainedPieces()), encodeRetainedPieces(s.picker.ListOutlastingPieces()), now}
 	}
 	s.partnerSet.UpdateReserve(now, terms)
+}
+
+// encodeRetainedPieces returns nil if pieces is nil.
+func encodeRetainedPieces(pieces *bitmap.Bitmap) []byte {
+	if pieces == nil {
+		return nil
+	}
+	return appendBitmap(wire.AppendUvarints(nil, 2*uint64(pieces.Len())+retainedPieces), pieces)
+}
+
+// getRetainedAnnouncement returns nil while an origin answers.
+func (p *partner) getRetainedAnnouncement() []byte {
+	if s := p.swarm; s.outage.outlastingAnnouncement != nil && p.holdings != nil && s.picker.IsOutlastedBy(p.holdings) {
+		return s.outage.outlastingAnnouncement
+	}
+	return p.swarm.outage.announcement
 }
 
 func (p *partner) applyRetainedPieces(cursor *wire.Cursor) error {

@@ -1,6 +1,10 @@
 package picker
 
-import "pollen/internal/protocol/bitmap"
+import (
+	"cmp"
+
+	"pollen/internal/protocol/bitmap"
+)
 
 // A partner is leaving if it lacks at most leavingMissingShare of the pack, and this member lacks
 // leavingRatio times as many pieces (journal/lost-origin.md).
@@ -53,18 +57,20 @@ func (p *Picker) ListRetainedPieces() *bitmap.Bitmap {
 // SetRetainedPieces takes ownership of pieces, which partner has announced. It is an unverified claim.
 func (h *Holdings) SetRetainedPieces(pieces *bitmap.Bitmap) { h.retained = pieces }
 
-// CountEndangered returns how many held pieces no partner that outlasts this peer retains. It is zero unless one has announced those.
-func (p *Picker) CountEndangered() int {
-	endangered, isKnown := p.held, false
+// ListOutlastingPieces returns the pieces that the partners which outlast this peer retain, or nil unless one has announced those.
+// The peer announces them to those partners in place of its own retained pieces, which will leave with it.
+func (p *Picker) ListOutlastingPieces() (pieces *bitmap.Bitmap) {
 	for _, partner := range p.partners {
 		if partner.retained != nil && p.IsOutlastedBy(partner) {
-			endangered, isKnown = endangered.Difference(partner.retained).Difference(partner.pieces), true
+			pieces = cmp.Or(pieces, partner.retained).Union(partner.retained).Union(partner.pieces)
 		}
 	}
-	if !isKnown {
-		return 0
-	}
-	return endangered.Count()
+	return pieces
+}
+
+// CountEndangered returns how many held pieces no partner that outlasts this peer retains. It is zero unless one has announced those.
+func (p *Picker) CountEndangered() int {
+	return p.held.Difference(cmp.Or(p.ListOutlastingPieces(), p.held)).Count()
 }
 
 // PickEndangered is Pick for the file table and for the pieces of a leaving partner that no other partner retains, while the origin is lost.
@@ -91,7 +97,13 @@ func (p *Picker) sampleLeavingPieces(partner *Holdings, usesRetained bool) {
 			holders = append(holders, other.retained.Words())
 		}
 	}
-	p.sample.AddUnheld(1, holders, p.buildChoice(partner.pieces, p.excluded))
+	choice := p.buildChoice(partner.pieces, p.excluded)
+	if usesRetained && partner.retained != nil { // It keeps only a few swaps for each piece that it knows to be endangered.
+		p.sample.AddUnheld(1, append(holders, partner.retained.Words()), choice)
+	}
+	if p.sample.CandidateCount() == 0 {
+		p.sample.AddUnheld(1, holders, choice)
+	}
 }
 
 // AddUnheld adds the candidates, for a choice of pieceCount pieces, that none of holders contains.

@@ -77,3 +77,21 @@ func TestWithoutAnOriginAMemberWithLittleToGiveTakesTheRarestPiece(t *testing.T)
 		}
 	}
 }
+
+// The slow member knows of no other, so every piece looks endangered to it. The fast one knows of a second that lacks only one piece.
+func TestSlowMemberFirstTakesWhatItsLeavingPartnerKnowsToBeEndangered(t *testing.T) {
+	const pieceCount, exclusivePiece = 1000, 900
+	retained := bitmap.NewFull(pieceCount)
+	retained.Clear(exclusivePiece)
+	slow, fast := New(bitmap.New(pieceCount), 0, rand.New(rand.NewPCG(1, 2))), New(bitmap.NewFull(pieceCount), 0, rand.New(rand.NewPCG(1, 2)))
+	fast.AddPartner(bitmap.New(pieceCount)).SetRetainedPieces(retained)
+	slow.SetOriginLost(true)
+	leaving := slow.AddPartner(bitmap.NewFull(pieceCount))
+	leaving.SetRetainedPieces(fast.ListOutlastingPieces())
+	if actual, _ := slow.PickEndangered(leaving); actual != exclusivePiece {
+		t.Errorf("actual pick %d, expected %d", actual, exclusivePiece)
+	}
+	if _, ok := slow.PickEndangered(leaving); !ok {
+		t.Error("no second pick, expected a piece that its own partners lack")
+	}
+}
