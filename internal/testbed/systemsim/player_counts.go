@@ -122,7 +122,7 @@ func (p *player) checkCountsAtEachSegment(publications audit.LiveEvidence) {
 		if listed.status.StreamID > listed.number { // The next stream has begun since the release.
 			continue
 		}
-		isRunChanged := publications[listed.number].EncoderRun != publications[previous.number].EncoderRun
+		isRunChanged := hasOtherRunBetween(publications, previous.number, listed.number)
 		switch {
 		case index == 0 || listed.status.StreamID > previous.number:
 			minCount, minInterruptionCount, streamCount = 1, 0, streamCount+1
@@ -142,4 +142,14 @@ func (p *player) checkCountsAtEachSegment(publications audit.LiveEvidence) {
 	if endCount := int(s.endCount.Load()); streamCount > endCount+1 {
 		p.addViolation(audit.LiveOrder, "counted %d streams, but the operator ended only %d", streamCount, endCount)
 	}
+}
+
+// hasOtherRunBetween reports whether a number after first, up to last, has another stated encoder run than first.
+func hasOtherRunBetween(publications audit.LiveEvidence, first, last uint64) bool {
+	for number, stated := range publications {
+		if first < number && number <= last && stated.EncoderRun != publications[first].EncoderRun {
+			return true
+		}
+	}
+	return false
 }
