@@ -93,7 +93,11 @@ func TestMembersAtTheAddressOfAServerGetOnlyALimitedRate(t *testing.T) {
 	endpoint, meter := listenOverdrawn(t)
 	f.checkError(endpoint.SetServerSources([]netip.Addr{netip.MustParseAddr("127.0.0.1")}, 40_000))
 	start := time.Now()
-	for count, err := 0, error(nil); count < 400 && err == nil; count++ {
+	for range 128 {
+		_, err := dialFrom(t, "127.0.0.1", endpoint.Address(), time.Minute)
+		f.checkError(err)
+	}
+	for count, err := 0, error(nil); count < 200 && err == nil; count++ { // until the kernel drops a SYN
 		_, err = dialFrom(t, "127.0.0.1", endpoint.Address(), 300*time.Millisecond)
 	}
 	f.waitUntil("the burst is accepted", func() bool { return meter.acceptedCount.Load() >= 128 })
