@@ -25,6 +25,7 @@ import (
 	"pollen/internal/exchange/metadata"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/keyedlimit"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/match"
@@ -63,6 +64,10 @@ type Config struct {
 	ListPredecessors func(identity.MemberID) []identity.MemberID
 	// IsCutOff, if not nil, gives wire.CatalogStatus.IsCutOff.
 	IsCutOff func() bool
+	// HasRemoteOrigin, if not nil, reports whether the first origin is in another process. AskFirstOrigin then
+	// exchanges catalogs with it, which updates Catalogs and the result of IsCutOff.
+	HasRemoteOrigin func() bool
+	AskFirstOrigin  func(context.Context)
 	// OriginRestarts may be nil. Each value sends wire.OriginRestart to every member.
 	OriginRestarts <-chan struct{}
 	// StateDirectory exists and belongs to this coordinator alone; "" keeps nothing.
@@ -90,6 +95,7 @@ type Coordinator struct {
 	devices     *deviceTable
 	updates     updateTable
 	uptime      uptime
+	originCheck originCheck
 	// memberMessages outlives the sessions, so that registering again gains a member nothing.
 	memberMessages *keyedlimit.Limiter[identity.MemberID]
 	tasks          sync.WaitGroup
@@ -104,6 +110,7 @@ func New(config Config) *Coordinator {
 	return &Coordinator{
 		config: config, documents: metadata.NewCache(config.OperatorKey), directory: newDirectory(config.Match, config.Host.NewRandom()),
 		devices: newDeviceTable(), unevenSwaps: newUnevenSwaps(presence.Day(config.Host.DayLength()), config.Host.NewRandom()),
+		originCheck:    originCheck{changed: wait.NewSignal()},
 		sources:        &documentSources{random: config.Host.NewRandom()},
 		memberMessages: keyedlimit.New[identity.MemberID](memberMessagesPerSecond, memberMessageBurst),
 	}
@@ -123,6 +130,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	c.tasks.Go(func() { c.followCatalog(ctx) })
 	c.tasks.Go(func() { c.uptime.followClock(ctx, c.config.Host) })
 	c.tasks.Go(func() { c.broadcastDocuments(ctx) })
+	c.tasks.Go(func() { c.checkFirstOrigin(ctx) })
 	c.tasks.Go(func() { c.introduceDonors(ctx) })
 	c.tasks.Go(func() { c.broadcastOriginRestarts(ctx) })
 	c.tasks.Go(func() { c.maintainShardLinks(ctx) })

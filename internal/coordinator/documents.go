@@ -22,6 +22,8 @@ type memberDocuments struct {
 	// offered has the versions of the last wire.DocumentOffer. The member answers it with a confirmation or a request.
 	offered wire.Versions
 	stated  statedCatalog
+	// isStatusWithheld is set while the session waits for an originCheck.
+	isStatusWithheld bool
 }
 
 // statedCatalog is what a member had as of its last CatalogStatus.
@@ -153,7 +155,7 @@ func (c *Coordinator) pushDocuments(session *session, maxBytes int, trailer ...w
 		byteCount += wire.CountDocumentBytes(message)
 	}
 	// c.documents follows Config.Catalogs, so a status can precede its catalog. It is then repeated.
-	if current := c.describeCatalog(known.versions); withheldBytes == 0 && known.stated != current {
+	if current := c.describeCatalog(known.versions); withheldBytes == 0 && !known.isStatusWithheld && known.stated != current {
 		known.stated, messages = current, append(messages, &wire.CatalogStatus{Content: current.content, IsCutOff: current.isCutOff})
 	}
 	if messages = slices.Concat(messages, trailer); len(messages) > 0 && !session.outbox.Enqueue(messages...) {

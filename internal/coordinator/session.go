@@ -175,6 +175,7 @@ func (c *Coordinator) registerSession(ctx context.Context, session *session) err
 	}
 	session.started, session.generation, session.initialDevice = time.Now(), generation, device
 	session.documents.versions = register.Versions
+	c.withholdStatus(session)
 	c.config.Registrations.addRegistration(session.member, generation)
 	if err := c.acceptReport(ctx, session, register.Report); err != nil {
 		return err
@@ -206,6 +207,7 @@ func (c *Coordinator) registerSession(ctx context.Context, session *session) err
 	registration.AddressProof = wire.SignAddress(c.config.Endpoint.Identity(), session.member, conn.RemoteAddress().Addr())
 	registration.Fallback = c.directory.pickFallbackContacts(snapshot.Catalog, session.member, conn.RemoteAddress().Addr(), register.ListenPort)
 	c.pushDocuments(session, metadata.AnySize, registration)
+	c.requestOriginCheck(session)
 	c.queryDeviceRecords(session)
 	c.unevenSwaps.claims.resetRates(session.member)
 	return nil

@@ -151,12 +151,14 @@ func (p *Process) runCoordinator(ctx context.Context, served *role, observer coo
 		ListPredecessors: func(member identity.MemberID) []identity.MemberID {
 			return config.Directory.State().ListPredecessors(member, wire.MaxPredecessorCount)
 		},
-		OriginRestarts: p.originRestarted,
-		Registrations:  p.registrations,
-		RecordCurrent:  p.replica.RecordCurrent,
-		ServeLoans:     p.loans.AcceptOffer,
-		ServePatch:     patches.ServeRequest,
-		IsCutOff:       p.replica.IsCutOff, Match: config.Coordinator.Match, Observer: observer, Host: config.Host, Logger: config.Logger,
+		OriginRestarts:  p.originRestarted,
+		Registrations:   p.registrations,
+		RecordCurrent:   p.replica.RecordCurrent,
+		HasRemoteOrigin: p.replica.HasRemoteOrigin,
+		AskFirstOrigin:  func(ctx context.Context) { p.replica.AskFirstOrigin(ctx, endpoint) },
+		ServeLoans:      p.loans.AcceptOffer,
+		ServePatch:      patches.ServeRequest,
+		IsCutOff:        p.replica.IsCutOff, Match: config.Coordinator.Match, Observer: observer, Host: config.Host, Logger: config.Logger,
 	}).Run(ctx)
 }
 

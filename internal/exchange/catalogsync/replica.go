@@ -211,12 +211,36 @@ func (r *Replica) FindFirstOriginAccount() string {
 	return ""
 }
 
-// IsCutOff reports whether the first origin is in another process and has not answered the last exchange.
-func (r *Replica) IsCutOff() bool {
+// findRemoteOrigin returns the first origin, unless that runs in this process.
+func (r *Replica) findRemoteOrigin() (first Server, isRemote bool) {
 	origins := ListServers(r.Catalogs.Current(), identity.RoleOrigin)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return len(origins) > 0 && !slices.Contains(r.LocalServers, origins[0]) && r.results[origins[0]].Status == nil
+	if len(origins) == 0 {
+		return Server{}, false
+	}
+	return origins[0], !slices.Contains(r.LocalServers, origins[0])
+}
+
+// HasRemoteOrigin reports whether the first origin is in another process.
+func (r *Replica) HasRemoteOrigin() bool {
+	_, isRemote := r.findRemoteOrigin()
+	return isRemote
+}
+
+// IsCutOff reports whether the first origin is in another process and has not answered the last exchange.
+func (r *Replica) IsCutOff() bool {
+	first, isRemote := r.findRemoteOrigin()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return isRemote && r.results[first].Status == nil
+}
+
+// AskFirstOrigin polls only that server, unless it runs in this process.
+func (r *Replica) AskFirstOrigin(ctx context.Context, endpoint *transport.Endpoint) {
+	if first, isRemote := r.findRemoteOrigin(); isRemote {
+		r.askServer(ctx, endpoint, first, NewDocument(r.Catalogs.Current()), pollTimeout)
+	}
 }
 
 // RenameLocalServer gives the entry former of LocalServers another address.

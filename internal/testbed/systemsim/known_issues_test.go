@@ -33,24 +33,3 @@ func runWithSeparateServers(t *testing.T, plan Plan, run func(*testing.T, *swarm
 	})
 }
 
-// See journal/bugs/partitioned-coordinator-confirms-old-version.md.
-func TestKnownIssueCoordinatorThatWasJustCutOffConfirmsAReplacedVersion(t *testing.T) {
-	plan := buildOutagePlan(1)
-	plan.PackSize, plan.EqualSizeFileCount, plan.Members[0].ExitsOnComplete = 16<<10, 0, true
-	runWithSeparateServers(t, plan, func(t *testing.T, s *swarm) {
-		origin, coordinator, m := s.servers[0].network, s.servers[1].network, s.members[0]
-		m.startProcess()
-		if !m.awaitExit(time.Minute) {
-			t.Error("the member has not completed version 1")
-			return
-		}
-		origin.BlockReceiver(coordinator)
-		s.operatorHost.BlockReceiver(coordinator)
-		s.publishVersion("", fileSet{"film": []byte("corrected")})
-		m.startProcess()
-		hasExited := m.awaitExit(time.Minute)
-		if status := m.status.Load(); !hasExited || !status.IsComplete() || status.Version != 1 || len(s.listVersions()) != 2 {
-			t.Error("the member has not exited with version 1 of 2; remove this test and its line in README.md")
-		}
-	})
-}
