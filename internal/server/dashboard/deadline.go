@@ -73,6 +73,8 @@ type deadlineRecord struct {
 	IsConfirmed bool `cbor:"7,keyasint,omitempty"`
 	// HasOtherOrigin is Job.HasOtherOrigin of any time from the publication until After was set.
 	HasOtherOrigin bool `cbor:"8,keyasint,omitempty"`
+	// CancellationSequence, unless it is 0, is the lowest that a catalog can have which has cancelled or postponed a takedown of the terms.
+	CancellationSequence uint64 `cbor:"9,keyasint,omitempty"`
 
 	// latest is that of the current catalog.
 	latest *deadlineTerms
@@ -88,14 +90,14 @@ func (r *deadlineRecord) followClock(previous, now int64, findBound func() (sequ
 		if r.Before = r.getLastTerms(); previous >= deadlineMilli {
 			r.Before = nil
 		}
-		r.Deadline, r.After, r.WitnessedSequence = r.latest.Deadline, nil, 0
+		r.Deadline, r.After, r.WitnessedSequence, r.CancellationSequence = r.latest.Deadline, nil, 0, 0
 	}
 	isDue := now >= deadlineMilli
 	if !isDue || previous < deadlineMilli && now-deadlineMilli <= maxReadingDelay.Milliseconds() {
 		if r.Before == nil || r.Before.Content != r.latest.Content {
 			r.VersionTime, r.UncertainTimes = min(cmp.Or(r.latestTime, r.VersionTime), now/1000), nil
 		}
-		r.Before, r.After, r.WitnessedSequence = r.latest, nil, 0
+		r.Before, r.After, r.WitnessedSequence, r.CancellationSequence = r.latest, nil, 0, 0
 	}
 	if isDue && r.After == nil {
 		if bound, isKnown := findBound(); isKnown && r.Before != nil && bound <= r.Before.Sequence {
@@ -110,6 +112,32 @@ func (r *deadlineRecord) followClock(previous, now int64, findBound func() (sequ
 	if r.After != nil && r.WitnessedSequence != 0 && r.After.Sequence == r.WitnessedSequence {
 		r.Before = r.After
 	}
+}
+
+// setLatest takes the terms of a new catalog. followClock must follow.
+func (r *deadlineRecord) setLatest(next *deadlineTerms) {
+	previous := cmp.Or(r.latest, r.getLastTerms())
+	if r.latest = next; r.CancellationSequence == 0 && (r.Before.hasTakedownBeyond(next) || r.After.hasTakedownBeyond(next)) {
+		r.CancellationSequence = previous.Sequence + 1
+	}
+}
+
+// hasTakedownBeyond reports whether t, which may be nil, has a takedown that other lacks or has cancelled.
+func (t *deadlineTerms) hasTakedownBeyond(other *deadlineTerms) bool {
+	for id, digests := range cmp.Or(t, other).Takedowns {
+		if len(digests) > 0 && len(other.Takedowns[id]) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// limitCheck returns period without a CheckedSequence that follows a cancellation. The member may then have lacked only a file that the terms take down.
+func (r *deadlineRecord) limitCheck(period wire.Period) wire.Period {
+	if r.CancellationSequence != 0 && period.CheckedSequence >= r.CancellationSequence {
+		period.CheckedSequence = 0
+	}
+	return period
 }
 
 func (r *deadlineRecord) getLastTerms() *deadlineTerms {
@@ -198,7 +226,7 @@ func (d *Dashboard) applyCatalogLocked(next Job) {
 		if record.latest == nil || record.latest.Content != job.Content {
 			record.latestTime = currentTime
 		}
-		record.latest = describeTerms(&job, d.state.Takedowns.Audiences[job.Pack.Name], cmp.Or(record.latest, record.getLastTerms()))
+		record.setLatest(describeTerms(&job, d.state.Takedowns.Audiences[job.Pack.Name], cmp.Or(record.latest, record.getLastTerms())))
 		d.state.Deadlines[job.Pack.Key] = record
 		if record.After != nil && record.After.Sequence < next.Catalog.Sequence {
 			listingTime = max(listingTime, record.Deadline+1)

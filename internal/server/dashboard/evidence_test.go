@@ -232,6 +232,20 @@ func TestOutcomeNeedsEvidence(t *testing.T) {
 			f.periods[1] = append(f.periods[1], wire.Period{ID: 99, Version: 1, FollowsLoss: true})
 			f.reportCheckedLack(1, staysOnline)
 		}},
+		"misses a takedown, and returns after its cancellation": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
+			f.reportCheckedLack(1, exits)
+			f.takeDownShare(0.6)
+			f.runUntil(5)
+			f.setTakedowns(nil)
+			f.reportCheckedLack(1, staysOnline)
+		}},
+		"still lacks a file after a takedown, and after its cancellation": {OutcomeLate, func(_ *testing.T, f *fixture) {
+			f.takeDownShare(0.6)
+			f.reportCheckedLack(1, exits)
+			f.runUntil(5)
+			f.setTakedowns(nil)
+			f.reportCheckedLack(1, staysOnline)
+		}},
 		"never joins, and only an empty file is left": {OutcomeLate, func(_ *testing.T, f *fixture) { f.takeDownShare(1); f.requirement.FileCount = 1 }},
 		"is replaced before a takedown, and then still lacks a file in that directory": {OutcomeLate, func(_ *testing.T, f *fixture) {
 			f.reportPack(1, false, exits)

@@ -109,6 +109,9 @@ func (l periodList) trimPeriods(deadline int64) periodList {
 func (d *Dashboard) mergeReportLocked(member identity.MemberID, record *memberRecord, report *wire.Report, isNewest bool, newestTime int64) {
 	reportedByPack := map[uint32][]wire.Period{}
 	for _, period := range report.Periods {
+		if deadline := d.state.Deadlines[period.Pack]; deadline != nil { // An earlier check must not be replaced.
+			period = deadline.limitCheck(period)
+		}
 		reportedByPack[period.Pack] = append(reportedByPack[period.Pack], period)
 	}
 	for key, reported := range reportedByPack {

@@ -104,13 +104,15 @@ func (j judge) judgePeriod(record *memberRecord, period keptPeriod, successors p
 	isLacked := func(r requirement) bool {
 		lack := period
 		for _, next := range successors { // A member that has lacked one file ever since did not have it at the deadline.
-			if r.isLackedIn(lack.Period) || !lack.IsContinued || next.Content != 0 || next.FollowsLoss || next.Version > r.Version {
-				return r.isLackedIn(lack.Period)
+			if r.isLackedIn(j.limitCheck(lack.Period)) {
+				return true
+			} else if !lack.IsContinued || next.Content != 0 || next.FollowsLoss || next.Version > r.Version {
+				return false
 			}
 			lack = next
 		}
-		if r.isLackedIn(lack.Period) || record == nil {
-			return r.isLackedIn(lack.Period)
+		if isShown := r.isLackedIn(j.limitCheck(lack.Period)); isShown || record == nil {
+			return isShown
 		}
 		pack, _ := findPackReport(&record.Report, j.key)
 		return r.exceedsProgress(pack)
