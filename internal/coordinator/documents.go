@@ -57,8 +57,11 @@ func (c *Coordinator) receiveRegistration(conn *transport.Conn) (*wire.Register,
 		return nil, err
 	}
 	message, err := receiveWithin(conn, firstMessageTimeout+offer.ComputeTimeout())
-	if register, isRegistration := message.(*wire.Register); isRegistration {
-		return register, err
+	switch message := message.(type) {
+	case *wire.Register:
+		return message, err
+	case *wire.Report: // The member has exited before it had the offer.
+		return nil, io.EOF
 	}
 	return nil, cmp.Or(err, fmt.Errorf("%w: %T follows an offer, expected a registration", wire.ErrMalformed, message))
 }

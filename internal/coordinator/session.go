@@ -60,7 +60,7 @@ type session struct {
 	hasRoute bool
 	position wire.LedgerReport
 	probe    *probe
-	// hasAnswered is set by the first message after Register.
+	// hasAnswered is set by the first message after Register, except a report of an exit.
 	hasAnswered bool
 	// hasAnnouncedExit is set once any report has had HasExited.
 	hasAnnouncedExit bool
@@ -241,8 +241,10 @@ func (c *Coordinator) startReceiving(ctx context.Context, session *session) {
 }
 
 func (c *Coordinator) admitMemberMessage(ctx context.Context, session *session, message wire.Message) error {
-	session.takeOver()
-	session.hasAnswered = true
+	if report, isReport := message.(*wire.Report); !isReport || !report.HasExited { // A process can exit before it has the RegisterResponse.
+		session.takeOver()
+		session.hasAnswered = true
+	}
 	if padding, isProbe := message.(*wire.Probe); !isProbe {
 		if err := c.memberMessages.WaitForTokens(ctx, session.member, 1); err != nil {
 			return err

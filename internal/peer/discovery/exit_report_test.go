@@ -43,3 +43,20 @@ func TestLastReportAnnouncesAnExitWithAnError(t *testing.T) {
 		t.Errorf("actual last report %+v, expected HasExited", actual)
 	}
 }
+
+func TestExitWithinTheRegistrationIsAnnounced(t *testing.T) {
+	t.Parallel()
+	cluster, observer := coordinatortest.NewCluster(t, 1), new(offlineRowObserver)
+	cluster.Start(0, observer)
+	member := newMember(t, identitytest.NewMember(t, cluster.Authority, 1, cluster.Addresses...), t.TempDir())
+	ctx, cancel := context.WithCancel(t.Context())
+	member.config.OnReceipts = func(*wire.Receipts) { // They precede the RegisterResponse.
+		cancel()
+		<-t.Context().Done()
+	}
+	coordinatortest.RunService(t, member.config.Endpoint, func(context.Context) error { return member.Run(ctx) })
+	coordinatortest.WaitUntil(t, "the session has ended", func() bool { return observer.row.Load() != nil })
+	if actual := observer.row.Load().Report; !actual.HasExited {
+		t.Errorf("actual last report %+v, expected HasExited", actual)
+	}
+}

@@ -129,7 +129,8 @@ func (s *Service) refuseRevokedKeys() {
 
 // sendRegistration sends Register and accepts documents until RegisterResponse arrives, or an offer, which another Register must follow.
 func (s *Service) sendRegistration(ctx context.Context, conn *transport.Conn) (*wire.RegisterResponse, *wire.DocumentOffer, error) {
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	var isSent atomic.Bool
+	defer context.AfterFunc(ctx, func() { s.abandonRegistration(conn, isSent.Load()) })()
 	s.offeredFormerCatalog.Store(nil)
 	report, _ := s.describeSelf()
 	register := &wire.Register{
@@ -144,7 +145,7 @@ func (s *Service) sendRegistration(ctx context.Context, conn *transport.Conn) (*
 	if err := conn.Send(register); err != nil {
 		return nil, nil, err
 	}
-	for {
+	for isSent.Store(true); ; {
 		message, err := conn.Receive()
 		switch message := message.(type) {
 		case *wire.RegisterResponse:
@@ -165,6 +166,17 @@ func (s *Service) sendRegistration(ctx context.Context, conn *transport.Conn) (*
 		if err != nil {
 			return nil, nil, err
 		}
+	}
+}
+
+// abandonRegistration closes conn. If Register isSent and the process exits, it says so first, because the coordinator cannot tell the close from a timeout.
+func (s *Service) abandonRegistration(conn *transport.Conn, isSent bool) {
+	defer conn.Close()
+	if isSent && s.runContext.Err() != nil {
+		defer time.AfterFunc(finalReportTimeout, func() { conn.Close() }).Stop()
+		report, _ := s.describeSelf()
+		report.HasExited = true
+		_ = conn.Send(&report) // The registration ends either way.
 	}
 }
 

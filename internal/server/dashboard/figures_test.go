@@ -202,3 +202,18 @@ func TestStateOfOverTwoGigabytesIsLoaded(t *testing.T) {
 	f.openDashboard(t, f.config.StatePath)
 	f.expectStatusCounts(t, map[Status]int{StatusComplete: 1})
 }
+
+func TestPageGivesAVerdictAfterARestartWithUnusedInvitations(t *testing.T) {
+	t.Parallel()
+	f := newDeadlineFixture(t, 10)
+	for member := range identity.MemberID(8) {
+		f.reportPack(member+1, true, exits)
+	}
+	f.runUntil(-60)
+	f.restartDashboard(t)
+	f.restartCoordinator()
+	f.runUntil(5)
+	browser := f.openPage(t)
+	browser.WaitForText("#verdict", string(VerdictMissed))
+	browser.WaitUntil(`document.querySelector("#forecast-detail").textContent === "8 of 10 members on time"`)
+}
