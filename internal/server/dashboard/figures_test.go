@@ -213,7 +213,10 @@ func TestPageGivesAVerdictAfterARestartWithUnusedInvitations(t *testing.T) {
 	f.restartDashboard(t)
 	f.restartCoordinator()
 	f.runUntil(5)
+	if actual := f.Summarize(); actual.Verdict != VerdictMissed || actual.UnknownCount != 0 {
+		t.Fatalf("actual verdict %q with %d unknown, expected a missed target and none", actual.Verdict, actual.UnknownCount)
+	}
 	browser := f.openPage(t)
 	browser.WaitForText("#verdict", string(VerdictMissed))
-	browser.WaitUntil(`document.querySelector("#forecast-detail").textContent === "8 of 10 members on time"`)
+	browser.WaitForText("#forecast-detail", "8 of 10 members on time")
 }

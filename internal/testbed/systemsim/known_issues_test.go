@@ -32,4 +32,3 @@ func runWithSeparateServers(t *testing.T, plan Plan, run func(*testing.T, *swarm
 		s.network.Close()
 	})
 }
-
