@@ -1,7 +1,6 @@
 package download
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -25,16 +24,8 @@ func (d *Download) DemandChanged() <-chan struct{} { return d.demandChanged }
 // CloneHeld implements originclient.Consumer.
 func (d *Download) CloneHeld() *bitmap.Bitmap { return d.store.Held() }
 
-// CloneReceived implements originclient.Consumer. The origin has a receipt for those pieces, and would take their absence for a loss.
-func (d *Download) CloneReceived() *bitmap.Bitmap {
-	var granted []int
-	d.applyEvent(func() { granted = slices.Collect(maps.Keys(d.swarm.grantedPieces)) })
-	received := d.store.Held()
-	for _, piece := range granted {
-		received.Set(piece)
-	}
-	return received
-}
+// CloneReceived implements originclient.Consumer. The origin has a receipt for the granted pieces, and would take their absence for a loss.
+func (d *Download) CloneReceived() *bitmap.Bitmap { return d.store.CloneAccepted() }
 
 // RarestMissing implements originclient.Consumer.
 func (d *Download) RarestMissing(pieceCount int) (pieces []int) {

@@ -24,7 +24,7 @@ type Consumer interface {
 	DemandChanged() <-chan struct{}
 	// CloneHeld returns a copy of the held pieces.
 	CloneHeld() *bitmap.Bitmap
-	// CloneReceived is CloneHeld with the granted pieces that still wait for a sync.
+	// CloneReceived is CloneHeld with the pieces that still wait for a sync.
 	CloneReceived() *bitmap.Bitmap
 	// RarestMissing returns up to pieceCount missing pieces without reserving them.
 	RarestMissing(pieceCount int) []int

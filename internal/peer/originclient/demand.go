@@ -54,7 +54,7 @@ func (l *link) chooseCandidates() []int {
 	if !l.isStalled.Load() {
 		return candidates
 	}
-	unneeded := l.Consumer.CloneHeld()
+	unneeded := l.Consumer.CloneReceived()
 	if skipped := l.getLastDemand().Skipped; skipped != nil {
 		unneeded = unneeded.Union(skipped)
 	}

@@ -11,7 +11,16 @@ import (
 // reservedConsumer has reserved every piece that it would name to an origin.
 type reservedConsumer struct {
 	Consumer
-	held *bitmap.Bitmap
+	held           *bitmap.Bitmap
+	unsyncedPieces []int
+}
+
+func (c reservedConsumer) CloneReceived() *bitmap.Bitmap {
+	received := c.held.Clone()
+	for _, piece := range c.unsyncedPieces {
+		received.Set(piece)
+	}
+	return received
 }
 
 func (reservedConsumer) RarestMissing(int) []int     { return nil }
@@ -38,6 +47,15 @@ func TestStalledMemberNamesNoSkippedPiece(t *testing.T) {
 	l.isStalled.Store(true)
 	l.lastDemand.Store(&Demand{Skipped: skipped})
 	if actual, expected := l.chooseCandidates(), []int{0, 3}; !slices.Equal(actual, expected) {
+		t.Errorf("actual candidates %v, expected %v", actual, expected)
+	}
+}
+
+func TestStalledMemberNamesNoPieceThatWaitsForItsSync(t *testing.T) {
+	header := manifest.Header{PieceSize: 1024, TotalSize: 4096}
+	l := &link{client: &client{Config: Config{Consumer: reservedConsumer{held: bitmap.New(4), unsyncedPieces: []int{0, 2}}}, header: header}}
+	l.isStalled.Store(true)
+	if actual, expected := l.chooseCandidates(), []int{1, 3}; !slices.Equal(actual, expected) {
 		t.Errorf("actual candidates %v, expected %v", actual, expected)
 	}
 }

@@ -65,7 +65,7 @@ type Config struct {
 	CommitInterval time.Duration
 	// GrowthTimeout is the time after its last write for which a shortened file is not repaired.
 	GrowthTimeout time.Duration
-	// WorkerCount limits the goroutines that hash or sync files at once.
+	// WorkerCount limits the goroutines that hash files at once, and with syncsPerWorker those that sync them.
 	WorkerCount int
 	Trace       *trace.Recorder
 
@@ -222,6 +222,13 @@ func (s *Store) Held() *bitmap.Bitmap {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.held.Clone()
+}
+
+// CloneAccepted is Held with the pieces that wait for a commit.
+func (s *Store) CloneAccepted() *bitmap.Bitmap {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.accepted.Clone()
 }
 
 // WritePiece stores a verified piece and retains neither slice. Unless the

@@ -12,6 +12,8 @@ const (
 	minVolumeSyncFileCount = 256
 	// maxDirtyBytesPerFile is about what a drive writes in the time of one file's sync, or less.
 	maxDirtyBytesPerFile = 64 << 10
+	// syncsPerWorker multiplies the workers for the syncs of a commit's files, which wait for the drive and not for a core.
+	syncsPerWorker = 8
 	// assumedWriteRate is that of a slow drive, in bytes per second.
 	assumedWriteRate = 50e6
 	// minSyncSaving is the time that a commit must expect to save by changing from its files to the volume.

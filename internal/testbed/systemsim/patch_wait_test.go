@@ -44,16 +44,9 @@ func TestMemberThatAwaitsItsPatchMaintainsItsFilesAndGetsOtherPacks(t *testing.T
 			time.Sleep(50 * time.Second)
 			waitingCount := 0
 			for _, m := range s.members {
-				finished, status := m.readFinishedFiles(), m.node.Load().Status()
-				if status.Cause != "waiting for this member's turn to get a correction" {
-					continue
-				}
-				waitingCount++
-				if finished[removedPath] != nil || finished[path.Join(publicPack, "programme.txt")] == nil {
-					t.Errorf("%s has %v, expected the other pack without %s", m.name, finished.listPaths(), removedPath)
-				}
-				if listed := m.listFiles(); listed[slices.Index(paths, deletedPath)].IsReady || status.FinishedFileCount != len(finished) {
-					t.Errorf("%s lists %v and counts %d files, expected %d without %s", m.name, listed, status.FinishedFileCount, len(finished), deletedPath)
+				if status := m.node.Load().Status(); status.Cause == "waiting for this member's turn to get a correction" {
+					waitingCount++
+					checkWaitingMember(t, m, status.FinishedFileCount, removedPath, slices.Index(paths, deletedPath))
 				}
 			}
 			if waitingCount == 0 {
@@ -62,4 +55,14 @@ func TestMemberThatAwaitsItsPatchMaintainsItsFilesAndGetsOtherPacks(t *testing.T
 		})
 		s.runHistory()
 	})
+}
+
+func checkWaitingMember(t *testing.T, m *member, finishedCount int, removedPath string, deletedIndex int) {
+	finished := m.readFinishedFiles()
+	if finished[removedPath] != nil || finished[path.Join(publicPack, "programme.txt")] == nil {
+		t.Errorf("%s has %v, expected the other pack without %s", m.name, finished.listPaths(), removedPath)
+	}
+	if listed := m.listFiles(); listed[deletedIndex].IsReady || finishedCount != len(finished) {
+		t.Errorf("%s lists %v and counts %d files, expected %d without file %d", m.name, listed, finishedCount, len(finished), deletedIndex)
+	}
 }
