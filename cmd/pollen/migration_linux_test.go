@@ -76,7 +76,7 @@ func checkReleasedState(t *testing.T, stage int) {
 }
 
 func TestReleasedOperatorDirectoryOpensWhole(t *testing.T) {
-	for release, stage := range map[string]int{"0.1.0": 0, "0.2.0": 1, "0.3.0": 2, "0.4.0": 2} {
+	for release, stage := range map[string]int{"0.1.0": 0, "0.2.0": 1, "0.3.0": 2, "0.4.0": 2, "0.5.0": 2} {
 		t.Run(release, func(t *testing.T) {
 			extractOperatorDirectory(t, release)
 			signed, err := os.ReadFile(filepath.Join("operator", "catalog"))
