@@ -102,6 +102,10 @@ func (t *Transaction) AddPackVersion(record PackRecord, source *manifest.Source)
 		return fmt.Errorf("encode pack record: %w", err)
 	}
 	t.PutPackRecord(record.Header.Version, encoded)
+	if size := t.MeasureRecords(); size > state.MaxRecordsSize {
+		return fmt.Errorf(`the file tables of all published versions would take %d bytes, more than the limit of %d; publish further packs from a new directory of "pollen init"`,
+			size, state.MaxRecordsSize)
+	}
 	if _, exists := t.Base.Catalog.FindPack(record.PackName); !exists {
 		t.PutRecord(state.FormatCreationRecord(record.PackName), []byte{})
 	}

@@ -1,10 +1,15 @@
 package operator_test
 
 import (
+	"crypto/rand"
+	"fmt"
 	"testing"
 
+	"pollen/internal/operator"
 	"pollen/internal/operator/operatortest"
 	"pollen/internal/operator/publish"
+	"pollen/internal/operator/state"
+	"pollen/internal/protocol/catalog"
 )
 
 // An origin makes this check for each request of a patch. It is not parallel, because it counts the allocations of the process.
@@ -18,4 +23,18 @@ func TestCheckForAPackRecordCopiesNothing(t *testing.T) {
 	if missCount := testing.AllocsPerRun(100, func() { directory.HasPackRecord(2) }); checkCount > missCount {
 		t.Errorf("the check for an existing record makes %v allocations, expected the %v for a missing one", checkCount, missCount)
 	}
+}
+
+func TestPublicationLeavesRoomInTheSnapshot(t *testing.T) {
+	t.Parallel()
+	const chunkSize = 1 << 20
+	table, records := make([]byte, chunkSize), map[string][]byte{}
+	for index := range state.MaxRecordsSize/chunkSize - 2 {
+		records[fmt.Sprint("chunk/", index)] = table
+	}
+	next := &operator.Transaction{Transaction: (&state.State{Catalog: &catalog.Catalog{}, Records: records}).Begin()}
+	_, _ = rand.Read(table) // It never fails.
+	operatortest.RequireNoError(t, next.AddPackVersion(operator.PackRecord{Table: table}, nil))
+	_, _ = rand.Read(table)
+	operatortest.AssertErrorContains(t, next.AddPackVersion(operator.PackRecord{Table: table}, nil), "more than the limit")
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"pollen/internal/protocol/changelog"
 )
 
 // The file table of a 48 GB pack has 6 MB of piece hashes, most of which a correction repeats at other offsets. So a pack
@@ -50,6 +52,23 @@ func (t *Transaction) PutPackRecord(version uint64, data []byte) {
 		hashes, data = append(hashes, hash[:chunkHashSize]...), data[len(chunk):]
 	}
 	t.PutRecord(FormatPackRecord(version), hashes)
+}
+
+// MaxRecordsSize limits the public records of a state, in bytes. Nothing deletes a pack record, and the
+// rest of a snapshot must stay free for members, so that a revocation or a recovery can always be signed.
+const MaxRecordsSize = changelog.MaxSnapshotSize / 8 * 5
+
+// MeasureRecords returns the size in bytes of the public records, with the changes of t.
+func (t *Transaction) MeasureRecords() (size int) {
+	for name := range t.Base.Records {
+		size += len(name) + len(t.FindRecord(name))
+	}
+	for name, data := range t.change.Public.Records {
+		if _, exists := t.Base.Records[name]; !exists {
+			size += len(name) + len(data)
+		}
+	}
+	return size
 }
 
 // FindPackRecord returns the data of PutPackRecord, or false.
