@@ -84,7 +84,7 @@ func (d *directory) removeSession(session *session, hasExited bool) {
 	delete(d.sessions, session.member)
 	d.swarms.removeListing(session.member)
 	delete(d.listedLocally, session.member)
-	d.statusTable.markOffline(session.member, hasExited)
+	d.statusTable.markOffline(session, hasExited)
 }
 
 // findSession returns nil unless member is connected to this coordinator.

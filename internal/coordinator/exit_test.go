@@ -82,3 +82,18 @@ func TestMemberThatRegistersAfterItsRevocationGetsNoSignedReceipt(t *testing.T) 
 		return len(periods) == 2 && !periods[0].LacksReceipt() && periods[1].LacksReceipt()
 	})
 }
+
+func TestRowSaysWhetherAnExitHadALastReport(t *testing.T) {
+	t.Parallel()
+	for _, isAnnounced := range []bool{false, true} {
+		cluster, observer := coordinatortest.NewCluster(t, 1), new(lastRowObserver)
+		cluster.Start(0, observer)
+		member := registerMember(t, cluster, 0, 1, tradingReport)
+		member.sendMessages(&wire.Report{Sequence: 9, HasExited: isAnnounced}, &wire.CandidateRequest{})
+		receiveNext[*wire.Candidates](member)
+		member.conn.Close()
+		observer.waitForRow(t, false, func(row wire.StatusRow) bool {
+			return row.Report.HasExited && row.Report.LacksLastReport != isAnnounced
+		})
+	}
+}

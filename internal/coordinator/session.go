@@ -86,7 +86,7 @@ func (s *session) getContact() wire.Contact {
 
 func (s *session) buildStatusRow() wire.StatusRow {
 	row := wire.StatusRow{Member: s.member, Online: true, Reachability: s.route.Reachability, Report: s.report}
-	row.Report.Generation, row.Report.HasExited = s.generation, false
+	row.Report.Generation, row.Report.HasExited, row.Report.LacksLastReport = s.generation, false, false
 	return row
 }
 

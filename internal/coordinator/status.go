@@ -108,9 +108,9 @@ func coarsenRow(row wire.StatusRow) wire.StatusRow {
 	return row
 }
 
-func (c *statusTable) markOffline(member identity.MemberID, hasExited bool) {
-	entry := c.rows[member]
-	entry.row.Online, entry.row.Report.HasExited = false, hasExited
+func (c *statusTable) markOffline(ended *session, hasExited bool) {
+	entry := c.rows[ended.member]
+	entry.row.Online, entry.row.Report.HasExited, entry.row.Report.LacksLastReport = false, hasExited, hasExited && !ended.hasAnnouncedExit
 	c.putRow(entry.row, entry.reportTime, false)
 }
 
@@ -120,7 +120,7 @@ func (d *directory) recordExit(session *session) {
 	defer d.mutex.Unlock()
 	if known, exists := d.statusTable.rows[session.member]; exists && d.sessions[session.member] == nil && known.row.Report.Generation == session.generation {
 		row := session.buildStatusRow()
-		row.Online, row.Report.HasExited = false, true
+		row.Online, row.Report.HasExited, row.Report.LacksLastReport = false, true, !session.hasAnnouncedExit
 		d.statusTable.putRow(row, session.reportTime, false)
 	}
 }

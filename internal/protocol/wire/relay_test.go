@@ -69,7 +69,7 @@ func TestBatchOfTheLargestValidReportsCanBeSent(t *testing.T) {
 		strings.Repeat("x", maxOnlineHoursBytes), math.MinInt16, strings.Repeat("x", MaxClientVersionBytes), most32,
 		slices.Repeat([]PackReport{{Pack: most32, Content: most64, Progress: FullProgress, State: math.MaxUint8}}, maxOtherPackCount),
 		fullMask, fullMask, most32, most32, slices.Repeat([]PackDetail{{most32, math.MaxUint8, true, math.MaxUint8, true}}, 1+maxOtherPackCount),
-		most64, most32, most64, most63, most64, slices.Repeat([]Period{period}, maxReportPeriodCount), true, true, true, most64, math.MaxUint8,
+		most64, most32, most64, most63, most64, slices.Repeat([]Period{period}, maxReportPeriodCount), true, true, true, true, most64, math.MaxUint8,
 		&UpdateState{strings.Repeat("x", maxPlatformBytes), math.MaxUint8, most64, strings.Repeat("x", MaxClientVersionBytes), strings.Repeat("x", MaxUpdateCauseBytes), strings.Repeat("x", MaxClientVersionBytes)},
 	}
 	batch := &StatusBatch{Rows: slices.Repeat([]StatusRow{{Member: most32, Report: report}}, MaxStatusBatchSize)}

@@ -132,6 +132,8 @@ type Report struct {
 	Periods []Period `cbor:"40,keyasint,omitempty"`
 	// HasExited is set by a member in the last report of its process, and by a coordinator in a StatusRow if that process has ended.
 	HasExited bool `cbor:"41,keyasint,omitempty"`
+	// LacksLastReport is set by a coordinator in a StatusRow with HasExited if the process sent none, as in a kill. It may have stored more since.
+	LacksLastReport bool `cbor:"43,keyasint,omitempty"`
 	// IsPreview is set by a process that only fetches the catalog. A coordinator keeps no session and no record of it.
 	IsPreview bool `cbor:"42,keyasint,omitempty"`
 	// IsStreamInterrupted reports that the stream watched last had a gap which MissedChunkCount omits.

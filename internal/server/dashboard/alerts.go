@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"pollen/internal/origin/egress"
 	"pollen/internal/platform/units"
@@ -18,6 +19,9 @@ const (
 	// A mass stall has at least minStalledCount members, and 1/massStallDivisor of those that are online.
 	minStalledCount  = 2
 	massStallDivisor = 4
+	// From minCachedMemberCount members, a summary of every pack for each request would take much of a core.
+	minCachedMemberCount = 5000
+	packAlertLifetime    = 30 * time.Second
 )
 
 // addAlerts sets Alert and ServerAlerts, once the verdict is set.
@@ -63,11 +67,30 @@ func (d *Dashboard) listAlerts(shown *Summary) []string {
 	alerts := append([]string{shown.Alert}, shown.ServerAlerts...)
 	for _, pack := range shown.Catalog.ListFullPacks() {
 		if pack.Name != shown.Pack.Name && pack.Manifest.Deadline.Unix() > shown.Now {
-			alerts = append(alerts, d.summarizePack(&pack.Name).ServerAlerts...)
+			alerts = append(alerts, d.listPackAlerts(pack.Name, shown)...)
 		}
 	}
 	slices.Sort(alerts)
 	return slices.DeleteFunc(slices.Compact(alerts), func(alert string) bool { return alert == "" })
+}
+
+// packAlerts is a result of listPackAlerts, which is valid until the Host.LocalTime expiry.
+type packAlerts struct {
+	alerts []string
+	expiry time.Duration
+}
+
+// listPackAlerts returns the alerts of the pack called name that shown lacks. In a large audience they may be up to packAlertLifetime old.
+func (d *Dashboard) listPackAlerts(name string, shown *Summary) []string {
+	now := d.config.Host.LocalTime()
+	if cached, exists := d.packAlerts.Load(name); exists && now < cached.(packAlerts).expiry {
+		return cached.(packAlerts).alerts
+	}
+	alerts := slices.DeleteFunc(d.summarizePack(&name).ServerAlerts, func(alert string) bool { return slices.Contains(shown.ServerAlerts, alert) })
+	if shown.Catalog.MemberCount >= minCachedMemberCount {
+		d.packAlerts.Store(name, packAlerts{alerts, now + packAlertLifetime})
+	}
+	return alerts
 }
 
 // listAlertSubjects returns the words by which an alert names a server, a pack, a takedown or a release. Each may differ from another only in digits.

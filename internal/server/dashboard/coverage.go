@@ -26,6 +26,16 @@ func (r timeRanges) overlaps(start, end int64) bool {
 	return slices.ContainsFunc(r, func(other timeRange) bool { return other.overlaps(start, end) })
 }
 
+// countSeconds adds up what each range has of the time from start to end.
+func (r timeRanges) countSeconds(start, end int64) (seconds int64) {
+	for _, other := range r {
+		if other.overlaps(start, end) {
+			seconds += max(min(other.End, end)-max(other.Start, start), 0) + 1
+		}
+	}
+	return seconds
+}
+
 // addRange unites the new range with those that it overlaps. It adds no other time, and leaves the memory of r unchanged.
 func (r *timeRanges) addRange(start, end int64) {
 	added := timeRange{Start: min(start, end), End: max(start, end)}

@@ -83,6 +83,8 @@ type Dashboard struct {
 	gains  gainCache
 	// requirements caches Config.FindRequirement for the terms of passed deadlines, as a *packhistory.Requirement by *deadlineTerms.
 	requirements sync.Map
+	// packAlerts has a packAlerts by the name of its pack.
+	packAlerts sync.Map
 
 	mutex sync.Mutex
 	state savedState

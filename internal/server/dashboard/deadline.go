@@ -32,10 +32,10 @@ type deadlineTerms struct {
 }
 
 // describeTerms is the only link from a catalog to the verdict. everAudience is the pack's entry in takedownRecords.Audiences. previous may be nil.
-func describeTerms(job *Job, everAudience catalog.MemberSet, previous *deadlineTerms) *deadlineTerms {
+func describeTerms(job *Job, audience, everAudience catalog.MemberSet, previous *deadlineTerms) *deadlineTerms {
 	terms := &deadlineTerms{
 		Sequence: job.Catalog.Sequence, Deadline: job.Deadline.Unix(), Version: job.Version, Content: job.Content,
-		Audience: slices.DeleteFunc(job.listInvited(), job.Catalog.IsRevoked), Takedowns: map[uint32][]manifest.Digest{},
+		Audience: audience, Takedowns: map[uint32][]manifest.Digest{},
 	}
 	terms.FormerAudience = catalog.SubtractMembers(everAudience, terms.Audience)
 	for _, takedown := range job.Catalog.Takedowns {
@@ -140,6 +140,19 @@ func (r *deadlineRecord) limitCheck(period wire.Period) wire.Period {
 	return period
 }
 
+// subtractClockError lowers the times of a period that has ended by the largest step of a server's clock before the deadline. The member
+// may have counted on from a time that was ahead. A coordinator limits only those of the current period by its own clock.
+func (r *deadlineRecord) subtractClockError(ended wire.Period) wire.Period {
+	var errorSeconds int64
+	for _, uncertain := range r.UncertainTimes {
+		if uncertain.Start < r.Deadline {
+			errorSeconds = max(errorSeconds, uncertain.End-uncertain.Start)
+		}
+	}
+	ended.LastTime, ended.NoTableTime = max(ended.LastTime-errorSeconds, 0), max(ended.NoTableTime-errorSeconds, 0)
+	return ended
+}
+
 func (r *deadlineRecord) getLastTerms() *deadlineTerms {
 	if r.After != nil {
 		return r.After
@@ -220,13 +233,16 @@ func (d *Dashboard) findLastCurrentTimeLocked() int64 {
 
 func (d *Dashboard) applyCatalogLocked(next Job) {
 	listingTime := int64(0) // A coordinator that is new in this catalog has served nobody before a deadline with earlier terms.
-	currentTime := d.findLastCurrentTimeLocked()
+	currentTime, audiences := d.findLastCurrentTimeLocked(), map[string]catalog.MemberSet{}
 	for _, job := range d.listJobs(next) {
 		record := cmp.Or(d.state.Deadlines[job.Pack.Key], &deadlineRecord{})
 		if record.latest == nil || record.latest.Content != job.Content {
 			record.latestTime = currentTime
 		}
-		record.setLatest(describeTerms(&job, d.state.Takedowns.Audiences[job.Pack.Name], cmp.Or(record.latest, record.getLastTerms())))
+		if _, isListed := audiences[job.Pack.Group]; !isListed {
+			audiences[job.Pack.Group] = catalog.SubtractMembers(job.listInvited(), job.Catalog.Revoked)
+		}
+		record.setLatest(describeTerms(&job, audiences[job.Pack.Group], d.state.Takedowns.Audiences[job.Pack.Name], cmp.Or(record.latest, record.getLastTerms())))
 		d.state.Deadlines[job.Pack.Key] = record
 		if record.After != nil && record.After.Sequence < next.Catalog.Sequence {
 			listingTime = max(listingTime, record.Deadline+1)

@@ -246,6 +246,37 @@ func TestOutcomeNeedsEvidence(t *testing.T) {
 			f.setTakedowns(nil)
 			f.reportCheckedLack(1, staysOnline)
 		}},
+		"is killed, and had reported less than a takedown leaves": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
+			f.reportPack(1, false, exits)
+			f.records.getValue(1).Report.LacksLastReport = true
+			f.takeDownShare(0.4)
+		}},
+		"learns a time that is briefly ahead, and finishes unheard": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
+			f.stepClock(time.Minute)
+			f.reportPack(1, false, timesOut)
+			f.stepClock(-time.Minute)
+			f.periods[1][0].LastTime = f.job.Deadline.Unix() + 30
+			f.runUntil(50)
+			f.reportPack(1, true, exits)
+		}},
+		"lacks the pack at the deadline, after a clock was briefly ahead": {OutcomeLate, func(_ *testing.T, f *fixture) {
+			f.stepClock(time.Minute)
+			f.stepClock(-time.Minute)
+			f.runUntil(0)
+			f.reportPack(1, false, staysOnline)
+			f.runUntil(5)
+			f.reportPack(1, true, exits)
+		}},
+		"quits with half of 48 GB before an outage of a minute": {OutcomeLate, func(_ *testing.T, f *fixture) {
+			f.takeDownShare(0)
+			f.reportCheckedLack(1, exits)
+			f.jumpTo(-940)
+		}},
+		"quits with half of 48 GB before an outage of five minutes": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
+			f.takeDownShare(0)
+			f.reportCheckedLack(1, exits)
+			f.jumpTo(-700)
+		}},
 		"never joins, and only an empty file is left": {OutcomeLate, func(_ *testing.T, f *fixture) { f.takeDownShare(1); f.requirement.FileCount = 1 }},
 		"is replaced before a takedown, and then still lacks a file in that directory": {OutcomeLate, func(_ *testing.T, f *fixture) {
 			f.reportPack(1, false, exits)

@@ -108,9 +108,12 @@ func (l periodList) trimPeriods(deadline int64) periodList {
 // the Unix time of the member's newest report, which is this one if isNewest. It ignores the periods of a pack with an invalid or missing receipt.
 func (d *Dashboard) mergeReportLocked(member identity.MemberID, record *memberRecord, report *wire.Report, isNewest bool, newestTime int64) {
 	reportedByPack := map[uint32][]wire.Period{}
-	for _, period := range report.Periods {
-		if deadline := d.state.Deadlines[period.Pack]; deadline != nil { // An earlier check must not be replaced.
-			period = deadline.limitCheck(period)
+	for index, period := range report.Periods {
+		if deadline := d.state.Deadlines[period.Pack]; deadline != nil {
+			period = deadline.limitCheck(period) // An earlier check must not be replaced.
+			if index+1 < len(report.Periods) && report.Periods[index+1].Pack == period.Pack {
+				period = deadline.subtractClockError(period)
+			}
 		}
 		reportedByPack[period.Pack] = append(reportedByPack[period.Pack], period)
 	}

@@ -54,9 +54,3 @@ func (r requirement) isLackedIn(lack wire.Period) bool {
 		return !mayHaveSufficed && (!r.HasTakedown || lack.NoTableTime >= r.Deadline)
 	}
 }
-
-// exceedsProgress reports whether a member that has reported pack held fewer bytes than are required. Progress omits removed files, which count as held.
-func (r requirement) exceedsProgress(pack wire.PackReport) bool {
-	packBytes, isKnown := r.PackBytes[uint64(pack.Content)]
-	return isKnown && !pack.SkipsFiles && float64(pack.Progress+1)/wire.FullProgress*float64(packBytes) < float64(r.Bytes)
-}

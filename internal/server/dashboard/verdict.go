@@ -11,6 +11,9 @@ import (
 // targetPercent is the promised share of members that are complete by the deadline.
 const targetPercent = 90
 
+// maxOutageRate is the most bytes per second that a member is taken to get while no coordinator runs, which is 1 Gbit/s.
+const maxOutageRate = 125e6
+
 const mayLackCatalogWarning = `This server may have started from an old disk, so it gives no verdict until you run "pollen status" in the operator directory.`
 
 // Verdict compares the completions at the deadline with targetPercent of the members.
@@ -111,16 +114,25 @@ func (j judge) judgePeriod(record *memberRecord, period keptPeriod, successors p
 			}
 			lack = next
 		}
-		if isShown := r.isLackedIn(j.limitCheck(lack.Period)); isShown || record == nil {
-			return isShown
-		}
-		pack, _ := findPackReport(&record.Report, j.key)
-		return r.exceedsProgress(pack)
+		return r.isLackedIn(j.limitCheck(lack.Period)) || j.measureShortfall(r, record) > 0
 	}
 	if !j.hasUnseenTerms && isLacked(j.after) && (j.Before == j.After || isLacked(j.before)) {
 		return OutcomeLate
 	}
 	return OutcomeUnknown
+}
+
+// measureShortfall returns at least how many required bytes the member lacked by its last report, unless it may have stored more since. record may be nil.
+func (j judge) measureShortfall(r requirement, record *memberRecord) float64 {
+	if record == nil || record.Report.LacksLastReport && record.ReportedMilli < 1000*j.Deadline {
+		return 0
+	}
+	pack, _ := findPackReport(&record.Report, j.key)
+	packBytes, isKnown := r.PackBytes[uint64(pack.Content)]
+	if !isKnown || pack.SkipsFiles { // Progress omits removed files, which count as held.
+		return 0
+	}
+	return max(float64(r.Bytes)-float64(pack.Progress+1)/wire.FullProgress*float64(packBytes), 0)
 }
 
 // judgeInvitation merges the outcomes of every period in which the deadline may have fallen. record is nil if the member was never seen.
@@ -168,7 +180,9 @@ func (j judge) mayHaveFinishedUnheard(record *memberRecord, isReplaced bool, sta
 	}
 	pack, _ := findPackReport(&record.Report, j.key)
 	isUnobserved := pack.Content != 0 && len(record.Periods.findList(j.key)) == 0
-	return isUnobserved || !record.Report.HasExited || record.LostGeneration > record.Report.Generation || j.outages.overlaps(start, j.Deadline)
+	outageBytes := maxOutageRate * float64(j.outages.countSeconds(start, j.Deadline))
+	mayFinishInOutage := outageBytes > min(j.measureShortfall(j.before, record), j.measureShortfall(j.after, record))
+	return isUnobserved || !record.Report.HasExited || record.LostGeneration > record.Report.Generation || mayFinishInOutage
 }
 
 // describeUnknown returns the cause of the unknown outcomes, as a sentence for the operator.
