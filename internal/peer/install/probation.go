@@ -129,7 +129,7 @@ func (i *Installer) judgeFirstRun(member Member, pollCount, contactCount int) bo
 			i.recordContact()
 		} else if current.suspectCause == "" {
 			i.changeState(func(s *state) { s.retryTime = time.Time{} })
-		} else if time.Since(current.startTime) < controlTimeout {
+		} else if measureAge(current.startTime) < controlTimeout {
 			err := i.recordFailure(current.suspect, current.suspectCause)
 			i.changeState(func(s *state) { s.retryTime = time.Time{} })
 			i.config.Logger.Warn("the new build has failed with a network, so this one stays", "version", current.suspect, "cause", current.suspectCause, "record_error", err)

@@ -105,7 +105,7 @@ func (i *Installer) awaitCandidate(ctx context.Context, member Member) (candidat
 		}
 		if time.Since(current.playTime) < quietPeriod {
 			i.changeState(func(s *state) { s.activity = ActivityDeferred })
-		} else if i.findCandidate(current).path == i.getStagedPath() && !isPermitCurrent(current.permitTime) {
+		} else if i.findCandidate(current).path == i.getStagedPath() && measureAge(current.permitTime) >= permitLifetime {
 			i.changeState(func(s *state) { s.activity = ActivityAwaitingPermit })
 		} else if candidate, unlock = i.prepareCandidate(ctx); unlock != nil {
 			return candidate, unlock
@@ -114,9 +114,9 @@ func (i *Installer) awaitCandidate(ctx context.Context, member Member) (candidat
 	return program{}, nil
 }
 
-// isPermitCurrent also reads the wall clock, because the monotonic one may stop while the computer sleeps.
-func isPermitCurrent(permitTime time.Time) bool {
-	return max(time.Since(permitTime), time.Since(permitTime.Round(0)).Abs()) < permitLifetime
+// measureAge also reads the wall clock, because the monotonic one may stop while the computer sleeps.
+func measureAge(instant time.Time) time.Duration {
+	return max(time.Since(instant), time.Since(instant.Round(0)).Abs())
 }
 
 // prepareCandidate locks and verifies a staged build. unlock is nil if no trial is possible now.
