@@ -17,7 +17,7 @@ const editionSeedCount, shortEditionSeedCount = 5, 1
 const editionTakedownSeed = 14
 
 func TestEditionHistories(t *testing.T) {
-	runSeeds(t, editionSeedCount, shortEditionSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawEditionPlan(seed)) }, editionTakedownSeed)
+	runSeeds(t, editionSeedCount, shortEditionSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawEditionPlan(seed)) }, editionTakedownSeed, 30090)
 }
 
 // By the deadline a slow link carries about half of the pack, and twice the edition.
