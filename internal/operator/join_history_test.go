@@ -133,6 +133,12 @@ func (h *joinHistory) checkNotes(notes string, winner, lost, joined *rosterModel
 			h.t.Fatalf("no note mentions the revocation of member %d", member)
 		}
 		_, isShared := winner.members[member]
+		_, isInLost := lost.members[member]
+		person := joined.members[member].person
+		isRefundMissed := !isShared && winner.refundEpochs[person] > lost.refundEpochs[person] || !isInLost && lost.refundEpochs[person] > winner.refundEpochs[person]
+		if isRefundMissed && joined.isValid(member) && !strings.Contains(notes, "stay valid") {
+			h.t.Fatalf("no note mentions the refund of member %d", member)
+		}
 		for name := range lost.groups {
 			isNoted := strings.Contains(notes, strconv.Quote(name)) || name == catalog.PrioritySet && strings.Contains(notes, "had priority")
 			if !isShared && joined.isValid(member) && lost.groups[name][member] && !joined.groups[name][member] && !isNoted {
@@ -150,7 +156,7 @@ func (h *joinHistory) recordEntry(directory *operator.Directory, expected *roste
 	epochMarker, rangeMarker := reopened.GetEpochMarker(chain), reopened.GetRangeMarker(actual)
 	h.t.Cleanup(func() { epochMarker.Claim(); rangeMarker.Claim() })
 	if _, isRecorded := h.models[chain.Head().ID]; !isRecorded { // A command without an effect has no entry.
-		h.chains, h.models[chain.Head().ID] = append(h.chains, chain), expected
+		h.chains, h.models[chain.Head().ID], expected.epoch = append(h.chains, chain), expected, chain.Head().Position.Epoch
 	}
 	h.t.Log("head", chain.Head().Stamp())
 	requireMembers := func(description string, actualMembers, expectedMembers []identity.MemberID) {
@@ -261,10 +267,10 @@ func (h *joinHistory) refundMissingSale(directory *operator.Directory, otherChai
 			address := formatModelAddress(person) // That of the sale, which every branch with that person has or has had.
 			h.t.Logf("command %d refunds the missing %q", h.commandCount, address)
 			operatortest.RequireNoError(h.t, registerRefund(directory, address, false))
-			model.known[h.commandCount], model.revocations[addressCommand{index: h.commandCount, person: person}] = true, true
-			if h.models[directory.Log.Highest().Head().ID] != nil {
+			if h.models[directory.Log.Highest().Head().ID] != nil && model.refundEpochs[person] != model.epoch {
 				h.t.Fatal("the refund has no entry, expected one for a later join")
 			}
+			model.refundEpochs[person] = model.epoch
 			h.recordEntry(directory, model)
 			return
 		}

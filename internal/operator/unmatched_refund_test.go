@@ -28,6 +28,7 @@ func expectRevoked(t *testing.T, directory *operator.Directory, expected ...iden
 func TestExportsRefundCoversASaleThatNoJoinedBranchHas(t *testing.T) {
 	t.Parallel()
 	original := operatortest.InitWithTwoMembers(t)
+	operatortest.RequireNoError(t, registerRefund(original, "c@example.org", false)) // That of an earlier order.
 	recovered := operatortest.RecoverCopy(t, original, 0)
 	missed := sellTicket(t, original, "C@example.org")
 	sellTicket(t, original, "d@example.org")
@@ -60,6 +61,28 @@ func TestExportsRefundSparesASaleThatFollowsIt(t *testing.T) {
 	sellTicket(t, original, "c@example.org")
 	operatortest.RecoverWithLog(t, recovered, original)
 	expectRevoked(t, recovered)
+}
+
+func TestExportsRefundInALostBranchSparesASaleAfterTheRecovery(t *testing.T) {
+	t.Parallel()
+	for _, isInBackup := range []bool{false, true} {
+		original := operatortest.InitWithTwoMembers(t)
+		if isInBackup {
+			operatortest.RequireNoError(t, registerRefund(original, "c@example.org", false))
+		}
+		recovered := operatortest.RecoverCopy(t, original, 0)
+		sellTicket(t, original, "d@example.org")
+		operatortest.RequireNoError(t, registerRefund(original, "c@example.org", false))
+		head := original.Log.Highest().Head().ID
+		if operatortest.RequireNoError(t, registerRefund(original, "c@example.org", false)); original.Log.Highest().Head().ID != head {
+			t.Error("the repeated export has an entry, expected none")
+		}
+		sellTicket(t, recovered, "c@example.org")
+		if notes := operatortest.RecoverWithLog(t, recovered, original); (len(notes) == 0) != isInBackup {
+			t.Errorf("isInBackup %t: actual notes %q, expected one only for a refund that the backup lacks", isInBackup, notes)
+		}
+		expectRevoked(t, recovered)
+	}
 }
 
 func TestExportsRefundOfARevokedAddressNeedsNoConfirmation(t *testing.T) {

@@ -59,9 +59,7 @@ func (e *Editor) ReplayFork(fork state.Fork) (notes []string) {
 	e.removeMembers(state.ValidSet, lost.Catalog.Revoked)
 	e.applyMissedExclusions(winner, true)
 	e.applyMissedExclusions(lost, false)
-	e.applyMissedRefunds(winner, lost)
-	e.applyMissedRefunds(lost, winner)
-	e.keepUnmatchedRefunds(lost)
+	notes = append(notes, e.replayUnmatchedRefunds(winner, lost)...)
 	e.renumberDevices(winner, lost)
 	return slices.Concat(notes, e.listDroppedAdditions(lost), e.describeExtendedRevocations(winner, lost))
 }

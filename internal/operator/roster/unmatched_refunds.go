@@ -1,34 +1,58 @@
 package roster
 
 import (
+	"fmt"
 	"slices"
 
 	"pollen/internal/operator/state"
-	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/identity"
 )
 
-// applyMissedRefunds revokes the members that other has, or has had, under the address of an unmatched refund of source
-// that it has missed. It keeps those that source itself has invited since.
-func (e *Editor) applyMissedRefunds(source, other side) {
+// replayUnmatchedRefunds revokes each member of lost whose address an export of a later epoch has refunded. Unlike a revocation, such
+// a refund does not concern a later sale. So any other that one branch has missed only gives a note, and the next export decides.
+func (e *Editor) replayUnmatchedRefunds(winner, lost side) (notes []string) {
+	isLater := func(refund state.UnmatchedRefund) bool { return refund.Epoch > lost.Catalog.Entry.Position.Epoch }
+	e.removeMembers(state.ValidSet, e.listRefundedMembers(winner, lost, isLater))
+	isAny := func(state.UnmatchedRefund) bool { return true }
+	unordered := slices.Concat(e.listRefundedMembers(winner, lost, isAny), e.listRefundedMembers(lost, winner, isAny))
+	if unordered = slices.DeleteFunc(unordered, e.catalog.IsRevoked); len(unordered) > 0 {
+		notes = append(notes, fmt.Sprintf(`invitations such as #%d stay valid, although an export of the other branch had a refund of their address, which may have been earlier; run "pollen invite" on a current export`,
+			slices.Min(unordered)))
+	}
+	for hash, refund := range lost.UnmatchedRefunds {
+		if !winner.hasUnmatchedRefund(hash, refund) {
+			e.transaction.PutUnmatchedRefund(hash, refund)
+		}
+	}
+	return notes
+}
+
+// hasUnmatchedRefund reports whether the branch has refund, or a later one of the address with hash.
+func (s side) hasUnmatchedRefund(hash string, refund state.UnmatchedRefund) bool {
+	own, exists := s.UnmatchedRefunds[hash]
+	return exists && own.Epoch >= refund.Epoch
+}
+
+// listRefundedMembers returns the members that other has, or has had, under the address of an unmatched refund of source that it
+// lacks and that satisfies isSelected. It omits those that source has invited since.
+func (e *Editor) listRefundedMembers(source, other side, isSelected func(state.UnmatchedRefund) bool) (members []identity.MemberID) {
 	isMissed := map[string]bool{}
 	for hash, refund := range source.UnmatchedRefunds {
-		if slices.ContainsFunc(refund.Revisions, source.isMissed) {
+		if !other.hasUnmatchedRefund(hash, refund) && isSelected(refund) {
 			isMissed[hash] = true
 		}
 	}
 	if len(isMissed) == 0 {
-		return
+		return nil
 	}
-	var revoked []identity.MemberID
 	ownHolders, graph := e.listHolders(source, isMissed), e.newLinkGraph()
 	for hash, holders := range e.listHolders(other, isMissed) {
 		isKept := func(member identity.MemberID) bool { return ownHolders[hash] != nil && source.hasMember(member) }
 		for _, holder := range holders {
-			revoked = append(revoked, slices.DeleteFunc(e.listPersonMembers(graph, holder), isKept)...)
+			members = append(members, slices.DeleteFunc(e.listPersonMembers(graph, holder), isKept)...)
 		}
 	}
-	e.removeMembers(state.ValidSet, revoked)
+	return members
 }
 
 // listHolders returns, for each hash in isSelected, the members of branch that have or have had that address.
@@ -45,15 +69,4 @@ func (e *Editor) listHolders(branch side, isSelected map[string]bool) map[string
 		}
 	}
 	return holders
-}
-
-// keepUnmatchedRefunds adds each refund of lost that the winner has missed, with the revisions of both, for a third branch.
-func (e *Editor) keepUnmatchedRefunds(lost side) {
-	for hash, refund := range lost.UnmatchedRefunds {
-		missed := slices.DeleteFunc(slices.Clone(refund.Revisions), func(revision changelog.ID) bool { return !lost.isMissed(revision) })
-		if len(missed) > 0 {
-			refund.Revisions = append(missed, e.transaction.Base.UnmatchedRefunds[hash].Revisions...)
-			e.transaction.PutUnmatchedRefund(hash, refund)
-		}
-	}
 }

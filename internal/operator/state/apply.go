@@ -60,26 +60,14 @@ func (s *State) Apply(operatorKey ed25519.PublicKey, entries ...Entry) (*State, 
 		for hash, address := range entry.Change.Personal.FormerAddresses {
 			next.FormerAddresses[hash] = FormerAddress{Member: address.Member, Revision: cmp.Or(address.Revision, entry.ID)}
 		}
-		next.UnmatchedRefunds = applyUnmatchedRefunds(next.UnmatchedRefunds, entry)
+		if added := entry.Change.Personal.UnmatchedRefunds; len(added) > 0 { // A sale copies nothing.
+			next.UnmatchedRefunds = cloneMap(next.UnmatchedRefunds)
+			maps.Copy(next.UnmatchedRefunds, added)
+		}
 		next.Requests = next.Requests.extend(entry.Change.Personal.RequestOffset, entry.Change.Personal.Requests)
 	}
 	next.Links, next.Labels = links.applyTo(s.Links), labels.applyTo(mergeRows(s.Labels, joinRuns(soldRuns)))
 	return &next, nil
-}
-
-// applyUnmatchedRefunds does not modify refunds, and copies it only if entry has any, so that a sale costs no copy.
-func applyUnmatchedRefunds(refunds map[string]UnmatchedRefund, entry Entry) map[string]UnmatchedRefund {
-	added := entry.Change.Personal.UnmatchedRefunds
-	if len(added) > 0 {
-		refunds = cloneMap(refunds)
-	}
-	for hash, refund := range added {
-		if len(refund.Revisions) == 0 {
-			refund.Revisions = []changelog.ID{entry.ID}
-		}
-		refunds[hash] = refund
-	}
-	return refunds
 }
 
 // applyPublic modifies the maps of s. It leaves out the links.

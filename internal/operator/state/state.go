@@ -76,8 +76,8 @@ type UnmatchedRefund struct {
 	_ struct{} `cbor:",toarray"`
 	// RangeStart is as in Exclusion.
 	RangeStart identity.MemberID
-	// Revisions has one entry for each joined branch that has recorded the refund. In a Change, none stands for its own entry.
-	Revisions []changelog.ID
+	// Epoch is that of the log at the last such export. A recovery starts one, so it orders the refund after the entries that are missing.
+	Epoch uint32
 }
 
 // ValidSet stands, like catalog.PrioritySet, where a group's name is expected. It has the members that are not revoked.

@@ -80,12 +80,15 @@ func (t *Transaction) PutFormerAddress(hash string, address FormerAddress) {
 	t.change.Personal.FormerAddresses = putValue(t.change.Personal.FormerAddresses, hash, address)
 }
 
-// AddUnmatchedRefund records a refund of the address with hash, which no member has.
+// AddUnmatchedRefund records a refund of the address with hash, which no member has. A repetition in the same epoch and range changes nothing.
 func (t *Transaction) AddUnmatchedRefund(hash string) {
-	t.PutUnmatchedRefund(hash, UnmatchedRefund{RangeStart: t.Catalog.LastMemberRange().First})
+	refund := UnmatchedRefund{RangeStart: t.Catalog.LastMemberRange().First, Epoch: t.Catalog.Entry.Position.Epoch}
+	if t.Base.UnmatchedRefunds[hash] != refund {
+		t.PutUnmatchedRefund(hash, refund)
+	}
 }
 
-// PutUnmatchedRefund is AddUnmatchedRefund for one of another branch. It keeps its revisions.
+// PutUnmatchedRefund is AddUnmatchedRefund for one of another branch.
 func (t *Transaction) PutUnmatchedRefund(hash string, refund UnmatchedRefund) {
 	t.change.Personal.UnmatchedRefunds = putValue(t.change.Personal.UnmatchedRefunds, hash, refund)
 }
