@@ -35,8 +35,9 @@ func (m *memberPack) applyPatch(ctx context.Context, header *manifest.Header, ta
 		}
 		stopPurging := wait.StartTask(ctx, target.PurgeBeforePatch) // The member's turn can be minutes away.
 		stopReporting := wait.StartTask(ctx, func(ctx context.Context) { m.reportPatchWait(ctx, header, target) })
-		registrationTime := m.peer.discovery.GetRegistrationTime()
-		patch = m.peer.newPatchClient().FetchPatch(ctx, request, !registrationTime.IsZero() && time.Since(registrationTime) > minOnlineTime)
+		client, registrationTime := m.peer.newPatchClient(), m.peer.discovery.GetRegistrationTime()
+		client.IsUrgent = func() bool { return m.isPlayingUnfinishedFile(base) }
+		patch = client.FetchPatch(ctx, request, !registrationTime.IsZero() && time.Since(registrationTime) > minOnlineTime)
 		stopReporting()
 		stopPurging()
 	}
@@ -47,6 +48,15 @@ func (m *memberPack) applyPatch(ctx context.Context, header *manifest.Header, ta
 		m.peer.config.Logger.Info("fetching the whole file table", "error", err)
 	}
 	return nil
+}
+
+// isPlayingUnfinishedFile reports whether a player has yet to read a piece that the stored version, which is previous, lacks.
+func (m *memberPack) isPlayingUnfinishedFile(previous manifest.Header) bool {
+	return slices.ContainsFunc(m.peer.config.Playback.ListPositions(previous.ContentID()), func(position download.Position) bool {
+		_, state := m.getState()
+		stored := m.peer.findStoredFiles(state)
+		return stored != nil && stored.Header().Version == previous.Version && stored.Held().CountRange(position.First, position.End) < position.End-position.First
+	})
 }
 
 // reportPatchWait keeps the status current during a long wait for the patch of header, which leaves the turn to the other packs.

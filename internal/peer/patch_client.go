@@ -63,13 +63,15 @@ type PatchClient struct {
 	DialServer func(ctx context.Context, address string, role identity.Role) (PatchConn, error)
 	Host       host.Host
 	Logger     *slog.Logger
+	// IsUrgent, unless nil, ends the wait that spreads the first requests.
+	IsUrgent func() bool
 }
 
 // FetchPatch returns an origin's answer to request, or nil if none has a patch. wasOnline means that
 // the member was registered when the correction arrived, so that every other online member asks now too.
 func (c *PatchClient) FetchPatch(ctx context.Context, request *wire.PatchRequest, wasOnline bool) []byte {
 	if spread := computeRequestSpread(c.GetCatalog(), request.Content); wasOnline && spread > minPatchTimeout {
-		c.waitForTurn(ctx, request.Content, c.GetCatalog(), c.Host.RandomDuration(spread))
+		c.waitForTurn(ctx, request.Content, c.GetCatalog(), c.Host.RandomDuration(spread), c.IsUrgent)
 	}
 	patch, _ := c.fetchWithDelay(ctx, *request, manifest.MaxPatchSize, c.askOrigins)
 	return patch
@@ -87,13 +89,13 @@ func (c *PatchClient) fetchWithDelay(ctx context.Context, request wire.PatchRequ
 		if !request.AcceptsDelay || answer.RetryAfter <= 0 || answer.RetryAfter > maxPatchDelayFactor*computePatchTimeout(current, patchSize) {
 			return answer.Data, true
 		}
-		c.waitForTurn(ctx, request.Content, current, answer.RetryAfter)
+		c.waitForTurn(ctx, request.Content, current, answer.RetryAfter, nil)
 	}
 }
 
-// waitForTurn lets delay pass, faster while the budget is higher than that of former. The next correction of content ends the wait.
-func (c *PatchClient) waitForTurn(ctx context.Context, content wire.ContentID, former *catalog.Catalog, delay time.Duration) {
-	for delay > 0 && c.isCurrentContent(content) && wait.Sleep(ctx, min(delay, time.Second)) {
+// waitForTurn lets delay pass, faster while the budget is higher than that of former. The next correction of content ends the wait, as does isUrgent, which may be nil.
+func (c *PatchClient) waitForTurn(ctx context.Context, content wire.ContentID, former *catalog.Catalog, delay time.Duration, isUrgent func() bool) {
+	for delay > 0 && c.isCurrentContent(content) && (isUrgent == nil || !isUrgent()) && wait.Sleep(ctx, min(delay, time.Second)) {
 		delay -= time.Duration(float64(time.Second) * max(float64(c.GetCatalog().Budget)/float64(max(former.Budget, 1)), 1))
 	}
 }
@@ -125,7 +127,7 @@ func (c *PatchClient) askOrigins(ctx context.Context, request *wire.PatchRequest
 		if isOutage && round > 0 || round == patchRoundCount-1 {
 			return nil
 		}
-		c.waitForTurn(ctx, request.Content, current, c.Host.RandomDuration(delayRange))
+		c.waitForTurn(ctx, request.Content, current, c.Host.RandomDuration(delayRange), nil)
 		if ctx.Err() != nil || !c.isCurrentContent(request.Content) {
 			return nil
 		}

@@ -66,3 +66,43 @@ func checkWaitingMember(t *testing.T, m *member, finishedCount int, removedPath 
 		t.Errorf("%s lists %v and counts %d files, expected %d without file %d", m.name, listed, finishedCount, len(finished), deletedIndex)
 	}
 }
+
+// With these invitations, the first requests for a patch are spread over five minutes.
+func TestMemberThatPlaysAnUnfinishedFilmAsksForItsPatchAtOnce(t *testing.T) {
+	t.Parallel()
+	directory, plan := t.TempDir(), buildOutagePlan(4)
+	plan.AbsentMemberCount, plan.Budget = 3000, 30e3
+	synctest.Test(t, func(t *testing.T) {
+		s, err := newSwarm(plan, directory, newLogger(t))
+		if err != nil {
+			t.Fatal(err)
+		}
+		time.AfterFunc(20*time.Second, func() {
+			files := maps.Clone(s.versions[0])
+			filmPath := slices.MaxFunc(files.listPaths(), func(a, b string) int { return len(files[a]) - len(files[b]) })
+			for _, m := range s.members {
+				prepareFilm(t, m, filmPath)
+			}
+			files["film.srt"] = []byte("subtitle")
+			s.publishVersion("", files)
+			time.Sleep(20 * time.Second)
+			for _, m := range s.members {
+				if m.readFinishedFiles()["film.srt"] == nil {
+					t.Errorf("%s lacks its patch: %+v", m.name, m.node.Load().Status())
+				}
+			}
+		})
+		s.runHistory()
+	})
+}
+
+func prepareFilm(t *testing.T, m *member, filePath string) {
+	library := m.node.Load().Playback()
+	file, err := library.FindFile(filePath)
+	if err == nil {
+		_, err = library.Prepare(file, 0)
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
