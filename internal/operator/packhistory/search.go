@@ -45,20 +45,20 @@ func NewIndex(directory *operator.Directory) *Index {
 }
 
 // FindFiles searches every version for files with one of digests. It returns
-// the zero value if a version has no readable record, so that any pack may have one.
+// no PackNames if a version has no readable record, so that any pack may have one.
 func (x *Index) FindFiles(digests []manifest.Digest) (found Files) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.updateLocked()
-	if _, hasNewest := x.versions[x.directory.Catalog().NewestVersion()]; !hasNewest || !x.isComplete { // A catalog can precede the log.
-		return Files{}
-	}
 	for _, digest := range append(slices.Clip(digests), 0) {
 		for location := range x.locations[digest] {
 			if found.PackNames = append(found.PackNames, location.packName); digest != 0 {
 				found.Paths = append(found.Paths, path.Join(location.packName, location.path))
 			}
 		}
+	}
+	if _, hasNewest := x.versions[x.directory.Catalog().NewestVersion()]; !hasNewest || !x.isComplete { // A catalog can precede the log.
+		found.PackNames = nil
 	}
 	slices.Sort(found.PackNames)
 	slices.Sort(found.Paths)
@@ -86,8 +86,9 @@ func (x *Index) updateLocked() {
 			x.addFilesLocked(record.PackName, table)
 			x.versions[version] = indexedVersion{chunkHashes, record.GetPreviousVersion()}
 		}
-		previous := x.versions[version].previousVersion
-		if _, hasPrevious := x.versions[previous]; !hasPrevious && previous != 0 {
+		// A record of 0.5.0 names no predecessor, but a recovery of a whole log has only skipped numbers.
+		previous, followsWholeLog := x.versions[version].previousVersion, version == current.Catalog.MinPackVersion && !x.directory.Log.Highest().MayLackEntries()
+		if _, hasPrevious := x.versions[previous]; !hasPrevious && previous != 0 && !followsWholeLog {
 			x.isComplete = false
 		}
 	}

@@ -1,6 +1,7 @@
 package packhistory_test
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -51,8 +52,27 @@ func TestVersionThatARecoveryHasLostMayHaveAnyFile(t *testing.T) {
 	index := packhistory.NewIndex(backup)
 	for _, step := range []string{"publish Jury Moth=A", "publish Day Tide=B", "publish Day Tide=C"} {
 		operatortest.RunTakedownStep(t, backup, step)
-		if actual := index.FindFiles(computeDigests(t, "A")); !reflect.DeepEqual(actual, packhistory.Files{}) {
-			t.Errorf("after %q: actual %+v, expected the zero value", step, actual)
+		if actual := index.FindFiles(computeDigests(t, "A")); !reflect.DeepEqual(actual, packhistory.Files{Paths: []string{"Jury/Moth"}}) {
+			t.Errorf("after %q: actual %+v, expected the known path and no pack", step, actual)
+		}
+	}
+}
+
+func TestRecordWithoutItsPredecessorFollowsOnlyAWholeLog(t *testing.T) {
+	for _, hasLostVersion := range []bool{false, true} {
+		original := operatortest.InitDirectory(t)
+		operatortest.RunTakedownStep(t, original, "publish Jury Moth=A")
+		backup := operatortest.CopyDirectory(t, original)
+		if hasLostVersion {
+			operatortest.RunTakedownStep(t, original, "publish Day Moth=A")
+		}
+		operatortest.RecoverFrom(t, backup, original)
+		operatortest.RunTakedownStep(t, backup, "publish Day Tide=B")
+		record, err := backup.ReadPackRecord(backup.Catalog().NewestVersion())
+		record.PreviousVersion = nil // as 0.5.0 writes it
+		operatortest.RequireNoError(t, errors.Join(err, operatortest.StorePackRecord(backup, record)))
+		if actual := packhistory.NewIndex(backup).FindFiles(computeDigests(t, "A")); (actual.PackNames == nil) != hasLostVersion {
+			t.Errorf("hasLostVersion %t: actual %+v, expected a pack only without a lost version", hasLostVersion, actual)
 		}
 	}
 }

@@ -43,6 +43,11 @@ func (c *Chain) GetFormerDocuments() FormerDocuments {
 	return c.snapshot.Former
 }
 
+// MayLackEntries reports whether c began with a migrated document, or has taken in one whose entries it lacks. c may be nil.
+func (c *Chain) MayLackEntries() bool {
+	return c == nil || len(c.snapshot.Covered) > 0 || c.snapshot.Former.MigratedSequence != 0
+}
+
 // Join adds sequences. It does not modify a slice that f shares.
 func (f *FormerDocuments) Join(sequences ...uint64) {
 	f.JoinedSequences = slices.Compact(slices.Sorted(slices.Values(slices.Concat(f.JoinedSequences, sequences))))
