@@ -277,6 +277,25 @@ func TestOutcomeNeedsEvidence(t *testing.T) {
 			f.reportCheckedLack(1, exits)
 			f.jumpTo(-700)
 		}},
+		"finishes afterwards, while a coordinator's clock is briefly behind": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
+			f.runUntil(0)
+			f.reportPack(1, false, staysOnline)
+			f.runUntil(10)
+			f.observePeriod(1, true)
+			held := &f.periods[1][1]
+			held.Receipt = held.IssueReceipt(f.coordinator, 1, f.now.Unix()-60, f.job.Catalog.Sequence)
+			f.reportPack(1, true, exits)
+		}},
+		"has half at the deadline, misses a brief takedown, and finishes": {OutcomeLate, func(_ *testing.T, f *fixture) {
+			f.runUntil(-1)
+			f.takeDownShare(0.4)
+			f.runUntil(0)
+			f.reportPack(1, false, staysOnline)
+			f.runUntil(1)
+			f.setTakedowns(nil)
+			f.runUntil(20)
+			f.reportPack(1, true, exits)
+		}},
 		"never joins, and only an empty file is left": {OutcomeLate, func(_ *testing.T, f *fixture) { f.takeDownShare(1); f.requirement.FileCount = 1 }},
 		"is replaced before a takedown, and then still lacks a file in that directory": {OutcomeLate, func(_ *testing.T, f *fixture) {
 			f.reportPack(1, false, exits)

@@ -13,11 +13,30 @@ import (
 // maxKeptPeriodCount limits the periods of one member and pack.
 const maxKeptPeriodCount = 16
 
+// maxDeadlineReportDelay is the number of seconds after a deadline in which a report still describes it. It allows for the interval of the pages.
+const maxDeadlineReportDelay = 5
+
 // keptPeriod is a period whose receipt has been verified. It no longer has the proof.
 type keptPeriod struct {
 	wire.Period
 	// IsContinued is set once a report has shown the period that followed it. A wipe or a rollback leaves it unset.
 	IsContinued bool `cbor:"20,keyasint,omitempty"`
+	// DeadlineReport is nil unless the period is a lack, and the member has reported its progress at the deadline. It is not modified.
+	DeadlineReport *deadlineReport `cbor:"21,keyasint,omitempty"`
+}
+
+// deadlineReport is the first progress that a member has reported from the Unix time Deadline on.
+type deadlineReport struct {
+	Deadline int64           `cbor:"1,keyasint"`
+	Pack     wire.PackReport `cbor:"2,keyasint"`
+}
+
+// keepDeadlineReport takes the progress of a report from the Unix time reportTime, whose last period is p.
+func (p *keptPeriod) keepDeadlineReport(pack wire.PackReport, reportTime, deadline int64) {
+	isKept := p.DeadlineReport != nil && p.DeadlineReport.Deadline == deadline
+	if !isKept && p.Content == 0 && pack.Content != 0 && p.LastTime >= deadline && reportTime <= deadline+maxDeadlineReportDelay {
+		p.DeadlineReport = &deadlineReport{deadline, pack}
+	}
 }
 
 // periodList is the union of the periods that a member has reported for one pack, in order of their receipts.
@@ -30,6 +49,17 @@ func (l periodList) findLastBefore(limit int64) int {
 		index--
 	}
 	return index
+}
+
+// isDatedTooEarly reports whether the period before index lasted until deadline, and until over a second after the receipt of its successor.
+// A coordinator's clock was then wrong, perhaps too briefly for a poll to notice. A period that a rollback has resumed shows nothing.
+func (l periodList) isDatedTooEarly(index int, deadline int64) bool {
+	if index < 1 {
+		return false
+	}
+	previous := l[index-1]
+	isResumed := slices.ContainsFunc(l[index:], func(later keptPeriod) bool { return later.ID == previous.ID })
+	return previous.IsContinued && !isResumed && previous.LastTime >= max(deadline, l[index].Receipt.Time+2)
 }
 
 // findFinishTime returns when the member first had content after its last loss before deadline, or 0.
@@ -129,6 +159,9 @@ func (d *Dashboard) mergeReportLocked(member identity.MemberID, record *memberRe
 			periods = periods.mergePeriods(reported, math.MaxInt64).resumePeriod(reported[len(reported)-1], newestTime)
 		} else {
 			periods = periods.mergeOldReport(reported, newestTime)
+		}
+		if pack, _ := findPackReport(report, key); isNewest && deadline != nil {
+			periods[len(periods)-1].keepDeadlineReport(pack, newestTime, deadline.Deadline)
 		}
 		record.Periods = record.Periods.replaceList(key, periods.trimPeriods(cmp.Or(deadline, &deadlineRecord{}).Deadline))
 	}

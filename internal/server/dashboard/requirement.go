@@ -54,3 +54,12 @@ func (r requirement) isLackedIn(lack wire.Period) bool {
 		return !mayHaveSufficed && (!r.HasTakedown || lack.NoTableTime >= r.Deadline)
 	}
 }
+
+// subtractProgress returns at least how many required bytes a member lacked when it reported pack.
+func (r requirement) subtractProgress(pack wire.PackReport) float64 {
+	packBytes, isKnown := r.PackBytes[uint64(pack.Content)]
+	if !isKnown || pack.SkipsFiles { // Progress omits removed files, which count as held.
+		return 0
+	}
+	return max(float64(r.Bytes)-float64(pack.Progress+1)/wire.FullProgress*float64(packBytes), 0)
+}

@@ -105,6 +105,9 @@ func (j judge) judgePeriod(record *memberRecord, period keptPeriod, successors p
 		return OutcomeUnknown
 	}
 	isLacked := func(r requirement) bool {
+		if kept := period.DeadlineReport; kept != nil && kept.Deadline == j.Deadline && r.subtractProgress(kept.Pack) > 0 {
+			return true
+		}
 		lack := period
 		for _, next := range successors { // A member that has lacked one file ever since did not have it at the deadline.
 			if r.isLackedIn(j.limitCheck(lack.Period)) {
@@ -128,11 +131,7 @@ func (j judge) measureShortfall(r requirement, record *memberRecord) float64 {
 		return 0
 	}
 	pack, _ := findPackReport(&record.Report, j.key)
-	packBytes, isKnown := r.PackBytes[uint64(pack.Content)]
-	if !isKnown || pack.SkipsFiles { // Progress omits removed files, which count as held.
-		return 0
-	}
-	return max(float64(r.Bytes)-float64(pack.Progress+1)/wire.FullProgress*float64(packBytes), 0)
+	return r.subtractProgress(pack)
 }
 
 // judgeInvitation merges the outcomes of every period in which the deadline may have fallen. record is nil if the member was never seen.
@@ -148,6 +147,9 @@ func (j judge) judgeInvitation(record *memberRecord, isReplaced bool) Outcome {
 		period = periods[index]
 	}
 	outcome := j.judgePeriod(record, period, periods[index+1:])
+	if periods.isDatedTooEarly(index, j.Deadline) && j.IsConfirmed {
+		outcome = mergeOutcomes(outcome, j.judgePeriod(record, periods[index-1], periods[index:]))
+	}
 	for position, next := range periods[index+1:] {
 		if period.LastTime >= j.Deadline || period.IsContinued && j.isCausedLater(period.Period, next.Period) {
 			return outcome
