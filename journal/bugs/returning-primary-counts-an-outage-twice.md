@@ -6,6 +6,7 @@
   and viewers could not match them with the standby's, which have another encoder run.
 - **Fix.** Once a later run has published another encoder's segments, its checkpoint decides which earlier numbers exist. A feed drops the others when it is superseded, when it starts and while it stands by,
   so a kill in between changes nothing. The counts are then those of a primary that never returned: the gap at the takeover is an interruption.
+- **The first form** kept the ranges of the later run's own encoder. Where a shared encoder had restarted, that left a gap in an epoch, which viewers count (encoder history 57102182). It now drops all or none.
 - **Rejected.** Cutting at the last receipt of an origin, which would have to be saved with every segment.
 - **Test.** `TestReturningPrimaryAddsNoMissForTheTimeOfTheStandby`, whose four cases counted 27 to 29 segments of 22 before. The histories missed it because with two encoders they bound the counts by the numbers that the feeds gave out.
 - **Cost.** If no standby covered a part of the primary's outage, that part stays an interruption, instead of becoming a count at the primary's return.

@@ -2,9 +2,12 @@ package broadcast
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"pollen/internal/live"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/simnet"
 )
 
@@ -53,5 +56,16 @@ func TestReturningPrimaryAddsNoMissForTheTimeOfTheStandby(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// The shared encoder has restarted while the feed of epoch 100 was cut off.
+func TestReplacedFeedLeavesNoGapInItsRanges(t *testing.T) {
+	history := feedHistory{ownEpoch: 100, ranges: []wire.SegmentRange{
+		{FirstSegment: 100, NextSegment: 120, EncoderRun: 1}, {FirstSegment: 120, NextSegment: 130, EncoderRun: 2, EarlierCount: 20},
+	}}
+	expected := []wire.SegmentRange{{FirstSegment: 100, NextSegment: 103, EncoderRun: 1}, {FirstSegment: 900, NextSegment: 910, EncoderRun: 2}}
+	if actual := history.yieldTo(live.Announcement{Ranges: expected}).ranges; !slices.Equal(actual, expected) {
+		t.Errorf("actual ranges %+v, expected %+v", actual, expected)
 	}
 }

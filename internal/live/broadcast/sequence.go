@@ -118,15 +118,17 @@ func (h feedHistory) mergeObservation(observed observation) feedHistory {
 
 // yieldTo returns h without the numbers of this feed's runs that successor does not know, if a later run has published
 // another encoder's segments. Those stand for the same time, and viewers would count it twice. Within one encoder run they count identities.
+// It drops all such ranges or none, because viewers count the numbers of an epoch that precede a listed range.
 func (h feedHistory) yieldTo(successor live.Announcement) feedHistory {
 	if len(successor.Ranges) == 0 {
 		return h
 	}
-	if last := successor.Ranges[len(successor.Ranges)-1]; last.Epoch() > h.ownEpoch {
-		isReplaced := func(own wire.SegmentRange) bool {
-			return own.Epoch() <= h.ownEpoch && own.EncoderRun != last.EncoderRun
-		}
-		h.ranges = live.MergeRanges(slices.DeleteFunc(slices.Clone(h.ranges), isReplaced), successor.Ranges...)
+	last := successor.Ranges[len(successor.Ranges)-1]
+	isOwn := func(segments wire.SegmentRange) bool { return segments.Epoch() <= h.ownEpoch }
+	if !isOwn(last) && slices.ContainsFunc(h.ranges, func(segments wire.SegmentRange) bool {
+		return isOwn(segments) && segments.EncoderRun != last.EncoderRun
+	}) {
+		h.ranges = live.MergeRanges(slices.DeleteFunc(slices.Clone(h.ranges), isOwn), successor.Ranges...)
 	}
 	return h
 }
