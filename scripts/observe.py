@@ -146,13 +146,17 @@ class Member:
     def check_restarts(self, events: list[Event]) -> None:
         held: dict[int, set[int]] = defaultdict(set)
         earlier: dict[int, set[int]] = defaultdict(set)
+        removed: set[tuple[int, int]] = set()  # by this process, which reports such a piece again if a full disk delays the removal
         for event in events:
             if event.kind == STARTED:
                 held.clear()
+                removed.clear()
             elif event.kind in (RESTORED, HELD):
+                removed -= {(event.content, piece) for piece in range(event.piece, event.piece + event.length)}
                 for pieces in (held, earlier):
                     pieces[event.content].update(range(event.piece, event.piece + event.length))
-            elif event.kind == REMOVED:
+            elif event.kind == REMOVED or event.kind == WITHDRAWN and (event.content, event.piece) in removed:
+                removed.add((event.content, event.piece))
                 for pieces in (held, earlier):
                     pieces[event.content].discard(event.piece)
             elif event.kind in (OPENED, WITHDRAWN):

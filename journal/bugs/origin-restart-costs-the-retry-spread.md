@@ -20,3 +20,6 @@ Real processes, seed 11, on three cores of a machine with a load average of 70 t
 
 The longest gaps of 0.5.0 fit its spread of 90 s, but were not traced. The rest is the workload: in 200 s one of the two origins
 is stopped, paused or cut off about 17 times, the broadcaster twice, and each viewer starts 2 to 11 times. One gap of 19 segments, at a viewer with 9 starts, was not examined.
+
+Two later runs of that seed missed 74 of 376 and 71 of 416 segments, and no gap was longer than 6. Laid beside the faults, the gaps are those of the workload: a viewer misses the segments of its own outage, and one to three more
+until it has a first piece again, which takes longer while its origin is down too. All miss one where the broadcaster is killed or cut off. The gap of 19 did not recur, and its record is gone.

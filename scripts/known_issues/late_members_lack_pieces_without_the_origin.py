@@ -25,7 +25,7 @@ def read_held_share(member: harness.Member) -> float:
 
 def count_complete_members() -> int:
     complete = [member for member in members if member.is_complete(version)]
-    assert all((member.output_directory / name).read_bytes() == data for member in complete for name, data in films.items()), "a complete member has a wrong file"
+    assert all((member.output_directory / name).read_bytes() == data for member in complete for name, data in films.items()), "a complete file is wrong"
     return len(complete)
 
 
