@@ -198,7 +198,8 @@ func (c *Coordinator) registerSession(ctx context.Context, session *session) err
 	}
 	registration.MinReportInterval = session.minReportInterval
 	registration.IsDeviceUnknown, registration.IsSentinel = check.isRecordUnknown, c.sentinels.offerVacancy(session)
-	if byteCount := computeProbeBytes(snapshot.Catalog); isProbed(snapshot.Catalog, session.member, byteCount) && register.Report.UploadRate == 0 {
+	if byteCount := computeProbeBytes(snapshot.Catalog); isProbed(snapshot.Catalog, session.member, byteCount) && register.Report.UploadRate == 0 &&
+		conn.ReserveAcknowledgements(byteCount/match.AcknowledgementDivisor) {
 		session.probe, registration.ProbeBytes = &probe{roundTrip: conn.HandshakeDuration()}, byteCount
 	}
 	if c.config.ListPredecessors != nil {
@@ -251,6 +252,7 @@ func (c *Coordinator) admitMemberMessage(ctx context.Context, session *session, 
 		}
 	} else if len(padding.Padding) == 0 {
 		session.conn.ReleaseBuffer()
+		session.conn.ReserveAcknowledgements(0)
 	}
 	return c.handleMemberMessage(ctx, session, message)
 }

@@ -46,7 +46,7 @@ func (p *Process) waitUntilAllowed(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
-// openDiscardingListeners adds, on Linux, a listener that answers nothing to each role's TCP port. Every member redials
+// openDiscardingListeners gives, on Linux, each role's TCP port to a listener that answers nothing. Every member redials
 // when its connection closes, and the kernel would send each a reset until the roles have ended and holdPorts runs.
 func (p *Process) openDiscardingListeners() {
 	if p.config.Host.Network != nil || runtime.GOOS != "linux" {
@@ -58,6 +58,8 @@ func (p *Process) openDiscardingListeners() {
 			p.discardingListeners = append(p.discardingListeners, listener)
 		}
 	}
+	// A role closes its own only after it has saved its state. An error means that it has.
+	_, _ = p.findOriginEndpoint().CloseListeners(), p.coordinatorEndpoint.Load().CloseListeners()
 }
 
 func (p *Process) closeDiscardingListeners() {

@@ -18,6 +18,15 @@ type PacedConn interface {
 	MarkServerLink()
 	// MarkUrgentHandshake does the same only for the reply of the TLS handshake.
 	MarkUrgentHandshake()
+	// ReserveAcknowledgements is Conn.ReserveAcknowledgements.
+	ReserveAcknowledgements(byteCount int) bool
+}
+
+// ReserveAcknowledgements keeps byteCount bytes of a server's total, in place of the former reserve of c, and reports whether those were left.
+// It precedes a request for much input, which the kernel acknowledges whether or not the process runs.
+func (c *Conn) ReserveAcknowledgements(byteCount int) bool {
+	paced, isPaced := c.NetConn().(PacedConn)
+	return !isPaced || paced.ReserveAcknowledgements(byteCount)
 }
 
 // markServerLink does nothing on a member's or an unmetered stream.

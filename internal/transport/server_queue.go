@@ -45,10 +45,15 @@ func (e *Endpoint) SetServerSources(sources []netip.Addr, budgetRate int64) erro
 	return err
 }
 
-func (e *Endpoint) closeServerListener() {
+// CloseListeners ends all accepts of a server, ahead of Close. e may be nil.
+func (e *Endpoint) CloseListeners() error {
+	if e == nil {
+		return nil
+	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.serverListener != nil {
 		_ = e.serverListener.Close() // Nothing was written.
 	}
+	return e.listener.Close()
 }

@@ -57,6 +57,7 @@ type socketAccount struct {
 	writingBytes  int   // paid for, and not yet visible in counters
 	queuedBytes   int   // this socket's part of the bucket's queued bytes
 	reservedBytes int64 // its part of Limiter.reservedBytes
+	invitedBytes  int64 // of ReserveAcknowledgements
 	// hasRetransmitted is set by a retransmission, and cleared by the next poll.
 	hasRetransmitted bool
 	lastActivity     time.Time
@@ -171,6 +172,7 @@ func (l *Limiter) closeAccount(conn *meteredConn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.chargeCloseLocked(time.Now(), conn)
+	l.setInvitedLocked(conn, 0)
 	conn.account.isClosed = true
 	delete(l.newConns, conn)
 	l.updateQueuedLocked(time.Now(), conn)

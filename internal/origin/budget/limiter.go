@@ -49,6 +49,8 @@ type Limiter struct {
 	wake     wait.Signal
 	// renewalDue signals that spentBytes has passed renewalThreshold.
 	renewalDue wait.Signal
+	// overrun signals that IsOverrun holds.
+	overrun wait.Signal
 
 	// shortage is notified while a write waits for tokens or the bucket is in debt.
 	shortage wait.Broadcast
@@ -72,6 +74,8 @@ type Limiter struct {
 	ceiling int64
 	// closingBytes is what the close of every open connection will be charged.
 	closingBytes int64
+	// invitedBytes is the sum of socketAccount.invitedBytes. Writes leave that much below ceiling.
+	invitedBytes int64
 	// backlogCount is the number of connections that AddBacklog has charged and WrapTCP has not seen.
 	backlogCount int
 	// newConns has the connections that may be about to ask for the tokens of their handshake, with the times of their opening.
@@ -79,7 +83,8 @@ type Limiter struct {
 	isOverdrawn bool // the last result of IsOverdrawn
 	// allowance is the value of spentBytes up to which writes are admitted.
 	allowance, renewalThreshold int64
-	isStopped                   bool // Run has ended
+	stopThreshold               int64 // see SetStopThreshold
+	isStopped                   bool  // Run has ended
 }
 
 // waiter is a write that waits for tokens.
@@ -95,17 +100,19 @@ type waiter struct {
 // NewLimiter returns a Limiter for a budget in bytes per second. recorder may be nil.
 func NewLimiter(bytesPerSecond int64, recorder *trace.Recorder) *Limiter {
 	l := &Limiter{
-		recorder:   recorder,
-		fairPairs:  newFairPairs(),
-		wake:       wait.NewSignal(),
-		renewalDue: wait.NewSignal(),
-		allowance:  Unlimited,
-		ceiling:    Unlimited,
-		history:    newHistory(NewPortion(bytesPerSecond), time.Now(), 0, 0),
-		portion:    NewPortion(bytesPerSecond),
-		bucket:     NewBucket(bytesPerSecond, time.Now()),
-		newConns:   make(map[*meteredConn]time.Time),
-		active:     make(map[*meteredConn]struct{}),
+		recorder:      recorder,
+		fairPairs:     newFairPairs(),
+		wake:          wait.NewSignal(),
+		renewalDue:    wait.NewSignal(),
+		overrun:       wait.NewSignal(),
+		stopThreshold: Unlimited,
+		allowance:     Unlimited,
+		ceiling:       Unlimited,
+		history:       newHistory(NewPortion(bytesPerSecond), time.Now(), 0, 0),
+		portion:       NewPortion(bytesPerSecond),
+		bucket:        NewBucket(bytesPerSecond, time.Now()),
+		newConns:      make(map[*meteredConn]time.Time),
+		active:        make(map[*meteredConn]struct{}),
 	}
 	for index := range l.largeWrites {
 		l.largeWrites[index].startSlot = make(chan struct{}, 1)
@@ -196,6 +203,10 @@ func (l *Limiter) SpentBytes() int64 {
 func (l *Limiter) ClosingBytes() int64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	return l.countClosingBytesLocked()
+}
+
+func (l *Limiter) countClosingBytesLocked() int64 {
 	return l.closingBytes + int64(l.backlogCount*closeSegmentCount*ipv6HeaderBytes)
 }
 
@@ -355,6 +366,9 @@ func (l *Limiter) takeTokensLocked(now time.Time, conn *meteredConn, priority Pr
 func (l *Limiter) admitBytesLocked(now time.Time, byteCount, reservedBytes int) bool {
 	l.recordHistoryLocked(now)
 	spentBytes := l.spentBytes + int64(byteCount)
+	if l.invitedBytes > 0 && spentBytes+l.invitedBytes > l.ceiling {
+		return false
+	}
 	if spentBytes > l.allowance || spentBytes+l.reservedBytes+int64(reservedBytes) > l.history.computeAdmissionBound(now) || !l.bucket.Take(now, byteCount) {
 		return false
 	}
@@ -381,6 +395,9 @@ func (l *Limiter) recordSpendLocked(now time.Time, byteCount int) {
 	l.spentBytes += int64(byteCount)
 	if l.spentBytes > l.renewalThreshold {
 		l.renewalDue.Notify()
+	}
+	if l.isOverrunLocked() {
+		l.overrun.Notify()
 	}
 	if l.bucket.tokens < 0 {
 		l.shortage.Notify()

@@ -109,3 +109,44 @@ func (c *meteredConn) waitToRead() error {
 	_, err := c.waitForTokens(max(min(int(min(counters.WireBytes, maxWriteBytes)), computeWriteSize(c.limiter.Limits())), minWriteCost))
 	return err
 }
+
+// ReserveAcknowledgements implements transport.PacedConn. All reserves together take at most half of what the ceiling leaves.
+func (c *meteredConn) ReserveAcknowledgements(byteCount int) bool {
+	c.reconcileCounters(false) // The former reserve has been spent.
+	l := c.limiter
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.setInvitedLocked(c, 0)
+	isReserved := !c.account.isClosed && l.spentBytes+2*(l.invitedBytes+int64(byteCount)) <= l.ceiling
+	if isReserved {
+		l.setInvitedLocked(c, int64(byteCount))
+	}
+	return isReserved
+}
+
+func (l *Limiter) setInvitedLocked(conn *meteredConn, byteCount int64) {
+	l.invitedBytes += byteCount - conn.account.invitedBytes
+	conn.account.invitedBytes = byteCount
+}
+
+// SetStopThreshold sets the sum of SpentBytes and ClosingBytes above which IsOverrun holds. An allowance
+// stops only writes, while the kernel goes on answering new connections and acknowledging what members send.
+func (l *Limiter) SetStopThreshold(threshold int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.stopThreshold = threshold
+}
+
+// IsOverrun reports whether the process must close its sockets now.
+func (l *Limiter) IsOverrun() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.isOverrunLocked()
+}
+
+func (l *Limiter) isOverrunLocked() bool {
+	return l.spentBytes+l.countClosingBytesLocked() > l.stopThreshold
+}
+
+// Overrun signals a charge after which IsOverrun holds. It is for one goroutine.
+func (l *Limiter) Overrun() <-chan struct{} { return l.overrun }

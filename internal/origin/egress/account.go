@@ -45,6 +45,8 @@ const (
 	// packets that the kernel sends without a write. computeClosingBytes is left in addition.
 	headroomDivisor  = 100
 	minHeadroomBytes = 256 << 10
+	// overrunDivisor gives the part of the unleased bytes by which the kernel may pass a lease while it is renewed.
+	overrunDivisor = 4
 	// storeInterval is the longest time between two writes of the file.
 	storeInterval = 10 * time.Second
 	// A server whose remainder is only reserved for retransmissions waits up to acknowledgementTimeout
@@ -98,11 +100,17 @@ type Status struct {
 	StopCause error
 }
 
+// assessment is a Status with the StopCause that applies once budget.Limiter.IsOverrun holds.
+type assessment struct {
+	Status
+	overrunCause error
+}
+
 // Account limits one process to its part of the total.
 type Account struct {
 	config   Config
 	address  atomic.Pointer[string] // replaces config.Address
-	status   atomic.Pointer[Status]
+	status   atomic.Pointer[assessment]
 	changed  wait.Broadcast
 	leaseDue wait.Signal
 	// loadError is why the file could not be read. It is then never replaced.
@@ -203,7 +211,11 @@ func (a *Account) isFirstOrigin() bool {
 
 // Status returns a snapshot. It does not wait for the disk.
 func (a *Account) Status() Status {
-	status, spentBytes := *a.status.Load(), a.config.Limiter.SpentBytes()
+	assessed, spentBytes := a.status.Load(), a.config.Limiter.SpentBytes()
+	status := assessed.Status
+	if status.StopCause == nil && a.config.Limiter.IsOverrun() {
+		status.StopCause = assessed.overrunCause
+	}
 	status.SentBytes += spentBytes
 	if status.RemainingBytes != budget.Unlimited {
 		status.RemainingBytes = max(status.RemainingBytes-spentBytes, 0)
@@ -227,6 +239,7 @@ func (a *Account) Changed() <-chan struct{} { return a.changed.Changed() }
 // Run renews the reservation and the lease until ctx is done.
 func (a *Account) Run(ctx context.Context) {
 	defer wait.StartTask(ctx, a.maintainLease)()
+	defer wait.StartTask(ctx, a.announceOverruns)()
 	for ctx.Err() == nil {
 		catalogChanged := a.config.Catalogs.Changed()
 		a.mutex.Lock()
@@ -241,6 +254,18 @@ func (a *Account) Run(ctx context.Context) {
 		case <-catalogChanged:
 		case <-a.config.Limiter.RenewalDue():
 		case <-time.After(interval):
+		}
+	}
+}
+
+// announceOverruns lets the server stop while Run waits for the disk, until ctx is done.
+func (a *Account) announceOverruns(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-a.config.Limiter.Overrun():
+			a.changed.Notify()
 		}
 	}
 }
@@ -306,7 +331,8 @@ func (a *Account) reserveLocked() {
 	a.chargeMissedRaiseLocked(current)
 	sentBytes := a.countSentLocked()
 	unacknowledgedBytes := limiter.CountUnacknowledgedBytes()
-	status, ceiling := a.assessLocked(current, sentBytes, a.computeClosingBytes(current, unacknowledgedBytes))
+	closingBytes := a.computeClosingBytes(current, unacknowledgedBytes)
+	status, ceiling := a.assessLocked(current, sentBytes, closingBytes)
 	if status.StopCause != nil && a.canAwaitAcknowledgementsLocked(current, sentBytes, ceiling) {
 		status.StopCause = nil
 		a.acknowledgementDeadline = cmp.Or(a.acknowledgementDeadline, time.Now().Add(acknowledgementTimeout))
@@ -328,6 +354,10 @@ func (a *Account) reserveLocked() {
 		limiter.SetCeiling(ceiling - a.countOffset + max(unacknowledgedBytes, a.computeHeadroomShare(current)))
 		limiter.SetAllowance(min(allowance, a.state.Count-a.countOffset), budget.Unlimited)
 	}
+	overrunCause := a.setStopThresholdLocked(current, max(ceiling, sentBytes), closingBytes)
+	if status.StopCause != nil { // A stop does not wait for the disk.
+		a.publishStatus(status, overrunCause)
+	}
 	a.state.Count, a.state.Budget = max(allowance+a.countOffset, a.countSentLocked()), a.computeBudget(current)
 	switch err := a.storeLocked(); {
 	case current.EgressLimit == 0:
@@ -337,8 +367,27 @@ func (a *Account) reserveLocked() {
 	default:
 		limiter.SetAllowance(allowance, renewalThreshold)
 	}
-	a.status.Store(&status)
+	a.publishStatus(status, overrunCause)
+}
+
+func (a *Account) publishStatus(status Status, overrunCause error) {
+	a.status.Store(&assessment{status, overrunCause})
 	a.changed.Notify()
+}
+
+// setStopThresholdLocked has the server stop if its count passes ceiling before the next reservation, and returns the cause of that stop.
+// Another server than the first origin may meanwhile be getting its next lease, which a part of the unleased bytes covers.
+func (a *Account) setStopThresholdLocked(current *catalog.Catalog, ceiling, closingBytes int64) error {
+	if current.EgressLimit == 0 {
+		a.config.Limiter.SetStopThreshold(budget.Unlimited)
+		return nil
+	}
+	threshold, cause := ceiling+closingBytes+2*minUsableBytes-a.countOffset, newSpentError(current.EgressLimit)
+	if !a.isFirstOrigin() {
+		threshold, cause = threshold+a.unleasedBytes/overrunDivisor, fmt.Errorf("%w, because it has used the last one before it could store the next", ErrNoLease)
+	}
+	a.config.Limiter.SetStopThreshold(threshold)
+	return cause
 }
 
 // canAwaitAcknowledgementsLocked reports whether a running server that has reached ceiling may keep its sockets open, without

@@ -203,9 +203,9 @@ func (l *link) updateIfCurrent(change func()) {
 }
 
 // waitUntilDue returns true at the time of the next renewal, or earlier if the coordinator lacks tokens.
-// The interval counts from lastRequestTime, as the loan does, so that a slow answer does not delay the renewal too.
+// The loan counts from lastRequestTime, so a slow answer delays the renewal only up to maxRenewalInterval from then.
 func (l *link) waitUntilDue(ctx context.Context, lastRequestTime time.Time) bool {
-	renewalContext, cancel := context.WithDeadline(ctx, lastRequestTime.Add(renewalInterval))
+	renewalContext, cancel := context.WithTimeout(ctx, min(renewalInterval, maxRenewalInterval-time.Since(lastRequestTime)))
 	defer cancel()
 	var shortage <-chan struct{}
 	if wait.Sleep(ctx, minRequestInterval) && l.earlyRequests.Tokens() >= 1 {

@@ -26,7 +26,8 @@ const (
 	Duration     = 5 * time.Second
 	expiryMargin = 200 * time.Millisecond
 	// renewalInterval fits twice in Duration, because an origin counts a loan from its previous response.
-	renewalInterval = 1500 * time.Millisecond
+	renewalInterval    = 1500 * time.Millisecond
+	maxRenewalInterval = 2 * time.Second
 	// linkTimeout ends a link without an answer. The loans need none, since they expire by themselves.
 	linkTimeout = 30 * time.Second
 	// exchangeBytes is what a request and its response take on the wire, with their acknowledgements.
