@@ -67,7 +67,7 @@ func (d *Directory) JoinBranches(now time.Time, edit func(next *catalog.Catalog)
 		t.Catalog.MinPackVersion = max(t.Catalog.MinPackVersion, uint64(now.UnixMilli()))
 		t.Catalog.RecoveryCount = max(t.Catalog.RecoveryCount, len(t.Catalog.LaterRanges)) + 1 // A catalog without RecoveryCount has one range for each recovery.
 		notes = slices.Concat(joinNotes, edit(t.Catalog))
-		if _, err := roster.StartRange(t.Catalog, false); err != nil {
+		if err := roster.StartRecoveryRange(t.Transaction); err != nil {
 			return err
 		}
 		for err = d.commit(t); errors.Is(err, catalog.ErrTooLarge); err = d.commit(t) {

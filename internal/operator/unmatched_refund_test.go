@@ -112,3 +112,30 @@ func TestExportsRefundCoversAMailedSaleThatNoCopyOfTheLogHas(t *testing.T) {
 	operatortest.RequireNoError(t, operatortest.TryInvite(t, backup, mailed))
 	expectRevoked(t, backup, 3)
 }
+
+// startRange issues a member in a range of its own, as after a reboot.
+func startRange(t *testing.T, directory *operator.Directory) {
+	directory.GetRangeMarker(directory.State()).Claim()
+	_, err := roster.AddMembers(directory, 1)
+	operatortest.RequireNoError(t, err)
+}
+
+func TestRefundInTheBackupSparesALaterMailedSale(t *testing.T) {
+	t.Parallel()
+	for _, address := range []string{"a@example.org", "never-invited@example.org"} {
+		original := operatortest.InitWithTwoMembers(t)
+		startRange(t, original)
+		operatortest.RequireNoError(t, registerRefund(original, address, true))
+		backup := operatortest.CopyDirectory(t, original)
+		startRange(t, original)
+		mailed := operatortest.WriteMailMerge(t, original, address, func(editor *roster.Editor, list roster.Selection) ([]identity.MemberID, error) {
+			if address == "a@example.org" {
+				return editor.ReplaceMembers(list, true)
+			}
+			return editor.RegisterLabels([]string{address})
+		})
+		operatortest.RequireNoError(t, operatortest.RecoverAt(backup, time.Now()))
+		operatortest.RequireNoError(t, operatortest.TryInvite(t, backup, mailed))
+		expectRevoked(t, backup, original.Catalog().Revoked...)
+	}
+}

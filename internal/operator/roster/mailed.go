@@ -69,19 +69,22 @@ func (e *Editor) labelMailedMembers(labels map[identity.MemberID]string) {
 			exclusions[key.Member] = append(exclusions[key.Member], exclusion)
 		}
 	}
+	firstRecoveryIndex, lastRecoveryIndex := findRecoveryRanges(e.transaction.Base, ranges)
 	removed, hashAddress := map[string][]identity.MemberID{}, e.newAddressHasher()
 	for _, member := range members {
 		text := labels[member]
 		address, _ := splitLabel(text)
-		precedesRange := func(rangeStart identity.MemberID) bool {
-			return findRangeIndex(ranges, member) < slices.IndexFunc(ranges, func(numbers catalog.MemberRange) bool { return numbers.First == rangeStart })
+		// The position of a lost range is unknown, so only what has followed a recovery can have followed its members.
+		followsMember := func(rangeStart identity.MemberID, recoveryIndex int) bool {
+			index := slices.IndexFunc(ranges, func(numbers catalog.MemberRange) bool { return numbers.First == rangeStart })
+			return index > findRangeIndex(ranges, member) && index >= recoveryIndex
 		}
-		if refund, isRefunded := e.transaction.Base.UnmatchedRefunds[hashAddress(address)]; isRefunded && precedesRange(refund.RangeStart) {
+		if refund, isRefunded := e.transaction.Base.UnmatchedRefunds[hashAddress(address)]; isRefunded && followsMember(refund.RangeStart, lastRecoveryIndex) {
 			removed[state.ValidSet] = append(removed[state.ValidSet], member)
 		}
 		for _, other := range e.listAddressMembers(address) {
 			for _, exclusion := range exclusions[other] {
-				if precedesRange(exclusion.RangeStart) {
+				if followsMember(exclusion.RangeStart, firstRecoveryIndex) {
 					removed[exclusion.Key.Set] = append(removed[exclusion.Key.Set], member)
 				}
 			}

@@ -37,6 +37,32 @@ func StartRange(next *catalog.Catalog, isDelegated bool) (identity.MemberID, err
 	return 0, fmt.Errorf("no member number was found beside the %d ranges in use", len(known))
 }
 
+// recoveryRecordPrefix and the first number of a range name an empty record if a recovery has started that range.
+const recoveryRecordPrefix = "recovery/"
+
+// StartRecoveryRange is StartRange for the transaction of a recovery. It records that the range follows every lost entry.
+func StartRecoveryRange(t *state.Transaction) error {
+	if t.Base.Catalog.IsRecovered() && state.ListRecordNames(t.Base.Records, recoveryRecordPrefix) == nil {
+		t.PutRecord(recoveryRecordPrefix+"1", []byte{}) // An earlier release has recovered the log before any of its ranges.
+	}
+	first, err := StartRange(t.Catalog, false)
+	t.PutRecord(fmt.Sprint(recoveryRecordPrefix, first), []byte{})
+	return err
+}
+
+// findRecoveryRanges returns the indexes of the first and the last of ranges that a recovery has started. Without a record they are -1 and len(ranges).
+func findRecoveryRanges(current *state.State, ranges []catalog.MemberRange) (firstIndex, lastIndex int) {
+	firstIndex, lastIndex = -1, len(ranges)
+	for index, numbers := range ranges {
+		if _, isRecorded := current.Records[fmt.Sprint(recoveryRecordPrefix, numbers.First)]; isRecorded {
+			if lastIndex = index; firstIndex < 0 {
+				firstIndex = index
+			}
+		}
+	}
+	return firstIndex, lastIndex
+}
+
 // findRangeIndex returns the index of the range that has issued member, or can have grown to it, or -1.
 func findRangeIndex(ranges []catalog.MemberRange, member identity.MemberID) (closest int) {
 	closest = -1
