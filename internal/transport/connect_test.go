@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pollen/internal/platform/host"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
@@ -145,13 +146,13 @@ func TestMembersBehindOneRouterUseLocalAddresses(t *testing.T) {
 }
 
 func TestLocalAddressOfAnotherServiceIsNotDialled(t *testing.T) {
-	members := startMembers(t, wire.Restricted, wire.Restricted)
+	members := startMembers(t, wire.Symmetric, wire.Symmetric)
 	service, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer service.Close()
-	route := wire.Route{Reachability: wire.Restricted, Public: netip.MustParseAddrPort("127.9.9.9:1"), Local: members[0].Address()}
+	route := wire.Route{Reachability: wire.Symmetric, Public: netip.MustParseAddrPort("127.9.9.9:1"), Local: members[0].Address()}
 	members[0].SetRoute(route)
 	route.Local = service.Addr().(*net.TCPAddr).AddrPort()
 	errNoSignal := errors.New("no signal")
@@ -171,6 +172,26 @@ func TestLocalAddressOfAnotherServiceIsNotDialled(t *testing.T) {
 	if actual := first.RemoteAddr().String(); actual != marker.LocalAddr().String() {
 		t.Errorf("the service got a connection from %s, expected none from the member at %s", actual, members[0].Address())
 	}
+}
+
+func TestMemberWithoutUDPDialsALocalAddressUnconfirmed(t *testing.T) {
+	members := startMembers(t, wire.Restricted, wire.Restricted)
+	service, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}) // It answers no datagram.
+	requireNoError(t, err)
+	defer service.Close()
+	route := wire.Route{Reachability: wire.Restricted, Public: netip.MustParseAddrPort("127.9.9.9:1"), Local: members[0].Address()}
+	members[0].SetRoute(route)
+	route.Local = service.Addr().(*net.TCPAddr).AddrPort()
+	ctx := newTestContext(t)
+	defer wait.StartTask(ctx, func(ctx context.Context) {
+		for ctx.Err() == nil { // A busy machine can pass localDialTimeout before the dial.
+			_, _ = members[0].Connect(ctx, 2, route, func() error { return errors.New("no signal") })
+		}
+	})()
+	requireNoError(t, service.SetDeadline(time.Now().Add(testTimeout)))
+	conn, err := service.Accept()
+	requireNoError(t, err)
+	conn.Close()
 }
 
 func TestForcedQUICConnectsEveryPair(t *testing.T) {
