@@ -7,7 +7,7 @@
   The page also took a deadline from the time at which a response arrived, which a stall made too late. It now takes the time of the request.
 - **Tests.** Every browser test of the player compares the times of the frames with the deadlines; the former page failed by 0.44 to 0.50 s.
   `TestPageThatDecodesSlowlyPlaysNothingAfterItsDeadline`, `TestPagePlaysSegmentsThatArriveJustBeforeTheirDeadlines`
-- **Cost.** By calculation, a segment that is released in its last 0.75 s follows a freeze of about a second and loses up to 1.3 s of its start. That includes each fallback to the lowest rendition.
+- **Cost.** By calculation, a segment that is released in its last third of a second loses under a second of its start. A fallback to the lowest rendition follows a freeze of about a second.
   Most are released 3 s before a deadline of 12 s, or 1.6 s before one of 8 s. In return the picture is up to 2 s earlier.
 
 | Rejected by reasoning | Why |
@@ -15,5 +15,19 @@
 | Count a late picture as missed, and show it | A late chunk would still be played |
 | Shift the former schedule by 3.4 s, with its tolerance | Segments normally arrive only 3 s ahead, so most would stall |
 | Give up on a chunk 1.5 s earlier | It would turn segments of which most can be shown into misses, also for other players |
+
+## Two regressions
+
+A model that wrote none of the code ran the first version with real programs. Seconds cut from 64 s of programme, one run each on a loaded machine:
+
+| Segments, deadline | First version | Now |
+|---|---|---|
+| 4 s, 8 s | 0.6 | 0 |
+| 4 s, 6 s | 4.0 | 0.2 |
+| 2 s, 4 s | About 9 | 0.3, and one counted miss |
+
+- With a short deadline, ordinary releases have under a second of lead. The page learned of them up to a poll later, skipped to a lead of 0.75 s, and then ran faster into the next stall. It now asks at once,
+  continues where it stopped while any usable lead is left, and runs faster only if the last segment came early enough. `TestPageCutsOnlyASegmentWhoseLeadIsGone`
+- A broadcaster works off a backlog 5.3% fast, and the page caught up by only 4%, so it jumped 0.6 s in most broadcasts. It now plays 8% faster. `TestPageCatchesUpFasterThanABroadcasterWithABacklog`
 
 **What remains** is a [limit](../../docs/manual/limits.md): another player chooses its own delay. Refusing its requests after the deadline [stops VLC from starting](../live-clock.md).

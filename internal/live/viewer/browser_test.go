@@ -283,6 +283,39 @@ func TestPageThatDecodesSlowlyPlaysNothingAfterItsDeadline(t *testing.T) {
 	p.checkUnshownSegmentsAreMissed()
 }
 
+func TestPageCatchesUpFasterThanABroadcasterWithABacklog(t *testing.T) {
+	longtest.Require(t)
+	p := startPageTest(t)
+	pagetest.Evaluate[any](p.browser, `globalThis.maxRate = 1; video.addEventListener("ratechange", () => { maxRate = Math.max(maxRate, video.playbackRate); }); null`)
+	for !pagetest.Evaluate[bool](p.browser, "maxRate > 1") {
+		p.deliverSegments(1)
+		p.nextPublication -= filmSegmentDuration / 10 // Twice that pace shortens the test.
+	}
+	if actual := pagetest.Evaluate[float64](p.browser, "maxRate"); actual <= 20.0/19 {
+		t.Errorf("actual rate %.2f, expected over 20/19", actual)
+	}
+	p.checkUnshownSegmentsAreMissed()
+}
+
+func TestPageCutsOnlyASegmentWhoseLeadIsGone(t *testing.T) {
+	p := startPageTest(t)
+	pagetest.Evaluate[any](p.browser, `import("./assets/schedule.js").then(({ Schedule }) => {
+		const [now, date, readDate] = [performance.now(), Date.now(), Date.now];
+		[performance.now, Date.now] = [() => now, () => date];
+		globalThis.offsets = [0.3, -0.3].map((lead) => {
+			const schedule = new Schedule();
+			schedule.update([{ number: 1, start_delay_seconds: lead, duration_seconds: 4, listed: true }], 0);
+			return schedule.findNext(() => 4).offset;
+		});
+		delete performance.now;
+		Date.now = readDate;
+	}); null`)
+	p.browser.WaitUntil("globalThis.offsets !== undefined")
+	if actual := pagetest.Evaluate[[]float64](p.browser, "offsets"); actual[0] != 0 || actual[1] <= 0.3 {
+		t.Errorf("actual offsets %v for leads of 0.3 and -0.3 s, expected 0 and over 0.3", actual)
+	}
+}
+
 func TestPagePlaysSegmentsThatArriveJustBeforeTheirDeadlines(t *testing.T) {
 	longtest.Require(t)
 	p := startPageTest(t)

@@ -1,12 +1,17 @@
 // Shows each frame before the time at which the schedule says it is due, or not at all. Times are in seconds.
 
-import { RESUME_LEAD, START_LEAD } from "./schedule.js";
+import { START_LEAD } from "./schedule.js";
 
-// Playback with less lead seeks. It exceeds TICK_INTERVAL_MS, so that a stall between two checks makes no frame late.
-const MIN_LEAD = 0.15;
-// Playback whose lead is below RESUME_LEAD runs faster until it has this one.
-const CATCH_UP_LEAD = 1;
-const CATCH_UP_RATE = 1.04;
+// Playback with less lead seeks. With the viewer's releaseMargin, by which each stated deadline is early, it exceeds
+// TICK_INTERVAL_MS, so that a stall between two checks makes no frame late.
+const MIN_LEAD = 0.05;
+// Playback with less than the first lead runs faster until it has the second.
+const CATCH_UP_START_LEAD = 0.75;
+const CATCH_UP_END_LEAD = 1;
+// It exceeds 20/19, the pace of a broadcaster that has a backlog.
+const CATCH_UP_RATE = 1.08;
+// If the last segment arrived with less left to play, as with a short deadline, catching up would only cause a stall.
+const MIN_ARRIVAL_MARGIN = 0.4;
 // After a gap, a segment with more lead waits for its time.
 const MAX_LEAD = START_LEAD + 1;
 // The bounds of a segment are known only to within a few frames.
@@ -61,6 +66,8 @@ function resetParserAtDiscontinuities(player) {
 export class Playback {
   #video;
   #schedule;
+  #requestStatus;
+  #arrivalMargin = 0; // what was left to play when the last segment was buffered
   #player = null;
   #attachTime = -Infinity;
   #lastLoadable = 0; // the highest segment that the player can still load
@@ -71,8 +78,9 @@ export class Playback {
   #hasPlayed = false;
   #hasCodecError = false; // since playback last started
 
-  constructor(video, schedule) {
-    [this.#video, this.#schedule] = [video, schedule];
+  // requestStatus makes the next call of update come at once.
+  constructor(video, schedule, requestStatus) {
+    [this.#video, this.#schedule, this.#requestStatus] = [video, schedule, requestStatus];
     video.addEventListener("error", () => this.#discardBuffer());
     video.addEventListener("waiting", () => {
       if (!video.seeking && this.#measureBuffer() < STALL_BUFFER_LENGTH) {
@@ -180,8 +188,10 @@ export class Playback {
       return false;
     }
     const lead = this.#schedule.measureLead(segment.number, currentTime - segment.start);
-    if (lead < RESUME_LEAD || lead >= CATCH_UP_LEAD) {
-      this.#video.playbackRate = lead < RESUME_LEAD ? CATCH_UP_RATE : 1;
+    if (lead >= CATCH_UP_END_LEAD || this.#arrivalMargin < MIN_ARRIVAL_MARGIN) {
+      this.#video.playbackRate = 1;
+    } else if (lead < CATCH_UP_START_LEAD) {
+      this.#video.playbackRate = CATCH_UP_RATE;
     }
     return lead >= MIN_LEAD && (lead <= MAX_LEAD || this.#findBuffered(segment.number - 1) !== undefined);
   }
@@ -236,6 +246,12 @@ export class Playback {
       return;
     }
     const added = { number, start: fragment.maxStartPTS ?? fragment.start, end: fragment.minEndPTS ?? fragment.end };
+    if (!this.#findBuffered(number)) {
+      this.#arrivalMargin = added.start - this.#video.currentTime;
+    }
+    if (!this.#schedule.hasSegment(number)) {
+      this.#requestStatus();
+    }
     const oldestEnd = this.#video.currentTime - PLAYER_CONFIG.backBufferLength;
     this.#buffered = [...this.#buffered.filter((segment) => segment.number !== number && segment.end > oldestEnd), added].sort((a, b) => a.number - b.number);
     this.#followSchedule();

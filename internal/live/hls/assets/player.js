@@ -24,9 +24,10 @@ const STATES_AHEAD_OF_PICTURE = ["waiting", "buffering", "interrupted", "ended"]
 const getElement = (id) => document.getElementById(id);
 const video = getElement("video");
 const schedule = new Schedule();
-const playback = new Playback(video, schedule);
+const playback = new Playback(video, schedule, requestStatus);
 // A video in fullscreen hides the page, but shows its own text tracks.
 const messageTrack = video.addTextTrack("captions", "Pollen messages");
+let pollTimer = null; // null during a poll
 let stopCause = "";
 let hasShownStream = false;
 let lastProgress = { position: 0, time: -Infinity };
@@ -110,10 +111,18 @@ async function reportSkips() {
   }
 }
 
+function requestStatus() {
+  if (pollTimer !== null) {
+    clearTimeout(pollTimer);
+    pollStatus();
+  }
+}
+
 async function pollStatus() {
+  pollTimer = null;
   const requestTime = performance.now();
   const [status] = await Promise.all([fetchStatus(), reportSkips()]);
-  setTimeout(pollStatus, POLL_INTERVAL_MS);
+  pollTimer = setTimeout(pollStatus, POLL_INTERVAL_MS);
   playback.update(status.playlist, (performance.now() - requestTime) / 1000);
   renderStatus(applyVideoState(status));
   renderCeremony(status);

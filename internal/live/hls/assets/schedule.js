@@ -3,8 +3,9 @@
 
 // Playback starts with this lead, if the segment has arrived by then.
 export const START_LEAD = 1.5;
-// After an interruption, playback skips what has less lead than this.
-export const RESUME_LEAD = 0.75;
+// After an interruption, playback continues where it stopped if that has the first lead, and otherwise skips to the second.
+const MIN_RESUME_LEAD = 0.15;
+const SKIP_LEAD = 0.5;
 // Playback does not resume for a shorter remainder of a segment.
 const MIN_REMAINDER = 0.5;
 // A larger gain of the wall clock on performance.now() is a suspend.
@@ -84,6 +85,10 @@ export class Schedule {
     return this.#progress.number;
   }
 
+  hasSegment(number) {
+    return this.#findSegment(number) !== undefined;
+  }
+
   #findSegment(number) {
     return this.#segments.find((segment) => segment.number === number);
   }
@@ -104,7 +109,7 @@ export class Schedule {
       const isStarted = number === this.#progress.number;
       const shownLength = isStarted ? this.#progress.offset : 0;
       const lead = this.measureLead(number, shownLength);
-      const offset = shownLength + Math.max(0, RESUME_LEAD - lead);
+      const offset = shownLength + (lead < MIN_RESUME_LEAD ? SKIP_LEAD - lead : 0);
       const length = measureBuffered(number) ?? (isListed ? duration : 0);
       if ((number > this.#lastSettled || isStarted) && length - offset > Math.min(MIN_REMAINDER, duration / 2)) {
         return { number, offset, isDue: lead <= START_LEAD };
