@@ -14,6 +14,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"pollen/internal/peer/download"
 	"pollen/internal/peer/store/inventory"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
@@ -94,7 +95,7 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 // isReadyToExit is the condition of Config.ExitOnComplete. It checks the takedowns last,
 // because a server sends its catalog before its confirmation.
 func (p *Peer) isReadyToExit(cached Status) bool {
-	isFinished := cached.IsPartial() && p.discovery.IsConfirmed(p.getCatalog()) || cached.IsComplete() && p.Status().IsComplete()
+	isFinished := cached.IsPartial() && p.discovery.IsConfirmed(p.getCatalog()) || cached.IsComplete() && p.buildStatus(p.readProgress((*download.Download).InspectStatus)).IsComplete()
 	return isFinished && !p.hasReplacedFiles() && p.hasAppliedDueTakedowns(p.discovery.Catalog())
 }
 
