@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/pkg/browser"
@@ -57,14 +58,11 @@ func newStartCommand() *cobra.Command {
 					return err
 				}
 			}
-			updateToken, rollbackToken := rand.Text(), rand.Text()
-			options.OpenDirectory, options.SuccessorTokens = openPath, []string{updateToken, rollbackToken}
-			if parentToken := takeVariable(install.RollbackTokenVariable); parentToken != "" {
-				options.SuccessorTokens = append(options.SuccessorTokens, parentToken)
-			}
+			updateToken, rollbackTokens := rand.Text(), strings.Fields(rand.Text()+" "+takeVariable(install.RollbackTokenVariable))
+			options.OpenDirectory, options.SuccessorTokens = openPath, append([]string{updateToken}, rollbackTokens...)
 			options.OnReady = func(url string) { showPage(command, url, !noBrowser) }
 			err = ui.Run(command.Context(), options)
-			_ = os.Setenv(install.RollbackTokenVariable, rollbackToken) // It fails only for an invalid name.
+			_ = os.Setenv(install.RollbackTokenVariable, strings.Join(rollbackTokens, " ")) // It fails only for an invalid name.
 			return restartIfUpdated(command.Context(), options.Installer, err, install.PageTokenVariable+"="+updateToken)
 		},
 	}

@@ -34,8 +34,8 @@ const (
 	suspectVariable = "POLLEN_SUSPECT"
 	// unreachedVariable has the last version that was rolled back for lack of a coordinator. It stays set through restarts.
 	unreachedVariable = "POLLEN_UNREACHED"
-	// PageTokenVariable has the token of a restarted build's page, and RollbackTokenVariable that of the build
-	// which returns after a probation. Other users cannot read them.
+	// PageTokenVariable has the token of a restarted build's page, and RollbackTokenVariable those of the builds
+	// which can return after a probation, the parent's first, separated by spaces. Other users cannot read them.
 	PageTokenVariable     = "POLLEN_PAGE_TOKEN"
 	RollbackTokenVariable = "POLLEN_ROLLBACK_PAGE_TOKEN"
 	// ExitNotAtFault replaces the exit code 1 of a child whose error says nothing about its build.
@@ -168,9 +168,9 @@ func (i *Installer) ResumeProbation(ctx context.Context, variables ...string) er
 // variables are for the accepted build alone.
 func (i *Installer) runOnProbation(ctx context.Context, accepted program, variables []string) error {
 	command := exec.CommandContext(ctx, accepted.path, os.Args[1:]...)
-	rollbackToken := cmp.Or(os.Getenv(RollbackTokenVariable), rand.Text())
+	rollbackTokens := cmp.Or(os.Getenv(RollbackTokenVariable), rand.Text())
 	command.Env = slices.Concat(os.Environ(), variables, []string{
-		fmt.Sprint(probationVariable, "=", os.Getpid(), " ", accepted.version), RollbackTokenVariable + "=" + rollbackToken,
+		fmt.Sprint(probationVariable, "=", os.Getpid(), " ", accepted.version), RollbackTokenVariable + "=" + rollbackTokens,
 	})
 	if !isDetached(i.config.Program) {
 		command.Stdout, command.Stderr = os.Stdout, os.Stderr
@@ -195,7 +195,8 @@ func (i *Installer) runOnProbation(ctx context.Context, accepted program, variab
 	if cause := explainExit(exitCode, time.Since(startTime)); cause != "" && !isOwnError && ctx.Err() == nil {
 		i.config.Logger.Warn("returning to the former build", "version", accepted.version, "cause", cause)
 		// syscall.Exec would pass both values of a repeated variable. These calls fail only for an invalid name.
-		_, _ = os.Setenv(PageTokenVariable, rollbackToken), os.Unsetenv(RollbackTokenVariable)
+		ownToken, earlierTokens, _ := strings.Cut(rollbackTokens, " ")
+		_, _ = os.Setenv(PageTokenVariable, ownToken), os.Setenv(RollbackTokenVariable, earlierTokens)
 		if exitCode == exitNoCoordinator && os.Getenv(unreachedVariable) != string(accepted.version) {
 			cause, _ = "", os.Setenv(unreachedVariable, string(accepted.version))
 		}

@@ -93,13 +93,13 @@ func (p testProcess) expectToken(version, expected string) {
 func TestFormerBuildReturnsWithThePageTokenThatItAnnouncedToTheFailedOne(t *testing.T) {
 	for _, platform := range []string{testPlatform, testPlatform + "-gui"} {
 		t.Run(platform, func(t *testing.T) {
-			member := createTestInstallation(t, platform).startMember("member", RollbackTokenVariable+"=announced")
+			member := createTestInstallation(t, platform).startMember("member", RollbackTokenVariable+"=announced earlier")
 			member.offerBuild("2.0.0", "online")
 			member.waitForStatus("1.0.0: version 2.0.0 did not start on this computer")
 			member.expectToken("2.0.0", "restarted")
-			member.expectToken("rollback-2.0.0", "announced")
+			member.expectToken("rollback-2.0.0", "announced earlier")
 			member.expectToken("1.0.0", "announced")
-			member.expectToken("rollback-1.0.0", "")
+			member.expectToken("rollback-1.0.0", "earlier")
 		})
 	}
 }
