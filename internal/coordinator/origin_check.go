@@ -58,7 +58,10 @@ func (c *Coordinator) checkFirstOrigin(ctx context.Context) {
 		if len(sessions) == 0 {
 			continue
 		}
-		if c.config.AskFirstOrigin(ctx); ctx.Err() != nil {
+		if !c.config.IsCutOff() { // Otherwise the status says so, and confirms nothing.
+			c.config.AskFirstOrigin(ctx)
+		}
+		if ctx.Err() != nil {
 			return
 		}
 		c.refreshCatalog()

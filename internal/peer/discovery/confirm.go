@@ -112,9 +112,18 @@ func (s *Service) pollOrigins(ctx context.Context) {
 		}
 		current := s.Catalog()
 		if current != nil && !s.IsRegistered() && s.isConfirmed.Load() == wasConfirmed {
-			hasAnswer = s.askOrigins(ctx, current, catalog.RankOrigins(s.config.Identity.Member(), current.Origins))
+			hasAnswer = s.askOrigins(ctx, current, s.rankOrigins(current))
 		}
 	}
+}
+
+// rankOrigins puts the first origin first until the pack is confirmed. Another may be cut off from it, and would confirm a replaced version.
+func (s *Service) rankOrigins(current *catalog.Catalog) []catalog.Origin {
+	member := s.config.Identity.Member()
+	if s.IsConfirmed(current) || len(current.Origins) == 0 {
+		return catalog.RankOrigins(member, current.Origins)
+	}
+	return slices.Concat(current.Origins[:1], catalog.RankOrigins(member, current.Origins[1:]))
 }
 
 func (s *Service) drawPollDelay(current *catalog.Catalog) time.Duration {

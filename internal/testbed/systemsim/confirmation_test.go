@@ -1,8 +1,11 @@
 package systemsim
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"pollen/internal/protocol/catalog"
 )
 
 // restartCompleteMember lets the only member finish and exit, calls change, and starts it again. It returns how long that process ran.
@@ -35,6 +38,44 @@ func TestCoordinatorThatWasJustCutOffConfirmsNoReplacedVersion(t *testing.T) {
 		})
 		if actual := s.members[0].status.Load().Version; actual != 2 {
 			t.Errorf("the member has exited with version %d, expected 2", actual)
+		}
+	})
+}
+
+func TestOriginThatIsCutOffConfirmsNoReplacedVersion(t *testing.T) {
+	plan := buildConfirmationPlan()
+	plan.Origins, plan.Members = make([]MachinePlan, 2), slices.Repeat(plan.Members, 8)
+	runWithSeparateServers(t, plan, func(t *testing.T, s *swarm) {
+		origins, first, second := s.operator.Catalog().Origins, s.servers[0].network, s.servers[1].network
+		s.members = slices.DeleteFunc(s.members, func(m *member) bool { return catalog.RankOrigins(m.invitation.Member, origins)[0] != origins[1] })[:1]
+		s.machines = slices.DeleteFunc(s.machines, func(m *machine) bool { return m.role == memberRole && m != s.members[0].machine })
+		restartCompleteMember(t, s, func() {
+			s.servers[2].stopProcess()
+			first.BlockReceiver(second)
+			s.operatorHost.BlockReceiver(second)
+			s.publishVersion("", fileSet{"film": []byte("corrected")})
+		})
+		if actual := s.members[0].status.Load().Version; actual != 2 {
+			t.Errorf("the member has exited with version %d, expected 2", actual)
+		}
+	})
+}
+
+// The second member registers during the exchange that the first has caused. The times are simulated.
+func TestStartWaitsForAtMostOneSilentExchange(t *testing.T) {
+	plan := buildConfirmationPlan()
+	plan.Members = append(plan.Members, plan.Members[0])
+	runWithSeparateServers(t, plan, func(t *testing.T, s *swarm) {
+		for _, isOriginLost := range []bool{false, true} {
+			s.servers[0].network.SetOffline(isOriginLost)
+			for _, m := range s.members {
+				m.startProcess()
+				time.Sleep(time.Second)
+			}
+			if !s.members[1].awaitExit(35*time.Second) || !s.members[0].awaitExit(time.Second) {
+				t.Errorf("with isOriginLost %t a member still runs, expected both to have exited", isOriginLost)
+				return
+			}
 		}
 	})
 }
