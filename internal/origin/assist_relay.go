@@ -15,28 +15,28 @@ import (
 
 // relayClaims passes the claims of this origin's members to the origin that assists, while that is another, until ctx is done.
 func (o *Origin) relayClaims(ctx context.Context) {
-	for byteCount := 0; wait.Sleep(ctx, max(minAssistCopyInterval, catalogsync.ComputePause(o.config.Directory.Catalog(), byteCount, assistCopyShare))); {
-		current := o.config.Directory.Catalog()
-		byteCount = 0
+	for interval := minAssistCopyInterval; wait.Sleep(ctx, interval); {
+		current, byteCount := o.config.Directory.Catalog(), 0
 		for _, d := range o.listDistributions() {
 			if current.AssistLimit == 0 || current.FindAssistingOrigin() == o.config.Address {
 				break
 			}
-			if request := d.listClaims(); len(request.Claims) > 0 {
+			if request := d.listClaims(interval); len(request.Claims) > 0 {
 				byteCount += assistCopyBytes + 2*len(request.Claims)*assistEntryBytes
 				if err := o.askOrigin(ctx, current.FindAssistingOrigin(), request, d.addRelayedAssist); err != nil {
 					o.config.Logger.Debug("no answer to relayed claims", "error", err)
 				}
 			}
 		}
+		interval = max(minAssistCopyInterval, catalogsync.ComputePause(current, byteCount, assistCopyShare))
 	}
 }
 
-func (d *distribution) listClaims() *wire.AssistClaims {
+func (d *distribution) listClaims(interval time.Duration) *wire.AssistClaims {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	request := &wire.AssistClaims{Content: d.content}
-	for _, claim := range d.superSeeder.ListClaims(time.Now(), wire.MaxAssistClaimCount) {
+	for _, claim := range d.superSeeder.ListClaims(time.Now(), wire.MaxAssistClaimCount, interval) {
 		request.Claims = append(request.Claims, wire.AssistClaim(claim))
 	}
 	return request
@@ -62,7 +62,7 @@ func (o *Origin) serveClaims(conn *transport.Conn, request *wire.AssistClaims) e
 	if d := o.findDistribution(request.Content); d != nil {
 		for _, claim := range request.Claims {
 			if d.chargeClaim(superseed.Claim(claim)) {
-				d.log.recordAssist(claim.Member, int64(claim.Shortfall)*int64(d.header.PieceSize))
+				d.log.recordAssist(claim.Member, int64(claim.BatchCount)*int64(d.header.PieceSize))
 				answer.Claims = append(answer.Claims, claim)
 			}
 		}
@@ -77,7 +77,7 @@ func (d *distribution) chargeClaim(claim superseed.Claim) bool {
 	d.superSeeder.SetOtherAssist(d.counters.sumAssistBytes() - d.assistBytes)
 	isCharged := d.superSeeder.ChargeClaim(time.Now(), claim)
 	if isCharged {
-		d.countAssistLocked(claim.Shortfall)
+		d.countAssistLocked(claim.BatchCount)
 	}
 	return isCharged
 }

@@ -15,23 +15,25 @@ func TestShortfallAtAnotherOriginIsServedAndChargedOnce(t *testing.T) {
 	t.Parallel()
 	const shortfall = 3
 	f := newFixture(t, smallPackSize, "100MB/s", 2)
-	_, err := roster.SetPriority(f.directory, roster.Reference("1"), true)
-	f.checkError(err)
+	f.directory.Config.AssistLimit.Copies = 100 // Claims without a ticket get an eighth of what is due.
+	f.checkError(f.directory.Apply())
 	servers := f.startOrigins(2, 0)
 	f.waitUntil("the pack is out", f.startMember(10, nil, originclient.Demand{}).isComplete)
 	conn, err := f.openEndpoint(1).Dial(t.Context(), servers[1].Endpoint().Address().String())
 	f.checkError(err)
 	f.checkError(conn.SetReadDeadline(time.Now().Add(time.Minute)))
 	demand := f.newDemand()
-	demand.MissingCount, demand.Candidates = 5, []int{1, 2, 3, 4, 5}
 	for remainingCount := shortfall; remainingCount > 0; remainingCount-- {
-		demand.Shortfall = remainingCount
+		demand.MissingCount, demand.Shortfall, demand.Candidates = 5, remainingCount, []int{remainingCount} // One candidate allows one grant.
 		f.checkError(conn.Send(demand))
 		var grant *wire.PackGrant
 		for grant == nil {
 			message, err := conn.Receive()
 			f.checkError(err)
 			grant, _ = message.(*wire.PackGrant)
+		}
+		if charged := servers[0].Status().AssistBytes / int64(f.source.Header().PieceSize); remainingCount == shortfall && charged == shortfall {
+			t.Errorf("actual %d pieces charged at the first grant, expected only a batch, since a correction would lose them", charged)
 		}
 		f.checkError(conn.Send(&wire.PackReceipt{Piece: grant.Piece}))
 	}
@@ -47,7 +49,7 @@ func TestRelayedClaimsShareTheTenthOfTheirMember(t *testing.T) {
 	chargeTenth := func(claim superseed.Claim) bool {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		claim.Shortfall, claim.ConfirmedShortfall = tenth, 2*tenth
+		claim.Shortfall, claim.ConfirmedShortfall, claim.BatchCount = tenth, 2*tenth, tenth
 		return d.superSeeder.ChargeClaim(time.Now().Add(time.Hour-time.Minute), claim)
 	}
 	if chargeTenth(superseed.Claim{Member: 1}) || !chargeTenth(superseed.Claim{Member: 2}) || chargeTenth(superseed.Claim{Member: 2}) || f.claimAssist(first, 2) {
@@ -55,5 +57,30 @@ func TestRelayedClaimsShareTheTenthOfTheirMember(t *testing.T) {
 	}
 	if replies := f.exchangeMessages(3, &wire.AssistClaims{Content: d.content}); len(replies) > 0 {
 		t.Errorf("a member's own relayed claim got the replies %+v, expected none", replies)
+	}
+}
+
+func TestNamedMemberIsReferredToTheOriginThatAssists(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, smallPackSize, "100MB/s", 2)
+	_, err := roster.SetPriority(f.directory, roster.Reference("1"), true)
+	f.checkError(err)
+	server, _ := f.startOrigin(Config{Index: 1})
+	conn, err := f.openEndpoint(1).Dial(t.Context(), server.Endpoint().Address().String())
+	f.checkError(err)
+	f.checkError(conn.SetReadDeadline(time.Now().Add(time.Minute)))
+	for _, shortfall := range []int{0, 1} {
+		demand := f.newDemand()
+		demand.MissingCount, demand.Shortfall = 1, shortfall
+		f.checkError(conn.Send(demand))
+		var status *wire.PackStatus
+		for status == nil {
+			message, err := conn.Receive()
+			f.checkError(err)
+			status, _ = message.(*wire.PackStatus)
+		}
+		if claims := f.findDistribution(server).listClaims(time.Second).Claims; status.IsDamaged != (shortfall > 0) || len(claims) > 0 {
+			t.Errorf("shortfall %d: actual %+v and claims %v, expected IsDamaged only with a shortfall, and no claim", shortfall, status, claims)
+		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"pollen/internal/origin/budget"
 	"pollen/internal/origin/superseed"
+	"pollen/internal/platform/units"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
@@ -34,16 +35,17 @@ const (
 
 // distribution serves one version of the pack.
 type distribution struct {
-	isBuild  bool
-	packName string
-	source   *manifest.Source
-	header   manifest.Header
-	content  wire.ContentID
-	limiter  *budget.Limiter
-	counters *counters
-	logger   *slog.Logger
+	isBuild                 bool
+	packName, originAddress string
+	source                  *manifest.Source
+	header                  manifest.Header
+	content                 wire.ContentID
+	limiter                 *budget.Limiter
+	counters                *counters
+	logger                  *slog.Logger
 
 	computeRemainingEgress func() int64
+	hasBudgetFlag          bool
 	isMirrored             bool // source is a copy of a bucket
 
 	log        *deliveryLog
@@ -72,6 +74,7 @@ type distribution struct {
 	appliedTakedowns                    bitmap.Mask
 	takedownTime, announcedTakedownTime int64 // see wire.PackStatus
 	isInAudience                        func(identity.MemberID) bool
+	isAssistElsewhere                   bool  // the catalog has assist, from another origin
 	assistBytes                         int64 // its part of counters.newAssistBytes
 	hasAssistLimit                      bool  // of the last setLimits
 	accountedMatchedBytes               int64 // the part of counters.matchedEgressBytes that is its own, or from before its start
@@ -100,7 +103,7 @@ func startDistribution(o *Origin, current *catalog.Catalog, pack catalog.Pack, s
 		superSeeder: superseed.NewSeeder(policy, o.config.Host.NewRandom()),
 		sessions:    make(map[identity.MemberID]*session), readErrors: make(map[int]error), withdrawn: bitmap.New(policy.PieceCount),
 		sessionLimit:          superseed.NewSessionLimit(o.config.MaxSessions, policy.PieceSize),
-		accountedMatchedBytes: balance.countedBytes, packName: pack.Name, isBuild: pack.IsBuild, isMirrored: !pack.IsBuild && o.config.Directory.FindSourceURL(&pack.Manifest) != "",
+		accountedMatchedBytes: balance.countedBytes, hasBudgetFlag: o.config.Budget != units.Budget{}, originAddress: o.config.Address, packName: pack.Name, isBuild: pack.IsBuild, isMirrored: !pack.IsBuild && o.config.Directory.FindSourceURL(&pack.Manifest) != "",
 	}
 	d.sessionLimit.RestoreAbsences(policy.StartTime, past.absenceExpiries)
 	d.superSeeder.SetAbsentCount(d.sessionLimit.CountAbsent(policy.StartTime))
@@ -135,12 +138,13 @@ func (d *distribution) setLimits(policy superseed.Config) {
 	d.wake.Notify()
 }
 
-// restrictAccess adopts the takedowns of current, and disconnects the members outside the
+// restrictAccess adopts the takedowns and the assisting origin of current, and disconnects the members outside the
 // audience of pack.
 func (d *distribution) restrictAccess(current *catalog.Catalog, pack catalog.Pack) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.isInAudience = func(member identity.MemberID) bool { return current.IsInAudience(pack, member) }
+	d.isAssistElsewhere = current.AssistLimit > 0 && current.FindAssistingOrigin() != d.originAddress
 	d.takedowns = current.Takedowns
 	d.applyTakedownsLocked(time.Now())
 	for member, s := range d.sessions {

@@ -44,6 +44,7 @@ type session struct {
 	// The distribution's mutex guards the rest.
 	demand         wire.PackDemand
 	hasNeed        bool  // demand is not used up
+	isReferred     bool  // it is named, and has stated a shortfall here that is for another origin
 	sendingCount   int   // transfers that have not finished writing
 	unacknowledged []int // pieces whose write has begun
 	lastProgress   time.Time
@@ -139,6 +140,11 @@ func (d *distribution) applyDemandLocked(s *session, demand *wire.PackDemand) er
 	if demand.IsBartering && !s.demand.IsBartering {
 		d.scheduleSeedLocked(s)
 	}
+	// A named member of release 0.5.0 also asks the next origin after IsDamaged. relayClaims serves the other members of that release.
+	if isReferred := d.isAssistElsewhere && d.superSeeder.HasPriority(s.member) && (s.isReferred || demand.Shortfall > 0); isReferred != s.isReferred {
+		s.isReferred = isReferred
+		d.sendStatus(s)
+	}
 	s.demand, s.hasNeed = *demand, demand.HasNeed()
 	d.superSeeder.Update(time.Now(), s.member, superseed.Demand{
 		UploadRate: demand.UploadRate, MissingCount: demand.MissingCount, IsEmpty: demand.IsEmpty, IsBartering: demand.IsBartering,
@@ -209,6 +215,7 @@ func (d *distribution) sendStatus(s *session) {
 	s.enqueueWrite(func() {
 		d.mutex.Lock()
 		status := d.buildStatusLocked(time.Now())
+		status.IsDamaged = status.IsDamaged || s.isReferred
 		d.mutex.Unlock()
 		s.sendMessages(budget.Control, status)
 	})
@@ -219,6 +226,7 @@ func (d *distribution) buildStatusLocked(now time.Time) *wire.PackStatus {
 	return &wire.PackStatus{
 		IsSeeding:      d.isSeeding,
 		IsDamaged:      d.isDamaged,
+		HasBudgetFlag:  d.hasBudgetFlag,
 		TakedownTime:   d.takedownTime,
 		UpdateInterval: time.Duration(updateSeconds * float64(time.Second)),
 		RepeatDelay:    d.computeRepeatDelayLocked(now),

@@ -8,6 +8,7 @@
   Members get the catalog from partners too, and then leave a removed server.
 - **Options, none built.** Shares that expire unless the operator's key renews them would give a time, but a closed laptop would then stop the festival. Shares that a majority of servers renews would stop the survivor of the runbook's two.
 - **Outside that argument,** and fixed: members that had a lower budget kept downloading from a cut-off origin at its former rate, unless it was the first, which they poll. Each now offers its catalog to an origin that states too high a rate for over 10 s.
-  An informed origin states its lower rate at once, which costs one status for each session and spares the offers. With `--budget` above the signed one, each downloading member makes one offer, within the 0.5% that polls take.
-  An origin that serves only viewers learns nothing this way.
+  An informed origin states its lower rate at once, which costs one status for each session and spares the offers.
+  The offers were first spread by the invited audience. A tester showed that four members of 6,004 then waited for hours, so the spread now follows the origin's sessions, and an origin with `--budget` gets no offer.
+  An origin that serves only viewers, or members of 0.5.0, learns nothing this way.
 - **Tests.** `TestMembersPassALowerBudgetOnlyToAnOriginThatLacksIt`, `TestLimitOriginThatReachesNobodyKeepsARemovedShare`

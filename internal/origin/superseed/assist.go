@@ -135,8 +135,11 @@ func (s *Seeder) countEarlierAssist(member identity.MemberID) int {
 	return int(math.Ceil(float64(s.config.AssistedBytes[member]) / float64(s.config.PieceSize)))
 }
 
-func (s *Seeder) hasPriority(r *recipient) bool {
-	_, isListed := slices.BinarySearch(s.config.PriorityMembers, r.member)
+func (s *Seeder) hasPriority(r *recipient) bool { return s.HasPriority(r.member) }
+
+// HasPriority reports whether Config.PriorityMembers has member.
+func (s *Seeder) HasPriority(member identity.MemberID) bool {
+	_, isListed := slices.BinarySearch(s.config.PriorityMembers, member)
 	return isListed
 }
 

@@ -101,6 +101,8 @@ type link struct {
 	budgetRate    float64 // this origin's, in bytes per second
 	stallDetector partners.StallDetector
 	lagMeter      demand.LagMeter
+	// offerTime is when offerLowerBudget next passes on the catalog, or zero.
+	offerTime time.Time
 	// isFirstCopyOver is from the last PackStatus.
 	isFirstCopyOver bool
 	// grantedCount is the number of pieces granted for candidates.

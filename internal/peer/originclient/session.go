@@ -131,7 +131,7 @@ func acquireSlots(slots *semaphore.Weighted, slotCount int64) (release func()) {
 func (s *session) sendDemands(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for offerTime := (time.Time{}); ; offerTime = s.offerLowerBudget(ctx, offerTime) {
+	for ; ; s.offerLowerBudget(ctx) {
 		var err error
 		select {
 		case <-ctx.Done():

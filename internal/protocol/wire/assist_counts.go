@@ -52,6 +52,7 @@ type AssistClaim struct {
 	Member             identity.MemberID `cbor:"1,keyasint"`
 	Shortfall          int               `cbor:"2,keyasint"`
 	ConfirmedShortfall int               `cbor:"3,keyasint,omitempty"`
+	BatchCount         int               `cbor:"4,keyasint"`
 }
 
 // Type implements Message.

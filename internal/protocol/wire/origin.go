@@ -87,6 +87,8 @@ type PackStatus struct {
 	IsDamaged bool `cbor:"6,keyasint,omitempty"`
 	// TakedownTime is the latest time, in Unix seconds, of a scheduled takedown for which the origin withholds pieces of this pack.
 	TakedownTime int64 `cbor:"7,keyasint,omitempty"`
+	// HasBudgetFlag reports that Rate does not follow the catalog's budget.
+	HasBudgetFlag bool `cbor:"8,keyasint,omitempty"`
 	// RepeatDelay is the time until the origin repeats its status, or zero if it will not. A member that gets none has lost the origin.
 	RepeatDelay time.Duration `cbor:"170,keyasint,omitempty"`
 	// IsRepetition marks a status that has only RepeatDelay. It answers no demand.

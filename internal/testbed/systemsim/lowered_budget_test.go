@@ -11,7 +11,7 @@ func TestMembersPassALowerBudgetOnlyToAnOriginThatLacksIt(t *testing.T) {
 	for name, isInformed := range map[string]bool{"cut off": false, "informed": true} {
 		t.Run(name, func(t *testing.T) {
 			plan, _ := drawSaturatedPlan(1, 2, 15*time.Second)
-			plan.Budget, plan.Members = 100_000, slices.Repeat(plan.Members, 2)
+			plan.Budget, plan.AbsentMemberCount, plan.Members = 100_000, 1000, slices.Repeat(plan.Members, 2)
 			runWithSeparateServers(t, plan, func(t *testing.T, s *swarm) {
 				second := s.servers[1]
 				for _, m := range s.members {
