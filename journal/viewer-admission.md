@@ -109,5 +109,14 @@ uplinks without consent, and lose half of all partners two minutes into the prog
 
 ## The known issue at a size for CI
 
-It does not show at one. With 30, 40, 60 and 100 viewers, on 14.8 to 18.5 kB/s (simulated, one run of each of eight settings), all of six segments were on time; at 14.3 kB/s nothing is broadcast.
-60 viewers took 45 s on a loaded machine. CI therefore runs the same scenario with 24 viewers and requires 99.9%, and the known issue still needs `-viewers 1200`.
+The first search stopped too early. With 30, 40, 60 and 100 viewers, on 14.8 to 18.5 kB/s (simulated, one run of each of eight settings), all of six segments were on time; at 14.3 kB/s nothing is broadcast.
+The run of 1,200 viewers leaves each 27 B/s beyond the 14 kB/s of seeds. With that budget, and 13 to 21 segments:
+
+| Viewers | On time in each run | CPU time |
+|---|---|---|
+| 60; 100 | 100%; 100% | 45 s; 80 s |
+| 140 | 98.9%, 99.5%, 99.1%, 99.2% | About 2 minutes |
+| 160 | 99.86%, 98.3% | About 3 minutes |
+
+So the expected failure has 140 viewers, and repeats its run up to four times until the misses show. With 10 B/s or less for each, 100, 140 and 300 viewers did not recover in five minutes, and played 11 to 23% of their segments.
+`TestViewerAdmission` runs 24 viewers, and requires 99.9%.

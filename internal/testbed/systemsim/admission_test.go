@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"flag"
+	"fmt"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -64,27 +65,38 @@ func (s *swarm) logAdmission(ctx context.Context, t *testing.T) {
 func TestViewerAdmission(t *testing.T) {
 	longtest.Require(t)
 	t.Parallel()
-	if !playAtLargeAudienceBudget(t, cmp.Or(*viewerCount, defaultViewerCount)) {
-		t.Error("expected at least 99.9% of the segments on time")
+	isOnTime, violations := playToAudience(t, drawAdmissionPlan(*selectedSeed, cmp.Or(*viewerCount, defaultViewerCount)))
+	if !isOnTime || len(violations) > 0 {
+		t.Errorf("99.9%% on time: %v, with violations %v; expected true and none", isOnTime, violations)
 	}
 }
 
-// It shows with -viewers 1200, and not with 100 or fewer. See journal/viewer-admission.md.
+// The budget beyond the programme's seeds is that of each of 1,200 viewers in TestViewerAdmission. The
+// misses vary from run to run, and 100 viewers have none. See journal/viewer-admission.md.
 func TestKnownIssueViewersMissSegmentsAtTheBudgetOfALargeAudience(t *testing.T) {
-	if *viewerCount == 0 {
-		t.Skip("set -viewers to run this measurement; TestViewerAdmission runs its scenario with fewer")
+	longtest.Require(t)
+	if testing.Short() {
+		t.Skip("it is slow under the race detector")
 	}
-	if playAtLargeAudienceBudget(t, *viewerCount) {
-		t.Error("99.9% of the segments were on time; remove this test and its line in README.md")
+	t.Parallel()
+	const seedingRate, spareRatePerViewer, maxRunCount = 14_000, 27, 4
+	plan := drawAdmissionPlan(*selectedSeed, cmp.Or(*viewerCount, 140))
+	plan.Budget = seedingRate + spareRatePerViewer*len(plan.Members)
+	// This affects no viewer. The stream lasts until after the last fault.
+	plan.Faults = []Fault{{Kind: SlowDisk, Machine: formatName(memberRole, 1), Start: admissionLead + admissionPreRoll + 30*time.Second, Duration: time.Millisecond}}
+	for range maxRunCount {
+		if isOnTime, _ := playToAudience(t, plan); !isOnTime {
+			return
+		}
 	}
+	t.Errorf("99.9%% of the segments were on time in %d runs; remove this test and its line in README.md", maxRunCount)
 }
 
-// playAtLargeAudienceBudget runs the product's own viewers and servers with the budget that each of 600,000 viewers has.
-// It reports whether 99.9% of the segments were on time.
-func playAtLargeAudienceBudget(t *testing.T, count int) (isOnTime bool) {
+// playToAudience runs the product's own viewers and servers. It reports whether 99.9% of the segments were on time.
+func playToAudience(t *testing.T, plan Plan) (isOnTime bool, violations []string) {
 	directory := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
-		s, err := newSwarm(drawAdmissionPlan(*selectedSeed, count), directory, slog.New(slog.DiscardHandler))
+		s, err := newSwarm(plan, directory, slog.New(slog.DiscardHandler))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -92,11 +104,11 @@ func playAtLargeAudienceBudget(t *testing.T, count int) (isOnTime bool) {
 		s.runHistory()
 		stopLogging()
 		playback := s.checkPlayers()
-		for rule, violations := range s.evidence.observed.Violations {
-			t.Errorf("%d violations of %s: %v", violations.Count, rule, violations.Examples)
+		for rule, observed := range s.evidence.observed.Violations {
+			violations = append(violations, fmt.Sprintf("%d of %s: %v", observed.Count, rule, observed.Examples))
 		}
 		t.Logf("%d segments on time, %d missed", playback.OnTimeCount, playback.MissedCount)
 		isOnTime = 1000*playback.MissedCount < playback.OnTimeCount
 	})
-	return isOnTime
+	return isOnTime, violations
 }
