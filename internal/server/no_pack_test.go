@@ -43,7 +43,7 @@ func TestServeWithABudgetInCopiesAnswersWithoutAPack(t *testing.T) {
 }
 
 // See docs/manual/limits.md.
-func TestLimitServersWithoutAPackShareASmallRate(t *testing.T) {
+func TestLimitServersWithoutAPackShareOneMegabytePerSecond(t *testing.T) {
 	t.Parallel()
 	f := &fixture{T: t}
 	addresses, err := freeport.FindLoopbackAddresses(3)
@@ -52,7 +52,7 @@ func TestLimitServersWithoutAPackShareASmallRate(t *testing.T) {
 	f.checkError(err)
 	process, _ := f.startServe()
 	f.waitForAnswers(process, 2)
-	if actual := process.limiter.Portion().Budget; actual != 25_000 {
-		t.Errorf("one of two origins may send %d B/s, expected half of 50 kB/s", actual)
+	if actual := process.limiter.Portion().Budget; actual != 500_000 {
+		t.Errorf("one of two origins may send %d B/s, expected half of 1 MB/s", actual)
 	}
 }

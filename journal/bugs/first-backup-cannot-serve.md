@@ -5,7 +5,7 @@
 - **Cause.** That budget is zero without a pack, and the origin refused to start below 16 bytes per second.
 - **Fix.** The server runs, and reports that no pack is published. Its budget applies once a command, a server or a member brings a catalog with a pack.
 - **Cost.** Until then the servers send, although the signed budget is zero. At first each origin had 1 MB/s, whatever its share, and a restored image was charged nothing for that time.
-  Now all servers together have 50 kB/s, which is divided and charged like any budget. That is 1.5 copies an hour of a pack of 120 MB, and about 15 handshakes a second, of which a recovery needs one.
-  An audience that is invited before the first `publish` registers only at that rate, unless the budget is in bytes.
+  Now all servers together have 1 MB/s, which is divided and charged like any budget, also for a downtime under a total.
+- **Tried:** 50 kB/s, since a recovery needs only one handshake. A tester showed that 800 early members then kept six of six commands from the server, and that `recover` took 113 s instead of 6 s for 120,000 invitations.
 - **Limit.** No rate is low enough for every lost pack, and sending nothing would bring back this bug: [limits.md](../../docs/manual/limits.md). A budget or flag of zero is refused, so only a budget in copies has it.
-- **Tests.** `TestServeWithABudgetInCopiesAnswersWithoutAPack`, `TestLimitServersWithoutAPackShareASmallRate`
+- **Tests.** `TestServeWithABudgetInCopiesAnswersWithoutAPack`, `TestLimitServersWithoutAPackShareOneMegabytePerSecond`

@@ -20,5 +20,6 @@ func (l *Limiter) Portion() Portion {
 }
 
 // RateWithoutPack, in bytes per second, is the budget of all servers together while one in copies has no pack to give it a size.
-// A server has to accept members then, because they may have the only catalog that a restored backup lacks.
-const RateWithoutPack = 50_000
+// A server has to accept members then, because they may have the only catalog that a restored backup lacks. At a lower rate,
+// early members keep the operator's commands out (journal/bugs/first-backup-cannot-serve.md).
+const RateWithoutPack = 1_000_000
