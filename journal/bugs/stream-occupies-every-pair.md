@@ -10,7 +10,7 @@
   viewers of a ceremony are complete, and only the coordinator's candidates show which are not. A fixed number of pairs for the pack: it takes partners from a viewer that needs them.
 - **Test.** `TestSmallAudienceTradesAPackWhileItWatches`, and the tests in `trade/spare_pairs_test.go`.
 
-The product's code in virtual time, with 193 pieces and a stream of 150 s, one run each. No run missed a segment.
+The product's code in virtual time, with 193 pieces, uplinks of three times the bitrate and a stream of 150 s, one run each, before the condition on the uplink. No run missed a segment.
 
 | Viewers | Pieces held at the end of the stream, before | Last completion, before | After |
 |---|---|---|---|
@@ -21,4 +21,16 @@ The product's code in virtual time, with 193 pieces and a stream of 150 s, one r
 | 10 | 64-78 | 235 s | 95 s |
 | 16 | 35-52 | 243 s | 102 s |
 
-- **Cost.** A small audience has up to a third fewer partners for the stream while it also downloads. Up to four viewers keep every pair for the stream; the origin supplies so few without an upload.
+**The first form made viewers miss segments.** A model that tested it on real processes had eight viewers with uplinks of 1.6 times the bitrate, of which one missed 6 of 32 segments, and the pack gained nothing.
+Such an uplink has no room for swaps of a pack, so the stream lost partners in vain. That case, scaled down in virtual time, with 161 pieces and one run each:
+
+| Uplink ÷ bitrate | Missed, and pieces held, if the stream keeps every pair | With spare pairs | If it also never takes back a busy pair |
+|---|---|---|---|
+| 1.6 | 0; 56-61 | 8; 53-60 | 9; 49-58 |
+| 2.4 | 0; 66-72 | 1; 84-91 | 5; 76-88 |
+| 4 | 0; 75-83 | 0; 115-135 | 0; 121-152 |
+
+The guess that the harm comes from the open swaps of a pair that the stream takes back was wrong. A viewer now spares pairs only while its uplink is not known to be under three times what its rendition needs,
+which is about 3.5 times the bitrate. `TestViewersWithLittleUplinkMissNothingForAPack` has the first row.
+
+- **Cost.** Viewers with less uplink than that still trade no pack with each other in a small audience. A small audience has up to a third fewer partners for the stream while it also downloads. Up to four viewers keep every pair for the stream; the origin supplies so few without an upload.

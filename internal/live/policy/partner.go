@@ -92,8 +92,12 @@ func (p *Picker) FindOldestOffered() uint64 {
 	return oldest
 }
 
-// CanSparePartners reports whether the partners have supplied every chunk for a whole Deadline.
-func (p *Picker) CanSparePartners() bool { return p.now-p.lastShortageAt > p.parameters.Deadline }
+// CanSparePartners reports whether the partners have supplied every chunk for a whole Deadline, and the uplink has room for a pack beside the stream.
+func (p *Picker) CanSparePartners() bool {
+	const minUplinkFactor = 3 // With 2, a simulated audience still missed a segment.
+	hasUplinkRoom := p.choice.uploadRate == 0 || p.choice.uploadRate >= minUplinkFactor*p.parameters.Renditions[p.choice.Rendition].UploadRate
+	return hasUplinkRoom && p.now-p.lastShortageAt > p.parameters.Deadline
+}
 
 // PartnerCount returns the number of partners.
 func (p *Picker) PartnerCount() int { return len(p.partners) }

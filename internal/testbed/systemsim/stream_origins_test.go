@@ -119,6 +119,9 @@ func TestSmallAudienceTradesAPackWhileItWatches(t *testing.T) {
 	const duration = 150 * time.Second
 	plan := newAudiencePlan(1, Fault{Kind: SlowDisk, Machine: formatName(coordinatorRole, 0), Start: duration, Duration: time.Millisecond})
 	plan.Members, plan.PackSize, plan.PieceSize = plan.Members[:6], 3<<20, 16<<10
+	for index := range plan.Members {
+		plan.Members[index].Link.UplinkBytesPerSecond *= 2
+	}
 	var completeCount atomic.Int64
 	runPrepared(t, plan, func(s *swarm) {
 		for _, m := range s.members {
@@ -131,6 +134,41 @@ func TestSmallAudienceTradesAPackWhileItWatches(t *testing.T) {
 	}, func(t *testing.T, s *swarm, playback Playback) {
 		if actual := int(completeCount.Load()); actual != len(plan.Members) || playback.MissedCount > 0 || len(s.evidence.observed.Violations) > 0 {
 			t.Errorf("%d members completed during the stream, with playback %+v and violations %v; expected all, and no miss or violation", actual, playback, s.evidence.observed.Violations)
+		}
+	})
+}
+
+// Their uplinks are 1.6 times the bitrate, and the pack outlasts the stream.
+func TestViewersWithLittleUplinkMissNothingForAPack(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow under the race detector")
+	}
+	plan := newAudiencePlan(1, Fault{Kind: SlowDisk, Machine: formatName(coordinatorRole, 0), Start: 2 * time.Minute, Duration: time.Millisecond})
+	plan.Members, plan.PackSize, plan.PieceSize, plan.Budget = plan.Members[:8], 10<<20, 64<<10, 1e6
+	for index := range plan.Members {
+		plan.Members[index].UploadLimit, plan.Members[index].Link.UplinkBytesPerSecond = 1.6*float64(plan.Stream.Rates[0]), 1e6
+	}
+	runPrepared(t, plan, func(*swarm) {}, func(t *testing.T, _ *swarm, playback Playback) {
+		if playback.MissedCount > 0 || playback.OnTimeCount == 0 {
+			t.Errorf("playback %+v, expected no miss", playback)
+		}
+	})
+}
+
+// See journal/bugs/stream-occupies-every-pair.md.
+func TestKnownIssueSmallAudienceWithLittleUplinkTradesNoPack(t *testing.T) {
+	const duration = 100 * time.Second
+	plan := newAudiencePlan(1, Fault{Kind: SlowDisk, Machine: formatName(coordinatorRole, 0), Start: duration, Duration: time.Millisecond})
+	plan.Members, plan.PackSize, plan.PieceSize = plan.Members[:6], 3<<20, 16<<10 // Without the stream, half of the budget delivers it in 50 s.
+	for index := range plan.Members {
+		plan.Members[index].UploadLimit = float64(plan.Members[index].Link.UplinkBytesPerSecond)
+	}
+	var isComplete atomic.Bool
+	runPrepared(t, plan, func(s *swarm) {
+		time.AfterFunc(duration, func() { isComplete.Store(s.members[0].status.Load().IsComplete()) })
+	}, func(t *testing.T, _ *swarm, _ Playback) {
+		if isComplete.Load() {
+			t.Error("the pack completed during the stream; remove this test and its line in README.md")
 		}
 	})
 }
