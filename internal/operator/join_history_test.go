@@ -199,8 +199,13 @@ func (h *joinHistory) runCommand(directory *operator.Directory, kind int) {
 		err = h.setGroup(directory, group, address, kind != 3, len(valid) > 0 && model.groups[group] != nil && h.random.IntN(2) == 0)
 		model.setGroup(command, kind != 3)
 	case kind == 4:
-		h.refund(directory, address, h.random.IntN(refundWayCount))
-		model.revocations[command] = true
+		const byExport = 1
+		way := h.random.IntN(refundWayCount)
+		if h.refund(directory, address, way); way == byExport && len(valid) == 0 {
+			model.refundEpochs[command.person] = model.epoch
+		} else {
+			model.revocations[command] = true
+		}
 	case kind == 5:
 		_, err = operatortest.ChangeAddress(directory, roster.Reference(address), newAddress)
 		model.addresses[command.person] = modelAddress{newAddress, command.index}

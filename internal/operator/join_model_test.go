@@ -39,7 +39,7 @@ type rosterModel struct {
 	revoked                             memberSet
 	revocations, replacements, removals map[addressCommand]bool
 	groups                              map[string]memberSet
-	// epoch is that of the branch's head. refundEpochs has that of the last refund of each person that the branch then lacked.
+	// epoch is that of the branch's head. refundEpochs has that of the last refund of each person that an export had while the branch had no valid member for it.
 	epoch        uint32
 	refundEpochs map[int]uint32
 }

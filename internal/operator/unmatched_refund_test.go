@@ -139,3 +139,17 @@ func TestRefundInTheBackupSparesALaterMailedSale(t *testing.T) {
 		expectRevoked(t, backup, original.Catalog().Revoked...)
 	}
 }
+
+func TestRepeatedExportInALostBranchSparesAReadmission(t *testing.T) {
+	t.Parallel()
+	for _, isConfirmed := range []bool{false, true} {
+		original := operatortest.InitWithTwoMembers(t)
+		operatortest.RequireNoError(t, registerRefund(original, "a@example.org", true))
+		recovered := operatortest.RecoverCopy(t, original, 0)
+		operatortest.RequireNoError(t, registerRefund(original, "a@example.org", isConfirmed))
+		_, err := operatortest.ReplaceMembers(recovered, roster.Reference("a@example.org"), true)
+		operatortest.RequireNoError(t, err)
+		operatortest.RecoverWithLog(t, recovered, original)
+		expectRevoked(t, recovered, 1)
+	}
+}

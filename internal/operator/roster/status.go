@@ -128,10 +128,8 @@ func (e *Editor) revokeRefunds(list *MemberList) (err error) {
 		case len(valid) > 0:
 			selected.rows, selected.lines = append(selected.rows, refunds.rows[index]), append(selected.lines, refunds.lines[index])
 			list.status.revoked = append(list.status.revoked, valid...)
-		case members == nil:
+		default: // Every later export repeats the row, so it must not count as a new revocation.
 			e.transaction.AddUnmatchedRefund(hashAddress(label))
-		default:
-			e.excludeAddress(members)
 		}
 	}
 	switch {

@@ -33,8 +33,8 @@ func (s side) hasUnmatchedRefund(hash string, refund state.UnmatchedRefund) bool
 	return exists && own.Epoch >= refund.Epoch
 }
 
-// listRefundedMembers returns the members that other has, or has had, under the address of an unmatched refund of source that it
-// lacks and that satisfies isSelected. It omits those that source has invited since.
+// listRefundedMembers returns the members of each person that a branch has, or has had, under the address of an unmatched refund
+// of source that other lacks and that satisfies isSelected. It omits those of source if that knows the address.
 func (e *Editor) listRefundedMembers(source, other side, isSelected func(state.UnmatchedRefund) bool) (members []identity.MemberID) {
 	isMissed := map[string]bool{}
 	for hash, refund := range source.UnmatchedRefunds {
@@ -46,9 +46,10 @@ func (e *Editor) listRefundedMembers(source, other side, isSelected func(state.U
 		return nil
 	}
 	ownHolders, graph := e.listHolders(source, isMissed), e.newLinkGraph()
-	for hash, holders := range e.listHolders(other, isMissed) {
+	otherHolders := e.listHolders(other, isMissed)
+	for hash := range isMissed {
 		isKept := func(member identity.MemberID) bool { return ownHolders[hash] != nil && source.hasMember(member) }
-		for _, holder := range holders {
+		for _, holder := range slices.Concat(ownHolders[hash], otherHolders[hash]) {
 			members = append(members, slices.DeleteFunc(e.listPersonMembers(graph, holder), isKept)...)
 		}
 	}

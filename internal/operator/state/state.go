@@ -70,7 +70,7 @@ type FormerAddress struct {
 	Revision changelog.ID
 }
 
-// UnmatchedRefund records that a ticket export has refunded an address without a member. It is the Exclusion
+// UnmatchedRefund records that a ticket export has refunded an address without a valid member. It is the Exclusion
 // of a sale that only a missing entry has, and does not concern a later sale.
 type UnmatchedRefund struct {
 	_ struct{} `cbor:",toarray"`

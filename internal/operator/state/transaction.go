@@ -80,7 +80,7 @@ func (t *Transaction) PutFormerAddress(hash string, address FormerAddress) {
 	t.change.Personal.FormerAddresses = putValue(t.change.Personal.FormerAddresses, hash, address)
 }
 
-// AddUnmatchedRefund records a refund of the address with hash, which no member has. A repetition in the same epoch and range changes nothing.
+// AddUnmatchedRefund records a refund of the address with hash, which no valid member has. A repetition in the same epoch and range changes nothing.
 func (t *Transaction) AddUnmatchedRefund(hash string) {
 	refund := UnmatchedRefund{RangeStart: t.Catalog.LastMemberRange().First, Epoch: t.Catalog.Entry.Position.Epoch}
 	if t.Base.UnmatchedRefunds[hash] != refund {
