@@ -64,8 +64,8 @@ imported, or downloaded before 0.4.0. Without a PATH, this lists the takedowns.`
 
 func addTakedown(command *cobra.Command, directory *operator.Directory, paths []string, at futureTime, isConfirmed bool) error {
 	plan, err := takedown.NewPlanAt(directory, paths, at.Time)
-	if err == nil && at.isRelative {
-		err = takedown.CheckNotScheduled(directory, paths, at.Time)
+	if plan.IsTimeRelative = at.isRelative; err == nil && at.isRelative {
+		err = takedown.CheckNotScheduled(directory, plan, at.Time)
 	}
 	if err != nil {
 		return err
@@ -74,7 +74,7 @@ func addTakedown(command *cobra.Command, directory *operator.Directory, paths []
 	printList(command, sparedTitle, plan.SharedPaths, strconv.Quote)
 	if plan.MaxKeptSize > 0 {
 		fmt.Fprintf(command.OutOrStdout(), "Up to %v of a file stay in pieces that it shares with others, until you publish the pack without it. "+
-			"Members confirm only then.\n", units.Size(plan.MaxKeptSize))
+			"Members confirm only then, and the origins need the file until then.\n", units.Size(plan.MaxKeptSize))
 	}
 	if !isConfirmed {
 		return errors.New("nothing was taken down; check the list, and repeat the command with --yes")

@@ -4,7 +4,7 @@
 - **Symptom.** In a pack of many small files, hidden files kept the part of a taken-down file that shares a piece, which is all of a clip. The member confirmed the takedown.
 - **Cause.** A piece has one hash, so its other files need those bytes. Members withheld the confirmation only for a file of over 512 KiB.
 - **Fix.** A member confirms only when it holds no piece with a byte of the file, whatever its size. With that alone, the demo's own pack of 60 files could confirm no takedown: its padding exceeded the 16 pieces that every pack may spend, so its films shared pieces. That allowance is now 64 pieces, so no pack of up to 64 files shares one.
-- **Still open.** In a larger pack of small files the bytes stay until a correction omits the file.
+- **Still open.** In a larger pack of small files the bytes stay until a correction omits the file. The origins need it until then too: a tester deleted it, and a new member lacked five neighbours. The manual had denied that, and the command now says so.
 
 | Option | Against |
 |---|---|

@@ -65,3 +65,16 @@ func TestScheduledTakedownsOfOtherFilesAddLittleToACommand(t *testing.T) {
 		t.Errorf("the last takedowns allocate %d bytes each, expected at most twice the %d of the first", last, first)
 	}
 }
+
+func TestSimultaneousTakedownsWithATimeFromNowAddOne(t *testing.T) {
+	t.Parallel()
+	for _, difference := range []time.Duration{-time.Minute, time.Minute} {
+		directory, at := operatortest.InitDirectory(t), time.Now().Add(time.Hour)
+		operatortest.RunTakedownStep(t, directory, "publish Day Moth=A Tide=B")
+		plan, err := takedown.NewPlanAt(directory, []string{"Day/Moth"}, at)
+		operatortest.RequireNoError(t, err)
+		plan.IsTimeRelative = true
+		operatortest.RequireNoError(t, takedown.Add(directory, plan, at))
+		operatortest.AssertErrorContains(t, takedown.Add(directory, plan, at.Add(difference)), "takedown 1 already deletes")
+	}
+}

@@ -20,8 +20,12 @@ type Plan struct {
 	SharedPaths []string
 	// MaxKeptSize is the most that one of Files has in pieces with other files, in bytes.
 	MaxKeptSize int64
+	// IsTimeRelative is set by the caller to make Add repeat CheckNotScheduled.
+	IsTimeRelative bool
 
-	target takedownTarget
+	// takedownCount is that of the catalog from which it was made.
+	takedownCount int
+	target        takedownTarget
 	// sizes has every public digest that a stored version has for the contents of Files, with their size. A file of a
 	// table without digests has its manifest.ComputeNameDigest.
 	sizes map[manifest.Digest]int64

@@ -65,13 +65,14 @@ func AmendScheduled(directory *operator.Directory, t *operator.Transaction, now 
 	return checkTakedownLimits(next.Takedowns)
 }
 
-// CheckNotScheduled refuses a takedown of paths for at, a time from now, if a complete one of those paths is pending for an earlier
-// time. The repetition of a command would otherwise add a second takedown, which outlasts the cancellation of the first.
-func CheckNotScheduled(directory *operator.Directory, paths []string, at time.Time) error {
+// CheckNotScheduled refuses plan for at, a time from now, if a complete takedown of its paths is pending for an earlier time, or was
+// added since plan for another. The repetition of a command would otherwise add a second takedown, which outlasts the cancellation of the first.
+func CheckNotScheduled(directory *operator.Directory, plan Plan, at time.Time) error {
 	targets, err := loadTakedownTargets(directory)
 	for index, signed := range directory.Catalog().Takedowns {
 		isPending := len(signed.Digests) > 0 && !signed.IsDue(time.Now()) && !signed.MayLackFiles
-		if isPending && signed.Time < at.Unix() && maps.Equal(pathset.New(targets[signed.ID].paths), pathset.New(paths)) {
+		isRival := signed.Time < at.Unix() || index >= plan.takedownCount && signed.Time != at.Unix()
+		if isPending && isRival && maps.Equal(pathset.New(targets[signed.ID].paths), pathset.New(plan.target.paths)) {
 			return fmt.Errorf("takedown %d already deletes those paths at %v; to postpone it, use --cancel %[1]d first, and to add another, give --at a date",
 				index+1, config.Instant(signed.Time))
 		}

@@ -77,7 +77,7 @@ func NewPlanAt(directory *operator.Directory, paths []string, at time.Time) (Pla
 		return Plan{}, err
 	}
 	plan := newHistory(versions).planTakedown(takedownTarget{paths: paths, version: current.NewestVersion()}, targets.listDue(current.Takedowns, now, cmp.Or(at, now)))
-	if len(plan.Files) == 0 {
+	if plan.takedownCount = len(current.Takedowns); len(plan.Files) == 0 {
 		err = errors.New("each of those files is also published under another path; name every copy")
 	}
 	return plan, err
@@ -91,13 +91,17 @@ func newLostVersionError(versions []uint64) error {
 	return fmt.Errorf("first publish the files of %s again, because this directory does not know them", strings.Join(names, " and "))
 }
 
-// Add signs plan for the time at, or for now if that is zero. It adds nothing if a complete takedown has the same paths, files and time.
-func Add(directory *operator.Directory, plan Plan, at time.Time) error {
+// Add signs the paths of reviewed for the time at, or for now if that is zero. It adds nothing if a complete takedown has the same paths, files and time.
+func Add(directory *operator.Directory, reviewed Plan, at time.Time) error {
 	return updateTakedowns(directory, func(t *operator.Transaction) error {
 		next := t.Catalog
 		targets, err := loadTakedownTargets(directory)
+		if err == nil && reviewed.IsTimeRelative {
+			err = CheckNotScheduled(directory, reviewed, at)
+		}
+		var plan Plan
 		if err == nil { // Another command may have published or taken down a copy since the plan.
-			plan, err = NewPlanAt(directory, plan.target.paths, at)
+			plan, err = NewPlanAt(directory, reviewed.target.paths, at)
 		}
 		if err != nil {
 			return err
