@@ -71,6 +71,16 @@ func (r PackRecord) GetPreviousVersion() uint64 {
 	return *cmp.Or(r.PreviousVersion, new(r.Header.Version-1))
 }
 
+// FollowsSkippedVersions reports whether a recovery of a whole log has continued the numbers at version. A record of 0.5.0 does not say so itself.
+func (d *Directory) FollowsSkippedVersions(version uint64) bool {
+	current := d.State()
+	_, isRecorded := current.Records[formatSkipRecord(version)]
+	return isRecorded || version == current.Catalog.MinPackVersion && !d.Log.Highest().MayLackEntries()
+}
+
+// formatSkipRecord returns the name of the empty record that keeps FollowsSkippedVersions true after a later recovery.
+func formatSkipRecord(version uint64) string { return fmt.Sprint("skipped/", version) }
+
 // HasPackRecord reports whether the change log has the record of version. A catalog can arrive before the log.
 func (d *Directory) HasPackRecord(version uint64) bool {
 	_, exists := d.State().Records[state.FormatPackRecord(version)] // FindPackRecord would copy all of it, for each request of a patch.

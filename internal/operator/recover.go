@@ -64,6 +64,9 @@ func (d *Directory) JoinBranches(now time.Time, edit func(next *catalog.Catalog)
 		if err != nil {
 			return err
 		}
+		if former := t.Catalog.MinPackVersion; d.HasPackRecord(former) && d.FollowsSkippedVersions(former) {
+			t.PutRecord(formatSkipRecord(former), []byte{})
+		}
 		t.Catalog.MinPackVersion = max(t.Catalog.MinPackVersion, uint64(now.UnixMilli()))
 		t.Catalog.RecoveryCount = max(t.Catalog.RecoveryCount, len(t.Catalog.LaterRanges)) + 1 // A catalog without RecoveryCount has one range for each recovery.
 		notes = slices.Concat(joinNotes, edit(t.Catalog))

@@ -86,9 +86,8 @@ func (x *Index) updateLocked() {
 			x.addFilesLocked(record.PackName, table)
 			x.versions[version] = indexedVersion{chunkHashes, record.GetPreviousVersion()}
 		}
-		// A record of 0.5.0 names no predecessor, but a recovery of a whole log has only skipped numbers.
-		previous, followsWholeLog := x.versions[version].previousVersion, version == current.Catalog.MinPackVersion && !x.directory.Log.Highest().MayLackEntries()
-		if _, hasPrevious := x.versions[previous]; !hasPrevious && previous != 0 && !followsWholeLog {
+		previous := x.versions[version].previousVersion
+		if _, hasPrevious := x.versions[previous]; !hasPrevious && previous != 0 && !x.directory.FollowsSkippedVersions(version) {
 			x.isComplete = false
 		}
 	}

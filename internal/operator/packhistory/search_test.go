@@ -71,8 +71,11 @@ func TestRecordWithoutItsPredecessorFollowsOnlyAWholeLog(t *testing.T) {
 		record, err := backup.ReadPackRecord(backup.Catalog().NewestVersion())
 		record.PreviousVersion = nil // as 0.5.0 writes it
 		operatortest.RequireNoError(t, errors.Join(err, operatortest.StorePackRecord(backup, record)))
-		if actual := packhistory.NewIndex(backup).FindFiles(computeDigests(t, "A")); (actual.PackNames == nil) != hasLostVersion {
-			t.Errorf("hasLostVersion %t: actual %+v, expected a pack only without a lost version", hasLostVersion, actual)
+		for recoveryCount := 1; recoveryCount <= 2; recoveryCount++ {
+			if actual := packhistory.NewIndex(backup).FindFiles(computeDigests(t, "A")); (actual.PackNames == nil) != hasLostVersion {
+				t.Errorf("hasLostVersion %t, %d recoveries: actual %+v, expected a pack only without a lost version", hasLostVersion, recoveryCount, actual)
+			}
+			operatortest.RequireNoError(t, operatortest.RecoverAt(backup, time.Now().Add(time.Hour)))
 		}
 	}
 }
