@@ -10,5 +10,6 @@
 - **Outside that argument,** and fixed: members that had a lower budget kept downloading from a cut-off origin at its former rate, unless it was the first, which they poll. Each now offers its catalog to an origin that states too high a rate for over 10 s.
   An informed origin states its lower rate at once, which costs one status for each session and spares the offers.
   The offers were first spread by the invited audience. A tester showed that four members of 6,004 then waited for hours, so the spread now follows the origin's sessions, and an origin with `--budget` gets no offer.
+  Stating the lower rate also extended the members' reply timeout to 10 minutes, which seed 13 of `TestRaiseRestoreHistories` showed after a loss of power. That timeout now keeps the session's highest rate.
   An origin that serves only viewers, or members of 0.5.0, learns nothing this way.
 - **Tests.** `TestMembersPassALowerBudgetOnlyToAnOriginThatLacksIt`, `TestLimitOriginThatReachesNobodyKeepsARemovedShare`

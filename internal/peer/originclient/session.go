@@ -1,6 +1,7 @@
 package originclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,6 +75,8 @@ type session struct {
 	demandTime   time.Time // of the last demand
 	waitingSince time.Time
 	queueEnd     time.Time // until which the origin's queue explains its silence
+	// highestRate is that of any PackStatus. A lower one does not extend the reply timeout, because a dead connection would not bring the next raise.
+	highestRate float64
 	// statusDeadline is when the next PackStatus is overdue, or zero.
 	statusDeadline time.Time
 }
@@ -206,6 +209,7 @@ func (s *session) applyStatus(status *wire.PackStatus) {
 	}
 	s.schedule.RecordStatus(*status)
 	s.budgetRate, s.isFirstCopyOver = float64(max(status.Rate, 1)), !status.IsSeeding
+	s.highestRate = max(s.highestRate, s.budgetRate)
 	s.queueEnd = time.Now().Add(queueTimeFactor * status.QueueTime)
 	if s.OnBudget != nil {
 		s.OnBudget(s.budgetRate / s.origin.Share)
@@ -275,6 +279,6 @@ func (s *session) checkReplyTimeout() error {
 }
 
 func (s *session) computeReplyTimeout() time.Duration {
-	pieceSeconds := float64(s.header.PieceSize) / s.budgetRate
+	pieceSeconds := float64(s.header.PieceSize) / cmp.Or(s.highestRate, s.budgetRate)
 	return minReplyTimeout + time.Duration(replyTimeoutPieces*pieceSeconds*float64(time.Second))
 }

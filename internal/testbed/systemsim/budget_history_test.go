@@ -30,12 +30,12 @@ func (p *Plan) addOriginFault(random *rand.Rand, kind FaultKind, originIndex int
 }
 
 // runBudgetSeeds also fails a history in which neither the budget nor the total was nearly used up.
-func runBudgetSeeds(t *testing.T, seedCount, shortCount uint64, drawPlan func(seed uint64) Plan) {
+func runBudgetSeeds(t *testing.T, seedCount, shortCount uint64, drawPlan func(seed uint64) Plan, fixedSeeds ...uint64) {
 	runSeeds(t, seedCount, shortCount, func(t *testing.T, seed uint64) {
 		if result := checkHistory(t, drawPlan(seed)); max(result.MaxBudgetShare, result.MaxTotalShare) < 0.5 {
 			t.Errorf("the servers used at most %.3f of the budget and %.3f of the total, so the history shows nothing", result.MaxBudgetShare, result.MaxTotalShare)
 		}
-	})
+	}, fixedSeeds...)
 }
 
 func TestCrowdRestartHistories(t *testing.T) {
@@ -66,7 +66,7 @@ func TestRaiseRestoreHistories(t *testing.T) {
 		plan.Budget, plan.EgressLimit = int(drawLogUniform(random, 150e3, 600e3)), int64(drawLogUniform(random, 8e6, 16e6))
 		plan.addOriginFault(random, RaiseRestore, 0, time.Second+drawInstant(random, 5*time.Second), drawFaultDuration(random))
 		return plan
-	})
+	}, 13)
 }
 
 func TestReweightingHistories(t *testing.T) {
