@@ -57,6 +57,7 @@ func unlinkRemovedFiles(l *layout.Layout, traceRemoval Tracer) error {
 	err := errors.Join(fileio.IgnoreNotExist(recordErr), listErr, occupantsErr)
 	preferences := selection.ReadPreferences(l)
 	detector := edits.NewDetector([]*layout.Layout{l}, l)
+	var deleted []int
 	for index, file := range l.Table.Files {
 		if preferences[index] != selection.PreferRemove {
 			continue
@@ -72,7 +73,13 @@ func unlinkRemovedFiles(l *layout.Layout, traceRemoval Tracer) error {
 			continue
 		}
 		TraceDeletion(l, traceRemoval, index, record.Held)
-		err = errors.Join(err, removed.Remove(l.FS), l.SyncDirectory(filepath.Dir(removed.Path)))
+		removeErr := errors.Join(removed.Remove(l.FS), l.SyncDirectory(filepath.Dir(removed.Path)))
+		if err = errors.Join(err, removeErr); removeErr == nil && delivered != nil {
+			deleted = append(deleted, index)
+		}
+	}
+	if len(deleted) > 0 { // Otherwise a later selection.PreferSkip would restore them as delivered files.
+		err = errors.Join(err, disownDeletedFiles(l, deleted))
 	}
 	return errors.Join(err, ownership.EndAbsentFiles(l.Location, func(entry ownership.WrittenFile) bool { return entry.PackName == l.PackName }))
 }
