@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -32,6 +33,23 @@ func (s *testSwarm) startPage(name string) (process *localswarm.Process, url str
 
 func setInputValue(browser *pagetest.Browser, selector, value string) {
 	pagetest.Evaluate[string](browser, fmt.Sprintf("document.querySelector(%q).value = %q", selector, value))
+}
+
+// deleteLargestFile deletes one finished file of outputDirectory, if there is any.
+func deleteLargestFile(t *testing.T, outputDirectory string) {
+	largestPath, largestSize := "", int64(0)
+	requireNoError(t, filepath.Walk(outputDirectory, func(path string, info fs.FileInfo, err error) error {
+		if filepath.Base(path) == ".pollen" {
+			return filepath.SkipDir
+		}
+		if err == nil && info.Mode().IsRegular() && info.Size() > largestSize {
+			largestPath, largestSize = path, info.Size()
+		}
+		return err
+	}))
+	if largestPath != "" {
+		requireNoError(t, os.Remove(largestPath))
+	}
 }
 
 func TestMemberPage(t *testing.T) {
@@ -88,6 +106,7 @@ func TestMemberPage(t *testing.T) {
 	signalSources(syscall.SIGSTOP) // The download must outlast the steps up to its pause, also with a slow browser.
 	browser.WaitForText("#state", "paused")
 	browser.CheckLayouts("member-unplugged")
+	deleteLargestFile(t, filepath.Join(drive+".unplugged", "Pollen files")) // However far the download has come, it then lacks pieces that nobody sends.
 	requireNoError(t, os.Rename(drive+".unplugged", drive))
 	browser.WaitForText("#state", "downloading")
 	browser.CheckLayouts("member-progress")
