@@ -21,7 +21,7 @@ func (s *Store) ListFiles() ([]inventory.FileProgress, error) {
 const confirmTimeout = time.Second
 
 // ConfirmComplete is InspectComplete, unless that takes over confirmTimeout. For maxScanInterval it then
-// returns the result of Run's last scan, since a report that waits for such a drive would miss its timeout.
+// returns the result of Run's last scan and requests another, since a report that waits for such a drive would miss its timeout.
 func (s *Store) ConfirmComplete() bool {
 	if slowTime := s.slowConfirmationTime.Load(); slowTime == nil || time.Since(*slowTime) > maxScanInterval {
 		ctx, cancel := context.WithTimeout(context.Background(), confirmTimeout)
@@ -31,6 +31,7 @@ func (s *Store) ConfirmComplete() bool {
 		}
 		s.slowConfirmationTime.Store(new(time.Now()))
 	}
+	s.scanRequest.Notify()
 	return s.Status().State == Complete
 }
 

@@ -79,3 +79,16 @@ func TestSpaceCheckMakesNoCallForAFinishedFile(t *testing.T) {
 		t.Errorf("actual %d calls of AllocatedSize, expected none", actual)
 	}
 }
+
+// See journal/bugs/reports-wait-for-a-slow-drive.md.
+func TestKnownIssueReportOnASlowDrivePrecedesItsScan(t *testing.T) {
+	runOnSlowDrive(t, func(t *testing.T, m *member) {
+		requireSuccess(t, m.version.Remove(m.getPath("file4999")))
+		if !m.ConfirmComplete() {
+			t.Error("the report has missed no deletion; remove this test and its line in README.md")
+		}
+		if len(m.scanRequest) == 0 {
+			t.Error("the report has requested no scan")
+		}
+	})
+}
