@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
@@ -172,8 +171,10 @@ func (d *directory) listLostRegistrations(generations map[identity.MemberID]uint
 // disk and replicated, so they cover a member whose reports a coordinator lost in a restart before it could pass them on.
 func (c *Coordinator) streamStatuses(ctx context.Context, deliver func(*wire.StatusBatch) error) error {
 	var revision, updateRevision uint64
+	var isRemoved bool
 	joinedCount := 0
-	for isFirst, isLast := true, false; ; isLast = !wait.Sleep(ctx, statusInterval) {
+	for isFirst, isLast := true, false; ; isLast = !c.waitForNextPages(ctx, isRemoved) {
+		isRemoved = c.isRemoved()
 		now, runningSeconds := c.config.Host.WallTime().Unix(), int64(c.uptime.readDuration(c.config.Host).Seconds())
 		var pages []*wire.StatusBatch
 		if isFirst {
@@ -193,7 +194,7 @@ func (c *Coordinator) streamStatuses(ctx context.Context, deliver func(*wire.Sta
 		}
 		for index, page := range pages {
 			page.Time, page.RunningSeconds, page.IsFirst, page.IsPartial = now, runningSeconds, isFirst, index < len(pages)-1
-			if isFirst {
+			if page.IsRemoved = isRemoved; isFirst {
 				page.Record = c.config.Registrations.describeOrigin()
 			}
 			if err := deliver(page); err != nil {
@@ -203,6 +204,28 @@ func (c *Coordinator) streamStatuses(ctx context.Context, deliver func(*wire.Sta
 		}
 		if isLast {
 			return nil
+		}
+	}
+}
+
+func (c *Coordinator) isRemoved() bool {
+	return !slices.Contains(c.config.Catalogs.Current().Coordinators, c.config.Address)
+}
+
+// waitForNextPages returns true after statusInterval, and false once ctx is done. Unless the coordinator wasRemoved,
+// it returns at its removal, since a page would then wait behind other traffic for the small share of an unlisted one.
+func (c *Coordinator) waitForNextPages(ctx context.Context, wasRemoved bool) bool {
+	for timeout := time.After(statusInterval); ; {
+		changed := c.config.Catalogs.Changed()
+		if !wasRemoved && c.isRemoved() {
+			return true
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-timeout:
+			return true
+		case <-changed:
 		}
 	}
 }

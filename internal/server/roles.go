@@ -44,7 +44,8 @@ func (p *Process) runRoles(ctx context.Context, observer coordinator.Observer) e
 			group.Go(func() error { return p.runCoordinator(ctx, served, observer) })
 		}
 	}
-	if p.waitForStopCause(ctx, p.findStopCause, nil) != nil { // waitUntilAllowed logs it.
+	if cause := p.waitForStopCause(ctx, p.findStopCause, nil); cause != nil { // waitUntilAllowed logs it.
+		p.waitForLastPages(ctx, cause)
 		p.openDiscardingListeners()
 	}
 	cancel()

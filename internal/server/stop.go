@@ -7,6 +7,7 @@ import (
 	"net"
 	"runtime"
 	"slices"
+	"time"
 
 	"pollen/internal/exchange/catalogsync"
 	"pollen/internal/platform/host"
@@ -25,6 +26,17 @@ func (p *Process) findStopCause() error {
 
 func (p *Process) findOriginStopCause() error {
 	return cmp.Or(p.account.Status().StopCause, p.checkShare())
+}
+
+// waitForLastPages lets a coordinator that was removed together with its origin run on for lastPagesTime, as a separate one would.
+// Without a page from after its removal, a dashboard cannot know who has finished there. cause is the result of findStopCause.
+func (p *Process) waitForLastPages(ctx context.Context, cause error) {
+	const lastPagesTime = 5 * time.Second
+	if p.config.Coordinator != nil && errors.Is(cause, errNoShare) {
+		ctx, cancel := context.WithTimeout(ctx, lastPagesTime)
+		defer cancel()
+		_ = p.waitForStopCause(ctx, func() error { return p.account.Status().StopCause }, nil) // A spent total ends it at once.
+	}
 }
 
 // waitUntilAllowed returns true once the process may send, and false when ctx is done.

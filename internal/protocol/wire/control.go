@@ -246,6 +246,8 @@ type StatusBatch struct {
 	Registered map[identity.MemberID]uint64 `cbor:"44,keyasint,omitempty"`
 	// RunningSeconds is how long the sender had accepted members without an interruption at Time.
 	RunningSeconds int64 `cbor:"45,keyasint,omitempty"`
+	// IsRemoved means that the sender's catalog no longer listed it at Time.
+	IsRemoved bool `cbor:"12,keyasint,omitempty"`
 }
 
 // RecordOrigin states since when a coordinator has a record of every member that has registered with it.

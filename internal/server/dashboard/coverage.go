@@ -62,6 +62,8 @@ type sourceRecord struct {
 	IsUnheard bool `cbor:"4,keyasint,omitempty"`
 	// RemovalTime is when the catalog ceased to list it, or 0.
 	RemovalTime int64 `cbor:"5,keyasint,omitempty"`
+	// IsFinal means that its last whole batch of pages followed its removal.
+	IsFinal bool `cbor:"6,keyasint,omitempty"`
 
 	// running is, by this server's clock, from its start until its last page to this process.
 	running timeRange
@@ -111,7 +113,7 @@ func (c *coverage) recordPage(address string, isLocal bool, page *wire.StatusBat
 		source.RecordID, source.IsUnheard, c.RunningTime = record.ID, false, cmp.Or(c.RunningTime, record.StartTime)
 	}
 	if !page.IsPartial {
-		source.Time = page.Time
+		source.Time, source.IsFinal = page.Time, page.IsRemoved
 	}
 	source.running = timeRange{Start: now - page.RunningSeconds, End: now}
 	c.Sources[address] = source
@@ -160,19 +162,20 @@ func (c *coverage) followCoordinators(addresses []string, listingTime, now int64
 		}
 	}
 	for address, source := range c.Sources {
-		if source.RemovalTime = cmp.Or(source.RemovalTime, now); slices.Contains(addresses, address) {
-			source.RemovalTime = 0
+		if slices.Contains(addresses, address) {
+			source.IsFinal, source.RemovalTime = source.IsFinal && source.RemovalTime == 0, 0
+		} else {
+			source.RemovalTime = cmp.Or(source.RemovalTime, now)
 		}
 		c.Sources[address] = source
 	}
 }
 
-// listGaps adds to Gaps the time in which each coordinator has been listed since its last page. One that still runs
-// after its removal sends further pages.
+// listGaps adds to Gaps the time in which each coordinator has been listed since its last page. One that runs at its removal then sends a final one.
 func (c *coverage) listGaps() timeRanges {
 	gaps := slices.Clone(c.Gaps)
 	for _, source := range c.Sources {
-		if end := cmp.Or(source.RemovalTime, math.MaxInt64); source.Time < end {
+		if end := cmp.Or(source.RemovalTime, math.MaxInt64); source.Time < end && (!source.IsFinal || source.RemovalTime == 0) {
 			gaps = append(gaps, timeRange{Start: source.Time, End: end})
 		}
 	}

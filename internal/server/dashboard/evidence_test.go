@@ -296,6 +296,21 @@ func TestOutcomeNeedsEvidence(t *testing.T) {
 			f.runUntil(20)
 			f.reportPack(1, true, exits)
 		}},
+		"finishes, is replaced, and afterwards lacks a file in that directory": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
+			f.reportPack(1, true, timesOut)
+			f.replaceMember(1)
+			f.runUntil(5)
+			f.takeOverDirectory(2, 1, false)
+			f.reportPack(2, false, staysOnline)
+		}},
+		"finishes, is replaced, and gets a later correction in that directory": {OutcomeOnTime, func(_ *testing.T, f *fixture) {
+			f.reportPack(1, true, timesOut)
+			f.replaceMember(1)
+			f.runUntil(5)
+			f.publishCorrection(0)
+			f.takeOverDirectory(2, 1, false)
+			f.reportPack(2, false, staysOnline)
+		}},
 		"never joins, and only an empty file is left": {OutcomeLate, func(_ *testing.T, f *fixture) { f.takeDownShare(1); f.requirement.FileCount = 1 }},
 		"is replaced before a takedown, and then still lacks a file in that directory": {OutcomeLate, func(_ *testing.T, f *fixture) {
 			f.reportPack(1, false, exits)

@@ -7,6 +7,7 @@ import (
 	"pollen/internal/operator/packhistory"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 )
 
 // verdictTerms gives the outcome of each person that a pack may have been for, by their newest invitation.
@@ -107,8 +108,7 @@ func (j judge) judgePerson(records recordTable, invitations []identity.MemberID)
 		if j.findLastPunctualPeriod(continuation) >= 0 { // The directory was no longer its own at the deadline.
 			continue
 		}
-		// A completion stands, so only a lack is continued.
-		if last := len(periods) - 1; last >= 0 && len(continuation) > 0 && periods[last].Content == 0 && !j.mayHaveFinishedUnheard(record, true, periods[last].LastTime) {
+		if last := len(periods) - 1; last >= 0 && len(continuation) > 0 && j.isContinuedBy(record, periods[last].Period, continuation[0].Period) {
 			periods, record = slices.Concat(periods, continuation), new(*record)
 			periods[last].IsContinued, record.Periods = true, record.Periods.replaceList(j.key, periods)
 		}
@@ -120,6 +120,14 @@ func (j judge) judgePerson(records recordTable, invitations []identity.MemberID)
 		}
 	}
 	return outcome
+}
+
+// isContinuedBy reports whether next, of another invitation, counts as the successor of last, the last period of record. A completion stands until a loss is reported.
+func (j judge) isContinuedBy(record *memberRecord, last, next wire.Period) bool {
+	if last.Content != 0 {
+		return next.Content == 0
+	}
+	return !j.mayHaveFinishedUnheard(record, true, last.LastTime)
 }
 
 // judgeBlock sets the outcomes of the persons in the block at index, which has records.

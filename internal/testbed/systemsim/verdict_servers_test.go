@@ -181,3 +181,39 @@ func (h *verdictHistory) checkHoldersAreListed() {
 		}
 	}
 }
+
+// At one of the two times, the last page before the removal is from an earlier second.
+func TestRemovalOfASecondServeLeavesNoUnusedInvitationUnknown(t *testing.T) {
+	for _, removalTime := range []time.Duration{20 * time.Second, 21 * time.Second} {
+		t.Run(removalTime.String(), func(t *testing.T) { checkRemovalOfSecondServe(t, removalTime) })
+	}
+}
+
+func checkRemovalOfSecondServe(t *testing.T, removalTime time.Duration) {
+	plan := drawTwoServerPlan(1)
+	plan.Faults, plan.Members, plan.PackLifetime = nil, plan.Members[:1], time.Minute
+	plan.Origins, plan.Coordinators = append(plan.Origins, plan.Origins[0]), plan.Coordinators[:1]
+	directory := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		s, err := newSwarm(plan, directory, newLogger(t))
+		if err != nil {
+			t.Fatal(err)
+		}
+		h, second := &verdictHistory{swarm: s, t: t, deadline: s.start.Add(plan.PackLifetime)}, s.servers[1]
+		h.replaceNodes()
+		second.hasCoordinator = true
+		s.applyServerList(nil)
+		s.runSchedule()
+		time.Sleep(time.Until(s.start.Add(removalTime)))
+		second.isDelisted.Store(true)
+		s.applyServerList(nil)
+		time.Sleep(time.Until(h.deadline) + time.Minute)
+		if actual := h.board.Load().Summarize(); actual.UnknownCount != 0 || actual.VerdictMemberCount != 1+absentMemberCount {
+			t.Errorf("actual %d of %d members are unknown, expected none: %s", actual.UnknownCount, actual.VerdictMemberCount, actual.UnknownCause)
+		}
+		for _, m := range slices.Backward(s.machines) {
+			m.stopProcess()
+		}
+		s.network.Close()
+	})
+}
