@@ -8,4 +8,4 @@
 - **Fix.** A commit syncs up to 64 files at once, within the descriptor limit. A member names no piece to an origin that its store has accepted. That set replaces the one which was assembled from the granted pieces.
 - **Measured** with 8 real members on a loaded machine, one run each, side by side: 75% complete and 12.2 copies before, 100% and 1.25 after.
 - **Cost.** Up to 56 more threads while syncs are slow. An earlier trial had rejected 64 calls for their descriptors, which `LimitOpenFiles` already bounds.
-- **Tests.** `TestSlowSyncsOfACommitOverlap`, `TestStalledMemberNamesNoPieceThatWaitsForItsSync`
+- **Tests.** `TestCommitOfManyFilesSharesItsFlushesAndIsDurable`, now with 191 files in the time that 23 took, `TestStalledMemberNamesNoPieceThatWaitsForItsSync`

@@ -104,34 +104,3 @@ func TestCommitChangesToTheVolumeOnlyIfItsFilesWouldTakeLonger(t *testing.T) {
 		})
 	}
 }
-
-func TestSlowSyncsOfACommitOverlap(t *testing.T) {
-	t.Parallel()
-	const fileCount = 2 * minVolumeSyncFileCount
-	source := publishSmallFiles(t, fileCount)
-	synctest.Test(t, func(t *testing.T) {
-		fileSystem := disktest.New()
-		fileSystem.IsWriteBackDisabled = true
-		m := newMember(t, fileSystem, source)
-		m.reopenStore()
-		m.deliverTable()
-		for piece := range m.Held().Missing() {
-			requireSuccess(t, m.writePiece(piece))
-		}
-		m.pack.workerCount = defaultWorkerCount
-		var syncCount atomic.Int64
-		isFinished := make(chan struct{})
-		fileSystem.BeforeSync = func() {
-			syncCount.Add(1)
-			<-isFinished
-		}
-		go func() {
-			defer close(isFinished)
-			synctest.Wait()
-			if actual, expected := int(syncCount.Load()), disk.LimitOpenFiles(64); actual != expected {
-				t.Errorf("actual %d concurrent syncs, expected %d", actual, expected)
-			}
-		}()
-		requireSuccess(t, m.commitPending())
-	})
-}
