@@ -144,3 +144,12 @@ func TestLackEndsWhenNoFileHasBeenMissingThroughout(t *testing.T) {
 		}
 	}
 }
+
+func TestMemberThatAwaitsItsPatchLacksTheFileTable(t *testing.T) {
+	log := newReceiptLog(nil)
+	reportStatus(log, completeStatus)
+	log.recordPacks(&catalog.Catalog{}, []packProgress{newPackProgress(2, download.Status{State: wire.StateStarting})}, time.Unix(100, 0))
+	if actual := log.getHistory(0).getLastPeriod(); actual.Version != 2 || actual.NoTableTime != 100 {
+		t.Errorf("actual period %+v, expected one of version 2 with NoTableTime 100", actual)
+	}
+}

@@ -174,7 +174,8 @@ func (l *receiptLog) recordPacks(current *catalog.Catalog, packs []packProgress,
 		if observed, isConclusive := history.classifyProgress(pack, current.Takedowns, takedownTime); isConclusive {
 			observed.CatalogSequence, observed.FormerMember = current.Sequence, l.file.FormerMember
 			observed.FollowsLoss = history.followMissingFiles(pack, observed)
-			if observed.Content == 0 && pack.lacksPieces() && !pack.hasFileTable() && pack.StorageError == nil {
+			awaitsCorrection := pack.State == wire.StateStarting && history.Content != 0 && history.Content != wire.ContentID(pack.Manifest.ContentID())
+			if observed.Content == 0 && (pack.lacksPieces() || awaitsCorrection) && !pack.hasFileTable() && pack.StorageError == nil {
 				observed.NoTableTime = serverTime.Unix()
 			}
 			deadline := pack.Manifest.Deadline.Unix()

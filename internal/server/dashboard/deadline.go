@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/changelog"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
@@ -29,15 +30,17 @@ type deadlineTerms struct {
 	TakedownSequence uint64 `cbor:"7,keyasint,omitempty"`
 	// FormerAudience has the others that a group's pack may ever have been for, also under catalogs that this server has skipped.
 	FormerAudience catalog.MemberSet `cbor:"8,keyasint,omitzero"`
+	// GroupRevision names the entry of the change log that last changed the members of that group.
+	GroupRevision changelog.ID `cbor:"9,keyasint,omitempty"`
 }
 
-// describeTerms is the only link from a catalog to the verdict. everAudience is the pack's entry in takedownRecords.Audiences. previous may be nil.
-func describeTerms(job *Job, audience, everAudience catalog.MemberSet, previous *deadlineTerms) *deadlineTerms {
+// describeTerms is the only link from a catalog to the verdict. audience is that of job without its revoked members. previous may be nil.
+func describeTerms(job *Job, audience catalog.MemberSet, history *takedownRecords, previous *deadlineTerms) *deadlineTerms {
 	terms := &deadlineTerms{
 		Sequence: job.Catalog.Sequence, Deadline: job.Deadline.Unix(), Version: job.Version, Content: job.Content,
 		Audience: audience, Takedowns: map[uint32][]manifest.Digest{},
 	}
-	terms.FormerAudience = catalog.SubtractMembers(everAudience, terms.Audience)
+	terms.FormerAudience, terms.GroupRevision = catalog.SubtractMembers(history.Audiences[job.Pack.Name], audience), history.Revisions[job.Pack.Name].Members
 	for _, takedown := range job.Catalog.Takedowns {
 		if takedown.IsDue(job.Deadline) || len(takedown.Digests) == 0 {
 			terms.Takedowns[takedown.ID] = takedown.Digests
@@ -242,7 +245,7 @@ func (d *Dashboard) applyCatalogLocked(next Job) {
 		if _, isListed := audiences[job.Pack.Group]; !isListed {
 			audiences[job.Pack.Group] = catalog.SubtractMembers(job.listInvited(), job.Catalog.Revoked)
 		}
-		record.setLatest(describeTerms(&job, audiences[job.Pack.Group], d.state.Takedowns.Audiences[job.Pack.Name], cmp.Or(record.latest, record.getLastTerms())))
+		record.setLatest(describeTerms(&job, audiences[job.Pack.Group], &d.state.Takedowns, cmp.Or(record.latest, record.getLastTerms())))
 		d.state.Deadlines[job.Pack.Key] = record
 		if record.After != nil && record.After.Sequence < next.Catalog.Sequence {
 			listingTime = max(listingTime, record.Deadline+1)

@@ -47,5 +47,5 @@ func TestMemberThatJoinsAndLeavesAGroupWhileTheServerIsCutOffIsUnknown(t *testin
 	f.isCutOff = false
 	f.runUntil(10)
 	f.expectExport(t, "outcome=late", "1 not joined")
-	f.expectExport(t, "outcome=unknown", "3 not joined")
+	f.expectExport(t, "outcome=unknown", "2 not joined", "3 not joined")
 }

@@ -61,8 +61,8 @@ func (d *Dashboard) addRequirements(j judge, job *Job, takedowns *takedownRecord
 func newVerdictTerms(j judge, records recordTable, replacements map[identity.MemberID]identity.MemberID) *verdictTerms {
 	before := cmp.Or(j.Before, j.After)
 	t := &verdictTerms{judge: j, before: before.Audience, linkedOutcomes: map[identity.MemberID]Outcome{}}
-	if j.IsConfirmed && j.After.Sequence > before.Sequence+1 {
-		t.before = catalog.UniteMembers(t.before, catalog.SubtractMembers(j.After.FormerAudience, before.FormerAudience))
+	if j.IsConfirmed && j.After.Sequence > before.Sequence+1 && j.After.GroupRevision != before.GroupRevision {
+		t.before = catalog.UniteMembers(t.before, j.After.FormerAudience)
 	}
 	findPerson := func(member identity.MemberID) identity.MemberID {
 		for stepCount := 0; replacements[member] != 0 && stepCount < len(replacements); stepCount++ {
