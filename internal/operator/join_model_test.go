@@ -39,15 +39,12 @@ type rosterModel struct {
 	revoked                             memberSet
 	revocations, replacements, removals map[addressCommand]bool
 	groups                              map[string]memberSet
-	// epoch is that of the branch's head. refundEpochs has that of the last refund of each person that an export had while the branch had no valid member for it.
-	epoch        uint32
-	refundEpochs map[int]uint32
 }
 
 func newRosterModel() *rosterModel {
 	return &rosterModel{
 		directiveSet{}, map[identity.MemberID]modelMember{}, map[int]modelAddress{}, memberSet{},
-		map[addressCommand]bool{}, map[addressCommand]bool{}, map[addressCommand]bool{}, map[string]memberSet{}, 0, map[int]uint32{},
+		map[addressCommand]bool{}, map[addressCommand]bool{}, map[addressCommand]bool{}, map[string]memberSet{},
 	}
 }
 
@@ -58,7 +55,7 @@ func (m *rosterModel) clone() *rosterModel {
 	}
 	return &rosterModel{
 		maps.Clone(m.known), maps.Clone(m.members), maps.Clone(m.addresses), maps.Clone(m.revoked),
-		maps.Clone(m.revocations), maps.Clone(m.replacements), maps.Clone(m.removals), groups, m.epoch, maps.Clone(m.refundEpochs),
+		maps.Clone(m.revocations), maps.Clone(m.replacements), maps.Clone(m.removals), groups,
 	}
 }
 
@@ -127,14 +124,6 @@ func (m *rosterModel) join(lost *rosterModel) *rosterModel {
 			if _, isShared := m.members[member]; !isShared && !lost.known[replacement.index] {
 				joined.revoked[member] = true
 			}
-		}
-	}
-	for person, epoch := range lost.refundEpochs {
-		joined.refundEpochs[person] = max(joined.refundEpochs[person], epoch)
-	}
-	for member, issued := range lost.members {
-		if _, isShared := m.members[member]; !isShared && m.refundEpochs[issued.person] > lost.epoch {
-			joined.revoked[member] = true
 		}
 	}
 	for name := range lost.groups {

@@ -1,11 +1,21 @@
-# An export's refund missed a sale that only a missing branch had
+# An export's refund misses a sale that only a missing branch has (open)
 
 - **Found by** a model, while it fixed [the refund of a revoked address](refund-of-revoked-address-is-lost-in-join.md).
-- **Symptom.** After `recover` had missed a buyer's first sale, her refunded row matched nobody and was skipped. A later join made her invitation valid until the export was run again. `revoke` and the shop refuse such an address.
-- **Cause.** An exclusion names a member, and this address had none. Two neighbouring cases recorded nothing either: a revoked address in an export without `--yes`, which nothing asks for when nobody is revoked, and the former address of a revoked member.
-- **Fix.** Every refund of an accepted export is recorded. One without a valid member is stored by the keyed hash of its address, with the log's epoch. A join revokes whom the other branch has, or has had, under that address, if that branch's epoch is earlier. Otherwise the order is unknown, and `recover` asks for a current export. `invite` on a mailed list applies it too. A sale that follows the refund stays valid.
-- **First attempt.** The refund had a revision like an exclusion, and applied to any branch that had missed it. A model that wrote none of the code broke that within an hour: each import of a whole export renewed an old cancelled order, and a join then revoked the ticket that its buyer had paid after the recovery. An exclusion may ignore the order, because a revoked address stays revoked without a fork too. This refund may not. A missed refund is also the lesser harm, since the next export repeats it.
-- **Second attempt.** The row of a revoked address still renewed its exclusion at each import, and the same model showed that a join then revoked a readmission. Such a row is now ordered by the epoch too (`TestRepeatedExportInALostBranchSparesAReadmission`).
-- **Not chosen.** Refusing the row would refuse every order that was refunded before its invitation. A revoked placeholder member needs no new field, but stores the address, and makes that person's first purchase a readmission. A public record for each hash would be copied at every sale of the shop.
-- **Test.** `TestExportsRefundCoversASaleThatNoJoinedBranchHas` and the other tests of its file. `TestThreeBranchesJoinExactlyInEveryOrder` now draws such refunds.
-- **Cost.** About 80 bytes in the log for each such row, once in each epoch and range. The field is optional: 0.5.0 ignores it, and drops it in a snapshot. A join that has such a refund hashes every address of both branches.
+- **Symptom.** After `recover` has missed a buyer's first sale, her refunded row matches nobody and is skipped. A later join makes her invitation valid until the export is run again. `revoke` and the shop refuse such an address.
+- **Cause.** An exclusion names a member, and this address has none.
+- **Fix.** Not fixed. Refusing the row would refuse every order that was refunded before its invitation. Recording it was built in three forms, up to fcb5c66d, and withdrawn.
+- **Test.** `TestKnownIssueExportMissesTheRefundOfASaleThatNoJoinedBranchHas`, `TestKnownIssueRepeatedExportInALostBranchRevokesAReadmission`
+- **Cost.** None.
+
+## The withdrawn attempts
+
+Each stored the keyed hash of a refunded address without a valid member, and revoked its invitations once a join or a mailed list brought them. A model that wrote none of the code broke each within minutes, on real processes.
+
+| The refund covers a sale if | It failed because |
+|---|---|
+| The sale's branch lacks the refund's entry, as for an exclusion | A whole export repeats every cancelled order. A join revoked the ticket that such a buyer had paid after the recovery |
+| The sale's branch has an earlier epoch; for a mailed list, the sale's range precedes the refund's | A lost range has no known position, so a cancellation in the backup revoked a later sale. Rows of revoked addresses still renewed their exclusions |
+| The same for revoked addresses; for a mailed list, only after the last recovery | A second `recover` made the refund miss the mailed sale. Two branches that both go on have no order of epochs that matches real time, and 1 of 400 join histories revoked an invitation that the model kept |
+
+A revocation may ignore the order, because a revoked address stays revoked without a fork too. A cancelled order does not prevent a purchase, so this refund needs the order of two branches, which nothing records.
+A wrong guess revokes a paid ticket for good, while a missed refund ends with the next export. An export with `--yes` still renews the exclusion of a revoked address, which is the second expected failure; `recover` reports that revocation.

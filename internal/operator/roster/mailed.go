@@ -59,7 +59,7 @@ func (e *Editor) recordMailedInvitations(list *MemberList, areNewRowsConfirmed b
 	return list.joinBadRows(badRows)
 }
 
-// labelMailedMembers gives members their labels, and applies each exclusion or unmatched refund of an address that followed the member's range.
+// labelMailedMembers gives members their labels, and applies each exclusion of an address that followed the member's range.
 func (e *Editor) labelMailedMembers(labels map[identity.MemberID]string) {
 	members := slices.Sorted(maps.Keys(labels))
 	includeMembers(e.catalog, members)
@@ -69,22 +69,15 @@ func (e *Editor) labelMailedMembers(labels map[identity.MemberID]string) {
 			exclusions[key.Member] = append(exclusions[key.Member], exclusion)
 		}
 	}
-	firstRecoveryIndex, lastRecoveryIndex := findRecoveryRanges(e.transaction.Base, ranges)
-	removed, hashAddress := map[string][]identity.MemberID{}, e.newAddressHasher()
+	removed, recoveryIndex := map[string][]identity.MemberID{}, findFirstRecoveryRange(e.transaction.Base, ranges)
 	for _, member := range members {
 		text := labels[member]
 		address, _ := splitLabel(text)
-		// The position of a lost range is unknown, so only what has followed a recovery can have followed its members.
-		followsMember := func(rangeStart identity.MemberID, recoveryIndex int) bool {
-			index := slices.IndexFunc(ranges, func(numbers catalog.MemberRange) bool { return numbers.First == rangeStart })
-			return index > findRangeIndex(ranges, member) && index >= recoveryIndex
-		}
-		if refund, isRefunded := e.transaction.Base.UnmatchedRefunds[hashAddress(address)]; isRefunded && followsMember(refund.RangeStart, lastRecoveryIndex) {
-			removed[state.ValidSet] = append(removed[state.ValidSet], member)
-		}
 		for _, other := range e.listAddressMembers(address) {
 			for _, exclusion := range exclusions[other] {
-				if followsMember(exclusion.RangeStart, firstRecoveryIndex) {
+				exclusionIndex := slices.IndexFunc(ranges, func(numbers catalog.MemberRange) bool { return numbers.First == exclusion.RangeStart })
+				// The position of a lost range is unknown, but only what has followed a recovery can have followed its members.
+				if findRangeIndex(ranges, member) < exclusionIndex && recoveryIndex <= exclusionIndex {
 					removed[exclusion.Key.Set] = append(removed[exclusion.Key.Set], member)
 				}
 			}

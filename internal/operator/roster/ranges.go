@@ -50,17 +50,12 @@ func StartRecoveryRange(t *state.Transaction) error {
 	return err
 }
 
-// findRecoveryRanges returns the indexes of the first and the last of ranges that a recovery has started. Without a record they are -1 and len(ranges).
-func findRecoveryRanges(current *state.State, ranges []catalog.MemberRange) (firstIndex, lastIndex int) {
-	firstIndex, lastIndex = -1, len(ranges)
-	for index, numbers := range ranges {
-		if _, isRecorded := current.Records[fmt.Sprint(recoveryRecordPrefix, numbers.First)]; isRecorded {
-			if lastIndex = index; firstIndex < 0 {
-				firstIndex = index
-			}
-		}
-	}
-	return firstIndex, lastIndex
+// findFirstRecoveryRange returns the index of the first of ranges that a recovery has started, or -1 without a record.
+func findFirstRecoveryRange(current *state.State, ranges []catalog.MemberRange) int {
+	return slices.IndexFunc(ranges, func(numbers catalog.MemberRange) bool {
+		_, isRecorded := current.Records[fmt.Sprint(recoveryRecordPrefix, numbers.First)]
+		return isRecorded
+	})
 }
 
 // findRangeIndex returns the index of the range that has issued member, or can have grown to it, or -1.

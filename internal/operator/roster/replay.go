@@ -28,13 +28,6 @@ func newSide(branch *state.State, isMissed func(revision changelog.ID) bool) sid
 	return side{branch, isMissed, replacements}
 }
 
-// hasMember reports whether the branch has a label or a link of member.
-func (s side) hasMember(member identity.MemberID) bool {
-	_, hasLabel := s.FindLabel(member)
-	_, hasLink := s.FindLink(member)
-	return hasLabel || hasLink
-}
-
 // listCurrentMembers returns member if it is valid, and otherwise the valid members that have replaced it, directly or not.
 func (s side) listCurrentMembers(member identity.MemberID) []identity.MemberID {
 	return slices.DeleteFunc(listReachable(member, func(replaced identity.MemberID) []identity.MemberID { return s.replacements[replaced] }), s.Catalog.IsRevoked)
@@ -59,7 +52,6 @@ func (e *Editor) ReplayFork(fork state.Fork) (notes []string) {
 	e.removeMembers(state.ValidSet, lost.Catalog.Revoked)
 	e.applyMissedExclusions(winner, true)
 	e.applyMissedExclusions(lost, false)
-	notes = append(notes, e.replayUnmatchedRefunds(winner, lost)...)
 	e.renumberDevices(winner, lost)
 	return slices.Concat(notes, e.listDroppedAdditions(lost), e.describeExtendedRevocations(winner, lost))
 }

@@ -65,30 +65,12 @@ func (s side) isReadmission(link state.Link) bool {
 	return isRecorded || wasRevoked
 }
 
-// linkGraph indexes the links of a transaction in both directions.
-type linkGraph struct {
-	successors   map[identity.MemberID][]identity.MemberID
-	predecessors map[identity.MemberID]identity.MemberID
-}
-
-func (e *Editor) newLinkGraph() linkGraph {
-	graph := linkGraph{map[identity.MemberID][]identity.MemberID{}, map[identity.MemberID]identity.MemberID{}}
-	for _, link := range e.transaction.ListLinks() {
-		graph.successors[link.Predecessor], graph.predecessors[link.Member] = append(graph.successors[link.Predecessor], link.Member), link.Predecessor
-	}
-	return graph
-}
-
-// listPersonMembers returns first, and every member that an address or a link connects with it. The links still connect the members of an erased address.
-func (e *Editor) listPersonMembers(graph linkGraph, first identity.MemberID) []identity.MemberID {
-	return listReachable(first, func(member identity.MemberID) []identity.MemberID {
-		return slices.Concat(graph.successors[member], []identity.MemberID{cmp.Or(graph.predecessors[member], member)}, e.listAddressMembers(e.getAddress(member)))
-	})
-}
-
 // applyMissedExclusions applies each exclusion of source that the other branch lacks, also to the members that only that branch has issued.
 func (e *Editor) applyMissedExclusions(source side, isWinner bool) {
-	graph := e.newLinkGraph()
+	successors, predecessors := map[identity.MemberID][]identity.MemberID{}, map[identity.MemberID]identity.MemberID{}
+	for _, link := range e.transaction.ListLinks() {
+		successors[link.Predecessor], predecessors[link.Member] = append(successors[link.Predecessor], link.Member), link.Predecessor
+	}
 	removed, sets := map[string][]identity.MemberID{}, source.Catalog.ListSets()
 	for key, exclusion := range source.Exclusions {
 		isOrdered := isWinner || key.Scope != state.ScopeEarlierInvitations // Only the winner's entries count as the later ones.
@@ -96,16 +78,17 @@ func (e *Editor) applyMissedExclusions(source side, isWinner bool) {
 			continue
 		}
 		isKept := func(member identity.MemberID) bool { // source has added or readmitted it since.
-			return source.hasMember(member) && (key.Set == state.ValidSet || sets[key.Set].Contains(member))
+			_, hasLabel := source.FindLabel(member)
+			_, hasLink := source.FindLink(member)
+			return (hasLabel || hasLink) && (key.Set == state.ValidSet || sets[key.Set].Contains(member))
 		}
-		var meant []identity.MemberID
-		if key.Scope == state.ScopeNumber {
-			meant = listReachable(key.Member, func(member identity.MemberID) []identity.MemberID {
-				return slices.DeleteFunc(slices.Clone(graph.successors[member]), isKept)
-			})
-		} else {
-			meant = e.listPersonMembers(graph, key.Member)
-		}
+		meant := listReachable(key.Member, func(member identity.MemberID) []identity.MemberID {
+			if key.Scope == state.ScopeNumber {
+				return slices.DeleteFunc(slices.Clone(successors[member]), isKept)
+			}
+			// The links still connect the members of an erased address.
+			return slices.Concat(successors[member], []identity.MemberID{cmp.Or(predecessors[member], member)}, e.listAddressMembers(e.getAddress(member)))
+		})
 		if removed[key.Set] = append(append(removed[key.Set], slices.DeleteFunc(meant, isKept)...), key.Member); !isWinner {
 			e.keepExclusion(exclusion)
 		}

@@ -95,8 +95,7 @@ func (l *MemberList) RefundedMembers() []identity.MemberID {
 	return l.status.revoked
 }
 
-// revokeRefunds revokes each valid person of list that has no valid row. It records every other refund without a
-// confirmation, for a sale that only a missing entry has.
+// revokeRefunds revokes each valid person of list that has no valid row.
 func (e *Editor) revokeRefunds(list *MemberList) (err error) {
 	if list.status == nil {
 		return nil
@@ -113,14 +112,9 @@ func (e *Editor) revokeRefunds(list *MemberList) (err error) {
 		if former := e.transaction.Base.FormerAddresses[hashAddress(label)].Member; members == nil && former != 0 {
 			// The refund would otherwise miss that person.
 			address := e.getAddress(former)
-			members = append(e.listAddressMembers(address), former)
-			if hasValidRow[NormalizeLabel(address)] {
-				continue
-			}
-			if valid := e.findUnrevoked(members); valid != 0 {
+			if valid := e.findUnrevoked(append(e.listAddressMembers(address), former)); valid != 0 && !hasValidRow[NormalizeLabel(address)] {
 				err := fmt.Errorf("the refunded %q was changed or erased; update the row, or revoke %s", label, e.describeMember(valid))
 				badRows = append(badRows, badRow{refunds.lines[index], refunds.rows[index], err})
-				continue
 			}
 		}
 		switch valid := slices.DeleteFunc(slices.Clone(members), e.catalog.IsRevoked); {
@@ -128,8 +122,8 @@ func (e *Editor) revokeRefunds(list *MemberList) (err error) {
 		case len(valid) > 0:
 			selected.rows, selected.lines = append(selected.rows, refunds.rows[index]), append(selected.lines, refunds.lines[index])
 			list.status.revoked = append(list.status.revoked, valid...)
-		default: // Every later export repeats the row, so it must not count as a new revocation.
-			e.transaction.AddUnmatchedRefund(hashAddress(label))
+		case list.status.AreRefundsConfirmed:
+			e.excludeAddress(members)
 		}
 	}
 	switch {

@@ -60,10 +60,6 @@ func (s *State) Apply(operatorKey ed25519.PublicKey, entries ...Entry) (*State, 
 		for hash, address := range entry.Change.Personal.FormerAddresses {
 			next.FormerAddresses[hash] = FormerAddress{Member: address.Member, Revision: cmp.Or(address.Revision, entry.ID)}
 		}
-		if added := entry.Change.Personal.UnmatchedRefunds; len(added) > 0 { // A sale copies nothing.
-			next.UnmatchedRefunds = cloneMap(next.UnmatchedRefunds)
-			maps.Copy(next.UnmatchedRefunds, added)
-		}
 		next.Requests = next.Requests.extend(entry.Change.Personal.RequestOffset, entry.Change.Personal.Requests)
 	}
 	next.Links, next.Labels = links.applyTo(s.Links), labels.applyTo(mergeRows(s.Labels, joinRuns(soldRuns)))

@@ -69,6 +69,4 @@ type PersonalChange struct {
 	// Requests is the part of State.Requests that starts at RequestOffset.
 	Requests      []byte `cbor:"3,keyasint,omitempty"`
 	RequestOffset int    `cbor:"4,keyasint,omitempty"`
-
-	UnmatchedRefunds map[string]UnmatchedRefund `cbor:"5,keyasint,omitempty"`
 }

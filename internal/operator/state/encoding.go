@@ -23,7 +23,7 @@ func (c Change) Encode() (payload changelog.Payload, err error) {
 	if len(c.Private.Records) > 0 {
 		payload.Private, privateErr = cbor.Marshal(c.Private)
 	}
-	if len(c.Personal.Labels)+len(c.Personal.FormerAddresses)+len(c.Personal.UnmatchedRefunds)+len(c.Personal.Requests) > 0 {
+	if len(c.Personal.Labels)+len(c.Personal.FormerAddresses)+len(c.Personal.Requests) > 0 {
 		payload.Personal, personalErr = cbor.Marshal(c.Personal)
 	}
 	if err := errors.Join(err, privateErr, personalErr); err != nil {
@@ -92,7 +92,7 @@ func (s *State) EncodeSnapshot(operatorKey ed25519.PublicKey) (changelog.Payload
 		Exclusions: encodeExclusions(s.Exclusions), Records: s.Records, Revisions: s.Revisions,
 		MembershipEntry: s.Catalog.Entry,
 	}
-	personal := PersonalChange{Labels: s.Labels, FormerAddresses: s.FormerAddresses, UnmatchedRefunds: s.UnmatchedRefunds, Requests: slices.Concat(s.Requests.chunks...)}
+	personal := PersonalChange{Labels: s.Labels, FormerAddresses: s.FormerAddresses, Requests: slices.Concat(s.Requests.chunks...)}
 	return Change{Public: public, Private: PrivateChange{s.PrivateRecords}, Personal: personal}.Encode()
 }
 
@@ -105,7 +105,7 @@ func restoreSnapshot(operatorKey ed25519.PublicKey, snapshot Change) (*State, er
 	s := &State{
 		Time: public.Time, Catalog: applyMembership(signed, public.Membership, public.MembershipEntry), Links: public.Links, Requests: Requests{}.extend(0, snapshot.Personal.Requests), Records: public.Records, Revisions: public.Revisions,
 		PrivateRecords: snapshot.Private.Records, Labels: snapshot.Personal.Labels, FormerAddresses: snapshot.Personal.FormerAddresses,
-		UnmatchedRefunds: snapshot.Personal.UnmatchedRefunds, Exclusions: make(map[ExclusionKey]Exclusion, len(public.Exclusions)),
+		Exclusions: make(map[ExclusionKey]Exclusion, len(public.Exclusions)),
 	}
 	applyExclusions(s.Exclusions, public, 0)
 	return s, nil

@@ -2,7 +2,7 @@
 //
 // A State is immutable and safe for concurrent use. A Transaction builds the Change of one entry, and Apply,
 // which does no I/O, gives the next State. A reader without keys derives the same State without Labels,
-// FormerAddresses, UnmatchedRefunds, Requests and PrivateRecords.
+// FormerAddresses, Requests and PrivateRecords.
 //
 // Each value that an entry can replace has a revision: the ID of the entry that last set it. The package fork
 // uses revisions to find what one branch of the log has changed without the other's knowledge. A value keeps the
@@ -31,9 +31,7 @@ type State struct {
 	Labels []Label
 	// FormerAddresses is indexed by the keyed hash of each changed or erased address.
 	FormerAddresses map[string]FormerAddress
-	// UnmatchedRefunds is indexed like FormerAddresses.
-	UnmatchedRefunds map[string]UnmatchedRefund
-	Exclusions       map[ExclusionKey]Exclusion
+	Exclusions      map[ExclusionKey]Exclusion
 	// Records are readable by servers, and PrivateRecords only by the operator.
 	Records, PrivateRecords map[string][]byte
 	// Requests has the result of each write through the shop.
@@ -68,16 +66,6 @@ type FormerAddress struct {
 	// Member had the address. It is zero if that is unknown.
 	Member   identity.MemberID
 	Revision changelog.ID
-}
-
-// UnmatchedRefund records that a ticket export has refunded an address without a valid member. It is the Exclusion
-// of a sale that only a missing entry has, and does not concern a later sale.
-type UnmatchedRefund struct {
-	_ struct{} `cbor:",toarray"`
-	// RangeStart is as in Exclusion.
-	RangeStart identity.MemberID
-	// Epoch is that of the log at the last such export. A recovery starts one, so it orders the refund after the entries that are missing.
-	Epoch uint32
 }
 
 // ValidSet stands, like catalog.PrioritySet, where a group's name is expected. It has the members that are not revoked.

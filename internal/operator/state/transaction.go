@@ -80,19 +80,6 @@ func (t *Transaction) PutFormerAddress(hash string, address FormerAddress) {
 	t.change.Personal.FormerAddresses = putValue(t.change.Personal.FormerAddresses, hash, address)
 }
 
-// AddUnmatchedRefund records a refund of the address with hash, which no valid member has. A repetition in the same epoch and range changes nothing.
-func (t *Transaction) AddUnmatchedRefund(hash string) {
-	refund := UnmatchedRefund{RangeStart: t.Catalog.LastMemberRange().First, Epoch: t.Catalog.Entry.Position.Epoch}
-	if t.Base.UnmatchedRefunds[hash] != refund {
-		t.PutUnmatchedRefund(hash, refund)
-	}
-}
-
-// PutUnmatchedRefund is AddUnmatchedRefund for one of another branch.
-func (t *Transaction) PutUnmatchedRefund(hash string, refund UnmatchedRefund) {
-	t.change.Personal.UnmatchedRefunds = putValue(t.change.Personal.UnmatchedRefunds, hash, refund)
-}
-
 // AddExclusion records that the operator removes member from set. The caller changes Catalog.
 func (t *Transaction) AddExclusion(set string, member identity.MemberID, scope Scope) {
 	t.PutExclusion(Exclusion{Key: ExclusionKey{Set: set, Member: member, Scope: scope}, RangeStart: t.Catalog.LastMemberRange().First})
@@ -149,7 +136,7 @@ func putRecord(changed *map[string][]byte, base map[string][]byte, name string, 
 func (t *Transaction) IsEmpty() bool {
 	public := t.change.Public
 	return catalog.DiffMembership(t.Base.Catalog, t.Catalog).IsEmpty() && t.links.count()+t.labels.count()+len(t.exclusions)+len(public.EndedExclusions)+len(t.change.Personal.Requests)+len(public.Records)+
-		len(t.change.Private.Records)+len(t.change.Personal.FormerAddresses)+len(t.change.Personal.UnmatchedRefunds) == 0
+		len(t.change.Private.Records)+len(t.change.Personal.FormerAddresses) == 0
 }
 
 // BuildChange returns the change at unixTime. signed is Catalog with its signature. If it is nil, only
