@@ -40,3 +40,6 @@ A sleep takes no CPU time, so a dozen programs run side by side.
 
 Some tests need a machine that keeps up with real time. With several runnable threads on every core, the Chromium tests of `live/broadcast` showed no picture within a minute, and
 `TestMembersBehindKernelNATTradeDirectly` and `scenarios/check-crashes.toml` missed their deadlines. [One failure of `TestOutageHistories`](bugs/pair-omits-a-swap-in-an-outage.md) is still untraced.
+
+So is one of `TestEveryCommandCanBeKilledAtAnyWriteAndRepeated`, in which a traced command ended early. It passed 21 further runs on 3 saturated cores, 4 of them with injected delays and 1 with `-race`, and now logs how that command has ended.
+Reading its tracer, the locks, the markers and the search for a port gave no cause. `TestTakedownSettlesTheOpenSwapsOfCompleteMembers` failed once at a load of 15 for each core, when one member started 4 s late and the two never traded; it passed the next 12 runs.

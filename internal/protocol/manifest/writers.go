@@ -23,13 +23,16 @@ const (
 	// zeroTailSize is more than the padding at the end of an archive or an ISO image.
 	zeroTailSize = 1 << 20
 	probeSize    = 4 << 10
+	// closeTimeout is the wait for a descriptor that outlasts its writer: a child process keeps an inherited one until its exec.
+	closeTimeout       = 10 * time.Second
+	closeCheckInterval = 100 * time.Millisecond
 )
 
 // partialExtensions are what browsers and transfer programs append until a file is whole.
 var partialExtensions = []string{".part", ".partial", ".filepart", ".crdownload", ".aspera-ckpt"}
 
 // waitUntilSettled returns once no file has been modified for options.SettleTime, or
-// an error if a file is open for writing or changes before that.
+// an error if a file then stays open for writing for closeTimeout, or changes meanwhile.
 func (l *listing) waitUntilSettled(ctx context.Context, directory string, options BuildOptions) error {
 	if options.SettleTime == 0 {
 		return nil
@@ -41,9 +44,13 @@ func (l *listing) waitUntilSettled(ctx context.Context, directory string, option
 	if !wait.Sleep(ctx, options.SettleTime-max(time.Since(time.Unix(0, lastWrite)), 0)) {
 		return ctx.Err()
 	}
-	openPaths := slices.DeleteFunc(slices.Collect(maps.Keys(l.infos)), func(path string) bool {
-		return !isOpenForWriting(filepath.Join(directory, path))
-	})
+	isClosed := func(path string) bool { return !isOpenForWriting(filepath.Join(directory, path)) }
+	openPaths := slices.DeleteFunc(slices.Collect(maps.Keys(l.infos)), isClosed)
+	for start := time.Now(); len(openPaths) > 0 && time.Since(start) < closeTimeout; openPaths = slices.DeleteFunc(openPaths, isClosed) {
+		if !wait.Sleep(ctx, closeCheckInterval) {
+			return ctx.Err()
+		}
+	}
 	if len(openPaths) > 0 {
 		return fmt.Errorf("a program has %s open for writing; publish again when it has finished", formatPaths(openPaths))
 	}
