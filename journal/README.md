@@ -7,6 +7,7 @@ Each page records one design decision: the problem, every option that was tried 
 
 - [Where the time goes](where-the-time-goes.md)
 - [The figures after the work on speed](figures-after-the-speed-work.md)
+- [Four audiences that no change was tuned on](new-audiences.md)
 - [No one-for-one schedule completes 90% of `households`](households-bound.md)
 - [What the barter literature offers a one-for-one swarm](literature.md)
 - [Baseline](baseline.md)
@@ -172,6 +173,7 @@ Each page records one design decision: the problem, every option that was tried 
 
 ## Testing
 
+- [Histories of the budget and the total](budget-histories.md)
 - [Finding tests that fail now and then](intermittent-failures.md)
 - [A test bed of real processes](test-bed.md)
 - [Auditing the promises from records](audit.md)

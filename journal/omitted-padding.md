@@ -72,6 +72,11 @@ Members of 0.5.0 and of this build, drawn anew at each restart, completed `check
 its padding, while the audit counts a transfer's first delivery. The zeros at the end of a resumed transfer now earn none (`TestZerosAtTheEndOfAResumedTransferEarnNoCredit`). They are found in the data, since a superseded version may have no table loaded.
 The audit is unchanged. The simulated histories had passed: three of four have no padding.
 
+## Is the lead in bytes a weaker promise?
+
+It was judged again, and kept. The brief bounds pieces, and that bound is unchanged. Padding is of no use to its receiver, so before this change a pair's useful bytes had no bound at all: a member could pay with nothing but padded pieces, zeros included.
+Counting the debt against the 2 pieces would restore the figure on the wire, but leave a pair with a full debt one direction's window, which halves its rate on a long path. That was not built.
+
 ## Cost
 
 - A modified member can end 4 pieces' worth of bytes ahead of a partner instead of 2, from 32 swaps on. Its share cannot exceed the former ninth, but it needs half as many partners for that.
