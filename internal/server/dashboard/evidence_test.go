@@ -267,15 +267,15 @@ func TestOutcomeNeedsEvidence(t *testing.T) {
 			f.runUntil(5)
 			f.reportPack(1, true, exits)
 		}},
-		"quits with half of 48 GB before an outage of a minute": {OutcomeLate, func(_ *testing.T, f *fixture) {
+		"quits with half of 48 GB before an outage of 15 s": {OutcomeLate, func(_ *testing.T, f *fixture) {
 			f.takeDownShare(0)
 			f.reportCheckedLack(1, exits)
-			f.jumpTo(-940)
+			f.jumpTo(-984)
 		}},
-		"quits with half of 48 GB before an outage of five minutes": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
+		"quits with half of 48 GB before an outage of 20 s": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
 			f.takeDownShare(0)
 			f.reportCheckedLack(1, exits)
-			f.jumpTo(-700)
+			f.jumpTo(-979)
 		}},
 		"finishes afterwards, while a coordinator's clock is briefly behind": {OutcomeUnknown, func(_ *testing.T, f *fixture) {
 			f.runUntil(0)
@@ -310,6 +310,14 @@ func TestOutcomeNeedsEvidence(t *testing.T) {
 			f.publishCorrection(0)
 			f.takeOverDirectory(2, 1, false)
 			f.reportPack(2, false, staysOnline)
+		}},
+		"first joins after a withdrawal, and a later takedown leaves it nothing to fetch": {OutcomeLate, func(_ *testing.T, f *fixture) {
+			f.withdrawFile()
+			f.runUntil(5)
+			f.setTakedowns([]manifest.Digest{1})
+			f.observePeriod(1, false)
+			f.periods[1][0].NoTableTime = f.now.Unix()
+			f.reportPack(1, true, exits, 1)
 		}},
 		"never joins, and only an empty file is left": {OutcomeLate, func(_ *testing.T, f *fixture) { f.takeDownShare(1); f.requirement.FileCount = 1 }},
 		"is replaced before a takedown, and then still lacks a file in that directory": {OutcomeLate, func(_ *testing.T, f *fixture) {

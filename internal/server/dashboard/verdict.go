@@ -11,8 +11,9 @@ import (
 // targetPercent is the promised share of members that are complete by the deadline.
 const targetPercent = 90
 
-// maxOutageRate is the most bytes per second that a member is taken to get while no coordinator runs, which is 1 Gbit/s.
-const maxOutageRate = 125e6
+// maxOutageRate is the most bytes per second that a member is taken to get while no coordinator runs, which is 10 Gbit/s.
+// That is four times the highest rate that has been measured, on loopback.
+const maxOutageRate = 1.25e9
 
 const mayLackCatalogWarning = `This server may have started from an old disk, so it gives no verdict until you run "pollen status" in the operator directory.`
 
@@ -149,6 +150,9 @@ func (j judge) judgeInvitation(record *memberRecord, isReplaced bool) Outcome {
 	outcome := j.judgePeriod(record, period, periods[index+1:])
 	if periods.isDatedTooEarly(index, j.Deadline) && j.IsConfirmed {
 		outcome = mergeOutcomes(outcome, j.judgePeriod(record, periods[index-1], periods[index:]))
+	}
+	if index < 0 && period.IsContinued && periods[0].NoTableTime >= j.Deadline && periods[0].FormerMember == 0 { // It had begun with an empty directory.
+		return outcome
 	}
 	for position, next := range periods[index+1:] {
 		if period.LastTime >= j.Deadline || period.IsContinued && j.isCausedLater(period.Period, next.Period) {
