@@ -3,6 +3,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -115,7 +116,7 @@ func (c *shopCluster) injectProcessFaults() {
 	c.pauseEnd.Store(math.MaxInt64)
 	requireNoError(c.t, c.shops[0].SendSignal(syscall.SIGSTOP))
 	c.waitForMore("0", 30)
-	requireNoError(c.t, c.shops[0].SendSignal(syscall.SIGCONT))
+	requireNoError(c.t, errors.Join(c.shops[0].SendSignal(syscall.SIGCONT), c.shops[0].Err()))
 	c.pauseEnd.Store(int64(time.Since(c.start)))
 	c.waitForProgress()
 }
