@@ -23,7 +23,7 @@ func openWithTable(t *testing.T, fileSystem *disktest.FS, source *testPack) (*me
 }
 
 func TestCommitOfManyFilesSharesItsFlushesAndIsDurable(t *testing.T) {
-	const fileCount, flushDuration = 3*defaultWorkerCount*syncsPerWorker - 1, 20 * time.Millisecond
+	const fileCount, flushDuration = 3*maxConcurrentSyncs - 1, 20 * time.Millisecond
 	files := map[string][]byte{}
 	for index := range fileCount {
 		files[fmt.Sprint(index)] = generateBytes(fmt.Sprint(index), testPieceSize)

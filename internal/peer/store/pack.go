@@ -395,7 +395,7 @@ func (p *pack) syncEachFile(files []int, dirtyBytes int64) (isSynced bool, err e
 		}
 	}
 	progress := syncProgress{
-		start: time.Now(), workerCount: disk.LimitOpenFiles(p.workerCount * syncsPerWorker), taskCount: taskCount,
+		start: time.Now(), workerCount: disk.LimitOpenFiles(p.countSyncWorkers()), taskCount: taskCount,
 		volumeSeconds: max(p.syncCost.volume.Seconds(), float64(dirtyBytes)/assumedWriteRate),
 	}
 	err = parallel.Run(progress.workerCount, taskCount, func(_, task int) error {

@@ -65,7 +65,7 @@ type Config struct {
 	CommitInterval time.Duration
 	// GrowthTimeout is the time after its last write for which a shortened file is not repaired.
 	GrowthTimeout time.Duration
-	// WorkerCount limits the goroutines that hash files at once, and with syncsPerWorker those that sync them.
+	// WorkerCount limits the goroutines that hash files at once. Below its default, it also limits those that sync them.
 	WorkerCount int
 	Trace       *trace.Recorder
 

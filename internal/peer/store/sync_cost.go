@@ -12,8 +12,8 @@ const (
 	minVolumeSyncFileCount = 256
 	// maxDirtyBytesPerFile is about what a drive writes in the time of one file's sync, or less.
 	maxDirtyBytesPerFile = 64 << 10
-	// syncsPerWorker multiplies the workers for the syncs of a commit's files, which wait for the drive and not for a core.
-	syncsPerWorker = 8
+	// maxConcurrentSyncs exceeds the number of workers, because a sync waits for the drive and not for a core.
+	maxConcurrentSyncs = 64
 	// assumedWriteRate is that of a slow drive, in bytes per second.
 	assumedWriteRate = 50e6
 	// minSyncSaving is the time that a commit must expect to save by changing from its files to the volume.
@@ -37,6 +37,13 @@ func (c *syncCost) recordFileSyncs(fileCount int, duration time.Duration) {
 	if fileCount >= minVolumeSyncFileCount {
 		c.perFile = duration / time.Duration(fileCount)
 	}
+}
+
+func (p *pack) countSyncWorkers() int {
+	if p.workerCount < defaultWorkerCount {
+		return p.workerCount
+	}
+	return maxConcurrentSyncs
 }
 
 // measureDirtyBytes returns math.MaxInt64 unless the volume can be synced, and is worth a measurement for fileCount files.
