@@ -32,5 +32,6 @@ Such an uplink has no room for swaps of a pack, so the stream lost partners in v
 
 The guess that the harm comes from the open swaps of a pair that the stream takes back was wrong. A viewer now spares pairs only while its uplink is not known to be under three times what its rendition needs,
 which is about 3.5 times the bitrate. `TestViewersWithLittleUplinkMissNothingForAPack` has the first row.
+That script on real processes then missed nothing at 1.6 (two runs), 3.6 and 4 times the bitrate (two runs). At 2.4, where no pair is spared, one viewer missed one segment in the only run, on a loaded machine.
 
 - **Cost.** Viewers with less uplink than that still trade no pack with each other in a small audience. A small audience has up to a third fewer partners for the stream while it also downloads. Up to four viewers keep every pair for the stream; the origin supplies so few without an upload.

@@ -12,10 +12,10 @@
 
   Each partner made all of its 594 swaps, about 95% or more of them with those viewers, and divided them about evenly. A viewer with two pairs got 160 to 225.
   The origin grants none of the rest of a chunk of which a viewer lacks over half, because a free rider would ask for the same.
-- **Why it varies.** The interleaving decides which pairs end. The history used to recognize the limit only for a viewer with under two pairs, or whose partners are the only ones of too many.
-  Of five runs on two threads, three failed and two ended with that excuse. It now also applies the same argument in its exact form, Hall's condition: a viewer that lost its ledger is excused
-  if it is one of a minimal set that outnumbers all of its partners. `TestOnlyViewersThatOutnumberTheirPartnersAreDeficient` checks that. That seed then failed in 1 of 24 runs.
-  In that one a division of the partners existed, but the two of one viewer had 11 and 13 partners, and its [priority as a lagging partner](../live-churn.md) did not get it half of their swaps.
+- **Why it varies.** The interleaving decides which pairs end. The history excuses only a viewer with under two pairs, or whose partners are the only ones of too many.
+  Of five runs on two threads, three failed and two ended with that excuse.
+- **A wider excuse** for every minimal set of viewers that outnumbers its partners (Hall's condition, in 91223f33) left 1 failure in 24 runs. In that one a division of the partners existed, but the two of one viewer had 11 and 13 partners,
+  and its [priority as a lagging partner](../live-churn.md) did not get it half of their swaps. The excuse was removed after a review: it is exact for swaps, but these origins have budget to spare, so it hid this bug.
 - **Why it stays.** It is a limit only where the budget cannot supply the deficit. No choice of partners closes the deficit. That takes pieces given without a return, which the pair bound forbids, or a stream from the origin for anybody who claims to have no partners.
 - **Attempts,** on ten viewers of which eight have lost their ledgers. Granting the rest of any chunk in audiences of up to 16, instead of 4, changed nothing in three runs: all viewers beyond their allowance
   share two copies of a chunk. Without that limit too, all played after 26 s and missed nothing. But the origin then sends the whole stream to whoever asks, so neither change was kept.

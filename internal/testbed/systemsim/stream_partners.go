@@ -5,7 +5,8 @@ import "slices"
 // minUsablePairCount partners let a viewer pay each with the pieces of another.
 const minUsablePairCount = 2
 
-// lacksPartners reports whether the usable pairs cannot carry the stream to m and the viewers that compete with it.
+// lacksPartners also holds if more viewers depend on the partners of m alone than there are such
+// partners. A viewer swaps only for pieces that it lacks, so it supplies one stream in all.
 func (s *swarm) lacksPartners(m *member) bool {
 	ledgers, partners := s.copyLedgers(), map[*member][]*member{}
 	for _, viewer := range s.members {
@@ -20,34 +21,7 @@ func (s *swarm) lacksPartners(m *member) bool {
 			dependentCount++
 		}
 	}
-	return len(partners[m]) < max(minUsablePairCount, dependentCount) || isInDeficientSet(m, partners)
-}
-
-// isInDeficientSet reports whether viewer is one of a minimal set of viewers that outnumber all their partners. Each partner
-// swaps only for pieces that it lacks, so it supplies one stream in all, and by Hall's theorem such a set cannot be supplied.
-// That is so exactly if a maximum matching of the other viewers to suppliers leaves no augmenting path for viewer.
-func isInDeficientSet[T comparable](viewer T, partners map[T][]T) bool {
-	recipients := map[T]T{} // by supplier
-	var assignSupplier func(recipient T, isVisited map[T]bool) bool
-	assignSupplier = func(recipient T, isVisited map[T]bool) bool {
-		for _, supplier := range partners[recipient] {
-			if isVisited[supplier] {
-				continue
-			}
-			isVisited[supplier] = true
-			if former, isTaken := recipients[supplier]; !isTaken || assignSupplier(former, isVisited) {
-				recipients[supplier] = recipient
-				return true
-			}
-		}
-		return false
-	}
-	for other := range partners {
-		if other != viewer {
-			assignSupplier(other, map[T]bool{})
-		}
-	}
-	return !assignSupplier(viewer, map[T]bool{})
+	return len(partners[m]) < max(minUsablePairCount, dependentCount)
 }
 
 // listUsablePartners does not rely on a logged refusal alone. That may concern an outdated Handshake,
