@@ -30,4 +30,19 @@ A model that wrote none of the code ran the first version with real programs. Se
   continues where it stopped while any usable lead is left, and runs faster only if the last segment came early enough. `TestPageCutsOnlyASegmentWhoseLeadIsGone`
 - A broadcaster works off a backlog 5.3% fast, and the page caught up by only 4%, so it jumped 0.6 s in most broadcasts. It now plays 8% faster. `TestPageCatchesUpFasterThanABroadcasterWithABacklog`
 
+## A third, under load
+
+With segments of 1 s, a busy browser skipped some that it was waiting for, and the page took each for a broken player and replaced it. `TestChromiumPlaysThroughAMissAndAnEncoderRestart`, twelve browsers on three loaded cores:
+
+| The player is replaced | Failed runs |
+|---|---|
+| Before the fix, when such skips were rare | 0 of 12 |
+| At the first such skip | 6 of 12, of which 5 never played |
+| After 2.5 s without a new segment | 2 of 12 |
+| After 5 s | 2 of 12; 1 of 12 if gaps in the stream do not count |
+| The same, and a slow start skips to a lead of 1.5 s | 8 of about 22 |
+| **After 12 s**, or at the first skip if segments last 3 s | 0 of 32 |
+
+So with segments under 3 s, a player that stops without an error costs 12 s.
+
 **What remains** is a [limit](../../docs/manual/limits.md): another player chooses its own delay. Refusing its requests after the deadline [stops VLC from starting](../live-clock.md).

@@ -18,6 +18,10 @@ const MAX_LEAD = START_LEAD + 1;
 const BOUNDARY_TOLERANCE = 0.1;
 // A seek to the exact start of a segment can show the last frame of the previous one.
 const SEEK_MARGIN = 0.02;
+// A player is replaced once it has failed to show a segment of MIN_DECISIVE_DURATION. A busy computer can cost
+// several shorter ones, so for those it must have shown none for PLAYER_TIMEOUT_MS while one was due.
+const MIN_DECISIVE_DURATION = 3;
+const PLAYER_TIMEOUT_MS = 12_000;
 const STALL_BUFFER_LENGTH = 0.5;
 const TICK_INTERVAL_MS = 100;
 const ATTACH_INTERVAL_MS = 1000;
@@ -75,6 +79,7 @@ export class Playback {
   #isWaiting = true; // paused until a segment is buffered and due
   #isReachable = false; // Pollen answered the last poll
   #awaitedNumber = 0; // the segment at which playback last tried to continue
+  #stall = null; // the last shown segment, and the time since which a later one has been due
   #hasPlayed = false;
   #hasCodecError = false; // since playback last started
 
@@ -155,7 +160,13 @@ export class Playback {
     }
     this.#startWaiting();
     // If the awaited segment was skipped, the player's timeline may be broken, as after a gap in the audio.
-    if (next?.number > this.#awaitedNumber && this.#awaitedNumber > this.#schedule.lastShownNumber) {
+    const { lastShownNumber } = this.#schedule;
+    if (this.#stall?.lastShownNumber !== lastShownNumber || !next?.isDue) {
+      this.#stall = next?.isDue && next.number > lastShownNumber ? { lastShownNumber, startTime: performance.now() } : null;
+    }
+    const isDecisive = next?.duration >= MIN_DECISIVE_DURATION || performance.now() - this.#stall?.startTime > PLAYER_TIMEOUT_MS;
+    if (next?.number > this.#awaitedNumber && this.#awaitedNumber > lastShownNumber && isDecisive) {
+      this.#stall = null;
       this.#discardBuffer();
     }
     this.#awaitedNumber = next?.number ?? this.#awaitedNumber;

@@ -102,7 +102,7 @@ export class Schedule {
     return segment.deadline + offset - this.#readClock();
   }
 
-  // Returns the number and offset at which playback continues, if any segment is left.
+  // Returns the number, duration and offset of the segment at which playback continues, if any segment is left.
   // measureBuffered(number) is the buffered length of a segment, or undefined.
   findNext(measureBuffered) {
     for (const { number, duration, isListed } of this.#segments) {
@@ -112,7 +112,7 @@ export class Schedule {
       const offset = shownLength + (lead < MIN_RESUME_LEAD ? SKIP_LEAD - lead : 0);
       const length = measureBuffered(number) ?? (isListed ? duration : 0);
       if ((number > this.#lastSettled || isStarted) && length - offset > Math.min(MIN_REMAINDER, duration / 2)) {
-        return { number, offset, isDue: lead <= START_LEAD };
+        return { number, offset, duration, isDue: lead <= START_LEAD };
       }
     }
     return undefined;
