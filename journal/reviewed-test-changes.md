@@ -109,3 +109,36 @@ A model that wrote none of the changes read every changed or removed line of a t
 `TestHeapAndStoredBytesForEachMemberAreBounded` replaces no test. Its limits are those of its first form, but it now waits up to 30 s for the heap to meet them, so it bounds what stays and no peak.
 
 The stall behind the first row is that of an honest member with 40 kB/s, against a timeout of 3 s. One trace also showed that [a `Confirm` did not wake the engine](bugs/confirmation-waits-for-the-next-poll.md).
+
+## The last fixes
+
+A model that wrote none of the changes read every changed or removed line of a test or check from 42ec92a2 to 3b31d1e5, and two older changes. The verdicts rest on reading, unless they name runs, which are simulated.
+
+| Old | New | Why | Verdict |
+|---|---|---|---|
+| Without faults, a member is unknown only if it had every file of reduced terms | Also if it was stopped until the terms changed again, had an outdated partial status, or exited before a takedown that was cancelled | [No record shows its files](bugs/rare-unknowns-in-verdict-histories.md) | Weaker. It also excused members that had never started, which hid a needless "unknown" in seed 3575 (fixed in 9ee3f3c5). The member must now have run, and be stopped from the deadline on. The cancellation must precede the last takedown, and the exited member must have had the files. Seeds 3575, 3870 and 4749 pass 10 of 10 runs each. A later change of the terms still excuses a member that returned before it |
+| `runPeer` fails at any lost state directory | It starts another peer, and accepts a medium error at an exit after an unmount | A drive with the state is unplugged | Weaker. The restart applied to every member, and now only to one whose state is on the drive. The medium error is as strict |
+| A member without the former table swaps 16 pieces during an outage | 52ad3a33: it only keeps its pieces. Then both, unless nobody lacked them, in 2 of 3 runs | Some runs allow no swap | 52ad3a33 was weaker, and hid a bug. So was 2 of 3, which catches a fault of 1 run in 10 in 3% of cases. A missing swap now always fails, and only a run without a kept piece is repeated, once. 80 of 80 runs pass |
+| Live histories excuse two forms of too few partners | Any minimal set that outnumbers its partners, for viewers with disk faults | Hall's theorem | Weaker, and removed again. The argument is exact for swaps, but the origin could supply the rest, so it hid [a known issue](bugs/viewers-share-too-few-partners.md) |
+| An interruption replaces missed segments only between two runs | Also if another run lay between two segments of one | Such a viewer reports one | Wider, by the contract. The interruption is still required |
+| `observe.py` fails at any withdrawal | Except of a piece that this process has removed | A full disk reports it twice | Wider, like the audit in Go |
+| A member confirms a small taken-down file that shares a piece | Only after the correction, and then without a byte of it. The histories publish one for any such file | The contract changed | Stricter. 100 small files replace 40, which no longer share a piece |
+| The oracle guesses which files a command listed | It reads the signed digests | It rejected right outcomes | As strict |
+| A refusal, or a removed coordinator's silence, is evidence; a revoked member gets no receipt | Neither is; a session from before the revocation gets one | Wrong verdicts | As strict. New tests keep the former cases |
+| The first origin assists; each has 1 MB/s without a pack | The largest does; they share that rate | The contract changed | As strict |
+| `TestScatteredDelaysAreNoQueue` | Removed in 5b6f3d11 | [Its rule was withdrawn](pacer-under-bursts.md), and was never released | Deliberate. The limits of `TestBusyCPUsDoNotLowerTheCapacity` stayed. The runs under bursts were not repeated |
+| The expected failure of a correction's date | Removed without a fix | [No outcome reads it](bugs/correction-dated-by-unchecked-clock.md) | Deliberate. Two cases check the outcomes |
+| The expected failure of a large audience needs a flag, and fails at violations | It runs with 140 viewers, up to four times, and ignores them | CI skipped it | `TestViewerAdmission` is as strict |
+| Other expected failures and limits | The opposite assertion, or another name | Fixed, or classified anew | As strict |
+| Fixtures, markers, sizes, texts, the commit test's file count and the order of `TestMemberPage` | The present ones | The code changed | Mechanical |
+
+These rows of [the limits](../docs/manual/limits.md) are new or wider:
+
+| Row | Verdict |
+|---|---|
+| A completion at over 1 Gbit/s during an outage does not count | No proof, and it allowed a wrong "late". 9ee3f3c5 removed the clause. The verdict still assumes at most 10 Gbit/s |
+| Servers without a pack send 1 MB/s | It weakens the budget. The argument proves only that the rate exceeds zero |
+| Assist is given again after its origin is lost | It weakens the cap of a tenth. That is a choice for availability |
+| Two outages count as a failed build | The argument proves some number, and not two. Its test has no outage |
+| A stranger behind the same NAT directs datagrams | It weakens the promise about private addresses. A broadcast was rejected only by reasoning, and the named test omits the TCP case |
+| Other players show late segments; members that arrive as the others finish; a server that has not answered | Each narrows a promise, and has a proof |

@@ -74,11 +74,11 @@ func (s *swarm) addMembers() error {
 	return nil
 }
 
-// runPeer starts another peer after the loss of the state directory, as "pollen join" does.
+// runPeer starts another peer after the loss of the state directory, as "pollen join" does. Only a drive may cause that loss.
 func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
 	nodeHost.FileSystem = m.trackMovedOwnFiles(nodeHost.FileSystem)
 	err := m.runPeerOnce(ctx, nodeHost, false)
-	for errors.Is(err, peer.ErrStateLost) {
+	for m.plan.HasStateOnDrive && errors.Is(err, peer.ErrStateLost) {
 		err = m.runPeerOnce(ctx, nodeHost, true)
 	}
 	return err

@@ -33,23 +33,23 @@ func TestMemberWithoutTheFormerTableTradesDuringAnOutage(t *testing.T) {
 		},
 	}
 	// In about one run of 100, its first piece is still on its way when it goes offline.
-	var failures []error
-	for range 3 {
-		if err := checkTradingOfLateMember(t, runWithTraces(t, plan)); err != nil {
-			failures = append(failures, err)
-		}
+	err := checkTradingOfLateMember(t, runWithTraces(t, plan))
+	if errors.Is(err, errNoKeptPiece) {
+		err = checkTradingOfLateMember(t, runWithTraces(t, plan))
 	}
-	if len(failures) > 1 {
-		t.Errorf("%d of 3 runs failed, expected at most 1: %v", len(failures), failures)
+	if err != nil {
+		t.Error(err)
 	}
 }
+
+var errNoKeptPiece = errors.New("member 5 had no data piece of the correction before the origin returned, expected those that it got at the start")
 
 // checkTradingOfLateMember returns an error unless member 5 kept its pieces, and swapped during the outage if anybody lacked one of them.
 func checkTradingOfLateMember(t *testing.T, directory string) error {
 	const outageEnd, minSwapCount, maxSwapDelay = 5 * time.Minute, 16, 10 * time.Second
 	heldTimes, swapCount := readCorrectionProgress(t, directory, 5, outageEnd)
 	if len(heldTimes) == 0 {
-		return errors.New("member 5 had no data piece of the correction before the origin returned, expected those that it got at the start")
+		return errNoKeptPiece
 	}
 	for other := identity.MemberID(1); other < 5 && swapCount < minSwapCount; other++ {
 		otherTimes, _ := readCorrectionProgress(t, directory, other, outageEnd)

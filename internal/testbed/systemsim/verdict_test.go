@@ -59,7 +59,7 @@ type truth struct {
 	hasFewerFiles bool
 	// mayNotHaveKnown means that the member's status did not show that it had the version in force.
 	mayNotHaveKnown bool
-	// stoppedTerms is the result of formatTerms for the first sample at which the member had no process, or else empty.
+	// stoppedTerms is the result of formatTerms for the first sample from the deadline on at which the member's process had ended, or else empty.
 	stoppedTerms string
 	// mayDeleteOnReturn means that the member has exited with a takedown that it had yet to apply, and that has been cancelled.
 	// Its next process deletes the file before it learns that, and no report dates the deletion.
@@ -286,9 +286,8 @@ func (h *verdictHistory) sampleTruth(packName string, deadline time.Time) {
 			isCounted, sampled := isPublished && (pack.Group == "" || current.IsInAudience(pack, identity.MemberID(m.number))), &truths[index]
 			sampled.mayHaveHad, sampled.mayHaveLacked = sampled.mayHaveHad || hasFiles, sampled.mayHaveLacked || !hasFiles
 			sampled.mayNotHaveKnown = sampled.mayNotHaveKnown || !m.reportsVersion(pack.Manifest.Version, current.Takedowns)
-			if sampled.stoppedTerms == "" && m.node.Load() == nil {
-				status := m.status.Load()
-				sampled.stoppedTerms, sampled.mayDeleteOnReturn = formatTerms(current), status != nil && status.IsTakedownPending && hasCancellation(current.Takedowns)
+			if status := m.status.Load(); sampled.stoppedTerms == "" && status != nil && m.node.Load() == nil && !time.Now().Before(deadline) {
+				sampled.stoppedTerms, sampled.mayDeleteOnReturn = formatTerms(current), status.IsTakedownPending && hasCancellation(current.Takedowns)
 			}
 			sampled.mayHaveCounted, sampled.mayNotHaveCounted = sampled.mayHaveCounted || isCounted, sampled.mayNotHaveCounted || !isCounted
 		}
@@ -308,7 +307,8 @@ func (m *member) reportsVersion(version uint64, takedowns []catalog.Takedown) bo
 	if status == nil || status.Version != version {
 		return false
 	}
-	return status.IsComplete() || status.IsPartial() && (!hasCancellation(takedowns) || status.AppliedTakedowns.Has(len(takedowns)-1))
+	lastIndex := max(len(takedowns)-1, 0)
+	return status.IsComplete() || status.IsPartial() && (!hasCancellation(takedowns[:lastIndex]) || status.AppliedTakedowns.Has(lastIndex))
 }
 
 func hasCancellation(takedowns []catalog.Takedown) bool {
@@ -397,7 +397,7 @@ func (h *verdictHistory) checkMemberOutcomes(packName string, mayBeUnknown bool)
 		isRight := map[dashboard.Outcome]bool{
 			dashboard.OutcomeOnTime:  mayCount && (actual.mayHaveHad || isReplacedAndLost),
 			dashboard.OutcomeLate:    mayCount && (actual.mayHaveLacked || h.hasErasedDeadline(m)),
-			dashboard.OutcomeUnknown: mayBeUnknown || actual.mayDeleteOnReturn || actual.hasFewerFiles && actual.mayNotHaveKnown && (actual.mayHaveHad || hasMissedTerms),
+			dashboard.OutcomeUnknown: mayBeUnknown || actual.mayHaveHad && actual.mayDeleteOnReturn || actual.hasFewerFiles && actual.mayNotHaveKnown && (actual.mayHaveHad || hasMissedTerms),
 			"":                       actual.mayNotHaveCounted || packName == juryPack && (!m.isJuror.Load() || h.plan.hasServerLoss()),
 		}[outcome]
 		if !isRight {
