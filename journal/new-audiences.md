@@ -25,3 +25,21 @@ libtorrent follows no trade rule and syncs nothing, and its origin sends two to 
 
 - **`slow-disks` was a failure**, and the work on speed had made it worse. It had [two causes](bugs/slow-syncs-take-twelve-copies.md).
 - **In `satellite` the distant members set p90**: their median is 1.73 to 1.79, and that of the near ones 1.13. A pair has two pieces in flight, and a new one only a block and an eighth of what it has received, so a round trip of 600 ms limits a job of 32 s. That is the promise, and was left.
+
+## After the fix
+
+176ac796 alternated with ffd790de, with the seeds 981 to 983. The latter also has every other fix in between.
+
+| Scenario | Build | Complete | Stretch p50 | Stretch p90 | Origin copies |
+|---|---|---|---|---|---|
+| `slow-disks` | Before | 38, 40, 33% | Unfinished | Unfinished | 13.6, 13.6, 13.7 |
+| | After | **All** | 2.07, 1.94, 2.06 | **7.4, 7.4, 7.4** | **9.1, 7.9, 10.1** |
+| `bufferbloat` | Before | All | 1.12, 1.12, 1.12 | 1.15, 1.14, 1.15 | 1.42, 1.36, 1.58 |
+| | After | All | 1.13, 1.13, 1.13 | 1.15, 1.15, 1.15 | 1.22, 1.32, 1.35 |
+| `satellite` | Before | All | 1.14, 1.15, 1.14 | 1.73, 1.70, 1.79 | 1.53, 1.56, 1.53 |
+| | After | All | 1.14, 1.15, 1.16 | 1.65, 1.70, 1.74 | 1.51, 1.43, 1.61 |
+| `trickle` | Before | All | 1.22, 1.20, 1.25 | 1.36, 1.34, 1.55 | 3.2, 2.7, 3.5 |
+| | After | All | 1.21, 1.18, 1.23 | 1.36, 1.38, 1.54 | 2.7, 2.9, 4.1 |
+
+Everybody finishes, but `slow-disks` is still far behind libtorrent, and the run with 8 members had suggested 1.25 copies. Members sync for 63 to 65% of their time, and start for 5%.
+A fast member's whole bound is under 2 s, or about twelve syncs in a row, and a piece is offered only once it is on disk. Why the origin still sends nine copies was not traced.

@@ -85,8 +85,8 @@ func TestOriginThatReplacesALostOneHasItsCounts(t *testing.T) {
 	f.checkTenths(second, "after the removal of the first origin")
 }
 
-// See docs/manual/limits.md.
-func TestLimitAssistThatNoOtherOriginHasCopiedIsGivenAgain(t *testing.T) {
+// See the known issues in README.md.
+func TestKnownIssueAssistThatNoOtherOriginHasCopiedIsGivenAgain(t *testing.T) {
 	f, _, stopFirst := newAssistFixture(t)
 	stopFirst()
 	f.directory.Config.Origins = f.directory.Config.Origins[1:]

@@ -42,8 +42,8 @@ func TestServeWithABudgetInCopiesAnswersWithoutAPack(t *testing.T) {
 	}
 }
 
-// See docs/manual/limits.md.
-func TestLimitServersWithoutAPackShareOneMegabytePerSecond(t *testing.T) {
+// See the known issues in README.md.
+func TestKnownIssueServersWithoutAPackShareOneMegabytePerSecond(t *testing.T) {
 	t.Parallel()
 	f := &fixture{T: t}
 	addresses, err := freeport.FindLoopbackAddresses(3)

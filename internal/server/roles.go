@@ -114,6 +114,9 @@ func (p *Process) runOrigin(ctx context.Context, running *origin.Origin) error {
 	defer cancel()
 	defer wait.StartTask(ctx, func(ctx context.Context) {
 		_ = p.waitForStopCause(ctx, p.checkShare, nil) // waitForShare logs it.
+		if p.config.Coordinator != nil && !p.isCoordinatorListed() {
+			wait.Sleep(ctx, originCloseDelay)
+		}
 		cancel()
 	})()
 	if p.config.Coordinator == nil {

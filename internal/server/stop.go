@@ -18,11 +18,19 @@ import (
 
 // findStopCause returns why the process must keep all its ports closed, or nil. A listed coordinator needs no share.
 func (p *Process) findStopCause() error {
-	if slices.Contains(p.config.Directory.Catalog().Coordinators, p.getCoordinatorAddress()) {
+	if p.isCoordinatorListed() {
 		return p.account.Status().StopCause
 	}
 	return p.findOriginStopCause()
 }
+
+func (p *Process) isCoordinatorListed() bool {
+	return slices.Contains(p.config.Directory.Catalog().Coordinators, p.getCoordinatorAddress())
+}
+
+// originCloseDelay keeps the connections of an origin that was removed together with its coordinator open, within the latter's share.
+// Their close is charged at once, and the coordinator's last page would wait for that debt.
+const originCloseDelay = 2 * time.Second
 
 func (p *Process) findOriginStopCause() error {
 	return cmp.Or(p.account.Status().StopCause, p.checkShare())

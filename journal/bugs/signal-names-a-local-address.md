@@ -36,6 +36,6 @@ A coordinator cannot tell a stranger with the same public address from a neighbo
 
 - **Fix.** The member first sends a datagram with the claimed member's number and 32 random bits. Only that member answers, and only to an address that is not global. TCP follows the answer.
 - **Rejected by reasoning.** A broadcast on the local network: it needs a fixed port, which two members of one machine cannot share, and does not cross the subnets behind one NAT. A punch before TCP: it needs a signal, which two neighbours lack during an outage.
-- **Tests.** `TestLocalAddressOfAnotherServiceIsNotDialled`. `TestLimitStrangerBehindTheSameNATDirectsOnlyDatagramsToAPrivateAddress` shows what remains, and replaces the expected failure.
+- **Tests.** `TestLocalAddressOfAnotherServiceIsNotDialled`. `TestKnownIssueStrangerBehindTheSameNATDirectsOnlyDatagramsToAPrivateAddress` shows what remains, and replaces the expected failure.
 - **A regression.** A model that wrote none of the code showed that a member whose computer blocks UDP then met no neighbour, since it can neither ask nor answer. A member that has itself found no UDP now dials unconfirmed, as before. A stranger's claim to lack UDP changes nothing. `TestMemberWithoutUDPDialsALocalAddressUnconfirmed`
 - **Cost.** One round trip on the local network. A neighbour that runs 0.5.0, or whose firewall admits only TCP, does not answer. After 1 s it is reached by a punch, or it dials itself.

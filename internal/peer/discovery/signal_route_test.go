@@ -143,7 +143,7 @@ func TestConnectionProvesThePartnersLocalAddress(t *testing.T) {
 }
 
 // The sender shares only the target's public address, and does not have the local one that it states.
-func TestLimitStrangerBehindTheSameNATDirectsOnlyDatagramsToAPrivateAddress(t *testing.T) {
+func TestKnownIssueStrangerBehindTheSameNATDirectsOnlyDatagramsToAPrivateAddress(t *testing.T) {
 	const packetBytes = nat.DatagramBytes + 42 // with the headers of Ethernet, IPv4 and UDP
 	claim := func(s claimScenario, route wire.Route) { s.signalThroughCoordinator(s.targetMachine, route) }
 	if actual := countInnerBytes(t, claim); actual == 0 || actual%packetBytes != 0 {
