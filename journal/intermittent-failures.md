@@ -44,3 +44,5 @@ Some tests need a machine that keeps up with real time. With several runnable th
 So is one of `TestEveryCommandCanBeKilledAtAnyWriteAndRepeated`, in which a traced command ended early. It passed 21 further runs on 3 saturated cores, 4 of them with injected delays and 1 with `-race`, and now logs how that command has ended.
 Reading its tracer, the locks, the markers and the search for a port gave no cause. `TestTakedownSettlesTheOpenSwapsOfCompleteMembers` failed once at a load of 15 for each core, when one member started 4 s late and the two never traded; it passed the next 12 runs.
 In one run of `TestShopIsLinearizableWhileServersAndTheBucketFail`, the paused shop had ended before its SIGCONT. Only SIGKILL ends a stopped process, and that test's program ends no thread that could send its `Pdeathsig`. A kill from outside would explain this and the traced command, but is a guess. The test now reports how the shop has ended.
+
+`TestSecondRestoreOfOneBackupIsStillUnconfirmed` failed in 38 of 60 runs under Wine on a quiet volume. The host gave a later ledger the inode of the one that was backed up, and Wine reports that as the file index, without the sequence number of NTFS. On Windows the test now keeps that inode in use, and passes 60 of 60. Its assertions are unchanged.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"pollen/internal/platform/disk/disktest"
@@ -86,6 +87,9 @@ func TestSecondRestoreOfOneBackupIsStillUnconfirmed(t *testing.T) {
 	d.rebootMachine()
 	d.runProcess(true)
 	backupPath := d.copyFile(d.path, d.path+".backup")
+	if runtime.GOOS == "windows" { // Wine's file index is the host's inode, which is reused once it is free. That of NTFS has a sequence number.
+		d.requireSuccess(os.Link(d.path, d.path+".original"))
+	}
 	d.runProcess(true)
 	d.rebootMachine()
 	for restoreIndex := range 2 {
